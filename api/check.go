@@ -1,0 +1,89 @@
+package api
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Check asks whether messages may be included, and how safe they are. It gives
+// either Messages or AccessList. Several are valid only together.
+type Check struct {
+	Messages   []message.Message `json:"messages,omitempty"`
+	AccessList []common.Hash     `json:"accessList,omitempty"`
+	MinLevel   Level             `json:"minLevel"`
+	Executing  Executing         `json:"executing"`
+}
+
+// Executing says where and when messages would be consumed.
+type Executing struct {
+	// ChainID is zero if the asker doesn't say. A halt of any chain then applies.
+	ChainID   message.ChainID `json:"chainID,omitzero"`
+	Timestamp hexutil.Uint64  `json:"timestamp"`
+	// Timeout is how many seconds after Timestamp the messages must stay unexpired.
+	Timeout hexutil.Uint64 `json:"timeout,omitzero"`
+}
+
+// Verdict is the outcome of a check.
+type Verdict string
+
+// The three verdicts. Retry claims nothing.
+const (
+	Valid   Verdict = "valid"
+	Invalid Verdict = "invalid"
+	Retry   Verdict = "retry"
+)
+
+// Reason says why a verdict is not valid.
+type Reason string
+
+// Reasons for Invalid.
+const (
+	ReasonMalformed    Reason = "malformed"
+	ReasonUnknownChain Reason = "unknown-chain"
+	ReasonExpired      Reason = "expired"
+	ReasonBeforeSource Reason = "before-source"
+	ReasonNoSuchLog    Reason = "no-such-log"
+	ReasonRolledBack   Reason = "rolled-back"
+	ReasonInvalidBlock Reason = "invalid-block"
+)
+
+// Reasons for Retry that every validator would give alike.
+const (
+	ReasonNotSeen    Reason = "not-seen"
+	ReasonBelowLevel Reason = "below-level"
+	ReasonHalted     Reason = "halted"
+)
+
+// Reasons for Retry that concern one validator.
+const (
+	ReasonNoQuorum    Reason = "no-quorum"
+	ReasonUnconfirmed Reason = "unconfirmed"
+	ReasonNotIndexed  Reason = "not-indexed"
+	ReasonOverloaded  Reason = "overloaded"
+)
+
+// Unsure reports whether another validator might give a definite answer.
+func (r Reason) Unsure() bool {
+	return r == ReasonNoQuorum || r == ReasonUnconfirmed || r == ReasonNotIndexed || r == ReasonOverloaded
+}
+
+// Answer is the result of belay_check. A valid answer carries Level and Notice
+// on the wire, and any other carries Reason.
+type Answer struct {
+	Verdict Verdict `json:"verdict"`
+	Level   Level   `json:"level,omitzero"`
+	// Notice is the number of the latest notice, or 0 before the first.
+	Notice hexutil.Uint64 `json:"notice"`
+	Reason Reason         `json:"reason,omitzero"`
+}
+
+// Gate is the result of belay_gate(chainID): all that a sequencer must know
+// before it seals a block.
+type Gate struct {
+	Notice hexutil.Uint64 `json:"notice"`
+	// Halts are all those in force, whichever chain they cover.
+	Halts   []Halt   `json:"halts"`
+	Rebuild *Rebuild `json:"rebuild"`
+}

@@ -1,0 +1,23 @@
+package api
+
+// Error is a JSON-RPC error.
+type Error struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Error codes. The six-digit ones are the OP Stack's.
+const (
+	CodeMalformed    = -32602
+	CodeInvalid      = -320600
+	CodeUnknownChain = -320501
+	CodeHalted       = -320602
+	// CodeRetry: the validator cannot vouch for an answer now. Ask again, or ask another.
+	CodeRetry = -321401
+	// CodeCursorTooOld: the notices after the cursor are no longer all kept.
+	CodeCursorTooOld = -32010
+	// CodeRefused: the request is well formed, but makes no sense in the present state.
+	CodeRefused = -32011
+)

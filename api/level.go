@@ -1,0 +1,79 @@
+// Package api is Belay's vocabulary on the wire: what its JSON-RPC methods take
+// and give. Quantities are 0x-hex strings.
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+// Level says how safe a block is. Each level implies those before it. The zero
+// value is no level.
+type Level uint8
+
+// The four levels.
+const (
+	// LocalUnsafe: the block has been seen, and is not known to be invalid.
+	LocalUnsafe Level = iota + 1
+	// CrossUnsafe: every message that it depends on, at any distance, is right.
+	CrossUnsafe
+	// CrossSafe: all of that is posted on settlement.
+	CrossSafe
+	// Finalized: all of that is posted in finalized settlement blocks.
+	Finalized
+)
+
+// Levels lists the levels from the lowest.
+var Levels = [...]Level{LocalUnsafe, CrossUnsafe, CrossSafe, Finalized}
+
+var levelNames = [...]string{"none", "local-unsafe", "cross-unsafe", "cross-safe", "finalized"}
+
+func (l Level) String() string {
+	if l > Finalized {
+		return fmt.Sprintf("level(%d)", uint8(l))
+	}
+	return levelNames[l]
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (l *Level) UnmarshalText(text []byte) error {
+	for _, level := range Levels {
+		if string(text) == levelNames[level] {
+			*l = level
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown level %.32q: want one of %v", text, Levels)
+}
+
+// Block names a block of some chain.
+type Block struct {
+	Number uint64
+	Hash   common.Hash
+}
+
+type blockJSON struct {
+	Number hexutil.Uint64 `json:"number"`
+	Hash   common.Hash    `json:"hash"`
+}
+
+func (b Block) String() string { return fmt.Sprintf("%d:%x", b.Number, b.Hash[:4]) }
+
+// MarshalJSON implements [json.Marshaler].
+func (b Block) MarshalJSON() ([]byte, error) {
+	return json.Marshal(blockJSON{hexutil.Uint64(b.Number), b.Hash})
+}
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (b *Block) UnmarshalJSON(data []byte) error {
+	var wire blockJSON
+	err := json.Unmarshal(data, &wire)
+	*b = Block{uint64(wire.Number), wire.Hash}
+	return err
+}

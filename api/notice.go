@@ -1,0 +1,78 @@
+package api
+
+import (
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Cause says why blocks fell.
+type Cause string
+
+// The causes of a notice.
+const (
+	CauseRollback           Cause = "rollback"
+	CauseInvalidMessage     Cause = "invalid-message"
+	CauseCycle              Cause = "cycle"
+	CauseSettlementConflict Cause = "settlement-conflict"
+	CauseSettlementReorg    Cause = "settlement-reorg"
+)
+
+// ChainBlock names a block and its chain, which may be settlement.
+type ChainBlock struct {
+	ChainID message.ChainID `json:"chainID"`
+	Block   Block           `json:"block"`
+}
+
+// Notice reports a whole cascade, as far as it is known. Notices are numbered
+// from 1, without gaps, the same on every validator.
+type Notice struct {
+	Number hexutil.Uint64 `json:"number"`
+	Cause  Cause          `json:"cause"`
+	// Fault is the first block rolled back, the block with the wrong message, a
+	// block on the cycle, or the first settlement block replaced.
+	Fault  ChainBlock `json:"fault"`
+	Chains []Fall     `json:"chains"`
+}
+
+// Fall is what a notice, or an imagined rollback, does to one chain. The three
+// blocks are nil if only a level fell, and nothing needs rebuilding.
+type Fall struct {
+	ChainID       message.ChainID `json:"chainID"`
+	FirstReplaced *Block          `json:"firstReplaced"`
+	LastReplaced  *Block          `json:"lastReplaced"`
+	// RebuildOn is where to rewind to, if FirstReplaced is still on the chain's branch.
+	RebuildOn *Block `json:"rebuildOn"`
+	// Via is the fallen block that FirstReplaced consumed from. It is nil where the cascade began.
+	Via *ChainBlock `json:"via,omitempty"`
+	// MessagesLost counts the messages that the replaced blocks had consumed.
+	MessagesLost hexutil.Uint64 `json:"messagesLost"`
+	Old          Heads          `json:"old"`
+	New          Heads          `json:"new"`
+}
+
+// Heads is a chain's highest block at each level. In a [Status], a head that the
+// validator cannot vouch for is nil.
+type Heads struct {
+	LocalUnsafe *Block `json:"local-unsafe"`
+	CrossUnsafe *Block `json:"cross-unsafe"`
+	CrossSafe   *Block `json:"cross-safe"`
+	Finalized   *Block `json:"finalized"`
+}
+
+// At returns the head at a level.
+func (h Heads) At(level Level) *Block {
+	return [...]*Block{nil, h.LocalUnsafe, h.CrossUnsafe, h.CrossSafe, h.Finalized}[level]
+}
+
+// Rebuild is what a chain has been told to do, and has not yet been seen to do.
+type Rebuild struct {
+	FirstReplaced Block          `json:"firstReplaced"`
+	RebuildOn     Block          `json:"rebuildOn"`
+	Notice        hexutil.Uint64 `json:"notice"`
+}
+
+// Exposure is the result of belay_exposure: what a rollback would undo.
+type Exposure struct {
+	Chains []Fall `json:"chains"`
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Status is the result of belay_status.
+type Status struct {
+	Chains     []ChainStatus    `json:"chains"`
+	Settlement SettlementStatus `json:"settlement"`
+	// Halt is the newest halt in force, and Halts are all of them.
+	Halt   *Halt          `json:"halt"`
+	Halts  []Halt         `json:"halts"`
+	Notice hexutil.Uint64 `json:"notice"`
+}
+
+// ChainStatus is one chain's part of a [Status].
+type ChainStatus struct {
+	ChainID message.ChainID `json:"chainID"`
+	Heads   Heads           `json:"heads"`
+	// Posted is the highest settled block, which the OP Stack calls local-safe.
+	Posted  *Block   `json:"posted"`
+	Rebuild *Rebuild `json:"rebuild"`
+	Silent  bool     `json:"silent"`
+}
+
+// SettlementStatus is settlement's part of a [Status].
+type SettlementStatus struct {
+	ChainID   message.ChainID `json:"chainID"`
+	Head      *Block          `json:"head"`
+	Finalized *Block          `json:"finalized"`
+	Silent    bool            `json:"silent"`
+}
+
+// Halt stops valid answers until its own resume. Halts are numbered from 1, and
+// are independent: resuming one leaves the others in force.
+type Halt struct {
+	Number hexutil.Uint64 `json:"number"`
+	// ChainID, unless zero, limits the halt to messages from or to that chain.
+	ChainID message.ChainID `json:"chainID,omitzero"`
+	// Key is the idempotency key of the request that began it.
+	Key     string `json:"key"`
+	Act            // who halted, when and why
+	Resumed *Act   `json:"resumed,omitempty"`
+}
+
+// Act says who did something, when and why.
+type Act struct {
+	By     string    `json:"by"`
+	At     time.Time `json:"at"`
+	Reason string    `json:"reason"`
+}
+
+// HaltRequest is the parameter of admin_halt, which returns the halt's number.
+type HaltRequest struct {
+	Reason  string          `json:"reason"`
+	ChainID message.ChainID `json:"chainID,omitzero"`
+	By      string          `json:"by,omitempty"`
+	// Key makes a request safe to repeat: the same key gives the same halt.
+	Key string `json:"key,omitempty"`
+}
+
+// ResumeRequest is the parameter of admin_resume. It is safe to repeat.
+type ResumeRequest struct {
+	Halt   hexutil.Uint64 `json:"halt"`
+	Reason string         `json:"reason,omitempty"`
+	By     string         `json:"by,omitempty"`
+}
+
+// Standing is where a block stands.
+type Standing string
+
+// The standings of a block.
+const (
+	// Live: canonical, not known to be invalid, and so at some level.
+	Live         Standing = "live"
+	RolledBack   Standing = "rolled-back"
+	InvalidBlock Standing = "invalid"
+	Unknown      Standing = "unknown"
+)
+
+// BlockReport is the result of belay_block.
+type BlockReport struct {
+	ChainID  message.ChainID `json:"chainID"`
+	Block    Block           `json:"block"`
+	Standing Standing        `json:"status"`
+	Level    Level           `json:"level,omitzero"`
+	// Settlement is the settlement block that a cross-safe or finalized level rests on.
+	Settlement *Block `json:"settlement,omitempty"`
+	// Waiting is what keeps a live block from the next level.
+	Waiting *Wait `json:"waiting,omitempty"`
+	// Cause and Path explain an invalid block. Path runs from it to the first cause.
+	Cause  Cause        `json:"cause,omitzero"`
+	Path   []ChainBlock `json:"path,omitempty"`
+	Detail string       `json:"detail,omitempty"`
+}
+
+// Wait names the block, perhaps of another chain, that holds a block back.
+type Wait struct {
+	For     Need            `json:"for"`
+	ChainID message.ChainID `json:"chainID"`
+	Number  hexutil.Uint64  `json:"number"`
+}
+
+// Need is what a block that holds others back has yet to get.
+type Need string
+
+// What a block can be waiting for.
+const (
+	NeedReceipts Need = "receipts"
+	NeedSource   Need = "source"
+	NeedPosting  Need = "posting"
+	NeedFinality Need = "finality"
+)
+
+// Node is the result of belay_node: what one validator knows of itself and its
+// peers. It needs no quorum, and promises nothing.
+type Node struct {
+	Name    string         `json:"name"`
+	Cluster string         `json:"cluster"`
+	Version string         `json:"version"`
+	Ready   bool           `json:"ready"`
+	Problem string         `json:"problem,omitempty"`
+	Applied hexutil.Uint64 `json:"applied"`
+	// Leader names the agreed log's leader, if one is known.
+	Leader  string   `json:"leader"`
+	Members []Member `json:"members"`
+}
+
+// Member is a validator as another sees it.
+type Member struct {
+	Name    string         `json:"name"`
+	Peer    string         `json:"peer"`
+	Voter   bool           `json:"voter"`
+	Alive   bool           `json:"alive"`
+	Applied hexutil.Uint64 `json:"applied"`
+}

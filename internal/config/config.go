@@ -1,0 +1,98 @@
+// Package config is a validator's configuration file.
+package config
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Config is one validator's configuration. Relative paths are relative to the file.
+type Config struct {
+	// Cluster names the cluster. A data folder belongs to one cluster for life.
+	Cluster string `yaml:"cluster"`
+	Name    string `yaml:"name"`
+	DataDir string `yaml:"data_dir"`
+	Listen  Listen `yaml:"listen"`
+	// JWTSecretFile holds the admin listener's secret: 32 bytes in hex.
+	JWTSecretFile string `yaml:"jwt_secret_file"`
+	// Voters hold the agreed log. A validator that is not among them is a reader.
+	// With neither Voters nor Etcd, the validator is its own only voter.
+	Voters []Voter `yaml:"voters,omitempty"`
+	// Etcd lists the client URLs of an etcd cluster to use instead of Voters.
+	Etcd []string `yaml:"etcd,omitempty"`
+	// TLS is required unless every peer address is on loopback, or InsecurePeers is set.
+	TLS           *TLS    `yaml:"tls,omitempty"`
+	InsecurePeers bool    `yaml:"insecure_peers,omitempty"`
+	Network       Network `yaml:"network"`
+	Tuning        Tuning  `yaml:"tuning,omitempty"`
+}
+
+// Listen gives addresses as host:port. Others reach this validator at Peer, so it names a real host.
+type Listen struct {
+	RPC   string `yaml:"rpc"`
+	Admin string `yaml:"admin"`
+	Peer  string `yaml:"peer"`
+}
+
+// Voter is a seat in the agreed log, with its addresses as host:port.
+type Voter struct {
+	Name string `yaml:"name"`
+	Peer string `yaml:"peer"`
+	// Raft carries etcd's replication, and Etcd serves the readers.
+	Raft string `yaml:"raft"`
+	Etcd string `yaml:"etcd"`
+}
+
+// TLS names the PEM files for mutual TLS between validators and for etcd.
+type TLS struct {
+	CAFile   string `yaml:"ca_file"`
+	CertFile string `yaml:"cert_file"`
+	KeyFile  string `yaml:"key_file"`
+}
+
+// Network is what the cluster follows. Apart from URLs, it must be the same on every validator.
+type Network struct {
+	ExpiryWindow time.Duration `yaml:"expiry_window,omitempty"`
+	Settlement   Settlement    `yaml:"settlement"`
+	Chains       []Chain       `yaml:"chains"`
+}
+
+// Chain is a chain to follow.
+type Chain struct {
+	ID message.ChainID `yaml:"id"`
+	// RPC is the head endpoint, over http(s) or ws(s). Only it can confirm a head or show a rollback.
+	RPC string `yaml:"rpc"`
+	// Spares serve blocks by hash.
+	Spares []string `yaml:"spares,omitempty"`
+	Anchor Anchor   `yaml:"anchor"`
+}
+
+// Settlement is the chain on which batches are posted.
+type Settlement struct {
+	Chain `yaml:",inline"`
+	Inbox common.Address `yaml:"inbox"`
+}
+
+// Anchor is a block declared final, from which a chain is followed.
+type Anchor struct {
+	Number    uint64      `yaml:"number"`
+	Hash      common.Hash `yaml:"hash"`
+	Timestamp uint64      `yaml:"timestamp"`
+}
+
+// Tuning holds what most operators leave alone. Zero means the default.
+type Tuning struct {
+	// ElectionTimeout is how long voters wait for a silent leader.
+	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
+	// IndexBudgetMB bounds the log index on disk.
+	IndexBudgetMB int64 `yaml:"index_budget_mb,omitempty"`
+	// BlockAllowance is how old the witness of a checked block may be. Raising it
+	// lets a rolled-back log stay valid that much longer on a validator that cannot hear its chain.
+	BlockAllowance time.Duration `yaml:"block_allowance,omitempty"`
+	// SupportAllowance is the same for the blocks that it depends on. Above 9s,
+	// the promise that no stale check is valid after 10s no longer holds.
+	SupportAllowance time.Duration `yaml:"support_allowance,omitempty"`
+}
