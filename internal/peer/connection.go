@@ -1,0 +1,86 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const (
+	// A connection whose other end acknowledges nothing for this long is dropped.
+	// Left alone, TCP doubles its wait throughout a silent partition, and stays
+	// asleep about as long again after it has healed.
+	silenceLimit = 3 * time.Second
+	// For the same reason a dial gives up after the first retransmission.
+	dialTimeout = 1500 * time.Millisecond
+)
+
+// connect returns a connection to a peer, authenticated if TLS is configured.
+func (t *Transport) connect(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	dropWhenSilent(conn)
+	if t.tls == nil {
+		return conn, nil
+	}
+	settings := t.tls.Clone()
+	settings.ServerName, _, _ = net.SplitHostPort(addr) // the dial has accepted its form
+	secured := tls.Client(conn, settings)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("TLS with %s: %w", addr, err)
+	}
+	return secured, nil
+}
+
+// impatientListener accepts connections that are dropped when silent.
+type impatientListener struct{ net.Listener }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		dropWhenSilent(conn)
+	}
+	return conn, err
+}
+
+// dropWhenSilent applies silenceLimit. Where that fails, recovery is only slower.
+func dropWhenSilent(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2})
+		limitUnacknowledged(tcp, silenceLimit)
+	}
+}
+
+// loadTLS returns settings that serve for both ends of a connection.
+func loadTLS(files *config.TLS) (*tls.Config, error) {
+	own, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("tls.cert_file and tls.key_file: %w", err)
+	}
+	pem, err := os.ReadFile(files.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("tls.ca_file: %w", err)
+	}
+	authority := x509.NewCertPool()
+	if !authority.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("tls.ca_file: %s holds no PEM certificate", files.CAFile)
+	}
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{own},
+		RootCAs:      authority,
+		ClientCAs:    authority,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+	}, nil
+}

@@ -1,0 +1,125 @@
+// Package peer carries traffic between the validators of one cluster: HTTP
+// requests, and raw streams that begin as one. With TLS configured, each side
+// must show a certificate from the cluster's authority. Either way a request
+// names its cluster, so that a stray validator of another one is refused.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// ErrOtherCluster means that the peer belongs to another cluster.
+var ErrOtherCluster = errors.New("peer belongs to another cluster")
+
+const (
+	clusterHeader = "Belay-Cluster"
+
+	handshakeTimeout = 3 * time.Second
+	exchangeTimeout  = 30 * time.Second
+	idleTimeout      = time.Minute
+
+	maxConnections     = 4096
+	maxIdleConnections = 64 // to each peer
+	maxHeaderBytes     = 16 << 10
+	maxBodyBytes       = 64 << 20
+)
+
+// Transport is one validator's end of all its connections to peers.
+type Transport struct {
+	// Client sends requests to a [Transport.URL]. An exchange may last 30 s,
+	// unless its context ends it sooner.
+	Client *http.Client
+
+	cluster string
+	tls     *tls.Config // nil without TLS
+}
+
+// New returns the transport for a cluster. With nil files it is plain TCP.
+func New(cluster string, files *config.TLS) (*Transport, error) {
+	t := &Transport{cluster: cluster}
+	if files != nil {
+		var err error
+		if t.tls, err = loadTLS(files); err != nil {
+			return nil, err
+		}
+	}
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return t.connect(ctx, addr) }
+	t.Client = &http.Client{
+		Timeout: exchangeTimeout,
+		Transport: namedRequests{cluster, &http.Transport{
+			DialContext:         dial,
+			DialTLSContext:      dial,
+			DisableCompression:  true,
+			MaxIdleConnsPerHost: maxIdleConnections,
+			IdleConnTimeout:     idleTimeout / 2, // so that the server never closes one under a request
+		}},
+	}
+	return t, nil
+}
+
+// URL returns the address of path, which begins with a slash, on the peer at host:port.
+func (t *Transport) URL(addr, path string) string {
+	if t.tls == nil {
+		return "http://" + addr + path
+	}
+	return "https://" + addr + path
+}
+
+// Serve answers peers until ctx ends, and then returns nil. It closes the
+// listener. Requests' contexts and accepted streams end with ctx.
+func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	listener = netutil.LimitListener(impatientListener{listener}, maxConnections)
+	if t.tls != nil {
+		listener = tls.NewListener(listener, t.tls)
+	}
+	server := &http.Server{
+		Handler:           t.ownClusterOnly(http.MaxBytesHandler(handler, maxBodyBytes)),
+		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, servingKey{}, ctx) },
+		ReadHeaderTimeout: handshakeTimeout,
+		ReadTimeout:       exchangeTimeout,
+		WriteTimeout:      exchangeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (t *Transport) ownClusterOnly(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(clusterHeader) != t.cluster {
+			http.Error(w, ErrOtherCluster.Error(), http.StatusMisdirectedRequest)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// namedRequests puts the cluster's name on each request.
+type namedRequests struct {
+	cluster string
+	*http.Transport
+}
+
+func (n namedRequests) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(clusterHeader, n.cluster)
+	response, err := n.Transport.RoundTrip(r)
+	if err == nil && response.StatusCode == http.StatusMisdirectedRequest {
+		_ = response.Body.Close()
+		return nil, ErrOtherCluster
+	}
+	return response, err
+}
