@@ -8,7 +8,6 @@ import (
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 )
 
 // ErrMalformed is wrapped by every error about input that cannot be parsed.
@@ -44,16 +43,17 @@ type Claim struct {
 
 // PayloadHash returns H(topics ++ data).
 func PayloadHash(topics []common.Hash, data []byte) common.Hash {
-	payload := make([]byte, 0, len(topics)*common.HashLength+len(data))
-	for _, topic := range topics {
-		payload = append(payload, topic[:]...)
+	h := newHasher()
+	for i := range topics {
+		h.write(topics[i][:])
 	}
-	return crypto.Keccak256Hash(append(payload, data...))
+	h.write(data)
+	return h.sum()
 }
 
 // LogHash returns H(origin ++ payloadHash).
 func LogHash(origin common.Address, payloadHash common.Hash) common.Hash {
-	return crypto.Keccak256Hash(origin[:], payloadHash[:])
+	return hashPair(origin[:], payloadHash[:])
 }
 
 // Checksum binds a log's hash to this position.
@@ -62,8 +62,8 @@ func (p Position) Checksum(logHash common.Hash) common.Hash {
 	binary.BigEndian.PutUint64(packed[12:], p.BlockNumber)
 	binary.BigEndian.PutUint64(packed[20:], p.Timestamp)
 	binary.BigEndian.PutUint32(packed[28:], p.LogIndex)
-	placed := crypto.Keccak256Hash(logHash[:], packed[:])
-	sum := crypto.Keccak256Hash(placed[:], p.ChainID[:])
+	placed := hashPair(logHash[:], packed[:])
+	sum := hashPair(placed[:], p.ChainID[:])
 	sum[0] = entryChecksum
 	return sum
 }
@@ -73,5 +73,3 @@ func (m Message) Claim() Claim {
 	at := m.Identifier.Position
 	return Claim{at, at.Checksum(LogHash(m.Identifier.Origin, m.PayloadHash))}
 }
-
-const entryChecksum = 0x03
