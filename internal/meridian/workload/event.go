@@ -1,0 +1,164 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Action is what an event does.
+type Action string
+
+// The actions. The first seven are staged by chains or settlement, and the rest befall processes.
+const (
+	Rollback          Action = "rollback"
+	Cycle             Action = "cycle"
+	Forge             Action = "forge"
+	IgnoreNotices     Action = "ignore_notices"
+	SettleOtherBlocks Action = "settle_other_blocks"
+	WithholdBatches   Action = "withhold_batches"
+	SettlementReorg   Action = "settlement_reorg"
+	Kill              Action = "kill"
+	Pause             Action = "pause"
+	Partition         Action = "partition"
+	SlowLink          Action = "slow_link"
+	Burst             Action = "burst"
+	Halt              Action = "halt"
+)
+
+// Disk is what a killed node finds in its data folder when it comes back.
+type Disk string
+
+// The disks. An event that names none keeps its disk.
+const (
+	DiskKeep    Disk = "keep"
+	DiskEmpty   Disk = "empty"
+	DiskOld     Disk = "old"
+	DiskDamaged Disk = "damaged"
+)
+
+// What a burst multiplies.
+const (
+	OfChecks   = "checks"
+	OfMessages = "messages"
+)
+
+// Event is something that happens in a run. Which fields it has depends on Do.
+type Event struct {
+	// At counts from the start of the run.
+	At time.Duration `yaml:"at"`
+	Do Action        `yaml:"do"`
+	// Every and Times repeat the event; Times counts the first too.
+	// Every alone repeats it until the run ends.
+	Every time.Duration `yaml:"every,omitempty"`
+	Times int           `yaml:"times,omitempty"`
+	// For is how long a lasting event lasts.
+	For time.Duration `yaml:"for,omitempty"`
+
+	Chain  int   `yaml:"chain,omitempty"`
+	Chains []int `yaml:"chains,omitempty"`
+	Depth  int   `yaml:"depth,omitempty"`
+	// Reemit is the share of rolled-back logs that come back identical.
+	Reemit   float64 `yaml:"reemit,omitempty"`
+	Circular bool    `yaml:"circular,omitempty"`
+
+	Node  Node     `yaml:"node,omitempty"`
+	Disk  Disk     `yaml:"disk,omitempty"`
+	Sides [][]Node `yaml:"sides,omitempty"`
+	// OneWay drops only what the first side sends to the second.
+	OneWay bool          `yaml:"one_way,omitempty"`
+	Delay  time.Duration `yaml:"delay,omitempty"`
+
+	Factor float64 `yaml:"factor,omitempty"`
+	Of     string  `yaml:"of,omitempty"`
+	// Via is the validator asked to halt. If empty, any that answers will do.
+	Via Node `yaml:"via,omitempty"`
+}
+
+// fields lists, for each action, the fields that it needs and those that it may have,
+// beyond at, do, every and times.
+var fields = map[Action]struct{ needs, may []string }{
+	Rollback:          {[]string{"chain"}, []string{"depth", "reemit"}},
+	Cycle:             {[]string{"chains"}, []string{"circular"}},
+	Forge:             {[]string{"chain"}, nil},
+	IgnoreNotices:     {[]string{"chain", "for"}, nil},
+	SettleOtherBlocks: {[]string{"chain"}, []string{"depth"}},
+	WithholdBatches:   {[]string{"chain", "for"}, nil},
+	SettlementReorg:   {nil, []string{"depth"}},
+	Kill:              {[]string{"node", "for"}, []string{"disk"}},
+	Pause:             {[]string{"node", "for"}, nil},
+	Partition:         {[]string{"sides", "for"}, []string{"one_way"}},
+	SlowLink:          {[]string{"node", "delay", "for"}, nil},
+	Burst:             {[]string{"factor", "for"}, []string{"of"}},
+	Halt:              {[]string{"for"}, []string{"via"}},
+}
+
+// has reports whether the event's action takes the field.
+func (e Event) has(field string) bool {
+	f := fields[e.Do]
+	return slices.Contains(f.needs, field) || slices.Contains(f.may, field)
+}
+
+// String writes the event, without its times, as a workload would.
+func (e Event) String() string {
+	parts := []string{"do: " + string(e.Do)}
+	sides := make([]string, len(e.Sides))
+	for i, side := range e.Sides {
+		sides[i] = list(side)
+	}
+	for _, f := range []struct {
+		name  string
+		value any
+	}{
+		{"chain", e.Chain}, {"chains", list(e.Chains)}, {"depth", e.Depth}, {"reemit", e.Reemit},
+		{"circular", e.Circular}, {"node", e.Node}, {"disk", e.Disk}, {"sides", list(sides)},
+		{"one_way", e.OneWay}, {"delay", e.Delay}, {"factor", e.Factor}, {"of", e.Of}, {"via", e.Via}, {"for", e.For},
+	} {
+		if text := fmt.Sprint(f.value); e.has(f.name) && text != "" {
+			parts = append(parts, f.name+": "+text)
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// MarshalYAML writes the event on one line, with just the fields of its action.
+func (e Event) MarshalYAML() ([]byte, error) {
+	repeat := ""
+	if e.Every > 0 {
+		repeat = fmt.Sprintf(", every: %s, times: %d", e.Every, e.Times)
+	}
+	return fmt.Appendf(nil, "{at: %s, %s%s}", e.At, e, repeat), nil
+}
+
+func list[T any](items []T) string {
+	texts := make([]string, len(items))
+	for i, item := range items {
+		texts[i] = fmt.Sprint(item)
+	}
+	return "[" + strings.Join(texts, ", ") + "]"
+}
+
+// Schedule returns every occurrence of every event in order of time, and among equals in the
+// order written. An occurrence's index here identifies it throughout the run.
+func (w *Workload) Schedule() []Event {
+	var all []Event
+	for _, e := range w.Events {
+		every, times := e.Every, w.occurrences(e)
+		e.Every, e.Times = 0, 0
+		for range times {
+			all = append(all, e)
+			e.At += every
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	return all
+}
+
+func (w *Workload) occurrences(e Event) int {
+	if e.Every > 0 && e.Times == 0 {
+		return int((w.Duration-e.At-1)/e.Every) + 1
+	}
+	return max(e.Times, 1)
+}

@@ -1,0 +1,162 @@
+// Package workload reads the files that describe a simulated run: the network, its
+// traffic, and the events that befall it. Section 6 of the contract specifies them.
+package workload
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// Workload is a whole run. Parse fills in what a file omits from Default.
+type Workload struct {
+	Name       string        `yaml:"name"`
+	Seed       uint64        `yaml:"seed"`
+	Duration   time.Duration `yaml:"duration"`
+	Network    Network       `yaml:"network"`
+	Settlement Settlement    `yaml:"settlement"`
+	Cluster    Cluster       `yaml:"cluster"`
+	Traffic    Traffic       `yaml:"traffic"`
+	Checks     Checks        `yaml:"checks"`
+	// Events are as written. Schedule unrolls their repeats.
+	Events []Event `yaml:"events,omitempty"`
+}
+
+// Network describes the chains. They are numbered from 0, and 0 is the busiest.
+type Network struct {
+	Chains             int                   `yaml:"chains"`
+	BlockTime          time.Duration         `yaml:"block_time"`
+	BlockTimeOverrides map[int]time.Duration `yaml:"block_time_overrides,omitempty"`
+	Users              int                   `yaml:"users"`
+	ExpiryWindow       time.Duration         `yaml:"expiry_window"`
+	History            History               `yaml:"history"`
+	// RebuildDelay runs from a chain's rewind to its first new block.
+	RebuildDelay time.Duration `yaml:"rebuild_delay"`
+	// LinkDelay is one way, between all processes.
+	LinkDelay time.Duration `yaml:"link_delay"`
+}
+
+// History is the final blocks from before the run, below the anchors.
+type History struct {
+	Span              time.Duration `yaml:"span"`
+	MessagesPerSecond float64       `yaml:"messages_per_second"`
+}
+
+// Settlement is the pace of the settlement chain.
+type Settlement struct {
+	BlockTime     time.Duration `yaml:"block_time"`
+	BatchInterval time.Duration `yaml:"batch_interval"`
+	FinalityDelay time.Duration `yaml:"finality_delay"`
+}
+
+// Cluster counts the validators and their clients.
+type Cluster struct {
+	Voters      int `yaml:"voters"`
+	Readers     int `yaml:"readers"`
+	EntryPoints int `yaml:"entry_points"`
+}
+
+// Traffic is what the chains emit and consume.
+type Traffic struct {
+	// MessagesPerSecond are emitted over all chains, and as many consumed.
+	MessagesPerSecond float64 `yaml:"messages_per_second"`
+	// ChainSkew and UserSkew are Zipf exponents.
+	ChainSkew float64 `yaml:"chain_skew"`
+	UserSkew  float64 `yaml:"user_skew"`
+	// Sources says who consumes from whom. A chain not listed consumes from all.
+	Sources             map[int][]int     `yaml:"sources,omitempty"`
+	OtherLogsPerMessage float64           `yaml:"other_logs_per_message"`
+	MessageAge          MessageAge        `yaml:"message_age"`
+	SameTimestampShare  float64           `yaml:"same_timestamp_share"`
+	AcceptAt            api.Level         `yaml:"accept_at"`
+	AcceptAtOverrides   map[int]api.Level `yaml:"accept_at_overrides,omitempty"`
+}
+
+// MessageAge gives the shares of consumed messages by age. They add up to 1.
+type MessageAge struct {
+	// Fresh is the last few blocks, Minutes is 1 to 10 minutes, and Oldest is the oldest unexpired.
+	Fresh   float64 `yaml:"fresh"`
+	Minutes float64 `yaml:"minutes"`
+	Oldest  float64 `yaml:"oldest"`
+}
+
+// Checks is what the entry points ask. The sequencers' own checks come on top.
+type Checks struct {
+	PerSecond float64 `yaml:"per_second"`
+	// EntrySkew and KeySkew are Zipf exponents, over entry points and over messages.
+	EntrySkew float64 `yaml:"entry_skew"`
+	KeySkew   float64 `yaml:"key_skew"`
+	// MessagesPerCheck maps a size to its share of the checks. The shares add up to 1.
+	MessagesPerCheck map[int]float64 `yaml:"messages_per_check"`
+	MinLevel         MinLevel        `yaml:"min_level"`
+	Mix              Mix             `yaml:"mix"`
+}
+
+// MinLevel gives the shares of checks by the level that they ask for. They add up to 1.
+type MinLevel struct {
+	LocalUnsafe float64 `yaml:"local-unsafe"`
+	CrossUnsafe float64 `yaml:"cross-unsafe"`
+	CrossSafe   float64 `yaml:"cross-safe"`
+	Finalized   float64 `yaml:"finalized"`
+}
+
+// Mix gives the shares of checks by the kind of message. They add up to 1.
+type Mix struct {
+	Real       float64 `yaml:"real"`
+	Forged     float64 `yaml:"forged"`
+	Future     float64 `yaml:"future"`
+	RolledBack float64 `yaml:"rolled_back"`
+	Expired    float64 `yaml:"expired"`
+	Malformed  float64 `yaml:"malformed"`
+}
+
+// Default returns the workload that an empty file describes: a small, quiet network.
+func Default() *Workload {
+	return &Workload{
+		Name:     "unnamed",
+		Seed:     1,
+		Duration: time.Minute,
+		Network: Network{
+			Chains: 4, BlockTime: 2 * time.Second, Users: 10_000,
+			ExpiryWindow: 7 * 24 * time.Hour, RebuildDelay: 100 * time.Millisecond,
+		},
+		Settlement: Settlement{BlockTime: 12 * time.Second, BatchInterval: 30 * time.Second, FinalityDelay: 2 * time.Minute},
+		Cluster:    Cluster{Voters: 3, EntryPoints: 1},
+		Traffic: Traffic{
+			MessagesPerSecond: 100, ChainSkew: 1, UserSkew: 1.1, OtherLogsPerMessage: 1,
+			MessageAge: MessageAge{Fresh: 1}, AcceptAt: api.CrossUnsafe,
+		},
+		Checks: Checks{
+			PerSecond: 100, EntrySkew: 0.5, KeySkew: 1.1, MessagesPerCheck: map[int]float64{1: 1},
+			MinLevel: MinLevel{CrossUnsafe: 1}, Mix: Mix{Real: 1},
+		},
+	}
+}
+
+// BlockTime returns the time between the blocks of a chain.
+func (w *Workload) BlockTime(chain int) time.Duration {
+	if d, ok := w.Network.BlockTimeOverrides[chain]; ok {
+		return d
+	}
+	return w.Network.BlockTime
+}
+
+// AcceptAt returns the level that a chain's sequencer requires of a message.
+func (w *Workload) AcceptAt(chain int) api.Level {
+	if l, ok := w.Traffic.AcceptAtOverrides[chain]; ok {
+		return l
+	}
+	return w.Traffic.AcceptAt
+}
+
+// Sources returns the chains that a chain consumes from.
+func (w *Workload) Sources(chain int) []int {
+	if listed, ok := w.Traffic.Sources[chain]; ok {
+		return listed
+	}
+	all := make([]int, w.Network.Chains)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
