@@ -1,0 +1,104 @@
+package history
+
+import (
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Run describes a run. The runner writes it once.
+type Run struct {
+	Name string
+	Seed int64
+	// Start and Stop bound the workload's duration. The recovery period follows.
+	Start, Stop         Time
+	Chains              []Chain
+	SettlementID        message.ChainID
+	ExpiryWindowSeconds uint64
+	Validators          []Validator
+	// ChecksPerSecond and MessagesPerSecond are the stated load, without bursts.
+	ChecksPerSecond, MessagesPerSecond float64
+	// Events is how many events the workload has, repeats included.
+	Events int
+	// ClockError bounds the difference between any two machines' clocks.
+	ClockError Time
+}
+
+// Chain describes one chain of a run.
+type Chain struct {
+	ID        message.ChainID
+	BlockTime Time
+	// Anchor is final from the start, with all below it.
+	Anchor api.Block
+}
+
+// Validator describes one validator of a run.
+type Validator struct {
+	Name  string // "validator-0" or "reader-0"
+	Voter bool
+}
+
+// End marks the end of the recovery period. The runner writes it before it stops
+// any process. A run without one was interrupted, and is not valid.
+type End struct{ At Time }
+
+// Event is one firing of a workload's event. The runner writes it when it is over.
+type Event struct {
+	// Do is the workload's word: "kill", "pause", "partition", "slow_link", "burst", "rollback"...
+	Do string
+	// Start is read before anything is done, and End after all is undone. The event
+	// was surely in force from Applied to Lifted. For an instant, only Start is needed.
+	Start, Applied, Lifted, End Time
+	// Node and Sides are resolved: never "leader", "follower" or "others".
+	Node   string     `json:",omitempty"`
+	Sides  [][]string `json:",omitempty"`
+	OneWay bool       `json:",omitempty"`
+	// Leader says that Node, or one on the first side, led the agreed log.
+	Leader bool   `json:",omitempty"`
+	Disk   string `json:",omitempty"`
+	Chains []int  `json:",omitempty"`
+	// Depth is the depth reached.
+	Depth int `json:",omitempty"`
+	// Factor and Of ("checks" or "messages") describe a burst.
+	Factor float64 `json:",omitempty"`
+	Of     string  `json:",omitempty"`
+	// TookEffect says that the effect was seen. Detail says how, or why not.
+	TookEffect bool
+	Detail     string `json:",omitempty"`
+}
+
+// Halt is a request to halt. Sent is its first attempt; Acked and Number are zero
+// if no attempt was acknowledged.
+type Halt struct {
+	Sent, Acked Time
+	Number      uint64
+	Chain       int // NoChain for all
+}
+
+// Resume is a request to lift the halt with that number, timed as a [Halt] is.
+type Resume struct {
+	Sent, Acked Time
+	Number      uint64
+}
+
+// Usage is a sample of a process's resources.
+type Usage struct {
+	At   Time
+	Node string
+	// CPUSeconds counts from the process's start, so it falls at a restart.
+	CPUSeconds float64
+	// MemoryBytes is resident memory without mapped files.
+	MemoryBytes uint64
+}
+
+// MaxLag is how long after it was due a piece of load may be submitted, and
+// still count as offered.
+const MaxLag = Second
+
+// Offered counts the load that the writing node submitted, accepted or not,
+// since its last such record. Only load that was due between [Run.Start] and
+// [Run.Stop], and submitted within [MaxLag], is counted.
+type Offered struct {
+	At Time
+	// Checks are an entry point's, and Messages those that a chain's users asked to consume.
+	Checks, Messages int
+}
