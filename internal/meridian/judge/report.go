@@ -1,0 +1,220 @@
+package judge
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// Promise names one of the contract's promises.
+type Promise string
+
+// The promises.
+const (
+	Support     Promise = "support"
+	Order       Promise = "order"
+	Cascade     Promise = "cascade"
+	Containment Promise = "containment"
+	Verdict     Promise = "verdict"
+	Halt        Promise = "halt"
+	Durability  Promise = "durability"
+	Recovery    Promise = "recovery"
+)
+
+// Promises lists the promises in the contract's order.
+var Promises = [...]Promise{Support, Order, Cascade, Containment, Verdict, Halt, Durability, Recovery}
+
+// Report is report.json. Fields that end in S are seconds from the run's start.
+type Report struct {
+	Name      string    `json:"name"`
+	Seed      int64     `json:"seed"`
+	Start     time.Time `json:"start"`
+	DurationS float64   `json:"duration_s"`
+	// EndS is the end of the recovery period.
+	EndS         float64 `json:"end_s"`
+	ClockErrorMs float64 `json:"clock_error_ms"`
+
+	ValidRun       bool     `json:"valid_run"`
+	InvalidBecause []string `json:"invalid_because"`
+	// ChecksOffered and MessagesOffered are shares of the stated load.
+	ChecksOffered   float64 `json:"checks_offered"`
+	MessagesOffered float64 `json:"messages_offered"`
+
+	Promises map[Promise]Tally `json:"promises"`
+	// Violations has the earliest few of each rule. Promises counts them all.
+	Violations []Violation `json:"violations"`
+
+	CascadeMs        CascadeTimes `json:"cascade_ms"`
+	CascadeHealthyMs CascadeTimes `json:"cascade_healthy_ms"`
+	CheckMs          Latency      `json:"check_ms"`
+	// CheckMsApart has the checks that were due in a "halt", a "burst" or a "slow_link".
+	CheckMsApart      map[string]Latency `json:"check_ms_apart"`
+	ChecksLeftOut     map[string]int64   `json:"checks_left_out"`
+	LongestGapMs      float64            `json:"longest_gap_ms"`
+	FreshnessMs       Latency            `json:"freshness_ms"`
+	ChecksPerSecond   float64            `json:"checks_per_second"`
+	MessagesPerSecond float64            `json:"messages_per_second"`
+	// Answers counts attempts by outcome: "valid", "invalid/expired", "failed"...
+	Answers map[string]int64 `json:"answers"`
+
+	BlocksUndone        int `json:"blocks_undone"`
+	BlocksUndoneLeast   int `json:"blocks_undone_least"`
+	BlocksBuiltOnDoomed int `json:"blocks_built_on_doomed"`
+
+	ValidatorCores    float64 `json:"validator_cores"`
+	ValidatorMemoryMB float64 `json:"validator_memory_mb"`
+	// SimulatorCores sums the mean CPU of all other sampled processes.
+	SimulatorCores float64 `json:"simulator_cores"`
+
+	Cascades []CascadeReport `json:"cascades"`
+	Events   []EventReport   `json:"events"`
+	Timeline Timeline        `json:"timeline"`
+}
+
+// Tally says how often a promise, or one rule of it, was put to the test. One
+// that nothing examined has not been shown to be kept.
+type Tally struct {
+	Examined   int64            `json:"examined"`
+	Violations int64            `json:"violations"`
+	Rules      map[string]Tally `json:"rules,omitempty"`
+}
+
+// Violation is a broken promise.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Rule    string  `json:"rule"`
+	AtS     float64 `json:"at_s"`
+	Answer  string  `json:"answer"`
+	Truth   string  `json:"truth"`
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s/%s at %.6f s: %s; but %s", v.Promise, v.Rule, v.AtS, v.Answer, v.Truth)
+}
+
+// CascadeTimes summarizes cascades, in milliseconds.
+type CascadeTimes struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	Max   float64 `json:"max"`
+}
+
+// Latency summarizes delays, in milliseconds. Quantiles are rounded up, by at most 1%.
+type Latency struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+}
+
+// CascadeReport is one cause, and all that fell with it.
+type CascadeReport struct {
+	AtS   float64   `json:"at_s"`
+	Cause api.Cause `json:"cause"`
+	Chain int       `json:"chain"`
+	// Block is the number of the first block that fell on Chain.
+	Block uint64 `json:"block"`
+	// Ms is the longest of the next three: until anyone had the first notice, until
+	// the last dependent chain had its own, and until the last stale valid was sent.
+	Ms           float64 `json:"ms"`
+	NoticeMs     float64 `json:"notice_ms"`
+	ToldMs       float64 `json:"told_ms"`
+	StaleValidMs float64 `json:"stale_valid_ms"`
+	// Healthy says that no fault was in force.
+	Healthy bool `json:"healthy"`
+	// Chains lists the dependent chains, and Blocks counts all blocks that fell.
+	Chains  []int    `json:"chains"`
+	Blocks  int      `json:"blocks"`
+	Notices []uint64 `json:"notices"`
+}
+
+// EventReport is one of the workload's events, as it happened.
+type EventReport struct {
+	Do     string  `json:"do"`
+	Label  string  `json:"label"`
+	StartS float64 `json:"start_s"`
+	EndS   float64 `json:"end_s"`
+	// Fault says that it broke a process or the network.
+	Fault      bool   `json:"fault"`
+	Depth      int    `json:"depth,omitempty"`
+	TookEffect bool   `json:"took_effect"`
+	Detail     string `json:"detail,omitempty"`
+}
+
+// Timeline has the series that report.html draws.
+type Timeline struct {
+	// Levels has, for each chain, a point wherever a reported head changed.
+	Levels [][]LevelPoint `json:"levels"`
+	// Checks has a point for each second of the workload.
+	Checks []CheckPoint `json:"checks"`
+}
+
+// LevelPoint is a chain's heads from AtS on.
+type LevelPoint struct {
+	AtS float64 `json:"at_s"`
+	// Heads are block numbers, in the order of [api.Levels].
+	Heads [4]uint64 `json:"heads"`
+}
+
+// CheckPoint describes the checks that were due in the second from AtS. The
+// latencies include those that check_ms reports apart.
+type CheckPoint struct {
+	AtS      float64 `json:"at_s"`
+	Due      int64   `json:"due"`
+	Answered int64   `json:"answered"`
+	P50      float64 `json:"p50"`
+	P99      float64 `json:"p99"`
+	Max      float64 `json:"max"`
+}
+
+// Passed reports whether the run was valid and broke no promise.
+func (r *Report) Passed() bool { return r.ValidRun && len(r.Violations) == 0 }
+
+// WriteJSON writes the report to a file.
+func (r *Report) WriteJSON(path string) error {
+	text, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// Summary writes the report's main points for a person.
+func (r *Report) Summary(w io.Writer) {
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(w, "%-14s%s\n", name, fmt.Sprintf(format, args...))
+	}
+	for _, promise := range Promises {
+		switch t := r.Promises[promise]; {
+		case t.Violations > 0:
+			line(string(promise), "BROKEN %d times in %d", t.Violations, t.Examined)
+		case t.Examined == 0:
+			line(string(promise), "not examined")
+		default:
+			line(string(promise), "kept %d times", t.Examined)
+		}
+	}
+	line("cascades", "%d: p50 %.1f ms, max %.1f ms; %d healthy: max %.1f ms",
+		r.CascadeMs.Count, r.CascadeMs.P50, r.CascadeMs.Max, r.CascadeHealthyMs.Count, r.CascadeHealthyMs.Max)
+	line("checks", "%.0f/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms, max %.1f ms; longest gap %.0f ms",
+		r.ChecksPerSecond, r.CheckMs.P50, r.CheckMs.P99, r.CheckMs.P999, r.CheckMs.Max, r.LongestGapMs)
+	line("messages", "%.0f/s: freshness p50 %.0f ms, p99 %.0f ms", r.MessagesPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
+	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
+	line("validator", "%.2f cores, %.0f MB (simulator %.1f cores)", r.ValidatorCores, r.ValidatorMemoryMB, r.SimulatorCores)
+	for _, v := range r.Violations {
+		line("violation", "%s", v)
+	}
+	for _, why := range r.InvalidBecause {
+		line("invalid run", "%s", why)
+	}
+	if r.Passed() {
+		line("result", "a valid run with no violation")
+	} else {
+		line("result", "FAILED")
+	}
+}
