@@ -1,0 +1,72 @@
+// The list of notices, and the cascade that is chosen: a notice's, or an imagined one.
+
+import { h, byID, draw, table, cells, levels, decimal, height, count, clock, sum, noticeHref, blockLink, chainBlockLink } from "./view.js";
+import { picture, connect, blocksLost } from "./picture.js";
+
+export const causes = {
+  "rollback": "Rollback",
+  "invalid-message": "Invalid message",
+  "cycle": "Circular support",
+  "settlement-conflict": "Conflict with settlement",
+  "settlement-reorg": "Settlement reorganized",
+};
+
+export function damage(falls) {
+  const fallen = falls.filter((fall) => fall.firstReplaced);
+  if (fallen.length === 0) return `no block; a level falls on ${count(falls.length, "chain")}`;
+  return `${count(sum(fallen, blocksLost), "block")} on ${count(fallen.length, "chain")}, with ${count(sum(fallen, (fall) => Number(fall.messagesLost)), "consumed message")}`;
+}
+
+const shownNotice = ({ notices, chosenNotice }) => notices.find((notice) => Number(notice.number) === chosenNotice) ?? notices.at(-1);
+
+export function drawNotices(state) {
+  const { notices } = state;
+  const shown = shownNotice(state);
+  draw(byID("notices"), [notices.length, notices.at(-1)?.number, shown?.number], () => notices.length === 0 ? h("span.soft", "None so far.") :
+    table(["No.", "Cause", "Chain", "Reached", "Blocks"], notices.toReversed().map((notice) => {
+      const link = (text) => h("a", { href: noticeHref(notice.number) }, text);
+      const falls = notice.chains ?? [];
+      return h(`tr.${notice === shown ? "chosen" : ""}`, cells(
+        link(Number(notice.number)), link(causes[notice.cause] ?? notice.cause), decimal(notice.fault.chainID), falls.length, sum(falls, blocksLost)));
+    })));
+}
+
+export function drawCascade(state) {
+  const { status, chosenBlock, inspection } = state;
+  const imagined = chosenBlock?.showExposure && inspection?.exposure;
+  const notice = shownNotice(state);
+  if (imagined) {
+    const { chainID, block } = inspection.report;
+    const cascade = { cause: "Imagined rollback", fault: { chainID, block }, falls: inspection.exposure.chains ?? [] };
+    show(cascade, [h("span.tag.warn", "what if"), ` Nothing has fallen. A rollback would undo ${damage(cascade.falls)}. `, followLink()]);
+  } else if (notice) {
+    const owing = status.chains.filter((chain) => chain.rebuild).map((chain) => chain.chainID);
+    const cascade = { cause: causes[notice.cause] ?? notice.cause, fault: notice.fault, falls: notice.chains ?? [], owing, number: notice.number };
+    show(cascade, [h("b", `Notice ${Number(notice.number)}`), notice.seenAt && `, seen at ${clock(notice.seenAt)},`,
+      ` undid ${damage(cascade.falls)}. `, state.chosenNotice && followLink()]);
+  } else {
+    draw(byID("cascade-title"), null, () => []);
+    draw(byID("cascade"), null, () => h("span.soft", "Nothing has fallen. The next cascade will be drawn here as it happens."));
+  }
+}
+
+const followLink = () => h("a", { href: "#notice/newest" }, "Follow the newest notice");
+
+function show(cascade, title) {
+  const box = byID("cascade");
+  const open = box.querySelector("details")?.open;
+  draw(byID("cascade-title"), [cascade, title.map(Boolean)], () => title);
+  draw(box, cascade, () => [h("div.scroller", picture(cascade)), h("details", open ? { open } : {}, h("summary", "As a table, with each level's fall"), fallsTable(cascade.falls))]);
+  connect(box.querySelector(".picture"));
+}
+
+function fallsTable(falls) {
+  const change = (before, after) => (before && after && height(before) !== height(after) ? `${height(before)} → ${height(after)}` : "–");
+  return table(["Chain", "Replaced", "Rebuild on", "Consumed from", "Messages", ...levels.slice(1)], falls.map((fall) => h("tr", cells(
+    decimal(fall.chainID),
+    fall.firstReplaced ? [blockLink(fall.chainID, fall.firstReplaced), " to ", blockLink(fall.chainID, fall.lastReplaced)] : "–",
+    fall.rebuildOn ? blockLink(fall.chainID, fall.rebuildOn) : "–",
+    fall.via ? chainBlockLink(fall.via) : "–",
+    Number(fall.messagesLost),
+    ...levels.slice(1).map((level) => change(fall.old[level], fall.new[level]))))));
+}

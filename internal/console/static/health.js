@@ -1,0 +1,76 @@
+// What is wrong with the whole: the banners, the summary, the validators and the halts.
+
+import { h, byID, draw, table, cells, decimal, height, clock } from "./view.js";
+
+const scope = (halt) => (halt.chainID ? `chain ${decimal(halt.chainID)}` : "all chains");
+const act = ({ by, at, reason }) => `${clock(at)}${by ? ` by ${by}` : ""}${reason ? `: ${reason}` : ""}`;
+
+export function drawBanners({ status, trouble, heardAt, node }) {
+  const halts = status?.halts ?? [];
+  const alarm = trouble ? "CUT OFF · " : halts.length ? "HALTED · " : "";
+  document.title = `${alarm}Belay ${node?.name ?? ""}`;
+  document.body.classList.toggle("stale", Boolean(trouble));
+  draw(byID("banners"), [halts, trouble], () => [trouble && cutOffBanner(trouble, heardAt), halts.map(haltBanner)]);
+}
+
+function cutOffBanner({ reached, message }, heardAt) {
+  return h("div.banner.cut-off", h("strong", "⚠ CUT OFF"), h("span",
+    h("b", reached ? "This validator cannot vouch for anything, and answers retry. " : "This page cannot reach its validator. "),
+    `(${message})`, h("br"),
+    heardAt && `What is shown below dates from ${clock(heardAt)}, and may be wrong. `,
+    "Open another validator's console."));
+}
+
+function haltBanner(halt) {
+  const covered = halt.chainID ? `from or to ${scope(halt)}` : "on any chain";
+  return h("div.banner.halted", h("strong", "■ HALTED"), h("span",
+    h("b", `No message ${covered} is valid. `), `Halt ${Number(halt.number)} began at ${act(halt)}`, h("br"),
+    "Chains are still followed, and notices still sent. To lift it: ", h("code", `belay resume ${Number(halt.number)}`)));
+}
+
+export function drawSummary({ status, node }) {
+  const { chains, settlement } = status;
+  const silent = chains.filter((chain) => chain.silent).length;
+  const owed = chains.filter((chain) => chain.rebuild).length;
+  const members = node?.members ?? [];
+  const alive = members.filter((member) => member.alive).length;
+  const head = (block) => (block ? height(block) : "?");
+  const tiles = [
+    ["Chains", chains.length],
+    ["Silent", silent, silent > 0],
+    ["Rebuilds owed", owed, owed > 0],
+    ["Latest notice", Number(status.notice) || "none"],
+    ["Settlement head / finalized", `${head(settlement.head)} / ${head(settlement.finalized)}${settlement.silent ? " silent" : ""}`, settlement.silent],
+    ["Validators up", `${alive} of ${members.length}`, alive < members.length],
+  ];
+  draw(byID("summary"), tiles, () => tiles.map(([name, value, bad]) =>
+    h(`div.vouched.${bad ? "bad" : ""}`, h("dt", name), h("dd", bad ? "⚠ " : "", value))));
+}
+
+export function drawMembers({ node, trouble }) {
+  if (!node) return;
+  byID("identity").textContent = [node.name, node.cluster, node.version].filter(Boolean).join(" · ");
+  const members = node.members ?? [];
+  const newest = Math.max(...members.map((member) => Number(member.applied)));
+  const health = (member) => {
+    if (trouble && !trouble.reached) return "? unknown";
+    return member.alive ? h("span.good", "✓ up") : h("span.tag.bad", "✕ down");
+  };
+  draw(byID("members"), [node, trouble], () => [
+    node.problem && h("p.bad", `⚠ ${node.problem}`),
+    table(["Name", "Role", "Health", "Records behind"], members.map((member) => h("tr", cells(
+      member.name === node.name ? h("b", { title: "the validator that serves this page" }, member.name) : member.name,
+      member.name === node.leader ? "leader" : member.voter ? "voter" : "reader",
+      health(member),
+      member.alive ? newest - Number(member.applied) : "–")))),
+  ]);
+}
+
+export function drawHalts({ halts }) {
+  const newestFirst = halts.toSorted((a, b) => b.number - a.number);
+  draw(byID("halts"), halts, () => halts.length === 0 ? h("span.soft", "None so far.") :
+    table(["No.", "Covers", "History"], newestFirst.map((halt) => h("tr", cells(Number(halt.number), scope(halt), [
+      `Halted ${act(halt)}`, h("br"),
+      halt.resumed ? h("span.soft", `Resumed ${act(halt.resumed)}`) : h("span.tag.bad", "■ in force"),
+    ])))));
+}

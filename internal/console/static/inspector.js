@@ -1,0 +1,69 @@
+// One chosen block: where it stands, why, and what its rollback would undo.
+
+import { call, hex } from "./rpc.js";
+import { h, byID, draw, decimal, height, blockHref, exposureHref, chainBlockLink } from "./view.js";
+import { causes, damage } from "./cascade.js";
+
+const hashLength = 66;
+
+const needs = {
+  receipts: "has yet to have its receipts read",
+  source: "has not been seen yet",
+  posting: "is not yet posted on settlement",
+  finality: "is posted in a settlement block that is not yet finalized",
+};
+
+export async function inspect({ chainID, block }) {
+  try {
+    const report = await call("belay_block", hex(chainID), block.length === hashLength ? block : hex(block));
+    if (report.status !== "live" || report.level === "finalized") return { report };
+    const exposure = await call("belay_exposure", report.chainID, report.block.number).catch(() => null);
+    return { report, exposure };
+  } catch (error) {
+    return { problem: error.message };
+  }
+}
+
+export function drawBlock({ inspection }) {
+  draw(byID("block"), inspection, () => {
+    if (!inspection) return h("p.soft", "Choose any block, to see why it stands where it does and what its rollback would undo.");
+    const { report, exposure, problem } = inspection;
+    if (problem) return h("p.bad", `⚠ ${problem}`);
+    if (report.status === "unknown") return h("p", "This validator knows no such block. It may be yet to come, or long finalized and pruned.");
+    return [
+      h("p", h("b", `Chain ${decimal(report.chainID)}, block ${height(report.block)}`), h("br"), h("code.soft", report.block.hash)),
+      report.status === "live" ? live(report, exposure) : fallen(report),
+    ];
+  });
+}
+
+function live({ chainID, block, level, settlement, waiting }, exposure) {
+  return [
+    h("div.standing", h(`i.block.${level}`), level),
+    settlement && h("p", `It rests on settlement block ${height(settlement)}.`),
+    waiting && [h("h3", "Why it is no higher"), wait(waiting, chainID, block)],
+    exposure && [h("h3", "Its rollback would undo"), `${damage(exposure.chains ?? [])}. `,
+      h("a", { href: exposureHref(chainID, height(block)) }, "Draw it")],
+  ];
+}
+
+function wait(waiting, chainID, block) {
+  const need = needs[waiting.for] ?? `needs ${waiting.for}`;
+  if (waiting.chainID === chainID && height(waiting) === height(block)) return `It ${need}.`;
+  return ["It waits for ", h("a", { href: blockHref(waiting.chainID, height(waiting)) },
+    `chain ${decimal(waiting.chainID)}, block ${height(waiting)}`), `, which ${need}.`];
+}
+
+function fallen({ status, cause, path, detail }) {
+  const step = (block, i) => {
+    if (i === 0) return chainBlockLink(block);
+    return [block.chainID === path[i - 1].chainID ? "rests on " : "consumed from ", chainBlockLink(block)];
+  };
+  return [
+    h("div.standing.bad", h("i.block.fallen"), status === "invalid" ? "invalid" : "rolled back"),
+    status !== "invalid" && h("p", "Its chain has left this block. Whatever consumed from it is invalid."),
+    detail && h("p", detail),
+    path && [h("h3", "Why, back to the first cause"), h("ol.path", path.map((block, i) =>
+      h("li", step(block, i), i === path.length - 1 && [" ", h("span.tag.bad", causes[cause] ?? cause)])))],
+  ];
+}

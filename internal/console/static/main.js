@@ -1,0 +1,95 @@
+// Polls the validator, keeps what it said, and draws the panels from that.
+
+import { call, hex, Refusal } from "./rpc.js";
+import { byID } from "./view.js";
+import { drawBanners, drawSummary, drawMembers, drawHalts } from "./health.js";
+import { drawLanes } from "./lanes.js";
+import { drawCascade, drawNotices } from "./cascade.js";
+import { drawBlock, inspect } from "./inspector.js";
+
+const pollMs = 500;
+const noticesKept = 64;
+
+const state = {
+  node: null,
+  status: null,
+  heardAt: null, // when status was last vouched for
+  trouble: null, // why it is not now
+  halts: [],
+  notices: [], // oldest first; those that came while the page was open have seenAt
+  noticeCursor: null,
+  chosenNotice: null, // null follows the newest
+  chosenBlock: null, // {chainID, block, showExposure}
+  inspection: null,
+};
+
+async function pollStatus() {
+  try {
+    state.status = await call("belay_status");
+    state.heardAt = Date.now();
+    state.trouble = null;
+  } catch (error) {
+    state.trouble = { reached: error instanceof Refusal, message: error.message };
+  }
+}
+
+async function pollNotices() {
+  const latest = Number(state.status.notice);
+  if (state.noticeCursor === latest) return;
+  const seenAt = state.noticeCursor === null ? undefined : Date.now();
+  const after = Math.max(state.noticeCursor ?? 0, latest - noticesKept);
+  const notices = (await call("belay_notices", hex(after))) ?? [];
+  state.notices = [...state.notices, ...notices.map((notice) => ({ ...notice, seenAt }))].slice(-noticesKept);
+  state.noticeCursor = after + notices.length;
+}
+
+async function pollBlock() {
+  const chosen = state.chosenBlock;
+  if (!chosen) return;
+  const inspection = await inspect(chosen);
+  if (chosen === state.chosenBlock) state.inspection = inspection;
+}
+
+const pollNode = async () => (state.node = await call("belay_node"));
+const pollHalts = async () => (state.halts = (await call("belay_halts")) ?? []);
+
+// A call that fails leaves its panel as it was; the banner says that it is old.
+async function poll() {
+  setTimeout(drawAll, pollMs); // so that a slow side call cannot delay a banner
+  await Promise.allSettled([pollStatus(), pollNode()]);
+  if (!state.trouble) await Promise.allSettled([pollNotices(), pollBlock(), pollHalts()]);
+  setTimeout(poll, pollMs);
+  drawAll();
+}
+
+function drawAll() {
+  drawBanners(state);
+  drawMembers(state);
+  if (!state.status) return;
+  for (const panel of [drawSummary, drawLanes, drawCascade, drawNotices, drawBlock, drawHalts]) panel(state);
+}
+
+async function choose() {
+  const [kind, ...rest] = location.hash.slice(1).split("/");
+  if (kind === "notice") {
+    state.chosenNotice = Number(rest[0]) || null;
+    if (state.chosenBlock) state.chosenBlock.showExposure = false;
+  } else if (kind === "block" || kind === "exposure") {
+    state.chosenBlock = { chainID: rest[0], block: rest[1], showExposure: kind === "exposure" };
+    await pollBlock();
+  }
+  drawAll();
+  if (kind) byID(kind === "block" ? "inspector" : "cascades").scrollIntoView({ block: "nearest" });
+}
+
+byID("find").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const { chain, block } = event.target.elements;
+  location.hash = `block/${chain.value}/${block.value}`;
+});
+byID("filter").addEventListener("input", drawAll);
+byID("troubled").addEventListener("input", drawAll);
+addEventListener("resize", drawAll);
+addEventListener("hashchange", choose);
+choose();
+poll();

@@ -1,0 +1,98 @@
+// A cascade as a picture: its cause, then one column for each hop that it took.
+// The chains that one chain pulled down form a family, with one line to it, so
+// that a source with a hundred consumers is not a hundred lines.
+
+import { h, decimal, height, count, blockHref, blockLink, chainBlockLink } from "./view.js";
+
+const chipsAbove = 16; // chains
+const crossesShown = 6;
+
+export const blocksLost = (fall) => (fall.firstReplaced ? height(fall.lastReplaced) - height(fall.firstReplaced) + 1 : 0);
+
+export function picture({ cause, fault, falls, owing }) {
+  const node = falls.length > chipsAbove ? chip : card;
+  return h("div.picture",
+    document.createElementNS("http://www.w3.org/2000/svg", "svg"),
+    h("div.hop", h("h3", "Cause"), h("div.cause", { "data-node": "cause" }, h("b", cause), chainBlockLink(fault))),
+    hops(falls, fault).map((families, hop) => {
+      const crowded = [...families.values()].some((family) => family.length > 3);
+      return h(`div.hop.${crowded ? "wide" : ""}`, h("h3", hop === 0 ? "Fell first" : `${count(hop, "hop")} away`),
+        [...families].map(([parent, family]) => h("div.family", { "data-parent": parent },
+          parent !== "cause" && h("span.soft", `consumed from ${decimal(parent)}`),
+          family.map((fall) => node(fall, owing)))));
+    }));
+}
+
+// hops sorts falls by their distance from the cause, and each hop into families.
+// A cascade can come back to where it began, so what Via never reaches from the
+// cause starts at the cause.
+function hops(falls, fault) {
+  const left = new Set(falls);
+  const chains = new Set(falls.map((fall) => fall.chainID));
+  const parents = new Map();
+  const place = (fall, hop, parent) => {
+    left.delete(fall);
+    parents.set(fall, { hop, parent });
+  };
+  const spread = (roots) => {
+    roots.forEach((fall) => place(fall, 0, "cause"));
+    for (const [source, { hop }] of parents) {
+      for (const fall of left) if (fall.via?.chainID === source.chainID) place(fall, hop + 1, source.chainID);
+    }
+  };
+  spread(falls.filter((fall) => fall.chainID === fault.chainID || !chains.has(fall.via?.chainID)));
+  for (const fall of left) spread([fall]);
+  const columns = Map.groupBy(parents.keys(), (fall) => parents.get(fall).hop);
+  return [...columns.values()].map((column) => Map.groupBy(column, (fall) => parents.get(fall).parent));
+}
+
+function card(fall, owing) {
+  const { chainID, firstReplaced, lastReplaced, rebuildOn } = fall;
+  const name = h("b", `Chain ${decimal(chainID)}`);
+  if (!rebuildOn) return h("div.fall", { "data-node": chainID }, h("div", name), levelFall(fall));
+  const progress = owing?.includes(chainID) ? h("span.tag.bad", "↺ owed") : h("span.good", "✓ rebuilt");
+  const lost = blocksLost(fall);
+  return h("div.fall", { "data-node": chainID, title: `${count(Number(fall.messagesLost), "consumed message")} lost` },
+    h("div", name, owing && progress),
+    firstReplaced && h("div",
+      h("span.run", Array.from({ length: Math.min(lost, crossesShown) }, () => h("i.block.fallen")), lost > crossesShown && `+${lost - crossesShown}`),
+      h("span", blockLink(chainID, firstReplaced), lost > 1 && ["–", blockLink(chainID, lastReplaced)])),
+    h("div", h("span.soft", "rebuild on"), blockLink(chainID, rebuildOn)));
+}
+
+function chip(fall, owing) {
+  const { chainID, firstReplaced, rebuildOn } = fall;
+  const name = h("b", decimal(chainID));
+  if (!firstReplaced) return h("span.fall.chip", { "data-node": chainID, title: levelFall(fall) }, name, " ↓");
+  const owed = owing?.includes(chainID);
+  return h("a.fall.chip", {
+    "data-node": chainID, href: blockHref(chainID, firstReplaced.hash),
+    title: `${count(blocksLost(fall), "block")} lost; rebuild on ${height(rebuildOn)}${owed ? ", still owed" : ""}`,
+  }, name, h("span.bad", ` ✕${blocksLost(fall)} `), h(owed ? "span.tag.bad" : "span.soft", `${owed ? "↺ " : "on "}${height(rebuildOn)}`));
+}
+
+function levelFall({ old, new: now }) {
+  const [before, after] = [old["cross-safe"], now["cross-safe"]];
+  return before && after ? `cross-safe ${height(before)} → ${height(after)}` : "a level fell";
+}
+
+// connect draws a line from each family to what pulled it down. It needs the
+// picture to be laid out. A line from a crowd starts at the crowd's edge.
+export function connect(picture) {
+  const origin = picture.getBoundingClientRect();
+  const svg = picture.querySelector("svg");
+  const lines = [...picture.querySelectorAll("[data-parent]")].map((family) => {
+    const source = picture.querySelector(`[data-node="${family.dataset.parent}"]`);
+    const from = source.getBoundingClientRect();
+    const to = family.getBoundingClientRect();
+    const x1 = (source.closest(".family") ?? source).getBoundingClientRect().right - origin.left;
+    const y1 = from.top + from.height / 2 - origin.top;
+    const x2 = to.left - origin.left;
+    const y2 = Math.min(Math.max(y1, to.top - origin.top + 14), to.bottom - origin.top - 14);
+    const bend = (x1 + x2) / 2;
+    return `M${x1} ${y1}C${bend} ${y1} ${bend} ${y2} ${x2} ${y2}m-6 -4l6 4l-6 4`;
+  });
+  const path = document.createElementNS(svg.namespaceURI, "path");
+  path.setAttribute("d", lines.join(""));
+  svg.replaceChildren(path);
+}

@@ -1,0 +1,47 @@
+// Building blocks of every panel. Text only ever enters the page as text nodes.
+
+// h("a.block.fallen", {href}, ...children) makes an element. The attributes may
+// be left out, and so are children that are null, undefined or false.
+export function h(spec, ...children) {
+  const [tag, ...classes] = spec.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes.filter(Boolean));
+  if (children[0]?.constructor === Object) {
+    for (const [name, value] of Object.entries(children.shift())) element.setAttribute(name, value);
+  }
+  element.append(...present(children));
+  return element;
+}
+
+const present = (children) => [children].flat(Infinity).filter((child) => child != null && child !== false);
+
+export const byID = (id) => document.getElementById(id);
+
+const drawn = new WeakMap();
+
+// draw fills an element with build(), unless it last drew the same facts there.
+// Leaving it alone keeps the operator's selection, focus and tooltip.
+export function draw(element, facts, build) {
+  const key = JSON.stringify(facts);
+  if (drawn.get(element) === key) return;
+  drawn.set(element, key);
+  element.replaceChildren(...present(build()));
+}
+
+export const table = (titles, rows) => h("table", h("tr", titles.map((title) => h("th", title))), rows);
+export const cells = (...values) => values.map((value) => h("td", value));
+
+export const levels = ["finalized", "cross-safe", "cross-unsafe", "local-unsafe"];
+export const decimal = (quantity) => BigInt(quantity).toString();
+export const height = (block) => Number(block.number);
+export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
+export const clock = (time) => new Date(time).toISOString().slice(11, 19) + " UTC";
+export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+
+// What is chosen lives in the address, so that a link shows a colleague the same.
+export const blockHref = (chainID, numberOrHash) => `#block/${decimal(chainID)}/${numberOrHash}`;
+export const exposureHref = (chainID, number) => `#exposure/${decimal(chainID)}/${number}`;
+export const noticeHref = (number) => `#notice/${Number(number)}`;
+
+export const blockLink = (chainID, block, text = height(block)) => h("a", { href: blockHref(chainID, block.hash) }, text);
+export const chainBlockLink = ({ chainID, block }) => blockLink(chainID, block, `chain ${decimal(chainID)}, block ${height(block)}`);
