@@ -1,0 +1,131 @@
+package traffic
+
+import (
+	"encoding/binary"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// MinLogs is the fewest plain logs that a block has.
+const MinLogs = 2
+
+// Block describes the plain logs of a block. They come first, and what the block consumes
+// follows them, so no plain log depends on a message of its own block:
+//
+//	0                                    Logs
+//	| messages and other logs, mixed ... | ExecutingMessage ... |
+//
+// That is why same-timestamp messages never form a cycle by accident.
+type Block struct {
+	Chain     int    `json:"chain"`
+	Number    uint64 `json:"number"`
+	Timestamp uint64 `json:"timestamp"`
+	// Messages counts those of the Logs that others may consume.
+	Messages int `json:"messages"`
+	Logs     int `json:"logs"`
+	// Layers give the logs' content: this block's own, then those of blocks that it re-emits.
+	Layers []Layer `json:"layers"`
+	// Leads is set if an ExecutingMessage takes the place of log 0, to stage circular support.
+	Leads bool `json:"leads,omitempty"`
+}
+
+// Layer is one block's source of content.
+type Layer struct {
+	Seed uint64 `json:"seed"`
+	// Reemit is the share of logs taken from the next layer instead.
+	Reemit float64 `json:"reemit,omitempty"`
+}
+
+// Log names a plain log. Its address, topics and data all follow from Content, so the same
+// position with any other Content is a forgery.
+type Log struct {
+	Chain   int
+	Number  uint64
+	Index   uint32
+	Content uint64
+}
+
+// Log returns the plain log at an index.
+func (b *Block) Log(index int) Log {
+	var content uint64
+	for _, layer := range b.Layers {
+		if content = mix(layer.Seed, uint64(index)); fraction(mix(content, 0)) >= layer.Reemit {
+			break
+		}
+	}
+	return Log{Chain: b.Chain, Number: b.Number, Index: uint32(index), Content: content}
+}
+
+// Message returns the log of message k, for k from 0 to Messages-1. Messages are spread
+// evenly among the other logs.
+func (b *Block) Message(k int) Log {
+	index := (k+1)*b.Logs/b.Messages - 1
+	if b.Leads {
+		index = max(index, 1)
+	}
+	return b.Log(index)
+}
+
+// The shape of a plain log: an event, its sender and its recipient, and five words of data.
+const (
+	Topics    = 3
+	DataBytes = 160
+	// Contracts counts the addresses that emit plain logs, and Events their first topics.
+	Contracts = 64
+	Events    = 4
+)
+
+// Payload is a plain log's topics, then its data.
+type Payload [Topics*common.HashLength + DataBytes]byte
+
+// Expand writes out the log with the given content, and returns the address that emits it.
+func (p *Plan) Expand(content uint64, payload *Payload) common.Address {
+	var origin common.Address
+	fill(origin[:], mix(content%Contracts, 1))
+	fill(payload[:32], mix(content%Events, 2))
+	p.user(payload[32:64], mix(content, 3))
+	p.user(payload[64:96], mix(content, 4))
+	fill(payload[96:], content)
+	return origin
+}
+
+// user writes a topic that holds the address of a user, drawn unevenly.
+func (p *Plan) user(topic []byte, draw uint64) {
+	const padding = common.HashLength - common.AddressLength
+	clear(topic[:padding])
+	fill(topic[padding:], mix(uint64(p.users.Rank(fraction(draw))), 5))
+}
+
+// Message returns the message that names a log.
+func (p *Plan) Message(log Log) message.Message {
+	var payload Payload
+	pace := &p.Chains[log.Chain]
+	at := message.Position{ChainID: pace.ID, BlockNumber: log.Number, Timestamp: pace.Timestamp(log.Number), LogIndex: log.Index}
+	origin := p.Expand(log.Content, &payload)
+	return message.Message{
+		Identifier:  message.Identifier{Origin: origin, Position: at},
+		PayloadHash: message.PayloadHash(nil, payload[:]),
+	}
+}
+
+// fill writes bytes that look random, and follow from the seed.
+func fill(out []byte, seed uint64) {
+	var word [8]byte
+	for i := uint64(0); len(out) > 0; i++ {
+		binary.BigEndian.PutUint64(word[:], mix(seed, 16+i))
+		out = out[copy(out, word[:]):]
+	}
+}
+
+// mix returns element i of the SplitMix64 sequence that starts from seed.
+func mix(seed, i uint64) uint64 {
+	z := seed + (i+1)*0x9e3779b97f4a7c15
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return z ^ z>>31
+}
+
+// fraction maps 64 random bits to [0, 1).
+func fraction(bits uint64) float64 { return float64(bits>>11) / (1 << 53) }

@@ -1,0 +1,61 @@
+package traffic
+
+import (
+	"math"
+	"slices"
+)
+
+// Shares returns the exact Zipf shares of n ranks, which add up to 1.
+func Shares(n int, skew float64) []float64 {
+	shares, sum := make([]float64, n), 0.0
+	for i := range shares {
+		shares[i] = math.Pow(float64(i+1), -skew)
+		sum += shares[i]
+	}
+	for i := range shares {
+		shares[i] /= sum
+	}
+	return shares
+}
+
+// Zipf draws among very many ranks without a table, by inverting the continuous power law.
+// Unlike math/rand's, it takes any exponent from 0 up, and a draw is a pure function.
+type Zipf struct {
+	ranks int
+	// power is 1 - skew, and area is the area under the density, unnormalized.
+	power, area float64
+}
+
+// NewZipf returns a distribution over the ranks 0 to n-1, of which 0 is the likeliest.
+func NewZipf(n int, skew float64) Zipf {
+	z := Zipf{ranks: n, power: 1 - skew}
+	if z.power == 0 {
+		z.power = 1e-9 // The formula has this limit at 0, but no value.
+	}
+	z.area = math.Expm1(z.power * math.Log(float64(n+1)))
+	return z
+}
+
+// Rank maps a uniform draw from [0, 1) to a rank.
+func (z Zipf) Rank(draw float64) int {
+	return max(0, min(z.ranks-1, int(math.Expm1(math.Log1p(draw*z.area)/z.power))))
+}
+
+// Weighted draws among a few choices, each in proportion to its weight.
+type Weighted struct{ sums []float64 }
+
+// NewWeighted takes at least one weight, not all zero. They need not add up to 1.
+func NewWeighted(weights ...float64) Weighted {
+	sums := slices.Clone(weights)
+	for i := 1; i < len(sums); i++ {
+		sums[i] += sums[i-1]
+	}
+	return Weighted{sums}
+}
+
+// Pick maps a uniform draw from [0, 1) to the index of a weight.
+func (w Weighted) Pick(draw float64) int {
+	last := len(w.sums) - 1
+	i, _ := slices.BinarySearch(w.sums[:last], math.Nextafter(draw*w.sums[last], math.Inf(1)))
+	return i
+}
