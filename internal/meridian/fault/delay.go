@@ -1,0 +1,106 @@
+package fault
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	delayDevice = "delay"
+	delayTable  = 100
+	// lanePackets bounds the packets in flight at one delay. More are dropped, as a router would.
+	lanePackets = 1 << 16
+)
+
+// delayLine holds packets in user space, since not every kernel has netem. The router sends
+// it packets through a TUN device, and it writes them back there when their time has come.
+type delayLine struct {
+	tun  *os.File
+	base time.Duration
+
+	mu    sync.Mutex
+	extra map[netip.Addr]time.Duration
+}
+
+type packet struct {
+	due  time.Time
+	data []byte
+}
+
+func newDelayLine(base time.Duration) (*delayLine, error) {
+	tun := &netlink.Tuntap{
+		LinkAttrs: netlink.NewLinkAttrs(),
+		Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true,
+	}
+	tun.Name = delayDevice
+	if err := netlink.LinkAdd(tun); err != nil {
+		return nil, err
+	}
+	index, err := raise(delayDevice)
+	everywhere := &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}
+	err = errors.Join(err, netlink.LinkSetMTU(tun, mtu), netlink.LinkSetTxQLen(tun, lanePackets/4),
+		netlink.RouteAdd(&netlink.Route{LinkIndex: index, Dst: everywhere, Table: delayTable, Scope: netlink.SCOPE_LINK}))
+	for _, from := range []string{delayDevice, "lo"} {
+		release := netlink.NewRule()
+		release.Priority, release.IifName, release.Table = priorityRelease, from, unix.RT_TABLE_MAIN
+		err = errors.Join(err, netlink.RuleAdd(release))
+	}
+	if err != nil {
+		return nil, err
+	}
+	d := &delayLine{tun: tun.Fds[0], base: base, extra: map[netip.Addr]time.Duration{}}
+	go d.take()
+	return d, nil
+}
+
+func (d *delayLine) add(host netip.Addr, delay time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.extra[host] += delay
+}
+
+// delayOf returns the delay for an IPv4 packet, whose addresses are at bytes 12 and 16.
+func (d *delayLine) delayOf(data []byte) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.base + d.extra[netip.AddrFrom4([4]byte(data[12:]))] + d.extra[netip.AddrFrom4([4]byte(data[16:]))]
+}
+
+// take sorts packets into a lane for each delay, so that every lane is first in, first out.
+func (d *delayLine) take() {
+	lanes := map[time.Duration]chan packet{}
+	buf := make([]byte, mtu)
+	for {
+		n, err := d.tun.Read(buf)
+		if err != nil {
+			panic("the delay line broke, so the network is not what the run says: " + err.Error())
+		}
+		if n < 20 || buf[0]>>4 != 4 {
+			continue
+		}
+		delay := d.delayOf(buf)
+		if lanes[delay] == nil {
+			lanes[delay] = make(chan packet, lanePackets)
+			go d.release(lanes[delay])
+		}
+		select {
+		case lanes[delay] <- packet{time.Now().Add(delay), bytes.Clone(buf[:n])}:
+		default:
+		}
+	}
+}
+
+func (d *delayLine) release(lane <-chan packet) {
+	for p := range lane {
+		time.Sleep(time.Until(p.due))
+		_, _ = d.tun.Write(p.data) // a lost packet is the sender's to repeat
+	}
+}

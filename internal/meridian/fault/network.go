@@ -1,0 +1,155 @@
+// Package fault does real harm to real processes: it kills and pauses them, swaps and
+// damages their disks, and cuts and slows their network. It needs Linux, but not root.
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+)
+
+// mtu is large so that the packets which detour through user space are few.
+const mtu = 65000
+
+// hubAddr is the calling process's own address. No fault touches its traffic.
+var hubAddr = netip.MustParseAddr("10.77.0.1")
+
+// Network joins hosts, each a network namespace, through a router in the caller's own
+// namespace. Faults are the router's rules, so they hit all of a host's traffic, whatever its port:
+//
+//	host ──veth── router ──veth── host
+//	                │ ▲
+//	                ▼ │   only what is delayed
+//	             delay line
+//
+// Nothing leads out of it. It lasts as long as the process.
+type Network struct {
+	line *delayLine
+
+	mu    sync.Mutex
+	hosts []*Host
+	// rules counts the faults in force that need each rule, since faults may overlap.
+	rules map[rule]int
+}
+
+// Host is a place on a Network where processes run.
+type Host struct {
+	Addr netip.Addr
+	ns   netns.NsHandle
+}
+
+// NewNetwork makes the caller's network namespace a router, which holds every packet between
+// hosts for linkDelay. The caller must have been started with Isolated.
+func NewNetwork(linkDelay time.Duration) (*Network, error) {
+	if !IsIsolated() {
+		return nil, errors.New("refusing to change the machine's own network")
+	}
+	for name, value := range map[string]string{
+		"ip_forward": "1",
+		// Delayed packets come back in by another interface than their source's.
+		"conf/all/rp_filter": "0", "conf/default/rp_filter": "0",
+	} {
+		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := raise("lo", hubAddr); err != nil {
+		return nil, err
+	}
+	line, err := newDelayLine(linkDelay)
+	if err != nil {
+		return nil, fmt.Errorf("make the delay line: %w", err)
+	}
+	return &Network{line: line, rules: map[rule]int{}}, nil
+}
+
+// AddHost adds a host that reaches all the others.
+func (n *Network) AddHost() (*Host, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	i := len(n.hosts)
+	h := &Host{Addr: netip.AddrFrom4([4]byte{10, 77, byte(1 + i/250), byte(1 + i%250)})}
+	if err := onSpareThread(func() (err error) { h.ns, err = netns.New(); return }); err != nil {
+		return nil, fmt.Errorf("make a network namespace: %w", err)
+	}
+	if err := h.plug(fmt.Sprint("host", i)); err != nil {
+		return nil, fmt.Errorf("connect %s: %w", h.Addr, err)
+	}
+	n.hosts = append(n.hosts, h)
+	if n.line.base > 0 {
+		return h, n.count(1, rule{from: h.Addr})
+	}
+	return h, nil
+}
+
+// plug joins the host to the router with a veth pair.
+func (h *Host) plug(name string) error {
+	veth := netlink.NewVeth(netlink.NewLinkAttrs())
+	veth.Name, veth.MTU, veth.PeerName, veth.PeerNamespace = name, mtu, "eth0", netlink.NsFd(h.ns)
+	if err := netlink.LinkAdd(veth); err != nil {
+		return err
+	}
+	outer, err := raise(name)
+	if err != nil {
+		return err
+	}
+	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: outer, Dst: only(h.Addr), Scope: netlink.SCOPE_LINK}); err != nil {
+		return err
+	}
+	return h.do(func() error {
+		_, errLoopback := raise("lo")
+		inner, err := raise("eth0", h.Addr)
+		return errors.Join(errLoopback, err,
+			netlink.RouteAdd(&netlink.Route{LinkIndex: inner, Gw: hubAddr.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}))
+	})
+}
+
+// do calls f on a thread inside the host. Sockets that f opens stay there.
+func (h *Host) do(f func() error) error {
+	return onSpareThread(func() error {
+		if err := netns.Set(h.ns); err != nil {
+			return err
+		}
+		return f()
+	})
+}
+
+// onSpareThread calls f on a thread that no other goroutine will ever use, so f may change it.
+func onSpareThread(f func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		done <- f()
+	}()
+	return <-done
+}
+
+// raise brings up a link of the thread's namespace with these addresses, and returns its index.
+func raise(name string, addrs ...netip.Addr) (int, error) {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return 0, err
+	}
+	for _, addr := range addrs {
+		if err := netlink.AddrAdd(link, &netlink.Addr{IPNet: only(addr)}); err != nil {
+			return 0, err
+		}
+	}
+	return link.Attrs().Index, netlink.LinkSetUp(link)
+}
+
+// only returns the network of one address, or nil for no address.
+func only(addr netip.Addr) *net.IPNet {
+	if !addr.IsValid() {
+		return nil
+	}
+	return &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(32, 32)}
+}
