@@ -1,0 +1,8 @@
+// Package crashpoint kills the process between the steps where a crash is most awkward.
+//
+// It acts only in builds with the tag "crashpoints". There, BELAY_CRASH_AT=NAME kills the
+// process when it reaches the point NAME, and BELAY_CRASH_AT=NAME:3 when it does so the third time.
+package crashpoint
+
+// Variable is the environment variable that arms a crash point.
+const Variable = "BELAY_CRASH_AT"
