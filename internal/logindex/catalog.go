@@ -1,0 +1,115 @@
+package logindex
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/meridian-network/belay/message"
+)
+
+const formatPrefix = "format-"
+
+// catalog knows which segments exist, and their sizes.
+type catalog struct {
+	// complete is set once the files from before Open have been listed.
+	complete   atomic.Bool
+	totalBytes atomic.Int64
+
+	mu    sync.RWMutex
+	sizes map[message.ChainID]map[uint64]int64 // by chain and first number
+}
+
+func (c *catalog) mayHold(id segmentID) bool {
+	if !c.complete.Load() {
+		return true
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, ok := c.sizes[id.chain][id.first]
+	return ok
+}
+
+// grow notes that a segment has at least this size.
+func (c *catalog) grow(id segmentID, sizeBytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sizes == nil {
+		c.sizes = map[message.ChainID]map[uint64]int64{}
+	}
+	if c.sizes[id.chain] == nil {
+		c.sizes[id.chain] = map[uint64]int64{}
+	}
+	before := c.sizes[id.chain][id.first]
+	c.sizes[id.chain][id.first] = max(before, sizeBytes)
+	diskBytes.Set(float64(c.totalBytes.Add(max(sizeBytes-before, 0))))
+}
+
+func (c *catalog) forget(id segmentID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	diskBytes.Set(float64(c.totalBytes.Add(-c.sizes[id.chain][id.first])))
+	delete(c.sizes[id.chain], id.first)
+}
+
+func (c *catalog) chains() []message.ChainID {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Collect(maps.Keys(c.sizes))
+}
+
+// firsts returns the first number of each of a chain's segments, in order.
+func (c *catalog) firsts(chain message.ChainID) []uint64 {
+	c.mu.RLock()
+	firsts := slices.Collect(maps.Keys(c.sizes[chain]))
+	c.mu.RUnlock()
+	slices.Sort(firsts)
+	return firsts
+}
+
+// survey deletes the files of other formats and keys, and completes the catalog.
+// A folder that cannot be listed counts as empty.
+func (d *disk) survey(cancel <-chan struct{}) {
+	dir := filepath.Dir(d.root)
+	formats, _ := os.ReadDir(dir)
+	for _, other := range formats {
+		if path := filepath.Join(dir, other.Name()); strings.HasPrefix(other.Name(), formatPrefix) && path != d.root {
+			_ = os.RemoveAll(path)
+		}
+	}
+	chains, _ := os.ReadDir(d.root)
+	for _, folder := range chains {
+		select {
+		case <-cancel:
+			return
+		default:
+		}
+		if chain, err := message.ParseChainID(folder.Name()); err == nil {
+			d.surveyChain(chain, filepath.Join(d.root, folder.Name()))
+		}
+	}
+	d.catalog.complete.Store(true)
+}
+
+func (d *disk) surveyChain(chain message.ChainID, dir string) {
+	sizes := map[uint64]int64{}
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		name, _, _ := strings.Cut(file.Name(), ".")
+		first, err := strconv.ParseUint(name, 10, 64)
+		if err != nil {
+			continue
+		}
+		if info, err := file.Info(); err == nil {
+			sizes[first] += info.Size()
+		}
+	}
+	for first, sizeBytes := range sizes {
+		d.catalog.grow(segmentID{chain, first}, sizeBytes)
+	}
+}

@@ -1,0 +1,162 @@
+package logindex
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	// An open segment takes a file descriptor and about 60 kB. The writer closes
+	// those above the limit, and until it has, readers may open as many again.
+	openSegmentsLimit = 1024
+	// Each read that waits for the disk holds a thread. Reads beyond this miss.
+	maxReads = 512
+)
+
+// disk is the segments of all chains. Any goroutine may read. Only the index's
+// writer appends, closes and removes, so no file ever has two views.
+type disk struct {
+	root    string // dir/FORMAT
+	format  format
+	catalog catalog
+
+	open      sync.Map // segmentID to *segment
+	openCount atomic.Int64
+	crowded   func() // asks the writer for a sweep
+	reads     atomic.Int64
+}
+
+func newDisk(dir string, f format, crowded func()) *disk {
+	return &disk{root: filepath.Join(dir, formatPrefix+f.name), format: f, crowded: crowded}
+}
+
+func (d *disk) path(id segmentID) string {
+	return filepath.Join(d.root, id.chain.String(), fmt.Sprintf("%012d", id.first))
+}
+
+// segment opens a segment, which is empty if it has no files.
+func (d *disk) segment(id segmentID) *segment {
+	held, ok := d.open.Load(id)
+	if !ok {
+		held, ok = d.open.LoadOrStore(id, &segment{id: id, path: d.path(id), format: d.format})
+		if !ok && d.openCount.Add(1) > openSegmentsLimit {
+			d.crowded()
+		}
+	}
+	return held.(*segment).use()
+}
+
+func (s *segment) use() *segment {
+	s.loading.Do(s.load)
+	if !s.used.Load() { // a store would bounce the cache line between readers
+		s.used.Store(true)
+	}
+	return s
+}
+
+// existing is segment for readers. Asking about blocks that were never held opens nothing.
+func (d *disk) existing(id segmentID) *segment {
+	if held, ok := d.open.Load(id); ok {
+		return held.(*segment).use()
+	}
+	if !d.catalog.mayHold(id) || d.openCount.Load() >= 2*openSegmentsLimit {
+		return nil
+	}
+	return d.segment(id)
+}
+
+// find returns a nil record if the block is not held.
+func (d *disk) find(id blockID) (*segment, *record) {
+	s := d.existing(id.segment())
+	if s == nil {
+		return nil, nil
+	}
+	return s, s.block(id.number, id.hash)
+}
+
+func (d *disk) final(at height) (common.Hash, bool) {
+	if s := d.existing(at.segment()); s != nil {
+		if r := s.slot(at.number).final; r != nil {
+			return r.Hash, true
+		}
+	}
+	return common.Hash{}, false
+}
+
+func (d *disk) readEntry(s *segment, r *record, logIndex uint32) (entry, bool) {
+	defer d.reads.Add(-1)
+	if d.reads.Add(1) > maxReads {
+		return entry{}, false
+	}
+	e, err := s.readEntry(r, logIndex)
+	dropIfDamaged(s, r, err)
+	return e, err == nil
+}
+
+// readBlock returns nil if the block is not held whole.
+func (d *disk) readBlock(id blockID) *packed {
+	s, r := d.find(id)
+	if r == nil {
+		return nil
+	}
+	p, err := s.readBlock(r)
+	dropIfDamaged(s, r, err)
+	return p
+}
+
+func dropIfDamaged(s *segment, r *record, err error) {
+	if err != nil && !errors.Is(err, fs.ErrClosed) {
+		s.drop(r)
+		damagedTotal.Inc()
+	}
+}
+
+func (d *disk) write(p *packed) error {
+	s := d.segment(p.id().segment())
+	if s.holds(&p.record) {
+		return nil
+	}
+	sizeBytes, err := s.append(p)
+	d.catalog.grow(s.id, sizeBytes)
+	return err
+}
+
+// sweep closes segments that were not used lately, down to the limit.
+func (d *disk) sweep() {
+	for pass := 0; pass < 2 && d.openCount.Load() > openSegmentsLimit; pass++ {
+		d.open.Range(func(_, held any) bool {
+			if s := held.(*segment); !s.used.Swap(false) {
+				d.release(s)
+			}
+			return d.openCount.Load() > openSegmentsLimit*7/8
+		})
+	}
+}
+
+func (d *disk) release(s *segment) {
+	d.open.Delete(s.id)
+	d.openCount.Add(-1)
+	s.close()
+}
+
+// remove deletes a segment's files. It is open meanwhile, so that no reader loads half of it.
+func (d *disk) remove(id segmentID) error {
+	s := d.segment(id)
+	defer d.release(s)
+	d.catalog.forget(id)
+	return errors.Join(os.RemoveAll(s.path+recordsSuffix), os.RemoveAll(s.path+pagesSuffix))
+}
+
+func (d *disk) close() {
+	d.open.Range(func(_, held any) bool {
+		d.release(held.(*segment))
+		return true
+	})
+}

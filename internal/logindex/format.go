@@ -1,0 +1,165 @@
+package logindex
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// A block is a record and its pages, alike in memory, on disk and between peers.
+// Integers are big-endian.
+//
+//	record  | kind 1 | number 8 | hash 32 | parent 32 | time 8 | logs 4 | offset 8 | sum 8 |
+//	page    | entry | entry | ... 32 of them, or fewer in the last page ...        | sum 8 |
+//
+// A page has its own sum so that a lookup reads little however large the block.
+// A sum is seeded with the key and with where its bytes belong, so sound bytes
+// in the wrong place, as a crash can leave them, are damage too.
+const (
+	sumBytes    = 8
+	recordBytes = 93 + sumBytes
+	pageEntries = 32
+	pageBytes   = pageEntries*entryBytes + sumBytes
+)
+
+const (
+	kindBlock byte = 1
+	kindFinal byte = 2 // says that the hash is final at the number, and has no pages
+)
+
+var errDamaged = errors.New("block is damaged, or was made under another key")
+
+type record struct {
+	Block
+	kind   byte
+	logs   uint32
+	offset int64 // of the pages in the segment's file; zero elsewhere
+}
+
+// covers reports whether the block has a log at the position.
+func (r *record) covers(at message.Position) bool {
+	return at.Timestamp == r.Time && at.LogIndex < r.logs
+}
+
+// pagesBytes returns the size of all the block's pages.
+func (r *record) pagesBytes() int64 {
+	logs := int64(r.logs)
+	return logs*entryBytes + (logs+pageEntries-1)/pageEntries*sumBytes
+}
+
+// packed is a record with its pages. It is immutable.
+type packed struct {
+	record
+	pages []byte
+}
+
+func (p *packed) entry(logIndex uint32) entry {
+	return entryIn(p.pages[int(logIndex/pageEntries)*pageBytes:], logIndex)
+}
+
+func entryIn(page []byte, logIndex uint32) entry {
+	return entry(page[logIndex%pageEntries*entryBytes:])
+}
+
+// format encodes and decodes under one key.
+type format struct {
+	// name tells apart the files of different keys and versions.
+	name string
+	salt uint64
+}
+
+func newFormat(key [32]byte) format {
+	derived := sha256.Sum256(append(key[:], formatName...))
+	return format{name: hex.EncodeToString(derived[:8]), salt: binary.BigEndian.Uint64(derived[8:])}
+}
+
+func sum(seed uint64, data []byte) uint64 {
+	var d xxhash.Digest
+	d.ResetWithSeed(seed)
+	_, _ = d.Write(data)
+	return d.Sum64()
+}
+
+// intact reports whether data ends with the sum of the rest.
+func intact(seed uint64, data []byte) bool {
+	end := len(data) - sumBytes
+	return binary.BigEndian.Uint64(data[end:]) == sum(seed, data[:end])
+}
+
+func (f format) recordSeed(chain message.ChainID) uint64 { return sum(f.salt, chain[:]) }
+
+// pageSeed is the seed of a block's first page. Each next page adds one.
+func (f format) pageSeed(b *Block) uint64 { return sum(f.recordSeed(b.Chain)^b.Number, b.Hash[:]) }
+
+func (f format) pack(b Block, logHashes []common.Hash) *packed {
+	p := &packed{record: record{Block: b, kind: kindBlock, logs: uint32(len(logHashes))}}
+	p.pages = make([]byte, 0, p.pagesBytes())
+	at := message.Position{ChainID: b.Chain, BlockNumber: b.Number, Timestamp: b.Time}
+	seed := f.pageSeed(&b)
+	for page := range slices.Chunk(logHashes, pageEntries) {
+		start := len(p.pages)
+		for _, logHash := range page {
+			e := f.entryOf(at, logHash)
+			p.pages = append(p.pages, e[:]...)
+			at.LogIndex++
+		}
+		p.pages = binary.BigEndian.AppendUint64(p.pages, sum(seed, p.pages[start:]))
+		seed++
+	}
+	return p
+}
+
+func (f format) encodeRecord(r record) []byte {
+	data := append(make([]byte, 0, recordBytes), r.kind)
+	data = binary.BigEndian.AppendUint64(data, r.Number)
+	data = append(data, r.Hash[:]...)
+	data = append(data, r.Parent[:]...)
+	data = binary.BigEndian.AppendUint64(data, r.Time)
+	data = binary.BigEndian.AppendUint32(data, r.logs)
+	data = binary.BigEndian.AppendUint64(data, uint64(r.offset))
+	return binary.BigEndian.AppendUint64(data, sum(f.recordSeed(r.Chain), data))
+}
+
+func (f format) decodeRecord(chain message.ChainID, data []byte) (record, bool) {
+	if len(data) != recordBytes || !intact(f.recordSeed(chain), data) {
+		return record{}, false
+	}
+	r := record{
+		kind: data[0],
+		Block: Block{
+			Chain:  chain,
+			Number: binary.BigEndian.Uint64(data[1:]),
+			Hash:   common.Hash(data[9:]),
+			Parent: common.Hash(data[41:]),
+			Time:   binary.BigEndian.Uint64(data[73:]),
+		},
+		logs:   binary.BigEndian.Uint32(data[81:]),
+		offset: int64(binary.BigEndian.Uint64(data[85:])),
+	}
+	return r, (r.kind == kindBlock || r.kind == kindFinal) && r.offset >= 0
+}
+
+// readPages reads and verifies all the pages of a record.
+func (f format) readPages(r record, from io.Reader) (*packed, error) {
+	r.offset = 0
+	p := &packed{record: r, pages: make([]byte, r.pagesBytes())}
+	if _, err := io.ReadFull(from, p.pages); err != nil {
+		return nil, err
+	}
+	seed := f.pageSeed(&r.Block)
+	for page := range slices.Chunk(p.pages, pageBytes) {
+		if !intact(seed, page) {
+			return nil, errDamaged
+		}
+		seed++
+	}
+	return p, nil
+}

@@ -1,0 +1,199 @@
+// Package logindex keeps what is needed to compare a message with its source
+// log, for every block in the expiry window, and shares it between validators.
+//
+// It is a cache. The newest blocks are in memory and are written behind to
+// append-only segment files, which are never synced. Whatever is lost, damaged
+// or pruned reads as [Missing], and a [Filler] fetches it again.
+package logindex
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Block is what the index keeps of a block's header.
+type Block struct {
+	Chain        message.ChainID
+	Number       uint64
+	Hash, Parent common.Hash
+	Time         uint64
+}
+
+// height is a place on a chain, which several blocks may contend for.
+type height struct {
+	chain  message.ChainID
+	number uint64
+}
+
+// blockID names one block.
+type blockID struct {
+	height
+	hash common.Hash
+}
+
+func (b Block) id() blockID { return blockID{height{b.Chain, b.Number}, b.Hash} }
+
+// Result is the outcome of comparing a claim with a block.
+type Result uint8
+
+const (
+	// Missing proves nothing: the block is not held, or could not be read.
+	Missing Result = iota
+	// Matches means that the block has the log claimed.
+	Matches
+	// Differs is proof that it has not: the timestamp or the checksum is wrong,
+	// or the log index is out of range.
+	Differs
+)
+
+// String returns the result's name.
+func (r Result) String() string { return [...]string{"missing", "matches", "differs"}[r] }
+
+// Options configure an index. Zero means the default.
+type Options struct {
+	// Key is the cluster's secret, the same on every validator. Files and
+	// peers' blocks that were made under another key are discarded.
+	Key [32]byte
+	// BudgetBytes bounds the files. The default is 64 GiB.
+	BudgetBytes int64
+	// MemoryBytes bounds the blocks held in memory. The default is 160 MiB.
+	MemoryBytes int64
+	// ExpiryWindow is how long a block is kept, by its chain's own timestamps.
+	ExpiryWindow time.Duration
+	Logger       *slog.Logger
+}
+
+// Index holds blocks' logs. It is safe for concurrent use. Only reads of blocks
+// that have left memory wait for the disk, and none waits for another.
+type Index struct {
+	format        format
+	memory        *memory
+	disk          *disk
+	budgetBytes   int64
+	expirySeconds uint64
+	log           *slog.Logger
+
+	changed atomic.Pointer[chan struct{}]
+	// horizon is the newest timestamp that was pruned for lack of room.
+	horizon atomic.Uint64
+
+	wake    chan struct{} // the writer has work
+	closing chan struct{}
+	workers sync.WaitGroup
+}
+
+// Open opens or creates the index in dir, a folder of its own. It reads no
+// segment, so it takes the same time however long the history.
+func Open(dir string, o Options) (*Index, error) {
+	x := newIndex(dir, o)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("log index: %w", err)
+	}
+	x.workers.Go(func() { x.disk.survey(x.closing) })
+	x.workers.Go(x.writeBehind)
+	return x, nil
+}
+
+func newIndex(dir string, o Options) *Index {
+	x := &Index{
+		format:        newFormat(o.Key),
+		memory:        newMemory(cmp.Or(o.MemoryBytes, 160<<20)),
+		budgetBytes:   cmp.Or(o.BudgetBytes, 64<<30),
+		expirySeconds: cmp.Or(uint64(o.ExpiryWindow/time.Second), message.DefaultExpiryWindowSeconds),
+		log:           cmp.Or(o.Logger, slog.Default()),
+		wake:          make(chan struct{}, 1),
+		closing:       make(chan struct{}),
+	}
+	x.disk = newDisk(dir, x.format, x.wakeWriter)
+	x.changed.Store(new(make(chan struct{})))
+	return x
+}
+
+// Close writes what is still only in memory, and closes the files.
+func (x *Index) Close() {
+	close(x.closing)
+	x.workers.Wait()
+	x.disk.close()
+}
+
+// Put adds a block, given the hash of each of its logs in order. The block is
+// readable when Put returns, and Put never waits for the disk.
+func (x *Index) Put(b Block, logHashes []common.Hash) {
+	if x.memory.block(b.id()) == nil {
+		x.add(x.format.pack(b, logHashes))
+	}
+}
+
+// MarkFinal records which block is final at a height, whether or not the block
+// is held. It never waits for the disk.
+func (x *Index) MarkFinal(chain message.ChainID, number uint64, hash common.Hash) {
+	x.add(&packed{record: record{kind: kindFinal, Block: Block{Chain: chain, Number: number, Hash: hash}}})
+}
+
+func (x *Index) add(p *packed) {
+	if x.memory.add(p) {
+		close(*x.changed.Swap(new(make(chan struct{}))))
+		x.wakeWriter()
+	}
+}
+
+// Changed returns a channel that is closed when a block or a final mark is next
+// added. Take it before the read that may miss.
+func (x *Index) Changed() <-chan struct{} { return *x.changed.Load() }
+
+// Has reports whether the block is held.
+func (x *Index) Has(chain message.ChainID, number uint64, hash common.Hash) bool {
+	_, ok := x.header(blockID{height{chain, number}, hash})
+	return ok
+}
+
+// Final returns the hash that was marked final at a height.
+func (x *Index) Final(chain message.ChainID, number uint64) (common.Hash, bool) {
+	if hash, ok := x.memory.final(height{chain, number}); ok {
+		return hash, true
+	}
+	return x.disk.final(height{chain, number})
+}
+
+// Match compares a claim with the block of that hash at the claim's chain and
+// number. A block found damaged is dropped. Match does not allocate.
+func (x *Index) Match(hash common.Hash, claim message.Claim) Result {
+	id := blockID{height{claim.ChainID, claim.BlockNumber}, hash}
+	if p := x.memory.block(id); p != nil {
+		if !p.covers(claim.Position) {
+			return Differs
+		}
+		return x.format.compare(p.entry(claim.LogIndex), claim)
+	}
+	s, r := x.disk.find(id)
+	if r == nil {
+		return Missing
+	}
+	if !r.covers(claim.Position) {
+		return Differs
+	}
+	stored, ok := x.disk.readEntry(s, r, claim.LogIndex)
+	if !ok {
+		return Missing
+	}
+	return x.format.compare(stored, claim)
+}
+
+func (x *Index) header(id blockID) (Block, bool) {
+	if p := x.memory.block(id); p != nil {
+		return p.Block, true
+	}
+	if _, r := x.disk.find(id); r != nil {
+		return r.Block, true
+	}
+	return Block{}, false
+}

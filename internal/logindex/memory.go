@@ -1,0 +1,147 @@
+package logindex
+
+import (
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	// A block this far below the highest of its chain is old.
+	oldAfterBlocks = 64
+	// overheadBytes is what a block costs in memory apart from its pages.
+	overheadBytes = 400
+)
+
+// memory holds the blocks and final marks that were added last, and is the
+// queue of those not yet written. When the disk falls too far behind, the
+// oldest are lost unwritten.
+type memory struct {
+	blocks sync.Map // blockID to *packed
+	finals sync.Map // height to *packed
+
+	mu sync.Mutex
+	// Old blocks have a queue of their own, so that they never push out new ones.
+	fresh, old queue
+	tips       map[message.ChainID]Block // the highest block of each chain
+}
+
+type queue struct {
+	items             []*packed // oldest first
+	taken             int       // by the writer, from the front of items
+	bytes, limitBytes int64
+	unwrittenBytes    int64
+}
+
+func newMemory(limitBytes int64) *memory {
+	return &memory{
+		fresh: queue{limitBytes: limitBytes - limitBytes/5},
+		old:   queue{limitBytes: limitBytes / 5},
+		tips:  map[message.ChainID]Block{},
+	}
+}
+
+func (p *packed) memoryBytes() int64 { return int64(len(p.pages)) + overheadBytes }
+
+func (m *memory) block(id blockID) *packed {
+	if p, ok := m.blocks.Load(id); ok {
+		return p.(*packed)
+	}
+	return nil
+}
+
+func (m *memory) final(at height) (common.Hash, bool) {
+	if p, ok := m.finals.Load(at); ok {
+		return p.(*packed).Hash, true
+	}
+	return common.Hash{}, false
+}
+
+// place returns where p is looked up.
+func (m *memory) place(p *packed) (table *sync.Map, key any) {
+	if p.kind == kindFinal {
+		return &m.finals, p.id().height
+	}
+	return &m.blocks, p.id()
+}
+
+// add reports whether p was new.
+func (m *memory) add(p *packed) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	table, key := m.place(p)
+	if held, ok := table.Load(key); ok && held.(*packed).Hash == p.Hash {
+		return false
+	}
+	table.Store(key, p)
+
+	q := &m.fresh
+	if tip := m.tips[p.Chain]; p.Number < tip.Number && tip.Number-p.Number > oldAfterBlocks {
+		q = &m.old
+	} else if p.Number >= tip.Number && p.kind == kindBlock {
+		m.tips[p.Chain] = p.Block
+	}
+	q.push(p)
+	for q.bytes > q.limitBytes && len(q.items) > 1 {
+		evicted := q.pop()
+		table, key := m.place(evicted)
+		table.CompareAndDelete(key, evicted)
+	}
+	memoryBytes.Set(float64(m.fresh.bytes + m.old.bytes))
+	return true
+}
+
+// nextToWrite returns nil when all has been taken.
+func (m *memory) nextToWrite() *packed {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.fresh.take(); p != nil {
+		return p
+	}
+	return m.old.take()
+}
+
+// congested reports whether more old blocks might be lost before they are written.
+func (m *memory) congested() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.old.unwrittenBytes > m.old.limitBytes/4
+}
+
+// now returns the time on a chain, or zero if none of its blocks was added yet.
+func (m *memory) now(chain message.ChainID) uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.tips[chain].Time
+}
+
+func (q *queue) push(p *packed) {
+	q.items = append(q.items, p)
+	q.bytes += p.memoryBytes()
+	q.unwrittenBytes += p.memoryBytes()
+}
+
+func (q *queue) take() *packed {
+	if q.taken == len(q.items) {
+		return nil
+	}
+	p := q.items[q.taken]
+	q.taken++
+	q.unwrittenBytes -= p.memoryBytes()
+	return p
+}
+
+func (q *queue) pop() *packed {
+	if q.taken == 0 {
+		q.take()
+		unwrittenTotal.Inc()
+	}
+	p := q.items[0]
+	q.items[0] = nil
+	q.items = q.items[1:]
+	q.taken--
+	q.bytes -= p.memoryBytes()
+	return p
+}

@@ -1,0 +1,24 @@
+package logindex
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	diskBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "belay_index_disk_bytes", Help: "Size of the log index's files.",
+	})
+	memoryBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "belay_index_memory_bytes", Help: "Size of the blocks that the log index holds in memory.",
+	})
+	damagedTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_index_damaged_total", Help: "Records dropped because they or their pages could not be read back.",
+	})
+	unwrittenTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_index_unwritten_total", Help: "Records never written because the disk was full, failing or too slow.",
+	})
+	prunedTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "belay_index_pruned_segments_total", Help: "Segments removed, for expiry or for room.",
+	}, []string{"reason"})
+)

@@ -1,0 +1,221 @@
+package logindex
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// A segment holds every block seen at 256 consecutive numbers of one chain, in
+// two files that only grow:
+//
+//	FORMAT/CHAIN/FIRST.records   | record | record | ...
+//	FORMAT/CHAIN/FIRST.pages     | one block's pages | another's | ...
+//
+// So a block's number leads to its files, and no table of all blocks is needed.
+// Records have one size, so a damaged one costs only itself. A later record of
+// the same block replaces an earlier one.
+const (
+	segmentHeights = 256
+	recordsSuffix  = ".records"
+	pagesSuffix    = ".pages"
+
+	maxRecordsBytes = 1 << 16 * recordBytes
+)
+
+type segmentID struct {
+	chain message.ChainID
+	first uint64
+}
+
+func (at height) segment() segmentID {
+	return segmentID{at.chain, at.number - at.number%segmentHeights}
+}
+
+// segment is the records of a segment, in memory. Any goroutine may read it or
+// drop a block; only the index's writer appends.
+type segment struct {
+	id     segmentID
+	path   string // without a suffix
+	format format
+
+	loading sync.Once
+	// pages is set before any block's record is published. It is read with
+	// system calls: a fault on mapped memory would hold up a whole scheduler thread.
+	pages *os.File
+	used  atomic.Bool // since the last sweep
+
+	mu    sync.Mutex // serializes changes to slots
+	slots [segmentHeights]atomic.Pointer[slot]
+}
+
+// slot is what is known at one height. It is immutable.
+type slot struct {
+	blocks []*record
+	final  *record
+}
+
+func (s *segment) slot(number uint64) slot {
+	if known := s.slots[number%segmentHeights].Load(); known != nil {
+		return *known
+	}
+	return slot{}
+}
+
+func (s *segment) block(number uint64, hash common.Hash) *record {
+	for _, r := range s.slot(number).blocks {
+		if r.Hash == hash {
+			return r
+		}
+	}
+	return nil
+}
+
+func (s *segment) holds(r *record) bool {
+	if r.kind == kindFinal {
+		final := s.slot(r.Number).final
+		return final != nil && final.Hash == r.Hash
+	}
+	return s.block(r.Number, r.Hash) != nil
+}
+
+// newestTime returns the timestamp of the highest block, if there is one.
+func (s *segment) newestTime() (uint64, bool) {
+	for i := range uint64(segmentHeights) {
+		if blocks := s.slot(segmentHeights - 1 - i).blocks; len(blocks) > 0 {
+			return blocks[0].Time, true
+		}
+	}
+	return 0, false
+}
+
+func (s *segment) change(number uint64, edit func(*slot)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := s.slot(number)
+	next.blocks = slices.Clone(next.blocks)
+	edit(&next)
+	s.slots[number%segmentHeights].Store(&next)
+}
+
+func (s *segment) publish(r *record) {
+	s.change(r.Number, func(at *slot) {
+		if r.kind == kindFinal {
+			at.final = r
+			return
+		}
+		at.blocks = append(slices.DeleteFunc(at.blocks, func(held *record) bool { return held.Hash == r.Hash }), r)
+	})
+}
+
+func (s *segment) drop(r *record) {
+	s.change(r.Number, func(at *slot) {
+		at.blocks = slices.DeleteFunc(at.blocks, func(held *record) bool { return held == r })
+	})
+}
+
+// load reads the records. What cannot be read is simply not held.
+func (s *segment) load() {
+	var pagesEnd int64
+	if s.openPages(0) == nil {
+		pagesEnd, _ = s.pages.Seek(0, io.SeekEnd)
+	}
+	file, err := os.Open(s.path + recordsSuffix)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	records, _ := io.ReadAll(io.LimitReader(file, maxRecordsBytes))
+	for data := range slices.Chunk(records, recordBytes) {
+		r, ok := s.format.decodeRecord(s.id.chain, data)
+		if ok && r.id().segment() == s.id && r.pagesBytes() <= pagesEnd-r.offset {
+			s.publish(&r)
+		} else {
+			damagedTotal.Inc()
+		}
+	}
+}
+
+func (s *segment) openPages(flags int) error {
+	file, err := os.OpenFile(s.path+pagesSuffix, os.O_RDWR|flags, 0o600)
+	if err == nil {
+		s.pages = file
+	}
+	return err
+}
+
+// append writes a block or a final mark, and returns the size that the files
+// are known to have reached.
+func (s *segment) append(p *packed) (sizeBytes int64, err error) {
+	if s.pages == nil {
+		if err := os.MkdirAll(filepath.Dir(s.path), 0o700); err != nil {
+			return 0, err
+		}
+		if err := s.openPages(os.O_CREATE); err != nil {
+			return 0, err
+		}
+	}
+	r := p.record
+	if r.offset, err = appendAligned(s.pages, p.pages, 1); err != nil {
+		return 0, err
+	}
+	sizeBytes = r.offset + r.pagesBytes()
+	records, err := os.OpenFile(s.path+recordsSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return sizeBytes, err
+	}
+	defer records.Close()
+	at, err := appendAligned(records, s.format.encodeRecord(r), recordBytes)
+	if err != nil {
+		return sizeBytes, err
+	}
+	s.publish(&r)
+	return sizeBytes + at + recordBytes, nil
+}
+
+// appendAligned writes data after the file's last whole unit, and so over the
+// remains of a torn write. It returns where.
+func appendAligned(file *os.File, data []byte, unitBytes int64) (int64, error) {
+	end, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, err
+	}
+	end -= end % unitBytes
+	if _, err := file.WriteAt(data, end); err != nil {
+		_ = file.Truncate(end) // to give back the room; the sums guard what stays
+		return 0, err
+	}
+	return end, nil
+}
+
+func (s *segment) readEntry(r *record, logIndex uint32) (entry, error) {
+	var buffer [pageBytes]byte
+	number := int64(logIndex / pageEntries)
+	page := buffer[:min(pageBytes, r.pagesBytes()-number*pageBytes)]
+	if _, err := s.pages.ReadAt(page, r.offset+number*pageBytes); err != nil {
+		return entry{}, err
+	}
+	if !intact(s.format.pageSeed(&r.Block)+uint64(number), page) {
+		return entry{}, errDamaged
+	}
+	return entryIn(page, logIndex), nil
+}
+
+func (s *segment) readBlock(r *record) (*packed, error) {
+	return s.format.readPages(*r, io.NewSectionReader(s.pages, r.offset, r.pagesBytes()))
+}
+
+// close is safe beside reads, which then fail.
+func (s *segment) close() {
+	s.loading.Do(s.load)
+	if s.pages != nil {
+		_ = s.pages.Close()
+	}
+}

@@ -1,0 +1,148 @@
+package logindex
+
+import (
+	"math"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	pruneInterval = 5 * time.Second
+	// The index leaves this much of the file system free, or a twentieth of a
+	// small one: the agreed log may share it, and cannot be fetched again.
+	reserveBytes = 1 << 30
+)
+
+func (x *Index) wakeWriter() {
+	select {
+	case x.wake <- struct{}{}:
+	default:
+	}
+}
+
+// writeBehind is the one goroutine that changes files.
+func (x *Index) writeBehind() {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	ticker := time.NewTicker(pruneInterval)
+	defer ticker.Stop()
+	for closing := false; !closing; {
+		select {
+		case <-x.wake:
+		case <-ticker.C:
+			x.prune()
+		case <-x.closing:
+			closing = true
+		}
+		if err := x.flush(); err != nil {
+			complaints.Do(func() { x.log.Warn("log index cannot write; new blocks are served from memory", "err", err) })
+		}
+	}
+}
+
+// flush writes all that waits. What fails is not tried again: it stays in
+// memory for a while, and is fetched if it is wanted later.
+func (x *Index) flush() (failure error) {
+	x.disk.sweep()
+	for p := x.memory.nextToWrite(); p != nil; p = x.memory.nextToWrite() {
+		var err error = unix.ENOSPC
+		if x.makeRoom(int64(len(p.pages)) + recordBytes) {
+			err = x.disk.write(p)
+		}
+		if err != nil {
+			failure = err
+			unwrittenTotal.Inc()
+		}
+		x.disk.sweep()
+	}
+	return failure
+}
+
+// prune removes what has expired. Each chain tells its own time, because the
+// machine's clock may jump.
+func (x *Index) prune() {
+	if !x.disk.catalog.complete.Load() {
+		return
+	}
+	for _, chain := range x.disk.catalog.chains() {
+		for {
+			oldest := x.oldest(chain)
+			if !x.expired(oldest.time, x.memory.now(chain)) {
+				break
+			}
+			x.remove(oldest, "expiry")
+		}
+	}
+	x.makeRoom(0)
+}
+
+func (x *Index) expired(time, now uint64) bool { return now > time && now-time > x.expirySeconds }
+
+// makeRoom removes the oldest segments of any chain until sizeBytes more will fit.
+func (x *Index) makeRoom(sizeBytes int64) bool {
+	for sizeBytes > min(x.budgetBytes-x.disk.catalog.totalBytes.Load(), x.disk.spareBytes()) {
+		if !x.disk.catalog.complete.Load() {
+			return false
+		}
+		var victim tail
+		for _, chain := range x.disk.catalog.chains() {
+			if oldest := x.oldest(chain); len(oldest.segments) > 0 && (victim.segments == nil || oldest.time < victim.time) {
+				victim = oldest
+			}
+		}
+		if victim.segments == nil {
+			return false
+		}
+		if victim.time != noTime {
+			x.horizon.Store(max(x.horizon.Load(), victim.time))
+		}
+		x.remove(victim, "room")
+	}
+	return true
+}
+
+// tail is a chain's lowest segments, up to the first that holds a block. Those
+// with only final marks have no time of their own.
+type tail struct {
+	segments []segmentID
+	time     uint64 // of the highest block in them
+}
+
+const noTime = math.MaxUint64
+
+func (x *Index) oldest(chain message.ChainID) tail {
+	t := tail{time: noTime}
+	for _, first := range x.disk.catalog.firsts(chain) {
+		id := segmentID{chain, first}
+		t.segments = append(t.segments, id)
+		if time, ok := x.disk.segment(id).newestTime(); ok {
+			t.time = time
+			break
+		}
+		x.disk.sweep()
+	}
+	return t
+}
+
+func (x *Index) remove(t tail, reason string) {
+	for _, id := range t.segments {
+		if err := x.disk.remove(id); err != nil {
+			x.log.Warn("log index cannot remove a segment", "err", err)
+		}
+		prunedTotal.WithLabelValues(reason).Inc()
+	}
+}
+
+// spareBytes returns the file system's free space above the reserve.
+func (d *disk) spareBytes() int64 {
+	var fs unix.Statfs_t
+	if unix.Statfs(filepath.Dir(d.root), &fs) != nil {
+		return math.MaxInt64 // the write will tell
+	}
+	unit := int64(fs.Bsize)
+	return int64(fs.Bavail)*unit - min(reserveBytes, int64(fs.Blocks)*unit/20)
+}
