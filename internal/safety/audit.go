@@ -1,0 +1,38 @@
+//go:build invariants
+
+package safety
+
+import (
+	"fmt"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// audit panics if an invariant is broken. It reads every block, so it is for tests.
+func (s *State) audit() {
+	for i := range s.chains {
+		c := &s.chains[i]
+		require := func(holds bool, invariant string) {
+			if !holds {
+				panic(fmt.Sprintf("chain %s: broken invariant: %s: %+v", c.id, invariant, c.marks))
+			}
+		}
+		h := c.Heads
+		require(h[api.Finalized] <= h[api.CrossSafe] && h[api.CrossSafe] <= h[api.CrossUnsafe] &&
+			h[api.CrossUnsafe] <= c.Matched && c.Matched <= c.live() && c.live() <= c.top(), "levels are ordered")
+		require(h[api.CrossSafe] <= c.Posted && c.Posted <= c.live(), "the settled head is live")
+		require(int(c.Taken) == c.batches.Len(), "every batch is taken")
+		require(c.live() == c.top() || c.at(c.live()+1).Fate.Invalid, "the first invalid block has a fate")
+		require(!c.owesUntold(), "every rebuild owed has a notice")
+		for _, level := range api.Levels {
+			cut := s.cutOf(func(c *chain) uint64 { return c.Heads[level] })
+			require(cut.escape(c.at(h[level]).Reach) < 0, "each level is a consistent cut")
+		}
+		for n := c.final(); n <= c.top(); n++ {
+			b := c.at(n)
+			require(b.Number == n && c.findGone(b.Block) == nil, "a block is on the branch or gone, not both")
+			require(n > c.Matched || b.complete(), "matched blocks are complete")
+			require(n > c.live() || b.Fate == nil, "live blocks have no fate")
+		}
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !invariants
+
+package safety
+
+func (*State) audit() {}

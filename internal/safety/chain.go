@@ -1,0 +1,177 @@
+package safety
+
+import (
+	"slices"
+
+	"github.com/benbjohnson/immutable"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// chain is what is agreed about one chain.
+//
+//	finalized   cross-safe   cross-unsafe   matched   local-unsafe     top
+//	    ■──────────■─────────────■────────────■───────────■ ─ ─ ─ ─ ─ ─ ✗
+//	    └───────────────────────── live ──────────────────┘└─ invalid ─┘
+type chain struct {
+	id message.ChainID
+	// branch holds the canonical blocks, from the finalized head to the top: the
+	// settled ones, then what the chain has published on them.
+	branch *immutable.List[*block]
+	// gone holds, by number, the blocks that have left the branch.
+	gone *immutable.SortedMap[uint64, []*block]
+	// batches holds what has been posted above the finalized head, in settlement's order.
+	batches *immutable.List[*postedBatch]
+	marks
+}
+
+// marks are a chain's plain fields.
+type marks struct {
+	// Heads is indexed by level.
+	Heads [api.Finalized + 1]uint64
+	// Matched is the highest live block up to which every digest is complete.
+	Matched uint64
+	// Posted is the settled head, which is live. It results from the first Taken batches.
+	Posted, Taken uint64
+	// Published is the head that the chain last showed.
+	Published api.Block
+	// Revision rises when Published changes, or settlement changes the branch.
+	Revision uint64
+	Owed     *api.Rebuild `rlp:"nil"`
+}
+
+// block is immutable once it is part of a State.
+type block struct {
+	api.Block
+	// Time is zero for a block known only from a batch, until it is digested.
+	Time     uint64
+	Digested bool
+	Messages uint64
+	// Reach has, for each chain, the highest block that this block or an ancestor
+	// links to. Missing entries are zero. As it never falls along a branch, a
+	// chain's part in a cut can be found by bisection, however long finality stalls.
+	Reach []uint64
+	Edges []Edge
+	Waits []Wait
+	// Fate is set on a block that is gone, and on the first invalid block of a branch.
+	Fate *fate `rlp:"nil"`
+}
+
+// fate says why a block is no longer live.
+type fate struct {
+	// Invalid is for ever. Otherwise the block is rolled back, and may return.
+	Invalid bool
+	Cause   api.Cause
+	Origin  api.ChainBlock
+	// Via is the next block on the path to Origin, if there is one.
+	Via    *api.ChainBlock `rlp:"nil"`
+	Detail string
+}
+
+func newChain(spec ChainSpec) chain {
+	n := spec.Anchor.Number
+	return chain{
+		id:      spec.ID,
+		branch:  immutable.NewList(&block{Block: spec.Anchor, Time: spec.AnchorTime, Digested: true}),
+		gone:    immutable.NewSortedMap[uint64, []*block](nil),
+		batches: immutable.NewList[*postedBatch](),
+		marks:   marks{Heads: [...]uint64{0, n, n, n, n}, Matched: n, Posted: n, Published: spec.Anchor},
+	}
+}
+
+func (b *block) complete() bool { return b.Digested && len(b.Waits) == 0 }
+
+func (c *chain) final() uint64 { return c.Heads[api.Finalized] }
+func (c *chain) live() uint64  { return c.Heads[api.LocalUnsafe] }
+func (c *chain) top() uint64   { return c.final() + uint64(c.branch.Len()) - 1 }
+
+// at returns the block of the branch with that number, which must exist.
+func (c *chain) at(number uint64) *block { return c.branch.Get(int(number - c.final())) }
+
+// update replaces a block of the branch with a changed copy.
+func (c *chain) update(number uint64, change func(*block)) {
+	b := *c.at(number)
+	change(&b)
+	c.branch = c.branch.Set(int(number-c.final()), &b)
+}
+
+// has reports whether a block is on the branch, and not below the finalized head.
+func (c *chain) has(b api.Block) bool {
+	return b.Number >= c.final() && b.Number <= c.top() && c.at(b.Number).Hash == b.Hash
+}
+
+func (c *chain) isLive(b api.Block) bool { return b.Number <= c.live() && c.has(b) }
+
+func (c *chain) name(number uint64) api.ChainBlock {
+	return api.ChainBlock{ChainID: c.id, Block: c.at(number).Block}
+}
+
+func (c *chain) findGone(b api.Block) *block {
+	siblings, _ := c.gone.Get(b.Number)
+	for _, sibling := range siblings {
+		if sibling.Hash == b.Hash {
+			return sibling
+		}
+	}
+	return nil
+}
+
+// fateOf returns nil for a block that is live or unknown.
+func (c *chain) fateOf(b api.Block) *fate {
+	if !c.has(b) {
+		if gone := c.findGone(b); gone != nil {
+			return gone.Fate
+		}
+		return nil
+	}
+	if own := c.at(b.Number).Fate; own != nil || b.Number <= c.live() {
+		return own
+	}
+	root := c.at(c.live() + 1).Fate
+	return &fate{Invalid: true, Cause: root.Cause, Origin: root.Origin, Via: new(c.name(c.live() + 1))}
+}
+
+func (c *chain) isInvalid(b api.Block) bool {
+	f := c.fateOf(b)
+	return f != nil && f.Invalid
+}
+
+// remember keeps a block that is not on the branch.
+func (c *chain) remember(b api.Block, time uint64, f *fate) {
+	c.forget(b)
+	siblings, _ := c.gone.Get(b.Number)
+	c.gone = c.gone.Set(b.Number, append(slices.Clip(siblings), &block{Block: b, Time: time, Fate: f}))
+}
+
+func (c *chain) forget(b api.Block) {
+	if c.findGone(b) == nil {
+		return
+	}
+	siblings, _ := c.gone.Get(b.Number)
+	siblings = slices.DeleteFunc(slices.Clone(siblings), func(s *block) bool { return s.Hash == b.Hash })
+	if len(siblings) == 0 {
+		c.gone = c.gone.Delete(b.Number)
+	} else {
+		c.gone = c.gone.Set(b.Number, siblings)
+	}
+}
+
+// extend adds a block to the top of the branch. One that was rolled back returns
+// undigested, for its sources may have changed since. One that was invalid stays so.
+func (c *chain) extend(hash common.Hash, time uint64) {
+	parent := c.at(c.top())
+	b := &block{Block: api.Block{Number: parent.Number + 1, Hash: hash}, Time: time, Reach: parent.Reach}
+	if gone := c.findGone(b.Block); gone != nil {
+		b.Time = max(b.Time, gone.Time)
+		if gone.Fate.Invalid {
+			b.Fate = gone.Fate
+		}
+		c.forget(b.Block)
+	}
+	if c.live() == parent.Number && b.Fate == nil {
+		c.Heads[api.LocalUnsafe] = b.Number
+	}
+	c.branch = c.branch.Append(b)
+}

@@ -1,0 +1,111 @@
+package safety
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// maxPathBlocks bounds an explanation. A real path has at most two blocks for each chain that it crosses.
+const maxPathBlocks = 4096
+
+// Find returns the block with that hash, on the branch or gone. It scans, so it is not for checks.
+func (v Chain) Find(hash common.Hash) (api.Block, bool) {
+	it := v.c.branch.Iterator()
+	for it.Last(); !it.Done(); {
+		if _, b := it.Prev(); b.Hash == hash {
+			return b.Block, true
+		}
+	}
+	for it := v.c.gone.Iterator(); !it.Done(); {
+		_, siblings, _ := it.Next()
+		for _, b := range siblings {
+			if b.Hash == hash {
+				return b.Block, true
+			}
+		}
+	}
+	return api.Block{}, false
+}
+
+// Explain says where a block stands, and why. A block below the finalized head
+// has been forgotten, and is unknown unless it is gone.
+func (s *State) Explain(i int, b api.Block) api.BlockReport {
+	c := &s.chains[i]
+	report := api.BlockReport{ChainID: c.id, Block: b, Standing: api.Unknown}
+	switch f := c.fateOf(b); {
+	case c.isLive(b):
+		report.Standing, report.Level = api.Live, c.levelOf(b.Number)
+		support := s.closure(i, b.Number)
+		if report.Level >= api.CrossSafe {
+			report.Settlement = new(s.restsOn(support))
+		}
+		if report.Level < api.Finalized {
+			report.Waiting = s.holdUp(i, support, report.Level+1)
+		}
+	case f == nil:
+	case f.Invalid:
+		report.Standing, report.Cause = api.InvalidBlock, f.Cause
+		report.Path, report.Detail = s.pathToCause(api.ChainBlock{ChainID: c.id, Block: b}, f)
+	default:
+		report.Standing, report.Cause = api.RolledBack, f.Cause
+	}
+	return report
+}
+
+// restsOn returns a settlement block by which the whole of a posted cut was
+// posted: the first such, unless that is below the finalized one.
+func (s *State) restsOn(cut Cut) api.Block {
+	highest := s.settlement.finalized()
+	for i := range s.chains {
+		if c := &s.chains[i]; cut[i] > c.final() {
+			if in := c.batches.Get(c.batchOf(cut[i])).In; in.Number > highest.Number {
+				highest = in
+			}
+		}
+	}
+	return highest
+}
+
+// holdUp finds a block of a cut that keeps it from a level, looking first at chain own.
+func (s *State) holdUp(own int, support Cut, level api.Level) *api.Wait {
+	for k := range s.chains {
+		i := (own + k) % len(s.chains)
+		c := &s.chains[i]
+		need, ready := api.NeedFinality, c.postedBy(s.settlement.finalized().Number)
+		switch level {
+		case api.CrossUnsafe:
+			need, ready = api.NeedReceipts, c.Matched
+		case api.CrossSafe:
+			need, ready = api.NeedPosting, c.Posted
+		}
+		if support[i] <= ready {
+			continue
+		}
+		if waits := c.at(ready + 1).Waits; len(waits) > 0 {
+			return &api.Wait{For: api.NeedSource, ChainID: s.chains[waits[0].Chain].id, Number: hexutil.Uint64(waits[0].Number)}
+		}
+		return &api.Wait{For: need, ChainID: c.id, Number: hexutil.Uint64(ready + 1)}
+	}
+	return nil
+}
+
+// pathToCause returns the blocks from an invalid one back to the first cause, and what is wrong with that.
+func (s *State) pathToCause(from api.ChainBlock, f *fate) (path []api.ChainBlock, detail string) {
+	origin := f.Origin
+	path = []api.ChainBlock{from}
+	// A step that has since been forgotten, or has returned and fallen anew, ends the trail.
+	for f != nil && f.Origin == origin && len(path) < maxPathBlocks {
+		detail = f.Detail
+		if f.Via == nil {
+			break
+		}
+		path = append(path, *f.Via)
+		f = s.chains[s.indexOf[f.Via.ChainID]].fateOf(f.Via.Block)
+	}
+	if path[len(path)-1] != origin {
+		path = append(path, origin)
+	}
+	return path, detail
+}

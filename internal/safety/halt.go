@@ -1,0 +1,103 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// maxActBytes bounds the text of a halt or a resume, as all are kept.
+const maxActBytes = 2048
+
+// BrokenFinality is the reason of the halt that the core begins by itself.
+const BrokenFinality = "settlement contradicts its own finality"
+
+func (a Act) wire() api.Act {
+	// Only what survives JSON is kept, so that a checkpoint restores it exactly.
+	const year9999 = 253370764800000
+	at := time.UnixMilli(int64(min(a.UnixMilli, year9999))).UTC()
+	return api.Act{By: strings.ToValidUTF8(a.By, "?"), Reason: strings.ToValidUTF8(a.Reason, "?"), At: at}
+}
+
+func (h *Halt) apply(t *step) error {
+	if _, known := t.indexOf[h.ChainID]; !known && h.ChainID != (message.ChainID{}) {
+		return fmt.Errorf("%w: no chain %s", ErrNonsense, h.ChainID)
+	}
+	if h.Key == "" || !utf8.ValidString(h.Key) || len(h.Key)+len(h.By)+len(h.Reason) > maxActBytes {
+		return fmt.Errorf("%w: a halt needs a key, and at most %d bytes of text", ErrNonsense, maxActBytes)
+	}
+	if _, begun := t.HaltByKey(h.Key); begun {
+		return ErrNoNews
+	}
+	t.beginHalt(h)
+	return nil
+}
+
+func (t *step) beginHalt(h *Halt) {
+	halt := api.Halt{Number: hexutil.Uint64(len(t.halts) + 1), ChainID: h.ChainID, Key: h.Key, Act: h.wire()}
+	t.setHalts(append(slices.Clip(t.halts), halt))
+}
+
+// haltForBrokenFinality halts, and halts again after a resume if settlement still disagrees.
+func (t *step) haltForBrokenFinality(r *Settlement) error {
+	key := "finality-" + t.settlement.finalized().Hash.Hex()
+	if slices.ContainsFunc(t.inForce, func(h api.Halt) bool { return h.Key == key }) {
+		return ErrNoNews
+	}
+	t.beginHalt(&Halt{Key: key, Act: Act{By: "belay", Reason: BrokenFinality, UnixMilli: r.UnixMilli}})
+	t.settlement.revision++
+	return nil
+}
+
+func (r *Resume) apply(t *step) error {
+	switch {
+	case r.Halt == 0 || r.Halt > uint64(len(t.halts)):
+		return fmt.Errorf("%w: no halt %d", ErrNonsense, r.Halt)
+	case len(r.By)+len(r.Reason) > maxActBytes:
+		return fmt.Errorf("%w: a resume has at most %d bytes of text", ErrNonsense, maxActBytes)
+	case t.halts[r.Halt-1].Resumed != nil:
+		return ErrNoNews
+	}
+	halts := slices.Clone(t.halts)
+	halts[r.Halt-1].Resumed = new(r.wire())
+	t.setHalts(halts)
+	return nil
+}
+
+func (s *State) setHalts(halts []api.Halt) {
+	s.halts = halts
+	s.inForce = slices.DeleteFunc(slices.Clone(halts), func(h api.Halt) bool { return h.Resumed != nil })
+}
+
+// Halts returns every halt there has been, oldest first. The caller must not change them.
+func (s *State) Halts() []api.Halt { return s.halts }
+
+// HaltsInForce returns the halts not yet resumed, oldest first. The caller must not change them.
+func (s *State) HaltsInForce() []api.Halt { return s.inForce }
+
+// HaltByKey returns the halt that a request with that key began.
+func (s *State) HaltByKey(key string) (api.Halt, bool) {
+	if k := slices.IndexFunc(s.halts, func(h api.Halt) bool { return h.Key == key }); k >= 0 {
+		return s.halts[k], true
+	}
+	return api.Halt{}, false
+}
+
+// Halted reports whether a halt covers a message from one chain to another. A
+// destination of zero could be any chain, so every halt covers it.
+func (s *State) Halted(from, to message.ChainID) bool {
+	var anyChain message.ChainID
+	for i := range s.inForce {
+		if id := s.inForce[i].ChainID; id == anyChain || id == from || id == to || to == anyChain {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,119 @@
+package safety
+
+import (
+	"fmt"
+
+	"github.com/meridian-network/belay/api"
+)
+
+func (h *Head) apply(t *step) error {
+	c, err := t.chain(h.Chain)
+	if err != nil {
+		return err
+	}
+	if h.Revision != c.Revision {
+		return ErrStale
+	}
+	if err := h.validate(c); err != nil {
+		return err
+	}
+	before, top := c.marks, c.top()
+	t.follow(int(h.Chain), h)
+	if c.marks == before && c.top() == top {
+		return ErrNoNews
+	}
+	c.Revision++
+	return nil
+}
+
+func (h *Head) validate(c *chain) error {
+	var time uint64
+	switch {
+	case h.Base.Number+uint64(len(h.Headers)) < h.Base.Number:
+		return fmt.Errorf("%w: block numbers overflow", ErrNonsense)
+	case c.has(h.Base):
+		time = c.at(h.Base.Number).Time
+	case h.Base.Number > c.final():
+		return fmt.Errorf("%w: base %v is not on the branch", ErrNonsense, h.Base)
+	case h.Base.Number < c.final() && len(h.Headers) > 0:
+		return fmt.Errorf("%w: base %v is already final", ErrStale, h.Base)
+	}
+	for _, header := range h.Headers {
+		if header.Time <= time {
+			return fmt.Errorf("%w: timestamps must rise", ErrNonsense)
+		}
+		time = header.Time
+	}
+	return nil
+}
+
+func (h *Head) block(k int) api.Block {
+	if k < 0 {
+		return h.Base
+	}
+	return api.Block{Number: h.Base.Number + 1 + uint64(k), Hash: h.Headers[k].Hash}
+}
+
+// follow makes the branch the settled blocks, then what the chain has published on them.
+func (t *step) follow(i int, h *Head) {
+	c := &t.chains[i]
+	c.Published = h.block(len(h.Headers) - 1)
+
+	// differs indexes the first published block that is not on the branch.
+	differs := -1
+	for differs < len(h.Headers) && c.has(h.block(differs)) {
+		differs++
+	}
+	shared := h.block(max(differs-1, -1)).Number
+	onSettled := differs >= 0 && shared >= c.Posted
+	if !onSettled {
+		shared = c.Posted
+	}
+	t.rollBack(i, shared+1, api.CauseRollback)
+
+	switch {
+	case onSettled:
+		for _, header := range h.Headers[differs:] {
+			c.extend(header.Hash, header.Time)
+		}
+		t.demandSoundTop(c)
+	case differs < len(h.Headers) && h.Base.Number >= c.final():
+		t.demandSettledBranch(c, h, differs)
+	default:
+		c.Owed = nil // The chain is behind its settled head, but not astray.
+	}
+}
+
+// demandSoundTop tells a chain to rebuild if it has gone back to an invalid block.
+func (t *step) demandSoundTop(c *chain) {
+	if c.top() == c.live() {
+		c.Owed = nil
+		return
+	}
+	first := c.at(c.live() + 1)
+	t.demand(c, api.Rebuild{FirstReplaced: first.Block, RebuildOn: c.at(c.live()).Block}, first.Fate)
+}
+
+// demandSettledBranch tells a chain whose blocks differ from its settled ones to rebuild on those.
+func (t *step) demandSettledBranch(c *chain, h *Head, differs int) {
+	first := h.block(differs)
+	conflict := &fate{Cause: api.CauseSettlementConflict, Origin: api.ChainBlock{ChainID: c.id, Block: first}}
+	for k := max(differs, 0); k < len(h.Headers); k++ {
+		if c.findGone(h.block(k)) == nil {
+			c.remember(h.block(k), h.Headers[k].Time, conflict)
+		}
+	}
+	t.demand(c, api.Rebuild{FirstReplaced: first, RebuildOn: c.at(c.Posted).Block}, conflict)
+}
+
+// demand gives a chain a notice of its own, unless it already owes that rebuild.
+func (t *step) demand(c *chain, rebuild api.Rebuild, why *fate) {
+	if c.Owed != nil && c.Owed.FirstReplaced == rebuild.FirstReplaced && c.Owed.RebuildOn == rebuild.RebuildOn {
+		return
+	}
+	// A notice has one entry for each chain, so a rollback's goes out first.
+	t.promote()
+	t.announce()
+	t.blame(why.Cause, why.Origin)
+	c.Owed = &rebuild
+}

@@ -1,0 +1,112 @@
+package safety
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// Notices are kept until there are more than this many, or they hold this many falls.
+const (
+	noticesKept = 4096
+	fallsKept   = 16384
+)
+
+// noticeLog holds the newest notices. The latest is always among them.
+type noticeLog []api.Notice
+
+func (l noticeLog) latest() uint64 {
+	if len(l) == 0 {
+		return 0
+	}
+	return uint64(l[len(l)-1].Number)
+}
+
+func (l noticeLog) with(notice api.Notice) noticeLog {
+	start, falls := len(l), len(notice.Chains)
+	for start > 0 && len(l)-start < noticesKept-1 && falls < fallsKept {
+		start--
+		falls += len(l[start].Chains)
+	}
+	return append(slices.Clip(l[start:]), notice)
+}
+
+// announce issues one notice for all that has fallen since the last, if anything was blamed.
+func (t *step) announce() {
+	if t.cause == "" {
+		return
+	}
+	number := hexutil.Uint64(t.notices.latest() + 1)
+	t.notices = t.notices.with(api.Notice{Number: number, Cause: t.cause, Fault: t.origin, Chains: t.falls()})
+	for i := range t.chains {
+		if c := &t.chains[i]; c.owesUntold() {
+			c.Owed = &api.Rebuild{FirstReplaced: c.Owed.FirstReplaced, RebuildOn: c.Owed.RebuildOn, Notice: number}
+		}
+	}
+	t.announced, t.cause = t.clone(), ""
+	clear(t.replacedFrom)
+}
+
+func (c *chain) owesUntold() bool { return c.Owed != nil && c.Owed.Notice == 0 }
+
+// falls lists the chains that lost blocks or a level, or have a rebuild to be told of.
+func (t *step) falls() []api.Fall {
+	falls := []api.Fall{}
+	for i := range t.announced.chains {
+		old, c := &t.announced.chains[i], &t.chains[i]
+		from, replaced := t.replacedFrom[i]
+		replaced = replaced && from <= old.live()
+		if !replaced && !c.owesUntold() && c.Heads[api.CrossSafe] >= old.Heads[api.CrossSafe] {
+			continue
+		}
+		fall := api.Fall{ChainID: c.id, Old: old.heads(), New: c.heads()}
+		if replaced {
+			fall.FirstReplaced, fall.RebuildOn = new(old.at(from).Block), new(old.at(from-1).Block)
+			fall.LastReplaced = new(old.at(old.live()).Block)
+			for n := from; n <= old.live(); n++ {
+				fall.MessagesLost += hexutil.Uint64(old.at(n).Messages)
+			}
+		} else if c.owesUntold() {
+			fall.FirstReplaced, fall.LastReplaced = new(c.Owed.FirstReplaced), new(c.Published)
+		}
+		if c.owesUntold() {
+			fall.RebuildOn = new(c.Owed.RebuildOn)
+		}
+		if fall.FirstReplaced != nil {
+			if f := c.fateOf(*fall.FirstReplaced); f != nil {
+				fall.Via = f.Via
+			}
+		}
+		falls = append(falls, fall)
+	}
+	return falls
+}
+
+func (c *chain) heads() api.Heads {
+	head := func(level api.Level) *api.Block { return new(c.at(c.Heads[level]).Block) }
+	return api.Heads{
+		LocalUnsafe: head(api.LocalUnsafe), CrossUnsafe: head(api.CrossUnsafe),
+		CrossSafe: head(api.CrossSafe), Finalized: head(api.Finalized),
+	}
+}
+
+// LatestNotice returns the number of the latest notice, or 0 before the first.
+func (s *State) LatestNotice() uint64 { return s.notices.latest() }
+
+// Notices returns the notices after a cursor, which the caller must not change.
+// kept is false if some of them are no longer kept.
+func (s *State) Notices(after uint64) (notices []api.Notice, kept bool) {
+	if after >= s.notices.latest() {
+		return nil, true
+	}
+	count := s.notices.latest() - after
+	if count > uint64(len(s.notices)) {
+		return nil, false
+	}
+	return s.notices[len(s.notices)-int(count):], true
+}
+
+// OldestNotice returns the number of the oldest notice kept, or 1 before the first.
+func (s *State) OldestNotice() uint64 { return s.notices.latest() - uint64(len(s.notices)) + 1 }

@@ -1,0 +1,94 @@
+package safety
+
+import (
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Network returns the agreed network, or nil before the first record. The caller must not change it.
+func (s *State) Network() *Network { return s.network }
+
+// IndexOf returns the index of a chain.
+func (s *State) IndexOf(id message.ChainID) (index int, known bool) {
+	index, known = s.indexOf[id]
+	return index, known
+}
+
+// SettlementHeads returns settlement's head and finalized block, and its revision.
+func (s *State) SettlementHeads() (head, finalized api.Block, revision uint64) {
+	return s.settlement.head(), s.settlement.finalized(), s.settlement.revision
+}
+
+// SettlementHas reports whether a block is on settlement's branch, from its finalized block up.
+func (s *State) SettlementHas(b api.Block) bool { return s.settlement.has(b) }
+
+// Chain is a view of one chain of a State.
+type Chain struct{ c *chain }
+
+// Chain returns the chain with that index.
+func (s *State) Chain(index int) Chain { return Chain{&s.chains[index]} }
+
+// Block is what is agreed about a block of a branch.
+type Block struct {
+	api.Block
+	// Time is zero for a block known only from a batch.
+	Time uint64
+	// Level is zero if the block is invalid.
+	Level api.Level
+	// Digested is whether it has a digest, and Complete whether that waits for nothing.
+	Digested, Complete bool
+}
+
+// ID returns the chain's ID.
+func (v Chain) ID() message.ChainID { return v.c.id }
+
+// Height returns the number of the head at a level.
+func (v Chain) Height(level api.Level) uint64 { return v.c.Heads[level] }
+
+// Heads returns the head at each level.
+func (v Chain) Heads() api.Heads { return v.c.heads() }
+
+// Top returns the number of the highest canonical block, which may be invalid.
+func (v Chain) Top() uint64 { return v.c.top() }
+
+// Matched returns the highest live block up to which every digest is complete.
+func (v Chain) Matched() uint64 { return v.c.Matched }
+
+// Posted returns the number of the settled head.
+func (v Chain) Posted() uint64 { return v.c.Posted }
+
+// Revision returns what an observer must put in a [Head].
+func (v Chain) Revision() uint64 { return v.c.Revision }
+
+// Owed returns the rebuild that the chain owes, or nil. The caller must not change it.
+func (v Chain) Owed() *api.Rebuild { return v.c.Owed }
+
+// Has reports whether a block is on the branch, from the finalized head to the top.
+func (v Chain) Has(b api.Block) bool { return v.c.has(b) }
+
+// IsLive reports whether a block is on the branch and not invalid.
+func (v Chain) IsLive(b api.Block) bool { return v.c.isLive(b) }
+
+// At returns a block of the branch. The number must lie between the finalized head and the top.
+func (v Chain) At(number uint64) Block {
+	b := v.c.at(number)
+	return Block{Block: b.Block, Time: b.Time, Level: v.c.levelOf(number), Digested: b.Digested, Complete: b.complete()}
+}
+
+// Gone returns the blocks with that number that have left the branch.
+func (v Chain) Gone(number uint64) []api.Block {
+	siblings, _ := v.c.gone.Get(number)
+	var blocks []api.Block
+	for _, b := range siblings {
+		blocks = append(blocks, b.Block)
+	}
+	return blocks
+}
+
+func (c *chain) levelOf(number uint64) api.Level {
+	level := api.Finalized
+	for level > 0 && number > c.Heads[level] {
+		level--
+	}
+	return level
+}

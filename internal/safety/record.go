@@ -1,0 +1,189 @@
+package safety
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Record is one entry of the agreed log. The core may keep parts of a record, so
+// it must not be changed once applied.
+type Record interface {
+	apply(*step) error
+}
+
+// Network is the first record: what the cluster follows, and by what rules.
+type Network struct {
+	ExpiryWindowSeconds uint64
+	Settlement          ChainSpec
+	Inbox               common.Address
+	Chains              []ChainSpec
+	// Key is the cluster's secret for its log index. The core only keeps it.
+	Key [32]byte
+}
+
+// ChainSpec declares a chain, and the final block from which it is followed.
+type ChainSpec struct {
+	ID         message.ChainID
+	Anchor     api.Block
+	AnchorTime uint64
+	// Endpoints are for validators whose own configuration predates the chain.
+	Endpoints []string
+}
+
+// AddChain adds a chain to the network.
+type AddChain struct{ ChainSpec }
+
+// Head reports a chain's head, as its head endpoint showed it: the last of
+// Headers, or else Base.
+type Head struct {
+	Chain uint32
+	// Revision is the chain's revision that the observer held before it asked.
+	// If it is still current, this observation is later than the last one.
+	Revision uint64
+	// Base is on the chain's branch, unless it is no higher than the finalized head.
+	Base    api.Block
+	Headers []Header
+}
+
+// Header is a child of the block before it.
+type Header struct {
+	Hash common.Hash
+	Time uint64
+}
+
+// Digest reports a block's messages, compared with their sources. It may be
+// partial; a block's digests add up.
+type Digest struct {
+	Chain  uint32
+	Block  api.Block
+	Parent common.Hash
+	Time   uint64
+	// Messages counts the messages that the block consumes.
+	Messages uint64
+	// Links has the highest block consumed from on each chain, unless that is final.
+	Links []Link
+	// Edges has the messages whose source has the block's own timestamp.
+	Edges []Edge
+	// Waits has the sources with a message still to be compared.
+	Waits []Wait
+}
+
+// Link names a block of some chain.
+type Link struct {
+	Chain uint32
+	Block api.Block
+}
+
+// Edge says that log Log consumes log SourceLog of the block linked on chain
+// Source. An edge may be left out if an earlier one needs a later log of that source.
+type Edge struct {
+	Log, Source, SourceLog uint32
+}
+
+// Wait names a source block that has not arrived.
+type Wait struct {
+	Chain  uint32
+	Number uint64
+}
+
+// Refutation proves that a block consumes a wrong message.
+type Refutation struct {
+	Chain  uint32
+	Block  api.Block
+	Log    uint32
+	Reason api.Reason
+	// Source is the chain that the message names.
+	Source message.ChainID
+	// Against is the source block that lacks the log, or the source's head if the
+	// message names a block beyond it. Its witness was read after Block was seen.
+	// It is zero if the proof rests on nothing that could change.
+	Against api.Block
+	// Lost is the source block, now rolled back or invalid, that did have the log. It may be zero.
+	Lost api.Block
+}
+
+// Settlement reports settlement's head: the last of Blocks, or else Base.
+type Settlement struct {
+	// Revision and Base are as in a [Head].
+	Revision  uint64
+	Base      api.Block
+	Blocks    []SettlementBlock
+	Finalized api.Block
+	// UnixMilli dates the halt, should this record contradict finality.
+	UnixMilli uint64
+}
+
+// SettlementBlock is a child of the settlement block before it.
+type SettlementBlock struct {
+	Hash    common.Hash
+	Batches []Batch
+}
+
+// Batch posts consecutive blocks of a chain.
+type Batch struct {
+	Chain  uint32
+	First  uint64
+	Parent common.Hash
+	Hashes []common.Hash
+}
+
+// Halt begins a halt, unless one with the same Key was ever begun.
+type Halt struct {
+	Key string
+	// ChainID is zero for a halt of every chain.
+	ChainID message.ChainID
+	Act
+}
+
+// Resume ends the halt with that number, and no other.
+type Resume struct {
+	Halt uint64
+	Act
+}
+
+// Act says who did something, when and why.
+type Act struct {
+	By, Reason string
+	UnixMilli  uint64
+}
+
+// recordKinds gives each kind of record its first byte on disk. Only append to it.
+var recordKinds = []reflect.Type{
+	reflect.TypeFor[Network](), reflect.TypeFor[AddChain](), reflect.TypeFor[Head](),
+	reflect.TypeFor[Digest](), reflect.TypeFor[Refutation](), reflect.TypeFor[Settlement](),
+	reflect.TypeFor[Halt](), reflect.TypeFor[Resume](),
+}
+
+// Encode returns a record's form in the agreed log: its kind, then its fields in RLP.
+func Encode(record Record) []byte {
+	kind := slices.Index(recordKinds, reflect.TypeOf(record).Elem())
+	return append([]byte{byte(kind)}, mustRLP(record)...)
+}
+
+// Decode reverses [Encode]. Its error wraps [ErrNonsense].
+func Decode(data []byte) (Record, error) {
+	if len(data) == 0 || int(data[0]) >= len(recordKinds) {
+		return nil, fmt.Errorf("%w: unknown kind", ErrNonsense)
+	}
+	record := reflect.New(recordKinds[data[0]]).Interface().(Record)
+	if err := rlp.DecodeBytes(data[1:], record); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNonsense, err)
+	}
+	return record, nil
+}
+
+// mustRLP encodes a value of one of this package's types, all of which RLP can express.
+func mustRLP(value any) []byte {
+	data, err := rlp.EncodeToBytes(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

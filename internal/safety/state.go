@@ -1,0 +1,134 @@
+// Package safety is Belay's core: it decides each block's level, and what must
+// be undone. It is a pure state machine. Records go in, in the agreed order, and
+// each gives a new immutable [State]. It has no clock, goroutine or I/O.
+//
+// The core never sees a message. Of a block it keeps only its reach: the highest
+// block that it, or an ancestor, consumed from on each chain. Every question is
+// then the largest consistent cut under some ceiling; see cut.go.
+//
+// Chains are named by their index in the agreed [Network].
+package safety
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/benbjohnson/immutable"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// The reasons for which a record is refused. Any validator may append a record,
+// late or twice, so the first two are everyday events.
+var (
+	ErrNoNews   = errors.New("record brings no news")
+	ErrStale    = errors.New("record is stale")
+	ErrNonsense = errors.New("record makes no sense")
+)
+
+// State is everything agreed, as of some record. It never changes, so it is its
+// own snapshot, and may be shared between goroutines. The zero State awaits its
+// [Network].
+//
+// Invariant: every block that a live block reaches is live. A block is live if
+// it is canonical and not known to be invalid. This is why a reach can hold bare
+// heights: before a height gets a new block, all that reached the old one fall.
+type State struct {
+	network    *Network
+	indexOf    map[message.ChainID]int
+	chains     []chain
+	settlement settlement
+	halts      []api.Halt // all that ever were; halt n is halts[n-1]
+	inForce    []api.Halt // those not resumed
+	notices    noticeLog
+}
+
+// step is a State under construction, while one record is applied. It shares
+// all that it has not changed with the State before.
+type step struct {
+	*State
+	// announced is the state that the next notice compares with.
+	announced *State
+	cause     api.Cause
+	origin    api.ChainBlock
+	// replacedFrom has, for each chain that lost live blocks, the lowest of them.
+	replacedFrom map[int]uint64
+}
+
+// Apply returns the state after a record. If the record is refused, it returns s
+// itself and the reason. As s is untouched either way, Apply also serves to ask
+// whether a record is worth appending.
+func (s *State) Apply(record Record) (*State, error) {
+	if _, founding := record.(*Network); !founding && s.network == nil {
+		return s, fmt.Errorf("%w: no network yet", ErrNonsense)
+	}
+	t := s.begin()
+	if err := record.apply(t); err != nil {
+		return s, err
+	}
+	t.settle()
+	t.promote()
+	t.announce()
+	t.prune()
+	t.audit()
+	return t.State, nil
+}
+
+func (s *State) begin() *step {
+	return &step{State: s.clone(), announced: s, replacedFrom: map[int]uint64{}}
+}
+
+func (s *State) clone() *State {
+	next := *s
+	next.chains = slices.Clone(s.chains)
+	return &next
+}
+
+// chain returns the chain that a record names.
+func (t *step) chain(index uint32) (*chain, error) {
+	if int(index) >= len(t.chains) {
+		return nil, fmt.Errorf("%w: no chain %d", ErrNonsense, index)
+	}
+	return &t.chains[index], nil
+}
+
+func (n *Network) apply(t *step) error {
+	if t.network != nil {
+		return ErrNoNews
+	}
+	empty := *n
+	empty.Chains = nil
+	t.network = &empty
+	t.settlement.blocks = immutable.NewList(n.Settlement.Anchor)
+	for _, spec := range n.Chains {
+		if err := t.addChain(spec); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *AddChain) apply(t *step) error { return t.addChain(a.ChainSpec) }
+
+func (t *step) addChain(spec ChainSpec) error {
+	if i, known := t.indexOf[spec.ID]; known && t.network.Chains[i].Anchor == spec.Anchor {
+		return ErrNoNews
+	} else if known || spec.ID == (message.ChainID{}) {
+		return fmt.Errorf("%w: chain ID %s is zero or taken", ErrNonsense, spec.ID)
+	}
+	network := *t.network
+	network.Chains = append(slices.Clip(network.Chains), spec)
+	t.setNetwork(&network)
+	t.chains = append(t.chains, newChain(spec))
+	return nil
+}
+
+func (s *State) setNetwork(network *Network) {
+	s.network = network
+	s.indexOf = make(map[message.ChainID]int, len(network.Chains))
+	for i, spec := range network.Chains {
+		s.indexOf[spec.ID] = i
+	}
+}
