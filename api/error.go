@@ -10,6 +10,10 @@ func (e *Error) Error() string { return e.Message }
 
 // Error codes. The six-digit ones are the OP Stack's.
 const (
+	CodeNotJSON      = -32700
+	CodeBadRequest   = -32600
+	CodeNoSuchMethod = -32601
+	CodeInternal     = -32603
 	CodeMalformed    = -32602
 	CodeInvalid      = -320600
 	CodeUnknownChain = -320501

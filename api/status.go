@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/message"
@@ -89,6 +90,9 @@ type BlockReport struct {
 	Block    Block           `json:"block"`
 	Standing Standing        `json:"status"`
 	Level    Level           `json:"level,omitzero"`
+	// ParentHash and Timestamp are from the block's header, where that is known.
+	ParentHash common.Hash    `json:"parentHash,omitzero"`
+	Timestamp  hexutil.Uint64 `json:"timestamp,omitzero"`
 	// Settlement is the settlement block that a cross-safe or finalized level rests on.
 	Settlement *Block `json:"settlement,omitempty"`
 	// Waiting is what keeps a live block from the next level.

@@ -32,6 +32,11 @@ func ParseChainID(text string) (ChainID, error) {
 	return n.Bytes32(), nil
 }
 
+// Uint64 returns the ID's low 64 bits, and whether they are all of it.
+func (id ChainID) Uint64() (n uint64, small bool) {
+	return binary.BigEndian.Uint64(id[24:]), zeros(id[:24])
+}
+
 // String returns the ID in decimal, as people know it.
 func (id ChainID) String() string { return new(uint256.Int).SetBytes32(id[:]).Dec() }
 

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
+)
+
+const (
+	// adminTimeout bounds a command whose context has no deadline.
+	adminTimeout  = 30 * time.Second
+	adminInterval = 50 * time.Millisecond
+)
+
+// ErrUnauthorized means that a validator refused the JWT secret, or that the
+// clocks differ by over a minute.
+var ErrUnauthorized = errors.New("belay: credentials refused")
+
+// Admin is a client of the validators' admin listeners.
+type Admin struct {
+	client *Client
+}
+
+// NewAdmin returns a client of the admin listeners at urls, which share a secret.
+func NewAdmin(urls []string, secret [32]byte) (*Admin, error) {
+	c, err := New(urls, Options{})
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range c.validators {
+		v.token = func() (string, error) {
+			claims := jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(time.Now())}
+			return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret[:])
+		}
+	}
+	return &Admin{c}, nil
+}
+
+// ReadSecret reads a JWT secret from a file, as the Engine API keeps it: 32 bytes in hex.
+func ReadSecret(path string) (secret [32]byte, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return secret, err
+	}
+	decoded, err := hex.AppendDecode(nil, bytes.TrimPrefix(bytes.TrimSpace(text), []byte("0x")))
+	if err != nil || len(decoded) != len(secret) {
+		return secret, fmt.Errorf("%s must hold 32 bytes in hex", path)
+	}
+	return [32]byte(decoded), nil
+}
+
+// Close releases the connections.
+func (a *Admin) Close() { a.client.Close() }
+
+// Halt begins a halt, and returns its number once it is durable. It keeps trying
+// until ctx ends, under one key, so that it begins at most one. After an error
+// the halt may be in force or not; set the key yourself to be able to ask again.
+func (a *Admin) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {
+	request.Key = cmp.Or(request.Key, rand.Text())
+	var number hexutil.Uint64
+	err := a.insist(ctx, &number, "admin_halt", request)
+	return uint64(number), err
+}
+
+// Resume lifts one halt. It keeps trying until ctx ends.
+func (a *Admin) Resume(ctx context.Context, request api.ResumeRequest) error {
+	return a.insist(ctx, nil, "admin_resume", request)
+}
+
+func (a *Admin) insist(ctx context.Context, result any, method string, request any) error {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	for {
+		err := a.client.Call(ctx, result, method, request)
+		if err == nil || definite(err) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrClosed) {
+			return err
+		}
+		if !sleep(ctx, adminInterval) {
+			return err
+		}
+	}
+}
+
+// Call calls any method, once, on the first validator, so it need not be safe to
+// repeat. It decodes the result into result, unless that is nil.
+func (a *Admin) Call(ctx context.Context, result any, method string, params ...any) error {
+	body, err := encodeRequest(method, params...)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	got := make(chan returned, 1)
+	go func() { got <- a.client.validators[0].call(time.Until(deadline), body) }()
+	select {
+	case r := <-got:
+		return r.into(result)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, adminTimeout)
+}
+
+// sleep reports whether ctx outlasted the wait.
+func sleep(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,116 @@
+// Package client is how an entry point or a sequencer talks to Belay.
+//
+// A [Client] knows several validators. It keeps to one while that one answers
+// well, and turns to the others within milliseconds when it is slow, dead or
+// unsure. Any validator's answer is as good as any other's, so the first
+// definite one wins. The client fails closed: where it has no answer, it gives
+// the verdict retry, and tells a sequencer to leave messages out.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+const defaultTimeout = 2 * time.Second
+
+// Errors that arise in the client. A validator's own are of type [*api.Error].
+var (
+	ErrClosed = errors.New("belay: client is closed")
+	// ErrBacklog means that checks are made faster than the validators answer them.
+	ErrBacklog = errors.New("belay: too many requests are waiting")
+)
+
+// Options adjust a [Client]. The zero value is good.
+type Options struct {
+	// Preferred is the index of the validator to ask first, modulo their number.
+	// Give each process its own, to spread the load.
+	Preferred int
+	// Timeout is how long one request waits for one validator. The default is 2 s.
+	// Others are asked long before it passes.
+	Timeout time.Duration
+	// Observe sees every attempt at a check, even one that ends after another
+	// validator has answered. It is called from many goroutines, and must be quick.
+	Observe func(Attempt)
+}
+
+// Attempt is one check put to one validator, and what came of it.
+type Attempt struct {
+	// Validator is an index into the URLs given to [New].
+	Validator int
+	// Sent is no later than the request's first byte, and Received no earlier than the reply's last.
+	Sent, Received time.Time
+	Check          *api.Check
+	// Tag is what was given to [Client.Submit].
+	Tag    any
+	Answer api.Answer
+	Err    error
+}
+
+// Client is a connection to a cluster of validators. It is safe for concurrent use.
+type Client struct {
+	options    Options
+	validators []*validator
+	router     router
+	// Checks and reads differ in cost, so each has its own idea of slow.
+	checkPace, readPace pace
+	queue               queue
+
+	// closing ends with Close. mu orders that against additions to running.
+	closing context.Context
+	close   context.CancelFunc
+	mu      sync.RWMutex
+	running sync.WaitGroup
+}
+
+// New returns a client of the validators at urls, each http(s)://host:port. It
+// connects when first needed, so none of them has to be up.
+func New(urls []string, options Options) (*Client, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("belay: no validator's URL is given")
+	}
+	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
+	c := &Client{options: options}
+	for index, url := range urls {
+		v, err := newValidator(index, url, options.Timeout)
+		if err != nil {
+			return nil, fmt.Errorf("belay: validator %d: %w", index, err)
+		}
+		c.validators = append(c.validators, v)
+	}
+	c.router.validators = c.validators
+	c.router.preferred = c.validators[(options.Preferred%len(urls)+len(urls))%len(urls)]
+	c.queue.changed = make(chan struct{}, 1)
+	c.closing, c.close = context.WithCancel(context.Background())
+	c.running.Go(c.gather)
+	return c, nil
+}
+
+// Close fails what is waiting, and returns once no callback or hook can run any
+// more. With a silent validator that takes up to [Options.Timeout].
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.close()
+	c.mu.Unlock()
+	c.running.Wait()
+	for _, v := range c.validators {
+		v.http.CloseIdleConnections()
+	}
+}
+
+// spawn runs f in a goroutine that Close waits for, unless the client is closed.
+func (c *Client) spawn(f func()) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.closing.Err() != nil {
+		return false
+	}
+	c.running.Go(f)
+	return true
+}

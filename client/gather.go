@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// A check leaves at once while fewer than promptBatches are out. Otherwise it
+	// gathers with others until one returns, or maxLinger has passed.
+	promptBatches = 3
+	maxLinger     = 3 * time.Millisecond
+	maxBatchesOut = maxConnections / 2
+	maxQueued     = 1 << 17
+)
+
+// queue holds the checks that have yet to leave.
+type queue struct {
+	mu     sync.Mutex
+	calls  []*call
+	out    int // batches that have left, and are not finished
+	closed bool
+	// changed wakes the gatherer when a batch may have become due.
+	changed chan struct{}
+}
+
+func (q *queue) push(call *call) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case q.closed:
+		return ErrClosed
+	case len(q.calls) >= maxQueued:
+		return ErrBacklog
+	}
+	q.calls = append(q.calls, call)
+	if n := len(q.calls); n == 1 || n == maxBatchChecks {
+		q.wake()
+	}
+	return nil
+}
+
+func (q *queue) wake() {
+	select {
+	case q.changed <- struct{}{}:
+	default:
+	}
+}
+
+// take returns a batch if one is due, and otherwise whether any checks wait.
+func (q *queue) take(lingered bool) (batch []*call, waiting bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	due := lingered || q.out < promptBatches || len(q.calls) >= maxBatchChecks
+	if !due || len(q.calls) == 0 || q.out >= maxBatchesOut {
+		return nil, len(q.calls) > 0
+	}
+	n := batchLength(q.calls)
+	batch, q.calls = q.calls[:n:n], q.calls[n:]
+	q.out++
+	return batch, false
+}
+
+func (q *queue) batchFinished() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.out--
+	if len(q.calls) > 0 {
+		q.wake()
+	}
+}
+
+func (q *queue) close() (left []*call) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	left, q.calls, q.closed = q.calls, nil, true
+	return left
+}
+
+// gather sends the queue's checks off in batches, until the client is closed.
+func (c *Client) gather() {
+	linger := time.NewTimer(maxLinger)
+	defer linger.Stop()
+	for lingered := false; ; {
+		batch, waiting := c.queue.take(lingered)
+		if batch != nil {
+			c.running.Go(func() {
+				c.send(context.Background(), batch)
+				c.queue.batchFinished()
+			})
+			continue
+		}
+		if lingered = false; waiting {
+			linger.Reset(maxLinger)
+		} else {
+			linger.Stop()
+		}
+		select {
+		case <-c.queue.changed:
+		case <-linger.C:
+			lingered = true
+		case <-c.closing.Done():
+			for _, call := range c.queue.close() {
+				call.done(unanswered, ErrClosed)
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+)
+
+const (
+	// subscriptions is how many validators are followed at once. With three, two
+	// can be lost before a notice waits for a reconnection.
+	subscriptions     = 3
+	reconnectInterval = 100 * time.Millisecond
+	heartbeatInterval = 500 * time.Millisecond
+	// maxSilence is how long a validator may be silent or without a quorum before
+	// it is left. An election is far shorter, and must not cost a reconnection.
+	maxSilence = 3 * time.Second
+)
+
+// FollowNotices calls handle with every notice after a number: in order, once
+// each, and one at a time, whichever validators come and go. It returns when ctx
+// ends, when the client is closed, or with [api.CodeCursorTooOld].
+func (c *Client) FollowNotices(ctx context.Context, after uint64, handle func(api.Notice)) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer context.AfterFunc(c.closing, func() { stop(ErrClosed) })()
+
+	f := follower{arrivals: make(chan api.Notice)}
+	f.cursor.Store(after)
+	// Each subscription takes the validator that has been unused for longest.
+	unused := make(chan *validator, len(c.validators))
+	for i := range c.validators {
+		unused <- c.validators[(c.router.preferred.index+i)%len(c.validators)]
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	for range min(subscriptions, len(c.validators)) {
+		group.Go(func() {
+			for alive := true; alive; alive = sleep(ctx, reconnectInterval) {
+				v := <-unused
+				if err := f.subscribe(ctx, v); definite(err) {
+					stop(err)
+				}
+				unused <- v
+			}
+		})
+	}
+	for {
+		select {
+		case notice := <-f.arrivals:
+			if ctx.Err() == nil && f.cursor.CompareAndSwap(uint64(notice.Number)-1, uint64(notice.Number)) {
+				handle(notice)
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// follower merges several subscriptions. Each starts at or before the cursor and
+// has no gaps, so every arrival is either the next notice or a repeat.
+type follower struct {
+	cursor   atomic.Uint64
+	arrivals chan api.Notice
+}
+
+// push is anything that a validator sends on a subscriber's connection.
+type push struct {
+	response
+	Params struct {
+		Result *api.Notice `json:"result"`
+	} `json:"params"`
+}
+
+// subscribe passes on one validator's notices, until that fails.
+func (f *follower) subscribe(ctx context.Context, v *validator) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(maxSilence, cancel)
+	defer watchdog.Stop()
+	conn, _, err := websocket.Dial(ctx, v.url, nil) //nolint:bodyclose // The library closes it.
+	if err != nil {
+		return err
+	}
+	defer conn.CloseNow() //nolint:errcheck // The connection has already failed.
+	conn.SetReadLimit(maxResponseBytes)
+	last := f.cursor.Load()
+	if err := write(ctx, conn, "belay_subscribe", "notices", hexutil.Uint64(last)); err != nil {
+		return err
+	}
+	// A ping would show only that the process lives, not that it hears of notices.
+	go func() {
+		for sleep(ctx, heartbeatInterval) && write(ctx, conn, "belay_node") == nil {
+		}
+	}()
+	for {
+		notice, healthy, err := receive(ctx, conn)
+		if err != nil {
+			return err
+		}
+		if notice != nil {
+			if last++; uint64(notice.Number) != last {
+				return fmt.Errorf("%w: notice %d in place of %d", errBadReply, notice.Number, last)
+			}
+			select {
+			case f.arrivals <- *notice:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if healthy {
+			watchdog.Reset(maxSilence)
+		}
+	}
+}
+
+func write(ctx context.Context, conn *websocket.Conn, method string, params ...any) error {
+	body, err := encodeRequest(method, params...)
+	if err != nil {
+		return err
+	}
+	return conn.Write(ctx, websocket.MessageText, body)
+}
+
+// receive reads a notice, a heartbeat or the subscription's ID.
+func receive(ctx context.Context, conn *websocket.Conn) (notice *api.Notice, healthy bool, err error) {
+	_, text, err := conn.Read(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	var p push
+	if err := json.Unmarshal(text, &p); err != nil {
+		return nil, false, errors.Join(errBadReply, err)
+	}
+	if p.Error != nil {
+		return nil, false, p.Error
+	}
+	var node api.Node
+	ready := json.Unmarshal(p.Result, &node) == nil && node.Ready
+	return p.Params.Result, ready || p.Params.Result != nil, nil
+}

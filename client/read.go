@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Status returns every chain's heads, and the halts in force.
+func (c *Client) Status(ctx context.Context) (api.Status, error) {
+	return read[api.Status](ctx, c, "belay_status")
+}
+
+// Gate returns what a sequencer must know before it seals. [Client.BeforeSeal] interprets it.
+func (c *Client) Gate(ctx context.Context, chain message.ChainID) (api.Gate, error) {
+	return read[api.Gate](ctx, c, "belay_gate", chain)
+}
+
+// BlockByNumber says where a chain's block of that number stands, and why.
+func (c *Client) BlockByNumber(ctx context.Context, chain message.ChainID, number uint64) (api.BlockReport, error) {
+	return read[api.BlockReport](ctx, c, "belay_block", chain, hexutil.Uint64(number))
+}
+
+// BlockByHash says where a block stands, and why, even if it has been replaced.
+func (c *Client) BlockByHash(ctx context.Context, chain message.ChainID, hash common.Hash) (api.BlockReport, error) {
+	return read[api.BlockReport](ctx, c, "belay_block", chain, hash)
+}
+
+// Exposure says what a rollback of a block would undo.
+func (c *Client) Exposure(ctx context.Context, chain message.ChainID, number uint64) (api.Exposure, error) {
+	return read[api.Exposure](ctx, c, "belay_exposure", chain, hexutil.Uint64(number))
+}
+
+// Notices returns the next few notices after a number. There are more until it returns none.
+func (c *Client) Notices(ctx context.Context, after uint64) ([]api.Notice, error) {
+	return read[[]api.Notice](ctx, c, "belay_notices", hexutil.Uint64(after))
+}
+
+// Halts returns the record of halts, including those that have been resumed.
+func (c *Client) Halts(ctx context.Context) ([]api.Halt, error) {
+	return read[[]api.Halt](ctx, c, "belay_halts")
+}
+
+// Node returns what the validator that answers knows of itself and its peers.
+func (c *Client) Node(ctx context.Context) (api.Node, error) {
+	return read[api.Node](ctx, c, "belay_node")
+}
+
+func read[T any](ctx context.Context, c *Client, method string, params ...any) (result T, err error) {
+	err = c.Call(ctx, &result, method, params...)
+	return result, err
+}
+
+// Call calls any method that is safe to repeat, and decodes its result into
+// result, unless that is nil.
+func (c *Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	body, err := encodeRequest(method, params...)
+	if err != nil {
+		return err
+	}
+	r := request{body: body, timeout: c.options.Timeout}
+	if err := run(ctx, c, &c.readPace, &r); err != nil {
+		return err
+	}
+	return r.best.into(result)
+}
+
+func encodeRequest(method string, params ...any) ([]byte, error) {
+	return json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 0, "method": method, "params": append([]any{}, params...)})
+}
+
+// request is the errand of getting one call answered.
+type request struct {
+	body    []byte
+	timeout time.Duration
+	best    returned
+}
+
+// returned is what one validator made of a call.
+type returned struct {
+	result json.RawMessage
+	err    error
+}
+
+func (r returned) settled() bool { return r.err == nil || definite(r.err) }
+
+func (r returned) into(result any) error {
+	if r.err != nil || result == nil {
+		return r.err
+	}
+	return json.Unmarshal(r.result, result)
+}
+
+func (r *request) prepare(v *validator) func() (returned, bool) {
+	return func() (returned, bool) {
+		got := v.call(r.timeout, r.body)
+		return got, got.settled()
+	}
+}
+
+func (r *request) absorb(got returned) bool {
+	r.best = got
+	return got.settled()
+}
+
+func (v *validator) call(timeout time.Duration, body []byte) returned {
+	var r response
+	err := v.post(timeout, body, func(reply []byte) error {
+		if json.Unmarshal(reply, &r) != nil || r.Error == nil && r.Result == nil {
+			return fmt.Errorf("%w: %.200s", errBadReply, reply)
+		}
+		if r.Error != nil {
+			return r.Error
+		}
+		return nil
+	})
+	return returned{r.Result, err}
+}

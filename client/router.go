@@ -1,0 +1,100 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// probeInterval is how often a distrusted validator is given another chance.
+	probeInterval = 100 * time.Millisecond
+	// minPatience keeps ordinary jitter from doubling the load.
+	minPatience = 5 * time.Millisecond
+	maxPatience = time.Second
+)
+
+// router decides whom to ask. A validator loses its trust by one failure or one
+// slow reply, and regains it by one good and prompt reply.
+type router struct {
+	validators []*validator
+	preferred  *validator
+
+	mu sync.Mutex
+	// turn rotates the trusted, so that they share the load of one that is lost.
+	turn int
+}
+
+// route returns all validators in the order in which to ask them, and how many
+// to ask at once. That is two when one is being probed: a probe duplicates real
+// work, so it costs nobody any time.
+func (r *router) route(now time.Time) (order []*validator, atOnce int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	order = make([]*validator, 0, len(r.validators))
+	var others, distrusted []*validator
+	for _, v := range r.validators {
+		switch {
+		case !v.probeAt.IsZero():
+			distrusted = append(distrusted, v)
+		case v == r.preferred:
+			order = append(order, v)
+		default:
+			others = append(others, v)
+		}
+	}
+	if len(others) > 0 {
+		r.turn = (r.turn + 1) % len(others)
+		order = append(append(order, others[r.turn:]...), others[:r.turn]...)
+	}
+	// Requests pile up at a silent validator, so it comes last.
+	slices.SortStableFunc(distrusted, func(a, b *validator) int {
+		return cmp.Compare(a.outstanding.Load(), b.outstanding.Load())
+	})
+	order = append(order, distrusted...)
+	for i, v := range order {
+		if i > 0 && !v.probeAt.IsZero() && now.After(v.probeAt) {
+			v.probeAt = now.Add(probeInterval)
+			copy(order[2:], order[1:i])
+			order[1] = v
+			return order, 2
+		}
+	}
+	return order, 1
+}
+
+// rate records whether a validator has just done well.
+func (r *router) rate(v *validator, good bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if good {
+		v.probeAt = time.Time{}
+	} else if v.probeAt.IsZero() {
+		v.probeAt = time.Now().Add(probeInterval)
+	}
+}
+
+// pace estimates how long a reply should take, as TCP does for its timer. It is
+// shared by all validators, or one behind a slow link would look normal.
+type pace struct {
+	mu              sync.Mutex
+	mean, deviation time.Duration
+}
+
+// patience is how long to wait for one validator before asking another too.
+func (p *pace) patience() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(max(2*p.mean+4*p.deviation, minPatience), maxPatience)
+}
+
+// observe takes the time of a request's first good reply.
+func (p *pace) observe(took time.Duration) {
+	// One stall, such as an election, must not leave the client patient for long.
+	took = min(took, 2*p.patience())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.deviation += ((took - p.mean).Abs() - p.deviation) / 8
+	p.mean += (took - p.mean) / 8
+}

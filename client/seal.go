@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Draft describes a block that a sequencer is about to seal.
+type Draft struct {
+	ChainID message.ChainID
+	// Sources are the chains whose messages it consumes.
+	Sources []message.ChainID
+	// Notice is the lowest [api.Answer.Notice] among the checks of those messages.
+	Notice uint64
+	// OnBranch reports whether a block is on the branch that the draft extends.
+	// Without it, a rebuild is asked for until Belay has seen the chain obey.
+	OnBranch func(api.Block) bool
+}
+
+// Action is what a sequencer must do with a draft.
+type Action uint8
+
+// The actions. The zero value is the safe one.
+const (
+	// LeaveOut: seal without the messages from [Decision.Halted]. To keep any
+	// others, ask again about the smaller draft.
+	LeaveOut Action = iota
+	// Seal: go ahead, while [Decision.MaySeal] holds.
+	Seal
+	// Recheck: a notice has come since the checks. Check the messages again, then ask again.
+	Recheck
+	// Rebuild: drop the draft, and rewind to [Decision.Rebuild]. The first new block consumes no messages.
+	Rebuild
+)
+
+func (a Action) String() string { return [...]string{"leave-out", "seal", "recheck", "rebuild"}[a] }
+
+// Decision is the answer to [Client.BeforeSeal].
+type Decision struct {
+	Action Action
+	// RequestedAt is when the question was asked. The answer may be that old,
+	// however lately it arrived.
+	RequestedAt time.Time
+	// Notice is the number of the latest notice.
+	Notice uint64
+	// Rebuild is set for the action of that name.
+	Rebuild *api.Rebuild
+	// Halted lists the sources to leave out: all of them, if Belay could not be asked.
+	Halted []message.ChainID
+	// Err says why Belay could not be asked. The action is then LeaveOut.
+	Err error
+}
+
+// MaySeal reports whether the draft may be sealed now, with its messages. Call it
+// last of all: a decision lapses one block time after it was requested.
+func (d Decision) MaySeal(blockTime time.Duration) bool {
+	return d.Action == Seal && time.Since(d.RequestedAt) < blockTime
+}
+
+// BeforeSeal is the one call that a sequencer makes before it seals a block. It
+// cannot fail: with no answer by the time ctx ends, the messages are left out.
+func (c *Client) BeforeSeal(ctx context.Context, draft Draft) Decision {
+	requestedAt := time.Now()
+	gate, err := c.Gate(ctx, draft.ChainID)
+	if err != nil {
+		return Decision{RequestedAt: requestedAt, Halted: draft.Sources, Err: err}
+	}
+	d := Decision{RequestedAt: requestedAt, Notice: uint64(gate.Notice), Halted: draft.haltedSources(gate.Halts)}
+	switch {
+	case gate.Rebuild != nil && (draft.OnBranch == nil || draft.OnBranch(gate.Rebuild.FirstReplaced)):
+		d.Action, d.Rebuild = Rebuild, gate.Rebuild
+	case len(d.Halted) > 0 || haltCovers(gate.Halts, draft.ChainID):
+		d.Action = LeaveOut
+	case len(draft.Sources) > 0 && d.Notice != draft.Notice:
+		d.Action = Recheck
+	default:
+		d.Action = Seal
+	}
+	return d
+}
+
+func (d Draft) haltedSources(halts []api.Halt) (halted []message.ChainID) {
+	for _, source := range d.Sources {
+		if haltCovers(halts, d.ChainID) || haltCovers(halts, source) {
+			halted = append(halted, source)
+		}
+	}
+	return halted
+}
+
+func haltCovers(halts []api.Halt, chain message.ChainID) bool {
+	return slices.ContainsFunc(halts, func(halt api.Halt) bool {
+		return halt.ChainID == chain || halt.ChainID == message.ChainID{}
+	})
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"fmt"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// maxConnections bounds the requests outstanding at one validator.
+	maxConnections   = 256
+	maxResponseBytes = 64 << 20
+)
+
+// validator is one validator, as this client sees it.
+type validator struct {
+	index int
+	url   string
+	http  *fasthttp.HostClient
+	// token, if set, makes the credentials for a request.
+	token   func() (string, error)
+	answers answerMemo
+
+	outstanding atomic.Int32
+	// lastTook is how long its latest reply took, in nanoseconds.
+	lastTook atomic.Int64
+	// probeAt is zero while it is trusted. Otherwise it is when to try it again.
+	// The router's lock guards it.
+	probeAt time.Time
+}
+
+func newValidator(index int, address string, timeout time.Duration) (*validator, error) {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not of the form http://host:port or https://host:port", address)
+	}
+	secure := parsed.Scheme == "https"
+	dialer := net.Dialer{Timeout: timeout}
+	return &validator{index: index, url: address, http: &fasthttp.HostClient{
+		Addr:                     fasthttp.AddMissingPort(parsed.Host, secure),
+		IsTLS:                    secure,
+		Dial:                     func(addr string) (net.Conn, error) { return dialer.Dial("tcp", addr) },
+		MaxConns:                 maxConnections,
+		MaxResponseBodySize:      maxResponseBytes,
+		NoDefaultUserAgentHeader: true,
+		// A batch then goes out in one write.
+		WriteBufferSize: 32 << 10,
+		ReadBufferSize:  16 << 10,
+	}}, nil
+}
+
+// post sends a request's body, and lends the reply's to read.
+func (v *validator) post(timeout time.Duration, body []byte, read func(reply []byte) error) error {
+	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(request)
+	defer fasthttp.ReleaseResponse(response)
+	request.SetRequestURI(v.url)
+	request.Header.SetMethod(fasthttp.MethodPost)
+	request.Header.SetContentType("application/json")
+	request.SetBodyRaw(body)
+	if v.token != nil {
+		token, err := v.token()
+		if err != nil {
+			return err
+		}
+		request.Header.Set(fasthttp.HeaderAuthorization, "Bearer "+token)
+	}
+	if err := v.http.DoTimeout(request, response, timeout); err != nil {
+		return fmt.Errorf("belay: %s: %w", v.http.Addr, err)
+	}
+	switch status := response.StatusCode(); status {
+	case fasthttp.StatusOK:
+		return read(response.Body())
+	case fasthttp.StatusUnauthorized:
+		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.http.Addr, response.Body())
+	default:
+		return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.http.Addr, status, response.Body())
+	}
+}
