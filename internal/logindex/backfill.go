@@ -1,0 +1,185 @@
+package logindex
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	maxGaps          = 64
+	backfillRetry    = time.Second
+	maxBackfillRetry = time.Minute // a node that has pruned its history never will answer
+	congestionPause  = 20 * time.Millisecond
+	// Blocks already held are paid for in lots, or each would queue behind other chains' fetches.
+	backfillLot = 100 * lookupCost
+)
+
+// backfill is what remains to be walked of one chain's final blocks.
+type backfill struct {
+	wake chan struct{}
+
+	mu        sync.RWMutex
+	started   bool
+	final     api.Block
+	finalTime uint64
+	gaps      []*gap // disjoint, the newest last
+	progress  Progress
+}
+
+// gap is a run of final blocks to walk by their parent links, from next down to lowest.
+type gap struct {
+	next   api.Block
+	lowest uint64
+}
+
+// Progress says how far a chain's history has been filled.
+type Progress struct {
+	Chain message.ChainID `json:"chainID"`
+	// Number and Time are those of the lowest final block reached.
+	Number uint64 `json:"number"`
+	Time   uint64 `json:"timestamp"`
+	// Share is the part of the expiry window that lies above that block, from 0 to 1.
+	Share float64 `json:"share"`
+	// Done is set once the walk has reached expiry, genesis or the disk budget.
+	Done bool `json:"done"`
+}
+
+// SetFinal tells the filler a chain's finalized head and its timestamp, and
+// marks that block final. All blocks below it are then fetched and marked in
+// the background, newest first, as far as expiry and the budget allow.
+func (f *Filler) SetFinal(chain message.ChainID, final api.Block, time uint64) {
+	if c := f.chain(chain); c != nil && c.backfill.extend(final, time) {
+		f.index.MarkFinal(chain, final.Number, final.Hash)
+	}
+}
+
+// Progress reports on each chain, in the order of their IDs.
+func (f *Filler) Progress() []Progress {
+	var all []Progress
+	for _, held := range f.chains.Range {
+		c := held.(*chainFiller)
+		p := c.backfill.report(f.index.expirySeconds)
+		p.Chain = c.id
+		all = append(all, p)
+	}
+	slices.SortFunc(all, func(a, b Progress) int { return bytes.Compare(a.Chain[:], b.Chain[:]) })
+	return all
+}
+
+func (f *Filler) fillBack(c *chainFiller) {
+	var owed cost
+	retry := backfillRetry
+	for f.ctx.Err() == nil {
+		g, next, finalTime := c.backfill.newestGap()
+		if g == nil {
+			f.rest(c, maxBackfillRetry)
+			continue
+		}
+		if f.index.memory.congested() {
+			sleep(f.ctx, congestionPause)
+			continue
+		}
+		id := blockID{height{c.id, next.Number}, next.Hash}
+		spent, err := f.obtain(c, "backfill", id)
+		if owed += spent; owed >= backfillLot {
+			f.backfillPace.pay(f.ctx, owed)
+			owed = 0
+		}
+		b, held := f.index.header(id)
+		if err != nil || !held {
+			f.rest(c, retry)
+			retry = min(2*retry, maxBackfillRetry)
+			continue
+		}
+		retry = backfillRetry
+		if marked, _ := f.index.Final(c.id, b.Number); marked != b.Hash {
+			f.index.MarkFinal(c.id, b.Number, b.Hash)
+		}
+		c.backfill.passed(g, b, f.index.expired(b.Time, finalTime) || b.Time < f.index.horizon.Load())
+	}
+}
+
+// rest waits for a new final head, or at most d.
+func (f *Filler) rest(c *chainFiller, d time.Duration) {
+	select {
+	case <-c.backfill.wake:
+	case <-time.After(d):
+	case <-f.ctx.Done():
+	}
+}
+
+func (w *backfill) finalHead() (api.Block, bool) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.final, w.started
+}
+
+// extend reports whether the final head rose.
+func (w *backfill) extend(final api.Block, time uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	g := &gap{next: final}
+	switch {
+	case !w.started:
+		w.progress = Progress{Number: final.Number, Time: time}
+	case final.Number <= w.final.Number:
+		return false
+	case len(w.gaps) == maxGaps: // swallow the newest; walking held blocks again is cheap
+		g.lowest = w.gaps[maxGaps-1].lowest
+		w.gaps = w.gaps[:maxGaps-1]
+	default:
+		g.lowest = w.final.Number + 1
+	}
+	w.started, w.final, w.finalTime = true, final, time
+	w.gaps = append(w.gaps, g)
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (w *backfill) newestGap() (g *gap, next api.Block, finalTime uint64) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	if len(w.gaps) == 0 {
+		return nil, api.Block{}, 0
+	}
+	g = w.gaps[len(w.gaps)-1]
+	return g, g.next, w.finalTime
+}
+
+// passed moves a gap on from b, its next block. If b is the last worth keeping,
+// that gap and all older ones end there.
+func (w *backfill) passed(g *gap, b Block, last bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if b.Number < w.progress.Number {
+		w.progress.Number, w.progress.Time = b.Number, b.Time
+	}
+	switch i := slices.Index(w.gaps, g); {
+	case i < 0: // swallowed meanwhile
+	case last || b.Number == 0:
+		w.gaps = slices.Delete(w.gaps, 0, i+1)
+		w.progress.Done = true
+	case b.Number == g.lowest:
+		w.gaps = slices.Delete(w.gaps, i, i+1)
+	default:
+		g.next = api.Block{Number: b.Number - 1, Hash: b.Parent}
+	}
+}
+
+func (w *backfill) report(expirySeconds uint64) Progress {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	p := w.progress
+	if w.finalTime > p.Time {
+		p.Share = min(1, float64(w.finalTime-p.Time)/float64(expirySeconds))
+	}
+	return p
+}

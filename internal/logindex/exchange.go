@@ -1,0 +1,176 @@
+package logindex
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Between peers a block is | chain 32 | record | pages |.
+//
+//	POST /index/blocks                     here is a new block
+//	GET  /index/blocks/CHAIN/NUMBER/HASH   give me this one; a zero hash means the final one
+const (
+	blocksPath = "/index/blocks"
+
+	headBytes     = len(message.ChainID{}) + recordBytes
+	maxPagesBytes = 60 << 20
+
+	// A block that is not pushed is pulled by whoever needs it, so pushes to a
+	// dead or slow peer are simply dropped.
+	maxPushesPerPeer = 64
+	pushTimeout      = 5 * time.Second
+	// maxDiskServings keeps peers that are filling up from crowding out checks.
+	maxDiskServings = 32
+)
+
+func (f format) encodeBlock(p *packed) (body io.Reader, sizeBytes int64) {
+	head := slices.Concat(p.Chain[:], f.encodeRecord(p.record))
+	return io.MultiReader(bytes.NewReader(head), bytes.NewReader(p.pages)), int64(headBytes + len(p.pages))
+}
+
+func (f format) decodeBlock(from io.Reader) (*packed, error) {
+	var head [headBytes]byte
+	if _, err := io.ReadFull(from, head[:]); err != nil {
+		return nil, err
+	}
+	r, ok := f.decodeRecord(message.ChainID(head[:]), head[headBytes-recordBytes:])
+	if !ok || r.kind != kindBlock || r.pagesBytes() > maxPagesBytes {
+		return nil, errDamaged
+	}
+	return f.readPages(r, from)
+}
+
+// Register adds the handlers that peers' fillers call.
+func (f *Filler) Register(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+blocksPath, f.receive)
+	mux.HandleFunc("GET "+blocksPath+"/{chain}/{number}/{hash}", f.serve)
+}
+
+func (f *Filler) push(addr string, p *packed) {
+	if !f.countPush(addr, +1) {
+		pushesTotal.WithLabelValues("dropped").Inc()
+		return
+	}
+	f.spawn(func() {
+		defer f.countPush(addr, -1)
+		outcome := "sent"
+		if f.send(addr, p) != nil {
+			outcome = "failed"
+		}
+		pushesTotal.WithLabelValues(outcome).Inc()
+	})
+}
+
+// countPush changes the number of pushes under way to a peer, if the limit allows.
+func (f *Filler) countPush(addr string, change int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch count := f.pushing[addr] + change; {
+	case count > maxPushesPerPeer:
+		return false
+	case count == 0:
+		delete(f.pushing, addr)
+	default:
+		f.pushing[addr] = count
+	}
+	return true
+}
+
+func (f *Filler) send(addr string, p *packed) error {
+	ctx, cancel := context.WithTimeout(f.ctx, pushTimeout)
+	defer cancel()
+	body, sizeBytes := f.index.format.encodeBlock(p)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, f.transport.URL(addr, blocksPath), body)
+	if err != nil {
+		return err
+	}
+	request.ContentLength = sizeBytes
+	response, err := f.transport.Client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusNoContent {
+		return fmt.Errorf("%s: %s", addr, response.Status)
+	}
+	return nil
+}
+
+func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
+	p, err := f.index.format.decodeBlock(r.Body)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	f.index.add(p)
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// pull signals replying when the peer has begun to send the block.
+func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying chan<- struct{}) (*packed, error) {
+	path := fmt.Sprintf("%s/%s/%d/%s", blocksPath, id.chain, id.number, id.hash)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.transport.URL(addr, path), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := f.transport.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", addr, response.Status)
+	}
+	replying <- struct{}{}
+	return f.index.format.decodeBlock(response.Body)
+}
+
+// serve's usual refusals have no body, which the asker would have to read to keep its connection.
+func (f *Filler) serve(w http.ResponseWriter, r *http.Request) {
+	id, err := parseBlockPath(r)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if id.hash == (common.Hash{}) {
+		id.hash, _ = f.index.Final(id.chain, id.number)
+	}
+	p := f.index.memory.block(id)
+	if p == nil {
+		select {
+		case f.diskServings <- struct{}{}:
+			defer func() { <-f.diskServings }()
+		case <-r.Context().Done():
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		p = f.index.disk.readBlock(id)
+	}
+	if p == nil {
+		w.WriteHeader(http.StatusNotFound)
+		return
+	}
+	body, sizeBytes := f.index.format.encodeBlock(p)
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
+	_, _ = io.Copy(w, body) // the asker notices a short body
+}
+
+func parseBlockPath(r *http.Request) (id blockID, err error) {
+	id.number, err = strconv.ParseUint(r.PathValue("number"), 10, 64)
+	err = errors.Join(err,
+		id.chain.UnmarshalText([]byte(r.PathValue("chain"))),
+		id.hash.UnmarshalText([]byte(r.PathValue("hash"))))
+	return id, err
+}

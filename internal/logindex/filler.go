@@ -1,0 +1,185 @@
+package logindex
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/message"
+)
+
+// Source gives a chain's verified blocks. A [*source.Chain] is one.
+type Source interface {
+	Header(ctx context.Context, hash common.Hash) (source.Header, error)
+	FinalHeader(ctx context.Context, number uint64, final api.Block) (source.Header, error)
+	Logs(ctx context.Context, header source.Header) (*source.Logs, error)
+}
+
+// Filler keeps an index full: it shares new blocks with peers, fetches what is
+// wanted, and works back through the expiry window. Peers are believed, as they
+// are in the agreed log. No method waits for the network or the disk.
+type Filler struct {
+	index     *Index
+	transport *peer.Transport
+	peers     func() []string
+
+	chains sync.Map // message.ChainID to *chainFiller
+	// helpful is the peer that gave a block last. It is asked first, so that a
+	// dead one delays one fetch and not each.
+	helpful atomic.Pointer[string]
+
+	// The paces are shared by all chains.
+	oldPace, backfillPace *pace
+	diskServings          chan struct{}
+
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	pushing map[string]int // pushes under way, by peer
+	tasks   sync.WaitGroup
+}
+
+// chainFiller is the state of one chain. Each has its own lanes, so that a
+// silent chain node holds up no other chain's blocks.
+type chainFiller struct {
+	id         message.ChainID
+	source     Source
+	fresh, old *lane
+	backfill   backfill
+}
+
+// NewFiller returns a running filler. peers lists the other live validators'
+// addresses; it is called often, and must not block.
+func NewFiller(x *Index, transport *peer.Transport, peers func() []string) *Filler {
+	f := &Filler{
+		index: x, transport: transport, peers: peers,
+		oldPace:      newPace(1),
+		backfillPace: newPace(0.25),
+		diskServings: make(chan struct{}, maxDiskServings),
+		pushing:      map[string]int{},
+	}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	return f
+}
+
+// Close ends all fetches and pushes. It comes before the index's Close.
+func (f *Filler) Close() {
+	f.mu.Lock()
+	f.cancel()
+	f.mu.Unlock()
+	f.tasks.Wait()
+}
+
+// spawn runs a task that Close waits for, unless Close has been called.
+func (f *Filler) spawn(task func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ctx.Err() == nil {
+		f.tasks.Go(task)
+	}
+}
+
+// AddChain makes a chain's blocks fetchable. Adding it again does nothing.
+func (f *Filler) AddChain(id message.ChainID, from Source) {
+	c := &chainFiller{
+		id: id, source: from,
+		fresh:    newLane("new", 16, newPace(unpaced)),
+		old:      newLane("old", 4, f.oldPace),
+		backfill: backfill{wake: make(chan struct{}, 1)},
+	}
+	if _, known := f.chains.LoadOrStore(id, c); !known {
+		f.spawn(func() { f.fillBack(c) })
+	}
+}
+
+func (f *Filler) chain(id message.ChainID) *chainFiller {
+	if c, ok := f.chains.Load(id); ok {
+		return c.(*chainFiller)
+	}
+	return nil
+}
+
+// Share is [Index.Put], and also sends the block to every peer.
+func (f *Filler) Share(b Block, logHashes []common.Hash) {
+	p := f.index.memory.block(b.id())
+	if p == nil {
+		p = f.index.format.pack(b, logHashes)
+		f.index.add(p)
+	}
+	for _, addr := range f.peers() {
+		f.push(addr, p)
+	}
+}
+
+// Want has a block fetched, from a peer or else from its chain, unless it is
+// held or on its way. [Index.Changed] tells when to look again. A request may be
+// turned away or fail, so repeat it for as long as the block is missing.
+func (f *Filler) Want(chain message.ChainID, number uint64, hash common.Hash) {
+	c := f.chain(chain)
+	if c == nil || hash == (common.Hash{}) {
+		return
+	}
+	l := c.fresh
+	if final, ok := c.backfill.finalHead(); ok && number <= final.Number {
+		l = c.old
+	}
+	id := blockID{height{chain, number}, hash}
+	if l.admit(id) {
+		f.spawn(func() { l.run(f.ctx, id, func() (cost, error) { return f.obtain(c, l.name, id) }) })
+	}
+}
+
+// WantFinal is [Filler.Want] for the final block at a number, and marks it
+// final. It ignores a number above the head given to [Filler.SetFinal].
+func (f *Filler) WantFinal(chain message.ChainID, number uint64) {
+	c := f.chain(chain)
+	if c == nil {
+		return
+	}
+	if final, ok := c.backfill.finalHead(); !ok || number > final.Number {
+		return
+	}
+	id := blockID{height: height{chain, number}}
+	if c.old.admit(id) {
+		f.spawn(func() { c.old.run(f.ctx, id, func() (cost, error) { return f.obtainFinal(c, id) }) })
+	}
+}
+
+// obtain sees to it that a block is held.
+func (f *Filler) obtain(c *chainFiller, purpose string, id blockID) (cost, error) {
+	if _, held := f.index.header(id); held {
+		return lookupCost, nil
+	}
+	got, err := f.fetch(c, purpose, id)
+	if err == nil {
+		f.index.add(got.packed)
+	}
+	return got.cost, err
+}
+
+func (f *Filler) obtainFinal(c *chainFiller, id blockID) (cost, error) {
+	var known bool
+	if id.hash, known = f.index.Final(id.chain, id.number); known {
+		return f.obtain(c, c.old.name, id)
+	}
+	got, err := f.fetch(c, c.old.name, id)
+	if err == nil {
+		f.index.add(got.packed)
+		f.index.MarkFinal(id.chain, id.number, got.Hash)
+	}
+	return got.cost, err
+}
+
+var errOtherBlock = errors.New("got another block than was asked for")
+
+// answers reports whether b is the block asked for. A zero hash asks for the final one.
+func (b Block) answers(id blockID) bool {
+	return b.id().height == id.height && (b.Hash == id.hash || id.hash == common.Hash{})
+}

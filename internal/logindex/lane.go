@@ -1,0 +1,99 @@
+package logindex
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	maxLaneRequests = 256
+	// After a failure the same block is not asked for again this soon.
+	failurePause = 200 * time.Millisecond
+)
+
+// lane bounds one kind of request for one chain's blocks.
+type lane struct {
+	name    string
+	running chan struct{} // a token for each fetch under way
+	pace    *pace
+
+	mu       sync.Mutex
+	admitted map[blockID]struct{}
+}
+
+func newLane(name string, parallel int, p *pace) *lane {
+	return &lane{name: name, running: make(chan struct{}, parallel), pace: p, admitted: map[blockID]struct{}{}}
+}
+
+// admit reports whether the request is new and there is room. If so, run must follow.
+func (l *lane) admit(id blockID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, ok := l.admitted[id]; ok {
+		return false
+	}
+	if len(l.admitted) >= maxLaneRequests {
+		turnedAwayTotal.WithLabelValues(l.name).Inc()
+		return false
+	}
+	l.admitted[id] = struct{}{}
+	return true
+}
+
+// run does an admitted request's work in its turn.
+func (l *lane) run(ctx context.Context, id blockID, work func() (cost, error)) {
+	select {
+	case l.running <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	spent, err := work()
+	l.pace.pay(ctx, spent)
+	<-l.running
+	if err != nil {
+		sleep(ctx, failurePause)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.admitted, id)
+}
+
+// cost is an estimate of the processor time that some work took, in microseconds.
+type cost int
+
+const (
+	lookupCost  cost = 5
+	failureCost cost = 1000
+)
+
+func peerCost(logs uint32) cost  { return 200 + cost(logs)/8 }
+func chainCost(logs uint32) cost { return 1000 + 4*cost(logs) }
+
+// pace holds work to a share of a core. Work is paid for afterwards, when its size is known.
+type pace struct{ limiter *rate.Limiter }
+
+const (
+	unpaced   = 1e6 // cores
+	burstCost = 250_000
+)
+
+func newPace(cores float64) *pace { return &pace{rate.NewLimiter(rate.Limit(cores*1e6), burstCost)} }
+
+func (p *pace) pay(ctx context.Context, c cost) {
+	for ; c > 0; c -= burstCost {
+		if p.limiter.WaitN(ctx, min(int(c), burstCost)) != nil {
+			return
+		}
+	}
+}
+
+// sleep ends early with its context.
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
