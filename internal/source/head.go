@@ -48,7 +48,7 @@ func (c *Chain) Finalized(ctx context.Context) (Header, error) {
 const (
 	resubscribeDelay = 200 * time.Millisecond
 	// unofferedDelay is the wait before asking again an endpoint that has no subscriptions.
-	unofferedDelay = 10 * time.Second
+	unofferedDelay = 2 * time.Second
 )
 
 // Prompts signals whenever the head may have changed, until ctx ends or the

@@ -36,6 +36,9 @@ func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
 }
 
 func (l *Logs) add(log *rawLog) {
+	if l.Hashes == nil {
+		l.Hashes, l.Consumed = make([]common.Hash, 0, logsPerTurn), make([]Consumed, 0, logsPerTurn/3)
+	}
 	index := uint32(len(l.Hashes))
 	l.Hashes = append(l.Hashes, message.LogHash(log.address, message.PayloadHash(log.topics, log.data)))
 	if m, ok, err := message.ParseEvent(log.address, log.topics, log.data); err != nil {

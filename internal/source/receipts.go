@@ -1,81 +1,79 @@
 package source
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/trie"
 )
 
-// maxReceiptsBytes bounds the reply that carries a block's receipts.
-const maxReceiptsBytes = 1 << 30
+const (
+	// maxReceiptsBytes bounds the reply that carries a block's receipts.
+	maxReceiptsBytes = 1 << 30
+	// receiptsTimeout bounds a reply that trickles but never stalls.
+	receiptsTimeout = 2 * time.Minute
+)
 
-// fromReceipts folds a block's logs, in order, into parts, and returns them if
-// the receipts match the header.
+// receiptsMethod fetches a block's receipts, and passes each on in hex as it arrives.
+type receiptsMethod func(c *conn, params string, to *slicer) error
+
+// fromReceipts folds runs of a block's logs into parts, in parallel. It returns
+// the parts in order, and only if the receipts match the header.
 func fromReceipts[Part any](ctx context.Context, c *Chain, header Header, add func(*Part, *rawLog)) ([]*Part, error) {
 	if header.ReceiptRoot == types.EmptyReceiptsHash {
 		return nil, nil
 	}
 	return fromAny(ctx, c, func(e *endpoint) (parts []*Part, err error) {
-		via := func(fetch func(*conn, string) (encodedReceipts, error)) error {
-			return e.receipts.do(ctx, func(conn *conn) error {
-				receipts, err := fetch(conn, `["`+header.Hash.Hex()+`"]`)
-				if err != nil {
-					return err
-				}
-				if types.DeriveSha(receipts, trie.NewStackTrie(nil)) != header.ReceiptRoot {
-					return fmt.Errorf("%w: the receipts of %v don't match its root", ErrBadReply, header.Block())
-				}
-				parts = []*Part{new(Part)}
-				var log rawLog
-				for _, receipt := range receipts {
-					if err := log.each(receipt, func() { add(parts[0], &log) }); err != nil {
-						return fmt.Errorf("%w: %w", ErrBadReply, err)
-					}
-				}
-				return nil
+		ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
+		defer cancel()
+		err = e.byEitherMethod(func(method receiptsMethod) error {
+			return e.receipts.do(ctx, func(conn *conn) (err error) {
+				parts, err = digest(header, add, func(to *slicer) error { return method(conn, `["`+header.Hash.Hex()+`"]`, to) })
+				return err
 			})
-		}
-		if !e.lacksRawReceipts.Load() {
-			if err := via((*conn).rawReceipts); !answered(err) {
-				return parts, err
-			} else if refused, ok := errors.AsType[*refusal](err); ok && refused.Code == codeNoSuchMethod {
-				e.lacksRawReceipts.Store(true)
-			}
-		}
-		if err = via((*conn).jsonReceipts); err != nil {
-			e.lacksRawReceipts.Store(false)
-		}
+		})
 		return parts, err
 	})
 }
 
-type encodedReceipts []hexutil.Bytes
-
-func (r encodedReceipts) Len() int                            { return len(r) }
-func (r encodedReceipts) EncodeIndex(i int, to *bytes.Buffer) { to.Write(r[i]) }
-
-func (c *conn) rawReceipts(params string) (receipts encodedReceipts, err error) {
-	reply, err := c.fetch(c.compose("debug_getRawReceipts", params), maxReceiptsBytes)
-	if err == nil {
-		err = c.decode(reply, &receipts)
+// byEitherMethod tries raw receipts, then JSON. A mismatch is reason enough to
+// go on: early OP Stack deposits have a raw form that their trie does not hold.
+func (e *endpoint) byEitherMethod(try func(receiptsMethod) error) error {
+	var rawErr error
+	if !e.lacksRawReceipts.Load() {
+		if rawErr = try((*conn).rawReceipts); !answered(rawErr) {
+			return rawErr
+		}
 	}
-	return receipts, err
+	if err := try((*conn).jsonReceipts); err != nil {
+		e.lacksRawReceipts.Store(false) // the node may have been replaced
+		return errors.Join(rawErr, err)
+	}
+	if refused, ok := errors.AsType[*refusal](rawErr); ok && refused.Code == codeNoSuchMethod {
+		e.lacksRawReceipts.Store(true)
+	}
+	return nil
 }
 
-func (c *conn) jsonReceipts(params string) (receipts encodedReceipts, err error) {
-	var decoded []jsonReceipt
-	reply, err := c.fetch(c.compose("eth_getBlockReceipts", params), maxReceiptsBytes)
-	if err == nil {
-		err = c.decode(reply, &decoded)
+// digest works on receipts while fetch is still receiving them.
+func digest[Part any](header Header, add func(*Part, *rawLog), fetch func(*slicer) error) ([]*Part, error) {
+	var parts []*Part
+	slices := newSlicer(func() func(*rawLog) {
+		part := new(Part)
+		parts = append(parts, part)
+		return func(log *rawLog) { add(part, log) }
+	})
+	fetchErr := fetch(slices)
+	leaves, err := slices.finish()
+	switch {
+	case fetchErr != nil:
+		return nil, fetchErr
+	case err != nil:
+		return nil, fmt.Errorf("%w: a receipt of %v: %w", ErrBadReply, header.Block(), err)
+	case receiptRoot(leaves) != header.ReceiptRoot:
+		return nil, fmt.Errorf("%w: the receipts of %v don't match its root", ErrBadReply, header.Block())
 	}
-	receipts = make(encodedReceipts, len(decoded))
-	for i := 0; i < len(decoded) && err == nil; i++ {
-		receipts[i], err = decoded[i].encode()
-	}
-	return receipts, err
+	return parts, nil
 }
