@@ -106,3 +106,8 @@ func (p *Plan) Historic(chain int, number uint64) Block {
 	}
 	return p.Describe(chain, number, 0, messages)
 }
+
+// SettlementFinalized returns the number of settlement's finalized block, given that of its head.
+func (p *Plan) SettlementFinalized(head uint64) uint64 {
+	return p.Settlement.NumberAt(p.Settlement.Due(head).Add(-p.Workload.Settlement.FinalityDelay))
+}
