@@ -29,7 +29,7 @@ const (
 	// A block that is not pushed is pulled by whoever needs it, so pushes to a
 	// dead or slow peer are simply dropped.
 	maxPushesPerPeer = 64
-	pushTimeout      = 5 * time.Second
+	peerTimeout      = 5 * time.Second
 	// maxDiskServings keeps peers that are filling up from crowding out checks.
 	maxDiskServings = 32
 )
@@ -88,7 +88,7 @@ func (f *Filler) countPush(addr string, change int) bool {
 }
 
 func (f *Filler) send(addr string, p *packed) error {
-	ctx, cancel := context.WithTimeout(f.ctx, pushTimeout)
+	ctx, cancel := context.WithTimeout(f.ctx, peerTimeout)
 	defer cancel()
 	body, sizeBytes := f.index.format.encodeBlock(p)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, f.transport.URL(addr, blocksPath), body)
@@ -119,6 +119,8 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 
 // pull signals replying when the peer has begun to send the block.
 func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying chan<- struct{}) (*packed, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
 	path := fmt.Sprintf("%s/%s/%d/%s", blocksPath, id.chain, id.number, id.hash)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.transport.URL(addr, path), nil)
 	if err != nil {

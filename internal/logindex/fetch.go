@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	fetchTimeout = 20 * time.Second
+	fetchTimeout = 10 * time.Second
 	// The next place is asked too if a peer has not begun to reply after
 	// replyPatience, or has not finished after transferPatience more.
 	replyPatience    = 40 * time.Millisecond

@@ -1,0 +1,230 @@
+package logindex
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/source"
+)
+
+var _ Source = (*source.Chain)(nil)
+
+// fakeChain serves a run of blocks from number 0.
+type fakeChain struct {
+	blocks []sample
+	// Requests for logs below this number never return.
+	hangsBelow uint64
+	logsAsked  atomic.Int64
+}
+
+func (s sample) header() source.Header {
+	return source.Header{Number: s.Number, Hash: s.Hash, Parent: s.Parent, Time: s.Time}
+}
+
+func (c *fakeChain) Header(_ context.Context, hash common.Hash) (source.Header, error) {
+	for _, s := range c.blocks {
+		if s.Hash == hash {
+			return s.header(), nil
+		}
+	}
+	return source.Header{}, source.ErrNotFound
+}
+
+func (c *fakeChain) FinalHeader(_ context.Context, number uint64, _ api.Block) (source.Header, error) {
+	if number >= uint64(len(c.blocks)) {
+		return source.Header{}, source.ErrNotFound
+	}
+	return c.blocks[number].header(), nil
+}
+
+func (c *fakeChain) Logs(ctx context.Context, h source.Header) (*source.Logs, error) {
+	c.logsAsked.Add(1)
+	if h.Number < c.hangsBelow {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &source.Logs{Hashes: c.blocks[h.Number].logHashes()}, nil
+}
+
+// node is an index and its filler, listening on loopback.
+type node struct {
+	*Filler
+	addr string
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// pausedPeer accepts connections, and never answers.
+func pausedPeer(t testing.TB) string { return listen(t).Addr().String() }
+
+func startNode(t testing.TB, dir string, o Options, chain *fakeChain, peers ...string) node {
+	transport, err := peer.New("test", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	x := open(t, dir, o)
+	f := NewFiller(x, transport, func() []string { return peers })
+	f.AddChain(chainA, chain)
+	mux, listener := http.NewServeMux(), listen(t)
+	f.Register(mux)
+	go func() { _ = transport.Serve(t.Context(), listener, mux) }()
+	t.Cleanup(func() { f.Close(); x.Close() })
+	return node{f, listener.Addr().String()}
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never: %s", what)
+		}
+	}
+}
+
+// await repeats Want until the block is held, and then checks all of it.
+func (n node) await(t testing.TB, s sample) {
+	t.Helper()
+	eventually(t, "the block arrives", func() bool { n.Want(s.Chain, s.Number, s.Hash); return s.in(n.index) })
+	s.expect(t, n.index, Matches)
+}
+
+func (n node) setFinal(s sample) { n.SetFinal(s.Chain, s.header().Block(), s.Time) }
+
+func (n node) isFinal(s sample) bool {
+	hash, _ := n.index.Final(s.Chain, s.Number)
+	return hash == s.Hash && s.in(n.index)
+}
+
+func TestShareReachesPeersPastAPausedOne(t *testing.T) {
+	a, b := startNode(t, t.TempDir(), Options{}, &fakeChain{}), startNode(t, t.TempDir(), Options{}, &fakeChain{})
+	paused := pausedPeer(t)
+	sender := startNode(t, t.TempDir(), Options{}, &fakeChain{}, paused, a.addr, b.addr)
+	for _, s := range run(chainA, 0, 2*maxPushesPerPeer, 70) {
+		sender.Share(s.Block, s.logHashes())
+		s.expect(t, sender.index, Matches)
+		eventually(t, "the peers have the block", func() bool { return s.in(a.index) && s.in(b.index) })
+		s.expect(t, b.index, Matches)
+	}
+	sender.mu.Lock()
+	defer sender.mu.Unlock()
+	if waiting := sender.pushing[paused]; waiting > maxPushesPerPeer {
+		t.Errorf("%d pushes wait for the paused peer", waiting)
+	}
+}
+
+func TestWantFindsThePeerThatHasTheBlock(t *testing.T) {
+	dir, block := t.TempDir(), newSample(chainA, 5, 0, 1000)
+	store(t, manual(t, dir, Options{}), block)
+	holder, empty := startNode(t, dir, Options{}, &fakeChain{}), startNode(t, t.TempDir(), Options{}, &fakeChain{})
+	startNode(t, t.TempDir(), Options{}, &fakeChain{}, pausedPeer(t), empty.addr, holder.addr).await(t, block)
+}
+
+func TestWantFallsBackToTheChainOnce(t *testing.T) {
+	chain := &fakeChain{blocks: run(chainA, 0, 6, 50)}
+	stranger := startNode(t, t.TempDir(), Options{Key: [32]byte{9}}, &fakeChain{})
+	stranger.index.Put(chain.blocks[5].Block, make([]common.Hash, 50))
+	n := startNode(t, t.TempDir(), Options{}, chain, stranger.addr, pausedPeer(t))
+	for range 1000 {
+		n.Want(chainA, 5, chain.blocks[5].Hash)
+	}
+	n.await(t, chain.blocks[5])
+	if asked := chain.logsAsked.Load(); asked != 1 {
+		t.Errorf("the chain was asked %d times", asked)
+	}
+}
+
+func TestFetchRefusesABlockAtAnotherNumber(t *testing.T) {
+	chain := &fakeChain{blocks: run(chainA, 0, 6, 1)}
+	n := startNode(t, t.TempDir(), Options{}, chain)
+	if _, err := n.fetch(n.chain(chainA), "test", blockID{height{chainA, 4}, chain.blocks[5].Hash}); err == nil {
+		t.Error("block 5 was taken for block 4")
+	}
+}
+
+func TestWantFinalLearnsTheHash(t *testing.T) {
+	blocks, short := run(chainA, 0, 100, 3), Options{ExpiryWindow: time.Second} // so that no backfill reaches them
+	holder := startNode(t, t.TempDir(), short, &fakeChain{})
+	newSample(chainA, 20, 1, 3).put(holder.index)
+	newSample(chainA, 10, 1, 3).put(holder.index)
+	holder.index.MarkFinal(chainA, 20, blocks[20].put(holder.index).Hash)
+
+	n := startNode(t, t.TempDir(), short, &fakeChain{blocks: blocks[:15]}, holder.addr)
+	n.setFinal(blocks[99])
+	for _, s := range []sample{blocks[20], blocks[10]} { // one from the peer, one from the chain
+		eventually(t, "the final block arrives", func() bool { n.WantFinal(chainA, s.Number); return n.isFinal(s) })
+		s.expect(t, n.index, Matches)
+	}
+}
+
+func TestAFloodForOldBlocksIsBoundedAndStarvesNoNewOne(t *testing.T) {
+	chain := &fakeChain{blocks: run(chainA, 0, 2002, 1), hangsBelow: 2001}
+	n := startNode(t, t.TempDir(), Options{}, chain)
+	n.setFinal(chain.blocks[2000])
+	for number := range uint64(100_000) {
+		n.WantFinal(chainA, number)
+	}
+	n.await(t, chain.blocks[2001])
+	old := n.chain(chainA).old
+	old.mu.Lock()
+	defer old.mu.Unlock()
+	if len(old.admitted) != maxLaneRequests {
+		t.Errorf("%d requests for old blocks are waiting", len(old.admitted))
+	}
+	if asked := chain.logsAsked.Load(); asked > int64(cap(old.running))+2 {
+		t.Errorf("the chain was asked %d times", asked)
+	}
+}
+
+func TestBackfillCoversTheWindowAndLaterGaps(t *testing.T) {
+	chain, o := &fakeChain{blocks: run(chainA, 0, 400, 3)}, Options{ExpiryWindow: 200 * time.Second}
+	first := startNode(t, t.TempDir(), o, chain)
+	first.setFinal(chain.blocks[200])
+	eventually(t, "the backfill ends", func() bool { return first.Progress()[0].Done })
+	if got, want := first.Progress()[0], (Progress{chainA, 99, chain.blocks[99].Time, 1, true}); got != want || chain.blocks[98].in(first.index) {
+		t.Errorf("progress %+v, want %+v", got, want)
+	}
+	for _, s := range chain.blocks[201:] { // more heads than there may be gaps
+		if s.Number%2 == 0 {
+			first.setFinal(s)
+		}
+	}
+	second := startNode(t, t.TempDir(), o, &fakeChain{}, first.addr)
+	second.setFinal(chain.blocks[398])
+	for _, s := range chain.blocks[298:399] {
+		eventually(t, "both have the window", func() bool { return first.isFinal(s) && second.isFinal(s) })
+		s.expect(t, second.index, Matches)
+	}
+}
+
+func TestBackfillStopsAtTheBudget(t *testing.T) {
+	blocks := run(chainA, 0, 6*segmentHeights, 1)
+	holder := startNode(t, t.TempDir(), Options{}, &fakeChain{})
+	for _, s := range blocks {
+		s.put(holder.index)
+	}
+	const segmentBytes = segmentHeights * (2*recordBytes + entryBytes + sumBytes)
+	n := startNode(t, t.TempDir(), Options{BudgetBytes: segmentBytes * 3 / 2, MemoryBytes: 200_000}, &fakeChain{}, holder.addr)
+	n.setFinal(blocks[len(blocks)-1])
+	eventually(t, "the backfill ends", func() bool { return n.Progress()[0].Done })
+	if reached := n.Progress()[0].Number; reached < 3*segmentHeights {
+		t.Errorf("went on to block %d", reached)
+	}
+	for _, s := range blocks[5*segmentHeights:] {
+		s.expect(t, n.index, Matches)
+	}
+}
