@@ -1,0 +1,60 @@
+package logindex
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// BenchmarkColdMatch has 8 readers ask for logs drawn evenly from 40 million,
+// which no longer fit in memory. The page cache is emptied whenever they could
+// have brought in 64 MiB. The files must not be on tmpfs.
+func BenchmarkColdMatch(b *testing.B) {
+	const (
+		readers    = 8
+		roundReads = 64 << 20 / (2 * 4096) // a page of the index may straddle two of the kernel's
+	)
+	dir, blocks := b.TempDir(), run(chainA, 0, 2000, averageLogs)
+	store(b, manual(b, dir, Options{MemoryBytes: 1}), blocks...)
+	x := manual(b, dir, Options{})
+	var latencies []time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		evictPages(b, x)
+		questions, round := randomQuestions(blocks, roundReads), make([]time.Duration, roundReads)
+		b.StartTimer()
+		var group sync.WaitGroup
+		for reader := range readers {
+			group.Go(func() {
+				for i := reader; i < roundReads; i += readers {
+					began := time.Now()
+					if x.Match(questions[i].hash, questions[i].claim) != Matches {
+						b.Error("no match")
+					}
+					round[i] = time.Since(began)
+				}
+			})
+		}
+		group.Wait()
+		latencies = append(latencies, round...)
+	}
+	slices.Sort(latencies)
+	for unit, quantile := range map[string]float64{"p50-µs": 0.5, "p99-µs": 0.99, "p999-µs": 0.999} {
+		b.ReportMetric(float64(latencies[int(quantile*float64(len(latencies)))].Microseconds()), unit)
+	}
+	b.ReportMetric(float64(len(latencies))/b.Elapsed().Seconds(), "reads/s")
+	b.ReportMetric(float64(folderBytes(b, dir))/float64(len(blocks)*averageLogs), "bytes/log")
+}
+
+func evictPages(b *testing.B, x *Index) {
+	for _, first := range x.disk.catalog.firsts(chainA) {
+		file := x.disk.segment(segmentID{chainA, first}).pages
+		if err := errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
