@@ -72,7 +72,7 @@ func Empty(data string) error {
 	if err := os.RemoveAll(data); err != nil {
 		return err
 	}
-	return os.Mkdir(data, 0o700)
+	return os.MkdirAll(data, 0o700)
 }
 
 // Damage harms every file in the data folder, and returns how many there were. It overwrites

@@ -162,3 +162,12 @@ func (w *Workload) occurrences(e Event) int {
 	}
 	return max(e.Times, 1)
 }
+
+// NamesChain reports whether the event befalls the one chain in its Chain field.
+func (e Event) NamesChain() bool { return e.has("chain") }
+
+// CastByRole reports whether the event names the leader or a follower.
+func (e Event) CastByRole() bool {
+	named := append(slices.Concat(e.Sides...), e.Node, e.Via)
+	return slices.Contains(named, Leader) || slices.Contains(named, Follower)
+}
