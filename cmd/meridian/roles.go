@@ -100,13 +100,10 @@ func entryCommand() *cobra.Command {
 		if err := f.checkClient(f.workload.Cluster.EntryPoints); err != nil {
 			return err
 		}
-		o := entry.Options{
-			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen, Chains: f.chains,
-		}
-		for i, name := range f.workload.Validators() {
-			o.Validators = append(o.Validators, entry.Validator{Name: string(name), URL: f.validators[i]})
-		}
-		return entry.Run(ctx, o)
+		return entry.Run(ctx, entry.Options{
+			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
+			Chains: f.chains, Validators: f.validators,
+		})
 	})
 	f.declareClient(cmd)
 	return cmd

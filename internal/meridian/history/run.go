@@ -61,6 +61,9 @@ type Event struct {
 	// Factor and Of ("checks" or "messages") describe a burst.
 	Factor float64 `json:",omitempty"`
 	Of     string  `json:",omitempty"`
+	// Unplanned marks a fault that is not among the workload's events: a node that ended by
+	// itself, or harm done from outside. If it was not expected either, TookEffect is false.
+	Unplanned bool `json:",omitempty"`
 	// TookEffect says that the effect was seen. Detail says how, or why not.
 	TookEffect bool
 	Detail     string `json:",omitempty"`

@@ -36,7 +36,7 @@ func Isolate(ctx context.Context, w *workload.Workload) error {
 	}
 	cmd := fault.Isolated(self, os.Args[1:]...)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
-	for range 2*len(w.Validators()) + w.Network.Chains + 1 {
+	for range doors(w) {
 		listener, err := listenOnLoopback(0)
 		if err != nil {
 			return err
@@ -53,6 +53,19 @@ func Isolate(ctx context.Context, w *workload.Workload) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })()
 	return cmd.Wait()
+}
+
+func doors(w *workload.Workload) int { return 2*len(w.Validators()) + w.Network.Chains + 1 }
+
+// isolatedNetwork returns the network of a process that Isolate started, and nil in any other.
+func isolatedNetwork(w *workload.Workload) (*fault.Network, error) {
+	if !fault.IsIsolated() {
+		return nil, nil
+	}
+	for i := range doors(w) {
+		syscall.CloseOnExec(firstDoor + i)
+	}
+	return fault.NewNetwork(w.Network.LinkDelay)
 }
 
 // openDoor leads the door with that index to an address inside, and returns its address outside.

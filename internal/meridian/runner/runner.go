@@ -165,12 +165,10 @@ func (o *Options) check() (err error) {
 
 // startInTime starts a network that is ready by its time 0. Timestamps follow from that moment, so
 // it is fixed before any node starts. If a slow machine misses it, all begins again with a later one.
-func startInTime(ctx context.Context, o Options, endless bool) (_ *run, err error) {
-	var network *fault.Network
-	if fault.IsIsolated() {
-		if network, err = fault.NewNetwork(o.Workload.Network.LinkDelay); err != nil {
-			return nil, err
-		}
+func startInTime(ctx context.Context, o Options, endless bool) (*run, error) {
+	network, err := isolatedNetwork(o.Workload)
+	if err != nil {
+		return nil, err
 	}
 	warmUp := warmUpFor(o.Workload)
 	for attempt := 1; ; attempt++ {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/control"
+	"github.com/meridian-network/belay/internal/meridian/entry"
 	"github.com/meridian-network/belay/internal/meridian/history"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -126,11 +127,13 @@ func (r *run) roleArgs(n *node) []string {
 }
 
 func (r *run) awaitReady(ctx context.Context) error {
-	for _, n := range r.local(append(r.Workload.Validators(), r.Workload.EntryNodes()...)) {
-		url := n.url(rpcService) + "/ready"
-		if n.name.IsValidator() {
-			url += "z"
+	for _, n := range r.local(r.Workload.EntryNodes()) {
+		if _, err := entry.Progress(ctx, n.url(rpcService)); err != nil {
+			return n.notReady(ctx, err)
 		}
+	}
+	for _, n := range r.local(r.Workload.Validators()) {
+		url := n.url(rpcService) + "/readyz"
 		for err := get(ctx, url); err != nil; err = get(ctx, url) {
 			if !sleep(ctx, 50*time.Millisecond) {
 				return n.notReady(ctx, err)
