@@ -1,0 +1,178 @@
+package rpc
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Params are a call's parameters, which are given by position.
+type Params json.RawMessage
+
+// Decode reads the parameters into targets. The first required of them must be
+// there and not null. Its error is ready to be returned by a [Method].
+func (p Params) Decode(required int, targets ...any) error {
+	values, fits := []json.RawMessage(nil), true
+	if len(p) > 0 && !bytes.Equal(p, null) {
+		values, fits = elements(p, len(targets))
+	}
+	if !fits || len(values) < required {
+		return malformed("params must be an array of at least %d and at most %d values", required, len(targets))
+	}
+	for i, value := range values {
+		if i < required && bytes.Equal(value, null) {
+			return malformed("parameter %d is null", i)
+		}
+		if err := json.Unmarshal(value, targets[i]); err != nil {
+			return malformed("parameter %d: %.200v", i, err)
+		}
+	}
+	return nil
+}
+
+// elements splits valid JSON that should be an array of at most limit values. It
+// stops at the limit, because a body of [0,0,0,...] would take 16 times its size.
+func elements(array []byte, limit int) (values []json.RawMessage, fits bool) {
+	decoder := json.NewDecoder(bytes.NewReader(array))
+	if opening, _ := decoder.Token(); opening != json.Delim('[') {
+		return nil, false
+	}
+	for decoder.More() {
+		var value json.RawMessage
+		if len(values) == limit || decoder.Decode(&value) != nil {
+			return nil, false
+		}
+		values = append(values, value)
+	}
+	return values, true
+}
+
+func malformed(format string, args ...any) *api.Error {
+	return &api.Error{Code: api.CodeMalformed, Message: fmt.Sprintf(format, args...)}
+}
+
+var (
+	errNotJSON  = &api.Error{Code: api.CodeNotJSON, Message: "the request is not JSON"}
+	errBadBatch = &api.Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("a batch must have 1 to %d calls", maxBatchCalls)}
+	errBadCall  = &api.Error{Code: api.CodeBadRequest, Message: `a call needs "jsonrpc": "2.0", a method, and a short string or a number as its id`}
+)
+
+// maxIDBytes bounds what a reply echoes.
+const maxIDBytes = 256
+
+// decode reads any body. It defines what a request means: scan is only a shortcut.
+func (x *exchange) decode() {
+	body := bytes.TrimSpace(x.body)
+	switch {
+	case !json.Valid(x.body):
+		x.calls = append(x.calls, call{id: null, err: errNotJSON})
+	case body[0] != '[':
+		x.decodeCall(body)
+	default:
+		calls, _ := elements(body, maxBatchCalls)
+		if x.batch = len(calls) > 0; !x.batch {
+			x.calls = append(x.calls, call{id: null, err: errBadBatch})
+		}
+		for _, text := range calls {
+			x.decodeCall(text)
+		}
+	}
+}
+
+func (x *exchange) decodeCall(text []byte) {
+	var c struct {
+		JSONRPC, Method string
+		ID, Params      json.RawMessage
+	}
+	err := json.Unmarshal(text, &c)
+	usableID := c.ID == nil || len(c.ID) <= maxIDBytes && !bytes.ContainsAny(c.ID[:1], "{[tf")
+	if err != nil || c.JSONRPC != "2.0" || c.Method == "" || !usableID {
+		if !usableID || c.ID == nil {
+			c.ID = null
+		}
+		x.calls = append(x.calls, call{id: c.ID, err: errBadCall})
+		return
+	}
+	dialect := dialectOf(c.Method)
+	if dialect == notACheck {
+		x.calls = append(x.calls, call{id: c.ID, method: c.Method, params: c.Params})
+	} else if err := x.decodeCheck(c.ID, dialect, Params(c.Params)); err != nil {
+		x.calls = append(x.calls, call{id: c.ID, err: x.server.refusal(c.Method, err)})
+	}
+}
+
+// checkJSON is [api.Check] with pointers, so that a missing field is not taken
+// for zero and answered invalid.
+type checkJSON struct {
+	Messages   []wholeMessage
+	AccessList []wholeHash
+	MinLevel   api.Level
+	Executing  struct {
+		ChainID   message.ChainID
+		Timestamp *hexutil.Uint64
+		Timeout   hexutil.Uint64
+	}
+}
+
+// wholeMessage and wholeHash end the decoding of a list at its first bad or null
+// element, before a list of tiny ones has taken much memory.
+type (
+	wholeMessage message.Message
+	wholeHash    common.Hash
+)
+
+func (m *wholeMessage) UnmarshalJSON(text []byte) error {
+	var fields struct {
+		Identifier  *message.Identifier
+		PayloadHash *common.Hash
+	}
+	if err := json.Unmarshal(text, &fields); err != nil || fields.Identifier == nil || fields.PayloadHash == nil {
+		return cmp.Or[error](err, malformed("a message needs an identifier and a payloadHash"))
+	}
+	*m = wholeMessage{*fields.Identifier, *fields.PayloadHash}
+	return nil
+}
+
+func (h *wholeHash) UnmarshalJSON(text []byte) error {
+	return hexutil.UnmarshalFixedText("an access list's entry", bytes.Trim(text, `"`), h[:])
+}
+
+func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error {
+	var check checkJSON
+	var q Question
+	var err error
+	if dialect == belayCheck {
+		err = params.Decode(1, &check)
+		q.MinLevel = check.MinLevel
+	} else {
+		var safety string
+		err = params.Decode(3, &check.AccessList, &safety, &check.Executing)
+		q.MinLevel, q.Posted = opStackLevel(safety)
+	}
+	switch {
+	case err != nil:
+		return err
+	case q.MinLevel == 0:
+		return malformed("a check needs a known minimum level")
+	case check.Executing.Timestamp == nil:
+		return malformed("a check needs an executing timestamp")
+	}
+	q.Executing = api.Executing{ChainID: check.Executing.ChainID, Timestamp: *check.Executing.Timestamp, Timeout: check.Executing.Timeout}
+	firstClaim := len(x.claims)
+	for _, m := range check.Messages {
+		x.claims = append(x.claims, message.Message(m).Claim())
+	}
+	x.entries = x.entries[:0]
+	for _, entry := range check.AccessList {
+		x.entries = append(x.entries, common.Hash(entry))
+	}
+	x.addCheck(id, dialect, q, firstClaim)
+	return nil
+}

@@ -1,0 +1,124 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	maxNotices = 64
+	// maxHaltText bounds what a halt or a resume puts in the agreed log.
+	maxHaltText = 2048
+)
+
+// Method is a JSON-RPC method. Its result is written by encoding/json, and its
+// error as a [Backend]'s is.
+type Method func(ctx context.Context, params Params) (result any, err error)
+
+type method struct {
+	run   Method
+	admin bool
+}
+
+// withoutParams makes a method of a function that takes none.
+func withoutParams[R any](f func(context.Context) (R, error)) Method {
+	return func(ctx context.Context, params Params) (any, error) {
+		if err := params.Decode(0); err != nil {
+			return nil, err
+		}
+		return f(ctx)
+	}
+}
+
+// withParam makes a method of a function that takes one.
+func withParam[P, R any](f func(context.Context, P) (R, error)) Method {
+	return func(ctx context.Context, params Params) (any, error) {
+		var param P
+		if err := params.Decode(1, &param); err != nil {
+			return nil, err
+		}
+		return f(ctx, param)
+	}
+}
+
+// handleBelay adds Belay's own methods, but for belay_check, which an exchange handles.
+func (s *Server) handleBelay() {
+	s.Handle("belay_status", withoutParams(s.backend.Status))
+	s.Handle("belay_gate", withParam(s.backend.Gate))
+	s.Handle("belay_block", s.block)
+	s.Handle("belay_exposure", s.exposure)
+	s.Handle("belay_notices", s.listNotices)
+	s.Handle("belay_subscribe", s.subscribe)
+	s.Handle("belay_unsubscribe", withParam(unsubscribe))
+	s.Handle("belay_halts", withoutParams(s.halts))
+	s.Handle("belay_node", withoutParams(func(context.Context) (api.Node, error) { return s.backend.Node(), nil }))
+	s.HandleAdmin("admin_halt", withParam(s.halt))
+	s.HandleAdmin("admin_resume", withParam(s.resume))
+}
+
+func (s *Server) block(ctx context.Context, params Params) (any, error) {
+	var chain message.ChainID
+	var name string
+	if err := params.Decode(2, &chain, &name); err != nil {
+		return nil, err
+	}
+	if number, err := hexutil.DecodeUint64(name); err == nil {
+		return s.backend.Block(ctx, chain, &number, nil)
+	}
+	var hash common.Hash
+	if name == "" || hash.UnmarshalText([]byte(name)) != nil {
+		return nil, malformed("parameter 1 must be a block's number or hash, in 0x-hex")
+	}
+	return s.backend.Block(ctx, chain, nil, &hash)
+}
+
+func (s *Server) exposure(ctx context.Context, params Params) (any, error) {
+	var chain message.ChainID
+	var number hexutil.Uint64
+	if err := params.Decode(2, &chain, &number); err != nil {
+		return nil, err
+	}
+	return s.backend.Exposure(ctx, chain, uint64(number))
+}
+
+func (s *Server) listNotices(ctx context.Context, params Params) (any, error) {
+	var after hexutil.Uint64
+	if err := params.Decode(0, &after); err != nil {
+		return nil, err
+	}
+	notices, err := s.backend.Notices(ctx, uint64(after))
+	return append([]api.Notice{}, notices[:min(len(notices), maxNotices)]...), err
+}
+
+func (s *Server) halts(ctx context.Context) ([]api.Halt, error) {
+	halts, err := s.backend.Halts(ctx)
+	return append([]api.Halt{}, halts...), err
+}
+
+var errHaltText = malformed("reason, by and key may have %d bytes in all", maxHaltText)
+
+func (s *Server) halt(ctx context.Context, request api.HaltRequest) (hexutil.Uint64, error) {
+	if len(request.Reason)+len(request.By)+len(request.Key) > maxHaltText {
+		return 0, errHaltText
+	}
+	request.By = cmp.Or(request.By, exchangeOf(ctx).caller.admin)
+	number, err := s.backend.Halt(ctx, request)
+	return hexutil.Uint64(number), err
+}
+
+func (s *Server) resume(ctx context.Context, request api.ResumeRequest) (any, error) {
+	switch {
+	case request.Halt == 0:
+		return nil, malformed("a resume must name its halt")
+	case len(request.Reason)+len(request.By) > maxHaltText:
+		return nil, errHaltText
+	}
+	request.By = cmp.Or(request.By, exchangeOf(ctx).caller.admin)
+	return nil, s.backend.Resume(ctx, request)
+}

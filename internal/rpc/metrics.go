@@ -1,0 +1,57 @@
+package rpc
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/meridian-network/belay/api"
+)
+
+type metrics struct {
+	checks       *prometheus.CounterVec
+	valid        prometheus.Counter
+	checkSeconds prometheus.Histogram
+	calls        *prometheus.CounterVec
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(registry)
+	m := &metrics{
+		checks: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "belay_checks_total", Help: "Well-formed checks answered.",
+		}, []string{"verdict", "reason"}),
+		checkSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "belay_check_duration_seconds", Help: "Time from reading a request of checks to having its answers.",
+			Buckets: []float64{.00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1},
+		}),
+		calls: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "belay_rpc_calls_total", Help: "Calls other than checks, by JSON-RPC error code, or 0 for a result.",
+		}, []string{"method", "code"}),
+	}
+	m.valid = m.checks.WithLabelValues(string(api.Valid), "")
+	return m
+}
+
+func (m *metrics) checked(answers []api.Answer, took time.Duration) {
+	valid := 0
+	for i := range answers {
+		if answer := &answers[i]; answer.Verdict == api.Valid {
+			valid++
+		} else {
+			m.checks.WithLabelValues(string(answer.Verdict), string(answer.Reason)).Inc()
+		}
+	}
+	m.valid.Add(float64(valid))
+	m.checkSeconds.Observe(took.Seconds())
+}
+
+func (m *metrics) called(method string, refusal *api.Error) {
+	code := 0
+	if refusal != nil {
+		code = refusal.Code
+	}
+	m.calls.WithLabelValues(method, strconv.Itoa(code)).Inc()
+}

@@ -1,0 +1,237 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// The OP Stack's clients expect op-supervisor's shapes. Unlike Belay's own, they
+// give a block's number and timestamp as JSON numbers.
+
+type blockID struct {
+	Hash   common.Hash `json:"hash"`
+	Number uint64      `json:"number"`
+}
+
+type blockRef struct {
+	blockID
+	ParentHash common.Hash `json:"parentHash"`
+	Timestamp  uint64      `json:"timestamp"`
+}
+
+// derivedPair is a block, and a settlement block by which it had its level.
+type derivedPair struct {
+	Source  blockID `json:"source"`
+	Derived blockID `json:"derived"`
+}
+
+type syncStatus struct {
+	MinSyncedL1 blockRef `json:"minSyncedL1"`
+	// The timestamps are the lowest over all chains.
+	SafeTimestamp      uint64 `json:"safeTimestamp"`
+	FinalizedTimestamp uint64 `json:"finalizedTimestamp"`
+	// Chains is keyed by the chain ID in decimal.
+	Chains map[string]chainSyncStatus `json:"chains"`
+}
+
+type chainSyncStatus struct {
+	LocalUnsafe blockRef `json:"localUnsafe"`
+	CrossUnsafe blockID  `json:"crossUnsafe"`
+	LocalSafe   blockID  `json:"localSafe"`
+	Safe        blockID  `json:"safe"`
+	Finalized   blockID  `json:"finalized"`
+}
+
+// syncStatusLookups is how many chains' headers one call looks up at a time.
+const syncStatusLookups = 32
+
+var (
+	errUnknownChain = &api.Error{Code: api.CodeUnknownChain, Message: "unknown chain"}
+	// errUnvouched stands in for a null head, for which these shapes have no room.
+	errUnvouched = &api.Error{Code: api.CodeRetry, Message: "a head cannot be vouched for now"}
+)
+
+// opStackLevel translates a safety level. An unknown one gives the zero level.
+func opStackLevel(name string) (level api.Level, posted bool) {
+	switch name {
+	case "unsafe":
+		return api.LocalUnsafe, false
+	case "cross-unsafe":
+		return api.CrossUnsafe, false
+	case "local-safe":
+		return api.LocalUnsafe, true
+	case "safe":
+		return api.CrossSafe, false
+	case "finalized":
+		return api.Finalized, false
+	}
+	return 0, false
+}
+
+// opStackCode is the error code for an answer that is not valid. All retries but
+// a halt share one, because op-reth drops the transaction on most other codes.
+func opStackCode(answer api.Answer) int64 {
+	switch {
+	case answer.Reason == api.ReasonHalted:
+		return api.CodeHalted
+	case answer.Verdict != api.Invalid:
+		return api.CodeRetry
+	case answer.Reason == api.ReasonMalformed:
+		return api.CodeMalformed
+	case answer.Reason == api.ReasonUnknownChain:
+		return api.CodeUnknownChain
+	}
+	return api.CodeInvalid
+}
+
+func (s *Server) handleOPStack() {
+	s.Handle("supervisor_syncStatus", withoutParams(s.syncStatus))
+	s.Handle("supervisor_localUnsafe", withParam(s.headAt(api.LocalUnsafe)))
+	s.Handle("supervisor_localSafe", withParam(s.derived(func(c api.ChainStatus) *api.Block { return c.Posted })))
+	s.Handle("supervisor_crossSafe", withParam(s.derived(func(c api.ChainStatus) *api.Block { return c.Heads.CrossSafe })))
+	s.Handle("supervisor_finalized", withParam(s.headAt(api.Finalized)))
+	s.Handle("supervisor_finalizedL1", withoutParams(s.finalizedL1))
+	s.Handle("admin_getFailsafeEnabled", withoutParams(s.failsafeEnabled))
+	s.HandleAdmin("admin_setFailsafeEnabled", withParam(s.setFailsafe))
+}
+
+func idOf(block *api.Block) blockID { return blockID{block.Hash, block.Number} }
+
+// head returns one head of a chain, and the status that it came from.
+func (s *Server) head(ctx context.Context, chain message.ChainID, pick func(api.ChainStatus) *api.Block) (blockID, api.Status, error) {
+	status, err := s.backend.Status(ctx)
+	if err != nil {
+		return blockID{}, status, err
+	}
+	i := slices.IndexFunc(status.Chains, func(c api.ChainStatus) bool { return c.ChainID == chain })
+	if i < 0 {
+		return blockID{}, status, errUnknownChain
+	}
+	if head := pick(status.Chains[i]); head != nil {
+		return idOf(head), status, nil
+	}
+	return blockID{}, status, errUnvouched
+}
+
+func (s *Server) headAt(level api.Level) func(context.Context, message.ChainID) (blockID, error) {
+	return func(ctx context.Context, chain message.ChainID) (blockID, error) {
+		head, _, err := s.head(ctx, chain, func(c api.ChainStatus) *api.Block { return c.Heads.At(level) })
+		return head, err
+	}
+}
+
+// derived pairs a head with settlement's, as op-supervisor pairs it with the
+// latest L1 block that it has processed.
+func (s *Server) derived(pick func(api.ChainStatus) *api.Block) func(context.Context, message.ChainID) (derivedPair, error) {
+	return func(ctx context.Context, chain message.ChainID) (derivedPair, error) {
+		head, status, err := s.head(ctx, chain, pick)
+		if err != nil || status.Settlement.Head == nil {
+			return derivedPair{}, cmp.Or[error](err, errUnvouched)
+		}
+		return derivedPair{idOf(status.Settlement.Head), head}, nil
+	}
+}
+
+// refs adds to each of a chain's blocks what its header says.
+func (s *Server) refs(ctx context.Context, chain message.ChainID, blocks ...*api.Block) ([]blockRef, error) {
+	var refs []blockRef
+	for _, block := range blocks {
+		if block == nil {
+			return nil, errUnvouched
+		}
+		report, err := s.backend.Block(ctx, chain, nil, &block.Hash)
+		if err != nil {
+			return nil, err
+		}
+		refs = append(refs, blockRef{idOf(block), report.ParentHash, uint64(report.Timestamp)})
+	}
+	return refs, nil
+}
+
+func (s *Server) finalizedL1(ctx context.Context) (blockRef, error) {
+	status, err := s.backend.Status(ctx)
+	if err != nil {
+		return blockRef{}, err
+	}
+	refs, err := s.refs(ctx, status.Settlement.ChainID, status.Settlement.Finalized)
+	if err != nil {
+		return blockRef{}, err
+	}
+	return refs[0], nil
+}
+
+func (s *Server) syncStatus(ctx context.Context) (*syncStatus, error) {
+	status, err := s.backend.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	settlement, err := s.refs(ctx, status.Settlement.ChainID, status.Settlement.Head)
+	if err != nil {
+		return nil, err
+	}
+	result := &syncStatus{settlement[0], math.MaxUint64, math.MaxUint64, map[string]chainSyncStatus{}}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(syncStatusLookups)
+	for _, c := range status.Chains {
+		group.Go(func() error {
+			refs, err := s.refs(ctx, c.ChainID, c.Heads.LocalUnsafe, c.Heads.CrossSafe, c.Heads.Finalized)
+			if err != nil || c.Heads.CrossUnsafe == nil || c.Posted == nil {
+				return cmp.Or[error](err, errUnvouched)
+			}
+			unsafe, safe, finalized := refs[0], refs[1], refs[2]
+			mu.Lock()
+			defer mu.Unlock()
+			result.Chains[c.ChainID.String()] = chainSyncStatus{unsafe, idOf(c.Heads.CrossUnsafe), idOf(c.Posted), safe.blockID, finalized.blockID}
+			result.SafeTimestamp = min(result.SafeTimestamp, safe.Timestamp)
+			result.FinalizedTimestamp = min(result.FinalizedTimestamp, finalized.Timestamp)
+			return nil
+		})
+	}
+	return result, group.Wait()
+}
+
+// networkHalts returns the halts in force that cover every chain. Only they count
+// as the failsafe, on which a client drops all its cross-chain transactions.
+func (s *Server) networkHalts(ctx context.Context) ([]api.Halt, error) {
+	halts, err := s.halts(ctx)
+	return slices.DeleteFunc(halts, func(halt api.Halt) bool {
+		return halt.Resumed != nil || halt.ChainID != message.ChainID{}
+	}), err
+}
+
+func (s *Server) failsafeEnabled(ctx context.Context) (bool, error) {
+	halts, err := s.networkHalts(ctx)
+	return len(halts) > 0, err
+}
+
+// setFailsafe begins a halt of its own, or lifts every halt that counts as the failsafe.
+func (s *Server) setFailsafe(ctx context.Context, enabled bool) (any, error) {
+	const reason = "admin_setFailsafeEnabled"
+	halts, err := s.networkHalts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if enabled {
+		if !slices.ContainsFunc(halts, func(halt api.Halt) bool { return halt.Reason == reason }) {
+			_, err = s.halt(ctx, api.HaltRequest{Reason: reason, Key: rand.Text()})
+		}
+		return nil, err
+	}
+	for _, halt := range halts {
+		if _, err := s.resume(ctx, api.ResumeRequest{Halt: halt.Number, Reason: reason}); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

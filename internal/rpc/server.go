@@ -1,0 +1,168 @@
+// Package rpc is a validator's front door: JSON-RPC 2.0 over HTTP and WebSocket
+// on a public listener, and the same with the admin methods, behind a JWT, on another.
+//
+// Whatever the transport, a request becomes an exchange. Its checks are decoded
+// together, put to the [Backend] in one call, and encoded by hand. Every other
+// method goes through a table and encoding/json. All bounds are in limits.go.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Question is a well-formed check, whichever method brought it.
+type Question struct {
+	// Claims is never empty.
+	Claims    []message.Claim
+	MinLevel  api.Level
+	Executing api.Executing
+	// Posted asks for the OP Stack's local-safe: each claim's own block must also be posted.
+	Posted bool
+}
+
+// Backend decides what the front door says. An error that wraps an [*api.Error]
+// goes out as that, an ended context as [api.CodeRetry], and any other as internal.
+type Backend interface {
+	// Check fills in the answer to each question of one request. It never fails,
+	// bounds its own wait, and keeps neither slice nor any claims.
+	Check(questions []Question, answers []api.Answer)
+	Status(ctx context.Context) (api.Status, error)
+	Gate(ctx context.Context, chain message.ChainID) (api.Gate, error)
+	// Block is given a number or a hash. The chain may be settlement.
+	Block(ctx context.Context, chain message.ChainID, number *uint64, hash *common.Hash) (api.BlockReport, error)
+	Exposure(ctx context.Context, chain message.ChainID, number uint64) (api.Exposure, error)
+	Notices(ctx context.Context, after uint64) ([]api.Notice, error)
+	// AwaitNotices blocks until there is at least one, or ctx ends.
+	AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error)
+	// Halts lists those in force, and may list those that have been resumed.
+	Halts(ctx context.Context) ([]api.Halt, error)
+	Halt(ctx context.Context, request api.HaltRequest) (uint64, error)
+	Resume(ctx context.Context, request api.ResumeRequest) error
+	Node() api.Node
+}
+
+// Options configure a [Server].
+type Options struct {
+	// JWTSecret guards the admin listener. If it is zero, nobody gets in.
+	JWTSecret [32]byte
+	// Registry gets the front door's metrics, and is served at /metrics. Nil makes a new one.
+	Registry *prometheus.Registry
+	Log      *slog.Logger
+}
+
+// Server serves a [Backend]. Methods and handlers are added before [Server.Serve].
+type Server struct {
+	backend Backend
+	secret  [32]byte
+	log     *slog.Logger
+	limits  limits
+	metrics *metrics
+	methods map[string]method
+	notices noticeCache
+	// publicPages and adminPages serve whatever is not JSON-RPC.
+	publicPages, adminPages *http.ServeMux
+
+	// serving ends when Serve is told to stop.
+	serving context.Context
+}
+
+// New returns a server with every method of the contract.
+func New(backend Backend, options Options) *Server {
+	registry := cmp.Or(options.Registry, prometheus.NewRegistry())
+	s := &Server{
+		backend:     backend,
+		secret:      options.JWTSecret,
+		log:         cmp.Or(options.Log, slog.Default()),
+		metrics:     newMetrics(registry),
+		methods:     map[string]method{},
+		publicPages: http.NewServeMux(),
+		adminPages:  http.NewServeMux(),
+	}
+	s.limits.init(registry)
+	s.handleBelay()
+	s.handleOPStack()
+	s.mountOperations(registry)
+	return s
+}
+
+// Handle adds a method to both listeners.
+func (s *Server) Handle(name string, m Method) { s.methods[name] = method{run: m} }
+
+// HandleAdmin adds a method to the admin listener.
+func (s *Server) HandleAdmin(name string, m Method) { s.methods[name] = method{run: m, admin: true} }
+
+// Mount adds a handler to the public listener, under a pattern of [http.ServeMux].
+// POST / and WebSockets on / never reach it.
+func (s *Server) Mount(pattern string, handler http.Handler) { s.publicPages.Handle(pattern, handler) }
+
+// MountAdmin is [Server.Mount] for the admin listener, where a response may stream for any time.
+func (s *Server) MountAdmin(pattern string, handler http.Handler) {
+	s.adminPages.Handle(pattern, handler)
+}
+
+// Serve serves until ctx ends or a listener fails. It then lets requests finish,
+// briefly, and closes the listeners and the connections.
+func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
+	group, ctx := errgroup.WithContext(ctx)
+	s.serving = ctx
+	publicServer, adminServer := s.newPublicServer(), s.newAdminServer()
+	group.Go(func() error { return publicServer.Serve(public) })
+	group.Go(func() error { return adminServer.Serve(netutil.LimitListener(admin, maxAdminConnections)) })
+
+	<-ctx.Done()
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
+	defer cancel()
+	// A client that outstays the grace is no failure of the server's.
+	_ = publicServer.ShutdownWithContext(grace)
+	_ = public.Close() // Shutdown misses a listener that Serve has yet to take up.
+	_ = adminServer.Shutdown(grace)
+	_ = adminServer.Close()
+	s.limits.sessions.drain(grace)
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) newPublicServer() *fasthttp.Server {
+	return &fasthttp.Server{
+		Handler:      s.publicHandler(),
+		Logger:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
+		Concurrency:  maxConnections,
+		ReadTimeout:  s.limits.transferTimeout,
+		WriteTimeout: s.limits.transferTimeout,
+		IdleTimeout:  idleTimeout,
+		// Streamed, a body takes memory only as its bytes arrive.
+		StreamRequestBody:            true,
+		MaxRequestBodySize:           freeBytes,
+		DisablePreParseMultipartForm: true,
+		ReadBufferSize:               8 << 10,
+		WriteBufferSize:              16 << 10,
+		NoDefaultServerHeader:        true,
+		CloseOnShutdown:              true,
+	}
+}
+
+func (s *Server) newAdminServer() *http.Server {
+	return &http.Server{
+		Handler:           http.HandlerFunc(s.serveAdmin),
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: s.limits.transferTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    8 << 10,
+	}
+}

@@ -1,0 +1,146 @@
+package rpc
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// awaitInterval paces a subscription whose backend cannot serve it for now.
+const awaitInterval = 10 * time.Millisecond
+
+var errNeedsWebSocket = &api.Error{Code: api.CodeNoSuchMethod, Message: "subscriptions need a WebSocket"}
+
+// subscribe is belay_subscribe("notices", after). Without a cursor it starts at the latest notice.
+func (s *Server) subscribe(ctx context.Context, params Params) (any, error) {
+	x := exchangeOf(ctx)
+	c := x.caller.session
+	if c == nil {
+		return nil, errNeedsWebSocket
+	}
+	var topic string
+	var cursor *hexutil.Uint64
+	if err := params.Decode(1, &topic, &cursor); err != nil {
+		return nil, err
+	}
+	if topic != "notices" {
+		return nil, malformed(`the only subscription is "notices"`)
+	}
+	after, err := s.startingCursor(ctx, cursor)
+	if err != nil {
+		return nil, err
+	}
+	id, subscribed, err := c.addSubscription()
+	if err != nil {
+		return nil, err
+	}
+	x.afterReply = append(x.afterReply, func() {
+		defer c.removeSubscription(id)
+		c.push(subscribed, id, after)
+	})
+	return id, nil
+}
+
+// startingCursor refuses a cursor that is too old. It does not wait for a quorum:
+// a subscriber that arrives during an election must hear the first notice after it.
+func (s *Server) startingCursor(ctx context.Context, cursor *hexutil.Uint64) (uint64, error) {
+	if cursor == nil {
+		status, err := s.backend.Status(ctx)
+		return uint64(status.Notice), err
+	}
+	glance, cancel := context.WithTimeout(ctx, time.Millisecond)
+	defer cancel()
+	if _, err := s.backend.AwaitNotices(glance, uint64(*cursor)); cursorTooOld(err) {
+		return 0, err
+	}
+	return uint64(*cursor), nil
+}
+
+func cursorTooOld(err error) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == api.CodeCursorTooOld
+}
+
+func unsubscribe(ctx context.Context, id string) (bool, error) {
+	c := exchangeOf(ctx).caller.session
+	if c == nil {
+		return false, errNeedsWebSocket
+	}
+	return c.removeSubscription(id), nil
+}
+
+func (c *session) addSubscription() (id string, subscribed context.Context, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.subscriptions) == maxSessionSubscriptions || !c.server.limits.subscriptions.take(1) {
+		return "", nil, errOverloaded
+	}
+	var random [16]byte
+	_, _ = rand.Read(random[:]) // It cannot fail.
+	id = hexutil.Encode(random[:])
+	subscribed, c.subscriptions[id] = context.WithCancel(c.ctx)
+	return id, subscribed, nil
+}
+
+func (c *session) removeSubscription(id string) (found bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cancel, found := c.subscriptions[id]
+	if found {
+		cancel()
+		delete(c.subscriptions, id)
+		c.server.limits.subscriptions.give(1)
+	}
+	return found
+}
+
+// push sends notices until ctx ends. A subscriber is only a cursor into the
+// backend's notices, so one that falls behind holds no queue.
+func (c *session) push(ctx context.Context, id string, after uint64) {
+	opening := []byte(`{"jsonrpc":"2.0","method":"belay_subscription","params":{"subscription":"` + id + `","result":`)
+	for ctx.Err() == nil {
+		notices, err := c.server.backend.AwaitNotices(ctx, after)
+		if cursorTooOld(err) {
+			// A notification cannot carry an error. Subscribing again will give it.
+			_ = c.conn.Close(websocket.StatusPolicyViolation, "the subscriber fell behind the notices that are kept")
+			return
+		}
+		if err != nil {
+			sleep(ctx, awaitInterval)
+			continue
+		}
+		for i := range notices {
+			if ctx.Err() != nil || !c.write(opening, c.server.notices.encode(&notices[i]), []byte("}}")) {
+				return
+			}
+			after = uint64(notices[i].Number)
+		}
+	}
+}
+
+// noticeCache holds recent notices as JSON, so that each is encoded once however
+// many subscribe. A number never names two notices.
+type noticeCache [maxNotices]struct {
+	mu     sync.Mutex
+	number hexutil.Uint64
+	text   []byte
+}
+
+func (c *noticeCache) encode(notice *api.Notice) []byte {
+	slot := &c[notice.Number%maxNotices]
+	slot.mu.Lock()
+	defer slot.mu.Unlock()
+	if slot.number != notice.Number {
+		slot.number = notice.Number
+		slot.text, _ = json.Marshal(notice) // None of its types can fail.
+	}
+	return slot.text
+}
