@@ -1,0 +1,191 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// maxVoters allows for the sixth seat while one of five is being replaced.
+const maxVoters = 6
+
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// problems gathers all that is wrong, so that one attempt shows it all.
+type problems []error
+
+func (p *problems) require(holds bool, field, format string, args ...any) {
+	if !holds {
+		*p = append(*p, fmt.Errorf("%s: %s", field, fmt.Sprintf(format, args...)))
+	}
+}
+
+func (c *Config) check() error {
+	var p problems
+	p.name("cluster", c.Cluster)
+	p.name("name", c.Name)
+	p.address("listen.rpc", c.Listen.RPC)
+	p.address("listen.admin", c.Listen.Admin)
+	p.reachable("listen.peer", c.Listen.Peer)
+	p.voters(c)
+	p.distinct(c)
+	p.security(c)
+	p.network(c.Network)
+	p.tuning(c.Tuning)
+	return errors.Join(p...)
+}
+
+func (p *problems) name(field, name string) {
+	p.require(plainName.MatchString(name), field, "want up to 63 letters, digits, dots, dashes or underscores, not %q", name)
+}
+
+func (p *problems) address(field, address string) (host string, ok bool) {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	p.require(err == nil, field, "want host:port, not %q", address)
+	return host, err == nil
+}
+
+// reachable checks an address that others must dial.
+func (p *problems) reachable(field, address string) {
+	if host, ok := p.address(field, address); ok {
+		p.require(host != "" && !net.ParseIP(host).IsUnspecified(), field, "other validators dial %q, so it must name a real host", address)
+	}
+}
+
+func (p *problems) url(field, text string, schemes ...string) {
+	u, err := url.Parse(text)
+	p.require(err == nil && slices.Contains(schemes, u.Scheme) && u.Hostname() != "", field, "want a URL whose scheme is one of %v", schemes)
+}
+
+func (p *problems) voters(c *Config) {
+	p.require(len(c.Voters) == 0 || len(c.Etcd) == 0, "etcd", "give either voters or etcd, not both")
+	p.require(len(c.Voters) <= maxVoters, "voters", "%d is too many: run 1, 3 or 5, and the rest as readers", len(c.Voters))
+	names := map[string]bool{}
+	for i, voter := range c.Voters {
+		field := fmt.Sprintf("voters[%d]", i)
+		p.name(field+".name", voter.Name)
+		p.require(!names[voter.Name], field+".name", "%q is given twice", voter.Name)
+		names[voter.Name] = true
+		p.reachable(field+".peer", voter.Peer)
+		p.reachable(field+".raft", voter.Raft)
+		p.reachable(field+".etcd", voter.Etcd)
+	}
+	if seat, ok := c.Seat(); ok {
+		p.require(seat.Peer == c.Listen.Peer, "listen.peer", "it is %s, but the voter %s has %s", c.Listen.Peer, c.Name, seat.Peer)
+	}
+	for i, endpoint := range c.Etcd {
+		p.url(fmt.Sprintf("etcd[%d]", i), endpoint, "http", "https")
+	}
+}
+
+// peerAddresses lists where the cluster's own traffic goes.
+func (c *Config) peerAddresses() (addresses []string) {
+	if _, seated := c.Seat(); !seated {
+		addresses = append(addresses, c.Listen.Peer)
+	}
+	for _, voter := range c.Voters {
+		addresses = append(addresses, voter.Peer, voter.Raft, voter.Etcd)
+	}
+	return addresses
+}
+
+func (p *problems) distinct(c *Config) {
+	used := map[string]bool{}
+	for _, address := range append(c.peerAddresses(), c.Listen.RPC, c.Listen.Admin) {
+		if _, port, err := net.SplitHostPort(address); err == nil && port != "0" {
+			p.require(!used[address], "listen and voters", "%s is used twice", address)
+			used[address] = true
+		}
+	}
+}
+
+func (p *problems) security(c *Config) {
+	if c.TLS != nil {
+		p.require(c.TLS.CAFile != "" && c.TLS.CertFile != "" && c.TLS.KeyFile != "", "tls", "give ca_file, cert_file and key_file")
+		p.require(!c.InsecurePeers, "insecure_peers", "it contradicts tls")
+	}
+	if c.InsecurePeers {
+		return
+	}
+	const advice = "is not on loopback, so it needs mutual TLS: `belay init` issues certificates, and insecure_peers: true goes without"
+	for i, endpoint := range c.Etcd {
+		if u, err := url.Parse(endpoint); err == nil {
+			p.require(IsLoopback(u.Hostname()) || c.TLS != nil && u.Scheme == "https", fmt.Sprintf("etcd[%d]", i), "%s %s", u.Host, advice)
+		}
+	}
+	for _, address := range c.peerAddresses() {
+		if host, _, err := net.SplitHostPort(address); err == nil && c.TLS == nil && !IsLoopback(host) {
+			p.require(false, "tls", "%s %s", address, advice)
+			return
+		}
+	}
+}
+
+// IsLoopback reports whether a host's traffic stays on this machine.
+func IsLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func (p *problems) network(n Network) {
+	p.require(n.ExpiryWindow > 0 && n.ExpiryWindow%time.Second == 0, "network.expiry_window", "want whole seconds above zero, not %v", n.ExpiryWindow)
+	p.require(n.Settlement.Inbox != common.Address{}, "network.settlement.inbox", "give the address that emits BatchPosted")
+	p.require(len(n.Chains) > 0, "network.chains", "give at least one")
+	ids := map[message.ChainID]bool{}
+	p.chain("network.settlement", n.Settlement.Chain, ids)
+	for i, chain := range n.Chains {
+		p.chain(fmt.Sprintf("network.chains[%d]", i), chain, ids)
+	}
+}
+
+func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool) {
+	schemes := []string{"http", "https", "ws", "wss"}
+	p.require(chain.ID != message.ChainID{}, field+".id", "give the chain's ID")
+	p.require(!ids[chain.ID], field+".id", "%v is given twice", chain.ID)
+	ids[chain.ID] = chain.ID != message.ChainID{}
+	p.url(field+".rpc", chain.RPC, schemes...)
+	for i, spare := range chain.Spares {
+		p.url(fmt.Sprintf("%s.spares[%d]", field, i), spare, schemes...)
+	}
+	p.require(chain.Anchor.Hash != common.Hash{}, field+".anchor", "give a final block's number, hash and timestamp; `belay init` finds them")
+}
+
+func (p *problems) tuning(t Tuning) {
+	const minElection, maxElection = 50 * time.Millisecond, 10 * time.Second
+	p.require(t.ElectionTimeout == 0 || t.ElectionTimeout >= minElection && t.ElectionTimeout <= maxElection,
+		"tuning.election_timeout", "want %v to %v, not %v", minElection, maxElection, t.ElectionTimeout)
+	p.require(t.IndexBudgetMB > 0 && t.IndexBudgetMB < 1<<40, "tuning.index_budget_mb", "%d is out of range", t.IndexBudgetMB)
+	p.require(t.BlockAllowance > 0, "tuning.block_allowance", "it cannot be negative")
+	p.require(t.SupportAllowance > 0, "tuning.support_allowance", "it cannot be negative")
+}
+
+// Warnings says what the configuration gives up, of what Belay otherwise promises.
+func (c *Config) Warnings() (warnings []string) {
+	warn := func(applies bool, format string, args ...any) {
+		if applies {
+			warnings = append(warnings, fmt.Sprintf(format, args...))
+		}
+	}
+	admin, _, _ := net.SplitHostPort(c.Listen.Admin)
+	warn(!IsLoopback(admin), "listen.admin is not on loopback, and its tokens travel in the clear")
+	warn(c.InsecurePeers, "insecure_peers is set: whoever can reach the peer ports can rewrite the agreed log")
+	warn(len(c.Voters) > 0 && len(c.Voters)%2 == 0, "%d voters survive no more failures than %d", len(c.Voters), len(c.Voters)-1)
+	warn(c.Tuning.BlockAllowance > time.Second,
+		"tuning.block_allowance: a log may stay valid for %v, not 1s, after its chain was last heard", c.Tuning.BlockAllowance)
+	warn(c.Tuning.SupportAllowance > 9*time.Second,
+		"tuning.support_allowance: a check that rests on a rollback may stay valid for longer than 10s")
+	return warnings
+}
