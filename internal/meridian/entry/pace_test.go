@@ -1,0 +1,64 @@
+package entry
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+var epoch = time.Unix(1_800_000_000, 0)
+
+func TestBurstsMultiplyTheRateWhileTheyLast(t *testing.T) {
+	s := newSchedule(epoch, 1000, rand.New(rand.NewPCG(1, 2)))
+	s.add(burst{Key: 1, Factor: 2, Duration: 2 * time.Second}, epoch.Add(time.Second))
+	s.add(burst{Key: 1, Factor: 2, Duration: 2 * time.Second}, epoch.Add(3*time.Second)) // a repeat
+	s.add(burst{Key: 2, Factor: 5, Duration: time.Second}, epoch.Add(2*time.Second))
+	perSecond := make([]int, 4)
+	for due := s.next(); due.Before(epoch.Add(4 * time.Second)); due = s.next() {
+		perSecond[due.Sub(epoch)/time.Second]++
+	}
+	if want := []int{1000, 2000, 10000, 1000}; !slices.Equal(perSecond, want) {
+		t.Errorf("due in each second: %v, want %v", perSecond, want)
+	}
+}
+
+// outage offers 1,000 checks a second for 30 s, of which none is answered for the
+// first down. It returns the retries made, and the longest wait for an answer.
+func outage(t *testing.T, down time.Duration, wasUnsure bool) (retried int, longest time.Duration) {
+	r, open := newRetries(1000, epoch), 0
+	for now := epoch; now.Before(epoch.Add(30 * time.Second)); now = now.Add(time.Millisecond) {
+		again, hopeless := r.take(now)
+		retried += len(again)
+		open += 1 - len(hopeless)
+		for _, q := range append(again, &question{due: now}) {
+			q.submitted = now
+			if now.Sub(epoch) >= down {
+				r.flowing(now)
+				longest = max(longest, now.Sub(q.due))
+			} else if r.park(q, wasUnsure, now) {
+				continue
+			}
+			open--
+		}
+	}
+	if left := len(r.drain()); left != open {
+		t.Errorf("%d checks are open, but %d wait", open, left)
+	}
+	return retried, longest
+}
+
+func TestChecksCaughtInAFailoverAreRetriedOnceAndAtOnce(t *testing.T) {
+	retried, longest := outage(t, 700*time.Millisecond, true)
+	if retried != 700 || longest > 702*time.Millisecond {
+		t.Errorf("700 checks took %d retries, and waited up to %v", retried, longest)
+	}
+}
+
+func TestRetriesDoNotMultiplyTheLoad(t *testing.T) {
+	for _, wasUnsure := range []bool{true, false} {
+		if retried, _ := outage(t, time.Hour, wasUnsure); retried < 10_000 || retried > 17_000 {
+			t.Errorf("unsure %v: 30,000 checks that nobody answers took %d retries", wasUnsure, retried)
+		}
+	}
+}
