@@ -117,7 +117,12 @@ func (s *script) Block(chain message.ChainID, _ string) api.BlockReport {
 func TestEveryChainOfALargeNetworkFitsOneScreen(t *testing.T) {
 	s, server := serve(t, 120)
 	// The cascade comes back to its source, so following Via alone would never end.
-	s.cascade(func(chain int) int { return map[bool]int{true: 3 + chain%2}[chain == 0 || chain > 90] })
+	s.cascade(func(chain int) int {
+		if chain == 0 || chain > 90 {
+			return 3 + chain%2
+		}
+		return 0
+	})
 	s.change(func() { s.status.Chains[7].Silent, s.status.Chains[7].Heads.LocalUnsafe = true, nil })
 	p := open(t, server.URL)
 

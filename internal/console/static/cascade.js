@@ -1,7 +1,7 @@
 // The list of notices, and the cascade that is chosen: a notice's, or an imagined one.
 
 import { h, byID, draw, table, cells, levels, decimal, height, count, clock, sum, noticeHref, blockLink, chainBlockLink } from "./view.js";
-import { picture, connect, blocksLost } from "./picture.js";
+import { picture, connect, blocksLost, chipsAbove } from "./picture.js";
 
 export const causes = {
   "rollback": "Rollback",
@@ -40,8 +40,8 @@ export function drawCascade(state) {
     const cascade = { cause: "Imagined rollback", fault: { chainID, block }, falls: inspection.exposure.chains ?? [] };
     show(cascade, [h("span.tag.warn", "what if"), ` Nothing has fallen. A rollback would undo ${damage(cascade.falls)}. `, followLink()]);
   } else if (notice) {
-    const owing = status.chains.filter((chain) => chain.rebuild).map((chain) => chain.chainID);
-    const cascade = { cause: causes[notice.cause] ?? notice.cause, fault: notice.fault, falls: notice.chains ?? [], owing, number: notice.number };
+    const rebuilds = Object.fromEntries(status.chains.filter((chain) => chain.rebuild).map((chain) => [chain.chainID, height(chain.rebuild.rebuildOn)]));
+    const cascade = { cause: causes[notice.cause] ?? notice.cause, fault: notice.fault, falls: notice.chains ?? [], rebuilds, number: notice.number };
     show(cascade, [h("b", `Notice ${Number(notice.number)}`), notice.seenAt && `, seen at ${clock(notice.seenAt)},`,
       ` undid ${damage(cascade.falls)}. `, state.chosenNotice && followLink()]);
   } else {
@@ -56,7 +56,13 @@ function show(cascade, title) {
   const box = byID("cascade");
   const open = box.querySelector("details")?.open;
   draw(byID("cascade-title"), [cascade, title.map(Boolean)], () => title);
-  draw(box, cascade, () => [h("div.scroller", picture(cascade)), h("details", open ? { open } : {}, h("summary", "As a table, with each level's fall"), fallsTable(cascade.falls))]);
+  const { falls, rebuilds } = cascade;
+  const owes = rebuilds && ((fall) => Boolean(fall.rebuildOn) && rebuilds[fall.chainID] <= height(fall.rebuildOn));
+  draw(box, cascade, () => [
+    falls.length > chipsAbove && h("p.soft", "Each is a chain, ✕ the blocks that it lost, and ← the block to rebuild on, or ↺ while that is still owed."),
+    h("div.scroller", picture(cascade, owes)),
+    h("details", open ? { open } : {}, h("summary", "As a table, with each level's fall"), fallsTable(falls)),
+  ]);
   connect(box.querySelector(".picture"));
 }
 

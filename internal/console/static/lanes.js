@@ -72,6 +72,7 @@ function spans({ heads, rebuild }, replaced) {
     found.push({ kind: level, first, last: height(heads[level]) });
     first = height(heads[level]) + 1;
   }
+  if (!heads["local-unsafe"]) found.push({ kind: "unvouched", first, last: first + elisionSlots - 1 });
   if (rebuild) {
     const first = height(rebuild.firstReplaced);
     const last = replaced.findLast(([from]) => from === first)?.[1] ?? first;
@@ -94,6 +95,7 @@ function fit(spans, slots) {
 }
 
 function blocks({ chainID }, { kind, first, last, slots }, replaced, chosen) {
+  if (kind === "unvouched") return h("span.more", { title: "newer blocks cannot be vouched for" }, "?");
   const block = (number) => {
     const rebuilt = kind !== "fallen" && replaced.some(([from, to]) => from <= number && number <= to);
     return h(`a.block.${kind}.${rebuilt ? "rebuilt" : ""}.${number === chosen ? "chosen" : ""}`, {

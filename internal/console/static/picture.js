@@ -2,25 +2,31 @@
 // The chains that one chain pulled down form a family, with one line to it, so
 // that a source with a hundred consumers is not a hundred lines.
 
-import { h, decimal, height, count, blockHref, blockLink, chainBlockLink } from "./view.js";
+import { h, decimal, height, count, sum, blockHref, blockLink } from "./view.js";
 
-const chipsAbove = 16; // chains
-const crossesShown = 6;
+export const chipsAbove = 16; // chains
+const crossesShown = 5;
 
 export const blocksLost = (fall) => (fall.firstReplaced ? height(fall.lastReplaced) - height(fall.firstReplaced) + 1 : 0);
 
-export function picture({ cause, fault, falls, owing }) {
+// owes(fall) says whether its chain has yet to rewind. An imagined cascade has none.
+export function picture({ cause, fault, falls }, owes) {
   const node = falls.length > chipsAbove ? chip : card;
   return h("div.picture",
     document.createElementNS("http://www.w3.org/2000/svg", "svg"),
-    h("div.hop", h("h3", "Cause"), h("div.cause", { "data-node": "cause" }, h("b", cause), chainBlockLink(fault))),
-    hops(falls, fault).map((families, hop) => {
-      const crowded = [...families.values()].some((family) => family.length > 3);
-      return h(`div.hop.${crowded ? "wide" : ""}`, h("h3", hop === 0 ? "Fell first" : `${count(hop, "hop")} away`),
-        [...families].map(([parent, family]) => h("div.family", { "data-parent": parent },
-          parent !== "cause" && h("span.soft", `consumed from ${decimal(parent)}`),
-          family.map((fall) => node(fall, owing)))));
-    }));
+    h("div.hop", h("h3", "Cause"), h("div.cause", { "data-node": "cause" },
+      h("b", cause), h("span", `chain ${decimal(fault.chainID)}`), blockLink(fault.chainID, fault.block, `block ${height(fault.block)}`))),
+    hops(falls, fault).map((families, hop) => column(families, hop, (fall) => node(fall, owes?.(fall)))));
+}
+
+// column stacks a few chains, and lets a crowd spread as wide as its size earns.
+function column(families, hop, node) {
+  const size = sum([...families.values()], (family) => family.length);
+  const element = h(`div.hop.${size > 3 ? "wide" : ""}`, h("h3", hop === 0 ? "Fell first" : `${count(hop, "hop")} away`),
+    [...families].map(([parent, family]) => h("div.family", { "data-parent": parent },
+      parent !== "cause" && h("span.soft", `consumed from ${decimal(parent)}`), family.map(node))));
+  if (size > 3) element.style.flexGrow = size;
+  return element;
 }
 
 // hops sorts falls by their distance from the cause, and each hop into families.
@@ -46,29 +52,28 @@ function hops(falls, fault) {
   return [...columns.values()].map((column) => Map.groupBy(column, (fall) => parents.get(fall).parent));
 }
 
-function card(fall, owing) {
+function card(fall, owed) {
   const { chainID, firstReplaced, lastReplaced, rebuildOn } = fall;
   const name = h("b", `Chain ${decimal(chainID)}`);
   if (!rebuildOn) return h("div.fall", { "data-node": chainID }, h("div", name), levelFall(fall));
-  const progress = owing?.includes(chainID) ? h("span.tag.bad", "↺ owed") : h("span.good", "✓ rebuilt");
+  const progress = owed ? h("span.tag.bad", "↺ owed") : h("span.good", "✓ rewound");
   const lost = blocksLost(fall);
   return h("div.fall", { "data-node": chainID, title: `${count(Number(fall.messagesLost), "consumed message")} lost` },
-    h("div", name, owing && progress),
+    h("div", name, owed !== undefined && progress),
     firstReplaced && h("div",
       h("span.run", Array.from({ length: Math.min(lost, crossesShown) }, () => h("i.block.fallen")), lost > crossesShown && `+${lost - crossesShown}`),
       h("span", blockLink(chainID, firstReplaced), lost > 1 && ["–", blockLink(chainID, lastReplaced)])),
     h("div", h("span.soft", "rebuild on"), blockLink(chainID, rebuildOn)));
 }
 
-function chip(fall, owing) {
+function chip(fall, owed) {
   const { chainID, firstReplaced, rebuildOn } = fall;
   const name = h("b", decimal(chainID));
   if (!firstReplaced) return h("span.fall.chip", { "data-node": chainID, title: levelFall(fall) }, name, " ↓");
-  const owed = owing?.includes(chainID);
-  return h("a.fall.chip", {
+  return h(`a.fall.chip.${owed ? "owed" : ""}`, {
     "data-node": chainID, href: blockHref(chainID, firstReplaced.hash),
     title: `${count(blocksLost(fall), "block")} lost; rebuild on ${height(rebuildOn)}${owed ? ", still owed" : ""}`,
-  }, name, h("span.bad", ` ✕${blocksLost(fall)} `), h(owed ? "span.tag.bad" : "span.soft", `${owed ? "↺ " : "on "}${height(rebuildOn)}`));
+  }, name, h("span.bad", ` ✕${blocksLost(fall)} `), `${owed ? "↺" : "←"}${height(rebuildOn)}`);
 }
 
 function levelFall({ old, new: now }) {
