@@ -24,6 +24,8 @@ const (
 	cachedReceipts = 4
 	// pruneMargin is how long a body is kept after its messages have expired and could be final.
 	pruneMargin = 30 * time.Minute
+	// standing is how long a head takes to be seen by all who follow the chain.
+	standing = 100 * time.Millisecond
 )
 
 // Block is what a node keeps in memory of each block.
@@ -55,6 +57,7 @@ type Node struct {
 	blocks    map[common.Hash]*Block
 	canonical []*Block
 	finalized uint64
+	movedAt   time.Time
 	// attempts counts, for each number, the blocks that have been canonical there.
 	attempts    []int
 	subscribers map[*subscription]bool
@@ -129,6 +132,15 @@ func (n *Node) Find(hash common.Hash) *Block {
 func (n *Node) Holds(b api.Block) bool {
 	held := n.At(b.Number)
 	return held != nil && held.Hash == b.Hash
+}
+
+// Fork returns the highest block that the branch shares with a stored block's own.
+func (n *Node) Fork(hash common.Hash) *Block {
+	b := n.Find(hash)
+	for !n.Holds(b.Ref()) {
+		b = n.Find(b.Parent)
+	}
+	return b
 }
 
 // Attempts counts the blocks that have been published at a number.
@@ -235,7 +247,7 @@ func (n *Node) pathTo(head common.Hash) ([]*Block, error) {
 }
 
 func (n *Node) follow(path []*Block, finalized uint64) {
-	n.finalized = finalized
+	n.finalized, n.movedAt = finalized, time.Now()
 	for _, b := range path {
 		if b.Number == uint64(len(n.attempts)) {
 			n.attempts = append(n.attempts, 0)
@@ -251,14 +263,21 @@ func (n *Node) follow(path []*Block, finalized uint64) {
 	}
 }
 
-// Await waits until the head has reached a number.
+// Await waits until the head has reached a number, and has stood for long enough to be seen.
+// An event that is due together with a block thus comes after it in every run, and never
+// undoes only what nobody could know of.
 func (n *Node) Await(ctx context.Context, number uint64) error {
-	for n.Head().Number < number {
+	for {
+		n.mu.RLock()
+		ready := n.at(number) != nil && time.Since(n.movedAt) >= standing
+		n.mu.RUnlock()
+		if ready {
+			return nil
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(time.Millisecond):
+		case <-time.After(standing / 20):
 		}
 	}
-	return nil
 }

@@ -13,7 +13,6 @@ func (s *settlement) stage(ctx context.Context, order control.Order) (control.Ou
 	if order.Event.Do != workload.SettlementReorg {
 		return control.Outcome{}, fmt.Errorf("settlement cannot stage %s", order.Event.Do)
 	}
-	// A block that is due at the same moment comes first, so that the event does the same in every run.
 	if err := s.node.Await(ctx, s.plan.Settlement.NumberAt(order.At)); err != nil {
 		return control.Outcome{}, err
 	}

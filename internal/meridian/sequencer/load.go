@@ -1,0 +1,66 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/internal/meridian/history"
+)
+
+// A block carries the load of the block time that ends when it is due.
+
+// overlap returns the share of a block's time that lies between two moments.
+func (s *sequencer) overlap(number uint64, from, to time.Time) float64 {
+	due := s.pace.Due(number)
+	late, early := max(0, from.Sub(due.Add(-s.pace.BlockTime))), max(0, due.Sub(to))
+	return max(0, 1-float64(late+early)/float64(s.pace.BlockTime))
+}
+
+func (s *sequencer) stop() time.Time { return s.plan.Start.Add(s.plan.Workload.Duration) }
+
+// rate returns the messages a second, over all chains and without bursts, behind a chain's block.
+func (s *sequencer) rate(chain int, number uint64) float64 {
+	if !s.options.Endless && !s.plan.Chains[chain].Due(number-1).Before(s.stop()) {
+		return 0
+	}
+	return s.plan.Workload.Traffic.MessagesPerSecond
+}
+
+// load returns how many messages a block emits, and is asked to consume. It needs s.mu.
+// A burst only adds logs, so what others have foreseen of the block stays true.
+func (s *sequencer) load(number uint64) (emitted, consumed int) {
+	w, self := s.plan.Workload, s.options.Index
+	rate, extra := s.rate(self, number), 0.0
+	for _, burst := range s.state.Bursts {
+		extra += rate * max(0, burst.Event.Factor-1) * s.overlap(number, burst.At, burst.At.Add(burst.Event.For))
+	}
+	emitted = s.plan.Quota(self, number, rate) + s.plan.Quota(self, number, extra)
+	if len(w.Sources(self)) == 0 {
+		return emitted, 0
+	}
+	// The chains that have sources make up for those that have none.
+	consuming := 1.0
+	for chain, sources := range w.Traffic.Sources {
+		if len(sources) == 0 {
+			consuming -= s.plan.Shares[chain]
+		}
+	}
+	return emitted, s.plan.Quota(self, number, rate/consuming) + s.plan.Quota(self, number, extra/consuming)
+}
+
+// offer records the bundles as offered. A number counts once, however often it is rebuilt,
+// and not at all if the sequencer has fallen behind.
+func (r *round) offer() {
+	number := r.block.Number
+	if number <= r.offeredThrough {
+		return
+	}
+	r.offeredThrough = number
+	now, messages := history.Now(), 0
+	for _, b := range r.bundles {
+		messages += len(b.logs)
+	}
+	messages = int(float64(messages) * r.overlap(number, r.plan.Start, r.stop()))
+	if messages > 0 && now-history.At(r.pace.Due(number)) <= history.MaxLag {
+		r.history.Write(&history.Offered{At: now, Messages: messages})
+	}
+}
