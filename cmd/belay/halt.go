@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/user"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
+)
+
+func haltCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "halt --reason TEXT",
+		Short: "Stop every valid answer, until this halt is resumed",
+		Long: `Stop every valid answer, until this halt is resumed. Following chains and notices go on.
+
+When it returns, the halt is durable and in force on every validator.`,
+		Example: "  belay halt --config belay.yaml --reason \"bridge exploit\"\n  belay halt --config belay.yaml --chain 901 --reason \"bad release\"",
+	}
+	var chain chainFlag
+	cmd.Flags().Var(&chain, "chain", "cover only messages from or to this chain")
+	reason, by := cmd.Flags().String("reason", "", "why, for the record"), byFlag(cmd)
+	_ = cmd.MarkFlagRequired("reason")
+	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, _ []string) error {
+		number, err := admin.Halt(ctx, api.HaltRequest{Reason: *reason, ChainID: chain.id, By: *by})
+		if err != nil {
+			return fmt.Errorf("the halt was not acknowledged; `belay halts` shows whether it began: %w", err)
+		}
+		return r.show(map[string]hexutil.Uint64{"halt": hexutil.Uint64(number)}, func() {
+			r.line("Halt %d of %s is in force. To lift it: belay resume %[1]d", number, scope(api.Halt{ChainID: chain.id}))
+		})
+	})
+}
+
+func resumeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "resume HALT",
+		Short:   "Lift one halt; any others stay in force",
+		Example: "  belay resume 3 --config belay.yaml --reason \"fixed in v1.4\"",
+		Args:    cobra.ExactArgs(1),
+	}
+	reason, by := cmd.Flags().String("reason", "", "why, for the record"), byFlag(cmd)
+	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
+		number, err := parseNumber("halt's number", args[0])
+		if err != nil {
+			return err
+		}
+		if err := admin.Resume(ctx, api.ResumeRequest{Halt: hexutil.Uint64(number), Reason: *reason, By: *by}); err != nil {
+			return err
+		}
+		return r.show(map[string]hexutil.Uint64{"resumed": hexutil.Uint64(number)}, func() {
+			r.line("Halt %d is lifted. `belay status` shows any other in force.", number)
+		})
+	})
+}
+
+func byFlag(cmd *cobra.Command) *string {
+	who := "unknown"
+	if current, err := user.Current(); err == nil {
+		who = current.Username
+	}
+	if host, err := os.Hostname(); err == nil {
+		who += "@" + host
+	}
+	return cmd.Flags().String("by", who, "who, for the record")
+}
+
+func haltsCommand() *cobra.Command {
+	return asking(&cobra.Command{
+		Use:     "halts",
+		Short:   "Show the record of halts and resumes",
+		Example: "  belay halts --json",
+	}, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
+		halts, err := c.Halts(ctx)
+		if err != nil {
+			return err
+		}
+		return r.show(halts, func() {
+			r.row("HALT", "OF", "BEGUN", "RESUMED")
+			for _, halt := range halts {
+				resumed := "IN FORCE"
+				if halt.Resumed != nil {
+					resumed = actText(*halt.Resumed)
+				}
+				r.row(uint64(halt.Number), scope(halt), actText(halt.Act), resumed)
+			}
+		})
+	})
+}
+
+func scope(halt api.Halt) string {
+	if halt.ChainID == (message.ChainID{}) {
+		return "all chains"
+	}
+	return "chain " + halt.ChainID.String()
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/internal/provision"
+)
+
+type initFlags struct {
+	cluster, settlement     string
+	inbox                   common.Address
+	chains, voters, readers []string
+}
+
+func initCommand() *cobra.Command {
+	var f initFlags
+	cmd := &cobra.Command{
+		Use:   "init DIR --settlement URL --inbox ADDRESS --chain URL...",
+		Short: "Write a new cluster's configurations, certificates and secret",
+		Long: `Write a new cluster's configurations, certificates and secret, in the new folder DIR.
+
+Chain IDs and anchors are found from the endpoints. Each member gets a folder to
+move to its machine; the voters' are founded, so start each of those only once
+and never from a copy. Keep the rest, ca-key.pem above all, for later members.`,
+		Example: `  belay init cluster --settlement ws://l1:8546 --inbox 0x00000000000000000000000000000000000000b0 \
+    --chain ws://one:8546 --chain ws://two:8546 --voter 10.0.0.1,10.0.0.2,10.0.0.3`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.settlement, "settlement", "", "settlement's endpoint, a `URL`")
+	flags.TextVar(&f.inbox, "inbox", common.Address{}, "the `ADDRESS` that emits BatchPosted")
+	flags.Lookup("inbox").DefValue = ""
+	flags.StringSliceVar(&f.chains, "chain", nil, "each chain's head endpoint, a `URL`")
+	flags.StringSliceVar(&f.voters, "voter", []string{"127.0.0.1"}, "each voter's `HOST`: 1, 3 or 5 of them, which may repeat")
+	flags.StringSliceVar(&f.readers, "reader", nil, "each reader's `HOST`")
+	flags.StringVar(&f.cluster, "cluster", "", "the cluster's `NAME` (default: a random one)")
+	for _, name := range []string{"settlement", "inbox", "chain"} {
+		_ = cmd.MarkFlagRequired(name)
+	}
+	cmd.AddCommand(initMemberCommand())
+	return cmd
+}
+
+func (f initFlags) run(cmd *cobra.Command, dir string) error {
+	if !slices.Contains([]int{1, 3, 5}, len(f.voters)) {
+		return misuse("give 1, 3 or 5 voters, not %d; further validators are readers", len(f.voters))
+	}
+	if f.cluster == "" {
+		f.cluster = "belay-" + strings.ToLower(rand.Text()[:8])
+	}
+	var members []provision.Member
+	for i, host := range f.voters {
+		members = append(members, provision.Member{Name: fmt.Sprint("validator-", i), Host: host, Voter: true})
+	}
+	for i, host := range f.readers {
+		members = append(members, provision.Member{Name: fmt.Sprint("reader-", i), Host: host})
+	}
+	progress := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	network, err := provision.Discover(cmd.Context(), f.settlement, f.inbox, f.chains, progress)
+	if err != nil {
+		return err
+	}
+	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
+		return err
+	}
+	out := &output{cmd: cmd}
+	return out.show(nil, func() {
+		out.row("CHAIN", "ANCHOR", "HASH")
+		out.row("settlement "+network.Settlement.ID.String(), network.Settlement.Anchor.Number, network.Settlement.Anchor.Hash)
+		for _, chain := range network.Chains {
+			out.row(chain.ID, chain.Anchor.Number, chain.Anchor.Hash)
+		}
+		out.line("\nCluster %s is ready. Move each folder to its host, and run:", f.cluster)
+		for _, m := range members {
+			out.row("  on "+m.Host, "belay serve --config "+provision.ConfigPath(dir, m.Name))
+		}
+	})
+}
+
+func initMemberCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "member DIR NAME HOST",
+		Short:   "Write a later member's folder, beside those that init wrote",
+		Example: "  belay init member cluster reader-3 10.0.0.7\n  belay init member cluster validator-3 10.0.0.4 --voter",
+		Args:    cobra.ExactArgs(3),
+	}
+	voter := cmd.Flags().Bool("voter", false, "it is to have a seat in the agreed log")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		m := provision.Member{Name: args[1], Host: args[2], Voter: *voter}
+		if _, err := provision.Join(args[0], m); err != nil {
+			return err
+		}
+		out, path := &output{cmd: cmd}, provision.ConfigPath(args[0], m.Name)
+		return out.show(nil, func() {
+			out.line("Move the folder to %s, and run:\n  belay serve --config %s", m.Host, path)
+			if m.Voter {
+				out.line("It waits until the cluster gives it a seat:\n  belay members add %s", path)
+			}
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,87 @@
+// Belay is the cross-chain message validator, and its operator's commands.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// exit is an outcome that the command has already shown, and that a script can tell apart.
+type exit int
+
+const (
+	exitFailed exit = iota + 1
+	exitUsage
+	exitInvalid
+	exitRetry
+	exitAttention
+)
+
+func (e exit) Error() string { return fmt.Sprintf("exit status %d", int(e)) }
+
+// usageError is a mistake on the command line.
+type usageError struct{ error }
+
+func misuse(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal kills
+	os.Exit(int(run(ctx)))
+}
+
+func run(ctx context.Context) exit {
+	root, began := rootCommand(), false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := cmd.ValidateRequiredFlags()
+		began = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if code, shown := errors.AsType[exit](err); shown || err == nil {
+		return code
+	}
+	fmt.Fprintln(os.Stderr, "belay:", err)
+	if _, misused := errors.AsType[usageError](err); began && !misused {
+		return exitFailed
+	}
+	if cmd.Example != "" {
+		fmt.Fprintf(os.Stderr, "\nFor example:\n%s\n", cmd.Example)
+	}
+	fmt.Fprintf(os.Stderr, "\nSee `%s --help`.\n", cmd.CommandPath())
+	return exitUsage
+}
+
+func rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "belay",
+		Short: "Validate cross-chain messages, and catch the cascade when a chain rolls back",
+		Long: `Belay validates cross-chain messages, and catches the cascade when a chain rolls back.
+
+Exit status:
+  0  done, valid, or all is well    3  invalid, or rolled back
+  1  it failed                      4  retry, or not known yet
+  2  a mistake in the command       5  something needs attention`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	group("Run a validator:", initCommand(), doctorCommand(), foundCommand(), serveCommand())
+	group("Ask a cluster:", statusCommand(), checkCommand(), whyCommand(), exposureCommand(), noticesCommand(), haltsCommand())
+	group("Operate a cluster:", haltCommand(), resumeCommand(), membersCommand())
+	root.AddCommand(versionCommand())
+	return root
+}

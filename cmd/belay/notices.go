@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+)
+
+// recentNotices is how many are shown unless a cursor is given.
+const recentNotices = 10
+
+func noticesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "notices",
+		Short:   "Show the cascades, in order",
+		Example: "  belay notices\n  belay notices --after 41 --follow --json",
+	}
+	cursor := cmd.Flags().Uint64("after", 0, "begin after this `NUMBER` (default: the last ten)")
+	follow := cmd.Flags().BoolP("follow", "f", false, "go on, until interrupted")
+	return asking(cmd, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
+		after := *cursor
+		if !cmd.Flags().Changed("after") {
+			status, err := c.Status(ctx)
+			if err != nil {
+				return err
+			}
+			after = max(uint64(status.Notice), recentNotices) - recentNotices
+		}
+		if *follow {
+			return r.followNotices(cmd.Context(), c, after)
+		}
+		return r.listNotices(ctx, c, after)
+	})
+}
+
+func (o *output) listNotices(ctx context.Context, c *client.Client, after uint64) error {
+	for shown := false; ; shown = true {
+		notices, err := c.Notices(ctx, after)
+		if err != nil || len(notices) == 0 {
+			if err == nil && !shown {
+				o.cmd.PrintErrln("No notices.")
+			}
+			return err
+		}
+		for _, notice := range notices {
+			if err := o.notice(notice); err != nil {
+				return err
+			}
+			after = uint64(notice.Number)
+		}
+	}
+}
+
+func (o *output) followNotices(ctx context.Context, c *client.Client, after uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var showErr error
+	err := c.FollowNotices(ctx, after, func(notice api.Notice) {
+		if err := o.notice(notice); err != nil {
+			showErr = err
+			cancel()
+		}
+	})
+	if errors.Is(err, context.Canceled) || ctx.Err() != nil {
+		return showErr
+	}
+	return err
+}
+
+func (o *output) notice(notice api.Notice) error {
+	return o.show(notice, func() {
+		o.line("Notice %d: %s at %s", notice.Number, notice.Cause, chainBlockText(notice.Fault))
+		o.falls(notice.Chains)
+		o.line("")
+	})
+}
+
+func (o *output) falls(falls []api.Fall) {
+	if len(falls) == 0 {
+		o.line("No chain is touched.")
+		return
+	}
+	o.row("CHAIN", "BLOCKS", "REBUILD ON", "MESSAGES LOST", "CROSS-SAFE", "THROUGH")
+	for _, fall := range falls {
+		blocks, safe, via := "-", "stands", "-"
+		if fall.FirstReplaced != nil && fall.LastReplaced != nil {
+			blocks = fmt.Sprintf("%d..%d", fall.FirstReplaced.Number, fall.LastReplaced.Number)
+		}
+		if before, after := fall.Old.CrossSafe, fall.New.CrossSafe; before != nil && after != nil && after.Number < before.Number {
+			safe = fmt.Sprintf("falls from %d to %d", before.Number, after.Number)
+		}
+		if fall.Via != nil {
+			via = chainBlockText(*fall.Via)
+		}
+		o.row(fall.ChainID, blocks, blockText(fall.RebuildOn), uint64(fall.MessagesLost), safe, via)
+	}
+}

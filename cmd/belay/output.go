@@ -1,0 +1,70 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// output shows a result: in tables for people, or as one line of JSON.
+type output struct {
+	cmd    *cobra.Command
+	asJSON bool
+	table  *tabwriter.Writer
+}
+
+func newOutput(cmd *cobra.Command) *output {
+	out := &output{cmd: cmd}
+	cmd.Flags().BoolVar(&out.asJSON, "json", false, "print JSON")
+	return out
+}
+
+// show prints value as JSON, or else what describe writes with row and line.
+func (o *output) show(value any, describe func()) error {
+	if o.asJSON {
+		return json.NewEncoder(o.cmd.OutOrStdout()).Encode(value)
+	}
+	o.table = tabwriter.NewWriter(o.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	describe()
+	return o.table.Flush()
+}
+
+// showThen is show, followed by an outcome.
+func (o *output) showThen(outcome exit, value any, describe func()) error {
+	if err := o.show(value, describe); err != nil || outcome == 0 {
+		return err
+	}
+	return outcome
+}
+
+func (o *output) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = fmt.Sprint(cell)
+	}
+	o.line("%s", strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+func (o *output) line(format string, args ...any) { _, _ = fmt.Fprintf(o.table, format+"\n", args...) }
+
+// blockText shows a block, or a dash for none.
+func blockText(block *api.Block) string {
+	if block == nil {
+		return "-"
+	}
+	return block.String()
+}
+
+func chainBlockText(b api.ChainBlock) string {
+	return fmt.Sprintf("chain %v block %v", b.ChainID, b.Block)
+}
+
+func actText(act api.Act) string {
+	return fmt.Sprintf("%s by %s: %q", act.At.UTC().Format(time.RFC3339), act.By, act.Reason)
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// remote says how a command reaches a running cluster, and shows what it learns.
+type remote struct {
+	*output
+	configPath *string
+	urls       string
+	timeout    time.Duration
+}
+
+func newRemote(cmd *cobra.Command, listener string) *remote {
+	r := &remote{output: newOutput(cmd), configPath: configFlag(cmd, "take addresses from a validator's configuration")}
+	variable := "BELAY_" + strings.ToUpper(listener)
+	cmd.Flags().StringVar(&r.urls, listener, os.Getenv(variable), "the validators' "+listener+" `URLS`, with commas between ($"+variable+")")
+	cmd.Flags().DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for an answer")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	return r
+}
+
+// config returns the configuration given, or else what a validator on this machine would have by default.
+func (r *remote) config() (*config.Config, error) {
+	if *r.configPath != "" {
+		return config.Load(*r.configPath)
+	}
+	listen := config.Listen{RPC: fmt.Sprint(":", config.RPCPort), Admin: fmt.Sprint(":", config.AdminPort)}
+	return &config.Config{Listen: listen, JWTSecretFile: config.DefaultSecretFile}, nil
+}
+
+func (r *remote) urlsOr(listen string) []string {
+	if r.urls != "" {
+		return strings.Split(r.urls, ",")
+	}
+	host, port, _ := net.SplitHostPort(listen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return []string{"http://" + net.JoinHostPort(host, port)}
+}
+
+// asking makes a command that uses the public listener.
+func asking(cmd *cobra.Command, run func(context.Context, *client.Client, *remote, []string) error) *cobra.Command {
+	r := newRemote(cmd, "rpc")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cfg, err := r.config()
+		if err != nil {
+			return err
+		}
+		c, err := client.New(r.urlsOr(cfg.Listen.RPC), client.Options{})
+		if err != nil {
+			return usageError{err}
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), r.timeout)
+		defer cancel()
+		return run(ctx, c, r, args)
+	}
+	return cmd
+}
+
+// commanding makes a command that uses the admin listener.
+func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *remote, []string) error) *cobra.Command {
+	r := newRemote(cmd, "admin")
+	secretFile := cmd.Flags().String("jwt-secret", os.Getenv("BELAY_JWT_SECRET"), "the `FILE` with the admin secret ($BELAY_JWT_SECRET)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cfg, err := r.config()
+		if err != nil {
+			return err
+		}
+		secret, err := client.ReadSecret(cmp.Or(*secretFile, cfg.JWTSecretFile))
+		if err != nil {
+			return misuse("%w; give --config or --jwt-secret", err)
+		}
+		admin, err := client.NewAdmin(r.urlsOr(cfg.Listen.Admin), secret)
+		if err != nil {
+			return usageError{err}
+		}
+		defer admin.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), r.timeout)
+		defer cancel()
+		return run(ctx, admin, r, args)
+	}
+	return cmd
+}

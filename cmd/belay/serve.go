@@ -1,0 +1,93 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/provision"
+)
+
+// withConfig makes a command that works on one validator's configuration.
+func withConfig(cmd *cobra.Command, run func(*cobra.Command, *config.Config, []string) error) *cobra.Command {
+	path := configFlag(cmd, "the validator's configuration")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *path == "" {
+			return misuse("give the validator's configuration with --config")
+		}
+		cfg, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		return run(cmd, cfg, args)
+	}
+	return cmd
+}
+
+func configFlag(cmd *cobra.Command, usage string) *string {
+	path := cmd.Flags().StringP("config", "c", os.Getenv("BELAY_CONFIG"), usage+" `FILE` ($BELAY_CONFIG)")
+	_ = cmd.MarkFlagFilename("config", "yaml", "yml")
+	return path
+}
+
+func serveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "serve --config FILE",
+		Short: "Run one validator, until interrupted",
+		Long: `Run one validator, until interrupted.
+
+With neither voters nor etcd in its configuration it is a cluster of one, needs
+no founding, and creates its admin secret if there is none.`,
+		Example: "  belay serve --config cluster/validator-0/belay.yaml",
+	}
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	asJSON := cmd.Flags().Bool("log-json", false, "log in JSON")
+	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
+		options := &slog.HandlerOptions{Level: level}
+		logger := slog.New(slog.NewTextHandler(os.Stderr, options))
+		if *asJSON {
+			logger = slog.New(slog.NewJSONHandler(os.Stderr, options))
+		}
+		slog.SetDefault(logger)
+		for _, warning := range cfg.Warnings() {
+			logger.Warn(warning)
+		}
+		if _, err := os.Stat(cfg.JWTSecretFile); cfg.Alone() && errors.Is(err, fs.ErrNotExist) {
+			if err := provision.WriteSecret(cfg.JWTSecretFile); err != nil {
+				return err
+			}
+			logger.Info("created the admin secret", "file", cfg.JWTSecretFile)
+		}
+		if err := validator.Serve(cmd.Context(), cfg, logger); err != nil && !errors.Is(err, cmd.Context().Err()) {
+			return err
+		}
+		return nil
+	})
+}
+
+func foundCommand() *cobra.Command {
+	return withConfig(&cobra.Command{
+		Use:   "found --config FILE",
+		Short: "Mark a voter's data folder as one that begins a new cluster",
+		Long: `Mark a voter's data folder as one that begins a new cluster.
+
+Do it once for each voter, before the cluster's first start, unless "belay init"
+has. Never do it for a voter that has lost its disk: that one rejoins by itself.`,
+		Example: "  belay found --config validator-0.yaml",
+	}, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
+		if err := validator.Found(cfg); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is a founder of %s, in %s\n", cfg.Name, cfg.Cluster, cfg.DataDir)
+		return err
+	})
+}
