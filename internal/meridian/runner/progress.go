@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/meridian/entry"
 	"github.com/meridian-network/belay/internal/meridian/fault"
 	"github.com/meridian-network/belay/internal/meridian/history"
 	"github.com/meridian-network/belay/internal/meridian/workload"
@@ -20,9 +21,8 @@ import (
 )
 
 const (
-	sampleEvery = 500 * time.Millisecond
-	// samplesPerLine sets how often a line of figures is shown.
-	samplesPerLine = 20
+	sampleEvery  = 500 * time.Millisecond
+	figuresEvery = 10 * time.Second
 	// fallsPerLine bounds how much of a wide cascade is shown.
 	fallsPerLine = 12
 )
@@ -37,52 +37,92 @@ func narrator(w io.Writer, start time.Time) func(string, ...any) {
 	}
 }
 
-// sampleUsage records what each process takes of the machine, and now and then shows it.
-func (r *run) sampleUsage(ctx context.Context) {
-	last := map[string]time.Duration{}
-	taken, since := map[string]time.Duration{}, time.Now()
-	note := func(name string, u fault.Usage) {
-		r.record.Write(&history.Usage{At: history.Now(), Node: name, CPUSeconds: u.CPU.Seconds(), MemoryBytes: u.ResidentBytes})
-		if before, seen := last[name]; seen {
-			taken[name] += max(u.CPU-before, 0)
+// meter turns counters, which fall back to zero when their process restarts, into rates.
+type meter struct {
+	last, gained map[workload.Node]float64
+}
+
+func newMeter() *meter {
+	return &meter{map[workload.Node]float64{}, map[workload.Node]float64{}}
+}
+
+func (m *meter) observe(name workload.Node, counter float64) {
+	m.gained[name] += max(counter-m.last[name], 0)
+	m.last[name] = counter
+}
+
+// drain returns what the busiest validator has gained since the last call, and the other nodes together.
+func (m *meter) drain() (busiestValidator, others float64) {
+	for name, gained := range m.gained {
+		if name.IsValidator() {
+			busiestValidator = max(busiestValidator, gained)
+		} else {
+			others += gained
 		}
-		last[name] = u.CPU
 	}
-	for samples := 1; sleep(ctx, sampleEvery); samples++ {
+	clear(m.gained)
+	return busiestValidator, others
+}
+
+// sampleUsage records what each process takes of the machine.
+func (r *run) sampleUsage(ctx context.Context) {
+	for sleep(ctx, sampleEvery) {
 		_ = os.Chtimes(r.path(pulseFile), time.Time{}, time.Now()) // a stale pulse only lengthens a recorded outage
-		if u, err := fault.UsageOf(os.Getpid()); err == nil && r.keepsRecord() {
-			note("runner", u)
+		for name, u := range r.usage() {
+			r.record.Write(&history.Usage{At: history.Now(), Node: string(name), CPUSeconds: u.CPU.Seconds(), MemoryBytes: u.ResidentBytes})
 		}
-		for _, n := range r.local(r.Workload.Nodes()) {
-			if p := n.current(); p != nil {
-				if u, err := p.Usage(); err == nil {
-					note(string(n.name), u)
-				}
+	}
+}
+
+// usage measures this machine's processes that run, the runner among them.
+func (r *run) usage() map[workload.Node]fault.Usage {
+	all := map[workload.Node]fault.Usage{}
+	if u, err := fault.UsageOf(os.Getpid()); err == nil && r.keepsRecord() {
+		all["runner"] = u
+	}
+	for _, n := range r.local(r.Workload.Nodes()) {
+		if p := n.current(); p != nil {
+			if u, err := p.Usage(); err == nil {
+				all[n.name] = u
 			}
 		}
-		if samples%samplesPerLine == 0 {
-			r.showFigures(taken, time.Since(since))
-			taken, since = map[string]time.Duration{}, time.Now()
+	}
+	return all
+}
+
+// showFigures shows this machine's load now and then.
+func (r *run) showFigures(ctx context.Context) {
+	cpu, checks := newMeter(), newMeter()
+	for due := r.Start; ctx.Err() == nil; due = due.Add(figuresEvery) {
+		late := time.Since(due) > time.Second
+		sleep(ctx, time.Until(due))
+		for name, u := range r.usage() {
+			cpu.observe(name, u.CPU.Seconds())
+		}
+		r.countChecks(ctx, checks)
+		busiest, simulator := cpu.drain()
+		_, answered := checks.drain()
+		if due.After(r.Start) && !late && ctx.Err() == nil {
+			leader, _ := r.lastLeader.Load().(workload.Node)
+			over := figuresEvery.Seconds()
+			r.say("%.0f checks/s answered; leader %s; cores: %.2f busiest validator, %.2f simulator",
+				answered/over, cmp.Or(leader, "unknown"), busiest/over, simulator/over)
 		}
 	}
 }
 
-func (r *run) showFigures(taken map[string]time.Duration, over time.Duration) {
-	var busiest, simulator time.Duration
-	for name, cpu := range taken {
-		if workload.Node(name).IsValidator() {
-			busiest = max(busiest, cpu)
-		} else {
-			simulator += cpu
+func (r *run) countChecks(ctx context.Context, checks *meter) {
+	for _, n := range r.local(r.Workload.EntryNodes()) {
+		ctx, cancel := context.WithTimeout(ctx, sampleEvery)
+		if counts, err := entry.Progress(ctx, n.url(rpcService)); err == nil {
+			checks.observe(n.name, float64(counts.Valid+counts.Invalid))
 		}
+		cancel()
 	}
-	leader, _ := r.lastLeader.Load().(workload.Node)
-	r.say("leader: %s; cores: %.2f for the busiest validator, %.2f for the simulator",
-		cmp.Or(leader, "none"), busiest.Seconds()/over.Seconds(), simulator.Seconds()/over.Seconds())
 }
 
-// showProgress keeps track of the leader, and shows each cascade as Belay reports it.
-func (r *run) showProgress(ctx context.Context) {
+// showCascades keeps track of the leader, and shows each cascade as Belay reports it.
+func (r *run) showCascades(ctx context.Context) {
 	var shown hexutil.Uint64
 	for sleep(ctx, sampleEvery) {
 		leader, ok := r.askLeader(ctx)

@@ -138,7 +138,8 @@ func with(ctx context.Context, o Options, endless bool, body func(context.Contex
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	r.tasks.Go(func() { r.sampleUsage(ctx) })
-	r.tasks.Go(func() { r.showProgress(ctx) })
+	r.tasks.Go(func() { r.showFigures(ctx) })
+	r.tasks.Go(func() { r.showCascades(ctx) })
 	err = body(ctx, r)
 	cancel()
 	r.tasks.Wait()
