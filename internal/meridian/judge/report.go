@@ -50,7 +50,11 @@ type Report struct {
 
 	CascadeMs        CascadeTimes `json:"cascade_ms"`
 	CascadeHealthyMs CascadeTimes `json:"cascade_healthy_ms"`
+	// CascadeInvalidMs has those that began with a wrong message or a cycle, not a rollback.
+	CascadeInvalidMs CascadeTimes `json:"cascade_invalid_ms"`
 	CheckMs          Latency      `json:"check_ms"`
+	// ChecksUnanswered were counted, but given up on. They are timed to the run's end.
+	ChecksUnanswered int64 `json:"checks_unanswered"`
 	// CheckMsApart has the checks that were due in a "halt", a "burst" or a "slow_link".
 	CheckMsApart      map[string]Latency `json:"check_ms_apart"`
 	ChecksLeftOut     map[string]int64   `json:"checks_left_out"`

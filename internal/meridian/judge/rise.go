@@ -1,0 +1,162 @@
+package judge
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// at yields the canonical blocks that now have exactly that level, parents first.
+func (r *replay) at(level api.Level) iter.Seq[*block] {
+	return func(yield func(*block) bool) {
+		for _, c := range r.chains {
+			for _, b := range c.unfinalized() {
+				if b.level == level && !yield(b) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// raise lifts every block that could have the level, then lets down those that
+// lack support until none does. So a ring of blocks rises together.
+func (r *replay) raise(level api.Level) {
+	var lifted []*block
+	for b := range r.at(level - 1) {
+		if level == api.CrossUnsafe ||
+			level == api.CrossSafe && b.number <= b.chain.settled.number ||
+			level == api.Finalized && b.number <= b.chain.settledFinally.number {
+			b.level, lifted = level, append(lifted, b)
+		}
+	}
+	for moved := true; moved; {
+		moved = false
+		for _, b := range lifted {
+			if b.level == level && !b.isSupportedAt(level) {
+				b.level, moved = level-1, true
+			}
+		}
+	}
+}
+
+func (b *block) isSupportedAt(level api.Level) bool {
+	needs := b.needs
+	if level == api.CrossUnsafe {
+		needs = b.open
+	}
+	return b.parent.level >= level && !slices.ContainsFunc(needs, func(n need) bool {
+		source := n.source()
+		return source == nil || source.level < level
+	})
+}
+
+// findCycles condemns the blocks whose logs cannot be put in any order.
+func (r *replay) findCycles() {
+	// done counts, for each block, the same-timestamp messages that have found their place.
+	done := map[*block]int{}
+	var ring []*block
+	for b := range r.at(api.LocalUnsafe) {
+		if len(b.ring) > 0 {
+			done[b], ring = 0, append(ring, b)
+		}
+	}
+	for moved := true; moved; {
+		moved = false
+		for _, b := range ring {
+			for done[b] < len(b.ring) && r.blocker(b, done) == nil {
+				done[b]++
+				moved = true
+			}
+		}
+	}
+	ring = slices.DeleteFunc(ring, func(b *block) bool { return done[b] == len(b.ring) })
+	if len(ring) == 0 {
+		return
+	}
+	// Following the blockers long enough ends on a cycle. The rest fall with it.
+	b, first := ring[0], &fall{}
+	for range ring {
+		b = r.blocker(b, done)
+		first.witnesses = append(first.witnesses, b.chain)
+	}
+	for _, stuck := range ring {
+		stuck.circular = true
+	}
+	first.block = b
+	r.condemn(first, api.CauseCycle)
+}
+
+// blocker returns the block with the log that b's next message waits for, if that
+// log has no place yet. A source that is missing is not a cycle.
+func (r *replay) blocker(b *block, done map[*block]int) *block {
+	m := b.ring[done[b]]
+	p, set := r.chains[m.Chain].holders(m.Message)
+	source := need{p, set, set}.source()
+	if next, ok := done[source]; ok && next < len(source.ring) && source.ring[next].At <= m.LogIndex {
+		return source
+	}
+	return nil
+}
+
+// traceSupport works out each block's supported and reach. Nobody can see a
+// rollback at once, so a block published just after one may look cross-unsafe
+// although it never truly is. These say what it could honestly have looked like.
+func (f *facts) traceSupport() {
+	for rest := f.blocks; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].timestamp == rest[0].timestamp {
+			n++
+		}
+		links := make([][]*block, n)
+		for i, b := range rest[:n] {
+			b.supported, b.reach = b.appeared, make([]uint64, len(f.chains))
+			b.reach[b.chain.index] = b.number
+			links[i] = b.highestSources(len(f.chains))
+			if b.wrong || b.circular {
+				b.supported = never
+			}
+		}
+		for moved := true; moved; {
+			moved = false
+			for i, b := range rest[:n] {
+				moved = b.inherit(links[i]) || moved
+			}
+		}
+		rest = rest[n:]
+	}
+}
+
+// highestSources returns b's parent, and the highest block that it consumes from on each chain.
+func (b *block) highestSources(chains int) []*block {
+	highest := make([]*block, chains)
+	for _, n := range b.needs {
+		for source := range n.blocks(n.all) {
+			if old := highest[n.chain.index]; old == nil || source.number > old.number {
+				highest[n.chain.index] = source
+			}
+		}
+	}
+	return append(slices.DeleteFunc(highest, func(b *block) bool { return b == nil }), b.parent)
+}
+
+func (b *block) inherit(links []*block) (moved bool) {
+	supported := max(b.supported, b.parent.supported)
+	for _, n := range b.needs {
+		earliest := never
+		for source := range n.blocks(n.all) {
+			earliest = min(earliest, source.supported)
+		}
+		supported = max(supported, earliest)
+	}
+	moved, b.supported = supported != b.supported, supported
+	for _, link := range links {
+		for c, number := range link.reach {
+			if number > b.reach[c] {
+				b.reach[c], moved = number, true
+			}
+		}
+	}
+	return moved
+}

@@ -1,0 +1,188 @@
+package judge
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/meridian/history"
+)
+
+// leastOffered is the share of the stated load that a valid run offers.
+const leastOffered = 0.99
+
+func (t *trial) report(found *findings) *Report {
+	r := &Report{
+		Name: t.run.Name, Seed: t.run.Seed, Start: time.UnixMicro(int64(t.run.Start)).UTC(),
+		DurationS: seconds(t.run.Stop - t.run.Start), EndS: seconds(t.lastMoment() - t.run.Start),
+		ClockErrorMs: milliseconds(t.run.ClockError), Answers: found.Answers, FreshnessMs: t.freshness(found),
+	}
+	r.Promises, r.Violations = found.tallies()
+	t.reportValidity(r, found)
+	t.reportCascades(r, found)
+	t.reportTiming(r, found.Timing)
+	t.reportUsage(r)
+	t.countBlocks(r)
+	for _, b := range t.blocks {
+		if b.appeared >= t.run.Start && b.appeared <= t.run.Stop {
+			r.MessagesPerSecond += float64(b.consumed) / r.DurationS
+		}
+	}
+	r.Events = []EventReport{}
+	for _, e := range t.events {
+		r.Events = append(r.Events, EventReport{
+			e.Do, label(e), seconds(e.Start - t.run.Start), seconds(e.End - t.run.Start), isFault(e), e.Depth, e.TookEffect, e.Detail,
+		})
+	}
+	for _, heads := range t.shown.heads {
+		r.Timeline.Levels = append(r.Timeline.Levels, t.levelPoints(heads))
+	}
+	return r
+}
+
+func (t *trial) reportValidity(r *Report, found *findings) {
+	r.InvalidBecause = []string{}
+	demand := func(ok bool, format string, args ...any) {
+		if !ok {
+			r.InvalidBecause = append(r.InvalidBecause, fmt.Sprintf(format, args...))
+		}
+	}
+	r.ChecksOffered = t.offeredShare("checks", t.run.ChecksPerSecond, func(o history.Offered) int { return o.Checks })
+	r.MessagesOffered = t.offeredShare("messages", t.run.MessagesPerSecond, func(o history.Offered) int { return o.Messages })
+	demand(r.ChecksOffered >= leastOffered, "only %.2f%% of the stated checks were offered in time", 100*r.ChecksOffered)
+	demand(r.MessagesOffered >= leastOffered, "only %.2f%% of the stated messages were offered in time", 100*r.MessagesOffered)
+	demand(t.end != 0, "the run was interrupted")
+	demand(t.end == 0 || !t.recoveryCutShort(found), "the recovery period was too short to judge")
+	demand(len(t.events) >= t.run.Events, "only %d of %d events were fired", len(t.events), t.run.Events)
+	for _, e := range t.events {
+		demand(e.TookEffect, "%s at %s was not seen to take effect: %s", label(e), t.clock(e.Start), e.Detail)
+	}
+	var recorded, offered int64
+	for _, due := range found.Timing.Due {
+		recorded += due
+	}
+	for _, o := range t.offered {
+		offered += int64(o.Checks)
+	}
+	// A killed entry point loses the checks that it had under way, so allow a little.
+	demand(float64(recorded) >= 0.95*float64(offered), "only %d of the %d checks offered are in the history", recorded, offered)
+	shown := t.shown.latest.before(t.lastMoment() - cascadeBound).value
+	demand(shown == 0 || t.notices[shown] != nil, "notice %d was shown, but nobody recorded it", shown)
+	r.ValidRun = len(r.InvalidBecause) == 0
+}
+
+// offeredShare returns the share of a stated load that was offered. A node answers
+// only for the time that it was running: its count is scaled up to the whole run.
+func (t *trial) offeredShare(of string, perSecond float64, count func(history.Offered) int) float64 {
+	if perSecond == 0 {
+		return 1
+	}
+	var share float64
+	for node, offered := range t.offered {
+		if running := t.loadSeconds(of, node); running > 0 {
+			share += float64(count(offered)) / (perSecond * running)
+		}
+	}
+	return share
+}
+
+// loadSeconds is for how long a node was running, with bursts weighted by their factor.
+func (t *trial) loadSeconds(of, node string) (total float64) {
+	span := func(e *history.Event) window {
+		if e.Do == doBurst && e.Applied != 0 && e.Lifted != 0 {
+			return window{e.Applied, e.Lifted}
+		}
+		return window{e.Start, e.End}
+	}
+	for at, next := t.run.Start, moment(0); at < t.run.Stop; at = next {
+		weight := 1.0
+		next = t.run.Stop
+		for _, e := range t.events {
+			switch w := span(e); {
+			case w.from > at:
+				next = min(next, w.from)
+				continue
+			case w.to <= at:
+				continue
+			case e.Do == doBurst && e.Of == of:
+				weight *= e.Factor
+			case (e.Do == doKill || e.Do == doPause) && e.Node == node:
+				weight = 0
+			}
+			next = min(next, span(e).to)
+		}
+		total += weight * seconds(next-at)
+	}
+	return total
+}
+
+// reportUsage takes the mean CPU over the time that each process was running in the workload.
+func (t *trial) reportUsage(r *Report) {
+	last := map[string]*history.Usage{}
+	cpu, running := map[string]float64{}, map[string]float64{}
+	for _, u := range t.usage {
+		if t.isValidator(u.Node) {
+			r.ValidatorMemoryMB = max(r.ValidatorMemoryMB, float64(u.MemoryBytes)/(1<<20))
+		}
+		if before := last[u.Node]; before != nil && before.At >= t.run.Start && u.At <= t.run.Stop && u.CPUSeconds >= before.CPUSeconds {
+			cpu[u.Node] += u.CPUSeconds - before.CPUSeconds
+			running[u.Node] += seconds(u.At - before.At)
+		}
+		last[u.Node] = u
+	}
+	for node, used := range cpu {
+		if cores := used / max(running[node], 1e-6); t.isValidator(node) {
+			r.ValidatorCores = max(r.ValidatorCores, cores)
+		} else {
+			r.SimulatorCores += cores
+		}
+	}
+}
+
+func label(e *history.Event) string {
+	words := []string{e.Do, e.Node}
+	if e.Leader {
+		words = append(words, "(leader)")
+	}
+	for i, side := range e.Sides {
+		if i > 0 {
+			words = append(words, "|")
+		}
+		words = append(words, side...)
+	}
+	for _, c := range e.Chains {
+		words = append(words, fmt.Sprintf("chain-%d", c))
+	}
+	if e.Disk != "" {
+		words = append(words, "disk "+e.Disk)
+	}
+	if e.Factor != 0 {
+		words = append(words, fmt.Sprintf("of %s ×%g", e.Of, e.Factor))
+	}
+	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
+}
+
+// levelPoints merges one chain's reported heads into a single series.
+func (t *trial) levelPoints(heads [api.Finalized + 1]steps[mark]) (points []LevelPoint) {
+	var numbers [len(api.Levels)]uint64
+	for {
+		at := never
+		for _, marks := range heads {
+			if len(marks) > 0 {
+				at = min(at, marks[0].at)
+			}
+		}
+		if at == never {
+			return points
+		}
+		for i, level := range api.Levels {
+			for ; len(heads[level]) > 0 && heads[level][0].at == at; heads[level] = heads[level][1:] {
+				numbers[i] = heads[level][0].value.head.number
+			}
+		}
+		if len(points) == 0 || points[len(points)-1].Heads != numbers {
+			points = append(points, LevelPoint{seconds(at - t.run.Start), numbers})
+		}
+	}
+}
