@@ -54,10 +54,16 @@ func (t *trial) reportValidity(r *Report, found *findings) {
 	demand(r.MessagesOffered >= leastOffered, "only %.2f%% of the stated messages were offered in time", 100*r.MessagesOffered)
 	demand(t.end != 0, "the run was interrupted")
 	demand(t.end == 0 || !t.recoveryCutShort(found), "the recovery period was too short to judge")
-	demand(len(t.events) >= t.run.Events, "only %d of %d events were fired", len(t.events), t.run.Events)
+	fired := 0
 	for _, e := range t.events {
-		demand(e.TookEffect, "%s at %s was not seen to take effect: %s", label(e), t.clock(e.Start), e.Detail)
+		if e.Unplanned {
+			demand(e.TookEffect, "unplanned %s at %s: %s", label(e), t.clock(e.Start), e.Detail)
+		} else {
+			demand(e.TookEffect, "%s at %s was not seen to take effect: %s", label(e), t.clock(e.Start), e.Detail)
+			fired++
+		}
 	}
+	demand(fired >= t.run.Events, "only %d of %d events were fired", fired, t.run.Events)
 	var recorded, offered int64
 	for _, due := range found.Timing.Due {
 		recorded += due
