@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"context"
+	"net/url"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	anyLoopbackPort = "127.0.0.1:0"
+	// Raft's own election timeout is this many times the configured one. It is the
+	// fallback for what election.go cannot settle, such as links slower than that.
+	raftTimeoutFactor = 10
+	// A voter hears of a new leader at once, so its requests rarely need a second try by the clock.
+	localPatience = 500 * time.Millisecond
+)
+
+// member is one life of a seat's embedded etcd.
+type member struct {
+	path   string
+	etcd   *embed.Etcd
+	server *etcdserver.EtcdServer
+	route  *route
+}
+
+// memberInfo is a line of etcd's member list.
+type memberInfo struct {
+	ID    uint64
+	Name  string
+	Voter bool
+}
+
+type memberList []memberInfo
+
+func (l memberList) named(name string) memberInfo {
+	return l.first(func(m memberInfo) bool { return m.Name == name })
+}
+
+func (l memberList) withID(id uint64) memberInfo {
+	return l.first(func(m memberInfo) bool { return m.ID == id })
+}
+
+// first returns the zero value if no member matches.
+func (l memberList) first(match func(memberInfo) bool) memberInfo {
+	if i := slices.IndexFunc(l, match); i >= 0 {
+		return l[i]
+	}
+	return memberInfo{}
+}
+
+func (l memberList) votes(name string) bool { return l.named(name).Voter }
+
+// quorum reports whether more than half of the voting members pass the test.
+func (l memberList) quorum(test func(memberInfo) bool) bool {
+	margin := 0
+	for _, m := range l {
+		if m.Voter && test(m) {
+			margin++
+		} else if m.Voter {
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+func (c Config) raftURL(address string) *url.URL {
+	if c.TLS != nil {
+		return &url.URL{Scheme: "https", Host: address}
+	}
+	return &url.URL{Scheme: "http", Host: address}
+}
+
+// startMember starts etcd on a log that createLog or commitAll has just prepared.
+// If alone, it removes every other member. It takes no clients; see admitReaders.
+func startMember(cfg Config, path, raft string, alone bool) (*member, error) {
+	c := embed.NewConfig()
+	c.Name, c.Dir, c.ForceNewCluster = cfg.Name, path, alone
+	c.ListenPeerUrls = []url.URL{*cfg.raftURL(raft)}
+	c.AdvertisePeerUrls = c.ListenPeerUrls
+	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
+	c.PeerTLSInfo = cfg.etcdTLS()
+	c.TickMs = uint(max(cfg.ElectionTimeout.Milliseconds()/4, 1))
+	c.ElectionMs = 4 * raftTimeoutFactor * c.TickMs
+	c.InitialElectionTickAdvance = false
+	c.StrictReconfigCheck = false // it refuses changes for 5 s after any member connects
+	c.MaxLearners = maxSeats
+	c.MaxRequestBytes = 2 * MaxRecordBytes
+	c.QuotaBackendBytes = 8 << 30
+	c.SnapshotCount, c.SnapshotCatchUpEntries = 2000, 2000 // these entries are held in memory
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg.Logger))
+	e, err := embed.StartEtcd(c)
+	if err != nil {
+		return nil, err
+	}
+	m := &member{path: path, etcd: e, server: e.Server}
+	m.route = newRoute(localPatience, endpoint{
+		kv:     clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(e.Server)), nil),
+		watch:  adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(e.Server)),
+		leader: func(context.Context) (string, error) { return m.leader(), nil },
+	})
+	m.route.newLeader = e.Server.LeaderChangedNotify
+	return m, nil
+}
+
+func (m *member) id() uint64 { return uint64(m.server.MemberID()) }
+
+func (m *member) leads() bool { return m.server.Lead() == m.id() }
+
+func (m *member) leader() string { return m.members().withID(m.server.Lead()).Name }
+
+// members is the list as far as this member has applied it. It is current only after a linearizable read.
+func (m *member) members() memberList {
+	var list memberList
+	for _, other := range m.server.Cluster().Members() {
+		list = append(list, memberInfo{ID: uint64(other.ID), Name: other.Name, Voter: !other.IsLearner})
+	}
+	return list
+}
+
+// campaign starts an election now. It is the message with which a leader hands over, and
+// can never break raft's safety: the candidate still needs the best log and a majority.
+func (m *member) campaign(ctx context.Context) {
+	id := m.id()
+	_ = m.server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // fails only when stopping
+}
+
+// leadAlone makes a member that was started alone the leader, without waiting out an election timeout.
+func (m *member) leadAlone(ctx context.Context) error {
+	return until(ctx, retryPause, func() bool {
+		if list := m.members(); len(list) == 1 && list[0].ID == m.id() {
+			m.campaign(ctx)
+		}
+		return m.leads()
+	})
+}
+
+// handOver gives the leadership to another voter. If that fails they elect one, a little later.
+func (m *member) handOver(to uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), m.server.Cfg.ElectionTimeout()/2)
+	defer cancel()
+	if m.leads() && to != 0 {
+		_ = m.server.MoveLeader(ctx, m.id(), to)
+	}
+}
+
+// stop returns once etcd can write and vote no more.
+func (m *member) stop() {
+	m.route.close()
+	m.server.HardStop() // Close alone would spend seconds on handing over to a dead voter
+	for _, listener := range m.etcd.Peers {
+		_ = listener.Close() // frees the port for the next member
+	}
+	go m.etcd.Close() // all that is left is to wait, up to a second, for peers to hang up
+}

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/meridian-network/belay/internal/peer"
+)
+
+// pulse is one byte that each seat sends to each other seat, several times per
+// election timeout, and at once when it changes. Being a stream, it shows silence
+// whatever the link's delay, and a process's death as soon as its socket closes.
+type pulse byte
+
+const (
+	pulseAbsent    pulse = iota // no voting member, or no word from it
+	pulseOrphaned               // a voter that hears no leader
+	pulseFollowing              // a voter that hears one
+	pulseLeading                // the leader, hearing a quorum
+)
+
+func (c Config) pulseInterval() time.Duration { return c.ElectionTimeout / 5 }
+
+func (s *seat) sendPulses(w http.ResponseWriter, r *http.Request) {
+	conn, err := peer.Accept(w, r)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	for {
+		now, changed := s.pulse.watch()
+		if _, err := conn.Write([]byte{byte(now)}); err != nil || !pauseUnless(s.log.life, s.cfg.pulseInterval(), changed) {
+			return
+		}
+	}
+}
+
+// listen passes on the pulses from an address, and pulseAbsent whenever the stream breaks.
+func listen(ctx context.Context, cfg Config, address string, hear func(pulse)) {
+	for ok := true; ok; ok = pause(ctx, cfg.pulseInterval()) {
+		conn, err := cfg.Transport.Dial(ctx, address, pulsePath)
+		if err != nil {
+			continue
+		}
+		detach := context.AfterFunc(ctx, func() { _ = conn.Close() })
+		var buffer [256]byte
+		for n, err := conn.Read(buffer[:]); err == nil && n > 0; n, err = conn.Read(buffer[:]) {
+			hear(pulse(buffer[n-1])) // the earlier ones are history
+		}
+		hear(pulseAbsent)
+		detach()
+		_ = conn.Close()
+	}
+}
