@@ -98,7 +98,7 @@ func (f *Filler) fillBack(c *chainFiller) {
 		}
 		retry = backfillRetry
 		if marked, _ := f.index.Final(c.id, b.Number); marked != b.Hash {
-			f.index.MarkFinal(c.id, b.Number, b.Hash)
+			f.index.keep(finalMark(id))
 		}
 		c.backfill.passed(g, b, f.index.expired(b.Time, finalTime) || b.Time < f.index.horizon.Load())
 	}

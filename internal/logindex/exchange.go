@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/message"
 )
 
@@ -145,7 +143,7 @@ func (f *Filler) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if id.hash == (common.Hash{}) {
+	if id.wantsFinal() {
 		id.hash, _ = f.index.Final(id.chain, id.number)
 	}
 	p := f.index.memory.block(id)

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/internal/source"
 )
 
@@ -70,7 +68,7 @@ func (f *Filler) fetch(c *chainFiller, purpose string, id blockID) (fetched, err
 	err := errors.Join(failures...)
 	fetchFailuresTotal.WithLabelValues(purpose).Inc()
 	f.index.log.Debug("block not fetched", "chain", id.chain, "number", id.number, "err", err)
-	return fetched{cost: failureCost}, err
+	return fetched{}, err
 }
 
 func (f *Filler) peersToAsk() []string {
@@ -107,7 +105,7 @@ func (f *Filler) fromChain(ctx context.Context, c *chainFiller, id blockID) fetc
 }
 
 func (c *chainFiller) header(ctx context.Context, id blockID) (source.Header, error) {
-	if id.hash != (common.Hash{}) {
+	if !id.wantsFinal() {
 		return c.source.Header(ctx, id.hash)
 	}
 	final, _ := c.backfill.finalHead()

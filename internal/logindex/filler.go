@@ -35,8 +35,8 @@ type Filler struct {
 	helpful atomic.Pointer[string]
 
 	// The paces are shared by all chains.
-	oldPace, backfillPace *pace
-	diskServings          chan struct{}
+	askedPace, backfillPace *pace
+	diskServings            chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -49,10 +49,10 @@ type Filler struct {
 // chainFiller is the state of one chain. Each has its own lanes, so that a
 // silent chain node holds up no other chain's blocks.
 type chainFiller struct {
-	id         message.ChainID
-	source     Source
-	fresh, old *lane
-	backfill   backfill
+	id       message.ChainID
+	source   Source
+	lanes    [laneKinds]*lane
+	backfill backfill
 }
 
 // NewFiller returns a running filler. peers lists the other live validators'
@@ -60,7 +60,7 @@ type chainFiller struct {
 func NewFiller(x *Index, transport *peer.Transport, peers func() []string) *Filler {
 	f := &Filler{
 		index: x, transport: transport, peers: peers,
-		oldPace:      newPace(1),
+		askedPace:    newPace(1),
 		backfillPace: newPace(0.25),
 		diskServings: make(chan struct{}, maxDiskServings),
 		pushing:      map[string]int{},
@@ -90,8 +90,11 @@ func (f *Filler) spawn(task func()) {
 func (f *Filler) AddChain(id message.ChainID, from Source) {
 	c := &chainFiller{
 		id: id, source: from,
-		fresh:    newLane("new", 16, newPace(unpaced)),
-		old:      newLane("old", 4, f.oldPace),
+		lanes: [...]*lane{
+			newLane:      openLane("new", 16, newPace(unpaced)),
+			consumedLane: openLane("consumed", 4, newPace(unpaced)),
+			askedLane:    openLane("asked", 4, f.askedPace),
+		},
 		backfill: backfill{wake: make(chan struct{}, 1)},
 	}
 	if _, known := f.chains.LoadOrStore(id, c); !known {
@@ -122,64 +125,72 @@ func (f *Filler) Share(b Block, logHashes []common.Hash) {
 // held or on its way. [Index.Changed] tells when to look again. A request may be
 // turned away or fail, so repeat it for as long as the block is missing.
 func (f *Filler) Want(chain message.ChainID, number uint64, hash common.Hash) {
-	c := f.chain(chain)
-	if c == nil || hash == (common.Hash{}) {
-		return
-	}
-	l := c.fresh
-	if final, ok := c.backfill.finalHead(); ok && number <= final.Number {
-		l = c.old
-	}
-	id := blockID{height{chain, number}, hash}
-	if l.admit(id) {
-		f.spawn(func() { l.run(f.ctx, id, func() (cost, error) { return f.obtain(c, l.name, id) }) })
-	}
+	f.request(blockID{height{chain, number}, hash}, askedLane)
 }
 
 // WantFinal is [Filler.Want] for the final block at a number, and marks it
 // final. It ignores a number above the head given to [Filler.SetFinal].
 func (f *Filler) WantFinal(chain message.ChainID, number uint64) {
-	c := f.chain(chain)
+	f.request(blockID{height: height{chain, number}}, askedLane)
+}
+
+// Need is [Filler.Want] for a block that a new block consumes from, or with a
+// zero hash [Filler.WantFinal]. No flood of checks can delay it.
+func (f *Filler) Need(chain message.ChainID, number uint64, hash common.Hash) {
+	f.request(blockID{height{chain, number}, hash}, consumedLane)
+}
+
+func (f *Filler) request(id blockID, ifFinal laneKind) {
+	c := f.chain(id.chain)
 	if c == nil {
 		return
 	}
-	if final, ok := c.backfill.finalHead(); !ok || number > final.Number {
+	l := c.lanes[newLane]
+	if final, ok := c.backfill.finalHead(); ok && id.number <= final.Number {
+		l = c.lanes[ifFinal]
+	} else if id.wantsFinal() {
 		return
 	}
-	id := blockID{height: height{chain, number}}
-	if c.old.admit(id) {
-		f.spawn(func() { c.old.run(f.ctx, id, func() (cost, error) { return f.obtainFinal(c, id) }) })
+	if !l.admit(id) {
+		return
 	}
+	f.spawn(func() {
+		l.run(f.ctx, id, func() (cost, error) {
+			spent, err := f.obtain(c, l.name, id)
+			if err == nil {
+				f.index.announce()
+			}
+			return spent, err
+		})
+	})
 }
 
-// obtain sees to it that a block is held.
+// obtain sees to it that a block is held. It wakes nobody, because the backfill
+// would then wake every waiting check a thousand times a second.
 func (f *Filler) obtain(c *chainFiller, purpose string, id blockID) (cost, error) {
+	if id.wantsFinal() {
+		id.hash, _ = f.index.Final(id.chain, id.number)
+	}
 	if _, held := f.index.header(id); held {
 		return lookupCost, nil
 	}
 	got, err := f.fetch(c, purpose, id)
-	if err == nil {
-		f.index.add(got.packed)
+	if err != nil {
+		return failureCost, err
 	}
-	return got.cost, err
-}
-
-func (f *Filler) obtainFinal(c *chainFiller, id blockID) (cost, error) {
-	var known bool
-	if id.hash, known = f.index.Final(id.chain, id.number); known {
-		return f.obtain(c, c.old.name, id)
+	f.index.keep(got.packed)
+	if id.wantsFinal() {
+		f.index.keep(finalMark(got.id()))
 	}
-	got, err := f.fetch(c, c.old.name, id)
-	if err == nil {
-		f.index.add(got.packed)
-		f.index.MarkFinal(id.chain, id.number, got.Hash)
-	}
-	return got.cost, err
+	return got.cost, nil
 }
 
 var errOtherBlock = errors.New("got another block than was asked for")
 
-// answers reports whether b is the block asked for. A zero hash asks for the final one.
+// wantsFinal reports whether the ID asks for whichever block is final at its height.
+func (id blockID) wantsFinal() bool { return id.hash == common.Hash{} }
+
+// answers reports whether b is the block asked for.
 func (b Block) answers(id blockID) bool {
-	return b.id().height == id.height && (b.Hash == id.hash || id.hash == common.Hash{})
+	return b.id() == id || id.wantsFinal() && b.id().height == id.height
 }

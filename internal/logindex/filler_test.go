@@ -172,20 +172,24 @@ func TestWantFinalLearnsTheHash(t *testing.T) {
 }
 
 func TestAFloodForOldBlocksIsBoundedAndStarvesNoNewOne(t *testing.T) {
-	chain := &fakeChain{blocks: run(chainA, 0, 2002, 1), hangsBelow: 2001}
-	n := startNode(t, t.TempDir(), Options{}, chain)
+	chain := &fakeChain{blocks: run(chainA, 0, 2002, 1), hangsBelow: 1990}
+	n := startNode(t, t.TempDir(), Options{ExpiryWindow: time.Second}, chain) // the backfill stops after two blocks
 	n.setFinal(chain.blocks[2000])
 	for number := range uint64(100_000) {
 		n.WantFinal(chainA, number)
 	}
 	n.await(t, chain.blocks[2001])
-	old := n.chain(chainA).old
+	eventually(t, "the consumed block arrives", func() bool {
+		n.Need(chainA, 1995, common.Hash{})
+		return n.isFinal(chain.blocks[1995])
+	})
+	old := n.chain(chainA).lanes[askedLane]
 	old.mu.Lock()
 	defer old.mu.Unlock()
 	if len(old.admitted) != maxLaneRequests {
 		t.Errorf("%d requests for old blocks are waiting", len(old.admitted))
 	}
-	if asked := chain.logsAsked.Load(); asked > int64(cap(old.running))+2 {
+	if asked := chain.logsAsked.Load(); asked > int64(cap(old.running))+4 {
 		t.Errorf("the chain was asked %d times", asked)
 	}
 }

@@ -61,6 +61,10 @@ type packed struct {
 	pages []byte
 }
 
+func finalMark(id blockID) *packed {
+	return &packed{record: record{kind: kindFinal, Block: Block{Chain: id.chain, Number: id.number, Hash: id.hash}}}
+}
+
 func (p *packed) entry(logIndex uint32) entry {
 	return entryIn(p.pages[int(logIndex/pageEntries)*pageBytes:], logIndex)
 }

@@ -136,18 +136,23 @@ func (x *Index) Put(b Block, logHashes []common.Hash) {
 // MarkFinal records which block is final at a height, whether or not the block
 // is held. It never waits for the disk.
 func (x *Index) MarkFinal(chain message.ChainID, number uint64, hash common.Hash) {
-	x.add(&packed{record: record{kind: kindFinal, Block: Block{Chain: chain, Number: number, Hash: hash}}})
+	x.add(finalMark(blockID{height{chain, number}, hash}))
 }
 
 func (x *Index) add(p *packed) {
-	if x.memory.add(p) {
-		close(*x.changed.Swap(new(make(chan struct{}))))
-		x.wakeWriter()
-	}
+	x.keep(p)
+	x.announce()
 }
 
-// Changed returns a channel that is closed when a block or a final mark is next
-// added. Take it before the read that may miss.
+func (x *Index) keep(p *packed) {
+	x.memory.add(p)
+	x.wakeWriter()
+}
+
+func (x *Index) announce() { close(*x.changed.Swap(new(make(chan struct{})))) }
+
+// Changed returns a channel that is closed when a block is next put, marked,
+// received or found on request. Take it before the read that may miss.
 func (x *Index) Changed() <-chan struct{} { return *x.changed.Load() }
 
 // Has reports whether the block is held.

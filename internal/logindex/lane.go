@@ -14,6 +14,15 @@ const (
 	failurePause = 200 * time.Millisecond
 )
 
+type laneKind int
+
+const (
+	newLane      laneKind = iota // blocks that are not final yet
+	consumedLane                 // final blocks that a new block consumes from
+	askedLane                    // final blocks that only a check, and so anyone, asked about
+	laneKinds
+)
+
 // lane bounds one kind of request for one chain's blocks.
 type lane struct {
 	name    string
@@ -24,7 +33,7 @@ type lane struct {
 	admitted map[blockID]struct{}
 }
 
-func newLane(name string, parallel int, p *pace) *lane {
+func openLane(name string, parallel int, p *pace) *lane {
 	return &lane{name: name, running: make(chan struct{}, parallel), pace: p, admitted: map[blockID]struct{}{}}
 }
 

@@ -67,13 +67,12 @@ func (m *memory) place(p *packed) (table *sync.Map, key any) {
 	return &m.blocks, p.id()
 }
 
-// add reports whether p was new.
-func (m *memory) add(p *packed) bool {
+func (m *memory) add(p *packed) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	table, key := m.place(p)
 	if held, ok := table.Load(key); ok && held.(*packed).Hash == p.Hash {
-		return false
+		return
 	}
 	table.Store(key, p)
 
@@ -90,7 +89,6 @@ func (m *memory) add(p *packed) bool {
 		table.CompareAndDelete(key, evicted)
 	}
 	memoryBytes.Set(float64(m.fresh.bytes + m.old.bytes))
-	return true
 }
 
 // nextToWrite returns nil when all has been taken.
