@@ -20,7 +20,10 @@ import (
 const mtu = 65000
 
 // hubAddr is the calling process's own address. No fault touches its traffic.
-var hubAddr = netip.MustParseAddr("10.77.0.1")
+//
+// It and the hosts' are in the loopback range, which the namespaces are made to route. So a
+// configuration that names them, if it is ever used outside, leads nowhere off the machine.
+var hubAddr = netip.MustParseAddr("127.77.0.1")
 
 // Network joins hosts, each a network namespace, through a router in the caller's own
 // namespace. Faults are the router's rules, so they hit all of a host's traffic, whatever its port:
@@ -52,16 +55,9 @@ func NewNetwork(linkDelay time.Duration) (*Network, error) {
 	if !IsIsolated() {
 		return nil, errors.New("refusing to change the machine's own network")
 	}
-	for name, value := range map[string]string{
-		"ip_forward": "1",
-		// Delayed packets come back in by another interface than their source's.
-		"conf/all/rp_filter": "0", "conf/default/rp_filter": "0",
-	} {
-		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
-			return nil, err
-		}
-	}
-	if _, err := raise("lo", hubAddr); err != nil {
+	// Delayed packets come back in by another interface than their source's, so rp_filter is off.
+	if err := errors.Join(sysctl("ip_forward", "1"), sysctl("conf/all/rp_filter", "0"),
+		sysctl("conf/default/rp_filter", "0"), narrowLoopback(hubAddr)); err != nil {
 		return nil, err
 	}
 	line, err := newDelayLine(linkDelay)
@@ -76,7 +72,7 @@ func (n *Network) AddHost() (*Host, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	i := len(n.hosts)
-	h := &Host{Addr: netip.AddrFrom4([4]byte{10, 77, byte(1 + i/250), byte(1 + i%250)})}
+	h := &Host{Addr: netip.AddrFrom4([4]byte{127, 77, byte(1 + i/250), byte(1 + i%250)})}
 	if err := onSpareThread(func() (err error) { h.ns, err = netns.New(); return }); err != nil {
 		return nil, fmt.Errorf("make a network namespace: %w", err)
 	}
@@ -101,14 +97,14 @@ func (h *Host) plug(name string) error {
 	if err != nil {
 		return err
 	}
-	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: outer, Dst: only(h.Addr), Scope: netlink.SCOPE_LINK}); err != nil {
+	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: outer, Dst: only(h.Addr), Src: hubAddr.AsSlice(), Scope: netlink.SCOPE_LINK}); err != nil {
 		return err
 	}
 	return h.do(func() error {
-		_, errLoopback := raise("lo")
+		errLoopback := narrowLoopback()
 		inner, err := raise("eth0", h.Addr)
 		return errors.Join(errLoopback, err,
-			netlink.RouteAdd(&netlink.Route{LinkIndex: inner, Gw: hubAddr.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}))
+			netlink.RouteAdd(&netlink.Route{LinkIndex: inner, Gw: hubAddr.AsSlice(), Src: h.Addr.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}))
 	})
 }
 
@@ -130,6 +126,27 @@ func onSpareThread(f func() error) error {
 		done <- f()
 	}()
 	return <-done
+}
+
+// narrowLoopback leaves the thread's loopback device only 127.0.0.1 and addrs, and lets the
+// rest of 127.0.0.0/8 be routed like any other range.
+func narrowLoopback(addrs ...netip.Addr) error {
+	localhost := netip.MustParseAddr("127.0.0.1")
+	index, err := raise("lo")
+	if err != nil {
+		return err
+	}
+	lo := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: index, Name: "lo"}}
+	if err := netlink.AddrDel(lo, &netlink.Addr{IPNet: &net.IPNet{IP: localhost.AsSlice(), Mask: net.CIDRMask(8, 32)}}); err != nil {
+		return err
+	}
+	_, err = raise("lo", append(addrs, localhost)...)
+	return errors.Join(err, sysctl("conf/all/route_localnet", "1"))
+}
+
+// sysctl sets an IPv4 parameter of the thread's namespace.
+func sysctl(name, value string) error {
+	return os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0)
 }
 
 // raise brings up a link of the thread's namespace with these addresses, and returns its index.

@@ -66,7 +66,7 @@ func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 		Cluster: fmt.Sprint("meridian-", r.Start.Unix()), Name: string(n.name), DataDir: r.dataFolder(string(n.name)),
 		Listen:        config.Listen{RPC: n.addrs[rpcService], Admin: n.addrs[adminService], Peer: n.addrs[peerService]},
 		JWTSecretFile: r.path(secretFile),
-		InsecurePeers: r.network != nil || r.Hosts != nil,
+		InsecurePeers: r.Hosts != nil,
 		Network: config.Network{
 			ExpiryWindow: w.Network.ExpiryWindow,
 			Settlement: config.Settlement{
