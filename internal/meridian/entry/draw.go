@@ -2,7 +2,6 @@ package entry
 
 import (
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,12 +33,17 @@ const (
 	timeoutSeconds = 10
 	// anonymousShare of checks don't say which chain would consume, as OP Stack clients need not.
 	anonymousShare = 0.05
+	// impatientShare of the checks for cross-safe or finalized take no account of how
+	// far that level has got. They test that it is not granted too soon.
+	impatientShare = 0.1
 )
 
 // drawer makes up questions with the workload's mix. It is for one goroutine.
 type drawer struct {
 	plan   *traffic.Plan
 	branch func(chain int) *feed.Branch
+	// status gives the latest that any validator has reported, or nil.
+	status func() *api.Status
 	random *rand.Rand
 
 	kinds, levels, ages, chains, sizeShares traffic.Weighted
@@ -51,11 +55,11 @@ type drawer struct {
 	fell       []int
 }
 
-func newDrawer(plan *traffic.Plan, branch func(int) *feed.Branch, random *rand.Rand) *drawer {
+func newDrawer(plan *traffic.Plan, branch func(int) *feed.Branch, status func() *api.Status, random *rand.Rand) *drawer {
 	checks, age := plan.Workload.Checks, plan.Workload.Traffic.MessageAge
 	mix, level := checks.Mix, checks.MinLevel
 	d := &drawer{
-		plan: plan, branch: branch, random: random,
+		plan: plan, branch: branch, status: status, random: random,
 		kinds:      traffic.NewWeighted(mix.Real, mix.Forged, mix.Future, mix.RolledBack, mix.Expired, mix.Malformed),
 		levels:     traffic.NewWeighted(level.LocalUnsafe, level.CrossUnsafe, level.CrossSafe, level.Finalized),
 		ages:       traffic.NewWeighted(age.Fresh, age.Minutes, age.Oldest),
@@ -76,16 +80,20 @@ func (d *drawer) pick(w traffic.Weighted) int { return w.Pick(d.random.Float64()
 // draw makes a question. Only one of its messages is of the kind drawn, at any
 // place among genuine ones, so a validator must look at all of them.
 func (d *drawer) draw(now time.Time) *question {
-	k := kind(d.pick(d.kinds))
-	odd, timestamp := d.odd(k, uint64(now.Unix()))
+	k, level := kind(d.pick(d.kinds)), api.Levels[d.pick(d.levels)]
+	from := pool{now: uint64(now.Unix())}
+	if level >= api.CrossSafe && d.random.Float64() >= impatientShare {
+		from.level = level
+	}
+	odd, timestamp := d.odd(k, from)
 	messages := make([]sourced, d.sizes[d.pick(d.sizeShares)])
 	place := d.random.IntN(len(messages))
 	for i := range messages {
 		if messages[i] = odd; i != place {
-			messages[i] = d.genuine(uint64(now.Unix()))
+			messages[i] = d.genuine(from)
 		}
 	}
-	q := d.phrase(messages, api.Levels[d.pick(d.levels)], timestamp)
+	q := d.phrase(messages, level, timestamp)
 	if k == malformed {
 		d.mangle(q, messages)
 	}
@@ -94,98 +102,7 @@ func (d *drawer) draw(now time.Time) *question {
 
 // about asks about one of a block's messages, at the level that is easiest to grant.
 func (d *drawer) about(block *feed.Block, now time.Time) *question {
-	return d.phrase([]sourced{d.from(&block.Block)}, api.LocalUnsafe, max(uint64(now.Unix()), block.Timestamp))
-}
-
-// sourced is a message, with its chain's index or [history.NoChain].
-type sourced struct {
-	message.Message
-	chain int
-}
-
-// odd returns a message of a kind, and the executing timestamp that goes with it.
-func (d *drawer) odd(k kind, now uint64) (sourced, uint64) {
-	switch k {
-	case forged:
-		return d.forge(d.genuine(now)), now
-	case future:
-		m := d.future(now)
-		return m, m.Identifier.Timestamp
-	case rolledBack:
-		if block := d.fallen(); block != nil {
-			return d.from(&block.Block), max(now, block.Timestamp)
-		}
-	case expired:
-		// One second too late, counting the timeout: the nearest miss.
-		m := d.genuine(now)
-		window := uint64(d.plan.Workload.Network.ExpiryWindow.Seconds())
-		return m, max(now, m.Identifier.Timestamp+window+1-timeoutSeconds)
-	}
-	return d.genuine(now), now
-}
-
-func (d *drawer) genuine(now uint64) sourced {
-	branch := d.branch(d.pick(d.chains))
-	blocks := branch.Aged(feed.Age(d.pick(d.ages)), now, timeoutSeconds)
-	if len(blocks) == 0 {
-		return d.from(&branch.Head().Block)
-	}
-	return d.from(&blocks[d.random.IntN(len(blocks))].Block)
-}
-
-// from draws one of a block's messages by key_skew. The ranks start at a place
-// that follows from the block, so all entry points share their hot keys.
-func (d *drawer) from(block *traffic.Block) sourced {
-	rank := traffic.NewZipf(block.Messages, d.plan.Workload.Checks.KeySkew).Rank(d.random.Float64())
-	k := (block.Layers[0].Seed + uint64(rank)) % uint64(block.Messages)
-	return sourced{d.plan.Message(block.Message(int(k))), block.Chain}
-}
-
-// forge makes one part of a message wrong.
-func (d *drawer) forge(m sourced) sourced {
-	id := &m.Identifier
-	switch d.random.IntN(8) {
-	case 0:
-		id.Origin[d.random.IntN(len(id.Origin))] ^= 1
-	case 1:
-		id.Timestamp--
-	case 2:
-		id.LogIndex = math.MaxUint32 - id.LogIndex
-	case 3:
-		id.ChainID[0], m.chain = 1, history.NoChain // right in its low 64 bits
-	default:
-		m.PayloadHash[d.random.IntN(len(m.PayloadHash))] ^= 1
-	}
-	return m
-}
-
-// future returns a message that a chain's next block will emit, if all goes well.
-func (d *drawer) future(now uint64) sourced {
-	chain := d.pick(d.chains)
-	number := max(d.branch(chain).Highest, d.plan.Chains[chain].NumberAt(time.Unix(int64(now), 0))) + 1
-	block := d.plan.Describe(chain, number, 0, d.plan.Quota(chain, number, d.plan.Workload.Traffic.MessagesPerSecond))
-	return d.from(&block)
-}
-
-// fallen returns a rolled-back block, or nil before there is any. Half the draws
-// go to the very latest, because the last stale valid, which ends a cascade, can
-// only be timed as finely as it is asked for.
-func (d *drawer) fallen() *feed.Block {
-	for chain := range d.lastFallen {
-		if blocks := d.branch(chain).RolledBack; len(blocks) > 0 && blocks[len(blocks)-1].Hash != d.lastFallen[chain] {
-			d.lastFallen[chain] = blocks[len(blocks)-1].Hash
-			d.fell = append(slices.DeleteFunc(d.fell, func(c int) bool { return c == chain }), chain)
-		}
-	}
-	if len(d.fell) == 0 {
-		return nil
-	}
-	if d.random.IntN(2) == 0 {
-		blocks := d.branch(d.fell[len(d.fell)-1]).RolledBack
-		return &blocks[len(blocks)-1]
-	}
-	blocks := d.branch(d.fell[d.random.IntN(len(d.fell))]).RolledBack
-	return &blocks[d.random.IntN(len(blocks))]
+	return d.phrase([]sourced{d.within(&block.Block)}, api.LocalUnsafe, max(uint64(now.Unix()), block.Timestamp))
 }
 
 // phrase asks about messages, half the time as an access list.

@@ -20,6 +20,7 @@ import (
 type world struct {
 	plan         *traffic.Plan
 	branches     []*feed.Branch
+	status       *api.Status
 	live, fallen map[message.Claim]bool
 }
 
@@ -44,7 +45,8 @@ func newWorld(t *testing.T, w *workload.Workload) *world {
 }
 
 func (w *world) drawer() *drawer {
-	return newDrawer(w.plan, func(chain int) *feed.Branch { return w.branches[chain] }, rand.New(rand.NewPCG(1, 2)))
+	branch := func(chain int) *feed.Branch { return w.branches[chain] }
+	return newDrawer(w.plan, branch, func() *api.Status { return w.status }, rand.New(rand.NewPCG(1, 2)))
 }
 
 func claimsOf(check api.Check) ([]message.Claim, error) {
@@ -151,5 +153,22 @@ func TestKeySkewMakesHotMessages(t *testing.T) {
 	}
 	if even, skewed := hottest(0), hottest(1.1); skewed < 4*even {
 		t.Errorf("the hottest message was asked %d times with skew, and %d without", skewed, even)
+	}
+}
+
+func TestMostChecksForASettledLevelAskWhatHasReachedIt(t *testing.T) {
+	w := workload.Default()
+	w.Network.Chains, w.Checks.MinLevel = 1, workload.MinLevel{CrossSafe: 1}
+	world := newWorld(t, w)
+	safe := world.plan.Chains[0].Anchor - 20
+	world.status = &api.Status{Chains: []api.ChainStatus{{ChainID: traffic.ChainID(0), Heads: api.Heads{CrossSafe: &api.Block{Number: safe}}}}}
+	d, tooEarly := world.drawer(), 0
+	for range 1000 {
+		if d.draw(world.plan.Start).record.Messages[0].Number > safe {
+			tooEarly++
+		}
+	}
+	if tooEarly < 70 || tooEarly > 130 {
+		t.Errorf("%d of 1,000 checks were too early, want about 100", tooEarly)
 	}
 }

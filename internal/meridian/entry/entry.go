@@ -14,10 +14,12 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/feed"
 	"github.com/meridian-network/belay/internal/meridian/history"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
@@ -71,6 +73,7 @@ type point struct {
 	plan    *traffic.Plan
 	history *history.Writer
 	feeds   []*feed.Follower
+	status  atomic.Pointer[api.Status]
 	streams uint64 // of random numbers, handed out so far
 }
 
@@ -115,7 +118,7 @@ func (p *point) random() *rand.Rand {
 	return rand.New(rand.NewPCG(p.Workload.Seed, uint64(p.Index)<<32|p.streams))
 }
 
-func (p *point) drawer() *drawer { return newDrawer(p.plan, p.branch, p.random()) }
+func (p *point) drawer() *drawer { return newDrawer(p.plan, p.branch, p.status.Load, p.random()) }
 
 // sleep reports whether ctx lasted for d.
 func sleep(ctx context.Context, d time.Duration) bool {

@@ -100,6 +100,7 @@ func (v *watcher) poll(ctx context.Context) {
 			continue
 		}
 		v.history.Write(&history.Status{Validator: v.index, Sent: sent, Received: history.Now(), Status: status})
+		v.status.Store(&status)
 		latest := uint64(status.Notice)
 		if away {
 			cursor = latest - min(latest, noticesReread)
