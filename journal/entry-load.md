@@ -1,0 +1,39 @@
+# The entry points' load
+
+**Problem.** Check latency is measured from when a check was due, so whatever the generator adds is
+charged to Belay. The aim is a p99 of 5 ms, and the generator may use about 3 cores at 40,000 checks a second.
+
+## Waking on time
+
+Go's timers wait in `epoll`, which counts milliseconds: on an idle process `time.Sleep(250µs)` took
+1.12 ms (p50 of 1,000), and `nanosleep` 0.33 ms. Three entry points then offered the checks of `peak.yaml` for 8 s to
+the real front door, with a backend that says valid at once. Single runs, on a machine that had other work:
+
+| Sleep between checks | Cores, all three | Due to sent, p50 / p99 | Due to answered, p50 / p99 / p99.9 |
+|---|---|---|---|
+| `time.Sleep`, at least 200 µs | 2.13 | 0.37 / 1.58 ms | 0.60 / 2.56 / 13.5 ms |
+| `nanosleep`, at least 500 µs | 1.58 | 0.43 / 1.99 ms | 0.62 / 3.06 / 7.3 ms |
+| **`nanosleep`, at least 200 µs** | 2.15 | 0.22 / 0.50 ms | 0.36 / 0.94 / 3.7 ms |
+| the same, `GOMAXPROCS=4` | 2.09 | 0.22 / 0.47 ms | 0.36 / 0.79 / 1.5 ms |
+| the same, `GOGC=400` | 2.11 | 0.22 / 0.46 ms | 0.35 / 0.80 / 1.6 ms |
+
+The tails are within the machine's noise; the medians are not. So about 0.4 ms of every reported median, and up to
+1 ms of p99, is the generator, the client and loopback. The cost follows the wake-ups, not the checks: the busiest entry
+point of `scale.yaml` sends 71,000 a second on 1.17 cores (p99 1.8 ms).
+
+## Retrying without a storm
+
+Plain backoff has to choose between overshooting the end of a failover and multiplying the load during it. But in an open loop
+the new checks are already probes. So a retry waits for its backoff *and* for some later check to come back valid (or 1 s),
+and retries have a budget of half the stated rate. In `pace_test.go`, 700 checks caught in an outage of 700 ms take
+700 retries, all within 2 ms of its end; 30,000 checks that nobody ever answers take at most 17,000.
+
+## What is asked
+
+The first version drew a message's age and the level to ask for independently. By `peak.yaml`'s shares, that makes some 6% of all
+checks ask for cross-safe or finalized on a message seconds old. They can never be definite in time, so the judge would leave them out,
+and the slowest read path (settlement's head, with no allowance) would hardly be timed. Now nine in ten such checks count age
+from the last head reported at their level, and the tenth is still too early on purpose.
+
+Checks are due once in each slot of 1/rate, at a random instant. With Poisson arrivals, the 8,000 checks of `smoke.yaml` vary by 1.1%,
+and about one run in five would be invalid by chance.
