@@ -3,8 +3,11 @@ package chain
 import (
 	"context"
 	"errors"
+	"io"
 	"math/big"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,9 +94,10 @@ func verify(t *testing.T, client *ethclient.Client, hash common.Hash) (logs []*t
 	}
 	for i, receipt := range receipts {
 		tx := block.Transactions()[i]
+		served := must(client.TransactionSender(t.Context(), tx, hash, uint(i)))
 		from := must(types.Sender(types.LatestSignerForChainID(must(client.ChainID(t.Context()))), tx))
 		if receipt.Bloom != types.CreateBloom(receipt) || receipt.TxHash != tx.Hash() ||
-			!slices.Equal(raw[i], must(receipt.MarshalBinary())) || from != must(client.TransactionSender(t.Context(), tx, hash, uint(i))) {
+			!slices.Equal(raw[i], must(receipt.MarshalBinary())) || from != served {
 			t.Errorf("receipt %d has the wrong bloom, transaction, raw form or sender", i)
 		}
 		logs = append(logs, receipt.Logs...)
@@ -228,5 +232,17 @@ func BenchmarkPollHead(b *testing.B) {
 	methods := router(n.ethMethods())
 	for b.Loop() {
 		methods.answer(b.Context(), []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_getBlockByNumber","params":["latest",false]}`))
+	}
+}
+
+func BenchmarkServePeakReceipts(b *testing.B) {
+	n := open(b, b.TempDir(), testPlan)
+	publish(b, n, grow(b, n, 0).Hash, busy(testPlan, 1, 0, peakMessages))
+	server := httptest.NewServer(router(n.ethMethods()))
+	defer server.Close()
+	for b.Loop() {
+		response := must(http.Post(server.URL, "", strings.NewReader(`{"id":1,"method":"debug_getRawReceipts","params":["latest"]}`)))
+		b.SetBytes(must(io.Copy(io.Discard, response.Body)))
+		_ = response.Body.Close()
 	}
 }
