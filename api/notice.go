@@ -76,3 +76,13 @@ type Rebuild struct {
 type Exposure struct {
 	Chains []Fall `json:"chains"`
 }
+
+// BlocksReplaced counts the blocks that a notice replaces, on all chains.
+func (n Notice) BlocksReplaced() (blocks uint64) {
+	for _, fall := range n.Chains {
+		if fall.FirstReplaced != nil && fall.LastReplaced.Number >= fall.FirstReplaced.Number {
+			blocks += fall.LastReplaced.Number - fall.FirstReplaced.Number + 1
+		}
+	}
+	return blocks
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/validator"
 )
 
 // withConfig makes a command that works on one validator's configuration.

@@ -34,6 +34,9 @@ func (v Chain) Find(hash common.Hash) (api.Block, bool) {
 func (s *State) Explain(i int, b api.Block) api.BlockReport {
 	c := &s.chains[i]
 	report := api.BlockReport{ChainID: c.id, Block: b, Standing: api.Unknown}
+	if c.has(b) && b.Number > c.final() {
+		report.ParentHash, report.Timestamp = c.at(b.Number-1).Hash, hexutil.Uint64(c.at(b.Number).Time)
+	}
 	switch f := c.fateOf(b); {
 	case c.isLive(b):
 		report.Standing, report.Level = api.Live, c.levelOf(b.Number)

@@ -19,8 +19,10 @@ func (s *State) SettlementHeads() (head, finalized api.Block, revision uint64) {
 	return s.settlement.head(), s.settlement.finalized(), s.settlement.revision
 }
 
-// SettlementHas reports whether a block is on settlement's branch, from its finalized block up.
-func (s *State) SettlementHas(b api.Block) bool { return s.settlement.has(b) }
+// SettlementAt returns a block of settlement's branch, from its finalized block to its head.
+func (s *State) SettlementAt(number uint64) api.Block {
+	return s.settlement.blocks.Get(int(number - s.settlement.finalized().Number))
+}
 
 // Chain is a view of one chain of a State.
 type Chain struct{ c *chain }
@@ -37,6 +39,8 @@ type Block struct {
 	Level api.Level
 	// Digested is whether it has a digest, and Complete whether that waits for nothing.
 	Digested, Complete bool
+	// Waits must not be changed.
+	Waits []Wait
 }
 
 // ID returns the chain's ID.
@@ -57,6 +61,9 @@ func (v Chain) Matched() uint64 { return v.c.Matched }
 // Posted returns the number of the settled head.
 func (v Chain) Posted() uint64 { return v.c.Posted }
 
+// Published returns the head that the chain was last reported to show.
+func (v Chain) Published() api.Block { return v.c.Published }
+
 // Revision returns what an observer must put in a [Head].
 func (v Chain) Revision() uint64 { return v.c.Revision }
 
@@ -72,7 +79,7 @@ func (v Chain) IsLive(b api.Block) bool { return v.c.isLive(b) }
 // At returns a block of the branch. The number must lie between the finalized head and the top.
 func (v Chain) At(number uint64) Block {
 	b := v.c.at(number)
-	return Block{Block: b.Block, Time: b.Time, Level: v.c.levelOf(number), Digested: b.Digested, Complete: b.complete()}
+	return Block{Block: b.Block, Time: b.Time, Level: v.c.levelOf(number), Digested: b.Digested, Complete: b.complete(), Waits: b.Waits}
 }
 
 // Gone returns the blocks with that number that have left the branch.

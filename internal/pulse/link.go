@@ -1,0 +1,92 @@
+package pulse
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/consensus"
+	"github.com/meridian-network/belay/internal/latest"
+)
+
+const (
+	// streamTimeout is how long a stream may be silent before it is replaced.
+	streamTimeout = 1500 * time.Millisecond
+	redialPause   = 50 * time.Millisecond
+)
+
+// link is the stream to one peer.
+type link struct {
+	pulse      *Pulse
+	name, addr string
+	stop       context.CancelFunc
+	send       latest.Prompt
+	heard      atomic.Pointer[heard]
+}
+
+// heard is a peer's latest reply.
+type heard struct {
+	beat
+	at time.Time
+	// comparison is the latest that either side could make.
+	comparison comparison
+}
+
+func (h *heard) alive() bool { return time.Since(h.at) < aliveWithin }
+
+func newLink(p *Pulse, member consensus.Member, stop context.CancelFunc) *link {
+	l := &link{pulse: p, name: member.Name, addr: member.Peer, stop: stop, send: latest.NewPrompt()}
+	l.heard.Store(new(heard))
+	return l
+}
+
+func (l *link) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		dialing, cancel := context.WithTimeout(ctx, streamTimeout)
+		conn, err := l.pulse.Transport.Dial(dialing, l.addr, path)
+		cancel()
+		if err == nil {
+			l.talk(ctx, conn)
+		}
+		// A broken stream tells of a death sooner than silence would.
+		l.heard.Store(&heard{beat: l.heard.Load().beat})
+		select {
+		case <-ctx.Done():
+		case <-time.After(redialPause):
+		}
+	}
+}
+
+// talk sends beats on a stream until it fails.
+func (l *link) talk(ctx context.Context, conn net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go func() {
+		defer cancel()
+		for l.pulse.beat().write(conn) == nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-l.send:
+			}
+		}
+	}()
+	for in := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(streamTimeout)) == nil; {
+		reply, err := readBeat(in)
+		if err != nil {
+			return
+		}
+		l.receive(reply)
+	}
+}
+
+func (l *link) receive(reply beat) {
+	now := &heard{beat: reply, at: time.Now(), comparison: l.pulse.compare(reply)}
+	if now.comparison == unknown {
+		now.comparison = reply.Comparison
+	}
+	l.heard.Store(now)
+}

@@ -1,0 +1,116 @@
+// Package replica is a validator's copy of the agreed state. It feeds the agreed
+// log to the safety core, publishes each result as a [Snapshot], and appends records.
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/consensus"
+	"github.com/meridian-network/belay/internal/crashpoint"
+	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// Snapshot is the agreed state as of an index of the log. It is immutable.
+type Snapshot struct {
+	*safety.State
+	Index uint64
+	// Voters is nil if the log is on an operator's etcd.
+	Voters []config.Voter
+	// Applied is when this validator reached the index.
+	Applied time.Time
+}
+
+// Replica follows the agreed log.
+type Replica struct {
+	*latest.Value[*Snapshot]
+	log          *consensus.Log
+	logger       *slog.Logger
+	observe      func(before, after *safety.State)
+	fingerprints fingerprints
+	appliedBytes atomic.Int64
+}
+
+// New returns a replica with an empty state. It calls observe for each record
+// that it accepts, before anyone can see the result; observe must not block.
+func New(log *consensus.Log, logger *slog.Logger, observe func(before, after *safety.State)) *Replica {
+	return &Replica{Value: latest.New(&Snapshot{State: new(safety.State)}), log: log, logger: logger, observe: observe}
+}
+
+// Follow applies the log until ctx ends, or the log cannot be trusted.
+func (r *Replica) Follow(ctx context.Context) error { return r.log.Follow(ctx, r) }
+
+// Restore implements [consensus.Machine].
+func (r *Replica) Restore(index uint64, checkpoint []byte, voters []config.Voter) error {
+	state, err := safety.Restore(checkpoint)
+	if err != nil {
+		return err
+	}
+	r.fingerprints.record(index, state.Fingerprint())
+	r.Store(&Snapshot{State: state, Index: index, Voters: voters, Applied: time.Now()})
+	return nil
+}
+
+// Apply implements [consensus.Machine].
+func (r *Replica) Apply(entries []consensus.Entry) {
+	next := *r.Load()
+	for _, entry := range entries {
+		if entry.Voters != nil {
+			next.Voters = entry.Voters
+		} else {
+			next.State = r.apply(next.State, entry)
+		}
+		next.Index = entry.Index
+		r.fingerprints.record(entry.Index, next.Fingerprint())
+		r.appliedBytes.Add(int64(len(entry.Data)) + entryOverheadBytes)
+	}
+	next.Applied = time.Now()
+	r.Store(&next)
+}
+
+func (r *Replica) apply(before *safety.State, entry consensus.Entry) *safety.State {
+	after := before
+	record, err := safety.Decode(entry.Data)
+	if err == nil {
+		after, err = before.Apply(record)
+	}
+	switch {
+	case errors.Is(err, safety.ErrNonsense):
+		r.logger.Warn("refused a record", "index", entry.Index, "error", err)
+	case err == nil:
+		if after.LatestNotice() > before.LatestNotice() {
+			crashpoint.Reach("mid-cascade")
+		}
+		r.observe(before, after)
+	}
+	return after
+}
+
+// Propose appends a record, and returns a snapshot that has taken or refused it.
+// After an error the record may still be appended.
+func (r *Replica) Propose(ctx context.Context, record safety.Record) (*Snapshot, error) {
+	index, err := r.log.Append(ctx, safety.Encode(record))
+	if err != nil {
+		return nil, err
+	}
+	return r.Reach(ctx, index)
+}
+
+// Reach returns a snapshot as of an index, or later.
+func (r *Replica) Reach(ctx context.Context, index uint64) (*Snapshot, error) {
+	return r.Await(ctx, func(s *Snapshot) bool { return s.Index >= index && !s.Applied.IsZero() })
+}
+
+// CatchUp returns a snapshot with all that was agreed before the call.
+func (r *Replica) CatchUp(ctx context.Context) (*Snapshot, error) {
+	index, err := r.log.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.Reach(ctx, index)
+}

@@ -1,0 +1,125 @@
+package validator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/message"
+)
+
+// headerTimeout bounds a look at the chain for what the core does not keep.
+const headerTimeout = 500 * time.Millisecond
+
+// Block says where a block of a chain, or of settlement, stands and why. It is given a number or a hash.
+func (v *Validator) Block(ctx context.Context, chain message.ChainID, number *uint64, hash *common.Hash) (api.BlockReport, error) {
+	var asked api.Block
+	if hash != nil {
+		asked.Hash = *hash
+	} else {
+		asked.Number = *number
+	}
+	if chain == v.config.Network.Settlement.ID {
+		return v.settlementBlock(ctx, asked)
+	}
+	snapshot, i, err := v.readChain(ctx, chain)
+	if err != nil {
+		return api.BlockReport{}, err
+	}
+	chains := v.following.Load().chains()
+	if i >= len(chains) {
+		return api.BlockReport{}, errNoQuorum
+	}
+	if hash != nil {
+		// The core forgets final blocks, so the chain may have to say which number has that hash.
+		if b, found := snapshot.Chain(i).Find(*hash); found {
+			asked = b
+		} else if header, found := lookUp(ctx, chains[i].Source, *hash); found {
+			asked = header.Block()
+		} else {
+			return api.BlockReport{ChainID: chain, Block: asked, Standing: api.Unknown}, nil
+		}
+	}
+	var report api.BlockReport
+	if !v.inquire(ctx, func(q *inquiry, _ bool) { report, err = q.explain(i, asked) }) {
+		return api.BlockReport{}, errNoQuorum
+	}
+	if err == nil && report.Standing == api.Live && report.Timestamp == 0 {
+		addHeader(ctx, &report, chains[i].Source)
+	}
+	return report, err
+}
+
+// settlementBlock reports on a block of settlement's branch, from its finalized block up.
+func (v *Validator) settlementBlock(ctx context.Context, asked api.Block) (api.BlockReport, error) {
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return api.BlockReport{}, err
+	}
+	report := api.BlockReport{ChainID: v.config.Network.Settlement.ID, Block: asked, Standing: api.Unknown}
+	head, finalized, _ := snapshot.SettlementHeads()
+	for n := finalized.Number; n <= head.Number; n++ {
+		if b := snapshot.SettlementAt(n); b.Hash == asked.Hash || asked == (api.Block{Number: n}) {
+			report.Block, report.Standing = b, api.Live
+			if b == finalized {
+				report.Level = api.Finalized
+			}
+			addHeader(ctx, &report, v.following.Load().settlementSource)
+			break
+		}
+	}
+	return report, nil
+}
+
+func lookUp(ctx context.Context, from *source.Chain, hash common.Hash) (header source.Header, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+	defer cancel()
+	header, err := from.Header(ctx, hash)
+	return header, err == nil
+}
+
+func addHeader(ctx context.Context, report *api.BlockReport, from *source.Chain) {
+	if header, found := lookUp(ctx, from, report.Block.Hash); found {
+		report.ParentHash, report.Timestamp = header.Parent, hexutil.Uint64(header.Time)
+	}
+}
+
+// explain reports on a block. A zero hash means whichever block has that number, or last had it.
+func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
+	c := q.snapshot.Chain(i)
+	gone := c.Gone(b.Number)
+	if b.Number < c.Height(api.Finalized) && !slices.Contains(gone, b) {
+		return q.explainFinal(c.ID(), b)
+	}
+	if b.Hash == (common.Hash{}) && b.Number <= c.Top() {
+		b = c.At(b.Number).Block
+	} else if b.Hash == (common.Hash{}) && len(gone) > 0 {
+		b = gone[len(gone)-1]
+	}
+	report := q.snapshot.Explain(i, b)
+	if report.Standing == api.Live && !q.vouchesFor(i, c.At(b.Number)) {
+		// What it waits for is most wanted just when a chain is silent, so only the level is withheld.
+		report.Level, report.Settlement = 0, nil
+		report.Detail = "this validator cannot vouch for its level yet"
+	}
+	return report, nil
+}
+
+func (q *inquiry) explainFinal(chain message.ChainID, b api.Block) (api.BlockReport, error) {
+	hash, known := q.logs.Index.Final(chain, b.Number)
+	switch {
+	case !known:
+		q.logs.Filler.WantFinal(chain, b.Number)
+		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that old block is being fetched"}
+	case b.Hash != hash && b.Hash != common.Hash{}:
+		return api.BlockReport{ChainID: chain, Block: b, Standing: api.Unknown}, nil
+	}
+	_, settlement, _ := q.snapshot.SettlementHeads()
+	b.Hash = hash
+	return api.BlockReport{ChainID: chain, Block: b, Standing: api.Live, Level: api.Finalized, Settlement: &settlement}, nil
+}

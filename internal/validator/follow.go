@@ -1,0 +1,149 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/compare"
+	"github.com/meridian-network/belay/internal/digest"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/internal/watch"
+)
+
+// following is what a validator has once it knows the network.
+type following struct {
+	logs             compare.Logs
+	settlement       *watch.Watcher
+	settlementSource *source.Chain
+	followed         atomic.Pointer[[]digest.Chain]
+}
+
+// chains returns the chains by index. For a moment after one is added, a snapshot may have more.
+func (f *following) chains() []digest.Chain { return *f.followed.Load() }
+
+// follow joins the cluster, and then watches, digests and indexes every chain until ctx ends.
+func (v *Validator) follow(ctx context.Context) error {
+	snapshot, err := v.join(ctx)
+	if err != nil {
+		return err
+	}
+	f, err := v.openIndex(snapshot.Network())
+	if err != nil {
+		return err
+	}
+	defer f.logs.Index.Close()
+	defer f.logs.Filler.Close()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+
+	logger := v.logger.With("chain", "settlement")
+	f.settlementSource = source.New(v.config.Network.Settlement.Chain, logger)
+	f.settlement = watch.Settlement(f.settlementSource, v.replica, logger)
+	workers.Go(func() { v.watch(ctx, f.settlement, f.settlementSource, 0) })
+	v.followNewChains(ctx, f, snapshot.State, &workers)
+
+	digester := &digest.Digester{
+		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains, Rank: v.pulse.Rank, Logger: v.logger,
+	}
+	workers.Go(func() { digester.Run(ctx) })
+	workers.Go(func() {
+		v.replica.KeepCheckpoints(ctx, func() bool { return v.pulse.Rank(0) == 0 && !v.pulse.Diverged() })
+	})
+	v.following.Store(f)
+	f.markFinal(new(safety.State), v.replica.Load().State)
+	v.pulse.StartWork()
+	v.logger.Info("following", "chains", len(f.chains()), "index", snapshot.Index)
+
+	for {
+		snapshot, err := v.replica.Await(ctx, func(s *replica.Snapshot) bool { return len(s.Network().Chains) > len(f.chains()) })
+		if err != nil {
+			return err
+		}
+		v.followNewChains(ctx, f, snapshot.State, &workers)
+	}
+}
+
+func (v *Validator) openIndex(network *safety.Network) (*following, error) {
+	index, err := logindex.Open(filepath.Join(v.config.DataDir, "index"), logindex.Options{
+		Key: network.Key, BudgetBytes: v.config.Tuning.IndexBudgetMB << 20, ExpiryWindow: expiryWindow(network), Logger: v.logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening the log index: %w", err)
+	}
+	filler := logindex.NewFiller(index, v.transport, v.pulse.Peers)
+	filler.Register(v.peerMux)
+	f := &following{logs: compare.Logs{Index: index, Filler: filler}}
+	f.followed.Store(new([]digest.Chain))
+	return f, nil
+}
+
+func (v *Validator) followNewChains(ctx context.Context, f *following, state *safety.State, workers *sync.WaitGroup) {
+	chains := slices.Clone(f.chains())
+	for i := len(chains); i < len(state.Network().Chains); i++ {
+		spec := state.Network().Chains[i]
+		endpoints, _ := endpointsOf(v.config.Network, spec)
+		logger := v.logger.With("chain", spec.ID.String())
+		from := source.New(endpoints, logger)
+		watcher := watch.Chain(i, from, v.replica, logger)
+		f.logs.Filler.AddChain(spec.ID, from)
+		f.setFinal(state.Chain(i))
+		workers.Go(func() { v.watch(ctx, watcher, from, uint64(i)) })
+		chains = append(chains, digest.Chain{Source: from, Watcher: watcher})
+	}
+	f.followed.Store(&chains)
+}
+
+func (v *Validator) watch(ctx context.Context, watcher *watch.Watcher, from *source.Chain, ticket uint64) {
+	defer from.Close()
+	watcher.Run(ctx, func() int { return v.pulse.Rank(ticket) })
+}
+
+// observe sees each change of the agreed state before any question can.
+func (v *Validator) observe(before, after *safety.State) {
+	f := v.following.Load()
+	if f == nil {
+		return // This is history, replayed at start.
+	}
+	f.markFinal(before, after)
+	notices, _ := after.Notices(before.LatestNotice())
+	for _, notice := range notices {
+		v.metrics.countNotice(notice)
+		v.logger.Warn("notice", "number", uint64(notice.Number), "cause", notice.Cause,
+			"chain", notice.Fault.ChainID.String(), "block", notice.Fault.Block.String(), "chains_touched", len(notice.Chains))
+	}
+	if len(after.Halts()) != len(before.Halts()) || len(after.HaltsInForce()) != len(before.HaltsInForce()) {
+		v.logger.Warn("halts have changed", "in_force", len(after.HaltsInForce()))
+	}
+}
+
+// markFinal tells the log index of the blocks that the core has finalized, and is forgetting.
+func (f *following) markFinal(before, after *safety.State) {
+	for i := range f.chains() {
+		now := after.Chain(i)
+		if before.Network() != nil {
+			old := before.Chain(i)
+			if old.Height(api.Finalized) == now.Height(api.Finalized) {
+				continue
+			}
+			for n := old.Height(api.Finalized); n < now.Height(api.Finalized); n++ {
+				f.logs.Index.MarkFinal(old.ID(), n, old.At(n).Hash)
+			}
+		}
+		f.setFinal(now)
+	}
+}
+
+func (f *following) setFinal(c safety.Chain) {
+	final := c.At(c.Height(api.Finalized))
+	f.logs.Filler.SetFinal(c.ID(), final.Block, final.Time)
+}

@@ -1,0 +1,76 @@
+package validator
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/crashpoint"
+	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// changeTimeout bounds an operator's change, which may have to outlast an election.
+const changeTimeout = 5 * time.Second
+
+var errOutcomeUnknown = &api.Error{Code: api.CodeRetry, Message: "no quorum acknowledged the change; it may yet take effect, and is safe to repeat"}
+
+// Halts returns every halt there has been.
+func (v *Validator) Halts(ctx context.Context) ([]api.Halt, error) {
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return append([]api.Halt{}, snapshot.Halts()...), nil
+}
+
+// Halt begins a halt, and returns its number once no validator can answer without it.
+func (v *Validator) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {
+	record := &safety.Halt{Key: cmp.Or(request.Key, rand.Text()), ChainID: request.ChainID, Act: act(request.By, request.Reason)}
+	snapshot, err := v.change(ctx, record)
+	if err != nil {
+		return 0, err
+	}
+	halt, _ := snapshot.HaltByKey(record.Key)
+	return uint64(halt.Number), nil
+}
+
+// Resume ends one halt.
+func (v *Validator) Resume(ctx context.Context, request api.ResumeRequest) error {
+	_, err := v.change(ctx, &safety.Resume{Halt: uint64(request.Halt), Act: act(request.By, request.Reason)})
+	return err
+}
+
+func act(by, reason string) safety.Act {
+	return safety.Act{By: cmp.Or(by, "admin"), Reason: reason, UnixMilli: uint64(time.Now().UnixMilli())}
+}
+
+// change makes an operator's change, and returns a confirmed snapshot that holds it.
+func (v *Validator) change(ctx context.Context, record safety.Record) (*replica.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := snapshot.Apply(record); errors.Is(err, safety.ErrNoNews) {
+		return snapshot, nil
+	} else if err != nil {
+		return nil, refused("%v", err)
+	}
+	if _, err := v.replica.Propose(ctx, record); err != nil {
+		return nil, errOutcomeUnknown
+	}
+	crashpoint.Reach("mid-halt")
+	if snapshot, err = v.read(ctx); err != nil {
+		return nil, errOutcomeUnknown
+	}
+	// The change has been made exactly if making it again would be no news.
+	if _, err := snapshot.Apply(record); !errors.Is(err, safety.ErrNoNews) {
+		return nil, refused("another change came first: %v", err)
+	}
+	return snapshot, nil
+}

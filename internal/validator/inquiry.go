@@ -1,0 +1,155 @@
+package validator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/compare"
+	"github.com/meridian-network/belay/internal/digest"
+	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/watch"
+)
+
+const (
+	// maxRounds bounds how often an inquiry waits for witnesses. A second wait is
+	// needed only if a head moved during the first.
+	maxRounds = 2
+	// vouchedFor is how long the support of all blocks, once worked out, is reused.
+	vouchedFor = 5 * time.Millisecond
+)
+
+// inquiry gathers what the questions of one request rest on.
+type inquiry struct {
+	*Validator
+	*following
+	chains   []digest.Chain
+	arrived  time.Time
+	snapshot *replica.Snapshot
+	// polled has the witnesses whose reply is awaited.
+	polled []*watch.Watcher
+}
+
+// inquire calls decide until it has been given all that it rests on, or that cannot
+// be had. The first call is on a guess of the snapshot, so that the quorum and the
+// witnesses are asked at once, and the guess is nearly always right. anew tells
+// decide to drop all its earlier results. If inquire returns false, none may go out.
+func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bool)) bool {
+	q := &inquiry{Validator: v, following: v.following.Load(), arrived: time.Now()}
+	if q.following == nil {
+		return false
+	}
+	v.confirmer.Demand()
+	if !q.use(v.replica.Load()) {
+		return false
+	}
+	decide(q, true)
+	confirmed, ok := v.confirmed(ctx, q.arrived)
+	if !ok {
+		return false
+	}
+	if confirmed.State != q.snapshot.State {
+		if !q.use(confirmed) {
+			return false
+		}
+		decide(q, true)
+	}
+	for round := 0; round < maxRounds && len(q.polled) > 0; round++ {
+		for _, watcher := range q.polled {
+			watcher.Await(ctx, q.fresh())
+		}
+		q.polled = q.polled[:0]
+		decide(q, false)
+	}
+	return true
+}
+
+func (q *inquiry) use(snapshot *replica.Snapshot) bool {
+	q.snapshot, q.chains, q.polled = snapshot, q.following.chains(), q.polled[:0]
+	return len(q.chains) >= len(snapshot.Network().Chains)
+}
+
+// fresh is the time since which a view is as good as any: it is recent enough for
+// every allowance, and no older than the snapshot.
+func (q *inquiry) fresh() time.Time {
+	if q.snapshot.Applied.After(q.arrived) {
+		return q.snapshot.Applied
+	}
+	return q.arrived
+}
+
+// ask polls a witness, unless its view is fresh and so a new one would say the same.
+func (q *inquiry) ask(watcher *watch.Watcher) {
+	if watcher.View().Began.Before(q.fresh()) && !slices.Contains(q.polled, watcher) {
+		watcher.Poll()
+		q.polled = append(q.polled, watcher)
+	}
+}
+
+// witnessed reports whether a finding about chain i has a witness within an allowance.
+func (q *inquiry) witnessed(i int, finding compare.Finding, allowance time.Duration) bool {
+	c, chain := q.snapshot.Chain(i), q.chains[i].Watcher
+	if finding.Witnessed(q.snapshot.State, c, chain.View(), q.settlement.View(), q.arrived.Add(-allowance)) {
+		return true
+	}
+	q.ask(chain)
+	if finding.Block.Number <= c.Posted() {
+		q.ask(q.settlement)
+	}
+	return false
+}
+
+// settled reports whether settlement's head is confirmed, with no allowance.
+func (q *inquiry) settled() bool {
+	if compare.SettlementWitnessed(q.snapshot.State, q.settlement.View(), q.arrived) {
+		return true
+	}
+	q.ask(q.settlement)
+	return false
+}
+
+// vouchesFor reports whether this validator may say that a live block of chain i is at its level.
+func (q *inquiry) vouchesFor(i int, b safety.Block) bool {
+	switch b.Level {
+	case api.Finalized:
+		return true
+	case api.CrossSafe:
+		return q.settled()
+	}
+	return q.witnessed(i, compare.Finding{Block: b}, q.config.Tuning.BlockAllowance) && b.Number <= q.supported()[i]
+}
+
+// vouched is the cut of blocks whose support was witnessed, as of a time.
+type vouched struct {
+	state *safety.State
+	at    time.Time
+	cut   safety.Cut
+}
+
+// supported returns the blocks for which all that they depend on has a witness within
+// the allowance. A rollback that a view shows counts at once, before it is agreed.
+func (q *inquiry) supported() safety.Cut {
+	state := q.snapshot.State
+	if cached := q.vouched.Load(); cached != nil && cached.state == state && q.arrived.Sub(cached.at) < vouchedFor {
+		return cached.cut
+	}
+	now := time.Now()
+	since := now.Add(vouchedFor - q.config.Tuning.SupportAllowance)
+	settled := compare.SettlementWitnessed(state, q.settlement.View(), since)
+	witnesses := make([]safety.Witness, len(state.Network().Chains))
+	for i := range witnesses {
+		c, w := state.Chain(i), &witnesses[i]
+		if view := q.chains[i].Watcher.View(); !view.Began.Before(since) {
+			w.Through = view.Through(c)
+			w.Heard = w.Through >= c.Height(api.LocalUnsafe)
+		}
+		if settled {
+			w.Through = max(w.Through, c.Posted())
+		}
+	}
+	cut := state.Vouch(witnesses)
+	q.vouched.Store(&vouched{state, now, cut})
+	return cut
+}

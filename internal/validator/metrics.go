@@ -1,0 +1,75 @@
+package validator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// metrics are a validator's own. Gauges of the agreed state are read when scraped.
+type metrics struct {
+	registry     *prometheus.Registry
+	notices      *prometheus.CounterVec
+	blocksUndone prometheus.Counter
+}
+
+func newMetrics(v *Validator) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(stateCollector{v})
+	auto := promauto.With(registry)
+	return &metrics{
+		registry:     registry,
+		notices:      auto.NewCounterVec(prometheus.CounterOpts{Name: "belay_notices_total", Help: "Notices issued."}, []string{"cause"}),
+		blocksUndone: auto.NewCounter(prometheus.CounterOpts{Name: "belay_blocks_undone_total", Help: "Blocks that notices replaced."}),
+	}
+}
+
+func (m *metrics) countNotice(notice api.Notice) {
+	m.notices.WithLabelValues(string(notice.Cause)).Inc()
+	m.blocksUndone.Add(float64(notice.BlocksReplaced()))
+}
+
+var (
+	headDesc    = prometheus.NewDesc("belay_head", "Number of a chain's agreed head at a level.", []string{"chain", "level"}, nil)
+	silentDesc  = prometheus.NewDesc("belay_chain_silent", "1 if this validator cannot hear a chain's head endpoint.", []string{"chain"}, nil)
+	owedDesc    = prometheus.NewDesc("belay_rebuild_owed", "1 if a chain has yet to obey a notice.", []string{"chain"}, nil)
+	haltsDesc   = prometheus.NewDesc("belay_halts_in_force", "Halts not yet resumed.", nil, nil)
+	appliedDesc = prometheus.NewDesc("belay_applied_index", "How far the agreed log is applied.", nil, nil)
+	readyDesc   = prometheus.NewDesc("belay_ready", "1 if this validator can confirm its state with a quorum.", nil, nil)
+	divergeDesc = prometheus.NewDesc("belay_diverged", "1 if this validator's state differs from its peers'.", nil, nil)
+)
+
+type stateCollector struct{ *Validator }
+
+// Describe sends nothing, as the set of chains can grow.
+func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (v stateCollector) Collect(out chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value uint64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+	}
+	flag := func(desc *prometheus.Desc, set bool, labels ...string) {
+		gauge(desc, map[bool]uint64{true: 1}[set], labels...)
+	}
+	flag(readyDesc, v.problem() == "")
+	flag(divergeDesc, v.pulse.Diverged())
+	f := v.following.Load()
+	if f == nil {
+		return
+	}
+	chains := f.chains()
+	snapshot := v.replica.Load()
+	gauge(appliedDesc, snapshot.Index)
+	gauge(haltsDesc, uint64(len(snapshot.HaltsInForce())))
+	flag(silentDesc, v.silent(f.settlement), "settlement")
+	for i, chain := range chains {
+		c := snapshot.Chain(i)
+		id := c.ID().String()
+		for _, level := range api.Levels {
+			gauge(headDesc, c.Height(level), id, level.String())
+		}
+		flag(silentDesc, v.silent(chain.Watcher), id)
+		flag(owedDesc, c.Owed() != nil, id)
+	}
+}

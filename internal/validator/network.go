@@ -1,0 +1,128 @@
+package validator
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/source"
+)
+
+const (
+	// verifyTimeout bounds the look at each endpoint at start. One that is silent
+	// then is verified whenever it is connected to.
+	verifyTimeout = 500 * time.Millisecond
+	joinTimeout   = 5 * time.Second
+	joinPause     = 50 * time.Millisecond
+)
+
+// verifyEndpoints fails if an endpoint serves another chain than the configuration says.
+func verifyEndpoints(ctx context.Context, network config.Network, logger *slog.Logger) error {
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, chain := range append(slices.Clone(network.Chains), network.Settlement.Chain) {
+		group.Go(func() error {
+			endpoint := source.New(chain, logger)
+			defer endpoint.Close()
+			if err := endpoint.Verify(ctx); errors.Is(err, source.ErrWrongChain) {
+				return fmt.Errorf("chain %s: %w", chain.ID, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// join catches up with the log, and founds the network if nobody has. It fails if the
+// cluster follows another network than this validator's configuration describes.
+func (v *Validator) join(ctx context.Context) (*replica.Snapshot, error) {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, joinTimeout)
+		snapshot, err := v.replica.CatchUp(attempt)
+		if err == nil && snapshot.Network() == nil {
+			snapshot, err = v.replica.Propose(attempt, newNetwork(v.config.Network))
+		}
+		cancel()
+		if err == nil && snapshot.Network() != nil {
+			return snapshot, sameNetwork(v.config.Network, snapshot.Network())
+		}
+		time.Sleep(joinPause)
+	}
+	return nil, ctx.Err()
+}
+
+func newNetwork(configured config.Network) *safety.Network {
+	network := &safety.Network{
+		ExpiryWindowSeconds: uint64(configured.ExpiryWindow / time.Second),
+		Settlement:          specOf(configured.Settlement.Chain),
+		Inbox:               configured.Settlement.Inbox,
+	}
+	for _, chain := range configured.Chains {
+		network.Chains = append(network.Chains, specOf(chain))
+	}
+	rand.Read(network.Key[:])
+	return network
+}
+
+func specOf(chain config.Chain) safety.ChainSpec {
+	anchor := api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}
+	return safety.ChainSpec{ID: chain.ID, Anchor: anchor, AnchorTime: chain.Anchor.Timestamp}
+}
+
+// sameNetwork says how a configuration differs from what the cluster has agreed. It
+// may lack a chain that was added later, whose endpoints the cluster then supplies.
+func sameNetwork(configured config.Network, agreed *safety.Network) error {
+	ours := newNetwork(configured)
+	same := func(a, b safety.ChainSpec) bool {
+		return a.ID == b.ID && a.Anchor == b.Anchor && a.AnchorTime == b.AnchorTime
+	}
+	var differences []error
+	differ := func(format string, args ...any) { differences = append(differences, fmt.Errorf(format, args...)) }
+	if ours.ExpiryWindowSeconds != agreed.ExpiryWindowSeconds {
+		differ("expiry_window is %s here, and %s in the cluster", configured.ExpiryWindow, expiryWindow(agreed))
+	}
+	if !same(ours.Settlement, agreed.Settlement) || ours.Inbox != agreed.Inbox {
+		differ("the cluster's settlement is chain %s, anchor %s, inbox %s", agreed.Settlement.ID, agreed.Settlement.Anchor, agreed.Inbox)
+	}
+	for _, spec := range ours.Chains {
+		if !slices.ContainsFunc(agreed.Chains, func(a safety.ChainSpec) bool { return same(a, spec) }) {
+			differ("the cluster does not follow chain %s from anchor %s (see belay chains add)", spec.ID, spec.Anchor)
+		}
+	}
+	for _, spec := range agreed.Chains {
+		if _, found := endpointsOf(configured, spec); !found {
+			differ("chain %s is missing here", spec.ID)
+		}
+	}
+	if len(differences) > 0 {
+		return fmt.Errorf("this configuration's network differs from the cluster's:\n%w", errors.Join(differences...))
+	}
+	return nil
+}
+
+// endpointsOf says where this validator reads an agreed chain.
+func endpointsOf(configured config.Network, spec safety.ChainSpec) (chain config.Chain, found bool) {
+	if k := slices.IndexFunc(configured.Chains, func(c config.Chain) bool { return c.ID == spec.ID }); k >= 0 {
+		return configured.Chains[k], true
+	}
+	if len(spec.Endpoints) == 0 {
+		return chain, false
+	}
+	anchor := config.Anchor{Number: spec.Anchor.Number, Hash: spec.Anchor.Hash, Timestamp: spec.AnchorTime}
+	return config.Chain{ID: spec.ID, RPC: spec.Endpoints[0], Spares: spec.Endpoints[1:], Anchor: anchor}, true
+}
+
+func expiryWindow(network *safety.Network) time.Duration {
+	return time.Duration(network.ExpiryWindowSeconds) * time.Second
+}

@@ -1,0 +1,43 @@
+package validator
+
+import (
+	"cmp"
+	"runtime/debug"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// Node describes this validator and its peers.
+func (v *Validator) Node() api.Node {
+	node := api.Node{
+		Name: v.config.Name, Cluster: v.config.Cluster, Version: Version(),
+		Applied: hexutil.Uint64(v.replica.Load().Index), Leader: v.log.Leader(), Problem: v.problem(),
+	}
+	node.Ready = node.Problem == ""
+	for _, member := range v.log.Members() {
+		node.Members = append(node.Members, v.pulse.Describe(member))
+	}
+	return node
+}
+
+// problem says why this validator cannot answer, or is empty.
+func (v *Validator) problem() string {
+	if v.pulse.Diverged() {
+		return "its state has diverged from its peers'"
+	}
+	if v.following.Load() == nil || time.Since(v.confirmer.Last()) > confirmTimeout {
+		return cmp.Or(v.log.Problem(), "it has not caught up with a quorum")
+	}
+	return ""
+}
+
+// Version returns the module version that this binary was built from.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}

@@ -1,0 +1,158 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/compare"
+	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/watch"
+	"github.com/meridian-network/belay/message"
+)
+
+const maxNoticesPerReply = 64
+
+var errNoQuorum = &api.Error{Code: api.CodeRetry, Message: "this validator cannot confirm its state with a quorum"}
+
+// read returns a snapshot confirmed as of now.
+func (v *Validator) read(ctx context.Context) (*replica.Snapshot, error) {
+	arrived := time.Now()
+	if v.following.Load() != nil {
+		v.confirmer.Demand()
+		if snapshot, ok := v.confirmed(ctx, arrived); ok {
+			return snapshot, nil
+		}
+	}
+	return nil, errNoQuorum
+}
+
+// readChain is read, for a question about one chain.
+func (v *Validator) readChain(ctx context.Context, id message.ChainID) (*replica.Snapshot, int, error) {
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	i, known := snapshot.IndexOf(id)
+	if !known {
+		return nil, 0, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("unknown chain %s", id)}
+	}
+	return snapshot, i, nil
+}
+
+// Status reports every chain's heads, as far as this validator can vouch for them.
+func (v *Validator) Status(ctx context.Context) (status api.Status, err error) {
+	if !v.inquire(ctx, func(q *inquiry, _ bool) { status = q.status() }) {
+		return api.Status{}, errNoQuorum
+	}
+	return status, nil
+}
+
+func (q *inquiry) status() api.Status {
+	state := q.snapshot.State
+	head, finalized, _ := state.SettlementHeads()
+	status := api.Status{
+		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Finalized: &finalized, Silent: q.silent(q.settlement)},
+		Halts:      append([]api.Halt{}, state.HaltsInForce()...),
+		Notice:     hexutil.Uint64(state.LatestNotice()),
+	}
+	if q.settled() {
+		status.Settlement.Head = &head
+	}
+	if n := len(status.Halts); n > 0 {
+		status.Halt = &status.Halts[n-1]
+	}
+	for i := range state.Network().Chains {
+		status.Chains = append(status.Chains, q.chainStatus(i))
+	}
+	return status
+}
+
+func (q *inquiry) chainStatus(i int) api.ChainStatus {
+	c := q.snapshot.Chain(i)
+	status := api.ChainStatus{ChainID: c.ID(), Heads: c.Heads(), Rebuild: c.Owed(), Silent: q.silent(q.chains[i].Watcher)}
+	// Any head could be higher by now, and that is no harm. What needs a witness is that it is no lower.
+	vouched := func(level api.Level) bool { return q.vouchesFor(i, c.At(c.Height(level))) }
+	if !vouched(api.CrossSafe) {
+		status.Heads.CrossSafe = nil
+	}
+	crossUnsafe := vouched(api.CrossUnsafe)
+	if !crossUnsafe {
+		status.Heads.CrossUnsafe = nil
+	}
+	// The newest block is often still being digested, and is shown all the same.
+	newest := compare.Finding{Block: c.At(c.Height(api.LocalUnsafe))}
+	if !crossUnsafe || !q.witnessed(i, newest, q.config.Tuning.BlockAllowance) {
+		status.Heads.LocalUnsafe = nil
+	}
+	if c.Posted() == c.Height(api.Finalized) || q.settled() {
+		status.Posted = new(c.At(c.Posted()).Block)
+	}
+	return status
+}
+
+func (v *Validator) silent(watcher *watch.Watcher) bool {
+	return time.Since(watcher.View().Began) > v.config.Tuning.BlockAllowance
+}
+
+// Gate reports what a sequencer must know before it seals a block.
+func (v *Validator) Gate(ctx context.Context, chain message.ChainID) (api.Gate, error) {
+	snapshot, i, err := v.readChain(ctx, chain)
+	if err != nil {
+		return api.Gate{}, err
+	}
+	halts := append([]api.Halt{}, snapshot.HaltsInForce()...)
+	return api.Gate{Notice: hexutil.Uint64(snapshot.LatestNotice()), Halts: halts, Rebuild: snapshot.Chain(i).Owed()}, nil
+}
+
+// Exposure reports what a rollback of a block would undo.
+func (v *Validator) Exposure(ctx context.Context, chain message.ChainID, number uint64) (api.Exposure, error) {
+	snapshot, i, err := v.readChain(ctx, chain)
+	if err != nil {
+		return api.Exposure{}, err
+	}
+	falls, ok := snapshot.Exposure(i, number)
+	if c := snapshot.Chain(i); !ok {
+		return api.Exposure{}, refused("block %d cannot be rolled back: chain %s is final up to %d, and live up to %d",
+			number, chain, c.Height(api.Finalized), c.Height(api.LocalUnsafe))
+	}
+	return api.Exposure{Chains: falls}, nil
+}
+
+func refused(format string, args ...any) error {
+	return &api.Error{Code: api.CodeRefused, Message: fmt.Sprintf(format, args...)}
+}
+
+// Notices returns the first notices after a cursor.
+func (v *Validator) Notices(ctx context.Context, after uint64) ([]api.Notice, error) {
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	notices, kept := snapshot.Notices(after)
+	if !kept {
+		return nil, &api.Error{Code: api.CodeCursorTooOld, Message: fmt.Sprintf(
+			"notice %d is no longer kept; the oldest is %d. Read belay_status for any rebuild owed", after+1, snapshot.OldestNotice())}
+	}
+	return append([]api.Notice{}, notices[:min(len(notices), maxNoticesPerReply)]...), nil
+}
+
+// AwaitNotices is Notices, but waits until there is one, and for a quorum.
+func (v *Validator) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
+	for {
+		if _, err := v.replica.Await(ctx, func(s *replica.Snapshot) bool { return s.LatestNotice() > after }); err != nil {
+			return nil, err
+		}
+		if notices, err := v.Notices(ctx, after); len(notices) > 0 || err != nil && !errors.Is(err, errNoQuorum) {
+			return notices, err
+		}
+		time.Sleep(joinPause)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}

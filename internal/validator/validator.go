@@ -1,0 +1,168 @@
+// Package validator is one node of a Belay cluster. It joins the parts, and
+// decides what each question gets for an answer.
+//
+// One rule governs every answer but retry: each thing that it rests on was
+// confirmed by a request begun no earlier than the question's arrival, less an allowance.
+//
+//	the answer                rests on                                   allowance
+//	any                       the agreed log                             0
+//	cross-safe                settlement's head                          0
+//	invalid, by comparison    a witness of the block compared            0
+//	valid, below cross-safe   a witness of the block                     1 s
+//	valid, below cross-safe   a witness of all that the block rests on   8 s
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/confirm"
+	"github.com/meridian-network/belay/internal/consensus"
+	"github.com/meridian-network/belay/internal/console"
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/pulse"
+	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/rpc"
+)
+
+// Validator answers questions. It implements [rpc.Backend].
+type Validator struct {
+	config    *config.Config
+	logger    *slog.Logger
+	transport *peer.Transport
+	peerMux   *http.ServeMux
+	log       *consensus.Log
+	replica   *replica.Replica
+	pulse     *pulse.Pulse
+	confirmer *confirm.Linearizable
+	metrics   *metrics
+	// following is nil until the validator has caught up with the log, and knows the network.
+	following atomic.Pointer[following]
+	vouched   atomic.Pointer[vouched]
+}
+
+// Found marks a voter's data folder as a founder of a new cluster.
+func Found(cfg *config.Config) error { return consensus.Found(logConfig(cfg)) }
+
+func logConfig(cfg *config.Config) consensus.Config {
+	return consensus.Config{
+		Cluster: cfg.Cluster, Name: cfg.Name, Dir: filepath.Join(cfg.DataDir, "log"), Peer: cfg.Listen.Peer,
+		Voters: cfg.Voters, Etcd: cfg.Etcd, TLS: cfg.TLS, ElectionTimeout: cfg.Tuning.ElectionTimeout,
+	}
+}
+
+// Serve runs a validator until ctx ends, and then returns nil.
+func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
+	secret, err := client.ReadSecret(cfg.JWTSecretFile)
+	if err != nil {
+		return err
+	}
+	if err := verifyEndpoints(ctx, cfg.Network, logger); err != nil {
+		return err
+	}
+	listeners, err := listen(cfg.Listen.RPC, cfg.Listen.Admin, cfg.Listen.Peer)
+	if err != nil {
+		return err
+	}
+	defer closeAll(listeners)
+	v, err := open(cfg, logger)
+	if err != nil {
+		return err
+	}
+	server := rpc.New(v, rpc.Options{JWTSecret: secret, Registry: v.metrics.registry, Log: logger})
+	server.Mount("/", console.Handler())
+
+	// Peers are served until the log has closed, so that it can hand over its leadership.
+	peerCtx, stopPeers := context.WithCancel(context.WithoutCancel(ctx))
+	var peers sync.WaitGroup
+	defer peers.Wait()
+	defer stopPeers()
+
+	group, running := errgroup.WithContext(ctx)
+	peers.Go(func() {
+		if err := v.transport.Serve(peerCtx, listeners[2], v.peerMux); err != nil {
+			logger.Error("the peer listener has failed", "error", err)
+		}
+	})
+	group.Go(func() error { return server.Serve(running, listeners[0], listeners[1]) })
+	group.Go(func() error { return v.replica.Follow(running) })
+	group.Go(func() error { return v.follow(running) })
+	group.Go(func() error { v.pulse.Run(running); return nil })
+	group.Go(func() error { v.confirmer.Run(running); return nil })
+	logger.Info("listening", "rpc", cfg.Listen.RPC, "admin", cfg.Listen.Admin, "peer", cfg.Listen.Peer)
+	if err = group.Wait(); ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, v.log.Close())
+}
+
+func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
+	transport, err := peer.New(cfg.Cluster, cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
+	v := &Validator{config: cfg, logger: logger, transport: transport, peerMux: http.NewServeMux()}
+	logCfg := logConfig(cfg)
+	if _, err := os.Stat(logCfg.Dir); cfg.Alone() && errors.Is(err, os.ErrNotExist) {
+		// A lone validator has no cluster that it could be mistaken for a member of.
+		logger.Info("founding a cluster of one", "data_dir", cfg.DataDir)
+		if err := consensus.Found(logCfg); err != nil {
+			return nil, err
+		}
+	}
+	logCfg.Mux, logCfg.Transport, logCfg.Logger = v.peerMux, transport, logger
+	if v.log, err = consensus.Open(logCfg); err != nil {
+		return nil, err
+	}
+	v.replica = replica.New(v.log, logger, v.observe)
+	v.pulse = pulse.New(pulse.Options{
+		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Transport: transport, Logger: logger,
+	}, v.peerMux)
+	v.confirmer = confirm.NewLinearizable(v.replica)
+	v.metrics = newMetrics(v)
+	return v, nil
+}
+
+func listen(addresses ...string) ([]net.Listener, error) {
+	var listeners []net.Listener
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			closeAll(listeners)
+			return nil, fmt.Errorf("listening: %w", err)
+		}
+		listeners = append(listeners, listener)
+	}
+	return listeners, nil
+}
+
+func closeAll(listeners []net.Listener) {
+	for _, listener := range listeners {
+		listener.Close()
+	}
+}
+
+// confirmTimeout bounds a question's wait for the quorum. Clients move on sooner.
+const confirmTimeout = time.Second
+
+// confirmed returns a snapshot to answer a question from, given that the confirmer's
+// Demand has been called since it arrived. ok is false if there is none to be had.
+func (v *Validator) confirmed(ctx context.Context, arrived time.Time) (snapshot *replica.Snapshot, ok bool) {
+	ctx, cancel := context.WithDeadline(ctx, arrived.Add(confirmTimeout))
+	defer cancel()
+	snapshot, err := v.confirmer.Await(ctx, arrived)
+	return snapshot, err == nil && snapshot.Network() != nil && !v.pulse.Diverged()
+}
