@@ -24,7 +24,7 @@ func (p Params) Decode(required int, targets ...any) error {
 		values, fits = elements(p, len(targets))
 	}
 	if !fits || len(values) < required {
-		return malformed("params must be an array of at least %d and at most %d values", required, len(targets))
+		return malformed("params must be an array: the method takes %d, and needs %d of them", len(targets), required)
 	}
 	for i, value := range values {
 		if i < required && bytes.Equal(value, null) {

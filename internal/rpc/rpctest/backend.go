@@ -1,0 +1,223 @@
+// Package rpctest puts a scripted validator behind a real front door, for the
+// tests of the front door and of the client.
+package rpctest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/message"
+)
+
+// The scripted network. Chain has 100 blocks: 90 are cross-unsafe, 80 posted, 70
+// cross-safe and 60 finalized.
+var (
+	Chain      = message.ChainIDFromUint64(901)
+	Settlement = message.ChainIDFromUint64(1)
+	heights    = [...]uint64{api.LocalUnsafe: 100, api.CrossUnsafe: 90, api.CrossSafe: 70, api.Finalized: 60}
+)
+
+const postedHeight = 80
+
+// Block names a block of either chain.
+func Block(number uint64) *api.Block {
+	return &api.Block{Number: number, Hash: common.Hash{31: byte(number)}}
+}
+
+// Message returns the true message at a position of [Chain].
+func Message(block uint64, logIndex uint32) message.Message {
+	at := message.Position{ChainID: Chain, BlockNumber: block, Timestamp: 2 * block, LogIndex: logIndex}
+	return message.Message{Identifier: message.Identifier{Position: at}}
+}
+
+var logHash = message.LogHash(common.Address{}, common.Hash{})
+
+// Backend is the state that scripted validators share. The zero value is ready.
+type Backend struct {
+	mu      sync.Mutex
+	notices []api.Notice
+	// forgotten is how many of the notices are no longer served.
+	forgotten uint64
+	published chan struct{}
+	halts     []api.Halt
+	rebuild   *api.Rebuild
+}
+
+// Publish adds a notice in which the chains fall as given.
+func (b *Backend) Publish(falls ...api.Fall) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	number := hexutil.Uint64(len(b.notices) + 1)
+	fault := api.ChainBlock{ChainID: Chain, Block: *Block(99)}
+	b.notices = append(b.notices, api.Notice{Number: number, Cause: api.CauseRollback, Fault: fault, Chains: falls})
+	if b.published != nil {
+		close(b.published)
+		b.published = nil
+	}
+}
+
+// Forget drops the notices up to a number.
+func (b *Backend) Forget(number uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.forgotten = number
+}
+
+// Owe sets the rebuild that [Chain] owes.
+func (b *Backend) Owe(rebuild *api.Rebuild) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rebuild = rebuild
+}
+
+// Check implements [rpc.Backend].
+func (b *Backend) Check(questions []rpc.Question, answers []api.Answer) {
+	gate, _ := b.Gate(context.Background(), Chain)
+	for i, q := range questions {
+		if answers[i] = decide(q); len(gate.Halts) > 0 {
+			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted}
+		} else if answers[i].Verdict == api.Valid {
+			answers[i].Notice = gate.Notice
+		}
+	}
+}
+
+func decide(q rpc.Question) api.Answer {
+	level := api.Finalized
+	for _, claim := range q.Claims {
+		switch {
+		case claim.ChainID != Chain:
+			return api.Answer{Verdict: api.Invalid, Reason: api.ReasonUnknownChain}
+		case claim.BlockNumber > heights[api.LocalUnsafe]:
+			return api.Answer{Verdict: api.Retry, Reason: api.ReasonNotSeen}
+		case claim.Checksum != claim.Position.Checksum(logHash):
+			return api.Answer{Verdict: api.Invalid, Reason: api.ReasonNoSuchLog}
+		case uint64(q.Executing.Timestamp+q.Executing.Timeout) > claim.Timestamp+message.DefaultExpiryWindowSeconds:
+			return api.Answer{Verdict: api.Invalid, Reason: api.ReasonExpired}
+		}
+		for claim.BlockNumber > heights[level] {
+			level--
+		}
+		if level < q.MinLevel || q.Posted && claim.BlockNumber > postedHeight {
+			return api.Answer{Verdict: api.Retry, Reason: api.ReasonBelowLevel}
+		}
+	}
+	return api.Answer{Verdict: api.Valid, Level: level}
+}
+
+// Status implements [rpc.Backend].
+func (b *Backend) Status(ctx context.Context) (api.Status, error) {
+	gate, err := b.Gate(ctx, Chain)
+	heads := api.Heads{
+		LocalUnsafe: Block(heights[api.LocalUnsafe]), CrossUnsafe: Block(heights[api.CrossUnsafe]),
+		CrossSafe: Block(heights[api.CrossSafe]), Finalized: Block(heights[api.Finalized]),
+	}
+	return api.Status{
+		Chains:     []api.ChainStatus{{ChainID: Chain, Heads: heads, Posted: Block(postedHeight), Rebuild: gate.Rebuild}},
+		Settlement: api.SettlementStatus{ChainID: Settlement, Head: Block(20), Finalized: Block(10)},
+		Halts:      gate.Halts,
+		Notice:     gate.Notice,
+	}, err
+}
+
+// Gate implements [rpc.Backend].
+func (b *Backend) Gate(_ context.Context, chain message.ChainID) (api.Gate, error) {
+	if chain != Chain {
+		return api.Gate{}, &api.Error{Code: api.CodeUnknownChain, Message: "unknown chain"}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	inForce := slices.DeleteFunc(append([]api.Halt{}, b.halts...), func(halt api.Halt) bool { return halt.Resumed != nil })
+	return api.Gate{Notice: hexutil.Uint64(len(b.notices)), Halts: inForce, Rebuild: b.rebuild}, nil
+}
+
+// Block implements [rpc.Backend].
+func (b *Backend) Block(_ context.Context, chain message.ChainID, number *uint64, hash *common.Hash) (api.BlockReport, error) {
+	if hash != nil {
+		number = new(uint64(hash[31]))
+	}
+	return api.BlockReport{
+		ChainID: chain, Block: *Block(*number), Standing: api.Live,
+		ParentHash: Block(*number - 1).Hash, Timestamp: hexutil.Uint64(2 * *number),
+	}, nil
+}
+
+// Exposure implements [rpc.Backend].
+func (b *Backend) Exposure(_ context.Context, chain message.ChainID, number uint64) (api.Exposure, error) {
+	return api.Exposure{Chains: []api.Fall{{ChainID: chain, RebuildOn: Block(number - 1)}}}, nil
+}
+
+// Notices implements [rpc.Backend].
+func (b *Backend) Notices(_ context.Context, after uint64) ([]api.Notice, error) {
+	notices, _, err := b.noticesAfter(after)
+	return notices, err
+}
+
+// AwaitNotices implements [rpc.Backend].
+func (b *Backend) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
+	for {
+		notices, published, err := b.noticesAfter(after)
+		if len(notices) > 0 || err != nil {
+			return notices, err
+		}
+		select {
+		case <-published:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (b *Backend) noticesAfter(after uint64) ([]api.Notice, <-chan struct{}, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if after < b.forgotten {
+		return nil, nil, &api.Error{Code: api.CodeCursorTooOld, Message: "the cursor is too old"}
+	}
+	if b.published == nil {
+		b.published = make(chan struct{})
+	}
+	return b.notices[min(after, uint64(len(b.notices))):], b.published, nil
+}
+
+// Halts implements [rpc.Backend].
+func (b *Backend) Halts(context.Context) ([]api.Halt, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.halts), nil
+}
+
+// Halt implements [rpc.Backend].
+func (b *Backend) Halt(_ context.Context, request api.HaltRequest) (uint64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, halt := range b.halts {
+		if halt.Key == request.Key && request.Key != "" {
+			return uint64(halt.Number), nil
+		}
+	}
+	act := api.Act{By: request.By, At: time.Unix(0, 0).UTC(), Reason: request.Reason}
+	b.halts = append(b.halts, api.Halt{Number: hexutil.Uint64(len(b.halts) + 1), ChainID: request.ChainID, Key: request.Key, Act: act})
+	return uint64(len(b.halts)), nil
+}
+
+// Resume implements [rpc.Backend].
+func (b *Backend) Resume(_ context.Context, request api.ResumeRequest) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if uint64(request.Halt) > uint64(len(b.halts)) {
+		return &api.Error{Code: api.CodeRefused, Message: "no such halt"}
+	}
+	b.halts[request.Halt-1].Resumed = &api.Act{By: request.By, At: time.Unix(0, 0).UTC(), Reason: request.Reason}
+	return nil
+}
+
+// Node implements [rpc.Backend].
+func (b *Backend) Node() api.Node { return api.Node{Name: "scripted", Ready: true} }
