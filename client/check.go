@@ -158,28 +158,28 @@ type outcomes struct {
 	said  []outcome
 }
 
-func (b *batch) prepare(v *validator) func() (outcomes, bool) {
+func (b *batch) prepare(v *validator) func() (outcomes, showing) {
 	c, calls := b.client, b.open
 	body := encodeChecks(calls)
-	return func() (outcomes, bool) {
+	return func() (outcomes, showing) {
 		defer bodies.Put(body)
 		said := make([]outcome, len(calls))
 		sent := time.Now()
 		err := v.post(c.options.Timeout, *body, func(reply []byte) error { return v.answers.decode(reply, said) })
-		received, fit := time.Now(), err == nil
+		received, did := time.Now(), fit
 		for i, call := range calls {
 			if err != nil {
-				said[i] = outcome{unanswered, err}
+				said[i], did = outcome{unanswered, err}, unreached
 			}
 			// Other doubts concern one chain or block, and say little about the validator.
 			if reason := said[i].answer.Reason; reason == api.ReasonNoQuorum || reason == api.ReasonOverloaded {
-				fit = false
+				did = unfit
 			}
 			if c.options.Observe != nil {
 				c.options.Observe(Attempt{v.index, sent, received, &call.check, call.tag, said[i].answer, said[i].err})
 			}
 		}
-		return outcomes{calls, said}, fit
+		return outcomes{calls, said}, did
 	}
 }
 

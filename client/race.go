@@ -2,15 +2,27 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
+)
+
+// showing is how a validator did in one attempt.
+type showing uint8
+
+const (
+	// unreached: no JSON-RPC reply came.
+	unreached showing = iota
+	// unfit: it replied that it has no quorum or is overloaded.
+	unfit
+	fit
 )
 
 // An errand is work that any validator can do. R is what one attempt brings back.
 // Its methods are called from one goroutine.
 type errand[R any] interface {
 	// prepare returns an attempt at what is still open, to be run in another
-	// goroutine. The attempt reports whether the validator was fit to answer.
-	prepare(v *validator) func() (result R, fit bool)
+	// goroutine.
+	prepare(v *validator) func() (R, showing)
 	// absorb takes an attempt's result, and reports whether nothing is left open.
 	absorb(result R) (complete bool)
 }
@@ -20,23 +32,21 @@ type race[R any] struct {
 	client   *Client
 	errand   errand[R]
 	patience time.Duration
-	// order holds every validator; the first asked of them have been asked, and
-	// heard of those have come back.
-	order        []*validator
-	asked, heard int
+	// A validator moves from unasked to pending, and leaves that when its attempt ends.
+	unasked, pending []*validator
 	// awaited is the validator whose silence would make the race ask another.
 	awaited *validator
-	// settling is set once a fit validator has replied, though it left something open.
-	settling bool
-	replies  chan reply[R]
-	timer    *time.Timer
+	// best is the best showing among the attempts that left something open.
+	best    showing
+	replies chan reply[R]
+	timer   *time.Timer
 }
 
 type reply[R any] struct {
-	from   *validator
-	result R
-	fit    bool
-	took   time.Duration
+	from    *validator
+	result  R
+	showing showing
+	took    time.Duration
 }
 
 // run puts an errand to one validator after another, without giving up on the
@@ -44,17 +54,17 @@ type reply[R any] struct {
 // if ctx ends or the client is closed.
 func run[R any](ctx context.Context, c *Client, pace *pace, errand errand[R]) error {
 	order, atOnce := c.router.route(time.Now())
-	r := race[R]{client: c, errand: errand, patience: pace.patience(), order: order, replies: make(chan reply[R], len(order))}
+	r := race[R]{client: c, errand: errand, patience: pace.patience(), unasked: order, replies: make(chan reply[R], len(order))}
 	r.timer = time.NewTimer(r.patience)
 	defer r.timer.Stop()
 	for range atOnce {
 		r.ask()
 	}
 	r.awaited = order[0]
-	for r.heard < r.asked {
+	for len(r.pending) > 0 {
 		select {
 		case reply := <-r.replies:
-			if reply.fit && !r.settling {
+			if reply.showing == fit && r.best != fit {
 				pace.observe(reply.took)
 			}
 			if errand.absorb(reply.result) {
@@ -77,32 +87,31 @@ func run[R any](ctx context.Context, c *Client, pace *pace, errand errand[R]) er
 // ask starts an attempt at the next validator. The attempt rates the validator
 // itself, because it may end after the race has.
 func (r *race[R]) ask() {
-	v := r.order[r.asked]
-	r.asked++
-	r.awaited = v
+	v := r.unasked[0]
+	r.unasked, r.pending, r.awaited = r.unasked[1:], append(r.pending, v), v
 	attempt, router, patience, replies := r.errand.prepare(v), &r.client.router, r.patience, r.replies
 	r.client.spawn(func() {
 		v.outstanding.Add(1)
 		began := time.Now()
-		result, fit := attempt()
+		result, showing := attempt()
 		took := time.Since(began)
 		v.outstanding.Add(-1)
-		if fit {
+		if showing != unreached {
 			v.lastTook.Store(int64(took))
 		}
-		router.rate(v, fit && took <= patience)
-		replies <- reply[R]{v, result, fit, took}
+		router.rate(v, showing == fit && took <= patience)
+		replies <- reply[R]{v, result, showing, took}
 	})
 }
 
 func (r *race[R]) onIncomplete(reply reply[R]) {
-	r.heard++
-	r.settling = r.settling || reply.fit
+	r.pending = slices.DeleteFunc(r.pending, func(v *validator) bool { return v == reply.from })
+	r.best = max(r.best, reply.showing)
 	switch {
-	case r.asked < len(r.order) && (reply.from == r.awaited || r.heard == r.asked):
+	case len(r.unasked) > 0 && reply.from == r.awaited:
 		r.ask()
 		r.timer.Reset(r.patience)
-	case r.asked == len(r.order):
+	case len(r.unasked) == 0:
 		r.awaitStragglers()
 	}
 }
@@ -111,8 +120,8 @@ func (r *race[R]) onIncomplete(reply reply[R]) {
 func (r *race[R]) onSilence() bool {
 	switch {
 	case r.awaited == nil:
-		return !r.settling
-	case r.asked < len(r.order):
+		return r.best == unreached
+	case len(r.unasked) > 0:
 		r.client.router.rate(r.awaited, false)
 		r.ask()
 		r.timer.Reset(r.patience)
@@ -122,14 +131,14 @@ func (r *race[R]) onSilence() bool {
 	return true
 }
 
-// awaitStragglers bounds the wait once all have been asked. While no fit
-// validator has replied, there is nothing better to do than wait. After one has,
-// the rest get about as long as they last needed: a check that the living cannot
-// decide must not wait out the timeout of one that is paused.
+// awaitStragglers bounds the wait once all have been asked. While none has
+// replied, there is nothing better to do than wait. After one has, the rest get
+// twice as long as they last needed: what the living cannot decide now must come
+// back to be asked again, not wait out the timeout of one that is paused.
 func (r *race[R]) awaitStragglers() {
 	r.awaited = nil
 	var slowest int64
-	for _, v := range r.order {
+	for _, v := range r.pending {
 		slowest = max(slowest, v.lastTook.Load())
 	}
 	r.timer.Reset(r.patience + 2*time.Duration(slowest))

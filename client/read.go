@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -91,6 +92,8 @@ type returned struct {
 
 func (r returned) settled() bool { return r.err == nil || definite(r.err) }
 
+func (r returned) refused() bool { return errors.As(r.err, new(*api.Error)) }
+
 func (r returned) into(result any) error {
 	if r.err != nil || result == nil {
 		return r.err
@@ -98,15 +101,23 @@ func (r returned) into(result any) error {
 	return json.Unmarshal(r.result, result)
 }
 
-func (r *request) prepare(v *validator) func() (returned, bool) {
-	return func() (returned, bool) {
+func (r *request) prepare(v *validator) func() (returned, showing) {
+	return func() (returned, showing) {
 		got := v.call(r.timeout, r.body)
-		return got, got.settled()
+		switch {
+		case got.settled():
+			return got, fit
+		case got.refused():
+			return got, unfit
+		}
+		return got, unreached
 	}
 }
 
 func (r *request) absorb(got returned) bool {
-	r.best = got
+	if got.settled() || !r.best.refused() { // A validator's reason says more than a broken connection.
+		r.best = got
+	}
 	return got.settled()
 }
 

@@ -14,6 +14,8 @@ const (
 	// maxConnections bounds the requests outstanding at one validator.
 	maxConnections   = 256
 	maxResponseBytes = 64 << 20
+	// firstReplyGuess allows for connecting to a distant validator.
+	firstReplyGuess = 100 * time.Millisecond
 )
 
 // validator is one validator, as this client sees it.
@@ -40,7 +42,7 @@ func newValidator(index int, address string, timeout time.Duration) (*validator,
 	}
 	secure := parsed.Scheme == "https"
 	dialer := net.Dialer{Timeout: timeout}
-	return &validator{index: index, url: address, http: &fasthttp.HostClient{
+	v := &validator{index: index, url: address, http: &fasthttp.HostClient{
 		Addr:                     fasthttp.AddMissingPort(parsed.Host, secure),
 		IsTLS:                    secure,
 		Dial:                     func(addr string) (net.Conn, error) { return dialer.Dial("tcp", addr) },
@@ -50,7 +52,9 @@ func newValidator(index int, address string, timeout time.Duration) (*validator,
 		// A batch then goes out in one write.
 		WriteBufferSize: 32 << 10,
 		ReadBufferSize:  16 << 10,
-	}}, nil
+	}}
+	v.lastTook.Store(int64(firstReplyGuess))
+	return v, nil
 }
 
 // post sends a request's body, and lends the reply's to read.

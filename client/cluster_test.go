@@ -1,0 +1,149 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/message"
+)
+
+// validator is a real front door on the cluster's scripted state, with faults.
+type validator struct {
+	*rpctest.Backend
+	rpctest.Door
+	// paused is held for writing while the validator is silent.
+	paused sync.RWMutex
+	// unsureOfOdd makes it unsure of every log with an odd index, and cutOff of everything.
+	unsureOfOdd, cutOff atomic.Bool
+	delay               atomic.Int64
+
+	mu      sync.Mutex
+	batches []int
+}
+
+func (v *validator) pause(t testing.TB) (resume func()) {
+	v.paused.Lock()
+	resume = sync.OnceFunc(v.paused.Unlock)
+	t.Cleanup(resume)
+	return resume
+}
+
+func (v *validator) wait() {
+	v.paused.RLock()
+	defer v.paused.RUnlock()
+	time.Sleep(time.Duration(v.delay.Load()))
+}
+
+// asked returns the size of each batch that has arrived.
+func (v *validator) asked() []int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.batches
+}
+
+func (v *validator) Check(questions []rpc.Question, answers []api.Answer) {
+	v.mu.Lock()
+	v.batches = append(v.batches, len(questions))
+	v.mu.Unlock()
+	v.wait()
+	v.Backend.Check(questions, answers)
+	for i, q := range questions {
+		if v.cutOff.Load() {
+			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNoQuorum}
+		} else if v.unsureOfOdd.Load() && q.Claims[0].LogIndex%2 == 1 {
+			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotIndexed}
+		}
+	}
+}
+
+func (v *validator) Gate(ctx context.Context, chain message.ChainID) (api.Gate, error) {
+	if v.wait(); v.cutOff.Load() {
+		return api.Gate{}, &api.Error{Code: api.CodeRetry, Message: "no quorum"}
+	}
+	return v.Backend.Gate(ctx, chain)
+}
+
+func (v *validator) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
+	notices, err := v.Backend.AwaitNotices(ctx, after)
+	if v.wait(); v.cutOff.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return notices, err
+}
+
+func (v *validator) Node() api.Node { return api.Node{Ready: !v.cutOff.Load()} }
+
+// Halt takes effect even if its reply is held up.
+func (v *validator) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {
+	defer v.wait()
+	return v.Backend.Halt(ctx, request)
+}
+
+type cluster struct {
+	rpctest.Backend
+	validators      []*validator
+	urls, adminURLs []string
+}
+
+func startCluster(t testing.TB, size int) *cluster {
+	c := new(cluster)
+	for range size {
+		v := &validator{Backend: &c.Backend}
+		v.Door = rpctest.Open(rpctest.NewServer(v))
+		t.Cleanup(v.Stop)
+		c.validators, c.urls, c.adminURLs = append(c.validators, v), append(c.urls, v.URL), append(c.adminURLs, v.AdminURL)
+	}
+	return c
+}
+
+// connect returns a client that never times out, so a test that ends has not waited for a timeout.
+func (c *cluster) connect(t testing.TB, options client.Options) *client.Client {
+	options.Timeout = time.Hour
+	belay, err := client.New(c.urls, options)
+	must(t, err)
+	t.Cleanup(belay.Close)
+	return belay
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// eventually repeats a step until it reports success.
+func eventually(t *testing.T, what string, step func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !step(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never happened: ", what)
+		}
+	}
+}
+
+var valid = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}
+
+// checkOf returns a check whose answer is valid.
+func checkOf(logIndex int) api.Check {
+	return api.Check{
+		AccessList: message.AccessList(rpctest.Message(85, uint32(logIndex)).Claim()),
+		MinLevel:   api.CrossUnsafe,
+		Executing:  api.Executing{ChainID: rpctest.Chain, Timestamp: 200, Timeout: 6},
+	}
+}
+
+func requireValid(t testing.TB, belay *client.Client, logIndex int) {
+	t.Helper()
+	if answer, err := belay.Check(t.Context(), checkOf(logIndex)); answer != valid || err != nil {
+		t.Fatalf("got %+v, %v", answer, err)
+	}
+}

@@ -1,0 +1,122 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/message"
+)
+
+// The examples talk to a scripted validator that has issued one notice.
+func exampleValidator() rpctest.Door {
+	backend := new(rpctest.Backend)
+	backend.Publish(api.Fall{ChainID: rpctest.Chain, RebuildOn: rpctest.Block(98)})
+	return rpctest.Open(rpctest.NewServer(backend))
+}
+
+func exampleClient() (belay *client.Client, stop func()) {
+	validator := exampleValidator()
+	belay, err := client.New([]string{validator.URL}, client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	return belay, func() {
+		belay.Close()
+		validator.Stop()
+	}
+}
+
+// An entry point checks a transaction's messages before it accepts it.
+func ExampleClient_Check() {
+	belay, stop := exampleClient()
+	defer stop()
+
+	answer, err := belay.Check(context.Background(), api.Check{
+		Messages:  []message.Message{rpctest.Message(65, 0)},
+		MinLevel:  api.CrossUnsafe,
+		Executing: api.Executing{ChainID: rpctest.Chain, Timestamp: 200},
+	})
+	fmt.Println(answer.Verdict, answer.Level, err)
+	// Output: valid cross-safe <nil>
+}
+
+// A sequencer checks a block's messages, builds the block, and asks once more before it seals.
+func ExampleClient_BeforeSeal() {
+	belay, stop := exampleClient()
+	defer stop()
+	const blockTime = 12 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), blockTime/2)
+	defer cancel()
+
+	var checks []api.Check
+	for _, block := range []uint64{80, 85, 95} {
+		checks = append(checks, api.Check{
+			Messages:  []message.Message{rpctest.Message(block, 0)},
+			MinLevel:  api.CrossUnsafe,
+			Executing: api.Executing{ChainID: rpctest.Chain, Timestamp: 200, Timeout: 24},
+		})
+	}
+	answers, _ := belay.CheckAll(ctx, checks) // What got no answer is retry, and waits for the next block.
+	draft := client.Draft{ChainID: rpctest.Chain}
+	for i, answer := range answers {
+		if answer.Verdict != api.Valid {
+			continue
+		}
+		if len(draft.Sources) == 0 || uint64(answer.Notice) < draft.Notice {
+			draft.Notice = uint64(answer.Notice)
+		}
+		draft.Sources = append(draft.Sources, checks[i].Messages[0].Identifier.ChainID)
+	}
+
+	switch decision := belay.BeforeSeal(ctx, draft); {
+	case decision.MaySeal(blockTime):
+		fmt.Println("seal with", len(draft.Sources), "messages")
+	case decision.Action == client.Rebuild:
+		fmt.Println("rewind to", decision.Rebuild.RebuildOn)
+	case decision.Action == client.Recheck:
+		fmt.Println("check the messages again")
+	default:
+		fmt.Println("seal without messages")
+	}
+	// Output: seal with 2 messages
+}
+
+// A sequencer follows notices, to rebuild at once and not only at its next seal.
+func ExampleClient_FollowNotices() {
+	belay, stop := exampleClient()
+	defer stop()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+
+	err := belay.FollowNotices(ctx, 0, func(notice api.Notice) {
+		for _, fall := range notice.Chains {
+			if fall.ChainID == rpctest.Chain && fall.RebuildOn != nil {
+				fmt.Println(notice.Cause, "- rebuild on block", fall.RebuildOn.Number)
+				cancel()
+			}
+		}
+	})
+	fmt.Println(err)
+	// Output:
+	// rollback - rebuild on block 98
+	// context canceled
+}
+
+func ExampleAdmin_Halt() {
+	validator := exampleValidator()
+	defer validator.Stop()
+	admin, err := client.NewAdmin([]string{validator.AdminURL}, rpctest.Secret)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer admin.Close()
+
+	number, err := admin.Halt(context.Background(), api.HaltRequest{Reason: "a bridge is being drained"})
+	fmt.Println(number, err)
+	// Output: 1 <nil>
+}
