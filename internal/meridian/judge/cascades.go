@@ -160,7 +160,7 @@ func (t *trial) measure(c *cascade, found *findings) CascadeReport {
 			told = max(told, min(t.toldAt(f), t.lastMoment())-start)
 			report.Chains = append(report.Chains, f.block.chain.index)
 		}
-		if at := found.Stale[f.block.hash]; f.block.fallBy(at) == f {
+		if at := found.stale[f.block.hash]; f.block.fallBy(at) == f {
 			stale = max(stale, at-start)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 func (t *trial) judgeCheck(found *findings, q *history.Check) {
 	for i := range q.Attempts {
 		a := &q.Attempts[i]
-		found.Answers[outcome(a.Answer)]++
+		found.answers[outcome(a.Answer)]++
 		if a.Answer.Verdict == "" {
 			continue
 		}
@@ -85,7 +85,7 @@ func (t *trial) judgeValid(found *findings, q *history.Check, a *history.Attempt
 	for _, m := range q.Messages {
 		b := t.bestHolder(m, level, w)
 		if level >= api.CrossUnsafe {
-			keepEarliest(found.Checkable, b.hash, a.Received)
+			keepEarliest(found.checkable, b.hash, a.Received)
 		}
 		understated = understated && t.shownAbove(b, level, w.from, number)
 	}
@@ -137,7 +137,7 @@ func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.At
 			continue
 		}
 		if valid {
-			found.Stale[b.hash] = max(found.Stale[b.hash], a.Received)
+			found.stale[b.hash] = max(found.stale[b.hash], a.Received)
 		}
 		if f.undoneAt(level, t.run.ClockError) < w.from && !found.holds(ruleNotUndone, !valid) {
 			found.explain(ruleNotUndone, a.Received, t.describe(q, a, i), "%s", t.truthOf(b, w))

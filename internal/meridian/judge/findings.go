@@ -73,63 +73,62 @@ var rules = [ruleCount]struct {
 const examplesKept = 10
 
 // findings is what judging some files has found. Findings can be added together.
-// Its fields are exported for gob, which carries them between machines.
 type findings struct {
-	Start            moment
-	Examined, Broken [ruleCount]int64
-	Examples         [ruleCount][]Violation
-	Answers          map[string]int64
-	// Checkable has when each block was first answered valid at cross-unsafe or
-	// above, and Stale when it was last answered valid on a check sent after its fall.
-	Checkable, Stale map[common.Hash]moment
-	// Agreed has when each validator first agreed with the truth, after each of [trial.calms].
-	Agreed map[agreement]moment
-	Timing timing
+	start            moment
+	examined, broken [ruleCount]int64
+	examples         [ruleCount][]Violation
+	answers          map[string]int64
+	// checkable has when each block was first answered valid at cross-unsafe or
+	// above, and stale when it was last answered valid on a check sent after its fall.
+	checkable, stale map[common.Hash]moment
+	// agreed has when each validator first agreed with the truth, after each of [trial.calms].
+	agreed map[agreement]moment
+	timing timing
 }
 
 func (t *trial) newFindings() *findings {
 	return &findings{
-		Start: t.run.Start, Answers: map[string]int64{}, Agreed: map[agreement]moment{},
-		Checkable: map[common.Hash]moment{}, Stale: map[common.Hash]moment{}, Timing: newTiming(),
+		start: t.run.Start, answers: map[string]int64{}, agreed: map[agreement]moment{},
+		checkable: map[common.Hash]moment{}, stale: map[common.Hash]moment{}, timing: newTiming(),
 	}
 }
 
 // holds counts an examination of a rule, and returns kept. If that is false, the
 // caller goes on to [findings.explain].
 func (f *findings) holds(r rule, kept bool) bool {
-	f.Examined[r]++
+	f.examined[r]++
 	if !kept {
-		f.Broken[r]++
+		f.broken[r]++
 	}
 	return kept
 }
 
 func (f *findings) explain(r rule, at moment, answer, truth string, args ...any) {
-	if len(f.Examples[r]) < examplesKept {
-		v := Violation{rules[r].promise, rules[r].name, seconds(at - f.Start), answer, fmt.Sprintf(truth, args...)}
-		f.Examples[r] = append(f.Examples[r], v)
+	if len(f.examples[r]) < examplesKept {
+		v := Violation{rules[r].promise, rules[r].name, seconds(at - f.start), answer, fmt.Sprintf(truth, args...)}
+		f.examples[r] = append(f.examples[r], v)
 	}
 }
 
 func (f *findings) add(other *findings) {
 	for r := range ruleCount {
-		f.Examined[r] += other.Examined[r]
-		f.Broken[r] += other.Broken[r]
-		examples := append(f.Examples[r], other.Examples[r]...)
+		f.examined[r] += other.examined[r]
+		f.broken[r] += other.broken[r]
+		examples := append(f.examples[r], other.examples[r]...)
 		slices.SortStableFunc(examples, earlier)
-		f.Examples[r] = examples[:min(len(examples), examplesKept)]
+		f.examples[r] = examples[:min(len(examples), examplesKept)]
 	}
-	addCounts(f.Answers, other.Answers)
-	for hash, at := range other.Checkable {
-		keepEarliest(f.Checkable, hash, at)
+	addCounts(f.answers, other.answers)
+	for hash, at := range other.checkable {
+		keepEarliest(f.checkable, hash, at)
 	}
-	for hash, at := range other.Stale {
-		f.Stale[hash] = max(f.Stale[hash], at)
+	for hash, at := range other.stale {
+		f.stale[hash] = max(f.stale[hash], at)
 	}
-	for key, at := range other.Agreed {
-		keepEarliest(f.Agreed, key, at)
+	for key, at := range other.agreed {
+		keepEarliest(f.agreed, key, at)
 	}
-	f.Timing.add(other.Timing)
+	f.timing.add(other.timing)
 }
 
 func earlier(a, b Violation) int { return cmp.Compare(a.AtS, b.AtS) }
@@ -153,11 +152,11 @@ func (f *findings) tallies() (map[Promise]Tally, []Violation) {
 		if tally.Rules == nil {
 			tally.Rules = map[string]Tally{}
 		}
-		tally.Rules[named.name] = Tally{Examined: f.Examined[r], Violations: f.Broken[r]}
-		tally.Examined += f.Examined[r]
-		tally.Violations += f.Broken[r]
+		tally.Rules[named.name] = Tally{Examined: f.examined[r], Violations: f.broken[r]}
+		tally.Examined += f.examined[r]
+		tally.Violations += f.broken[r]
 		tallies[named.promise] = tally
-		violations = append(violations, f.Examples[r]...)
+		violations = append(violations, f.examples[r]...)
 	}
 	slices.SortStableFunc(violations, earlier)
 	return tallies, violations

@@ -11,37 +11,37 @@ const bucketRatio = 1.01
 
 // A histogram counts delays, in bounded memory.
 type histogram struct {
-	Buckets map[int]int64
-	Count   int64
-	Max     moment
+	buckets map[int]int64
+	count   int64
+	max     moment
 }
 
-func newHistogram() *histogram { return &histogram{Buckets: map[int]int64{}} }
+func newHistogram() *histogram { return &histogram{buckets: map[int]int64{}} }
 
 func (h *histogram) observe(delay moment) {
-	h.Buckets[int(math.Ceil(math.Log(float64(max(delay, 1)))/math.Log(bucketRatio)))]++
-	h.Count++
-	h.Max = max(h.Max, delay)
+	h.buckets[int(math.Ceil(math.Log(float64(max(delay, 1)))/math.Log(bucketRatio)))]++
+	h.count++
+	h.max = max(h.max, delay)
 }
 
 func (h *histogram) add(other *histogram) {
-	addCounts(h.Buckets, other.Buckets)
-	h.Count += other.Count
-	h.Max = max(h.Max, other.Max)
+	addCounts(h.buckets, other.buckets)
+	h.count += other.count
+	h.max = max(h.max, other.max)
 }
 
 func (h *histogram) latency() Latency {
-	buckets := slices.Sorted(maps.Keys(h.Buckets))
+	buckets := slices.Sorted(maps.Keys(h.buckets))
 	quantile := func(q float64) float64 {
-		left := int64(math.Ceil(q * float64(h.Count)))
+		left := int64(math.Ceil(q * float64(h.count)))
 		for _, bucket := range buckets {
-			if left -= h.Buckets[bucket]; left <= 0 {
-				return milliseconds(min(moment(math.Ceil(math.Pow(bucketRatio, float64(bucket)))), h.Max))
+			if left -= h.buckets[bucket]; left <= 0 {
+				return milliseconds(min(moment(math.Ceil(math.Pow(bucketRatio, float64(bucket)))), h.max))
 			}
 		}
 		return 0
 	}
-	return Latency{h.Count, quantile(0.5), quantile(0.99), quantile(0.999), milliseconds(h.Max)}
+	return Latency{h.count, quantile(0.5), quantile(0.99), quantile(0.999), milliseconds(h.max)}
 }
 
 // histograms has a histogram for each key that was used.

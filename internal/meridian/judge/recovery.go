@@ -14,8 +14,8 @@ const agreementLag = 2 * history.Second
 
 // An agreement is one that a validator owes within [recoveryBound] of a calm's start.
 type agreement struct {
-	Validator int
-	Calm      moment
+	validator int
+	calm      moment
 }
 
 // calms returns the last fault's end and, if that is later, the workload's.
@@ -54,7 +54,7 @@ func (t *trial) judgeRecovery(found *findings, r *history.Status, w window) {
 	}
 	for _, calm := range calms {
 		if agrees && w.from >= calm {
-			keepEarliest(found.Agreed, agreement{r.Validator, calm}, r.Received)
+			keepEarliest(found.agreed, agreement{r.Validator, calm}, r.Received)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (t *trial) judgeAgreement(found *findings) {
 	for _, calm := range t.calms() {
 		deadline := calm + recoveryBound + t.run.ClockError
 		for v := range t.run.Validators {
-			at, ok := found.Agreed[agreement{v, calm}]
+			at, ok := found.agreed[agreement{v, calm}]
 			if !ok && t.lastMoment() < deadline {
 				continue
 			}
@@ -89,5 +89,5 @@ func (t *trial) judgeAgreement(found *findings) {
 // recoveryCutShort reports whether the run ended before a validator had either
 // agreed with the truth or used up its time.
 func (t *trial) recoveryCutShort(found *findings) bool {
-	return found.Examined[ruleAgrees] < int64(len(t.calms())*len(t.run.Validators))
+	return found.examined[ruleAgrees] < int64(len(t.calms())*len(t.run.Validators))
 }

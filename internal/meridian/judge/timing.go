@@ -22,35 +22,35 @@ const (
 
 // timing is what the entry points' checks say about speed.
 type timing struct {
-	Classes histograms[string]
-	LeftOut map[string]int64
-	// Seconds, Due and Answered are keyed by the second in which checks were due.
-	Seconds       histograms[int]
-	Due, Answered map[int]int64
-	Unanswered    int64
-	// Heard has, for each entry point, whether it got a definite answer in each millisecond.
-	Heard map[string][]bool
+	classes histograms[string]
+	leftOut map[string]int64
+	// seconds, due and answered are keyed by the second in which checks were due.
+	seconds       histograms[int]
+	due, answered map[int]int64
+	unanswered    int64
+	// heard has, for each entry point, whether it got a definite answer in each millisecond.
+	heard map[string][]bool
 }
 
 func newTiming() timing {
 	return timing{
-		Classes: histograms[string]{}, LeftOut: map[string]int64{}, Seconds: histograms[int]{},
-		Due: map[int]int64{}, Answered: map[int]int64{}, Heard: map[string][]bool{},
+		classes: histograms[string]{}, leftOut: map[string]int64{}, seconds: histograms[int]{},
+		due: map[int]int64{}, answered: map[int]int64{}, heard: map[string][]bool{},
 	}
 }
 
 func (t *timing) add(other timing) {
-	t.Classes.add(other.Classes)
-	t.Seconds.add(other.Seconds)
-	addCounts(t.LeftOut, other.LeftOut)
-	addCounts(t.Due, other.Due)
-	addCounts(t.Answered, other.Answered)
-	t.Unanswered += other.Unanswered
-	for entry, heard := range other.Heard {
-		for ms, was := range t.Heard[entry] {
+	t.classes.add(other.classes)
+	t.seconds.add(other.seconds)
+	addCounts(t.leftOut, other.leftOut)
+	addCounts(t.due, other.due)
+	addCounts(t.answered, other.answered)
+	t.unanswered += other.unanswered
+	for entry, heard := range other.heard {
+		for ms, was := range t.heard[entry] {
 			heard[ms] = heard[ms] || was
 		}
-		t.Heard[entry] = heard
+		t.heard[entry] = heard
 	}
 }
 
@@ -58,38 +58,38 @@ func (t *trial) timeCheck(found *findings, entry string, q *history.Check) {
 	if q.Due < t.run.Start || q.Due >= t.run.Stop {
 		return
 	}
-	timing, second := &found.Timing, int((q.Due-t.run.Start)/history.Second)
-	timing.Due[second]++
+	timing, second := &found.timing, int((q.Due-t.run.Start)/history.Second)
+	timing.due[second]++
 	answered := slices.ContainsFunc(q.Attempts, func(a history.Attempt) bool {
 		return a.Answer.Verdict == api.Valid || a.Answer.Verdict == api.Invalid
 	})
 	delay := max(q.Done, t.lastMoment()) - q.Due
 	if answered {
 		delay = q.Done - q.Due
-		timing.Answered[second]++
+		timing.answered[second]++
 	}
 	t.noteHeard(timing, entry, q, answered)
 	class := t.classify(entry, q)
 	if class != counted {
-		timing.LeftOut[class]++
+		timing.leftOut[class]++
 	} else if !answered {
-		timing.Unanswered++
+		timing.unanswered++
 	}
 	if class == counted || answered && (class == apartBurst || class == apartSlowLink) {
-		timing.Seconds.of(second).observe(delay)
+		timing.seconds.of(second).observe(delay)
 	}
 	if class == counted || answered {
-		timing.Classes.of(class).observe(delay)
+		timing.classes.of(class).observe(delay)
 	}
 }
 
 // noteHeard overlooks questions that are wrong on their face. A validator could
 // answer those with no quorum, and so hide a gap.
 func (t *trial) noteHeard(timing *timing, entry string, q *history.Check, answered bool) {
-	heard := timing.Heard[entry]
+	heard := timing.heard[entry]
 	if heard == nil {
 		heard = make([]bool, (t.run.Stop-t.run.Start)/history.Millisecond)
-		timing.Heard[entry] = heard
+		timing.heard[entry] = heard
 	}
 	if ms := int((q.Done - t.run.Start) / history.Millisecond); answered && ms >= 0 && ms < len(heard) && !t.wrongOnItsFace(q) {
 		heard[ms] = true
@@ -192,18 +192,18 @@ func (t *trial) longestGap(entry string, heard []bool) (longest moment) {
 }
 
 func (t *trial) reportTiming(r *Report, timing timing) {
-	r.CheckMs, r.ChecksUnanswered, r.ChecksLeftOut = timing.Classes.of(counted).latency(), timing.Unanswered, timing.LeftOut
+	r.CheckMs, r.ChecksUnanswered, r.ChecksLeftOut = timing.classes.of(counted).latency(), timing.unanswered, timing.leftOut
 	r.CheckMsApart = map[string]Latency{}
 	for _, class := range []string{apartHalt, apartBurst, apartSlowLink} {
-		r.CheckMsApart[class] = timing.Classes.of(class).latency()
+		r.CheckMsApart[class] = timing.classes.of(class).latency()
 	}
-	for entry, heard := range timing.Heard {
+	for entry, heard := range timing.heard {
 		r.LongestGapMs = max(r.LongestGapMs, milliseconds(t.longestGap(entry, heard)))
 	}
 	for second := 0; float64(second) < r.DurationS; second++ {
-		l := timing.Seconds.of(second).latency()
-		r.Timeline.Checks = append(r.Timeline.Checks, CheckPoint{float64(second), timing.Due[second], timing.Answered[second], l.P50, l.P99, l.Max})
-		r.ChecksPerSecond += float64(timing.Answered[second]) / r.DurationS
+		l := timing.seconds.of(second).latency()
+		r.Timeline.Checks = append(r.Timeline.Checks, CheckPoint{float64(second), timing.due[second], timing.answered[second], l.P50, l.P99, l.Max})
+		r.ChecksPerSecond += float64(timing.answered[second]) / r.DurationS
 	}
 }
 
@@ -218,7 +218,7 @@ func (t *trial) freshness(found *findings) Latency {
 	}
 	delays := newHistogram()
 	for _, b := range slices.Backward(t.blocks) {
-		if at, ok := found.Checkable[b.hash]; ok {
+		if at, ok := found.checkable[b.hash]; ok {
 			keepEarliest(seen, b, at)
 		}
 		at, ok := seen[b]

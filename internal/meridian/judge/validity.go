@@ -16,12 +16,12 @@ func (t *trial) report(found *findings) *Report {
 	r := &Report{
 		Name: t.run.Name, Seed: t.run.Seed, Start: time.UnixMicro(int64(t.run.Start)).UTC(),
 		DurationS: seconds(t.run.Stop - t.run.Start), EndS: seconds(t.lastMoment() - t.run.Start),
-		ClockErrorMs: milliseconds(t.run.ClockError), Answers: found.Answers, FreshnessMs: t.freshness(found),
+		ClockErrorMs: milliseconds(t.run.ClockError), Answers: found.answers, FreshnessMs: t.freshness(found),
 	}
 	r.Promises, r.Violations = found.tallies()
 	t.reportValidity(r, found)
 	t.reportCascades(r, found)
-	t.reportTiming(r, found.Timing)
+	t.reportTiming(r, found.timing)
 	t.reportUsage(r)
 	t.countBlocks(r)
 	for _, b := range t.blocks {
@@ -65,7 +65,7 @@ func (t *trial) reportValidity(r *Report, found *findings) {
 	}
 	demand(fired >= t.run.Events, "only %d of %d events were fired", fired, t.run.Events)
 	var recorded, offered int64
-	for _, due := range found.Timing.Due {
+	for _, due := range found.timing.due {
 		recorded += due
 	}
 	for _, o := range t.offered {
