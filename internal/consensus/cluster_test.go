@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -167,7 +168,7 @@ func startCluster(t testing.TB, size int) []*node {
 
 // serve opens a log with its peer listener, and follows it.
 func serve(cfg Config, m Machine, failed func(error)) (l *Log, stop func(), err error) {
-	cfg.Mux = http.NewServeMux()
+	cfg.Mux = cmp.Or(cfg.Mux, http.NewServeMux())
 	if cfg.Transport, err = peer.New(cfg.Cluster, cfg.TLS); err != nil {
 		return nil, nil, err
 	}

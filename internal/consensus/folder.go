@@ -95,7 +95,7 @@ func lockFolder(cfg Config) (*folder, error) {
 }
 
 func (f *folder) load(cfg Config) error {
-	state := folderState{Cluster: cfg.Cluster, Name: cfg.Name, Seats: seats{Voters: cfg.Voters}}
+	state := folderState{Cluster: cfg.Cluster, Name: cfg.Name}
 	sealed, err := os.ReadFile(filepath.Join(f.path, stateFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

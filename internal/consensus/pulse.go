@@ -30,9 +30,11 @@ func (s *seat) sendPulses(w http.ResponseWriter, r *http.Request) {
 	defer conn.Close()
 	for {
 		now, changed := s.pulse.watch()
-		if _, err := conn.Write([]byte{byte(now)}); err != nil || !pauseUnless(s.log.life, s.cfg.pulseInterval(), changed) {
+		if _, err := conn.Write([]byte{byte(now)}); err != nil {
 			return
 		}
+		// Not the log's context: pulses go on while a closing leader hands over.
+		pauseUnless(context.Background(), s.cfg.pulseInterval(), changed)
 	}
 }
 
