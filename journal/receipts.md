@@ -30,6 +30,10 @@ goroutine, in a pooled buffer. Three things made that possible or cheap:
 - *Turns.* One process-wide semaphore, of GOMAXPROCS − 1, is held for one slice at a time. Its queue is in
   order, so a small block overtakes a large one, and a core is left for checks.
 
+What the turns buy: with GOMAXPROCS=4 and four such blocks digested in a loop, another process timed a one-byte echo
+from the same process. With turns, p50 was 0.11 and 0.10 ms, and p99 2.2 and 2.0 ms (worst 14). With the limit raised to 64 and no
+yielding, p50 was 10 ms, and p99 40 and 36 ms.
+
 ## What did not improve
 
 One receipt with all the logs gains nothing: a slice is whole receipts, and a leaf is one serial hash.
@@ -48,3 +52,5 @@ took 101 µs over a WebSocket and 109 µs over HTTP (one run each). I expected t
 TCP doubles its wait throughout a partition, so a request lost in one is resent long after it heals. A
 short timeout would cure that, but would starve a link with a long round trip. So after 200 ms the call is raced by
 another on a new connection, and a dial starts a new attempt every 150 ms without giving up the earlier ones.
+With nftables dropping everything for 0.9, 3.3, 4.9 and 7.1 s, twice each, a head was read 9 to 56 ms after the healing.
+An unlucky moment would cost up to the 150 ms.

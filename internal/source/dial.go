@@ -21,6 +21,8 @@ const (
 	// redialInterval stands in for TCP's own, which begins at a second and
 	// doubles, and so would outlast a partition by seconds.
 	redialInterval = 150 * time.Millisecond
+	// attemptLife bounds the sockets that one dial holds at a time.
+	attemptLife = 2 * time.Second
 )
 
 var errNoWebSocket = errors.New("no WebSocket on offer")
@@ -148,7 +150,10 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	}
 	outcomes := make(chan outcome)
 	attempt := func() {
-		tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		tcp, err := (&net.Dialer{Timeout: attemptLife}).DialContext(ctx, "tcp", address)
+		if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
+			return
+		}
 		select {
 		case outcomes <- outcome{tcp, err}:
 		case <-ctx.Done():

@@ -10,7 +10,7 @@ import (
 
 const (
 	maxIdle  = 4
-	maxDials = 8
+	maxDials = 4
 	// patience is how long a small call waits before it also tries a new connection.
 	patience = 200 * time.Millisecond
 	// askTimeout bounds a small call.
