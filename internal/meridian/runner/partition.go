@@ -86,7 +86,8 @@ func (r *run) partition(_ context.Context, f *firing) (func() error, error) {
 			return heal, errors.Join(errors.New("a probe did not vanish in the cut"), err)
 		}
 	}
-	f.record.Detail = fmt.Sprintf("%d links are cut around %v, and probes were lost", len(links), sides[0])
+	smallest := slices.MinFunc(sides, func(a, b []workload.Node) int { return len(a) - len(b) })
+	f.record.Detail = fmt.Sprintf("%d links are cut around %v, and probes were lost", len(links), smallest)
 	return heal, nil
 }
 
