@@ -11,7 +11,7 @@ func (t *trial) judgeCheck(found *findings, q *history.Check) {
 	for i := range q.Attempts {
 		a := &q.Attempts[i]
 		found.answers[outcome(a.Answer)]++
-		if a.Answer.Verdict == "" {
+		if a.Answer.Verdict == "" || a.Received > t.horizon {
 			continue
 		}
 		w := t.window(a.Sent, a.Received)

@@ -18,7 +18,10 @@ import (
 type facts struct {
 	run *history.Run
 	// end is the end of the recovery period, or zero if the run was interrupted.
-	end        moment
+	end moment
+	// horizon is when the facts were read, if the run may still be going. Later answers
+	// may speak of blocks that the facts lack, and cannot be judged.
+	horizon    moment
 	chains     []*chain
 	byID       map[message.ChainID]*chain
 	blocks     []*block // those above the anchors, by timestamp
@@ -33,6 +36,7 @@ type facts struct {
 }
 
 func loadFacts(dirs []string) (*facts, error) {
+	began := history.Now()
 	files, err := history.Find(history.Facts, dirs...)
 	if err != nil {
 		return nil, err
@@ -62,6 +66,10 @@ func loadFacts(dirs []string) (*facts, error) {
 	}
 	for _, end := range only[*history.End](all) {
 		f.end = max(f.end, end.At)
+	}
+	if f.horizon = never; f.end == 0 {
+		f.horizon = began
+		f.replies = slices.DeleteFunc(f.replies, func(r *history.Notices) bool { return r.Received > began })
 	}
 	for i, file := range files {
 		for _, o := range only[*history.Offered](records[i]) {

@@ -92,9 +92,13 @@ func (t *trial) judgeFile(file history.File) (*findings, error) {
 		case nil:
 			return nil, err
 		case *history.Status:
-			t.judgeStatus(found, r)
+			if r.Received <= t.horizon {
+				t.judgeStatus(found, r)
+			}
 		case *history.BlockReport:
-			t.judgeBlockReport(found, r)
+			if r.Received <= t.horizon {
+				t.judgeBlockReport(found, r)
+			}
 		case *history.Check:
 			t.judgeCheck(found, r)
 			t.timeCheck(found, file.Node, r)

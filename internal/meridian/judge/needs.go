@@ -64,10 +64,13 @@ func (f *facts) compareMessages(files []history.File) error {
 			if err != nil {
 				return none, err
 			}
-			if r, ok := record.(*history.Block); ok && r.Number > f.chains[r.Chain].Anchor.Number {
-				if _, again := compared.LoadOrStore(r.Hash, true); !again {
-					f.compare(f.chains[r.Chain].byHash[r.Hash], r.Consumed)
-				}
+			r, ok := record.(*history.Block)
+			if !ok || r.Number <= f.chains[r.Chain].Anchor.Number {
+				continue
+			}
+			b := f.chains[r.Chain].byHash[r.Hash] // nil if the file has grown since the first reading
+			if _, again := compared.LoadOrStore(b, true); b != nil && !again {
+				f.compare(b, r.Consumed)
 			}
 		}
 		return none, nil

@@ -62,6 +62,8 @@ type Report struct {
 	FreshnessMs       Latency            `json:"freshness_ms"`
 	ChecksPerSecond   float64            `json:"checks_per_second"`
 	MessagesPerSecond float64            `json:"messages_per_second"`
+	// MessagesKeptPerSecond leaves out the blocks that were later undone.
+	MessagesKeptPerSecond float64 `json:"messages_kept_per_second"`
 	// Answers counts attempts by outcome: "valid", "invalid/expired", "failed"...
 	Answers map[string]int64 `json:"answers"`
 
@@ -207,7 +209,8 @@ func (r *Report) Summary(w io.Writer) {
 		r.CascadeMs.Count, r.CascadeMs.P50, r.CascadeMs.Max, r.CascadeHealthyMs.Count, r.CascadeHealthyMs.Max)
 	line("checks", "%.0f/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms, max %.1f ms; longest gap %.0f ms",
 		r.ChecksPerSecond, r.CheckMs.P50, r.CheckMs.P99, r.CheckMs.P999, r.CheckMs.Max, r.LongestGapMs)
-	line("messages", "%.0f/s: freshness p50 %.0f ms, p99 %.0f ms", r.MessagesPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
+	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
+		r.MessagesPerSecond, r.MessagesKeptPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
 	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
 	line("validator", "%.2f cores, %.0f MB (simulator %.1f cores)", r.ValidatorCores, r.ValidatorMemoryMB, r.SimulatorCores)
 	for _, v := range r.Violations {

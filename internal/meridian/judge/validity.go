@@ -24,11 +24,7 @@ func (t *trial) report(found *findings) *Report {
 	t.reportTiming(r, found.timing)
 	t.reportUsage(r)
 	t.countBlocks(r)
-	for _, b := range t.blocks {
-		if b.appeared >= t.run.Start && b.appeared <= t.run.Stop {
-			r.MessagesPerSecond += float64(b.consumed) / r.DurationS
-		}
-	}
+	t.countMessages(r)
 	r.Events = []EventReport{}
 	for _, e := range t.events {
 		r.Events = append(r.Events, EventReport{
@@ -39,6 +35,18 @@ func (t *trial) report(found *findings) *Report {
 		r.Timeline.Levels = append(r.Timeline.Levels, t.levelPoints(heads))
 	}
 	return r
+}
+
+func (t *trial) countMessages(r *Report) {
+	for _, b := range t.blocks {
+		if b.appeared < t.run.Start || b.appeared > t.run.Stop {
+			continue
+		}
+		r.MessagesPerSecond += float64(b.consumed) / r.DurationS
+		if !b.fallen {
+			r.MessagesKeptPerSecond += float64(b.consumed) / r.DurationS
+		}
+	}
 }
 
 func (t *trial) reportValidity(r *Report, found *findings) {
