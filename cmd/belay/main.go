@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -47,7 +48,7 @@ func run(ctx context.Context) exit {
 	if code, shown := errors.AsType[exit](err); shown || err == nil {
 		return code
 	}
-	fmt.Fprintln(os.Stderr, "belay:", err)
+	fmt.Fprintln(os.Stderr, "belay:", strings.TrimPrefix(err.Error(), "belay: ")) // as the client's errors begin
 	if _, misused := errors.AsType[usageError](err); began && !misused {
 		return exitFailed
 	}

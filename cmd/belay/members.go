@@ -10,7 +10,7 @@ import (
 )
 
 func membersCommand() *cobra.Command {
-	cmd := asking(&cobra.Command{
+	return asking(&cobra.Command{
 		Use:   "members",
 		Short: "Show the validators, as one of them sees the others",
 		Long: `Show the validators, as one of them sees the others. It needs no quorum.
@@ -28,7 +28,6 @@ It exits 5 if that one is not ready, or if another is not heard from.`,
 		}
 		return r.showThen(outcome, node, func() { r.members(node) })
 	})
-	return cmd
 }
 
 func allAlive(members []api.Member) bool {

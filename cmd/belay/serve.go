@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,17 +63,32 @@ no founding, and creates its admin secret if there is none.`,
 		for _, warning := range cfg.Warnings() {
 			logger.Warn(warning)
 		}
-		if _, err := os.Stat(cfg.JWTSecretFile); cfg.Alone() && errors.Is(err, fs.ErrNotExist) {
-			if err := provision.WriteSecret(cfg.JWTSecretFile); err != nil {
-				return err
-			}
-			logger.Info("created the admin secret", "file", cfg.JWTSecretFile)
-		}
-		if err := validator.Serve(cmd.Context(), cfg, logger); err != nil && !errors.Is(err, cmd.Context().Err()) {
+		if err := serve(cmd.Context(), cfg, logger); !errors.Is(err, cmd.Context().Err()) {
 			return err
 		}
 		return nil
 	})
+}
+
+func serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
+	if !cfg.Alone() || !absent(cfg.JWTSecretFile) {
+		return validator.Serve(ctx, cfg, logger)
+	}
+	if err := provision.WriteSecret(cfg.JWTSecretFile); err != nil {
+		return err
+	}
+	logger.Info("created the admin secret", "file", cfg.JWTSecretFile)
+	err := validator.Serve(ctx, cfg, logger)
+	if err != nil && absent(cfg.DataDir) {
+		// It was refused at the start, which must change nothing.
+		return errors.Join(err, os.Remove(cfg.JWTSecretFile))
+	}
+	return err
+}
+
+func absent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func foundCommand() *cobra.Command {

@@ -73,6 +73,9 @@ func Join(dir string, m Member) (*config.Config, error) {
 	}
 	taken := map[string]bool{}
 	for _, other := range others {
+		if other.Name == m.Name {
+			return nil, fmt.Errorf("%s already has a member named %s", dir, m.Name)
+		}
 		taken[other.Listen.Peer] = true
 	}
 	shared, p := *others[len(others)-1], freePlace(m, taken)

@@ -100,10 +100,7 @@ func (c *Chain) Verify(ctx context.Context) error {
 	}
 	errs[0] = c.verifyAnchor(ctx, c.endpoints[0])
 	spares.Wait()
-	if err := errors.Join(errs...); err != nil {
-		return fmt.Errorf("chain %v: %w", c.config.ID, err)
-	}
-	return nil
+	return errors.Join(errs...)
 }
 
 func (c *Chain) verifyAnchor(ctx context.Context, e *endpoint) error {

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/message"
+)
+
+// ownHost is a loopback address that no other run of the tests is using, since init's ports are fixed.
+func ownHost(test int) string {
+	pid := os.Getpid()
+	return fmt.Sprintf("127.%d.%d.%d", 64+pid>>16&63+64*test, pid>>8&255, pid&255)
+}
+
+type network struct{ settlement, a, b *chain }
+
+func newNetwork(t *testing.T) network {
+	return network{newChain(t, 900), newChain(t, 901), newChain(t, 902)}
+}
+
+func (n network) initArgs(dir string, more ...string) []string {
+	return append([]string{"init", dir, "--settlement", n.settlement.url, "--inbox", inbox.Hex(), "--chain", n.a.url + "," + n.b.url}, more...)
+}
+
+// shortFile writes the configuration of a validator on its own, as a person would.
+func (n network) shortFile(t *testing.T) string {
+	entry := func(c *chain) string {
+		return fmt.Sprintf("id: %d, rpc: %q, anchor: {hash: %v, timestamp: %d}", c.id, c.url, c.branch[0].Hash(), genesisTime)
+	}
+	host := ownHost(0)
+	text := fmt.Sprintf("listen: {rpc: %q, admin: %q, peer: %q}\nnetwork:\n  settlement: {%s, inbox: %v}\n  chains: [{%s}, {%s}]\n",
+		freeAddress(t, host), freeAddress(t, host), freeAddress(t, host), entry(n.settlement), inbox, entry(n.a), entry(n.b))
+	path := filepath.Join(t.TempDir(), "belay.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestMisuseIsExplained(t *testing.T) {
+	for args, want := range map[string]outcome{
+		"version":                         {0, "belay "},
+		"completion bash":                 {0, "__start_belay"},
+		"__complete check --min-level c":  {0, "cross-safe"},
+		"statsu":                          {exitUsage, "Did you mean this? status"},
+		"serve":                           {exitUsage, "For example: belay serve --config"},
+		"serve --config missing.yaml":     {exitFailed, "missing.yaml: no such file"},
+		"halt":                            {exitUsage, `"reason" not set`},
+		"halt --reason x --chain 0":       {exitUsage, "no chain has the ID 0"},
+		"resume 1":                        {exitUsage, "give --config or --jwt-secret"},
+		"why one 5":                       {exitUsage, `"one" is not a chain ID`},
+		"check {":                         {exitUsage, "reading the messages"},
+		"check --min-level safe {}":       {exitUsage, `unknown level "safe"`},
+		"status --rpc http://127.0.0.1:1": {exitFailed, "refused"},
+	} {
+		want.of(t, strings.Fields(args)...)
+	}
+}
+
+func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args ...string) []string { return append(args, "--config", path) }
+	outcome{0, "ok chain 902 the anchor matches"}.of(t, with("doctor")...)
+	background(t, with("serve")...)
+	outcome{0, "validator-0 leader"}.eventuallyOf(t, with("members")...)
+	follower := background(t, with("notices", "--follow", "--json", "--after", "0")...)
+
+	source, m := n.a.emit()
+	consumer := n.b.consume(m)
+	byTransaction := with("check", "901", source.Hash().Hex(), "0")
+	asJSON := func(m message.Message) string { text, _ := json.Marshal(m); return string(text) }
+	forged := m
+	forged.PayloadHash[0]++
+	byAccessList := with("check")
+	for _, entry := range message.AccessList(m.Claim()) {
+		byAccessList = append(byAccessList, entry.Hex())
+	}
+	outcome{0, "is cross-unsafe. It waits for chain"}.eventuallyOf(t, with("why", "902", "1")...)
+	outcome{0, "valid at cross-unsafe"}.eventuallyOf(t, byTransaction...)
+	outcome{0, "valid at cross-unsafe"}.eventuallyOf(t, byAccessList...)
+	outcome{exitRetry, "retry: below-level"}.eventuallyOf(t, with("check", "--min-level", "cross-safe", asJSON(m))...)
+	outcome{exitInvalid, `"reason":"no-such-log"`}.eventuallyOf(t, with("check", "--json", asJSON(forged))...)
+	outcome{exitFailed, "logs 0 to 0, not 7"}.of(t, with("check", "901", source.Hash().Hex(), "7")...)
+	outcome{exitRetry, "is not known"}.eventuallyOf(t, with("why", "902", "9")...)
+	outcome{0, "902 1..1"}.eventuallyOf(t, with("exposure", "901", "1")...)
+	outcome{0, "Latest notice: 0"}.eventuallyOf(t, with("status")...)
+
+	outcome{0, "Halt 1 of chain 901 is in force"}.of(t, with("halt", "--chain", "901", "--reason", "a drill", "--by", "ada")...)
+	outcome{exitRetry, "retry: halted"}.eventuallyOf(t, byTransaction...)
+	outcome{exitAttention, "HALTED: halt 1"}.eventuallyOf(t, with("status")...)
+	outcome{exitFailed, "no halt 2"}.of(t, with("resume", "2")...)
+	outcome{0, "Halt 1 is lifted"}.of(t, with("resume", "1", "--reason", "over", "--by", "bob")...)
+	outcome{0, `by bob: "over"`}.eventuallyOf(t, with("halts")...)
+
+	n.a.rewind(0)
+	outcome{0, "Notice 1: rollback at chain 901 block 1:"}.eventuallyOf(t, with("notices")...)
+	outcome{exitInvalid, "invalid: rolled-back"}.eventuallyOf(t, byTransaction...)
+	outcome{exitInvalid, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", consumer.Hash().Hex())...)
+	outcome{exitAttention, "OWES A REBUILD on 0:"}.eventuallyOf(t, with("status")...)
+	eventually(t, func() error {
+		if !strings.Contains(follower.output(), `"number":"0x1","cause":"rollback"`) {
+			return fmt.Errorf("notices --follow said %q", follower.output())
+		}
+		return nil
+	})
+}
+
+func TestAWrongChainIsRefused(t *testing.T) {
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	cfg := load(t, path)
+	cfg.Network.Chains[0].RPC = n.b.url
+	save(t, path, cfg)
+	outcome{exitAttention, "serves chain 902, not 901"}.of(t, "doctor", "--config", path)
+	outcome{exitFailed, "serves chain 902, not 901"}.of(t, "serve", "--config", path)
+	if !absent(cfg.DataDir) || !absent(cfg.JWTSecretFile) {
+		t.Error("a refused start left files")
+	}
+}
+
+func TestInitAnchorsEachChainAtItsLastFinalizedBatch(t *testing.T) {
+	n := newNetwork(t)
+	first, second := n.a.add(), n.a.add()
+	n.settlement.post(n.a, first, second, n.a.add())
+	n.a.rewind(2) // the third was invalid
+	n.settlement.add()
+	n.settlement.finalize()
+	n.settlement.post(n.a, n.a.add())
+	dir := filepath.Join(t.TempDir(), "cluster")
+	outcome{0, "is ready"}.of(t, n.initArgs(dir)...)
+	got := load(t, provision.ConfigPath(dir, "validator-0")).Network
+	if want := (config.Anchor{Number: 2, Hash: second.Hash(), Timestamp: second.Time}); got.Chains[0].Anchor != want ||
+		got.Chains[1].Anchor.Hash != n.b.branch[0].Hash() || got.Settlement.Anchor.Number != 2 || got.Settlement.Inbox == (common.Address{}) {
+		t.Errorf("got %+v", got)
+	}
+	outcome{exitFailed, "file exists"}.of(t, n.initArgs(dir)...)
+	outcome{exitFailed, "already has a member"}.of(t, "init", "member", dir, "validator-0", "127.0.0.1")
+	outcome{0, "ok certificate for 127.0.0.1"}.of(t, "doctor", "--config", provision.ConfigPath(dir, "validator-0"))
+
+	failed := dir + "-failed"
+	outcome{exitFailed, "must name a real host"}.of(t, n.initArgs(failed, "--voter", "0.0.0.0")...)
+	if !absent(failed) {
+		t.Error("a failed init left files")
+	}
+}
+
+func TestInitGivesAClusterThatWorksOverTLS(t *testing.T) {
+	t.Parallel()
+	n, host := newNetwork(t), ownHost(1)
+	dir := filepath.Join(t.TempDir(), "cluster")
+	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", strings.Join([]string{host, host, host}, ","))...)
+	outcome{0, "belay serve"}.of(t, "init", "member", dir, "late-reader", host)
+	outcome{0, "as a reader until"}.of(t, "init", "member", dir, "unseated", host, "--voter")
+	serve := func(name string) string {
+		path := provision.ConfigPath(dir, name)
+		cfg := load(t, path)
+		cfg.Listen.Admin = freeAddress(t, host)
+		save(t, path, cfg)
+		background(t, "serve", "--config", path)
+		return path
+	}
+	voter, _, _, reader := serve("validator-0"), serve("validator-1"), serve("validator-2"), serve("late-reader")
+	outcome{0, "unseated reader"}.eventuallyOf(t, "members", "--config", serve("unseated"))
+	source, _ := n.a.emit()
+	n.settlement.post(n.a, source)
+	n.settlement.finalize()
+	outcome{0, "valid at finalized"}.eventuallyOf(t, "check", "--config", reader, "901", source.Hash().Hex(), "0")
+	outcome{0, "late-reader reader"}.eventuallyOf(t, "members", "--config", voter)
+	outcome{0, `{"halt":"0x1"}`}.of(t, "halt", "--config", reader, "--reason", "a drill", "--json")
+	outcome{exitAttention, "HALTED"}.eventuallyOf(t, "status", "--config", voter)
+}

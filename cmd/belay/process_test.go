@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const asBelay = "BELAY_TEST_AS_MAIN"
+
+// TestMain lets the test binary be run as belay.
+func TestMain(m *testing.M) {
+	if os.Getenv(asBelay) != "" {
+		main()
+	}
+	os.Exit(m.Run())
+}
+
+// process is a run of belay, with both its outputs together.
+type process struct {
+	*exec.Cmd
+	mu   sync.Mutex
+	said bytes.Buffer
+}
+
+func (p *process) Write(text []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.said.Write(text)
+}
+
+func (p *process) output() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.said.String()
+}
+
+func launch(t *testing.T, args ...string) *process {
+	t.Helper()
+	p := &process{Cmd: exec.Command(os.Args[0], args...)}
+	p.Env, p.Stdout, p.Stderr = []string{asBelay + "=1", "GORACE=atexit_sleep_ms=0"}, p, p
+	if err := p.Start(); err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func (p *process) wait() exit {
+	_ = p.Wait()
+	return exit(p.ProcessState.ExitCode())
+}
+
+// background runs belay until the test ends, and then demands a clean exit.
+func background(t *testing.T, args ...string) *process {
+	p := launch(t, args...)
+	t.Cleanup(func() {
+		_ = p.Process.Signal(syscall.SIGTERM)
+		defer time.AfterFunc(30*time.Second, func() { _ = p.Process.Kill() }).Stop()
+		if code := p.wait(); code != 0 || t.Failed() {
+			t.Errorf("belay %v exited %d, having said:\n%s", args, code, p.output())
+		}
+	})
+	return p
+}
+
+// outcome is how a command should end, and some of what it should say, with runs of spaces as one.
+type outcome struct {
+	code exit
+	says string
+}
+
+func (o outcome) mismatch(t *testing.T, args []string) error {
+	p := launch(t, args...)
+	if code := p.wait(); code != o.code || !strings.Contains(strings.Join(strings.Fields(p.output()), " "), o.says) {
+		return fmt.Errorf("belay %v exited %d, want %d and %q; it said:\n%s", args, code, o.code, o.says, p.output())
+	}
+	return nil
+}
+
+func (o outcome) of(t *testing.T, args ...string) {
+	t.Helper()
+	if err := o.mismatch(t, args); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (o outcome) eventuallyOf(t *testing.T, args ...string) {
+	t.Helper()
+	eventually(t, func() error { return o.mismatch(t, args) })
+}
+
+func eventually(t *testing.T, try func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		err := try()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func load(t *testing.T, path string) *config.Config {
+	t.Helper()
+	cfg, err := config.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cfg
+}
+
+func save(t *testing.T, path string, cfg *config.Config) {
+	t.Helper()
+	text, err := cfg.Marshal()
+	if err == nil {
+		err = os.WriteFile(path, text, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// freeAddress returns an address on a host at which nothing listens.
+func freeAddress(t *testing.T, host string) string {
+	listener, err := net.Listen("tcp", host+":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
+}
