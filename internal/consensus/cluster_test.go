@@ -108,6 +108,12 @@ func (m *tape) Apply(entries []Entry) {
 	}
 }
 
+func (m *tape) at() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.index
+}
+
 func (m *tape) copy() *tape {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -118,6 +124,14 @@ func (m *tape) copy() *tape {
 func (m *tape) checkpoint(size int) (uint64, []byte) {
 	now := m.copy()
 	return now.index, append([]byte(strings.Join(now.records, " ")), bytes.Repeat([]byte{' '}, size)...)
+}
+
+// logLevel shows etcd's warnings if BELAY_TEST_DEBUG is set.
+func logLevel() slog.Level {
+	if os.Getenv("BELAY_TEST_DEBUG") != "" {
+		return slog.LevelDebug
+	}
+	return slog.LevelInfo
 }
 
 // node is a validator within the test's process.
@@ -132,13 +146,9 @@ type node struct {
 
 func newNode(t testing.TB, seat config.Voter, voters []config.Voter) *node {
 	n := &node{t: t, seat: seat, stop: func() {}}
-	level := slog.LevelInfo
-	if os.Getenv("BELAY_TEST_DEBUG") != "" {
-		level = slog.LevelDebug
-	}
 	n.cfg = Config{
 		Cluster: "test", Name: seat.Name, Peer: seat.Peer, Voters: voters, Dir: filepath.Join(t.TempDir(), "log"),
-		Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level})).With("name", seat.Name),
+		Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: logLevel()})).With("name", seat.Name),
 	}
 	t.Cleanup(func() { n.stop() })
 	return n
@@ -290,4 +300,12 @@ func byRole(nodes []*node) (leader *node, rest []*node) {
 		return i >= 0
 	})
 	return leader, rest
+}
+
+// occupy keeps etcd from listening on an address, until released.
+func occupy(t testing.TB, address string) (release func() error) {
+	l, err := net.Listen("tcp", address)
+	must(t, err)
+	t.Cleanup(func() { _ = l.Close() })
+	return l.Close
 }

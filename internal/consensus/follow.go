@@ -85,7 +85,7 @@ func (f *follower) restoreIfBehind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if h.checkpointAt == 0 { // an operator's etcd, in which the log is about to begin
+	if h.checkpointAt == 0 { // an operator's etcd, emptied for a restore
 		pause(ctx, rewatchPause)
 		return errBehind
 	}

@@ -140,9 +140,10 @@ func indexFrom(reads []*pb.ResponseOp) (epoch, index uint64, err error) {
 }
 
 // begin makes an empty log with the given seats, unless there is a log already.
-func (k layout) begin(ctx context.Context, e endpoint, first seats) error {
+// It must come before any append: followers start from the manifest's revision.
+func (k layout) begin(ctx context.Context, r *route, first seats) error {
 	first.Version++
-	_, err := e.kv.Txn(ctx).If(unchanged(k.checkpoint, 0)).
-		Then(put(k.checkpoint, encode(manifest{Voters: first.Voters})), put(k.seats, encode(first))).Commit()
+	_, err := race(ctx, r, txn([]clientv3.Cmp{unchanged(k.checkpoint, 0)},
+		put(k.checkpoint, encode(manifest{Voters: first.Voters})), put(k.seats, encode(first))))
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,13 +95,25 @@ func Open(cfg Config) (*Log, error) {
 		if err != nil {
 			return nil, errors.Join(err, l.folder.close())
 		}
-		l.workers.Go(func() { l.use(l.life, r) })
+		l.workers.Go(func() { l.useExternal(l.life, r) })
 	} else {
 		l.seat = newSeat(l, dialer)
 		l.workers.Go(func() { l.seat.run(l.life) })
 	}
 	l.workers.Go(func() { l.keepRoster(l.life) })
 	return l, nil
+}
+
+func (l *Log) useExternal(ctx context.Context, r *route) {
+	l.stage.set("waiting for etcd at " + strings.Join(l.cfg.Etcd, ", "))
+	for ok := true; ok; ok = pause(ctx, rosterInterval) {
+		err := l.keys.begin(ctx, r, seats{})
+		if err == nil {
+			break
+		}
+		l.stage.set("etcd refuses: " + err.Error())
+	}
+	l.use(ctx, r)
 }
 
 // use serves through r until ctx ends, and then closes it.

@@ -21,6 +21,8 @@ const (
 	raftTimeoutFactor = 10
 	// A voter hears of a new leader at once, so its requests rarely need a second try by the clock.
 	localPatience = 500 * time.Millisecond
+	// A member that is further behind than this is sent the whole database.
+	entriesInMemory = 2000
 )
 
 // member is one life of a seat's embedded etcd.
@@ -94,7 +96,7 @@ func startMember(cfg Config, path, raft string, alone bool) (*member, error) {
 	c.MaxLearners = maxSeats
 	c.MaxRequestBytes = 2 * MaxRecordBytes
 	c.QuotaBackendBytes = 8 << 30
-	c.SnapshotCount, c.SnapshotCatchUpEntries = 2000, 2000 // these entries are held in memory
+	c.SnapshotCount, c.SnapshotCatchUpEntries = entriesInMemory, entriesInMemory
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg.Logger))
 	e, err := embed.StartEtcd(c)
 	if err != nil {

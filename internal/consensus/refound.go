@@ -144,10 +144,7 @@ func (s *seat) refound(ctx context.Context, own *wait, rs reports) (*member, err
 		return nil, err
 	}
 	crashpoint.Reach("refound-started")
-	_, err = race(ctx, m.route, func(ctx context.Context, e endpoint) (struct{}, error) {
-		return struct{}{}, s.log.keys.begin(ctx, e, seated)
-	})
-	if err != nil {
+	if err := s.log.keys.begin(ctx, m.route, seated); err != nil {
 		m.stop()
 		return nil, err
 	}

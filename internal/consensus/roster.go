@@ -58,7 +58,7 @@ func (s seats) majority(test func(name string) bool) bool {
 // roster is who belongs to the cluster, as last read from the log.
 type roster struct {
 	seats   seats
-	seatsAt int64 // the revision at which they were written; 0 before the log is begun
+	seatsAt int64 // the revision at which they were written
 	readers []Member
 	leader  string
 	heard   time.Time
@@ -126,11 +126,6 @@ func (l *Log) keepRoster(ctx context.Context) {
 func (l *Log) refreshRoster(ctx context.Context) error {
 	r, err := ask(ctx, l, func(ctx context.Context, e endpoint) (roster, error) {
 		r, err := l.keys.readRoster(ctx, e)
-		if err == nil && r.seatsAt == 0 { // only an operator's etcd is ever found empty
-			if err = l.keys.begin(ctx, e, seats{}); err == nil {
-				r, err = l.keys.readRoster(ctx, e)
-			}
-		}
 		if err == nil {
 			r.leader, err = e.leader(ctx)
 		}

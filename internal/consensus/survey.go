@@ -21,7 +21,7 @@ const (
 	pulsePath   = "/seat/pulse"
 
 	callLimit    = 3 * time.Second
-	maxCallBytes = 1 << 20
+	maxCallBytes = 4 << 20
 )
 
 // report is what a validator says of itself.
