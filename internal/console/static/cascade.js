@@ -58,12 +58,12 @@ function show(cascade, title) {
   draw(byID("cascade-title"), [cascade, title.map(Boolean)], () => title);
   const { falls, rebuilds } = cascade;
   const owes = rebuilds && ((fall) => Boolean(fall.rebuildOn) && rebuilds[fall.chainID] <= height(fall.rebuildOn));
-  draw(box, cascade, () => [
+  const redrawn = draw(box, [cascade, box.clientWidth], () => [
     falls.length > chipsAbove && h("p.soft", "Each is a chain, ✕ the blocks that it lost, and ← the block to rebuild on, or ↺ while that is still owed."),
     h("div.scroller", picture(cascade, owes)),
     h("details", open ? { open } : {}, h("summary", "As a table, with each level's fall"), fallsTable(falls)),
   ]);
-  connect(box.querySelector(".picture"));
+  if (redrawn) connect(box.querySelector(".picture"));
 }
 
 function fallsTable(falls) {

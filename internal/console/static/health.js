@@ -51,18 +51,17 @@ export function drawMembers({ node, trouble }) {
   if (!node) return;
   byID("identity").textContent = [node.name, node.cluster, node.version].filter(Boolean).join(" · ");
   const members = node.members ?? [];
-  const newest = Math.max(...members.map((member) => Number(member.applied)));
   const health = (member) => {
     if (trouble && !trouble.reached) return "? unknown";
     return member.alive ? h("span.good", "✓ up") : h("span.tag.bad", "✕ down");
   };
   draw(byID("members"), [node, trouble], () => [
     node.problem && h("p.bad", `⚠ ${node.problem}`),
-    table(["Name", "Role", "Health", "Records behind"], members.map((member) => h("tr", cells(
+    table(["Name", "Role", "Health", "Applied"], members.map((member) => h("tr", cells(
       member.name === node.name ? h("b", { title: "the validator that serves this page" }, member.name) : member.name,
       member.name === node.leader ? "leader" : member.voter ? "voter" : "reader",
       health(member),
-      member.alive ? newest - Number(member.applied) : "–")))),
+      Number(member.applied) || "–")))),
   ]);
 }
 

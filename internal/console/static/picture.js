@@ -6,6 +6,7 @@ import { h, decimal, height, count, sum, blockHref, blockLink } from "./view.js"
 
 export const chipsAbove = 16; // chains
 const crossesShown = 5;
+const smallestZoom = 0.75;
 
 export const blocksLost = (fall) => (fall.firstReplaced ? height(fall.lastReplaced) - height(fall.firstReplaced) + 1 : 0);
 
@@ -82,10 +83,15 @@ function levelFall({ old, new: now }) {
 }
 
 // connect draws a line from each family to what pulled it down. It needs the
-// picture to be laid out. A line from a crowd starts at the crowd's edge.
+// picture to be laid out, and first shrinks one that is too wide, as far as can
+// still be read. A line from a crowd starts at the crowd's edge.
 export function connect(picture) {
+  const frame = picture.parentElement;
+  picture.style.zoom = 1;
+  picture.style.zoom = Math.max(smallestZoom, frame.clientWidth / frame.scrollWidth);
   const origin = picture.getBoundingClientRect();
   const svg = picture.querySelector("svg");
+  svg.setAttribute("viewBox", `0 0 ${origin.width} ${origin.height}`);
   const lines = [...picture.querySelectorAll("[data-parent]")].map((family) => {
     const source = picture.querySelector(`[data-node="${family.dataset.parent}"]`);
     const from = source.getBoundingClientRect();

@@ -20,12 +20,14 @@ export const byID = (id) => document.getElementById(id);
 const drawn = new WeakMap();
 
 // draw fills an element with build(), unless it last drew the same facts there.
-// Leaving it alone keeps the operator's selection, focus and tooltip.
+// Leaving it alone keeps the operator's selection, focus and tooltip. It
+// reports whether it drew.
 export function draw(element, facts, build) {
   const key = JSON.stringify(facts);
-  if (drawn.get(element) === key) return;
+  if (drawn.get(element) === key) return false;
   drawn.set(element, key);
   element.replaceChildren(...present(build()));
+  return true;
 }
 
 export const table = (titles, rows) => h("table", h("tr", titles.map((title) => h("th", title))), rows);

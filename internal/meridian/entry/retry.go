@@ -31,7 +31,7 @@ var ladders = [...][]time.Duration{
 		5 * time.Millisecond, 15 * time.Millisecond, 50 * time.Millisecond, 150 * time.Millisecond,
 		400 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second,
 	},
-	early: {500 * time.Millisecond, 3 * time.Second},
+	early: {200 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second},
 }
 
 // retries holds the checks that wait to be asked again.

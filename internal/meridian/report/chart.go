@@ -66,7 +66,7 @@ func (c *chart) heading(title string, keys ...[2]string) {
 	x := float64(plotRight)
 	for i := range keys {
 		class, meaning := keys[len(keys)-1-i][0], keys[len(keys)-1-i][1]
-		x -= letterWidth * float64(len(meaning))
+		x -= letterWidth * float64(len([]rune(meaning)))
 		c.label("", x, y, meaning)
 		if strings.HasPrefix(class, "line") {
 			c.path(class, "", "M%.1f %.1fh18", x-23, y)

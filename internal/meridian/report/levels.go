@@ -23,7 +23,7 @@ func (c *chart) levels(r *judge.Report) {
 	}
 	c.heading(fmt.Sprintf("Levels: blocks above the finalized head (a full lane is %d)", deepest),
 		[2]string{"cross-safe", "cross-safe"}, [2]string{"cross-unsafe", "cross-unsafe"},
-		[2]string{"local-unsafe", "local-unsafe"}, [2]string{"line fell", "blocks fell"})
+		[2]string{"local-unsafe", "local-unsafe"}, [2]string{"line fell", "blocks fell (◆ first)"})
 	c.label("", plotRight+6, c.Height-14, "last head")
 	height := min(max(600/float64(max(len(chains), 1)), 14), 80)
 	for chain, points := range chains {
