@@ -98,9 +98,6 @@ func CPUs() ([]int, error) {
 	return cpus, nil
 }
 
-// Exited is closed once the process has ended.
-func (p *Process) Exited() <-chan struct{} { return p.exited }
-
 // Wait waits for the process to end, and says how it did, unless that was well.
 func (p *Process) Wait() error {
 	<-p.exited
