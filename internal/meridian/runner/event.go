@@ -119,7 +119,7 @@ func (r *run) opening(f *firing) history.Event {
 }
 
 func (r *run) carryOut(ctx context.Context, f *firing) error {
-	ctx, cancel := context.WithTimeout(ctx, f.For+2*r.Workload.Settlement.BatchInterval+eventPatience)
+	ctx, cancel := context.WithTimeout(ctx, f.For+r.patience())
 	defer cancel()
 	lift, err := r.effectOf(f.Event)(ctx, f)
 	f.record.Applied = cmp.Or(f.record.Applied, history.Now())
@@ -135,6 +135,15 @@ func (r *run) carryOut(ctx context.Context, f *firing) error {
 		r.say("{%s} is over", f.Event)
 	}
 	return err
+}
+
+// patience is how long an event may take to come about. It may have to outwait another, such as a halt, and then a batch.
+func (r *run) patience() time.Duration {
+	var longest time.Duration
+	for _, e := range r.Workload.Events {
+		longest = max(longest, e.For)
+	}
+	return longest + 2*r.Workload.Settlement.BatchInterval + eventPatience
 }
 
 func (r *run) effectOf(e workload.Event) effect {

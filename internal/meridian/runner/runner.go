@@ -27,7 +27,7 @@ import (
 const (
 	// recoveryPeriod is the 20 s that Belay is promised to recover in, and time to see that it has.
 	recoveryPeriod = 23 * time.Second
-	// eventPatience is how long after it should be over an event may still take effect.
+	// eventPatience is the least time that an event is given to take effect.
 	eventPatience = time.Minute
 	// lingering keeps a machine's nodes up while other machines, a little behind, still judge by them.
 	lingering     = 5 * time.Second
