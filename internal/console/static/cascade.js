@@ -13,7 +13,7 @@ export const causes = {
 
 export function damage(falls) {
   const fallen = falls.filter((fall) => fall.firstReplaced);
-  if (fallen.length === 0) return `no block; a level falls on ${count(falls.length, "chain")}`;
+  if (fallen.length === 0) return `no block, only a level, on ${count(falls.length, "chain")}`;
   return `${count(sum(fallen, blocksLost), "block")} on ${count(fallen.length, "chain")}, with ${count(sum(fallen, (fall) => Number(fall.messagesLost)), "consumed message")}`;
 }
 

@@ -27,8 +27,8 @@ export function drawLanes({ status, notices, inspection }) {
       h("span.name", { title: `chain ${decimal(chain.chainID)}` }, decimal(chain.chainID)),
       h("span.run", fit(spans(chain, replaced), slots).map((span) => blocks(chain, span, replaced, chosen))),
       levels.map((level) => head(chain, level)),
-      h("span.flags", problems.map(({ tone, sign, word, title }) =>
-        h(`span.tag.${tone}`, { title }, sign, problems.length === 1 && h("span", ` ${word}`)))),
+      h("span.flags", problems.map(({ tone, sign, word, title }, i) =>
+        h(`span.tag.${tone}`, { title }, sign, i === 0 && h("span", ` ${word}`)))),
     ]);
   }
 }
@@ -53,6 +53,8 @@ function troubles(chain, status) {
   return [
     rebuild && { tone: "bad", sign: "↺", word: "owes rebuild", title: `told by notice ${Number(rebuild.notice)} to rebuild on block ${height(rebuild.rebuildOn)}` },
     chain.silent && { tone: "warn", sign: "∅", word: "silent", title: "silent: this validator has not heard from the chain lately" },
+    !chain.silent && levels.some((level) => !chain.heads[level]) &&
+      { tone: "warn", sign: "?", word: "unconfirmed", title: "unconfirmed: its newer blocks rest on a chain, or on settlement, that has not been heard from lately" },
     halted && { tone: "bad", sign: "■", word: "halted", title: "halted: no message from or to this chain is valid" },
   ].filter(Boolean);
 }
