@@ -6,7 +6,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -28,6 +30,8 @@ const (
 	recordBytes = 93 + sumBytes
 	pageEntries = 32
 	pageBytes   = pageEntries*entryBytes + sumBytes
+
+	minPagesPerCore = 64
 )
 
 const (
@@ -77,12 +81,18 @@ func entryIn(page []byte, logIndex uint32) entry {
 type format struct {
 	// name tells apart the files of different keys and versions.
 	name string
-	salt uint64
+	// salt seeds the sums. They guard against accidents and may give it away.
+	salt   uint64
+	secret [16]byte // keys the fingerprints
 }
 
 func newFormat(key [32]byte) format {
 	derived := sha256.Sum256(append(key[:], formatName...))
-	return format{name: hex.EncodeToString(derived[:8]), salt: binary.BigEndian.Uint64(derived[8:])}
+	return format{
+		name:   hex.EncodeToString(derived[:8]),
+		salt:   binary.BigEndian.Uint64(derived[8:]),
+		secret: [16]byte(derived[16:]),
+	}
 }
 
 func sum(seed uint64, data []byte) uint64 {
@@ -103,22 +113,34 @@ func (f format) recordSeed(chain message.ChainID) uint64 { return sum(f.salt, ch
 // pageSeed is the seed of a block's first page. Each next page adds one.
 func (f format) pageSeed(b *Block) uint64 { return sum(f.recordSeed(b.Chain)^b.Number, b.Hash[:]) }
 
+// pack shares a large block among the cores: its fingerprints take tens of
+// milliseconds, and the block cannot be checked until they are done.
 func (f format) pack(b Block, logHashes []common.Hash) *packed {
 	p := &packed{record: record{Block: b, kind: kindBlock, logs: uint32(len(logHashes))}}
-	p.pages = make([]byte, 0, p.pagesBytes())
-	at := message.Position{ChainID: b.Chain, BlockNumber: b.Number, Timestamp: b.Time}
-	seed := f.pageSeed(&b)
-	for page := range slices.Chunk(logHashes, pageEntries) {
-		start := len(p.pages)
-		for _, logHash := range page {
-			e := f.entryOf(at, logHash)
-			p.pages = append(p.pages, e[:]...)
-			at.LogIndex++
-		}
-		p.pages = binary.BigEndian.AppendUint64(p.pages, sum(seed, p.pages[start:]))
-		seed++
+	p.pages = make([]byte, p.pagesBytes())
+	pages := (len(logHashes) + pageEntries - 1) / pageEntries
+	share := max(minPagesPerCore, pages/runtime.GOMAXPROCS(0)+1)
+	var cores sync.WaitGroup
+	for first := 0; first < pages; first += share {
+		cores.Go(func() {
+			for page := first; page < min(first+share, pages); page++ {
+				f.fillPage(p, page, logHashes)
+			}
+		})
 	}
+	cores.Wait()
 	return p
+}
+
+func (f format) fillPage(p *packed, number int, logHashes []common.Hash) {
+	page := p.pages[number*pageBytes:][:0]
+	at := message.Position{ChainID: p.Chain, BlockNumber: p.Number, Timestamp: p.Time}
+	for i := number * pageEntries; i < min((number+1)*pageEntries, len(logHashes)); i++ {
+		at.LogIndex = uint32(i)
+		e := f.entryOf(at, logHashes[i])
+		page = append(page, e[:]...)
+	}
+	binary.BigEndian.PutUint64(page[len(page):][:sumBytes], sum(f.pageSeed(&p.Block)+uint64(number), page))
 }
 
 func (f format) encodeRecord(r record) []byte {

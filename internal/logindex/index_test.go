@@ -309,3 +309,8 @@ func TestReadsBesideWritingAndPruningNeverDiffer(t *testing.T) {
 	group.Wait()
 	newSample(chainA, 3000, 0, 40).put(x).expect(t, x, Matches)
 }
+
+func TestABlockPackedOnSeveralCores(t *testing.T) {
+	block := newSample(chainA, 1, 0, 3*minPagesPerCore*pageEntries+5)
+	inMemoryAndOnDisk(t, func(x *Index) { block.put(x) }, func(t *testing.T, x *Index) { block.expect(t, x, Matches) })
+}
