@@ -1,5 +1,3 @@
-//go:build !wholehashes
-
 package logindex
 
 import (
@@ -19,9 +17,9 @@ const (
 
 // entry is what is kept of one log: a keyed fingerprint of its access-list checksum.
 //
-// An attacker may choose both the log that he emits and the one that he claims.
-// Against a plain 128-bit hash he could search for such a pair at home, in 2^64
-// steps. Without the key he can only try claims one by one, each with a chance of 2^-128.
+// An attacker may choose both the log emitted and the log claimed.
+// Against a plain 128-bit hash, a pair that collides could be found offline in 2^64
+// steps. Without the key, claims can only be tried one by one, each with a chance of 2^-128.
 type entry [entryBytes]byte
 
 func (f format) entryOf(at message.Position, logHash common.Hash) entry {

@@ -1,5 +1,3 @@
-//go:build !wholehashes
-
 package logindex
 
 import (

@@ -314,3 +314,13 @@ func TestABlockPackedOnSeveralCores(t *testing.T) {
 	block := newSample(chainA, 1, 0, 3*minPagesPerCore*pageEntries+5)
 	inMemoryAndOnDisk(t, func(x *Index) { block.put(x) }, func(t *testing.T, x *Index) { block.expect(t, x, Matches) })
 }
+
+// The race detector moves a read's buffer to the heap, so BenchmarkMatch counts for the disk.
+func TestMatchInMemoryDoesNotAllocate(t *testing.T) {
+	x := manual(t, t.TempDir(), Options{})
+	block := newSample(chainA, 1, 0, 40).put(x)
+	claim := block.claim(39)
+	if count := testing.AllocsPerRun(1000, func() { x.Match(block.Hash, claim) }); count != 0 {
+		t.Errorf("%v allocations", count)
+	}
+}
