@@ -28,10 +28,8 @@ type round struct {
 	block  traffic.Block
 	// The block is made from beginAt, and published at publishAt or as soon after as it can be.
 	beginAt, publishAt time.Time
-	// bare is set for a block that consumes nothing: the first after a rewind, or one with no time to spare.
+	// bare is set for the first block after a rewind, which consumes nothing.
 	bare bool
-	// hurryBy is when a block that is being caught up on must be done. It is zero for any other.
-	hurryBy time.Time
 	// ring and forgery are the orders that this block carries out, if any.
 	ring, forgery *control.Order
 	random        *rand.Rand
@@ -75,37 +73,22 @@ func (r *round) run(ctx context.Context) error {
 	}
 	began := time.Now()
 	quota := r.describe()
-	if r.hurry(began); !r.bare {
+	if !r.bare {
 		r.bundles = r.draw(ctx, quota)
 		r.offer()
 		r.bundles = append(r.bundles, r.ordered()...)
 		r.check(ctx)
 	}
-	checked := time.Now()
 	b, err := r.assemble(ctx)
 	if err != nil {
 		return err
 	}
-	r.buildTime = time.Since(checked)
 	// The next block begins early enough to be on time, and no earlier, so that its checks are fresh.
 	r.lead = min(max(minLead+time.Since(began)*3/2, r.lead*3/4), r.pace.BlockTime/2)
 	if !sleepUntil(ctx, r.publishAt) {
 		return nil
 	}
 	return r.seal(ctx, b)
-}
-
-// hurry lets a block that is being caught up on spend on messages only the time that is to spare
-// before the next new block. Otherwise a deep rewind, or a Belay that is slow to answer, would keep
-// users waiting for several block times, and the load would not be the stated one.
-func (r *round) hurry(now time.Time) {
-	stillTimely := r.pace.NumberAt(now.Add(-time.Duration(history.MaxLag)*time.Microsecond)) + 1
-	next := max(r.offeredThrough+1, stillTimely)
-	if r.block.Number >= next || now.Before(r.publishAt) {
-		return
-	}
-	r.hurryBy = r.pace.Due(next).Add(-time.Duration(next-r.block.Number) * r.buildTime)
-	r.bare = r.bare || r.hurryBy.Sub(now) < minLead+r.buildTime
 }
 
 // describe settles what the block emits and which orders it carries out, and returns how many
@@ -198,13 +181,7 @@ func (r *round) ask(ctx context.Context) client.Decision {
 }
 
 // patience is how long a question to Belay may take. A chain that is cut off must still gain on its schedule.
-func (r *round) patience() time.Duration {
-	usual := r.pace.BlockTime * 2 / 5
-	if r.hurryBy.IsZero() {
-		return usual
-	}
-	return min(usual, max(time.Until(r.hurryBy), minLead))
-}
+func (r *round) patience() time.Duration { return r.pace.BlockTime * 2 / 5 }
 
 // publish makes the block the head, unless it consumes messages that the decision does not cover.
 func (r *round) publish(ctx context.Context, b *chain.Block, decision client.Decision) (bool, error) {

@@ -62,8 +62,6 @@ type sequencer struct {
 	// These belong to the goroutine that produces blocks.
 	lead           time.Duration
 	offeredThrough uint64
-	// buildTime is how long the last block took to assemble.
-	buildTime time.Duration
 
 	// mu guards the rest, and is held from reading the head to moving it. Nothing slow runs under it.
 	mu    sync.Mutex
