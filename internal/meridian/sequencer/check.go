@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -22,7 +23,7 @@ func (r *round) check(ctx context.Context) {
 	defer cancel()
 	asked, replies := 0, make(chan reply, len(r.bundles))
 	r.drop(func(b bundle) bool {
-		if len(b.checked) > 0 && ctx.Err() == nil {
+		if len(b.checked) > 0 {
 			check, record := r.question(b)
 			r.belay.Submit(check, record, func(answer api.Answer, _ error) { replies <- reply{b, answer} })
 			asked++
@@ -33,6 +34,9 @@ func (r *round) check(ctx context.Context) {
 	for ; asked > 0; asked-- {
 		select {
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				r.unanswered.Store(true)
+			}
 			return
 		case reply := <-replies:
 			if reply.answer.Verdict == api.Valid {
@@ -42,6 +46,7 @@ func (r *round) check(ctx context.Context) {
 			}
 		}
 	}
+	r.unanswered.Store(false)
 }
 
 // question returns a bundle's check, by access list as a transaction declares it, and its record.

@@ -1,10 +1,6 @@
 package sequencer
 
-import (
-	"time"
-
-	"github.com/meridian-network/belay/internal/meridian/history"
-)
+import "time"
 
 // A block carries the load of the block time that ends when it is due.
 
@@ -45,22 +41,4 @@ func (s *sequencer) load(number uint64) (emitted, consumed int) {
 		}
 	}
 	return emitted, s.plan.Quota(self, number, rate/consuming) + s.plan.Quota(self, number, extra/consuming)
-}
-
-// offer records the bundles as offered. A number counts once, however often it is rebuilt,
-// and not at all if the sequencer has fallen behind.
-func (r *round) offer() {
-	number := r.block.Number
-	if number <= r.offeredThrough {
-		return
-	}
-	r.offeredThrough = number
-	now, messages := history.Now(), 0
-	for _, b := range r.bundles {
-		messages += len(b.logs)
-	}
-	messages = int(float64(messages) * r.overlap(number, r.plan.Start, r.stop()))
-	if messages > 0 && now-history.At(r.pace.Due(number)) <= history.MaxLag {
-		r.history.Write(&history.Offered{At: now, Messages: messages})
-	}
 }

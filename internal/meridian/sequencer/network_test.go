@@ -110,7 +110,7 @@ func freeAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-func startNetwork(t *testing.T, events string) *network {
+func startNetwork(t *testing.T, events string, changes ...func(*workload.Workload)) *network {
 	t.Parallel()
 	w := must(workload.Parse([]byte(`
 duration: 10m
@@ -118,6 +118,9 @@ network: {chains: 2, block_time: 1s, rebuild_delay: 20ms}
 settlement: {block_time: 1s, batch_interval: 2s, finality_delay: 20s}
 traffic: {messages_per_second: 60, same_timestamp_share: 0.3}
 events: [` + events + `]`)))
+	for _, change := range changes {
+		change(w)
+	}
 	n := &network{t: t, dir: t.TempDir(), belay: new(scriptedBelay)}
 	public, admin, settlementAddress := listen(t), listen(t), freeAddress(t)
 	n.belayURL = "http://" + public.Addr().String()
@@ -177,6 +180,7 @@ type facts struct {
 	branch     [2][]*history.Block
 	settlement []*history.Settlement
 	told       [2]int
+	offered    int
 }
 
 func (n *network) read() *facts {
@@ -190,6 +194,8 @@ func (n *network) read() *facts {
 				f.moves[r.Chain] = append(f.moves[r.Chain], r)
 			case *history.Settlement:
 				f.settlement = append(f.settlement[:r.Block.Number], r)
+			case *history.Offered:
+				f.offered += r.Messages
 			case *history.Told:
 				f.told[r.Chain]++
 			}

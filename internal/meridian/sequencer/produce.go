@@ -74,10 +74,8 @@ func (r *round) run(ctx context.Context) error {
 	began := time.Now()
 	quota := r.describe()
 	if !r.bare {
-		r.bundles = r.draw(ctx, quota)
-		r.offer()
+		r.gather(ctx, quota)
 		r.bundles = append(r.bundles, r.ordered()...)
-		r.check(ctx)
 	}
 	b, err := r.assemble(ctx)
 	if err != nil {
@@ -180,8 +178,14 @@ func (r *round) ask(ctx context.Context) client.Decision {
 	return r.belay.BeforeSeal(ctx, draft)
 }
 
-// patience is how long a question to Belay may take. A chain that is cut off must still gain on its schedule.
-func (r *round) patience() time.Duration { return r.pace.BlockTime * 2 / 5 }
+// patience is how long a question to Belay may take. A chain that is catching up does not wait
+// that long for each block once Belay has failed to answer: cut off, it must still catch up at once.
+func (r *round) patience() time.Duration {
+	if r.unanswered.Load() && time.Since(r.pace.Due(r.block.Number)) > maxLag {
+		return r.pace.BlockTime / 40
+	}
+	return r.pace.BlockTime * 2 / 5
+}
 
 // publish makes the block the head, unless it consumes messages that the decision does not cover.
 func (r *round) publish(ctx context.Context, b *chain.Block, decision client.Decision) (bool, error) {
@@ -202,5 +206,9 @@ func (r *round) publish(ctx context.Context, b *chain.Block, decision client.Dec
 	}
 	r.rewoundAt = time.Time{}
 	delete(r.reemitted, b.Number)
+	delete(r.waiting, b.Number)
+	if time.Since(r.pace.Due(b.Number)) < maxLag {
+		r.punctualAt = time.Now()
+	}
 	return true, r.finishOrders(b)
 }

@@ -13,6 +13,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -59,9 +60,10 @@ type sequencer struct {
 	// Blocks' contents have a writer of their own, so that a rewind never waits for one.
 	history, contents *history.Writer
 
-	// These belong to the goroutine that produces blocks.
-	lead           time.Duration
-	offeredThrough uint64
+	// lead is how long before it is due a block is begun. Only the producing goroutine touches it.
+	lead time.Duration
+	// unanswered is set while the last checks to end did so by timing out.
+	unanswered atomic.Bool
 
 	// mu guards the rest, and is held from reading the head to moving it. Nothing slow runs under it.
 	mu    sync.Mutex
@@ -72,6 +74,12 @@ type sequencer struct {
 	rewoundAt time.Time
 	// reemitted holds what the next block at each number takes over from the one rolled back.
 	reemitted map[uint64]reemission
+	// offeredThrough is the last block whose messages have been submitted, and waiting holds
+	// those submitted before the sequencer had got to their block.
+	offeredThrough uint64
+	waiting        map[uint64]*round
+	// punctualAt is when a block was last published on time.
+	punctualAt time.Time
 	// heard is the latest notice received, and unheeded are the rebuilds not yet acted on.
 	heard    uint64
 	unheeded []rebuild
@@ -82,7 +90,10 @@ func Run(ctx context.Context, o Options) (err error) {
 	if chains := o.Workload.Network.Chains; o.Index < 0 || o.Index >= chains || len(o.Chains) != chains {
 		return fmt.Errorf("the workload has %d chains: want an index below that, and a URL for each", chains)
 	}
-	s := &sequencer{options: o, plan: traffic.NewPlan(o.Workload, o.Start), interrupt: func() {}, reemitted: map[uint64]reemission{}}
+	s := &sequencer{
+		options: o, plan: traffic.NewPlan(o.Workload, o.Start), interrupt: func() {},
+		reemitted: map[uint64]reemission{}, waiting: map[uint64]*round{}, punctualAt: later(o.Start, time.Now()),
+	}
 	s.pace = s.plan.Chains[o.Index]
 	s.lead = s.pace.BlockTime / 4
 	name := fmt.Sprintf("chain-%d", o.Index)
@@ -151,7 +162,7 @@ func (s *sequencer) run(ctx context.Context) error {
 		s.sources[source] = feed.FollowChain(ctx, s.plan, source, s.options.Chains[source])
 	}
 	s.settlement = feed.FollowSettlement(ctx, s.plan, s.options.Settlement)
-	for _, task := range []func(context.Context) error{s.produce, s.followNotices, s.postBatches, s.attend} {
+	for _, task := range []func(context.Context) error{s.produce, s.intake, s.followNotices, s.postBatches, s.attend} {
 		group.Go(func() error { return task(ctx) })
 	}
 	group.Go(func() error {

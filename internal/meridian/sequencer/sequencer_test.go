@@ -7,6 +7,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
 func TestHealthyChainsConsumeOnlyRealLogsAndSettle(t *testing.T) {
@@ -188,4 +189,14 @@ func TestBurst(t *testing.T) {
 		consumed := len(f.head(0).Consumed)
 		return consumed >= 118 && consumed <= 122 && len(f.head(0).Logs) == 3*consumed
 	})
+}
+
+func TestLoadIsOfferedWhileTheSequencerIsBehind(t *testing.T) {
+	n := startNetwork(t, "", func(w *workload.Workload) { w.Network.RebuildDelay = time.Hour })
+	old := n.awaitBlock(2)
+	for chain, branch := range old.branch {
+		n.belay.tell(chain, ref(branch[2]), ref(branch[1]))
+	}
+	stalled := n.await("both rewinds", func(f *facts) bool { return f.head(0).Number == 1 && f.head(1).Number == 1 })
+	n.await("two more seconds of load", func(f *facts) bool { return f.offered >= stalled.offered+120 })
 }
