@@ -1,7 +1,44 @@
-.PHONY: build test lint bench demo
+.PHONY: build test lint bench demo release clean
+
+# Tests turn on the core's costly audits and the named crash points.
+TAGS := invariants,crashpoints
+# Many tests run a whole network, so each package gets about eight cores, or the machine.
+PACKAGES_AT_ONCE ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 7) / 8)))
+VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 
 build:
 	go build -o bin/ ./cmd/...
 
-test:
-	go test -race ./...
+demo: build
+	bin/meridian up
+
+test: lint
+	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
+
+lint: bin/golangci-lint
+	go vet -tags $(TAGS) ./...
+	bin/golangci-lint run
+
+# The linter is pinned in a module of its own, so that Belay's users do not inherit its dependencies.
+bin/golangci-lint: tools/go.mod tools/go.sum
+	go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+# The micro-benchmarks, and then the peak workload, which needs about 24 cores.
+bench: build
+	go test -p 1 -run '^$$' -bench . -benchmem -timeout 60m ./...
+	rm -rf runs/peak
+	bin/meridian run workloads/peak.yaml --out runs/peak
+
+release: dist/belay-$(VERSION)-linux-amd64.tar.gz dist/belay-$(VERSION)-linux-arm64.tar.gz
+	cd dist && sha256sum $(^F) >SHA256SUMS
+
+dist/belay-$(VERSION)-linux-%.tar.gz: FORCE
+	rm -rf $(@:.tar.gz=)
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/ ./cmd/...
+	cp -r LICENSE docs deploy $(@:.tar.gz=)/
+	tar -czf $@ -C dist --owner=0 --group=0 --exclude='*.go' --exclude=testdata $(@F:.tar.gz=)
+
+clean:
+	rm -rf bin dist
+
+FORCE:

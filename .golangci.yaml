@@ -1,0 +1,43 @@
+version: "2"
+
+run:
+  build-tags: [invariants, crashpoints]
+  allow-parallel-runners: true
+
+linters:
+  default: none
+  enable:
+    - copyloopvar
+    - durationcheck
+    - errcheck
+    - errorlint
+    - ineffassign
+    - misspell
+    - nilnesserr
+    - nolintlint
+    - revive
+    - staticcheck
+    - unconvert
+    - unused
+    - usestdlibvars
+  settings:
+    errcheck:
+      exclude-functions:
+        - crypto/rand.Read # It never fails.
+    revive:
+      rules:
+        - name: package-comments
+        - name: error-return
+        - name: indent-error-flow
+        - name: unreachable-code
+  exclusions:
+    presets: [std-error-handling]
+    rules:
+      - { path: _test\.go$, linters: [errcheck] }
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+
+formatters:
+  enable: [gofmt]
