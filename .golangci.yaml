@@ -8,22 +8,20 @@ linters:
   default: none
   enable:
     - copyloopvar
-    - durationcheck
     - errcheck
     - errorlint
     - ineffassign
-    - misspell
     - nilnesserr
-    - nolintlint
     - revive
     - staticcheck
-    - unconvert
     - unused
     - usestdlibvars
   settings:
     errcheck:
       exclude-functions:
         - crypto/rand.Read # It never fails.
+    errorlint:
+      errorf: false
     revive:
       rules:
         - name: package-comments

@@ -106,7 +106,7 @@ func (c *chain) rewind(to int) {
 	c.branch = c.branch[:to+1]
 }
 
-func (c *chain) ChainId() hexutil.Uint64 { return hexutil.Uint64(c.id) } //nolint:staticcheck // It names the method.
+func (c *chain) ChainId() hexutil.Uint64 { return hexutil.Uint64(c.id) }
 
 func (c *chain) GetBlockByNumber(number rpc.BlockNumber, _ bool) (json.RawMessage, error) {
 	c.mu.Lock()

@@ -19,7 +19,7 @@ func main() {
 	// A second signal ends it at once. The nodes die with it.
 	context.AfterFunc(ctx, stop)
 	err := rootCommand().ExecuteContext(ctx)
-	if isolated := new(exec.ExitError); errors.As(err, &isolated) && err == error(isolated) {
+	if isolated := new(exec.ExitError); errors.As(err, &isolated) && err == error(isolated) { //nolint:errorlint // A wrapped one is another failure.
 		os.Exit(max(isolated.ExitCode(), 1)) // it has said why
 	}
 	if err != nil {

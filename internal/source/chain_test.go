@@ -160,7 +160,7 @@ func TestSilenceForEverGivesErrors(t *testing.T) {
 		errs := make(chan error)
 		go func() { _, err := c.Head(t.Context()); errs <- err }()
 		go func() { _, err := c.Logs(t.Context(), header); errs <- err }()
-		if <-errs == nil || <-errs == nil {
+		if <-errs == nil || <-errs == nil { //nolint:staticcheck // Each call takes effect.
 			t.Error("silence was taken for an answer")
 		}
 	})
