@@ -24,9 +24,14 @@ point of `scale.yaml` sends 71,000 a second on 1.17 cores (p99 1.8 ms).
 ## Retrying without a storm
 
 Plain backoff has to choose between overshooting the end of a failover and multiplying the load during it. But in an open loop
-the new checks are already probes. So a retry waits for its backoff *and* for some later check to come back valid (or 1 s),
-and retries have a budget of half the stated rate. In `pace_test.go`, 700 checks caught in an outage of 700 ms take
-700 retries, all within 2 ms of its end; 30,000 checks that nobody ever answers take at most 17,000.
+the new checks are already probes. So a retry waits for its backoff *and* for some later check to get through,
+and retries have a budget of half the stated rate, of which 2 s of checks can be saved. In `pace_test.go`, on a simulated clock, 700 checks caught
+in an outage of 700 ms take 700 retries, all within 2 ms of its end; 30,000 checks that nobody ever answers take at most 300.
+
+The first version also retried everything after 1 s regardless, oldest first. That was wrong: a long outage spent the savings, and the checks due
+just before its end, which are the ones that the judge times, queued behind the hopeless. In one chaos run 619 of them were given up. On the simulated
+clock, a check due 1.5 s before the end of a 12 s outage waited 10 s; with the newest first and only a scout sent meanwhile, it waits 1.5 s.
+An outage whose *timed* part is longer than the savings is still overstated, never understated.
 
 ## What is asked
 

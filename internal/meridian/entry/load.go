@@ -89,6 +89,10 @@ func (l *load) submit(q *question, now time.Time) {
 			l.retries.flowing(q.submitted)
 			l.finish(q, api.Valid)
 		case api.Invalid:
+			// At a first try it may be invalid on its face, which takes no quorum to say.
+			if !q.parked.IsZero() {
+				l.retries.flowing(q.submitted)
+			}
 			l.finish(q, api.Invalid)
 		default:
 			if !l.retries.park(q, err != nil || answer.Reason.Unsure(), time.Now()) {

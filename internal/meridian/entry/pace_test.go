@@ -24,21 +24,30 @@ func TestBurstsMultiplyTheRateWhileTheyLast(t *testing.T) {
 }
 
 // outage offers 1,000 checks a second for 30 s, of which none is answered for the
-// first down. It returns the retries made, and the longest wait for an answer.
-func outage(t *testing.T, down time.Duration, wasUnsure bool) (retried int, longest time.Duration) {
+// first down. It returns the retries made, and the longest wait of the checks that
+// were due from timedFrom on.
+func outage(t *testing.T, down, timedFrom time.Duration, wasUnsure bool) (retried int, longest time.Duration) {
 	r, open := newRetries(1000, epoch), 0
 	for now := epoch; now.Before(epoch.Add(30 * time.Second)); now = now.Add(time.Millisecond) {
 		again, hopeless := r.take(now)
 		retried += len(again)
 		open += 1 - len(hopeless)
+		ended := func(q *question) {
+			if q.due.Sub(epoch) >= timedFrom {
+				longest = max(longest, now.Sub(q.due))
+			}
+		}
+		for _, q := range hopeless {
+			ended(q)
+		}
 		for _, q := range append(again, &question{due: now}) {
 			q.submitted = now
 			if now.Sub(epoch) >= down {
 				r.flowing(now)
-				longest = max(longest, now.Sub(q.due))
 			} else if r.park(q, wasUnsure, now) {
 				continue
 			}
+			ended(q)
 			open--
 		}
 	}
@@ -49,7 +58,7 @@ func outage(t *testing.T, down time.Duration, wasUnsure bool) (retried int, long
 }
 
 func TestChecksCaughtInAFailoverAreRetriedOnceAndAtOnce(t *testing.T) {
-	retried, longest := outage(t, 700*time.Millisecond, true)
+	retried, longest := outage(t, 700*time.Millisecond, 0, true)
 	if retried != 700 || longest > 702*time.Millisecond {
 		t.Errorf("700 checks took %d retries, and waited up to %v", retried, longest)
 	}
@@ -57,8 +66,46 @@ func TestChecksCaughtInAFailoverAreRetriedOnceAndAtOnce(t *testing.T) {
 
 func TestRetriesDoNotMultiplyTheLoad(t *testing.T) {
 	for _, wasUnsure := range []bool{true, false} {
-		if retried, _ := outage(t, time.Hour, wasUnsure); retried < 10_000 || retried > 17_000 {
+		if retried, _ := outage(t, time.Hour, 0, wasUnsure); retried == 0 || retried > 300 {
 			t.Errorf("unsure %v: 30,000 checks that nobody answers took %d retries", wasUnsure, retried)
 		}
+	}
+}
+
+// The checks due just before a long outage ends are the ones that time Belay's
+// return. They must not queue behind those that have no hope of being prompt.
+func TestAfterALongOutageTheNewestChecksGoFirst(t *testing.T) {
+	const down = 12 * time.Second
+	if _, longest := outage(t, down, down-1500*time.Millisecond, true); longest > 1502*time.Millisecond {
+		t.Errorf("a check due at most 1.5 s before the outage ended waited %v", longest)
+	}
+}
+
+func TestRetriesGoOnWithoutNewChecksToShowTheWay(t *testing.T) {
+	r := newRetries(1000, epoch)
+	for range 50 {
+		r.park(&question{due: epoch, submitted: epoch}, true, epoch)
+	}
+	scouts, _ := r.take(epoch.Add(time.Second))
+	r.flowing(epoch.Add(time.Second))
+	rest, _ := r.take(epoch.Add(time.Second + time.Millisecond))
+	if len(scouts) != 1 || len(rest) != 49 {
+		t.Errorf("%d went first, and %d after its answer; want 1 and 49", len(scouts), len(rest))
+	}
+}
+
+func TestChecksThatStayUnansweredAmongOthersKeepToTheBudget(t *testing.T) {
+	r, retried := newRetries(1000, epoch), 0
+	for now := epoch; now.Before(epoch.Add(30 * time.Second)); now = now.Add(time.Millisecond) {
+		r.flowing(now)
+		again, _ := r.take(now)
+		retried += len(again)
+		for _, q := range append(again, &question{due: now}) {
+			q.submitted = now
+			r.park(q, true, now)
+		}
+	}
+	if retried < 15_000 || retried > 17_000 {
+		t.Errorf("30,000 checks took %d retries, want half as many, and the savings", retried)
 	}
 }

@@ -1,6 +1,8 @@
 package entry
 
 import (
+	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -9,8 +11,10 @@ const (
 	// patience is how long after it was due a check is given up.
 	patience = 10 * time.Second
 	// While nothing comes back valid, as in a halt or without a quorum, the new
-	// checks are probes enough, and a retry waits at least stalledWait.
-	stalledWait = time.Second
+	// checks are probes enough, and retries wait. In case there are no new checks,
+	// after stalledAfter a single retry scouts now and then.
+	stalledAfter = time.Second
+	scoutEvery   = 100 * time.Millisecond
 	// Retries add at most budgetShare to the stated rate. Unspent budget is saved
 	// for up to savedSeconds of checks, so that a failover's can all go at once.
 	budgetShare  = 0.5
@@ -42,8 +46,9 @@ type retries struct {
 	// queues has one queue for each rung of each ladder. All in a queue wait equally
 	// long, so the first is always the next.
 	queues [len(ladders)][][]*question
-	// flowed is when the newest check that came back valid was submitted.
+	// flowed is when the newest check that got through was submitted.
 	flowed   time.Time
+	scouted  time.Time
 	budget   float64
 	refilled time.Time
 }
@@ -75,7 +80,7 @@ func (r *retries) park(q *question, wasUnsure bool, now time.Time) bool {
 	return true
 }
 
-// flowing notes that a check submitted at that time came back valid.
+// flowing notes that a check submitted at that time got through.
 func (r *retries) flowing(submitted time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -84,7 +89,9 @@ func (r *retries) flowing(submitted time.Time) {
 	}
 }
 
-// take returns the checks to ask again now, and those to give up.
+// take returns the checks to ask again now, and those to give up. When the budget
+// is short the newest go first: the oldest are late already, and would only make
+// the others late too.
 func (r *retries) take(now time.Time) (again, hopeless []*question) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -95,27 +102,29 @@ func (r *retries) take(now time.Time) (again, hopeless []*question) {
 	reserves := [...]float64{unsure: 0, early: most / 2}
 	for reason, queues := range r.queues {
 		for rung, queue := range queues {
-			for ; len(queue) > 0; queue[0], queue = nil, queue[1:] {
-				if q := queue[0]; now.Sub(q.due) > patience {
-					hopeless = append(hopeless, q)
-				} else if r.ripe(q, ladders[reason][rung], now) && r.budget >= reserves[reason]+1 {
-					r.budget--
-					again = append(again, q)
-				} else {
-					break
-				}
+			for ; len(queue) > 0 && now.Sub(queue[0].due) > patience; queue[0], queue = nil, queue[1:] {
+				hopeless = append(hopeless, queue[0])
 			}
-			queues[rung] = queue
+			from, to := r.ripe(queue, ladders[reason][rung], now)
+			from = max(from, to-int(max(0, r.budget-reserves[reason])))
+			r.budget -= float64(to - from)
+			again = append(again, queue[from:to]...)
+			queues[rung] = slices.Delete(queue, from, to)
 		}
 	}
 	return again, hopeless
 }
 
-func (r *retries) ripe(q *question, wait time.Duration, now time.Time) bool {
-	if r.flowed.Before(q.submitted) {
-		wait = max(wait, stalledWait)
+// ripe returns the stretch of a queue that has waited its time, and has been
+// overtaken by a check that was answered. Failing that, it may offer the oldest as a scout.
+func (r *retries) ripe(queue []*question, wait time.Duration, now time.Time) (from, to int) {
+	waited := sort.Search(len(queue), func(i int) bool { return now.Sub(queue[i].parked) < wait })
+	overtaken := sort.Search(waited, func(i int) bool { return r.flowed.Before(queue[i].submitted) })
+	if overtaken == 0 && waited > 0 && now.Sub(queue[0].parked) >= stalledAfter && now.Sub(r.scouted) >= scoutEvery {
+		r.scouted = now
+		return 0, 1
 	}
-	return now.Sub(q.parked) >= wait
+	return 0, overtaken
 }
 
 // drain returns all that still wait.
