@@ -416,6 +416,20 @@ var recoveryPairs = []pair{
 			s.at(either(bad && s.via == 2, 30.1, 29.9)).agree()
 		}
 	}},
+	{"a level sticks on a settled rival of a longer branch", []rule{ruleKeepsUp}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.grow(chainA)
+		for s.via = range 3 {
+			s.at(6).agree()
+		}
+		rival := s.build(a.parent)
+		s.at(30).post(rival, s.build(rival))
+		conflict := replacing(a)
+		conflict.RebuildOn = rival.ref()
+		s.notice(api.CauseSettlementConflict, conflict)
+		s.tell(chainA)
+		s.at(either(bad, 50.1, 30.4)).show(api.CrossUnsafe, rival)
+	}},
 	{"a level sticks after recovery", []rule{ruleKeepsUp}, func(s *story, bad bool) {
 		for s.via = range 3 {
 			s.at(6).agree()

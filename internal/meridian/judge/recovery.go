@@ -46,7 +46,8 @@ func (t *trial) judgeRecovery(found *findings, r *history.Status, w window) {
 			if head == nil || w.from < calms[0]+recoveryBound {
 				continue
 			}
-			if !found.holds(ruleKeepsUp, head.keptUp(level, window{w.from - recoveryBound, w.to})) {
+			lately := window{w.from - recoveryBound, w.to}
+			if !found.holds(ruleKeepsUp, head.keptUp(level, lately) || head.roseTo(level, lately)) {
 				found.explain(ruleKeepsUp, w.to, fmt.Sprintf("%s's %v head was %v", t.validator(r.Validator), level, head),
 					"the true one had been higher for 20 s, and was %v", c.heads[level].before(w.from).value)
 			}
@@ -62,6 +63,13 @@ func (t *trial) judgeRecovery(found *findings, r *history.Status, w window) {
 // keptUp reports whether the true head at the level was no higher than b at some moment of w.
 func (b *block) keptUp(level api.Level, w window) bool {
 	return !b.chain.heads[level].always(w, func(head *block) bool { return head.number > b.number })
+}
+
+// roseTo reports whether b reached the level during w. A higher head before then
+// was on another branch, so showing b is not lagging behind it.
+func (b *block) roseTo(level api.Level, w window) bool {
+	_, highest := b.levelRange(w)
+	return highest >= level && b.levels.before(w.from).value < level
 }
 
 // wasHead reports whether b had the level, and was not left behind, during w.
