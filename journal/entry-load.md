@@ -20,6 +20,7 @@ the real front door, with a backend that says valid at once. Single runs, on a m
 The tails are within the machine's noise; the medians are not. So about 0.4 ms of every reported median, and up to
 1 ms of p99, is the generator, the client and loopback. The cost follows the wake-ups, not the checks: the busiest entry
 point of `scale.yaml` sends 71,000 a second on 1.17 cores (p99 1.8 ms).
+Against real validators, in one run of `faults.yaml`, the three took 1.48 cores together and offered all their checks.
 
 ## Retrying without a storm
 

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/meridian-network/belay/internal/meridian/judge"
 )
 
 const (
 	shelfHeight = 17
+	// captionLetters cuts short the likes of a partition, which names every node.
+	captionLetters = 44
 	// promisedP99Ms is the contract's bound on check latency.
 	promisedP99Ms = 50
 )
@@ -109,6 +110,9 @@ func (c *chart) events(r *judge.Report) {
 	var marks []mark
 	for _, e := range r.Events {
 		caption := e.Label
+		if letters := []rune(caption); len(letters) > captionLetters {
+			caption = string(letters[:captionLetters]) + "…"
+		}
 		if !e.TookEffect {
 			caption += " (no effect)"
 		}
@@ -159,7 +163,11 @@ func (c *chart) latency(points []judge.CheckPoint) {
 	for decade := lowest; decade <= int(highest); decade++ {
 		ms := math.Pow10(decade)
 		c.rule("grid", y(ms))
-		c.label("end", plotLeft-6, y(ms), time.Duration(ms*float64(time.Millisecond)).String())
+		if ms < 1000 {
+			c.label("end", plotLeft-6, y(ms), fmt.Sprintf("%g ms", ms))
+		} else {
+			c.label("end", plotLeft-6, y(ms), fmt.Sprintf("%g s", ms/1000))
+		}
 	}
 	c.rule("bound", y(promisedP99Ms))
 	c.label("", plotRight+6, y(promisedP99Ms), "p99 bound")
