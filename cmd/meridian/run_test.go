@@ -60,8 +60,8 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
-// chaosSeeds are two with different clusters, and every seed that has ever failed.
-var chaosSeeds = []int{1, 3}
+// chaosSeeds are one with five voters (3), and every seed that has ever failed.
+var chaosSeeds = []int{1, 3, 4}
 
 func TestChaos(t *testing.T) {
 	t.Parallel()
