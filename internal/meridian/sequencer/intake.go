@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/internal/meridian/history"
@@ -12,7 +13,18 @@ const (
 	// maxCatchUp is how long a sequencer may stay behind its schedule. After that it is simply too
 	// slow: its load no longer counts as offered, and the run is not valid.
 	maxCatchUp = 20 * time.Second
+	// These bound what a chain that is catching up submits ahead of the block in hand.
+	blocksAhead   = 16
+	messagesAhead = 2048
 )
+
+// submission is a block's messages, submitted before the sequencer has got to that block.
+type submission struct {
+	*round
+	// afterNotice is the latest notice when they were drawn. A later one makes them stale.
+	afterNotice uint64
+	checked     chan struct{}
+}
 
 // intake keeps the load open-loop. Users do not wait for a sequencer that is catching up, so the
 // messages of a block that is due, and has not been begun, are submitted all the same.
@@ -22,38 +34,65 @@ func (s *sequencer) intake(ctx context.Context) error {
 		if !sleepUntil(ctx, s.pace.Due(number)) {
 			return nil
 		}
-		r := &round{sequencer: s}
-		r.block.Number = number
-		if quota := r.describe(); r.claim() {
-			r.submit(ctx, quota, true)
-			s.mu.Lock()
-			if number > s.node.Head().Number {
-				s.waiting[number] = r
-			}
-			s.mu.Unlock()
+		if s.claim(number) {
+			s.submitAhead(ctx, number, true)
 		}
 	}
 }
 
-// gather fills the block with valid bundles: those waiting for it, unless a notice or a rewind has come since.
-func (r *round) gather(ctx context.Context, quota int) {
-	r.mu.Lock()
-	waiting, heard := r.waiting[r.block.Number], r.heard
-	delete(r.waiting, r.block.Number)
-	r.mu.Unlock()
-	if waiting != nil && len(waiting.bundles) > 0 && waiting.checkedAt >= heard && waiting.block.Layers[0] == r.block.Layers[0] {
-		r.bundles, r.checkedAt = waiting.bundles, waiting.checkedAt
+// submitAhead starts a submission. After the first, it does nothing if the block has a fresh one.
+func (s *sequencer) submitAhead(ctx context.Context, number uint64, first bool) {
+	r := &round{sequencer: s}
+	r.block.Number = number
+	quota := r.describe()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !first && r.waitingFor() != nil {
 		return
 	}
-	r.submit(ctx, quota, r.claim())
+	next := &submission{round: r, afterNotice: s.heard, checked: make(chan struct{})}
+	s.waiting[number] = next
+	s.submitting.Go(func() {
+		defer close(next.checked)
+		r.submit(ctx, quota, first)
+	})
 }
 
-// claim reports whether this is the first to submit messages for the block's number.
-func (r *round) claim() bool {
+// waitingFor returns the block's submission, unless a notice or a rewind has come since. It needs s.mu.
+func (r *round) waitingFor() *submission {
+	if w := r.waiting[r.block.Number]; w != nil && w.afterNotice == r.heard && w.block.Layers[0] == r.block.Layers[0] {
+		return w
+	}
+	return nil
+}
+
+// gather fills the block with valid bundles. A chain that is catching up checks those of the next
+// few small blocks meanwhile, or far from Belay it would gain only one block in each round trip.
+func (r *round) gather(ctx context.Context, quota int) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	first := r.block.Number > r.offeredThrough
-	r.offeredThrough = max(r.offeredThrough, r.block.Number)
+	waiting, offered := r.waitingFor(), r.offeredThrough
+	r.mu.Unlock()
+	last := min(offered, r.block.Number+uint64(min(blocksAhead, messagesAhead/max(quota, 1))))
+	for number := r.block.Number + 1; number <= last; number++ {
+		r.submitAhead(context.WithoutCancel(ctx), number, false)
+	}
+	if waiting == nil {
+		r.submit(ctx, quota, r.claim(r.block.Number))
+		return
+	}
+	select {
+	case <-waiting.checked:
+		r.bundles, r.checkedAt = slices.Clone(waiting.bundles), waiting.checkedAt
+	case <-ctx.Done():
+	}
+}
+
+// claim reports whether this is the first to submit messages for a block's number.
+func (s *sequencer) claim(number uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := number > s.offeredThrough
+	s.offeredThrough = max(s.offeredThrough, number)
 	return first
 }
 

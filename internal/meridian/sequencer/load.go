@@ -27,7 +27,9 @@ func (s *sequencer) load(number uint64) (emitted, consumed int) {
 	w, self := s.plan.Workload, s.options.Index
 	rate, extra := s.rate(self, number), 0.0
 	for _, burst := range s.state.Bursts {
-		extra += rate * max(0, burst.Event.Factor-1) * s.overlap(number, burst.At, burst.At.Add(burst.Event.For))
+		// It reaches only blocks that have not been begun, so it is shifted by the longest lead.
+		from := burst.At.Add(s.maxLead())
+		extra += rate * max(0, burst.Event.Factor-1) * s.overlap(number, from, from.Add(burst.Event.For))
 	}
 	emitted = s.plan.Quota(self, number, rate) + s.plan.Quota(self, number, extra)
 	if len(w.Sources(self)) == 0 {

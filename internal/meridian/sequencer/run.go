@@ -60,8 +60,11 @@ type sequencer struct {
 	// Blocks' contents have a writer of their own, so that a rewind never waits for one.
 	history, contents *history.Writer
 
-	// lead is how long before it is due a block is begun. Only the producing goroutine touches it.
-	lead time.Duration
+	// These belong to the goroutine that produces blocks. The lead is how long before it is due a block is begun.
+	lead     time.Duration
+	lastLook look
+
+	submitting sync.WaitGroup
 	// unanswered is set while the last checks to end did so by timing out.
 	unanswered atomic.Bool
 
@@ -77,7 +80,7 @@ type sequencer struct {
 	// offeredThrough is the last block whose messages have been submitted, and waiting holds
 	// those submitted before the sequencer had got to their block.
 	offeredThrough uint64
-	waiting        map[uint64]*round
+	waiting        map[uint64]*submission
 	// punctualAt is when a block was last published on time.
 	punctualAt time.Time
 	// heard is the latest notice received, and unheeded are the rebuilds not yet acted on.
@@ -92,7 +95,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	s := &sequencer{
 		options: o, plan: traffic.NewPlan(o.Workload, o.Start), interrupt: func() {},
-		reemitted: map[uint64]reemission{}, waiting: map[uint64]*round{}, punctualAt: later(o.Start, time.Now()),
+		reemitted: map[uint64]reemission{}, waiting: map[uint64]*submission{}, punctualAt: later(o.Start, time.Now()),
 	}
 	s.pace = s.plan.Chains[o.Index]
 	s.lead = s.pace.BlockTime / 4
@@ -156,6 +159,7 @@ func (s *sequencer) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer s.submitting.Wait()
 	group, ctx := errgroup.WithContext(ctx)
 	s.sources = make([]*feed.Follower, len(s.plan.Chains))
 	for _, source := range s.plan.Workload.Sources(s.options.Index) {
