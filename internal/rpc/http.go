@@ -115,7 +115,9 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) mountOperations(registry *prometheus.Registry) {
-	s.Mount("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	// The runtime, etcd and the log index keep theirs in the default registry.
+	all := prometheus.Gatherers{registry, prometheus.DefaultGatherer}
+	s.Mount("GET /metrics", promhttp.HandlerFor(all, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	s.Mount("GET /healthz", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") }))
 	s.Mount("GET /readyz", http.HandlerFunc(s.serveReady))
 	s.MountAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
