@@ -1,10 +1,3 @@
-// Package confirm gives a validator a snapshot that it may answer from.
-//
-// A snapshot is confirmed for a question if it holds all that any validator had
-// shown anyone before the question arrived. That takes a request to the quorum,
-// begun after the arrival. Questions that wait together share one request. No
-// clock is compared with another, so a validator that is cut off, paused or
-// behind can confirm nothing.
 package confirm
 
 import (
@@ -13,13 +6,6 @@ import (
 
 	"github.com/meridian-network/belay/internal/latest"
 	"github.com/meridian-network/belay/internal/replica"
-)
-
-const (
-	readTimeout  = 2 * time.Second
-	failurePause = 20 * time.Millisecond
-	// idlePace is how often the quorum is asked with no question waiting, to know that it is there.
-	idlePace = 250 * time.Millisecond
 )
 
 // Linearizable confirms by linearizable reads of the agreed log.
@@ -35,12 +21,12 @@ type confirmation struct {
 	snapshot *replica.Snapshot
 }
 
-// NewLinearizable returns a confirmer that works while its Run does.
+// NewLinearizable returns a confirmer for a replica.
 func NewLinearizable(r *replica.Replica) *Linearizable {
 	return &Linearizable{replica: r, demand: latest.NewPrompt(), confirmed: latest.New(confirmation{})}
 }
 
-// Run serves demands until ctx ends.
+// Run implements [Confirmer].
 func (l *Linearizable) Run(ctx context.Context) {
 	idle := time.NewTicker(idlePace)
 	defer idle.Stop()
@@ -64,14 +50,13 @@ func (l *Linearizable) Run(ctx context.Context) {
 	}
 }
 
-// Last returns when the latest request began that the quorum answered.
+// Last implements [Confirmer].
 func (l *Linearizable) Last() time.Time { return l.confirmed.Load().began }
 
-// Demand begins a request, so that it can run while the caller does other work.
+// Demand implements [Confirmer].
 func (l *Linearizable) Demand() { l.demand.Send() }
 
-// Await returns a snapshot confirmed for a question that arrived at a time. The
-// caller has called Demand since then.
+// Await implements [Confirmer].
 func (l *Linearizable) Await(ctx context.Context, arrived time.Time) (*replica.Snapshot, error) {
 	c, err := l.confirmed.Await(ctx, func(c confirmation) bool { return !c.began.Before(arrived) })
 	return c.snapshot, err

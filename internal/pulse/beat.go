@@ -83,7 +83,7 @@ func (p *Pulse) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	for in := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(streamTimeout)) == nil; {
+	for in := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(peer.StreamTimeout)) == nil; {
 		asked, err := readBeat(in)
 		if err != nil {
 			return

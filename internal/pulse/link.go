@@ -9,12 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/consensus"
 	"github.com/meridian-network/belay/internal/latest"
-)
-
-const (
-	// streamTimeout is how long a stream may be silent before it is replaced.
-	streamTimeout = 1500 * time.Millisecond
-	redialPause   = 50 * time.Millisecond
+	"github.com/meridian-network/belay/internal/peer"
 )
 
 // link is the stream to one peer.
@@ -42,30 +37,12 @@ func newLink(p *Pulse, member consensus.Member, stop context.CancelFunc) *link {
 	return l
 }
 
-func (l *link) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		dialing, cancel := context.WithTimeout(ctx, streamTimeout)
-		conn, err := l.pulse.Transport.Dial(dialing, l.addr, path)
-		cancel()
-		if err == nil {
-			l.talk(ctx, conn)
-		}
-		// A broken stream tells of a death sooner than silence would.
-		l.heard.Store(&heard{beat: l.heard.Load().beat})
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialPause):
-		}
-	}
-}
-
 // talk sends beats on a stream until it fails.
 func (l *link) talk(ctx context.Context, conn net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { conn.Close() })
+	// A broken stream tells of a death sooner than silence would.
+	defer func() { l.heard.Store(&heard{beat: l.heard.Load().beat}) }()
 	go func() {
-		defer cancel()
+		defer conn.Close()
 		for l.pulse.beat().write(conn) == nil {
 			select {
 			case <-ctx.Done():
@@ -74,7 +51,7 @@ func (l *link) talk(ctx context.Context, conn net.Conn) {
 			}
 		}
 	}()
-	for in := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(streamTimeout)) == nil; {
+	for in := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(peer.StreamTimeout)) == nil; {
 		reply, err := readBeat(in)
 		if err != nil {
 			return

@@ -95,7 +95,7 @@ func (p *Pulse) relink(ctx context.Context, running *sync.WaitGroup) {
 		}
 		linkCtx, stop := context.WithCancel(ctx)
 		l := newLink(p, member, stop)
-		running.Go(func() { l.run(linkCtx) })
+		running.Go(func() { p.Transport.Keep(linkCtx, l.addr, path, l.talk) })
 		links = append(links, l)
 	}
 	for _, l := range old {

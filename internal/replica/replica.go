@@ -20,8 +20,9 @@ import (
 type Snapshot struct {
 	*safety.State
 	Index uint64
-	// Voters is nil if the log is on an operator's etcd.
-	Voters []config.Voter
+	// Voters is nil if the log is on an operator's etcd. VotersSince rises whenever it may have changed.
+	Voters      []config.Voter
+	VotersSince uint64
 	// Applied is when this validator reached the index.
 	Applied time.Time
 }
@@ -52,7 +53,7 @@ func (r *Replica) Restore(index uint64, checkpoint []byte, voters []config.Voter
 		return err
 	}
 	r.fingerprints.record(index, state.Fingerprint())
-	r.Store(&Snapshot{State: state, Index: index, Voters: voters, Applied: time.Now()})
+	r.Store(&Snapshot{State: state, Index: index, Voters: voters, VotersSince: index + 1, Applied: time.Now()})
 	return nil
 }
 
@@ -61,7 +62,7 @@ func (r *Replica) Apply(entries []consensus.Entry) {
 	next := *r.Load()
 	for _, entry := range entries {
 		if entry.Voters != nil {
-			next.Voters = entry.Voters
+			next.Voters, next.VotersSince = entry.Voters, entry.Index+1
 		} else {
 			next.State = r.apply(next.State, entry)
 		}

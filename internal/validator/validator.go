@@ -47,7 +47,7 @@ type Validator struct {
 	log       *consensus.Log
 	replica   *replica.Replica
 	pulse     *pulse.Pulse
-	confirmer *confirm.Linearizable
+	confirmer confirm.Confirmer
 	metrics   *metrics
 	// following is nil until the validator has caught up with the log, and knows the network.
 	following atomic.Pointer[following]
@@ -131,7 +131,11 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	v.pulse = pulse.New(pulse.Options{
 		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Transport: transport, Logger: logger,
 	}, v.peerMux)
-	v.confirmer = confirm.NewLinearizable(v.replica)
+	if len(cfg.Etcd) > 0 {
+		v.confirmer = confirm.NewLinearizable(v.replica)
+	} else {
+		v.confirmer = confirm.NewQuorum(cfg.Name, v.replica, transport, v.peerMux)
+	}
 	v.metrics = newMetrics(v)
 	return v, nil
 }
