@@ -133,6 +133,16 @@ type Node struct {
 	// Leader names the agreed log's leader, if one is known.
 	Leader  string   `json:"leader"`
 	Members []Member `json:"members"`
+	// Backfill has the chains whose history this validator is still fetching.
+	Backfill []Backfill `json:"backfill,omitempty"`
+}
+
+// Backfill is how far down a validator has indexed a chain. A check below that gets retry while its block is fetched.
+type Backfill struct {
+	ChainID message.ChainID `json:"chainID"`
+	Reached hexutil.Uint64  `json:"reached"`
+	// Share is the part of the expiry window that is covered, from 0 to 1.
+	Share float64 `json:"share"`
 }
 
 // Member is a validator as another sees it.

@@ -8,7 +8,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -76,6 +79,31 @@ func (a *Admin) Halt(ctx context.Context, request api.HaltRequest) (uint64, erro
 // Resume lifts one halt. It keeps trying until ctx ends.
 func (a *Admin) Resume(ctx context.Context, request api.ResumeRequest) error {
 	return a.insist(ctx, nil, "admin_resume", request)
+}
+
+// Backup copies the agreed log to w, from the first validator. After an error, what w got is no backup.
+func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
+	v := a.client.validators[0]
+	token, err := v.token()
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(v.url, "/")+"/backup", nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+		return v.refusal(response.StatusCode, text)
+	}
+	_, err = io.Copy(w, response.Body)
+	return err
 }
 
 func (a *Admin) insist(ctx context.Context, result any, method string, request any) error {

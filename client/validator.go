@@ -76,12 +76,15 @@ func (v *validator) post(timeout time.Duration, body []byte, read func(reply []b
 	if err := v.http.DoTimeout(request, response, timeout); err != nil {
 		return fmt.Errorf("belay: %s: %w", v.http.Addr, err)
 	}
-	switch status := response.StatusCode(); status {
-	case fasthttp.StatusOK:
-		return read(response.Body())
-	case fasthttp.StatusUnauthorized:
-		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.http.Addr, response.Body())
-	default:
-		return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.http.Addr, status, response.Body())
+	if status := response.StatusCode(); status != fasthttp.StatusOK {
+		return v.refusal(status, response.Body())
 	}
+	return read(response.Body())
+}
+
+func (v *validator) refusal(status int, body []byte) error {
+	if status == fasthttp.StatusUnauthorized {
+		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.http.Addr, body)
+	}
+	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.http.Addr, status, body)
 }

@@ -103,7 +103,7 @@ func initMemberCommand() *cobra.Command {
 		return out.show(nil, func() {
 			out.line("Move the folder to %s, and run:\n  belay serve --config %s", m.Host, path)
 			if m.Voter {
-				out.line("It works as a reader until the cluster gives it a seat.")
+				out.line("It works as a reader until the cluster gives it a seat:\n  belay members add %s", m.Name)
 			}
 		})
 	}

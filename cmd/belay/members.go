@@ -10,9 +10,9 @@ import (
 )
 
 func membersCommand() *cobra.Command {
-	return asking(&cobra.Command{
+	cmd := asking(&cobra.Command{
 		Use:   "members",
-		Short: "Show the validators, as one of them sees the others",
+		Short: "Show the validators, or add, remove or replace one",
 		Long: `Show the validators, as one of them sees the others. It needs no quorum.
 
 It exits 5 if that one is not ready, or if another is not heard from.`,
@@ -28,6 +28,8 @@ It exits 5 if that one is not ready, or if another is not heard from.`,
 		}
 		return r.showThen(outcome, node, func() { r.members(node) })
 	})
+	cmd.AddCommand(addVoterCommand(), removeMemberCommand(), replaceVoterCommand())
+	return cmd
 }
 
 func allAlive(members []api.Member) bool {

@@ -68,3 +68,6 @@ func chainBlockText(b api.ChainBlock) string {
 func actText(act api.Act) string {
 	return fmt.Sprintf("%s by %s: %q", act.At.UTC().Format(time.RFC3339), act.By, act.Reason)
 }
+
+// progress tells a person what is taking time. It is no part of the result.
+func (o *output) progress(format string, args ...any) { o.cmd.PrintErrf(format+"\n", args...) }

@@ -74,6 +74,14 @@ func asking(cmd *cobra.Command, run func(context.Context, *client.Client, *remot
 	return cmd
 }
 
+// patient gives a command's --timeout a default that suits long work.
+func patient(cmd *cobra.Command) *cobra.Command {
+	timeout := cmd.Flags().Lookup("timeout")
+	timeout.DefValue = (2 * time.Minute).String()
+	_ = timeout.Value.Set(timeout.DefValue)
+	return cmd
+}
+
 // commanding makes a command that uses the admin listener.
 func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *remote, []string) error) *cobra.Command {
 	r := newRemote(cmd, "admin")

@@ -28,6 +28,17 @@ type Config struct {
 	InsecurePeers bool    `yaml:"insecure_peers,omitempty"`
 	Network       Network `yaml:"network"`
 	Tuning        Tuning  `yaml:"tuning,omitempty"`
+	// AutoHalt should be the same on every validator. Any one that has it will halt the cluster.
+	AutoHalt AutoHalt `yaml:"auto_halt,omitempty"`
+}
+
+// AutoHalt says when Belay halts every chain by itself. A limit of zero is off.
+type AutoHalt struct {
+	// CascadeBlocks halts when one notice replaces at least this many blocks, on all chains together.
+	CascadeBlocks uint64 `yaml:"cascade_blocks,omitempty"`
+	// Rollbacks halts at this many rollbacks Within a span of the chains' own time.
+	Rollbacks uint16        `yaml:"rollbacks,omitempty"`
+	Within    time.Duration `yaml:"within,omitempty"`
 }
 
 // Listen gives addresses as host:port. Others reach this validator at Peer, so it names a real host.

@@ -37,8 +37,20 @@ type ChainSpec struct {
 	Endpoints []string
 }
 
-// AddChain adds a chain to the network.
-type AddChain struct{ ChainSpec }
+// AddChain adds a chain to the network. The settlement blocks agreed so far were
+// recorded without its batches, and no later batch is taken unless those are, so it brings them.
+type AddChain struct {
+	ChainSpec
+	// Through is settlement's agreed head, and Posted has the chain's batches from its anchor up to there.
+	Through api.Block
+	Posted  []Posting
+}
+
+// Posting is a batch, and the settlement block that holds it. The batch's Chain is ignored.
+type Posting struct {
+	Batch
+	In api.Block
+}
 
 // Head reports a chain's head, as its head endpoint showed it: the last of
 // Headers, or else Base.

@@ -110,7 +110,26 @@ func (n *Network) apply(t *step) error {
 	return nil
 }
 
-func (a *AddChain) apply(t *step) error { return t.addChain(a.ChainSpec) }
+func (a *AddChain) apply(t *step) error {
+	if err := t.addChain(a.ChainSpec); err != nil {
+		return err
+	}
+	s, index := &t.settlement, len(t.chains)-1
+	if a.Through != s.head() {
+		return fmt.Errorf("%w: settlement has moved", ErrStale)
+	}
+	c := &t.chains[index]
+	for k, p := range a.Posted {
+		if p.In.Number >= s.finalized().Number && !s.has(p.In) || k > 0 && p.In.Number < a.Posted[k-1].In.Number {
+			return fmt.Errorf("%w: a batch in %v is off settlement's branch, or out of order", ErrNonsense, p.In)
+		}
+		p.Chain = uint32(index)
+		c.batches = c.batches.Append(&postedBatch{Batch: p.Batch, In: p.In})
+	}
+	// A report of settlement that is under way leaves this chain's batches out.
+	s.revision++
+	return nil
+}
 
 func (t *step) addChain(spec ChainSpec) error {
 	if i, known := t.indexOf[spec.ID]; known && t.network.Chains[i].Anchor == spec.Anchor {

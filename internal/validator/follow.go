@@ -110,6 +110,7 @@ func (v *Validator) watch(ctx context.Context, watcher *watch.Watcher, from *sou
 
 // observe sees each change of the agreed state before any question can.
 func (v *Validator) observe(before, after *safety.State) {
+	v.tripwire.Observe(before, after)
 	f := v.following.Load()
 	if f == nil {
 		return // This is history, replayed at start.

@@ -44,6 +44,25 @@ func (v *Validator) Resume(ctx context.Context, request api.ResumeRequest) error
 	return err
 }
 
+// haltWhenTripped begins the halt that the tripwire asks for. Every validator does, under one key.
+func (v *Validator) haltWhenTripped(ctx context.Context) error {
+	for {
+		if err := v.tripwire.Await(ctx); err != nil {
+			return err
+		}
+		// A validator that is replaying the log may be about to find the halt in it.
+		if _, err := v.read(ctx); err == nil {
+			if request := v.tripwire.Due(); request != nil {
+				if number, err := v.Halt(ctx, *request); err == nil {
+					v.logger.Error("halted automatically", "halt", number, "reason", request.Reason)
+					v.tripwire.Done(request)
+				}
+			}
+		}
+		time.Sleep(joinPause)
+	}
+}
+
 func act(by, reason string) safety.Act {
 	return safety.Act{By: cmp.Or(by, "admin"), Reason: reason, UnixMilli: uint64(time.Now().UnixMilli())}
 }

@@ -1,10 +1,15 @@
 package validator
 
 import (
+	"slices"
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
 )
 
 // metrics are a validator's own. Gauges of the agreed state are read when scraped.
@@ -18,11 +23,18 @@ func newMetrics(v *Validator) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(stateCollector{v})
 	auto := promauto.With(registry)
-	return &metrics{
+	m := &metrics{
 		registry:     registry,
 		notices:      auto.NewCounterVec(prometheus.CounterOpts{Name: "belay_notices_total", Help: "Notices issued."}, []string{"cause"}),
 		blocksUndone: auto.NewCounter(prometheus.CounterOpts{Name: "belay_blocks_undone_total", Help: "Blocks that notices replaced."}),
 	}
+	// Prometheus sees no increase in a counter that first appears at 1.
+	for _, cause := range []api.Cause{
+		api.CauseRollback, api.CauseInvalidMessage, api.CauseCycle, api.CauseSettlementConflict, api.CauseSettlementReorg,
+	} {
+		m.notices.WithLabelValues(string(cause))
+	}
+	return m
 }
 
 func (m *metrics) countNotice(notice api.Notice) {
@@ -38,6 +50,10 @@ var (
 	appliedDesc = prometheus.NewDesc("belay_applied_index", "How far the agreed log is applied.", nil, nil)
 	readyDesc   = prometheus.NewDesc("belay_ready", "1 if this validator can confirm its state with a quorum.", nil, nil)
 	divergeDesc = prometheus.NewDesc("belay_diverged", "1 if this validator's state differs from its peers'.", nil, nil)
+	leaderDesc  = prometheus.NewDesc("belay_leader", "1 if this validator leads the agreed log.", nil, nil)
+	aliveDesc   = prometheus.NewDesc("belay_member_alive", "1 if this validator hears a member.", []string{"member", "voter"}, nil)
+	fillDesc    = prometheus.NewDesc("belay_backfill_ratio", "Part of a chain's history that is indexed; 1 once there is no more to fetch.", []string{"chain"}, nil)
+	defiantDesc = prometheus.NewDesc("belay_consumed_while_halted", "Messages in blocks, not yet final, that a chain sealed against a halt in force.", []string{"chain"}, nil)
 )
 
 type stateCollector struct{ *Validator }
@@ -52,7 +68,18 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 	flag := func(desc *prometheus.Desc, set bool, labels ...string) {
 		gauge(desc, map[bool]uint64{true: 1}[set], labels...)
 	}
-	flag(readyDesc, v.problem() == "")
+	node := v.Node()
+	flag(readyDesc, node.Ready)
+	flag(leaderDesc, node.Leader == node.Name)
+	for _, member := range node.Members {
+		flag(aliveDesc, member.Alive, member.Name, strconv.FormatBool(member.Voter))
+	}
+	for _, p := range v.backfill() {
+		if p.Done {
+			p.Share = 1
+		}
+		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, p.Share, p.Chain.String())
+	}
 	flag(divergeDesc, v.pulse.Diverged())
 	f := v.following.Load()
 	if f == nil {
@@ -71,5 +98,24 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		}
 		flag(silentDesc, v.silent(chain.Watcher), id)
 		flag(owedDesc, c.Owed() != nil, id)
+		gauge(defiantDesc, consumedWhileHalted(c, snapshot.HaltsInForce()), id)
 	}
+}
+
+// consumedWhileHalted counts the messages that a chain consumed later than a halt allows: one
+// block time after it began, and a little for the clocks. The state does not say
+// where a block's messages came from, so another chain's halt is not held against it.
+func consumedWhileHalted(c safety.Chain, inForce []api.Halt) (messages uint64) {
+	const slackSeconds = 2
+	k := slices.IndexFunc(inForce, func(h api.Halt) bool { return h.ChainID == c.ID() || h.ChainID == message.ChainID{} })
+	if k < 0 {
+		return 0
+	}
+	began := uint64(inForce[k].At.Unix()) + slackSeconds
+	for n := c.Top(); n > c.Height(api.Finalized); n-- {
+		if c.At(n-1).Time > began {
+			messages += c.At(n).Messages
+		}
+	}
+	return messages
 }

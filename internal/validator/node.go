@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/logindex"
 )
 
 // Node describes this validator and its peers.
@@ -20,7 +21,19 @@ func (v *Validator) Node() api.Node {
 	for _, member := range v.log.Members() {
 		node.Members = append(node.Members, v.pulse.Describe(member))
 	}
+	for _, p := range v.backfill() {
+		if !p.Done {
+			node.Backfill = append(node.Backfill, api.Backfill{ChainID: p.Chain, Reached: hexutil.Uint64(p.Number), Share: p.Share})
+		}
+	}
 	return node
+}
+
+func (v *Validator) backfill() []logindex.Progress {
+	if f := v.following.Load(); f != nil {
+		return f.logs.Filler.Progress()
+	}
+	return nil
 }
 
 // problem says why this validator cannot answer, or is empty.

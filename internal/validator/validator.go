@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/autohalt"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/confirm"
 	"github.com/meridian-network/belay/internal/consensus"
@@ -49,6 +50,7 @@ type Validator struct {
 	pulse     *pulse.Pulse
 	confirmer confirm.Confirmer
 	metrics   *metrics
+	tripwire  *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
 	following atomic.Pointer[following]
 	vouched   atomic.Pointer[vouched]
@@ -84,6 +86,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	}
 	server := rpc.New(v, rpc.Options{JWTSecret: secret, Registry: v.metrics.registry, Log: logger})
 	server.Mount("/", console.Handler())
+	v.serveOperations(server)
 
 	// Peers are served until the log has closed, so that it can hand over its leadership.
 	peerCtx, stopPeers := context.WithCancel(context.WithoutCancel(ctx))
@@ -100,6 +103,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	group.Go(func() error { return server.Serve(running, listeners[0], listeners[1]) })
 	group.Go(func() error { return v.replica.Follow(running) })
 	group.Go(func() error { return v.follow(running) })
+	group.Go(func() error { return v.haltWhenTripped(running) })
 	group.Go(func() error { v.pulse.Run(running); return nil })
 	group.Go(func() error { v.confirmer.Run(running); return nil })
 	logger.Info("listening", "rpc", cfg.Listen.RPC, "admin", cfg.Listen.Admin, "peer", cfg.Listen.Peer)
@@ -127,6 +131,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	if v.log, err = consensus.Open(logCfg); err != nil {
 		return nil, err
 	}
+	v.tripwire = autohalt.New(cfg.AutoHalt)
 	v.replica = replica.New(v.log, logger, v.observe)
 	v.pulse = pulse.New(pulse.Options{
 		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Transport: transport, Logger: logger,

@@ -1,0 +1,113 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/source"
+)
+
+// maxUnreadSettlementBlocks bounds how far back a new chain's batches are looked for.
+const maxUnreadSettlementBlocks = 16384
+
+// addChain makes the cluster follow one more chain.
+func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	spec, err := v.verifyChain(ctx, request)
+	if err != nil {
+		return refused("chain %s: %v", request.ChainID, err)
+	}
+	search := batchSearch{ChainRequest: request, read: map[common.Hash]searched{}}
+	for {
+		snapshot, err := v.read(ctx)
+		if err != nil {
+			return err
+		}
+		record := &safety.AddChain{ChainSpec: spec}
+		record.Through, _, _ = snapshot.SettlementHeads()
+		record.Posted, err = search.upTo(ctx, v.following.Load().settlementSource, snapshot.Network().Inbox, record.Through)
+		if err != nil {
+			return refused("reading the chain's batches from settlement: %v", err)
+		}
+		_, err = v.change(ctx, record)
+		// If settlement moved meanwhile, the next search has only its new blocks to read.
+		if _, now := v.replica.Load().Apply(record); err == nil || !errors.Is(now, safety.ErrStale) {
+			return err
+		}
+	}
+}
+
+// verifyChain makes sure that the head endpoint serves that chain, with that anchor.
+func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (spec safety.ChainSpec, err error) {
+	if len(request.Endpoints) == 0 {
+		return spec, errors.New("it needs an endpoint")
+	}
+	chain := config.Chain{
+		ID: request.ChainID, RPC: request.Endpoints[0], Spares: request.Endpoints[1:],
+		Anchor: config.Anchor{Number: request.Anchor.Number, Hash: request.Anchor.Hash},
+	}
+	if err := v.config.CheckChain(chain); err != nil {
+		return spec, err
+	}
+	endpoint := source.New(chain, v.logger)
+	defer endpoint.Close()
+	if err := endpoint.Verify(ctx); err != nil {
+		return spec, err
+	}
+	anchor, err := endpoint.Header(ctx, request.Anchor.Hash)
+	if err == nil && anchor.Block() != request.Anchor {
+		err = fmt.Errorf("its anchor is block %d", anchor.Number)
+	}
+	return safety.ChainSpec{ID: chain.ID, Anchor: request.Anchor, AnchorTime: anchor.Time, Endpoints: request.Endpoints}, err
+}
+
+// batchSearch finds the batches that a chain has posted since its anchor.
+type batchSearch struct {
+	api.ChainRequest
+	read map[common.Hash]searched
+}
+
+type searched struct {
+	parent   common.Hash
+	postings []safety.Posting
+}
+
+func (s batchSearch) upTo(ctx context.Context, settlement *source.Chain, inbox common.Address, head api.Block) (postings []safety.Posting, err error) {
+	for b := head; b.Number > uint64(s.SettledBy); {
+		if b.Number-uint64(s.SettledBy) > maxUnreadSettlementBlocks {
+			return nil, fmt.Errorf("block %d is too far back", s.SettledBy)
+		}
+		found, known := s.read[b.Hash]
+		if !known {
+			if found, err = s.search(ctx, settlement, inbox, b); err != nil {
+				return nil, err
+			}
+			s.read[b.Hash] = found
+		}
+		postings, b = slices.Concat(found.postings, postings), api.Block{Number: b.Number - 1, Hash: found.parent}
+	}
+	return postings, nil
+}
+
+func (s batchSearch) search(ctx context.Context, settlement *source.Chain, inbox common.Address, b api.Block) (searched, error) {
+	header, err := settlement.Header(ctx, b.Hash)
+	if err != nil {
+		return searched{}, err
+	}
+	found := searched{parent: header.Parent}
+	batches, err := settlement.Batches(ctx, header, inbox)
+	for _, batch := range batches {
+		if batch.ChainID == s.ChainID {
+			found.postings = append(found.postings, safety.Posting{Batch: safety.Batch{First: batch.First, Parent: batch.Parent, Hashes: batch.Hashes}, In: b})
+		}
+	}
+	return found, err
+}
