@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -41,11 +42,15 @@ func (c Config) etcdTLS() transport.TLSInfo {
 	if c.TLS == nil {
 		return transport.TLSInfo{}
 	}
-	return transport.TLSInfo{
-		CertFile: c.TLS.CertFile, KeyFile: c.TLS.KeyFile, TrustedCAFile: c.TLS.CAFile, ClientCertAuth: true,
-		// The authority vouches for a peer, whichever address its packets leave from.
-		SkipClientSANVerify: true,
+	return transport.TLSInfo{CertFile: c.TLS.CertFile, KeyFile: c.TLS.KeyFile, TrustedCAFile: c.TLS.CAFile, ClientCertAuth: true}
+}
+
+// serverTLS demands a certificate of every client. It is nil if TLS is off.
+func (c Config) serverTLS() (*tls.Config, error) {
+	if c.TLS == nil {
+		return nil, nil
 	}
+	return c.etcdTLS().ServerConfig()
 }
 
 // route connects to the given URLs or addresses, in the background.

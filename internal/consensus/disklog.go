@@ -21,12 +21,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-func init() {
-	// etcd reserves two segments for each member, and every restart makes a member.
-	// Its own 64 MB suit far larger logs than this.
-	wal.SegmentSizeBytes = 8 << 20
-}
-
 // position is the last entry of a raft log. Of two logs, the one with the higher
 // position holds every committed entry that the other does.
 type position struct{ Term, Index uint64 }

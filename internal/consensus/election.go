@@ -49,7 +49,7 @@ func (s *seat) startElection(m *member) *election {
 
 func (e *election) run(ctx context.Context) {
 	listeners := map[config.Voter]context.CancelFunc{}
-	ticker := time.NewTicker(e.seat.cfg.pulseInterval() / 2)
+	ticker := time.NewTicker(e.seat.cfg.pulseInterval())
 	defer ticker.Stop()
 	for {
 		newLeader := e.member.server.LeaderChangedNotify()
@@ -77,7 +77,7 @@ func (e *election) listenToSeats(ctx context.Context, listeners map[config.Voter
 		if listeners[v] == nil && v.Name != e.seat.cfg.Name {
 			var listening context.Context
 			listening, listeners[v] = context.WithCancel(ctx)
-			go listen(listening, e.seat.cfg, v.Peer, func(p pulse) { e.hear(v.Name, p) })
+			go listen(listening, e.seat.cfg, v.Peer, func(p pulse) { e.hear(v.Name, p) }, func() { e.lose(v.Name) })
 		}
 	}
 }
@@ -85,13 +85,26 @@ func (e *election) listenToSeats(ctx context.Context, listeners map[config.Voter
 func (e *election) hear(name string, p pulse) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.heard[name].pulse != p {
+	if last := e.heard[name].at; !last.IsZero() && time.Since(last) > e.seat.cfg.longSilence() {
+		e.member.port.reset(e.member.members().named(name).ID) // the way is open again
+	}
+	e.note(name, hearing{p, time.Now()})
+}
+
+func (e *election) lose(name string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.note(name, hearing{pulseAbsent, e.heard[name].at})
+}
+
+func (e *election) note(name string, h hearing) {
+	if e.heard[name].pulse != h.pulse {
 		select {
 		case e.news <- struct{}{}:
 		default:
 		}
 	}
-	e.heard[name] = hearing{p, time.Now()}
+	e.heard[name] = h
 }
 
 // pulses returns what each seat is saying now.

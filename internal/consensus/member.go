@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"net/url"
 	"slices"
 	"time"
@@ -9,8 +10,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -25,11 +28,18 @@ const (
 	entriesInMemory = 2000
 )
 
+func init() {
+	// etcd reserves two segments for each member, and every restart makes a member.
+	// Its own 64 MB suit far larger logs than this.
+	wal.SegmentSizeBytes = 8 << 20
+}
+
 // member is one life of a seat's embedded etcd.
 type member struct {
 	path   string
 	etcd   *embed.Etcd
 	server *etcdserver.EtcdServer
+	port   *raftPort
 	route  *route
 }
 
@@ -80,29 +90,44 @@ func (c Config) raftURL(address string) *url.URL {
 	return &url.URL{Scheme: "http", Host: address}
 }
 
+// etcdConfig gives etcd no listeners of its own; see raftPort and admitReaders.
+func (c Config) etcdConfig(path, raft string) *embed.Config {
+	e := embed.NewConfig()
+	e.Name, e.Dir = c.Name, path
+	e.AdvertisePeerUrls = []url.URL{*c.raftURL(raft)}
+	e.ListenPeerUrls, e.ListenClientUrls, e.AdvertiseClientUrls = nil, nil, nil
+	e.PeerTLSInfo = c.etcdTLS()
+	e.TickMs = uint(max(c.ElectionTimeout.Milliseconds()/4, 1))
+	e.ElectionMs = 4 * raftTimeoutFactor * e.TickMs
+	e.InitialElectionTickAdvance = false
+	e.StrictReconfigCheck = false // it refuses changes for 5 s after any member connects
+	e.MaxLearners = maxSeats
+	e.MaxRequestBytes = 2 * MaxRecordBytes
+	e.QuotaBackendBytes = 8 << 30
+	e.SnapshotCount, e.SnapshotCatchUpEntries = entriesInMemory, entriesInMemory
+	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(c.Logger))
+	return e
+}
+
 // startMember starts etcd on a log that createLog or commitAll has just prepared.
-// If alone, it removes every other member. It takes no clients; see admitReaders.
+// If alone, it removes every other member.
 func startMember(cfg Config, path, raft string, alone bool) (*member, error) {
-	c := embed.NewConfig()
-	c.Name, c.Dir, c.ForceNewCluster = cfg.Name, path, alone
-	c.ListenPeerUrls = []url.URL{*cfg.raftURL(raft)}
-	c.AdvertisePeerUrls = c.ListenPeerUrls
-	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
-	c.PeerTLSInfo = cfg.etcdTLS()
-	c.TickMs = uint(max(cfg.ElectionTimeout.Milliseconds()/4, 1))
-	c.ElectionMs = 4 * raftTimeoutFactor * c.TickMs
-	c.InitialElectionTickAdvance = false
-	c.StrictReconfigCheck = false // it refuses changes for 5 s after any member connects
-	c.MaxLearners = maxSeats
-	c.MaxRequestBytes = 2 * MaxRecordBytes
-	c.QuotaBackendBytes = 8 << 30
-	c.SnapshotCount, c.SnapshotCatchUpEntries = entriesInMemory, entriesInMemory
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(cfg.Logger))
-	e, err := embed.StartEtcd(c)
+	secured, err := cfg.serverTLS()
 	if err != nil {
 		return nil, err
 	}
-	m := &member{path: path, etcd: e, server: e.Server}
+	port, err := listenRaft(raft)
+	if err != nil {
+		return nil, err
+	}
+	settings := cfg.etcdConfig(path, raft)
+	settings.ForceNewCluster = alone
+	e, err := embed.StartEtcd(settings)
+	if err != nil {
+		return nil, errors.Join(err, port.Close())
+	}
+	port.serve(etcdhttp.NewPeerHandler(e.GetLogger(), e.Server), secured)
+	m := &member{path: path, etcd: e, server: e.Server, port: port}
 	m.route = newRoute(localPatience, endpoint{
 		kv:     clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(e.Server)), nil),
 		watch:  adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(e.Server)),
@@ -157,8 +182,6 @@ func (m *member) handOver(to uint64) {
 func (m *member) stop() {
 	m.route.close()
 	m.server.HardStop() // Close alone would spend seconds on handing over to a dead voter
-	for _, listener := range m.etcd.Peers {
-		_ = listener.Close() // frees the port for the next member
-	}
-	go m.etcd.Close() // all that is left is to wait, up to a second, for peers to hang up
+	m.port.stop()
+	m.etcd.Close()
 }

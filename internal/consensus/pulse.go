@@ -22,6 +22,9 @@ const (
 
 func (c Config) pulseInterval() time.Duration { return c.ElectionTimeout / 5 }
 
+// longSilence is one after which a new connection is likely to wake sooner than the old.
+func (c Config) longSilence() time.Duration { return 7 * c.ElectionTimeout }
+
 func (s *seat) sendPulses(w http.ResponseWriter, r *http.Request) {
 	conn, err := peer.Accept(w, r)
 	if err != nil {
@@ -38,8 +41,8 @@ func (s *seat) sendPulses(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// listen passes on the pulses from an address, and pulseAbsent whenever the stream breaks.
-func listen(ctx context.Context, cfg Config, address string, hear func(pulse)) {
+// listen passes on the pulses from an address, and calls lost whenever the stream breaks.
+func listen(ctx context.Context, cfg Config, address string, hear func(pulse), lost func()) {
 	for ok := true; ok; ok = pause(ctx, cfg.pulseInterval()) {
 		conn, err := cfg.Transport.Dial(ctx, address, pulsePath)
 		if err != nil {
@@ -47,10 +50,14 @@ func listen(ctx context.Context, cfg Config, address string, hear func(pulse)) {
 		}
 		detach := context.AfterFunc(ctx, func() { _ = conn.Close() })
 		var buffer [256]byte
-		for n, err := conn.Read(buffer[:]); err == nil && n > 0; n, err = conn.Read(buffer[:]) {
+		for conn.SetReadDeadline(time.Now().Add(cfg.longSilence())) == nil {
+			n, err := conn.Read(buffer[:])
+			if err != nil || n == 0 {
+				break
+			}
 			hear(pulse(buffer[n-1])) // the earlier ones are history
 		}
-		hear(pulseAbsent)
+		lost()
 		detach()
 		_ = conn.Close()
 	}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"time"
 
@@ -18,11 +17,9 @@ func (m *member) admitReaders(cfg Config, address string) (stop func(), err erro
 	if address == "" {
 		return func() {}, nil
 	}
-	var secured *tls.Config
-	if cfg.TLS != nil {
-		if secured, err = cfg.etcdTLS().ServerConfig(); err != nil {
-			return nil, err
-		}
+	secured, err := cfg.serverTLS()
+	if err != nil {
+		return nil, err
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

@@ -1,0 +1,212 @@
+/*
+ * The rule by which a voter comes back (internal/consensus: seat.go, rejoin.go, refound.go).
+ * Run spec/check.sh. Each -DWITHOUT_... takes one guard away, and must break a property.
+ *
+ * Three seats. Any seat may crash between any two steps, in the middle of rejoining or
+ * refounding too, and may come back with an empty disk or an old one. For one
+ * of them, the old one may be a copy taken at any moment.
+ *
+ * Properties:
+ *   durable     a serving cluster has every acknowledged write that some disk held and kept
+ *   replicated  a write is on two disks when it is acknowledged
+ *   alone       a cluster is refounded only while no etcd runs
+ *
+ * Raft itself is taken on trust: a commit is one step that copies the leader's log to a
+ * quorum, and an election picks the best log of a quorum. Writes are bits, later ones higher,
+ * so a log's set of writes also serves as its last index. Entries that change the members
+ * have no bit, so equal logs may outrank each other either way.
+ * Left out: changes of the seats, an operator's commands, and liveness.
+ */
+
+#ifndef WRITES
+#define WRITES 1
+#endif
+#ifndef REFOUNDINGS
+#define REFOUNDINGS 3
+#endif
+#ifndef WRONG_DISKS
+#define WRONG_DISKS 2
+#endif
+
+#define ALL 7
+#define LEAP 2 /* more terms than a refounder gains by its own election */
+#define seat(i) (1 << (i))
+#define has(set, i) (((set) >> (i)) & 1)
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2))
+#define those(test) (test(0) | test(1) << 1 | test(2) << 2)
+#define larger(a, b) ((a) > (b) -> (a) : (b))
+
+mtype = { waiting, learning, promoted, voting };
+
+typedef Disk {
+	byte term;    /* of the last entry of its best voter's log; 0 if there is none */
+	byte writes;  /* in that log */
+	byte known;   /* of those, the ones known to be committed */
+	byte promise
+};
+
+Disk disk[3];
+mtype stage[3] = voting;
+byte serving = ALL; /* the seats that have seen a majority of voters */
+
+/* The running cluster: its leader's log, and the seats whose etcd member is a voter. */
+byte term = 1, writes, members = ALL;
+
+/* Refoundings under way: the term, the seats still in the wait that they reported, and those that promised. */
+byte claim[3], still[3], confirmed[3];
+
+/* The environment. */
+Disk copy; /* of seat 0 only, to save states; the seats are alike */
+bool copied;
+byte written, refoundings, wrongDisks;
+
+/* History, for the properties only. */
+byte acknowledged, held[3];
+
+#define votes(i) (stage[i] == voting && has(members, i))
+#define waits(i) (stage[i] == waiting)
+#define hasLog(i) (disk[i].term > 0)
+#define quorum(set) (((set) & ~those(votes)) == 0 && 2 * size(set) > size(members))
+#define position(i) (disk[i].term * 16 + disk[i].writes)
+#define notBelow(i, j, set) (!has(set, j) || position(i) >= position(j))
+#define best(i, set) (has(set, i) && notBelow(i, 0, set) && notBelow(i, 1, set) && notBelow(i, 2, set))
+#define highest(i) larger(disk[i].term, disk[i].promise)
+
+#ifdef WITHOUT_ALL_SEATS
+#define enough(set) (those(waits) == ALL) /* a seat outside the set is down */
+#else
+#define enough(set) ((set) == ALL)
+#endif
+
+#ifdef WITHOUT_MAJORITY_GATE
+#define GATE 1
+#else
+#define GATE 2
+#endif
+
+inline assign(to, from) {
+	to.term = from.term; to.writes = from.writes; to.known = from.known; to.promise = from.promise
+}
+
+inline blank(d, first) { d.term = first; d.writes = 0; d.known = 0; d.promise = 0 }
+
+inline receive(i, set) {
+	if
+	:: has(set, i) ->
+		disk[i].term = term; disk[i].writes = writes; held[i] = (held[i] | writes) & acknowledged;
+#ifdef WITHOUT_COMMIT_ALL
+		disk[i].known = writes & acknowledged
+#endif
+	:: else
+	fi
+}
+
+/* A follower holds an entry before it hears that the entry is committed. */
+inline forget(i) { disk[i].known = (i == me -> disk[i].known : disk[i].known & ~seat(written)) }
+
+inline replicate(set) { receive(0, set); receive(1, set); receive(2, set) }
+
+inline endWait(i) {
+	still[0] = still[0] & ~seat(i); still[1] = still[1] & ~seat(i); still[2] = still[2] & ~seat(i);
+	claim[i] = 0; still[i] = 0; confirmed[i] = 0
+}
+
+inline crash(i) { stage[i] = waiting; serving = serving & ~seat(i); endWait(i) }
+
+/* A write that no disk holds any more is beyond every rule, and is no longer asked for. */
+inline wrongDisk(i) {
+	crash(i); wrongDisks++; held[i] = disk[i].writes & acknowledged;
+	acknowledged = held[0] | held[1] | held[2]
+}
+
+inline givePromise(i, to) {
+#ifndef WITHOUT_PROMISE
+	disk[i].promise = claim[to];
+#endif
+	confirmed[to] = confirmed[to] | seat(i);
+	/* It will not go on with a refounding of its own, of a lower term. */
+	if :: i != to -> claim[i] = 0; still[i] = 0; confirmed[i] = 0 :: else fi
+}
+
+#define mayPromise(i, to) (has(still[to] & ~confirmed[to], i) && claim[to] > larger(disk[i].promise, claim[i]))
+
+/* The steps of seat me that involve a set of seats: each is tried with every set. */
+inline withSet(set) {
+	if
+	/* Raft, led by me. */
+	:: has(serving, me) && has(set, me) && (set & ~those(votes)) == 0 && quorum(those(votes)) && written < WRITES ->
+		writes = writes | seat(written);
+		if
+		:: quorum(set) -> acknowledged = acknowledged | seat(written); assert(size(set) >= 2) /* replicated */
+		:: else
+		fi;
+		replicate(set);
+#ifdef WITHOUT_COMMIT_ALL
+		forget(0); forget(1); forget(2);
+#endif
+		written++
+	:: quorum(set) && best(me, set) -> writes = disk[me].writes; replicate(set)
+
+	/* Rejoining: my old member is removed and a learner added, which is then promoted. */
+	:: waits(me) && quorum(set) ->
+		endWait(me); replicate(set); members = members & ~seat(me); stage[me] = learning;
+#ifdef WITHOUT_OLD_FOLDER
+		disk[me].term = 0; disk[me].writes = 0
+#endif
+	:: stage[me] == learning && quorum(set) -> replicate(set); members = members | seat(me); stage[me] = promoted
+
+	/* Refounding begins with a report from each seat of the set. */
+	:: claim[me] == 0 && refoundings < REFOUNDINGS && set == (those(waits) & set) && best(me, set) && size(those(hasLog) & set) >= 2 && enough(set) ->
+		refoundings++;
+		claim[me] = larger(highest(0), larger(highest(1), highest(2))) + LEAP;
+		still[me] = set; givePromise(me, me); confirmed[me] = confirmed[me] | (ALL & ~set)
+	fi
+}
+
+proctype Seat(byte me) {
+	do
+	:: atomic { withSet(1) } :: atomic { withSet(2) } :: atomic { withSet(3) } :: atomic { withSet(4) }
+	:: atomic { withSet(5) } :: atomic { withSet(6) } :: atomic { withSet(7) }
+
+	/* My own log shows the promotion, and from now on stands in for the old one. */
+	:: d_step { stage[me] == promoted && those(votes) != 0 -> stage[me] = voting; receive(me, ALL) }
+
+	:: d_step { mayPromise(me, 0) -> givePromise(me, 0) }
+	:: d_step { mayPromise(me, 1) -> givePromise(me, 1) }
+	:: d_step { mayPromise(me, 2) -> givePromise(me, 2) }
+	:: atomic { confirmed[me] == ALL ->
+		assert(those(waits) == ALL); /* alone */
+		if :: term = claim[me] :: term = claim[me] + 1 fi;
+#ifdef WITHOUT_COMMIT_ALL
+		writes = disk[me].known;
+#else
+		writes = disk[me].writes;
+#endif
+		endWait(me); members = seat(me); stage[me] = voting; receive(me, ALL) }
+
+	/* A linearizable read, and then a look at the members. */
+	:: d_step { votes(me) && quorum(those(votes)) && !has(serving, me) && size(members) >= GATE -> serving = serving | seat(me) }
+
+	:: d_step { has(serving, me) && quorum(those(votes)) -> assert((acknowledged & ~writes) == 0) } /* durable */
+
+#ifdef WITHOUT_DISTRUST
+	/* As etcd would: go on with whatever the folder holds. */
+	:: d_step { waits(me) && has(members, me) && disk[me].term == term -> endWait(me); stage[me] = voting }
+#endif
+
+	/* Faults. A member that stops of itself is a crash too. */
+	:: d_step { crash(me) }
+	:: d_step { me == 0 && !copied && wrongDisks < WRONG_DISKS -> copied = true; assign(copy, disk[me]) }
+	:: d_step { me == 0 && copied && wrongDisks < WRONG_DISKS ->
+		assign(disk[me], copy); wrongDisk(me); copied = false; blank(copy, 0) }
+	:: d_step { wrongDisks < WRONG_DISKS -> blank(disk[me], 1); wrongDisk(me) } /* as at the founding */
+	:: d_step { wrongDisks < WRONG_DISKS -> blank(disk[me], 0); wrongDisk(me) } /* empty or damaged */
+	od
+}
+
+init {
+	atomic {
+		disk[0].term = 1; disk[1].term = 1; disk[2].term = 1;
+		run Seat(0); run Seat(1); run Seat(2)
+	}
+}
