@@ -32,7 +32,17 @@ in an outage of 700 ms take 700 retries, all within 2 ms of its end; 30,000 chec
 The first version also retried everything after 1 s regardless, oldest first. That was wrong: a long outage spent the savings, and the checks due
 just before its end, which are the ones that the judge times, queued behind the hopeless. In one chaos run 619 of them were given up. On the simulated
 clock, a check due 1.5 s before the end of a 12 s outage waited 10 s; with the newest first and only a scout sent meanwhile, it waits 1.5 s.
-An outage whose *timed* part is longer than the savings is still overstated, never understated.
+That was not enough on real processes (`meridian chaos --seed 102`, 200 checks a second, one run each):
+
+| Retries | Timed checks given up | Check p99 | Longest gap |
+|---|---|---|---|
+| oldest first | 619 | 52.8 s | about 4 s |
+| newest first within each rung of the backoff | 59 | 12.6 s | 3.1 s |
+| newest first over all | 114 | 40.7 s | 3.0 s |
+| **the same, with the budget of at least 2,000 checks a second** | 0 | 4.1 s (max 4.6 s) | 4.6 s |
+
+Order was a wrong guess at the main cause: the record showed answerable checks waiting for budget alone, at a load that could swamp nothing.
+At peak the budget still binds, so there an outage whose *timed* part is longer than the 2 s saved is overstated, never understated.
 
 ## What is asked
 

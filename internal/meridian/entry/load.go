@@ -39,7 +39,10 @@ func newLoad(p *point) (*load, error) {
 	if now := time.Now(); now.After(from) {
 		from = now // What was due while the process was down is not offered.
 	}
-	l := &load{point: p, drawer: p.drawer(), schedule: newSchedule(from, perSecond, p.random()), retries: newRetries(perSecond, from)}
+	l := &load{
+		point: p, drawer: p.drawer(),
+		schedule: newSchedule(from, perSecond, p.random()), retries: newRetries(max(perSecond, leastBudgetRate), from),
+	}
 	var err error
 	l.client, err = client.New(p.Validators, client.Options{Preferred: p.Index, Observe: l.observe})
 	return l, err

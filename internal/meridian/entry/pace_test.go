@@ -109,3 +109,15 @@ func TestChecksThatStayUnansweredAmongOthersKeepToTheBudget(t *testing.T) {
 		t.Errorf("30,000 checks took %d retries, want half as many, and the savings", retried)
 	}
 }
+
+func TestASecondTryOfANewCheckGoesBeforeTheFirstOfAnOldOne(t *testing.T) {
+	r, now := newRetries(1, epoch), epoch.Add(5*time.Second)
+	for range 10 {
+		r.park(&question{due: epoch}, true, epoch)
+	}
+	newer := &question{due: epoch.Add(3 * time.Second), tries: [...]int{unsure: 1, early: 1}}
+	r.park(newer, false, epoch.Add(4*time.Second))
+	if again, _ := r.take(now); len(again) != savedSeconds || again[0] != newer {
+		t.Errorf("took %v, want %d checks from %p on", again, savedSeconds, newer)
+	}
+}

@@ -1,8 +1,7 @@
 package entry
 
 import (
-	"slices"
-	"sort"
+	"math"
 	"sync"
 	"time"
 )
@@ -19,6 +18,9 @@ const (
 	// for up to savedSeconds of checks, so that a failover's can all go at once.
 	budgetShare  = 0.5
 	savedSeconds = 2
+	// leastBudgetRate stands in for a lower stated rate. So light a load can swamp
+	// nothing, and rationing its retries would only be charged to Belay as latency.
+	leastBudgetRate = 2000
 )
 
 // The two reasons to try again.
@@ -46,6 +48,7 @@ type retries struct {
 	// queues has one queue for each rung of each ladder. All in a queue wait equally
 	// long, so the first is always the next.
 	queues [len(ladders)][][]*question
+	ready  backlog
 	// flowed is when the newest check that got through was submitted.
 	flowed   time.Time
 	scouted  time.Time
@@ -54,7 +57,7 @@ type retries struct {
 }
 
 func newRetries(perSecond float64, now time.Time) *retries {
-	r := &retries{perSecond: max(perSecond, 1), refilled: now}
+	r := &retries{perSecond: perSecond, refilled: now, ready: backlog{}}
 	r.budget = r.perSecond * savedSeconds
 	for reason, ladder := range ladders {
 		r.queues[reason] = make([][]*question, len(ladder))
@@ -95,36 +98,37 @@ func (r *retries) flowing(submitted time.Time) {
 func (r *retries) take(now time.Time) (again, hopeless []*question) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	most := r.perSecond * savedSeconds
-	r.budget = min(most, r.budget+r.perSecond*budgetShare*now.Sub(r.refilled).Seconds())
+	r.budget = min(r.perSecond*savedSeconds, r.budget+r.perSecond*budgetShare*now.Sub(r.refilled).Seconds())
 	r.refilled = now
-	// Early checks leave half the savings to the unsure, whose wait counts as latency.
-	reserves := [...]float64{unsure: 0, early: most / 2}
 	for reason, queues := range r.queues {
 		for rung, queue := range queues {
-			for ; len(queue) > 0 && now.Sub(queue[0].due) > patience; queue[0], queue = nil, queue[1:] {
-				hopeless = append(hopeless, queue[0])
+			for ; len(queue) > 0 && r.ripe(queue[0], ladders[reason][rung], now); queue[0], queue = nil, queue[1:] {
+				r.ready.add(queue[0])
 			}
-			from, to := r.ripe(queue, ladders[reason][rung], now)
-			from = max(from, to-int(max(0, r.budget-reserves[reason])))
-			r.budget -= float64(to - from)
-			again = append(again, queue[from:to]...)
-			queues[rung] = slices.Delete(queue, from, to)
+			queues[rung] = queue
 		}
 	}
+	hopeless = r.ready.takeBefore(now.Add(-patience))
+	again = r.ready.takeNewest(int(r.budget))
+	r.budget -= float64(len(again))
 	return again, hopeless
 }
 
-// ripe returns the stretch of a queue that has waited its time, and has been
-// overtaken by a check that was answered. Failing that, it may offer the oldest as a scout.
-func (r *retries) ripe(queue []*question, wait time.Duration, now time.Time) (from, to int) {
-	waited := sort.Search(len(queue), func(i int) bool { return now.Sub(queue[i].parked) < wait })
-	overtaken := sort.Search(waited, func(i int) bool { return r.flowed.Before(queue[i].submitted) })
-	if overtaken == 0 && waited > 0 && now.Sub(queue[0].parked) >= stalledAfter && now.Sub(r.scouted) >= scoutEvery {
+// ripe reports whether a check is to leave its queue: because it is past hope, or
+// because it has waited its time and a later check has got through, or as a scout.
+func (r *retries) ripe(q *question, wait time.Duration, now time.Time) bool {
+	switch waited := now.Sub(q.parked); {
+	case now.Sub(q.due) > patience+backlogGrain:
+		return true
+	case waited < wait:
+		return false
+	case !r.flowed.Before(q.submitted):
+		return true
+	case waited >= stalledAfter && now.Sub(r.scouted) >= scoutEvery:
 		r.scouted = now
-		return 0, 1
+		return true
 	}
-	return 0, overtaken
+	return false
 }
 
 // drain returns all that still wait.
@@ -136,5 +140,5 @@ func (r *retries) drain() (left []*question) {
 			left, queues[rung] = append(left, queue...), nil
 		}
 	}
-	return left
+	return append(left, r.ready.takeNewest(math.MaxInt)...)
 }
