@@ -25,6 +25,10 @@ const mtu = 65000
 // configuration that names them, if it is ever used outside, leads nowhere off the machine.
 var hubAddr = netip.MustParseAddr("127.77.0.1")
 
+// linkAddr is the hardware address of both ends of every veth pair, so that none needs ARP.
+// A namespace inherits the machine's ARP settings, and with some the router never answers.
+var linkAddr = net.HardwareAddr{0x02, 0, 0, 0, 0, 0x01}
+
 // Network joins hosts, each a network namespace, through a router in the caller's own
 // namespace. Faults are the router's rules, so they hit all of a host's traffic, whatever its port:
 //
@@ -90,6 +94,7 @@ func (n *Network) AddHost() (*Host, error) {
 func (h *Host) plug(name string) error {
 	veth := netlink.NewVeth(netlink.NewLinkAttrs())
 	veth.Name, veth.MTU, veth.PeerName, veth.PeerNamespace = name, mtu, "eth0", netlink.NsFd(h.ns)
+	veth.HardwareAddr, veth.PeerHardwareAddr = linkAddr, linkAddr
 	if err := netlink.LinkAdd(veth); err != nil {
 		return err
 	}
@@ -160,7 +165,7 @@ func raise(name string, addrs ...netip.Addr) (int, error) {
 			return 0, err
 		}
 	}
-	return link.Attrs().Index, netlink.LinkSetUp(link)
+	return link.Attrs().Index, errors.Join(netlink.LinkSetARPOff(link), netlink.LinkSetUp(link))
 }
 
 // only returns the network of one address, or nil for no address.
