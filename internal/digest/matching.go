@@ -162,6 +162,7 @@ func (m *matching) witnessed(ctx context.Context, state *safety.State, i int, fi
 func (m *matching) refutation(consumed source.Consumed, reason api.Reason) *safety.Refutation {
 	return &safety.Refutation{
 		Chain: uint32(m.chain), Block: m.header.Block(), Log: consumed.LogIndex, Reason: reason, Source: consumed.ChainID,
+		Messages: uint64(m.messages),
 	}
 }
 

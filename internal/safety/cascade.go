@@ -40,6 +40,8 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 // condemn makes live blocks invalid, one on each of some chains, and with them
 // all that depends on them.
 func (t *step) condemn(blocks map[int]uint64, f fate) {
+	// The record that fells a block may be the first to count its messages, and the notice should too.
+	t.announced = t.clone()
 	f.Invalid = true
 	for i, number := range blocks {
 		t.chains[i].markInvalid(number, &f)

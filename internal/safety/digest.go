@@ -168,6 +168,7 @@ func (r *Refutation) apply(t *step) error {
 		f = t.chains[i].fateOfConsumer(r.Lost)
 	}
 	f.Detail = fmt.Sprintf("log %d consumes a message of chain %s: %.32s", r.Log, r.Source, r.Reason)
+	c.update(r.Block.Number, func(b *block) { b.Messages = max(b.Messages, r.Messages) })
 	t.condemn(map[int]uint64{int(r.Chain): r.Block.Number}, f)
 	return nil
 }

@@ -17,9 +17,9 @@ func (h *Head) apply(t *step) error {
 	if err := h.validate(c); err != nil {
 		return err
 	}
-	before, top := c.marks, c.top()
+	before, top := c.marks, c.at(c.top())
 	t.follow(int(h.Chain), h)
-	if c.marks == before && c.top() == top {
+	if c.marks == before && c.at(c.top()) == top {
 		return ErrNoNews
 	}
 	c.Revision++
@@ -112,8 +112,7 @@ func (t *step) demand(c *chain, rebuild api.Rebuild, why *fate) {
 		return
 	}
 	// A notice has one entry for each chain, so a rollback's goes out first.
-	t.promote()
-	t.announce()
+	t.announceSoFar()
 	t.blame(why.Cause, why.Origin)
 	c.Owed = &rebuild
 }

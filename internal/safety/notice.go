@@ -49,6 +49,16 @@ func (t *step) announce() {
 	clear(t.replacedFrom)
 }
 
+// announceSoFar issues a notice in the middle of a step. Batches are taken again
+// first, so that no level dips for nothing. One that conflicts is left for the next notice.
+func (t *step) announceSoFar() {
+	for i := range t.chains {
+		t.chains[i].takeBatches()
+	}
+	t.promote()
+	t.announce()
+}
+
 func (c *chain) owesUntold() bool { return c.Owed != nil && c.Owed.Notice == 0 }
 
 // falls lists the chains that lost blocks or a level, or have a rebuild to be told of.

@@ -119,6 +119,8 @@ type Refutation struct {
 	Against api.Block
 	// Lost is the source block, now rolled back or invalid, that did have the log. It may be zero.
 	Lost api.Block
+	// Messages counts the messages that the block consumes, for its notice.
+	Messages uint64 `rlp:"optional"`
 }
 
 // Settlement reports settlement's head: the last of Blocks, or else Base.

@@ -80,13 +80,7 @@ func (t *step) followSettlement(r *Settlement) error {
 		}
 	}
 	if reorganized {
-		// Batches posted again are taken first, so that no level dips for nothing.
-		// One that conflicts is left for a notice of its own.
-		for i := range t.chains {
-			t.chains[i].takeBatches()
-		}
-		t.promote()
-		t.announce()
+		t.announceSoFar()
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ package safety
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/benbjohnson/immutable"
@@ -27,6 +28,9 @@ var (
 	ErrStale    = errors.New("record is stale")
 	ErrNonsense = errors.New("record makes no sense")
 )
+
+// highestAnchor leaves room to count blocks without overflow.
+const highestAnchor = math.MaxInt64
 
 // State is everything agreed, as of some record. It never changes, so it is its
 // own snapshot, and may be shared between goroutines. The zero State awaits its
@@ -98,6 +102,9 @@ func (n *Network) apply(t *step) error {
 	if t.network != nil {
 		return ErrNoNews
 	}
+	if n.Settlement.Anchor.Number > highestAnchor {
+		return fmt.Errorf("%w: settlement's anchor %v is too high", ErrNonsense, n.Settlement.Anchor)
+	}
 	empty := *n
 	empty.Chains = nil
 	t.network = &empty
@@ -134,8 +141,11 @@ func (a *AddChain) apply(t *step) error {
 func (t *step) addChain(spec ChainSpec) error {
 	if i, known := t.indexOf[spec.ID]; known && t.network.Chains[i].Anchor == spec.Anchor {
 		return ErrNoNews
-	} else if known || spec.ID == (message.ChainID{}) {
+	} else if known || spec.ID == (message.ChainID{}) || spec.ID == t.network.Settlement.ID {
 		return fmt.Errorf("%w: chain ID %s is zero or taken", ErrNonsense, spec.ID)
+	}
+	if spec.Anchor.Number > highestAnchor {
+		return fmt.Errorf("%w: anchor %v is too high", ErrNonsense, spec.Anchor)
 	}
 	network := *t.network
 	network.Chains = append(slices.Clip(network.Chains), spec)
