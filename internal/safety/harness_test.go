@@ -1,0 +1,209 @@
+package safety_test
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// reporter is what the harness needs of testing.T or rapid.T.
+type reporter interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// harness gives each observation to the core and to the model, and fails if they disagree.
+type harness struct {
+	world
+	t     reporter
+	state *safety.State
+	// restarted has the same records as state, but is sometimes restored from its checkpoint.
+	restarted *safety.State
+	model     *model
+}
+
+func newHarness(t reporter, chains int) *harness {
+	h := &harness{world: world{byName: map[string]*block{}}, t: t, state: new(safety.State)}
+	anchor := h.build(settlementChain, nil, 0)
+	h.model = &model{settlement: anchor, finalized: anchor}
+	network := &safety.Network{Settlement: anchor.spec()}
+	for i := range chains {
+		anchor := h.build(i, nil, 0)
+		network.Chains = append(network.Chains, anchor.spec())
+		h.model.addChain(anchor)
+	}
+	h.model.before = h.model.levels()
+	if err := h.apply(network); err != nil {
+		t.Fatalf("founding: %v", err)
+	}
+	return h
+}
+
+// apply gives a record to the core alone, by way of its bytes.
+func (h *harness) apply(record safety.Record) error {
+	decoded, err := safety.Decode(safety.Encode(record))
+	if err != nil {
+		h.t.Fatalf("decoding %+v: %v", record, err)
+	}
+	before := h.state
+	if h.state, err = before.Apply(decoded); err != nil && h.state != before {
+		h.t.Fatalf("a record refused with %q changed the state", err)
+	}
+	if h.restarted != nil {
+		h.restarted, _ = h.restarted.Apply(decoded)
+		h.same("fingerprint after a restart", h.restarted.Fingerprint(), h.state.Fingerprint())
+	}
+	return err
+}
+
+// restart restores the second core, and checks that it has kept in step.
+func (h *harness) restart() {
+	checkpoint := h.state.Checkpoint()
+	if h.restarted != nil && !bytes.Equal(h.restarted.Checkpoint(), checkpoint) {
+		h.t.Fatalf("a restored core has come to differ")
+	}
+	restored, err := safety.Restore(checkpoint)
+	if err != nil || !bytes.Equal(restored.Checkpoint(), checkpoint) {
+		h.t.Fatalf("a checkpoint did not survive being restored: %v", err)
+	}
+	// They change places, so that the model also examines restored states.
+	h.state, h.restarted = restored, h.state
+}
+
+// deliver returns the notices that an observation gave, or why it was refused.
+func (h *harness) deliver(o observation) ([]api.Notice, error) {
+	m, latest, stale := h.model, h.state.LatestNotice(), o.stale()
+	err := h.apply(o.record)
+	if errors.Is(err, safety.ErrNonsense) || stale && err == nil || !stale && errors.Is(err, safety.ErrStale) {
+		h.t.Fatalf("%s: the core says %v; stale by the model: %v", o.what, err, stale)
+	}
+	if stale {
+		return nil, err
+	}
+	m.notices = nil
+	o.event()
+	m.settle()
+	m.announce()
+	now := m.levels()
+	for i, old := range m.before {
+		if !now[i][api.Finalized].extends(old[api.Finalized]) {
+			h.t.Fatalf("%s: finalized left %v", o.what, old[api.Finalized])
+		}
+	}
+	m.before = now
+	notices, _ := h.state.Notices(latest)
+	h.compareNotices(notices, latest)
+	for i := range m.chains {
+		h.compareChain(i)
+	}
+	return notices, err
+}
+
+func (h *harness) same(what string, core, model any) {
+	h.t.Helper()
+	if !reflect.DeepEqual(core, model) {
+		h.t.Fatalf("%s: the core has %+v, and should have %+v", what, core, model)
+	}
+}
+
+func (h *harness) compareChain(i int) {
+	m, c := h.model, h.state.Chain(i)
+	for _, level := range api.Levels {
+		if got, want := c.At(c.Height(level)).Block, m.before[i][level]; got != want.ref() {
+			h.same(level.String(), nameOf(got.Hash), want.name)
+		}
+	}
+	settled, _ := m.settled(i, m.settlement)
+	if want := [...]api.Block{m.chains[i].top.ref(), settled.ref()}; want != [...]api.Block{c.At(c.Top()).Block, c.At(c.Posted()).Block} {
+		h.t.Fatalf("the core has top %d and settled head %d, and should have %v and %v", c.Top(), c.Posted(), m.chains[i].top, settled)
+	}
+	got, want := c.Owed(), m.chains[i].owed
+	if (got == nil) != (want == nil) || got != nil && (got.FirstReplaced != want.first.ref() || got.RebuildOn != want.on.ref()) {
+		h.t.Fatalf("chain %c: the core has %q, and should have %+v", 'A'+i, describeChain(c), want)
+	}
+}
+
+func (h *harness) compareNotices(notices []api.Notice, latest uint64) {
+	if len(notices) != len(h.model.notices) {
+		h.t.Fatalf("the core gave %d notices, and should give %d:\n%s", len(notices), len(h.model.notices), describeNotices(notices))
+	}
+	for k, want := range h.model.notices {
+		got := notices[k]
+		h.same("notice number", uint64(got.Number), latest+1+uint64(k))
+		if want.cause != inherited {
+			h.same("cause", got.Cause, want.cause)
+		}
+		if want.fault != nil {
+			h.same("block at fault", got.Fault, want.fault.place())
+		}
+		h.compareFalls(got.Chains, want.falls)
+	}
+}
+
+func (h *harness) compareFalls(got, want []api.Fall) {
+	if !slices.EqualFunc(got, want, func(got, want api.Fall) bool {
+		want.Via = got.Via // Any fallen source will do; compareBlock checks that it is one.
+		return reflect.DeepEqual(got, want)
+	}) {
+		h.t.Fatalf("the core has the falls\n%sand should have\n%s", describeFalls(got), describeFalls(want))
+	}
+}
+
+// compareBlock checks all that the core says of one block.
+func (h *harness) compareBlock(b *block) api.BlockReport {
+	m, f := h.model, *h.model.of(b)
+	report := h.state.Explain(b.chain, b.ref())
+	standing, level := api.Unknown, api.Level(0)
+	switch {
+	case f.invalid:
+		standing = api.InvalidBlock
+		h.checkPath(b, report.Path)
+	case f.canonical && b.number >= m.final(b.chain):
+		standing = api.Live
+		for level < api.Finalized && m.before[b.chain][level+1].extends(b) {
+			level++
+		}
+	case f.seen && !f.canonical:
+		standing = api.RolledBack
+	}
+	if report.Standing != standing || report.Level != level || (report.Waiting != nil) != (0 < level && level < api.Finalized) {
+		h.t.Fatalf("the core says %q, and should say %s at %v", describeReport(report), standing, level)
+	}
+	return report
+}
+
+// checkPath wants the first step from an invalid block to be its parent or a block that it consumed from.
+func (h *harness) checkPath(b *block, path []api.ChainBlock) {
+	if len(path) == 0 || path[0] != b.place() {
+		h.t.Fatalf("the path from %v is %v", b, path)
+	}
+	if len(path) <= 2 {
+		return // The last block is the first cause, to which a broken trail may skip.
+	}
+	next := h.byName[nameOf(path[1].Block.Hash)]
+	consumes := func(msg *consumed) bool {
+		return msg != nil && msg.from.chain == next.chain && msg.from.number == next.number
+	}
+	if !b.extends(next) && !slices.ContainsFunc(b.logs, consumes) {
+		h.t.Fatalf("the path from %v goes to %v, on which it does not depend", b, next)
+	}
+}
+
+func (h *harness) compareExposure(b *block) (falls []api.Fall, ok bool) {
+	falls, ok = h.state.Exposure(b.chain, b.number)
+	h.same("whether "+b.name+" has an exposure", ok, h.model.live(b) && b.number > h.model.final(b.chain))
+	if ok {
+		h.compareFalls(falls, h.model.exposure(b))
+	}
+	return falls, ok
+}
+
+func (h *harness) compareVouch(witnesses []safety.Witness) safety.Cut {
+	cut := h.state.Vouch(witnesses)
+	h.same("vouching", cut, h.model.vouch(h.model.before, witnesses))
+	return cut
+}

@@ -1,0 +1,180 @@
+package safety_test
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+func (h *history) anyChain() int { return h.pick(len(h.tips)) }
+
+// anyBlock returns one of the last blocks that a chain built, on any branch.
+func (h *history) anyBlock(chain int) *block {
+	blocks := slices.DeleteFunc(slices.Clone(h.blocks), func(b *block) bool { return b.chain != chain })
+	return blocks[len(blocks)-1-h.pick(min(len(blocks), 6))]
+}
+
+// below returns b, or an ancestor less than depth below it.
+func (h *history) below(b *block, depth int) *block {
+	return b.ancestor(b.number - min(b.number, uint64(h.pick(depth))))
+}
+
+// newBlock builds a block that consumes recent logs, and now and then a lost or forged one.
+func (h *history) newBlock(parent *block) *block {
+	b := h.build(parent.chain, parent, parent.time+1+uint64(h.pick(2)))
+	if rival := h.byName[b.name[:len(b.name)-1]]; rival != nil && rival.number == b.number && rival.time > parent.time && h.oneIn(3) {
+		b.time, b.original, b.logs = rival.time, rival.original, make([]*consumed, len(rival.logs))
+		return b
+	}
+	b.logs = make([]*consumed, 1+h.pick(3))
+	for log := range b.logs {
+		from := h.below(h.tips[h.anyChain()], 2)
+		if h.oneIn(12) {
+			from = h.anyBlock(from.chain)
+		}
+		for from.time > b.time {
+			from = from.parent
+		}
+		if len(from.logs) > 0 && !h.oneIn(3) && from != b {
+			b.logs[log] = &consumed{from: from, log: h.pick(len(from.logs)), forged: h.oneIn(30)}
+		}
+	}
+	return b
+}
+
+func (h *history) show(tip *block) {
+	h.tips[tip.chain] = tip
+	h.send(h.observeHead(tip))
+}
+
+func (h *history) grow() {
+	b := h.newBlock(h.tips[h.anyChain()])
+	h.show(b)
+	h.digestIfUndecided(b)
+}
+
+// ring builds blocks of one timestamp that consume from each other, in any order of logs.
+func (h *history) ring() {
+	first, size := h.anyChain(), 1+h.pick(len(h.tips))
+	var time uint64
+	for _, tip := range h.tips {
+		time = max(time, tip.time+1)
+	}
+	members := make([]*block, size)
+	for k := range members {
+		tip := h.tips[(first+k)%len(h.tips)]
+		members[k] = h.build(tip.chain, tip, time)
+		members[k].logs = make([]*consumed, 2+h.pick(3))
+	}
+	sound := h.oneIn(2)
+	for k, b := range members {
+		for log := range b.logs {
+			from := members[(k+1+h.pick(2))%size]
+			switch {
+			case sound && log > 0:
+				b.logs[log] = &consumed{from: from, log: h.pick(min(log, len(from.logs)))}
+			case !sound && h.oneIn(2):
+				b.logs[log] = &consumed{from: from, log: h.pick(len(from.logs))}
+			}
+		}
+	}
+	for _, b := range members {
+		h.show(b)
+		h.digestIfUndecided(b)
+	}
+}
+
+func (h *history) look() { h.show(h.tips[h.anyChain()]) }
+
+func (h *history) rewind() {
+	tip := h.below(h.tips[h.anyChain()], 4)
+	for range h.pick(3) {
+		tip = h.newBlock(tip)
+	}
+	h.show(tip)
+}
+
+func (h *history) goBack() { h.show(h.anyBlock(h.anyChain())) }
+
+func (h *history) obey() {
+	for _, c := range h.model.chains {
+		if c.owed != nil && h.tips[c.top.chain].extends(c.owed.first) {
+			h.show(c.owed.on)
+		}
+	}
+}
+
+func (h *history) digestIfUndecided(b *block) {
+	if !h.model.live(b) || h.model.complete(b) {
+		return
+	}
+	partial := h.oneIn(5)
+	o := h.observeLogs(b, func(*consumed) bool { return partial && h.oneIn(2) })
+	digest, isDigest := o.record.(*safety.Digest)
+	h.count("partial digest", isDigest && len(digest.Waits) > 0 && len(digest.Links) > 0)
+	h.send(o)
+}
+
+func (h *history) digestOne() { h.digestIfUndecided(h.below(h.model.chains[h.anyChain()].top, 3)) }
+
+func (h *history) catchUp() {
+	for _, levels := range h.model.before {
+		for _, b := range levels[api.LocalUnsafe].path() {
+			h.digestIfUndecided(b)
+		}
+	}
+}
+
+func (h *history) showSettlement() { h.send(h.observeSettlement(h.settlement, h.finalized)) }
+
+// addBatch posts the blocks above the settled head. If end is on another branch, the batch should be ignored.
+func (h *history) addBatch(end *block) {
+	settled, _ := h.model.settled(end.chain, h.settlement)
+	if first := fork(settled, end).number + 1; first <= end.number {
+		h.settlement.batches = append(h.settlement.batches, end.path()[first:])
+	}
+}
+
+func (h *history) post() {
+	h.settlement = h.build(settlementChain, h.settlement, 0)
+	for _, tip := range h.tips {
+		if !h.oneIn(4) {
+			h.addBatch(h.below(tip, 2))
+		}
+	}
+	h.showSettlement()
+}
+
+// postOthers posts blocks that their chains have left, or never published.
+func (h *history) postOthers() {
+	h.settlement = h.build(settlementChain, h.settlement, 0)
+	for range 1 + h.pick(2) {
+		end := h.anyBlock(h.anyChain())
+		if !h.oneIn(3) {
+			end = h.newBlock(h.below(h.tips[end.chain], 3))
+		}
+		h.addBatch(end)
+	}
+	h.showSettlement()
+}
+
+func (h *history) reorganize() {
+	if base := h.below(h.settlement, 4); base.extends(h.finalized) {
+		h.settlement = base
+	}
+	[]func(){h.showSettlement, h.post, h.postOthers}[h.pick(3)]()
+}
+
+// finalize raises finality, or else hears from a settlement node that is behind.
+func (h *history) finalize() {
+	b := h.below(h.settlement, 3)
+	if h.oneIn(8) {
+		h.send(h.observeSettlement(b, h.finalized.ancestor(b.number)))
+		return
+	}
+	if b.extends(h.finalized) {
+		h.finalized = b
+	}
+	h.showSettlement()
+}

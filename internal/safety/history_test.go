@@ -1,0 +1,205 @@
+package safety_test
+
+import (
+	"errors"
+	"flag"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+var histories = flag.Int("histories", 2000, "how many random histories to hold against the model")
+
+// mustOccur lists what the histories must have held, or they have tested too little.
+var mustOccur = []string{
+	"notice: rollback", "notice: invalid-message", "notice: cycle", "notice: settlement-conflict", "notice: settlement-reorg",
+	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
+	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
+	"reappeared log matched", "partial digest", "late record taken", "stale record", "record with no news",
+	"nonsense", "restart", "chain added", "exposure of other chains", "vouching held back by another chain",
+}
+
+// TestAgreesWithModel holds the core against the model after each step of random histories.
+func TestAgreesWithModel(t *testing.T) {
+	const rapidChecks = 100 // rapid's default for one call of Check
+	counts := map[string]int{}
+	for n := 0; n < *histories && !t.Failed(); n += rapidChecks {
+		rapid.Check(t, func(t *rapid.T) { runHistory(t, counts) })
+	}
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[kind], kind)
+	}
+	for _, kind := range mustOccur {
+		if counts[kind] == 0 {
+			t.Errorf("no history had: %s", kind)
+		}
+	}
+}
+
+// history is a network that misbehaves at random, and validators that watch it carelessly.
+type history struct {
+	*harness
+	t                     *rapid.T // of the step being drawn
+	log                   func(...any)
+	tips                  []*block // what each chain shows
+	settlement, finalized *block
+	sent                  []observation
+	counts                map[string]int
+}
+
+func runHistory(t *rapid.T, counts map[string]int) {
+	h := &history{harness: newHarness(t, rapid.IntRange(2, 4).Draw(t, "chains")), t: t, log: t.Log, counts: counts}
+	h.settlement, h.finalized = h.model.settlement, h.model.finalized
+	for _, c := range h.model.chains {
+		h.tips = append(h.tips, c.top)
+	}
+	var actions []func()
+	for _, action := range []struct {
+		weight int
+		do     func()
+	}{
+		{8, h.grow}, {3, h.ring}, {6, h.catchUp}, {3, h.digestOne}, {2, h.look}, {3, h.obey}, {2, h.rewind}, {2, h.goBack},
+		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {3, h.repeat},
+		{3, h.ask}, {1, h.sendNonsense}, {1, h.restartCore}, {1, h.addChain},
+	} {
+		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
+	}
+	// Drawing the steps as a slice lets rapid shrink a failure by dropping any of them.
+	step := rapid.Custom(func(t *rapid.T) bool {
+		h.t = t
+		actions[h.pick(len(actions))]()
+		return true
+	})
+	for range 12 {
+		rapid.SliceOfN(step, 0, 12).Draw(t, "steps")
+	}
+	counts["histories"]++
+	for _, b := range h.blocks[1:] {
+		if b.chain != settlementChain {
+			h.compareBlock(b)
+		}
+	}
+	if h.restarted != nil {
+		h.restart()
+	}
+}
+
+// pick returns a number below n. rapid favours small numbers, which this spreads out; zero stays the simplest.
+func (h *history) pick(n int) int {
+	return int(anyNumber.Draw(h.t, "choice") * 0x9e3779b97f4a7c15 >> 40 % uint64(n))
+}
+
+var anyNumber = rapid.Uint64()
+
+func (h *history) oneIn(n int) bool { return h.pick(n) == n-1 }
+
+func (h *history) count(kind string, happened bool) {
+	if happened {
+		h.counts[kind]++
+	}
+}
+
+// send delivers an observation, or sometimes leaves it for repeat to deliver late.
+func (h *history) send(o observation) {
+	h.sent = append(h.sent, o)
+	if !h.oneIn(7) {
+		h.deliverAndCount(o)
+	}
+}
+
+func (h *history) repeat() {
+	if len(h.sent) > 0 {
+		o := h.sent[len(h.sent)-1-h.pick(min(len(h.sent), 12))]
+		h.count("late record taken", h.deliverAndCount(o) == nil)
+	}
+}
+
+func (h *history) deliverAndCount(o observation) error {
+	h.log(o.what)
+	before, state := h.model.clone(), h.state
+	notices, err := h.deliver(o)
+	h.count("records", true)
+	h.count("stale record", errors.Is(err, safety.ErrStale))
+	h.count("record with no news", errors.Is(err, safety.ErrNoNews))
+	h.count("two notices from one record", len(notices) > 1)
+	_, isHead := o.record.(*safety.Head)
+	for k, notice := range notices {
+		late := h.model.notices[k].cause == inherited
+		h.count("notice: "+string(notice.Cause), !late)
+		h.count("late consumer", late && !isHead)
+		h.count("invalid block returned", late && isHead)
+		h.count("cascade over three chains", len(notice.Chains) >= 3 && notice.Cause != api.CauseSettlementReorg)
+	}
+	if err == nil {
+		h.countChanges(before, state)
+	}
+	return err
+}
+
+func (h *history) countChanges(before *model, state *safety.State) {
+	m := h.model
+	for i, old := range before.before {
+		now := m.before[i]
+		h.count("cross-safe fell", now[api.CrossSafe].number < old[api.CrossSafe].number)
+		h.count("finalized rose", now[api.Finalized] != old[api.Finalized])
+		h.count("posted block became invalid", m.of(before.chains[i].top.ancestor(state.Chain(i).Posted())).invalid)
+		top := now[api.LocalUnsafe]
+		h.count("rolled-back block returned", before.of(top).seen && !before.of(top).canonical)
+		if risen := now[api.CrossUnsafe]; !old[api.CrossUnsafe].extends(risen) {
+			for _, found := range m.of(risen).matches {
+				mutual := slices.ContainsFunc(m.of(found.source).matches, func(back match) bool { return back.source == risen })
+				h.count("sound ring rose", mutual && found.source != risen)
+				h.count("reappeared log matched", found.source != risen.logs[found.log].from)
+			}
+		}
+	}
+}
+
+// ask puts each kind of question to the core.
+func (h *history) ask() {
+	h.compareBlock(h.anyBlock(h.anyChain()))
+	top := h.model.chains[h.anyChain()].top
+	falls, _ := h.compareExposure(h.below(top, 4))
+	h.count("exposure of other chains", len(falls) > 1)
+
+	witnesses := make([]safety.Witness, len(h.tips))
+	for i, c := range h.model.chains {
+		witnesses[i] = safety.Witness{Through: c.top.number + 1, Heard: true}
+		if h.oneIn(3) {
+			witnesses[i] = safety.Witness{Through: h.below(c.top, 4).number, Heard: h.oneIn(2)}
+		}
+	}
+	for i, height := range h.compareVouch(witnesses) {
+		h.count("vouching held back by another chain", height < min(witnesses[i].Through, h.state.Chain(i).Matched()))
+	}
+}
+
+func (h *history) restartCore() {
+	h.restart()
+	h.count("restart", true)
+}
+
+func (h *history) addChain() {
+	if len(h.tips) < 5 {
+		o := h.observeNewChain(h.build(len(h.tips), nil, 0))
+		h.sent = append(h.sent, o)
+		h.count("chain added", h.deliverAndCount(o) == nil)
+		h.tips = append(h.tips, h.model.chains[len(h.tips)].top)
+	}
+}
+
+// sendNonsense spoils a record that would have been news.
+func (h *history) sendNonsense() {
+	tip := h.tips[h.anyChain()]
+	records := nonsense(h.harness, tip.chain)
+	spoiled := records[h.pick(len(records))]
+	if err := h.apply(spoiled.record); !errors.Is(err, safety.ErrNonsense) {
+		h.t.Fatalf("%s: the core says %v", spoiled.what, err)
+	}
+	h.count("nonsense", true)
+}

@@ -1,0 +1,204 @@
+package safety_test
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// model is the rules, followed naively. Where the core has reaches, cuts, cursors
+// and marks, it keeps every message of every block, forgets nothing, and works out
+// each level and each settled head afresh from the anchors.
+type model struct {
+	chains []modelChain
+	facts  []facts // by block id
+	// settlement is its head; news counts the observations that changed it or finalized.
+	settlement, finalized *block
+	news                  int
+
+	// What follows is the notice being gathered, and those that the last event gave.
+	before  []levels
+	cause   api.Cause
+	fault   *block
+	notices []expectedNotice
+}
+
+type modelChain struct {
+	top, published *block
+	news           int
+	owed           *rebuild
+}
+
+// rebuild says to rewind to on, if first is on the chain's branch.
+type rebuild struct {
+	first, on *block
+	told      bool
+}
+
+// facts is what has been agreed about one block.
+type facts struct {
+	seen, canonical, invalid bool
+	// counted is whether the number of its messages is known.
+	counted, digested bool
+	matches           []match
+	// compared has a bit for each source whose messages have all been compared.
+	compared uint64
+}
+
+// match says that the message in a log was found in a source block.
+type match struct {
+	log    int
+	source *block
+}
+
+// levels is a chain's head at each level.
+type levels [api.Finalized + 1]*block
+
+func (m *model) of(b *block) *facts {
+	for len(m.facts) <= b.id {
+		m.facts = append(m.facts, facts{})
+	}
+	return &m.facts[b.id]
+}
+
+func (m *model) clone() *model {
+	other := *m
+	other.chains, other.facts = slices.Clone(m.chains), slices.Clone(m.facts)
+	return &other
+}
+
+func (m *model) live(b *block) bool { return m.of(b).canonical && !m.of(b).invalid }
+
+// awaited returns the messages of a block whose source has not been compared.
+func (m *model) awaited(b *block) (messages []*consumed) {
+	for _, msg := range b.logs {
+		if msg != nil && m.of(b).compared&(1<<msg.from.chain) == 0 {
+			messages = append(messages, msg)
+		}
+	}
+	return messages
+}
+
+func (m *model) complete(b *block) bool { return m.of(b).digested && len(m.awaited(b)) == 0 }
+
+// supported returns each chain's highest live block that passes a test, as does
+// every block that it depends on. Anchors always pass.
+func (m *model) supported(passes func(b *block, stands []bool) bool) []*block {
+	heads := make([]*block, len(m.chains))
+	stands := make([]bool, len(m.facts))
+	for id, f := range m.facts {
+		stands[id] = f.canonical && !f.invalid
+	}
+	for again := true; again; {
+		again = false
+		for i, c := range m.chains {
+			heads[i] = c.top
+			for b := c.top; b.parent != nil; b = b.parent {
+				fallen := func(found match) bool { return !stands[found.source.id] }
+				if stands[b.id] && (!stands[b.parent.id] || slices.ContainsFunc(m.of(b).matches, fallen) || !passes(b, stands)) {
+					stands[b.id], again = false, true
+				}
+				if !stands[b.id] {
+					heads[i] = b.parent
+				}
+			}
+		}
+	}
+	return heads
+}
+
+func (m *model) levels() []levels {
+	all := make([]levels, len(m.chains))
+	posted, final := make([]*block, len(m.chains)), make([]*block, len(m.chains))
+	for i := range m.chains {
+		posted[i], _ = m.settled(i, m.settlement)
+		final[i], _ = m.settled(i, m.finalized)
+	}
+	tests := [...]func(*block, []bool) bool{
+		api.LocalUnsafe: func(*block, []bool) bool { return true },
+		api.CrossUnsafe: func(b *block, _ []bool) bool { return m.complete(b) },
+		api.CrossSafe:   func(b *block, _ []bool) bool { return posted[b.chain].extends(b) && m.complete(b) },
+		api.Finalized:   func(b *block, _ []bool) bool { return final[b.chain].extends(b) && m.complete(b) },
+	}
+	for _, level := range api.Levels {
+		for i, head := range m.supported(tests[level]) {
+			all[i][level] = head
+		}
+	}
+	return all
+}
+
+// settled takes a chain's batches in order, up to a settlement block. It stops at
+// a batch that leaves the canonical blocks, and gives that one's end as rival.
+func (m *model) settled(chain int, through *block) (head, rival *block) {
+	top := m.chains[chain].top
+	if through.parent == nil {
+		return top.ancestor(0), nil
+	}
+	head, rival = m.settled(chain, through.parent)
+	for _, batch := range through.batches {
+		if rival != nil || batch[0].parent != head {
+			continue
+		}
+		end := head
+		for k := 0; k < len(batch) && !m.of(batch[k]).invalid; k++ {
+			end = batch[k]
+		}
+		if top.extends(end) || end.extends(top) {
+			head = end
+		} else {
+			rival = end
+		}
+	}
+	return head, rival
+}
+
+// onCycle returns the blocks of one timestamp that have a log which comes after itself.
+func (m *model) onCycle(time uint64) (blocks []*block) {
+	for _, c := range m.chains {
+		for b := c.top; b != nil && b.time >= time; b = b.parent {
+			circular := func(found match) bool {
+				return m.comesAfter(match{b.logs[found.log].log, found.source}, match{found.log, b}, map[match]bool{})
+			}
+			if b.time == time && m.live(b) && slices.ContainsFunc(m.of(b).matches, circular) {
+				blocks = append(blocks, b)
+			}
+		}
+	}
+	return blocks
+}
+
+// comesAfter reports whether a log is the wanted one, or must come after it.
+func (m *model) comesAfter(log, wanted match, visited map[match]bool) bool {
+	if log == wanted {
+		return true
+	}
+	if log.log < 0 || visited[log] {
+		return false
+	}
+	visited[log] = true
+	b := log.source
+	for _, found := range m.of(b).matches {
+		if found.log == log.log && m.comesAfter(match{b.logs[found.log].log, found.source}, wanted, visited) {
+			return true
+		}
+	}
+	return m.comesAfter(match{log.log - 1, b}, wanted, visited)
+}
+
+// vouch returns each chain's highest block whose whole support is witnessed.
+func (m *model) vouch(now []levels, witnesses []safety.Witness) safety.Cut {
+	var cut safety.Cut
+	for _, head := range m.supported(func(b *block, stands []bool) bool {
+		unheard := func(msg *consumed) bool {
+			source := now[msg.from.chain][api.LocalUnsafe].ancestor(msg.from.number)
+			return !witnesses[source.chain].Heard || !stands[source.id]
+		}
+		return now[b.chain][api.Finalized].extends(b) ||
+			b.number <= witnesses[b.chain].Through && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)
+	}) {
+		cut = append(cut, head.number)
+	}
+	return cut
+}

@@ -1,0 +1,179 @@
+package safety_test
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// observation is what a validator saw, told twice: as a record for the core, and
+// as an event for the model. It may be delivered at once, late, or many times.
+type observation struct {
+	what   string
+	record safety.Record
+	// stale is whether the model drops it, and event what it does otherwise.
+	stale func() bool
+	event func()
+}
+
+// observeHead reports that a chain shows tip.
+func (h *harness) observeHead(tip *block) observation {
+	m, news := h.model, h.model.chains[tip.chain].news
+	base := tip.ancestor(max(fork(tip, m.chains[tip.chain].top).number, m.final(tip.chain)))
+	record := &safety.Head{Chain: uint32(tip.chain), Revision: h.state.Chain(tip.chain).Revision(), Base: base.ref()}
+	for _, b := range tip.path()[base.number+1:] {
+		record.Headers = append(record.Headers, safety.Header{Hash: b.ref().Hash, Time: b.time})
+	}
+	return observation{
+		what: "head " + tip.name, record: record,
+		stale: func() bool {
+			return news != m.chains[tip.chain].news || base != tip && base.number < m.final(tip.chain)
+		},
+		event: func() { m.seeHead(tip) },
+	}
+}
+
+// observeLogs compares a block's messages with their sources' canonical blocks,
+// but for those that it is told to skip. It gives a digest or a refutation.
+func (h *harness) observeLogs(b *block, skip func(*consumed) bool) observation {
+	m := h.model
+	var matches []match
+	waits := map[int]uint64{}
+	for log, msg := range b.logs {
+		if msg == nil {
+			continue
+		}
+		source := m.chains[msg.from.chain].top.ancestor(msg.from.number)
+		found := source.original == msg.from.original && !msg.forged
+		var lost *block
+		if !msg.forged && m.of(msg.from).seen {
+			lost = msg.from
+		}
+		switch {
+		case skip(msg) || source.number < msg.from.number && source.time < msg.from.time && lost == nil:
+			waits[source.chain] = max(waits[source.chain], msg.from.number)
+		case found && m.live(source):
+			matches = append(matches, match{log, source})
+		default:
+			return h.refutation(b, log, source, lost)
+		}
+	}
+	return h.digest(b, matches, waits)
+}
+
+func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observation {
+	m := h.model
+	record := &safety.Digest{Chain: uint32(b.chain), Block: b.ref(), Parent: b.parent.ref().Hash, Time: b.time, Messages: b.messages()}
+	var links []*block
+	var compared uint64
+	for chain := range m.chains {
+		if link := h.addSource(record, b, chain, matches); link != nil {
+			links = append(links, link)
+		}
+		if number, waiting := waits[chain]; waiting {
+			record.Waits = append(record.Waits, safety.Wait{Chain: uint32(chain), Number: number})
+		} else {
+			compared |= 1 << chain
+		}
+	}
+	forgotten := func(link *block) bool { return m.live(link) && link.number < m.final(link.chain) }
+	return observation{
+		what: "digest " + b.name, record: record,
+		stale: func() bool { return !m.live(b) || m.complete(b) || slices.ContainsFunc(links, forgotten) },
+		event: func() { m.seeDigest(b, matches, compared) },
+	}
+}
+
+// addSource boils one source's matches down to a link and the edges that matter.
+func (h *harness) addSource(record *safety.Digest, b *block, chain int, matches []match) (link *block) {
+	needed := -1
+	for _, found := range matches {
+		if found.source.chain != chain || found.source.number <= h.model.final(chain) {
+			continue
+		}
+		if link == nil || found.source.number > link.number {
+			link = found.source
+		}
+		if log := b.logs[found.log].log; found.source.time == b.time && log > needed {
+			needed = log
+			record.Edges = append(record.Edges, safety.Edge{Log: uint32(found.log), Source: uint32(chain), SourceLog: uint32(log)})
+		}
+	}
+	if link != nil {
+		record.Links = append(record.Links, safety.Link{Chain: uint32(chain), Block: link.ref()})
+	}
+	return link
+}
+
+// refutation says that block against lacks a message's log. lost had it, or is nil.
+func (h *harness) refutation(b *block, log int, against, lost *block) observation {
+	m, source := h.model, against.chain
+	if against.number <= m.final(source) {
+		against = nil
+	}
+	cause := api.CauseInvalidMessage
+	if lost != nil {
+		cause = inherited
+	}
+	return observation{
+		what: "refutation " + b.name,
+		record: &safety.Refutation{
+			Chain: uint32(b.chain), Block: b.ref(), Log: uint32(log), Reason: "no-such-log",
+			Source: idOf(source), Against: against.ref(), Lost: lost.ref(), Messages: b.messages(),
+		},
+		stale: func() bool {
+			return !m.live(b) || m.complete(b) || lost != nil && m.live(lost) ||
+				against != nil && (!m.of(against).canonical || against.number < m.final(source))
+		},
+		event: func() { m.seeRefutation(b, cause) },
+	}
+}
+
+// observeSettlement reports settlement's heads, which must not contradict its finality.
+func (h *harness) observeSettlement(head, finalized *block) observation {
+	m, news := h.model, h.model.news
+	base := fork(head, m.settlement)
+	_, _, revision := h.state.SettlementHeads()
+	record := &safety.Settlement{Revision: revision, Base: base.ref(), Finalized: finalized.ref()}
+	for _, b := range head.path()[base.number+1:] {
+		posted := safety.SettlementBlock{Hash: b.ref().Hash, Batches: batchesOf(b, 0, len(m.chains))}
+		record.Blocks = append(record.Blocks, posted)
+	}
+	return observation{
+		what: fmt.Sprintf("settlement %s%v, finalized %s", head, head.batches, finalized), record: record,
+		stale: func() bool { return news != m.news || base.number < m.finalized.number },
+		event: func() { m.seeSettlement(head, finalized) },
+	}
+}
+
+// batchesOf returns a settlement block's batches of the chains from first up to limit.
+func batchesOf(in *block, first, limit int) (batches []safety.Batch) {
+	for _, blocks := range in.batches {
+		batch := safety.Batch{Chain: uint32(blocks[0].chain), First: blocks[0].number, Parent: blocks[0].parent.ref().Hash}
+		for _, b := range blocks {
+			batch.Hashes = append(batch.Hashes, b.ref().Hash)
+		}
+		if first <= blocks[0].chain && blocks[0].chain < limit {
+			batches = append(batches, batch)
+		}
+	}
+	return batches
+}
+
+// observeNewChain adds the next chain, with what it has posted so far.
+func (h *harness) observeNewChain(anchor *block) observation {
+	m := h.model
+	record := &safety.AddChain{ChainSpec: anchor.spec(), Through: m.settlement.ref()}
+	for _, in := range m.settlement.path() {
+		for _, batch := range batchesOf(in, anchor.chain, anchor.chain+1) {
+			record.Posted = append(record.Posted, safety.Posting{Batch: batch, In: in.ref()})
+		}
+	}
+	return observation{
+		what: "add chain " + anchor.name, record: record,
+		stale: func() bool { return m.of(anchor).seen || record.Through != m.settlement.ref() },
+		event: func() { m.addChain(anchor); m.news++ },
+	}
+}

@@ -1,0 +1,269 @@
+package safety_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// TestScripts runs the stories in testdata, whose README gives their language.
+// The model checks each step too. Regenerate their output with -rewrite.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		var s *script
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			words := []string{d.Cmd}
+			for _, arg := range d.CmdArgs {
+				words = append(words, arg.String())
+			}
+			if d.Cmd != "chains" {
+				s.t = t
+				return s.run(strings.Join(words, " "))
+			}
+			s = newScript(t, len(d.CmdArgs))
+			for line := range strings.Lines(d.Input) {
+				s.run("block " + line)
+			}
+			return ""
+		})
+	})
+}
+
+type script struct {
+	*harness
+	out                   strings.Builder
+	settlement, finalized *block
+	// held has observations to deliver later. While holding names one, none is delivered.
+	held    map[string]observation
+	holding string
+}
+
+func newScript(t reporter, chains int) *script {
+	h := newHarness(t, chains)
+	return &script{harness: h, settlement: h.model.settlement, finalized: h.model.finalized, held: map[string]observation{}}
+}
+
+// run returns what some commands print, and then each chain that they changed.
+func (s *script) run(lines ...string) string {
+	s.out.Reset()
+	before := s.describeChains()
+	for _, line := range lines {
+		s.do(strings.Fields(line))
+	}
+	for _, line := range s.describeChains() {
+		if !slices.Contains(before, line) {
+			s.printf("%s\n", line)
+		}
+	}
+	s.restart()
+	return s.out.String()
+}
+
+func (s *script) describeChains() (lines []string) {
+	for i := range s.model.chains {
+		lines = append(lines, describeChain(s.state.Chain(i)))
+	}
+	return lines
+}
+
+func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format, args...) }
+
+func (s *script) do(words []string) {
+	each := func(do func(*block)) func([]string) {
+		return func(names []string) {
+			for _, name := range names {
+				do(s.block(name))
+			}
+		}
+	}
+	head := each(func(b *block) { s.send(s.observeHead(b)) })
+	command := map[string]func(args []string){
+		"block":      s.define,
+		"head":       head,
+		"see":        func(names []string) { head(names); s.digestAll() },
+		"digest":     each(s.digestOne),
+		"post":       s.post,
+		"reorg":      func(args []string) { s.settlement = s.block(args[0]); s.post(args[1:]) },
+		"finalize":   each(func(b *block) { s.finalized = b; s.send(s.observeSettlement(s.settlement, b)) }),
+		"lagging":    each(func(b *block) { s.send(s.observeSettlement(b, b)) }),
+		"unfinalize": s.contradictFinality,
+		"hold":       func(args []string) { s.holding = args[0]; s.do(args[1:]); s.holding = "" },
+		"deliver":    func(args []string) { s.send(s.held[args[0]]) },
+		"add-chain":  each(func(anchor *block) { s.send(s.observeNewChain(anchor)) }),
+		"halt":       s.halt,
+		"resume":     func(args []string) { s.sendHalting(&safety.Resume{Halt: s.number(args[0])}) },
+		"explain":    each(func(b *block) { s.printf("%s\n", describeReport(s.compareBlock(b))) }),
+		"exposure":   each(s.exposure),
+		"vouch":      s.vouch,
+	}[words[0]]
+	if command == nil {
+		s.t.Fatalf("no command %q", words[0])
+	}
+	command(words[1:])
+}
+
+func (s *script) number(text string) uint64 {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		s.t.Fatalf("%v", err)
+	}
+	return n
+}
+
+// block returns the block with a name, building it if need be. Its parent is the
+// block below with as many primes, or else with fewer. Its timestamp is its number.
+func (s *script) block(name string) *block {
+	if b := s.byName[name]; b != nil {
+		return b
+	}
+	plain := strings.TrimRight(name, "'")
+	number := s.number(plain[1:])
+	if number == 0 {
+		return s.build(int(name[0]-'A'), nil, 0)
+	}
+	parent := fmt.Sprintf("%c%d%s", name[0], number-1, name[len(plain):])
+	for s.byName[parent] == nil && strings.HasSuffix(parent, "'") {
+		parent = parent[:len(parent)-1]
+	}
+	b := s.build(int(name[0]-'A'), s.block(parent), number)
+	delete(s.byName, b.name)
+	b.name, b.logs, s.byName[name] = name, []*consumed{nil}, b
+	return b
+}
+
+// define gives a block its logs, as in "A2 emit B1.0 forged:B1.0", or options.
+func (s *script) define(words []string) {
+	b := s.block(words[0])
+	b.logs = nil
+	for _, word := range words[1:] {
+		option, value, _ := strings.Cut(word, "=")
+		switch option {
+		case "at":
+			b.time = s.number(value)
+		case "reemits":
+			b.original = s.block(value)
+		case "emit":
+			b.logs = append(b.logs, nil)
+		default:
+			word, forged := strings.CutPrefix(word, "forged:")
+			from, log, _ := strings.Cut(word, ".")
+			b.logs = append(b.logs, &consumed{from: s.block(from), log: int(s.number(log)), forged: forged})
+		}
+	}
+	if b.logs == nil {
+		b.logs = []*consumed{nil}
+	}
+}
+
+func (s *script) send(o observation) {
+	if s.holding != "" {
+		s.held[s.holding] = o
+		return
+	}
+	notices, err := s.deliver(o)
+	s.printf("%s", describeNotices(notices))
+	for _, refusal := range []error{safety.ErrStale, safety.ErrNoNews} {
+		if errors.Is(err, refusal) {
+			s.printf("refused: %v\n", refusal)
+		}
+	}
+}
+
+func skipNone(*consumed) bool { return false }
+
+func (s *script) digestOne(b *block) { s.send(s.observeLogs(b, skipNone)) }
+
+// digestAll digests live blocks for as long as that brings news.
+func (s *script) digestAll() {
+	for before := (*safety.State)(nil); before != s.state; {
+		before = s.state
+		for _, c := range s.model.chains {
+			for _, b := range c.top.path()[1:] {
+				notices, _ := s.deliver(s.observeLogs(b, skipNone))
+				s.printf("%s", describeNotices(notices))
+			}
+		}
+	}
+}
+
+// post adds a settlement block with batches such as A1..A3.
+func (s *script) post(batches []string) {
+	s.settlement = s.build(settlementChain, s.settlement, 0)
+	for _, batch := range batches {
+		ends := strings.Split(batch, "..")
+		first, last := s.block(ends[0]), s.block(ends[len(ends)-1])
+		s.settlement.batches = append(s.settlement.batches, last.path()[first.number:])
+	}
+	s.printf("in %s\n", s.settlement)
+	s.send(s.observeSettlement(s.settlement, s.finalized))
+}
+
+func (s *script) contradictFinality([]string) {
+	_, finalized, revision := s.state.SettlementHeads()
+	s.sendHalting(&safety.Settlement{Revision: revision, Base: api.Block{Number: finalized.Number}})
+}
+
+// halt takes a key, and perhaps a chain.
+func (s *script) halt(args []string) {
+	halt := &safety.Halt{Key: args[0], Act: safety.Act{Reason: args[0]}}
+	if len(args) > 1 {
+		halt.ChainID = idOf(int(args[1][0] - 'A'))
+	}
+	s.sendHalting(halt)
+}
+
+// sendHalting sends a record of which the model knows nothing, and prints the halts.
+func (s *script) sendHalting(record safety.Record) {
+	if err := s.apply(record); err != nil {
+		s.printf("refused: %v\n", err)
+	}
+	for _, halt := range s.state.HaltsInForce() {
+		s.printf("halt %d in force: %s\n", halt.Number, halt.Reason)
+	}
+	var stopped []string
+	for from := range s.model.chains {
+		for to := range s.model.chains {
+			if from != to && s.state.Halted(idOf(from), idOf(to)) {
+				stopped = append(stopped, fmt.Sprintf("%c->%c", 'A'+from, 'A'+to))
+			}
+		}
+		if s.state.Halted(idOf(from), message.ChainID{}) {
+			stopped = append(stopped, fmt.Sprintf("%c->?", 'A'+from))
+		}
+	}
+	s.printf("stopped: %v\n", stopped)
+}
+
+func (s *script) exposure(b *block) {
+	if falls, ok := s.compareExposure(b); ok {
+		s.printf("if %s rolled back:\n%s", b, describeFalls(falls))
+	} else {
+		s.printf("%s cannot roll back\n", b)
+	}
+}
+
+// vouch takes the chains that are silent. Settlement still witnesses their posted blocks.
+func (s *script) vouch(silent []string) {
+	witnesses := make([]safety.Witness, len(s.model.chains))
+	for i := range witnesses {
+		c := s.state.Chain(i)
+		witnesses[i] = safety.Witness{Through: c.Top(), Heard: true}
+		if slices.Contains(silent, "silent="+letterOf(c.ID())) {
+			witnesses[i] = safety.Witness{Through: c.Posted()}
+		}
+	}
+	var names []string
+	for i, height := range s.compareVouch(witnesses) {
+		names = append(names, nameOf(s.state.Chain(i).At(height).Hash))
+	}
+	s.printf("vouches up to %v\n", names)
+}
