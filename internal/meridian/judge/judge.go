@@ -75,10 +75,13 @@ func prepare(dirs []string) (*trial, error) {
 		return nil, err
 	}
 	t := &trial{facts: facts, notices: gatherNotices(facts)}
-	if t.cascades, err = replayTruth(facts, t.notices); err != nil {
+	if t.shown, err = t.gatherShown(dirs); err != nil {
 		return nil, err
 	}
-	if t.shown, err = t.gatherShown(dirs); err != nil {
+	for n := range t.notices.all() {
+		n.issued = t.shown.first(n)
+	}
+	if t.cascades, err = replayTruth(facts, t.notices); err != nil {
 		return nil, err
 	}
 	t.surely, t.maybe = t.sureEpochs(), t.possibleEpochs()

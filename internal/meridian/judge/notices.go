@@ -18,6 +18,8 @@ const noticesPerReply = 64
 type notice struct {
 	api.Notice
 	received moment
+	// issued is the earliest that it is known to have existed. A status may show its effect before anyone has read it.
+	issued   moment
 	replaced []*block
 }
 

@@ -275,6 +275,17 @@ var containmentPairs = []pair{
 			s.cascade(api.CauseRollback, a, s.grow(chainB, a.log(0)))
 		}
 	}},
+	{"a status shows a consumer of a twin fallen, and its chain drops it before anyone reads the notice", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		b := s.grow(chainB, either(bad, s.anchors[chainA], a).log(0))
+		s.rollBack(a)
+		s.twin(a)
+		owing := chainStatus(chainB)
+		owing.Rebuild = &api.Rebuild{FirstReplaced: *b.ref(), RebuildOn: *b.parent.ref(), Notice: 1}
+		s.out.Write(&history.Status{Sent: s.tick(), Received: s.tick(), Status: api.Status{Chains: []api.ChainStatus{owing}, Notice: 1}})
+		s.at(1).rollBack(b)
+		s.cascade(api.CauseRollback, a, b)
+	}},
 	{"a consumer in between goes as the notice says", []rule{ruleSupported}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		b := s.grow(chainB, a.log(0))

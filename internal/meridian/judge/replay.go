@@ -72,7 +72,7 @@ type cue struct {
 // script orders all that happens, and notes on each block when it comes and goes.
 func (r *replay) script(notices noticeLog) (script []cue, _ error) {
 	for n := range notices.all() {
-		script = append(script, cue{n.received, func() { r.follow(n) }})
+		script = append(script, cue{n.issued, func() { r.follow(n) }})
 	}
 	for i, record := range r.settlement {
 		r.ledger.learn(record, r.facts)

@@ -115,6 +115,15 @@ func (t *trial) noteShown(s *shown, r *history.Status) {
 	}
 }
 
+// first returns when anyone first saw a notice, or a sign that it had been issued.
+func (s *shown) first(n *notice) moment {
+	i := slices.IndexFunc(s.latest, func(seen step[uint64]) bool { return seen.value >= uint64(n.Number) })
+	if i < 0 {
+		return n.received
+	}
+	return s.latest[i].at
+}
+
 // floor returns the block that an answer sent at that moment, which knows of the
 // notices up to number, must still show at the level; and when it was shown.
 func (t *trial) floor(c *chain, level api.Level, sent moment, number uint64) (*block, moment) {
