@@ -3,6 +3,7 @@
 # A run that fails keeps its whole folder under DIR. One that passes keeps its report and its logs.
 #
 #   scripts/chaos.sh 1 200 runs          # JOBS at a time; by default one for every four cores
+#   ROUNDS=3 scripts/chaos.sh 1 50 runs  # three times the faults
 set -euo pipefail
 
 usage="usage: chaos.sh FIRST LAST DIR"
@@ -13,7 +14,7 @@ jobs=${JOBS:-$((($(nproc) + 3) / 4))}
 run() {
 	local out=$dir/chaos-$1
 	mkdir -p "$out"
-	if "$meridian" chaos --seed "$1" --out "$out" >"$out/output.txt" 2>&1; then
+	if "$meridian" chaos --seed "$1" --rounds "${ROUNDS:-1}" --out "$out" >"$out/output.txt" 2>&1; then
 		rm -rf "$out/history" "$out"/nodes/*/data
 	fi
 }

@@ -53,6 +53,7 @@ machine with the same --start, then give all their folders to 'meridian judge'.`
 func chaosCommand() *cobra.Command {
 	var f networkFlags
 	var seed uint64
+	var rounds uint8
 	var dry bool
 	cmd := &cobra.Command{
 		Use:   "chaos --seed N",
@@ -62,7 +63,7 @@ func chaosCommand() *cobra.Command {
   seq 200 | xargs -P 8 -I N meridian chaos --seed N`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			f.Workload, f.Dir = workload.Chaos(seed), cmp.Or(f.Dir, fmt.Sprint("runs/chaos-", seed))
+			f.Workload, f.Dir = workload.Chaos(seed, int(rounds)), cmp.Or(f.Dir, fmt.Sprint("runs/chaos-", seed))
 			if !dry {
 				return runAndJudge(cmd, &f)
 			}
@@ -74,6 +75,7 @@ func chaosCommand() *cobra.Command {
 	f.declare(cmd)
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "what to draw the workload from")
 	cmd.Flags().StringVar(&f.Dir, "out", "", "the run's folder (default: runs/chaos-N)")
+	cmd.Flags().Uint8Var(&rounds, "rounds", 1, "how many times over to draw the faults, into the same 75 s")
 	cmd.Flags().BoolVar(&dry, "print", false, "print the workload, and run nothing")
 	requireFlags(cmd, "seed")
 	return cmd

@@ -84,13 +84,11 @@ func (r *run) prepare(ctx context.Context, f *firing) (err error) {
 }
 
 // carriesOut reports whether the event is this machine's: whether it runs the node most concerned.
+// A halt is settlement's machine's, so that its resume and its timing outlive any harm to a validator's.
 func (r *run) carriesOut(f *firing) bool {
 	subject := workload.SettlementNode
-	switch f.Do {
-	case workload.Kill, workload.Pause:
+	if f.Do == workload.Kill || f.Do == workload.Pause {
 		subject = f.cast.of(f.Node)
-	case workload.Halt:
-		subject = cmp.Or(f.cast.of(f.Via), r.voters()[0])
 	}
 	if f.NamesChain() {
 		subject = workload.RoleChain.Node(f.Chain)

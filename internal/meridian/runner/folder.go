@@ -2,6 +2,7 @@ package runner
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -88,11 +89,14 @@ func (r *run) freshFolder() error {
 	if err != nil {
 		return err
 	}
-	secret := make([]byte, 32)
-	_, _ = rand.Read(secret) // it never fails
+	secret := sha256.Sum256([]byte(rand.Text()))
+	if r.Hosts != nil {
+		// The machines share nothing but their start. Like the rest of such a run, this needs a private network.
+		secret = sha256.Sum256(fmt.Append(nil, r.Start.UnixNano()))
+	}
 	return errors.Join(
 		os.WriteFile(r.path(workloadFile), text, 0o644),
-		os.WriteFile(r.path(secretFile), hex.AppendEncode(nil, secret), 0o600))
+		os.WriteFile(r.path(secretFile), hex.AppendEncode(nil, secret[:]), 0o600))
 }
 
 func (r *run) readSecret() error {

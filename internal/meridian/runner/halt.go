@@ -43,9 +43,9 @@ func (r *run) halt(ctx context.Context, f *firing) (func() error, error) {
 
 // insist repeats an admin call until a validator acknowledges it. It tries each in turn, from first.
 func (r *run) insist(ctx context.Context, first workload.Node, result any, method string, request any) (workload.Node, error) {
-	validators := r.local(r.Workload.Validators())
-	for i := max(0, slices.Index(validators, r.nodes[first])); ; i++ {
-		n := validators[i%len(validators)]
+	validators := r.Workload.Validators()
+	for i := max(0, slices.Index(validators, first)); ; i++ {
+		n := r.nodes[validators[i%len(validators)]]
 		err := r.call(ctx, n, adminService, result, method, request)
 		if err == nil || !sleep(ctx, 20*time.Millisecond) {
 			return n.name, err

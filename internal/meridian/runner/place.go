@@ -50,9 +50,6 @@ func (r *run) place() error {
 		for _, port := range ports[:services(name)] {
 			n.addrs = append(n.addrs, net.JoinHostPort(ip, strconv.Itoa(port)))
 		}
-		if r.Hosts != nil && name.IsValidator() {
-			n.addrs[adminService] = fmt.Sprint("127.0.0.1:", ports[adminService])
-		}
 		r.nodes[name], ports = n, ports[services(name):]
 	}
 	return r.shareCores()

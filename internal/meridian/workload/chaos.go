@@ -19,9 +19,9 @@ const (
 	chaosStorms = 4
 )
 
-// Chaos draws a light workload in which every action happens at least once, and many overlap.
+// Chaos draws a light workload in which every action happens at least rounds times, and many overlap.
 // It takes disks from only a minority of the voters, so every promise must hold.
-func Chaos(seed uint64) *Workload {
+func Chaos(seed uint64, rounds int) *Workload {
 	d := &draw{Rand: rand.New(rand.NewPCG(seed, 0)), w: Default()}
 	w := d.w
 	w.Name, w.Seed, w.Duration = fmt.Sprint("chaos-", seed), seed, chaosDuration
@@ -29,8 +29,8 @@ func Chaos(seed uint64) *Workload {
 	for range chaosStorms {
 		d.storms = append(d.storms, d.between(chaosFirst, chaosLast-4*time.Second))
 	}
-	actions := slices.Sorted(maps.Keys(fields))
-	for range 3 + d.IntN(5) {
+	actions := slices.Repeat(slices.Sorted(maps.Keys(fields)), rounds)
+	for range (3 + d.IntN(5)) * rounds {
 		actions = append(actions, pick(d, Kill, Kill, Kill, Partition, Partition, Pause, Rollback, Rollback))
 	}
 	for _, action := range actions {

@@ -132,8 +132,8 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 func TestChaosIsRepeatableAndFair(t *testing.T) {
 	seen := map[any]bool{}
 	for seed := range uint64(300) {
-		w := Chaos(seed)
-		if !reflect.DeepEqual(w, Chaos(seed)) {
+		w := Chaos(seed, 1)
+		if !reflect.DeepEqual(w, Chaos(seed, 1)) {
 			t.Fatalf("seed %d drew two workloads", seed)
 		}
 		wantRoundTrip(t, w)
