@@ -6,13 +6,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/bulk"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -31,7 +31,7 @@ const (
 	pageEntries = 32
 	pageBytes   = pageEntries*entryBytes + sumBytes
 
-	minPagesPerCore = 64
+	pagesPerJob = 64
 )
 
 const (
@@ -119,16 +119,15 @@ func (f format) pack(b Block, logHashes []common.Hash) *packed {
 	p := &packed{record: record{Block: b, kind: kindBlock, logs: uint32(len(logHashes))}}
 	p.pages = make([]byte, p.pagesBytes())
 	pages := (len(logHashes) + pageEntries - 1) / pageEntries
-	share := max(minPagesPerCore, pages/runtime.GOMAXPROCS(0)+1)
-	var cores sync.WaitGroup
-	for first := 0; first < pages; first += share {
-		cores.Go(func() {
-			for page := first; page < min(first+share, pages); page++ {
+	var packing sync.WaitGroup
+	for first := 0; first < pages; first += pagesPerJob {
+		bulk.Go(&packing, func() {
+			for page := first; page < min(first+pagesPerJob, pages); page++ {
 				f.fillPage(p, page, logHashes)
 			}
 		})
 	}
-	cores.Wait()
+	packing.Wait()
 	return p
 }
 

@@ -311,7 +311,7 @@ func TestReadsBesideWritingAndPruningNeverDiffer(t *testing.T) {
 }
 
 func TestABlockPackedOnSeveralCores(t *testing.T) {
-	block := newSample(chainA, 1, 0, 3*minPagesPerCore*pageEntries+5)
+	block := newSample(chainA, 1, 0, 3*pagesPerJob*pageEntries+5)
 	inMemoryAndOnDisk(t, func(x *Index) { block.put(x) }, func(t *testing.T, x *Index) { block.expect(t, x, Matches) })
 }
 

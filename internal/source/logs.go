@@ -37,7 +37,7 @@ func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
 
 func (l *Logs) add(log *rawLog) {
 	if l.Hashes == nil {
-		l.Hashes, l.Consumed = make([]common.Hash, 0, logsPerTurn), make([]Consumed, 0, logsPerTurn/3)
+		l.Hashes, l.Consumed = make([]common.Hash, 0, sliceLogs), make([]Consumed, 0, sliceLogs/3)
 	}
 	index := uint32(len(l.Hashes))
 	l.Hashes = append(l.Hashes, message.LogHash(log.address, message.PayloadHash(log.topics, log.data)))

@@ -5,46 +5,33 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/meridian-network/belay/internal/bulk"
 )
 
 const (
 	// sliceBytes of hex are a few hundred logs, and about half a millisecond of work.
 	sliceBytes = 128 << 10
-	// logsPerTurn bounds a turn within one huge receipt.
-	logsPerTurn = 256
+	// sliceLogs is a guess at the logs in a slice.
+	sliceLogs = 256
 	// minReceiptHex is the length of a bloom, which every receipt has. It bounds the number of receipts.
 	minReceiptHex = 2 * 256
 )
 
-// turns limits hashing across the whole process, leaving a core for checks. A
-// slice holds a turn briefly and waiters are served in order, so a small block
-// never waits for all of a large one.
-var turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
-
-func takeTurn() {
-	turns <- struct{}{}
-	// A goroutine woken by a channel jumps its core's queue. Go to the back.
-	runtime.Gosched()
-}
-
-func endTurn() { <-turns }
-
 var sliceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// slicer cuts a stream of receipts in hex into slices, and digests each on its
-// own goroutine. It blocks the stream while too many are unfinished.
+// slicer cuts a stream of receipts in hex into slices, and digests each as bulk
+// work. It blocks the stream while no worker is free.
 type slicer struct {
 	// newVisitor is called for each slice in order, on the stream's goroutine.
 	newVisitor func() func(*rawLog)
 	// slices ends with the one being filled.
-	slices     []*slice
-	receipts   int
-	unfinished chan struct{}
-	working    sync.WaitGroup
+	slices   []*slice
+	receipts int
+	working  sync.WaitGroup
 }
 
 // slice is a run of whole receipts.
@@ -59,7 +46,7 @@ type slice struct {
 }
 
 func newSlicer(newVisitor func() func(*rawLog)) *slicer {
-	s := &slicer{newVisitor: newVisitor, unfinished: make(chan struct{}, 2*cap(turns)+2)}
+	s := &slicer{newVisitor: newVisitor}
 	s.open()
 	return s
 }
@@ -93,14 +80,12 @@ func (s *slicer) endReceipt() error {
 
 func (s *slicer) dispatch() {
 	current, visit := s.filling(), s.newVisitor()
-	s.unfinished <- struct{}{}
-	s.working.Go(func() {
+	bulk.Go(&s.working, func() {
 		current.err = current.digest(visit)
 		if current.hex.Cap() <= maxKeptBytes {
 			sliceBuffers.Put(current.hex)
 		}
 		current.hex = nil
-		<-s.unfinished
 	})
 }
 
@@ -128,17 +113,8 @@ func (s *slice) wholeBytes() int {
 }
 
 func (s *slice) digest(visit func(*rawLog)) error {
-	takeTurn()
-	defer endTurn()
 	var log rawLog
-	logs, start := 0, 0
-	visitInTurns := func() {
-		visit(&log)
-		if logs++; logs%logsPerTurn == 0 {
-			endTurn()
-			takeTurn()
-		}
-	}
+	start, visitLog := 0, func() { visit(&log) }
 	hasher := nodeHasher{state: crypto.NewKeccakState()}
 	s.leaves = make([]leaf, len(s.ends))
 	for i, end := range s.ends {
@@ -147,7 +123,7 @@ func (s *slice) digest(visit func(*rawLog)) error {
 			return errors.New("it is not in hex")
 		}
 		receipt := unhex(hex)
-		if err := log.each(receipt, visitInTurns); err != nil {
+		if err := log.each(receipt, visitLog); err != nil {
 			return err
 		}
 		if s.first && i == 0 || s.last && i == len(s.ends)-1 {
