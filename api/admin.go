@@ -22,6 +22,7 @@ type ChainRequest struct {
 	// Endpoints has the head endpoint, and then any spares. A validator's own configuration overrides them.
 	Endpoints []string `json:"endpoints"`
 	// Anchor is the chain's last block posted up to settlement block SettledBy, which is final.
-	Anchor    Block          `json:"anchor"`
-	SettledBy hexutil.Uint64 `json:"settledBy"`
+	Anchor          Block          `json:"anchor"`
+	AnchorTimestamp hexutil.Uint64 `json:"anchorTimestamp"`
+	SettledBy       hexutil.Uint64 `json:"settledBy"`
 }

@@ -106,6 +106,18 @@ func (c *chain) rewind(to int) {
 	c.branch = c.branch[:to+1]
 }
 
+// withhold makes a block's receipts unavailable for a while.
+func (c *chain) withhold(block *types.Header) (giveBack func()) {
+	swap := func(receipt *types.Receipt) (old *types.Receipt) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		old, c.receipts[block.Hash()] = c.receipts[block.Hash()], receipt
+		return old
+	}
+	receipt := swap(nil)
+	return func() { swap(receipt) }
+}
+
 func (c *chain) ChainId() hexutil.Uint64 { return hexutil.Uint64(c.id) }
 
 func (c *chain) GetBlockByNumber(number rpc.BlockNumber, _ bool) (json.RawMessage, error) {

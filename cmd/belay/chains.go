@@ -44,7 +44,8 @@ func addChain(ctx context.Context, admin *client.Admin, r *remote, urls []string
 	chain := found.Chains[0]
 	request := api.ChainRequest{
 		ChainID: chain.ID, Endpoints: urls,
-		Anchor: api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}, SettledBy: hexutil.Uint64(found.Settlement.Anchor.Number),
+		Anchor: api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}, AnchorTimestamp: hexutil.Uint64(chain.Anchor.Timestamp),
+		SettledBy: hexutil.Uint64(found.Settlement.Anchor.Number),
 	}
 	if err := admin.Call(ctx, nil, "admin_addChain", request); err != nil {
 		return err

@@ -44,10 +44,13 @@ func (p *process) output() string {
 	return p.said.String()
 }
 
-func launch(t *testing.T, args ...string) *process {
+func launch(t *testing.T, args ...string) *process { return launchWith(t, nil, args...) }
+
+func launchWith(t *testing.T, env []string, args ...string) *process {
 	t.Helper()
 	p := &process{Cmd: exec.Command(os.Args[0], args...)}
-	p.Env, p.Stdout, p.Stderr = []string{asBelay + "=1", "GORACE=atexit_sleep_ms=0"}, p, p
+	p.Env, p.Stdout, p.Stderr = append(env, asBelay+"=1", "GORACE=atexit_sleep_ms=0"), p, p
+	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -38,6 +38,9 @@ type Config struct {
 	TLS  *config.TLS
 	// ElectionTimeout is how long voters wait for a silent leader.
 	ElectionTimeout time.Duration
+	// BeforeReseat, if set, must succeed before each change of a seat. No other
+	// change comes between its call and that one, whichever validator makes them.
+	BeforeReseat func(context.Context) error
 	// Mux serves the peer listener. Open registers /seat/ on it.
 	Mux       *http.ServeMux
 	Transport *peer.Transport

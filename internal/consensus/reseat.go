@@ -79,6 +79,11 @@ func (l *Log) reseat(ctx context.Context, change func(seats) ([]config.Voter, er
 	if err := l.checkSeats(ctx, r.seats, next); err != nil {
 		return err
 	}
+	if l.cfg.BeforeReseat != nil {
+		if err := l.cfg.BeforeReseat(ctx); err != nil {
+			return err
+		}
+	}
 	ops := []clientv3.Op{put(l.keys.seats, encode(next)), l.keys.putEntry(kindSeats, encode(next.Voters))}
 	for _, v := range next.Voters {
 		ops = append(ops, clientv3.OpDelete(l.keys.readers+v.Name))

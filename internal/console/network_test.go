@@ -1,51 +1,20 @@
 package console_test
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/internal/meridian/runner"
+	"github.com/meridian-network/belay/internal/meridian/meridiantest"
 )
-
-// up runs `meridian up` until the test ends, and returns its folder and addresses.
-func up(t *testing.T, workload string) (dir string, endpoints runner.Endpoints) {
-	bin, dir := t.TempDir(), t.TempDir()
-	if out, err := exec.Command("go", "build", "-o", bin, "../../cmd/belay", "../../cmd/meridian").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	cmd := exec.Command(filepath.Join(bin, "meridian"), "up", workload, "--dir", dir)
-	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _, _ = cmd.Process.Signal(os.Interrupt), cmd.Wait() })
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if text, err := os.ReadFile(filepath.Join(dir, "endpoints.json")); err == nil {
-			if err := json.Unmarshal(text, &endpoints); err != nil {
-				t.Fatal(err)
-			}
-			return dir, endpoints
-		}
-	}
-	t.Fatal("the network never came up")
-	return "", endpoints
-}
 
 // The network is a line, 901 → 902 → 903, beside 904, which consumes nothing.
 // Chain 903 ignores notices, so it goes on owing its rebuild.
 func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
-	dir, endpoints := up(t, "testdata/line.yaml")
-	validator := endpoints.Validators[0]
+	network := meridiantest.Up(t, "testdata/line.yaml")
+	validator := network.Validators[0]
 	p := open(t, validator.RPC)
 	p.until(`all("[data-chain]").length === 4 && text("#summary").includes("3 of 3") && text("#banners") === ""`)
 
@@ -57,9 +26,7 @@ func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
 	p.screenshot("exposure")
 	p.click("#cascade-title a")
 
-	if _, err := runner.Inject(t.Context(), dir, "{do: rollback, chain: 0, depth: 200}"); err != nil {
-		t.Fatal(err)
-	}
+	network.Inject(t, "{do: rollback, chain: 0, depth: 200}")
 	p.until(`text("#notices").includes("Rollback")`)
 	p.click("#notices a[href='#notice/1']")
 	p.until(`text("#cascade").includes("consumed from 902") && !text("#cascade").includes("904")`)
@@ -69,7 +36,7 @@ func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
 	p.until(`text("#block .standing") === "invalid" && /chain 903.*chain 902.*chain 901.*Rollback/s.test(text("#block .path"))`)
 	p.screenshot("rollback")
 
-	secret, err := client.ReadSecret(endpoints.JWTSecretFile)
+	secret, err := client.ReadSecret(network.JWTSecretFile)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -41,11 +41,17 @@ const (
 	opStackCheck
 )
 
+const (
+	belayCheckMethod      = "belay_check"
+	interopCheckMethod    = "interop_checkAccessList"
+	supervisorCheckMethod = "supervisor_checkAccessList"
+)
+
 func dialectOf(method string) dialect {
 	switch method {
-	case "belay_check":
+	case belayCheckMethod:
 		return belayCheck
-	case "interop_checkAccessList", "supervisor_checkAccessList":
+	case interopCheckMethod, supervisorCheckMethod:
 		return opStackCheck
 	}
 	return notACheck

@@ -58,6 +58,7 @@ func (s *Server) handleBelay() {
 	s.Handle("belay_unsubscribe", withParam(unsubscribe))
 	s.Handle("belay_halts", withoutParams(s.halts))
 	s.Handle("belay_node", withoutParams(func(context.Context) (api.Node, error) { return s.backend.Node(), nil }))
+	s.Handle("rpc.discover", withoutParams(discover))
 	s.HandleAdmin("admin_halt", withParam(s.halt))
 	s.HandleAdmin("admin_resume", withParam(s.resume))
 }

@@ -52,21 +52,16 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (
 	}
 	chain := config.Chain{
 		ID: request.ChainID, RPC: request.Endpoints[0], Spares: request.Endpoints[1:],
-		Anchor: config.Anchor{Number: request.Anchor.Number, Hash: request.Anchor.Hash},
+		Anchor: config.Anchor{Number: request.Anchor.Number, Hash: request.Anchor.Hash, Timestamp: uint64(request.AnchorTimestamp)},
 	}
 	if err := v.config.CheckChain(chain); err != nil {
 		return spec, err
 	}
 	endpoint := source.New(chain, v.logger)
 	defer endpoint.Close()
-	if err := endpoint.Verify(ctx); err != nil {
-		return spec, err
-	}
-	anchor, err := endpoint.Header(ctx, request.Anchor.Hash)
-	if err == nil && anchor.Block() != request.Anchor {
-		err = fmt.Errorf("its anchor is block %d", anchor.Number)
-	}
-	return safety.ChainSpec{ID: chain.ID, Anchor: request.Anchor, AnchorTime: anchor.Time, Endpoints: request.Endpoints}, err
+	spec = specOf(chain)
+	spec.Endpoints = request.Endpoints
+	return spec, endpoint.Verify(ctx)
 }
 
 // batchSearch finds the batches that a chain has posted since its anchor.

@@ -16,23 +16,18 @@ import (
 // operationTimeout bounds a change of members or chains.
 const operationTimeout = 2 * time.Minute
 
-// addVoter gives a running reader a seat. If it replaces a voter, that one goes
-// first: the other way round, a dead voter would leave no slack while the new one joins.
+// addVoter gives a running reader a seat, perhaps in place of another's.
 func (v *Validator) addVoter(ctx context.Context, request api.SeatRequest) error {
 	seat, err := v.seatFor(request)
 	if err != nil {
 		return err
 	}
-	if request.Replaces != "" {
-		if err := v.reseat(ctx, func(ctx context.Context) error { return v.log.RemoveVoter(ctx, request.Replaces) }); err != nil {
-			return err
+	return v.reseat(ctx, func(ctx context.Context) error {
+		if request.Replaces != "" {
+			return v.log.ReplaceVoter(ctx, request.Replaces, seat)
 		}
-	}
-	err = v.reseat(ctx, func(ctx context.Context) error { return v.log.AddVoter(ctx, seat) })
-	if err != nil && request.Replaces != "" {
-		return refused("%s has lost its seat, but adding %s failed: %v", request.Replaces, seat.Name, err)
-	}
-	return err
+		return v.log.AddVoter(ctx, seat)
+	})
 }
 
 func (v *Validator) seatFor(request api.SeatRequest) (seat config.Voter, err error) {
@@ -79,36 +74,34 @@ func (v *Validator) member(name string) (member api.Member, found bool) {
 	return member, false
 }
 
-// reseat changes one seat, between two confirmed reads. Majorities of two successive lists
-// of voters overlap, but not those of lists further apart. The reads leave each list
-// with a majority that knows of it, so a validator with an old list learns of the next.
 func (v *Validator) reseat(ctx context.Context, change func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	before, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	if !v.readLatest(before) {
-		return errNoQuorum
+	if _, err := v.read(ctx); err != nil {
+		return err
 	}
 	if err := change(ctx); err != nil {
 		return refused("%v", err)
 	}
-	if !v.readLatest(ctx) {
-		return fmt.Errorf("the change is made, but %w", errNoQuorum)
+	if err := v.confirmVoters(ctx); err != nil {
+		return fmt.Errorf("the change is made, but %w", err)
 	}
 	v.logger.Info("the voters have changed", "voters", len(v.replica.Load().Voters))
 	return nil
 }
 
-// readLatest confirms a snapshot with all that the log holds, trying until ctx ends.
-func (v *Validator) readLatest(ctx context.Context) bool {
-	for ctx.Err() == nil {
-		if _, err := v.replica.CatchUp(ctx); err == nil {
-			if _, err := v.read(ctx); err == nil {
-				return true
-			}
+// confirmVoters confirms a snapshot with the latest list of voters, trying until ctx ends.
+// It runs before and after each change of a seat. Majorities of consecutive lists meet, but
+// not those of lists further apart, so each list must be known to a majority before the next.
+func (v *Validator) confirmVoters(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(joinPause) {
+		latest, err := v.replica.CatchUp(ctx)
+		if err != nil {
+			continue
 		}
-		time.Sleep(joinPause)
+		if confirmed, err := v.read(ctx); err == nil && confirmed.VotersSince >= latest.VotersSince {
+			return nil
+		}
 	}
-	return false
+	return errNoQuorum
 }

@@ -128,6 +128,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 		}
 	}
 	logCfg.Mux, logCfg.Transport, logCfg.Logger = v.peerMux, transport, logger
+	logCfg.BeforeReseat = v.confirmVoters
 	if v.log, err = consensus.Open(logCfg); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,210 @@
+package main
+
+import (
+	"encoding/json"
+	"io/fs"
+	"maps"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/meridian/meridiantest"
+	"github.com/meridian-network/belay/message"
+)
+
+// drill is a simulated network under load, which each drill follows with a cluster of its own.
+type drill struct {
+	*meridiantest.Network
+	network config.Network
+	// message is a real one, as JSON.
+	message string
+}
+
+func TestDrills(t *testing.T) {
+	d := drill{Network: meridiantest.Up(t, "testdata/drills.yaml")}
+	d.network = load(t, d.Config("validator-0")).Network
+	d.message = firstMessage(t, d.network.Chains[0])
+	t.Run("refusals", d.refusals)
+	t.Run("an operator's etcd", d.operatorsEtcd)
+	t.Run("backup and restore", d.backupAndRestore)
+	t.Run("recover", d.recoverFromALostMajority)
+	t.Run("add a chain", d.addChain)
+}
+
+func firstMessage(t *testing.T, chain config.Chain) string {
+	node, err := ethclient.Dial(chain.RPC)
+	must(t, err)
+	defer node.Close()
+	receipts, err := node.BlockReceipts(t.Context(), rpc.BlockNumberOrHashWithHash(chain.Anchor.Hash, false))
+	must(t, err)
+	log := receipts[0].Logs[0]
+	at := message.Position{ChainID: chain.ID, BlockNumber: chain.Anchor.Number, Timestamp: chain.Anchor.Timestamp}
+	text, err := json.Marshal(message.Message{
+		Identifier: message.Identifier{Origin: log.Address, Position: at}, PayloadHash: message.PayloadHash(log.Topics, log.Data),
+	})
+	must(t, err)
+	return string(text)
+}
+
+// wantHaltedUntil has every voter follow the chains while it answers nothing valid, until these halts are resumed.
+func (d drill) wantHaltedUntil(t *testing.T, c *cluster, halts ...string) {
+	t.Helper()
+	for _, name := range c.voters {
+		outcome{exitRetry, "retry: halted"}.eventuallyOf(t, c.at(name, "check", d.message)...)
+	}
+	c.awaitFinality("v1", len(d.network.Chains))
+	for _, halt := range halts {
+		outcome{0, "is lifted"}.of(t, c.at("v1", "resume", halt)...)
+	}
+	for _, name := range c.voters {
+		outcome{0, "valid at finalized"}.eventuallyOf(t, c.at(name, "check", d.message)...)
+	}
+}
+
+func (d drill) backupAndRestore(t *testing.T) {
+	c, file := newCluster(t, d.network, 3), filepath.Join(t.TempDir(), "backup")
+	c.start(c.voters...)
+	c.awaitHalts("v0")
+	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "saved")...)
+	outcome{0, "The backup is in"}.eventuallyOf(t, c.at("v1", "backup", file)...)
+	outcome{0, "Halt 2"}.of(t, c.at("v0", "halt", "--reason", "too late")...)
+	whole, err := os.ReadFile(file)
+	must(t, err)
+
+	c.kill("v0")
+	outcome{exitFailed, "holds a log"}.of(t, c.at("v0", "restore", file)...)
+	c.loseDisk("v0")
+	c.awaitHalts("v1", "saved", "too late")
+	outcome{exitFailed, "the cluster is serving"}.of(t, c.at("v0", "restore", file)...)
+
+	c.kill("v1")
+	outcome{exitFailed, "cannot confirm"}.of(t, c.at("v2", "backup", file)...)
+	c.kill("v2")
+	c.loseDisk("v1") // v2 keeps a later log, which must not come back.
+	must(t, os.WriteFile(file+".cut", whole[:len(whole)-1], 0o600))
+	outcome{exitFailed, "not a whole backup"}.of(t, c.at("v0", "restore", file+".cut")...)
+	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "restore", file)...)
+	c.start(c.voters...)
+	c.awaitHalts("v2", "saved", "restored from a backup")
+	d.wantHaltedUntil(t, c, "1", "2")
+}
+
+func (d drill) recoverFromALostMajority(t *testing.T) {
+	c := newCluster(t, d.network, 3)
+	c.start(c.voters...)
+	c.awaitHalts("v0")
+	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "held by all")...)
+	outcome{exitFailed, "in use by a running validator"}.of(t, c.at("v0", "recover")...)
+	c.kill("v0")
+	outcome{0, "Halt 2"}.of(t, c.at("v1", "halt", "--reason", "held by the two that are lost")...)
+	outcome{exitFailed, "the cluster is serving"}.of(t, c.at("v0", "recover", "--confirm", "drill")...)
+	c.kill("v1", "v2")
+	c.loseDisk("v1", "v2")
+
+	before := c.files("v0")
+	outcome{exitFailed, "held only by v1 or v2 is lost"}.of(t, c.at("v0", "recover")...)
+	outcome{exitFailed, "nothing was changed"}.of(t, c.at("v0", "recover", "--confirm", "another")...)
+	c.wantFiles("v0", before)
+	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "recover", "--confirm", "drill")...)
+	c.start(c.voters...)
+	c.awaitHalts("v2", "held by all", "recovered from a lost majority")
+	d.wantHaltedUntil(t, c, "1", "2")
+}
+
+func (d drill) addChain(t *testing.T) {
+	fewer := d.network
+	fewer.Chains = fewer.Chains[:2]
+	c := newCluster(t, fewer, 3)
+	c.start(c.voters...)
+	c.awaitFinality("v0", 2)
+	outcome{0, "The cluster follows chain"}.of(t, c.at("v0", "chains", "add", d.network.Chains[2].RPC)...)
+	for range 3 { // The last is beyond the batches that came with it.
+		c.awaitFinality("v1", 3)
+	}
+	outcome{0, "Latest notice: 0"}.eventuallyOf(t, c.at("v2", "status")...)
+}
+
+func (d drill) operatorsEtcd(t *testing.T) {
+	c, settings := newCluster(t, d.network, 2), embed.NewConfig()
+	settings.Dir, settings.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
+	settings.ListenPeerUrls = []url.URL{{Scheme: "http", Host: freeAddress(t, c.host)}}
+	settings.ListenClientUrls = []url.URL{{Scheme: "http", Host: freeAddress(t, c.host)}}
+	etcd, err := embed.StartEtcd(settings)
+	must(t, err)
+	defer etcd.Close()
+	c.loseDisk(c.voters...)
+	for _, name := range c.voters {
+		c.edit(name, func(cfg *config.Config) { cfg.Voters, cfg.Etcd = nil, []string{settings.ListenClientUrls[0].String()} })
+	}
+	c.start(c.voters...)
+	awaitVoters(t, c.path("v0"), "", 2)
+	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "kept in etcd")...)
+	outcome{exitFailed, "operator's etcd"}.of(t, c.at("v0", "members", "add", "v1")...)
+	c.kill(c.voters...)
+	c.loseDisk(c.voters...)
+	c.start(c.voters...)
+	d.wantHaltedUntil(t, c, "1")
+}
+
+func (d drill) refusals(t *testing.T) {
+	c := newCluster(t, d.network, 1)
+	outcome{0, "belay serve"}.of(t, "init", "member", c.dir, "reader", c.host)
+	c.start("v0", "reader")
+	awaitVoters(t, c.path("v0"), "v0", 2)
+	c.kill("reader")
+	original, err := os.ReadFile(c.path("reader"))
+	must(t, err)
+	before := c.files("reader")
+	for says, spoil := range map[string]func(*config.Config){
+		"expiry_window is 1h0m0s here": func(cfg *config.Config) { cfg.Network.ExpiryWindow = time.Hour },
+		"is missing here":              func(cfg *config.Config) { cfg.Network.Chains = cfg.Network.Chains[:2] },
+		"the cluster's settlement is":  func(cfg *config.Config) { cfg.Network.Settlement.Inbox[0]++ },
+		"does not follow chain 7": func(cfg *config.Config) {
+			other := newChain(t, 7)
+			chain := config.Chain{ID: message.ChainIDFromUint64(7), RPC: other.url, Anchor: config.Anchor{Hash: other.branch[0].Hash(), Timestamp: genesisTime}}
+			cfg.Network.Chains = append(slices.Clone(cfg.Network.Chains), chain)
+		},
+		"serves chain":                     func(cfg *config.Config) { cfg.Network.Chains[0].RPC = cfg.Network.Chains[1].RPC },
+		`of cluster "drill", not to`:       func(cfg *config.Config) { cfg.Cluster = "another" },
+		`belongs to validator "reader" of`: func(cfg *config.Config) { cfg.Name = "another" },
+	} {
+		c.edit("reader", spoil)
+		outcome{exitFailed, says}.of(t, c.at("reader", "serve")...)
+		c.wantFiles("reader", before)
+		must(t, os.WriteFile(c.path("reader"), original, 0o600))
+	}
+	c.awaitStatus("v0", func(s api.Status) bool { return len(s.Chains) == 3 && len(s.Halts) == 0 })
+	c.start("reader")
+	awaitVoters(t, c.path("reader"), "v0", 2)
+}
+
+// files returns the content of each file in a validator's data folder.
+func (c *cluster) files(name string) map[string]string {
+	files, root := map[string]string{}, os.DirFS(load(c.t, c.path(name)).DataDir)
+	must(c.t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := fs.ReadFile(root, path)
+		files[path] = string(content)
+		return err
+	}))
+	return files
+}
+
+func (c *cluster) wantFiles(name string, want map[string]string) {
+	c.t.Helper()
+	if got := c.files(name); len(want) == 0 || !maps.Equal(got, want) {
+		c.t.Fatalf("the files of %s changed: %v, then %v", name, slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got)))
+	}
+}

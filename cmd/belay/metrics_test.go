@@ -1,0 +1,62 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	background(t, "serve", "--config", path)
+	_, m := n.a.emit()
+	n.b.consume(m)
+	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "902", "1", "--config", path)
+	outcome{0, "Halt 1"}.of(t, "halt", "--reason", "a drill", "--config", path)
+
+	// Blocks are dated a second apart, so this takes the chain well past the halt.
+	for soon := uint64(time.Now().Unix()) + 5; n.b.add().Time < soon; {
+	}
+	n.b.consume(m)
+	n.b.consume(m)
+	wantMetrics := func(lines ...string) {
+		t.Helper()
+		for _, line := range lines {
+			eventually(t, func() error {
+				response, err := http.Get("http://" + load(t, path).Listen.RPC + "/metrics")
+				must(t, err)
+				defer response.Body.Close()
+				text, err := io.ReadAll(response.Body)
+				return expect(strings.Contains(string(text), "\n"+line+"\n"), "no %s in:\n%s%v", line, text, err)
+			})
+		}
+	}
+	wantMetrics(`belay_consumed_while_halted{chain="902"} 2`, `belay_consumed_while_halted{chain="901"} 0`)
+	outcome{0, "is lifted"}.of(t, "resume", "1", "--config", path)
+	wantMetrics(`belay_consumed_while_halted{chain="902"} 0`)
+}
+
+func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path, old := n.shortFile(t), n.a.add()
+	n.a.add()
+	anchor, cfg := n.a.add(), load(t, path)
+	cfg.Network.ExpiryWindow = 1000 * time.Second
+	cfg.Network.Chains[0].Anchor = config.Anchor{Number: 3, Hash: anchor.Hash(), Timestamp: anchor.Time}
+	save(t, path, cfg)
+	giveBack := n.a.withhold(old)
+	background(t, "serve", "--config", path)
+	outcome{0, "chain 901 0.1% of the expiry window, down to block 2"}.eventuallyOf(t, "status", "--config", path)
+	giveBack()
+	eventually(t, func() error {
+		node, err := clientOf(t, path).Node(t.Context())
+		return expect(err == nil && len(node.Backfill) == 0, "still filling: %+v, %v", node.Backfill, err)
+	})
+}

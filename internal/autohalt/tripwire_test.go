@@ -1,0 +1,106 @@
+package autohalt
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// story is three chains with a block each second, under a tripwire.
+type story struct {
+	*testing.T
+	*Tripwire
+	state  *safety.State
+	hashes uint64
+}
+
+func begin(t *testing.T, limits config.AutoHalt) *story {
+	s := &story{T: t, Tripwire: New(limits), state: new(safety.State)}
+	network := &safety.Network{Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(9)}}
+	for id := range uint64(3) {
+		network.Chains = append(network.Chains, safety.ChainSpec{ID: message.ChainIDFromUint64(id + 1), AnchorTime: 1})
+	}
+	s.apply(network)
+	s.pass(10)
+	return s
+}
+
+func (s *story) apply(record safety.Record) {
+	s.Helper()
+	after, err := s.state.Apply(record)
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.Observe(s.state, after)
+	s.state = after
+}
+
+// build replaces a chain's last blocks with one, which comes some seconds after its parent.
+func (s *story) build(chain int, replaced, seconds uint64) {
+	c := s.state.Chain(chain)
+	base := c.At(c.Top() - replaced)
+	s.hashes++
+	header := safety.Header{Hash: common.Hash{byte(s.hashes), byte(s.hashes >> 8)}, Time: base.Time + seconds}
+	s.apply(&safety.Head{Chain: uint32(chain), Revision: c.Revision(), Base: base.Block, Headers: []safety.Header{header}})
+}
+
+func (s *story) pass(seconds int) {
+	for i := range 3 * seconds {
+		s.build(i%3, 0, 1)
+	}
+}
+
+func (s *story) wantDue(words string) {
+	s.Helper()
+	if due := s.Due(); (due == nil) != (words == "") || due != nil && !strings.Contains(due.Key+" "+due.Reason, words) {
+		s.Fatalf("want %q to be due, got %+v", words, due)
+	}
+}
+
+func TestOffByDefault(t *testing.T) {
+	s := begin(t, config.AutoHalt{})
+	s.build(0, 10, 1)
+	s.wantDue("")
+}
+
+func TestOneIncidentTakesOneResume(t *testing.T) {
+	s := begin(t, config.AutoHalt{CascadeBlocks: 3})
+	s.build(0, 2, 1)
+	s.wantDue("")
+	s.build(0, 3, 1)
+	s.build(1, 4, 1)
+	s.wantDue("auto-halt-notice-2 notice 2 replaces 3 blocks")
+
+	s.apply(&safety.Halt{Key: "an operator's"})
+	s.wantDue("notice 2")
+	s.apply(&safety.Halt{Key: s.Due().Key})
+	s.build(1, 3, 1)
+	s.apply(&safety.Resume{Halt: 2})
+	s.wantDue("")
+	s.build(2, 3, 1)
+	s.wantDue("notice 5")
+
+	s.Done(&api.HaltRequest{})
+	s.wantDue("notice 5")
+	s.Done(s.Due())
+	s.wantDue("")
+}
+
+func TestTheRateIsByTheChainsTime(t *testing.T) {
+	s := begin(t, config.AutoHalt{Rollbacks: 3, Within: 10 * time.Second})
+	for range 5 { // These are applied in an instant, as by a validator that is catching up.
+		s.pass(6)
+		s.build(0, 1, 1)
+	}
+	s.wantDue("")
+	s.build(2, 0, 1<<30) // One chain's clock cannot hide a rollback.
+	s.build(1, 1, 1)
+	s.wantDue("notice 6 makes 3 rollbacks within 10s")
+}

@@ -1,0 +1,422 @@
+# What rpc.discover returns. Tests hold it against the methods served, and against testdata/*.txt.
+openrpc: 1.3.2
+info:
+  title: Belay
+  version: "1"
+  description: >-
+    Methods tagged admin are served only on the admin listener, behind a JWT. Error -321401 means
+    that this validator cannot vouch for an answer now: ask again, or ask another.
+
+methods:
+  - name: belay_check
+    summary: May these messages be included, and how safe are they? Several are valid only together.
+    paramStructure: by-position
+    params: [{ name: check, required: true, schema: { $ref: "#/components/schemas/Check" } }]
+    result: { name: answer, schema: { $ref: "#/components/schemas/Answer" } }
+  - name: belay_gate
+    summary: All that a sequencer must know before it seals a block.
+    paramStructure: by-position
+    params: [{ $ref: "#/components/contentDescriptors/chainID" }]
+    result:
+      name: gate
+      schema:
+        type: object
+        properties:
+          notice: { $ref: "#/components/schemas/Quantity" }
+          halts: { $ref: "#/components/schemas/Halts" }
+          rebuild: { $ref: "#/components/schemas/Rebuild" }
+  - name: belay_status
+    summary: Each chain's head at each level. A head that cannot be vouched for is null.
+    params: []
+    result: { name: status, schema: { $ref: "#/components/schemas/Status" } }
+  - name: belay_block
+    summary: A block's level and what it waits for, or why it is invalid. The chain may be settlement.
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+      - name: numberOrHash
+        required: true
+        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/Hash" }] }
+    result: { name: report, schema: { $ref: "#/components/schemas/BlockReport" } }
+  - name: belay_exposure
+    summary: What a rollback of a block would undo. It changes nothing.
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+      - { name: number, required: true, schema: { $ref: "#/components/schemas/Quantity" } }
+    result:
+      name: exposure
+      schema: { type: object, properties: { chains: { $ref: "#/components/schemas/Falls" } } }
+  - name: belay_notices
+    summary: Up to 64 notices after a cursor. Ask again until there are none.
+    paramStructure: by-position
+    params: [{ name: after, schema: { $ref: "#/components/schemas/Quantity" } }]
+    result: { name: notices, schema: { type: array, items: { $ref: "#/components/schemas/Notice" } } }
+    errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
+  - name: belay_subscribe
+    summary: Over a WebSocket, pushes each notice after a cursor, or from now, as a belay_subscription notification.
+    paramStructure: by-position
+    params:
+      - { name: topic, required: true, schema: { const: notices } }
+      - { name: after, schema: { $ref: "#/components/schemas/Quantity" } }
+    result: { name: subscription, schema: { type: string } }
+    errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
+  - name: belay_unsubscribe
+    summary: Ends a subscription.
+    paramStructure: by-position
+    params: [{ name: subscription, required: true, schema: { type: string } }]
+    result: { name: ended, schema: { type: boolean } }
+  - name: belay_halts
+    summary: Every halt there has been, with its resume.
+    params: []
+    result: { name: halts, schema: { $ref: "#/components/schemas/Halts" } }
+  - name: belay_node
+    summary: What this validator knows of itself and its peers. It needs no quorum, and promises nothing.
+    params: []
+    result: { name: node, schema: { $ref: "#/components/schemas/Node" } }
+  - name: rpc.discover
+    summary: This document.
+    params: []
+    result: { name: document, schema: {} }
+
+  - name: admin_halt
+    summary: Stops valid answers, and returns the halt's number once it is durable. The same key gives the same halt.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          properties:
+            reason: { type: string }
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            by: { type: string }
+            key: { type: string }
+    result: { name: halt, schema: { $ref: "#/components/schemas/Quantity" } }
+  - name: admin_resume
+    summary: Lifts one halt. It is safe to repeat.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [halt]
+          properties:
+            halt: { $ref: "#/components/schemas/Quantity" }
+            reason: { type: string }
+            by: { type: string }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_addVoter
+    summary: Gives a running reader a seat, after taking away that of the voter that it replaces.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [name]
+          properties:
+            name: { type: string }
+            raft: { type: string, description: "host:port; by default its peer port + 1" }
+            etcd: { type: string, description: "host:port; by default its peer port + 2" }
+            replaces: { type: string }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_removeMember
+    summary: Takes a voter's seat away, or forgets a reader that has stopped.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params: [{ name: name, required: true, schema: { type: string } }]
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_addChain
+    summary: Follows one more chain. Its anchor is its last block posted up to the final settlement block settledBy.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [chainID, endpoints, anchor, anchorTimestamp, settledBy]
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            endpoints: { type: array, minItems: 1, items: { type: string }, description: "the head endpoint, then any spares" }
+            anchor: { $ref: "#/components/schemas/Block" }
+            anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
+            settledBy: { $ref: "#/components/schemas/Quantity" }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+
+  - name: interop_checkAccessList
+    summary: The OP Stack's check. It returns null for valid, and an error for anything else.
+    tags: [{ name: op-stack }]
+    paramStructure: by-position
+    params: &accessListParams
+      - { name: entries, required: true, schema: { type: array, items: { $ref: "#/components/schemas/Hash" } } }
+      - { name: minSafety, required: true, schema: { enum: [unsafe, cross-unsafe, local-safe, safe, finalized] } }
+      - { name: executing, required: true, schema: { $ref: "#/components/schemas/Executing" } }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+    errors: &accessListErrors
+      - { code: -320600, message: invalid }
+      - { code: -320501, message: unknown chain }
+      - { code: -320602, message: halted }
+      - { code: -321401, message: retry }
+      - { code: -32602, message: malformed }
+  - name: supervisor_checkAccessList
+    summary: Another name for interop_checkAccessList.
+    tags: [{ name: op-stack }]
+    paramStructure: by-position
+    params: *accessListParams
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+    errors: *accessListErrors
+  - name: supervisor_syncStatus
+    summary: Every chain's heads, keyed by its ID in decimal.
+    tags: [{ name: op-stack }]
+    params: []
+    result:
+      name: status
+      schema:
+        type: object
+        properties:
+          minSyncedL1: { $ref: "#/components/schemas/OPBlock" }
+          safeTimestamp: { type: integer }
+          finalizedTimestamp: { type: integer }
+          chains:
+            type: object
+            additionalProperties:
+              type: object
+              required: [localUnsafe, crossUnsafe, localSafe, safe, finalized]
+              additionalProperties: { $ref: "#/components/schemas/OPBlock" }
+  - name: supervisor_localUnsafe
+    summary: A chain's local-unsafe head.
+    tags: [{ name: op-stack }]
+    paramStructure: by-position
+    params: [{ $ref: "#/components/contentDescriptors/chainID" }]
+    result: { name: head, schema: { $ref: "#/components/schemas/OPBlock" } }
+  - name: supervisor_localSafe
+    summary: A chain's highest posted block.
+    tags: [{ name: op-stack }]
+    paramStructure: by-position
+    params: [{ $ref: "#/components/contentDescriptors/chainID" }]
+    result: { name: head, schema: { $ref: "#/components/schemas/OPDerived" } }
+  - name: supervisor_crossSafe
+    summary: A chain's cross-safe head.
+    tags: [{ name: op-stack }]
+    paramStructure: by-position
+    params: [{ $ref: "#/components/contentDescriptors/chainID" }]
+    result: { name: head, schema: { $ref: "#/components/schemas/OPDerived" } }
+  - name: supervisor_finalized
+    summary: A chain's finalized head.
+    tags: [{ name: op-stack }]
+    paramStructure: by-position
+    params: [{ $ref: "#/components/contentDescriptors/chainID" }]
+    result: { name: head, schema: { $ref: "#/components/schemas/OPBlock" } }
+  - name: supervisor_finalizedL1
+    summary: Settlement's finalized block.
+    tags: [{ name: op-stack }]
+    params: []
+    result: { name: head, schema: { $ref: "#/components/schemas/OPBlock" } }
+  - name: admin_getFailsafeEnabled
+    summary: Whether a halt of all chains is in force. It is on the public listener too.
+    tags: [{ name: op-stack }]
+    params: []
+    result: { name: enabled, schema: { type: boolean } }
+  - name: admin_setFailsafeEnabled
+    summary: Begins a halt of all chains, or lifts every such halt.
+    tags: [{ name: admin }, { name: op-stack }]
+    paramStructure: by-position
+    params: [{ name: enabled, required: true, schema: { type: boolean } }]
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+
+components:
+  contentDescriptors:
+    chainID: { name: chainID, required: true, schema: { $ref: "#/components/schemas/ChainID" } }
+    nothing: { name: nothing, schema: { type: "null" } }
+  schemas:
+    Quantity: { type: string, pattern: "^0x(0|[1-9a-fA-F][0-9a-fA-F]{0,15})$" }
+    ChainID: { type: string, pattern: "^(0x[0-9a-fA-F]{1,64}|[0-9]+)$" }
+    Hash: { type: string, pattern: "^0x[0-9a-fA-F]{64}$" }
+    Level: { enum: [local-unsafe, cross-unsafe, cross-safe, finalized] }
+    Cause: { enum: [rollback, invalid-message, cycle, settlement-conflict, settlement-reorg] }
+    Block:
+      type: [object, "null"]
+      required: [number, hash]
+      properties:
+        number: { $ref: "#/components/schemas/Quantity" }
+        hash: { $ref: "#/components/schemas/Hash" }
+    ChainBlock:
+      type: object
+      properties:
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        block: { $ref: "#/components/schemas/Block" }
+    Heads:
+      type: object
+      propertyNames: { $ref: "#/components/schemas/Level" }
+      additionalProperties: { $ref: "#/components/schemas/Block" }
+    Message:
+      type: object
+      required: [identifier, payloadHash]
+      properties:
+        payloadHash: { $ref: "#/components/schemas/Hash" }
+        identifier:
+          type: object
+          required: [origin, blockNumber, logIndex, timestamp, chainID]
+          properties:
+            origin: { type: string, pattern: "^0x[0-9a-fA-F]{40}$" }
+            blockNumber: { $ref: "#/components/schemas/Quantity" }
+            logIndex: { $ref: "#/components/schemas/Quantity" }
+            timestamp: { $ref: "#/components/schemas/Quantity" }
+            chainID: { $ref: "#/components/schemas/ChainID" }
+    Executing:
+      type: object
+      required: [timestamp]
+      properties:
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        timestamp: { $ref: "#/components/schemas/Quantity" }
+        timeout: { $ref: "#/components/schemas/Quantity" }
+    Check:
+      description: Give either messages or accessList.
+      type: object
+      required: [minLevel, executing]
+      properties:
+        messages: { type: array, items: { $ref: "#/components/schemas/Message" } }
+        accessList: { type: array, items: { $ref: "#/components/schemas/Hash" } }
+        minLevel: { $ref: "#/components/schemas/Level" }
+        executing: { $ref: "#/components/schemas/Executing" }
+    Answer:
+      description: A valid answer has level and notice, the latest notice's number. Any other has reason.
+      type: object
+      required: [verdict]
+      properties:
+        verdict: { enum: [valid, invalid, retry] }
+        level: { $ref: "#/components/schemas/Level" }
+        notice: { $ref: "#/components/schemas/Quantity" }
+        reason:
+          enum: [malformed, unknown-chain, expired, before-source, no-such-log, rolled-back, invalid-block,
+                 not-seen, below-level, halted, no-quorum, unconfirmed, not-indexed, overloaded]
+    Falls:
+      type: [array, "null"]
+      items:
+        description: What happens to one chain. The three blocks are null if only a level fell.
+        type: object
+        properties:
+          chainID: { $ref: "#/components/schemas/ChainID" }
+          firstReplaced: { $ref: "#/components/schemas/Block" }
+          lastReplaced: { $ref: "#/components/schemas/Block" }
+          rebuildOn: { $ref: "#/components/schemas/Block" }
+          via: { $ref: "#/components/schemas/ChainBlock" }
+          messagesLost: { $ref: "#/components/schemas/Quantity" }
+          old: { $ref: "#/components/schemas/Heads" }
+          new: { $ref: "#/components/schemas/Heads" }
+    Notice:
+      type: object
+      properties:
+        number: { $ref: "#/components/schemas/Quantity" }
+        cause: { $ref: "#/components/schemas/Cause" }
+        fault: { $ref: "#/components/schemas/ChainBlock" }
+        chains: { $ref: "#/components/schemas/Falls" }
+    Rebuild:
+      type: [object, "null"]
+      properties:
+        firstReplaced: { $ref: "#/components/schemas/Block" }
+        rebuildOn: { $ref: "#/components/schemas/Block" }
+        notice: { $ref: "#/components/schemas/Quantity" }
+    Halt:
+      type: [object, "null"]
+      properties:
+        number: { $ref: "#/components/schemas/Quantity" }
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        key: { type: string }
+        by: { type: string }
+        at: { type: string, format: date-time }
+        reason: { type: string }
+        resumed:
+          type: object
+          properties: { by: { type: string }, at: { type: string, format: date-time }, reason: { type: string } }
+    Halts: { type: [array, "null"], items: { $ref: "#/components/schemas/Halt" } }
+    Status:
+      type: object
+      properties:
+        chains:
+          type: array
+          items:
+            type: object
+            properties:
+              chainID: { $ref: "#/components/schemas/ChainID" }
+              heads: { $ref: "#/components/schemas/Heads" }
+              posted: { $ref: "#/components/schemas/Block" }
+              rebuild: { $ref: "#/components/schemas/Rebuild" }
+              silent: { type: boolean }
+        settlement:
+          type: object
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            head: { $ref: "#/components/schemas/Block" }
+            finalized: { $ref: "#/components/schemas/Block" }
+            silent: { type: boolean }
+        halt: { $ref: "#/components/schemas/Halt" }
+        halts: { $ref: "#/components/schemas/Halts" }
+        notice: { $ref: "#/components/schemas/Quantity" }
+    BlockReport:
+      type: object
+      properties:
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        block: { $ref: "#/components/schemas/Block" }
+        status: { enum: [live, rolled-back, invalid, unknown] }
+        level: { $ref: "#/components/schemas/Level" }
+        parentHash: { $ref: "#/components/schemas/Hash" }
+        timestamp: { $ref: "#/components/schemas/Quantity" }
+        settlement: { $ref: "#/components/schemas/Block" }
+        waiting:
+          type: object
+          properties:
+            for: { enum: [receipts, source, posting, finality] }
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            number: { $ref: "#/components/schemas/Quantity" }
+        cause: { $ref: "#/components/schemas/Cause" }
+        path: { type: array, items: { $ref: "#/components/schemas/ChainBlock" } }
+        detail: { type: string }
+    Node:
+      type: object
+      properties:
+        name: { type: string }
+        cluster: { type: string }
+        version: { type: string }
+        ready: { type: boolean }
+        problem: { type: string }
+        applied: { $ref: "#/components/schemas/Quantity" }
+        leader: { type: string }
+        members:
+          type: [array, "null"]
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              peer: { type: string }
+              voter: { type: boolean }
+              alive: { type: boolean }
+              applied: { $ref: "#/components/schemas/Quantity" }
+        backfill:
+          type: array
+          items:
+            type: object
+            properties:
+              chainID: { $ref: "#/components/schemas/ChainID" }
+              reached: { $ref: "#/components/schemas/Quantity" }
+              share: { type: number, minimum: 0, maximum: 1 }
+    OPBlock:
+      type: object
+      required: [hash, number]
+      properties:
+        hash: { $ref: "#/components/schemas/Hash" }
+        number: { type: integer }
+        parentHash: { $ref: "#/components/schemas/Hash" }
+        timestamp: { type: integer }
+    OPDerived:
+      description: A block, and a settlement block by which it had its level.
+      type: object
+      properties:
+        source: { $ref: "#/components/schemas/OPBlock" }
+        derived: { $ref: "#/components/schemas/OPBlock" }
