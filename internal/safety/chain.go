@@ -53,6 +53,7 @@ type block struct {
 	// links to. Missing entries are zero. As it never falls along a branch, a
 	// chain's part in a cut can be found by bisection, however long finality stalls.
 	Reach []uint64
+	// Edges are kept until the block is cross-unsafe.
 	Edges []Edge
 	Waits []Wait
 	// Fate is set on a block that is gone, and on the first invalid block of a branch.

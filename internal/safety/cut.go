@@ -100,10 +100,18 @@ func (s *State) level(level api.Level) Cut {
 
 // promote brings the two middle levels up to date. Finality is left to prune, which acts on it.
 func (t *step) promote() {
-	for _, level := range []api.Level{api.CrossUnsafe, api.CrossSafe} {
-		for i, height := range t.level(level) {
-			t.chains[i].Heads[level] = height
+	for i, height := range t.level(api.CrossUnsafe) {
+		c := &t.chains[i]
+		for n := c.Heads[api.CrossUnsafe] + 1; n <= height; n++ {
+			// It can never be on a cycle now, and edges would be most of a checkpoint.
+			if len(c.at(n).Edges) > 0 {
+				c.update(n, func(b *block) { b.Edges = nil })
+			}
 		}
+		c.Heads[api.CrossUnsafe] = height
+	}
+	for i, height := range t.level(api.CrossSafe) {
+		t.chains[i].Heads[api.CrossSafe] = height
 	}
 }
 

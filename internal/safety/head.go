@@ -99,8 +99,8 @@ func (t *step) demandSettledBranch(c *chain, h *Head, differs int) {
 	first := h.block(differs)
 	conflict := &fate{Cause: api.CauseSettlementConflict, Origin: api.ChainBlock{ChainID: c.id, Block: first}}
 	for k := max(differs, 0); k < len(h.Headers); k++ {
-		if c.findGone(h.block(k)) == nil {
-			c.remember(h.block(k), h.Headers[k].Time, conflict)
+		if b := h.block(k); !c.has(b) && c.findGone(b) == nil {
+			c.remember(b, h.Headers[k].Time, conflict)
 		}
 	}
 	t.demand(c, api.Rebuild{FirstReplaced: first, RebuildOn: c.at(c.Posted).Block}, conflict)

@@ -90,9 +90,11 @@ func runHistory(t *rapid.T, counts map[string]int) {
 }
 
 // pick returns a number below n. rapid favours small numbers, which this spreads out; zero stays the simplest.
-func (h *history) pick(n int) int {
-	return int(anyNumber.Draw(h.t, "choice") * 0x9e3779b97f4a7c15 >> 40 % uint64(n))
+func pick(t *rapid.T, n uint64) uint64 {
+	return anyNumber.Draw(t, "choice") * 0x9e3779b97f4a7c15 >> 40 % n
 }
+
+func (h *history) pick(n int) int { return int(pick(h.t, uint64(n))) }
 
 var anyNumber = rapid.Uint64()
 

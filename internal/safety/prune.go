@@ -18,7 +18,7 @@ func (t *step) prune() {
 }
 
 func (c *chain) finalize(height uint64) {
-	c.update(height, func(b *block) { b.Reach, b.Edges = nil, nil })
+	c.update(height, func(b *block) { b.Reach = nil })
 	c.branch = c.branch.Slice(int(height-c.final()), c.branch.Len())
 	c.Heads[api.Finalized] = height
 

@@ -1,0 +1,52 @@
+package safety_test
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// TestCheckpointFormatIsPinned fails if the format changes. Clusters hold such
+// bytes, so a change needs a new version, and a way to read the old one.
+func TestCheckpointFormatIsPinned(t *testing.T) {
+	const path = "testdata/checkpoint-v1"
+	state := busyScript(t).state
+	if flag.Lookup("rewrite").Value.String() == "true" {
+		if err := os.WriteFile(path, state.Checkpoint(), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	pinned, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	restored, err := safety.Restore(pinned)
+	if err != nil || restored.Fingerprint() != state.Fingerprint() || !bytes.Equal(pinned, state.Checkpoint()) {
+		t.Errorf("%s no longer holds the state that wrote it: %v", path, err)
+	}
+}
+
+func TestDamagedCheckpointIsRefused(t *testing.T) {
+	checkpoint := busyScript(t).state.Checkpoint()
+	for k := range checkpoint {
+		flipped := bytes.Clone(checkpoint)
+		flipped[k] ^= 1 << (k % 8)
+		want := "damaged"
+		if k == 0 {
+			want = "version"
+		}
+		if _, err := safety.Restore(flipped); err == nil || !strings.Contains(err.Error(), want) {
+			t.Fatalf("a flip in byte %d: got %v", k, err)
+		}
+		if _, err := safety.Restore(checkpoint[:k]); err == nil && k > 0 {
+			t.Fatalf("the first %d bytes were taken for a checkpoint", k)
+		}
+	}
+	if state, err := safety.Restore(new(safety.State).Checkpoint()); err != nil || state.Network() != nil {
+		t.Errorf("the zero state: %v", err)
+	}
+}
