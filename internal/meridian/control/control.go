@@ -31,6 +31,8 @@ const (
 	redialDelay = 50 * time.Millisecond
 	// ringNotice is the least warning that a ring's members get.
 	ringNotice = 100 * time.Millisecond
+	// rollCall is how soon all chains must answer for them to count as up together.
+	rollCall = 500 * time.Millisecond
 )
 
 // Order tells one node to play its part in an event.
@@ -80,8 +82,7 @@ func (n Network) Inject(ctx context.Context, e workload.Event) (Outcome, error) 
 	case e.Do == workload.SettlementReorg:
 		return send(ctx, n.Settlement, order)
 	case e.Do == workload.Burst:
-		outcomes, err := sendAll(ctx, n.Chains, order)
-		return outcomes[0], err
+		return n.burst(ctx, e)
 	case e.Do == workload.Cycle:
 		return n.ring(ctx, e)
 	case e.Chain < 0 || e.Chain >= len(n.Chains):
@@ -92,6 +93,22 @@ func (n Network) Inject(ctx context.Context, e workload.Event) (Outcome, error) 
 
 func newOrder(e workload.Event, at time.Time) Order {
 	return Order{Key: fmt.Sprintf("%d %s", at.UnixNano(), e), Event: e, At: at}
+}
+
+// burst begins on all chains at one moment, so it waits until all of them answer at once.
+func (n Network) burst(ctx context.Context, e workload.Event) (Outcome, error) {
+	for asked := (time.Time{}); time.Since(asked) > rollCall+4*n.Plan.Workload.Network.LinkDelay; {
+		asked = time.Now()
+		var group errgroup.Group
+		for _, url := range n.Chains {
+			group.Go(func() error { return Call(ctx, url, nil, "eth_chainId") })
+		}
+		if err := group.Wait(); err != nil {
+			return Outcome{}, err
+		}
+	}
+	outcomes, err := sendAll(ctx, n.Chains, newOrder(e, time.Now()))
+	return outcomes[0], err
 }
 
 // ring stages a cycle at the next timestamp that its members share, and again at a later one if a
