@@ -1,4 +1,4 @@
-.PHONY: build test lint bench demo release clean
+.PHONY: audit build test lint bench demo release clean
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -22,6 +22,11 @@ lint: bin/golangci-lint
 # The linter is pinned in a module of its own, so that Belay's users do not inherit its dependencies.
 bin/golangci-lint: tools/go.mod tools/go.sum
 	go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+# The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
+audit: build
+	go -C audit build -o ../bin/audit .
+	bin/audit $(AUDIT)
 
 # The micro-benchmarks, and then the peak workload, which needs about 24 cores.
 bench: build

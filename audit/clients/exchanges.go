@@ -1,0 +1,62 @@
+package clients
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/meridian-network/belay/audit/record"
+)
+
+// exchange records a call's result, or its error code, beside what the contract wants.
+func (c *client) exchange(ctx context.Context, name, want string, via *rpc.Client, method string, params ...any) {
+	var raw json.RawMessage
+	call, err := c.timed(ctx, func(ctx context.Context) error { return via.CallContext(ctx, &raw, method, params...) })
+	got := string(raw)
+	if refusal, ok := errors.AsType[rpc.Error](err); ok {
+		got = fmt.Sprint(refusal.ErrorCode())
+	} else if refusal, ok := errors.AsType[rpc.HTTPError](err); ok {
+		got = fmt.Sprint("HTTP ", refusal.StatusCode)
+	} else if err != nil {
+		got = err.Error()
+	} else if want == "done" {
+		got = want
+	}
+	if got == "-321401" {
+		return // A validator may always decline.
+	}
+	c.recorder.Write(func(r *record.Record) {
+		r.Exchanges = append(r.Exchanges, record.Exchange{Call: call, Name: name, Got: got, Want: want})
+	})
+}
+
+// TryWire makes the calls whose answers are fixed. It needs a healthy cluster that no operator is at.
+func (cs *Clients) TryWire(ctx context.Context) {
+	q := about(cs.world.Now().Level[record.Finalized][record.FirstChain])
+	list, executing := accessList(q), object{"timestamp": fmt.Sprintf("%#x", q.Time)}
+	const op = "interop_checkAccessList"
+	halted := func(is bool, code string) {
+		cs.everywhere(func(c *client) {
+			c.exchange(ctx, "the failsafe reads as it was set", fmt.Sprint(is), c.public, "admin_getFailsafeEnabled")
+			c.exchange(ctx, "a check without chain or timeout follows the failsafe", code, c.public, op, list, "finalized", executing)
+		})
+	}
+	halted(false, "null")
+	cs.everywhere(func(c *client) {
+		c.exchange(ctx, "no halt without the secret", "HTTP 401", c.stranger, "admin_halt", object{"reason": "stranger"})
+		c.exchange(ctx, "no halt on the public listener", "-32601", c.public, "admin_halt", object{"reason": "stranger"})
+		c.exchange(ctx, "no failsafe on the public listener", "-32601", c.public, "admin_setFailsafeEnabled", true)
+		c.exchange(ctx, "an unknown level", "-32602", c.public, op, list, "safest", executing)
+		c.exchange(ctx, "entries out of order", "-32602", c.public, op, []any{list[1], list[0]}, "unsafe", executing)
+		c.exchange(ctx, "a check of the wrong shape", "-32602", c.public, "belay_check", "message")
+	})
+	for _, c := range cs.all {
+		c.exchange(ctx, "the failsafe is set", "done", c.admin, "admin_setFailsafeEnabled", true)
+		halted(true, "-320602")
+		c.exchange(ctx, "the failsafe is cleared", "done", c.admin, "admin_setFailsafeEnabled", false)
+		halted(false, "null")
+	}
+}

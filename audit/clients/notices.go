@@ -1,0 +1,99 @@
+package clients
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
+
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
+)
+
+func (c *client) readNotices(ctx context.Context, after uint64) (last uint64) {
+	page := record.Page{After: after}
+	call, ok := c.read(ctx, &page.Notices, "belay_notices", hexutil.Uint64(after))
+	if ok {
+		page.Call = call
+		c.receive(ctx, page)
+	}
+	return after + uint64(len(page.Notices))
+}
+
+// ReadAllNotices has every validator serve every notice, from the first.
+func (cs *Clients) ReadAllNotices(ctx context.Context) {
+	cs.everywhere(func(c *client) {
+		for after, last := uint64(0), c.readNotices(ctx, 0); last > after; {
+			after, last = last, c.readNotices(ctx, last)
+		}
+	})
+}
+
+func (c *client) subscribe(ctx context.Context) {
+	for after := uint64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		socket, err := rpc.DialOptions(ctx, "ws://"+c.validator.RPC, rpc.WithWebsocketDialer(websocket.Dialer{NetDialContext: c.dial}))
+		if err == nil {
+			after = c.follow(ctx, socket, after)
+			socket.Close()
+		}
+	}
+}
+
+func (c *client) follow(ctx context.Context, socket *rpc.Client, after uint64) (last uint64) {
+	pushed := make(chan json.RawMessage)
+	call := record.Call{Validator: c.validator.Name, Sent: c.recorder.Now()}
+	subscription, err := socket.Subscribe(ctx, "belay", pushed, "notices", hexutil.Uint64(after))
+	for err == nil {
+		select {
+		case raw := <-pushed:
+			call.Received = c.recorder.Now()
+			var n record.Notice
+			if c.decode(call, "belay_subscription", raw, &n) {
+				c.receive(ctx, record.Page{Call: call, After: after, Pushed: true, Notices: []record.Notice{n}})
+				after = uint64(n.Number)
+			}
+		case <-subscription.Err():
+			return after
+		case <-ctx.Done():
+			return after
+		}
+	}
+	return after
+}
+
+// receive records a page. A notice's first receipt springs the ambush, and the chains obey it.
+func (c *client) receive(ctx context.Context, page record.Page) {
+	c.recorder.Write(func(r *record.Record) { r.Pages = append(r.Pages, page) })
+	for _, n := range page.Notices {
+		c.mu.Lock()
+		known := c.notices[uint64(n.Number)]
+		c.notices[uint64(n.Number)] = true
+		c.mu.Unlock()
+		if known {
+			continue
+		}
+		for _, other := range c.all {
+			other.ambush(ctx, n)
+		}
+		for _, fall := range n.Chains {
+			c.world.Obey(fall.ChainID, record.Rebuild{FirstReplaced: fall.FirstReplaced, RebuildOn: fall.RebuildOn})
+		}
+	}
+}
+
+func (c *client) ambush(ctx context.Context, n record.Notice) {
+	go c.readStatus(ctx)
+	c.world.Look(func(t *truth.Truth, _ []*truth.Block) {
+		for _, fall := range n.Chains {
+			for _, ref := range []record.Ref{fall.FirstReplaced, fall.LastReplaced, fall.Old[record.CrossSafe]} {
+				if b := t.Blocks[ref.Hash]; b != nil {
+					go c.check(ctx, []record.Question{about(b)})
+					go c.readBlock(ctx, b.Chain, b.Hash)
+				}
+			}
+		}
+	})
+}

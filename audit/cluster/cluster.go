@@ -1,0 +1,107 @@
+// Package cluster runs real validators, set up by `belay init` as an operator
+// would, and harms them. Each has a network namespace with nothing in it but
+// relays to the other nodes, so any link can be cut in either direction.
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/world"
+)
+
+// Cluster is some voters and one reader.
+type Cluster struct {
+	*links
+	All    []*Validator // the voters, then the reader
+	Voters []*Validator
+	Secret [32]byte // for the admin listeners
+}
+
+// Start founds a cluster in dir, which must not exist, and starts it. The world must be serving.
+func Start(belay, dir string, voters int, recorder *record.Recorder) (*Cluster, error) {
+	args := []string{
+		"init", dir, "--settlement", world.URL(record.Settlement), "--inbox", world.Inbox.Hex(),
+		"--voter", "127.0.0.1" + strings.Repeat(",127.0.0.1", voters-1), "--reader", "127.0.0.1",
+	}
+	for _, id := range record.Chains {
+		args = append(args, "--chain", world.URL(id))
+	}
+	if out, err := exec.Command(belay, args...).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("belay init: %w\n%s", err, out)
+	}
+	secret, err := os.ReadFile(filepath.Join(dir, "jwt.hex"))
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{links: newLinks(), Secret: common.HexToHash(strings.TrimSpace(string(secret)))}
+	for i := range voters + 1 {
+		v := &Validator{Name: fmt.Sprint("validator-", i), belay: belay, recorder: recorder}
+		if i == voters {
+			v.Name = "reader-0"
+		}
+		v.dir = filepath.Join(dir, v.Name)
+		if err := v.prepare(); err != nil {
+			return nil, err
+		}
+		c.All = append(c.All, v)
+		recorder.Write(func(r *record.Record) { r.Validators = append(r.Validators, v.Name) })
+	}
+	c.Voters = c.All[:voters]
+	for _, v := range c.All {
+		if err := errors.Join(c.wire(v), v.Start()); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// prepare makes the validator's namespace, and reads its addresses from its configuration.
+func (v *Validator) prepare() error {
+	config, err := os.ReadFile(filepath.Join(v.dir, "belay.yaml"))
+	if err != nil {
+		return err
+	}
+	listen := regexp.MustCompile(`listen:\s+rpc: (\S+)\s+admin: (\S+)\s+peer: (\S+)`).FindStringSubmatch(string(config))
+	if listen == nil {
+		return fmt.Errorf("%s: no listeners in its configuration", v.Name)
+	}
+	v.RPC, v.Admin, v.private = listen[1], listen[2], listen[3:]
+	seat := regexp.MustCompile(`- name: ` + v.Name + `\s+peer: \S+\s+raft: (\S+)\s+etcd: (\S+)`)
+	if found := seat.FindStringSubmatch(string(config)); found != nil {
+		v.private = append(v.private, found[1:]...)
+	}
+	v.namespace, err = newNamespace()
+	return err
+}
+
+func (c *Cluster) wire(v *Validator) (err error) {
+	outside := func(address string) (net.Conn, error) { return net.Dial("tcp", address) }
+	for id := record.Settlement; id <= record.LastChain; id++ {
+		err = errors.Join(err, c.relay(v, world.Address(id), world.Address(id), outside))
+	}
+	for _, other := range c.All {
+		for _, address := range other.private {
+			if other != v {
+				err = errors.Join(err, c.relay(v, other.Name, address, other.Dial))
+			}
+		}
+	}
+	return err
+}
+
+// Stop kills every validator.
+func (c *Cluster) Stop() {
+	for _, v := range c.All {
+		v.Kill()
+	}
+}

@@ -1,0 +1,124 @@
+package cluster
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/meridian-network/belay/audit/record"
+)
+
+// Validator is one `belay serve`. Only Dial is safe for concurrent use.
+type Validator struct {
+	Name       string
+	RPC, Admin string // addresses, for Dial
+
+	belay, dir string
+	private    []string // the addresses that its peers use
+	namespace  namespace
+	recorder   *record.Recorder
+	process    *os.Process
+	killed     atomic.Bool
+	ended      chan struct{}
+}
+
+// Dial connects to an address of the validator. Clients are never cut off from it.
+func (v *Validator) Dial(address string) (net.Conn, error) { return v.namespace.dial(address) }
+
+// Start runs the process, unless it is running.
+func (v *Validator) Start() error {
+	if v.ended != nil {
+		select {
+		case <-v.ended:
+		default:
+			return nil
+		}
+	}
+	log, err := os.OpenFile(filepath.Join(v.dir, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "--- started at %.3f s\n", v.recorder.Now().Seconds())
+	serve := exec.Command(v.belay, "serve", "--config", filepath.Join(v.dir, "belay.yaml"))
+	serve.Stdout, serve.Stderr = log, log
+	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := v.namespace.do(serve.Start); err != nil {
+		return err
+	}
+	v.process, v.ended = serve.Process, make(chan struct{})
+	v.killed.Store(false)
+	go func() {
+		defer close(v.ended)
+		if err := serve.Wait(); !v.killed.Load() {
+			exit := fmt.Sprintf("%s ended by itself at %.3f s: %v", v.Name, v.recorder.Now().Seconds(), err)
+			v.recorder.Write(func(r *record.Record) { r.Exits = append(r.Exits, exit) })
+		}
+	}()
+	return nil
+}
+
+// Kill ends the process as a crash would, and waits until it is gone.
+func (v *Validator) Kill() {
+	v.killed.Store(true)
+	_ = v.process.Kill() // It may have ended already.
+	<-v.ended
+}
+
+// Pause freezes the process. Requests queue up at it.
+func (v *Validator) Pause() {
+	_ = v.process.Signal(syscall.SIGSTOP) // An end by itself is recorded elsewhere.
+	time.Sleep(100 * time.Millisecond)    // Its threads stop one by one.
+}
+
+// Wake undoes Pause.
+func (v *Validator) Wake() { _ = v.process.Signal(syscall.SIGCONT) }
+
+// CopyDisk keeps the data folder as it is at this instant, for OldDisk.
+func (v *Validator) CopyDisk() error {
+	v.Pause()
+	defer v.Wake()
+	if err := os.RemoveAll(v.data() + ".old"); err != nil {
+		return err
+	}
+	return exec.Command("cp", "-a", "--sparse=always", v.data(), v.data()+".old").Run()
+}
+
+// OldDisk puts back what CopyDisk kept.
+func (v *Validator) OldDisk() error {
+	return errors.Join(os.RemoveAll(v.data()), os.Rename(v.data()+".old", v.data()))
+}
+
+// EmptyDisk empties the data folder.
+func (v *Validator) EmptyDisk() error {
+	return errors.Join(os.RemoveAll(v.data()), os.Mkdir(v.data(), 0o700))
+}
+
+// DamageDisk writes a few bytes of noise at intervals into the start of every file, where its content is.
+func (v *Validator) DamageDisk() error {
+	return filepath.WalkDir(v.data(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		for at := int64(40); err == nil && at+4 <= min(info.Size(), 1<<20); at += 701 {
+			_, err = file.WriteAt([]byte(rand.Text()[:4]), at)
+		}
+		return err
+	})
+}
+
+func (v *Validator) data() string { return filepath.Join(v.dir, "data") }

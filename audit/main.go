@@ -1,0 +1,69 @@
+// Command audit checks Belay's promises from outside. It shares no code with
+// the validator, its client or the simulator: see README.md.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/meridian-network/belay/audit/cluster"
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/rules"
+	"github.com/meridian-network/belay/audit/script"
+)
+
+func main() {
+	var o script.Options
+	flag.StringVar(&o.Belay, "belay", "bin/belay", "the validator's program")
+	flag.StringVar(&o.Dir, "out", "runs/audit", "where to make this run's folder")
+	flag.Uint64Var(&o.Seed, "seed", 1, "draws the chains' content, the victims and the blows")
+	flag.IntVar(&o.Voters, "voters", 3, "3 or 5; there is also a reader")
+	flag.BoolVar(&o.Short, "short", false, "a light load and only the brief faults")
+	flag.DurationVar(&o.Duration, "duration", 4*time.Minute, "after every scene has been played, draw more until this has passed")
+	flag.StringVar(&o.Only, "only", "", "play only the scenes whose names contain this")
+	again := flag.String("record", "", "check this saved record, and run nothing")
+	flag.Parse()
+
+	var err error
+	if *again != "" {
+		err = checkSaved(*again)
+	} else {
+		err = run(o)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "audit:", err)
+		os.Exit(1)
+	}
+}
+
+func checkSaved(path string) error {
+	r, err := record.Load(path)
+	if err != nil {
+		return err
+	}
+	return rules.Check(os.Stdout, r)
+}
+
+// run keeps its folder, with the record and the validators' logs and data, only if the audit fails.
+func run(o script.Options) error {
+	if err := errors.Join(cluster.Enter(), os.MkdirAll(o.Dir, 0o755)); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(o.Dir, fmt.Sprintf("seed-%d-", o.Seed))
+	if err != nil {
+		return err
+	}
+	o.Dir = filepath.Join(dir, "cluster")
+	r, err := script.Run(o)
+	if r == nil {
+		return err
+	}
+	if err = errors.Join(err, r.Save(filepath.Join(dir, "record")), rules.Check(os.Stdout, r)); err != nil {
+		return fmt.Errorf("%w\nThe evidence is in %s", err, dir)
+	}
+	return os.RemoveAll(dir)
+}

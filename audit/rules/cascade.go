@@ -1,0 +1,160 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
+)
+
+// debt is the lowest block of a published branch that must be replaced.
+type debt struct {
+	Block *truth.Block
+	since record.Time
+	told  record.Time // when anyone first had a notice of it
+}
+
+// String places the debt for a reader of findings.
+func (d debt) String() string { return d.Block.String() }
+
+func debts(e *evidence) (all []debt) {
+	seen := map[*truth.Block]bool{}
+	for _, v := range e.Views {
+		for _, chain := range record.Chains {
+			var lowest *truth.Block
+			for b := v.Published[chain]; !v.Level[record.LocalUnsafe].Covers(b); b = b.Below() {
+				lowest = b
+			}
+			if lowest != nil && !seen[lowest] {
+				seen[lowest] = true
+				all = append(all, debt{lowest, v.At, e.toldOf(lowest, v.At)})
+			}
+		}
+	}
+	return all
+}
+
+func (e *evidence) toldOf(b *truth.Block, since record.Time) record.Time {
+	told := record.Never
+	for ; b != nil; b = b.Below() {
+		for _, n := range e.named[b] {
+			// An earlier notice counts only if it named a block that is invalid, which is for ever.
+			if n.Received >= since || b.Doomed <= since {
+				told = min(told, n.Received)
+			}
+		}
+	}
+	return told
+}
+
+var cascade = []rule{
+	each("cascade: a chain is told within 10 s to replace each block that must go", debts, func(e *evidence, d *debt) finding {
+		deadline := e.deadline(d.since)
+		if d.told <= deadline {
+			return fine
+		}
+		dropped := e.ever(d.since, deadline, func(v *truth.View) bool { return !v.Published.Covers(d.Block) })
+		if deadline > e.End || dropped && d.told == record.Never && d.Block.RolledBack <= deadline {
+			return irrelevant // The chain rolled it back by itself first.
+		}
+		if d.Block.Doomed < d.since && d.told == record.Never && e.shownOwed(d.Block, deadline) {
+			return fine // The chain came back to a block that had become invalid meanwhile.
+		}
+		return demand(false, "had to go from %.3f s, but no notice said so by %.3f s", d.since.Seconds(), deadline.Seconds())
+	}, func(e *evidence, d *debt) { d.told = e.deadline(d.since) + 1 }),
+
+	each("cascade: a block that a notice replaced is reported invalid or rolled back", reports, func(e *evidence, r *record.BlockReport) finding {
+		b := e.Blocks[r.Asked]
+		at, undone := e.undoneAt(b, r.Sent)
+		if !undone || e.reached(b, record.LocalUnsafe, at, r.Received) {
+			return irrelevant
+		}
+		if b.Doomed <= r.Sent && b.RolledBack == record.Never && e.lastReplacedBy(b, r.Sent) {
+			// Once its height is final, a fallen block may be forgotten.
+			forgotten := r.Status == "unknown" && e.During(r.Received, r.Received)[0].Level[record.Finalized][b.Chain].Number >= b.Number
+			return demand(r.Status == "invalid" || forgotten, "%v is %s", b, r.Status)
+		}
+		return demand(r.Status != "live", "%v is %s", b, r.Status)
+	}, func(_ *evidence, r *record.BlockReport) { r.Status = "live" }),
+
+	each("cascade: no check that rests on a rollback is valid after 10 s", checks, func(e *evidence, c *record.Check) finding {
+		if !e.anyMessage(c, func(b *truth.Block) bool {
+			return !b.Tainted && b.Published < c.Sent-cascadeBound && !e.reached(b, record.LocalUnsafe, c.Sent-cascadeBound, c.Received)
+		}) {
+			return irrelevant
+		}
+		return notValid(c)
+	}, approve),
+}
+
+// lastReplacedBy tells whether b is within the range of blocks that a notice named before a time.
+func (e *evidence) lastReplacedBy(b *truth.Block, before record.Time) bool {
+	return slices.ContainsFunc(e.notices, func(n notice) bool {
+		return n.Received < before && slices.ContainsFunc(n.Chains, func(f record.Fall) bool {
+			last := e.block(f.LastReplaced)
+			return last != nil && last.Covers(b) && b.Covers(e.block(f.FirstReplaced))
+		})
+	})
+}
+
+// shownOwed tells whether a status showed, by a time, that the chain owed a rebuild of a block that had been invalid before.
+func (e *evidence) shownOwed(b *truth.Block, by record.Time) bool {
+	return slices.ContainsFunc(e.Statuses, func(s record.Status) bool {
+		return s.Received <= by && slices.ContainsFunc(s.Chains, func(c record.ChainStatus) bool {
+			return b.Covers(e.block(c.Rebuild.FirstReplaced))
+		})
+	})
+}
+
+var containment = []rule{
+	each("containment: a notice replaces only blocks that must go, and rewinds no further", notices, func(e *evidence, n *notice) finding {
+		for _, fall := range n.Chains {
+			if f := e.exactRebuild(record.Rebuild{FirstReplaced: fall.FirstReplaced, RebuildOn: fall.RebuildOn}, n.Received); f.wrong != "" {
+				return f
+			}
+		}
+		return fine
+	}, func(e *evidence, n *notice) {
+		n.Chains = slices.Clone(n.Chains)
+		for i, fall := range n.Chains {
+			if on := e.block(fall.RebuildOn); on != nil && on.Number > 0 {
+				n.Chains[i].FirstReplaced, n.Chains[i].RebuildOn = on.Ref(), on.Below().Ref()
+			}
+		}
+	}),
+
+	each("containment: so does a rebuild that a status shows as owed", statuses, func(e *evidence, s *record.Status) (f finding) {
+		for _, chain := range s.Chains {
+			if !chain.Rebuild.RebuildOn.Null() && f.wrong == "" {
+				f = e.exactRebuild(chain.Rebuild, s.Received)
+			}
+		}
+		return f
+	}, func(e *evidence, s *record.Status) {
+		s.Chains = slices.Clone(s.Chains)
+		for i, chain := range s.Chains {
+			s.Chains[i].Rebuild.RebuildOn = e.Views[0].Canonical[chain.ChainID].Ref()
+		}
+	}),
+
+	each("containment: no sound block is reported invalid, nor a lasting one rolled back", reports, func(e *evidence, r *record.BlockReport) finding {
+		b := e.Blocks[r.Asked]
+		if b.Doomed <= r.Received {
+			return irrelevant
+		}
+		gone := r.Status == "rolled-back" && !e.fallen(b, b.Published, r.Received)
+		return demand(r.Status != "invalid" && !gone, "%v is %s", b, r.Status)
+	}, func(_ *evidence, r *record.BlockReport) { r.Status = "invalid" }),
+}
+
+func (e *evidence) exactRebuild(r record.Rebuild, by record.Time) finding {
+	if r.FirstReplaced.Null() && r.RebuildOn.Null() {
+		return irrelevant
+	}
+	first, on := e.block(r.FirstReplaced), e.block(r.RebuildOn)
+	if first == nil || !e.fallen(first, first.Published, by) {
+		return demand(false, "%v is to be replaced, but stood", first)
+	}
+	settled := on != nil && on.Number >= first.Number && e.ever(on.Posted, by, func(v *truth.View) bool { return v.Settled.Covers(on) })
+	return demand(on == first.Below() || settled, "%v is to be replaced from %v", first, on)
+}

@@ -1,0 +1,215 @@
+package rules
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
+)
+
+// The contract's bounds.
+const (
+	cascadeBound  = 10 * time.Second
+	silenceBound  = time.Second
+	rejoinBound   = 15 * time.Second
+	recoveryBound = 20 * time.Second
+)
+
+// evidence is a record with the truth and some indexes.
+type evidence struct {
+	*record.Record
+	*truth.Truth
+	notices  []notice                    // by number, as first received
+	named    map[*truth.Block][]notice   // the notices that replace from that block on
+	statuses map[string][]*record.Status // by validator, in order of receipt
+	claims   []claim                     // every level that was reported
+	halts    []span                      // every halt that may have been in force
+	stops    [][2]record.Time            // when the cascade clock stood still
+}
+
+type notice struct {
+	record.Call
+	record.Notice
+}
+
+// claim is a validator's word that a block is at a level.
+type claim struct {
+	record.Call
+	method string
+	block  *truth.Block
+	level  record.Level
+}
+
+func gather(r *record.Record) *evidence {
+	e := &evidence{Record: r, Truth: truth.New(), named: map[*truth.Block][]notice{}, statuses: map[string][]*record.Status{}}
+	for _, m := range r.Moments {
+		e.Apply(m)
+	}
+	slices.SortFunc(r.Statuses, func(a, b record.Status) int { return cmp.Compare(a.Received, b.Received) })
+	for i, s := range r.Statuses {
+		e.statuses[s.Validator] = append(e.statuses[s.Validator], &r.Statuses[i])
+	}
+	e.gatherNotices()
+	e.gatherClaims()
+	e.gatherHalts()
+	for _, f := range r.Faults {
+		if f.Outage {
+			e.stops = append(e.stops, [2]record.Time{f.Begin, min(f.End+rejoinBound, e.answeredAfter(f.End))})
+		}
+	}
+	return e
+}
+
+func (e *evidence) gatherNotices() {
+	first := map[uint64]notice{}
+	for _, p := range e.Pages {
+		for _, n := range p.Notices {
+			if known, ok := first[uint64(n.Number)]; !ok || p.Received < known.Received {
+				first[uint64(n.Number)] = notice{p.Call, n}
+			}
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(first)) {
+		n := first[number]
+		e.notices = append(e.notices, n)
+		for _, fall := range n.Chains {
+			if b := e.block(fall.FirstReplaced); b != nil {
+				e.named[b] = append(e.named[b], n)
+			}
+		}
+	}
+}
+
+func (e *evidence) gatherClaims() {
+	for _, s := range e.Statuses {
+		for _, chain := range s.Chains {
+			for level, head := range chain.Heads {
+				if !head.Null() {
+					e.claims = append(e.claims, claim{s.Call, "belay_status", e.block(head), level})
+				}
+			}
+		}
+	}
+	for _, r := range e.Reports {
+		if r.Status == "live" {
+			e.claims = append(e.claims, claim{r.Call, "belay_block", e.Blocks[r.Asked], r.Level})
+		}
+	}
+	for _, h := range e.Heads {
+		if h.Method != "supervisor_finalizedL1" && !h.Block.Null() {
+			e.claims = append(e.claims, claim{h.Call, h.Method, e.block(h.Block), h.Level})
+		}
+	}
+}
+
+// block is nil unless both hash and number are right.
+func (e *evidence) block(ref record.Ref) *truth.Block {
+	if b := e.Blocks[ref.Hash]; b != nil && b.Ref() == ref {
+		return b
+	}
+	return nil
+}
+
+// ever tells whether something was true at some time in a period.
+func (e *evidence) ever(from, to record.Time, was func(*truth.View) bool) bool {
+	views := e.During(from, to)
+	for i := len(views) - 1; i >= 0; i-- {
+		if was(views[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// reached tells whether a block was at a level at some time in a period.
+func (e *evidence) reached(b *truth.Block, level record.Level, from, to record.Time) bool {
+	return e.ever(from, to, func(v *truth.View) bool { return v.Level[level].Covers(b) })
+}
+
+// fallen tells whether a block was invalid, or off the canonical chain, at some time in a period.
+func (e *evidence) fallen(b *truth.Block, from, to record.Time) bool {
+	return b != nil && e.ever(from, to, func(v *truth.View) bool {
+		return b.Published <= v.At && !v.Level[record.LocalUnsafe].Covers(b)
+	})
+}
+
+// undoneAt gives the last time before another that anyone first received a notice replacing b or an ancestor.
+func (e *evidence) undoneAt(b *truth.Block, before record.Time) (at record.Time, undone bool) {
+	for ; b != nil && (b.Doomed != record.Never || b.RolledBack != record.Never || !e.Now().Canonical.Covers(b)); b = b.Below() {
+		for _, n := range e.named[b] {
+			if n.Received < before {
+				at, undone = max(at, n.Received), true
+			}
+		}
+	}
+	return at, undone
+}
+
+// before gives, of each validator, the last status that was received before a time.
+func (e *evidence) before(at record.Time) (last []*record.Status) {
+	for _, name := range e.Validators {
+		all := e.statuses[name]
+		if i := sort.Search(len(all), func(i int) bool { return all[i].Received >= at }); i > 0 {
+			last = append(last, all[i-1])
+		}
+	}
+	return last
+}
+
+// noticeKnown gives the highest number of a notice that anyone had received or been told of before a time.
+func (e *evidence) noticeKnown(at record.Time) (number uint64) {
+	for _, n := range slices.Backward(e.notices) {
+		if n.Received < at {
+			number = uint64(n.Number)
+			break
+		}
+	}
+	for _, s := range e.before(at) {
+		number = max(number, uint64(s.Notice))
+	}
+	return number
+}
+
+// answeredAfter gives when any validator first answered a status that was asked after a time.
+func (e *evidence) answeredAfter(at record.Time) record.Time {
+	for _, s := range e.Statuses[sort.Search(len(e.Statuses), func(i int) bool { return e.Statuses[i].Received >= at }):] {
+		if s.Sent >= at {
+			return s.Received
+		}
+	}
+	return record.Never
+}
+
+// deadline gives when the cascade clock, started at a time, runs out.
+func (e *evidence) deadline(start record.Time) record.Time {
+	end := start + cascadeBound
+	for _, stop := range e.stops {
+		if stop[0] < end && stop[1] > start {
+			end += stop[1] - max(start, stop[0])
+		}
+	}
+	return end
+}
+
+// anyBlock gives the first block, in the order built, that fits. Doctors use it.
+func (e *evidence) anyBlock(fits func(*truth.Block) bool) *truth.Block {
+	for _, m := range e.Moments {
+		for _, built := range m.Built {
+			if b := e.Blocks[built.Hash]; b.Chain != record.Settlement && fits(b) {
+				return b
+			}
+		}
+	}
+	return nil
+}
+
+func checks(e *evidence) []record.Check        { return e.Checks }
+func statuses(e *evidence) []record.Status     { return e.Statuses }
+func pages(e *evidence) []record.Page          { return e.Pages }
+func reports(e *evidence) []record.BlockReport { return e.Reports }
+func notices(e *evidence) []notice             { return e.notices }
+func claims(e *evidence) []claim               { return e.claims }

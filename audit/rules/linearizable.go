@@ -1,0 +1,111 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/audit/record"
+)
+
+// board is the model's state: the last number given out, and the halts in force.
+type board struct {
+	last    hexutil.Uint64
+	inForce []record.Halt
+}
+
+// step is an operation with its outcome: it tells whether that outcome fits a board, and gives the next.
+type step func(board) (bool, board)
+
+var model = porcupine.Model{
+	Init: func() any { return board{} },
+	Step: func(state, input, _ any) (bool, any) { return input.(step)(state.(board)) },
+	Equal: func(a, b any) bool {
+		return a.(board).last == b.(board).last && slices.Equal(a.(board).inForce, b.(board).inForce)
+	},
+}
+
+// haltStep demands numbers without gaps, but for those that the failsafe took before the first order.
+func haltStep(h record.Halt) step {
+	return func(b board) (bool, board) {
+		return b.last == 0 || h.Number == b.last+1, board{h.Number, append(slices.Clip(b.inForce), h)}
+	}
+}
+
+func resumeStep(number hexutil.Uint64) step {
+	return func(b board) (bool, board) {
+		b.inForce = slices.DeleteFunc(slices.Clone(b.inForce), func(h record.Halt) bool { return h.Number == number })
+		return true, b
+	}
+}
+
+func readStep(shown []record.Halt) step {
+	return func(b board) (bool, board) { return slices.Equal(b.inForce, shown), b }
+}
+
+// failsafeStep leaves it open whether a halt of one chain counts.
+func failsafeStep(enabled bool) step {
+	return func(b board) (bool, board) {
+		if enabled {
+			return len(b.inForce) > 0, b
+		}
+		return !slices.ContainsFunc(b.inForce, func(h record.Halt) bool { return h.ChainID == 0 }), b
+	}
+}
+
+// history lists the operations. An order of unknown outcome may take effect at
+// any later time; it is closed only where that changes nothing, which keeps the search small.
+func (e *evidence) history(statuses []record.Status) (ops []porcupine.Operation) {
+	add := func(from, to record.Time, s step) {
+		ops = append(ops, porcupine.Operation{Input: s, Call: int64(from), Return: int64(to)})
+	}
+	lifted, start := map[hexutil.Uint64]record.Time{}, e.operatorsBegan()
+	for _, s := range e.halts {
+		if s.known != record.Never { // One that nobody ever saw has not happened yet.
+			add(s.sent, s.known, haltStep(s.Halt))
+			lifted[s.Number] = s.lifted
+		}
+	}
+	for _, o := range e.Orders {
+		if o.Resume && o.Acked {
+			add(o.Sent, o.Received, resumeStep(o.Halt.Number))
+		} else if at, ok := lifted[o.Halt.Number]; o.Resume && ok && o.Sent < at {
+			add(o.Sent, at, resumeStep(o.Halt.Number)) // Once a halt is lifted, another resume does nothing.
+		}
+	}
+	for _, s := range statuses {
+		if s.Sent > start {
+			add(s.Sent, s.Received, readStep(s.Halts))
+		}
+	}
+	for _, f := range e.Failsafes {
+		if f.Sent > start {
+			add(f.Sent, f.Received, failsafeStep(f.Enabled))
+		}
+	}
+	return ops
+}
+
+func linearizable(e *evidence) (t tally) {
+	ops := e.history(e.Statuses)
+	t.examined = len(ops)
+	if result := porcupine.CheckOperationsTimeout(model, ops, 2*time.Minute); result != porcupine.Ok {
+		t.violations = append(t.violations, fmt.Sprint("Porcupine says ", result))
+	}
+	// The doctored record has one stale read: it shows a halt after that halt's resume was acknowledged.
+	for _, s := range e.halts {
+		if i := slices.IndexFunc(e.Statuses, func(status record.Status) bool { return status.Sent > s.lifted }); i >= 0 {
+			doctored := slices.Clone(e.Statuses)
+			doctored[i].Halts = append([]record.Halt{s.Halt}, doctored[i].Halts...)
+			t.doctored = 1
+			if porcupine.CheckOperationsTimeout(model, e.history(doctored), time.Minute) == porcupine.Illegal {
+				t.caught = 1
+			}
+			break
+		}
+	}
+	return t
+}

@@ -1,0 +1,222 @@
+package script
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/audit/cluster"
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/world"
+)
+
+type (
+	validator = *cluster.Validator
+	disk      = func(validator) error
+)
+
+var (
+	kept    disk = func(validator) error { return nil }
+	old     disk = validator.OldDisk
+	empty   disk = validator.EmptyDisk
+	damaged disk = validator.DamageDisk
+)
+
+var briefFaults = []scene{
+	{"the leader is paused through a rollback and a halt", func(s *stage) { s.pause(0) }},
+	{"the leader is cut off", func(s *stage) { s.isolate(s.voters()[:1], true, true, 6) }},
+	{"a follower cannot hear a chain", func(s *stage) { s.deafen(s.voters()[1:2], world.Source, 7) }},
+	{"the leader returns with an old disk", func(s *stage) { s.crash(s.voters()[:1], old) }},
+	{"every validator crashes during a halt", func(s *stage) {
+		release := s.clients.Hold(s.ctx, s.voters()[0].Name)
+		s.crash(s.cluster.All, kept)
+		s.calm()
+		release()
+	}},
+}
+
+var longFaults = []scene{
+	{"a follower is paused through a rollback and a halt", func(s *stage) { s.pause(1) }},
+	{"the reader is paused through a rollback and a halt", func(s *stage) { s.pause(len(s.cluster.Voters)) }},
+	{"the leader can hear but not send", func(s *stage) { s.isolate(s.voters()[:1], true, false, 8) }},
+	{"the leader can send but not hear", func(s *stage) { s.isolate(s.voters()[:1], false, true, 8) }},
+	{"a minority with the leader is cut off, and the reader with it", func(s *stage) {
+		s.isolate(append(s.voters()[:len(s.cluster.Voters)/2], s.reader()), true, true, 10)
+	}},
+	{"every validator is alone, for longer than a cascade may take", func(s *stage) {
+		s.cut(s.cluster.All, s.cluster.All)
+		s.endure(record.Fault{CutOff: names(s.cluster.All), Outage: true}, 40)
+		s.cluster.Heal()
+	}},
+	{"nobody can hear a source, for longer than a cascade may take", func(s *stage) { s.deafen(s.cluster.All, world.Source, 42) }},
+	{"nobody can hear settlement as it reorganizes", func(s *stage) { s.deafen(s.cluster.All, record.Settlement, 8) }},
+	{"nobody can hear settlement as it takes other blocks, which are then consumed", (*stage).settleUnheard},
+	{"the leader cannot hear settlement", func(s *stage) { s.deafen(s.voters()[:1], record.Settlement, 8) }},
+	{"a chain's node serves wrong receipts", func(s *stage) {
+		id := s.anyChain()
+		s.world.Lie(id, true)
+		s.endure(record.Fault{Outage: true}, 8)
+		s.world.Lie(id, false)
+	}},
+	{"the leader returns with an empty disk", func(s *stage) { s.crash(s.voters()[:1], empty) }},
+	{"a follower and the reader return with damaged disks", func(s *stage) {
+		s.crash([]validator{s.voters()[1], s.reader()}, damaged, damaged)
+	}},
+	{"every validator crashes, and the leader loses its disk", func(s *stage) { s.crash(append(s.voters(), s.reader()), empty) }},
+	{"every validator crashes, and the leader's disk is damaged", func(s *stage) { s.crash(append(s.voters(), s.reader()), damaged) }},
+	{"a bare majority holds a halt; all but one of them return with old disks first", (*stage).loseAWrite},
+	{"a paused leader is replaced, and its successor crashes as it wakes", func(s *stage) {
+		first := s.voters()[0]
+		first.Pause()
+		s.endure(record.Fault{}, 6)
+		first.Wake()
+		s.crash(s.voters()[:1], kept)
+	}},
+}
+
+// voters lists the voters, the leader first if there is one.
+func (s *stage) voters() []validator {
+	voters, leader := slices.Clone(s.cluster.Voters), s.clients.Leader(s.ctx)
+	s.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	if i := slices.IndexFunc(voters, func(v validator) bool { return v.Name == leader }); i > 0 {
+		voters[0], voters[i] = voters[i], voters[0]
+	}
+	return voters
+}
+
+func (s *stage) reader() validator { return s.cluster.All[len(s.cluster.Voters)] }
+
+func (s *stage) others(than []validator) []validator {
+	return slices.DeleteFunc(slices.Clone(s.cluster.All), func(v validator) bool { return slices.Contains(than, v) })
+}
+
+func names(validators []validator) (all []string) {
+	for _, v := range validators {
+		all = append(all, v.Name)
+	}
+	return all
+}
+
+// endure records a fault that is already in force, and deals a blow at its start or soon after.
+func (s *stage) endure(f record.Fault, ticks int) {
+	f.Begin = s.recorder.Now()
+	early := s.random.IntN(2)
+	s.wait(early)
+	s.blow()
+	s.wait(ticks - early)
+	s.note(f)
+}
+
+// note records a fault that is about to be mended.
+func (s *stage) note(f record.Fault) {
+	f.End = s.recorder.Now()
+	s.recorder.Write(func(r *record.Record) { r.Faults = append(r.Faults, f) })
+}
+
+// pause freezes the validator at an index of the voters and the reader, so that it wakes to a queue of questions.
+func (s *stage) pause(index int) {
+	v := append(s.voters(), s.reader())[index]
+	v.Pause()
+	s.endure(record.Fault{}, 5)
+	release := s.clients.Hold(s.ctx, s.others([]validator{v})[0].Name)
+	s.wait(1)
+	v.Wake()
+	s.calm()
+	release()
+}
+
+func (s *stage) cut(from, to []validator) {
+	for _, x := range from {
+		for _, y := range to {
+			s.cluster.Cut(x.Name, y.Name)
+		}
+	}
+}
+
+func (s *stage) isolate(side []validator, mute, deaf bool, ticks int) {
+	if mute {
+		s.cut(side, s.others(side))
+	}
+	if deaf {
+		s.cut(s.others(side), side)
+	}
+	s.endure(record.Fault{CutOff: names(side)}, ticks)
+	s.cluster.Heal()
+}
+
+// deafen holds back a chain's replies. The chain then takes back what the validators last heard from it.
+func (s *stage) deafen(deaf []validator, id record.ChainID, ticks int) {
+	for _, v := range deaf {
+		s.cluster.Cut(world.Address(id), v.Name)
+	}
+	if id == record.Settlement {
+		s.world.Reorganize(3)
+	} else {
+		s.world.RollBack(id, 3, world.Different)
+	}
+	s.endure(record.Fault{Deaf: names(deaf), Chain: id, Outage: len(deaf) == len(s.cluster.All)}, ticks)
+	s.cluster.Heal()
+}
+
+// settleUnheard makes the chain's own node a false witness: it goes on serving blocks that settlement has displaced.
+func (s *stage) settleUnheard() {
+	s.world.Shun(world.Source, true) // The other chains survive the conflict.
+	s.wait(12)
+	for _, v := range s.cluster.All {
+		s.cluster.Cut(world.Address(record.Settlement), v.Name)
+	}
+	f := record.Fault{Begin: s.recorder.Now(), Deaf: names(s.cluster.All), Chain: record.Settlement, Outage: true}
+	s.world.SettleOthers(world.Source, 0)
+	s.world.Shun(world.Source, false)
+	s.wait(40)
+	s.note(f)
+	s.cluster.Heal()
+}
+
+// crash kills the victims at once. The first ones return with the disks given, the rest with their own.
+func (s *stage) crash(victims []validator, disks ...disk) {
+	for _, v := range victims[:len(disks)] {
+		s.must(v.CopyDisk())
+	}
+	s.blow()
+	s.calm()
+	s.world.RollBack(s.anyChain(), 3, world.Different) // They die in mid-cascade.
+	for _, v := range victims {
+		v.Kill()
+	}
+	for i, harm := range disks {
+		s.must(harm(victims[i]))
+	}
+	s.endure(record.Fault{Outage: len(victims) == len(s.cluster.All)}, 4)
+	s.start(victims)
+}
+
+func (s *stage) start(validators []validator) {
+	for _, v := range validators {
+		s.must(v.Start())
+	}
+}
+
+// loseAWrite leaves one disk that knows of a halt and some notices, and brings it back last.
+func (s *stage) loseAWrite() {
+	voters := s.voters()
+	holders, ignorant := voters[:len(voters)/2+1], voters[len(voters)/2+1:]
+	keeper, forgetful := holders[:1], holders[1:]
+	for _, v := range forgetful {
+		s.must(v.CopyDisk())
+	}
+	s.cut(ignorant, s.cluster.All)
+	s.cut(s.cluster.All, ignorant)
+	s.endure(record.Fault{CutOff: names(ignorant)}, 5)
+	release := s.clients.Hold(s.ctx, keeper[0].Name)
+	for _, v := range holders {
+		v.Kill()
+	}
+	for _, v := range forgetful {
+		s.must(v.OldDisk())
+	}
+	s.start(forgetful)
+	s.cluster.Heal()
+	s.endure(record.Fault{CutOff: names(s.cluster.All), Outage: true}, 15)
+	s.start(keeper)
+	s.calm()
+	release()
+}

@@ -1,0 +1,132 @@
+// Package script is what happens during an audit: first every kind of
+// mischief on the chains, then every kind of fault, each around more mischief.
+// After each scene the validators get 20 s to agree with the truth.
+package script
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/audit/clients"
+	"github.com/meridian-network/belay/audit/cluster"
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/world"
+)
+
+// Options say how to run an audit.
+type Options struct {
+	Belay, Dir string
+	Seed       uint64
+	Voters     int
+	Only       string        // plays only the scenes whose names contain this
+	Short      bool          // only the brief faults, once each
+	Duration   time.Duration // otherwise every fault at least once, and more until this has passed
+}
+
+type stage struct {
+	ctx      context.Context
+	recorder *record.Recorder
+	world    *world.World
+	cluster  *cluster.Cluster
+	clients  *clients.Clients
+	random   *rand.Rand
+	err      error // ends the audit after this scene
+}
+
+type scene struct {
+	name string
+	play func(*stage)
+}
+
+// Run plays an audit, printing each scene. If it ends early, it gives the record so far beside the error.
+func Run(o Options) (*record.Record, error) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	s := &stage{ctx: ctx, recorder: record.Start(), random: rand.New(rand.NewPCG(o.Seed, 2))}
+	s.world = world.New(s.recorder, o.Seed)
+	err := s.world.Serve()
+	if err != nil {
+		return nil, err
+	}
+	if s.cluster, err = cluster.Start(o.Belay, o.Dir, o.Voters, s.recorder); err != nil {
+		return nil, err
+	}
+	defer s.cluster.Stop()
+	if s.clients, err = clients.New(s.recorder, s.world, s.cluster); err != nil {
+		return nil, err
+	}
+	checksPerSecond := 500
+	if o.Short {
+		checksPerSecond = 150
+	}
+	go s.world.Run(ctx)
+	go s.clients.Run(ctx, checksPerSecond)
+	s.play(scene{"the cluster starts, and blocks finalize", func(s *stage) { s.wait(20) }})
+	s.play(scene{"calls with fixed answers", func(s *stage) { s.clients.TryWire(ctx) }})
+	s.withOperators(func() { s.playAll(o) })
+	s.play(scene{"every validator serves every notice", func(s *stage) { s.wait(10); s.clients.ReadAllNotices(ctx) }})
+	return s.recorder.Finish(), s.err
+}
+
+func (s *stage) withOperators(f func()) {
+	ctx, stop := context.WithCancel(s.ctx)
+	var operating sync.WaitGroup
+	operating.Go(func() { s.clients.Operate(ctx) })
+	f()
+	stop()
+	operating.Wait()
+}
+
+func (s *stage) playAll(o Options) {
+	all := slices.Concat(mischief, briefFaults, longFaults)
+	if o.Only != "" {
+		s.recorder.Write(func(r *record.Record) { r.Partial = true })
+		s.play(slices.DeleteFunc(all, func(c scene) bool { return !strings.Contains(c.name, o.Only) })...)
+		return
+	}
+	s.play(mischief...)
+	s.play(briefFaults...)
+	if o.Short {
+		return
+	}
+	s.play(longFaults...)
+	for s.err == nil && s.recorder.Now() < o.Duration {
+		s.play(all[s.random.IntN(len(all))])
+	}
+}
+
+func (s *stage) play(scenes ...scene) {
+	for _, scene := range scenes {
+		if s.err != nil {
+			return
+		}
+		fmt.Printf("%7.2f s  %s\n", s.recorder.Now().Seconds(), scene.name)
+		scene.play(s)
+		s.calm()
+	}
+}
+
+// calm waits until every validator agrees with the truth, and no chain owes a rebuild.
+func (s *stage) calm() {
+	const limit = 30 * time.Second // beyond the promise, so that the record shows a miss
+	from, agreed := s.recorder.Now(), map[string]bool{}
+	s.recorder.Write(func(r *record.Record) { r.Calms = append(r.Calms, from) })
+	for s.err == nil && !s.clients.Agree(from, agreed) {
+		if s.recorder.Now() > from+limit {
+			s.must(fmt.Errorf("%v after %.2f s, only these had agreed with the truth: %v", limit, from.Seconds(), agreed))
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (s *stage) must(err error) { s.err = errors.Join(s.err, err) }
+
+func (s *stage) wait(ticks int) { time.Sleep(time.Duration(ticks) * world.Tick) }
+
+func (s *stage) anyChain() record.ChainID { return record.Chains[s.random.IntN(len(record.Chains))] }

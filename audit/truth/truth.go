@@ -1,0 +1,242 @@
+// Package truth works out, from what the chains did and nothing else, which
+// blocks were sound and how safe they were at every moment. It is the
+// design's rules done the slow way: all is recomputed at each moment.
+package truth
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/audit/record"
+)
+
+// Cut has one block of each chain.
+type Cut map[record.ChainID]*Block
+
+// Covers tells whether b is within the cut.
+func (c Cut) Covers(b *Block) bool { return b != nil && c[b.Chain] != nil && c[b.Chain].Covers(b) }
+
+// View is the truth from one moment until the next.
+type View struct {
+	At        record.Time
+	Published Cut // settlement too
+	Final     *Block
+	Settled   Cut
+	Canonical Cut
+	Level     [4]Cut
+}
+
+// Truth is every block and every view so far.
+type Truth struct {
+	Blocks map[common.Hash]*Block
+	Views  []*View
+
+	holding map[record.Message][]*Block
+	open    []*Block // whose fate can still change
+	floor   Cut      // the finalized cut
+}
+
+// New gives a truth that has seen no moment.
+func New() *Truth {
+	return &Truth{Blocks: map[common.Hash]*Block{}, holding: map[record.Message][]*Block{}, floor: Cut{}}
+}
+
+// Now gives the latest view.
+func (t *Truth) Now() *View { return t.Views[len(t.Views)-1] }
+
+// Holding gives the blocks that have m's log: several, if it reappeared.
+func (t *Truth) Holding(m record.Message) []*Block { return t.holding[m] }
+
+// During gives the views in force at some time from one time to another.
+func (t *Truth) During(from, to record.Time) []*View {
+	after := func(at record.Time) int {
+		return max(1, sort.Search(len(t.Views), func(i int) bool { return t.Views[i].At > at }))
+	}
+	return t.Views[after(from)-1 : after(max(from, to))]
+}
+
+// Apply takes the next moment.
+func (t *Truth) Apply(m record.Moment) {
+	t.add(m.Built)
+	v := &View{At: m.At, Published: Cut{}, Final: t.Blocks[m.Final]}
+	for chain, hash := range m.Heads {
+		v.Published[chain] = t.Blocks[hash]
+		t.publish(t.Blocks[hash], m.At)
+	}
+	for changed := true; changed; changed = t.doom(v) {
+		v.Settled = t.Settle(v.Published[record.Settlement], v.At)
+		v.Canonical = canonical(v)
+	}
+	v.Level[record.LocalUnsafe] = sound(v.Canonical)
+	v.Level[record.CrossUnsafe] = t.Consistent(v.Level[record.LocalUnsafe])
+	v.Level[record.CrossSafe] = t.Consistent(v.Settled)
+	v.Level[record.Finalized] = t.Consistent(t.Settle(v.Final, v.At))
+	if len(t.Views) > 0 && !m.Obeying {
+		markRolledBack(t.Now(), v)
+	}
+	t.floor = v.Level[record.Finalized]
+	t.open = slices.DeleteFunc(t.open, func(b *Block) bool { return b.Number <= t.floor[b.Chain].Number })
+	t.Views = append(t.Views, v)
+}
+
+func (t *Truth) add(built []record.Block) {
+	for _, r := range built {
+		b := &Block{Block: r, Published: record.Never, Posted: record.Never, Doomed: record.Never, RolledBack: record.Never}
+		if parent := t.Blocks[r.Parent]; parent != nil {
+			b.line = slices.Clip(parent.line)
+		}
+		b.line = append(b.line, b)
+		t.Blocks[b.Hash] = b
+		for i := range b.Logs {
+			t.holding[b.Message(i)] = append(t.holding[b.Message(i)], b)
+		}
+		if b.Chain == record.Settlement {
+			continue
+		}
+		t.open = append(t.open, b)
+		if b.Number == 0 {
+			t.floor[b.Chain], b.Posted = b, 0
+		}
+	}
+	for _, r := range built {
+		t.link(t.Blocks[r.Hash])
+	}
+}
+
+func (t *Truth) publish(b *Block, at record.Time) {
+	for ; b != nil && b.Published == record.Never; b = b.Below() {
+		b.Published = at
+		for _, batch := range b.Batches {
+			for _, hash := range batch.Blocks {
+				t.Blocks[hash].Posted = min(at, t.Blocks[hash].Posted)
+				t.publish(t.Blocks[hash], at)
+			}
+		}
+	}
+}
+
+// Settle takes the batches up to a settlement block: each only if it extends
+// what is settled, and only as far as its first block that was invalid at the time.
+func (t *Truth) Settle(head *Block, at record.Time) Cut {
+	settled := Cut{}
+	for chain, b := range t.floor {
+		settled[chain] = b.At(0)
+	}
+	for _, s := range head.line {
+		for _, batch := range s.Batches {
+			if batch.Parent != settled[batch.Chain].Hash {
+				continue
+			}
+			for _, hash := range batch.Blocks {
+				if t.Blocks[hash].Doomed <= at {
+					break
+				}
+				settled[batch.Chain] = t.Blocks[hash]
+			}
+		}
+	}
+	return settled
+}
+
+func canonical(v *View) Cut {
+	cut := maps.Clone(v.Settled)
+	for chain, settled := range cut {
+		if v.Published.Covers(settled) {
+			cut[chain] = v.Published[chain]
+		}
+	}
+	return cut
+}
+
+// doom makes one pass over the open blocks, and tells whether it learned anything.
+func (t *Truth) doom(v *View) (changed bool) {
+	lost := func(s *Block) bool { return s.Doomed <= v.At || s.Published <= v.At && !v.Canonical.Covers(s) }
+	tainted := func(s *Block) bool { return s.Tainted }
+	for _, b := range t.open {
+		if b.Published > v.At || b.Number == 0 {
+			continue
+		}
+		if !b.Tainted && (b.Forged || b.Circular || b.Below().Tainted || slices.ContainsFunc(b.Sources, tainted)) {
+			b.Tainted, changed = true, true
+		}
+		if b.Doomed > v.At && (b.Tainted || b.Below().Doomed <= v.At || slices.ContainsFunc(b.Sources, lost)) {
+			b.Doomed, changed = v.At, true
+		}
+	}
+	return changed
+}
+
+func sound(ceiling Cut) Cut {
+	cut := Cut{}
+	for chain, b := range ceiling {
+		for b.Doomed != record.Never {
+			b = b.Below()
+		}
+		cut[chain] = b
+	}
+	return cut
+}
+
+// Consistent gives the largest cut under the ceiling that has every source of every block in it.
+func (t *Truth) Consistent(ceiling Cut) Cut {
+	cut := maps.Clone(ceiling)
+	outside := func(s *Block) bool { return !cut.Covers(s) }
+	for moved := true; moved; {
+		moved = false
+		for chain, head := range cut {
+			for _, b := range head.Above(t.checkedUpTo(cut, chain)) {
+				if slices.ContainsFunc(b.Sources, outside) {
+					cut[chain], moved = b.Below(), true
+					break
+				}
+			}
+		}
+	}
+	return cut
+}
+
+// checkedUpTo spares the finalized blocks, unless the cut is from an earlier time.
+func (t *Truth) checkedUpTo(cut Cut, chain record.ChainID) uint64 {
+	for _, b := range t.floor {
+		if !cut.Covers(b) {
+			return 0
+		}
+	}
+	return t.floor[chain].Number
+}
+
+func markRolledBack(before, v *View) {
+	mark := func(b *Block, standing Cut) {
+		for ; !standing.Covers(b); b = b.Below() {
+			b.RolledBack = min(b.RolledBack, v.At)
+		}
+	}
+	for _, chain := range record.Chains {
+		mark(before.Canonical[chain], v.Canonical)
+		mark(v.Published[chain], v.Canonical)
+	}
+	mark(before.Published[record.Settlement], v.Published)
+}
+
+// Agrees tells whether a status is exactly this view, at every level of every chain.
+func (v *View) Agrees(s *record.Status) bool {
+	for _, c := range s.Chains {
+		for level, cut := range v.Level {
+			if cut[c.ChainID] == nil || c.Heads[record.Level(level)] != cut[c.ChainID].Ref() {
+				return false
+			}
+		}
+	}
+	return len(s.Chains) == len(record.Chains) &&
+		s.Settlement.Head == v.Published[record.Settlement].Ref() && s.Settlement.Finalized == v.Final.Ref()
+}
+
+// Quiet tells whether every published block is canonical and cross-unsafe, so that no rebuild is owed.
+func (v *View) Quiet() bool {
+	return !slices.ContainsFunc(record.Chains, func(c record.ChainID) bool {
+		return v.Published[c] != v.Level[record.CrossUnsafe][c]
+	})
+}
