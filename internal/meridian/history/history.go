@@ -98,6 +98,8 @@ const (
 	kindStatus
 	kindBlockReport
 	kindCheck
+	kindFloor
+	kindReturn
 )
 
 func (*Run) kind() kind         { return kindRun }
@@ -116,6 +118,8 @@ func (*Notices) kind() kind     { return kindNotices }
 func (*Status) kind() kind      { return kindStatus }
 func (*BlockReport) kind() kind { return kindBlockReport }
 func (*Check) kind() kind       { return kindCheck }
+func (*Floor) kind() kind       { return kindFloor }
+func (*Return) kind() kind      { return kindReturn }
 
 // blank returns an empty record of the kind, or nil if the kind is unknown.
 func (k kind) blank() Record {
@@ -152,6 +156,10 @@ func (k kind) blank() Record {
 		return new(BlockReport)
 	case kindCheck:
 		return new(Check)
+	case kindFloor:
+		return new(Floor)
+	case kindReturn:
+		return new(Return)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ func samples() []Record {
 		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, block}}, Validators: []Validator{{"reader-0", false}}},
 		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain}, &Resume{1, 2, 3},
 		&Usage{1, "node", 1.5, 2}, &Offered{1, 2, 3}, &Head{1, 2, block, Obey}, &Told{1, 2, 3}, &Seal{1, 2, block.Hash, 3},
+		&Floor{At: 7, Took: 900},
+		&Return{Node: "validator-1", Disk: "empty", Started: 7, Answered: 9},
 		&Block{1, 7, block.Hash, common.Hash{2}, 99, []Tag{0, 5}, []Consumed{{4, Message{1, 2, 3, 4, 5}}, {9, odd}}},
 		&Settlement{At: 1, Block: block, Batches: []Batch{{1, 2, block.Hash, []common.Hash{{3}}}}},
 		&Notices{Received: 1, Notices: []api.Notice{{Number: 1, Cause: api.CauseCycle}}},

@@ -93,6 +93,16 @@ type Usage struct {
 	MemoryBytes uint64
 }
 
+// Floor is one timing of a bare notification, quorum write and push.
+type Floor struct{ At, Took Time }
+
+// Return is a killed validator's coming back: when its process was started, and when
+// it first said valid for the newest block of every chain, or zero.
+type Return struct {
+	Node, Disk        string
+	Started, Answered Time
+}
+
 // MaxLag is how long after it was due a piece of load may be submitted, and
 // still count as offered.
 const MaxLag = Second

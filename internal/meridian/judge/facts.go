@@ -32,6 +32,8 @@ type facts struct {
 	events     []*history.Event
 	halts      []halt
 	usage      []*history.Usage
+	floors     []*history.Floor
+	returns    []*history.Return
 	offered    map[string]history.Offered // summed for each node
 }
 
@@ -61,6 +63,8 @@ func loadFacts(dirs []string) (*facts, error) {
 		seals:      only[*history.Seal](all),
 		events:     only[*history.Event](all),
 		usage:      only[*history.Usage](all),
+		floors:     only[*history.Floor](all),
+		returns:    only[*history.Return](all),
 		halts:      pairHalts(only[*history.Halt](all), only[*history.Resume](all)),
 		offered:    map[string]history.Offered{},
 	}
@@ -114,6 +118,7 @@ func (f *facts) sort() {
 	slices.SortStableFunc(f.replies, func(a, b *history.Notices) int { return cmp.Compare(a.Received, b.Received) })
 	slices.SortStableFunc(f.events, func(a, b *history.Event) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(f.usage, func(a, b *history.Usage) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(f.returns, func(a, b *history.Return) int { return cmp.Compare(a.Started, b.Started) })
 	for _, e := range f.events {
 		e.End = max(e.End, e.Lifted, e.Applied, e.Start)
 	}

@@ -19,6 +19,8 @@ func (t *trial) report(found *findings) *Report {
 	t.reportValidity(r, found)
 	t.reportCascades(r, found)
 	t.reportTiming(r, found.timing)
+	t.reportFloor(r)
+	t.reportReturns(r, found.timing)
 	t.reportUsage(r)
 	t.countBlocks(r)
 	t.countMessages(r)

@@ -52,7 +52,10 @@ type Report struct {
 	CascadeHealthyMs CascadeTimes `json:"cascade_healthy_ms"`
 	// CascadeInvalidMs has those that began with a wrong message or a cycle, not a rollback.
 	CascadeInvalidMs CascadeTimes `json:"cascade_invalid_ms"`
-	CheckMs          Latency      `json:"check_ms"`
+	// FloorMs is a bare notification, quorum write and push, on the same machines during the workload.
+	FloorMs          Latency   `json:"floor_ms"`
+	CascadeOverFloor OverFloor `json:"cascade_over_floor"`
+	CheckMs          Latency   `json:"check_ms"`
 	// ChecksUnanswered were counted, but given up on. They are timed to the run's end.
 	ChecksUnanswered int64 `json:"checks_unanswered"`
 	// CheckMsApart has the checks that were due in a "halt", a "burst" or a "slow_link".
@@ -78,6 +81,7 @@ type Report struct {
 
 	Cascades []CascadeReport `json:"cascades"`
 	Events   []EventReport   `json:"events"`
+	Returns  []ReturnReport  `json:"returns"`
 	Timeline Timeline        `json:"timeline"`
 }
 
@@ -207,12 +211,23 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	line("cascades", "%d: p50 %.1f ms, max %.1f ms; %d healthy: max %.1f ms",
 		r.CascadeMs.Count, r.CascadeMs.P50, r.CascadeMs.Max, r.CascadeHealthyMs.Count, r.CascadeHealthyMs.Max)
+	if r.FloorMs.Count > 0 {
+		line("floor", "p50 %.2f ms, p99 %.2f ms: healthy cascades took %.1f times its p50, and %.1f at worst",
+			r.FloorMs.P50, r.FloorMs.P99, r.CascadeOverFloor.P50, r.CascadeOverFloor.Max)
+	}
 	line("checks", "%.0f/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms, max %.1f ms; longest gap %.0f ms",
 		r.ChecksPerSecond, r.CheckMs.P50, r.CheckMs.P99, r.CheckMs.P999, r.CheckMs.Max, r.LongestGapMs)
 	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
 		r.MessagesPerSecond, r.MessagesKeptPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
 	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
 	line("validator", "%.2f cores, %.0f MB (simulator %.1f cores)", r.ValidatorCores, r.ValidatorMemoryMB, r.SimulatorCores)
+	for _, back := range r.Returns {
+		if back.Ms == 0 {
+			line("return", "%s at %.0f s, disk %s: not seen to answer for new blocks", back.Node, back.AtS, back.Disk)
+		} else {
+			line("return", "%s at %.0f s, disk %s: %.0f ms; check p99 meanwhile %.2f ms", back.Node, back.AtS, back.Disk, back.Ms, back.CheckMs.P99)
+		}
+	}
 	for _, v := range r.Violations {
 		line("violation", "%s", v)
 	}

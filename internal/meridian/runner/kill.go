@@ -59,7 +59,13 @@ func (r *run) kill(_ context.Context, f *firing) (func() error, error) {
 	f.record.Applied = history.Now()
 	disk, err := r.harmDisk(n, f)
 	f.record.Detail = fmt.Sprintf("%s died of SIGKILL%s", n.name, disk)
-	return revive, err
+	return func() error {
+		err := revive()
+		if n.name.IsValidator() {
+			r.timeReturn(n, f.Disk)
+		}
+		return err
+	}, err
 }
 
 // harmDisk does to a dead validator's data folder what the event asks, and says what it did.

@@ -52,6 +52,10 @@ func (r *run) place() error {
 		}
 		r.nodes[name], ports = n, ports[services(name):]
 	}
+	for i, name := range r.voters() {
+		ip, _, _ := net.SplitHostPort(r.nodes[name].addrs[rpcService]) // It was joined above.
+		r.relays = append(r.relays, net.JoinHostPort(ip, strconv.Itoa(ports[i])))
+	}
 	return r.shareCores()
 }
 
@@ -71,11 +75,13 @@ func (r *run) settle(n *node) (ip string, err error) {
 }
 
 func (r *run) ports() ([]int, error) {
-	var fixed []int
+	count := len(r.voters()) // for the floor's relays
 	for _, name := range r.Workload.Nodes() {
-		for range services(name) {
-			fixed = append(fixed, firstFixedPort+len(fixed))
-		}
+		count += services(name)
+	}
+	fixed := make([]int, count)
+	for i := range fixed {
+		fixed[i] = firstFixedPort + i
 	}
 	if r.Hosts != nil || r.network != nil {
 		return fixed, nil

@@ -70,8 +70,10 @@ type run struct {
 	record  *history.Writer
 	network *fault.Network // nil on a machine's own network
 	// witness is a host that no partition touches, for probes of slow links.
-	witness   *fault.Host
-	nodes     map[workload.Node]*node
+	witness *fault.Host
+	nodes   map[workload.Node]*node
+	// relays are the addresses at which the floor is measured, one for each voter.
+	relays    []string
 	secret    []byte
 	endpoints Endpoints
 	// lastLeader is the workload.Node that led when the voters were last asked.
@@ -79,9 +81,10 @@ type run struct {
 
 	// cleanups undo the start, last first.
 	cleanups []func() error
-	// tasks end with the context that they were given.
-	tasks sync.WaitGroup
-	say   func(format string, args ...any)
+	// tasks end with running.
+	running context.Context
+	tasks   sync.WaitGroup
+	say     func(format string, args ...any)
 }
 
 // Run runs the workload for its duration and then the recovery period, and leaves its history in
@@ -137,6 +140,8 @@ func with(ctx context.Context, o Options, endless bool, body func(context.Contex
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	r.running = ctx
+	r.measureFloor(ctx)
 	r.tasks.Go(func() { r.sampleUsage(ctx) })
 	r.tasks.Go(func() { r.showFigures(ctx) })
 	r.tasks.Go(func() { r.showCascades(ctx) })
