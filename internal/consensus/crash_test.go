@@ -11,15 +11,6 @@ import (
 
 func arm(point string) string { return crashpoint.Variable + "=" + point }
 
-func (p *process) crashed() bool {
-	select {
-	case <-p.exited:
-		return true
-	default:
-		return false
-	}
-}
-
 func TestCrashWhileSavingACheckpoint(t *testing.T) {
 	for _, point := range []string{"checkpoint-chunk:2", "checkpoint-before-compaction"} {
 		t.Run(point, func(t *testing.T) {

@@ -129,8 +129,7 @@ func TestRestoreGoesBackAndIndexesStillRise(t *testing.T) {
 	stop(nodes[2])
 	wantError(t, restore(nodes[2].cfg, file), "holds a log")
 	swapDisk(t, nodes[2].cfg.Dir, "")
-	eventually(t, "the restore is refused", func() bool { // it goes through only in the moment of a failover
-		nodes[0].caughtUp()
+	eventually(t, "a restore would be refused", func() bool { // a failover hides the cluster for a moment
 		_, err := surveyOffline(deadline(t), nodes[2].cfg, seats{})
 		return err != nil && strings.Contains(err.Error(), "the cluster is serving")
 	})

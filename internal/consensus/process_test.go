@@ -148,6 +148,15 @@ func (p *process) signal(s syscall.Signal) {
 	}
 }
 
+func (p *process) crashed() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
 func kill(all ...*process) {
 	for _, p := range all {
 		p.signal(syscall.SIGKILL)

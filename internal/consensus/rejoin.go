@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/meridian-network/belay/internal/crashpoint"
 )
@@ -32,7 +33,7 @@ func (s *seat) rejoin(ctx context.Context, leader report) (*member, error) {
 	crashpoint.Reach("rejoin-admitted")
 	path := s.folder.logPath(request.ID)
 	if err := createLog(path, clusterID, request.ID); err != nil {
-		return nil, err
+		return nil, errors.Join(err, os.RemoveAll(path))
 	}
 	return startMember(s.cfg, path, own.Raft, false)
 }
