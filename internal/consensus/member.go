@@ -26,6 +26,7 @@ const (
 	localPatience = 500 * time.Millisecond
 	// A member that is further behind than this is sent the whole database.
 	entriesInMemory = 2000
+	replaySettling  = 100 * time.Millisecond
 )
 
 func init() {
@@ -160,10 +161,18 @@ func (m *member) campaign(ctx context.Context) {
 }
 
 // leadAlone makes a member that was started alone the leader, without waiting out an election timeout.
-func (m *member) leadAlone(ctx context.Context) error {
-	return until(ctx, retryPause, func() bool {
-		if list := m.members(); len(list) == 1 && list[0].ID == m.id() {
+// Its log ends at last, apart from the removal of the others.
+func (m *member) leadAlone(ctx context.Context, last uint64) error {
+	replayed := func() bool { return m.server.AppliedIndex() >= last && len(m.members()) == 1 }
+	if err := until(ctx, retryPause, replayed); err != nil {
+		return err
+	}
+	// etcd drops replayed entries from memory a moment before it tells raft that they are
+	// applied, and a campaign in that moment panics. Nothing shows when it has passed.
+	return until(ctx, 0, func() bool {
+		if pause(ctx, replaySettling) {
 			m.campaign(ctx)
+			pauseUnless(ctx, retryPause, m.server.LeaderChangedNotify())
 		}
 		return m.leads()
 	})

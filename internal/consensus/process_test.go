@@ -107,7 +107,7 @@ func newProcesses(t testing.TB, voters, readers int) (all []*process) {
 		kill(all...)
 		must(t, output.Close())
 		text, _ := os.ReadFile(output.Name())
-		for _, alarm := range []string{"FOLLOW FAILED", "DATA RACE", "panic: "} {
+		for _, alarm := range []string{"FOLLOW FAILED", "DATA RACE", "panic: ", "fatal error: "} {
 			if at := bytes.Index(text, []byte(alarm)); at >= 0 {
 				t.Errorf("a validator failed: %s", text[max(0, at-2000):min(len(text), at+4000)])
 			}

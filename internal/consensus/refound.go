@@ -153,7 +153,11 @@ func (s *seat) refound(ctx context.Context, own *wait, rs reports) (*member, err
 
 // startAlone commits all of a log in the given term, and returns its member once that leads.
 func startAlone(ctx context.Context, cfg Config, log diskLog, term uint64, raft string) (*member, error) {
-	if err := log.commitAll(term); err != nil {
+	err := log.rewriteDatabases()
+	if err == nil {
+		err = log.commitAll(term)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("preparing %s: %w", log.path, err)
 	}
 	crashpoint.Reach("refound-committed")
@@ -163,7 +167,7 @@ func startAlone(ctx context.Context, cfg Config, log diskLog, term uint64, raft 
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
 	defer cancel()
-	if err := m.leadAlone(ctx); err != nil {
+	if err := m.leadAlone(ctx, log.last.Index+1); err != nil {
 		m.stop()
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -95,6 +96,11 @@ func (s *stress) round() {
 	kill(victims...)
 	s.drawn[fmt.Sprint("kill ", len(victims))]++
 	laggard.signal(syscall.SIGCONT)
+	for _, p := range victims {
+		if (&folder{path: p.Dir}).bestLog(p.config().withDefaults()) == nil {
+			s.t.Errorf("%s was only killed, but its log counts as damaged", p.Seat.Name)
+		}
+	}
 	for _, i := range order[:min(len(order), len(s.voters)/2)] {
 		s.spoil(i)
 	}
@@ -160,4 +166,28 @@ func TestRejoinBesideAPausedVoter(t *testing.T) {
 	l.audit(all[1:]...)
 	all[0].signal(syscall.SIGCONT)
 	l.audit(all...)
+}
+
+// Every key and value is intact, so the log must count; but etcd crashes on such pages.
+func TestRefoundingFromDamagedPageHeaders(t *testing.T) {
+	p := newProcesses(t, 1, 0)[0]
+	p.start()
+	var l ledger
+	l.append(p, "a")
+	insist[uint64](p, "checkpoint", chunkBytes) // compaction writes the database out
+	kill(p)
+	path, _ := (&folder{path: p.Dir}).bestLog(p.config().withDefaults()).databases()
+	data, err := os.ReadFile(path)
+	must(t, err)
+	const overflowField = 12 // after the page's ID, flags and count
+	for id, size := 2, os.Getpagesize(); id < len(data)/size; id++ {
+		if page := data[id*size:]; binary.LittleEndian.Uint64(page) == uint64(id) {
+			page[overflowField+1]++
+		}
+	}
+	must(t, os.WriteFile(path, data, 0o600))
+	p.start()
+	l.append(p, "b")
+	insist[uint64](p, "checkpoint", chunkBytes)
+	l.audit(p)
 }
