@@ -22,7 +22,7 @@ var (
 // supervise returns when a member must stop, with the reason. Stopping is always safe.
 // It is put off as long as the cluster may recover without, for then no seat need wait for all.
 func (s *seat) supervise(ctx context.Context, m *member, e *election) error {
-	hopeful := time.Now()
+	var stuck stall
 	for pauseUnless(ctx, superviseInterval, m.server.StoppingNotify()) {
 		select {
 		case <-m.server.StoppingNotify():
@@ -30,7 +30,7 @@ func (s *seat) supervise(ctx context.Context, m *member, e *election) error {
 		default:
 		}
 		if r, ok := s.probe(ctx, m); ok {
-			hopeful = time.Now()
+			stuck = stall{}
 			s.dismissUnseated(ctx, m, e, r.seats)
 			continue
 		}
@@ -40,12 +40,25 @@ func (s *seat) supervise(ctx context.Context, m *member, e *election) error {
 		case reports.disown(m.id()):
 			return errRemoved
 		case !reports.deadlocked(s.seats()):
-			hopeful = time.Now()
-		case !m.members().quorum(reports.running) || time.Since(hopeful) > stuckLimit:
+			stuck = stall{}
+		case !m.members().quorum(reports.running) || stuck.observe(time.Now()) > stuckLimit:
 			return errNoQuorum
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// stall is an unbroken series of surveys that found the seats deadlocked.
+type stall struct{ first, last time.Time }
+
+// observe adds a survey, and returns how long the stall has been seen to last. Time that this
+// process slept through does not count: the others may have lacked nothing but its vote.
+func (s *stall) observe(now time.Time) time.Duration {
+	if now.Sub(s.last) > superviseInterval+probeLimit+callLimit {
+		s.first = now
+	}
+	s.last = now
+	return now.Sub(s.first)
 }
 
 // probe reports whether the member passes a linearizable read.
