@@ -26,6 +26,8 @@ type block struct {
 
 	// appeared and posted are when it was first published or settled, and first settled.
 	appeared, posted moment
+	// published and batched are when it was first published, and first in a batch, whether or not that counted.
+	published, batched moment
 	// lastArrival is the last time that it joined the published branch, or was in a batch.
 	lastArrival moment
 	// left has the times at which it left the published branch.

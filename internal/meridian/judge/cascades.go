@@ -75,7 +75,8 @@ func (t *trial) toldAt(f *fall) moment {
 // of a run of blocks, which the chain was still publishing.
 func (f *fall) owesTelling() bool {
 	gone := slices.ContainsFunc(f.block.left, func(left moment) bool { return left <= f.at && left >= f.block.lastArrival })
-	return !f.inherited() && !gone && !slices.Contains(f.block.left, f.at)
+	onlyPosted := !f.invalid && f.block.published > f.at
+	return !f.inherited() && !gone && !onlyPosted && !slices.Contains(f.block.left, f.at)
 }
 
 func (t *trial) judgeFalls(found *findings) {

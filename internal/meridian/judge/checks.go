@@ -157,7 +157,7 @@ func (t *trial) judgeReach(found *findings, q *history.Check, a *history.Attempt
 	if v < 0 || v >= len(t.run.Validators) || len(t.surely.before(w.from).value.faults) == 0 {
 		return
 	}
-	if t.surely.always(w, func(e *epoch) bool { return !e.views[v].quorum }) && !found.holds(ruleCutOff, !valid) {
+	if t.cutOff(v, w) && !found.holds(ruleCutOff, !valid) {
 		found.explain(ruleCutOff, a.Received, t.describe(q, a, 0), "it was cut off from the quorum all that time")
 	}
 	for i, m := range q.Messages {

@@ -35,6 +35,8 @@ type facts struct {
 	floors     []*history.Floor
 	returns    []*history.Return
 	offered    map[string]history.Offered // summed for each node
+	// underWay counts the checks that were offered so shortly before a kill that they may have died unrecorded.
+	underWay int
 }
 
 func loadFacts(dirs []string) (*facts, error) {
@@ -79,6 +81,11 @@ func loadFacts(dirs []string) (*facts, error) {
 		for _, o := range only[*history.Offered](records[i]) {
 			sum := f.offered[file.Node]
 			f.offered[file.Node] = history.Offered{Checks: sum.Checks + o.Checks, Messages: sum.Messages + o.Messages}
+			if slices.ContainsFunc(f.events, func(e *history.Event) bool {
+				return e.Do == doKill && e.Node == file.Node && o.At <= e.End && o.At >= e.Start-longestCheck
+			}) {
+				f.underWay += o.Checks
+			}
 		}
 	}
 	f.sort()
@@ -164,7 +171,7 @@ func (f *facts) addBlock(record *history.Block) error {
 	b := &block{
 		chain: c, number: record.Number, timestamp: record.Timestamp, hash: record.Hash,
 		parent: c.byHash[record.Parent], logs: record.Logs,
-		appeared: never, posted: never, levels: steps[api.Level]{{}},
+		appeared: never, posted: never, published: never, batched: never, levels: steps[api.Level]{{}},
 	}
 	if len(c.heights) == 0 {
 		c.base = b.number

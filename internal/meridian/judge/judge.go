@@ -30,6 +30,9 @@ const (
 	definiteFor   = history.Second
 )
 
+// longestCheck is how long an entry point may hold a check before it records it.
+const longestCheck = 15 * history.Second
+
 // A trial is all that is known of a run before its answers are judged. It does
 // not change afterwards, so files can be judged in parallel.
 type trial struct {

@@ -34,7 +34,7 @@ func (l *ledger) learn(record *history.Settlement, f *facts) {
 	for _, batch := range record.Batches {
 		blocks := f.postedIn(batch)
 		for _, b := range blocks {
-			b.lastArrival = max(b.lastArrival, record.At)
+			b.lastArrival, b.batched = max(b.lastArrival, record.At), min(b.batched, record.At)
 		}
 		p.batches = append(p.batches, blocks)
 	}

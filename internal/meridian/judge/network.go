@@ -70,7 +70,7 @@ func (t *trial) newEpoch(faults []*history.Event, away func(node string) bool) *
 		for _, c := range t.chains {
 			v.chains = append(v.chains, e.connected(v.node, c.node()))
 		}
-		v.quorum = !away(v.node) && t.hasQuorum(e, validator, away)
+		v.quorum = !away(v.node) && t.hasQuorum(validator, func(a, b string) bool { return !away(b) && e.connected(a, b) })
 		v.whole = v.quorum && v.settlement && !slices.Contains(v.chains, false)
 		e.views = append(e.views, v)
 	}
@@ -78,7 +78,7 @@ func (t *trial) newEpoch(faults []*history.Event, away func(node string) bool) *
 }
 
 // hasQuorum searches for a majority of voters, directly or through other voters.
-func (t *trial) hasQuorum(e *epoch, from history.Validator, away func(string) bool) bool {
+func (t *trial) hasQuorum(from history.Validator, connected func(a, b string) bool) bool {
 	var reached []string
 	voters := 0
 	for queue := []string{from.Name}; len(queue) > 0; queue = queue[1:] {
@@ -88,12 +88,21 @@ func (t *trial) hasQuorum(e *epoch, from history.Validator, away func(string) bo
 				continue
 			}
 			voters++
-			if !slices.Contains(reached, v.Name) && !away(v.Name) && e.connected(queue[0], v.Name) {
+			if !slices.Contains(reached, v.Name) && connected(queue[0], v.Name) {
 				reached, queue = append(reached, v.Name), append(queue, v.Name)
 			}
 		}
 	}
 	return len(reached) > voters/2
+}
+
+// cutOff reports whether a validator surely had no majority in w, even taking all its moments
+// together. No protocol can tell voters that replied in turn from voters that were there at once.
+func (t *trial) cutOff(validator int, w window) bool {
+	return t.surely.always(w, func(e *epoch) bool { return !e.views[validator].quorum }) &&
+		!t.hasQuorum(t.run.Validators[validator], func(a, b string) bool {
+			return !t.surely.always(w, func(e *epoch) bool { return !e.connected(a, b) })
+		})
 }
 
 func (t *trial) faultsAt(at moment, span func(*history.Event) window) (faults []*history.Event) {
@@ -130,80 +139,6 @@ func (t *trial) sureEpochs() (epochs steps[*epoch]) {
 		epochs.set(at, t.newEpoch(t.faultsAt(at, span), func(string) bool { return false }))
 	}
 	return epochs
-}
-
-// possibleEpochs counts a fault while it may have been in force. A killed validator
-// is away until it is seen to answer, or until the contract's time to rejoin is up.
-func (t *trial) possibleEpochs() (epochs steps[*epoch]) {
-	span := func(e *history.Event) window { return window{e.Start, e.End} }
-	deadlines := map[*history.Event]moment{} // the kills whose validators are away
-	away := func(node string) bool {
-		for kill := range deadlines {
-			if kill.Node == node {
-				return true
-			}
-		}
-		return false
-	}
-	for at, next := moment(0), moment(0); at != never; at = next {
-		faults := t.faultsAt(at, span)
-		for _, fault := range faults {
-			if fault.Do == doKill && t.isValidator(fault.Node) {
-				deadlines[fault] = never
-			}
-		}
-		for kill, deadline := range deadlines {
-			if at >= kill.End && at >= min(deadline, t.backAfter(kill)) {
-				delete(deadlines, kill)
-			}
-		}
-		e := t.newEpoch(faults, away)
-		epochs.set(at, e)
-		next = t.nextChange(at, span)
-		for kill := range deadlines {
-			if t.canRejoin(e, kill.Node, deadlines) {
-				deadlines[kill] = min(deadlines[kill], at+rejoinBound)
-			} else {
-				deadlines[kill] = never
-			}
-			if back := min(deadlines[kill], t.backAfter(kill)); back > at {
-				next = min(next, back)
-			}
-		}
-	}
-	return epochs
-}
-
-func (t *trial) backAfter(kill *history.Event) moment {
-	if at, ok := t.shown.back[kill]; ok {
-		return at
-	}
-	return never
-}
-
-// canRejoin reports whether the others have a quorum, or all voters are up and most have a log.
-func (t *trial) canRejoin(e *epoch, node string, away map[*history.Event]moment) bool {
-	if e.heard(func(v view) bool { return e.connected(node, v.node) }) {
-		return true
-	}
-	voters, logs := 0, 0
-	for _, v := range t.run.Validators {
-		if !v.Voter {
-			continue
-		}
-		if !e.connected(node, v.Name) {
-			return false
-		}
-		hasLog := true
-		for kill := range away {
-			hasLog = hasLog && (kill.Node != v.Name || kill.Disk != "empty" && kill.Disk != "damaged")
-		}
-		voters++
-		if hasLog {
-			logs++
-		}
-	}
-	return logs > voters/2
 }
 
 func (t *trial) isValidator(node string) bool {

@@ -177,13 +177,18 @@ func (t *trial) judgeReplacement(found *findings, n *notice, part api.Fall) {
 			found.explain(ruleOnlyFallen, n.received, answer, "%v was canonical and sound", b)
 		}
 	}
-	t.judgeRebuildPoint(found, blocks[0], part.RebuildOn, n.received, answer)
+	t.judgeRebuildPoint(found, blocks[0], part.RebuildOn, uint64(n.Number), n.received, answer)
 }
 
 // judgeRebuildPoint wants the first replaced block's parent or, after a conflict, a settled rival.
-func (t *trial) judgeRebuildPoint(found *findings, first *block, named *api.Block, at moment, answer string) {
+// A posted rival is settled for Belay until it is found invalid, which a further notice must then say.
+func (t *trial) judgeRebuildPoint(found *findings, first *block, named *api.Block, number uint64, at moment, answer string) {
 	on := first.chain.find(named)
-	exact := on != nil && (on == first.parent || on.posted <= at+t.run.ClockError && on.number >= first.number && !first.under(on))
+	settled := func(b *block) bool {
+		corrected := b.invalid && slices.ContainsFunc(b.named, func(n *notice) bool { return uint64(n.Number) > number })
+		return b.posted <= at+t.run.ClockError || b.batched <= at+t.run.ClockError && corrected
+	}
+	exact := on != nil && (on == first.parent || settled(on) && on.number >= first.number && !first.under(on))
 	if !found.holds(ruleRebuildPoint, exact) {
 		found.explain(ruleRebuildPoint, at, answer, "that is neither the parent of %v nor a settled rival", first)
 	}

@@ -34,7 +34,7 @@ func (t *trial) judgeStatus(found *findings, r *history.Status) {
 			answer := fmt.Sprintf("%s's status had chain %d replace %v and rebuild on %v",
 				t.validator(r.Validator), c.index, owed.FirstReplaced, owed.RebuildOn)
 			if first := c.find(&owed.FirstReplaced); t.judgeFallen(found, first, w, answer) {
-				t.judgeRebuildPoint(found, first, &owed.RebuildOn, r.Received, answer)
+				t.judgeRebuildPoint(found, first, &owed.RebuildOn, number, r.Received, answer)
 			}
 		}
 	}

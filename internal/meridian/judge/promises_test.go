@@ -193,6 +193,31 @@ var cascadePairs = []pair{
 		s.at(either(bad, 27.1, 26.9)).cascade(api.CauseRollback, a, b, c)
 		s.event(history.Event{Do: doSlowLink}, 0) // so that recovery is not yet due
 	}},
+	{"a voter that outlived the quorum must rejoin too", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a, b, c := threeHops(s)
+		s.kill("validator-0", 2)
+		s.kill("validator-1", 2)
+		s.at(3).status()
+		if bad {
+			s.via = 2
+			s.status()
+		}
+		s.via = 0
+		s.kill("validator-1", 13)
+		s.rollBack(a)
+		s.at(15).cascade(api.CauseRollback, a, b, c)
+	}},
+	{"a chain need not be told of a lost batch whose blocks it never published", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a := s.next(chainA)
+		s.post(a)
+		s.reorganize()
+		if bad {
+			s.publish(a)
+			s.post(s.build(a.parent))
+		}
+		s.at(12).tick()
+		s.status()
+	}},
 	{"a late block's clock starts at its publication", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.rollBack(a)
@@ -255,6 +280,23 @@ var containmentPairs = []pair{
 		part := replacing(a)
 		part.RebuildOn = either(bad, a.parent.parent, a.parent).ref()
 		s.notice(api.CauseRollback, part)
+	}},
+	{"a chain is told to rebuild on a posted block that is invalid, and never told better", []rule{ruleRebuildPoint}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		rival := s.build(a.parent)
+		wrong := s.build(rival).consume(1, forged(s.anchors[chainB].log(0)))
+		top := s.build(wrong)
+		s.post(rival, wrong)
+		s.publish(top)
+		s.post(top)
+		conflict := replacing(a)
+		conflict.RebuildOn = top.ref()
+		s.notice(api.CauseSettlementConflict, conflict)
+		if !bad {
+			invalid := replacing(wrong)
+			invalid.LastReplaced = top.ref()
+			s.notice(api.CauseInvalidMessage, invalid)
+		}
 	}},
 	{"a cross-unsafe consumer outlives its source's twin", []rule{ruleReappeared}, func(s *story, bad bool) {
 		a := s.grow(chainA)
@@ -352,6 +394,16 @@ var verdictPairs = []pair{
 		s.cutOff(5, "validator-0")
 		s.via = either(bad, 0, 1)
 		s.answer(validAt(api.Finalized), s.anchors[chainA].log(0))
+	}},
+	{"valid from a validator that heard a majority only in turn", []rule{ruleCutOff}, func(s *story, bad bool) {
+		s.run.Validators = append(s.run.Validators, history.Validator{Name: "validator-3", Voter: true}, history.Validator{Name: "validator-4", Voter: true})
+		s.kill("validator-3", 5)
+		s.kill("validator-4", 5)
+		s.cutOff(2, "validator-0", "validator-1")
+		s.at(1.9).cutOff(2, "validator-0", either(bad, "validator-1", "validator-2"))
+		q := s.at(1).check(validAt(api.Finalized), s.anchors[chainA].log(0))
+		q.Attempts[0].Received = s.at(3).tick()
+		s.out.Write(q)
 	}},
 	{"valid for an unposted log of a silent chain", []rule{ruleSilentChain}, func(s *story, bad bool) {
 		posted, unposted := s.grow(chainA), s.grow(chainA)

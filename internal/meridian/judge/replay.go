@@ -102,7 +102,7 @@ func noteMove(from, to *block, at moment) {
 		from.left = append(from.left, at)
 	}
 	for ; to != shared; to = to.parent {
-		to.lastArrival = max(to.lastArrival, at)
+		to.lastArrival, to.published = max(to.lastArrival, at), min(to.published, at)
 	}
 }
 

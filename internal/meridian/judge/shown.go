@@ -15,8 +15,8 @@ type shown struct {
 	heads [][api.Finalized + 1]steps[mark]
 	// latest is the highest notice number.
 	latest steps[uint64]
-	// back has, for each kill of a validator, when it next gave a status.
-	back map[*history.Event]moment
+	// statuses has, for each validator, when each of its statuses was asked for and received.
+	statuses map[string][]window
 }
 
 // A mark is a head, as of a notice.
@@ -30,7 +30,7 @@ func (m mark) beyond(o mark) bool {
 }
 
 func (t *trial) newShown() *shown {
-	return &shown{heads: make([][api.Finalized + 1]steps[mark], len(t.chains)), back: map[*history.Event]moment{}}
+	return &shown{heads: make([][api.Finalized + 1]steps[mark], len(t.chains)), statuses: map[string][]window{}}
 }
 
 func (t *trial) gatherShown(dirs []string) (*shown, error) {
@@ -53,8 +53,8 @@ func (t *trial) gatherShown(dirs []string) (*shown, error) {
 				all.heads[c][level] = append(all.heads[c][level], marks...)
 			}
 		}
-		for kill, at := range part.back {
-			keepEarliest(all.back, kill, at)
+		for node, statuses := range part.statuses {
+			all.statuses[node] = append(all.statuses[node], statuses...)
 		}
 	}
 	all.latest = advances(all.latest, func(a, b uint64) bool { return a > b })
@@ -108,11 +108,19 @@ func (t *trial) noteShown(s *shown, r *history.Status) {
 			}
 		}
 	}
-	for _, e := range t.events {
-		if e.Do == doKill && e.Node == t.validator(r.Validator) && r.Sent > max(e.Applied, e.Lifted) {
-			keepEarliest(s.back, e, r.Received)
+	node := t.validator(r.Validator)
+	s.statuses[node] = append(s.statuses[node], window{r.Sent, r.Received})
+}
+
+// back returns when a validator first gave a status that was asked for after a moment.
+func (s *shown) back(node string, after moment) moment {
+	at := never
+	for _, status := range s.statuses[node] {
+		if status.from > after {
+			at = min(at, status.to)
 		}
 	}
+	return at
 }
 
 // first returns when anyone first saw a notice, or a sign that it had been issued.

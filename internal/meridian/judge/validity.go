@@ -39,8 +39,7 @@ func (t *trial) reportValidity(r *Report, found *findings) {
 	for _, o := range t.offered {
 		offered += int64(o.Checks)
 	}
-	// A killed entry point loses the checks that it had under way, so allow a little.
-	demand(float64(recorded) >= 0.95*float64(offered), "only %d of the %d checks offered are in the history", recorded, offered)
+	demand(float64(recorded) >= leastOffered*float64(offered-int64(t.underWay)), "only %d of the %d checks offered are in the history", recorded, offered)
 	shown := t.shown.latest.before(t.lastMoment() - cascadeBound).value
 	demand(shown == 0 || t.notices[shown] != nil, "notice %d was shown, but nobody recorded it", shown)
 	r.ValidRun = len(r.InvalidBecause) == 0
