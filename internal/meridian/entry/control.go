@@ -2,13 +2,13 @@ package entry
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/control"
+	"github.com/meridian-network/belay/internal/meridian/history"
 )
 
 // Counts is what one incarnation of an entry point has done so far.
@@ -28,10 +28,10 @@ func Progress(ctx context.Context, url string) (counts Counts, err error) {
 	return counts, err
 }
 
-// Burst multiplies the rate of the entry point at url, from now for a duration.
-// Bursts that overlap multiply each other. It returns once the new rate is in force.
-func Burst(ctx context.Context, url string, factor float64, duration time.Duration) error {
-	return control.Call(ctx, url, nil, "entry_burst", burst{time.Now().UnixNano(), factor, duration})
+// Burst multiplies the rate of the entry point at url, from now until a moment, and is safe to
+// repeat. Bursts that overlap multiply each other. It returns once the new rate is in force.
+func Burst(ctx context.Context, url string, factor float64, until time.Time) error {
+	return control.Call(ctx, url, nil, "entry_burst", burst{factor, history.At(until)})
 }
 
 // controls serves the methods of the control address.
@@ -45,9 +45,6 @@ func (c controls) Progress() Counts { return c.tally.read() }
 func (c controls) Burst(b burst) error {
 	if !(b.Factor > 0 && b.Factor <= maxBurstFactor) {
 		return fmt.Errorf("a burst's factor must be above 0 and at most %d", maxBurstFactor)
-	}
-	if b.Duration <= 0 {
-		return errors.New("a burst needs a duration")
 	}
 	c.schedule.add(b, time.Now())
 	return nil

@@ -131,7 +131,7 @@ func TestEveryCheckAndEveryAttemptIsRecorded(t *testing.T) {
 		counts, _ = Progress(t.Context(), url)
 		return counts.Valid+counts.Unanswered == counts.Offered+counts.Late && time.Since(p.Start) > 2*time.Second
 	})
-	if err := Burst(t.Context(), url, 0, time.Second); err == nil {
+	if err := Burst(t.Context(), url, 0, time.Now()); err == nil {
 		t.Error("a burst with a factor of 0 was taken")
 	}
 	stop()

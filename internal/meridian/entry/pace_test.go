@@ -5,15 +5,18 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/internal/meridian/history"
 )
 
 var epoch = time.Unix(1_800_000_000, 0)
 
 func TestBurstsMultiplyTheRateWhileTheyLast(t *testing.T) {
 	s := newSchedule(epoch, 1000, rand.New(rand.NewPCG(1, 2)))
-	s.add(burst{Key: 1, Factor: 2, Duration: 2 * time.Second}, epoch.Add(time.Second))
-	s.add(burst{Key: 1, Factor: 2, Duration: 2 * time.Second}, epoch.Add(3*time.Second)) // a repeat
-	s.add(burst{Key: 2, Factor: 5, Duration: time.Second}, epoch.Add(2*time.Second))
+	end := history.At(epoch.Add(3 * time.Second))
+	s.add(burst{Factor: 2, Until: end}, epoch.Add(time.Second))
+	s.add(burst{Factor: 2, Until: end}, epoch.Add(2*time.Second)) // a repeat
+	s.add(burst{Factor: 5, Until: end}, epoch.Add(2*time.Second))
 	perSecond := make([]int, 4)
 	for due := s.next(); due.Before(epoch.Add(4 * time.Second)); due = s.next() {
 		perSecond[due.Sub(epoch)/time.Second]++

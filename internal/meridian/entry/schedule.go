@@ -4,16 +4,16 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/meridian-network/belay/internal/meridian/history"
 )
 
 const maxBurstFactor = 1000
 
 // burst multiplies the rate of checks for a while.
 type burst struct {
-	// Key makes the order safe to repeat.
-	Key      int64
-	Factor   float64
-	Duration time.Duration
+	Factor float64
+	Until  history.Time
 }
 
 // schedule says when checks are due. It never looks at answers, nor at whether
@@ -26,17 +26,13 @@ type schedule struct {
 	random    *rand.Rand
 	slot      time.Time // where the next check's slot begins
 
-	mu     sync.Mutex
-	bursts map[int64]surge
-}
-
-type surge struct {
-	factor   float64
-	from, to time.Time
+	mu sync.Mutex
+	// bursts has when each began here.
+	bursts map[burst]time.Time
 }
 
 func newSchedule(from time.Time, perSecond float64, random *rand.Rand) *schedule {
-	return &schedule{perSecond: perSecond, random: random, slot: from, bursts: map[int64]surge{}}
+	return &schedule{perSecond: perSecond, random: random, slot: from, bursts: map[burst]time.Time{}}
 }
 
 // next returns when the next check is due, or the zero time if none ever is.
@@ -54,11 +50,11 @@ func (s *schedule) factor(at time.Time) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	factor := 1.0
-	for key, b := range s.bursts {
-		if !at.Before(b.to) {
-			delete(s.bursts, key)
-		} else if !at.Before(b.from) {
-			factor *= b.factor
+	for b, from := range s.bursts {
+		if history.At(at) >= b.Until {
+			delete(s.bursts, b)
+		} else if !at.Before(from) {
+			factor *= b.Factor
 		}
 	}
 	return factor
@@ -67,7 +63,7 @@ func (s *schedule) factor(at time.Time) float64 {
 func (s *schedule) add(b burst, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, repeated := s.bursts[b.Key]; !repeated {
-		s.bursts[b.Key] = surge{b.Factor, now, now.Add(b.Duration)}
+	if _, repeated := s.bursts[b]; !repeated {
+		s.bursts[b] = now
 	}
 }

@@ -21,6 +21,9 @@ import (
 // at the moment, one might hear of the successor to a leader that another had just killed.
 const castingLead = time.Second
 
+// burstReminder is how often a burst is ordered again, for an entry point forgets it in a restart.
+const burstReminder = 50 * time.Millisecond
+
 // firing is one occurrence of an event, on its way into the history.
 type firing struct {
 	workload.Event
@@ -162,15 +165,22 @@ func (r *run) stage(ctx context.Context, f *firing) (func() error, error) {
 	return nil, err
 }
 
-// burstChecks raises the load of every entry point that runs.
+// burstChecks raises the load of every entry point that runs, or comes back before the burst is over.
 func (r *run) burstChecks(ctx context.Context, f *firing) (func() error, error) {
 	var group errgroup.Group
-	asked := 0
+	asked, until := 0, time.Now().Add(f.For)
 	for _, name := range r.Workload.EntryNodes() {
-		if n := r.nodes[name]; !n.harmed() {
+		n := r.nodes[name]
+		order := func() error { return entry.Burst(ctx, n.url(rpcService), f.Factor, until) }
+		if !n.harmed() {
 			asked++
-			group.Go(func() error { return entry.Burst(ctx, n.url(rpcService), f.Factor, f.For) })
+			group.Go(order)
 		}
+		go func() {
+			for sleep(ctx, burstReminder) {
+				_ = order() // fails only when the event is over
+			}
+		}()
 	}
 	if asked == 0 {
 		return nil, errors.New("no entry point was running")

@@ -139,10 +139,10 @@ func (r *run) showCascades(ctx context.Context) {
 func (r *run) describeNotice(n api.Notice) string {
 	var falls []string
 	for _, fall := range n.Chains[:min(len(n.Chains), fallsPerLine)] {
-		if fall.RebuildOn == nil || fall.LastReplaced == nil {
+		if fall.FirstReplaced == nil || fall.LastReplaced == nil {
 			falls = append(falls, fmt.Sprintf("%s loses a level", r.nameOf(fall.ChainID)))
 		} else {
-			falls = append(falls, fmt.Sprintf("%s back %d", r.nameOf(fall.ChainID), fall.LastReplaced.Number-fall.RebuildOn.Number))
+			falls = append(falls, fmt.Sprintf("%s back %d", r.nameOf(fall.ChainID), fall.LastReplaced.Number-fall.FirstReplaced.Number+1))
 		}
 	}
 	if more := len(n.Chains) - len(falls); more > 0 {

@@ -1,6 +1,11 @@
 package sequencer
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/meridian/control"
+)
 
 // A block carries the load of the block time that ends when it is due.
 
@@ -21,16 +26,33 @@ func (s *sequencer) rate(chain int, number uint64) float64 {
 	return s.plan.Workload.Traffic.MessagesPerSecond
 }
 
+// surge returns the share that bursts add to a block's load. Bursts that overlap multiply each other.
+func (s *sequencer) surge(number uint64, bursts []control.Order) float64 {
+	// A burst reaches only blocks that have not been begun, so it is shifted by the longest lead.
+	var edges []time.Time
+	for _, burst := range bursts {
+		edges = append(edges, burst.At, burst.At.Add(burst.Event.For))
+	}
+	slices.SortFunc(edges, time.Time.Compare)
+	var added float64
+	for k := 1; k < len(edges); k++ {
+		factor := 1.0
+		for _, burst := range bursts {
+			if !burst.At.After(edges[k-1]) && !burst.At.Add(burst.Event.For).Before(edges[k]) {
+				factor *= max(1, burst.Event.Factor)
+			}
+		}
+		added += (factor - 1) * s.overlap(number, edges[k-1].Add(s.maxLead()), edges[k].Add(s.maxLead()))
+	}
+	return added
+}
+
 // load returns how many messages a block emits, and is asked to consume. It needs s.mu.
 // A burst only adds logs, so what others have foreseen of the block stays true.
 func (s *sequencer) load(number uint64) (emitted, consumed int) {
 	w, self := s.plan.Workload, s.options.Index
-	rate, extra := s.rate(self, number), 0.0
-	for _, burst := range s.state.Bursts {
-		// It reaches only blocks that have not been begun, so it is shifted by the longest lead.
-		from := burst.At.Add(s.maxLead())
-		extra += rate * max(0, burst.Event.Factor-1) * s.overlap(number, from, from.Add(burst.Event.For))
-	}
+	rate := s.rate(self, number)
+	extra := rate * s.surge(number, s.state.Bursts)
 	emitted = s.plan.Quota(self, number, rate) + s.plan.Quota(self, number, extra)
 	if len(w.Sources(self)) == 0 {
 		return emitted, 0
