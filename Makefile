@@ -1,9 +1,9 @@
-.PHONY: audit build test lint bench demo release clean
+.PHONY: audit build test lint model bench demo release clean
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
 # Many tests run a whole network, so each package gets about eight cores, or the machine.
-PACKAGES_AT_ONCE ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 7) / 8)))
+PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 7) / 8)))
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 
 build:
@@ -28,6 +28,10 @@ audit: build
 	go -C audit build -o ../bin/audit .
 	bin/audit $(AUDIT)
 
+# Model-checks the rule for a voter that comes back. It takes minutes, so run it when the rule changes.
+model:
+	spec/check.sh
+
 # The micro-benchmarks, and then the peak workload, which needs about 24 cores.
 bench: build
 	go test -p 1 -run '^$$' -bench . -benchmem -timeout 60m ./...
@@ -39,7 +43,7 @@ release: dist/belay-$(VERSION)-linux-amd64.tar.gz dist/belay-$(VERSION)-linux-ar
 
 dist/belay-$(VERSION)-linux-%.tar.gz: FORCE
 	rm -rf $(@:.tar.gz=)
-	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/ ./cmd/...
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -buildvcs=true -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/ ./cmd/...
 	cp -r LICENSE docs deploy $(@:.tar.gz=)/
 	tar -czf $@ -C dist --owner=0 --group=0 --exclude='*.go' --exclude=testdata $(@F:.tar.gz=)
 

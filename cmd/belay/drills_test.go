@@ -154,6 +154,7 @@ func (d drill) operatorsEtcd(t *testing.T) {
 	c.loseDisk(c.voters...)
 	c.start(c.voters...)
 	d.wantHaltedUntil(t, c, "1")
+	c.kill(c.voters...) // Or etcd would wait for them as it closes.
 }
 
 func (d drill) refusals(t *testing.T) {
