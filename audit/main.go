@@ -14,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/audit/record"
 	"github.com/meridian-network/belay/audit/rules"
 	"github.com/meridian-network/belay/audit/script"
+	"github.com/meridian-network/belay/audit/sealing"
 )
 
 func main() {
@@ -25,6 +26,7 @@ func main() {
 	flag.BoolVar(&o.Short, "short", false, "a light load and only the brief faults")
 	flag.DurationVar(&o.Duration, "duration", 4*time.Minute, "after every scene has been played, draw more until this has passed")
 	flag.StringVar(&o.Only, "only", "", "play only the scenes whose names contain this")
+	meridian := flag.String("meridian", "bin/meridian", "the simulator's program, whose sequencers are watched through a halt")
 	again := flag.String("record", "", "check this saved record, and run nothing")
 	flag.Parse()
 
@@ -32,7 +34,7 @@ func main() {
 	if *again != "" {
 		err = checkSaved(*again)
 	} else {
-		err = run(o)
+		err = run(o, *meridian)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
@@ -49,7 +51,7 @@ func checkSaved(path string) error {
 }
 
 // run keeps its folder, with the record and the validators' logs and data, only if the audit fails.
-func run(o script.Options) error {
+func run(o script.Options, meridian string) error {
 	if err := errors.Join(cluster.Enter(), os.MkdirAll(o.Dir, 0o755)); err != nil {
 		return err
 	}
@@ -61,6 +63,10 @@ func run(o script.Options) error {
 	r, err := script.Run(o)
 	if r == nil {
 		return err
+	}
+	if err == nil && !r.Partial {
+		fmt.Println("           a simulated sequencer is cut off, and then a halt comes")
+		r.Sealings, err = sealing.Watch(meridian, o.Belay, filepath.Join(dir, "meridian"))
 	}
 	if err = errors.Join(err, r.Save(filepath.Join(dir, "record")), rules.Check(os.Stdout, r)); err != nil {
 		return fmt.Errorf("%w\nThe evidence is in %s", err, dir)

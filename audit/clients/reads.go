@@ -35,14 +35,15 @@ func (c *client) readStatus(ctx context.Context) {
 	}
 }
 
-// Agree tells whether every validator, asked since the given time, has shown a truth in which no rebuild is owed.
-func (cs *Clients) Agree(since record.Time, agreed map[string]bool) bool {
+// Agree tells whether every validator, asked since the given time, has shown a truth that fits.
+// It notes in agreed those that have.
+func (cs *Clients) Agree(since record.Time, fits func(*truth.View) bool, agreed map[string]bool) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.world.Look(func(t *truth.Truth, _ []*truth.Block) {
 		for name, s := range cs.latest {
 			for _, v := range t.During(s.Sent, s.Received) {
-				if s.Sent >= since && v.Quiet() && v.Agrees(&s) {
+				if s.Sent >= since && fits(v) && v.Agrees(&s) {
 					agreed[name] = true
 				}
 			}

@@ -50,7 +50,8 @@ func (v *Validator) Start() error {
 	fmt.Fprintf(log, "--- started at %.3f s\n", v.recorder.Now().Seconds())
 	serve := exec.Command(v.belay, "serve", "--config", filepath.Join(v.dir, "belay.yaml"))
 	serve.Stdout, serve.Stderr = log, log
-	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// In our own session, a paused validator would be sent SIGHUP if the shell that started us ended.
+	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	if err := v.namespace.do(serve.Start); err != nil {
 		return err
 	}

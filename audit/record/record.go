@@ -19,6 +19,12 @@ type Fault struct {
 	Outage     bool // no quorum, or none that could follow Chain
 }
 
+// Sealing is what a simulated sequencer published from one block time after a halt's acknowledgement.
+type Sealing struct {
+	Chain, Blocks, Consumed int
+	ConsumedBefore          int // in as long a time before the halt
+}
+
 // Record is all that an audit saw.
 type Record struct {
 	Partial    bool // only chosen scenes were played, so some promises may go unexamined
@@ -40,6 +46,7 @@ type Record struct {
 	Failsafes []Failsafe
 	Orders    []Order
 	Exchanges []Exchange
+	Sealings  []Sealing
 }
 
 // Recorder lets many goroutines write one Record.

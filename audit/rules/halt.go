@@ -112,5 +112,10 @@ var halt = []rule{
 			return e.showsHalts(g.Call, g.Halts)
 		}, func(_ *evidence, g *record.Gate) { g.Halts = nil }),
 
+	each("halt: a sequencer, cut off or not, goes on building but stops consuming", func(e *evidence) []record.Sealing { return e.Sealings },
+		func(_ *evidence, s *record.Sealing) finding {
+			return demand(s.Consumed == 0 && s.Blocks > 0 && s.ConsumedBefore > 0, "%+v", *s)
+		}, func(_ *evidence, s *record.Sealing) { s.Consumed++ }),
+
 	{"halt: halts, resumes and reads are linearizable", linearizable},
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -76,17 +77,38 @@ func (e *evidence) history(statuses []record.Status) (ops []porcupine.Operation)
 			add(o.Sent, at, resumeStep(o.Halt.Number)) // Once a halt is lifted, another resume does nothing.
 		}
 	}
+	var reads []read
 	for _, s := range statuses {
-		if s.Sent > start {
-			add(s.Sent, s.Received, readStep(s.Halts))
-		}
+		reads = append(reads, read{s.Call, fmt.Sprint(s.Halts), readStep(s.Halts)})
 	}
 	for _, f := range e.Failsafes {
-		if f.Sent > start {
-			add(f.Sent, f.Received, failsafeStep(f.Enabled))
+		reads = append(reads, read{f.Call, fmt.Sprint(f.Enabled), failsafeStep(f.Enabled)})
+	}
+	for _, r := range narrowest(reads) {
+		if r.Sent > start {
+			add(r.Sent, r.Received, r.step)
 		}
 	}
 	return ops
+}
+
+type read struct {
+	record.Call
+	result string
+	step   step
+}
+
+// narrowest drops each read that spans another with the same result, since it
+// fits wherever that one does. The search is exponential in the reads that overlap.
+func narrowest(reads []read) (kept []read) {
+	slices.SortFunc(reads, func(a, b read) int { return cmp.Compare(a.Received, b.Received) })
+	lastSent := map[string]record.Time{}
+	for _, r := range reads {
+		if r.Sent > lastSent[r.result] {
+			kept, lastSent[r.result] = append(kept, r), r.Sent
+		}
+	}
+	return kept
 }
 
 func linearizable(e *evidence) (t tally) {

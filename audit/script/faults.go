@@ -2,6 +2,7 @@ package script
 
 import (
 	"slices"
+	"time"
 
 	"github.com/meridian-network/belay/audit/cluster"
 	"github.com/meridian-network/belay/audit/record"
@@ -63,6 +64,52 @@ var longFaults = []scene{
 	{"every validator crashes, and the leader loses its disk", func(s *stage) { s.crash(append(s.voters(), s.reader()), empty) }},
 	{"every validator crashes, and the leader's disk is damaged", func(s *stage) { s.crash(append(s.voters(), s.reader()), damaged) }},
 	{"a bare majority holds a halt; all but one of them return with old disks first", (*stage).loseAWrite},
+	{"a voter without a disk crashes again and again as it rejoins, and so does the leader", func(s *stage) {
+		voters, f := s.voters(), record.Fault{Begin: s.recorder.Now(), Outage: true}
+		voters[1].Kill()
+		s.must(voters[1].EmptyDisk())
+		s.blow()
+		for range 8 {
+			s.start(voters)
+			time.Sleep(time.Duration(s.random.IntN(600)) * time.Millisecond)
+			voters[min(1, s.random.IntN(4))].Kill()
+		}
+		s.note(f)
+		s.start(voters)
+	}},
+	{"links between validators fail and heal at random, one way at a time", func(s *stage) {
+		f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+		for range 10 {
+			for range len(s.cluster.All) {
+				s.cut(s.voters()[1:2], s.cluster.All[s.random.IntN(len(s.cluster.All)):][:1])
+			}
+			s.world.RollBack(s.anyChain(), 2, world.Different)
+			s.wait(1 + s.random.IntN(2))
+			s.cluster.Heal()
+		}
+		s.note(f)
+	}},
+	{"every validator restarts against a settlement node that is far behind", func(s *stage) {
+		f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+		s.cluster.Stop()
+		s.world.Lag(12)
+		s.start(s.cluster.All)
+		s.wait(12)
+		s.note(f)
+		s.world.Lag(0)
+	}},
+	{"every validator crashes while a chain ignores its notice, until its invalid blocks are in final batches", func(s *stage) {
+		s.world.Ignore(c, true)
+		s.world.RollBack(world.Source, 5, world.Different)
+		s.world.Forge(c, world.Forgeries[0])
+		s.wait(12)
+		f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+		s.cluster.Stop()
+		s.note(f)
+		s.start(s.cluster.All)
+		s.wait(15)
+		s.world.Ignore(c, false)
+	}},
 	{"a paused leader is replaced, and its successor crashes as it wakes", func(s *stage) {
 		first := s.voters()[0]
 		first.Pause()

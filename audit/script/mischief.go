@@ -2,6 +2,7 @@ package script
 
 import (
 	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
 	"github.com/meridian-network/belay/audit/world"
 )
 
@@ -34,6 +35,12 @@ var mischief = []scene{
 			s.calm()
 		}
 	}},
+	{"random tangles of one timestamp", func(s *stage) {
+		for range 10 {
+			s.world.Tangle(a, b, c)
+			s.calm()
+		}
+	}},
 	{"a ring whose last member is late, and then rolls back", func(s *stage) {
 		arrive := s.world.LateRing(a, b)
 		s.wait(3)
@@ -63,6 +70,17 @@ var mischief = []scene{
 		s.world.Withhold(world.Source, false)
 	}},
 	{"settlement takes other blocks than were published", func(s *stage) { s.world.SettleOthers(s.anyChain(), 0) }},
+	{"settlement takes other blocks, and drops them before the chain has switched", func(s *stage) {
+		s.wait(5)
+		s.still(func() {
+			s.world.Ignore(world.Source, true)
+			s.world.SettleOthers(world.Source, 0)
+			s.agree(func(*truth.View) bool { return true })
+			s.world.Reorganize(1)
+			s.calm()
+			s.world.Ignore(world.Source, false)
+		})
+	}},
 	{"settlement reorganizes", func(s *stage) { s.wait(6); s.world.Reorganize(2) }},
 	{"settlement reorganizes, and takes other blocks", func(s *stage) { s.wait(9); s.world.SettleOthers(s.anyChain(), 3) }},
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/meridian-network/belay/audit/clients"
 	"github.com/meridian-network/belay/audit/cluster"
 	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
 	"github.com/meridian-network/belay/audit/world"
 )
 
@@ -113,11 +114,13 @@ func (s *stage) play(scenes ...scene) {
 }
 
 // calm waits until every validator agrees with the truth, and no chain owes a rebuild.
-func (s *stage) calm() {
+func (s *stage) calm() { s.agree((*truth.View).Quiet) }
+
+func (s *stage) agree(fits func(*truth.View) bool) {
 	const limit = 30 * time.Second // beyond the promise, so that the record shows a miss
 	from, agreed := s.recorder.Now(), map[string]bool{}
 	s.recorder.Write(func(r *record.Record) { r.Calms = append(r.Calms, from) })
-	for s.err == nil && !s.clients.Agree(from, agreed) {
+	for s.err == nil && !s.clients.Agree(from, fits, agreed) {
 		if s.recorder.Now() > from+limit {
 			s.must(fmt.Errorf("%v after %.2f s, only these had agreed with the truth: %v", limit, from.Seconds(), agreed))
 		}

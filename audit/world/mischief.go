@@ -23,6 +23,9 @@ func (w *World) Shun(id record.ChainID, on bool) { w.change(func() { w.chains[id
 // Lie makes a chain's node serve receipts that do not match their root, or not.
 func (w *World) Lie(id record.ChainID, on bool) { w.change(func() { w.chains[id].lying = on }) }
 
+// Lag makes settlement's node show the heads of that many blocks ago, as one that is catching up does.
+func (w *World) Lag(blocks uint64) { w.change(func() { w.chains[record.Settlement].lag = blocks }) }
+
 // Regrowth is what follows a rollback.
 type Regrowth int
 
@@ -143,6 +146,40 @@ func (w *World) ring(circular bool, ids []record.ChainID) []*draft {
 		d.Logs[consuming].From = ring[(i+1)%len(ring)].Hash
 	}
 	return ring
+}
+
+// Tangle has chains consume each other's logs of one timestamp at random, which may or may not be circular.
+func (w *World) Tangle(ids ...record.ChainID) {
+	const logs = 4
+	w.change(func() {
+		w.time++
+		var plain, tangle []*draft
+		for _, id := range ids {
+			p := child(&w.chains[id].head.Block, w.time)
+			for range logs {
+				w.emit(p)
+			}
+			plain, tangle = append(plain, p), append(tangle, child(&w.chains[id].head.Block, w.time))
+		}
+		// Odd logs stay plain, and only those are consumed. An even log may become a consumer.
+		for i, d := range tangle {
+			for k := range logs {
+				if k%2 == 0 && w.random.IntN(3) > 0 {
+					d.consume(plain[w.random.IntN(len(ids))].Message(1+2*w.random.IntN(logs/2)), common.Hash{})
+				} else {
+					d.logs, d.Logs = append(d.logs, plain[i].logs[k]), append(d.Logs, plain[i].Logs[k])
+				}
+			}
+			w.chains[d.Chain].head = w.seal(d)
+		}
+		for _, d := range tangle {
+			for k, log := range d.Logs {
+				if log.Consumes != nil {
+					d.Logs[k].From = w.chains[log.Consumes.Chain].head.Hash
+				}
+			}
+		}
+	})
 }
 
 // Reorganize replaces settlement's last blocks with one more than there were, all empty.

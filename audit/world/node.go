@@ -64,13 +64,14 @@ func (n node) find(which rpc.BlockNumberOrHash) (d *draft, lying bool) {
 		return n.w.blocks[hash], c.lying
 	}
 	number, _ := which.Number()
+	head, wanted := c.head.Number-min(c.lag, c.head.Number), uint64(max(0, number))
 	switch {
 	case number == rpc.LatestBlockNumber:
-		return c.head, c.lying
+		wanted = head
 	case number < 0 && n.id == record.Settlement:
-		return n.w.final, c.lying
+		wanted = n.w.final.Number - min(c.lag, n.w.final.Number)
 	}
-	if b := n.w.truth.Blocks[c.head.Hash].At(uint64(max(0, number))); b != nil {
+	if b := n.w.truth.Blocks[c.head.Hash].At(wanted); b != nil && wanted <= head {
 		return n.w.blocks[b.Hash], c.lying
 	}
 	return nil, false

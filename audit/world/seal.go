@@ -14,8 +14,10 @@ import (
 // Inbox is the address that emits BatchPosted.
 var Inbox = common.HexToAddress("0xb0")
 
+// Messenger is the address that emits ExecutingMessage.
+var Messenger = common.HexToAddress("0x4200000000000000000000000000000000000022")
+
 var (
-	messenger      = common.HexToAddress("0x4200000000000000000000000000000000000022")
 	executingTopic = crypto.Keccak256Hash([]byte("ExecutingMessage(bytes32,(address,uint256,uint256,uint256,uint256))"))
 	batchTopic     = crypto.Keccak256Hash([]byte("BatchPosted(uint256,uint64,bytes32,bytes32[])"))
 )
@@ -52,7 +54,7 @@ func (w *World) emit(d *draft) {
 }
 
 func (d *draft) consume(m record.Message, from common.Hash) {
-	d.add(messenger, []common.Hash{executingTopic, m.Payload},
+	d.add(Messenger, []common.Hash{executingTopic, m.Payload},
 		join(common.BytesToHash(m.Origin[:]), word(m.Number), word(m.Index), word(m.Time), word(uint64(m.Chain))))
 	last := &d.Logs[len(d.Logs)-1]
 	last.Consumes, last.From = &m, from

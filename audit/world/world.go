@@ -33,6 +33,7 @@ type chain struct {
 	head        *draft
 	restUntil   uint64 // builds nothing before this timestamp
 	rebuilding  bool   // its next block consumes nothing
+	lag         uint64 // of its node, in blocks
 	deaf        bool
 	withholding bool
 	shunned     bool // only its final blocks are consumed from
