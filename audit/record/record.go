@@ -22,7 +22,7 @@ type Fault struct {
 // Sealing is what a simulated sequencer published from one block time after a halt's acknowledgement.
 type Sealing struct {
 	Chain, Blocks, Consumed int
-	ConsumedBefore          int // in as long a time before the halt
+	ConsumedBefore          int // shortly before the halt
 }
 
 // Record is all that an audit saw.

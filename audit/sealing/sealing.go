@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -31,7 +32,7 @@ cluster: {voters: 1, entry_points: 1}
 traffic: {messages_per_second: 60}
 checks: {per_second: 10}
 `
-	cutOff = "{do: partition, sides: [[chain-1], [validator-0]], for: 15s}"
+	cutOff = "{do: partition, sides: [[chain-1], [validator-0]], for: 6s}"
 )
 
 type network struct {
@@ -58,13 +59,13 @@ func Watch(meridian, belay, dir string) ([]record.Sealing, error) {
 	if err != nil {
 		return nil, err
 	}
-	before, err := n.count(4 * blockTime)
+	before, err := n.flowing()
 	if err != nil {
 		return nil, err
 	}
-	if err := command(meridian, "inject", "--dir", dir, cutOff); err != nil {
-		return nil, err
-	}
+	over := make(chan error, 1)
+	go func() { over <- command(meridian, "inject", "--dir", dir, cutOff) }()
+	time.Sleep(blockTime / 2) // The chain's last look at the halt is still fresh.
 	if err := command(belay, "halt", "--reason", "audit", "--admin", n.Validators[0].Admin, "--jwt-secret", n.JWTSecretFile); err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func Watch(meridian, belay, dir string) ([]record.Sealing, error) {
 	for i := range during {
 		during[i].ConsumedBefore = before[i].Consumed
 	}
-	return during, err
+	return during, errors.Join(err, <-over)
 }
 
 func command(program string, args ...string) error {
@@ -99,6 +100,17 @@ func await(endpoints string) (*network, error) {
 		return &n, nil
 	}
 	return nil, errors.New("meridian up was not ready in a minute")
+}
+
+// flowing waits until every chain consumes, and gives a count that shows it.
+func (n *network) flowing() ([]record.Sealing, error) {
+	for range 30 {
+		counts, err := n.count(2 * blockTime)
+		if err != nil || !slices.ContainsFunc(counts, func(s record.Sealing) bool { return s.Consumed == 0 }) {
+			return counts, err
+		}
+	}
+	return nil, errors.New("the simulated chains consumed nothing for a minute")
 }
 
 // count adds up the blocks that each chain publishes from now on, for a while.
