@@ -22,10 +22,6 @@ const (
 // steps. Without the key, claims can only be tried one by one, each with a chance of 2^-128.
 type entry [entryBytes]byte
 
-func (f format) entryOf(at message.Position, logHash common.Hash) entry {
-	return f.fingerprint(at.Checksum(logHash))
-}
-
 func (f format) compare(stored entry, claim message.Claim) Result {
 	if claimed := f.fingerprint(claim.Checksum); subtle.ConstantTimeCompare(stored[:], claimed[:]) == 1 {
 		return Matches

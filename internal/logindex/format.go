@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/bulk"
+	"github.com/meridian-network/belay/internal/hashing"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -134,9 +135,16 @@ func (f format) pack(b Block, logHashes []common.Hash) *packed {
 func (f format) fillPage(p *packed, number int, logHashes []common.Hash) {
 	page := p.pages[number*pageBytes:][:0]
 	at := message.Position{ChainID: p.Chain, BlockNumber: p.Number, Timestamp: p.Time}
-	for i := number * pageEntries; i < min((number+1)*pageEntries, len(logHashes)); i++ {
-		at.LogIndex = uint32(i)
-		e := f.entryOf(at, logHashes[i])
+	var room [pageEntries]common.Hash
+	checksums := room[:copy(room[:], logHashes[number*pageEntries:])]
+	batch := hashing.NewBatch()
+	defer batch.Release()
+	batch.Checksums(checksums, func(i int) message.Position {
+		at.LogIndex = uint32(number*pageEntries + i)
+		return at
+	})
+	for _, checksum := range checksums {
+		e := f.fingerprint(checksum)
 		page = append(page, e[:]...)
 	}
 	binary.BigEndian.PutUint64(page[len(page):][:sumBytes], sum(f.pageSeed(&p.Block)+uint64(number), page))

@@ -25,20 +25,29 @@ type Batch struct {
 // Batches returns the batches that the inbox emitted in a settlement block, in
 // order. A log that cannot be decoded is not a batch.
 func (c *Chain) Batches(ctx context.Context, header Header, inbox common.Address) ([]Batch, error) {
-	parts, err := fromReceipts(ctx, c, header, func(part *[]Batch, log *rawLog) {
-		if log.address != inbox {
-			return
-		}
-		if batch, ok := parseBatch(log.topics, log.data); ok {
-			*part = append(*part, batch)
-		}
-	})
+	parts, err := fromReceipts(ctx, c, header, func() *batchesPart { return &batchesPart{inbox: inbox} })
 	var batches []Batch
 	for _, part := range parts {
-		batches = append(batches, *part...)
+		batches = append(batches, part.batches...)
 	}
 	return batches, err
 }
+
+type batchesPart struct {
+	inbox   common.Address
+	batches []Batch
+}
+
+func (p *batchesPart) add(log *rawLog) {
+	if log.address != p.inbox {
+		return
+	}
+	if batch, ok := parseBatch(log.topics, log.data); ok {
+		p.batches = append(p.batches, batch)
+	}
+}
+
+func (*batchesPart) finish() {}
 
 // parseBatch decodes the event, whose data is these 32-byte words:
 //

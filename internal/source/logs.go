@@ -2,9 +2,11 @@ package source
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/hashing"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -28,28 +30,75 @@ type Consumed struct {
 // Logs fetches a block's receipts from any endpoint, verifies them against the
 // header, and hashes their logs.
 func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
-	parts, err := fromReceipts(ctx, c, header, (*Logs).add)
+	parts, err := fromReceipts(ctx, c, header, newLogsPart)
 	if err != nil {
 		return nil, err
 	}
 	return joinLogs(parts), nil
 }
 
-func (l *Logs) add(log *rawLog) {
-	if l.Hashes == nil {
-		l.Hashes, l.Consumed = make([]common.Hash, 0, sliceLogs), make([]Consumed, 0, sliceLogs/3)
+// logsPerBatch keeps the inputs that wait to be hashed within the processor's cache.
+const logsPerBatch = 128
+
+// logsPart hashes a run of logs, a batch at a time.
+type logsPart struct {
+	// done holds the finished batches. Each counts its logs from zero.
+	done []Logs
+	// The rest is the batch being filled.
+	hashing  *hashing.Batch
+	origins  []common.Address
+	consumed []Consumed
+	// sources has the origin of each consumed message, whose Checksum holds its payload hash for now.
+	sources []common.Address
+}
+
+func newLogsPart() *logsPart { return new(logsPart) }
+
+func (p *logsPart) add(log *rawLog) {
+	if p.hashing == nil {
+		p.hashing = hashing.NewBatch()
 	}
-	index := uint32(len(l.Hashes))
-	l.Hashes = append(l.Hashes, message.LogHash(log.address, message.PayloadHash(log.topics, log.data)))
-	if m, ok, err := message.ParseEvent(log.address, log.topics, log.data); err != nil {
-		l.Consumed = append(l.Consumed, Consumed{LogIndex: index, Malformed: true})
-	} else if ok {
-		l.Consumed = append(l.Consumed, Consumed{LogIndex: index, Claim: m.Claim()})
+	if m, ok, err := message.ParseEvent(log.address, log.topics, log.data); ok || err != nil {
+		claim := message.Claim{Position: m.Identifier.Position, Checksum: m.PayloadHash}
+		p.consumed = append(p.consumed, Consumed{LogIndex: uint32(len(p.origins)), Claim: claim, Malformed: err != nil})
+		p.sources = append(p.sources, m.Identifier.Origin)
+	}
+	p.hashing.AddPayload(log.topics, log.data)
+	if p.origins = append(p.origins, log.address); len(p.origins) == logsPerBatch {
+		p.finish()
 	}
 }
 
-// joinLogs joins parts that each count their logs from zero.
-func joinLogs(parts []*Logs) *Logs {
+func (p *logsPart) finish() {
+	if p.hashing == nil {
+		return
+	}
+	logs := Logs{Hashes: make([]common.Hash, len(p.origins)), Consumed: slices.Clone(p.consumed)}
+	p.hashing.Sum(logs.Hashes)
+	p.hashing.LogHashes(p.origins, logs.Hashes)
+
+	sums := make([]common.Hash, len(logs.Consumed), logsPerBatch)
+	for i, c := range logs.Consumed {
+		sums[i] = c.Checksum
+	}
+	p.hashing.LogHashes(p.sources, sums)
+	p.hashing.Checksums(sums, func(i int) message.Position { return logs.Consumed[i].Position })
+	for i := range logs.Consumed {
+		if c := &logs.Consumed[i]; c.Malformed {
+			c.Claim = message.Claim{}
+		} else {
+			c.Checksum = sums[i]
+		}
+	}
+	p.hashing.Release()
+	*p = logsPart{done: append(p.done, logs), origins: p.origins[:0], consumed: p.consumed[:0], sources: p.sources[:0]}
+}
+
+func joinLogs(runs []*logsPart) *Logs {
+	var parts []Logs
+	for _, run := range runs {
+		parts = append(parts, run.done...)
+	}
 	var hashes, consumed int
 	for _, part := range parts {
 		hashes += len(part.Hashes)

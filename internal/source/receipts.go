@@ -19,18 +19,25 @@ const (
 // receiptsMethod fetches a block's receipts, and passes each on in hex as it arrives.
 type receiptsMethod func(c *conn, params string, to *slicer) error
 
+// part is what is made of a run of a block's logs.
+type part interface {
+	add(*rawLog)
+	// finish follows the last add, as part of the same bulk job.
+	finish()
+}
+
 // fromReceipts folds runs of a block's logs into parts, in parallel. It returns
 // the parts in order, and only if the receipts match the header.
-func fromReceipts[Part any](ctx context.Context, c *Chain, header Header, add func(*Part, *rawLog)) ([]*Part, error) {
+func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, newPart func() Part) ([]Part, error) {
 	if header.ReceiptRoot == types.EmptyReceiptsHash {
 		return nil, nil
 	}
-	return fromAny(ctx, c, func(e *endpoint) (parts []*Part, err error) {
+	return fromAny(ctx, c, func(e *endpoint) (parts []Part, err error) {
 		ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
 		defer cancel()
 		err = e.byEitherMethod(func(method receiptsMethod) error {
 			return e.receipts.do(ctx, func(conn *conn) (err error) {
-				parts, err = digest(header, add, func(to *slicer) error { return method(conn, `["`+header.Hash.Hex()+`"]`, to) })
+				parts, err = digest(header, newPart, func(to *slicer) error { return method(conn, `["`+header.Hash.Hex()+`"]`, to) })
 				return err
 			})
 		})
@@ -58,12 +65,11 @@ func (e *endpoint) byEitherMethod(try func(receiptsMethod) error) error {
 }
 
 // digest works on receipts while fetch is still receiving them.
-func digest[Part any](header Header, add func(*Part, *rawLog), fetch func(*slicer) error) ([]*Part, error) {
-	var parts []*Part
-	slices := newSlicer(func() func(*rawLog) {
-		part := new(Part)
-		parts = append(parts, part)
-		return func(log *rawLog) { add(part, log) }
+func digest[Part part](header Header, newPart func() Part, fetch func(*slicer) error) ([]Part, error) {
+	var parts []Part
+	slices := newSlicer(func() part {
+		parts = append(parts, newPart())
+		return parts[len(parts)-1]
 	})
 	fetchErr := fetch(slices)
 	leaves, err := slices.finish()

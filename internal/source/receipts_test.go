@@ -73,8 +73,8 @@ func TestReceiptRootAgreesWithGoEthereum(t *testing.T) {
 	}
 }
 
-func digestReply(header Header, reply []byte) ([]*Logs, error) {
-	return digest(header, (*Logs).add, func(to *slicer) error {
+func digestReply(header Header, reply []byte) ([]*logsPart, error) {
+	return digest(header, newLogsPart, func(to *slicer) error {
 		_, err := scanStrings(bufio.NewReader(bytes.NewReader(reply)), to)
 		return err
 	})
@@ -161,7 +161,7 @@ func FuzzReceipts(f *testing.F) {
 	f.Add(n.branch[1].json)
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		raw, rawErr := digestReply(header, reply)
-		decoded, jsonErr := digest(header, (*Logs).add, func(to *slicer) error { return json.Unmarshal(reply, &receiptStream{to}) })
+		decoded, jsonErr := digest(header, newLogsPart, func(to *slicer) error { return json.Unmarshal(reply, &receiptStream{to}) })
 		if rawErr == nil && !reflect.DeepEqual(joinLogs(raw), want) || jsonErr == nil && !reflect.DeepEqual(joinLogs(decoded), want) {
 			t.Fatal("other logs passed")
 		}

@@ -15,8 +15,6 @@ import (
 const (
 	// sliceBytes of hex are a few hundred logs, and about half a millisecond of work.
 	sliceBytes = 128 << 10
-	// sliceLogs is a guess at the logs in a slice.
-	sliceLogs = 256
 	// minReceiptHex is the length of a bloom, which every receipt has. It bounds the number of receipts.
 	minReceiptHex = 2 * 256
 )
@@ -26,8 +24,8 @@ var sliceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // slicer cuts a stream of receipts in hex into slices, and digests each as bulk
 // work. It blocks the stream while no worker is free.
 type slicer struct {
-	// newVisitor is called for each slice in order, on the stream's goroutine.
-	newVisitor func() func(*rawLog)
+	// newPart is called for each slice in order, on the stream's goroutine.
+	newPart func() part
 	// slices ends with the one being filled.
 	slices   []*slice
 	receipts int
@@ -45,8 +43,8 @@ type slice struct {
 	err    error
 }
 
-func newSlicer(newVisitor func() func(*rawLog)) *slicer {
-	s := &slicer{newVisitor: newVisitor}
+func newSlicer(newPart func() part) *slicer {
+	s := &slicer{newPart: newPart}
 	s.open()
 	return s
 }
@@ -79,9 +77,9 @@ func (s *slicer) endReceipt() error {
 }
 
 func (s *slicer) dispatch() {
-	current, visit := s.filling(), s.newVisitor()
+	current, into := s.filling(), s.newPart()
 	bulk.Go(&s.working, func() {
-		current.err = current.digest(visit)
+		current.err = current.digest(into)
 		if current.hex.Cap() <= maxKeptBytes {
 			sliceBuffers.Put(current.hex)
 		}
@@ -112,9 +110,10 @@ func (s *slice) wholeBytes() int {
 	return s.ends[len(s.ends)-1]
 }
 
-func (s *slice) digest(visit func(*rawLog)) error {
+func (s *slice) digest(into part) error {
+	defer into.finish()
 	var log rawLog
-	start, visitLog := 0, func() { visit(&log) }
+	start, visit := 0, func() { into.add(&log) }
 	hasher := nodeHasher{state: crypto.NewKeccakState()}
 	s.leaves = make([]leaf, len(s.ends))
 	for i, end := range s.ends {
@@ -123,7 +122,7 @@ func (s *slice) digest(visit func(*rawLog)) error {
 			return errors.New("it is not in hex")
 		}
 		receipt := unhex(hex)
-		if err := log.each(receipt, visitLog); err != nil {
+		if err := log.each(receipt, visit); err != nil {
 			return err
 		}
 		if s.first && i == 0 || s.last && i == len(s.ends)-1 {

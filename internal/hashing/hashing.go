@@ -1,0 +1,138 @@
+// Package hashing computes what package message does, for many logs at once.
+// Keccak is most of a digest's work, and vector instructions do four for about
+// the price of two.
+package hashing
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/cloudflare/circl/simd/keccakf1600"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	lanes      = 4
+	blockBytes = 136 // Keccak-256's rate
+	// checksumPrefix is the first byte of an access list's checksum entry.
+	checksumPrefix = 0x03
+)
+
+// Batch collects inputs, and hashes them together.
+type Batch struct {
+	// blocks holds the inputs, each padded to whole blocks. Input i ends at ends[i].
+	blocks []byte
+	ends   []int
+	state  keccakf1600.StateX4
+}
+
+var batches = sync.Pool{New: func() any { return new(Batch) }}
+
+// NewBatch returns an empty batch. Release it after use.
+func NewBatch() *Batch { return batches.Get().(*Batch) }
+
+// Release gives an empty batch back.
+func (b *Batch) Release() { batches.Put(b) }
+
+// AddPayload adds a log's topics and data, whose sum is its payload hash.
+func (b *Batch) AddPayload(topics []common.Hash, data []byte) {
+	for i := range topics {
+		b.blocks = append(b.blocks, topics[i][:]...)
+	}
+	b.add(data, nil)
+}
+
+// LogHashes turns payload hashes into log hashes, in place.
+func (b *Batch) LogHashes(origins []common.Address, hashes []common.Hash) {
+	for i := range hashes {
+		b.add(origins[i][:], hashes[i][:])
+	}
+	b.Sum(hashes)
+}
+
+// Checksums turns log hashes into checksums, in place. at gives each log's position.
+func (b *Batch) Checksums(hashes []common.Hash, at func(i int) message.Position) {
+	var packed [32]byte
+	for i := range hashes {
+		p := at(i)
+		binary.BigEndian.PutUint64(packed[12:], p.BlockNumber)
+		binary.BigEndian.PutUint64(packed[20:], p.Timestamp)
+		binary.BigEndian.PutUint32(packed[28:], p.LogIndex)
+		b.add(hashes[i][:], packed[:])
+	}
+	b.Sum(hashes)
+	for i := range hashes {
+		chain := at(i).ChainID
+		b.add(hashes[i][:], chain[:])
+	}
+	b.Sum(hashes)
+	for i := range hashes {
+		hashes[i][0] = checksumPrefix
+	}
+}
+
+// add ends an input with two last parts, and pads it.
+func (b *Batch) add(first, second []byte) {
+	var zeros [blockBytes]byte
+	b.blocks = append(append(append(b.blocks, first...), second...), 0x01)
+	b.blocks = append(b.blocks, zeros[:(blockBytes-len(b.blocks)%blockBytes)%blockBytes]...)
+	b.blocks[len(b.blocks)-1] |= 0x80
+	b.ends = append(b.ends, len(b.blocks))
+}
+
+// lane is one of the four hashes in progress.
+type lane struct {
+	rest []byte
+	sum  *common.Hash // nil while the lane is idle
+}
+
+// Sum writes the keccak256 of each input to sums, and empties the batch. A lane
+// takes the next input as soon as it is free, so inputs may differ in length.
+func (b *Batch) Sum(sums []common.Hash) {
+	words := (*[25 * lanes]uint64)(b.state.Initialize(false))
+	var work [lanes]lane
+	for next, start, left := 0, 0, len(b.ends); left > 0; {
+		for k := range work {
+			if work[k].sum == nil && next < len(b.ends) {
+				work[k] = lane{b.blocks[start:b.ends[next]], &sums[next]}
+				start, next = b.ends[next], next+1
+				for w := range 25 {
+					words[w*lanes+k] = 0
+				}
+			}
+			work[k].absorb(words, k)
+		}
+		b.state.Permute()
+		leaveVectorMode()
+		for k := range work {
+			if work[k].finish(words, k) {
+				left--
+			}
+		}
+	}
+	b.blocks, b.ends = b.blocks[:0], b.ends[:0]
+}
+
+func (l *lane) absorb(words *[25 * lanes]uint64, k int) {
+	if l.sum == nil {
+		return
+	}
+	block := (*[blockBytes]byte)(l.rest)
+	for w := range blockBytes / 8 {
+		words[w*lanes+k] ^= binary.LittleEndian.Uint64(block[8*w:])
+	}
+	l.rest = l.rest[blockBytes:]
+}
+
+func (l *lane) finish(words *[25 * lanes]uint64, k int) bool {
+	if l.sum == nil || len(l.rest) > 0 {
+		return false
+	}
+	for w := range common.HashLength / 8 {
+		binary.LittleEndian.PutUint64(l.sum[8*w:], words[w*lanes+k])
+	}
+	l.sum = nil
+	return true
+}
