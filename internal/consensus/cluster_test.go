@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -27,12 +26,13 @@ const patience = 60 * time.Second
 
 var lastPort atomic.Int32
 
-// freeAddress picks from below the ephemeral range, where no outgoing connection
-// can take the port while its validator is down.
+// testHost is a loopback address of this process's own, and its ports are below the ephemeral
+// range. So nothing else can take a port, or answer on it, while its validator is down.
+var testHost = net.IPv4(127, byte(128+os.Getpid()>>16), byte(os.Getpid()>>8), byte(os.Getpid())).String()
+
 func freeAddress(t testing.TB) string {
-	lastPort.CompareAndSwap(0, rand.Int32N(8000)+2000)
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", lastPort.Add(1))
+		address := fmt.Sprintf("%s:%d", testHost, 2000+lastPort.Add(1)%30000)
 		if l, err := net.Listen("tcp", address); err == nil {
 			must(t, l.Close())
 			return address

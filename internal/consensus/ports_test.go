@@ -17,7 +17,7 @@ import (
 
 func TestMutualTLSOnEveryPort(t *testing.T) {
 	files := filepath.Join(t.TempDir(), "cluster")
-	members := []provision.Member{{Name: "any", Host: "127.0.0.1", Voter: true}}
+	members := []provision.Member{{Name: "any", Host: testHost, Voter: true}}
 	chain := func(id uint64) config.Chain {
 		return config.Chain{ID: message.ChainIDFromUint64(id), RPC: "http://unused", Anchor: config.Anchor{Hash: common.Hash{1}, Timestamp: 1}}
 	}
