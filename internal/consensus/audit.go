@@ -60,7 +60,7 @@ func (a *audit) pair(bucket string, key, value []byte) bool {
 		return err == nil && m.ID.String() == string(key)
 	case "members_removed":
 		_, err := types.IDFromString(string(key))
-		return err == nil
+		return err == nil && string(value) == "removed" // a damaged length reaches beyond the file
 	}
 	switch bucket + "/" + string(key) {
 	case "meta/consistent_index":
@@ -75,7 +75,7 @@ func (a *audit) pair(bucket string, key, value []byte) bool {
 	case "meta/storageVersion", "cluster/clusterVersion":
 		return versionForm.Match(value)
 	}
-	return bucket == "alarm" // what etcd writes on reaching its quota; it has nothing else to write here
+	return bucket == "alarm" && len(key) < 64 && len(value) == 0 // what etcd writes on reaching its quota; it has nothing else to write here
 }
 
 // write reports whether a stored write is sound, and this cluster's.

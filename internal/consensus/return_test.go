@@ -275,3 +275,10 @@ func TestFollowerNoticesALogThatWentBack(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAuditReadsTheValuesOfRemovedMembers(t *testing.T) {
+	var a audit
+	if !a.pair("members_removed", []byte("ab"), []byte("removed")) || a.pair("members_removed", []byte("ab"), []byte("removed, and on")) {
+		t.Fatal("the audit does not tell a value's damaged length")
+	}
+}
