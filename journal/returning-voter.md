@@ -19,7 +19,7 @@ log refounds the cluster. Nothing is served until a majority of the seats vote a
 
 Each guard below the first was taken out of the code once, to see its test fail.
 
-`make spec` checks [the model](../spec/returning_voter.pml): three seats, crashes between any two steps, one write, three refoundings and two
+`make model` checks [the model](../spec/returning_voter.pml): three seats, crashes between any two steps, one write, three refoundings and two
 wrong disks. The whole rule holds in all 52,613,237 states. A search with four wrong disks was stopped unfinished.
 
 ## Choices
