@@ -56,13 +56,24 @@ methods:
   - name: belay_subscribe
     summary: Over a WebSocket, pushes each notice after a cursor, or from now, as a belay_subscription notification.
     paramStructure: by-position
-    params:
+    params: &subscribeParams
       - { name: topic, required: true, schema: { const: notices } }
       - { name: after, schema: { $ref: "#/components/schemas/Quantity" } }
     result: { name: subscription, schema: { type: string } }
     errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
   - name: belay_unsubscribe
     summary: Ends a subscription.
+    paramStructure: by-position
+    params: [{ name: subscription, required: true, schema: { type: string } }]
+    result: { name: ended, schema: { type: boolean } }
+  - name: eth_subscribe
+    summary: belay_subscribe for libraries that can subscribe only by this name. Its notifications are eth_subscription.
+    paramStructure: by-position
+    params: *subscribeParams
+    result: { name: subscription, schema: { type: string } }
+    errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
+  - name: eth_unsubscribe
+    summary: Another name for belay_unsubscribe.
     paramStructure: by-position
     params: [{ name: subscription, required: true, schema: { type: string } }]
     result: { name: ended, schema: { type: boolean } }

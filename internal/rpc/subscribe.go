@@ -19,8 +19,16 @@ const awaitInterval = 10 * time.Millisecond
 
 var errNeedsWebSocket = &api.Error{Code: api.CodeNoSuchMethod, Message: "subscriptions need a WebSocket"}
 
-// subscribe is belay_subscribe("notices", after). Without a cursor it starts at the latest notice.
-func (s *Server) subscribe(ctx context.Context, params Params) (any, error) {
+// handleSubscriptions adds them under Belay's namespace, and under eth, the only one in which viem can subscribe.
+func (s *Server) handleSubscriptions() {
+	for _, namespace := range []string{"belay", "eth"} {
+		s.Handle(namespace+"_subscribe", func(ctx context.Context, params Params) (any, error) { return s.subscribe(ctx, namespace, params) })
+		s.Handle(namespace+"_unsubscribe", withParam(unsubscribe))
+	}
+}
+
+// subscribe takes ("notices", after). Without a cursor it starts at the latest notice.
+func (s *Server) subscribe(ctx context.Context, namespace string, params Params) (any, error) {
 	x := exchangeOf(ctx)
 	c := x.caller.session
 	if c == nil {
@@ -44,7 +52,7 @@ func (s *Server) subscribe(ctx context.Context, params Params) (any, error) {
 	}
 	x.afterReply = append(x.afterReply, func() {
 		defer c.removeSubscription(id)
-		c.push(subscribed, id, after)
+		c.push(subscribed, namespace, id, after)
 	})
 	return id, nil
 }
@@ -104,8 +112,8 @@ func (c *session) removeSubscription(id string) (found bool) {
 
 // push sends notices until ctx ends. A subscriber is only a cursor into the
 // backend's notices, so one that falls behind holds no queue.
-func (c *session) push(ctx context.Context, id string, after uint64) {
-	opening := []byte(`{"jsonrpc":"2.0","method":"belay_subscription","params":{"subscription":"` + id + `","result":`)
+func (c *session) push(ctx context.Context, namespace, id string, after uint64) {
+	opening := []byte(`{"jsonrpc":"2.0","method":"` + namespace + `_subscription","params":{"subscription":"` + id + `","result":`)
 	for ctx.Err() == nil {
 		notices, err := c.server.backend.AwaitNotices(ctx, after)
 		if cursorTooOld(err) {
