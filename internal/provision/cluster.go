@@ -125,6 +125,14 @@ func (p place) address(port int) string {
 	return net.JoinHostPort(p.Host, strconv.Itoa(port+p.portOffset))
 }
 
+// adminAddress is on loopback. Members with loopback addresses of their own share a machine, so each keeps its own.
+func (p place) adminAddress() string {
+	if !net.ParseIP(p.Host).IsLoopback() {
+		p.Host = "127.0.0.1"
+	}
+	return p.address(config.AdminPort)
+}
+
 func (p place) seat() config.Voter {
 	return config.Voter{Name: p.Name, Peer: p.address(config.PeerPort), Raft: p.address(config.RaftPort), Etcd: p.address(config.EtcdPort)}
 }
@@ -132,8 +140,7 @@ func (p place) seat() config.Voter {
 func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Config, err error) {
 	c.Name, c.DataDir, c.JWTSecretFile = p.Name, "data", config.DefaultSecretFile
 	c.TLS = &config.TLS{CAFile: caFile, CertFile: certFile, KeyFile: keyFile}
-	admin := net.JoinHostPort("127.0.0.1", strconv.Itoa(config.AdminPort+p.portOffset))
-	c.Listen = config.Listen{RPC: p.address(config.RPCPort), Admin: admin, Peer: p.address(config.PeerPort)}
+	c.Listen = config.Listen{RPC: p.address(config.RPCPort), Admin: p.adminAddress(), Peer: p.address(config.PeerPort)}
 	text, err := c.Marshal()
 	if err != nil {
 		return nil, err
