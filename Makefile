@@ -12,7 +12,7 @@ build:
 demo: build
 	bin/meridian up
 
-test: lint
+test: lint examples/viem/node_modules
 	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
 
 lint: bin/golangci-lint
@@ -31,6 +31,9 @@ audit: build
 # Model-checks the rule for a voter that comes back. It takes minutes, so run it when the rule changes.
 model:
 	spec/check.sh
+
+examples/viem/node_modules: examples/viem/package-lock.json
+	npm ci --prefix $(@D) --no-audit --no-fund
 
 # The micro-benchmarks, and then the peak workload, which needs about 24 cores.
 bench: build

@@ -19,14 +19,14 @@ import (
 type remote struct {
 	*output
 	configPath *string
-	urls       string
+	listener   string
 	timeout    time.Duration
 }
 
 func newRemote(cmd *cobra.Command, listener string) *remote {
-	r := &remote{output: newOutput(cmd), configPath: configFlag(cmd, "take addresses from a validator's configuration")}
+	r := &remote{output: newOutput(cmd), listener: listener, configPath: configFlag(cmd, "take addresses from a validator's configuration")}
 	variable := "BELAY_" + strings.ToUpper(listener)
-	cmd.Flags().StringVar(&r.urls, listener, os.Getenv(variable), "the validators' "+listener+" `URLS`, with commas between ($"+variable+")")
+	cmd.Flags().String(listener, os.Getenv(variable), "the validators' "+listener+" `URLS`, with commas between ($"+variable+")")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for an answer")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
@@ -43,9 +43,19 @@ func (r *remote) config() (*config.Config, error) {
 	return &config.Config{Listen: listen, JWTSecretFile: config.DefaultSecretFile}, nil
 }
 
+// setting returns a flag whose default is from the environment. A --config that was typed
+// outranks that default, or a variable left in the shell could halt the wrong cluster.
+func (r *remote) setting(name string) string {
+	flags := r.cmd.Flags()
+	if flags.Changed("config") && !flags.Changed(name) {
+		return ""
+	}
+	return flags.Lookup(name).Value.String()
+}
+
 func (r *remote) urlsOr(listen string) []string {
-	if r.urls != "" {
-		return strings.Split(r.urls, ",")
+	if urls := r.setting(r.listener); urls != "" {
+		return strings.Split(urls, ",")
 	}
 	host, port, _ := net.SplitHostPort(listen)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
@@ -85,13 +95,13 @@ func patient(cmd *cobra.Command) *cobra.Command {
 // commanding makes a command that uses the admin listener.
 func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *remote, []string) error) *cobra.Command {
 	r := newRemote(cmd, "admin")
-	secretFile := cmd.Flags().String("jwt-secret", os.Getenv("BELAY_JWT_SECRET"), "the `FILE` with the admin secret ($BELAY_JWT_SECRET)")
+	cmd.Flags().String("jwt-secret", os.Getenv("BELAY_JWT_SECRET"), "the `FILE` with the admin secret ($BELAY_JWT_SECRET)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := r.config()
 		if err != nil {
 			return err
 		}
-		secret, err := client.ReadSecret(cmp.Or(*secretFile, cfg.JWTSecretFile))
+		secret, err := client.ReadSecret(cmp.Or(r.setting("jwt-secret"), cfg.JWTSecretFile))
 		if err != nil {
 			return misuse("%w; give --config or --jwt-secret", err)
 		}

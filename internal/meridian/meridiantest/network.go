@@ -43,7 +43,7 @@ func start(t *testing.T, args ...string) *Network {
 		t.Fatal(err)
 	}
 	n := &Network{Dir: dir, ended: make(chan struct{})}
-	cmd := exec.Command(filepath.Join(build(t), "meridian"), append(args, dir)...)
+	cmd := exec.Command(filepath.Join(Build(t), "meridian"), append(args, dir)...)
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
@@ -67,8 +67,8 @@ func start(t *testing.T, args ...string) *Network {
 	return nil
 }
 
-// build returns a folder with the programs.
-func build(t *testing.T) string {
+// Build returns a folder with belay, meridian, and any more of the module's programs.
+func Build(t *testing.T, more ...string) string {
 	t.Helper()
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
@@ -76,10 +76,11 @@ func build(t *testing.T) string {
 	}
 	root, bin := filepath.Dir(strings.TrimSpace(string(goMod))), t.TempDir()
 	// Listing the sources tells go test that a cached result is stale once one of them changes.
-	for _, folder := range []string{"api", "client", "cmd", "internal", "message"} {
+	for _, folder := range []string{"api", "client", "cmd", "examples", "internal", "message", "workloads"} {
 		_ = filepath.WalkDir(filepath.Join(root, folder), func(string, fs.DirEntry, error) error { return nil })
 	}
-	if out, err := exec.Command("go", "build", "-C", root, "-o", bin, "./cmd/belay", "./cmd/meridian").CombinedOutput(); err != nil {
+	args := append([]string{"build", "-C", root, "-o", bin, "./cmd/belay", "./cmd/meridian"}, more...)
+	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return bin

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 	"github.com/meridian-network/belay/message"
 )
@@ -66,11 +67,12 @@ func (r *run) publishEndpoints() (err error) {
 func (r *run) welcome() error {
 	e := r.endpoints
 	anchor := r.plan.Historic(0, r.plan.Chains[0].Anchor)
-	check, err := json.Marshal(api.Check{
+	example := api.Check{
 		Messages: []message.Message{r.plan.Message(anchor.Message(0))}, MinLevel: api.CrossUnsafe,
 		Executing: api.Executing{ChainID: e.Chains[len(e.Chains)-1].ID, Timestamp: hexutil.Uint64(anchor.Timestamp + 1)},
-	})
-	if err != nil {
+	}
+	check, err := json.Marshal(example)
+	if err = errors.Join(err, r.writeEnv(example)); err != nil {
 		return err
 	}
 	var b strings.Builder
@@ -84,7 +86,27 @@ func (r *run) welcome() error {
 	fmt.Fprintf(&b, "  %-12s %s\n  (all in %s)\n\n", workload.SettlementNode, e.Settlement, r.path(endpointsFile))
 	fmt.Fprintf(&b, "Check a message:\n  curl -s %s -H 'Content-Type: application/json' -d '%s'\n\n", e.Validators[0].RPC,
 		fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"belay_check","params":[%s]}`, check))
+	fmt.Fprintf(&b, "Point the belay command at this network:\n  source %s\n\n", r.path(envFile))
 	fmt.Fprintf(&b, "Cause a cascade:\n  %s inject --dir %s '{do: rollback, chain: 0, depth: 2}'\n\nCtrl-C stops it all.\n\n", r.Meridian, r.Dir)
 	_, err = fmt.Fprint(r.Progress, b.String())
 	return err
+}
+
+// writeEnv leaves shell variables for the belay command, and for the README's examples.
+func (r *run) writeEnv(example api.Check) error {
+	e := r.endpoints
+	var chains []string
+	for _, c := range e.Chains {
+		chains = append(chains, c.RPC)
+	}
+	m, err := json.Marshal(example.Messages[0])
+	var b strings.Builder
+	for _, variable := range [][2]string{
+		{"export BELAY_RPC", e.Validators[0].RPC}, {"export BELAY_ADMIN", e.Validators[0].Admin}, {"export BELAY_JWT_SECRET", e.JWTSecretFile},
+		{"SETTLEMENT", e.Settlement}, {"INBOX", traffic.BatchInbox.Hex()}, {"CHAINS", strings.Join(chains, ",")},
+		{"MESSAGE", string(m)}, {"TIMESTAMP", example.Executing.Timestamp.String()},
+	} {
+		fmt.Fprintf(&b, "%s='%s'\n", variable[0], strings.ReplaceAll(variable[1], "'", `'\''`))
+	}
+	return errors.Join(err, os.WriteFile(r.path(envFile), []byte(b.String()), 0o644))
 }

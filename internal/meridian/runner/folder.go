@@ -18,6 +18,7 @@ const (
 	lockFile      = "meridian.lock"
 	workloadFile  = "workload.yaml"
 	endpointsFile = "endpoints.json"
+	envFile       = "env"
 	secretFile    = "jwt.hex"
 	socketFile    = "inject.sock"
 	historyFolder = "history"
@@ -31,7 +32,7 @@ const (
 )
 
 // leftovers are what a new run removes from its folder.
-var leftovers = []string{endpointsFile, secretFile, socketFile, historyFolder, nodesFolder, pulseFile, ReportJSON, ReportHTML}
+var leftovers = []string{endpointsFile, envFile, secretFile, socketFile, historyFolder, nodesFolder, pulseFile, ReportJSON, ReportHTML}
 
 // lockFolder claims a run's folder. It refuses one in use, and one where it would remove a stranger's files.
 func lockFolder(dir string) (unlock func(), err error) {

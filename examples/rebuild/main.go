@@ -1,0 +1,129 @@
+// Rebuild makes a go-ethereum node obey Belay's notices. When its chain is told to
+// rebuild, it rewinds the node and seals an empty block, as a sequencer must.
+//
+//	rebuild -belay http://127.0.0.1:9650 -node http://127.0.0.1:8545 -engine http://127.0.0.1:8551 -jwt-secret jwt.hex
+//
+// It stops at the first error. Nothing is lost by that: it begins by asking what is owed.
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
+)
+
+var (
+	belayURLs  = flag.String("belay", "http://127.0.0.1:9650", "the validators' URLs, with commas between")
+	nodeURL    = flag.String("node", "http://127.0.0.1:8545", "the node's URL, with the eth and testing namespaces")
+	engineURL  = flag.String("engine", "http://127.0.0.1:8551", "the node's Engine API")
+	secretFile = flag.String("jwt-secret", "jwt.hex", "the Engine API's secret")
+)
+
+func main() {
+	flag.Parse()
+	log.Fatal(run(context.Background()))
+}
+
+func run(ctx context.Context) error {
+	belay, err := client.New(strings.Split(*belayURLs, ","), client.Options{})
+	if err != nil {
+		return err
+	}
+	defer belay.Close()
+	c, err := connect(ctx)
+	if err != nil {
+		return err
+	}
+	// The gate stands in for all the notices so far, so there is no cursor to keep.
+	gate, err := belay.Gate(ctx, c.id)
+	if err == nil && gate.Rebuild != nil {
+		err = c.rebuild(ctx, gate.Rebuild.FirstReplaced, gate.Rebuild.RebuildOn)
+	}
+	if err != nil {
+		return err
+	}
+	log.Printf("chain %v follows the notices after %d", c.id, gate.Notice)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	return belay.FollowNotices(ctx, uint64(gate.Notice), func(notice api.Notice) {
+		for _, fall := range notice.Chains {
+			if fall.ChainID == c.id && fall.RebuildOn != nil {
+				if err := c.rebuild(ctx, *fall.FirstReplaced, *fall.RebuildOn); err != nil {
+					fail(err)
+				}
+			}
+		}
+	})
+}
+
+type chain struct {
+	id           message.ChainID
+	node, engine *rpc.Client
+}
+
+func connect(ctx context.Context) (c chain, err error) {
+	secret, err := client.ReadSecret(*secretFile)
+	if err != nil {
+		return c, err
+	}
+	c.engine, err = rpc.DialOptions(ctx, *engineURL, rpc.WithHTTPAuth(func(header http.Header) error {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(secret[:])
+		header.Set("Authorization", "Bearer "+token)
+		return err
+	}))
+	if err != nil {
+		return c, err
+	}
+	if c.node, err = rpc.DialContext(ctx, *nodeURL); err != nil {
+		return c, err
+	}
+	return c, c.node.CallContext(ctx, &c.id, "eth_chainId")
+}
+
+func (c chain) rebuild(ctx context.Context, replaced, on api.Block) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	var ours *struct {
+		Hash      common.Hash
+		Timestamp hexutil.Uint64
+	}
+	if err := c.node.CallContext(ctx, &ours, "eth_getBlockByNumber", hexutil.Uint64(replaced.Number), false); err != nil {
+		return err
+	}
+	if ours == nil || ours.Hash != replaced.Hash {
+		return nil // The chain has left that branch already. To rewind again would be a new rollback.
+	}
+	var reply struct{ PayloadStatus struct{ Status string } }
+	forkchoice := map[string]common.Hash{"headBlockHash": on.Hash, "safeBlockHash": {}, "finalizedBlockHash": {}}
+	if err := c.engine.CallContext(ctx, &reply, "engine_forkchoiceUpdatedV3", forkchoice, nil); err != nil || reply.PayloadStatus.Status != "VALID" {
+		return errors.Join(fmt.Errorf("the node did not rewind to %v: %s", on, reply.PayloadStatus.Status), err)
+	}
+	// The node has put the undone transactions back in its pool, and the Engine API would build
+	// from there. This method takes a list instead. The random field keeps the new hash new.
+	var random, sealed common.Hash
+	rand.Read(random[:])
+	attributes := map[string]any{
+		"timestamp": ours.Timestamp, "prevRandao": random, "suggestedFeeRecipient": common.Address{},
+		"withdrawals": []any{}, "parentBeaconBlockRoot": common.Hash{},
+	}
+	if err := c.node.CallContext(ctx, &sealed, "testing_commitBlockV1", attributes, []hexutil.Bytes{}, nil); err != nil {
+		return err
+	}
+	log.Printf("chain %v rebuilt on %v: %v replaces %v", c.id, on, api.Block{Number: on.Number + 1, Hash: sealed}, replaced)
+	return nil
+}
