@@ -26,21 +26,30 @@ func Admit(state *safety.State, claim message.Claim, executing, timeout uint64) 
 	return chain, ""
 }
 
-// Witnessed reports whether a finding about a chain is confirmed by a request begun
+// Witnessed reports whether a finding about a chain is confirmed by requests begun
 // since a time. The witness of a block is its chain's head or, once the block is
 // posted, settlement's. A final block needs none.
+//
+// Settlement outranks the chain, whose node may go on showing a block that a batch
+// has displaced. So a log is absent from what is unposted only if settlement has no news either.
 func (f Finding) Witnessed(state *safety.State, c safety.Chain, chain, settlement *watch.View, since time.Time) bool {
-	heard := !chain.Began.Before(since) && chain.Has(f.Block.Block)
+	posted, heard := f.Block.Number <= c.Posted(), !chain.Began.Before(since)
 	switch {
-	case f.Unbuilt > 0 && f.Block.Number <= c.Posted():
-		// The chain may be behind its settled head, or astray from it.
-		return !chain.Began.Before(since) && chain.Head().Number < f.Unbuilt
 	case f.Unbuilt > 0:
-		return heard && chain.Head().Number < f.Unbuilt
-	case f.Block.Level == api.Finalized || heard:
+		// If the top is posted, the chain may be behind it, or astray from it.
+		heard = heard && chain.Head().Number < f.Unbuilt && (posted || chain.Has(f.Block.Block))
+	case f.Block.Level == api.Finalized || posted && SettlementWitnessed(state, settlement, since):
 		return true
+	default:
+		heard = heard && chain.Has(f.Block.Block)
 	}
-	return f.Block.Number <= c.Posted() && SettlementWitnessed(state, settlement, since)
+	return heard && (f.Outcome == Found || SettlementRecorded(state, settlement, since))
+}
+
+// SettlementRecorded reports whether a state holds every batch that was on settlement at a time.
+func SettlementRecorded(state *safety.State, settlement *watch.View, by time.Time) bool {
+	head, _, revision := state.SettlementHeads()
+	return settlement.Recorded(revision, by) || !settlement.Began.Before(by) && settlement.Head() == head
 }
 
 // SettlementWitnessed reports whether settlement's agreed head is confirmed by a request begun since a time.

@@ -156,7 +156,8 @@ func (m *matching) witnessed(ctx context.Context, state *safety.State, i int, fi
 	}
 	now := time.Now()
 	chain.Poll()
-	return finding.Witnessed(state, c, chain.Await(ctx, now), m.Settlement.View(), m.seen)
+	m.Settlement.Poll()
+	return finding.Witnessed(state, c, chain.Await(ctx, now), m.Settlement.Await(ctx, now), m.seen)
 }
 
 func (m *matching) refutation(consumed source.Consumed, reason api.Reason) *safety.Refutation {

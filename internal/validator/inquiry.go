@@ -95,7 +95,7 @@ func (q *inquiry) witnessed(i int, finding compare.Finding, allowance time.Durat
 		return true
 	}
 	q.ask(chain)
-	if finding.Block.Number <= c.Posted() {
+	if finding.Outcome == compare.Absent || finding.Block.Number <= c.Posted() {
 		q.ask(q.settlement)
 	}
 	return false
@@ -148,6 +148,9 @@ func (q *inquiry) supported() safety.Cut {
 		if settled {
 			w.Through = max(w.Through, c.Posted())
 		}
+	}
+	if !compare.SettlementRecorded(state, q.settlement.View(), since) {
+		clear(witnesses) // A batch may have displaced any block, and its chain need not show it.
 	}
 	cut := state.Vouch(witnesses)
 	q.vouched.Store(&vouched{state, now, cut})

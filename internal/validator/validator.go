@@ -7,9 +7,10 @@
 //	the answer                rests on                                   allowance
 //	any                       the agreed log                             0
 //	cross-safe                settlement's head                          0
-//	invalid, by comparison    a witness of the block compared            0
+//	invalid, by comparison    a witness of the block, and settlement     0
 //	valid, below cross-safe   a witness of the block                     1 s
-//	valid, below cross-safe   a witness of all that the block rests on   8 s
+//	valid, below cross-safe   a witness of all that the block rests on,  8 s
+//	                          and settlement
 package validator
 
 import (

@@ -24,6 +24,10 @@ type View struct {
 	Began time.Time
 	// revision is the chain's agreed revision, as held before that request.
 	revision uint64
+	// current is when a request last began whose reply was exactly the agreed head,
+	// which was then at revision currentRevision.
+	current         time.Time
+	currentRevision uint64
 	// headers are consecutive, from block first up to the head. They reach down to
 	// the finalized head at least, unless the head itself is lower.
 	first   uint64
@@ -41,6 +45,11 @@ func (v *View) Head() api.Block {
 // Has reports whether a block is on the branch shown.
 func (v *View) Has(b api.Block) bool {
 	return b.Number >= v.first && b.Number-v.first < uint64(len(v.headers)) && v.at(b.Number) == b
+}
+
+// Recorded reports whether a state with that revision holds all that the endpoint had at a time.
+func (v *View) Recorded(revision uint64, by time.Time) bool {
+	return revision >= v.currentRevision && !v.current.Before(by)
 }
 
 func (v *View) at(number uint64) api.Block {

@@ -106,11 +106,16 @@ func (w *Watcher) pollOnce(ctx context.Context) error {
 	}
 	w.roundTrip.Store((7*w.roundTrip.Load() + int64(time.Since(began))) / 8)
 
-	view, err := w.View().moveTo(ctx, w.source, head, agreed)
+	last := w.View()
+	view, err := last.moveTo(ctx, w.source, head, agreed)
 	if view == nil {
 		return err
 	}
 	view.Began, view.revision = began, agreed.revision
+	view.current, view.currentRevision = last.current, last.currentRevision
+	if head.Number == agreed.top && agreed.has(head.Block()) {
+		view.current, view.currentRevision = began, agreed.revision
+	}
 	w.unanswered.Store(nil)
 	w.view.Store(view)
 	if !w.subject.agrees(w.replica.Load().State, view) {
