@@ -85,3 +85,12 @@ func heapBytes() uint64 {
 	runtime.ReadMemStats(&stats)
 	return stats.HeapAlloc
 }
+
+// BenchmarkRing varies the same-timestamp edges, which alone make a block's cost depend on its messages.
+func BenchmarkRing(b *testing.B) {
+	for _, edges := range []int{0, 1, 10, 100} {
+		b.Run(fmt.Sprintf("chains=12/edges-per-source=%d", edges), func(b *testing.B) {
+			benchmarkBlock(b, *newLoad(b, 12, edges))
+		})
+	}
+}

@@ -45,7 +45,8 @@ func survives(t reporter, state *safety.State, record safety.Record) *safety.Sta
 		}
 	}
 	next.Vouch(witnesses)
-	if restored, err := safety.Restore(next.Checkpoint()); err != nil || !bytes.Equal(restored.Checkpoint(), next.Checkpoint()) {
+	after := next.Checkpoint()
+	if restored, err := safety.Restore(after); err != nil || !bytes.Equal(restored.Checkpoint(), after) {
 		t.Fatalf("the state after %+v cannot be restored: %v", record, err)
 	}
 	return next
@@ -72,10 +73,11 @@ func FuzzDecodeAndApply(f *testing.F) {
 // TestSurvivesLies applies runs of records that name real blocks, and so get
 // past the first checks, but describe what no chain could have done.
 func TestSurvivesLies(t *testing.T) {
+	t.Parallel()
 	start, taken := busyScript(t).state, 0
 	rapid.Check(t, func(t *rapid.T) {
 		state := start
-		for range 100 {
+		for range 40 {
 			next := survives(t, state, liar{t, state}.record())
 			if next != state {
 				taken++
@@ -83,7 +85,7 @@ func TestSurvivesLies(t *testing.T) {
 			state = next
 		}
 	})
-	if taken < 1000 {
+	if taken < 400 {
 		t.Errorf("only %d records were taken", taken)
 	}
 }

@@ -53,6 +53,9 @@ func (h *harness) apply(record safety.Record) error {
 	if h.state, err = before.Apply(decoded); err != nil && h.state != before {
 		h.t.Fatalf("a record refused with %q changed the state", err)
 	}
+	if err == nil && h.state.LatestNotice() != before.LatestNotice() && h.state.Fingerprint() == before.Fingerprint() {
+		h.t.Fatalf("a notice left the fingerprint as it was")
+	}
 	if h.restarted != nil {
 		h.restarted, _ = h.restarted.Apply(decoded)
 		h.same("fingerprint after a restart", h.restarted.Fingerprint(), h.state.Fingerprint())

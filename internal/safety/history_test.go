@@ -26,6 +26,7 @@ var mustOccur = []string{
 
 // TestAgreesWithModel holds the core against the model after each step of random histories.
 func TestAgreesWithModel(t *testing.T) {
+	t.Parallel()
 	const rapidChecks = 100 // rapid's default for one call of Check
 	counts := map[string]int{}
 	for n := 0; n < *histories && !t.Failed(); n += rapidChecks {

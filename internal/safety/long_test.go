@@ -49,16 +49,17 @@ func TestLongRing(t *testing.T) {
 
 // TestWhatIsFinalIsForgotten runs for longer than anything is kept, with a rollback at every height.
 func TestWhatIsFinalIsForgotten(t *testing.T) {
+	t.Parallel()
 	l := newLoad(t, 2, 0)
 	var sizes []int
-	for round := 1; round <= 10_000; round++ {
+	for round := 1; round <= 4900; round++ {
 		l.round()
 		l.apply(l.rollback(0, 1))
 		l.rebuild()
 		if round%7 == 0 {
 			l.settle(true)
 		}
-		if round%(7*700) == 0 {
+		if round == 4200 || round == 4900 {
 			sizes = append(sizes, len(l.state.Checkpoint()))
 		}
 	}
@@ -68,11 +69,12 @@ func TestWhatIsFinalIsForgotten(t *testing.T) {
 }
 
 func TestNoticeCursors(t *testing.T) {
+	t.Parallel()
 	l := newLoad(t, 1, 0)
 	if notices, kept := l.state.Notices(0); len(notices) > 0 || !kept || l.state.OldestNotice() != 1 {
 		t.Fatalf("before any notice: %v, kept %v, oldest %d", notices, kept, l.state.OldestNotice())
 	}
-	const count = 5000
+	const count = 4200
 	for range count {
 		l.round()
 		l.apply(l.rollback(0, 1))

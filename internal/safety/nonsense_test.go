@@ -85,3 +85,17 @@ func TestNonsenseIsRefusedAndChangesNothing(t *testing.T) {
 		t.Errorf("a head before the network: got %v", err)
 	}
 }
+
+// A message from a chain not configured is wrong only until that chain is added.
+func TestRefutationOfUnknownChainGoesStale(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("head A1")
+	refutation := &safety.Refutation{Block: s.block("A1").ref(), Source: idOf(1), Reason: api.ReasonUnknownChain}
+	if next, err := s.state.Apply(refutation); err != nil || next.Chain(0).IsLive(refutation.Block) {
+		t.Errorf("before the chain is added: %v", err)
+	}
+	s.run("add-chain B0")
+	if _, err := s.state.Apply(refutation); !errors.Is(err, safety.ErrStale) {
+		t.Errorf("after the chain is added: %v", err)
+	}
+}
