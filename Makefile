@@ -1,4 +1,4 @@
-.PHONY: audit build test lint model bench demo release clean
+.PHONY: audit build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -18,6 +18,10 @@ test: lint examples/viem/node_modules
 lint: bin/golangci-lint
 	go vet -tags $(TAGS) ./...
 	bin/golangci-lint run
+
+# Breaks the safety core in twenty ways, and fails unless its tests notice each.
+mutants:
+	scripts/mutants.sh
 
 # The linter is pinned in a module of its own, so that Belay's users do not inherit its dependencies.
 bin/golangci-lint: tools/go.mod tools/go.sum
