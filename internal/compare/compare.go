@@ -90,6 +90,10 @@ func (l Logs) compareFinal(c safety.Chain, claim message.Claim) Finding {
 	}
 	hash, known := l.Index.Final(c.ID(), claim.BlockNumber)
 	if !known {
+		// The same goes for the oldest block indexed, below which a node may have kept nothing.
+		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp >= time {
+			return l.absent(c, head, claim)
+		}
 		l.want(c, api.Block{Number: claim.BlockNumber})
 		return Finding{Outcome: NotIndexed}
 	}

@@ -36,8 +36,9 @@ func (f Finding) Witnessed(state *safety.State, c safety.Chain, chain, settlemen
 	posted, heard := f.Block.Number <= c.Posted(), !chain.Began.Before(since)
 	switch {
 	case f.Unbuilt > 0:
-		// If the top is posted, the chain may be behind it, or astray from it.
-		heard = heard && chain.Head().Number < f.Unbuilt && (posted || chain.Has(f.Block.Block))
+		// If the top is posted, the chain may be behind it, or astray from it. Nothing built astray is canonical.
+		unbuilt := chain.Head().Number < f.Unbuilt && (posted || chain.Has(f.Block.Block))
+		heard = heard && (unbuilt || posted && chain.Replaces(f.Block.Block))
 	case f.Block.Level == api.Finalized || posted && SettlementWitnessed(state, settlement, since):
 		return true
 	default:

@@ -43,10 +43,13 @@ func (m *matching) advance(ctx context.Context, state *safety.State) (record saf
 	if refutation := m.sort(state); refutation != nil {
 		return refutation, true
 	}
+	// Every source is looked at, for the core refuses a digest with a link below finality.
+	fallen := false
 	for i := range m.sources {
-		if !m.sources[i].keepLink(state.Chain(i)) {
-			return m.digest(), true // The core fells a block that links to a fallen one.
-		}
+		fallen = !m.sources[i].keepLink(state.Chain(i)) || fallen
+	}
+	if fallen {
+		return m.digest(), true // The core fells a block that links to a fallen one.
 	}
 	for i := range m.sources {
 		if refutation := m.match(ctx, state, i); refutation != nil {

@@ -71,6 +71,15 @@ func (f *Filler) Progress() []Progress {
 	return all
 }
 
+// Lowest returns the number and timestamp of the lowest final block that a chain's backfill has reached.
+func (f *Filler) Lowest(chain message.ChainID) (number, time uint64) {
+	var p Progress
+	if c := f.chain(chain); c != nil {
+		p = c.backfill.report(f.index.expirySeconds)
+	}
+	return p.Number, p.Time
+}
+
 func (f *Filler) fillBack(c *chainFiller) {
 	var owed cost
 	retry := backfillRetry

@@ -59,9 +59,8 @@ func readBeat(r *bufio.Reader) (beat, error) {
 }
 
 func (p *Pulse) beat() beat {
-	index := p.Replica.Load().Index
-	fingerprint, _ := p.Replica.FingerprintAt(index)
-	return beat{Index: index, Fingerprint: fingerprint, Working: p.working.Load() && !p.Diverged()}
+	snapshot := p.Replica.Load()
+	return beat{Index: snapshot.Index, Fingerprint: snapshot.Sum, Working: p.working.Load() && !p.Diverged()}
 }
 
 // compare holds a peer's fingerprint against our own at the same index. Of two

@@ -139,6 +139,7 @@ func (p *Pulse) survey() {
 		p.Logger.Error("this replica has diverged from its peers, and will answer nothing until it is restarted")
 	}
 	p.standing.Store(s)
+	p.Replica.Distrust(p.Diverged())
 }
 
 // StartWork tells the others that this validator now takes its share of the work.

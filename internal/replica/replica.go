@@ -20,6 +20,8 @@ import (
 type Snapshot struct {
 	*safety.State
 	Index uint64
+	// Sum is the state's fingerprint.
+	Sum uint64
 	// Voters is nil if the log is on an operator's etcd. VotersSince rises whenever it may have changed.
 	Voters      []config.Voter
 	VotersSince uint64
@@ -35,6 +37,7 @@ type Replica struct {
 	observe      func(before, after *safety.State)
 	fingerprints fingerprints
 	appliedBytes atomic.Int64
+	distrusted   atomic.Bool
 }
 
 // New returns a replica with an empty state. It calls observe for each record
@@ -52,8 +55,9 @@ func (r *Replica) Restore(index uint64, checkpoint []byte, voters []config.Voter
 	if err != nil {
 		return err
 	}
-	r.fingerprints.record(index, state.Fingerprint())
-	r.Store(&Snapshot{State: state, Index: index, Voters: voters, VotersSince: index + 1, Applied: time.Now()})
+	sum := state.Fingerprint()
+	r.fingerprints.record(index, sum)
+	r.Store(&Snapshot{State: state, Index: index, Sum: sum, Voters: voters, VotersSince: index + 1, Applied: time.Now()})
 	return nil
 }
 
@@ -66,8 +70,8 @@ func (r *Replica) Apply(entries []consensus.Entry) {
 		} else {
 			next.State = r.apply(next.State, entry)
 		}
-		next.Index = entry.Index
-		r.fingerprints.record(entry.Index, next.Fingerprint())
+		next.Index, next.Sum = entry.Index, next.Fingerprint()
+		r.fingerprints.record(next.Index, next.Sum)
 		r.appliedBytes.Add(int64(len(entry.Data)) + entryOverheadBytes)
 	}
 	next.Applied = time.Now()
@@ -92,9 +96,16 @@ func (r *Replica) apply(before *safety.State, entry consensus.Entry) *safety.Sta
 	return after
 }
 
+// Distrust stops this replica from proposing, or lets it again. A record drawn from a
+// wrong state could fell a sound block on every validator.
+func (r *Replica) Distrust(distrusted bool) { r.distrusted.Store(distrusted) }
+
 // Propose appends a record, and returns a snapshot that has taken or refused it.
 // After an error the record may still be appended.
 func (r *Replica) Propose(ctx context.Context, record safety.Record) (*Snapshot, error) {
+	if r.distrusted.Load() {
+		return nil, errors.New("this replica has diverged")
+	}
 	index, err := r.log.Append(ctx, safety.Encode(record))
 	if err != nil {
 		return nil, err

@@ -12,7 +12,6 @@ import (
 	"github.com/meridian-network/belay/internal/compare"
 	"github.com/meridian-network/belay/internal/digest"
 	"github.com/meridian-network/belay/internal/logindex"
-	"github.com/meridian-network/belay/internal/replica"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/source"
 	"github.com/meridian-network/belay/internal/watch"
@@ -51,6 +50,7 @@ func (v *Validator) follow(ctx context.Context) error {
 	f.settlement = watch.Settlement(f.settlementSource, v.replica, logger)
 	workers.Go(func() { v.watch(ctx, f.settlement, f.settlementSource, 0) })
 	v.followNewChains(ctx, f, snapshot.State, &workers)
+	f.setFinal(snapshot.State)
 
 	digester := &digest.Digester{
 		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains, Rank: v.pulse.Rank, Logger: v.logger,
@@ -60,16 +60,18 @@ func (v *Validator) follow(ctx context.Context) error {
 		v.replica.KeepCheckpoints(ctx, func() bool { return v.pulse.Rank(0) == 0 && !v.pulse.Diverged() })
 	})
 	v.following.Store(f)
-	f.markFinal(new(safety.State), v.replica.Load().State)
 	v.pulse.StartWork()
 	v.logger.Info("following", "chains", len(f.chains()), "index", snapshot.Index)
 
 	for {
-		snapshot, err := v.replica.Await(ctx, func(s *replica.Snapshot) bool { return len(s.Network().Chains) > len(f.chains()) })
-		if err != nil {
-			return err
-		}
+		snapshot, changed := v.replica.Watch()
 		v.followNewChains(ctx, f, snapshot.State, &workers)
+		f.setFinal(snapshot.State)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }
 
@@ -88,7 +90,7 @@ func (v *Validator) openIndex(network *safety.Network) (*following, error) {
 }
 
 func (v *Validator) followNewChains(ctx context.Context, f *following, state *safety.State, workers *sync.WaitGroup) {
-	chains := slices.Clone(f.chains())
+	chains := slices.Clip(f.chains())
 	for i := len(chains); i < len(state.Network().Chains); i++ {
 		spec := state.Network().Chains[i]
 		endpoints, _ := endpointsOf(v.config.Network, spec)
@@ -96,7 +98,6 @@ func (v *Validator) followNewChains(ctx context.Context, f *following, state *sa
 		from := source.New(endpoints, logger)
 		watcher := watch.Chain(i, from, v.replica, logger)
 		f.logs.Filler.AddChain(spec.ID, from)
-		f.setFinal(state.Chain(i))
 		workers.Go(func() { v.watch(ctx, watcher, from, uint64(i)) })
 		chains = append(chains, digest.Chain{Source: from, Watcher: watcher})
 	}
@@ -130,21 +131,19 @@ func (v *Validator) observe(before, after *safety.State) {
 // markFinal tells the log index of the blocks that the core has finalized, and is forgetting.
 func (f *following) markFinal(before, after *safety.State) {
 	for i := range f.chains() {
-		now := after.Chain(i)
-		if before.Network() != nil {
-			old := before.Chain(i)
-			if old.Height(api.Finalized) == now.Height(api.Finalized) {
-				continue
-			}
-			for n := old.Height(api.Finalized); n < now.Height(api.Finalized); n++ {
-				f.logs.Index.MarkFinal(old.ID(), n, old.At(n).Hash)
-			}
+		old := before.Chain(i)
+		for n := old.Height(api.Finalized); n < after.Chain(i).Height(api.Finalized); n++ {
+			f.logs.Index.MarkFinal(old.ID(), n, old.At(n).Hash)
 		}
-		f.setFinal(now)
 	}
 }
 
-func (f *following) setFinal(c safety.Chain) {
-	final := c.At(c.Height(api.Finalized))
-	f.logs.Filler.SetFinal(c.ID(), final.Block, final.Time)
+// setFinal tells the filler from where to work back. It goes by snapshots and not by
+// records, as a checkpoint raises finality with no record to observe.
+func (f *following) setFinal(state *safety.State) {
+	for i := range state.Network().Chains {
+		c := state.Chain(i)
+		final := c.At(c.Height(api.Finalized))
+		f.logs.Filler.SetFinal(c.ID(), final.Block, final.Time)
+	}
 }

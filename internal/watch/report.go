@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/meridian-network/belay/internal/consensus"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -19,8 +20,7 @@ const (
 
 // keepReporting appends a record whenever a view holds news.
 func (w *Watcher) keepReporting(ctx context.Context, rank func() int) {
-	turn := time.NewTimer(time.Hour)
-	defer turn.Stop()
+	var turn <-chan time.Time
 	var newsSince time.Time
 	var newsAt uint64 // the revision at which that news was first held
 	for {
@@ -28,7 +28,7 @@ func (w *Watcher) keepReporting(ctx context.Context, rank func() int) {
 		case <-ctx.Done():
 			return
 		case <-w.tell:
-		case <-turn.C:
+		case <-turn:
 		}
 		view := w.View()
 		record, urgent := w.news(ctx, view)
@@ -40,7 +40,7 @@ func (w *Watcher) keepReporting(ctx context.Context, rank func() int) {
 			newsSince, newsAt = time.Now(), view.revision
 		}
 		if wait := time.Duration(min(rank(), lastTurn))*turnDelay - time.Since(newsSince); wait > 0 && !urgent {
-			turn.Reset(wait)
+			turn = time.After(wait)
 			continue
 		}
 		w.propose(ctx, record)
@@ -63,6 +63,9 @@ func (w *Watcher) news(ctx context.Context, view *View) (record safety.Record, u
 	if err == nil {
 		after, err = state.Apply(record)
 	}
+	if err == nil && len(safety.Encode(record)) > consensus.MaxRecordBytes {
+		err = errors.New("its record is too large for the agreed log")
+	}
 	if err != nil {
 		if !errors.Is(err, safety.ErrNoNews) && !errors.Is(err, safety.ErrStale) && ctx.Err() == nil {
 			w.logger.Warn("cannot report a head", "head", view.Head(), "error", err)
@@ -78,6 +81,7 @@ func (w *Watcher) propose(ctx context.Context, record safety.Record) {
 	defer cancel()
 	if _, err := w.replica.Propose(ctx, record); err != nil {
 		w.logger.Debug("could not report a head", "error", err)
+		time.Sleep(failurePause)
 	}
 	// Another report may have come first, and made this one stale.
 	w.tell.Send()

@@ -17,7 +17,7 @@ import (
 const (
 	// finalityPace is how often the finalized tag is read while the head stands still.
 	finalityPace = 500 * time.Millisecond
-	// A record ends after this many settlement blocks, or posted blocks.
+	// A record has at most this many settlement blocks, and posted blocks unless its one block has more.
 	maxRecordSettlementBlocks = 256
 	maxRecordPostedBlocks     = 16384
 )
@@ -56,7 +56,7 @@ func (s *settlementSubject) record(ctx context.Context, state *safety.State, vie
 		return record, nil // The node is behind, or contradicts finality. The core knows which.
 	}
 	top, posted := record.Base, 0
-	for top != view.Head() && len(record.Blocks) < maxRecordSettlementBlocks && posted < maxRecordPostedBlocks {
+	for top != view.Head() && len(record.Blocks) < maxRecordSettlementBlocks {
 		next := view.at(top.Number + 1)
 		block, err := s.block(ctx, state, next.Hash)
 		if err != nil {
@@ -67,6 +67,9 @@ func (s *settlementSubject) record(ctx context.Context, state *safety.State, vie
 		}
 		for _, batch := range block.Batches {
 			posted += len(batch.Hashes)
+		}
+		if posted > maxRecordPostedBlocks && len(record.Blocks) > 0 {
+			break
 		}
 		record.Blocks, top = append(record.Blocks, block), next
 	}

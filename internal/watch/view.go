@@ -44,7 +44,14 @@ func (v *View) Head() api.Block {
 
 // Has reports whether a block is on the branch shown.
 func (v *View) Has(b api.Block) bool {
-	return b.Number >= v.first && b.Number-v.first < uint64(len(v.headers)) && v.at(b.Number) == b
+	return v.spans(b.Number) && v.at(b.Number) == b
+}
+
+// Replaces reports whether the branch shown has another block at a block's height.
+func (v *View) Replaces(b api.Block) bool { return v.spans(b.Number) && v.at(b.Number) != b }
+
+func (v *View) spans(number uint64) bool {
+	return number >= v.first && number-v.first < uint64(len(v.headers))
 }
 
 // Recorded reports whether a state with that revision holds all that the endpoint had at a time.
