@@ -3,8 +3,11 @@
 package api
 
 import (
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -63,17 +66,40 @@ type blockJSON struct {
 	Hash   common.Hash    `json:"hash"`
 }
 
+// A notice for 120 chains names over a thousand blocks, and a cascade waits while
+// they are written and read. So the usual spelling bypasses reflection.
+const blockOpening, blockMiddle, blockClosing = `{"number":"0x`, `","hash":"0x`, `"}`
+
 func (b Block) String() string { return fmt.Sprintf("%d:%x", b.Number, b.Hash[:4]) }
 
 // MarshalJSON implements [json.Marshaler].
 func (b Block) MarshalJSON() ([]byte, error) {
-	return json.Marshal(blockJSON{hexutil.Uint64(b.Number), b.Hash})
+	text := strconv.AppendUint(append(make([]byte, 0, 112), blockOpening...), b.Number, 16)
+	text = hex.AppendEncode(append(text, blockMiddle...), b.Hash[:])
+	return append(text, blockClosing...), nil
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].
 func (b *Block) UnmarshalJSON(data []byte) error {
+	if b.readAsWritten(data) {
+		return nil
+	}
 	var wire blockJSON
 	err := json.Unmarshal(data, &wire)
 	*b = Block{uint64(wire.Number), wire.Hash}
 	return err
+}
+
+// readAsWritten reads a block if it is spelled as MarshalJSON would.
+func (b *Block) readAsWritten(data []byte) bool {
+	data, opened := bytes.CutPrefix(data, []byte(blockOpening))
+	data, closed := bytes.CutSuffix(data, []byte(blockClosing))
+	number, hash, _ := bytes.Cut(data, []byte(blockMiddle))
+	if !opened || !closed || len(hash) != 2*common.HashLength || len(number) > 1 && number[0] == '0' {
+		return false
+	}
+	var numberErr error
+	b.Number, numberErr = strconv.ParseUint(string(number), 16, 64)
+	_, hashErr := hex.Decode(b.Hash[:], hash)
+	return numberErr == nil && hashErr == nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -24,6 +26,8 @@ const (
 	// maxSilence is how long a validator may be silent or without a quorum before
 	// it is left. An election is far shorter, and must not cost a reconnection.
 	maxSilence = 3 * time.Second
+	// pushOpeningBytes of a message are enough to see whether it is a notification.
+	pushOpeningBytes = 64
 )
 
 // FollowNotices calls handle with every notice after a number: in order, once
@@ -57,7 +61,7 @@ func (c *Client) FollowNotices(ctx context.Context, after uint64, handle func(ap
 	for {
 		select {
 		case notice := <-f.arrivals:
-			if ctx.Err() == nil && f.cursor.CompareAndSwap(uint64(notice.Number)-1, uint64(notice.Number)) {
+			if ctx.Err() == nil {
 				handle(notice)
 			}
 		case <-ctx.Done():
@@ -69,16 +73,9 @@ func (c *Client) FollowNotices(ctx context.Context, after uint64, handle func(ap
 // follower merges several subscriptions. Each starts at or before the cursor and
 // has no gaps, so every arrival is either the next notice or a repeat.
 type follower struct {
+	passing  sync.Mutex
 	cursor   atomic.Uint64
 	arrivals chan api.Notice
-}
-
-// push is anything that a validator sends on a subscriber's connection.
-type push struct {
-	response
-	Params struct {
-		Result *api.Notice `json:"result"`
-	} `json:"params"`
 }
 
 // subscribe passes on one validator's notices, until that fails.
@@ -103,23 +100,52 @@ func (f *follower) subscribe(ctx context.Context, v *validator) error {
 		}
 	}()
 	for {
-		notice, healthy, err := receive(ctx, conn)
+		_, text, err := conn.Read(ctx)
 		if err != nil {
 			return err
 		}
-		if notice != nil {
-			if last++; uint64(notice.Number) != last {
-				return fmt.Errorf("%w: notice %d in place of %d", errBadReply, notice.Number, last)
-			}
-			select {
-			case f.arrivals <- *notice:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		healthy := true
+		if bytes.Contains(text[:min(len(text), pushOpeningBytes)], []byte(`_subscription"`)) {
+			last++
+			err = f.pass(ctx, last, text)
+		} else {
+			healthy, err = readHeartbeat(text)
+		}
+		if err != nil {
+			return err
 		}
 		if healthy {
 			watchdog.Reset(maxSilence)
 		}
+	}
+}
+
+// pass hands on a pushed notice, unless another subscription has. A large notice
+// takes milliseconds to decode, so only the first copy is.
+func (f *follower) pass(ctx context.Context, number uint64, text []byte) error {
+	f.passing.Lock()
+	defer f.passing.Unlock()
+	if number <= f.cursor.Load() {
+		return nil
+	}
+	var push struct {
+		Params struct {
+			Result api.Notice `json:"result"`
+		} `json:"params"`
+	}
+	if err := jsonv2.Unmarshal(text, &push); err != nil {
+		return errors.Join(errBadReply, err)
+	}
+	notice := push.Params.Result
+	if uint64(notice.Number) != number {
+		return fmt.Errorf("%w: notice %d in place of %d", errBadReply, notice.Number, number)
+	}
+	select {
+	case f.arrivals <- notice:
+		f.cursor.Store(number)
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -131,20 +157,15 @@ func write(ctx context.Context, conn *websocket.Conn, method string, params ...a
 	return conn.Write(ctx, websocket.MessageText, body)
 }
 
-// receive reads a notice, a heartbeat or the subscription's ID.
-func receive(ctx context.Context, conn *websocket.Conn) (notice *api.Notice, healthy bool, err error) {
-	_, text, err := conn.Read(ctx)
-	if err != nil {
-		return nil, false, err
+// readHeartbeat reads the reply to belay_node, or the subscription's ID.
+func readHeartbeat(text []byte) (healthy bool, err error) {
+	var reply response
+	if err := json.Unmarshal(text, &reply); err != nil {
+		return false, errors.Join(errBadReply, err)
 	}
-	var p push
-	if err := json.Unmarshal(text, &p); err != nil {
-		return nil, false, errors.Join(errBadReply, err)
-	}
-	if p.Error != nil {
-		return nil, false, p.Error
+	if reply.Error != nil {
+		return false, reply.Error
 	}
 	var node api.Node
-	ready := json.Unmarshal(p.Result, &node) == nil && node.Ready
-	return p.Params.Result, ready || p.Params.Result != nil, nil
+	return json.Unmarshal(reply.Result, &node) == nil && node.Ready, nil
 }
