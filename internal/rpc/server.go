@@ -120,7 +120,7 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s.serving = ctx
 	publicServer, adminServer := s.newPublicServer(), s.newAdminServer()
-	group.Go(func() error { return publicServer.Serve(public) })
+	group.Go(func() error { return publicServer.Serve(patientListener{public}) })
 	group.Go(func() error { return adminServer.Serve(netutil.LimitListener(admin, maxAdminConnections)) })
 
 	<-ctx.Done()
@@ -142,7 +142,7 @@ func (s *Server) newPublicServer() *fasthttp.Server {
 	return &fasthttp.Server{
 		Handler:      s.publicHandler(),
 		Logger:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
-		Concurrency:  maxConnections,
+		Concurrency:  connectionLimit(),
 		ReadTimeout:  s.limits.transferTimeout,
 		WriteTimeout: s.limits.transferTimeout,
 		IdleTimeout:  idleTimeout,
