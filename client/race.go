@@ -6,6 +6,10 @@ import (
 	"time"
 )
 
+// maxDoubts is how many healthy validators may be unsure before a pass ends. What
+// three cannot say, twelve seldom can, and asking all would multiply the load.
+const maxDoubts = 3
+
 // showing is how a validator did in one attempt.
 type showing uint8
 
@@ -38,6 +42,7 @@ type race[R any] struct {
 	awaited *validator
 	// best is the best showing among the attempts that left something open.
 	best    showing
+	doubts  int
 	replies chan reply[R]
 	timer   *time.Timer
 }
@@ -50,7 +55,8 @@ type reply[R any] struct {
 }
 
 // run puts an errand to one validator after another, without giving up on the
-// earlier ones, until it is complete or all have had their turn. It fails only
+// earlier ones, until it is complete or all have had their turn, or
+// enough are unsure. It fails only
 // if ctx ends or the client is closed.
 func run[R any](ctx context.Context, c *Client, pace *pace, errand errand[R]) error {
 	order, atOnce := c.router.route(time.Now())
@@ -107,6 +113,11 @@ func (r *race[R]) ask() {
 func (r *race[R]) onIncomplete(reply reply[R]) {
 	r.pending = slices.DeleteFunc(r.pending, func(v *validator) bool { return v == reply.from })
 	r.best = max(r.best, reply.showing)
+	if reply.showing == fit {
+		if r.doubts++; r.doubts == maxDoubts {
+			r.unasked = nil
+		}
+	}
 	switch {
 	case len(r.unasked) > 0 && reply.from == r.awaited:
 		r.ask()

@@ -2,6 +2,7 @@ package digest
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -36,7 +37,7 @@ func (d *Digester) digest(ctx context.Context, i int, chain Chain, q *queue, b a
 		return
 	}
 	crashpoint.Reach("mid-digest")
-	m := &matching{Digester: d, chain: i, header: header, seen: seen, messages: len(logs.Consumed), unsorted: logs.Consumed}
+	m := &matching{Digester: d, chain: i, header: header, seen: seen, logs: len(logs.Hashes), messages: len(logs.Consumed), unsorted: logs.Consumed}
 	held := 0
 	defer func() { q.heldClaims.Add(int64(-held)) }()
 	for began := time.Now(); ctx.Err() == nil; {
@@ -78,7 +79,11 @@ func (d *Digester) hash(ctx context.Context, i int, from *source.Chain, b api.Bl
 		return header, nil, err
 	}
 	id := d.Replica.Load().Chain(i).ID()
-	d.Logs.Filler.Share(logindex.Block{Chain: id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}, logs.Hashes)
+	share := d.Logs.Filler.Share
+	if os.Getenv("X_DIGEST") == "all" {
+		share = d.Logs.Index.Put
+	}
+	share(logindex.Block{Chain: id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}, logs.Hashes)
 	return header, logs, nil
 }
 

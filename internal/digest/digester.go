@@ -54,9 +54,12 @@ type Digester struct {
 	// Chains returns the chains followed so far, by index.
 	Chains func() []Chain
 	// Rank gives this validator's place, from 0, in the queue of live validators for a ticket.
-	Rank   func(ticket uint64) int
-	Logger *slog.Logger
+	Rank func(ticket uint64) int
+	// Workers counts those validators.
+	Workers func() int
+	Logger  *slog.Logger
 
+	shares  shares
 	queues  []*queue
 	workers sync.WaitGroup
 }
@@ -95,6 +98,7 @@ func (d *Digester) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for tick := false; ; {
 		snapshot, changed := d.Replica.Watch()
+		d.shares.deal(snapshot.State, d.Workers())
 		for i, chain := range d.Chains() {
 			if i >= len(snapshot.Network().Chains) {
 				break
@@ -128,7 +132,7 @@ func (d *Digester) schedule(ctx context.Context, state *safety.State, i int, cha
 			continue
 		}
 		p := q.note(b.Hash, d.stageOf(state, c, b))
-		if p.running.Load() || !p.due(d.Rank(ticket(i, b))) || q.fetches.Load() >= maxFetches ||
+		if p.running.Load() || !p.due(d.rank(i, b)) || q.fetches.Load() >= maxFetches ||
 			(q.heldClaims.Load() >= maxHeldClaims && n > c.Matched()+1) {
 			continue
 		}
@@ -140,13 +144,6 @@ func (d *Digester) schedule(ctx context.Context, state *safety.State, i int, cha
 		})
 	}
 	q.forgetSettled(c)
-}
-
-// ticket spreads the blocks of one timestamp over the validators in turn, so that the
-// busiest chains, which are usually listed first, go to different ones.
-func ticket(chain int, b safety.Block) uint64 {
-	const golden = 0x9e3779b97f4a7c15
-	return (b.Time*golden)>>32 + uint64(chain)
 }
 
 func (d *Digester) stageOf(state *safety.State, c safety.Chain, b safety.Block) stage {

@@ -22,8 +22,8 @@ type matching struct {
 	header source.Header
 	// seen is a time by which the block had been seen. A refutation's witness must be
 	// later, or the block might have drawn on source blocks that we have yet to see.
-	seen     time.Time
-	messages int
+	seen           time.Time
+	logs, messages int
 	// unsorted holds the messages until they have passed the rules that need no source.
 	unsorted []source.Consumed
 	sources  []sourceMatch // by chain index
@@ -160,7 +160,7 @@ func (m *matching) witnessed(ctx context.Context, state *safety.State, i int, fi
 	now := time.Now()
 	chain.Poll()
 	m.Settlement.Poll()
-	return finding.Witnessed(state, c, chain.Await(ctx, now), m.Settlement.Await(ctx, now), m.seen)
+	return finding.Witnessed(state, c, chain.Await(ctx, now, false), m.Settlement.Await(ctx, now, false), m.seen)
 }
 
 func (m *matching) refutation(consumed source.Consumed, reason api.Reason) *safety.Refutation {
@@ -182,7 +182,7 @@ func (m *matching) refutationBy(consumed source.Consumed, finding compare.Findin
 func (m *matching) digest() *safety.Digest {
 	digest := &safety.Digest{
 		Chain: uint32(m.chain), Block: m.header.Block(), Parent: m.header.Parent, Time: m.header.Time,
-		Messages: uint64(m.messages),
+		Logs: uint64(m.logs), Messages: uint64(m.messages),
 	}
 	for i, s := range m.sources {
 		if s.link != (api.Block{}) {

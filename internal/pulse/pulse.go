@@ -155,6 +155,9 @@ func (p *Pulse) Rank(ticket uint64) int {
 	return int((uint64(s.place) + ticket%uint64(s.workers)) % uint64(s.workers))
 }
 
+// Workers counts the live validators that take a share of the work, this one included.
+func (p *Pulse) Workers() int { return p.standing.Load().workers }
+
 // Peers returns the addresses of the other validators that are alive.
 func (p *Pulse) Peers() []string { return p.standing.Load().peers }
 

@@ -57,7 +57,8 @@ type block struct {
 	Edges []Edge
 	Waits []Wait
 	// Fate is set on a block that is gone, and on the first invalid block of a branch.
-	Fate *fate `rlp:"nil"`
+	Fate *fate  `rlp:"nil"`
+	Logs uint64 `rlp:"optional"`
 }
 
 // fate says why a block is no longer live.

@@ -116,7 +116,7 @@ func (d *Digest) addTo(b *block) {
 		return cmp.Or(cmp.Compare(x.Log, y.Log), cmp.Compare(x.Source, y.Source), cmp.Compare(x.SourceLog, y.SourceLog))
 	})
 	b.Edges = slices.Compact(b.Edges)
-	b.Time, b.Messages, b.Digested = d.Time, d.Messages, true
+	b.Time, b.Logs, b.Messages, b.Digested = d.Time, d.Logs, d.Messages, true
 }
 
 // raiseReach adds links to a block's reach, and to that of its live descendants.

@@ -41,6 +41,8 @@ type Block struct {
 	Digested, Complete bool
 	// Messages counts those that it consumes, once it is digested.
 	Messages uint64
+	// Logs counts its logs, once it is digested.
+	Logs uint64
 	// Waits must not be changed.
 	Waits []Wait
 }
@@ -81,7 +83,7 @@ func (v Chain) IsLive(b api.Block) bool { return v.c.isLive(b) }
 // At returns a block of the branch. The number must lie between the finalized head and the top.
 func (v Chain) At(number uint64) Block {
 	b := v.c.at(number)
-	return Block{Block: b.Block, Time: b.Time, Level: v.c.levelOf(number), Digested: b.Digested, Complete: b.complete(), Messages: b.Messages, Waits: b.Waits}
+	return Block{Block: b.Block, Time: b.Time, Level: v.c.levelOf(number), Digested: b.Digested, Complete: b.complete(), Messages: b.Messages, Logs: b.Logs, Waits: b.Waits}
 }
 
 // Gone returns the blocks with that number that have left the branch.

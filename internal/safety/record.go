@@ -85,6 +85,8 @@ type Digest struct {
 	Edges []Edge
 	// Waits has the sources with a message still to be compared.
 	Waits []Wait
+	// Logs counts all the block's logs. The core only keeps it, for the sharing of work.
+	Logs uint64 `rlp:"optional"`
 }
 
 // Link names a block of some chain.

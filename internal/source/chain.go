@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +77,9 @@ func New(chain config.Chain, logger *slog.Logger) *Chain {
 	c.heads = newPool(c.life, dialer{url: chain.RPC, chainID: chain.ID, tryWebSocket: true})
 	for _, url := range append([]string{chain.RPC}, chain.Spares...) {
 		d := dialer{url: url, chainID: chain.ID}
-		c.endpoints = append(c.endpoints, &endpoint{headers: newPool(c.life, d), receipts: newPool(c.life, d)})
+		bulky := d
+		bulky.window, _ = strconv.Atoi(os.Getenv("X_WINDOW"))
+		c.endpoints = append(c.endpoints, &endpoint{headers: newPool(c.life, d), receipts: newPool(c.life, bulky)})
 	}
 	return c
 }

@@ -33,6 +33,7 @@ type dialer struct {
 	chainID message.ChainID
 	// tryWebSocket asks for a WebSocket even at an http URL.
 	tryWebSocket bool
+	window       int
 }
 
 // host names the endpoint in errors. The rest of a URL often holds a key.
@@ -72,6 +73,9 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 	c, err := connect(ctx, life, u, speak)
 	if err != nil {
 		return nil, err
+	}
+	if tcp, ok := c.tcp.(*net.TCPConn); ok && d.window > 0 {
+		_ = tcp.SetReadBuffer(d.window << 10)
 	}
 	var id message.ChainID
 	err = c.during(ctx, func() error { return c.call(&id, "eth_chainId", `[]`) })

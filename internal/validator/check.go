@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"os"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -14,11 +15,18 @@ import (
 // Check answers the checks of one request.
 func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
 	ok := v.inquire(context.Background(), func(q *inquiry, anew bool) {
+		unconfirmed := 0
 		for k := range questions {
 			if anew || answers[k].Reason == api.ReasonUnconfirmed {
 				answers[k] = q.check(&questions[k])
 			}
+			if answers[k].Reason == api.ReasonUnconfirmed {
+				unconfirmed++
+			}
 		}
+		// A batch is answered as a whole. If a few checks wait for a slow witness, they
+		// are better asked again by themselves than that all the others wait with them.
+		q.hurried = 2*unconfirmed < len(questions) && os.Getenv("X_NOHURRY") == ""
 	})
 	if !ok {
 		for k := range answers {
@@ -87,6 +95,9 @@ func (q *inquiry) checkOne(question *rpc.Question, claim message.Claim) api.Answ
 		return retry(api.ReasonNotSeen)
 	case b.Level < question.MinLevel || question.Posted && b.Number > c.Posted():
 		return retry(api.ReasonBelowLevel)
+	case b.Level == api.LocalUnsafe && b.Number > q.support().digested()[i]:
+		// No validator could vouch for it, so it would be no use to ask another.
+		return retry(api.ReasonNotSeen)
 	case q.vouchesFor(i, b) && (!question.Posted || b.Level == api.Finalized || q.settled()):
 		return api.Answer{Verdict: api.Valid, Level: b.Level}
 	}

@@ -53,7 +53,8 @@ func (v *Validator) follow(ctx context.Context) error {
 	f.setFinal(snapshot.State)
 
 	digester := &digest.Digester{
-		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains, Rank: v.pulse.Rank, Logger: v.logger,
+		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains,
+		Rank: v.pulse.Rank, Workers: v.pulse.Workers, Logger: v.logger,
 	}
 	workers.Go(func() { digester.Run(ctx) })
 	workers.Go(func() {

@@ -2,7 +2,9 @@ package validator
 
 import (
 	"context"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -17,8 +19,8 @@ const (
 	// maxRounds bounds how often an inquiry waits for witnesses. A second wait is
 	// needed only if a head moved during the first.
 	maxRounds = 2
-	// vouchedFor is how long the support of all blocks, once worked out, is reused.
-	vouchedFor = 5 * time.Millisecond
+	// supportLife is how long the support of all blocks, once worked out, is reused.
+	supportLife = 5 * time.Millisecond
 )
 
 // inquiry gathers what the questions of one request rest on.
@@ -30,6 +32,8 @@ type inquiry struct {
 	snapshot *replica.Snapshot
 	// polled has the witnesses whose reply is awaited.
 	polled []*watch.Watcher
+	// hurried is set by decide if a witness is not worth more than its usual round trip.
+	hurried bool
 }
 
 // inquire calls decide until it has been given all that it rests on, or that cannot
@@ -58,7 +62,7 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 	}
 	for round := 0; round < maxRounds && len(q.polled) > 0; round++ {
 		for _, watcher := range q.polled {
-			watcher.Await(ctx, q.fresh())
+			watcher.Await(ctx, q.fresh(), q.hurried)
 		}
 		q.polled = q.polled[:0]
 		decide(q, false)
@@ -118,25 +122,27 @@ func (q *inquiry) vouchesFor(i int, b safety.Block) bool {
 	case api.CrossSafe:
 		return q.settled()
 	}
-	return q.witnessed(i, compare.Finding{Block: b}, q.config.Tuning.BlockAllowance) && b.Number <= q.supported()[i]
+	return q.witnessed(i, compare.Finding{Block: b}, q.config.Tuning.BlockAllowance) && b.Number <= q.support().witnessed[i]
 }
 
-// vouched is the cut of blocks whose support was witnessed, as of a time.
-type vouched struct {
+// support says, as of a time, for which blocks all that they depend on is known.
+type support struct {
 	state *safety.State
 	at    time.Time
-	cut   safety.Cut
+	// witnessed has those for which all of it has a witness within the allowance. A
+	// rollback that a view shows counts at once, before it is agreed.
+	witnessed safety.Cut
+	// digested has those that would be witnessed if every chain were heard.
+	digested func() safety.Cut
 }
 
-// supported returns the blocks for which all that they depend on has a witness within
-// the allowance. A rollback that a view shows counts at once, before it is agreed.
-func (q *inquiry) supported() safety.Cut {
+func (q *inquiry) support() *support {
 	state := q.snapshot.State
-	if cached := q.vouched.Load(); cached != nil && cached.state == state && q.arrived.Sub(cached.at) < vouchedFor {
-		return cached.cut
+	if cached := q.lastSupport.Load(); cached != nil && cached.state == state && q.arrived.Sub(cached.at) < supportLife {
+		return cached
 	}
 	now := time.Now()
-	since := now.Add(vouchedFor - q.config.Tuning.SupportAllowance)
+	since := now.Add(supportLife - q.config.Tuning.SupportAllowance)
 	settled := compare.SettlementWitnessed(state, q.settlement.View(), since)
 	witnesses := make([]safety.Witness, len(state.Network().Chains))
 	for i := range witnesses {
@@ -152,7 +158,9 @@ func (q *inquiry) supported() safety.Cut {
 	if !compare.SettlementRecorded(state, q.settlement.View(), since) {
 		clear(witnesses) // A batch may have displaced any block, and its chain need not show it.
 	}
-	cut := state.Vouch(witnesses)
-	q.vouched.Store(&vouched{state, now, cut})
-	return cut
+	found := &support{state, now, state.Vouch(witnesses), sync.OnceValue(func() safety.Cut {
+		return state.Vouch(slices.Repeat([]safety.Witness{{Through: math.MaxUint64, Heard: true}}, len(witnesses)))
+	})}
+	q.lastSupport.Store(found)
+	return found
 }

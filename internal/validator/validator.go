@@ -53,8 +53,8 @@ type Validator struct {
 	metrics   *metrics
 	tripwire  *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
-	following atomic.Pointer[following]
-	vouched   atomic.Pointer[vouched]
+	following   atomic.Pointer[following]
+	lastSupport atomic.Pointer[support]
 }
 
 // Found marks a voter's data folder as a founder of a new cluster.
@@ -138,7 +138,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	v.pulse = pulse.New(pulse.Options{
 		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Transport: transport, Logger: logger,
 	}, v.peerMux)
-	if len(cfg.Etcd) > 0 {
+	if len(cfg.Etcd) > 0 || os.Getenv("X_READ") != "" {
 		v.confirmer = confirm.NewLinearizable(v.replica)
 	} else {
 		v.confirmer = confirm.NewQuorum(cfg.Name, v.replica, transport, v.peerMux)

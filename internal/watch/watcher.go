@@ -7,6 +7,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -26,7 +27,8 @@ const (
 	// failurePause keeps a refusing endpoint from being polled in a tight loop.
 	failurePause = 25 * time.Millisecond
 	// basePatience is how long a question waits for a poll, beyond the usual round trips.
-	basePatience = 25 * time.Millisecond
+	basePatience    = 25 * time.Millisecond
+	hurriedPatience = time.Millisecond
 )
 
 // Watcher follows one head endpoint.
@@ -40,8 +42,8 @@ type Watcher struct {
 	poll, tell latest.Prompt
 	// unanswered is when the oldest poll began that has had no good reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
-	// roundTrip is a moving average, in nanoseconds.
-	roundTrip atomic.Int64
+	// roundTrip is a moving average in nanoseconds, and quickTrip follows the quickest of late.
+	roundTrip, quickTrip atomic.Int64
 }
 
 // subject is how a chain and settlement differ.
@@ -104,7 +106,7 @@ func (w *Watcher) pollOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.roundTrip.Store((7*w.roundTrip.Load() + int64(time.Since(began))) / 8)
+	w.noteRoundTrip(int64(time.Since(began)))
 
 	last := w.View()
 	view, err := last.moveTo(ctx, w.source, head, agreed)
@@ -124,6 +126,12 @@ func (w *Watcher) pollOnce(ctx context.Context) error {
 	return nil
 }
 
+func (w *Watcher) noteRoundTrip(took int64) {
+	w.roundTrip.Store((7*w.roundTrip.Load() + took) / 8)
+	quick := cmp.Or(w.quickTrip.Load(), took)
+	w.quickTrip.Store(min(took, quick+quick/16))
+}
+
 // View returns what was last heard.
 func (w *Watcher) View() *View { return w.view.Load() }
 
@@ -133,8 +141,9 @@ func (w *Watcher) Poll() { w.poll.Send() }
 // Await waits briefly for a view that began at or after a time, and returns the
 // newest view in any case. The caller has asked for a [Watcher.Poll] since that
 // time. An endpoint that is already overdue is not waited for, so that a silent
-// chain does not hold up the checks batched with one that concerns it.
-func (w *Watcher) Await(ctx context.Context, since time.Time) *View {
+// chain does not hold up the checks batched with one that concerns it. In a hurry,
+// an endpoint is overdue as soon as it is slower than it can be.
+func (w *Watcher) Await(ctx context.Context, since time.Time, hurry bool) *View {
 	view := w.View()
 	if !view.Began.Before(since) {
 		return view
@@ -144,7 +153,11 @@ func (w *Watcher) Await(ctx context.Context, since time.Time) *View {
 		start = *unanswered
 	}
 	// One round trip for a poll that had already begun, and two for slack and our own.
-	ctx, cancel := context.WithDeadline(ctx, start.Add(basePatience+3*time.Duration(w.roundTrip.Load())))
+	patience := basePatience + 3*time.Duration(w.roundTrip.Load())
+	if hurry {
+		patience = hurriedPatience + 3*time.Duration(w.quickTrip.Load())
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(patience))
 	defer cancel()
 	view, _ = w.view.Await(ctx, func(v *View) bool { return !v.Began.Before(since) })
 	return view
