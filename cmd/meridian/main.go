@@ -40,7 +40,7 @@ func rootCommand() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"A whole network:", []*cobra.Command{upCommand(), injectCommand(), runCommand(), chaosCommand(), judgeCommand(), noteCommand()}},
+		{"A whole network:", []*cobra.Command{upCommand(), injectCommand(), runCommand(), chaosCommand(), judgeCommand(), noteCommand(), capacityCommand()}},
 		{"One node alone:", []*cobra.Command{chainCommand(), settlementCommand(), entryCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

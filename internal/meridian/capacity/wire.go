@@ -1,0 +1,100 @@
+package capacity
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Calls and replies are handled by hand, because the generator must cost less than the
+// validator. A reply in any other spelling than Belay's counts as wrong.
+
+func appendOpening(b []byte, id int) []byte {
+	return strconv.AppendInt(append(b, `{"jsonrpc":"2.0","id":`...), int64(id), 10)
+}
+
+func appendInterop(b []byte, c *card, now uint64) []byte {
+	b = appendAccessList(append(appendOpening(b, 0), `,"method":"interop_checkAccessList","params":[`...), c.claim)
+	return append(appendExecuting(append(b, `,"cross-unsafe",`...), now), "]}"...)
+}
+
+func appendBelay(b []byte, id int, c *card, now uint64) []byte {
+	b = append(appendOpening(b, id), `,"method":"belay_check","params":[{`...)
+	if id%2 == 0 {
+		b = appendAccessList(append(b, `"accessList":`...), c.claim)
+	} else {
+		b = append(appendMessage(append(b, `"messages":[`...), &c.message), ']')
+	}
+	return append(appendExecuting(append(b, `,"minLevel":"cross-unsafe","executing":`...), now), "}]}"...)
+}
+
+func appendExecuting(b []byte, now uint64) []byte {
+	return append(appendQuantity(b, `{"chainID":"0x385","timestamp":`, now), '}')
+}
+
+func appendAccessList(b []byte, claim message.Claim) []byte {
+	before := "["
+	for _, entry := range message.AccessList(claim) {
+		b, before = appendHex(b, before, entry[:]), ","
+	}
+	return append(b, ']')
+}
+
+func appendMessage(b []byte, m *message.Message) []byte {
+	id := &m.Identifier
+	chain, _ := id.ChainID.Uint64() // A simulated chain's is small.
+	b = appendHex(b, `{"identifier":{"origin":`, id.Origin[:])
+	b = appendQuantity(b, `,"blockNumber":`, id.BlockNumber)
+	b = appendQuantity(b, `,"logIndex":`, uint64(id.LogIndex))
+	b = appendQuantity(b, `,"timestamp":`, id.Timestamp)
+	b = appendQuantity(b, `,"chainID":`, chain)
+	return append(appendHex(b, `},"payloadHash":`, m.PayloadHash[:]), '}')
+}
+
+func appendHex(b []byte, before string, data []byte) []byte {
+	return append(hex.AppendEncode(append(append(b, before...), `"0x`...), data), '"')
+}
+
+func appendQuantity(b []byte, before string, n uint64) []byte {
+	return append(strconv.AppendUint(append(append(b, before...), `"0x`...), n, 16), '"')
+}
+
+// How a response goes on after its ID.
+var (
+	saysValid = []string{
+		`,"result":null}`, `,"result":{"verdict":"valid","level":"cross-`, `,"result":{"verdict":"valid","level":"finalized"`,
+	}
+	saysInvalid = []string{`,"error":{"code":-320600,`, `,"result":{"verdict":"invalid","reason":"no-such-log"`}
+	saysRetry   = []string{`,"error":{"code":-321401,`, `,"result":{"verdict":"retry"`}
+)
+
+// countRight returns how many answers of a reply are right. The others are retries: anything else is an error.
+func countRight(reply []byte, forged []bool) (right int, _ error) {
+	var buffer [32]byte
+	for id, isForged := range forged {
+		opening := appendOpening(buffer[:0], id)
+		var found bool
+		if _, reply, found = bytes.Cut(reply, opening); !found {
+			return 0, fmt.Errorf("call %d has no response", id)
+		}
+		switch {
+		case isForged && startsWith(reply, saysInvalid), !isForged && startsWith(reply, saysValid):
+			right++
+		case !startsWith(reply, saysRetry):
+			return 0, fmt.Errorf("a wrong answer (forged: %t): %s%.90s", isForged, string(opening), reply)
+		}
+	}
+	return right, nil
+}
+
+func startsWith(text []byte, prefixes []string) bool {
+	for _, prefix := range prefixes {
+		if len(text) >= len(prefix) && string(text[:len(prefix)]) == prefix {
+			return true
+		}
+	}
+	return false
+}
