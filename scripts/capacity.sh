@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Finds one 4-core validator's capacity under peak's ingest, for single calls and for batches.
+# The run around the searches is judged. It needs about 16 cores, and takes four minutes.
+#
+#   scripts/capacity.sh runs/capacity
+set -euo pipefail
+
+dir=${1:?usage: capacity.sh DIR} meridian=${MERIDIAN:-bin/meridian}
+rm -f "$dir/endpoints.json"
+"$meridian" run workloads/capacity.yaml --out "$dir" --validator-cores 4 &
+run=$!
+trap 'kill "$run" 2>/dev/null || true' EXIT
+until [[ -f $dir/endpoints.json ]]; do
+	kill -0 "$run"
+	sleep 0.2
+done
+
+# The runner gives the validator the machine's last four cores.
+load() { taskset -c "0-$(($(nproc) - 5))" "$meridian" capacity --dir "$dir" "$@"; }
+load --out "$dir/single.json"
+load --batch 100 --out "$dir/batch.json"
+wait "$run"
