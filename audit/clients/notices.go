@@ -55,7 +55,7 @@ func (c *client) follow(ctx context.Context, socket *rpc.Client, after uint64) (
 				c.receive(ctx, record.Page{Call: call, After: after, Pushed: true, Notices: []record.Notice{n}})
 				after = uint64(n.Number)
 			}
-		case <-subscription.Err():
+		case <-subscription.Err(): //nolint:errcheck // However it ended, it is over.
 			return after
 		case <-ctx.Done():
 			return after

@@ -132,7 +132,7 @@ func (n node) push(notifier *rpc.Notifier, subscription *rpc.Subscription, wake 
 				last = d
 				_ = notifier.Notify(subscription.ID, d.header) // A failure ends the subscription.
 			}
-		case <-subscription.Err():
+		case <-subscription.Err(): //nolint:errcheck // However it ended, it is over.
 			n.w.mu.Lock()
 			defer n.w.mu.Unlock()
 			delete(n.w.chains[n.id].subscribers, wake)
