@@ -14,10 +14,12 @@ demo: build
 
 test: lint examples/viem/node_modules
 	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
+	$(MAKE) audit AUDIT=-short
 
 lint: bin/golangci-lint
 	go vet -tags $(TAGS) ./...
 	bin/golangci-lint run
+	cd audit && ../bin/golangci-lint run
 
 # Breaks the safety core in twenty ways, and fails unless its tests notice each.
 mutants:
