@@ -27,7 +27,7 @@ type network struct {
 }
 
 func startChains(t *testing.T) *network {
-	n := &network{t: t, subnet: privateSubnet(), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 100}
+	n := &network{t: t, subnet: privateSubnet(), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
 	n.bin = meridiantest.Build(t, "./examples/rebuild")
 	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")
 	n.one = startGeth(t, 901, n.subnet+"101", "eth,debug")

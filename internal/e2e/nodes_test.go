@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -82,6 +83,25 @@ func TestRealNodes(t *testing.T) {
 	forged := n.seal(n.two, consume(forgery))
 	wantNotice(t, n.notice(3), api.CauseInvalidMessage, fall(n.two, forged, again.relayed))
 	two.says(t, fmt.Sprint("rebuilt on ", again.relayed.Block))
+}
+
+// Chain one reorganizes faster than it can be followed, so its node is asked about blocks that it has just dropped.
+func TestRealNodesInChurn(t *testing.T) {
+	n := startChains(t)
+	n.startValidators()
+	random := rand.New(rand.NewPCG(1, 1))
+	kept := n.seal(n.one, slices.Repeat([]call{send(n.two, "one of many")}, 300)...)
+	var consumer block
+	for range 40 {
+		consumer = n.seal(n.two, consume(kept.messages[len(kept.messages)-1]))
+		for range 1 + random.IntN(4) {
+			n.seal(n.one, send(n.two, "dropped"))
+		}
+		n.one.rewind(kept.Block)
+		kept = n.seal(n.one, send(n.two, "kept"))
+	}
+	// It rests on all the blocks kept before it, so it stands only if none was taken for lost.
+	n.reaches(api.CrossUnsafe, consumer.messages[0])
 }
 
 func fall(chain *geth, replaced, rebuildOn block) string {
