@@ -84,8 +84,9 @@ type exchange struct {
 	questions []Question
 	answers   []api.Answer
 	// claims backs every question's Claims, and entries is the access list being read.
-	claims  []message.Claim
-	entries []common.Hash
+	claims   []message.Claim
+	entries  []common.Hash
+	unhashed unhashed
 	// afterReply starts the subscriptions, whose IDs must reach the client first.
 	afterReply []func()
 }
@@ -115,7 +116,8 @@ func (x *exchange) release() {
 }
 
 func (x *exchange) forgetCalls() {
-	x.batch, x.calls, x.questions, x.claims = false, x.calls[:0], x.questions[:0], x.claims[:0]
+	x.batch, x.calls, x.questions = false, x.calls[:0], x.questions[:0]
+	x.dropClaims(0)
 }
 
 // read takes in the body. It borrows for what has arrived, not for what is
@@ -180,7 +182,7 @@ func (x *exchange) addCheck(id []byte, dialect dialect, q Question, firstClaim i
 	if len(x.claims) == firstClaim {
 		x.claims, _ = message.AppendClaims(x.claims, x.entries)
 	} else if len(x.entries) > 0 {
-		x.claims = x.claims[:firstClaim]
+		x.dropClaims(firstClaim)
 	}
 	c := call{id: id, dialect: dialect, question: len(x.questions), malformed: len(x.claims) == firstClaim}
 	if !c.malformed {

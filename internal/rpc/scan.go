@@ -24,7 +24,11 @@ func (x *exchange) scan() bool {
 		x.scanCall(&s)
 	}
 	s.peek()
-	return !s.failed && s.at == len(s.text) && len(x.calls) > 0
+	if s.failed || s.at != len(s.text) || len(x.calls) == 0 {
+		return false
+	}
+	x.completeClaims()
+	return true
 }
 
 func (x *exchange) scanCall(s *scanner) {
@@ -91,7 +95,7 @@ func (x *exchange) scanCheck(s *scanner, q *Question) {
 		case "messages":
 			seen.add(s, 3)
 			for more := s.open('[', ']'); more; more = s.next(']') {
-				x.claims = append(x.claims, scanMessage(s).Claim())
+				x.addMessage(scanMessage(s))
 			}
 		default:
 			s.fail()

@@ -69,6 +69,21 @@ func TestScanAgreesAfterAnyOneEdit(t *testing.T) {
 	}
 }
 
+// TestScanHashesEachMessageOfALongBatch has malformed checks between the others, whose claims are dropped.
+func TestScanHashesEachMessageOfALongBatch(t *testing.T) {
+	server := rpctest.NewServer(new(rpctest.Backend))
+	var calls []string
+	for i := range 40 {
+		call := strings.Replace(checkCall(i%3 == 0), `"logIndex":"0x7"`, fmt.Sprintf(`"logIndex":"%#x"`, i), 1)
+		if i%5 == 1 {
+			call = strings.Replace(call, `"messages"`, fmt.Sprintf(`"accessList":["0x%064x"],"messages"`, 1), 1)
+		}
+		if calls = append(calls, call); !requireSameMeaning(t, server, []byte("["+strings.Join(calls, ",")+"]")) {
+			t.Fatalf("a batch of %d misses the shortcut", len(calls))
+		}
+	}
+}
+
 // FuzzAnswer demands a well-formed reply to anything, and no panic.
 func FuzzAnswer(f *testing.F) {
 	addRequests(f)

@@ -1,0 +1,59 @@
+package rpc
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/hashing"
+	"github.com/meridian-network/belay/message"
+)
+
+// leastBatch is the fewest messages that are faster hashed together than one by one.
+const leastBatch = 3
+
+// unhashed holds the messages that scan has read, whose claims still lack their checksums.
+// Those take three hashes each, more than all the rest of a check, so they are done together.
+type unhashed struct {
+	claims  []int // indexes into the exchange's, rising
+	origins []common.Address
+	hashes  []common.Hash
+}
+
+func (x *exchange) addMessage(m message.Message) {
+	u := &x.unhashed
+	u.claims, u.origins, u.hashes = append(u.claims, len(x.claims)), append(u.origins, m.Identifier.Origin), append(u.hashes, m.PayloadHash)
+	x.claims = append(x.claims, message.Claim{Position: m.Identifier.Position})
+}
+
+// dropClaims forgets the claims from an index on.
+func (x *exchange) dropClaims(first int) {
+	u, n := &x.unhashed, len(x.unhashed.claims)
+	for n > 0 && u.claims[n-1] >= first {
+		n--
+	}
+	x.claims, u.claims, u.origins, u.hashes = x.claims[:first], u.claims[:n], u.origins[:n], u.hashes[:n]
+}
+
+// completeClaims fills in the missing checksums.
+func (x *exchange) completeClaims() {
+	u := &x.unhashed
+	position := func(i int) message.Position { return x.claims[u.claims[i]].Position }
+	if len(u.hashes) < leastBatch {
+		for i := range u.hashes {
+			u.hashes[i] = position(i).Checksum(message.LogHash(u.origins[i], u.hashes[i]))
+		}
+	} else {
+		batch := hashing.NewBatch()
+		batch.LogHashes(u.origins, u.hashes)
+		batch.Checksums(u.hashes, position)
+		batch.Release()
+	}
+	for i, claim := range u.claims {
+		x.claims[claim].Checksum = u.hashes[i]
+	}
+	// The claims may have moved as they grew, and left the questions with old copies.
+	rest := x.claims
+	for i := range x.questions {
+		n := len(x.questions[i].Claims)
+		x.questions[i].Claims, rest = rest[:n:n], rest[n:]
+	}
+}
