@@ -85,6 +85,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	defer v.transport.Client.CloseIdleConnections()
 	server := rpc.New(v, rpc.Options{JWTSecret: secret, Registry: v.metrics.registry, Log: logger})
 	server.Mount("/", console.Handler())
 	v.serveOperations(server)

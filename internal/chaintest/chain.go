@@ -1,0 +1,143 @@
+// Package chaintest gives tests a chain that they move by hand, block by block, and
+// endpoints that serve it well or badly. All encoding and hashing is go-ethereum's.
+package chaintest
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/trie"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// Chain is a chain, or settlement. It is safe for concurrent use.
+type Chain struct {
+	Name string
+	ID   message.ChainID
+
+	mu          sync.Mutex
+	head, final *Block
+	byHash      map[common.Hash]*Block
+	byNumber    map[uint64][]*Block
+}
+
+// Block is a block that was built, whether or not it was ever published.
+type Block struct {
+	api.Block
+	Chain  *Chain
+	Parent *Block
+	Time   uint64
+	Logs   []Log
+
+	name    string
+	header  *types.Header
+	receipt *types.Receipt
+}
+
+// New returns a chain that has only its genesis.
+func New(name string, id, genesisTime uint64) *Chain {
+	c := &Chain{Name: name, ID: message.ChainIDFromUint64(id), byHash: map[common.Hash]*Block{}, byNumber: map[uint64][]*Block{}}
+	c.head = c.build(nil, genesisTime, nil)
+	c.final = c.head
+	return c
+}
+
+// Add publishes a child of the head.
+func (c *Chain) Add(logs ...Log) *Block { return c.Move(c.Head().Child(logs...)) }
+
+// Move makes a block the head, in one step, and returns it.
+func (c *Chain) Move(head *Block) *Block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.head = head
+	return head
+}
+
+// Finalize moves the finalized tag.
+func (c *Chain) Finalize(b *Block) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.final = b
+}
+
+// Forget makes blocks unknown to every endpoint, as if lost or pruned.
+func (c *Chain) Forget(blocks ...*Block) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, b := range blocks {
+		delete(c.byHash, b.Hash)
+	}
+}
+
+// Head returns the head.
+func (c *Chain) Head() *Block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.head
+}
+
+// NameOf names a block as [Block.String] does, even a forgotten one.
+func (c *Chain) NameOf(b api.Block) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k := slices.IndexFunc(c.byNumber[b.Number], func(built *Block) bool { return built.Block == b }); k >= 0 {
+		return c.byNumber[b.Number][k].name
+	}
+	return c.Name + b.String()
+}
+
+// Child builds on a block, and publishes nothing. The timestamp is the earliest
+// that its parent, and the messages that it consumes, allow.
+func (b *Block) Child(logs ...Log) *Block {
+	time := b.Time + 1
+	for _, log := range logs {
+		if m, consumes, _ := message.ParseEvent(log.Address, log.Topics, log.Data); consumes {
+			time = max(time, m.Identifier.Timestamp)
+		}
+	}
+	return b.ChildAt(time, logs...)
+}
+
+// ChildAt is [Block.Child] with a given timestamp.
+func (b *Block) ChildAt(time uint64, logs ...Log) *Block { return b.Chain.build(b, time, logs) }
+
+func (c *Chain) build(parent *Block, time uint64, logs []Log) *Block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b := &Block{Chain: c, Parent: parent, Time: time, Logs: logs, receipt: &types.Receipt{Type: types.DynamicFeeTxType, Status: 1}}
+	for i, log := range logs {
+		b.receipt.Logs = append(b.receipt.Logs, &types.Log{Address: log.Address, Topics: log.Topics, Data: log.Data, Index: uint(i)})
+	}
+	b.header = &types.Header{Time: time, Difficulty: new(big.Int), ReceiptHash: types.DeriveSha(types.Receipts{b.receipt}, trie.NewStackTrie(nil))}
+	if parent != nil {
+		b.Number, b.header.ParentHash = parent.Number+1, parent.Hash
+	}
+	b.name = fmt.Sprintf("%s%d%s", c.Name, b.Number, strings.Repeat("'", len(c.byNumber[b.Number])))
+	b.header.Number, b.header.Extra = new(big.Int).SetUint64(b.Number), []byte(b.name)
+	b.Hash = b.header.Hash()
+	for _, log := range b.receipt.Logs {
+		log.BlockHash = b.Hash
+	}
+	c.byHash[b.Hash], c.byNumber[b.Number] = b, append(c.byNumber[b.Number], b)
+	return b
+}
+
+// String gives the chain's name and the block's number, with a prime for each earlier block of that number.
+func (b *Block) String() string { return b.name }
+
+// Message returns the message that one of the block's logs makes.
+func (b *Block) Message(index uint32) message.Message {
+	return b.Logs[index].at(message.Position{ChainID: b.Chain.ID, BlockNumber: b.Number, LogIndex: index, Timestamp: b.Time})
+}
+
+// Foresee returns the message that a log will make in a child of the block, one second later.
+func (b *Block) Foresee(index uint32, log Log) message.Message {
+	return log.at(message.Position{ChainID: b.Chain.ID, BlockNumber: b.Number + 1, LogIndex: index, Timestamp: b.Time + 1})
+}

@@ -1,0 +1,115 @@
+package chaintest
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// Calls picks the requests whose text holds it. A block's hash in hex will do as well as these.
+type Calls string
+
+// The kinds of call that a validator makes.
+const (
+	Everything Calls = ""
+	Heads      Calls = `"latest"`
+	Receipts   Calls = "eth_getBlockReceipts"
+)
+
+// Endpoint serves a chain over HTTP. It has at most one fault at a time.
+type Endpoint struct {
+	URL string
+
+	server  *httptest.Server
+	methods *rpc.Server
+	chain   atomic.Pointer[Chain]
+	stuckAt atomic.Pointer[Block]
+	fault   atomic.Pointer[fault]
+
+	polls, faulted atomic.Int64
+}
+
+type fault struct {
+	calls Calls
+	// tamper is nil if replies are held until over is closed.
+	tamper func(reply string) string
+	over   chan struct{}
+}
+
+// Serve returns a new endpoint, which lasts as long as the test.
+func (c *Chain) Serve(t testing.TB) *Endpoint {
+	e := &Endpoint{methods: rpc.NewServer()}
+	e.chain.Store(c)
+	if err := e.methods.RegisterName("eth", eth{e}); err != nil {
+		t.Fatal(err)
+	}
+	e.server = httptest.NewServer(http.HandlerFunc(e.serve))
+	e.URL = e.server.URL
+	t.Cleanup(func() { e.Heal(); e.server.Close() })
+	return e
+}
+
+func (e *Endpoint) serve(w http.ResponseWriter, r *http.Request) {
+	request, _ := io.ReadAll(r.Body) // A cut request fails to parse.
+	r.Body = io.NopCloser(bytes.NewReader(request))
+	f, recorder := e.fault.Load(), httptest.NewRecorder()
+	e.methods.ServeHTTP(recorder, r)
+	reply := recorder.Body.String()
+	if f != nil && strings.Contains(string(request), string(f.calls)) {
+		e.faulted.Add(1)
+		if f.tamper != nil {
+			reply = f.tamper(reply)
+		} else {
+			select {
+			case <-f.over:
+			case <-r.Context().Done():
+			}
+		}
+	} else if strings.Contains(string(request), string(Heads)) {
+		e.polls.Add(1)
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(recorder.Code)
+	_, _ = io.WriteString(w, reply) // The caller may have given up.
+}
+
+// Hold keeps back the replies to some calls until the fault ends. They are then
+// sent, as they were when the call came, to whoever still waits.
+func (e *Endpoint) Hold(calls Calls) { e.Tamper(calls, nil) }
+
+// Tamper changes the replies to some calls until the fault ends.
+func (e *Endpoint) Tamper(calls Calls, change func(reply string) string) {
+	e.replaceFault(&fault{calls, change, make(chan struct{})})
+}
+
+// Heal ends what Hold or Tamper began.
+func (e *Endpoint) Heal() { e.replaceFault(nil) }
+
+func (e *Endpoint) replaceFault(f *fault) {
+	if old := e.fault.Swap(f); old != nil {
+		close(old.over)
+	}
+}
+
+// Lag makes a block the endpoint's head, and higher ones unknown to it. With nil it catches up.
+func (e *Endpoint) Lag(at *Block) { e.stuckAt.Store(at) }
+
+// Restart drops every connection, and comes back serving a chain.
+func (e *Endpoint) Restart(with *Chain) {
+	e.Tamper(Everything, func(string) string { return "" })
+	e.chain.Store(with)
+	e.server.CloseClientConnections()
+	e.Heal()
+}
+
+// Polls counts the requests for the head that met no fault.
+func (e *Endpoint) Polls() int64 { return e.polls.Load() }
+
+// Faulted counts the requests that met a fault.
+func (e *Endpoint) Faulted() int64 { return e.faulted.Load() }

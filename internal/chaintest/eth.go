@@ -1,0 +1,79 @@
+package chaintest
+
+import (
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// eth is the namespace of that name, in the shape that go-ethereum's server wants.
+// It offers the least that Belay needs: no subscription, and receipts only in JSON.
+type eth struct{ *Endpoint }
+
+// ChainId serves eth_chainId.
+func (e eth) ChainId() message.ChainID { return e.chain.Load().ID } //nolint:revive,staticcheck // The name makes the method's.
+
+// GetBlockByNumber serves eth_getBlockByNumber.
+func (e eth) GetBlockByNumber(number rpc.BlockNumber, _ bool) (any, error) {
+	c := e.chain.Load()
+	c.mu.Lock()
+	b, final := c.head, c.final
+	c.mu.Unlock()
+	if stuck := e.stuckAt.Load(); stuck != nil {
+		b = stuck
+	}
+	switch {
+	case number == rpc.LatestBlockNumber:
+		return b.header, nil
+	case number == rpc.FinalizedBlockNumber:
+		number = rpc.BlockNumber(min(final.Number, b.Number))
+	case number < 0:
+		return nil, errors.New("unknown tag")
+	}
+	for b.Number > uint64(number) {
+		b = b.Parent
+	}
+	if b.Number < uint64(number) {
+		return nil, nil
+	}
+	return e.GetBlockByHash(b.Hash, false), nil
+}
+
+// GetBlockByHash serves eth_getBlockByHash.
+func (e eth) GetBlockByHash(hash common.Hash, _ bool) any {
+	if b := e.find(hash); b != nil {
+		return b.header
+	}
+	return nil
+}
+
+// GetBlockReceipts serves eth_getBlockReceipts.
+func (e eth) GetBlockReceipts(hash common.Hash) []*types.Receipt {
+	if receipt := e.GetTransactionReceipt(hash); receipt != nil {
+		return []*types.Receipt{receipt}
+	}
+	return nil
+}
+
+// GetTransactionReceipt serves eth_getTransactionReceipt. A block has one transaction, with the block's hash.
+func (e eth) GetTransactionReceipt(hash common.Hash) *types.Receipt {
+	if b := e.find(hash); b != nil {
+		return b.receipt
+	}
+	return nil
+}
+
+func (e eth) find(hash common.Hash) *Block {
+	c := e.chain.Load()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b := c.byHash[hash]
+	if stuck := e.stuckAt.Load(); b != nil && stuck != nil && b.Number > stuck.Number {
+		return nil
+	}
+	return b
+}
