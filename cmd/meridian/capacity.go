@@ -47,7 +47,7 @@ To load several at once, start one for each, and give their files to 'meridian c
 	flags.StringVar(&dir, "dir", "runs/up", "the running network's folder")
 	flags.StringVar(&validator, "validator", "validator-0", "the validator to load")
 	flags.IntVar(&o.Batch, "batch", 1, "checks in a request: 1 is a plain call, as an OP Stack node makes")
-	flags.IntVar(&o.Connections, "connections", 0, "how many to open (default: 1024, or 128 for batches)")
+	flags.IntVar(&o.Connections, "connections", 0, "how many to open (default: 1024, or 256 for batches)")
 	flags.Float64Var(&o.From, "from", 0, "the first step's checks a second (default: 20000, or 150000 for batches)")
 	flags.StringVar(&out, "out", "", "a file for the steps, in JSON")
 	cmd.AddCommand(sumCommand())
@@ -60,7 +60,7 @@ func aim(o *capacity.Options, dir, validator string) error {
 		return errors.New("--batch, --connections and --from must be positive")
 	}
 	if o.Batch > 1 {
-		o.Connections, o.From = cmp.Or(o.Connections, 128), cmp.Or(o.From, 150_000)
+		o.Connections, o.From = cmp.Or(o.Connections, 256), cmp.Or(o.From, 150_000)
 	}
 	o.Connections, o.From = cmp.Or(o.Connections, 1024), cmp.Or(o.From, 20_000)
 	plan, endpoints, err := runner.Attach(dir)

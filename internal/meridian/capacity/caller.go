@@ -12,6 +12,9 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
+// firstPause comes before the first retry. Each next is twice as long.
+const firstPause = 2 * time.Millisecond
+
 // caller is one HTTP/1.1 connection. It waits for each reply before it sends another request.
 type caller struct {
 	addr   string
@@ -22,34 +25,48 @@ type caller struct {
 	in            *bufio.Reader
 	body, request []byte
 	response      fasthttp.Response
-	// forged says, for each check of the request, whether the right answer is invalid.
-	forged []bool
+	cards         []*card
+	samples       []sample
 }
 
 func newCaller(url string, batch int, d *deck, random *rand.Rand) *caller {
-	return &caller{addr: strings.TrimPrefix(url, "http://"), deck: d, random: random, forged: make([]bool, batch)}
+	return &caller{addr: strings.TrimPrefix(url, "http://"), deck: d, random: random, cards: make([]*card, batch)}
 }
 
 // serve sends a request for each time that is due, until end, and returns how long the right answers took.
-func (c *caller) serve(due <-chan time.Time, end time.Time) (samples []sample, _ error) {
+func (c *caller) serve(due <-chan time.Time, end time.Time) ([]sample, error) {
+	c.samples = nil
 	_ = c.connect(end) // Before the load begins. If it fails, each request tries again.
 	for at := range due {
-		now := time.Now()
-		if now.After(end) || c.conn == nil && c.connect(end) != nil {
+		if time.Now().After(end) || c.conn == nil && c.connect(end) != nil {
 			continue
 		}
-		c.compose(uint64(now.Unix()))
-		if c.exchange() != nil {
-			c.hangUp()
-			continue
+		for i := range c.cards {
+			c.cards[i] = c.deck.draw(c.random)
 		}
-		right, err := countRight(c.response.Body(), c.forged)
-		if err != nil {
+		if err := c.ask(at); err != nil {
 			return nil, fmt.Errorf("%w\nasked: %s", err, c.body)
 		}
-		samples = append(samples, sample{time.Since(at), right})
 	}
-	return samples, nil
+	return c.samples, nil
+}
+
+// ask sends the cards, and again those that get a retry, for as long as they could still be in time.
+func (c *caller) ask(due time.Time) error {
+	for open, pause := c.cards, firstPause; ; pause *= 2 {
+		c.compose(open)
+		if c.exchange() != nil {
+			c.hangUp()
+			return nil //nolint:nilerr // They stay unanswered, which is slow but not wrong.
+		}
+		left, err := retried(c.response.Body(), open)
+		took := time.Since(due)
+		c.samples = append(c.samples, sample{took, len(open) - len(left)})
+		if open = left; len(open) == 0 || took+pause > Bound {
+			return err
+		}
+		time.Sleep(pause)
+	}
 }
 
 func (c *caller) connect(until time.Time) error {
@@ -69,17 +86,15 @@ func (c *caller) hangUp() {
 	}
 }
 
-func (c *caller) compose(now uint64) {
-	var drawn *card
-	if len(c.forged) == 1 {
-		drawn, c.forged[0] = c.deck.draw(c.random)
-		c.body = appendInterop(c.body[:0], drawn, now)
+func (c *caller) compose(cards []*card) {
+	now := uint64(time.Now().Unix())
+	if len(c.cards) == 1 {
+		c.body = appendInterop(c.body[:0], cards[0], now)
 		return
 	}
 	c.body = append(c.body[:0], '[')
-	for id := range c.forged {
-		drawn, c.forged[id] = c.deck.draw(c.random)
-		c.body = append(appendBelay(c.body, id, drawn, now), ',')
+	for id, one := range cards {
+		c.body = append(appendBelay(c.body, id, one, now), ',')
 	}
 	c.body[len(c.body)-1] = ']'
 }

@@ -2,8 +2,9 @@
 // network answers with a p99 of 50 ms.
 //
 // The load is an open loop: requests fall due at random moments, whatever became of
-// those before, and are timed from then. Every answer is compared with the truth. A
-// retry, a failure and a request that could not be sent all count as too slow.
+// those before, and are timed from then. Every answer is compared with the truth. As
+// for check_ms, a retry is asked again while its clock runs on. A failure, and a request
+// that could not be sent, count as too slow.
 //
 // Steps begin at fixed times of the run, so searches on several machines, one for each
 // validator, load the cluster together, and [Sustained] can add them up.

@@ -68,7 +68,8 @@ func TestEveryAnswerIsCompared(t *testing.T) {
 		{valid, valid, wrong}, {invalid, invalid, wrong}, {tooLow, invalid, wrong}, {valid, "", wrong},
 	} {
 		reply := `[{"jsonrpc":"2.0","id":0,` + c.genuine + `,{"jsonrpc":"2.0","id":1,` + c.forged + `]`
-		right, err := countRight([]byte(reply), []bool{false, true})
+		left, err := retried([]byte(reply), []*card{{}, {forged: true}})
+		right := 2 - len(left)
 		if err != nil {
 			right = wrong
 		}

@@ -40,6 +40,8 @@ type suit struct {
 type card struct {
 	message message.Message
 	claim   message.Claim
+	// forged says that the right answer is invalid.
+	forged bool
 }
 
 func newDeck(plan *traffic.Plan, feeds []*feed.Follower) *deck {
@@ -81,8 +83,7 @@ func (d *deck) suitOf(block *traffic.Block, age feed.Age) *suit {
 	return s
 }
 
-// draw returns a message, and whether it is forged.
-func (d *deck) draw(random *rand.Rand) (*card, bool) {
+func (d *deck) draw(random *rand.Rand) *card {
 	suits := (*d.suits.Load())[d.chains.Pick(random.Float64())][d.ages.Pick(random.Float64())]
 	s := suits[random.IntN(len(suits))]
 	k := int((s.block.Layers[0].Seed + uint64(s.ranks.Rank(random.Float64()))) % uint64(s.block.Messages))
@@ -90,16 +91,16 @@ func (d *deck) draw(random *rand.Rand) (*card, bool) {
 	keeps := s.kept != nil && !forged
 	if keeps {
 		if c := s.kept[k].Load(); c != nil {
-			return c, false
+			return c
 		}
 	}
 	m := d.plan.Message(s.block.Message(k))
 	if forged {
 		m.PayloadHash[random.IntN(len(m.PayloadHash))] ^= 1
 	}
-	c := &card{m, m.Claim()}
+	c := &card{m, m.Claim(), forged}
 	if keeps {
 		s.kept[k].Store(c)
 	}
-	return c, forged
+	return c
 }

@@ -71,23 +71,25 @@ var (
 	saysRetry   = []string{`,"error":{"code":-321401,`, `,"result":{"verdict":"retry"`}
 )
 
-// countRight returns how many answers of a reply are right. The others are retries: anything else is an error.
-func countRight(reply []byte, forged []bool) (right int, _ error) {
+// retried cuts asked down, in place, to those that a reply says retry for. The others must have the right answer.
+func retried(reply []byte, asked []*card) ([]*card, error) {
+	left := asked[:0]
 	var buffer [32]byte
-	for id, isForged := range forged {
+	for id, c := range asked {
 		opening := appendOpening(buffer[:0], id)
 		var found bool
 		if _, reply, found = bytes.Cut(reply, opening); !found {
-			return 0, fmt.Errorf("call %d has no response", id)
+			return nil, fmt.Errorf("call %d has no response", id)
 		}
 		switch {
-		case isForged && startsWith(reply, saysInvalid), !isForged && startsWith(reply, saysValid):
-			right++
-		case !startsWith(reply, saysRetry):
-			return 0, fmt.Errorf("a wrong answer (forged: %t): %s%.90s", isForged, string(opening), reply)
+		case c.forged && startsWith(reply, saysInvalid), !c.forged && startsWith(reply, saysValid):
+		case startsWith(reply, saysRetry):
+			left = append(left, c)
+		default:
+			return nil, fmt.Errorf("a wrong answer (forged: %t): %s%.90s", c.forged, string(opening), reply)
 		}
 	}
-	return right, nil
+	return left, nil
 }
 
 func startsWith(text []byte, prefixes []string) bool {
