@@ -14,6 +14,9 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
+// recentBlocks of each chain are nearly always in memory, and most messages name one of them.
+const recentBlocks = 8
+
 // Outcome is the kind of a [Finding].
 type Outcome uint8
 
@@ -60,6 +63,13 @@ func (l Logs) want(c safety.Chain, b api.Block) {
 		l.Filler.WantFinal(c.ID(), b.Number)
 	default:
 		l.Filler.Want(c.ID(), b.Number, b.Hash)
+	}
+}
+
+// Prefetch says that a claim is about to be compared, among others. It only saves time.
+func (l Logs) Prefetch(c safety.Chain, claim message.Claim) {
+	if claim.BlockNumber+recentBlocks < c.Top() {
+		l.Index.Prefetch(claim.Position)
 	}
 }
 

@@ -107,8 +107,8 @@ func (m *matching) match(ctx context.Context, state *safety.State, i int) *safet
 	var left []source.Consumed
 	asked := false
 	for k, consumed := range s.unmatched {
-		if k%claimsPerTurn == claimsPerTurn-1 {
-			runtime.Gosched()
+		if k%claimsPerTurn == 0 {
+			m.beginTurn(c, s.unmatched[k:])
 		}
 		finding := m.Logs.Compare(c, consumed.Claim)
 		if finding.Outcome == compare.Found {
@@ -125,6 +125,16 @@ func (m *matching) match(ctx context.Context, state *safety.State, i int) *safet
 	}
 	s.unmatched = left
 	return nil
+}
+
+// beginTurn lets checks run, while the disk reads what the next messages need.
+func (m *matching) beginTurn(c safety.Chain, next []source.Consumed) {
+	for _, consumed := range next[:min(len(next), claimsPerTurn)] {
+		m.Logs.Prefetch(c, consumed.Claim)
+	}
+	if len(next) >= claimsPerTurn {
+		runtime.Gosched()
+	}
 }
 
 func (s *sourceMatch) add(chain uint32, consumed source.Consumed, from safety.Block, time uint64) {

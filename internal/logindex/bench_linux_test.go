@@ -58,3 +58,32 @@ func evictPages(b *testing.B, x *Index) {
 		}
 	}
 }
+
+// BenchmarkColdBlock compares a block's old messages in one goroutine, as a digest does.
+func BenchmarkColdBlock(b *testing.B) {
+	const messages, turn = 4096, 256
+	dir, blocks := b.TempDir(), run(chainA, 0, 1000, averageLogs)
+	store(b, manual(b, dir, Options{MemoryBytes: 1}), blocks...)
+	x := manual(b, dir, Options{})
+	for _, name := range []string{"one-by-one", "prefetched"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				evictPages(b, x)
+				questions := randomQuestions(blocks, messages)
+				b.StartTimer()
+				for some := range slices.Chunk(questions, turn) {
+					for i := 0; name == "prefetched" && i < len(some); i++ {
+						x.Prefetch(some[i].claim.Position)
+					}
+					for _, q := range some {
+						if x.Match(q.hash, q.claim) != Matches {
+							b.Fatal("no match")
+						}
+					}
+				}
+			}
+			b.ReportMetric(float64(b.N*messages)/b.Elapsed().Seconds(), "reads/s")
+		})
+	}
+}

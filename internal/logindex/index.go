@@ -193,6 +193,21 @@ func (x *Index) Match(hash common.Hash, claim message.Claim) Result {
 	return x.format.compare(stored, claim)
 }
 
+// Prefetch has the disk begin on what a [Index.Match] at that position would read, and does
+// not wait. So a caller with many old claims waits for one read's time, not for their sum.
+func (x *Index) Prefetch(at message.Position) {
+	place := height{at.ChainID, at.BlockNumber}
+	s := x.disk.existing(place.segment())
+	if s == nil {
+		return
+	}
+	for _, r := range s.slot(place.number).blocks {
+		if r.covers(at) && x.memory.block(r.id()) == nil {
+			willRead(s.pages, r.offset+int64(at.LogIndex/pageEntries)*pageBytes, pageBytes)
+		}
+	}
+}
+
 func (x *Index) header(id blockID) (Block, bool) {
 	if p := x.memory.block(id); p != nil {
 		return p.Block, true

@@ -146,6 +146,7 @@ func (s *segment) load() {
 func (s *segment) openPages(flags int) error {
 	file, err := os.OpenFile(s.path+pagesSuffix, os.O_RDWR|flags, 0o600)
 	if err == nil {
+		readsAtRandom(file)
 		s.pages = file
 	}
 	return err

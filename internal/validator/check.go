@@ -15,6 +15,9 @@ import (
 // Check answers the checks of one request.
 func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
 	ok := v.inquire(context.Background(), func(q *inquiry, anew bool) {
+		if anew {
+			q.prefetch(questions)
+		}
 		unconfirmed := 0
 		for k := range questions {
 			if anew || answers[k].Reason == api.ReasonUnconfirmed {
@@ -31,6 +34,20 @@ func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
 	if !ok {
 		for k := range answers {
 			answers[k] = retry(api.ReasonNoQuorum)
+		}
+	}
+}
+
+// prefetch lets the old messages of a request be read from disk side by side.
+func (q *inquiry) prefetch(questions []rpc.Question) {
+	if len(questions) == 1 && len(questions[0].Claims) == 1 {
+		return
+	}
+	for k := range questions {
+		for _, claim := range questions[k].Claims {
+			if i, known := q.snapshot.IndexOf(claim.ChainID); known {
+				q.logs.Prefetch(q.snapshot.Chain(i), claim)
+			}
 		}
 	}
 }

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package logindex
+
+import "os"
+
+func readsAtRandom(*os.File) {}
+
+func willRead(*os.File, int64, int64) {}
