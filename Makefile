@@ -41,11 +41,13 @@ model:
 examples/viem/node_modules: examples/viem/package-lock.json
 	npm ci --prefix $(@D) --no-audit --no-fund
 
-# The micro-benchmarks, and then the peak workload, which needs about 24 cores.
+# The micro-benchmarks, then peak, one validator's capacity, and its return. They need about 24 cores.
 bench: build
 	go test -p 1 -run '^$$' -bench . -benchmem -timeout 60m ./...
 	rm -rf runs/peak
-	bin/meridian run workloads/peak.yaml --out runs/peak
+	bin/meridian run workloads/peak.yaml --out runs/peak --validator-cores 4
+	scripts/capacity.sh runs/capacity
+	bin/meridian run workloads/return.yaml --out runs/return --validator-cores 4
 
 release: dist/belay-$(VERSION)-linux-amd64.tar.gz dist/belay-$(VERSION)-linux-arm64.tar.gz
 	cd dist && sha256sum $(^F) >SHA256SUMS
