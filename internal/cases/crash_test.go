@@ -58,7 +58,7 @@ func TestACrashMidHaltLeavesOneHaltHoweverOftenItIsRepeated(t *testing.T) {
 	voters[1].says(a1.Message(0), "valid cross-unsafe")
 }
 
-func TestAnotherValidatorFinishesADigestAfterACrash(t *testing.T) {
+func TestACrashMidDigestPromotesNothing(t *testing.T) {
 	n := newNetwork(t)
 	voter := n.found(1)[0].start()
 	doomed := n.configure("reader").start(crashAt("mid-digest"))

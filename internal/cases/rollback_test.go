@@ -212,3 +212,14 @@ func TestALaggingSpareServesBlocksButShowsNoRollback(t *testing.T) {
 	v.keeps("not vouched for", a[2])
 	v.told()
 }
+
+func TestALowerHeadIsARollbackThoughNobodySawItFall(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.kill()
+
+	n.A.Move(a1.Parent)
+	v.start().says(b1.Message(0), "invalid invalid-block")
+	v.told("rollback A1: A0 B0")
+}

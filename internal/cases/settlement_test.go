@@ -3,6 +3,7 @@ package cases
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -225,4 +226,25 @@ func TestSettlementBlocksTooLargeForOneRecordGoInSeveral(t *testing.T) {
 
 	n.S.Move(n.S.Head().Child(junk(16_000)).Child(junk(16_000), post(a1)))
 	v.shows("cross-safe", a1)
+}
+
+func TestOneValidatorsLaggingSettlementNodeIsNoReorganization(t *testing.T) {
+	n := newNetwork(t)
+	voter, lagging := n.found(1)[0].start(), n.configure("reader")
+	a1 := n.A.Add(hello)
+	lagging.endpoints[n.S].Lag(n.S.Head())
+	n.S.Add(post(a1))
+	voter.says(a1.Message(0), "valid cross-safe")
+
+	lagging.start().hears(n.S)
+	n.S.Add()
+	time.Sleep(aWhile)
+	if notice := voter.status().Notice; notice != 0 {
+		t.Fatalf("there are %d notices", notice)
+	}
+	lagging.withholds(a1.Message(0))
+
+	// A node that has shown a block, and then lacks it, has reorganized.
+	n.S.Move(n.anchors[n.S])
+	voter.told("settlement-reorg S1:")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/replica"
@@ -31,6 +32,8 @@ func (s chainSubject) branch(state *safety.State) branch {
 		return safety.Header{Hash: b.Hash, Time: b.Time}
 	}}
 }
+
+func (chainSubject) lagPatience() time.Duration { return chainLagPatience }
 
 func (s chainSubject) agrees(state *safety.State, view *View) bool {
 	c, head := state.Chain(s.index), view.Head()

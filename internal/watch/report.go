@@ -16,6 +16,10 @@ const (
 	// lastTurn bounds that wait in a large cluster.
 	lastTurn      = 8
 	reportTimeout = 5 * time.Second
+	// An endpoint that may only be lagging is believed once the agreed head has stood
+	// still for this long. Each is above a block time, so one that trails a moving chain never is.
+	chainLagPatience      = 3 * time.Second
+	settlementLagPatience = 30 * time.Second
 )
 
 // keepReporting appends a record whenever a view holds news.
@@ -39,7 +43,13 @@ func (w *Watcher) keepReporting(ctx context.Context, rank func() int) {
 		if newsSince.IsZero() || newsAt != view.revision {
 			newsSince, newsAt = time.Now(), view.revision
 		}
-		if wait := time.Duration(min(rank(), lastTurn))*turnDelay - time.Since(newsSince); wait > 0 && !urgent {
+		delay := time.Duration(min(rank(), lastTurn)) * turnDelay
+		if view.lagging {
+			delay += w.subject.lagPatience()
+		} else if urgent {
+			delay = 0
+		}
+		if wait := delay - time.Since(newsSince); wait > 0 {
 			turn = time.After(wait)
 			continue
 		}

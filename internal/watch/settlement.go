@@ -43,6 +43,8 @@ func (s *settlementSubject) branch(state *safety.State) branch {
 	}}
 }
 
+func (*settlementSubject) lagPatience() time.Duration { return settlementLagPatience }
+
 func (s *settlementSubject) agrees(state *safety.State, view *View) bool {
 	head, _, _ := state.SettlementHeads()
 	seen := s.finalitySeen.Load()

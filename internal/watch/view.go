@@ -28,6 +28,9 @@ type View struct {
 	// which was then at revision currentRevision.
 	current         time.Time
 	currentRevision uint64
+	// fell is set if the endpoint has itself come down to this head. Without that, a head that
+	// merely lacks the agreed top is lagging: another node may just have had those blocks sooner.
+	fell, lagging bool
 	// headers are consecutive, from block first up to the head. They reach down to
 	// the finalized head at least, unless the head itself is lower.
 	first   uint64
@@ -82,6 +85,19 @@ func (v *View) base(agreed branch) api.Block {
 		n--
 	}
 	return v.at(max(n, v.first))
+}
+
+// succeed completes a new view, given the one before and what was agreed when its request began.
+func (v *View) succeed(last *View, began time.Time, agreed branch) {
+	head := v.Head()
+	v.Began, v.revision = began, agreed.revision
+	if head.Number == agreed.top && agreed.has(head) {
+		v.current, v.currentRevision = began, agreed.revision
+		return
+	}
+	v.current, v.currentRevision = last.current, last.currentRevision
+	v.fell = head.Number < last.Head().Number || last.fell && head == last.Head()
+	v.lagging = !v.fell && (agreed.has(head) || head.Number < agreed.final)
 }
 
 // moveTo returns the view whose head is the one given. It fetches ancestors until

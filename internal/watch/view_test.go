@@ -3,6 +3,7 @@ package watch
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
@@ -54,6 +55,7 @@ func (f fixture) move(from *View, head *chaintest.Block, on branch) *View {
 	if err != nil {
 		f.Fatal(err)
 	}
+	view.succeed(from, time.Now(), on)
 	f.shows(view, head, on)
 	return view
 }
@@ -133,5 +135,29 @@ func TestAMissingAncestorGivesNoView(t *testing.T) {
 	head := source.Header{Number: 3, Hash: a[3].Hash, Parent: a[2].Hash}
 	if view, err := new(View).moveTo(t.Context(), f.source, head, agreed(a[0])); view != nil || err == nil {
 		t.Errorf("got %v, %v", view, err)
+	}
+}
+
+func TestOnlyAnEndpointThatNeverShowedMoreIsLagging(t *testing.T) {
+	f := newFixture(t)
+	a, view := grow(f.genesis, 4), new(View)
+	for k, step := range []struct {
+		head         *chaintest.Block
+		top          int
+		lagging      bool
+		whatHappened string
+	}{
+		{a[1], 3, true, "it starts behind"},
+		{a[2], 3, true, "it trails"},
+		{a[2].Child(), 3, false, "it shows a rival"},
+		{a[3], 3, false, "it agrees"},
+		{a[2], 3, false, "it comes down"},
+		{a[2], 3, false, "it stays down"},
+		{a[2], 2, false, "the rollback is agreed"},
+		{a[2], 4, true, "another node is ahead again"},
+	} {
+		if view = f.move(view, step.head, agreed(a[:step.top+1]...)); view.lagging != step.lagging {
+			t.Errorf("step %d, %s: lagging is %t", k, step.whatHappened, view.lagging)
+		}
 	}
 }

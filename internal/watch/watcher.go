@@ -51,6 +51,7 @@ type subject interface {
 	branch(*safety.State) branch
 	// agrees is a cheap test that a view holds no news. It may err towards false.
 	agrees(*safety.State, *View) bool
+	lagPatience() time.Duration
 	// record returns the record that reports a view.
 	record(context.Context, *safety.State, *View) (safety.Record, error)
 }
@@ -113,11 +114,7 @@ func (w *Watcher) pollOnce(ctx context.Context) error {
 	if view == nil {
 		return err
 	}
-	view.Began, view.revision = began, agreed.revision
-	view.current, view.currentRevision = last.current, last.currentRevision
-	if head.Number == agreed.top && agreed.has(head.Block()) {
-		view.current, view.currentRevision = began, agreed.revision
-	}
+	view.succeed(last, began, agreed)
 	w.unanswered.Store(nil)
 	w.view.Store(view)
 	if !w.subject.agrees(w.replica.Load().State, view) {
