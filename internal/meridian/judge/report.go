@@ -211,7 +211,7 @@ func (r *Report) Summary(w io.Writer) {
 	}
 	line("cascades", "%d: p50 %.1f ms, max %.1f ms; %d healthy: max %.1f ms",
 		r.CascadeMs.Count, r.CascadeMs.P50, r.CascadeMs.Max, r.CascadeHealthyMs.Count, r.CascadeHealthyMs.Max)
-	if r.FloorMs.Count > 0 {
+	if r.CascadeOverFloor.P50 > 0 {
 		line("floor", "p50 %.2f ms, p99 %.2f ms: healthy cascades took %.1f times its p50, and %.1f at worst",
 			r.FloorMs.P50, r.FloorMs.P99, r.CascadeOverFloor.P50, r.CascadeOverFloor.Max)
 	}
