@@ -33,11 +33,14 @@ const (
 	// waitingPatience is the same for a block that waits for a source which nobody has.
 	waitingPatience = 4 * time.Second
 
+	// maxWarmUp bounds the wait for logs that nobody may have any more.
+	maxWarmUp = 30 * time.Second
+
 	// For each chain: blocks being fetched, blocks looked at, and messages held while they wait.
 	maxFetches     = 3
 	maxBacklog     = 4096
 	maxHeldClaims  = 1 << 18
-	maxWantsAtOnce = 32
+	maxWantsAtOnce = 8
 )
 
 // Chain is a validator's access to one chain.
@@ -57,7 +60,9 @@ type Digester struct {
 	Rank func(ticket uint64) int
 	// Workers counts those validators.
 	Workers func() int
-	Logger  *slog.Logger
+	// Ready is called once the log index holds enough for this validator to take its share.
+	Ready  func()
+	Logger *slog.Logger
 
 	shares  shares
 	queues  []*queue
@@ -96,7 +101,8 @@ func (d *Digester) Run(ctx context.Context) {
 	d.Logs.ForBlock = true
 	ticker := time.NewTicker(schedulePace)
 	defer ticker.Stop()
-	for tick := false; ; {
+	began := time.Now()
+	for tick, ready := false, false; ; {
 		snapshot, changed := d.Replica.Watch()
 		d.shares.deal(snapshot.State, d.Workers())
 		for i, chain := range d.Chains() {
@@ -111,6 +117,11 @@ func (d *Digester) Run(ctx context.Context) {
 				d.refill(snapshot.Chain(i), d.queues[i])
 			}
 		}
+		// Until then every digest here would wait for fetches, and hold up all chains.
+		if tick && !ready && (d.caughtUp(snapshot.State) || time.Since(began) > maxWarmUp) {
+			ready = true
+			d.Ready()
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -120,6 +131,15 @@ func (d *Digester) Run(ctx context.Context) {
 			tick = true
 		}
 	}
+}
+
+func (d *Digester) caughtUp(state *safety.State) bool {
+	for i, q := range d.queues {
+		if q.indexed.Number < state.Chain(i).Height(api.CrossUnsafe) {
+			return false
+		}
+	}
+	return true
 }
 
 // schedule starts on each block of a chain for which this validator's turn has come, oldest first.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/internal/source"
@@ -12,6 +13,8 @@ import (
 
 const (
 	fetchTimeout = 10 * time.Second
+	// maxPeerFetches bounds the fetches from peers for each purpose, over all chains.
+	maxPeerFetches = 12
 	// The next place is asked too if a peer has not begun to reply after
 	// replyPatience, or has not finished after transferPatience more.
 	replyPatience    = 40 * time.Millisecond
@@ -29,9 +32,11 @@ type fetched struct {
 // that comes. A slow peer is overtaken but not abandoned, since it may be the
 // only one that has the block.
 func (f *Filler) fetch(c *chainFiller, purpose string, id blockID) (fetched, error) {
+	began := time.Now()
+	leavePeers := f.awaitPeers(purpose)
+	defer leavePeers()
 	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
 	defer cancel()
-	began := time.Now()
 	peers := f.peersToAsk()
 	places := len(peers) + 1
 	results, replying := make(chan fetched, places), make(chan struct{}, places)
@@ -39,6 +44,7 @@ func (f *Filler) fetch(c *chainFiller, purpose string, id blockID) (fetched, err
 		if place < len(peers) {
 			results <- f.fromPeer(ctx, peers[place], id, replying)
 		} else {
+			leavePeers()
 			results <- f.fromChain(ctx, c, id)
 		}
 	}
@@ -69,6 +75,19 @@ func (f *Filler) fetch(c *chainFiller, purpose string, id blockID) (fetched, err
 	fetchFailuresTotal.WithLabelValues(purpose).Inc()
 	f.index.log.Debug("block not fetched", "chain", id.chain, "number", id.number, "err", err)
 	return fetched{}, err
+}
+
+// awaitPeers waits for a turn to ask the peers. Lanes bound each chain's fetches, but all chains
+// share the peers: with 120 of them, an empty index once opened 20,000 connections.
+func (f *Filler) awaitPeers(purpose string) (leave func()) {
+	stored, _ := f.peerTurns.LoadOrStore(purpose, make(chan struct{}, maxPeerFetches))
+	turns := stored.(chan struct{})
+	select {
+	case turns <- struct{}{}:
+		return sync.OnceFunc(func() { <-turns })
+	case <-f.ctx.Done():
+		return func() {}
+	}
 }
 
 func (f *Filler) peersToAsk() []string {

@@ -32,7 +32,8 @@ type Filler struct {
 	chains sync.Map // message.ChainID to *chainFiller
 	// helpful is the peer that gave a block last. It is asked first, so that a
 	// dead one delays one fetch and not each.
-	helpful atomic.Pointer[string]
+	helpful   atomic.Pointer[string]
+	peerTurns sync.Map // a purpose to a channel of tokens
 
 	// The paces are shared by all chains.
 	askedPace, backfillPace *pace

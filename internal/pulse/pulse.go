@@ -152,6 +152,9 @@ func (p *Pulse) Diverged() bool { return p.outvoted.Load() || p.standing.Load().
 // piece of work. Consecutive tickets put different validators first.
 func (p *Pulse) Rank(ticket uint64) int {
 	s := p.standing.Load()
+	if !p.working.Load() {
+		return s.workers - 1 // behind all who are
+	}
 	return int((uint64(s.place) + ticket%uint64(s.workers)) % uint64(s.workers))
 }
 

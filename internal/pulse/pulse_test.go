@@ -41,7 +41,11 @@ func TestEachTicketGivesEachRankToOneValidatorAndTheFirstToEachInTurn(t *testing
 			peers := map[string]beat{"a": working, "b": working, "c": working}
 			delete(peers, name)
 			pulses = append(pulses, newPulse(name))
-			pulses[len(pulses)-1].hear(peers)
+			p := pulses[len(pulses)-1]
+			if p.hear(peers); p.Rank(0) != 2 || p.Rank(1) != 2 {
+				t.Errorf("%s does not come last before it has started work", name)
+			}
+			p.StartWork()
 		}
 		firsts := map[int]bool{}
 		for _, ticket := range []uint64{1<<64 - 3, 1<<64 - 2, 1<<64 - 1} {

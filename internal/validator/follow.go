@@ -54,14 +54,13 @@ func (v *Validator) follow(ctx context.Context) error {
 
 	digester := &digest.Digester{
 		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains,
-		Rank: v.pulse.Rank, Workers: v.pulse.Workers, Logger: v.logger,
+		Rank: v.pulse.Rank, Workers: v.pulse.Workers, Ready: v.pulse.StartWork, Logger: v.logger,
 	}
 	workers.Go(func() { digester.Run(ctx) })
 	workers.Go(func() {
 		v.replica.KeepCheckpoints(ctx, func() bool { return v.pulse.Rank(0) == 0 && !v.pulse.Diverged() })
 	})
 	v.following.Store(f)
-	v.pulse.StartWork()
 	v.logger.Info("following", "chains", len(f.chains()), "index", snapshot.Index)
 
 	for {
