@@ -63,18 +63,16 @@ func (e *evidence) history(statuses []record.Status) (ops []porcupine.Operation)
 	add := func(from, to record.Time, s step) {
 		ops = append(ops, porcupine.Operation{Input: s, Call: int64(from), Return: int64(to)})
 	}
-	lifted, start := map[hexutil.Uint64]record.Time{}, e.operatorsBegan()
+	start := e.operatorsBegan()
 	for _, s := range e.halts {
-		if s.known != record.Never { // One that nobody ever saw has not happened yet.
-			add(s.sent, s.known, haltStep(s.Halt))
-			lifted[s.Number] = s.lifted
+		if s.known == record.Never {
+			continue // Nobody ever saw it, so it has not happened yet.
 		}
-	}
-	for _, o := range e.Orders {
-		if o.Resume && o.Acked {
-			add(o.Sent, o.Received, resumeStep(o.Halt.Number))
-		} else if at, ok := lifted[o.Halt.Number]; o.Resume && ok && o.Sent < at {
-			add(o.Sent, at, resumeStep(o.Halt.Number)) // Once a halt is lifted, another resume does nothing.
+		add(s.sent, s.known, haltStep(s.Halt))
+		// Only the first resume to take effect does anything, so a halt's resumes are one
+		// operation, from the first that was sent until it is known to have been lifted.
+		if s.resuming <= s.lifted && s.resuming != record.Never {
+			add(s.resuming, s.lifted, resumeStep(s.Number))
 		}
 	}
 	var reads []read
