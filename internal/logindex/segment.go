@@ -177,6 +177,8 @@ func (s *segment) append(p *packed) (sizeBytes int64, err error) {
 	if err != nil {
 		return sizeBytes, err
 	}
+	startWriteback(s.pages)
+	startWriteback(records)
 	s.publish(&r)
 	return sizeBytes + at + recordBytes, nil
 }
