@@ -30,12 +30,12 @@ row() {
 	jq -r --arg cluster "$cluster" '
 		([.violations[]? | "\(.promise)/\(.rule)"] | unique) as $broken
 		| [.seed, (if $broken != [] then "VIOLATION" elif .valid_run then "pass" else "INVALID" end), $cluster,
-			([.promises[].examined] | add), (.longest_gap_ms | round), (.cascade_ms.max | round),
+			([.promises[].examined] | add), (.longest_gap_ms | round), ([0, .cascades[].clock_ms] | max | round),
 			($broken + (.invalid_because // []) | join("; "))]
 		| @tsv' "$out/report.json"
 }
 
 seq "$first" "$last" | xargs -P "$jobs" -I SEED bash -c 'run SEED'
 rows=$(for seed in $(seq "$first" "$last"); do row "$seed"; done)
-printf 'seed\tresult\tcluster\texamined\tgap_ms\tcascade_ms\twhy\n%s\n' "$rows"
+printf 'seed\tresult\tcluster\texamined\tgap_ms\tcascade_clock_ms\twhy\n%s\n' "$rows"
 awk -F '\t' '$2 == "pass" { passed++ } END { printf "%d of %d passed\n", passed, NR; exit passed != NR }' <<<"$rows"

@@ -159,6 +159,7 @@ func (t *trial) measure(c *cascade, found *findings) CascadeReport {
 		}
 		if f.owesTelling() {
 			told = max(told, min(t.toldAt(f), t.lastMoment())-start)
+			report.ClockMs = max(report.ClockMs, milliseconds(t.ticked(f, min(t.toldAt(f), t.lastMoment()))))
 			report.Chains = append(report.Chains, f.block.chain.index)
 		}
 		if at := found.stale[f.block.hash]; f.block.fallBy(at) == f {

@@ -135,6 +135,8 @@ type CascadeReport struct {
 	NoticeMs     float64 `json:"notice_ms"`
 	ToldMs       float64 `json:"told_ms"`
 	StaleValidMs float64 `json:"stale_valid_ms"`
+	// ClockMs is ToldMs less the time in which the promise's clock stood still. It must stay under 10 s.
+	ClockMs float64 `json:"clock_ms"`
 	// Healthy says that no fault was in force.
 	Healthy bool `json:"healthy"`
 	// Chains lists the dependent chains, and Blocks counts all blocks that fell.
