@@ -33,23 +33,36 @@ func (f *fall) undoneAt(level api.Level, clockError moment) moment {
 }
 
 // ticked returns how long the cascade's clock had run for a fall by that moment.
-// It stops while no validator with a quorum can reach a chain on the way from the cause.
+// It stops while no validator with a quorum can reach a chain on the way from the cause,
+// or settlement, where that is among the sources.
 func (t *trial) ticked(f *fall, until moment) moment {
 	if until <= f.at {
 		return 0
 	}
 	var concerned []*chain
+	needsSettlement := f.cascade.cause == api.CauseSettlementConflict
 	for on := f; on != nil; on = on.because {
+		needsSettlement = needsSettlement || t.byAbsence(on)
 		concerned = append(append(concerned, on.block.chain), on.witnesses...)
 	}
 	return t.maybe.lasting(window{f.at, until}, func(e *epoch) bool {
-		if f.cascade.cause == api.CauseSettlementConflict && !e.heard(func(v view) bool { return v.settlement }) {
+		if needsSettlement && !e.heard(func(v view) bool { return v.settlement }) {
 			return false
 		}
 		return !slices.ContainsFunc(concerned, func(c *chain) bool {
 			return !e.heard(func(v view) bool { return v.chains[c.index] })
 		})
 	})
+}
+
+// byAbsence reports whether a fall can be known only by finding that a log is absent: that of a
+// forgery, or of a consumer not yet shown cross-unsafe. Settlement may hold a rival block with that log.
+func (t *trial) byAbsence(f *fall) bool {
+	if f.because == nil || f.inherited() {
+		return f.cascade.cause == api.CauseInvalidMessage && len(f.witnesses) > 0
+	}
+	shown := t.shown.heads[f.block.chain.index][api.CrossUnsafe].before(f.at).value.head
+	return shown == nil || !f.block.under(shown)
 }
 
 // toldAt returns when the fallen block's chain was told to rebuild below it, or

@@ -218,6 +218,17 @@ var cascadePairs = []pair{
 		s.at(12).tick()
 		s.status()
 	}},
+	{"the clock stops without settlement only for a consumer that was not yet matched", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		b := s.grow(chainB, a.log(0))
+		if bad {
+			s.show(api.CrossUnsafe, b)
+		}
+		s.cutOff(5, settlementNode)
+		s.rollBack(a)
+		s.cascade(api.CauseRollback, a)
+		s.at(14.9).cascade(api.CauseRollback, b)
+	}},
 	{"a late block's clock starts at its publication", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.rollBack(a)
