@@ -16,7 +16,7 @@ import (
 // On a stream, a request is the asker's index and a reply is the voter's floor, 8 bytes each.
 const (
 	floorPath = "/floor"
-	// floorUnknown is the reply of a voter that has yet to recover its floor. It counts for nothing.
+	// floorUnknown is the reply of a voter that has yet to recover its floor, or to rejoin. It counts for nothing.
 	floorUnknown = 0
 )
 
@@ -25,11 +25,14 @@ const (
 type floor struct {
 	index atomic.Uint64
 	known atomic.Bool
+	// voting reports whether the voter has its part in the agreed log. Memory outlives that, but
+	// voters that could commit no halt and no rollback must not keep the answers flowing.
+	voting func() bool
 }
 
 // raise lifts the floor to an index, unless it is higher, and returns it.
 func (f *floor) raise(index uint64) uint64 {
-	known := f.known.Load()
+	known := f.known.Load() && f.voting()
 	for {
 		old := f.index.Load()
 		if old >= index || f.index.CompareAndSwap(old, index) {

@@ -53,8 +53,9 @@ type tally struct {
 }
 
 // NewQuorum returns the confirmer of the named validator. It answers others on mux.
-func NewQuorum(name string, r *replica.Replica, transport *peer.Transport, mux *http.ServeMux) *Quorum {
-	q := &Quorum{name: name, replica: r, transport: transport, tally: latest.New(tally{})}
+// Its own word counts only while voting reports true.
+func NewQuorum(name string, r *replica.Replica, voting func() bool, transport *peer.Transport, mux *http.ServeMux) *Quorum {
+	q := &Quorum{name: name, replica: r, transport: transport, floor: floor{voting: voting}, tally: latest.New(tally{})}
 	q.links.Store(new([]*link))
 	mux.HandleFunc("GET "+floorPath, q.floor.serve)
 	return q

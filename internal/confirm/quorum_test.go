@@ -39,7 +39,7 @@ func newWorld(voters, askers int) *world {
 	w := &world{committed: 1}
 	for i := range voters {
 		w.voters = append(w.voters, config.Voter{Name: fmt.Sprint(i)})
-		w.floors = append(w.floors, new(floor))
+		w.floors = append(w.floors, &floor{voting: always})
 		w.floors[i].known.Store(true)
 	}
 	for range askers {
@@ -88,7 +88,7 @@ func (w *world) step(t *testing.T, random *rand.Rand, events []string) {
 			a.latest[v], a.replies[v] = a.replies[v][n-1], nil
 		}
 	case "restart":
-		w.floors[v] = new(floor)
+		w.floors[v] = &floor{voting: always}
 	case "recover":
 		for _, f := range w.floors {
 			if !f.known.Load() {
@@ -142,5 +142,19 @@ func TestNothingOlderIsShownAfterwards(t *testing.T) {
 	}
 	if answers < 10000 {
 		t.Fatalf("only %d questions were answered, which shows too little", answers)
+	}
+}
+
+func always() bool { return true }
+
+func TestAVoterThatHasLeftTheLogCountsForNothing(t *testing.T) {
+	voting := false
+	f := floor{voting: func() bool { return voting }}
+	f.known.Store(true)
+	if got := f.raise(7); got != floorUnknown {
+		t.Errorf("while it rejoins, it gave the floor %d", got)
+	}
+	if voting = true; f.raise(5) != 7 {
+		t.Error("it forgot what it was told meanwhile")
 	}
 }

@@ -143,6 +143,9 @@ func (l *Log) member() *member {
 	return l.seat.member.get()
 }
 
+// Serving reports whether this validator has its way to the log: for a voter, that it has finished rejoining.
+func (l *Log) Serving() bool { return l.route.get() != nil }
+
 // Problem says, for an operator, why the log is not serving. It is empty when it is.
 // A failover is too short to show here, so no answer may rest on it.
 func (l *Log) Problem() string {

@@ -142,7 +142,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	if len(cfg.Etcd) > 0 || os.Getenv("X_READ") != "" {
 		v.confirmer = confirm.NewLinearizable(v.replica)
 	} else {
-		v.confirmer = confirm.NewQuorum(cfg.Name, v.replica, transport, v.peerMux)
+		v.confirmer = confirm.NewQuorum(cfg.Name, v.replica, v.log.Serving, transport, v.peerMux)
 	}
 	v.metrics = newMetrics(v)
 	return v, nil
