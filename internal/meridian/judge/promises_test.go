@@ -339,6 +339,19 @@ var containmentPairs = []pair{
 		s.at(1).rollBack(b)
 		s.cascade(api.CauseRollback, a, b)
 	}},
+	{"a consumer of a twin is posted in a final block before the notice that fells it", []rule{ruleSupported}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		b := s.grow(chainB, a.log(0))
+		later := s.grow(chainB)
+		s.rollBack(a)
+		s.post(s.twin(a), b, later)
+		s.finalize()
+		if bad {
+			s.show(api.Finalized, b)
+		}
+		s.cascade(api.CauseRollback, a, b)
+		s.move(b.parent, history.Obey)
+	}},
 	{"a consumer in between goes as the notice says", []rule{ruleSupported}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		b := s.grow(chainB, a.log(0))

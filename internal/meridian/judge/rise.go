@@ -27,7 +27,7 @@ func (r *replay) raise(level api.Level) {
 	for b := range r.at(level - 1) {
 		if level == api.CrossUnsafe ||
 			level == api.CrossSafe && b.number <= b.chain.settled.number ||
-			level == api.Finalized && b.number <= b.chain.settledFinally.number {
+			level == api.Finalized && b.number <= b.chain.settledFinally.number && !b.willFall() {
 			b.level, lifted = level, append(lifted, b)
 		}
 	}
@@ -40,6 +40,9 @@ func (r *replay) raise(level api.Level) {
 		}
 	}
 }
+
+// willFall reports whether a block may go either way, and a notice yet to come has it fall.
+func (b *block) willFall() bool { return b.excuse != nil && len(b.named) > 0 }
 
 func (b *block) isSupportedAt(level api.Level) bool {
 	needs := b.needs

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/meridian-network/belay/internal/meridian/history"
 )
@@ -65,6 +66,11 @@ func (t *trial) loadSeconds(of, node string) (total float64) {
 	span := func(e *history.Event) window {
 		if e.Do == doBurst && e.Applied != 0 && e.Lifted != 0 {
 			return window{e.Applied, e.Lifted}
+		}
+		if i := slices.IndexFunc(t.chains, func(c *chain) bool { return c.node() == e.Node }); i >= 0 {
+			// A block carries the load of the block time before it is due, so a chain loses whole blocks.
+			lastDue := func(at moment) moment { return at - (at-t.run.Start)%t.chains[i].BlockTime }
+			return window{lastDue(e.Start), lastDue(e.End)}
 		}
 		return window{e.Start, e.End}
 	}
