@@ -1,4 +1,4 @@
-.PHONY: audit build test lint model bench demo release clean mutants
+.PHONY: regressions audit build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -28,6 +28,10 @@ mutants:
 # The linter is pinned in a module of its own, so that Belay's users do not inherit its dependencies.
 bin/golangci-lint: tools/go.mod tools/go.sum
 	go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+
+# Every chaos seed that has ever failed, one for every two cores.
+regressions:
+	go test -tags regressions -run SeedsThatOnceFailed -parallel $$((($$(nproc) + 1) / 2)) -timeout 60m ./cmd/meridian
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
 audit: build

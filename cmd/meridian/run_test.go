@@ -60,21 +60,6 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
-// chaosSeeds are one with five voters (3), and every seed that has ever failed.
-var chaosSeeds = []int{1, 3, 4}
-
-func TestChaos(t *testing.T) {
-	t.Parallel()
-	for _, seed := range chaosSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			dir := runFolder(t)
-			t.Log(succeed(t, "chaos", "--seed", fmt.Sprint(seed), "--out", dir))
-			wantAllKept(t, dir)
-		})
-	}
-}
-
 // tiny has 5 nodes, and pauses one of them, since a stopped process takes no notice of most signals.
 const tiny = `
 network: {chains: 2}

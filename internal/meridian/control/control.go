@@ -107,7 +107,17 @@ func (n Network) burst(ctx context.Context, e workload.Event) (Outcome, error) {
 			return Outcome{}, err
 		}
 	}
-	outcomes, err := sendAll(ctx, n.Chains, newOrder(e, time.Now()))
+	// It reaches only blocks that have not been begun, and a sequencer begins up to half a block time early.
+	var lead time.Duration
+	for _, chain := range n.Plan.Chains {
+		lead = max(lead, chain.BlockTime/2)
+	}
+	order := newOrder(e, time.Now().Add(lead))
+	outcomes, err := sendAll(ctx, n.Chains, order)
+	select {
+	case <-time.After(time.Until(order.At)):
+	case <-ctx.Done():
+	}
 	return outcomes[0], err
 }
 

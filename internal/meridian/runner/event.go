@@ -39,6 +39,7 @@ type effect func(context.Context, *firing) (lift func() error, err error)
 
 // play fires the workload's events, counting their times from origin.
 func (r *run) play(ctx context.Context, origin time.Time, events *sync.WaitGroup) {
+	origin = time.Now().Add(time.Until(origin)) // on the monotonic clock, for this machine's may be made to jump
 	for _, e := range r.Workload.Schedule() {
 		due := origin.Add(e.At)
 		if r.resumed && time.Now().After(due) {

@@ -28,7 +28,6 @@ func (s *sequencer) rate(chain int, number uint64) float64 {
 
 // surge returns the share that bursts add to a block's load. Bursts that overlap multiply each other.
 func (s *sequencer) surge(number uint64, bursts []control.Order) float64 {
-	// A burst reaches only blocks that have not been begun, so it is shifted by the longest lead.
 	var edges []time.Time
 	for _, burst := range bursts {
 		edges = append(edges, burst.At, burst.At.Add(burst.Event.For))
@@ -42,7 +41,7 @@ func (s *sequencer) surge(number uint64, bursts []control.Order) float64 {
 				factor *= max(1, burst.Event.Factor)
 			}
 		}
-		added += (factor - 1) * s.overlap(number, edges[k-1].Add(s.maxLead()), edges[k].Add(s.maxLead()))
+		added += (factor - 1) * s.overlap(number, edges[k-1], edges[k])
 	}
 	return added
 }
