@@ -49,7 +49,8 @@ func Discover(ctx context.Context, settlementURL string, inbox common.Address, c
 	network := config.Network{Settlement: config.Settlement{Chain: settlement.config, Inbox: inbox}}
 	for _, chain := range chains {
 		if !chain.anchored() {
-			logger.Warn("no finalized batch found; taking the chain's own word", "chain", chain.config.ID.String())
+			logger.Warn("no finalized batch found, so the chain is new or the inbox is wrong; anchoring at its own finalized block",
+				"chain", chain.config.ID.String(), "inbox", inbox)
 			header, err := chain.Finalized(ctx)
 			if err != nil {
 				return config.Network{}, fmt.Errorf("chain %v has no finalized batch, and no finalized block: %w", chain.config.ID, err)
