@@ -35,7 +35,7 @@ func (n network) cascade(c *cluster, consumers int) {
 	}
 	c.awaitStatus("v0", func(s api.Status) bool {
 		head := s.Chains[1].Heads.CrossUnsafe
-		return head != nil && head.Hash == top.Hash()
+		return head != nil && head.Hash == top.Hash
 	})
 	n.a.rewind(0)
 }

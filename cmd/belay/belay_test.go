@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/message"
@@ -28,17 +29,17 @@ func newNetwork(t *testing.T) network {
 }
 
 func (n network) initArgs(dir string, more ...string) []string {
-	return append([]string{"init", dir, "--settlement", n.settlement.url, "--inbox", inbox.Hex(), "--chain", n.a.url + "," + n.b.url}, more...)
+	return append([]string{"init", dir, "--settlement", n.settlement.endpoint.URL, "--inbox", chaintest.BatchInbox.Hex(), "--chain", n.a.endpoint.URL + "," + n.b.endpoint.URL}, more...)
 }
 
 // shortFile writes the configuration of a validator on its own, as a person would.
 func (n network) shortFile(t *testing.T) string {
 	entry := func(c *chain) string {
-		return fmt.Sprintf("id: %d, rpc: %q, anchor: {hash: %v, timestamp: %d}", c.id, c.url, c.branch[0].Hash(), genesisTime)
+		return fmt.Sprintf("id: %s, rpc: %q, anchor: {hash: %v, timestamp: %d}", c.ID, c.endpoint.URL, c.genesis.Hash, genesisTime)
 	}
 	host := ownHost(0)
 	text := fmt.Sprintf("listen: {rpc: %q, admin: %q, peer: %q}\nnetwork:\n  settlement: {%s, inbox: %v}\n  chains: [{%s}, {%s}]\n",
-		freeAddress(t, host), freeAddress(t, host), freeAddress(t, host), entry(n.settlement), inbox, entry(n.a), entry(n.b))
+		freeAddress(t, host), freeAddress(t, host), freeAddress(t, host), entry(n.settlement), chaintest.BatchInbox, entry(n.a), entry(n.b))
 	path := filepath.Join(t.TempDir(), "belay.yaml")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
@@ -78,7 +79,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 
 	source, m := n.a.emit()
 	consumer := n.b.consume(m)
-	byTransaction := with("check", "901", source.Hash().Hex(), "0")
+	byTransaction := with("check", "901", source.Hash.Hex(), "0")
 	asJSON := func(m message.Message) string { text, _ := json.Marshal(m); return string(text) }
 	forged := m
 	forged.PayloadHash[0]++
@@ -91,7 +92,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	outcome{0, "valid at cross-unsafe"}.eventuallyOf(t, byAccessList...)
 	outcome{exitRetry, "retry: below-level"}.eventuallyOf(t, with("check", "--min-level", "cross-safe", asJSON(m))...)
 	outcome{exitInvalid, `"reason":"no-such-log"`}.eventuallyOf(t, with("check", "--json", asJSON(forged))...)
-	outcome{exitFailed, "logs 0 to 0, not 7"}.of(t, with("check", "901", source.Hash().Hex(), "7")...)
+	outcome{exitFailed, "logs 0 to 0, not 7"}.of(t, with("check", "901", source.Hash.Hex(), "7")...)
 	outcome{exitRetry, "is not known"}.eventuallyOf(t, with("why", "902", "9")...)
 	outcome{0, "902 1..1"}.eventuallyOf(t, with("exposure", "901", "1")...)
 	outcome{0, "Latest notice: 0"}.eventuallyOf(t, with("status")...)
@@ -106,7 +107,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	n.a.rewind(0)
 	outcome{0, "Notice 1: rollback at chain 901 block 1:"}.eventuallyOf(t, with("notices")...)
 	outcome{exitInvalid, "invalid: rolled-back"}.eventuallyOf(t, byTransaction...)
-	outcome{exitInvalid, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", consumer.Hash().Hex())...)
+	outcome{exitInvalid, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", consumer.Hash.Hex())...)
 	outcome{exitAttention, "OWES A REBUILD on 0:"}.eventuallyOf(t, with("status")...)
 	eventually(t, func() error {
 		if !strings.Contains(follower.output(), `"number":"0x1","cause":"rollback"`) {
@@ -120,7 +121,7 @@ func TestAWrongChainIsRefused(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	cfg := load(t, path)
-	cfg.Network.Chains[0].RPC = n.b.url
+	cfg.Network.Chains[0].RPC = n.b.endpoint.URL
 	save(t, path, cfg)
 	outcome{exitAttention, "serves chain 902, not 901"}.of(t, "doctor", "--config", path)
 	outcome{exitFailed, "serves chain 902, not 901"}.of(t, "serve", "--config", path)
@@ -131,17 +132,17 @@ func TestAWrongChainIsRefused(t *testing.T) {
 
 func TestInitAnchorsEachChainAtItsLastFinalizedBatch(t *testing.T) {
 	n := newNetwork(t)
-	first, second := n.a.add(), n.a.add()
-	n.settlement.post(n.a, first, second, n.a.add())
+	first, second := n.a.Add(), n.a.Add()
+	n.settlement.post(first, second, n.a.Add())
 	n.a.rewind(2) // the third was invalid
-	n.settlement.add()
+	n.settlement.Add()
 	n.settlement.finalize()
-	n.settlement.post(n.a, n.a.add())
+	n.settlement.post(n.a.Add())
 	dir := filepath.Join(t.TempDir(), "cluster")
 	outcome{0, "is ready"}.of(t, n.initArgs(dir)...)
 	got := load(t, provision.ConfigPath(dir, "validator-0")).Network
-	if want := (config.Anchor{Number: 2, Hash: second.Hash(), Timestamp: second.Time}); got.Chains[0].Anchor != want ||
-		got.Chains[1].Anchor.Hash != n.b.branch[0].Hash() || got.Settlement.Anchor.Number != 2 || got.Settlement.Inbox == (common.Address{}) {
+	if want := (config.Anchor{Number: 2, Hash: second.Hash, Timestamp: second.Time}); got.Chains[0].Anchor != want ||
+		got.Chains[1].Anchor.Hash != n.b.genesis.Hash || got.Settlement.Anchor.Number != 2 || got.Settlement.Inbox == (common.Address{}) {
 		t.Errorf("got %+v", got)
 	}
 	outcome{exitFailed, "file exists"}.of(t, n.initArgs(dir)...)
@@ -173,9 +174,9 @@ func TestInitGivesAClusterThatWorksOverTLS(t *testing.T) {
 	voter, _, _, reader := serve("validator-0"), serve("validator-1"), serve("validator-2"), serve("late-reader")
 	outcome{0, "unseated reader"}.eventuallyOf(t, "members", "--config", serve("unseated"))
 	source, _ := n.a.emit()
-	n.settlement.post(n.a, source)
+	n.settlement.post(source)
 	n.settlement.finalize()
-	outcome{0, "valid at finalized"}.eventuallyOf(t, "check", "--config", reader, "901", source.Hash().Hex(), "0")
+	outcome{0, "valid at finalized"}.eventuallyOf(t, "check", "--config", reader, "901", source.Hash.Hex(), "0")
 	outcome{0, "late-reader reader"}.eventuallyOf(t, "members", "--config", voter)
 	outcome{0, `{"halt":"0x1"}`}.of(t, "halt", "--config", reader, "--reason", "a drill", "--json")
 	outcome{exitAttention, "HALTED"}.eventuallyOf(t, "status", "--config", voter)

@@ -172,7 +172,7 @@ func (d drill) refusals(t *testing.T) {
 		"the cluster's settlement is":  func(cfg *config.Config) { cfg.Network.Settlement.Inbox[0]++ },
 		"does not follow chain 7": func(cfg *config.Config) {
 			other := newChain(t, 7)
-			chain := config.Chain{ID: message.ChainIDFromUint64(7), RPC: other.url, Anchor: config.Anchor{Hash: other.branch[0].Hash(), Timestamp: genesisTime}}
+			chain := config.Chain{ID: message.ChainIDFromUint64(7), RPC: other.endpoint.URL, Anchor: config.Anchor{Hash: other.genesis.Hash, Timestamp: genesisTime}}
 			cfg.Network.Chains = append(slices.Clone(cfg.Network.Chains), chain)
 		},
 		"serves chain":                     func(cfg *config.Config) { cfg.Network.Chains[0].RPC = cfg.Network.Chains[1].RPC },

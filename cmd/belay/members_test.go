@@ -124,16 +124,16 @@ func TestAnAddedChainKeepsTheBatchesThatItHadPosted(t *testing.T) {
 	n, late := newNetwork(t), newChain(t, 903)
 	c := newCluster(t, load(t, n.shortFile(t)).Network, 3)
 	c.start(c.voters...)
-	n.settlement.post(late, late.add())
+	n.settlement.post(late.Add())
 	n.settlement.finalize()
-	n.settlement.post(late, late.add())
+	n.settlement.post(late.Add())
 	c.awaitStatus("v0", func(s api.Status) bool { return s.Settlement.Head != nil && s.Settlement.Head.Number == 2 })
 
-	outcome{exitFailed, "is given twice"}.of(t, c.at("v0", "chains", "add", n.settlement.url)...)
-	outcome{0, "anchor: {number: 1,"}.of(t, c.at("v0", "chains", "add", late.url)...)
+	outcome{exitFailed, "is given twice"}.of(t, c.at("v0", "chains", "add", n.settlement.endpoint.URL)...)
+	outcome{0, "anchor: {number: 1,"}.of(t, c.at("v0", "chains", "add", late.endpoint.URL)...)
 	source, m := late.emit()
-	n.settlement.post(late, source)
-	n.settlement.post(n.a, n.a.add(), n.a.add(), n.a.consume(m))
+	n.settlement.post(source)
+	n.settlement.post(n.a.Add(), n.a.Add(), n.a.consume(m))
 	c.kill("v1")
 	c.start("v1") // Its configuration does not name the chain.
 	for _, name := range c.voters {
@@ -141,7 +141,7 @@ func TestAnAddedChainKeepsTheBatchesThatItHadPosted(t *testing.T) {
 	}
 
 	n.settlement.rewind(1) // This drops the batch that came with the chain.
-	n.settlement.add()
+	n.settlement.Add()
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, c.at("v2", "why", "903", "2")...)
 }
 

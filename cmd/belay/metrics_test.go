@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -21,7 +22,7 @@ func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
 	outcome{0, "Halt 1"}.of(t, "halt", "--reason", "a drill", "--config", path)
 
 	// Blocks are dated a second apart, so this takes the chain well past the halt.
-	for soon := uint64(time.Now().Unix()) + 5; n.b.add().Time < soon; {
+	for soon := uint64(time.Now().Unix()) + 5; n.b.Add().Time < soon; {
 	}
 	n.b.consume(m)
 	n.b.consume(m)
@@ -45,16 +46,16 @@ func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
 func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	path, old := n.shortFile(t), n.a.add()
-	n.a.add()
-	anchor, cfg := n.a.add(), load(t, path)
+	path, old := n.shortFile(t), n.a.Add()
+	n.a.Add()
+	anchor, cfg := n.a.Add(), load(t, path)
 	cfg.Network.ExpiryWindow = 1000 * time.Second
-	cfg.Network.Chains[0].Anchor = config.Anchor{Number: 3, Hash: anchor.Hash(), Timestamp: anchor.Time}
+	cfg.Network.Chains[0].Anchor = config.Anchor{Number: 3, Hash: anchor.Hash, Timestamp: anchor.Time}
 	save(t, path, cfg)
-	giveBack := n.a.withhold(old)
+	n.a.endpoint.Hold(chaintest.Calls(old.Hash.Hex()))
 	background(t, "serve", "--config", path)
 	outcome{0, "chain 901 0.1% of the expiry window, down to block 2"}.eventuallyOf(t, "status", "--config", path)
-	giveBack()
+	n.a.endpoint.Heal()
 	eventually(t, func() error {
 		node, err := clientOf(t, path).Node(t.Context())
 		return expect(err == nil && len(node.Backfill) == 0, "still filling: %+v, %v", node.Backfill, err)
