@@ -60,7 +60,7 @@ func readBeat(r *bufio.Reader) (beat, error) {
 
 func (p *Pulse) beat() beat {
 	snapshot := p.Replica.Load()
-	return beat{Index: snapshot.Index, Fingerprint: snapshot.Sum, Working: p.working.Load() && !p.Diverged()}
+	return beat{Index: snapshot.Index, Fingerprint: snapshot.Sum, Working: p.works() && !p.Diverged()}
 }
 
 // compare holds a peer's fingerprint against our own at the same index. Of two

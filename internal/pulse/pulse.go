@@ -44,14 +44,15 @@ type Pulse struct {
 	working  atomic.Bool
 	outvoted atomic.Bool
 	standing atomic.Pointer[standing]
+	lag      lag // belongs to Run
 }
 
 // standing is what the beats have shown, as of the last survey.
 type standing struct {
 	// place is this validator's position among the workers, which include it.
-	place, workers int
-	peers          []string
-	disputed       bool
+	place, workers    int
+	peers             []string
+	disputed, resting bool
 }
 
 // New returns a pulse that answers beats on mux.
@@ -113,6 +114,7 @@ func (p *Pulse) relink(ctx context.Context, running *sync.WaitGroup) {
 func (p *Pulse) survey() {
 	s := &standing{workers: 1}
 	agree, differ := 1, 0
+	var highest uint64
 	for _, l := range *p.links.Load() {
 		heard := l.heard.Load()
 		if !heard.alive() {
@@ -120,6 +122,7 @@ func (p *Pulse) survey() {
 		}
 		s.peers = append(s.peers, l.addr)
 		if heard.Working {
+			highest = max(highest, heard.Index)
 			s.workers++
 			if l.name < p.Name {
 				s.place++
@@ -133,6 +136,7 @@ func (p *Pulse) survey() {
 		case unknown:
 		}
 	}
+	s.resting = p.lag.observe(p.Replica.Load().Index, highest)
 	// In a tie nobody knows who is right, so both sides stop until a third is heard.
 	s.disputed = differ >= agree
 	if differ > agree && !p.outvoted.Swap(true) {
@@ -145,6 +149,8 @@ func (p *Pulse) survey() {
 // StartWork tells the others that this validator now takes its share of the work.
 func (p *Pulse) StartWork() { p.working.Store(true) }
 
+func (p *Pulse) works() bool { return p.working.Load() && !p.standing.Load().resting }
+
 // Diverged reports whether this replica's state differs from that of too many peers to be trusted.
 func (p *Pulse) Diverged() bool { return p.outvoted.Load() || p.standing.Load().disputed }
 
@@ -152,7 +158,7 @@ func (p *Pulse) Diverged() bool { return p.outvoted.Load() || p.standing.Load().
 // piece of work. Consecutive tickets put different validators first.
 func (p *Pulse) Rank(ticket uint64) int {
 	s := p.standing.Load()
-	if !p.working.Load() {
+	if !p.works() {
 		return s.workers - 1 // behind all who are
 	}
 	return int((uint64(s.place) + ticket%uint64(s.workers)) % uint64(s.workers))
