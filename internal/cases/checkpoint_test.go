@@ -72,14 +72,14 @@ func TestFinalityLearnedFromACheckpointCanBeChecked(t *testing.T) {
 	sleeper := n.configure("reader").start()
 	sleeper.endpoints[n.A].Hold(chaintest.Everything)
 	sleeper.pause()
+	// Or else the entries would wait for it in its connection.
+	voter.kill()
+	voter.start()
 
 	a := grow(n.A, 3)
 	n.S.Finalize(n.S.Add(post(a...)))
 	voter.shows("finalized", a[2])
 	n.checkpoint(func(state *safety.State) *safety.State { return state })
-	// The restart takes with it whatever entries were on their way to the sleeper.
-	voter.kill()
-	voter.start()
 
 	sleeper.wake()
 	sleeper.says(a[0].Message(0), "valid finalized")
