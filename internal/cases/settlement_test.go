@@ -219,13 +219,16 @@ func TestCatchingUpAfterALongAbsence(t *testing.T) {
 }
 
 func TestSettlementBlocksTooLargeForOneRecordGoInSeveral(t *testing.T) {
-	n, v := alone(t)
+	n, voters := cluster(t)
 	a1 := n.A.Add(hello)
 	stray := a1.Parent.Child().Child()
 	junk := func(blocks int) chaintest.Log { return post(slices.Repeat([]*block{stray}, blocks)...) }
 
-	n.S.Move(n.S.Head().Child(junk(16_000)).Child(junk(16_000), post(a1)))
-	v.shows("cross-safe", a1)
+	// The second is nearly the largest that a record can hold.
+	n.S.Move(n.S.Head().Child(junk(16_000)).Child(junk(120_000), post(a1)))
+	for _, v := range voters {
+		v.shows("cross-safe", a1)
+	}
 }
 
 func TestOneValidatorsLaggingSettlementNodeIsNoReorganization(t *testing.T) {

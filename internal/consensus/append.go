@@ -7,8 +7,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// MaxRecordBytes bounds a record. A large one stalls everything behind it.
-const MaxRecordBytes = 1 << 20
+// MaxRecordBytes bounds a record. A large one stalls everything behind it, so writers
+// stay far below this. But one settlement block cannot be split, and must fit.
+const MaxRecordBytes = 4 << 20
 
 // Append adds a record, and returns its index once it is durable.
 //
