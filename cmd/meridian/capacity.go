@@ -20,7 +20,7 @@ func capacityCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "capacity",
 		Short: "Find the most checks a second that a running validator answers with a p99 of 50 ms",
-		Long: `Loads one validator of a running network for 100 s, in steps, and checks every answer.
+		Long: `Loads one validator of a running network for 105 s, in steps, and checks every answer.
 To load several at once, start one for each, and give their files to 'meridian capacity sum'.`,
 		Example: `  meridian up workloads/capacity.yaml --validator-cores 4 &
   meridian capacity
@@ -48,7 +48,7 @@ To load several at once, start one for each, and give their files to 'meridian c
 	flags.StringVar(&validator, "validator", "validator-0", "the validator to load")
 	flags.IntVar(&o.Batch, "batch", 1, "checks in a request: 1 is a plain call, as an OP Stack node makes")
 	flags.IntVar(&o.Connections, "connections", 0, "how many to open (default: 1024, or 256 for batches)")
-	flags.Float64Var(&o.From, "from", 0, "the first step's checks a second (default: 20000, or 150000 for batches)")
+	flags.Float64Var(&o.From, "from", 0, "the first step's checks a second (default: 30000, or 300000 for batches)")
 	flags.StringVar(&out, "out", "", "a file for the steps, in JSON")
 	cmd.AddCommand(sumCommand())
 	return cmd
@@ -60,9 +60,9 @@ func aim(o *capacity.Options, dir, validator string) error {
 		return errors.New("--batch, --connections and --from must be positive")
 	}
 	if o.Batch > 1 {
-		o.Connections, o.From = cmp.Or(o.Connections, 256), cmp.Or(o.From, 150_000)
+		o.Connections, o.From = cmp.Or(o.Connections, 256), cmp.Or(o.From, 300_000)
 	}
-	o.Connections, o.From = cmp.Or(o.Connections, 1024), cmp.Or(o.From, 20_000)
+	o.Connections, o.From = cmp.Or(o.Connections, 1024), cmp.Or(o.From, 30_000)
 	plan, endpoints, err := runner.Attach(dir)
 	if err != nil {
 		return err

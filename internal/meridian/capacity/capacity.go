@@ -31,10 +31,10 @@ const (
 	stepLoad   = 6 * time.Second
 	stepPeriod = 7 * time.Second
 	// The first steps look for the limit. The others hold it, and give way at each miss.
-	searchSteps = 8
+	searchSteps = 9
 	holdSteps   = 6
 	climb       = 1.5
-	giveWay     = 0.93
+	giveWay     = 0.9
 )
 
 // Options say what to load, and how.
@@ -76,24 +76,27 @@ func Search(ctx context.Context, o Options) ([]Step, error) {
 	return steps, nil
 }
 
-// nextRate climbs until a miss, halves the interval, and then holds its lower end.
+// nextRate climbs until a rate misses twice, halves the interval, and then holds its lower end.
+// One miss may be a stall that had nothing to do with the load.
 func nextRate(from float64, steps []Step) float64 {
 	if len(steps) == 0 {
 		return from
 	}
 	held, missed := 0.0, math.Inf(1)
-	for _, s := range steps {
+	for i, s := range steps {
 		if s.Held() {
 			held = s.Target
-		} else {
+		} else if i > 0 && steps[i-1].Target == s.Target {
 			missed = s.Target
 		}
 	}
 	switch last := steps[len(steps)-1]; {
 	case len(steps) > searchSteps && !last.Held():
 		return last.Target * giveWay
+	case len(steps) < searchSteps && !last.Held() && last.Target != missed:
+		return last.Target
 	case held == 0:
-		return missed / climb
+		return last.Target / climb
 	case len(steps) >= searchSteps:
 		return held
 	}

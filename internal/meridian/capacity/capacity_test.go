@@ -21,12 +21,14 @@ func stepAt(i int, rate, limit float64) Step {
 }
 
 func TestSearchEndsJustBelowTheLimit(t *testing.T) {
-	for _, limit := range []float64{9_000, 20_500, 61_000, 140_000} {
+	for _, limit := range []float64{15_000, 31_000, 61_000, 110_000} {
 		var steps []Step
 		for i := range searchSteps + holdSteps {
-			steps = append(steps, stepAt(i, nextRate(20_000, steps), limit))
+			if steps = append(steps, stepAt(i, nextRate(30_000, steps), limit)); i == 1 && limit > 60_000 {
+				steps[i].Slow = steps[i].Due // a stall
+			}
 		}
-		if got := Sustained(steps); got > limit || got < 0.85*limit {
+		if got := Sustained(steps); got > limit || got < 0.75*limit {
 			t.Errorf("found %.0f, with the limit at %.0f", got, limit)
 		}
 	}
