@@ -30,7 +30,7 @@ var (
 	// pure is all that the core may import. None of it does I/O, but for what impure names.
 	pure = []string{
 		"api", "message",
-		"bytes", "cmp", "encoding/binary", "encoding/json", "errors", "fmt", "hash/crc32", "hash/fnv", "iter", "maps",
+		"bytes", "cmp", "encoding/binary", "encoding/hex", "encoding/json", "errors", "fmt", "hash/crc32", "hash/fnv", "iter", "maps",
 		"math", "math/bits", "reflect", "slices", "sort", "strconv", "strings", "sync", "time", "unicode/utf8",
 		"github.com/benbjohnson/immutable", "github.com/holiman/uint256",
 		"github.com/ethereum/go-ethereum/common", "github.com/ethereum/go-ethereum/common/hexutil",
