@@ -35,8 +35,8 @@ type facts struct {
 	floors     []*history.Floor
 	returns    []*history.Return
 	offered    map[string]history.Offered // summed for each node
-	// underWay counts the checks that were offered so shortly before a kill that they may have died unrecorded.
-	underWay int
+	// owedChecks counts the checks offered, less those that may have died with their entry point.
+	owedChecks int64
 }
 
 func loadFacts(dirs []string) (*facts, error) {
@@ -81,10 +81,8 @@ func loadFacts(dirs []string) (*facts, error) {
 		for _, o := range only[*history.Offered](records[i]) {
 			sum := f.offered[file.Node]
 			f.offered[file.Node] = history.Offered{Checks: sum.Checks + o.Checks, Messages: sum.Messages + o.Messages}
-			if slices.ContainsFunc(f.events, func(e *history.Event) bool {
-				return e.Do == doKill && e.Node == file.Node && o.At <= e.End && o.At >= e.Start-longestCheck
-			}) {
-				f.underWay += o.Checks
+			if !f.killedSoonAfter(file.Node, o.At) {
+				f.owedChecks += int64(o.Checks)
 			}
 		}
 	}

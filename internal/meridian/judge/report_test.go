@@ -61,11 +61,17 @@ func TestInvalidRuns(t *testing.T) {
 		valid bool
 		play  func(*story)
 	}{
-		"99% offered":         {true, func(s *story) { offer(s, 496) }},
-		"too little offered":  {false, func(s *story) { offer(s, 494) }},
-		"less while down":     {true, func(s *story) { offer(s, 400); s.kill("entry-0", 1) }},
-		"no more in a burst":  {false, func(s *story) { offer(s, 500); s.event(history.Event{Do: doBurst, Of: "messages", Factor: 2}, 1) }},
-		"checks not recorded": {false, func(s *story) { s.run.ChecksPerSecond = 1; s.out.Write(&history.Offered{Checks: 5}) }},
+		"99% offered":           {true, func(s *story) { offer(s, 496) }},
+		"too little offered":    {false, func(s *story) { offer(s, 494) }},
+		"less while down":       {true, func(s *story) { offer(s, 400); s.kill("entry-0", 1) }},
+		"no more in a burst":    {false, func(s *story) { offer(s, 500); s.event(history.Event{Do: doBurst, Of: "messages", Factor: 2}, 1) }},
+		"checks not recorded":   {false, func(s *story) { s.run.ChecksPerSecond = 1; s.out.Write(&history.Offered{Checks: 5}) }},
+		"checks lost in a kill": {true, func(s *story) { s.out.Write(&history.Offered{At: s.tick(), Checks: 5}); s.kill("entry-0", 1) }},
+		"checks lost after a kill": {false, func(s *story) {
+			s.answer(retry, s.anchors[chainA].log(0))
+			s.kill("entry-0", 1)
+			s.out.Write(&history.Offered{At: s.at(2).tick(), Checks: 1})
+		}},
 		"event not fired":     {false, func(s *story) { s.run.Events = 1; s.event(history.Event{Do: doKill, Unplanned: true}, 1) }},
 		"event had no effect": {false, func(s *story) { s.out.Write(&history.Event{Do: "forge", Start: s.tick()}) }},
 		"recovery cut short":  {false, func(s *story) { s.kill("validator-0", 7) }},

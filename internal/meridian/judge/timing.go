@@ -28,6 +28,8 @@ type timing struct {
 	seconds       histograms[int]
 	due, answered map[int]int64
 	unanswered    int64
+	// recorded is what is found of the facts' owedChecks.
+	recorded int64
 	// heard has, for each entry point, whether it got a definite answer in each millisecond.
 	heard map[string][]bool
 }
@@ -46,6 +48,7 @@ func (t *timing) add(other timing) {
 	addCounts(t.due, other.due)
 	addCounts(t.answered, other.answered)
 	t.unanswered += other.unanswered
+	t.recorded += other.recorded
 	for entry, heard := range other.heard {
 		for ms, was := range t.heard[entry] {
 			heard[ms] = heard[ms] || was
@@ -60,6 +63,9 @@ func (t *trial) timeCheck(found *findings, entry string, q *history.Check) {
 	}
 	timing, second := &found.timing, int((q.Due-t.run.Start)/history.Second)
 	timing.due[second]++
+	if !t.killedSoonAfter(entry, q.Due) {
+		timing.recorded++
+	}
 	answered := slices.ContainsFunc(q.Attempts, func(a history.Attempt) bool {
 		return a.Answer.Verdict == api.Valid || a.Answer.Verdict == api.Invalid
 	})

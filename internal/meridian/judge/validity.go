@@ -33,17 +33,18 @@ func (t *trial) reportValidity(r *Report, found *findings) {
 		}
 	}
 	demand(fired >= t.run.Events, "only %d of %d events were fired", fired, t.run.Events)
-	var recorded, offered int64
-	for _, due := range found.timing.due {
-		recorded += due
-	}
-	for _, o := range t.offered {
-		offered += int64(o.Checks)
-	}
-	demand(float64(recorded) >= leastOffered*float64(offered-int64(t.underWay)), "only %d of the %d checks offered are in the history", recorded, offered)
+	recorded := found.timing.recorded
+	demand(float64(recorded) >= leastOffered*float64(t.owedChecks), "only %d of the %d checks offered are in the history", recorded, t.owedChecks)
 	shown := t.shown.latest.before(t.lastMoment() - cascadeBound).value
 	demand(shown == 0 || t.notices[shown] != nil, "notice %d was shown, but nobody recorded it", shown)
 	r.ValidRun = len(r.InvalidBecause) == 0
+}
+
+// killedSoonAfter reports whether a check made at that moment may have died unrecorded with its entry point.
+func (f *facts) killedSoonAfter(entry string, at moment) bool {
+	return slices.ContainsFunc(f.events, func(e *history.Event) bool {
+		return e.Do == doKill && e.Node == entry && e.Start-longestCheck <= at && at <= e.End
+	})
 }
 
 // offeredShare returns the share of a stated load that was offered. A node answers
