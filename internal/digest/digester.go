@@ -34,7 +34,10 @@ const (
 	waitingPatience = 4 * time.Second
 
 	// maxWarmUp bounds the wait for logs that nobody may have any more.
-	maxWarmUp = 30 * time.Second
+	maxWarmUp = 90 * time.Second
+	// recentPast is how far back new blocks draw on so many final ones that fetching
+	// them on demand would take seconds. Before the anchors, the others are no better off.
+	recentPast = 10 * time.Minute
 
 	// For each chain: blocks being fetched, blocks looked at, and messages held while they wait.
 	maxFetches     = 3
@@ -135,7 +138,8 @@ func (d *Digester) Run(ctx context.Context) {
 
 func (d *Digester) caughtUp(state *safety.State) bool {
 	for i, q := range d.queues {
-		if q.indexed.Number < state.Chain(i).Height(api.CrossUnsafe) {
+		c, anchor := state.Chain(i), state.Network().Chains[i].Anchor
+		if q.indexed.Number < c.Height(api.CrossUnsafe) || !d.Logs.Filler.FilledBack(c.ID(), recentPast, anchor.Number) {
 			return false
 		}
 	}

@@ -28,7 +28,9 @@ type backfill struct {
 	final     api.Block
 	finalTime uint64
 	gaps      []*gap // disjoint, the newest last
-	progress  Progress
+	// walkedTime is the timestamp of the block walked last. All final blocks above it are held.
+	walkedTime uint64
+	progress   Progress
 }
 
 // gap is a run of final blocks to walk by their parent links, from next down to lowest.
@@ -78,6 +80,19 @@ func (f *Filler) Lowest(chain message.ChainID) (number, time uint64) {
 		p = c.backfill.report(f.index.expirySeconds)
 	}
 	return p.Number, p.Time
+}
+
+// FilledBack reports whether a chain's final blocks are held for a span back from the
+// finalized head, or else all those above a number, or all that are worth keeping.
+func (f *Filler) FilledBack(chain message.ChainID, span time.Duration, above uint64) bool {
+	c := f.chain(chain)
+	if c == nil {
+		return false
+	}
+	w := &c.backfill
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.started && (len(w.gaps) == 0 || w.gaps[len(w.gaps)-1].next.Number <= above || w.finalTime-w.walkedTime >= uint64(span.Seconds()))
 }
 
 func (f *Filler) fillBack(c *chainFiller) {
@@ -144,7 +159,7 @@ func (w *backfill) extend(final api.Block, time uint64) bool {
 	default:
 		g.lowest = w.final.Number + 1
 	}
-	w.started, w.final, w.finalTime = true, final, time
+	w.started, w.final, w.finalTime, w.walkedTime = true, final, time, time
 	w.gaps = append(w.gaps, g)
 	select {
 	case w.wake <- struct{}{}:
@@ -168,6 +183,9 @@ func (w *backfill) newestGap() (g *gap, next api.Block, finalTime uint64) {
 func (w *backfill) passed(g *gap, b Block, last bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if len(w.gaps) > 0 && w.gaps[len(w.gaps)-1] == g {
+		w.walkedTime = b.Time
+	}
 	if b.Number < w.progress.Number {
 		w.progress.Number, w.progress.Time = b.Number, b.Time
 	}

@@ -215,6 +215,20 @@ func TestBackfillCoversTheWindowAndLaterGaps(t *testing.T) {
 	}
 }
 
+func TestFilledBackSaysHowFarTheWalkHasCome(t *testing.T) {
+	chain := &fakeChain{blocks: run(chainA, 0, 100, 3), hangsBelow: 50}
+	n := startNode(t, t.TempDir(), Options{}, chain)
+	if n.FilledBack(chainA, 0, 0) {
+		t.Error("filled before it has a final head")
+	}
+	n.setFinal(chain.blocks[99])
+	span := time.Duration(chain.blocks[99].Time-chain.blocks[50].Time) * time.Second
+	eventually(t, "the walk reaches block 50", func() bool { return n.FilledBack(chainA, span, 0) })
+	if n.FilledBack(chainA, span+time.Second, 48) || !n.FilledBack(chainA, time.Hour, 49) {
+		t.Error("block 49 should be the first that is missing")
+	}
+}
+
 func TestBackfillStopsAtTheBudget(t *testing.T) {
 	blocks := run(chainA, 0, 6*segmentHeights, 1)
 	holder := startNode(t, t.TempDir(), Options{}, &fakeChain{})
