@@ -14,6 +14,7 @@ demo: build
 
 test: lint examples/viem/node_modules
 	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
+	spec/check.sh --quick
 	$(MAKE) audit AUDIT=-short
 
 lint: bin/golangci-lint
@@ -38,7 +39,7 @@ audit: build
 	go -C audit build -o ../bin/audit .
 	bin/audit $(AUDIT)
 
-# Model-checks the rule for a voter that comes back. It takes minutes, so run it when the rule changes.
+# Model-checks the rule for a voter that comes back. It takes minutes, so `make test` uses smaller bounds.
 model:
 	spec/check.sh
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Checks the model of a returning voter, and that it fails without each of its guards.
 # Needs spin and a C compiler: apt-get install spin gcc
-# It takes some minutes, and about 6 GB of memory.
+# It takes some minutes, and about 6 GB of memory. With --quick, the whole rule is checked
+# within smaller bounds, and all of it takes about a minute and 1 GB.
 # Arguments change the bounds of the whole rule's run, as in: spec/check.sh -DWRONG_DISKS=3
 set -euo pipefail
 
@@ -9,7 +10,7 @@ model=$(cd "$(dirname "$0")" && pwd)/returning_voter.pml
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
-failures=0
+checks=0 failures=0 optimize=-O2 table=-w26
 
 # check NAME EXPECTED FLAG...: EXPECTED is "holds", or the property that must break.
 check() {
@@ -17,8 +18,8 @@ check() {
 	shift 2
 	cp "$model" model.pml
 	spin "$@" -a model.pml
-	cc -O2 -w -DSAFETY -DNOFAIR -DMEMLIM=16000 -o pan pan.c
-	./pan -m100000 -w26 >report || true
+	cc $optimize -w -DSAFETY -DNOFAIR -DMEMLIM=16000 -o pan pan.c
+	./pan -m100000 $table >report || true
 	if grep -q 'assertion violated.*acknowledged' report; then
 		outcome=durable
 	elif grep -q 'assertion violated.*>=2' report; then
@@ -28,11 +29,18 @@ check() {
 	elif grep -q 'errors: 0' report && ! grep -Eq 'too small|not completed|out of memory' report; then
 		outcome=holds
 	fi
+	checks=$((checks + 1))
 	[[ $outcome == "$expected" ]] || failures=$((failures + 1))
 	printf '%-16s expected %-11s got %-11s %s states\n' "$name" "$expected" "$outcome" "$(awk '/states, stored/ {print $1}' report)"
 }
 
-check "the whole rule" holds "$@"
+if [[ ${1-} == --quick ]]; then
+	optimize=-O1 table=-w24
+	check "two refoundings" holds -DREFOUNDINGS=2 -DWRONG_DISKS=1
+	check "two wrong disks" holds -DREFOUNDINGS=1 -DWRONG_DISKS=2
+else
+	check "the whole rule" holds "$@"
+fi
 check "no distrust" durable -DWITHOUT_DISTRUST -DREFOUNDINGS=0
 check "not all seats" durable -DWITHOUT_ALL_SEATS -DREFOUNDINGS=1
 check "no commit of all" durable -DWITHOUT_COMMIT_ALL -DREFOUNDINGS=1
@@ -40,5 +48,5 @@ check "no promise" durable -DWITHOUT_PROMISE
 check "no old folder" durable -DWITHOUT_OLD_FOLDER -DREFOUNDINGS=1
 check "no majority gate" replicated -DWITHOUT_MAJORITY_GATE -DREFOUNDINGS=1
 
-echo "$((7 - failures)) passed, $failures failed"
+echo "$((checks - failures)) passed, $failures failed"
 [[ $failures == 0 ]]
