@@ -19,7 +19,8 @@ func (l *Log) Append(ctx context.Context, data []byte) (uint64, error) {
 	if len(data) > MaxRecordBytes {
 		return 0, fmt.Errorf("a record of %d bytes is over the limit of %d", len(data), MaxRecordBytes)
 	}
-	return l.indexAfter(ctx, l.keys.putEntry(kindRecord, data))
+	index, err := l.indexAfter(ctx, l.keys.putEntry(kindRecord, data))
+	return index, explainQuota(err)
 }
 
 // Latest returns the index of the last entry, by a linearizable read. It is 0 for an empty log.

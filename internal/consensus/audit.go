@@ -75,7 +75,7 @@ func (a *audit) pair(bucket string, key, value []byte) bool {
 	case "meta/storageVersion", "cluster/clusterVersion":
 		return versionForm.Match(value)
 	}
-	return bucket == "alarm" && len(key) < 64 && len(value) == 0 // what etcd writes on reaching its quota; it has nothing else to write here
+	return false // with no quota, leases or users, etcd has nothing else to write
 }
 
 // write reports whether a stored write is sound, and this cluster's.

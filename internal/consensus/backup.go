@@ -113,7 +113,11 @@ func Restore(ctx context.Context, cfg Config, r io.Reader, record []byte) error 
 		return err
 	}
 	defer f.close()
-	if len(f.logs()) > 0 {
+	logs, err := f.logs()
+	if err != nil {
+		return err
+	}
+	if len(logs) > 0 {
 		return fmt.Errorf("%s holds a log; move the folder away to restore a backup in its place", cfg.Dir)
 	}
 	if _, err := surveyOffline(ctx, cfg, seats{}); err != nil {

@@ -15,4 +15,5 @@
 //     (backup.go, recover.go).
 //
 // Failover is hurried by a failure detector beside etcd's own (election.go).
+// space.go says what bounds the database.
 package consensus

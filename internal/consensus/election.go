@@ -137,7 +137,7 @@ func (e *election) step(ctx context.Context) {
 	}
 	// Standing once only leaves raft's own timeout the quiet that it needs, if this fails.
 	first := e.stoodAt.Before(e.orphanedAt) && time.Since(e.stoodAt) > raftTimeoutFactor*timeout
-	if first && time.Since(e.orphanedAt) >= time.Duration(turn)*timeout/2 {
+	if first && time.Since(e.orphanedAt) >= time.Duration(turn)*timeout/2 && e.member.mayCampaign() {
 		e.stoodAt = time.Now()
 		e.seat.cfg.Logger.Info("agreed log: standing for election, as no leader is heard")
 		e.member.campaign(ctx)

@@ -100,7 +100,12 @@ func (f *folder) load(cfg Config) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	f.used = err == nil || len(f.logs()) > 0
+	f.used = err == nil
+	logs, err := f.logs()
+	if err != nil {
+		return err
+	}
+	f.used = f.used || len(logs) > 0
 	if data, err := unseal(stateFile, sealed); err == nil {
 		if err := json.Unmarshal(data, &state); err != nil {
 			return fmt.Errorf("%s: %w", f.path, err)
@@ -161,21 +166,22 @@ func (f *folder) logPath(memberID uint64) string {
 }
 
 // logs lists the etcd folders.
-func (f *folder) logs() []string {
-	entries, _ := os.ReadDir(f.path) // what cannot be listed holds no log that can be used
+func (f *folder) logs() ([]string, error) {
+	entries, err := os.ReadDir(f.path)
 	var paths []string
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), logPrefix) {
 			paths = append(paths, filepath.Join(f.path, entry.Name()))
 		}
 	}
-	return paths
+	return paths, err
 }
 
 // keepOnly deletes every etcd folder but one, which must hold all that they did.
 func (f *folder) keepOnly(path string) error {
-	err := f.update(func(s *folderState) { s.Founding, s.Restored = false, false })
-	for _, other := range f.logs() {
+	logs, err := f.logs()
+	err = errors.Join(err, f.update(func(s *folderState) { s.Founding, s.Restored = false, false }))
+	for _, other := range logs {
 		if other != path {
 			err = errors.Join(err, os.RemoveAll(other))
 		}

@@ -7,17 +7,24 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
 // bestLog returns the highest sound log in which this seat is a voter, or nil.
 // A learner's log never counted towards a quorum, so nothing rests on it.
-func (f *folder) bestLog(cfg Config) *diskLog {
+// It fails if a log is out of reach: that may be the last copy of a write, and is not yet lost.
+func (f *folder) bestLog(cfg Config) (*diskLog, error) {
+	paths, err := f.logs()
+	if err != nil {
+		return nil, err
+	}
 	var best *diskLog
-	for _, path := range f.logs() {
+	for _, path := range paths {
 		log, err := readLog(path)
 		if err == nil && (!log.voter || best != nil && best.last.compare(log.last) >= 0) {
 			continue
@@ -25,19 +32,29 @@ func (f *folder) bestLog(cfg Config) *diskLog {
 		if err == nil {
 			err = log.checkDatabase(layoutOf(cfg.Cluster))
 		}
-		if err != nil {
+		switch {
+		case err == nil:
+			best = &log
+		case outOfReach(err):
+			return nil, fmt.Errorf("cannot read %s; put that right or, if the disk is lost, start on an empty folder: %w", path, err)
+		default:
 			cfg.Logger.Warn("ignoring a log that cannot be used", "folder", path, "error", err)
-			continue
 		}
-		best = &log
 	}
-	return best
+	return best, nil
+}
+
+// outOfReach tells the system's refusals, as for want of a permission or of file
+// descriptors, from errors that say something about what a folder holds.
+func outOfReach(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && errno != syscall.ENOENT || errors.Is(err, bolterrors.ErrTimeout)
 }
 
 // dropLearnerLogs deletes what interrupted rejoins have left.
 func (f *folder) dropLearnerLogs() error {
-	var err error
-	for _, path := range f.logs() {
+	paths, err := f.logs()
+	for _, path := range paths {
 		if log, unread := readLog(path); unread == nil && !log.voter {
 			err = errors.Join(err, os.RemoveAll(path))
 		}

@@ -167,7 +167,7 @@ func TestVoterRejoinsByEtcdSnapshot(t *testing.T) {
 	start(nodes[2])
 	nodes[2].append("b")
 	stop(nodes...)
-	if log := (&folder{path: nodes[2].cfg.Dir}).bestLog(nodes[2].cfg); log == nil || log.snapshot.GetIndex() < entriesInMemory {
+	if log := nodes[2].diskLog(); log == nil || log.snapshot.GetIndex() < entriesInMemory {
 		t.Fatalf("the voter's log is %+v, want one that begins with a snapshot", log)
 	}
 	swapDisk(t, nodes[0].cfg.Dir, "")
@@ -198,8 +198,11 @@ func TestReadersRegisterAndOutliveEachVoter(t *testing.T) {
 	wantError(t, nodes[1].RemoveReader(deadline(t), "r"), "no reader")
 }
 
-func startEtcd(t *testing.T) (address string) {
+func startEtcd(t *testing.T) (address string) { return startEtcdWithQuota(t, 0) }
+
+func startEtcdWithQuota(t *testing.T, bytes int64) (address string) {
 	c := embed.NewConfig()
+	c.QuotaBackendBytes = bytes
 	c.Dir, c.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
 	c.ListenPeerUrls = []url.URL{{Scheme: "http", Host: freeAddress(t)}}
 	c.ListenClientUrls = []url.URL{{Scheme: "http", Host: freeAddress(t)}}

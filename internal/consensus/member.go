@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3"
 )
 
 const (
@@ -26,7 +26,6 @@ const (
 	localPatience = 500 * time.Millisecond
 	// A member that is further behind than this is sent the whole database.
 	entriesInMemory = 2000
-	replaySettling  = 100 * time.Millisecond
 )
 
 func init() {
@@ -40,8 +39,11 @@ type member struct {
 	path   string
 	etcd   *embed.Etcd
 	server *etcdserver.EtcdServer
+	raft   raft.Node
 	port   *raftPort
 	route  *route
+
+	shrinkFailed bool // the supervisor's alone
 }
 
 // memberInfo is a line of etcd's member list.
@@ -104,7 +106,7 @@ func (c Config) etcdConfig(path, raft string) *embed.Config {
 	e.StrictReconfigCheck = false // it refuses changes for 5 s after any member connects
 	e.MaxLearners = maxSeats
 	e.MaxRequestBytes = 2 * MaxRecordBytes
-	e.QuotaBackendBytes = 8 << 30
+	e.QuotaBackendBytes = noQuota
 	e.SnapshotCount, e.SnapshotCatchUpEntries = entriesInMemory, entriesInMemory
 	e.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(c.Logger))
 	return e
@@ -128,9 +130,9 @@ func startMember(cfg Config, path, raft string, alone bool) (*member, error) {
 		return nil, errors.Join(err, port.Close())
 	}
 	port.serve(etcdhttp.NewPeerHandler(e.GetLogger(), e.Server), secured)
-	m := &member{path: path, etcd: e, server: e.Server, port: port}
+	m := &member{path: path, etcd: e, server: e.Server, raft: raftOf(e.Server), port: port}
 	m.route = newRoute(localPatience, endpoint{
-		kv:     clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(e.Server)), nil),
+		kv:     clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewKVServer(e.Server)), nil),
 		watch:  adapter.WatchServerToWatchClient(v3rpc.NewWatchServer(e.Server)),
 		leader: func(context.Context) (string, error) { return m.leader(), nil },
 	})
@@ -151,31 +153,6 @@ func (m *member) members() memberList {
 		list = append(list, memberInfo{ID: uint64(other.ID), Name: other.Name, Voter: !other.IsLearner})
 	}
 	return list
-}
-
-// campaign starts an election now. It is the message with which a leader hands over, and
-// can never break raft's safety: the candidate still needs the best log and a majority.
-func (m *member) campaign(ctx context.Context) {
-	id := m.id()
-	_ = m.server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // fails only when stopping
-}
-
-// leadAlone makes a member that was started alone the leader, without waiting out an election timeout.
-// Its log ends at last, apart from the removal of the others.
-func (m *member) leadAlone(ctx context.Context, last uint64) error {
-	replayed := func() bool { return m.server.AppliedIndex() >= last && len(m.members()) == 1 }
-	if err := until(ctx, retryPause, replayed); err != nil {
-		return err
-	}
-	// etcd drops replayed entries from memory a moment before it tells raft that they are
-	// applied, and a campaign in that moment panics. Nothing shows when it has passed.
-	return until(ctx, 0, func() bool {
-		if pause(ctx, replaySettling) {
-			m.campaign(ctx)
-			pauseUnless(ctx, retryPause, m.server.LeaderChangedNotify())
-		}
-		return m.leads()
-	})
 }
 
 // handOver gives the leadership to another voter. If that fails they elect one, a little later.

@@ -54,7 +54,10 @@ func salvage(ctx context.Context, cfg Config, then func(*folder, backup) error) 
 		return loss, err
 	}
 	defer f.close()
-	log := f.bestLog(cfg)
+	log, err := f.bestLog(cfg)
+	if err != nil {
+		return loss, err
+	}
 	if log == nil {
 		return loss, fmt.Errorf("%s holds no usable log; try another voter, or restore a backup", cfg.Dir)
 	}

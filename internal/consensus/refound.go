@@ -20,13 +20,17 @@ type wait struct {
 	log *diskLog // nil if there is none
 }
 
-func (s *seat) beginWait() *wait {
+func (s *seat) beginWait() (*wait, error) {
 	s.waitMu.Lock()
 	defer s.waitMu.Unlock()
 	if s.wait == nil {
-		s.wait = &wait{id: newID(), log: s.folder.bestLog(s.cfg)}
+		log, err := s.folder.bestLog(s.cfg)
+		if err != nil {
+			return nil, err
+		}
+		s.wait = &wait{id: newID(), log: log}
 	}
-	return s.wait
+	return s.wait, nil
 }
 
 func (s *seat) endWait() {
@@ -167,7 +171,7 @@ func startAlone(ctx context.Context, cfg Config, log diskLog, term uint64, raft 
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
 	defer cancel()
-	if err := m.leadAlone(ctx, log.last.Index+1); err != nil {
+	if err := m.leadAlone(ctx); err != nil {
 		m.stop()
 		return nil, err
 	}

@@ -40,9 +40,13 @@ func (s *seat) rejoin(ctx context.Context, leader report) (*member, error) {
 
 // becomeVoter has a learner promoted, once a linearizable read shows that it has caught up.
 func (s *seat) becomeVoter(ctx context.Context, m *member) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, catchUpLimit, errors.New("catching up took too long"))
+	tooSlow := fmt.Errorf("catching up took over %v", s.catchUpLimit)
+	ctx, cancel := context.WithTimeoutCause(ctx, s.catchUpLimit, tooSlow)
 	defer cancel()
 	if err := until(ctx, retryPause, func() bool { _, ok := s.probe(ctx, m); return ok }); err != nil {
+		if errors.Is(err, tooSlow) {
+			s.catchUpLimit *= 2
+		}
 		return err
 	}
 	crashpoint.Reach("rejoin-caught-up")

@@ -17,7 +17,13 @@ import (
 	"go.uber.org/zap"
 )
 
-func (n *node) diskLog() *diskLog { return (&folder{path: n.cfg.Dir}).bestLog(n.cfg) }
+func (n *node) diskLog() *diskLog { return diskLogOf(n.t, n.cfg) }
+
+func diskLogOf(t testing.TB, cfg Config) *diskLog {
+	log, err := (&folder{path: cfg.Dir}).bestLog(cfg.withDefaults())
+	must(t, err)
+	return log
+}
 
 // startUnguarded restarts etcd on its folder, as etcd itself would.
 func startUnguarded(nodes ...*node) {
@@ -133,7 +139,7 @@ func TestWrongDisks(t *testing.T) {
 			spoil(t, first.cfg.Dir, marked)
 			start(nodes...)
 			wantRecords("precious later", nodes...)
-			if logs := first.folder.logs(); len(logs) != 1 {
+			if logs, _ := first.folder.logs(); len(logs) != 1 {
 				t.Fatalf("the voter keeps %v", logs)
 			}
 		})
@@ -198,9 +204,11 @@ func TestAbandonedRefoundingCannotWinLater(t *testing.T) {
 		f, err := openFolder(n.cfg)
 		must(t, err)
 		s := &seat{cfg: n.cfg, folder: f}
-		_, err = s.promise(deadline(t), promiseRequest{s.beginWait().id + 1, term})
+		waiting, err := s.beginWait()
+		must(t, err)
+		_, err = s.promise(deadline(t), promiseRequest{waiting.id + 1, term})
 		wantError(t, err, "out of date")
-		_, err = s.promise(deadline(t), promiseRequest{s.beginWait().id, term})
+		_, err = s.promise(deadline(t), promiseRequest{waiting.id, term})
 		must(t, err)
 		if reported := s.describe().Term; reported != term {
 			t.Fatalf("%s reports term %d after promising %d", n.cfg.Name, reported, term)

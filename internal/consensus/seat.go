@@ -14,6 +14,7 @@ import (
 const (
 	surveyInterval = 50 * time.Millisecond
 	// catchUpLimit bounds the start of a member, the transfer of a snapshot included.
+	// It doubles with each rejoin that overruns it, or a large database might never arrive.
 	catchUpLimit = 2 * time.Minute
 )
 
@@ -30,6 +31,8 @@ type seat struct {
 	member cell[*member] // nil unless etcd runs
 	pulse  cell[pulse]
 
+	catchUpLimit time.Duration
+
 	// waitMu makes a promise to another seat and the end of the wait exclude each other.
 	waitMu sync.Mutex
 	wait   *wait // nil unless etcd is stopped and the folder has been inspected
@@ -40,7 +43,7 @@ type seat struct {
 }
 
 func newSeat(l *Log, d dialer) *seat {
-	s := &seat{log: l, cfg: l.cfg, folder: l.folder, dialer: d}
+	s := &seat{log: l, cfg: l.cfg, folder: l.folder, dialer: d, catchUpLimit: catchUpLimit}
 	if mux := l.cfg.Mux; mux != nil {
 		handle(mux, reportPath, s.report)
 		handle(mux, promisePath, s.promise)
@@ -136,7 +139,10 @@ func (s *seat) comeBack(ctx context.Context) (*member, error) {
 			s.endWait()
 			return s.rejoin(ctx, leader)
 		}
-		own := s.beginWait()
+		own, err := s.beginWait()
+		if err != nil {
+			return nil, err
+		}
 		reports[s.cfg.Name] = s.describe()
 		refounder, obstacle := reports.refounder(reports[s.cfg.Name].Seats)
 		if refounder == s.cfg.Name {

@@ -97,7 +97,7 @@ func (s *stress) round() {
 	s.drawn[fmt.Sprint("kill ", len(victims))]++
 	laggard.signal(syscall.SIGCONT)
 	for _, p := range victims {
-		if (&folder{path: p.Dir}).bestLog(p.config().withDefaults()) == nil {
+		if diskLogOf(s.t, p.config()) == nil {
 			s.t.Errorf("%s was only killed, but its log counts as damaged", p.Seat.Name)
 		}
 	}
@@ -176,7 +176,7 @@ func TestRefoundingFromDamagedPageHeaders(t *testing.T) {
 	l.append(p, "a")
 	insist[uint64](p, "checkpoint", chunkBytes) // compaction writes the database out
 	kill(p)
-	path, _ := (&folder{path: p.Dir}).bestLog(p.config().withDefaults()).databases()
+	path, _ := diskLogOf(t, p.config()).databases()
 	data, err := os.ReadFile(path)
 	must(t, err)
 	const overflowField = 12 // after the page's ID, flags and count

@@ -32,6 +32,7 @@ func (s *seat) supervise(ctx context.Context, m *member, e *election) error {
 		if r, ok := s.probe(ctx, m); ok {
 			stuck = stall{}
 			s.dismissUnseated(ctx, m, e, r.seats)
+			s.shrinkIfSparse(m)
 			continue
 		}
 		reports := s.survey(ctx)
