@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,8 @@ func capacityCommand() *cobra.Command {
 		Use:   "capacity",
 		Short: "Find the most checks a second that a running validator answers with a p99 of 50 ms",
 		Long: `Loads one validator of a running network for 105 s, in steps, and checks every answer.
-To load several at once, start one for each, and give their files to 'meridian capacity sum'.`,
+To load several at once, start one for each with the same --rates, and give their
+files to 'meridian capacity sum'.`,
 		Example: `  meridian up workloads/capacity.yaml --validator-cores 4 &
   meridian capacity
   meridian capacity --batch 100 --out batches.json`,
@@ -49,6 +51,7 @@ To load several at once, start one for each, and give their files to 'meridian c
 	flags.IntVar(&o.Batch, "batch", 1, "checks in a request: 1 is a plain call, as an OP Stack node makes")
 	flags.IntVar(&o.Connections, "connections", 0, "how many to open (default: 1024, or 256 for batches)")
 	flags.Float64Var(&o.From, "from", 0, "the first step's checks a second (default: 30000, or 300000 for batches)")
+	flags.Float64SliceVar(&o.Rates, "rates", nil, "offer each of these checks a second for three steps, rather than search")
 	flags.StringVar(&out, "out", "", "a file for the steps, in JSON")
 	cmd.AddCommand(sumCommand())
 	return cmd
@@ -56,8 +59,8 @@ To load several at once, start one for each, and give their files to 'meridian c
 
 // aim completes the options from the flags and the network's folder.
 func aim(o *capacity.Options, dir, validator string) error {
-	if o.Batch < 1 || o.Connections < 0 || o.From < 0 {
-		return errors.New("--batch, --connections and --from must be positive")
+	if o.Batch < 1 || o.Connections < 0 || o.From < 0 || slices.ContainsFunc(o.Rates, func(rate float64) bool { return rate <= 0 }) {
+		return errors.New("--batch, --connections, --from and --rates must be positive")
 	}
 	if o.Batch > 1 {
 		o.Connections, o.From = cmp.Or(o.Connections, 256), cmp.Or(o.From, 300_000)

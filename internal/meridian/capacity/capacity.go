@@ -6,11 +6,12 @@
 // for check_ms, a retry is asked again while its clock runs on. A failure, and a request
 // that could not be sent, count as too slow.
 //
-// Steps begin at fixed times of the run, so searches on several machines, one for each
+// Steps begin at fixed times of the run, so generators on several machines, one for each
 // validator, load the cluster together, and [Sustained] can add them up.
 package capacity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,9 @@ type Options struct {
 	Connections int
 	// From is the first step's checks a second.
 	From float64
+	// Rates, if there are any, replace the search: each is offered for three steps. That suits
+	// several validators, where one that is overloaded digests late and makes the others miss.
+	Rates []float64
 	// Progress gets a line for each step.
 	Progress io.Writer
 }
@@ -65,8 +69,12 @@ func Search(ctx context.Context, o Options) ([]Step, error) {
 	defer g.close()
 	var steps []Step
 	at := max(0, time.Since(o.Plan.Start)).Truncate(stepPeriod) + stepPeriod
-	for range searchSteps + holdSteps {
-		step, err := g.step(ctx, at, nextRate(o.From, steps))
+	for i := range cmp.Or(len(o.Rates)*sustainedSteps, searchSteps+holdSteps) {
+		rate := nextRate(o.From, steps)
+		if len(o.Rates) > 0 {
+			rate = o.Rates[i/sustainedSteps]
+		}
+		step, err := g.step(ctx, at, rate)
 		if err != nil {
 			return steps, err
 		}
