@@ -110,10 +110,23 @@ func (e *evidence) isCause(b *truth.Block, cause string, by record.Time) bool {
 // dependsOn tells whether next is an ancestor of b, or a block that b consumed from, or an ancestor of that.
 // On a cycle, a path may go straight to the member that the notice blames.
 func dependsOn(b, next *truth.Block) bool {
-	if next != nil && next != b && b.Circular && next.Circular && b.Time == next.Time {
+	if next != nil && next != b && b.Circular && next.Circular && drawsOn(b, next) && drawsOn(next, b) {
 		return true
 	}
 	return next != b && (b.Covers(next) || slices.ContainsFunc(b.Sources, func(s *truth.Block) bool { return s.Covers(next) }))
+}
+
+// drawsOn tells whether messages of one timestamp lead from source to b, at any distance.
+func drawsOn(b, source *truth.Block) bool {
+	reached := []*truth.Block{b}
+	for i := 0; i < len(reached); i++ {
+		for _, s := range reached[i].Sources {
+			if s.Time == b.Time && !slices.Contains(reached, s) {
+				reached = append(reached, s)
+			}
+		}
+	}
+	return slices.Contains(reached, source)
 }
 
 func (e *evidence) addsUp(fall record.Fall) finding {
