@@ -71,6 +71,10 @@ func (t *trial) newEpoch(faults []*history.Event, away func(node string) bool) *
 			v.chains = append(v.chains, e.connected(v.node, c.node()))
 		}
 		v.quorum = !away(v.node) && t.hasQuorum(validator, func(a, b string) bool { return !away(b) && e.connected(a, b) })
+		if !validator.Voter {
+			// Voters come first. A reader does not join two of them that are cut off from each other.
+			v.quorum = v.quorum && e.heard(func(other view) bool { return e.connected(v.node, other.node) })
+		}
 		v.whole = v.quorum && v.settlement && !slices.Contains(v.chains, false)
 		e.views = append(e.views, v)
 	}

@@ -193,6 +193,14 @@ var cascadePairs = []pair{
 		s.at(either(bad, 27.1, 26.9)).cascade(api.CauseRollback, a, b, c)
 		s.event(history.Event{Do: doSlowLink}, 0) // so that recovery is not yet due
 	}},
+	{"voters that only a reader reaches are no quorum", []rule{ruleChainTold}, func(s *story, bad bool) {
+		s.run.Validators = append(s.run.Validators, history.Validator{Name: "reader-0", Voter: bad})
+		a, b, c := threeHops(s)
+		s.kill("validator-2", 12)
+		s.cutOff(12, "validator-0")
+		s.rollBack(a)
+		s.at(12.5).cascade(api.CauseRollback, a, b, c)
+	}},
 	{"a voter that outlived the quorum must rejoin too", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a, b, c := threeHops(s)
 		s.kill("validator-0", 2)
