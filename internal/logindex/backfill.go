@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/sleep"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -21,7 +23,7 @@ const (
 
 // backfill is what remains to be walked of one chain's final blocks.
 type backfill struct {
-	wake chan struct{}
+	wake latest.Prompt // there is a new final head
 
 	mu        sync.RWMutex
 	started   bool
@@ -101,11 +103,11 @@ func (f *Filler) fillBack(c *chainFiller) {
 	for f.ctx.Err() == nil {
 		g, next, finalTime := c.backfill.newestGap()
 		if g == nil {
-			f.rest(c, maxBackfillRetry)
+			sleep.Unless(f.ctx, maxBackfillRetry, c.backfill.wake)
 			continue
 		}
 		if f.index.memory.congested() {
-			sleep(f.ctx, congestionPause)
+			sleep.For(f.ctx, congestionPause)
 			continue
 		}
 		id := blockID{height{c.id, next.Number}, next.Hash}
@@ -116,7 +118,7 @@ func (f *Filler) fillBack(c *chainFiller) {
 		}
 		b, held := f.index.header(id)
 		if err != nil || !held {
-			f.rest(c, retry)
+			sleep.Unless(f.ctx, retry, c.backfill.wake)
 			retry = min(2*retry, maxBackfillRetry)
 			continue
 		}
@@ -125,15 +127,6 @@ func (f *Filler) fillBack(c *chainFiller) {
 			f.index.keep(finalMark(id))
 		}
 		c.backfill.passed(g, b, f.index.expired(b.Time, finalTime) || b.Time < f.index.horizon.Load())
-	}
-}
-
-// rest waits for a new final head, or at most d.
-func (f *Filler) rest(c *chainFiller, d time.Duration) {
-	select {
-	case <-c.backfill.wake:
-	case <-time.After(d):
-	case <-f.ctx.Done():
 	}
 }
 
@@ -161,10 +154,7 @@ func (w *backfill) extend(final api.Block, time uint64) bool {
 	}
 	w.started, w.final, w.finalTime, w.walkedTime = true, final, time, time
 	w.gaps = append(w.gaps, g)
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	w.wake.Send()
 	return true
 }
 

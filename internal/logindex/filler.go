@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/latest"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/source"
 	"github.com/meridian-network/belay/message"
@@ -96,7 +97,7 @@ func (f *Filler) AddChain(id message.ChainID, from Source) {
 			consumedLane: openLane("consumed", 4, newPace(unpaced)),
 			askedLane:    openLane("asked", 4, f.askedPace),
 		},
-		backfill: backfill{wake: make(chan struct{}, 1)},
+		backfill: backfill{wake: latest.NewPrompt()},
 	}
 	if _, known := f.chains.LoadOrStore(id, c); !known {
 		f.spawn(func() { f.fillBack(c) })

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/latest"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -86,7 +87,7 @@ type Index struct {
 	// horizon is the newest timestamp that was pruned for lack of room.
 	horizon atomic.Uint64
 
-	wake    chan struct{} // the writer has work
+	wake    latest.Prompt // the writer has work
 	closing chan struct{}
 	workers sync.WaitGroup
 }
@@ -110,10 +111,10 @@ func newIndex(dir string, o Options) *Index {
 		budgetBytes:   cmp.Or(o.BudgetBytes, 64<<30),
 		expirySeconds: cmp.Or(uint64(o.ExpiryWindow/time.Second), message.DefaultExpiryWindowSeconds),
 		log:           cmp.Or(o.Logger, slog.Default()),
-		wake:          make(chan struct{}, 1),
+		wake:          latest.NewPrompt(),
 		closing:       make(chan struct{}),
 	}
-	x.disk = newDisk(dir, x.format, x.wakeWriter)
+	x.disk = newDisk(dir, x.format, x.wake.Send)
 	x.changed.Store(new(make(chan struct{})))
 	return x
 }
@@ -146,7 +147,7 @@ func (x *Index) add(p *packed) {
 
 func (x *Index) keep(p *packed) {
 	x.memory.add(p)
-	x.wakeWriter()
+	x.wake.Send()
 }
 
 func (x *Index) announce() { close(*x.changed.Swap(new(make(chan struct{})))) }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -63,7 +65,7 @@ func (l *lane) run(ctx context.Context, id blockID, work func() (cost, error)) {
 	l.pace.pay(ctx, spent)
 	<-l.running
 	if err != nil {
-		sleep(ctx, failurePause)
+		sleep.For(ctx, failurePause)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -96,13 +98,5 @@ func (p *pace) pay(ctx context.Context, c cost) {
 		if p.limiter.WaitN(ctx, min(int(c), burstCost)) != nil {
 			return
 		}
-	}
-}
-
-// sleep ends early with its context.
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

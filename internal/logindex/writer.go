@@ -18,13 +18,6 @@ const (
 	reserveBytes = 1 << 30
 )
 
-func (x *Index) wakeWriter() {
-	select {
-	case x.wake <- struct{}{}:
-	default:
-	}
-}
-
 // writeBehind is the one goroutine that changes files.
 func (x *Index) writeBehind() {
 	complaints := rate.Sometimes{Interval: time.Minute}

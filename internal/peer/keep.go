@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -25,9 +27,6 @@ func (t *Transport) Keep(ctx context.Context, addr, path string, talk func(conte
 			talk(talking, conn)
 			stop()
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialPause):
-		}
+		sleep.For(ctx, redialPause)
 	}
 }

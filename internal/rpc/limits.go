@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -86,7 +87,7 @@ func (b *budget) give(n int) { b.used.Add(-int64(n)) }
 
 // drain waits until all has been given back, or ctx ends.
 func (b *budget) drain(ctx context.Context) {
-	for b.used.Load() > 0 && sleep(ctx, time.Millisecond) {
+	for b.used.Load() > 0 && sleep.For(ctx, time.Millisecond) {
 	}
 }
 
@@ -113,17 +114,5 @@ func (l *loan) repay() {
 	if l.bytes > 0 {
 		l.from.give(l.bytes)
 		l.bytes = 0
-	}
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, wait time.Duration) bool {
-	timer := time.NewTimer(wait)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 // awaitInterval paces a subscription whose backend cannot serve it for now.
@@ -122,7 +123,7 @@ func (c *session) push(ctx context.Context, namespace, id string, after uint64) 
 			return
 		}
 		if err != nil {
-			sleep(ctx, awaitInterval)
+			sleep.For(ctx, awaitInterval)
 			continue
 		}
 		for i := range notices {

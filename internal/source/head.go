@@ -6,6 +6,9 @@ import (
 	"errors"
 	"strconv"
 	"time"
+
+	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 // Head returns the head endpoint's latest block. The request is sent after the
@@ -56,7 +59,7 @@ const (
 // call of [Chain.Head]. Pushes may also be lost, or not on offer, so the caller
 // polls as well. The channel is never closed.
 func (c *Chain) Prompts(ctx context.Context) <-chan struct{} {
-	prompts := make(chan struct{}, 1)
+	prompts := latest.NewPrompt()
 	go func() {
 		for {
 			err := c.subscribe(ctx, prompts)
@@ -78,7 +81,7 @@ func (c *Chain) Prompts(ctx context.Context) <-chan struct{} {
 }
 
 // subscribe prompts until the connection fails.
-func (c *Chain) subscribe(ctx context.Context, prompts chan<- struct{}) error {
+func (c *Chain) subscribe(ctx context.Context, prompts latest.Prompt) error {
 	conn, err := c.heads.dial(c.life)
 	if err != nil {
 		return err
@@ -91,12 +94,7 @@ func (c *Chain) subscribe(ctx context.Context, prompts chan<- struct{}) error {
 		if err := conn.call(new(string), "eth_subscribe", `["newHeads"]`); err != nil {
 			return err
 		}
-		return conn.listen(func() {
-			select {
-			case prompts <- struct{}{}:
-			default:
-			}
-		})
+		return conn.listen(prompts.Send)
 	})
 }
 
@@ -109,10 +107,7 @@ func (c *conn) listen(heard func()) error {
 	defer cancel()
 	go func() {
 		for c.socket.Ping(ctx) == nil {
-			select {
-			case <-time.After(pingInterval):
-			case <-ctx.Done():
-			}
+			sleep.For(ctx, pingInterval)
 		}
 	}()
 	c.socket.SetReadLimit(maxKeptBytes)

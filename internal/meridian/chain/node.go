@@ -16,6 +16,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/feed"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 )
 
@@ -274,10 +275,8 @@ func (n *Node) Await(ctx context.Context, number uint64) error {
 		if ready {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, standing/20) {
 			return ctx.Err()
-		case <-time.After(standing / 20):
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -114,10 +115,7 @@ func (n Network) burst(ctx context.Context, e workload.Event) (Outcome, error) {
 	}
 	order := newOrder(e, time.Now().Add(lead))
 	outcomes, err := sendAll(ctx, n.Chains, order)
-	select {
-	case <-time.After(time.Until(order.At)):
-	case <-ctx.Done():
-	}
+	sleep.Until(ctx, order.At)
 	return outcomes[0], err
 }
 
@@ -206,10 +204,8 @@ func Call(ctx context.Context, url string, result any, method string, params ...
 		if err == nil || errors.As(err, &refusal) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, redialDelay) {
 			return fmt.Errorf("%s: %w", method, err)
-		case <-time.After(redialDelay):
 		}
 	}
 }

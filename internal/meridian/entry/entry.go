@@ -22,6 +22,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/feed"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -100,7 +101,7 @@ func (p *point) run(ctx context.Context, listener net.Listener) error {
 	defer server.Close()
 	go server.Serve(listener) //nolint:errcheck // It ends with Close, and callers notice if it ends sooner.
 
-	if sleep(ctx, time.Until(p.Start)) {
+	if sleep.Until(ctx, p.Start) {
 		var halves sync.WaitGroup
 		halves.Go(func() { load.run(ctx) })
 		halves.Go(func() { load.account(ctx) })
@@ -119,13 +120,3 @@ func (p *point) random() *rand.Rand {
 }
 
 func (p *point) drawer() *drawer { return newDrawer(p.plan, p.branch, p.status.Load, p.random()) }
-
-// sleep reports whether ctx lasted for d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

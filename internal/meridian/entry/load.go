@@ -7,6 +7,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 )
 
@@ -129,7 +130,7 @@ func (l *load) finish(q *question, verdict api.Verdict) {
 
 // account keeps the history told of how much has been offered.
 func (l *load) account(ctx context.Context) {
-	for sleep(ctx, accountEvery) {
+	for sleep.For(ctx, accountEvery) {
 		l.writeOffered()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 )
 
 const (
@@ -84,7 +85,7 @@ func (w *watch) close() {
 // together see the levels as often as they can.
 func (v *watcher) stagger(ctx context.Context) bool {
 	points := v.Workload.Cluster.EntryPoints
-	return sleep(ctx, v.every*time.Duration(v.index*points+v.Index)/time.Duration(len(v.watchers)*points))
+	return sleep.For(ctx, v.every*time.Duration(v.index*points+v.Index)/time.Duration(len(v.watchers)*points))
 }
 
 // poll reads the levels. It reads the notices right after any news of one, since
@@ -92,7 +93,7 @@ func (v *watcher) stagger(ctx context.Context) bool {
 func (v *watcher) poll(ctx context.Context) {
 	var cursor uint64
 	away := true
-	for round, alive := 0, v.stagger(ctx); alive; round, alive = round+1, sleep(ctx, v.every) {
+	for round, alive := 0, v.stagger(ctx); alive; round, alive = round+1, sleep.For(ctx, v.every) {
 		sent := history.Now()
 		status, err := v.client.Status(ctx)
 		if err != nil {
@@ -125,7 +126,7 @@ func (v *watcher) readNotices(ctx context.Context, after uint64) (cursor uint64,
 // follow takes the notices that the validator pushes.
 func (v *watcher) follow(ctx context.Context) {
 	var after uint64
-	for alive := true; alive; alive = sleep(ctx, v.every) {
+	for alive := true; alive; alive = sleep.For(ctx, v.every) {
 		// It returns early only if the cursor is too old. The polls have read the latest ones.
 		_ = v.client.FollowNotices(ctx, after, func(notice api.Notice) {
 			received := history.Now()
@@ -142,7 +143,7 @@ func (v *watcher) follow(ctx context.Context) {
 // sample keeps a few checks and block reports coming from the validator, in
 // whatever state it is. So one that wakes from a pause finds questions waiting.
 func (v *watcher) sample(ctx context.Context) {
-	for alive := v.stagger(ctx); alive; alive = sleep(ctx, v.every) {
+	for alive := v.stagger(ctx); alive; alive = sleep.For(ctx, v.every) {
 		now := time.Now()
 		v.ask(v.drawer.draw(now))
 		if block := v.drawer.fallen(); block != nil {

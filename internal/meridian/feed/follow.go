@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 )
 
@@ -86,10 +87,7 @@ func (f *Follower) run(ctx context.Context) {
 		err := f.stream(ctx)
 		slog.Debug("feed lost", "url", f.url, "err", err)
 		f.show(f.Branch(), false)
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialDelay):
-		}
+		sleep.For(ctx, redialDelay)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
@@ -87,7 +88,7 @@ func (r *run) castNow(ctx context.Context) (cast, error) {
 		if leader, ok := r.askLeader(ctx); ok {
 			return cast{workload.Leader: leader, workload.Follower: r.followerOf(leader)}, nil
 		}
-		if !sleep(ctx, 20*time.Millisecond) {
+		if !sleep.For(ctx, 20*time.Millisecond) {
 			return nil, errors.Join(fmt.Errorf("the voters had no leader for %v", leaderPatience), ctx.Err())
 		}
 	}

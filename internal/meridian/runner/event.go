@@ -14,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/internal/meridian/control"
 	"github.com/meridian-network/belay/internal/meridian/entry"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
@@ -54,7 +55,7 @@ func (r *run) fire(ctx context.Context, e workload.Event, due time.Time) *histor
 	f := &firing{Event: e, due: due, backup: backups{}}
 	defer f.backup.discard()
 	err := r.prepare(ctx, f)
-	if !sleep(ctx, time.Until(due)) || !r.carriesOut(f) {
+	if !sleep.Until(ctx, due) || !r.carriesOut(f) {
 		return nil
 	}
 	f.record = r.opening(f)
@@ -81,7 +82,7 @@ func (r *run) prepare(ctx context.Context, f *firing) (err error) {
 	if r.Hosts != nil {
 		casting = casting.Add(-castingLead)
 	}
-	if sleep(ctx, time.Until(casting)) && f.CastByRole() {
+	if sleep.Until(ctx, casting) && f.CastByRole() {
 		f.cast, err = r.castNow(ctx)
 	}
 	return err
@@ -127,7 +128,7 @@ func (r *run) carryOut(ctx context.Context, f *firing) error {
 	f.record.Applied = cmp.Or(f.record.Applied, history.Now())
 	if err == nil {
 		r.say("{%s} %s", f.Event, f.record.Detail)
-		sleep(ctx, time.Until(time.UnixMicro(int64(f.record.Applied)).Add(f.For)))
+		sleep.Until(ctx, time.UnixMicro(int64(f.record.Applied)).Add(f.For))
 	}
 	f.record.Lifted = history.Now()
 	if lift != nil {
@@ -178,7 +179,7 @@ func (r *run) burstChecks(ctx context.Context, f *firing) (func() error, error) 
 			group.Go(order)
 		}
 		go func() {
-			for sleep(ctx, burstReminder) {
+			for sleep.For(ctx, burstReminder) {
 				_ = order() // fails only when the event is over
 			}
 		}()

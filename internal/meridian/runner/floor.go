@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/meridian/floor"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
@@ -47,7 +48,7 @@ func (r *run) relay(ctx context.Context, voter int) error {
 func (r *run) timeFloor(ctx context.Context) {
 	link := floor.Link{Addr: r.relays[0]}
 	defer link.Close()
-	for sleep(ctx, floorEvery) {
+	for sleep.For(ctx, floorEvery) {
 		if took, err := link.Time(); err == nil {
 			r.record.Write(&history.Floor{At: history.Now(), Took: history.Span(took)})
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
@@ -47,7 +48,7 @@ func (r *run) insist(ctx context.Context, first workload.Node, result any, metho
 	for i := max(0, slices.Index(validators, first)); ; i++ {
 		n := r.nodes[validators[i%len(validators)]]
 		err := r.call(ctx, n, adminService, result, method, request)
-		if err == nil || !sleep(ctx, 20*time.Millisecond) {
+		if err == nil || !sleep.For(ctx, 20*time.Millisecond) {
 			return n.name, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/meridian/fault"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
@@ -31,7 +32,7 @@ func (b backups) discard() {
 
 // backUp copies disks well before the kill that needs one, and well after the run's start if it can.
 func (r *run) backUp(ctx context.Context, f *firing) error {
-	if !sleep(ctx, time.Until(f.due.Add(-min(oldDiskAge, f.due.Sub(r.Start)*2/3)))) {
+	if !sleep.Until(ctx, f.due.Add(-min(oldDiskAge, f.due.Sub(r.Start)*2/3))) {
 		return ctx.Err()
 	}
 	candidates := []workload.Node{f.Node}

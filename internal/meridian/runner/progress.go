@@ -16,6 +16,7 @@ import (
 	"github.com/meridian-network/belay/internal/meridian/entry"
 	"github.com/meridian-network/belay/internal/meridian/fault"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 	"github.com/meridian-network/belay/message"
 )
@@ -66,7 +67,7 @@ func (m *meter) drain() (busiestValidator, others float64) {
 
 // sampleUsage records what each process takes of the machine.
 func (r *run) sampleUsage(ctx context.Context) {
-	for sleep(ctx, sampleEvery) {
+	for sleep.For(ctx, sampleEvery) {
 		_ = os.Chtimes(r.path(pulseFile), time.Time{}, time.Now()) // a stale pulse only lengthens a recorded outage
 		for name, u := range r.usage() {
 			r.record.Write(&history.Usage{At: history.Now(), Node: string(name), CPUSeconds: u.CPU.Seconds(), MemoryBytes: u.ResidentBytes})
@@ -95,7 +96,7 @@ func (r *run) showFigures(ctx context.Context) {
 	cpu, checks := newMeter(), newMeter()
 	for due := r.Start; ctx.Err() == nil; due = due.Add(figuresEvery) {
 		late := time.Since(due) > time.Second
-		sleep(ctx, time.Until(due))
+		sleep.Until(ctx, due)
 		for name, u := range r.usage() {
 			cpu.observe(name, u.CPU.Seconds())
 		}
@@ -124,7 +125,7 @@ func (r *run) countChecks(ctx context.Context, checks *meter) {
 // showCascades keeps track of the leader, and shows each cascade as Belay reports it.
 func (r *run) showCascades(ctx context.Context) {
 	var shown hexutil.Uint64
-	for sleep(ctx, sampleEvery) {
+	for sleep.For(ctx, sampleEvery) {
 		leader, ok := r.askLeader(ctx)
 		var notices []api.Notice
 		if ok && r.keepsRecord() && r.call(ctx, r.nodes[leader], rpcService, &notices, "belay_notices", shown) == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/feed"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
@@ -32,7 +33,7 @@ func (r *run) timeReturn(n *node, disk workload.Disk) {
 		ctx, cancel := context.WithTimeout(r.running, returnPatience)
 		defer cancel()
 		feeds := feed.Follow(ctx, r.plan, r.urls(r.Workload.ChainNodes()))
-		for record.Answered == 0 && sleep(ctx, returnPoll) && n.current() == process {
+		for record.Answered == 0 && sleep.For(ctx, returnPoll) && n.current() == process {
 			var answer api.Answer
 			check, ok := r.newestOfAll(feeds)
 			if ok && r.call(ctx, n, rpcService, &answer, "belay_check", check) == nil && answer.Verdict == api.Valid {

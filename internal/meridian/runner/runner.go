@@ -20,6 +20,7 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/meridian/fault"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -93,14 +94,14 @@ func Run(ctx context.Context, o Options) error {
 	return with(ctx, o, false, func(ctx context.Context, r *run) error {
 		r.playOnce(ctx)
 		r.say("recovery period: %v", recoveryPeriod)
-		if !sleep(ctx, recoveryPeriod) {
+		if !sleep.For(ctx, recoveryPeriod) {
 			return errors.New("interrupted")
 		}
 		if r.keepsRecord() {
 			r.record.Write(&history.End{At: history.Now()})
 		}
 		if r.Hosts != nil {
-			sleep(ctx, lingering)
+			sleep.For(ctx, lingering)
 		}
 		return nil
 	})
@@ -119,7 +120,7 @@ func Up(ctx context.Context, o Options) error {
 		for round := r.plan.Start; ctx.Err() == nil; {
 			r.play(ctx, round, &r.tasks)
 			round = round.Add(r.Workload.Duration)
-			sleep(ctx, time.Until(round))
+			sleep.Until(ctx, round)
 		}
 		return nil
 	})
@@ -210,19 +211,9 @@ func (r *run) playOnce(ctx context.Context) {
 	for _, e := range r.Workload.Schedule() {
 		over = max(over, e.At+e.For) // some may be other machines' to carry out
 	}
-	sleep(ctx, time.Until(r.plan.Start.Add(over)))
+	sleep.Until(ctx, r.plan.Start.Add(over))
 	events.Wait()
 }
 
 // keepsRecord reports whether this machine records what is said once for the whole run.
 func (r *run) keepsRecord() bool { return r.nodes[workload.SettlementNode].local }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return ctx.Err() == nil
-	}
-}

@@ -18,6 +18,7 @@ import (
 	"github.com/meridian-network/belay/internal/meridian/control"
 	"github.com/meridian-network/belay/internal/meridian/entry"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
 
@@ -135,7 +136,7 @@ func (r *run) awaitReady(ctx context.Context) error {
 	for _, n := range r.local(r.Workload.Validators()) {
 		url := n.url(rpcService) + "/readyz"
 		for err := get(ctx, url); err != nil; err = get(ctx, url) {
-			if !sleep(ctx, 50*time.Millisecond) {
+			if !sleep.For(ctx, 50*time.Millisecond) {
 				return n.notReady(ctx, err)
 			}
 		}

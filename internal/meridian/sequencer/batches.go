@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/meridian/chain"
 	"github.com/meridian-network/belay/internal/meridian/control"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -21,7 +22,7 @@ const (
 
 func (s *sequencer) postBatches(ctx context.Context) error {
 	interval, first := s.plan.Workload.Settlement.BatchInterval, s.plan.Start.Add(batchDelay)
-	for sleepUntil(ctx, first.Add((max(0, time.Since(first))/interval+1)*interval)) {
+	for sleep.Until(ctx, first.Add((max(0, time.Since(first))/interval+1)*interval)) {
 		if err := s.makeOthers(); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 )
 
 const (
@@ -31,7 +32,7 @@ type submission struct {
 func (s *sequencer) intake(ctx context.Context) error {
 	for number := s.pace.Anchor; ; {
 		number = max(number, s.pace.NumberAt(time.Now().Add(-maxLag))) + 1
-		if !sleepUntil(ctx, s.pace.Due(number)) {
+		if !sleep.Until(ctx, s.pace.Due(number)) {
 			return nil
 		}
 		if s.claim(number) {

@@ -17,6 +17,7 @@ import (
 	"github.com/meridian-network/belay/internal/meridian/control"
 	"github.com/meridian-network/belay/internal/meridian/history"
 	"github.com/meridian-network/belay/internal/meridian/settlement"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -78,7 +79,7 @@ func (b *scriptedBelay) Notices(_ context.Context, after uint64) ([]api.Notice, 
 }
 
 func (b *scriptedBelay) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
-	for sleepUntil(ctx, time.Now().Add(5*time.Millisecond)) {
+	for sleep.For(ctx, 5*time.Millisecond) {
 		if notices := must(b.Notices(ctx, after)); len(notices) > 0 {
 			return notices, nil
 		}

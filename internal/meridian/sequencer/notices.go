@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *sequencer) followNotices(ctx context.Context) error {
 				return err
 			}
 		}
-		sleepUntil(ctx, time.Now().Add(refollowWait))
+		sleep.For(ctx, refollowWait)
 	}
 	return failure
 }
@@ -117,7 +118,7 @@ func (s *sequencer) obey(r rebuild) error {
 
 // attend does what falls due without a notice or a block to prompt it.
 func (s *sequencer) attend(ctx context.Context) error {
-	for sleepUntil(ctx, time.Now().Add(attendEvery)) {
+	for sleep.For(ctx, attendEvery) {
 		s.mu.Lock()
 		err := errors.Join(s.heed(), s.switchIfSettled())
 		s.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/internal/meridian/chain"
 	"github.com/meridian-network/belay/internal/meridian/control"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -44,7 +45,7 @@ func (s *sequencer) stage(ctx context.Context, order control.Order) (control.Out
 		if ok || err != nil {
 			return outcome, err
 		}
-		if !sleepUntil(ctx, time.Now().Add(outcomePoll)) {
+		if !sleep.For(ctx, outcomePoll) {
 			return outcome, ctx.Err()
 		}
 	}

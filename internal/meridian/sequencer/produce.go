@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/meridian/chain"
 	"github.com/meridian-network/belay/internal/meridian/control"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 )
 
@@ -62,7 +63,7 @@ func (s *sequencer) newRound(interrupt context.CancelFunc) *round {
 func (s *sequencer) maxLead() time.Duration { return s.pace.BlockTime / 2 }
 
 func (r *round) run(ctx context.Context) error {
-	if !sleepUntil(ctx, r.beginAt) {
+	if !sleep.Until(ctx, r.beginAt) {
 		return nil
 	}
 	began := time.Now()
@@ -77,7 +78,7 @@ func (r *round) run(ctx context.Context) error {
 	}
 	// The next block begins early enough to be on time, and no earlier, so that its checks are fresh.
 	r.lead = min(max(minLead+time.Since(began)*3/2, r.lead*3/4), r.maxLead())
-	if !sleepUntil(ctx, r.publishAt) {
+	if !sleep.Until(ctx, r.publishAt) {
 		return nil
 	}
 	return r.seal(ctx, b)

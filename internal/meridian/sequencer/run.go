@@ -197,12 +197,3 @@ func (s *sequencer) rewind(head *chain.Block, why history.Move) error {
 	s.rewoundAt = time.Now()
 	return s.move(head, why)
 }
-
-// sleepUntil reports whether t came before the end of ctx.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
-	return ctx.Err() == nil
-}

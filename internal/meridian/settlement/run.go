@@ -17,6 +17,7 @@ import (
 	"github.com/meridian-network/belay/internal/meridian/chain"
 	"github.com/meridian-network/belay/internal/meridian/control"
 	"github.com/meridian-network/belay/internal/meridian/history"
+	"github.com/meridian-network/belay/internal/meridian/sleep"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -87,16 +88,12 @@ func (s *settlement) resume() error {
 }
 
 func (s *settlement) produce(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(time.Until(s.plan.Settlement.Due(s.node.Head().Number + 1))):
-		}
+	for sleep.Until(ctx, s.plan.Settlement.Due(s.node.Head().Number+1)) {
 		if err := s.extend(); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 func (s *settlement) extend() error {
