@@ -122,5 +122,8 @@ func readBolt(path string, read func(*bolt.DB) error) (err error) {
 		return err
 	}
 	defer db.Close()
+	if err := db.View(checkPages); err != nil {
+		return err
+	}
 	return read(db)
 }
