@@ -23,6 +23,21 @@ From a follower's append of 1 KB until three voters and a reader have all applie
 | Alone | 1.4, 1.3 ms | 3.3, 4.5 ms | 68, 102 ms |
 | Beside back-to-back checkpoints of 30 MB, in paced pieces of 128 KB | 2.0, 1.7 ms | 9.4, 10.3 ms | 100, 84 ms |
 
+## A very large checkpoint
+
+Twelve hours without finality make a checkpoint of 1.2 GB at 120 chains. One run with that size, three voters in one process on 3 cores:
+
+| | |
+|---|---|
+| Saving it | 45 s |
+| A voter rejoins; has read the checkpoint too | 6.4 s; 14.6 s |
+| From two small checkpoints until the file had shrunk from 1,302 MB to 1 MB | under 3.6 s |
+| The slowest append meanwhile | 356 ms |
+
+A longer stall or a slower link would have passed the 2 minutes allowed for a save, or for a rejoin, and neither would ever have ended.
+A save now has no limit as a whole, and a rejoin's doubles. By reckoning, the database holds up to five checkpoints' worth: the last, the one before it, the one
+being saved, and a log of twice the size. The promise of a rejoin in 15 s cannot hold at every size.
+
 ## Failover
 
 A rollback cannot be agreed without a leader, so failover is most of the worst cascade. Timed from the signal until an append
@@ -54,5 +69,10 @@ connection to each voter, watches all at once, and sends a second request beside
   3.5 s in one run and about 10 s in another. Lowering `ConnReadTimeout` did nothing: in 3.7.4 the dialer that carries it is
   shadowed by another. Belay now accepts raft's connections itself, and resets a member's when its pulses return. Three heals
   then took 1.4, 1.2 and 0.7 s. Most of that is a redial and raft's own timer, as a pre-candidate ignores the hand-over message.
-- **That a campaign can start at any time.** Once, in some thousands of refoundings, raft panicked: etcd had dropped replayed entries from memory
-  before telling raft that they were applied. A refounder now waits 100 ms after the replay. That narrows the race; etcd offers no way to close it.
+- **That a campaign can start at any time.** Once, in some thousands of refoundings, raft panicked: etcd had dropped a replayed entry from memory
+  before telling raft that it was applied. A wait of 100 ms only narrowed the race. Keeping more entries would not help, as etcd drops the first
+  whatever the setting. Now a voter reads raft's own status, by reflection as etcd hides it, and stands only with nothing unapplied.
+  Standing as fast as it can, `TestCampaignDuringAReplay` panicked in 19 of 20 runs of 20 replays without that, and in none of 5,000 replays with it.
+  Raft's own 1 s timer does not ask first; it would have to fire within that instant, and the voter would crash and lose nothing.
+- **That a quota protects.** At 8 GB etcd would have refused every write until an operator came, among them the finality and the checkpoint that make room.
+  The embedded etcd now has none.

@@ -16,11 +16,15 @@ log refounds the cluster. Nothing is served until a majority of the seats vote a
 | Serve only once a majority vote | a write on one disk | `TestRefoundedVoterServesNothingAlone` |
 | Name the member to be replaced | not modelled | `TestDelayedAdmissionRemovesNobody` |
 | Audit the database | not modelled | `TestWrongDisks` |
+| Check its pages before bbolt follows them | not modelled | `TestOneDamagedByteInTheDatabase` (hangs) |
+| A log that cannot be opened is not lost | not modelled | `TestALogOutOfReachIsNotTakenForLost` |
 
 Each guard below the first was taken out of the code once, to see its test fail.
 
 `make model` checks [the model](../spec/returning_voter.pml): three seats, crashes between any two steps, one write, three refoundings and two
-wrong disks. The whole rule holds in all 52,613,237 states. A search with four wrong disks was stopped unfinished.
+wrong disks. The whole rule holds in all 52,613,237 states. With the six guards' runs it takes 3 min 22 s. A search with four wrong disks was stopped unfinished.
+`make test` takes 60 s over smaller bounds: two refoundings with one wrong disk (2,205,452 states), one with two (632,795), and the same six runs.
+Neither smaller bound is enough to need the promise.
 
 ## Choices
 
@@ -50,13 +54,23 @@ Now etcd's bookkeeping is audited too, and a refounder first copies the database
 crashed, by the unrelated race in [engine.md](engine.md).
 
 In the fourth version's, that copy faulted again and again, on a database that had passed the audit. The audit left the values of
-removed members unread, so a damaged length there fits both stops. It reads them now; the long runs have not been repeated since.
+removed members unread, so a damaged length there fits both stops. It reads them now.
 Two further runs were void, because test processes side by side took each other's ports. Each now has its own address.
+
+The fifth version's runs were clean, and we might have called that the cause. But a run damages few databases that then refound. Damaging
+one byte at a time, and only auditing, the audit itself failed within seconds: once the runtime ended the process for a wild pointer, and in
+three runs of three it never returned, looping in bbolt's cursor. bbolt trusts its offsets, and neither failure can be recovered from.
+Now Belay checks the shape of every page first, in safe code. Of 45,000 such databases (`-run OneDamagedByte -rounds 150`, seeds 1 to 3) none crashed or hung.
+The 1,078 that passed the audit were all copied without losing a write. The two stops fit this, but their disks are gone, so that stays an inference.
 
 ## The price, and the limits
 
 - With one of three voters down, restarting a second stops the cluster until all three are back.
-- While two of five voters are rejoining, etcd has three voters, so a write may be on only two disks.
+- While two of five voters are rejoining, etcd has three voters, so a write may be on only two disks. That keeps the promises: a quorum
+  counts only voters that have finished rejoining, and the write survives on either disk (`TestWriteHeldByTwoOfFiveSurvivesOnEither`).
+  Admitting one at a time would keep three copies, but a voter that died while rejoining would then keep every other out.
+- etcd lets a lagging follower apply committed entries while it writes them to its log. Stopped in between, its database can be ahead of its log,
+  which looks like damage. A quorum of others hold all that it did, so a write is lost only if those disks are lost too. No run has shown this.
 - Promises live on the disks. If every disk goes back to before one, and then a copy of that abandoned refounding returns, it can win.
 - If every other voter's disk goes back to before a seat was added, and that voter is down, they don't wait for it.
 - A log that is damaged anywhere counts as none. Damage that leaves etcd's bookkeeping well-formed can still crash a refounder; empty its folder.

@@ -20,7 +20,7 @@ func (l *Log) Append(ctx context.Context, data []byte) (uint64, error) {
 		return 0, fmt.Errorf("a record of %d bytes is over the limit of %d", len(data), MaxRecordBytes)
 	}
 	index, err := l.indexAfter(ctx, l.keys.putEntry(kindRecord, data))
-	return index, explainQuota(err)
+	return index, l.explainQuota(err)
 }
 
 // Latest returns the index of the last entry, by a linearizable read. It is 0 for an empty log.

@@ -46,7 +46,7 @@ func (l *Log) SaveCheckpoint(ctx context.Context, index uint64, data []byte) err
 	if errors.Is(err, rpctypes.ErrCompacted) { // overtaken by another
 		return nil
 	}
-	return explainQuota(err)
+	return l.explainQuota(err)
 }
 
 func (l *Log) saveCheckpoint(ctx context.Context, m manifest, data []byte) error {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
@@ -68,6 +69,8 @@ type Log struct {
 	route  cell[*route] // nil until this validator may trust what it reads
 	stage  cell[string] // why there is no route
 	roster cell[roster]
+
+	overQuota atomic.Bool // the last write was refused for it
 
 	life    context.Context
 	end     context.CancelFunc

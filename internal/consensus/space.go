@@ -19,12 +19,20 @@ const (
 	sparseFactor     = 8
 )
 
-// explainQuota adds the remedy to the refusal of an operator's etcd that is full.
-func explainQuota(err error) error {
+// explainQuota passes on a write's outcome. If an operator's etcd is full it adds the
+// remedy, and logs that once, as most writers only try again.
+func (l *Log) explainQuota(err error) error {
+	if err == nil {
+		l.overQuota.Store(false)
+	}
 	if !errors.Is(err, rpctypes.ErrNoSpace) {
 		return err
 	}
-	return fmt.Errorf("%w: raise etcd's --quota-backend-bytes, then run `etcdctl alarm disarm`; do not compact it", err)
+	err = fmt.Errorf("%w: raise etcd's --quota-backend-bytes, then run `etcdctl alarm disarm`; do not compact it", err)
+	if !l.overQuota.Swap(true) {
+		l.cfg.Logger.Error("the agreed log takes no more writes", "error", err)
+	}
+	return err
 }
 
 // shrinkIfSparse gives back the room that large checkpoints took. The file never shrinks of
