@@ -5,20 +5,26 @@ import (
 	"testing"
 )
 
-// A chaosRun is a seed, and how many rounds of faults are drawn from it.
-type chaosRun struct{ seed, rounds int }
-
 // TestChaos has a seed with five voters (3), and two that once failed. regressions_test.go has the rest.
-func TestChaos(t *testing.T) { wantChaosSurvived(t, chaosRun{1, 1}, chaosRun{3, 1}, chaosRun{4, 1}) }
+func TestChaos(t *testing.T) { wantChaosSurvived(t, map[int][]int{1: {1, 3, 4}}) }
 
-func wantChaosSurvived(t *testing.T, runs ...chaosRun) {
+func wantChaosSurvived(t *testing.T, seedsByRounds map[int][]int) {
+	forEachSeed(t, seedsByRounds, func(t *testing.T, dir string, args []string) {
+		t.Log(succeed(t, args...))
+		wantAllKept(t, dir)
+	})
+}
+
+// forEachSeed gives test the arguments that run one seed into dir.
+func forEachSeed(t *testing.T, seedsByRounds map[int][]int, test func(t *testing.T, dir string, args []string)) {
 	t.Parallel()
-	for _, run := range runs {
-		t.Run(fmt.Sprint(run.seed), func(t *testing.T) {
-			t.Parallel()
-			dir := runFolder(t)
-			t.Log(succeed(t, "chaos", "--seed", fmt.Sprint(run.seed), "--rounds", fmt.Sprint(run.rounds), "--out", dir))
-			wantAllKept(t, dir)
-		})
+	for rounds, seeds := range seedsByRounds {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				dir := runFolder(t)
+				test(t, dir, []string{"chaos", "--seed", fmt.Sprint(seed), "--rounds", fmt.Sprint(rounds), "--out", dir})
+			})
+		}
 	}
 }
