@@ -46,6 +46,9 @@ any number, gives a minority old, empty or damaged disks, and often kills one ag
 | Second (seeds 21, 22) | 450, and one run that stopped | 48,334 | 0 | 3.7 s |
 | Third (seeds 22, 31, 32) | 750 | 69,056 | 0 | 3.8 s |
 | Fourth (seeds 22, 41) | 450, and one run that stopped | 52,846 | 0 | 3.6 s |
+| Fifth (seeds 7, 22, 41) | 900 | 97,482 | 0 | 3.8 s |
+| Sixth, with no wait before the campaign (seeds 22, 41) | 600 | 61,638 | 0 | 3.7 s |
+| Seventh, with pages checked (seeds 22, 41) | 600 | 66,309 | 0 | 3.6 s |
 
 In the second version's stopped run, a refounding voter died of a runtime fault. The head of its trace was not kept, and the same seed passed
 twice afterwards, so the cause is inferred. etcd's database has no checksums. Belay's values have their own, and we had guessed that checking those was enough.
