@@ -14,6 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 	"github.com/meridian-network/belay/message"
 )
@@ -100,7 +101,7 @@ func TestALostValidatorIsLeftAndItsLoadShared(t *testing.T) {
 				t.Error(err)
 			}
 			// A survivor that stumbles is passed over for a while, so only the long run is fair.
-			eventually(t, "both survivors take a share, and the lost one little", func() bool {
+			eventually.Holds(t, "both survivors take a share, and the lost one little", func() bool {
 				requireValid(t, belay, 0)
 				first, lost, last := len(cluster.validators[0].asked()), len(cluster.validators[1].asked()), len(cluster.validators[2].asked())
 				return min(first, last) > max(first, last)/2 && lost < min(first, last)/2
@@ -115,7 +116,7 @@ func TestThePreferredValidatorIsTakenBack(t *testing.T) {
 	resume := cluster.validators[2].pause(t)
 	requireValid(t, belay, 0)
 	resume()
-	eventually(t, "20 checks running go to the preferred validator alone", func() bool {
+	eventually.Holds(t, "20 checks running go to the preferred validator alone", func() bool {
 		others := len(cluster.validators[0].asked()) + len(cluster.validators[1].asked())
 		for i := range 20 {
 			requireValid(t, belay, i)
@@ -128,7 +129,7 @@ func TestOnlyUnsureChecksMoveAndEveryAttemptIsSeen(t *testing.T) {
 	cluster := startCluster(t, 2)
 	cluster.validators[0].unsureOfOdd.Store(true)
 	// On a busy machine the first validator may be slow, and then both checks rightly move.
-	eventually(t, "only the unsure check moves", func() bool {
+	eventually.Holds(t, "only the unsure check moves", func() bool {
 		var mu sync.Mutex
 		seen := map[[2]int]api.Verdict{}
 		belay := cluster.connect(t, client.Options{Observe: func(a client.Attempt) {
@@ -167,7 +168,7 @@ func TestASlowValidatorIsHeardWhenNoOtherIsSure(t *testing.T) {
 	belay := cluster.connect(t, client.Options{})
 	cluster.validators[0].unsureOfOdd.Store(true)
 	cluster.validators[1].delay.Store(int64(50 * time.Millisecond))
-	eventually(t, "a valid answer", func() bool {
+	eventually.Holds(t, "a valid answer", func() bool {
 		answer, _ := belay.Check(t.Context(), checkOf(1))
 		return answer == valid
 	})

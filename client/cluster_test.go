@@ -120,16 +120,6 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// eventually repeats a step until it reports success.
-func eventually(t *testing.T, what string, step func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !step(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never happened: ", what)
-		}
-	}
-}
-
 var valid = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}
 
 // checkOf returns a check whose answer is valid.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/message"
 )
@@ -109,9 +110,9 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	outcome{exitInvalid, "invalid: rolled-back"}.eventuallyOf(t, byTransaction...)
 	outcome{exitInvalid, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", consumer.Hash.Hex())...)
 	outcome{exitAttention, "OWES A REBUILD on 0:"}.eventuallyOf(t, with("status")...)
-	eventually(t, func() error {
-		if !strings.Contains(follower.output(), `"number":"0x1","cause":"rollback"`) {
-			return fmt.Errorf("notices --follow said %q", follower.output())
+	eventually.Succeeds(t, func() error {
+		if !strings.Contains(follower.said.String(), `"number":"0x1","cause":"rollback"`) {
+			return fmt.Errorf("notices --follow said %q", follower.said.String())
 		}
 		return nil
 	})

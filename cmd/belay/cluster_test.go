@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/validator"
 )
@@ -65,8 +66,8 @@ func (c *cluster) kill(names ...string) {
 		p := c.running[name]
 		delete(c.running, name)
 		_ = p.Process.Kill()
-		if code := p.wait(); code >= 0 || strings.Contains(p.output(), "DATA RACE") || c.t.Failed() {
-			c.t.Errorf("%s exited %d, having said:\n%s", name, code, p.output())
+		if code := p.wait(); code >= 0 || strings.Contains(p.said.String(), "DATA RACE") || c.t.Failed() {
+			c.t.Errorf("%s exited %d, having said:\n%s", name, code, p.said.String())
 		}
 	}
 }
@@ -80,7 +81,7 @@ func (c *cluster) loseDisk(names ...string) {
 func (c *cluster) awaitStatus(name string, wanted func(api.Status) bool) (status api.Status) {
 	c.t.Helper()
 	validator := clientOf(c.t, c.path(name))
-	eventually(c.t, func() (err error) {
+	eventually.Succeeds(c.t, func() (err error) {
 		status, err = validator.Status(c.t.Context())
 		return expect(err == nil && wanted(status), "%s has the status %+v, %v", name, status, err)
 	})

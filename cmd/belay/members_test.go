@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/meridian/meridiantest"
 )
 
@@ -33,7 +34,7 @@ func TestChangesOfMembersAndARollingRestartKeepEveryPromise(t *testing.T) {
 	afterARollback := func() {
 		t.Helper()
 		var first *api.Status
-		eventually(t, func() error {
+		eventually.Succeeds(t, func() error {
 			status, err := witness.Status(t.Context())
 			if err != nil {
 				return err
@@ -62,7 +63,7 @@ func TestChangesOfMembersAndARollingRestartKeepEveryPromise(t *testing.T) {
 		afterARollback()
 		old := serverOf(t, network.Config(name))
 		must(t, syscall.Kill(old, syscall.SIGTERM))
-		eventually(t, func() error { return expect(serverOf(t, network.Config(name)) != old, "%s has not stopped", name) })
+		eventually.Succeeds(t, func() error { return expect(serverOf(t, network.Config(name)) != old, "%s has not stopped", name) })
 		wantVoters("reader-0 reader-1 validator-2")
 	}
 	if err := network.Verdict(); err != nil {
@@ -86,7 +87,7 @@ func serverOf(t *testing.T, path string) int {
 func awaitVoters(t *testing.T, path, want string, members int) {
 	t.Helper()
 	c := clientOf(t, path)
-	eventually(t, func() error {
+	eventually.Succeeds(t, func() error {
 		node, err := c.Node(t.Context())
 		var voters []string
 		for _, member := range node.Members {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/eventually"
 )
 
 func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
@@ -29,7 +30,7 @@ func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
 	wantMetrics := func(lines ...string) {
 		t.Helper()
 		for _, line := range lines {
-			eventually(t, func() error {
+			eventually.Succeeds(t, func() error {
 				response, err := http.Get("http://" + load(t, path).Listen.RPC + "/metrics")
 				must(t, err)
 				defer response.Body.Close()
@@ -56,7 +57,7 @@ func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
 	background(t, "serve", "--config", path)
 	outcome{0, "chain 901 0.1% of the expiry window, down to block 2"}.eventuallyOf(t, "status", "--config", path)
 	n.a.endpoint.Heal()
-	eventually(t, func() error {
+	eventually.Succeeds(t, func() error {
 		node, err := clientOf(t, path).Node(t.Context())
 		return expect(err == nil && len(node.Backfill) == 0, "still filling: %+v, %v", node.Backfill, err)
 	})

@@ -1,18 +1,18 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/eventually"
+	"github.com/meridian-network/belay/internal/proctest"
 )
 
 const asBelay = "BELAY_TEST_AS_MAIN"
@@ -28,20 +28,7 @@ func TestMain(m *testing.M) {
 // process is a run of belay, with both its outputs together.
 type process struct {
 	*exec.Cmd
-	mu   sync.Mutex
-	said bytes.Buffer
-}
-
-func (p *process) Write(text []byte) (int, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.said.Write(text)
-}
-
-func (p *process) output() string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.said.String()
+	said proctest.Transcript
 }
 
 func launch(t *testing.T, args ...string) *process { return launchWith(t, nil, args...) }
@@ -49,11 +36,8 @@ func launch(t *testing.T, args ...string) *process { return launchWith(t, nil, a
 func launchWith(t *testing.T, env []string, args ...string) *process {
 	t.Helper()
 	p := &process{Cmd: exec.Command(os.Args[0], args...)}
-	p.Env, p.Stdout, p.Stderr = append(env, asBelay+"=1", "GORACE=atexit_sleep_ms=0"), p, p
-	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := p.Start(); err != nil {
-		t.Fatal(err)
-	}
+	p.Env = append(env, asBelay+"=1", "GORACE=atexit_sleep_ms=0")
+	proctest.Start(t, p.Cmd, &p.said)
 	return p
 }
 
@@ -69,7 +53,7 @@ func background(t *testing.T, args ...string) *process {
 		_ = p.Process.Signal(syscall.SIGTERM)
 		defer time.AfterFunc(30*time.Second, func() { _ = p.Process.Kill() }).Stop()
 		if code := p.wait(); code != 0 || t.Failed() {
-			t.Errorf("belay %v exited %d, having said:\n%s", args, code, p.output())
+			t.Errorf("belay %v exited %d, having said:\n%s", args, code, p.said.String())
 		}
 	})
 	return p
@@ -83,8 +67,8 @@ type outcome struct {
 
 func (o outcome) mismatch(t *testing.T, args []string) error {
 	p := launch(t, args...)
-	if code := p.wait(); code != o.code || !strings.Contains(strings.Join(strings.Fields(p.output()), " "), o.says) {
-		return fmt.Errorf("belay %v exited %d, want %d and %q; it said:\n%s", args, code, o.code, o.says, p.output())
+	if code := p.wait(); code != o.code || !strings.Contains(strings.Join(strings.Fields(p.said.String()), " "), o.says) {
+		return fmt.Errorf("belay %v exited %d, want %d and %q; it said:\n%s", args, code, o.code, o.says, p.said.String())
 	}
 	return nil
 }
@@ -98,20 +82,7 @@ func (o outcome) of(t *testing.T, args ...string) {
 
 func (o outcome) eventuallyOf(t *testing.T, args ...string) {
 	t.Helper()
-	eventually(t, func() error { return o.mismatch(t, args) })
-}
-
-func eventually(t *testing.T, try func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		err := try()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatal(err)
-		}
-	}
+	eventually.Succeeds(t, func() error { return o.mismatch(t, args) })
 }
 
 func load(t *testing.T, path string) *config.Config {

@@ -46,7 +46,7 @@ files to 'meridian capacity sum'.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&dir, "dir", "runs/up", "the running network's folder")
+	flags.StringVar(&dir, "dir", defaultDir, "the running network's folder")
 	flags.StringVar(&validator, "validator", "validator-0", "the validator to load")
 	flags.IntVar(&o.Batch, "batch", 1, "checks in a request: 1 is a plain call, as an OP Stack node makes")
 	flags.IntVar(&o.Connections, "connections", 0, "how many to open (default: 1024, or 256 for batches)")

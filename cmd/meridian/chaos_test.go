@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"testing"
+
+	"github.com/meridian-network/belay/internal/meridian/meridiantest"
 )
 
 // TestChaos has a seed with five voters (3), and two that once failed. regressions_test.go has the rest.
@@ -22,7 +24,7 @@ func forEachSeed(t *testing.T, seedsByRounds map[int][]int, test func(t *testing
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				dir := runFolder(t)
+				dir := meridiantest.Folder(t)
 				test(t, dir, []string{"chaos", "--seed", fmt.Sprint(seed), "--rounds", fmt.Sprint(rounds), "--out", dir})
 			})
 		}

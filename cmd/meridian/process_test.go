@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +12,9 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/meridian-network/belay/internal/meridian/meridiantest"
+	"github.com/meridian-network/belay/internal/proctest"
 )
 
 const moduleRoot = "../.."
@@ -30,18 +31,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-var build = sync.OnceValue(func() error {
-	// Listing the sources tells go test that a cached result is stale once one of them changes.
-	for _, folder := range []string{"api", "client", "cmd", "internal", "message", "workloads"} {
-		if err := filepath.WalkDir(filepath.Join(moduleRoot, folder), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
-			return err
-		}
-	}
-	if out, err := exec.Command("go", "build", "-o", binaries, "../belay", ".").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
-	}
-	return nil
-})
+var build = sync.OnceValue(func() error { return meridiantest.BuildInto(binaries) })
 
 func meridian(t *testing.T, args ...string) *exec.Cmd {
 	t.Helper()
@@ -63,49 +53,14 @@ func succeed(t *testing.T, args ...string) string {
 	return string(out)
 }
 
-// runFolder returns a folder that is kept as evidence if the test fails.
-func runFolder(t *testing.T) string {
-	t.Helper()
-	dir, err := os.MkdirTemp("", "meridian-test")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("the evidence is in %s", dir)
-		} else {
-			os.RemoveAll(dir)
-		}
-	})
-	return dir
-}
-
 // output collects what a process prints while it runs.
-type output struct {
-	mu   sync.Mutex
-	text bytes.Buffer
-}
-
-func (o *output) Write(p []byte) (int, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.Write(p)
-}
-
-func (o *output) String() string {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.String()
-}
+type output struct{ proctest.Transcript }
 
 // background starts meridian, and ends it with the test.
 func background(t *testing.T, args ...string) (*exec.Cmd, *output) {
 	t.Helper()
 	cmd, out := meridian(t, args...), new(output)
-	cmd.Stdout, cmd.Stderr = out, out
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
+	proctest.Start(t, cmd, out)
 	t.Cleanup(func() {
 		_, _ = cmd.Process.Kill(), cmd.Wait()
 		if t.Failed() {

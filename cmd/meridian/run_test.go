@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/meridian-network/belay/internal/meridian/meridiantest"
 	"github.com/meridian-network/belay/internal/meridian/runner"
 )
 
@@ -48,7 +49,7 @@ func wantAllKept(t *testing.T, dir string) {
 
 func TestSmoke(t *testing.T) {
 	t.Parallel()
-	dir := runFolder(t)
+	dir := meridiantest.Folder(t)
 	t.Log(succeed(t, "run", filepath.Join(moduleRoot, "workloads/smoke.yaml"), "--out", dir))
 	wantAllKept(t, dir)
 
@@ -81,7 +82,7 @@ func TestAnInterruptedRunnerLeavesNothingBehind(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		for _, network := range []string{"--isolate=false", "--isolate=true"} {
 			t.Run(fmt.Sprint(signal, network), func(t *testing.T) {
-				dir := runFolder(t)
+				dir := meridiantest.Folder(t)
 				cmd, out := background(t, "run", workloadFile(t, tiny), "--out", dir, network)
 				out.await(t, "chain-1 is stopped")
 				if running := processesIn(t, dir); len(running) < 6 {
@@ -101,7 +102,7 @@ func TestAnInterruptedRunnerLeavesNothingBehind(t *testing.T) {
 
 func TestUpIsReachableFromOutsideAndTakesInjections(t *testing.T) {
 	t.Parallel()
-	dir := runFolder(t)
+	dir := meridiantest.Folder(t)
 	cmd, out := background(t, "up", workloadFile(t, "network: {chains: 2}"), "--dir", dir, "--isolate")
 	out.await(t, "Ctrl-C")
 	var endpoints runner.Endpoints

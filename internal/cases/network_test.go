@@ -13,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/proctest"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/message"
 )
@@ -76,7 +77,7 @@ type node struct {
 
 	process *exec.Cmd
 	exited  chan struct{}
-	said    transcript
+	said    proctest.Transcript // through its restarts
 }
 
 // found configures the voters of a new cluster.

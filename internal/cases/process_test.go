@@ -10,7 +10,6 @@ import (
 	"os/signal"
 	"runtime"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/proctest"
 	"github.com/meridian-network/belay/internal/validator"
 )
 
@@ -74,24 +74,6 @@ func reportMemory(asked <-chan os.Signal) {
 	}
 }
 
-// transcript is all that a validator has written, through its restarts.
-type transcript struct {
-	mu   sync.Mutex
-	text bytes.Buffer
-}
-
-func (s *transcript) Write(text []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.text.Write(text)
-}
-
-func (s *transcript) String() string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.text.String()
-}
-
 // launch starts the validator's process, and does not wait for it to be ready.
 func (v *node) launch(env ...string) {
 	text, err := v.config.Marshal()
@@ -99,9 +81,7 @@ func (v *node) launch(env ...string) {
 	must(v.t, os.WriteFile(v.configPath, text, 0o600))
 	process, exited := exec.Command(os.Args[0]), make(chan struct{})
 	process.Env = append(env, configVariable+"="+v.configPath, "GORACE=atexit_sleep_ms=0")
-	process.Stdout, process.Stderr = &v.said, &v.said
-	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(v.t, process.Start())
+	proctest.Start(v.t, process, &v.said)
 	go func() { _ = process.Wait(); close(exited) }()
 	v.process, v.exited = process, exited
 }

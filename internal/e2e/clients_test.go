@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -49,7 +50,7 @@ func TestRealClients(t *testing.T) {
 // wantVerdict asks in one batch by Belay's method and by the OP Stack's, whose verdict is an error's code.
 func (n *network) wantVerdict(c *rpc.Client, m message.Message, verdict api.Verdict, code int) {
 	n.t.Helper()
-	eventually(n.t, func() error {
+	eventually.Succeeds(n.t, func() error {
 		var answer api.Answer
 		question, gotCode := n.question(m, api.CrossUnsafe), 0
 		batch := []rpc.BatchElem{

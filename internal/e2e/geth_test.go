@@ -23,6 +23,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -78,7 +79,7 @@ func startGeth(t *testing.T, id uint64, host, namespaces string) *geth {
 		header.Set("Authorization", "Bearer "+token)
 		return err
 	})))
-	eventually(t, func() error { return g.engine.Call(&g.genesis, "eth_getBlockByNumber", "0x0", false) })
+	eventually.Succeeds(t, func() error { return g.engine.Call(&g.genesis, "eth_getBlockByNumber", "0x0", false) })
 	g.finalize(g.genesis)
 	return g
 }

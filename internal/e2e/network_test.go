@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/meridian/meridiantest"
 	"github.com/meridian-network/belay/message"
 )
@@ -51,7 +52,7 @@ func (n *network) startValidators() {
 	n.belay = sure(client.New(urls, client.Options{}))
 	t.Cleanup(n.belay.Close)
 	for i := range 3 {
-		eventually(t, func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
+		eventually.Succeeds(t, func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
 	}
 }
 
@@ -72,7 +73,7 @@ func (n *network) program(name string, args ...any) *exec.Cmd {
 // command runs belay until it ends with a status, having said something.
 func (n *network) command(status int, says string, args ...any) {
 	n.t.Helper()
-	eventually(n.t, func() error {
+	eventually.Succeeds(n.t, func() error {
 		cmd := n.program("belay", append(args, "--config", n.config(0))...)
 		output, err := run(cmd)
 		if got := cmd.ProcessState.ExitCode(); got != status {
@@ -102,7 +103,7 @@ func (n *network) question(m message.Message, level api.Level) api.Check {
 // reaches waits until a message is valid at exactly a level.
 func (n *network) reaches(level api.Level, m message.Message) {
 	n.t.Helper()
-	eventually(n.t, func() error {
+	eventually.Succeeds(n.t, func() error {
 		answer, err := n.belay.Check(n.t.Context(), n.question(m, api.LocalUnsafe))
 		if answer.Verdict == api.Invalid {
 			n.t.Fatalf("%+v is invalid: %s", m.Identifier, answer.Reason)
@@ -117,7 +118,7 @@ func (n *network) reaches(level api.Level, m message.Message) {
 // notice waits for the notice of a number, which must be the last.
 func (n *network) notice(number uint64) (notice api.Notice) {
 	n.t.Helper()
-	eventually(n.t, func() error {
+	eventually.Succeeds(n.t, func() error {
 		notices, err := n.belay.Notices(n.t.Context(), number-1)
 		if len(notices) != 1 {
 			return fmt.Errorf("from notice %d on: got %+v and %v, want one", number, notices, err)

@@ -10,6 +10,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/internal/eventually"
+	"github.com/meridian-network/belay/internal/proctest"
 )
 
 const moduleRoot = "../.."
@@ -30,9 +33,7 @@ func start(t *testing.T, cmd *exec.Cmd) daemon {
 	file, err := os.CreateTemp(t.TempDir(), "log")
 	must(t, err)
 	defer file.Close()
-	cmd.Stdout, cmd.Stderr = file, file
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(t, cmd.Start())
+	proctest.Start(t, cmd, file)
 	d := daemon{file.Name()}
 	t.Cleanup(func() {
 		cmd.Process.Signal(syscall.SIGTERM)
@@ -52,7 +53,7 @@ func (d daemon) output() string {
 
 func (d daemon) says(t *testing.T, want string) {
 	t.Helper()
-	eventually(t, func() error { return shows(d.output(), want) })
+	eventually.Succeeds(t, func() error { return shows(d.output(), want) })
 }
 
 // shows looks for want in an output. In want, … stands for anything, and a space for any white space.
@@ -63,16 +64,6 @@ func shows(output, want string) error {
 		return fmt.Errorf("want %q in:\n%s", want, output)
 	}
 	return nil
-}
-
-func eventually(t *testing.T, try func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if err := try(); err == nil || time.Now().After(deadline) {
-			must(t, err)
-			return
-		}
-	}
 }
 
 func must(t *testing.T, err error) {

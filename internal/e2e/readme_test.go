@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/meridian/meridiantest"
 )
 
@@ -44,7 +45,7 @@ func TestREADME(t *testing.T) {
 			} else if line, background := strings.CutSuffix(line, "&"); background {
 				start(t, shell("exec "+line))
 			} else {
-				eventually(t, func() error {
+				eventually.Succeeds(t, func() error {
 					output, err := run(shell(line))
 					if err != nil {
 						return err

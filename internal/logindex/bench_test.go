@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -118,7 +119,7 @@ func BenchmarkOpen(b *testing.B) {
 		x := open(b, dir, Options{})
 		s.expect(b, x, Matches)
 		untilRead += time.Since(began)
-		eventually(b, "the survey ends", x.disk.catalog.complete.Load)
+		eventually.Holds(b, "the survey ends", x.disk.catalog.complete.Load)
 		x.Close()
 	}
 	b.ReportMetric(float64(untilRead.Microseconds())/float64(b.N), "µs-to-first-read")

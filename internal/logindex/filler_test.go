@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/source"
 )
@@ -87,19 +88,10 @@ func startNode(t testing.TB, dir string, o Options, chain *fakeChain, peers ...s
 	return node{f, listener.Addr().String()}
 }
 
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never: %s", what)
-		}
-	}
-}
-
 // await repeats Want until the block is held, and then checks all of it.
 func (n node) await(t testing.TB, s sample) {
 	t.Helper()
-	eventually(t, "the block arrives", func() bool { n.Want(s.Chain, s.Number, s.Hash); return s.in(n.index) })
+	eventually.Holds(t, "the block arrives", func() bool { n.Want(s.Chain, s.Number, s.Hash); return s.in(n.index) })
 	s.expect(t, n.index, Matches)
 }
 
@@ -117,7 +109,7 @@ func TestShareReachesPeersPastAPausedOne(t *testing.T) {
 	for _, s := range run(chainA, 0, 2*maxPushesPerPeer, 70) {
 		sender.Share(s.Block, s.logHashes())
 		s.expect(t, sender.index, Matches)
-		eventually(t, "the peers have the block", func() bool { return s.in(a.index) && s.in(b.index) })
+		eventually.Holds(t, "the peers have the block", func() bool { return s.in(a.index) && s.in(b.index) })
 		s.expect(t, b.index, Matches)
 	}
 	sender.mu.Lock()
@@ -166,7 +158,7 @@ func TestWantFinalLearnsTheHash(t *testing.T) {
 	n := startNode(t, t.TempDir(), short, &fakeChain{blocks: blocks[:15]}, holder.addr)
 	n.setFinal(blocks[99])
 	for _, s := range []sample{blocks[20], blocks[10]} { // one from the peer, one from the chain
-		eventually(t, "the final block arrives", func() bool { n.WantFinal(chainA, s.Number); return n.isFinal(s) })
+		eventually.Holds(t, "the final block arrives", func() bool { n.WantFinal(chainA, s.Number); return n.isFinal(s) })
 		s.expect(t, n.index, Matches)
 	}
 }
@@ -179,7 +171,7 @@ func TestAFloodForOldBlocksIsBoundedAndStarvesNoNewOne(t *testing.T) {
 		n.WantFinal(chainA, number)
 	}
 	n.await(t, chain.blocks[2001])
-	eventually(t, "the consumed block arrives", func() bool {
+	eventually.Holds(t, "the consumed block arrives", func() bool {
 		n.Need(chainA, 1995, common.Hash{})
 		return n.isFinal(chain.blocks[1995])
 	})
@@ -198,7 +190,7 @@ func TestBackfillCoversTheWindowAndLaterGaps(t *testing.T) {
 	chain, o := &fakeChain{blocks: run(chainA, 0, 400, 3)}, Options{ExpiryWindow: 200 * time.Second}
 	first := startNode(t, t.TempDir(), o, chain)
 	first.setFinal(chain.blocks[200])
-	eventually(t, "the backfill ends", func() bool { return first.Progress()[0].Done })
+	eventually.Holds(t, "the backfill ends", func() bool { return first.Progress()[0].Done })
 	if got, want := first.Progress()[0], (Progress{chainA, 99, chain.blocks[99].Time, 1, true}); got != want || chain.blocks[98].in(first.index) {
 		t.Errorf("progress %+v, want %+v", got, want)
 	}
@@ -210,7 +202,7 @@ func TestBackfillCoversTheWindowAndLaterGaps(t *testing.T) {
 	second := startNode(t, t.TempDir(), o, &fakeChain{}, first.addr)
 	second.setFinal(chain.blocks[398])
 	for _, s := range chain.blocks[298:399] {
-		eventually(t, "both have the window", func() bool { return first.isFinal(s) && second.isFinal(s) })
+		eventually.Holds(t, "both have the window", func() bool { return first.isFinal(s) && second.isFinal(s) })
 		s.expect(t, second.index, Matches)
 	}
 }
@@ -223,7 +215,7 @@ func TestFilledBackSaysHowFarTheWalkHasCome(t *testing.T) {
 	}
 	n.setFinal(chain.blocks[99])
 	span := time.Duration(chain.blocks[99].Time-chain.blocks[50].Time) * time.Second
-	eventually(t, "the walk reaches block 50", func() bool { return n.FilledBack(chainA, span, 0) })
+	eventually.Holds(t, "the walk reaches block 50", func() bool { return n.FilledBack(chainA, span, 0) })
 	if n.FilledBack(chainA, span+time.Second, 48) || !n.FilledBack(chainA, time.Hour, 49) {
 		t.Error("block 49 should be the first that is missing")
 	}
@@ -238,7 +230,7 @@ func TestBackfillStopsAtTheBudget(t *testing.T) {
 	const segmentBytes = segmentHeights * (2*recordBytes + entryBytes + sumBytes)
 	n := startNode(t, t.TempDir(), Options{BudgetBytes: segmentBytes * 3 / 2, MemoryBytes: 200_000}, &fakeChain{}, holder.addr)
 	n.setFinal(blocks[len(blocks)-1])
-	eventually(t, "the backfill ends", func() bool { return n.Progress()[0].Done })
+	eventually.Holds(t, "the backfill ends", func() bool { return n.Progress()[0].Done })
 	if reached := n.Progress()[0].Number; reached < 3*segmentHeights {
 		t.Errorf("went on to block %d", reached)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/meridian/feed"
 	"github.com/meridian-network/belay/internal/meridian/history"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
@@ -82,15 +83,6 @@ func records[R history.Record](t *testing.T, stream history.Stream, dir string) 
 	return found
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never happened: %s", what)
-		}
-	}
-}
-
 // start runs a point of one chain, and returns its control address and a way to stop it.
 func start(t *testing.T, p *point, chain *feed.Server) (url string, stop func()) {
 	node := httptest.NewServer(chain)
@@ -127,7 +119,7 @@ func TestEveryCheckAndEveryAttemptIsRecorded(t *testing.T) {
 	p := onePoint(500, cutOff.serve(t), sound.serve(t))
 	url, stop := start(t, p, new(feed.Server))
 	var counts Counts
-	eventually(t, "the last check's end", func() bool {
+	eventually.Holds(t, "the last check's end", func() bool {
 		counts, _ = Progress(t.Context(), url)
 		return counts.Valid+counts.Unanswered == counts.Offered+counts.Late && time.Since(p.Start) > 2*time.Second
 	})
@@ -199,10 +191,10 @@ func TestANoticeFromOneValidatorIsProbedOnAll(t *testing.T) {
 			return r.Validator == validator && r.Report.Block.Hash == doomed.Hash
 		})
 	}
-	eventually(t, "a sample of the new block", func() bool { return reported(1) })
+	eventually.Holds(t, "a sample of the new block", func() bool { return reported(1) })
 
 	close(prompt.fell)
-	eventually(t, "a probe of the validator that pushed nothing", func() bool {
+	eventually.Holds(t, "a probe of the validator that pushed nothing", func() bool {
 		pushes := records[*history.Notices](t, history.Facts, p.Dir)
 		// The workload asks only for cross-unsafe, so local-unsafe marks a probe.
 		return len(pushes) > 0 && slices.ContainsFunc(records[*history.Check](t, history.Checks, p.Dir), func(c *history.Check) bool {

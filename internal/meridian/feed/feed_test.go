@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/meridian/traffic"
 	"github.com/meridian-network/belay/internal/meridian/workload"
 )
@@ -20,9 +21,7 @@ func TestFollowerSeesRewindsAcrossReconnects(t *testing.T) {
 	move := func(number uint64, attempt int) *Branch {
 		head := &Block{Block: plan.Describe(0, number, attempt, 1), Hash: common.Hash{byte(number), byte(attempt)}}
 		feed.Move(head)
-		for got := follower.Branch().Head(); got.Number != number; got = follower.Branch().Head() {
-			<-follower.Changed()
-		}
+		eventually.Holds(t, "the follower has the head", func() bool { return follower.Branch().Head().Number == number })
 		return follower.Branch()
 	}
 	move(2, 0)

@@ -34,10 +34,9 @@ const (
 
 // Follower keeps a view of one chain up to date.
 type Follower struct {
-	branch  atomic.Pointer[Branch]
-	changed chan struct{}
-	url     string
-	moves   int
+	branch atomic.Pointer[Branch]
+	url    string
+	moves  int
 }
 
 // Follow follows every chain of the plan until ctx ends. Chain i's node is at urls[i], as
@@ -70,7 +69,7 @@ func FollowSettlement(ctx context.Context, plan *traffic.Plan, url string) *Foll
 }
 
 func start(ctx context.Context, url string, branch *Branch) *Follower {
-	f := &Follower{url: url, changed: make(chan struct{}, 1)}
+	f := &Follower{url: url}
 	f.branch.Store(branch)
 	go f.run(ctx)
 	return f
@@ -78,9 +77,6 @@ func start(ctx context.Context, url string, branch *Branch) *Follower {
 
 // Branch returns the latest view. It costs one atomic load.
 func (f *Follower) Branch() *Branch { return f.branch.Load() }
-
-// Changed wakes one waiter when the view has changed.
-func (f *Follower) Changed() <-chan struct{} { return f.changed }
 
 func (f *Follower) run(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -137,8 +133,4 @@ func (f *Follower) show(branch *Branch, live bool) {
 	next := *branch
 	next.Live = live
 	f.branch.Store(&next)
-	select {
-	case f.changed <- struct{}{}:
-	default:
-	}
 }

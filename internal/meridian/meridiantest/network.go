@@ -3,11 +3,9 @@ package meridiantest
 
 import (
 	"encoding/json"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -38,10 +36,7 @@ func Run(t *testing.T, workload string) *Network {
 
 func start(t *testing.T, args ...string) *Network {
 	t.Helper()
-	dir, err := os.MkdirTemp("", "meridian-test")
-	if err != nil {
-		t.Fatal(err)
-	}
+	dir := Folder(t)
 	n := &Network{Dir: dir, ended: make(chan struct{})}
 	cmd := exec.Command(filepath.Join(Build(t), "meridian"), append(args, dir)...)
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
@@ -52,11 +47,7 @@ func start(t *testing.T, args ...string) *Network {
 	go func() { n.err = cmd.Wait(); close(n.ended) }()
 	t.Cleanup(func() {
 		_ = cmd.Process.Signal(os.Interrupt) // It may have ended.
-		if <-n.ended; t.Failed() {
-			t.Logf("the evidence is in %s", dir)
-		} else {
-			_ = os.RemoveAll(dir)
-		}
+		<-n.ended
 	})
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && !n.Ended(); time.Sleep(100 * time.Millisecond) {
 		if text, err := os.ReadFile(filepath.Join(dir, "endpoints.json")); err == nil && json.Unmarshal(text, &n.Endpoints) == nil {
@@ -65,25 +56,6 @@ func start(t *testing.T, args ...string) *Network {
 	}
 	t.Fatal("the network never came up")
 	return nil
-}
-
-// Build returns a folder with belay, meridian, and any more of the module's programs.
-func Build(t *testing.T, more ...string) string {
-	t.Helper()
-	goMod, err := exec.Command("go", "env", "GOMOD").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	root, bin := filepath.Dir(strings.TrimSpace(string(goMod))), t.TempDir()
-	// Listing the sources tells go test that a cached result is stale once one of them changes.
-	for _, folder := range []string{"api", "client", "cmd", "examples", "internal", "message", "workloads"} {
-		_ = filepath.WalkDir(filepath.Join(root, folder), func(string, fs.DirEntry, error) error { return nil })
-	}
-	args := append([]string{"build", "-C", root, "-o", bin, "./cmd/belay", "./cmd/meridian"}, more...)
-	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return bin
 }
 
 // Config returns the path of a validator's configuration.

@@ -41,7 +41,7 @@ func (r *run) call(ctx context.Context, n *node, s service, result any, method s
 }
 
 func (r *run) authorize(h http.Header) error {
-	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(r.secret)
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(r.secret[:])
 	h.Set("Authorization", "Bearer "+token)
 	return err
 }

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/meridian-network/belay/client"
 )
 
 // What a run's folder holds.
@@ -100,11 +102,8 @@ func (r *run) freshFolder() error {
 		os.WriteFile(r.path(secretFile), hex.AppendEncode(nil, secret[:]), 0o600))
 }
 
-func (r *run) readSecret() error {
-	text, err := os.ReadFile(r.path(secretFile))
-	if err == nil {
-		r.secret, err = hex.AppendDecode(nil, text)
-	}
+func (r *run) readSecret() (err error) {
+	r.secret, err = client.ReadSecret(r.path(secretFile))
 	return err
 }
 

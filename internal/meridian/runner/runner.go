@@ -75,7 +75,7 @@ type run struct {
 	nodes   map[workload.Node]*node
 	// relays are the addresses at which the floor is measured, one for each voter.
 	relays    []string
-	secret    []byte
+	secret    [32]byte
 	endpoints Endpoints
 	// lastLeader is the workload.Node that led when the voters were last asked.
 	lastLeader atomic.Value
