@@ -6,6 +6,7 @@ type Error struct {
 	Message string `json:"message"`
 }
 
+// Error implements error.
 func (e *Error) Error() string { return e.Message }
 
 // Error codes. The six-digit ones are the OP Stack's.

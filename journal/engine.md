@@ -1,6 +1,6 @@
 # The engine of the agreed log
 
-etcd was chosen in the starting design, and no other engine was tried here. What had to be decided was how to keep a log
+etcd was chosen at the outset, and no other engine was tried here. What had to be decided was how to keep a log
 in it, and how to lose as little time as possible with its leader.
 
 All figures are from one shared 32-core machine, with a load average of 25 to 120, so the tails are pessimistic.

@@ -8,7 +8,7 @@ and 10 ms at 120. Neither should grow when finality stalls.
 ## Three shapes
 
 - **Messages.** Keep every message, and walk them.
-- **Links**, the starting design. Keep each block's highest source on each chain. A block's links say
+- **Links**, the first design. Keep each block's highest source on each chain. A block's links say
   nothing of its ancestors', so a chain is scanned up from the last consistent cut. A chain whose turn comes
   before its source has been lowered is scanned to the top for nothing, and again on the next pass.
 - **Reach.** Keep the highest source that the block *or any ancestor* has on each chain. That never falls

@@ -2,7 +2,7 @@
 
 ## The problem
 Millions of answers must each be held against a truth that moves, by a model that shares nothing with the
-validator. `internal/meridian/judge` was written from the contract and the design's rules, without reading
+validator. `internal/meridian/judge` was written from [the promises](../docs/promises.md), without reading
 `internal/safety` or `internal/validator`.
 
 ## The model
@@ -16,7 +16,7 @@ were weighed on paper. Keeping a "may have fallen" truth beside a "must have fal
 descendant and consumer, for ever: after one such block, containment is never examined again. So the doubt stays on the one
 block, as an *excuse*. If a notice names that block, it falls, with all that follows; if none does, it stands.
 
-## Readings of the contract
+## Readings of the promises
 - A block published just after an unseen rollback may be called cross-unsafe until the notice, like those before it.
 - `cascade_ms` has rollbacks and settlement conflicts; forgeries and cycles are in `cascade_invalid_ms`. It is wall time:
   the promise's clock stops in a partition, but the figure does not. A stale valid is timed to its receipt. Only a block

@@ -11,7 +11,7 @@ the leader. With the leader paused, every validator stopped answering until the 
 
 ## Options
 
-**Leases** that a halt or a rollback must wait out. Not built. The contract forbids valid "from a validator that was cut off
+**Leases** that a halt or a rollback must wait out. Not built. The promises forbid valid "from a validator that was cut off
 from the quorum before the check was sent", and a lease is exactly permission to do that. It would also add its length to
 the cascade time whenever a validator is lost, which is the number that matters most.
 

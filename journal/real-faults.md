@@ -23,7 +23,7 @@ One TCP stream of 16 MiB, five runs on a shared 32-core machine (`go test -v -ru
 At 20 ms TCP's window is the likely limit, since the line itself moves 90 MB/s or more. A probe over a 150 ms link took
 155 ms in the middle of `faults.yaml`, where the whole simulator averaged 3.0 cores. The tests pass as the user `nobody`.
 
-The hosts first had addresses in 10.77/16. That was a mistake: `belay doctor`, given such a validator's file from
+The hosts first had addresses in a private range. That was a mistake: `belay doctor`, given such a validator's file from
 outside the namespace, dialled those addresses on the machine's real network. They are now in 127.77/16, which the namespaces
 route with `route_localnet`, and which leads nowhere outside.
 

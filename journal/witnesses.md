@@ -3,7 +3,7 @@
 ## The problem
 
 The agreed state says what the chains showed when somebody last reported. A verdict also needs to know that this is still
-so. The starting design gave each block one witness: its chain's head or, once it is posted, settlement's.
+so. The first design gave each block one witness: its chain's head or, once it is posted, settlement's.
 
 That has a hole. I saw it while writing the validator, and left it, reasoning that a sequencer switches to its settled blocks
 at once. The independent audit staged a node that does not, and got two wrong answers:
@@ -22,8 +22,8 @@ Settlement outranks the chain, so it is a witness of everything unposted.
 
 ## The price, and the option not taken
 
-While no validator can reach settlement, a forged message cannot be told from one that consumes a settled rival. The contract
-wants the first reported within 10 s and the second never. Nothing can do both.
+While no validator can reach settlement, a forged message cannot be told from one that consumes a settled rival. The promises
+want the first reported within 10 s and the second never. Nothing can do both.
 
 Refuting after 8 s without settlement would keep the deadline, and be right nearly always. It was not taken: a fault may cost
 time, but never a right answer. Waiting does little harm, as the forged block never reaches cross-unsafe, and after 8 s no

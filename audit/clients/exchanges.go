@@ -11,7 +11,7 @@ import (
 	"github.com/meridian-network/belay/audit/record"
 )
 
-// exchange records a call's result, or its error code, beside what the contract wants.
+// exchange records a call's result, or its error code, beside what the API promises.
 func (c *client) exchange(ctx context.Context, name, want string, via *rpc.Client, method string, params ...any) {
 	var raw json.RawMessage
 	call, err := c.timed(ctx, func(ctx context.Context) error { return via.CallContext(ctx, &raw, method, params...) })

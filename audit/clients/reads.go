@@ -100,7 +100,7 @@ func (c *client) readFailsafe(ctx context.Context) {
 
 func (c *client) readBlock(ctx context.Context, chain record.ChainID, hash common.Hash) {
 	report := record.BlockReport{Asked: hash}
-	// The contract lets a chain ID be decimal too.
+	// The API lets a chain ID be decimal too.
 	if call, ok := c.read(ctx, &report, "belay_block", strconv.Itoa(int(chain)), hash); ok {
 		report.Call = call
 		c.recorder.Write(func(r *record.Record) { r.Reports = append(r.Reports, report) })

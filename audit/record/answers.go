@@ -24,7 +24,7 @@ var Levels = [...]string{"local-unsafe", "cross-unsafe", "cross-safe", "finalize
 // String gives the level's name on the wire.
 func (l Level) String() string { return Levels[l] }
 
-// UnmarshalText refuses any name but the contract's four.
+// UnmarshalText refuses any name but the API's four.
 func (l *Level) UnmarshalText(text []byte) error {
 	for i, name := range Levels {
 		if name == string(text) {
@@ -210,7 +210,7 @@ type Order struct {
 	Acked  bool
 }
 
-// Exchange is a request whose answer the contract fixes.
+// Exchange is a request whose answer the API fixes.
 type Exchange struct {
 	Call
 	Name, Got, Want string

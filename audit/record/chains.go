@@ -24,7 +24,7 @@ const (
 	Settlement   ChainID = 900
 	FirstChain   ChainID = 901
 	LastChain    ChainID = 904
-	ExpiryWindow         = 7 * 24 * 3600 // seconds; the contract's default
+	ExpiryWindow         = 7 * 24 * 3600 // seconds; Belay's default
 )
 
 // Chains lists the rollups.

@@ -11,7 +11,7 @@ import (
 	"github.com/meridian-network/belay/audit/truth"
 )
 
-// The contract's bounds.
+// The promised bounds.
 const (
 	cascadeBound  = 10 * time.Second
 	silenceBound  = time.Second

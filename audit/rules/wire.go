@@ -67,7 +67,7 @@ var wire = []rule{
 			return irrelevant
 		}, func(e *evidence, h *record.Head) { h.Block = e.Now().Published[record.FirstChain].Ref() }),
 
-	each("wire: each error code is the contract's for its case", checks, func(e *evidence, c *record.Check) finding {
+	each("wire: each error code is the documented one for its case", checks, func(e *evidence, c *record.Check) finding {
 		unknown := slices.ContainsFunc(c.Messages, func(m record.Message) bool { return !m.Chain.Configured() })
 		allowed := map[int]bool{
 			0: !c.OPStack || c.Verdict == record.Valid, -321401: true, -320602: c.OPStack,

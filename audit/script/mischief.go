@@ -85,7 +85,7 @@ var mischief = []scene{
 	{"settlement reorganizes, and takes other blocks", func(s *stage) { s.wait(9); s.world.SettleOthers(s.anyChain(), 3) }},
 }
 
-// still plays f while no block is in flight. The contract leaves such blocks'
+// still plays f while no block is in flight. The promises leave such blocks'
 // fate open when a log reappears; without them there is one right answer.
 func (s *stage) still(f func()) {
 	s.world.Freeze(true)

@@ -24,7 +24,7 @@ func judgeCommand() *cobra.Command {
 		Short: "Judge recorded histories, from one machine or several",
 		Long:  "Writes report.json and report.html, and exits 0 only for a valid run with no violation.",
 		Example: `  meridian judge runs/smoke
-  meridian judge node0 node1 node2 --out runs/scale`,
+  meridian judge alpha bravo charlie --out runs/scale`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			return judgeInto(cmd.OutOrStdout(), cmp.Or(out, dirs[0]), dirs...)
@@ -63,7 +63,7 @@ func noteCommand() *cobra.Command {
 		Short: "Tell the judge of a fault that was caused from outside",
 		Long: `Adds a kill, pause, partition or slow_link to a run's history, and does nothing to the network.
 Without it the judge holds Belay to its promises of time as if all had been well.`,
-		Example: `  meridian note '{do: partition, sides: [[validator-0], [others]], for: 15s}' --dir node0 --start 1800000040`,
+		Example: `  meridian note '{do: partition, sides: [[validator-0], [others]], for: 15s}' --dir out --start 1800000040`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(_ *cobra.Command, args []string) error { return runner.Note(dir, args[0], start, slack) },
 	}

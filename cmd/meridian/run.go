@@ -23,7 +23,7 @@ With --hosts it runs just this machine's share, and judges nothing. Start it on 
 machine with the same --start, then give all their folders to 'meridian judge'.`,
 		Example: `  meridian run workloads/smoke.yaml --out runs/smoke
   meridian run workloads/peak.yaml --out runs/peak --validator-cores 4
-  meridian run workloads/scale.yaml --out out --hosts hosts.yaml --host node3 --start 1800000000`,
+  meridian run workloads/scale.yaml --out out --hosts hosts.yaml --host delta --start 1800000000`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if f.Workload, err = workload.Load(args[0]); err != nil {

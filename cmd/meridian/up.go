@@ -22,7 +22,7 @@ func upCommand() *cobra.Command {
 DIR/endpoints.json once they are ready. The load never ends, and the workload's events
 are played again every duration. With no workload it runs the demo.`,
 		Example: `  meridian up
-  meridian up workloads/fan-out.yaml --dir /tmp/fan-out
+  meridian up workloads/fan-out.yaml --dir runs/fan-out
   meridian up --isolate    # so that partitions and slow links can be injected`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

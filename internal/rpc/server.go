@@ -80,7 +80,7 @@ type Server struct {
 	serving context.Context
 }
 
-// New returns a server with every method of the contract.
+// New returns a server with every method that a [Backend] answers.
 func New(backend Backend, options Options) *Server {
 	registry := cmp.Or(options.Registry, prometheus.NewRegistry())
 	s := &Server{

@@ -7,7 +7,7 @@ import (
 )
 
 // An absence is the time in which a validator has yet to finish rejoining. It ends when
-// the validator is seen to answer, or else when the contract's time to rejoin is up.
+// the validator is seen to answer, or else when the promised time to rejoin is up.
 type absence struct {
 	node string
 	// kill is nil for a voter that runs on, but must stop etcd for the cluster to be refounded.

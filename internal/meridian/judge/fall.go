@@ -86,7 +86,7 @@ func (r *replay) doubt() {
 // examine condemns a canonical block if the rules leave it no way to stand.
 //
 // If a log that it needs is gone but will appear again, whether it falls depends
-// on what Belay saw when, and the contract allows both. It then gets an excuse,
+// on what Belay saw when, and the promises allow both. It then gets an excuse,
 // and falls only if a notice says so. The same goes for a block whose log was in
 // two blocks, unless it was published after the notice that replaced the first.
 func (r *replay) examine(b *block) {

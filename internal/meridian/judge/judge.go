@@ -1,6 +1,6 @@
 // Package judge holds a recorded history against Belay's promises.
 //
-// It is a second, simpler model, written from the contract and sharing no code
+// It is a second, simpler model, written from the promises and sharing no code
 // with the validator. Where Belay keeps one link for each source chain, the judge
 // compares every message with every block that ever stood at its height. It works
 // in three steps:
@@ -21,7 +21,7 @@ import (
 	"github.com/meridian-network/belay/internal/meridian/history"
 )
 
-// The contract's bounds.
+// The promised bounds.
 const (
 	cascadeBound  = 10 * history.Second
 	silenceBound  = history.Second

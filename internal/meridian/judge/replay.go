@@ -11,7 +11,7 @@ import (
 )
 
 // A replay works out the truth. It takes the chains' and settlement's records in
-// order of time, and after each one applies the design's rules until nothing moves.
+// order of time, and after each one applies the rules of docs/promises.md until nothing moves.
 type replay struct {
 	*facts
 	now moment

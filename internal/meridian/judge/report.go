@@ -10,7 +10,7 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// Promise names one of the contract's promises.
+// Promise names one of Belay's promises.
 type Promise string
 
 // The promises.
@@ -25,7 +25,7 @@ const (
 	Recovery    Promise = "recovery"
 )
 
-// Promises lists the promises in the contract's order.
+// Promises lists the promises in the order of docs/promises.md.
 var Promises = [...]Promise{Support, Order, Cascade, Containment, Verdict, Halt, Durability, Recovery}
 
 // Report is report.json. Fields that end in S are seconds from the run's start.

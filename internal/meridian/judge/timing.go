@@ -108,7 +108,7 @@ func (t *trial) wrongOnItsFace(q *history.Check) bool {
 	})
 }
 
-// classify applies the contract's rule for check_ms. A fault or halt that began while
+// classify applies docs/meridian.md's rule for check_ms. A fault or halt that began while
 // the check was under way counts as in force, but only within its first second.
 func (t *trial) classify(entry string, q *history.Check) string {
 	w := window{q.Due, max(q.Due, min(q.Done, q.Due+definiteFor))}

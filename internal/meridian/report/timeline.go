@@ -12,7 +12,7 @@ const (
 	shelfHeight = 17
 	// captionLetters cuts short the likes of a partition, which names every node.
 	captionLetters = 44
-	// promisedP99Ms is the contract's bound on check latency.
+	// promisedP99Ms is the promised bound on check latency.
 	promisedP99Ms = 50
 )
 

@@ -1,5 +1,5 @@
 // Package workload reads the files that describe a simulated run: the network, its
-// traffic, and the events that befall it. Section 6 of the contract specifies them.
+// traffic, and the events that befall it. testdata/example.yaml has every field.
 package workload
 
 import (

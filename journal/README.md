@@ -1,0 +1,38 @@
+# The journal
+
+One entry for each decision: the problem, what was tried, the numbers, and the wrong guesses. An entry's figures are those
+of its own day. [Performance](../docs/performance.md) has the present ones.
+
+## The core
+
+- [The graph's shape](graph-shape.md): why a block keeps its reach, and not its messages or its links.
+- [Cycles](cycles.md): telling a sound ring of blocks from a circular one.
+- [Invalid is for ever](invalid-is-for-ever.md): why a consumer stays down when its log comes back.
+- [Testing the core](testing-the-core.md): a naive model, a million histories, and twenty breakages.
+
+## Agreeing and answering
+
+- [The engine of the agreed log](engine.md): a log in one etcd key, and a quick failover.
+- [A voter that comes back](returning-voter.md): trusting no disk, and the model of that rule.
+- [The read path](read-path.md): floors against linearizable reads.
+- [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.
+- [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.
+
+## Following the chains
+
+- [A lower head](lagging-endpoints.md): telling a rollback from an endpoint that lags.
+- [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
+- [The log index](log-index.md): keyed fingerprints against whole hashes.
+
+## Running it
+
+- [Operations](operations.md): adding a chain, halting automatically, and changing seats.
+- [The console and the report](console.md): legible at 120 chains, and without colour.
+- [Software that we did not write](real-software.md): what go-ethereum and viem turned up.
+
+## The simulator
+
+- [Simulated chains](simulated-chains.md): 120,000 real logs a second, cheaply and without accidents.
+- [The entry points' load](entry-load.md): waking on time, and retrying without a storm.
+- [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
+- [The judge](judge.md): a second model of the truth, and whether it catches anything.
