@@ -34,6 +34,7 @@ var Levels = [...]Level{LocalUnsafe, CrossUnsafe, CrossSafe, Finalized}
 
 var levelNames = [...]string{"none", "local-unsafe", "cross-unsafe", "cross-safe", "finalized"}
 
+// String returns the level's name on the wire.
 func (l Level) String() string {
 	if l > Finalized {
 		return fmt.Sprintf("level(%d)", uint8(l))
@@ -70,6 +71,7 @@ type blockJSON struct {
 // they are written and read. So the usual spelling bypasses reflection.
 const blockOpening, blockMiddle, blockClosing = `{"number":"0x`, `","hash":"0x`, `"}`
 
+// String returns the number, and the start of the hash.
 func (b Block) String() string { return fmt.Sprintf("%d:%x", b.Number, b.Hash[:4]) }
 
 // MarshalJSON implements [json.Marshaler].

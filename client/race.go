@@ -55,9 +55,8 @@ type reply[R any] struct {
 }
 
 // run puts an errand to one validator after another, without giving up on the
-// earlier ones, until it is complete or all have had their turn, or
-// enough are unsure. It fails only
-// if ctx ends or the client is closed.
+// earlier ones, until it is complete, all have had their turn, or enough are unsure.
+// It fails only if ctx ends or the client is closed.
 func run[R any](ctx context.Context, c *Client, pace *pace, errand errand[R]) error {
 	order, atOnce := c.router.route(time.Now())
 	r := race[R]{client: c, errand: errand, patience: pace.patience(), unasked: order, replies: make(chan reply[R], len(order))}

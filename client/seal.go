@@ -37,6 +37,7 @@ const (
 	Rebuild
 )
 
+// String names the action.
 func (a Action) String() string { return [...]string{"leave-out", "seal", "recheck", "rebuild"}[a] }
 
 // Decision is the answer to [Client.BeforeSeal].

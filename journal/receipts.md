@@ -40,8 +40,9 @@ One receipt with all the logs gains nothing: a slice is whole receipts, and a le
 Gas limits on a transaction make such a block unlikely, so it is only bounded, and it gives up its turn
 every 256 logs.
 
-Not tried: hashing several inputs at once with SIMD. JSON receipts are streamed too, but their
-decoding is serial and was not tuned.
+JSON receipts are streamed too, but their decoding is serial and was not tuned.
+
+Since these runs, `internal/bulk` has taken the place of the turns, and `internal/hashing` hashes four inputs at once.
 
 ## Heads
 

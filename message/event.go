@@ -8,6 +8,7 @@ import (
 )
 
 // Inbox is the contract from which a block announces each message that it consumes.
+// The inbox that takes batches, on settlement, is another.
 var Inbox = common.HexToAddress("0x4200000000000000000000000000000000000022")
 
 // ExecutingTopic is the first topic of the ExecutingMessage event.

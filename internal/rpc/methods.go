@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxNotices = 64
+	// MaxNotices is the most notices in one reply.
+	MaxNotices = 64
 	// maxHaltText bounds what a halt or a resume puts in the agreed log.
 	maxHaltText = 2048
 )
@@ -93,7 +94,7 @@ func (s *Server) listNotices(ctx context.Context, params Params) (any, error) {
 		return nil, err
 	}
 	notices, err := s.backend.Notices(ctx, uint64(after))
-	return append([]api.Notice{}, notices[:min(len(notices), maxNotices)]...), err
+	return append([]api.Notice{}, notices[:min(len(notices), MaxNotices)]...), err
 }
 
 func (s *Server) halts(ctx context.Context) ([]api.Halt, error) {

@@ -3,7 +3,7 @@
 //
 // Whatever the transport, a request becomes an exchange. Its checks are decoded
 // together, put to the [Backend] in one call, and encoded by hand. Every other
-// method goes through a table and encoding/json. All bounds are in limits.go.
+// method goes through a table and encoding/json. What clients can hold is bounded in limits.go.
 package rpc
 
 import (

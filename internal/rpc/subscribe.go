@@ -137,14 +137,14 @@ func (c *session) push(ctx context.Context, namespace, id string, after uint64) 
 
 // noticeCache holds recent notices as JSON, so that each is encoded once however
 // many subscribe. A number never names two notices.
-type noticeCache [maxNotices]struct {
+type noticeCache [MaxNotices]struct {
 	mu     sync.Mutex
 	number hexutil.Uint64
 	text   []byte
 }
 
 func (c *noticeCache) encode(notice *api.Notice) []byte {
-	slot := &c[notice.Number%maxNotices]
+	slot := &c[notice.Number%MaxNotices]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
 	if slot.number != notice.Number {

@@ -11,11 +11,10 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/compare"
 	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/watch"
 	"github.com/meridian-network/belay/message"
 )
-
-const maxNoticesPerReply = 64
 
 var errNoQuorum = &api.Error{Code: api.CodeRetry, Message: "this validator cannot confirm its state with a quorum"}
 
@@ -138,7 +137,7 @@ func (v *Validator) Notices(ctx context.Context, after uint64) ([]api.Notice, er
 		return nil, &api.Error{Code: api.CodeCursorTooOld, Message: fmt.Sprintf(
 			"notice %d is no longer kept; the oldest is %d. Read belay_status for any rebuild owed", after+1, snapshot.OldestNotice())}
 	}
-	return append([]api.Notice{}, notices[:min(len(notices), maxNoticesPerReply)]...), nil
+	return append([]api.Notice{}, notices[:min(len(notices), rpc.MaxNotices)]...), nil
 }
 
 // AwaitNotices is Notices, but waits until there is one, and for a quorum.

@@ -35,6 +35,7 @@ func (s Step) Held() bool { return s.Due > 0 && s.Slow*100 <= s.Due }
 // PerSecond returns the rate at which checks really fell due.
 func (s Step) PerSecond() float64 { return float64(s.Due) / stepLoad.Seconds() }
 
+// String describes the step in one line.
 func (s Step) String() string {
 	return fmt.Sprintf("%4d s %8.0f checks/s: p50 %7.2f ms, p99 %7.2f ms, %d unanswered; cores: %.2f validator, %.2f generator%s",
 		s.AtS, s.PerSecond(), s.P50Ms, s.P99Ms, s.Unanswered, s.ValidatorCores, s.GeneratorCores, map[bool]string{false: "  MISSED"}[s.Held()])

@@ -78,19 +78,23 @@ func loadFacts(dirs []string) (*facts, error) {
 		f.replies = slices.DeleteFunc(f.replies, func(r *history.Notices) bool { return r.Received > began })
 	}
 	for i, file := range files {
-		for _, o := range only[*history.Offered](records[i]) {
-			sum := f.offered[file.Node]
-			f.offered[file.Node] = history.Offered{Checks: sum.Checks + o.Checks, Messages: sum.Messages + o.Messages}
-			if !f.killedSoonAfter(file.Node, o.At) {
-				f.owedChecks += int64(o.Checks)
-			}
-		}
+		f.countOffered(file.Node, only[*history.Offered](records[i]))
 	}
 	f.sort()
 	if err := f.buildChains(only[*history.Block](all), only[*history.Told](all)); err != nil {
 		return nil, err
 	}
 	return f, f.compareMessages(files)
+}
+
+func (f *facts) countOffered(node string, offers []*history.Offered) {
+	for _, o := range offers {
+		sum := f.offered[node]
+		f.offered[node] = history.Offered{Checks: sum.Checks + o.Checks, Messages: sum.Messages + o.Messages}
+		if !f.killedSoonAfter(node, o.At) {
+			f.owedChecks += int64(o.Checks)
+		}
+	}
 }
 
 // readFacts leaves out the blocks' messages, which are many, and cannot be

@@ -102,6 +102,7 @@ type Violation struct {
 	Truth   string  `json:"truth"`
 }
 
+// String sets the answer against the truth.
 func (v Violation) String() string {
 	return fmt.Sprintf("%s/%s at %.6f s: %s; but %s", v.Promise, v.Rule, v.AtS, v.Answer, v.Truth)
 }

@@ -26,6 +26,7 @@ type Error struct {
 	Problem string
 }
 
+// Error implements error.
 func (e *Error) Error() string {
 	return fmt.Sprintf("line %d: %s: %s", e.Line, e.Field, e.Problem)
 }
