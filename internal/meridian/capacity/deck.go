@@ -86,7 +86,7 @@ func (d *deck) suitOf(block *traffic.Block, age feed.Age) *suit {
 func (d *deck) draw(random *rand.Rand) *card {
 	suits := (*d.suits.Load())[d.chains.Pick(random.Float64())][d.ages.Pick(random.Float64())]
 	s := suits[random.IntN(len(suits))]
-	k := int((s.block.Layers[0].Seed + uint64(s.ranks.Rank(random.Float64()))) % uint64(s.block.Messages))
+	k := s.block.Ranked(s.ranks.Rank(random.Float64()))
 	forged := random.Float64() < d.plan.Workload.Checks.Mix.Forged
 	keeps := s.kept != nil && !forged
 	if keeps {

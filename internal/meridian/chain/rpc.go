@@ -21,10 +21,8 @@ const (
 	maxBatch        = 1000
 	headerTimeout   = 10 * time.Second
 
-	codeParse    = -32700
-	codeRequest  = -32600
-	codeNoMethod = -32601
-	codeFailed   = -32000
+	// codeFailed is what go-ethereum gives any error that has no code of its own.
+	codeFailed = -32000
 )
 
 // Method serves one JSON-RPC method, and returns its result in JSON. The server is written by hand
@@ -136,7 +134,7 @@ func (methods router) answer(ctx context.Context, text []byte) reply {
 	}
 	var batch []json.RawMessage
 	if err := json.Unmarshal(text, &batch); err != nil || len(batch) == 0 || len(batch) > maxBatch {
-		return newReply(nil, nil, &api.Error{Code: codeRequest, Message: fmt.Sprintf("want a batch of 1 to %d calls", maxBatch)})
+		return newReply(nil, nil, &api.Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("want a batch of 1 to %d calls", maxBatch)})
 	}
 	var all reply
 	for _, call := range batch {
@@ -154,11 +152,11 @@ func (methods router) answer(ctx context.Context, text []byte) reply {
 func (methods router) call(ctx context.Context, text []byte) reply {
 	var r request
 	if err := json.Unmarshal(text, &r); err != nil {
-		return newReply(r.ID, nil, &api.Error{Code: codeParse, Message: err.Error()})
+		return newReply(r.ID, nil, &api.Error{Code: api.CodeNotJSON, Message: err.Error()})
 	}
 	method, ok := methods[r.Method]
 	if !ok {
-		return newReply(r.ID, nil, &api.Error{Code: codeNoMethod, Message: fmt.Sprintf("the method %s does not exist/is not available", r.Method)})
+		return newReply(r.ID, nil, &api.Error{Code: api.CodeNoSuchMethod, Message: fmt.Sprintf("the method %s does not exist/is not available", r.Method)})
 	}
 	result, err := method(ctx, r.Params)
 	if r.ID == nil {

@@ -74,12 +74,10 @@ func (d *drawer) reached(chain int, level api.Level) uint64 {
 	return pace.Anchor
 }
 
-// within draws one of a block's messages by key_skew. The ranks start at a place
-// that follows from the block, so all entry points share their hot keys.
+// within draws one of a block's messages by key_skew.
 func (d *drawer) within(block *traffic.Block) sourced {
 	rank := traffic.NewZipf(block.Messages, d.plan.Workload.Checks.KeySkew).Rank(d.random.Float64())
-	k := (block.Layers[0].Seed + uint64(rank)) % uint64(block.Messages)
-	return sourced{d.plan.Message(block.Message(int(k))), block.Chain}
+	return sourced{d.plan.Message(block.Message(block.Ranked(rank))), block.Chain}
 }
 
 // forge makes one part of a message wrong.

@@ -99,7 +99,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	s.pace = s.plan.Chains[o.Index]
 	s.lead = s.pace.BlockTime / 4
-	name := fmt.Sprintf("chain-%d", o.Index)
+	name := string(workload.RoleChain.Node(o.Index))
 	if s.contents, err = history.Create(o.Dir, name); err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.node.Close()) }()
-	if s.history, err = history.Create(o.Dir, "settlement"); err != nil {
+	if s.history, err = history.Create(o.Dir, string(workload.SettlementNode)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.history.Close()) }()

@@ -68,6 +68,12 @@ func (b *Block) Message(k int) Log {
 	return b.Log(index)
 }
 
+// Ranked returns which of the block's messages has that rank in popularity. The ranks start
+// at a place that follows from the block, so all who ask share their hot keys.
+func (b *Block) Ranked(rank int) int {
+	return int((b.Layers[0].Seed + uint64(rank)) % uint64(b.Messages))
+}
+
 // The shape of a plain log: an event, its sender and its recipient, and five words of data.
 const (
 	Topics    = 3
