@@ -24,15 +24,16 @@ const (
 	lookPace = 25 * time.Millisecond
 )
 
-// digest sees one block through, until it is decided or no longer live.
-func (d *Digester) digest(ctx context.Context, i int, chain Chain, q *queue, b api.Block) {
+// digest sees one block through, until it is decided or no longer live. It calls
+// fetched when it has the receipts, or has failed to get them.
+func (d *Digester) digest(ctx context.Context, i int, q *queue, b api.Block, fetched func()) {
 	seen := time.Now()
-	header, logs, err := d.hash(ctx, i, chain.Source, b)
+	header, logs, err := d.hash(ctx, i, d.Chains()[i].Source, b)
 	if err != nil {
 		d.Logger.Debug("could not fetch a block", "chain", i, "block", b, "error", err)
 		pause(ctx, failurePause)
 	}
-	q.fetches.Add(-1)
+	fetched()
 	if err != nil {
 		return
 	}

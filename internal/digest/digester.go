@@ -10,7 +10,6 @@ package digest
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/compare"
+	"github.com/meridian-network/belay/internal/latest"
 	"github.com/meridian-network/belay/internal/replica"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/source"
@@ -27,12 +27,6 @@ import (
 
 const (
 	schedulePace = 25 * time.Millisecond
-	// patience is how long each validator leaves a block to the one ranked before it.
-	// That one is alive, or it would not be ranked, so it may only be cut off from the chain.
-	patience = 700 * time.Millisecond
-	// waitingPatience is the same for a block that waits for a source which nobody has.
-	waitingPatience = 4 * time.Second
-
 	// maxWarmUp bounds the wait for logs that nobody may have any more.
 	maxWarmUp = 90 * time.Second
 	// recentPast is how far back new blocks draw on so many final ones that fetching
@@ -70,6 +64,9 @@ type Digester struct {
 	shares  shares
 	queues  []*queue
 	workers sync.WaitGroup
+	// streams has the large blocks lately begun, and fetched tells that some fetch has ended.
+	streams []*pendingBlock
+	fetched latest.Prompt
 }
 
 // queue is the digester's state for one chain.
@@ -81,44 +78,21 @@ type queue struct {
 	indexed api.Block
 }
 
-// pendingBlock is a block whose digest, or whose logs, somebody has yet to provide.
-type pendingBlock struct {
-	// since is when it was seen, or last changed in what can be done for it.
-	since   time.Time
-	stage   stage
-	running atomic.Bool
-}
-
-type stage uint8
-
-const (
-	undigested stage = iota
-	hashed
-	waiting
-	sourceArrived
-)
-
 // Run digests until ctx ends.
 func (d *Digester) Run(ctx context.Context) {
 	defer d.workers.Wait()
-	d.Logs.ForBlock = true
+	d.Logs.ForBlock, d.fetched = true, latest.NewPrompt()
 	ticker := time.NewTicker(schedulePace)
 	defer ticker.Stop()
 	began := time.Now()
 	for tick, ready := false, false; ; {
 		snapshot, changed := d.Replica.Watch()
-		d.shares.deal(snapshot.State, d.Workers())
-		for i, chain := range d.Chains() {
-			if i >= len(snapshot.Network().Chains) {
-				break
-			}
-			if i == len(d.queues) {
-				d.queues = append(d.queues, &queue{pending: map[common.Hash]*pendingBlock{}})
-			}
-			d.schedule(ctx, snapshot.State, i, chain)
-			if tick {
-				d.refill(snapshot.Chain(i), d.queues[i])
-			}
+		for len(d.queues) < min(len(d.Chains()), len(snapshot.Network().Chains)) {
+			d.queues = append(d.queues, &queue{pending: map[common.Hash]*pendingBlock{}})
+		}
+		d.schedule(ctx, snapshot.State)
+		for i := 0; tick && i < len(d.queues); i++ {
+			d.refill(snapshot.Chain(i), d.queues[i])
 		}
 		// Until then every digest here would wait for fetches, and hold up all chains.
 		if tick && !ready && (d.caughtUp(snapshot.State) || time.Since(began) > maxWarmUp) {
@@ -129,6 +103,8 @@ func (d *Digester) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
+			tick = false
+		case <-d.fetched:
 			tick = false
 		case <-ticker.C:
 			tick = true
@@ -144,79 +120,6 @@ func (d *Digester) caughtUp(state *safety.State) bool {
 		}
 	}
 	return true
-}
-
-// schedule starts on each block of a chain for which this validator's turn has come, oldest first.
-func (d *Digester) schedule(ctx context.Context, state *safety.State, i int, chain Chain) {
-	c, q := state.Chain(i), d.queues[i]
-	for n := c.Matched() + 1; n <= min(c.Top(), c.Matched()+maxBacklog); n++ {
-		b := c.At(n)
-		// Of an invalid block only the logs are needed, to know its consumers.
-		if b.Level != 0 && b.Complete || b.Level == 0 && d.Logs.Index.Has(c.ID(), n, b.Hash) {
-			continue
-		}
-		p := q.note(b.Hash, d.stageOf(state, c, b))
-		if p.running.Load() || !p.due(d.rank(i, b)) || q.fetches.Load() >= maxFetches ||
-			(q.heldClaims.Load() >= maxHeldClaims && n > c.Matched()+1) {
-			continue
-		}
-		p.running.Store(true)
-		q.fetches.Add(1)
-		d.workers.Go(func() {
-			defer p.running.Store(false)
-			d.digest(ctx, i, chain, q, b.Block)
-		})
-	}
-	q.forgetSettled(c)
-}
-
-func (d *Digester) stageOf(state *safety.State, c safety.Chain, b safety.Block) stage {
-	arrived := func(w safety.Wait) bool {
-		source := state.Chain(int(w.Chain))
-		if w.Number > source.Top() {
-			return source.At(source.Top()).Time >= b.Time
-		}
-		return w.Number <= source.Height(api.Finalized) || d.Logs.Index.Has(source.ID(), w.Number, source.At(w.Number).Hash)
-	}
-	switch {
-	case b.Digested && slices.ContainsFunc(b.Waits, arrived):
-		return sourceArrived
-	case b.Digested:
-		return waiting
-	case d.Logs.Index.Has(c.ID(), b.Number, b.Hash):
-		return hashed
-	}
-	return undigested
-}
-
-func (q *queue) note(hash common.Hash, now stage) *pendingBlock {
-	p := q.pending[hash]
-	if p == nil {
-		p = &pendingBlock{since: time.Now(), stage: now}
-		q.pending[hash] = p
-	} else if p.stage != now {
-		p.since, p.stage = time.Now(), now
-	}
-	return p
-}
-
-func (p *pendingBlock) due(rank int) bool {
-	if p.stage == waiting {
-		// A second pair of eyes is enough. More would multiply the work whenever a chain is silent.
-		return rank <= 1 && time.Since(p.since) >= time.Duration(rank)*waitingPatience
-	}
-	return time.Since(p.since) >= time.Duration(rank)*patience
-}
-
-// forgetSettled drops what is kept of blocks that need no more work.
-func (q *queue) forgetSettled(c safety.Chain) {
-	if c.Matched() == c.Top() || len(q.pending) > 2*maxBacklog {
-		for hash, p := range q.pending {
-			if !p.running.Load() {
-				delete(q.pending, hash)
-			}
-		}
-	}
 }
 
 // refill asks for the logs of unfinalized blocks that others have digested, but whose

@@ -21,18 +21,18 @@ const (
 // digester. The chains are therefore laid end to end by weight, and the line is cut
 // into equal lengths. Shares follow from the agreed state alone. Validators whose
 // snapshots differ for a moment may digest a block twice, but never leave it out.
-type shares []uint64
+type shares []struct{ logs, share uint64 }
 
 func (s *shares) deal(state *safety.State, workers int) {
-	*s = (*s)[:0]
-	var total uint64
-	for i := range state.Network().Chains {
-		weight := weigh(state.Chain(i))
-		*s = append(*s, total+weight/2)
-		total += weight
+	*s = make(shares, len(state.Network().Chains))
+	var total, before uint64
+	for i := range *s {
+		(*s)[i].logs = weigh(state.Chain(i))
+		total += (*s)[i].logs
 	}
-	for i, middle := range *s {
-		(*s)[i] = middle * uint64(workers) / total
+	for i, chain := range *s {
+		(*s)[i].share = (before + chain.logs/2) * uint64(workers) / total
+		before += chain.logs
 	}
 }
 
@@ -55,5 +55,5 @@ func (d *Digester) rank(i int, b safety.Block) int {
 	case "inturn":
 		return d.Rank(turn + uint64(i))
 	}
-	return d.Rank(turn + d.shares[i])
+	return d.Rank(turn + d.shares[i].share)
 }
