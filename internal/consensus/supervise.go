@@ -16,6 +16,7 @@ const (
 
 var (
 	errRemoved  = errors.New("etcd has gone on without this member")
+	errDeaf     = errors.New("the leader answers, but nothing comes from it by raft")
 	errNoQuorum = errors.New("no voter has a quorum, and one is waiting for all to stop")
 )
 
@@ -23,6 +24,7 @@ var (
 // It is put off as long as the cluster may recover without, for then no seat need wait for all.
 func (s *seat) supervise(ctx context.Context, m *member, e *election) error {
 	var stuck stall
+	var deaf deafness
 	for pauseUnless(ctx, superviseInterval, m.server.StoppingNotify()) {
 		select {
 		case <-m.server.StoppingNotify():
@@ -30,16 +32,19 @@ func (s *seat) supervise(ctx context.Context, m *member, e *election) error {
 		default:
 		}
 		if r, ok := s.probe(ctx, m); ok {
-			stuck = stall{}
+			stuck, deaf = stall{}, deafness{}
 			s.dismissUnseated(ctx, m, e, r.seats)
 			s.shrinkIfSparse(m)
 			continue
 		}
 		reports := s.survey(ctx)
 		reports[s.cfg.Name] = s.describe()
+		_, led := reports.leader()
 		switch {
 		case reports.disown(m.id()):
 			return errRemoved
+		case deaf.observe(time.Now(), led && s.log.Serving(), m.server.CommittedIndex()) > stuckLimit:
+			return errDeaf
 		case !reports.deadlocked(s.seats()):
 			stuck = stall{}
 		case !m.members().quorum(reports.running) || stuck.observe(time.Now()) > stuckLimit:
@@ -60,6 +65,22 @@ func (s *stall) observe(now time.Time) time.Duration {
 	}
 	s.last = now
 	return now.Sub(s.first)
+}
+
+// deafness is a stall in which the others have a leader, and this member learns nothing from it.
+// After a partition etcd can wait half a minute on a dead connection, and a new member has new ones.
+type deafness struct {
+	stall
+	committed uint64
+}
+
+// observe adds a survey, and returns how long the member has been seen to be deaf.
+func (d *deafness) observe(now time.Time, led bool, committed uint64) time.Duration {
+	if !led || committed != d.committed {
+		*d = deafness{committed: committed}
+		return 0
+	}
+	return d.stall.observe(now)
 }
 
 // probe reports whether the member passes a linearizable read.

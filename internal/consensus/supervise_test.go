@@ -19,3 +19,31 @@ func TestAStallCountsOnlyTimeThatWasWatched(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberIsDeafOnlyWhileItLearnsNothingFromALeader(t *testing.T) {
+	var deaf deafness
+	now := time.Now()
+	for i, survey := range []struct {
+		led       bool
+		committed uint64
+		want      time.Duration
+	}{
+		{true, 7, 0}, {true, 7, 0}, {true, 7, time.Second}, {true, 7, 2 * time.Second},
+		{true, 8, 0}, // it is only slow
+		{true, 8, 0}, {true, 8, time.Second},
+		{false, 8, 0}, // there is nobody to rejoin through
+	} {
+		now = now.Add(time.Second)
+		if got := deaf.observe(now, survey.led, survey.committed); got != survey.want {
+			t.Errorf("survey %d: deaf for %v, want %v", i, got, survey.want)
+		}
+	}
+}
+
+func TestAVoterThatRaftCannotReachRejoins(t *testing.T) {
+	nodes := startCluster(t, 3)
+	leader, rest := byRole(nodes)
+	rest[0].member().server.PauseSending() // it also drops what it receives
+	leader.append("a")
+	wantRecords("a", rest[0])
+}
