@@ -50,7 +50,7 @@ func serve(path string) error {
 		goleak.IgnoreCurrent(),
 		goleak.IgnoreAnyFunction("github.com/valyala/fasthttp.(*workerPool).Start.func2"),
 		goleak.IgnoreAnyFunction("github.com/valyala/fasthttp.updateServerDate.func1"),
-		goleak.IgnoreAnyFunction("github.com/meridian-network/belay/internal/bulk.start.func1"),
+		goleak.IgnoreAnyFunction("github.com/meridian-network/belay/internal/bulk.work"),
 	}
 	if err := validator.Serve(ctx, cfg, slog.New(slog.NewTextHandler(os.Stdout, nil))); err != nil {
 		return err

@@ -2,7 +2,6 @@ package digest
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -80,11 +79,7 @@ func (d *Digester) hash(ctx context.Context, i int, from *source.Chain, b api.Bl
 		return header, nil, err
 	}
 	id := d.Replica.Load().Chain(i).ID()
-	share := d.Logs.Filler.Share
-	if os.Getenv("X_DIGEST") == "all" {
-		share = d.Logs.Index.Put
-	}
-	share(logindex.Block{Chain: id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}, logs.Hashes)
+	d.Logs.Filler.Share(logindex.Block{Chain: id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}, logs.Hashes)
 	return header, logs, nil
 }
 

@@ -61,11 +61,9 @@ type Digester struct {
 	Ready  func()
 	Logger *slog.Logger
 
-	shares  shares
 	queues  []*queue
 	workers sync.WaitGroup
-	// streams has the large blocks lately begun, and fetched tells that some fetch has ended.
-	streams []*pendingBlock
+	// fetched tells that a fetch has ended, and so another may begin.
 	fetched latest.Prompt
 }
 

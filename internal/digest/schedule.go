@@ -3,9 +3,7 @@ package digest
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -25,15 +23,7 @@ const (
 	patiencePerLog = 5 * time.Microsecond
 	// waitingPatience is for a block that waits for a source which nobody has.
 	waitingPatience = 4 * time.Second
-
-	// Only maxStreams blocks of over largeLogs are fetched at once. More would finish no
-	// sooner, and would fill the network's queues, where polls and checks wait too. A
-	// stream counts only for streamTurn, so that a stalled one holds up no other chain.
-	largeLogs  = 4096
-	streamTurn = 400 * time.Millisecond
 )
-
-var maxStreams = func() int { n, _ := strconv.Atoi(os.Getenv("X_STREAMS")); return cmp.Or(n, 1000) }()
 
 // pendingBlock is a block whose digest, or whose logs, somebody has yet to provide.
 type pendingBlock struct {
@@ -42,9 +32,7 @@ type pendingBlock struct {
 	stage stage
 	// patience is how long each validator leaves it to the one ranked before.
 	patience time.Duration
-	// began is when this validator last began to fetch it.
-	began             time.Time
-	fetching, running atomic.Bool
+	running  atomic.Bool
 }
 
 type stage uint8
@@ -61,32 +49,28 @@ type job struct {
 	*pendingBlock
 	chain int
 	block safety.Block
+	// logs is a guess.
+	logs uint64
 }
 
 // schedule starts on each block for which this validator's turn has come. The oldest
 // go first, as later ones wait for them, and of those the largest, as it takes longest.
 func (d *Digester) schedule(ctx context.Context, state *safety.State) {
-	d.shares.deal(state, d.Workers())
 	jobs, backlogLogs := d.survey(state)
 	patience := min(maxPatience, minPatience+patiencePerLog*time.Duration(backlogLogs)/time.Duration(d.Workers()))
 	jobs = slices.DeleteFunc(jobs, func(j job) bool {
 		j.patience = max(j.patience, patience)
-		return !j.due(d.rank(j.chain, j.block))
+		return !j.due(d.Rank(ticket(j.chain, j.block)))
 	})
 	slices.SortFunc(jobs, func(a, b job) int {
-		return cmp.Or(cmp.Compare(a.block.Time, b.block.Time), cmp.Compare(d.shares[b.chain].logs, d.shares[a.chain].logs))
+		return cmp.Or(cmp.Compare(a.block.Time, b.block.Time), cmp.Compare(b.logs, a.logs))
 	})
-	d.streams = slices.DeleteFunc(d.streams, func(p *pendingBlock) bool { return !p.fetching.Load() || time.Since(p.began) > streamTurn })
 	for _, j := range jobs {
-		q, large := d.queues[j.chain], d.shares[j.chain].logs > largeLogs
+		q := d.queues[j.chain]
 		crowded := q.heldClaims.Load() >= maxHeldClaims && j.block.Number > state.Chain(j.chain).Matched()+1
-		if crowded || q.fetches.Load() >= maxFetches || large && len(d.streams) >= maxStreams {
-			continue
+		if !crowded && q.fetches.Load() < maxFetches {
+			d.start(ctx, j, q)
 		}
-		if large {
-			d.streams = append(d.streams, j.pendingBlock)
-		}
-		d.start(ctx, j, q)
 	}
 }
 
@@ -102,10 +86,10 @@ func (d *Digester) survey(state *safety.State) (jobs []job, backlogLogs uint64) 
 			}
 			p := q.note(b.Hash, d.stageOf(state, c, b))
 			if p.stage == undigested {
-				backlogLogs += d.shares[i].logs
+				backlogLogs += weigh(c)
 			}
 			if !p.running.Load() {
-				jobs = append(jobs, job{p, i, b})
+				jobs = append(jobs, job{p, i, b, weigh(c)})
 			}
 		}
 		q.forgetSettled(c)
@@ -114,14 +98,11 @@ func (d *Digester) survey(state *safety.State) (jobs []job, backlogLogs uint64) 
 }
 
 func (d *Digester) start(ctx context.Context, j job, q *queue) {
-	j.began = time.Now()
 	j.running.Store(true)
-	j.fetching.Store(true)
 	q.fetches.Add(1)
 	d.workers.Go(func() {
 		defer j.running.Store(false)
 		d.digest(ctx, j.chain, q, j.block.Block, func() {
-			j.fetching.Store(false)
 			q.fetches.Add(-1)
 			d.fetched.Send()
 		})

@@ -13,8 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,12 +72,13 @@ func New(chain config.Chain, logger *slog.Logger) *Chain {
 		headers: lru.NewCache[common.Hash, Header](cachedHeaders),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
-	c.heads = newPool(c.life, dialer{url: chain.RPC, chainID: chain.ID, tryWebSocket: true})
-	for _, url := range append([]string{chain.RPC}, chain.Spares...) {
-		d := dialer{url: url, chainID: chain.ID}
-		bulky := d
-		bulky.window, _ = strconv.Atoi(os.Getenv("X_WINDOW"))
-		c.endpoints = append(c.endpoints, &endpoint{headers: newPool(c.life, d), receipts: newPool(c.life, bulky)})
+	for i, url := range append([]string{chain.RPC}, chain.Spares...) {
+		d := dialer{url: url, chainID: chain.ID, near: new(atomic.Bool)}
+		c.endpoints = append(c.endpoints, &endpoint{headers: newPool(c.life, d), receipts: newPool(c.life, d)})
+		if i == 0 {
+			d.tryWebSocket = true
+			c.heads = newPool(c.life, d)
+		}
 	}
 	return c
 }

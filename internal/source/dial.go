@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -23,6 +24,12 @@ const (
 	redialInterval = 150 * time.Millisecond
 	// attemptLife bounds the sockets that one dial holds at a time.
 	attemptLife = 2 * time.Second
+
+	// Left alone, TCP puts megabytes of each block's receipts into the network's queues at
+	// once, and polls and checks wait behind them or are dropped. A near endpoint fills
+	// a fast link with far less. A distant one needs its large window.
+	nearRoundTrip   = 2 * time.Millisecond
+	nearWindowBytes = 256 << 10
 )
 
 var errNoWebSocket = errors.New("no WebSocket on offer")
@@ -33,7 +40,8 @@ type dialer struct {
 	chainID message.ChainID
 	// tryWebSocket asks for a WebSocket even at an http URL.
 	tryWebSocket bool
-	window       int
+	// near is set once the endpoint has answered within nearRoundTrip. Its dialers share it.
+	near *atomic.Bool
 }
 
 // host names the endpoint in errors. The rest of a URL often holds a key.
@@ -74,10 +82,8 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 	if err != nil {
 		return nil, err
 	}
-	if tcp, ok := c.tcp.(*net.TCPConn); ok && d.window > 0 {
-		_ = tcp.SetReadBuffer(d.window << 10)
-	}
 	var id message.ChainID
+	asked := time.Now()
 	err = c.during(ctx, func() error { return c.call(&id, "eth_chainId", `[]`) })
 	if err == nil && id != d.chainID {
 		err = fmt.Errorf("%w: the endpoint serves chain %v, not %v", ErrWrongChain, id, d.chainID)
@@ -85,6 +91,12 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 	if err != nil {
 		c.close()
 		return nil, err
+	}
+	if time.Since(asked) < nearRoundTrip {
+		d.near.Store(true)
+	}
+	if tcp, ok := c.tcp.(*net.TCPConn); ok && d.near.Load() {
+		_ = tcp.SetReadBuffer(nearWindowBytes) // Without it, only the tail is longer.
 	}
 	return c, nil
 }

@@ -2,7 +2,6 @@ package validator
 
 import (
 	"context"
-	"os"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -29,7 +28,7 @@ func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
 		}
 		// A batch is answered as a whole. If a few checks wait for a slow witness, they
 		// are better asked again by themselves than that all the others wait with them.
-		q.hurried = 2*unconfirmed < len(questions) && os.Getenv("X_NOHURRY") == ""
+		q.hurried = 2*unconfirmed < len(questions)
 	})
 	if !ok {
 		for k := range answers {

@@ -139,7 +139,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	v.pulse = pulse.New(pulse.Options{
 		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Transport: transport, Logger: logger,
 	}, v.peerMux)
-	if len(cfg.Etcd) > 0 || os.Getenv("X_READ") != "" {
+	if len(cfg.Etcd) > 0 {
 		v.confirmer = confirm.NewLinearizable(v.replica)
 	} else {
 		v.confirmer = confirm.NewQuorum(cfg.Name, v.replica, v.log.Serving, transport, v.peerMux)
