@@ -20,6 +20,18 @@ one that lags does. The catch is that when all are swamped, somebody must still 
 A search also wanders when a machine's speed does. One run held 677,000, 1,013,000, 734,000 and 741,000, but three steps
 in a row only from 451,000. We report that lower figure.
 
+The runs that the results leave out, all searches with earlier builds or rules, in thousands of checks a second:
+
+| Validators | Single calls | Batches |
+|---|---|---|
+| 1, the first build | 91 and 70 | 703 and none |
+| 1, with retries and quicker hashing | 83 and 63 | 227 and 339 |
+| 3 | 246 and 318 | 3,653 and 1,795 |
+| 6 | 180 and 638 | 6,704 and 3,594 |
+| 12 | none | 15,541 |
+
+On a 32-core Xeon that was busy with other work, `scripts/capacity.sh` found none for single calls, and 296 for batches. It needs a quiet machine.
+
 ## What limited it
 
 **The network, not the processor.** On one pair of machines a validator missed at 85,000 batched checks a second with 1.2 of its
