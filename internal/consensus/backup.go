@@ -64,14 +64,14 @@ func (c *collector) Apply(entries []Entry) {
 }
 
 func (l *Log) collect(ctx context.Context) (backup, error) {
-	latest, err := l.Latest(ctx)
+	goal, err := l.Latest(ctx)
 	if err != nil {
 		return backup{}, err
 	}
 	complete := errors.New("complete")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	c := collector{backup{Format: backupFormat, Cluster: l.cfg.Cluster}, latest, func() { cancel(complete) }}
+	c := collector{backup{Format: backupFormat, Cluster: l.cfg.Cluster}, goal, func() { cancel(complete) }}
 	if err := l.Follow(ctx, &c); !errors.Is(err, complete) {
 		return backup{}, err
 	}
@@ -148,7 +148,7 @@ func restoreExternal(ctx context.Context, cfg Config, b backup) error {
 // logAt is a Log for offline work, with nothing running in the background.
 func logAt(cfg Config, r *route) *Log {
 	l := newLog(cfg)
-	l.route.set(r)
+	l.route.Store(r)
 	return l
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 func reportSpread(b *testing.B, name string, samples []time.Duration) {
@@ -54,17 +56,17 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 // arrivals is a machine that says when entries reach it.
-type arrivals struct{ cell[uint64] }
+type arrivals struct{ latest.Value[uint64] }
 
 func (a *arrivals) Restore(index uint64, _ []byte, _ []config.Voter) error {
-	a.set(index)
+	a.Store(index)
 	return nil
 }
 
-func (a *arrivals) Apply(entries []Entry) { a.set(entries[len(entries)-1].Index) }
+func (a *arrivals) Apply(entries []Entry) { a.Store(entries[len(entries)-1].Index) }
 
 func (a *arrivals) await(index uint64) {
-	for now, changed := a.watch(); now < index; now, changed = a.watch() {
+	for now, changed := a.Watch(); now < index; now, changed = a.Watch() {
 		<-changed
 	}
 }
@@ -85,8 +87,8 @@ func BenchmarkAppendToApply(b *testing.B) {
 				go func() { _ = n.Follow(ctx, &machines[i]) }()
 			}
 			go func() {
-				for data := make([]byte, checkpointBytes); len(data) > 0 && pause(ctx, time.Millisecond); {
-					_ = nodes[0].SaveCheckpoint(ctx, machines[0].get(), data)
+				for data := make([]byte, checkpointBytes); len(data) > 0 && sleep.For(ctx, time.Millisecond); {
+					_ = nodes[0].SaveCheckpoint(ctx, machines[0].Load(), data)
 				}
 			}()
 			var samples []time.Duration

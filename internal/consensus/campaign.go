@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 // raftOf reaches into etcd for its raft node, whose status etcd offers only as one expvar for
@@ -35,7 +37,7 @@ func (m *member) leadAlone(ctx context.Context) error {
 		elected := m.server.LeaderChangedNotify()
 		if m.mayCampaign() {
 			m.campaign(ctx)
-			pauseUnless(ctx, retryPause, elected)
+			sleep.Unless(ctx, retryPause, elected)
 		}
 		return m.leads()
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/crashpoint"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -105,7 +106,7 @@ func (l *Log) putChunks(ctx context.Context, m manifest, data []byte) error {
 			return err
 		}
 		crashpoint.Reach("checkpoint-chunk")
-		pause(ctx, min(time.Since(began), 20*time.Millisecond))
+		sleep.For(ctx, min(time.Since(began), 20*time.Millisecond))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/latest"
 )
 
 // election hurries raft's elections. When a quorum of the voters hear no leader,
@@ -21,7 +22,7 @@ type election struct {
 
 	mu    sync.Mutex
 	heard map[string]hearing
-	news  chan struct{}
+	news  latest.Prompt
 
 	orphanedAt time.Time // since when a quorum has heard no leader; zero otherwise
 	stoodAt    time.Time
@@ -33,7 +34,7 @@ type hearing struct {
 }
 
 func (s *seat) startElection(m *member) *election {
-	e := &election{seat: s, member: m, heard: map[string]hearing{}, news: make(chan struct{}, 1)}
+	e := &election{seat: s, member: m, heard: map[string]hearing{}, news: latest.NewPrompt()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var done sync.WaitGroup
 	done.Go(func() { e.run(ctx) })
@@ -42,7 +43,7 @@ func (s *seat) startElection(m *member) *election {
 		cancel()
 		done.Wait()
 		m.handOver(successor) // under the last pulse, or the others would start an election of their own
-		s.pulse.set(pulseAbsent)
+		s.pulse.Store(pulseAbsent)
 	}
 	return e
 }
@@ -99,10 +100,7 @@ func (e *election) lose(name string) {
 
 func (e *election) note(name string, h hearing) {
 	if e.heard[name].pulse != h.pulse {
-		select {
-		case e.news <- struct{}{}:
-		default:
-		}
+		e.news.Send()
 	}
 	e.heard[name] = h
 }
@@ -124,8 +122,8 @@ func (e *election) step(ctx context.Context) {
 	self, timeout := e.seat.cfg.Name, e.seat.cfg.ElectionTimeout
 	members, pulses := e.member.members(), e.pulses()
 	pulses[self] = ownPulse(members.withID(e.member.id()), e.member.leads(), members, pulses)
-	if e.seat.pulse.get() != pulses[self] {
-		e.seat.pulse.set(pulses[self])
+	if e.seat.pulse.Load() != pulses[self] {
+		e.seat.pulse.Store(pulses[self])
 	}
 	turn, due := turnToStand(self, members, pulses)
 	if !due {

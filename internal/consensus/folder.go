@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/meridian-network/belay/internal/latest"
 )
 
 // A folder holds:
@@ -42,7 +44,7 @@ type folder struct {
 	path    string
 	handle  *os.File // holds the lock
 	used    bool     // before it was opened
-	state   cell[folderState]
+	state   latest.Value[folderState]
 	writing sync.Mutex
 }
 
@@ -67,7 +69,7 @@ func openFolder(cfg Config) (*folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := f.write(f.state.get()); err != nil {
+	if err := f.write(f.state.Load()); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
@@ -120,7 +122,7 @@ func (f *folder) load(cfg Config) error {
 	if state.Seats.Version == 0 {
 		state.Seats.Voters = cfg.Voters
 	}
-	f.state.set(state)
+	f.state.Store(state)
 	return nil
 }
 
@@ -128,7 +130,7 @@ func (f *folder) load(cfg Config) error {
 func (f *folder) update(change func(*folderState)) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
-	state := f.state.get()
+	state := f.state.Load()
 	before := encode(state)
 	change(&state)
 	if bytes.Equal(encode(state), before) {
@@ -137,7 +139,7 @@ func (f *folder) update(change func(*folderState)) error {
 	if err := f.write(state); err != nil {
 		return err
 	}
-	f.state.set(state)
+	f.state.Store(state)
 	return nil
 }
 

@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 // Entry is a record, or else a change of one seat: then Data is nil, and Voters lists them all.
@@ -77,7 +79,7 @@ func (l *Log) Follow(ctx context.Context, m Machine) error {
 type follower struct {
 	log     *Log
 	machine Machine
-	cursor  cell[cursor]
+	cursor  latest.Value[cursor]
 }
 
 func (f *follower) restoreIfBehind(ctx context.Context) error {
@@ -86,10 +88,10 @@ func (f *follower) restoreIfBehind(ctx context.Context) error {
 		return err
 	}
 	if h.checkpointAt == 0 { // an operator's etcd, emptied for a restore
-		pause(ctx, rewatchPause)
+		sleep.For(ctx, rewatchPause)
 		return errBehind
 	}
-	if err := f.cursor.get().check(h); !errors.Is(err, errBehind) {
+	if err := f.cursor.Load().check(h); !errors.Is(err, errBehind) {
 		return err
 	}
 	data, err := f.log.loadCheckpoint(ctx, h)
@@ -99,7 +101,7 @@ func (f *follower) restoreIfBehind(ctx context.Context) error {
 	if err := f.machine.Restore(h.checkpoint.Index, data, h.checkpoint.Voters); err != nil {
 		return fmt.Errorf("restoring checkpoint %d: %w", h.checkpoint.Index, err)
 	}
-	f.cursor.set(cursor{h.epoch, h.checkpoint.Index, h.checkpoint.Revision})
+	f.cursor.Store(cursor{h.epoch, h.checkpoint.Index, h.checkpoint.Revision})
 	return nil
 }
 
@@ -119,7 +121,7 @@ func (f *follower) stream(ctx context.Context) error {
 	batches := make(chan []*mvccpb.Event, 64)
 	for _, e := range r.endpoints {
 		watchers.Go(func() {
-			for ok := true; ok; ok = pause(ctx, rewatchPause) {
+			for ok := true; ok; ok = sleep.For(ctx, rewatchPause) {
 				err := f.watch(ctx, r, e, batches)
 				if errors.Is(err, errBehind) || errors.Is(err, ErrWentBack) {
 					fail(err)
@@ -149,7 +151,7 @@ func (f *follower) watch(ctx context.Context, r *route, e endpoint, batches chan
 	if err != nil {
 		return err
 	}
-	from := f.cursor.get()
+	from := f.cursor.Load()
 	h, err := attempt(ctx, r, e, f.log.keys.readHead)
 	if err != nil {
 		return err
@@ -178,7 +180,7 @@ func (f *follower) watch(ctx context.Context, r *route, e endpoint, batches chan
 }
 
 func (f *follower) apply(events []*mvccpb.Event) error {
-	at := f.cursor.get()
+	at := f.cursor.Load()
 	entries := make([]Entry, 0, len(events))
 	for _, event := range events {
 		if event.Type == mvccpb.Event_DELETE { // a restore is replacing the log
@@ -200,7 +202,7 @@ func (f *follower) apply(events []*mvccpb.Event) error {
 	}
 	if len(entries) > 0 {
 		f.machine.Apply(entries)
-		f.cursor.set(at)
+		f.cursor.Store(at)
 	}
 	return nil
 }

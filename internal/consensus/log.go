@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/latest"
 	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 // DefaultElectionTimeout is how long voters wait for a silent leader, unless configured.
@@ -66,9 +68,9 @@ type Log struct {
 	folder *folder
 	seat   *seat // nil with an operator's etcd
 
-	route  cell[*route] // nil until this validator may trust what it reads
-	stage  cell[string] // why there is no route
-	roster cell[roster]
+	route  latest.Value[*route] // nil until this validator may trust what it reads
+	stage  latest.Value[string] // why there is no route
+	roster latest.Value[roster]
 
 	overQuota atomic.Bool // the last write was refused for it
 
@@ -80,7 +82,7 @@ type Log struct {
 func newLog(cfg Config) *Log {
 	l := &Log{cfg: cfg, keys: layoutOf(cfg.Cluster)}
 	l.life, l.end = context.WithCancel(context.Background())
-	l.stage.set("starting")
+	l.stage.Store("starting")
 	return l
 }
 
@@ -111,22 +113,22 @@ func Open(cfg Config) (*Log, error) {
 }
 
 func (l *Log) useExternal(ctx context.Context, r *route) {
-	l.stage.set("waiting for etcd at " + strings.Join(l.cfg.Etcd, ", "))
-	for ok := true; ok; ok = pause(ctx, rosterInterval) {
+	l.stage.Store("waiting for etcd at " + strings.Join(l.cfg.Etcd, ", "))
+	for ok := true; ok; ok = sleep.For(ctx, rosterInterval) {
 		err := l.keys.begin(ctx, r, seats{})
 		if err == nil {
 			break
 		}
-		l.stage.set("etcd refuses: " + err.Error())
+		l.stage.Store("etcd refuses: " + err.Error())
 	}
 	l.use(ctx, r)
 }
 
 // use serves through r until ctx ends, and then closes it.
 func (l *Log) use(ctx context.Context, r *route) {
-	l.route.set(r)
+	l.route.Store(r)
 	<-ctx.Done()
-	l.route.set(nil)
+	l.route.Store(nil)
 	r.close()
 }
 
@@ -135,7 +137,7 @@ func (l *Log) Leader() string {
 	if m := l.member(); m != nil {
 		return m.leader()
 	}
-	return l.roster.get().leader
+	return l.roster.Load().leader
 }
 
 // member returns the embedded etcd, if one is running.
@@ -143,21 +145,21 @@ func (l *Log) member() *member {
 	if l.seat == nil {
 		return nil
 	}
-	return l.seat.member.get()
+	return l.seat.member.Load()
 }
 
 // Serving reports whether this validator has its way to the log: for a voter, that it has finished rejoining.
-func (l *Log) Serving() bool { return l.route.get() != nil }
+func (l *Log) Serving() bool { return l.route.Load() != nil }
 
 // Problem says, for an operator, why the log is not serving. It is empty when it is.
 // A failover is too short to show here, so no answer may rest on it.
 func (l *Log) Problem() string {
-	heard := l.roster.get().heard
+	heard := l.roster.Load().heard
 	switch {
 	case l.life.Err() != nil:
 		return ErrClosed.Error()
-	case l.route.get() == nil:
-		return l.stage.get()
+	case l.route.Load() == nil:
+		return l.stage.Load()
 	case heard.IsZero():
 		return "no quorum has answered yet"
 	case time.Since(heard) > rosterPatience:

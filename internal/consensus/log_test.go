@@ -124,9 +124,9 @@ func TestFollowerLeftBehindACheckpointIsRestored(t *testing.T) {
 	nodes[0].append("a")
 	wantRecords("a", reader)
 
-	connected := reader.route.get()
+	connected := reader.route.Load()
 	cut := newRoute(patience, connected.endpoints...)
-	reader.route.set(cut)
+	reader.route.Store(cut)
 	behind := &tape{}
 	ctx, cancel := context.WithCancel(deadline(t))
 	followed := make(chan error)
@@ -136,7 +136,7 @@ func TestFollowerLeftBehindACheckpointIsRestored(t *testing.T) {
 	nodes[0].append("b")
 	nodes[0].saveCheckpoint(0)
 	last := nodes[0].append("c")
-	reader.route.set(connected)
+	reader.route.Store(connected)
 
 	eventually(t, "c is applied", func() bool { return behind.copy().index >= last })
 	if got := behind.copy(); got.restores != 2 || !slices.Equal(slices.Compact(got.records), []string{"a", "b", "c"}) {

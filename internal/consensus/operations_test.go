@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 // keepAppending returns a function that stops the load, and lists what was acknowledged.
@@ -18,7 +19,7 @@ func keepAppending(n *node) (finish func() string) {
 	done := make(chan string)
 	go func() {
 		var records []string
-		for ok := true; ok; ok = pause(ctx, time.Millisecond) {
+		for ok := true; ok; ok = sleep.For(ctx, time.Millisecond) {
 			records = append(records, fmt.Sprint(len(records)))
 			if _, err := n.Append(deadline(n.t), []byte(records[len(records)-1])); err != nil {
 				n.t.Error(err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 // pulse is one byte that each seat sends to each other seat, several times per
@@ -32,18 +33,18 @@ func (s *seat) sendPulses(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	for {
-		now, changed := s.pulse.watch()
+		now, changed := s.pulse.Watch()
 		if _, err := conn.Write([]byte{byte(now)}); err != nil {
 			return
 		}
 		// Not the log's context: pulses go on while a closing leader hands over.
-		pauseUnless(context.Background(), s.cfg.pulseInterval(), changed)
+		sleep.Unless(context.Background(), s.cfg.pulseInterval(), changed)
 	}
 }
 
 // listen passes on the pulses from an address, and calls lost whenever the stream breaks.
 func listen(ctx context.Context, cfg Config, address string, hear func(pulse), lost func()) {
-	for ok := true; ok; ok = pause(ctx, cfg.pulseInterval()) {
+	for ok := true; ok; ok = sleep.For(ctx, cfg.pulseInterval()) {
 		conn, err := cfg.Transport.Dial(ctx, address, pulsePath)
 		if err != nil {
 			continue

@@ -10,6 +10,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/meridian-network/belay/internal/latest"
 )
 
 // raftPort takes raft's connections in etcd's stead, so that they can be reset.
@@ -26,7 +28,7 @@ type raftPort struct {
 type raftConn struct {
 	*net.TCPConn
 	port   *raftPort
-	member cell[types.ID] // at the other end; 0 until its first request
+	member latest.Value[types.ID] // at the other end; 0 until its first request
 }
 
 func listenRaft(address string) (*raftPort, error) {
@@ -66,7 +68,7 @@ func (p *raftPort) serve(etcd http.Handler, secured *tls.Config) {
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if c, ok := p.conns.Load(r.RemoteAddr); ok {
 				from, _ := types.IDFromString(r.Header.Get("X-Server-From"))
-				c.(*raftConn).member.set(from)
+				c.(*raftConn).member.Store(from)
 			}
 			etcd.ServeHTTP(w, r)
 		}),
@@ -81,7 +83,7 @@ func (p *raftPort) serve(etcd http.Handler, secured *tls.Config) {
 // reset makes a member dial again. An orderly close would queue behind the data that is stuck.
 func (p *raftPort) reset(member uint64) {
 	for _, value := range p.conns.Range {
-		if c := value.(*raftConn); member != 0 && c.member.get() == types.ID(member) {
+		if c := value.(*raftConn); member != 0 && c.member.Load() == types.ID(member) {
 			_ = c.SetLinger(0)
 			_ = c.Close()
 		}

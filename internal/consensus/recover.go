@@ -61,7 +61,7 @@ func salvage(ctx context.Context, cfg Config, then func(*folder, backup) error) 
 	if log == nil {
 		return loss, fmt.Errorf("%s holds no usable log; try another voter, or restore a backup", cfg.Dir)
 	}
-	seated := f.state.get().Seats
+	seated := f.state.Load().Seats
 	others, err := surveyOffline(ctx, cfg, seated)
 	if err != nil {
 		return loss, err

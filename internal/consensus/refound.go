@@ -88,7 +88,7 @@ type promiseRequest struct{ Wait, Term uint64 }
 func (s *seat) promise(_ context.Context, p promiseRequest) (struct{}, error) {
 	s.waitMu.Lock()
 	defer s.waitMu.Unlock()
-	if s.wait == nil || s.wait.id != p.Wait || s.folder.state.get().Promise >= p.Term {
+	if s.wait == nil || s.wait.id != p.Wait || s.folder.state.Load().Promise >= p.Term {
 		return struct{}{}, errors.New("its report is out of date")
 	}
 	return struct{}{}, s.folder.update(func(state *folderState) { state.Promise = p.Term })
@@ -116,7 +116,7 @@ func (s *seat) claim(ctx context.Context, own *wait, rs reports) (term uint64, e
 	}
 	s.waitMu.Lock()
 	defer s.waitMu.Unlock()
-	if s.folder.state.get().Promise != term {
+	if s.folder.state.Load().Promise != term {
 		return 0, errors.New("another seat is refounding")
 	}
 	s.wait = nil

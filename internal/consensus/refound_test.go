@@ -63,7 +63,7 @@ func TestARejoinThatRunsOutOfTimeGetsLonger(t *testing.T) {
 	n := startCluster(t, 1)[0]
 	m := n.member()
 	s := &seat{log: n.Log, cfg: n.cfg, folder: n.folder, catchUpLimit: time.Microsecond}
-	s.pulse.set(pulseOrphaned) // so that it never catches up
+	s.pulse.Store(pulseOrphaned) // so that it never catches up
 	wantError(t, s.becomeVoter(context.Background(), m), "took over 1µs")
 	wantError(t, s.becomeVoter(context.Background(), m), "took over 2µs")
 }

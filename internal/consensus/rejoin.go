@@ -94,7 +94,7 @@ func (s *seat) promote(ctx context.Context, id uint64) (struct{}, error) {
 func (s *seat) reconfigure(ctx context.Context, change func(context.Context, *member, seats) error) error {
 	s.reconfiguring.Lock()
 	defer s.reconfiguring.Unlock()
-	m := s.member.get()
+	m := s.member.Load()
 	if m == nil || !m.leads() {
 		return errors.New("not the leader")
 	}

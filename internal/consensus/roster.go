@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -84,12 +85,12 @@ func (k layout) readRoster(ctx context.Context, e endpoint) (roster, error) {
 
 // Members lists the voters and then the readers, as of a moment ago.
 func (l *Log) Members() []Member {
-	seated := l.folder.state.get().Seats
+	seated := l.folder.state.Load().Seats
 	var members []Member
 	for _, v := range seated.Voters {
 		members = append(members, Member{Name: v.Name, Peer: v.Peer, Voter: true})
 	}
-	for _, reader := range l.roster.get().readers {
+	for _, reader := range l.roster.Load().readers {
 		if !seated.has(reader.Name) {
 			members = append(members, reader)
 		}
@@ -113,11 +114,11 @@ func (l *Log) RemoveReader(ctx context.Context, name string) error {
 // keepRoster polls. A watch would be prompter, but the poll is also what shows that a quorum answers.
 func (l *Log) keepRoster(ctx context.Context) {
 	for {
-		_, changed := l.route.watch()
+		_, changed := l.route.Watch()
 		if err := l.refreshRoster(ctx); err != nil && ctx.Err() == nil {
 			l.cfg.Logger.Warn("cannot read the cluster's members", "error", err)
 		}
-		if !pauseUnless(ctx, rosterInterval, changed) {
+		if !sleep.Unless(ctx, rosterInterval, changed) {
 			return
 		}
 	}
@@ -134,7 +135,7 @@ func (l *Log) refreshRoster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.roster.set(r)
+	l.roster.Store(r)
 	if err := l.folder.update(func(s *folderState) { s.Seats = r.seats }); err != nil {
 		return err
 	}

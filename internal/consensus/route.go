@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -115,7 +117,7 @@ func race[T any](ctx context.Context, r *route, req request[T]) (T, error) {
 				return last.value, last.err
 			}
 			if n >= count { // every endpoint has had its turn
-				pauseUnless(ctx, retryPause, newLeader)
+				sleep.Unless(ctx, retryPause, newLeader)
 			}
 		case <-time.After(patience):
 			patience = min(2*patience, max(patience, maxPatience))
@@ -138,7 +140,7 @@ func hopeless(err error) bool {
 // awaitRoute waits until the validator may use the log.
 func (l *Log) awaitRoute(ctx context.Context) (*route, error) {
 	for {
-		r, changed := l.route.watch()
+		r, changed := l.route.Watch()
 		if r != nil && r.life.Err() == nil {
 			return r, nil
 		}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/crashpoint"
+	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -28,8 +30,8 @@ type seat struct {
 	folder *folder
 	dialer dialer
 
-	member cell[*member] // nil unless etcd runs
-	pulse  cell[pulse]
+	member latest.Value[*member] // nil unless etcd runs
+	pulse  latest.Value[pulse]
 
 	catchUpLimit time.Duration
 
@@ -54,12 +56,12 @@ func newSeat(l *Log, d dialer) *seat {
 	return s
 }
 
-func (s *seat) seats() seats { return s.folder.state.get().Seats }
+func (s *seat) seats() seats { return s.folder.state.Load().Seats }
 
 // enter says what the seat is doing, or waiting for.
 func (s *seat) enter(stage string) {
-	if s.log.stage.get() != stage {
-		s.log.stage.set(stage)
+	if s.log.stage.Load() != stage {
+		s.log.stage.Store(stage)
 		s.cfg.Logger.Info("agreed log: " + stage)
 	}
 }
@@ -77,7 +79,7 @@ func (s *seat) run(ctx context.Context) {
 		if err != nil {
 			s.enter(fmt.Sprintf("starting over: %v", err))
 			// Long enough that a lasting failure, such as a full disk, does not churn etcd's members.
-			pause(ctx, 4*surveyInterval)
+			sleep.For(ctx, 4*surveyInterval)
 		}
 	}
 }
@@ -97,7 +99,7 @@ func (s *seat) read(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s.log.workers.Go(func() {
 		defer cancel()
-		for pause(ctx, surveyInterval) && slices.Equal(voters, s.seats().Voters) {
+		for sleep.For(ctx, surveyInterval) && slices.Equal(voters, s.seats().Voters) {
 			if s.log.Problem() != "" {
 				s.survey(ctx) // they may have moved
 			}
@@ -113,7 +115,7 @@ func (s *seat) vote(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.member.set(m)
+	s.member.Store(m)
 	election := s.startElection(m)
 	var supervisor sync.WaitGroup
 	life, end := context.WithCancelCause(ctx)
@@ -122,7 +124,7 @@ func (s *seat) vote(ctx context.Context) error {
 	end(err)
 	supervisor.Wait()
 	election.stop()
-	s.member.set(nil)
+	s.member.Store(nil)
 	m.stop()
 	return err
 }
@@ -130,7 +132,7 @@ func (s *seat) vote(ctx context.Context) error {
 // comeBack starts a member by the only two ways that are safe whatever the disk holds.
 func (s *seat) comeBack(ctx context.Context) (*member, error) {
 	defer s.endWait()
-	for ok := true; ok; ok = pause(ctx, surveyInterval) {
+	for ok := true; ok; ok = sleep.For(ctx, surveyInterval) {
 		reports := s.survey(ctx)
 		if !s.seats().has(s.cfg.Name) {
 			return nil, errUnseated
@@ -172,10 +174,10 @@ func (s *seat) serve(ctx context.Context, m *member) error {
 	}
 	defer stop()
 	s.enter("serving as a voter")
-	s.log.route.set(m.route)
+	s.log.route.Store(m.route)
 	<-ctx.Done()
 	s.enter("stopping etcd")
-	s.log.route.set(nil)
+	s.log.route.Store(nil)
 	return context.Cause(ctx)
 }
 

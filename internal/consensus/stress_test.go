@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 var (
@@ -65,7 +67,7 @@ type stress struct {
 
 // write appends, reads and saves checkpoints through one validator. Errors are expected; wrong answers are not.
 func (s *stress) write(ctx context.Context, p *process) {
-	for n := 1; pause(ctx, 10*time.Millisecond); n++ {
+	for n := 1; sleep.For(ctx, 10*time.Millisecond); n++ {
 		record := fmt.Sprintf("%s.%x", p.Seat.Name, n)
 		if index, err := tell[uint64](ctx, p, "append", record); err == nil {
 			s.ledger.add(s.t, index, record)

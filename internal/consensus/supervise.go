@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/meridian-network/belay/internal/sleep"
 )
 
 const (
@@ -25,7 +27,7 @@ var (
 func (s *seat) supervise(ctx context.Context, m *member, e *election) error {
 	var stuck stall
 	var deaf deafness
-	for pauseUnless(ctx, superviseInterval, m.server.StoppingNotify()) {
+	for sleep.Unless(ctx, superviseInterval, m.server.StoppingNotify()) {
 		select {
 		case <-m.server.StoppingNotify():
 			return errRemoved
@@ -85,7 +87,7 @@ func (d *deafness) observe(now time.Time, led bool, committed uint64) time.Durat
 
 // probe reports whether the member passes a linearizable read.
 func (s *seat) probe(ctx context.Context, m *member) (roster, bool) {
-	if m.server.Lead() == 0 || s.pulse.get() == pulseOrphaned || m.members().withID(m.id()).ID == 0 {
+	if m.server.Lead() == 0 || s.pulse.Load() == pulseOrphaned || m.members().withID(m.id()).ID == 0 {
 		return roster{}, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)

@@ -85,9 +85,9 @@ func (rs reports) deadlocked(seated seats) bool {
 func (s *seat) describe() report {
 	s.waitMu.Lock()
 	defer s.waitMu.Unlock()
-	state := s.folder.state.get()
+	state := s.folder.state.Load()
 	r := report{Name: s.cfg.Name, Seats: state.Seats}
-	if m := s.member.get(); m != nil {
+	if m := s.member.Load(); m != nil {
 		r.Running = m.id()
 	}
 	if w := s.wait; w != nil {
@@ -103,7 +103,7 @@ func (s *seat) describe() report {
 func (s *seat) report(ctx context.Context, askers seats) (report, error) {
 	s.learn(askers)
 	r := s.describe()
-	if m := s.member.get(); m != nil && m.id() == r.Running {
+	if m := s.member.Load(); m != nil && m.id() == r.Running {
 		if _, ok := s.probe(ctx, m); ok {
 			r.Members, r.Leads = m.members(), m.leads()
 		}

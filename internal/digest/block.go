@@ -8,6 +8,7 @@ import (
 	"github.com/meridian-network/belay/internal/crashpoint"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/sleep"
 	"github.com/meridian-network/belay/internal/source"
 )
 
@@ -30,7 +31,7 @@ func (d *Digester) digest(ctx context.Context, i int, q *queue, b api.Block, fet
 	header, logs, err := d.hash(ctx, i, d.Chains()[i].Source, b)
 	if err != nil {
 		d.Logger.Debug("could not fetch a block", "chain", i, "block", b, "error", err)
-		pause(ctx, failurePause)
+		sleep.For(ctx, failurePause)
 	}
 	fetched()
 	if err != nil {
@@ -92,11 +93,4 @@ func (d *Digester) report(ctx context.Context, state *safety.State, record safet
 	defer cancel()
 	_, err := d.Replica.Propose(ctx, record)
 	return err == nil
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 )
 
-// Value holds the newest of a series of values. Make one with [New].
+// Value holds the newest of a series of values. The zero Value holds the zero T.
 type Value[T any] struct{ current atomic.Pointer[version[T]] }
 
 type version[T any] struct {
@@ -18,20 +18,30 @@ type version[T any] struct {
 // New returns a Value that holds initial.
 func New[T any](initial T) *Value[T] {
 	v := new(Value[T])
-	v.current.Store(&version[T]{initial, make(chan struct{})})
+	v.Store(initial)
 	return v
 }
 
 // Store replaces the value, and wakes those who wait.
 func (v *Value[T]) Store(value T) {
-	close(v.current.Swap(&version[T]{value, make(chan struct{})}).replaced)
+	if old := v.current.Swap(&version[T]{value, make(chan struct{})}); old != nil {
+		close(old.replaced)
+	}
 }
 
 // Load returns the value.
-func (v *Value[T]) Load() T { return v.current.Load().value }
+func (v *Value[T]) Load() (value T) {
+	if current := v.current.Load(); current != nil {
+		return current.value
+	}
+	return value
+}
 
 // Watch returns the value, and a channel that is closed when it is replaced.
 func (v *Value[T]) Watch() (T, <-chan struct{}) {
+	if v.current.Load() == nil {
+		v.current.CompareAndSwap(nil, &version[T]{replaced: make(chan struct{})})
+	}
 	current := v.current.Load()
 	return current.value, current.replaced
 }

@@ -65,3 +65,14 @@ func TestPendingPromptsCountAsOne(t *testing.T) {
 		t.Error("a second request is pending")
 	}
 }
+
+func TestTheZeroValueIsReadyForUse(t *testing.T) {
+	var stored, watched Value[int]
+	stored.Store(1)
+	before, replaced := watched.Watch()
+	watched.Store(2)
+	<-replaced
+	if got := [...]int{new(Value[int]).Load(), stored.Load(), before, watched.Load()}; got != [...]int{0, 1, 0, 2} {
+		t.Errorf("got %v", got)
+	}
+}

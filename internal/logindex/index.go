@@ -83,7 +83,7 @@ type Index struct {
 	expirySeconds uint64
 	log           *slog.Logger
 
-	changed atomic.Pointer[chan struct{}]
+	changed latest.Value[struct{}]
 	// horizon is the newest timestamp that was pruned for lack of room.
 	horizon atomic.Uint64
 
@@ -115,7 +115,6 @@ func newIndex(dir string, o Options) *Index {
 		closing:       make(chan struct{}),
 	}
 	x.disk = newDisk(dir, x.format, x.wake.Send)
-	x.changed.Store(new(make(chan struct{})))
 	return x
 }
 
@@ -150,11 +149,14 @@ func (x *Index) keep(p *packed) {
 	x.wake.Send()
 }
 
-func (x *Index) announce() { close(*x.changed.Swap(new(make(chan struct{})))) }
+func (x *Index) announce() { x.changed.Store(struct{}{}) }
 
 // Changed returns a channel that is closed when a block is next put, marked,
 // received or found on request. Take it before the read that may miss.
-func (x *Index) Changed() <-chan struct{} { return *x.changed.Load() }
+func (x *Index) Changed() <-chan struct{} {
+	_, changed := x.changed.Watch()
+	return changed
+}
 
 // Has reports whether the block is held.
 func (x *Index) Has(chain message.ChainID, number uint64, hash common.Hash) bool {
