@@ -111,13 +111,9 @@ func (f *Filler) chain(id message.ChainID) *chainFiller {
 	return nil
 }
 
-// Share is [Index.Put], and also sends the block to every peer.
+// Share adds a block to the index, given the hash of each of its logs in order, and sends it to every peer.
 func (f *Filler) Share(b Block, logHashes []common.Hash) {
-	p := f.index.memory.block(b.id())
-	if p == nil {
-		p = f.index.format.pack(b, logHashes)
-		f.index.add(p)
-	}
+	p := f.index.put(b, logHashes)
 	for _, addr := range f.peers() {
 		f.push(addr, p)
 	}

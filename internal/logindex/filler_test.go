@@ -129,7 +129,7 @@ func TestWantFindsThePeerThatHasTheBlock(t *testing.T) {
 func TestWantFallsBackToTheChainOnce(t *testing.T) {
 	chain := &fakeChain{blocks: run(chainA, 0, 6, 50)}
 	stranger := startNode(t, t.TempDir(), Options{Key: [32]byte{9}}, &fakeChain{})
-	stranger.index.Put(chain.blocks[5].Block, make([]common.Hash, 50))
+	stranger.index.put(chain.blocks[5].Block, make([]common.Hash, 50))
 	n := startNode(t, t.TempDir(), Options{}, chain, stranger.addr, pausedPeer(t))
 	for range 1000 {
 		n.Want(chainA, 5, chain.blocks[5].Hash)

@@ -125,12 +125,15 @@ func (x *Index) Close() {
 	x.disk.close()
 }
 
-// Put adds a block, given the hash of each of its logs in order. The block is
-// readable when Put returns, and Put never waits for the disk.
-func (x *Index) Put(b Block, logHashes []common.Hash) {
-	if x.memory.block(b.id()) == nil {
-		x.add(x.format.pack(b, logHashes))
+// put adds a block, given the hash of each of its logs in order. The block is
+// readable when put returns, and put never waits for the disk.
+func (x *Index) put(b Block, logHashes []common.Hash) *packed {
+	p := x.memory.block(b.id())
+	if p == nil {
+		p = x.format.pack(b, logHashes)
+		x.add(p)
 	}
+	return p
 }
 
 // MarkFinal records which block is final at a height, whether or not the block

@@ -56,7 +56,7 @@ func (s sample) claim(i int) message.Claim {
 }
 
 func (s sample) put(x *Index) sample {
-	x.Put(s.Block, s.logHashes())
+	x.put(s.Block, s.logHashes())
 	return s
 }
 
