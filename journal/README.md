@@ -37,3 +37,4 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
 - [The judge](judge.md): a second model of the truth, and whether it catches anything.
 - [Capacity, return and history](capacity.md): finding a validator's limit, and what set it.
+- [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
