@@ -21,6 +21,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 ## Following the chains
 
 - [A lower head](lagging-endpoints.md): telling a rollback from an endpoint that lags.
+- [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
 
