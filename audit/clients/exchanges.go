@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/audit/record"
@@ -35,13 +36,14 @@ func (c *client) exchange(ctx context.Context, name, want string, via *rpc.Clien
 
 // TryWire makes the calls whose answers are fixed. It needs a healthy cluster that no operator is at.
 func (cs *Clients) TryWire(ctx context.Context) {
-	q := about(cs.world.Now().Level[record.Finalized][record.FirstChain])
+	final := cs.world.Now().Level[record.Finalized][record.FirstChain]
+	q := about(final)
 	list, executing := accessList(q), object{"timestamp": fmt.Sprintf("%#x", q.Time)}
 	const op = "interop_checkAccessList"
 	halted := func(is bool, code string) {
 		cs.everywhere(func(c *client) {
 			c.exchange(ctx, "the failsafe reads as it was set", fmt.Sprint(is), c.public, "admin_getFailsafeEnabled")
-			c.exchange(ctx, "a check without chain or timeout follows the failsafe", code, c.public, op, list, "finalized", executing)
+			c.exchange(ctx, "a check without chain or timeout follows any halt", code, c.public, op, list, "finalized", executing)
 		})
 	}
 	halted(false, "null")
@@ -52,6 +54,12 @@ func (cs *Clients) TryWire(ctx context.Context) {
 		c.exchange(ctx, "an unknown level", "-32602", c.public, op, list, "safest", executing)
 		c.exchange(ctx, "entries out of order", "-32602", c.public, op, []any{list[1], list[0]}, "unsafe", executing)
 		c.exchange(ctx, "a check of the wrong shape", "-32602", c.public, "belay_check", "message")
+		c.exchange(ctx, "a missing timestamp is not zero", "-32602", c.public, op, list, "unsafe", object{})
+		c.exchange(ctx, "the gate of an unknown chain", "-320501", c.public, "belay_gate", "999")
+		c.exchange(ctx, "a block of an unknown chain", "-320501", c.public, "belay_block", "999", "0x1")
+		c.exchange(ctx, "the exposure of a final block", "-32011", c.public, "belay_exposure", record.FirstChain, hexutil.Uint64(final.Number))
+		c.exchange(ctx, "the API describes itself", "done", c.public, "rpc.discover")
+		c.exchange(ctx, "the admin listener serves the public methods", "null", c.admin, op, list, "finalized", executing)
 	})
 	for _, c := range cs.all {
 		c.exchange(ctx, "the failsafe is set", "done", c.admin, "admin_setFailsafeEnabled", true)
@@ -59,4 +67,18 @@ func (cs *Clients) TryWire(ctx context.Context) {
 		c.exchange(ctx, "the failsafe is cleared", "done", c.admin, "admin_setFailsafeEnabled", false)
 		halted(false, "null")
 	}
+
+	// One chain's halt, asked for at every validator with one key, beside a halt of all.
+	var number hexutil.Uint64
+	first, request := cs.all[0], object{"reason": "one chain", "chainID": record.LastChain, "key": "once"}
+	first.admin.CallContext(ctx, &number, "admin_halt", request) //nolint:errcheck // The number stays 0, which fails the next exchange.
+	cs.everywhere(func(c *client) {
+		c.exchange(ctx, "the same key gives the same halt", fmt.Sprintf("%q", number), c.admin, "admin_halt", request)
+	})
+	first.exchange(ctx, "all chains are halted", "done", first.admin, "admin_halt", object{"reason": "all chains"})
+	halted(true, "-320602")
+	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)
+	halted(false, "-320602") // The chain's halt is left, and covers a check that names no executing chain.
+	first.exchange(ctx, "the chain is resumed", "done", first.admin, "admin_resume", object{"halt": number})
+	halted(false, "null")
 }

@@ -13,10 +13,11 @@ import (
 
 // The promised bounds.
 const (
-	cascadeBound  = 10 * time.Second
-	silenceBound  = time.Second
-	rejoinBound   = 15 * time.Second
-	recoveryBound = 20 * time.Second
+	cascadeBound           = 10 * time.Second
+	silenceBound           = time.Second
+	settlementSilenceBound = 8 * time.Second
+	rejoinBound            = 15 * time.Second
+	recoveryBound          = 20 * time.Second
 )
 
 // evidence is a record with the truth and some indexes.

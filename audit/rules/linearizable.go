@@ -47,13 +47,10 @@ func readStep(shown []record.Halt) step {
 	return func(b board) (bool, board) { return slices.Equal(b.inForce, shown), b }
 }
 
-// failsafeStep leaves it open whether a halt of one chain counts.
+// failsafeStep demands that the failsafe read as set exactly while a halt covers every chain.
 func failsafeStep(enabled bool) step {
 	return func(b board) (bool, board) {
-		if enabled {
-			return len(b.inForce) > 0, b
-		}
-		return !slices.ContainsFunc(b.inForce, func(h record.Halt) bool { return h.ChainID == 0 }), b
+		return enabled == slices.ContainsFunc(b.inForce, func(h record.Halt) bool { return h.ChainID == 0 }), b
 	}
 }
 

@@ -53,10 +53,12 @@ func forged(e *evidence, c *record.Check) bool {
 	return !e.everyMessage(c, func(b *truth.Block) bool { return b.Published <= c.Received })
 }
 
+func expired(c *record.Check, m record.Message) bool {
+	return c.Timeout > record.ExpiryWindow || c.Time+c.Timeout > m.Time+record.ExpiryWindow
+}
+
 func untimely(_ *evidence, c *record.Check) bool {
-	return slices.ContainsFunc(c.Messages, func(m record.Message) bool {
-		return m.Time > c.Time || c.Timeout > record.ExpiryWindow || c.Time+c.Timeout > m.Time+record.ExpiryWindow
-	})
+	return slices.ContainsFunc(c.Messages, func(m record.Message) bool { return m.Time > c.Time || expired(c, m) })
 }
 
 func (e *evidence) faultAround(c *record.Check, fits func(record.Fault) bool) bool {
@@ -95,6 +97,22 @@ var verdict = []rule{
 				e.anyMessage(c, func(b *truth.Block) bool { return b.Chain == f.Chain && b.Posted > c.Received })
 		})
 	}),
+
+	each("verdict: without settlement, never valid at cross-safe, nor below it after 8 s", checks, func(e *evidence, c *record.Check) finding {
+		unheardFor := func(d record.Time) bool {
+			return e.faultAround(c, func(f record.Fault) bool {
+				return f.Chain == record.Settlement && slices.Contains(f.Deaf, c.Validator) && f.Begin+d < c.Sent
+			})
+		}
+		notFinal := e.anyMessage(c, func(b *truth.Block) bool { return !e.reached(b, record.Finalized, c.Sent, c.Received) })
+		if !notFinal || !unheardFor(0) {
+			return irrelevant
+		}
+		if c.Level < record.CrossSafe && !unheardFor(settlementSilenceBound) {
+			return fine
+		}
+		return notValid(c)
+	}, func(_ *evidence, c *record.Check) { c.Verdict, c.Level = record.Valid, record.CrossSafe }),
 
 	each("verdict: never invalid for a canonical, unexpired log in a sound block", checks, func(e *evidence, c *record.Check) finding {
 		if c.Malformed || untimely(e, c) || e.ever(c.Sent, c.Received, func(v *truth.View) bool {

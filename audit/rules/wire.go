@@ -10,6 +10,8 @@ import (
 	"github.com/meridian-network/belay/audit/truth"
 )
 
+const maxPage = 64 // notices
+
 var wire = []rule{
 	each("wire: a notice's cause is true of the block at fault", notices, func(e *evidence, n *notice) finding {
 		b := e.block(n.Fault.Block)
@@ -80,12 +82,38 @@ var wire = []rule{
 		return demand(false, "%q, code %d (%s): %v", c.Verdict, c.Code, c.Reason, c.Question)
 	}, func(_ *evidence, c *record.Check) { c.Code = -32000 }),
 
+	each("wire: a reason belongs to its verdict, and one that blames the check is true", checks, func(_ *evidence, c *record.Check) finding {
+		if c.Verdict == record.Valid || c.Code != 0 {
+			return irrelevant
+		}
+		return demand(reasonFits(c), "%s (%s): %v", c.Verdict, c.Reason, c.Question)
+	}, func(_ *evidence, c *record.Check) { c.Reason = "expired" }),
+
+	each("wire: a page has at most 64 notices", pages, func(_ *evidence, p *record.Page) finding {
+		return demand(len(p.Notices) <= maxPage, "%d notices", len(p.Notices))
+	}, func(_ *evidence, p *record.Page) { p.Notices = make([]record.Notice, maxPage+1) }),
+
 	each("wire: admin needs its secret, the failsafe works, and misuse gets its code", func(e *evidence) []record.Exchange { return e.Exchanges },
 		func(_ *evidence, x *record.Exchange) finding {
 			return demand(x.Got == x.Want, "%s: got %s, want %s", x.Name, x.Got, x.Want)
 		}, func(_ *evidence, x *record.Exchange) { x.Got = "-32000" }),
 
 	each("wire: every answer has the documented shape", func(e *evidence) [][]string { return [][]string{e.Garbled} }, none, blemish),
+}
+
+func reasonFits(c *record.Check) bool {
+	if c.Verdict == record.Retry {
+		return slices.Contains([]string{"not-seen", "below-level", "halted", "no-quorum", "unconfirmed", "not-indexed", "overloaded"}, c.Reason)
+	}
+	return slices.ContainsFunc(c.Messages, func(m record.Message) bool {
+		return map[string]bool{
+			"malformed":     c.Malformed,
+			"unknown-chain": !m.Chain.Configured(),
+			"expired":       expired(c, m),
+			"before-source": m.Time > c.Time,
+			"no-such-log":   true, "rolled-back": true, "invalid-block": true,
+		}[c.Reason]
+	})
 }
 
 func (e *evidence) isCause(b *truth.Block, cause string, by record.Time) bool {

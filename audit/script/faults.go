@@ -25,6 +25,7 @@ var briefFaults = []scene{
 	{"the leader is paused through a rollback and a halt", func(s *stage) { s.pause(0) }},
 	{"the leader is cut off", func(s *stage) { s.isolate(s.voters()[:1], true, true, 6) }},
 	{"a follower cannot hear a chain", func(s *stage) { s.deafen(s.voters()[1:2], world.Source, 7) }},
+	{"the leader cannot hear settlement", func(s *stage) { s.deafen(s.voters()[:1], record.Settlement, 8) }},
 	{"the leader returns with an old disk", func(s *stage) { s.crash(s.voters()[:1], old) }},
 	{"every validator crashes during a halt", func(s *stage) {
 		release := s.clients.Hold(s.ctx, s.voters()[0].Name)
@@ -50,7 +51,6 @@ var longFaults = []scene{
 	{"nobody can hear a source, for longer than a cascade may take", func(s *stage) { s.deafen(s.cluster.All, world.Source, 42) }},
 	{"nobody can hear settlement as it reorganizes", func(s *stage) { s.deafen(s.cluster.All, record.Settlement, 8) }},
 	{"nobody can hear settlement as it takes other blocks, which are then consumed", (*stage).settleUnheard},
-	{"the leader cannot hear settlement", func(s *stage) { s.deafen(s.voters()[:1], record.Settlement, 8) }},
 	{"a chain's node serves wrong receipts", func(s *stage) {
 		id := s.anyChain()
 		s.world.Lie(id, true)
