@@ -3,6 +3,8 @@
 One entry for each decision: the problem, what was tried, the numbers, and the wrong guesses. An entry's figures are those
 of its own day. [Performance](../docs/performance.md) has the present ones.
 
+[The first version](baseline.md) is what later ones are measured against.
+
 ## The core
 
 - [The graph's shape](graph-shape.md): why a block keeps its reach, and not its messages or its links.
