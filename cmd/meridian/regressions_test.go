@@ -18,7 +18,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		2: {1115, 1167},
 		3: {
 			1001, 1003, 1004, 1010, 1017, 1018, 1020, 1021, 1025, 1027, 1028, 1030, 1035, 1040, 1043, 1047, 1049, 1050,
-			1053, 1057, 1059, 1060, 1062, 1065, 1067, 1073, 1075, 1182, 1203, 1204, 1351, 1353, 1356, 1402, 1405,
+			1053, 1057, 1059, 1060, 1062, 1065, 1067, 1073, 1075, 1182, 1203, 1204, 1351, 1353, 1356, 1402, 1405, 8056,
 		},
 	})
 }
@@ -26,7 +26,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 // These can harm each new leader so soon that an event which waits for one gives up. The run is
 // then invalid, but every promise must hold all the same.
 func TestSeedsThatOnceFailedForWantOfALeader(t *testing.T) {
-	forEachSeed(t, map[int][]int{2: {1369}, 3: {1074, 1155, 1406, 1423, 1424}}, func(t *testing.T, dir string, args []string) {
+	forEachSeed(t, map[int][]int{2: {1369}, 3: {1074, 1155, 1406, 1423, 1424, 8031, 8050}}, func(t *testing.T, dir string, args []string) {
 		out, _ := meridian(t, args...).CombinedOutput()
 		t.Log(string(out))
 		var report judge.Report
