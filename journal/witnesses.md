@@ -39,3 +39,7 @@ The same run showed 4.7 million answers of "unconfirmed" among 25 million valid.
 digested, which no validator could vouch for, yet the reason told the client to try the other eleven. Those now say "not seen", and a
 client stops after three unsure validators: 0.25 million. With the two changes, the sharing by weight and a fairer placing of the chain
 nodes, a 60 s cut of `scale.yaml` went from a p99 of 236 ms to 81 ms (single runs; checks that were not told to wait).
+
+Neither of those two runs passed. In the first, a returning validator [ran out of file descriptors](sharing-the-work.md#a-validator-that-returns).
+In the second the judge flagged stale answers, 50 to 115 ms after a notice. That run stated a clock error of 50 ms, and the machines' clocks, measured
+afterwards, were up to 98 ms apart. Later runs set the clocks first and stated 20 ms or less, and none of those with shared digesting was flagged.
