@@ -7,7 +7,7 @@ PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 7) / 8)))
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 
 build:
-	go build -o bin/ ./cmd/...
+	go build -o bin/ ./cmd/belay ./meridian
 
 demo: build
 	bin/meridian up
@@ -32,7 +32,7 @@ bin/golangci-lint: tools/go.mod tools/go.sum
 
 # Every chaos seed that has ever failed, one for every two cores.
 regressions:
-	go test -tags regressions -run SeedsThatOnceFailed -parallel $$((($$(nproc) + 1) / 2)) -timeout 60m ./cmd/meridian
+	go test -tags regressions -run SeedsThatOnceFailed -parallel $$((($$(nproc) + 1) / 2)) -timeout 60m ./meridian
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
 audit: build
@@ -59,7 +59,7 @@ release: dist/belay-$(VERSION)-linux-amd64.tar.gz dist/belay-$(VERSION)-linux-ar
 
 dist/belay-$(VERSION)-linux-%.tar.gz: FORCE
 	rm -rf $(@:.tar.gz=)
-	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -buildvcs=true -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/ ./cmd/...
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -buildvcs=true -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/ ./cmd/belay ./meridian
 	cp -r LICENSE docs deploy $(@:.tar.gz=)/
 	tar -czf $@ -C dist --owner=0 --group=0 --exclude='*.go' --exclude=testdata $(@F:.tar.gz=)
 

@@ -14,9 +14,9 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // mixed returns checks of every kind in turn, with their answers.

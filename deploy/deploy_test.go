@@ -17,7 +17,7 @@ import (
 
 	"github.com/goccy/go-yaml"
 
-	"github.com/meridian-network/belay/internal/meridian/meridiantest"
+	"github.com/meridian-network/belay/meridian/meridiantest"
 )
 
 type query struct{ Alert, Expr string }

@@ -6,8 +6,8 @@ in it, and how to lose as little time as possible with its leader.
 All figures are from one shared 32-core machine, with a load average of 25 to 120, so the tails are pessimistic.
 
 ```sh
-go test ./internal/consensus -run '^$' -bench Failover -benchtime 30x
-go test ./internal/consensus -run '^$' -bench AppendToApply -benchtime 3000x
+go test ./internal/raftlog -run '^$' -bench Failover -benchtime 30x
+go test ./internal/raftlog -run '^$' -bench AppendToApply -benchtime 3000x
 ```
 
 ## One key

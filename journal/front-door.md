@@ -32,7 +32,7 @@ calls a second, and 2.8 and 3.3 million in batches of 100.
 
 The one-way versions are alike, so `message` keeps go-ethereum's, behind a pooled buffer that removes the allocations.
 In a quieter moment a typical log (3 blocks) took 1.27 µs and a checksum (2 blocks) 0.80 µs. Four-way hashing would be
-about 2.4 times faster, but every caller would have to work in batches. That came later, as `internal/hashing`.
+about 2.4 times faster, but every caller would have to work in batches. That came later, as `internal/base/hashing`.
 
 ## Bounds
 

@@ -2,7 +2,7 @@
 
 ## The problem
 Millions of answers must each be held against a truth that moves, by a model that shares nothing with the
-validator. `internal/meridian/judge` was written from [the promises](../docs/promises.md), without reading
+validator. `meridian/internal/judge` was written from [the promises](../docs/promises.md), without reading
 `internal/safety` or `internal/validator`.
 
 ## The model

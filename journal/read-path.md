@@ -18,7 +18,7 @@ the cascade time whenever a validator is lost, which is the number that matters 
 **Asking a majority for their last log index**, as Paxos quorum reads do. Not built. A record is nearly always in flight, and
 the reader must then wait for it to commit, which without a leader it does not. That is the same stall again.
 
-**Floors** (`internal/confirm`). Each voter remembers the highest index that any validator has told it of. A request carries
+**Floors** (`internal/cluster`). Each voter remembers the highest index that any validator has told it of. A request carries
 the asker's index, and the reply the voter's floor. A snapshot may be shown once a majority's floors have reached it, and a
 majority asked after the question are not beyond it. It is the read of the ABD register, over an index in place of a value.
 Only records that somebody has *applied* raise a floor, so what is in flight when the leader dies holds nobody up.

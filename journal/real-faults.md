@@ -12,7 +12,7 @@ an easier fault than one that hangs. A slow link must delay packets on a kernel 
 | A bridge and nftables | Not built. It cuts well, but delay needs a second mechanism: NFQUEUE is not in this kernel. |
 | **A router with policy rules, and one TUN device** | Chosen. Each node has a network namespace and a veth to the runner's. A cut is a `blackhole` rule for a pair of addresses. A slow link is a rule that sends one host's packets through the TUN, where the runner holds them. One netlink library does both. |
 
-One TCP stream of 16 MiB, five runs on a shared 32-core machine (`go test -v -run Streams ./internal/meridian/fault`):
+One TCP stream of 16 MiB, five runs on a shared 32-core machine (`go test -v -run Streams ./meridian/internal/fault`):
 
 | Path | Best | Worst |
 |---|---|---|

@@ -3,7 +3,7 @@
 Peak load is 120,000 logs a second. The busiest chain's block has 77,000 logs, 43 MB of hex, and
 none of its messages can be checked until it is digested. The aim was 150 ms on 4 cores.
 
-`go test ./internal/source -run xxx -bench Logs -benchtime 4x -cpu 4`, over loopback HTTP, with the node
+`go test ./internal/ethrpc -run xxx -bench Logs -benchtime 4x -cpu 4`, over loopback HTTP, with the node
 in the same process. Three alternating runs of each, on a shared 32-core Xeon:
 
 | Logs in a receipt | | Time for the block, ms | CPU for a log, µs | Allocated, MB |
@@ -42,7 +42,7 @@ every 256 logs.
 
 JSON receipts are streamed too, but their decoding is serial and was not tuned.
 
-Since these runs, `internal/bulk` has taken the place of the turns, and `internal/hashing` hashes four inputs at once.
+Since these runs, `internal/base/bulk` has taken the place of the turns, and `internal/base/hashing` hashes four inputs at once.
 
 ## Heads
 

@@ -37,7 +37,7 @@ Neither smaller bound is enough to need the promise.
 
 A killed voter answers a linearizable read 86 to 102 ms after its process starts (medians of eight runs of 30; worst 211 ms; a short log).
 
-`go test ./internal/consensus -run KillsAndWrongDisks -rounds 150 -seed N` runs real processes under load. Each round lets one voter lag, kills
+`go test ./internal/raftlog -run KillsAndWrongDisks -rounds 150 -seed N` runs real processes under load. Each round lets one voter lag, kills
 any number, gives a minority old, empty or damaged disks, and often kills one again while it returns.
 
 | Version | Rounds, with 3 and with 5 voters | Acknowledged writes | Lost | Slowest return |

@@ -19,7 +19,7 @@ Bodies are deleted 30 minutes after they have expired and could be final. Memory
 
 ## Serving
 
-| The busiest block (`go test -bench . ./internal/meridian/chain`) | |
+| The busiest block (`go test -bench . ./meridian/internal/chain`) | |
 |---|---|
 | Build, with roots and blooms: 1 core / 4 cores | 268 ms / 117 to 128 ms, in 4,500 allocations |
 | `debug_getRawReceipts` through go-ethereum's `rpc` server (tried, not kept) | 173 and 252 ms, about 200 MB allocated a call |

@@ -1,5 +1,5 @@
 /*
- * The rule by which a voter comes back (internal/consensus: seat.go, rejoin.go, refound.go).
+ * The rule by which a voter comes back (internal/raftlog: seat.go, rejoin.go, refound.go).
  * Run spec/check.sh. Each -DWITHOUT_... takes one guard away, and must break a property.
  *
  * Three seats. Any seat may crash between any two steps, in the middle of rejoining or

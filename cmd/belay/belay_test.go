@@ -10,11 +10,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/eventually"
-	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // ownHost is a loopback address that no other run of the tests is using, since init's ports are fixed.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
 )
 
 var genesisTime = uint64(time.Now().Unix()) - 100

@@ -9,7 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/config/provision"
 )
 
 func chainsCommand() *cobra.Command {

@@ -11,9 +11,9 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/eventually"
-	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // cluster is validators over TLS, as init lays them out, which a test starts and kills.

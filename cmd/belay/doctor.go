@@ -19,7 +19,7 @@ import (
 
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
 const (
@@ -187,7 +187,7 @@ func probeVoter(ctx context.Context, voter config.Voter) (string, error) {
 }
 
 func probeChain(ctx context.Context, chain config.Chain, needsFinality bool) (string, error) {
-	node := source.New(chain, slog.Default())
+	node := ethrpc.New(chain, slog.Default())
 	defer node.Close()
 	if err := node.Verify(ctx); err != nil {
 		return "", err
@@ -197,7 +197,7 @@ func probeChain(ctx context.Context, chain config.Chain, needsFinality bool) (st
 			return "", fmt.Errorf("the finalized tag: %w", err)
 		}
 	}
-	var head source.Header
+	var head ethrpc.Header
 	roundTrip := probeTimeout
 	for range 3 { // the first also connects
 		var err error

@@ -18,7 +18,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/meridian/meridiantest"
+	"github.com/meridian-network/belay/meridian/meridiantest"
 	"github.com/meridian-network/belay/message"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
-	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/validator"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -51,7 +51,7 @@ func messageOfLog(ctx context.Context, chain config.Chain, tx common.Hash, index
 	if err != nil {
 		return m, fmt.Errorf("chain %v: %w", chain.ID, err)
 	}
-	node := source.New(chain, slog.Default())
+	node := ethrpc.New(chain, slog.Default())
 	defer node.Close()
 	header, err := node.Header(ctx, log.BlockHash)
 	m.Identifier.Position = message.Position{ChainID: chain.ID, BlockNumber: header.Number, Timestamp: header.Time, LogIndex: uint32(index)}

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/eventually"
-	"github.com/meridian-network/belay/internal/meridian/meridiantest"
+	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // No configuration is edited, so each validator restarts with a list of voters that is out of date.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/internal/chaintest"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/eventually"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/eventually"
-	"github.com/meridian-network/belay/internal/proctest"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/proctest"
 )
 
 const asBelay = "BELAY_TEST_AS_MAIN"

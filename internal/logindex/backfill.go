@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/latest"
-	"github.com/meridian-network/belay/internal/sleep"
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/message"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/eventually"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // At peak an average block has 20,000 logs, and the busiest chain's about 77,000.

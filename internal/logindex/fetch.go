@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
 const (
@@ -123,7 +123,7 @@ func (f *Filler) fromChain(ctx context.Context, c *chainFiller, id blockID) fetc
 	return fetched{packed: p, from: "chain", cost: chainCost(p.logs)}
 }
 
-func (c *chainFiller) header(ctx context.Context, id blockID) (source.Header, error) {
+func (c *chainFiller) header(ctx context.Context, id blockID) (ethrpc.Header, error) {
 	if !id.wantsFinal() {
 		return c.source.Header(ctx, id.hash)
 	}

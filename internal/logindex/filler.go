@@ -9,17 +9,17 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/peer"
-	"github.com/meridian-network/belay/internal/source"
 	"github.com/meridian-network/belay/message"
 )
 
-// Source gives a chain's verified blocks. A [*source.Chain] is one.
+// Source gives a chain's verified blocks. A [*ethrpc.Chain] is one.
 type Source interface {
-	Header(ctx context.Context, hash common.Hash) (source.Header, error)
-	FinalHeader(ctx context.Context, number uint64, final api.Block) (source.Header, error)
-	Logs(ctx context.Context, header source.Header) (*source.Logs, error)
+	Header(ctx context.Context, hash common.Hash) (ethrpc.Header, error)
+	FinalHeader(ctx context.Context, number uint64, final api.Block) (ethrpc.Header, error)
+	Logs(ctx context.Context, header ethrpc.Header) (*ethrpc.Logs, error)
 }
 
 // Filler keeps an index full: it shares new blocks with peers, fetches what is

@@ -11,12 +11,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/eventually"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/peer"
-	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
-var _ Source = (*source.Chain)(nil)
+var _ Source = (*ethrpc.Chain)(nil)
 
 // fakeChain serves a run of blocks from number 0.
 type fakeChain struct {
@@ -26,33 +26,33 @@ type fakeChain struct {
 	logsAsked  atomic.Int64
 }
 
-func (s sample) header() source.Header {
-	return source.Header{Number: s.Number, Hash: s.Hash, Parent: s.Parent, Time: s.Time}
+func (s sample) header() ethrpc.Header {
+	return ethrpc.Header{Number: s.Number, Hash: s.Hash, Parent: s.Parent, Time: s.Time}
 }
 
-func (c *fakeChain) Header(_ context.Context, hash common.Hash) (source.Header, error) {
+func (c *fakeChain) Header(_ context.Context, hash common.Hash) (ethrpc.Header, error) {
 	for _, s := range c.blocks {
 		if s.Hash == hash {
 			return s.header(), nil
 		}
 	}
-	return source.Header{}, source.ErrNotFound
+	return ethrpc.Header{}, ethrpc.ErrNotFound
 }
 
-func (c *fakeChain) FinalHeader(_ context.Context, number uint64, _ api.Block) (source.Header, error) {
+func (c *fakeChain) FinalHeader(_ context.Context, number uint64, _ api.Block) (ethrpc.Header, error) {
 	if number >= uint64(len(c.blocks)) {
-		return source.Header{}, source.ErrNotFound
+		return ethrpc.Header{}, ethrpc.ErrNotFound
 	}
 	return c.blocks[number].header(), nil
 }
 
-func (c *fakeChain) Logs(ctx context.Context, h source.Header) (*source.Logs, error) {
+func (c *fakeChain) Logs(ctx context.Context, h ethrpc.Header) (*ethrpc.Logs, error) {
 	c.logsAsked.Add(1)
 	if h.Number < c.hangsBelow {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return &source.Logs{Hashes: c.blocks[h.Number].logHashes()}, nil
+	return &ethrpc.Logs{Hashes: c.blocks[h.Number].logHashes()}, nil
 }
 
 // node is an index and its filler, listening on loopback.

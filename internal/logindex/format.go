@@ -12,8 +12,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/bulk"
-	"github.com/meridian-network/belay/internal/hashing"
+	"github.com/meridian-network/belay/internal/base/bulk"
+	"github.com/meridian-network/belay/internal/base/hashing"
 	"github.com/meridian-network/belay/message"
 )
 

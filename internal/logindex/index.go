@@ -17,7 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/latest"
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/message"
 )
 

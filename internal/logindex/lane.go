@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/meridian-network/belay/internal/sleep"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/meridian-network/belay/internal/sleep"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 const (

@@ -3,7 +3,7 @@ package rpc
 import (
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/hashing"
+	"github.com/meridian-network/belay/internal/base/hashing"
 	"github.com/meridian-network/belay/message"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/sleep"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/sleep"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 // awaitInterval paces a subscription whose backend cannot serve it for now.

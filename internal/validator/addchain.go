@@ -10,8 +10,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/source"
 )
 
 // maxUnreadSettlementBlocks bounds how far back a new chain's batches are looked for.
@@ -57,7 +57,7 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (
 	if err := v.config.CheckChain(chain); err != nil {
 		return spec, err
 	}
-	endpoint := source.New(chain, v.logger)
+	endpoint := ethrpc.New(chain, v.logger)
 	defer endpoint.Close()
 	spec = specOf(chain)
 	spec.Endpoints = request.Endpoints
@@ -75,7 +75,7 @@ type searched struct {
 	postings []safety.Posting
 }
 
-func (s batchSearch) upTo(ctx context.Context, settlement *source.Chain, inbox common.Address, head api.Block) (postings []safety.Posting, err error) {
+func (s batchSearch) upTo(ctx context.Context, settlement *ethrpc.Chain, inbox common.Address, head api.Block) (postings []safety.Posting, err error) {
 	for b := head; b.Number > uint64(s.SettledBy); {
 		if b.Number-uint64(s.SettledBy) > maxUnreadSettlementBlocks {
 			return nil, fmt.Errorf("block %d is too far back", s.SettledBy)
@@ -92,7 +92,7 @@ func (s batchSearch) upTo(ctx context.Context, settlement *source.Chain, inbox c
 	return postings, nil
 }
 
-func (s batchSearch) search(ctx context.Context, settlement *source.Chain, inbox common.Address, b api.Block) (searched, error) {
+func (s batchSearch) search(ctx context.Context, settlement *ethrpc.Chain, inbox common.Address, b api.Block) (searched, error) {
 	header, err := settlement.Header(ctx, b.Hash)
 	if err != nil {
 		return searched{}, err

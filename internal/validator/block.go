@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/source"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -76,14 +76,14 @@ func (v *Validator) settlementBlock(ctx context.Context, asked api.Block) (api.B
 	return report, nil
 }
 
-func lookUp(ctx context.Context, from *source.Chain, hash common.Hash) (header source.Header, found bool) {
+func lookUp(ctx context.Context, from *ethrpc.Chain, hash common.Hash) (header ethrpc.Header, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
 	defer cancel()
 	header, err := from.Header(ctx, hash)
 	return header, err == nil
 }
 
-func addHeader(ctx context.Context, report *api.BlockReport, from *source.Chain) {
+func addHeader(ctx context.Context, report *api.BlockReport, from *ethrpc.Chain) {
 	if header, found := lookUp(ctx, from, report.Block.Hash); found {
 		report.ParentHash, report.Timestamp = header.Parent, hexutil.Uint64(header.Time)
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/compare"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -89,7 +89,7 @@ func weight(reason api.Reason) int {
 
 func (q *inquiry) checkOne(question *rpc.Question, claim message.Claim) api.Answer {
 	executing := question.Executing
-	i, wrong := compare.Admit(q.snapshot.State, claim, uint64(executing.Timestamp), uint64(executing.Timeout))
+	i, wrong := verdict.Admit(q.snapshot.State, claim, uint64(executing.Timestamp), uint64(executing.Timeout))
 	if wrong != "" {
 		return invalid(wrong)
 	}
@@ -99,11 +99,11 @@ func (q *inquiry) checkOne(question *rpc.Question, claim message.Claim) api.Answ
 	c := q.snapshot.Chain(i)
 	finding := q.logs.Compare(c, claim)
 	switch b := finding.Block; {
-	case finding.Outcome == compare.NotSeen:
+	case finding.Outcome == verdict.NotSeen:
 		return retry(api.ReasonNotSeen)
-	case finding.Outcome == compare.NotIndexed:
+	case finding.Outcome == verdict.NotIndexed:
 		return retry(api.ReasonNotIndexed)
-	case finding.Outcome == compare.Absent:
+	case finding.Outcome == verdict.Absent:
 		if q.witnessed(i, finding, 0) {
 			return invalid(finding.Reason)
 		}

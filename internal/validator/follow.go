@@ -9,19 +9,19 @@ import (
 	"sync/atomic"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/compare"
-	"github.com/meridian-network/belay/internal/digest"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest/digest"
+	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/source"
-	"github.com/meridian-network/belay/internal/watch"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // following is what a validator has once it knows the network.
 type following struct {
-	logs             compare.Logs
+	logs             verdict.Logs
 	settlement       *watch.Watcher
-	settlementSource *source.Chain
+	settlementSource *ethrpc.Chain
 	followed         atomic.Pointer[[]digest.Chain]
 }
 
@@ -46,7 +46,7 @@ func (v *Validator) follow(ctx context.Context) error {
 	defer stop()
 
 	logger := v.logger.With("chain", "settlement")
-	f.settlementSource = source.New(v.config.Network.Settlement.Chain, logger)
+	f.settlementSource = ethrpc.New(v.config.Network.Settlement.Chain, logger)
 	f.settlement = watch.Settlement(f.settlementSource, v.replica, logger)
 	workers.Go(func() { v.watch(ctx, f.settlement, f.settlementSource, 0) })
 	v.followNewChains(ctx, f, snapshot.State, &workers)
@@ -54,11 +54,11 @@ func (v *Validator) follow(ctx context.Context) error {
 
 	digester := &digest.Digester{
 		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains,
-		Rank: v.pulse.Rank, Workers: v.pulse.Workers, Ready: v.pulse.StartWork, Logger: v.logger,
+		Rank: v.health.Rank, Workers: v.health.Workers, Ready: v.health.StartWork, Logger: v.logger,
 	}
 	workers.Go(func() { digester.Run(ctx) })
 	workers.Go(func() {
-		v.replica.KeepCheckpoints(ctx, func() bool { return v.pulse.Rank(0) == 0 && !v.pulse.Diverged() })
+		v.replica.KeepCheckpoints(ctx, func() bool { return v.health.Rank(0) == 0 && !v.health.Diverged() })
 	})
 	v.following.Store(f)
 	v.logger.Info("following", "chains", len(f.chains()), "index", snapshot.Index)
@@ -82,9 +82,9 @@ func (v *Validator) openIndex(network *safety.Network) (*following, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the log index: %w", err)
 	}
-	filler := logindex.NewFiller(index, v.transport, v.pulse.Peers)
+	filler := logindex.NewFiller(index, v.transport, v.health.Peers)
 	filler.Register(v.peerMux)
-	f := &following{logs: compare.Logs{Index: index, Filler: filler}}
+	f := &following{logs: verdict.Logs{Index: index, Filler: filler}}
 	f.followed.Store(new([]digest.Chain))
 	return f, nil
 }
@@ -95,7 +95,7 @@ func (v *Validator) followNewChains(ctx context.Context, f *following, state *sa
 		spec := state.Network().Chains[i]
 		endpoints, _ := endpointsOf(v.config.Network, spec)
 		logger := v.logger.With("chain", spec.ID.String())
-		from := source.New(endpoints, logger)
+		from := ethrpc.New(endpoints, logger)
 		watcher := watch.Chain(i, from, v.replica, logger)
 		f.logs.Filler.AddChain(spec.ID, from)
 		workers.Go(func() { v.watch(ctx, watcher, from, uint64(i)) })
@@ -104,9 +104,9 @@ func (v *Validator) followNewChains(ctx context.Context, f *following, state *sa
 	f.followed.Store(&chains)
 }
 
-func (v *Validator) watch(ctx context.Context, watcher *watch.Watcher, from *source.Chain, ticket uint64) {
+func (v *Validator) watch(ctx context.Context, watcher *watch.Watcher, from *ethrpc.Chain, ticket uint64) {
 	defer from.Close()
-	watcher.Run(ctx, func() int { return v.pulse.Rank(ticket) })
+	watcher.Run(ctx, func() int { return v.health.Rank(ticket) })
 }
 
 // observe sees each change of the agreed state before any question can.

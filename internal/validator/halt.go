@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/crashpoint"
-	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -68,7 +68,7 @@ func act(by, reason string) safety.Act {
 }
 
 // change makes an operator's change, and returns a confirmed snapshot that holds it.
-func (v *Validator) change(ctx context.Context, record safety.Record) (*replica.Snapshot, error) {
+func (v *Validator) change(ctx context.Context, record safety.Record) (*cluster.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	snapshot, err := v.read(ctx)

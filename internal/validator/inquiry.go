@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/compare"
-	"github.com/meridian-network/belay/internal/digest"
-	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ingest/digest"
+	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/watch"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const (
@@ -29,7 +29,7 @@ type inquiry struct {
 	*following
 	chains   []digest.Chain
 	arrived  time.Time
-	snapshot *replica.Snapshot
+	snapshot *cluster.Snapshot
 	// polled has the witnesses whose reply is awaited.
 	polled []*watch.Watcher
 	// hurried is set by decide if a witness is not worth more than its usual round trip.
@@ -70,7 +70,7 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 	return true
 }
 
-func (q *inquiry) use(snapshot *replica.Snapshot) bool {
+func (q *inquiry) use(snapshot *cluster.Snapshot) bool {
 	q.snapshot, q.chains, q.polled = snapshot, q.following.chains(), q.polled[:0]
 	return len(q.chains) >= len(snapshot.Network().Chains)
 }
@@ -93,13 +93,13 @@ func (q *inquiry) ask(watcher *watch.Watcher) {
 }
 
 // witnessed reports whether a finding about chain i has a witness within an allowance.
-func (q *inquiry) witnessed(i int, finding compare.Finding, allowance time.Duration) bool {
+func (q *inquiry) witnessed(i int, finding verdict.Finding, allowance time.Duration) bool {
 	c, chain := q.snapshot.Chain(i), q.chains[i].Watcher
 	if finding.Witnessed(q.snapshot.State, c, chain.View(), q.settlement.View(), q.arrived.Add(-allowance)) {
 		return true
 	}
 	q.ask(chain)
-	if finding.Outcome == compare.Absent || finding.Block.Number <= c.Posted() {
+	if finding.Outcome == verdict.Absent || finding.Block.Number <= c.Posted() {
 		q.ask(q.settlement)
 	}
 	return false
@@ -107,7 +107,7 @@ func (q *inquiry) witnessed(i int, finding compare.Finding, allowance time.Durat
 
 // settled reports whether settlement's head is confirmed, with no allowance.
 func (q *inquiry) settled() bool {
-	if compare.SettlementWitnessed(q.snapshot.State, q.settlement.View(), q.arrived) {
+	if verdict.SettlementWitnessed(q.snapshot.State, q.settlement.View(), q.arrived) {
 		return true
 	}
 	q.ask(q.settlement)
@@ -122,7 +122,7 @@ func (q *inquiry) vouchesFor(i int, b safety.Block) bool {
 	case api.CrossSafe:
 		return q.settled()
 	}
-	return q.witnessed(i, compare.Finding{Block: b}, q.config.Tuning.BlockAllowance) && b.Number <= q.support().witnessed[i]
+	return q.witnessed(i, verdict.Finding{Block: b}, q.config.Tuning.BlockAllowance) && b.Number <= q.support().witnessed[i]
 }
 
 // support says, as of a time, for which blocks all that they depend on is known.
@@ -143,7 +143,7 @@ func (q *inquiry) support() *support {
 	}
 	now := time.Now()
 	since := now.Add(supportLife - q.config.Tuning.SupportAllowance)
-	settled := compare.SettlementWitnessed(state, q.settlement.View(), since)
+	settled := verdict.SettlementWitnessed(state, q.settlement.View(), since)
 	witnesses := make([]safety.Witness, len(state.Network().Chains))
 	for i := range witnesses {
 		c, w := state.Chain(i), &witnesses[i]
@@ -155,7 +155,7 @@ func (q *inquiry) support() *support {
 			w.Through = max(w.Through, c.Posted())
 		}
 	}
-	if !compare.SettlementRecorded(state, q.settlement.View(), since) {
+	if !verdict.SettlementRecorded(state, q.settlement.View(), since) {
 		clear(witnesses) // A batch may have displaced any block, and its chain need not show it.
 	}
 	found := &support{state, now, state.Vouch(witnesses), sync.OnceValue(func() safety.Cut {

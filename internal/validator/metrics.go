@@ -80,7 +80,7 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, p.Share, p.Chain.String())
 	}
-	flag(divergeDesc, v.pulse.Diverged())
+	flag(divergeDesc, v.health.Diverged())
 	f := v.following.Load()
 	if f == nil {
 		return

@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/source"
 )
 
 const (
@@ -33,9 +33,9 @@ func verifyEndpoints(ctx context.Context, network config.Network, logger *slog.L
 	var group errgroup.Group
 	for _, chain := range append(slices.Clone(network.Chains), network.Settlement.Chain) {
 		group.Go(func() error {
-			endpoint := source.New(chain, logger)
+			endpoint := ethrpc.New(chain, logger)
 			defer endpoint.Close()
-			if err := endpoint.Verify(ctx); errors.Is(err, source.ErrWrongChain) {
+			if err := endpoint.Verify(ctx); errors.Is(err, ethrpc.ErrWrongChain) {
 				return fmt.Errorf("chain %s: %w", chain.ID, err)
 			}
 			return nil
@@ -46,7 +46,7 @@ func verifyEndpoints(ctx context.Context, network config.Network, logger *slog.L
 
 // join catches up with the log, and founds the network if nobody has. It fails if the
 // cluster follows another network than this validator's configuration describes.
-func (v *Validator) join(ctx context.Context) (*replica.Snapshot, error) {
+func (v *Validator) join(ctx context.Context) (*cluster.Snapshot, error) {
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, joinTimeout)
 		snapshot, err := v.replica.CatchUp(attempt)

@@ -19,7 +19,7 @@ func (v *Validator) Node() api.Node {
 	}
 	node.Ready = node.Problem == ""
 	for _, member := range v.log.Members() {
-		node.Members = append(node.Members, v.pulse.Describe(member))
+		node.Members = append(node.Members, v.health.Describe(member))
 	}
 	for _, p := range v.backfill() {
 		if !p.Done {
@@ -38,7 +38,7 @@ func (v *Validator) backfill() []logindex.Progress {
 
 // problem says why this validator cannot answer, or is empty.
 func (v *Validator) problem() string {
-	if v.pulse.Diverged() {
+	if v.health.Diverged() {
 		return "its state has diverged from its peers'"
 	}
 	if v.following.Load() == nil || time.Since(v.confirmer.Last()) > confirmTimeout {

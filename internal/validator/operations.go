@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/consensus"
+	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -47,17 +47,17 @@ func (v *Validator) serveBackup(w http.ResponseWriter, r *http.Request) {
 
 // Restore makes a backup the log of a stopped cluster, which then comes up halted.
 func Restore(ctx context.Context, cfg *config.Config, backup io.Reader, by string) error {
-	return consensus.Restore(ctx, logConfig(cfg), backup, haltAfterLoss(by, "restored from a backup"))
+	return raftlog.Restore(ctx, logConfig(cfg), backup, haltAfterLoss(by, "restored from a backup"))
 }
 
 // PlanRecovery says what [Recover] may lose, and changes nothing.
-func PlanRecovery(ctx context.Context, cfg *config.Config) (consensus.Loss, error) {
-	return consensus.PlanRecovery(ctx, logConfig(cfg))
+func PlanRecovery(ctx context.Context, cfg *config.Config) (raftlog.Loss, error) {
+	return raftlog.PlanRecovery(ctx, logConfig(cfg))
 }
 
 // Recover goes on from one stopped voter's log after most voters are lost. The cluster comes up halted.
-func Recover(ctx context.Context, cfg *config.Config, by string) (consensus.Loss, error) {
-	return consensus.Recover(ctx, logConfig(cfg), haltAfterLoss(by, "recovered from a lost majority"))
+func Recover(ctx context.Context, cfg *config.Config, by string) (raftlog.Loss, error) {
+	return raftlog.Recover(ctx, logConfig(cfg), haltAfterLoss(by, "recovered from a lost majority"))
 }
 
 // haltAfterLoss stands in for any halt that the log has lost.

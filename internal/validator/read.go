@@ -9,17 +9,17 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/compare"
-	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/watch"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
 var errNoQuorum = &api.Error{Code: api.CodeRetry, Message: "this validator cannot confirm its state with a quorum"}
 
 // read returns a snapshot confirmed as of now.
-func (v *Validator) read(ctx context.Context) (*replica.Snapshot, error) {
+func (v *Validator) read(ctx context.Context) (*cluster.Snapshot, error) {
 	arrived := time.Now()
 	if v.following.Load() != nil {
 		v.confirmer.Demand()
@@ -31,7 +31,7 @@ func (v *Validator) read(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 // readChain is read, for a question about one chain.
-func (v *Validator) readChain(ctx context.Context, id message.ChainID) (*replica.Snapshot, int, error) {
+func (v *Validator) readChain(ctx context.Context, id message.ChainID) (*cluster.Snapshot, int, error) {
 	snapshot, err := v.read(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -84,7 +84,7 @@ func (q *inquiry) chainStatus(i int) api.ChainStatus {
 		status.Heads.CrossUnsafe = nil
 	}
 	// The newest block is often still being digested, and is shown all the same.
-	newest := compare.Finding{Block: c.At(c.Height(api.LocalUnsafe))}
+	newest := verdict.Finding{Block: c.At(c.Height(api.LocalUnsafe))}
 	if !crossUnsafe || !q.witnessed(i, newest, q.config.Tuning.BlockAllowance) {
 		status.Heads.LocalUnsafe = nil
 	}
@@ -143,7 +143,7 @@ func (v *Validator) Notices(ctx context.Context, after uint64) ([]api.Notice, er
 // AwaitNotices is Notices, but waits until there is one, and for a quorum.
 func (v *Validator) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
 	for {
-		if _, err := v.replica.Await(ctx, func(s *replica.Snapshot) bool { return s.LatestNotice() > after }); err != nil {
+		if _, err := v.replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.LatestNotice() > after }); err != nil {
 			return nil, err
 		}
 		if notices, err := v.Notices(ctx, after); len(notices) > 0 || err != nil && !errors.Is(err, errNoQuorum) {

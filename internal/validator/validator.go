@@ -29,15 +29,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/internal/autohalt"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/confirm"
-	"github.com/meridian-network/belay/internal/consensus"
-	"github.com/meridian-network/belay/internal/console"
 	"github.com/meridian-network/belay/internal/peer"
-	"github.com/meridian-network/belay/internal/pulse"
-	"github.com/meridian-network/belay/internal/replica"
+	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/console"
+	"github.com/meridian-network/belay/internal/validator/autohalt"
 )
 
 // Validator answers questions. It implements [rpc.Backend].
@@ -46,10 +44,10 @@ type Validator struct {
 	logger    *slog.Logger
 	transport *peer.Transport
 	peerMux   *http.ServeMux
-	log       *consensus.Log
-	replica   *replica.Replica
-	pulse     *pulse.Pulse
-	confirmer confirm.Confirmer
+	log       *raftlog.Log
+	replica   *cluster.Replica
+	health    *cluster.Health
+	confirmer cluster.Confirmer
 	metrics   *metrics
 	tripwire  *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
@@ -58,10 +56,10 @@ type Validator struct {
 }
 
 // Found marks a voter's data folder as a founder of a new cluster.
-func Found(cfg *config.Config) error { return consensus.Found(logConfig(cfg)) }
+func Found(cfg *config.Config) error { return raftlog.Found(logConfig(cfg)) }
 
-func logConfig(cfg *config.Config) consensus.Config {
-	return consensus.Config{
+func logConfig(cfg *config.Config) raftlog.Config {
+	return raftlog.Config{
 		Cluster: cfg.Cluster, Name: cfg.Name, Dir: filepath.Join(cfg.DataDir, "log"), Peer: cfg.Listen.Peer,
 		Voters: cfg.Voters, Etcd: cfg.Etcd, TLS: cfg.TLS, ElectionTimeout: cfg.Tuning.ElectionTimeout,
 	}
@@ -106,7 +104,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	group.Go(func() error { return v.replica.Follow(running) })
 	group.Go(func() error { return v.follow(running) })
 	group.Go(func() error { return v.haltWhenTripped(running) })
-	group.Go(func() error { v.pulse.Run(running); return nil })
+	group.Go(func() error { v.health.Run(running); return nil })
 	group.Go(func() error { v.confirmer.Run(running); return nil })
 	logger.Info("listening", "rpc", cfg.Listen.RPC, "admin", cfg.Listen.Admin, "peer", cfg.Listen.Peer)
 	if err = group.Wait(); ctx.Err() != nil {
@@ -125,24 +123,24 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	if _, err := os.Stat(logCfg.Dir); cfg.Alone() && errors.Is(err, os.ErrNotExist) {
 		// A lone validator has no cluster that it could be mistaken for a member of.
 		logger.Info("founding a cluster of one", "data_dir", cfg.DataDir)
-		if err := consensus.Found(logCfg); err != nil {
+		if err := raftlog.Found(logCfg); err != nil {
 			return nil, err
 		}
 	}
 	logCfg.Mux, logCfg.Transport, logCfg.Logger = v.peerMux, transport, logger
 	logCfg.BeforeReseat = v.confirmVoters
-	if v.log, err = consensus.Open(logCfg); err != nil {
+	if v.log, err = raftlog.Open(logCfg); err != nil {
 		return nil, err
 	}
 	v.tripwire = autohalt.New(cfg.AutoHalt)
-	v.replica = replica.New(v.log, logger, v.observe)
-	v.pulse = pulse.New(pulse.Options{
+	v.replica = cluster.NewReplica(v.log, logger, v.observe)
+	v.health = cluster.NewHealth(cluster.HealthOptions{
 		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Transport: transport, Logger: logger,
 	}, v.peerMux)
 	if len(cfg.Etcd) > 0 {
-		v.confirmer = confirm.NewLinearizable(v.replica)
+		v.confirmer = cluster.NewLinearizable(v.replica)
 	} else {
-		v.confirmer = confirm.NewQuorum(cfg.Name, v.replica, v.log.Serving, transport, v.peerMux)
+		v.confirmer = cluster.NewQuorum(cfg.Name, v.replica, v.log.Serving, transport, v.peerMux)
 	}
 	v.metrics = newMetrics(v)
 	return v, nil
@@ -172,9 +170,9 @@ const confirmTimeout = time.Second
 
 // confirmed returns a snapshot to answer a question from, given that the confirmer's
 // Demand has been called since it arrived. ok is false if there is none to be had.
-func (v *Validator) confirmed(ctx context.Context, arrived time.Time) (snapshot *replica.Snapshot, ok bool) {
+func (v *Validator) confirmed(ctx context.Context, arrived time.Time) (snapshot *cluster.Snapshot, ok bool) {
 	ctx, cancel := context.WithDeadline(ctx, arrived.Add(confirmTimeout))
 	defer cancel()
 	snapshot, err := v.confirmer.Await(ctx, arrived)
-	return snapshot, err == nil && snapshot.Network() != nil && !v.pulse.Diverged()
+	return snapshot, err == nil && snapshot.Network() != nil && !v.health.Diverged()
 }

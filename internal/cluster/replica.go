@@ -1,0 +1,126 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// Snapshot is the agreed state as of an index of the log. It is immutable.
+type Snapshot struct {
+	*safety.State
+	Index uint64
+	// Sum is the state's fingerprint.
+	Sum uint64
+	// Voters is nil if the log is on an operator's etcd. VotersSince rises whenever it may have changed.
+	Voters      []config.Voter
+	VotersSince uint64
+	// Applied is when this validator reached the index.
+	Applied time.Time
+}
+
+// Replica follows the agreed log.
+type Replica struct {
+	*latest.Value[*Snapshot]
+	log          *raftlog.Log
+	logger       *slog.Logger
+	observe      func(before, after *safety.State)
+	fingerprints fingerprints
+	appliedBytes atomic.Int64
+	distrusted   atomic.Bool
+}
+
+// NewReplica returns a replica with an empty state. It calls observe for each record
+// that it accepts, before anyone can see the result; observe must not block.
+func NewReplica(log *raftlog.Log, logger *slog.Logger, observe func(before, after *safety.State)) *Replica {
+	return &Replica{Value: latest.New(&Snapshot{State: new(safety.State)}), log: log, logger: logger, observe: observe}
+}
+
+// Follow applies the log until ctx ends, or the log cannot be trusted.
+func (r *Replica) Follow(ctx context.Context) error { return r.log.Follow(ctx, r) }
+
+// Restore implements [raftlog.Machine].
+func (r *Replica) Restore(index uint64, checkpoint []byte, voters []config.Voter) error {
+	state, err := safety.Restore(checkpoint)
+	if err != nil {
+		return err
+	}
+	sum := state.Fingerprint()
+	r.fingerprints.record(index, sum)
+	r.Store(&Snapshot{State: state, Index: index, Sum: sum, Voters: voters, VotersSince: index + 1, Applied: time.Now()})
+	return nil
+}
+
+// Apply implements [raftlog.Machine].
+func (r *Replica) Apply(entries []raftlog.Entry) {
+	next := *r.Load()
+	for _, entry := range entries {
+		if entry.Voters != nil {
+			next.Voters, next.VotersSince = entry.Voters, entry.Index+1
+		} else {
+			next.State = r.apply(next.State, entry)
+		}
+		next.Index, next.Sum = entry.Index, next.Fingerprint()
+		r.fingerprints.record(next.Index, next.Sum)
+		r.appliedBytes.Add(int64(len(entry.Data)) + entryOverheadBytes)
+	}
+	next.Applied = time.Now()
+	r.Store(&next)
+}
+
+func (r *Replica) apply(before *safety.State, entry raftlog.Entry) *safety.State {
+	after := before
+	record, err := safety.Decode(entry.Data)
+	if err == nil {
+		after, err = before.Apply(record)
+	}
+	switch {
+	case errors.Is(err, safety.ErrNonsense):
+		r.logger.Warn("refused a record", "index", entry.Index, "error", err)
+	case err == nil:
+		if after.LatestNotice() > before.LatestNotice() {
+			crashpoint.Reach("mid-cascade")
+		}
+		r.observe(before, after)
+	}
+	return after
+}
+
+// Distrust stops this replica from proposing, or lets it again. A record drawn from a
+// wrong state could fell a sound block on every validator.
+func (r *Replica) Distrust(distrusted bool) { r.distrusted.Store(distrusted) }
+
+// Propose appends a record, and returns a snapshot that has taken or refused it.
+// After an error the record may still be appended.
+func (r *Replica) Propose(ctx context.Context, record safety.Record) (*Snapshot, error) {
+	if r.distrusted.Load() {
+		return nil, errors.New("this replica has diverged")
+	}
+	index, err := r.log.Append(ctx, safety.Encode(record))
+	if err != nil {
+		return nil, err
+	}
+	return r.Reach(ctx, index)
+}
+
+// Reach returns a snapshot as of an index, or later.
+func (r *Replica) Reach(ctx context.Context, index uint64) (*Snapshot, error) {
+	return r.Await(ctx, func(s *Snapshot) bool { return s.Index >= index && !s.Applied.IsZero() })
+}
+
+// CatchUp returns a snapshot with all that was agreed before the call.
+func (r *Replica) CatchUp(ctx context.Context) (*Snapshot, error) {
+	index, err := r.log.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.Reach(ctx, index)
+}

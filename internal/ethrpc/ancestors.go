@@ -1,0 +1,81 @@
+package ethrpc
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/go-json-experiment/json"
+)
+
+// headersPerBatch is within the batch limits that providers commonly set.
+const headersPerBatch = 50
+
+// Ancestors returns the n headers below one, newest first, each the parent of
+// the one before. There are fewer only at genesis, or beside an error.
+func (c *Chain) Ancestors(ctx context.Context, of Header, n int) ([]Header, error) {
+	n = int(min(uint64(max(n, 0)), of.Number))
+	var ancestors, guesses []Header
+	batching := true
+	for child := of; len(ancestors) < n; {
+		parent, known := c.headers.Get(child.Parent)
+		if want := min(n-len(ancestors), headersPerBatch); !known && batching && len(guesses) == 0 && want > 1 {
+			guesses = c.guessBelow(ctx, child.Number, want)
+			batching = len(guesses) > 0
+		}
+		if len(guesses) > 0 {
+			if guesses[0].Hash == child.Parent {
+				parent, known = guesses[0], true
+				c.headers.Add(parent.Hash, parent)
+			}
+			guesses = guesses[1:]
+		}
+		if !known {
+			var err error
+			if parent, err = c.Header(ctx, child.Parent); err != nil {
+				return ancestors, err
+			}
+		}
+		if parent.Number != child.Number-1 {
+			return ancestors, fmt.Errorf("%w: the parent of block %d is numbered %d", ErrBadReply, child.Number, parent.Number)
+		}
+		ancestors, child = append(ancestors, parent), parent
+	}
+	return ancestors, nil
+}
+
+// guessBelow returns what some endpoint has at the n numbers below one, newest
+// first, or nothing. They may be of another branch, or be blank.
+func (c *Chain) guessBelow(ctx context.Context, number uint64, n int) []Header {
+	guesses, err := fromAny(ctx, c, func(e *endpoint) ([]Header, error) {
+		return ask(ctx, e.headers, func(conn *conn) ([]Header, error) { return conn.headersBelow(number, n) })
+	})
+	if err != nil {
+		c.logger.Debug("reading headers one by one", "error", err)
+	}
+	return guesses
+}
+
+func (c *conn) headersBelow(number uint64, n int) ([]Header, error) {
+	first := c.id + 1
+	batch := []byte{'['}
+	for i := range uint64(n) {
+		batch = append(append(batch, c.compose(blockByNumber, blockParams(hexutil.EncodeUint64(number-1-i)))...), ',')
+	}
+	batch[len(batch)-1] = ']'
+	reply, err := c.fetch(batch, maxReplyBytes)
+	if err != nil {
+		return nil, err
+	}
+	var responses []response
+	if err := json.Unmarshal(reply, &responses); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadReply, err)
+	}
+	headers := make([]Header, n)
+	for _, r := range responses {
+		if i := r.ID - first; i < uint64(n) {
+			_ = r.decode((*verified)(&headers[i])) // a blank is then asked for by hash
+		}
+	}
+	return headers, nil
+}

@@ -1,0 +1,227 @@
+package ethrpc
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	// stallTimeout bounds each wait for more of a reply.
+	stallTimeout = 5 * time.Second
+	// maxReplyBytes bounds a reply that is held whole. Blocks come with their transactions' hashes.
+	maxReplyBytes = 64 << 20
+	// maxKeptBytes bounds the buffer that an idle connection holds on to.
+	maxKeptBytes = 4 << 20
+	// firstID has so many digits that they are easy to find in a reply.
+	firstID = 1_000_000_000_000
+)
+
+// conn is one connection, over HTTP or a WebSocket, with one call in flight.
+// The caller's goroutine does the reading: go-ethereum's client and net/http's
+// both pass each call between goroutines, and hide when they reconnect, which
+// is when the chain ID must be checked.
+type conn struct {
+	url     *url.URL
+	tcp     net.Conn
+	stream  net.Conn // tcp, with deadlines and perhaps TLS
+	outlive func() bool
+
+	socket  *websocket.Conn // nil for HTTP
+	replies *bufio.Reader   // nil for a WebSocket
+
+	id      uint64 // of the latest request
+	request []byte
+	reply   bytes.Buffer
+	// spent is set while the connection cannot take another call. In particular
+	// it is set until a reply is read to its end, so none is ever read late.
+	spent bool
+}
+
+// impatient gives each read and write its own deadline.
+type impatient struct{ net.Conn }
+
+func (c impatient) Read(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(stallTimeout)) // if it fails, so does the read
+	return c.Conn.Read(p)
+}
+
+func (c impatient) Write(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(stallTimeout))
+	return c.Conn.Write(p)
+}
+
+// interrupt fails whatever the connection is doing. Any goroutine may call it.
+func (c *conn) interrupt() { _ = c.tcp.Close() }
+
+func (c *conn) close() {
+	c.outlive()
+	c.interrupt()
+	if c.socket != nil {
+		_ = c.socket.CloseNow()
+	}
+}
+
+// during runs calls on the connection, and interrupts them if ctx ends.
+func (c *conn) during(ctx context.Context, calls func() error) error {
+	stop := context.AfterFunc(ctx, c.interrupt)
+	err := calls()
+	if !stop() {
+		c.spent = true
+		if err != nil {
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// compose returns the next request, which is good until the one after.
+func (c *conn) compose(method, params string) []byte {
+	c.id++
+	c.request = appendRequest(c.request[:0], c.id, method, params)
+	return c.request
+}
+
+func appendRequest(to []byte, id uint64, method, params string) []byte {
+	return fmt.Appendf(to, `{"jsonrpc":"2.0","id":%d,"method":"%s","params":%s}`, id, method, params)
+}
+
+// exchange sends a request, and lets read consume the reply as it arrives.
+func (c *conn) exchange(request []byte, limitBytes int64, read func(io.Reader) error) error {
+	c.spent = true
+	send := c.post
+	if c.socket != nil {
+		send = c.sendMessage
+	}
+	body, reusable, err := send(request)
+	if err != nil {
+		return err
+	}
+	bounded := http.MaxBytesReader(nil, io.NopCloser(body), limitBytes)
+	if err := read(bounded); err != nil {
+		return err
+	}
+	c.spent = !reusable
+	return nil
+}
+
+func (c *conn) sendMessage(request []byte) (body io.Reader, reusable bool, err error) {
+	if err := c.socket.Write(context.Background(), websocket.MessageText, request); err != nil {
+		return nil, false, err
+	}
+	_, body, err = c.socket.Reader(context.Background())
+	return body, true, err
+}
+
+func (c *conn) post(request []byte) (body io.Reader, reusable bool, err error) {
+	post := &http.Request{
+		Method: http.MethodPost, URL: c.url, Header: http.Header{"Content-Type": {"application/json"}},
+		Body: io.NopCloser(bytes.NewReader(request)), ContentLength: int64(len(request)),
+	}
+	if user := c.url.User; user != nil {
+		password, _ := user.Password()
+		post.SetBasicAuth(user.Username(), password)
+	}
+	if err := post.Write(c.stream); err != nil {
+		return nil, false, err
+	}
+	// Nothing in ReadResponse bounds the headers.
+	const maxHeaderBytes = 1 << 20
+	wire := &io.LimitedReader{R: c.stream, N: maxHeaderBytes}
+	c.replies.Reset(wire)
+	response, err := http.ReadResponse(c.replies, post) //nolint:bodyclose // Closing would wait for the rest.
+	if err != nil {
+		return nil, false, err
+	}
+	wire.N = 2 * maxReceiptsBytes
+	if response.StatusCode != http.StatusOK {
+		return nil, false, &refusal{Code: response.StatusCode, Message: "HTTP " + response.Status}
+	}
+	return response.Body, !response.Close, nil
+}
+
+// fetch returns a whole reply, which is good until the next.
+func (c *conn) fetch(request []byte, limitBytes int64) ([]byte, error) {
+	c.reply.Reset()
+	err := c.exchange(request, limitBytes, func(body io.Reader) error {
+		_, err := c.reply.ReadFrom(body)
+		return err
+	})
+	reply := c.reply.Bytes()
+	if c.reply.Cap() > maxKeptBytes {
+		c.reply = bytes.Buffer{}
+	}
+	return reply, err
+}
+
+// call makes a call, and decodes its result.
+func (c *conn) call(result any, method, params string) error {
+	reply, err := c.fetch(c.compose(method, params), maxReplyBytes)
+	if err != nil {
+		return err
+	}
+	return c.decode(reply, result)
+}
+
+// decode decodes the result of the latest request.
+func (c *conn) decode(reply []byte, result any) error {
+	var r response
+	if err := json.Unmarshal(reply, &r); err != nil {
+		c.spent = true
+		return fmt.Errorf("%w: %w", ErrBadReply, err)
+	}
+	if r.ID != c.id {
+		c.spent = true
+		if r.Error == nil {
+			return fmt.Errorf("%w: it answers another request", ErrBadReply)
+		}
+	}
+	return r.decode(result)
+}
+
+// response is JSON-RPC's envelope.
+type response struct {
+	ID     uint64         `json:"id"`
+	Result jsontext.Value `json:"result"`
+	Error  *refusal       `json:"error"`
+}
+
+func (r response) decode(result any) error {
+	if r.Error != nil {
+		return r.Error
+	}
+	if r.Result.Kind() == 'n' {
+		return ErrNotFound
+	}
+	if err := json.Unmarshal(r.Result, result); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadReply, err)
+	}
+	return nil
+}
+
+// refusal is an endpoint's own error: JSON-RPC's, or an HTTP status.
+type refusal struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+const codeNoSuchMethod = -32601
+
+func (r *refusal) Error() string { return fmt.Sprintf("refused: %.200s (%d)", r.Message, r.Code) }
+
+// answered reports whether an error came from a reply, rather than from the lack of one.
+func answered(err error) bool {
+	_, refused := errors.AsType[*refusal](err)
+	return refused || errors.Is(err, ErrNotFound) || errors.Is(err, ErrBadReply)
+}

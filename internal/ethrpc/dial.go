@@ -1,0 +1,191 @@
+package ethrpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// redialInterval stands in for TCP's own, which begins at a second and
+	// doubles, and so would outlast a partition by seconds.
+	redialInterval = 150 * time.Millisecond
+	// attemptLife bounds the sockets that one dial holds at a time.
+	attemptLife = 2 * time.Second
+
+	// Left alone, TCP puts megabytes of each block's receipts into the network's queues at
+	// once, and polls and checks wait behind them or are dropped. A near endpoint fills
+	// a fast link with far less. A distant one needs its large window.
+	nearRoundTrip   = 2 * time.Millisecond
+	nearWindowBytes = 256 << 10
+)
+
+var errNoWebSocket = errors.New("no WebSocket on offer")
+
+// dialer makes connections to one endpoint.
+type dialer struct {
+	url     string
+	chainID message.ChainID
+	// tryWebSocket asks for a WebSocket even at an http URL.
+	tryWebSocket bool
+	// near is set once the endpoint has answered within nearRoundTrip. Its dialers share it.
+	near *atomic.Bool
+}
+
+// host names the endpoint in errors. The rest of a URL often holds a key.
+func (d dialer) host() string {
+	if u, err := url.Parse(d.url); err == nil {
+		return u.Host
+	}
+	return "an unparsable URL"
+}
+
+// dial returns a connection on which the endpoint has shown the right chain ID.
+// It is closed when life ends.
+func (d dialer) dial(life context.Context) (*conn, error) {
+	ctx, cancel := context.WithTimeout(life, dialTimeout)
+	defer cancel()
+	u, err := url.Parse(d.url)
+	if err != nil {
+		return nil, errors.Unwrap(err) // without the URL
+	}
+	wantsWebSocket := u.Scheme == "ws" || u.Scheme == "wss"
+	if wantsWebSocket || d.tryWebSocket {
+		c, err := d.open(ctx, life, u, upgrade)
+		if wantsWebSocket || !errors.Is(err, errNoWebSocket) {
+			return c, err
+		}
+	}
+	c, err := d.open(ctx, life, u, keepAlive)
+	if err == nil && c.spent {
+		// The server gives one reply a connection, so the check just made is the nearest there can be.
+		c.close()
+		return connect(ctx, life, u, keepAlive)
+	}
+	return c, err
+}
+
+func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*conn, error) {
+	c, err := connect(ctx, life, u, speak)
+	if err != nil {
+		return nil, err
+	}
+	var id message.ChainID
+	asked := time.Now()
+	err = c.during(ctx, func() error { return c.call(&id, "eth_chainId", `[]`) })
+	if err == nil && id != d.chainID {
+		err = fmt.Errorf("%w: the endpoint serves chain %v, not %v", ErrWrongChain, id, d.chainID)
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	if time.Since(asked) < nearRoundTrip {
+		d.near.Store(true)
+	}
+	if tcp, ok := c.tcp.(*net.TCPConn); ok && d.near.Load() {
+		_ = tcp.SetReadBuffer(nearWindowBytes) // Without it, only the tail is longer.
+	}
+	return c, nil
+}
+
+// protocol prepares a new connection for calls.
+type protocol func(context.Context, *conn) error
+
+func connect(ctx, life context.Context, u *url.URL, speak protocol) (*conn, error) {
+	secure := u.Scheme == "https" || u.Scheme == "wss"
+	port := u.Port()
+	if port == "" {
+		port = "80"
+		if secure {
+			port = "443"
+		}
+	}
+	tcp, err := dialTCP(ctx, net.JoinHostPort(u.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{url: u, tcp: tcp, stream: impatient{tcp}, id: firstID}
+	c.outlive = context.AfterFunc(life, c.interrupt)
+	if secure {
+		c.stream = tls.Client(c.stream, &tls.Config{ServerName: u.Hostname()})
+	}
+	if err := c.during(ctx, func() error { return speak(ctx, c) }); err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func keepAlive(_ context.Context, c *conn) error {
+	c.replies = bufio.NewReader(c.stream)
+	return nil
+}
+
+func upgrade(ctx context.Context, c *conn) error {
+	dialed := func(context.Context, string, string) (net.Conn, error) { return c.stream, nil }
+	client := &http.Client{
+		Transport:     &http.Transport{DialContext: dialed, DialTLSContext: dialed},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	socket, response, err := websocket.Dial(ctx, c.url.String(), &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it.
+	if response != nil && err != nil {
+		return fmt.Errorf("%w: %s", errNoWebSocket, response.Status)
+	}
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return fmt.Errorf("%w: %w", errNoWebSocket, failed.Err) // some servers just hang up
+	}
+	if err != nil {
+		return err
+	}
+	socket.SetReadLimit(-1) // each call bounds its own reply
+	c.socket = socket
+	return nil
+}
+
+// dialTCP starts an attempt every redialInterval, and returns the first outcome.
+// Earlier attempts go on meanwhile, since the link may only be slow.
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		tcp net.Conn
+		err error
+	}
+	outcomes := make(chan outcome)
+	attempt := func() {
+		tcp, err := (&net.Dialer{Timeout: attemptLife}).DialContext(ctx, "tcp", address)
+		if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
+			return
+		}
+		select {
+		case outcomes <- outcome{tcp, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = tcp.Close()
+			}
+		}
+	}
+	for {
+		go attempt()
+		select {
+		case first := <-outcomes:
+			return first.tcp, first.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("connecting: %w", ctx.Err())
+		case <-time.After(redialInterval):
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package ethrpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+)
+
+// Head returns the head endpoint's latest block. The request is sent after the
+// call begins, and is never shared with another call.
+func (c *Chain) Head(ctx context.Context) (Header, error) {
+	return ask(ctx, c.heads, c.readHead)
+}
+
+// decodedHead is the latest reply to a poll, less its ID, with what it meant.
+// Nearly every poll gets the same again.
+type decodedHead struct {
+	beforeID, afterID []byte
+	header            Header
+}
+
+func (c *Chain) readHead(conn *conn) (Header, error) {
+	reply, err := conn.fetch(conn.compose(blockByNumber, `["latest",false]`), maxReplyBytes)
+	if err != nil {
+		return Header{}, err
+	}
+	var digits [20]byte
+	before, after, found := bytes.Cut(reply, strconv.AppendUint(digits[:0], conn.id, 10))
+	if last := c.lastHead.Load(); found && last != nil && bytes.Equal(before, last.beforeID) && bytes.Equal(after, last.afterID) {
+		return last.header, nil
+	}
+	var header Header
+	if err := conn.decode(reply, (*verified)(&header)); err != nil {
+		return Header{}, err
+	}
+	c.lastHead.Store(&decodedHead{bytes.Clone(before), bytes.Clone(after), header})
+	c.headers.Add(header.Hash, header)
+	return header, nil
+}
+
+// Finalized returns the block that the head endpoint tags as finalized.
+func (c *Chain) Finalized(ctx context.Context) (Header, error) {
+	return c.endpoints[0].header(ctx, blockByNumber, "finalized")
+}
+
+const (
+	resubscribeDelay = 200 * time.Millisecond
+	// unofferedDelay is the wait before asking again an endpoint that has no subscriptions.
+	unofferedDelay = 2 * time.Second
+)
+
+// Prompts signals whenever the head may have changed, until ctx ends or the
+// chain is closed. A push may be old, so it carries nothing and only prompts a
+// call of [Chain.Head]. Pushes may also be lost, or not on offer, so the caller
+// polls as well. The channel is never closed.
+func (c *Chain) Prompts(ctx context.Context) <-chan struct{} {
+	prompts := latest.NewPrompt()
+	go func() {
+		for {
+			err := c.subscribe(ctx, prompts)
+			c.logger.Debug("not subscribed to heads", "error", err)
+			delay := resubscribeDelay
+			if answered(err) || errors.Is(err, errNoWebSocket) {
+				delay = unofferedDelay
+			}
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+				return
+			case <-c.life.Done():
+				return
+			}
+		}
+	}()
+	return prompts
+}
+
+// subscribe prompts until the connection fails.
+func (c *Chain) subscribe(ctx context.Context, prompts latest.Prompt) error {
+	conn, err := c.heads.dial(c.life)
+	if err != nil {
+		return err
+	}
+	defer conn.close()
+	if conn.socket == nil {
+		return errNoWebSocket
+	}
+	return conn.during(ctx, func() error {
+		if err := conn.call(new(string), "eth_subscribe", `["newHeads"]`); err != nil {
+			return err
+		}
+		return conn.listen(prompts.Send)
+	})
+}
+
+// pingInterval keeps a quiet subscription from looking stalled.
+const pingInterval = stallTimeout / 4
+
+// listen calls heard at once, for what it may have missed, and then for each message.
+func (c *conn) listen(heard func()) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		for c.socket.Ping(ctx) == nil {
+			sleep.For(ctx, pingInterval)
+		}
+	}()
+	c.socket.SetReadLimit(maxKeptBytes)
+	for {
+		heard()
+		if _, _, err := c.socket.Read(ctx); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package ethrpc
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/base/hashing"
+	"github.com/meridian-network/belay/message"
+)
+
+// Logs is all that Belay needs of a block's receipts.
+type Logs struct {
+	// Hashes holds each log's hash, by log index.
+	Hashes []common.Hash
+	// Consumed lists the messages that the block consumes, by rising log index.
+	Consumed []Consumed
+}
+
+// Consumed is an ExecutingMessage log.
+type Consumed struct {
+	// LogIndex is that of the consuming log. The source log's is Claim.LogIndex.
+	LogIndex uint32
+	message.Claim
+	// Malformed is set, and Claim is zero, if the log could name no message.
+	Malformed bool
+}
+
+// Logs fetches a block's receipts from any endpoint, verifies them against the
+// header, and hashes their logs.
+func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
+	parts, err := fromReceipts(ctx, c, header, newLogsPart)
+	if err != nil {
+		return nil, err
+	}
+	return joinLogs(parts), nil
+}
+
+// logsPerBatch keeps the inputs that wait to be hashed within the processor's cache.
+const logsPerBatch = 128
+
+// logsPart hashes a run of logs, a batch at a time.
+type logsPart struct {
+	// done holds the finished batches. Each counts its logs from zero.
+	done []Logs
+	// The rest is the batch being filled.
+	hashing  *hashing.Batch
+	origins  []common.Address
+	consumed []Consumed
+	// sources has the origin of each consumed message, whose Checksum holds its payload hash for now.
+	sources []common.Address
+}
+
+func newLogsPart() *logsPart { return new(logsPart) }
+
+func (p *logsPart) add(log *rawLog) {
+	if p.hashing == nil {
+		p.hashing = hashing.NewBatch()
+	}
+	if m, ok, err := message.ParseEvent(log.address, log.topics, log.data); ok || err != nil {
+		claim := message.Claim{Position: m.Identifier.Position, Checksum: m.PayloadHash}
+		p.consumed = append(p.consumed, Consumed{LogIndex: uint32(len(p.origins)), Claim: claim, Malformed: err != nil})
+		p.sources = append(p.sources, m.Identifier.Origin)
+	}
+	p.hashing.AddPayload(log.topics, log.data)
+	if p.origins = append(p.origins, log.address); len(p.origins) == logsPerBatch {
+		p.finish()
+	}
+}
+
+func (p *logsPart) finish() {
+	if p.hashing == nil {
+		return
+	}
+	logs := Logs{Hashes: make([]common.Hash, len(p.origins)), Consumed: slices.Clone(p.consumed)}
+	p.hashing.Sum(logs.Hashes)
+	p.hashing.LogHashes(p.origins, logs.Hashes)
+
+	sums := make([]common.Hash, len(logs.Consumed), logsPerBatch)
+	for i, c := range logs.Consumed {
+		sums[i] = c.Checksum
+	}
+	p.hashing.LogHashes(p.sources, sums)
+	p.hashing.Checksums(sums, func(i int) message.Position { return logs.Consumed[i].Position })
+	for i := range logs.Consumed {
+		if c := &logs.Consumed[i]; c.Malformed {
+			c.Claim = message.Claim{}
+		} else {
+			c.Checksum = sums[i]
+		}
+	}
+	p.hashing.Release()
+	*p = logsPart{done: append(p.done, logs), origins: p.origins[:0], consumed: p.consumed[:0], sources: p.sources[:0]}
+}
+
+func joinLogs(runs []*logsPart) *Logs {
+	var parts []Logs
+	for _, run := range runs {
+		parts = append(parts, run.done...)
+	}
+	var hashes, consumed int
+	for _, part := range parts {
+		hashes += len(part.Hashes)
+		consumed += len(part.Consumed)
+	}
+	all := &Logs{make([]common.Hash, 0, hashes), make([]Consumed, 0, consumed)}
+	for _, part := range parts {
+		for _, c := range part.Consumed {
+			c.LogIndex += uint32(len(all.Hashes))
+			all.Consumed = append(all.Consumed, c)
+		}
+		all.Hashes = append(all.Hashes, part.Hashes...)
+	}
+	return all
+}

@@ -1,0 +1,157 @@
+package ethrpc
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+)
+
+// leaf is a receipt's place in the receipt trie.
+//
+// go-ethereum's StackTrie hashes one receipt after another, and that is half of
+// a digest's work. A leaf's hash depends on the rest of the trie only through
+// the nibbles of its key that no branch has used. Keys are consecutive, so none
+// are left but perhaps for the first and last receipts. Those two are kept
+// whole, and all the others are hashed in parallel as they arrive.
+type leaf struct {
+	hash    common.Hash
+	receipt []byte
+}
+
+// receiptRoot returns the root of the Merkle Patricia trie that maps rlp(i) to
+// leaves[i]. A receipt is longer than a hash, so no node is embedded in another.
+func receiptRoot(leaves []leaf) common.Hash {
+	if len(leaves) == 0 {
+		return types.EmptyReceiptsHash
+	}
+	t := receiptTrie{leaves, nodeHasher{state: crypto.NewKeccakState()}}
+	return t.node(0, len(leaves), 0)
+}
+
+// receiptTrie addresses leaves by rank, which is their place in key order.
+type receiptTrie struct {
+	leaves []leaf
+	hasher nodeHasher
+}
+
+// index returns the index of a rank. The key of 0 is 0x80, so it sorts after 127.
+func (t *receiptTrie) index(rank int) int {
+	switch zero := min(len(t.leaves)-1, 0x7f); {
+	case rank < zero:
+		return rank + 1
+	case rank == zero:
+		return 0
+	}
+	return rank
+}
+
+type key struct {
+	nibbles [18]byte
+	length  int
+}
+
+func (t *receiptTrie) key(rank int) (k key) {
+	var buffer [9]byte
+	for _, b := range rlp.AppendUint64(buffer[:0], uint64(t.index(rank))) {
+		k.nibbles[k.length], k.nibbles[k.length+1] = b>>4, b&0x0f
+		k.length += 2
+	}
+	return k
+}
+
+// node hashes the ranks [from, to), whose keys share their first depth nibbles.
+func (t *receiptTrie) node(from, to, depth int) common.Hash {
+	first := t.key(from)
+	if to-from == 1 {
+		l := &t.leaves[t.index(from)]
+		if l.receipt == nil {
+			return l.hash
+		}
+		return t.hasher.leaf(first.nibbles[depth:first.length], l.receipt)
+	}
+	last, fork := t.key(to-1), depth
+	for first.nibbles[fork] == last.nibbles[fork] {
+		fork++
+	}
+	branch := t.branch(from, to, fork)
+	if fork == depth {
+		return branch
+	}
+	return t.hasher.pair(0, first.nibbles[depth:fork], branch[:])
+}
+
+func (t *receiptTrie) branch(from, to, depth int) common.Hash {
+	const emptyString, hashString = 0x80, 0x80 + common.HashLength
+	fields := make([]byte, 0, 16*(1+common.HashLength)+1)
+	for nibble := range byte(16) {
+		n := sort.Search(to-from, func(i int) bool { return t.key(from + i).nibbles[depth] > nibble })
+		if n == 0 {
+			fields = append(fields, emptyString)
+			continue
+		}
+		child := t.node(from, from+n, depth+1)
+		fields = append(append(fields, hashString), child[:]...)
+		from += n
+	}
+	fields = append(fields, emptyString)
+	t.hasher.buffer = append(appendRLPHead(t.hasher.buffer[:0], rlpList, len(fields)), fields...)
+	return t.hasher.sum(nil)
+}
+
+// nodeHasher hashes trie nodes without copying their values.
+type nodeHasher struct {
+	state  crypto.KeccakState
+	buffer []byte
+}
+
+func (h *nodeHasher) leaf(path, receipt []byte) common.Hash {
+	const leafFlag = 0x20
+	return h.pair(leafFlag, path, receipt)
+}
+
+// pair hashes rlp([path in hex-prefix encoding, value]): a leaf or an extension.
+func (h *nodeHasher) pair(flag byte, path, value []byte) common.Hash {
+	const oddFlag = 0x10
+	if len(path)%2 == 1 {
+		flag, path = flag|oddFlag|path[0], path[1:]
+	}
+	fields := make([]byte, 0, 32)
+	if len(path) > 0 {
+		fields = appendRLPHead(fields, rlpString, 1+len(path)/2)
+	}
+	fields = append(fields, flag)
+	for ; len(path) > 0; path = path[2:] {
+		fields = append(fields, path[0]<<4|path[1])
+	}
+	fields = appendRLPHead(fields, rlpString, len(value))
+	h.buffer = append(appendRLPHead(h.buffer[:0], rlpList, len(fields)+len(value)), fields...)
+	return h.sum(value)
+}
+
+// sum returns H(buffer ++ rest).
+func (h *nodeHasher) sum(rest []byte) common.Hash {
+	h.state.Reset()
+	_, _ = h.state.Write(h.buffer)
+	_, _ = h.state.Write(rest)
+	h.buffer = append(h.buffer[:0], make([]byte, common.HashLength)...)
+	_, _ = h.state.Read(h.buffer)
+	return common.Hash(h.buffer)
+}
+
+const rlpString, rlpList = 0x80, 0xc0
+
+func appendRLPHead(to []byte, kind byte, size int) []byte {
+	const maxShort = 55
+	if size <= maxShort {
+		return append(to, kind+byte(size))
+	}
+	var digits [8]byte
+	binary.BigEndian.PutUint64(digits[:], uint64(size))
+	n := (bits.Len(uint(size)) + 7) / 8
+	return append(append(to, kind+maxShort+byte(n)), digits[8-n:]...)
+}

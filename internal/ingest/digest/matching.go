@@ -1,0 +1,219 @@
+package digest
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// claimsPerTurn is how many messages are compared before checks get the processor back.
+const claimsPerTurn = 256
+
+// matching is the comparison of one block's messages with their sources, as far as it has come.
+type matching struct {
+	*Digester
+	chain  int
+	header ethrpc.Header
+	// seen is a time by which the block had been seen. A refutation's witness must be
+	// later, or the block might have drawn on source blocks that we have yet to see.
+	seen           time.Time
+	logs, messages int
+	// unsorted holds the messages until they have passed the rules that need no source.
+	unsorted []ethrpc.Consumed
+	sources  []sourceMatch // by chain index
+}
+
+// sourceMatch is what a block consumes from one chain.
+type sourceMatch struct {
+	unmatched []ethrpc.Consumed
+	// link is the highest block matched that was not final. All matches are on its branch.
+	link  api.Block
+	edges []safety.Edge
+}
+
+// advance compares what it can, and returns the record that says so. A record is
+// decisive if it completes the block or makes it invalid.
+func (m *matching) advance(ctx context.Context, state *safety.State) (record safety.Record, decisive bool) {
+	if refutation := m.sort(state); refutation != nil {
+		return refutation, true
+	}
+	// Every source is looked at, for the core refuses a digest with a link below finality.
+	fallen := false
+	for i := range m.sources {
+		fallen = !m.sources[i].keepLink(state.Chain(i)) || fallen
+	}
+	if fallen {
+		return m.digest(), true // The core fells a block that links to a fallen one.
+	}
+	for i := range m.sources {
+		if refutation := m.match(ctx, state, i); refutation != nil {
+			return refutation, true
+		}
+	}
+	return m.digest(), m.unmatched() == 0
+}
+
+// sort groups the messages by source, unless one is wrong on its face.
+func (m *matching) sort(state *safety.State) *safety.Refutation {
+	if m.sources != nil {
+		return nil
+	}
+	sources := make([]sourceMatch, len(state.Network().Chains))
+	chains, counts := make([]int32, len(m.unsorted)), make([]int, len(sources))
+	for k, consumed := range m.unsorted {
+		i, wrong := verdict.Admit(state, consumed.Claim, m.header.Time, 0)
+		if consumed.Malformed {
+			wrong = api.ReasonMalformed
+		}
+		if wrong != "" {
+			return m.refutation(consumed, wrong)
+		}
+		chains[k] = int32(i)
+		counts[i]++
+	}
+	for i := range sources {
+		sources[i].unmatched = make([]ethrpc.Consumed, 0, counts[i])
+	}
+	for k, i := range chains {
+		sources[i].unmatched = append(sources[i].unmatched, m.unsorted[k])
+	}
+	m.sources, m.unsorted = sources, nil
+	return nil
+}
+
+// keepLink reports whether all that has matched is still live. It forgets a link that has become final.
+func (s *sourceMatch) keepLink(c safety.Chain) bool {
+	switch {
+	case s.link == api.Block{}:
+		return true
+	case slices.Contains(c.Gone(s.link.Number), s.link):
+		return false
+	case s.link.Number < c.Height(api.Finalized):
+		s.link, s.edges = api.Block{}, nil
+		return true
+	}
+	return c.IsLive(s.link)
+}
+
+// match compares the messages from one source that have not matched yet.
+func (m *matching) match(ctx context.Context, state *safety.State, i int) *safety.Refutation {
+	s, c := &m.sources[i], state.Chain(i)
+	var left []ethrpc.Consumed
+	asked := false
+	for k, consumed := range s.unmatched {
+		if k%claimsPerTurn == 0 {
+			m.beginTurn(c, s.unmatched[k:])
+		}
+		finding := m.Logs.Compare(c, consumed.Claim)
+		if finding.Outcome == verdict.Found {
+			s.add(uint32(i), consumed, finding.Block, m.header.Time)
+			continue
+		}
+		if finding.Outcome == verdict.Absent {
+			if m.witnessed(ctx, state, i, finding, !asked) {
+				return m.refutationBy(consumed, finding)
+			}
+			asked = true
+		}
+		left = append(left, consumed)
+	}
+	s.unmatched = left
+	return nil
+}
+
+// beginTurn lets checks run, while the disk reads what the next messages need.
+func (m *matching) beginTurn(c safety.Chain, next []ethrpc.Consumed) {
+	for _, consumed := range next[:min(len(next), claimsPerTurn)] {
+		m.Logs.Prefetch(c, consumed.Claim)
+	}
+	if len(next) >= claimsPerTurn {
+		runtime.Gosched()
+	}
+}
+
+func (s *sourceMatch) add(chain uint32, consumed ethrpc.Consumed, from safety.Block, time uint64) {
+	if from.Level == api.Finalized {
+		return
+	}
+	if from.Number > s.link.Number {
+		s.link = from.Block
+	}
+	if consumed.Timestamp != time {
+		return
+	}
+	// An edge says nothing new if an earlier log already waits for a later one of that source.
+	edge := safety.Edge{Log: consumed.LogIndex, Source: chain, SourceLog: consumed.Claim.LogIndex}
+	if n := len(s.edges); n == 0 || edge.SourceLog > s.edges[n-1].SourceLog || edge.Log < s.edges[n-1].Log {
+		s.edges = append(s.edges, edge)
+	}
+}
+
+// witnessed reports whether an absence is proof. If it is not yet, it may ask the witnesses once.
+func (m *matching) witnessed(ctx context.Context, state *safety.State, i int, finding verdict.Finding, ask bool) bool {
+	chains := m.Chains()
+	if i >= len(chains) {
+		return false
+	}
+	chain, c := chains[i].Watcher, state.Chain(i)
+	if finding.Witnessed(state, c, chain.View(), m.Settlement.View(), m.seen) {
+		return true
+	}
+	if !ask {
+		return false
+	}
+	now := time.Now()
+	chain.Poll()
+	m.Settlement.Poll()
+	return finding.Witnessed(state, c, chain.Await(ctx, now, false), m.Settlement.Await(ctx, now, false), m.seen)
+}
+
+func (m *matching) refutation(consumed ethrpc.Consumed, reason api.Reason) *safety.Refutation {
+	return &safety.Refutation{
+		Chain: uint32(m.chain), Block: m.header.Block(), Log: consumed.LogIndex, Reason: reason, Source: consumed.ChainID,
+		Messages: uint64(m.messages),
+	}
+}
+
+func (m *matching) refutationBy(consumed ethrpc.Consumed, finding verdict.Finding) *safety.Refutation {
+	refutation := m.refutation(consumed, finding.Reason)
+	refutation.Lost = finding.Lost
+	if finding.Block.Level != api.Finalized {
+		refutation.Against = finding.Block.Block
+	}
+	return refutation
+}
+
+func (m *matching) digest() *safety.Digest {
+	digest := &safety.Digest{
+		Chain: uint32(m.chain), Block: m.header.Block(), Parent: m.header.Parent, Time: m.header.Time,
+		Logs: uint64(m.logs), Messages: uint64(m.messages),
+	}
+	for i, s := range m.sources {
+		if s.link != (api.Block{}) {
+			digest.Links = append(digest.Links, safety.Link{Chain: uint32(i), Block: s.link})
+			digest.Edges = append(digest.Edges, s.edges...)
+		}
+		if len(s.unmatched) > 0 {
+			wait := safety.Wait{Chain: uint32(i)}
+			for _, consumed := range s.unmatched {
+				wait.Number = max(wait.Number, consumed.BlockNumber)
+			}
+			digest.Waits = append(digest.Waits, wait)
+		}
+	}
+	return digest
+}
+
+func (m *matching) unmatched() int {
+	count := len(m.unsorted)
+	for i := range m.sources {
+		count += len(m.sources[i].unmatched)
+	}
+	return count
+}

@@ -1,0 +1,311 @@
+package raftlog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/peer"
+)
+
+// patience only keeps a broken test from hanging.
+const patience = 60 * time.Second
+
+var lastPort atomic.Int32
+
+// testHost is a loopback address of this process's own, and its ports are below the ephemeral
+// range. So nothing else can take a port, or answer on it, while its validator is down.
+var testHost = net.IPv4(127, byte(128+os.Getpid()>>16), byte(os.Getpid()>>8), byte(os.Getpid())).String()
+
+func freeAddress(t testing.TB) string {
+	for range 1000 {
+		address := fmt.Sprintf("%s:%d", testHost, 2000+lastPort.Add(1)%30000)
+		if l, err := net.Listen("tcp", address); err == nil {
+			must(t, l.Close())
+			return address
+		}
+	}
+	t.Fatal("no free port")
+	return ""
+}
+
+func newVoter(t testing.TB, name string) config.Voter {
+	return config.Voter{Name: name, Peer: freeAddress(t), Raft: freeAddress(t), Etcd: freeAddress(t)}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func deadline(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	if until(deadline(t), 5*time.Millisecond, done) != nil {
+		t.Fatalf("gave up waiting until %s", what)
+	}
+}
+
+func wantError(t testing.TB, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Fatalf("got error %v, want one with %q", err, text)
+	}
+}
+
+// tape is a machine whose state is the list of its records.
+type tape struct {
+	mu       sync.Mutex
+	index    uint64
+	records  []string
+	voters   []config.Voter
+	restores int
+}
+
+func (m *tape) Restore(index uint64, checkpoint []byte, voters []config.Voter) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if index < m.index {
+		return fmt.Errorf("restored to %d after %d", index, m.index)
+	}
+	m.index, m.records, m.voters = index, strings.Fields(string(checkpoint)), voters
+	m.restores++
+	return nil
+}
+
+func (m *tape) Apply(entries []Entry) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, e := range entries {
+		if m.index++; e.Index != m.index {
+			panic(fmt.Sprintf("got entry %d, want %d", e.Index, m.index))
+		}
+		if e.Voters != nil {
+			m.voters = e.Voters
+		} else {
+			m.records = append(m.records, string(e.Data))
+		}
+	}
+}
+
+func (m *tape) at() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.index
+}
+
+func (m *tape) copy() *tape {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &tape{index: m.index, records: slices.Clone(m.records), voters: m.voters, restores: m.restores}
+}
+
+// checkpoint is padded with spaces to at least size.
+func (m *tape) checkpoint(size int) (uint64, []byte) {
+	now := m.copy()
+	return now.index, append([]byte(strings.Join(now.records, " ")), bytes.Repeat([]byte{' '}, size)...)
+}
+
+// logLevel shows etcd's warnings if BELAY_TEST_DEBUG is set.
+func logLevel() slog.Level {
+	if os.Getenv("BELAY_TEST_DEBUG") != "" {
+		return slog.LevelDebug
+	}
+	return slog.LevelInfo
+}
+
+// node is a validator within the test's process.
+type node struct {
+	t    testing.TB
+	cfg  Config
+	seat config.Voter
+	*Log
+	tape *tape
+	stop func()
+}
+
+func newNode(t testing.TB, seat config.Voter, voters []config.Voter) *node {
+	n := &node{t: t, seat: seat, stop: func() {}}
+	n.cfg = Config{
+		Cluster: "test", Name: seat.Name, Peer: seat.Peer, Voters: voters, Dir: filepath.Join(t.TempDir(), "log"),
+		Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: logLevel()})).With("name", seat.Name),
+	}
+	t.Cleanup(func() { n.stop() })
+	return n
+}
+
+// newCluster returns voters with marked folders, not yet started.
+func newCluster(t testing.TB, size int) []*node {
+	var voters []config.Voter
+	for i := range size {
+		voters = append(voters, newVoter(t, fmt.Sprint("v", i)))
+	}
+	var nodes []*node
+	for _, v := range voters {
+		n := newNode(t, v, voters)
+		must(t, Found(n.cfg))
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+func startCluster(t testing.TB, size int) []*node {
+	nodes := newCluster(t, size)
+	start(nodes...)
+	awaitServing(nodes...)
+	return nodes
+}
+
+// serve opens a log with its peer listener, and follows it.
+func serve(cfg Config, m Machine, failed func(error)) (l *Log, stop func(), err error) {
+	cfg.Mux = cmp.Or(cfg.Mux, http.NewServeMux())
+	if cfg.Transport, err = peer.New(cfg.Cluster, cfg.TLS); err != nil {
+		return nil, nil, err
+	}
+	listener, err := net.Listen("tcp", cfg.Peer)
+	if err != nil {
+		return nil, nil, err
+	}
+	if l, err = Open(cfg); err != nil {
+		_ = listener.Close()
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { _ = cfg.Transport.Serve(ctx, listener, cfg.Mux) })
+	workers.Go(func() {
+		if err := l.Follow(ctx, m); l.life.Err() == nil {
+			failed(err)
+		}
+	})
+	return l, sync.OnceFunc(func() {
+		if err := l.Close(); err != nil {
+			failed(err)
+		}
+		cancel()
+		workers.Wait()
+	}), nil
+}
+
+func start(nodes ...*node) {
+	for _, n := range nodes {
+		n.tape = &tape{}
+		l, stop, err := serve(n.cfg, n.tape, func(err error) { n.t.Errorf("%s: %v", n.cfg.Name, err) })
+		must(n.t, err)
+		n.Log, n.stop = l, stop
+	}
+}
+
+func stop(nodes ...*node) {
+	for _, n := range nodes {
+		n.stop()
+	}
+}
+
+func awaitServing(nodes ...*node) {
+	for _, n := range nodes {
+		n.t.Helper()
+		eventually(n.t, n.cfg.Name+" serves", func() bool { return n.Problem() == "" })
+	}
+}
+
+func (n *node) awaitProblem(text string) {
+	n.t.Helper()
+	eventually(n.t, n.cfg.Name+" says "+text, func() bool { return strings.Contains(n.Problem(), text) })
+}
+
+func (n *node) append(records ...string) (index uint64) {
+	n.t.Helper()
+	for _, record := range records {
+		var err error
+		index, err = n.Append(deadline(n.t), []byte(record))
+		must(n.t, err)
+	}
+	return index
+}
+
+// caughtUp returns the node's state, once it has all that the log held at the call.
+func (n *node) caughtUp() *tape {
+	n.t.Helper()
+	latest, err := n.Latest(deadline(n.t))
+	must(n.t, err)
+	eventually(n.t, n.cfg.Name+" has caught up", func() bool { now := n.tape.copy(); return now.restores > 0 && now.index >= latest })
+	return n.tape.copy()
+}
+
+// wantRecords allows for repeats, as Append does.
+func wantRecords(want string, nodes ...*node) {
+	for _, n := range nodes {
+		n.t.Helper()
+		var distinct []string
+		for _, record := range n.caughtUp().records {
+			if !slices.Contains(distinct, record) {
+				distinct = append(distinct, record)
+			}
+		}
+		if got := strings.Join(distinct, " "); got != want {
+			n.t.Fatalf("%s has %q, want %q", n.cfg.Name, got, want)
+		}
+	}
+}
+
+func (n *node) saveCheckpoint(size int) {
+	n.t.Helper()
+	index, data := n.caughtUp().checkpoint(size)
+	must(n.t, n.SaveCheckpoint(deadline(n.t), index, data))
+}
+
+// copyDisk copies a stopped validator's folder.
+func copyDisk(t testing.TB, dir string) string {
+	copied := filepath.Join(t.TempDir(), "copy")
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+// swapDisk replaces a folder by a copy of another, or by nothing.
+func swapDisk(t testing.TB, dir, from string) {
+	must(t, os.RemoveAll(dir))
+	if from != "" {
+		must(t, os.CopyFS(dir, os.DirFS(from)))
+	}
+}
+
+// byRole returns the leader, and the rest.
+func byRole(nodes []*node) (leader *node, rest []*node) {
+	eventually(nodes[0].t, "one leads", func() bool {
+		i := slices.IndexFunc(nodes, func(n *node) bool { return n.Leader() == n.cfg.Name })
+		if i >= 0 {
+			leader, rest = nodes[i], slices.Delete(slices.Clone(nodes), i, i+1)
+		}
+		return i >= 0
+	})
+	return leader, rest
+}
+
+// occupy keeps etcd from listening on an address, until released.
+func occupy(t testing.TB, address string) (release func() error) {
+	l, err := net.Listen("tcp", address)
+	must(t, err)
+	t.Cleanup(func() { _ = l.Close() })
+	return l.Close
+}

@@ -1,0 +1,214 @@
+package raftlog
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// keepAppending returns a function that stops the load, and lists what was acknowledged.
+func keepAppending(n *node) (finish func() string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan string)
+	go func() {
+		var records []string
+		for ok := true; ok; ok = sleep.For(ctx, time.Millisecond) {
+			records = append(records, fmt.Sprint(len(records)))
+			if _, err := n.Append(deadline(n.t), []byte(records[len(records)-1])); err != nil {
+				n.t.Error(err)
+			}
+		}
+		done <- strings.Join(records, " ")
+	}()
+	return func() string { cancel(); return <-done }
+}
+
+func wantVoters(want string, nodes ...*node) {
+	for _, n := range nodes {
+		n.t.Helper()
+		var names []string
+		for _, v := range n.caughtUp().voters {
+			names = append(names, v.Name)
+		}
+		if slices.Sort(names); strings.Join(names, " ") != want {
+			n.t.Fatalf("%s follows voters %v, want %s", n.cfg.Name, names, want)
+		}
+	}
+}
+
+func TestGrowFromOneVoterAndShrinkUnderLoad(t *testing.T) {
+	nodes := startCluster(t, 1)
+	for _, name := range []string{"v1", "v2"} {
+		nodes = append(nodes, newReader(t, name, nodes))
+	}
+	wantError(t, nodes[0].AddVoter(deadline(t), nodes[1].seat), "start it as a reader first")
+	start(nodes[1:]...)
+	finish := keepAppending(nodes[1])
+	must(t, nodes[0].AddVoter(deadline(t), nodes[1].seat))
+	must(t, nodes[2].AddVoter(deadline(t), nodes[2].seat))
+	wantVoters("v0 v1 v2", nodes...)
+	wantError(t, nodes[0].AddVoter(deadline(t), nodes[2].seat), "a voter already")
+	nodes[0].saveCheckpoint(0)
+
+	must(t, nodes[0].RemoveVoter(deadline(t), "v0")) // the leader, most likely
+	wantVoters("v1 v2", nodes...)
+	must(t, nodes[0].RemoveVoter(deadline(t), "v2"))
+	wantError(t, nodes[0].RemoveVoter(deadline(t), "v1"), "1 to 7 voters")
+	records := finish()
+	wantRecords(records, nodes...)
+
+	stop(nodes...)
+	start(nodes[1]) // its configuration still names v0 alone
+	wantRecords(records, nodes[1])
+	wantVoters("v1", nodes[1])
+}
+
+func TestReplaceADeadVoterUnderLoad(t *testing.T) {
+	nodes := startCluster(t, 3)
+	fresh := newReader(t, "v3", nodes)
+	start(fresh)
+	finish := keepAppending(nodes[1])
+	stop(nodes[0])
+	awaitServing(fresh)
+	wantError(t, nodes[1].RemoveVoter(deadline(t), "v2"), "too few")
+	wantError(t, nodes[1].ReplaceVoter(deadline(t), "v0", config.Voter{Name: "v3"}), "addresses of its own")
+	must(t, nodes[1].ReplaceVoter(deadline(t), "v0", fresh.seat))
+	awaitServing(fresh)
+	stop(nodes[2])
+	records := finish()
+	wantRecords(records, nodes[1], fresh)
+
+	start(nodes[0], nodes[2]) // v0's disk says that it is a voter
+	wantVoters("v1 v2 v3", nodes[0], nodes[2])
+	wantRecords(records, nodes[0], nodes[2])
+	if nodes[0].member() != nil {
+		t.Fatal("the replaced voter runs etcd")
+	}
+}
+
+func TestCheckpointCarriesTheVotersAsOfItsIndex(t *testing.T) {
+	nodes := startCluster(t, 3)
+	nodes[0].append("a")
+	index, data := nodes[0].caughtUp().checkpoint(0)
+	must(t, nodes[0].RemoveVoter(deadline(t), "v2"))
+	must(t, nodes[0].SaveCheckpoint(deadline(t), index, data))
+	h, err := ask(deadline(t), nodes[0].Log, nodes[0].keys.readHead)
+	if err != nil || len(h.checkpoint.Voters) != 3 {
+		t.Fatalf("the checkpoint has voters %v (%v)", h.checkpoint.Voters, err)
+	}
+}
+
+func takeBackup(n *node) []byte {
+	n.append("a")
+	n.saveCheckpoint(3 * chunkBytes)
+	last := n.append("b")
+	var file bytes.Buffer
+	if index, err := n.Backup(deadline(n.t), &file); err != nil || index < last {
+		n.t.Fatalf("the backup ends at %d (%v), want %d", index, err, last)
+	}
+	return file.Bytes()
+}
+
+func TestRestoreGoesBackAndIndexesStillRise(t *testing.T) {
+	nodes := startCluster(t, 3)
+	reader := newReader(t, "r", nodes)
+	start(reader)
+	file := takeBackup(reader)
+	lost := nodes[0].append("lost")
+	wantRecords("a b lost", reader)
+	restore := func(cfg Config, file []byte) error {
+		return Restore(deadline(t), cfg, bytes.NewReader(file), []byte("halt"))
+	}
+
+	stop(nodes[2])
+	wantError(t, restore(nodes[2].cfg, file), "holds a log")
+	swapDisk(t, nodes[2].cfg.Dir, "")
+	eventually(t, "a restore would be refused", func() bool { // a failover hides the cluster for a moment
+		_, err := surveyOffline(deadline(t), nodes[2].cfg, seats{})
+		return err != nil && strings.Contains(err.Error(), "the cluster is serving")
+	})
+	stop(nodes...)
+	other := nodes[2].cfg
+	other.Cluster = "other"
+	wantError(t, restore(other, file), `of cluster "test"`)
+	wantError(t, restore(nodes[2].cfg, file[:len(file)-3]), "not a whole backup")
+	must(t, restore(nodes[2].cfg, file))
+
+	swapDisk(t, nodes[1].cfg.Dir, "")
+	start(nodes...)
+	wantRecords("a b halt", append(nodes, reader)...)
+	if index := reader.append("c"); index <= lost {
+		t.Fatalf("index %d is used again", index)
+	}
+	reader.saveCheckpoint(0)
+	stop(nodes...)
+	start(nodes...)
+	wantRecords("a b halt c", nodes...)
+}
+
+func TestRestoreIntoAnOperatorsEtcd(t *testing.T) {
+	from, to := newClientOf(t, "a", startEtcd(t)), newClientOf(t, "a", startEtcd(t))
+	start(from)
+	file := takeBackup(from)
+	wantError(t, Restore(deadline(t), from.cfg, bytes.NewReader(file), []byte("halt")), "holds a log")
+	must(t, Restore(deadline(t), to.cfg, bytes.NewReader(file), []byte("halt")))
+	start(to)
+	wantRecords("a b halt", to)
+}
+
+func TestRecoverFromALostMajority(t *testing.T) {
+	nodes := startCluster(t, 3)
+	survivor := nodes[2]
+	survivor.append("a")
+	survivor.saveCheckpoint(0)
+	survivor.append("b")
+	kept := survivor.caughtUp().index
+	stop(survivor)
+	nodes[0].append("lost")
+	stop(nodes[0], nodes[1])
+	swapDisk(t, nodes[1].cfg.Dir, "")
+
+	start(nodes[0])
+	nodes[0].awaitProblem("a report from")
+	_, err := PlanRecovery(deadline(t), survivor.cfg)
+	wantError(t, err, "v0 holds a later log")
+	_, err = PlanRecovery(deadline(t), nodes[1].cfg)
+	wantError(t, err, "no usable log")
+	stop(nodes[0])
+	swapDisk(t, nodes[0].cfg.Dir, "")
+
+	start(nodes...)
+	survivor.awaitProblem("stop v2 and run `belay recover` there")
+	stop(survivor)
+	plan, err := PlanRecovery(deadline(t), survivor.cfg)
+	if err != nil || plan.Index < kept || !strings.Contains(plan.String(), "held only by v0 or v1 is lost") {
+		t.Fatalf("the plan is %q (%v)", plan, err)
+	}
+	_, err = Recover(deadline(t), survivor.cfg, []byte("halt"))
+	must(t, err)
+	start(survivor)
+	wantRecords("a b halt", nodes...)
+}
+
+func TestRecoverWithoutTheVotersThatAreGone(t *testing.T) {
+	nodes := startCluster(t, 3)
+	survivor := nodes[0]
+	survivor.append("a")
+	stop(nodes...)
+	survivor.cfg.Voters = []config.Voter{survivor.seat}
+	_, err := Recover(deadline(t), survivor.cfg, []byte("halt"))
+	must(t, err)
+	start(survivor)
+	wantRecords("a halt", survivor)
+
+	start(nodes[1:]...) // not gone after all, and a majority of the old seats
+	wantRecords("a halt", nodes...)
+	wantVoters("v0", nodes...)
+}

@@ -1,0 +1,151 @@
+// Package verdict holds a message against its source: the agreed branch says which
+// block it names, and the log index whether that block has the log. Checks and
+// digests both go through here, so they cannot disagree.
+package verdict
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// recentBlocks of each chain are nearly always in memory, and most messages name one of them.
+const recentBlocks = 8
+
+// Outcome is the kind of a [Finding].
+type Outcome uint8
+
+// The outcomes. Only the first two prove anything.
+const (
+	// Found: a live block has the log.
+	Found Outcome = iota
+	// Absent: no live block has the log, provided that the finding's witness holds.
+	Absent
+	// NotSeen: the source block has not arrived, or nobody has hashed it yet.
+	NotSeen
+	// NotIndexed: this validator lacks the source block's logs, and has asked for them.
+	NotIndexed
+)
+
+// Finding is the result of comparing one message.
+type Finding struct {
+	Outcome Outcome
+	// Block is the source block, if Found. If Absent, it is the block compared, or the
+	// top of the branch for a message beyond it. Unless final, it needs a witness.
+	Block safety.Block
+	// Reason and Lost are set if Absent. Lost is the fallen block that had the log, or zero.
+	Reason api.Reason
+	Lost   api.Block
+	// Unbuilt, unless zero, is a block number that the chain must not have reached
+	// for an absence to hold. Nothing but the chain's own head can witness that.
+	Unbuilt uint64
+}
+
+// Logs is a validator's log index, and the means to fill it.
+type Logs struct {
+	Index  *logindex.Index
+	Filler *logindex.Filler
+	// ForBlock is set if a block's digest waits for what is missing, rather than a check.
+	ForBlock bool
+}
+
+// want has a block fetched. A zero hash means the final block with that number.
+func (l Logs) want(c safety.Chain, b api.Block) {
+	switch {
+	case l.ForBlock:
+		l.Filler.Need(c.ID(), b.Number, b.Hash)
+	case b.Hash == common.Hash{}:
+		l.Filler.WantFinal(c.ID(), b.Number)
+	default:
+		l.Filler.Want(c.ID(), b.Number, b.Hash)
+	}
+}
+
+// Prefetch says that a claim is about to be compared, among others. It only saves time.
+func (l Logs) Prefetch(c safety.Chain, claim message.Claim) {
+	if claim.BlockNumber+recentBlocks < c.Top() {
+		l.Index.Prefetch(claim.Position)
+	}
+}
+
+// Compare looks for a claim's log on its chain. It never waits for the network.
+func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
+	switch n := claim.BlockNumber; {
+	case n < c.Height(api.Finalized):
+		return l.compareFinal(c, claim)
+	case n <= c.Top():
+		return l.compareWith(c, c.At(n), claim)
+	}
+	top := c.At(c.Top())
+	finding := l.absent(c, top, claim)
+	if top.Time < claim.Timestamp {
+		if finding.Lost == (api.Block{}) {
+			return Finding{Outcome: NotSeen}
+		}
+		finding.Unbuilt = claim.BlockNumber
+	}
+	return finding
+}
+
+func (l Logs) compareFinal(c safety.Chain, claim message.Claim) Finding {
+	head := c.At(c.Height(api.Finalized))
+	// Timestamps rise along a chain, which settles a careless forgery without a fetch.
+	if claim.Timestamp >= head.Time {
+		return l.absent(c, head, claim)
+	}
+	hash, known := l.Index.Final(c.ID(), claim.BlockNumber)
+	if !known {
+		// The same goes for the oldest block indexed, below which a node may have kept nothing.
+		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp >= time {
+			return l.absent(c, head, claim)
+		}
+		l.want(c, api.Block{Number: claim.BlockNumber})
+		return Finding{Outcome: NotIndexed}
+	}
+	block := api.Block{Number: claim.BlockNumber, Hash: hash}
+	return l.compareWith(c, safety.Block{Block: block, Level: api.Finalized, Digested: true}, claim)
+}
+
+func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) Finding {
+	result := logindex.Differs
+	if b.Time == 0 || b.Time == claim.Timestamp {
+		result = l.Index.Match(b.Hash, claim)
+	}
+	switch {
+	case result == logindex.Differs:
+		return l.absent(c, b, claim)
+	case result == logindex.Matches && b.Level == 0:
+		return Finding{Outcome: Absent, Block: b, Reason: api.ReasonInvalidBlock, Lost: b.Block}
+	case result == logindex.Matches:
+		return Finding{Outcome: Found, Block: b}
+	case b.Digested || b.Level == 0:
+		l.want(c, b.Block)
+	default:
+		// Its digester is about to share it. Asking would only double the work.
+		return Finding{Outcome: NotSeen}
+	}
+	return Finding{Outcome: NotIndexed}
+}
+
+// absent returns the finding that a block lacks a log, and looks for a gone block that had it.
+func (l Logs) absent(c safety.Chain, against safety.Block, claim message.Claim) Finding {
+	finding := Finding{Outcome: Absent, Block: against, Reason: api.ReasonNoSuchLog}
+	for _, gone := range slices.Backward(c.Gone(claim.BlockNumber)) {
+		switch l.Index.Match(gone.Hash, claim) {
+		case logindex.Matches:
+			finding.Reason, finding.Lost = api.ReasonRolledBack, gone
+			return finding
+		case logindex.Missing:
+			if claim.BlockNumber > c.Top() {
+				l.want(c, gone)
+			}
+		case logindex.Differs:
+		}
+	}
+	return finding
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/goccy/go-yaml"
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/meridian/internal/fault"
+	"github.com/meridian-network/belay/meridian/internal/runner"
+)
+
+// networkFlags are shared by the commands that start a whole network.
+type networkFlags struct {
+	runner.Options
+	tuning  string
+	isolate bool
+}
+
+func (f *networkFlags) declare(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.Belay, "belay", "", "the validator's program (default: the belay beside meridian, or on PATH)")
+	flags.IntVar(&f.ValidatorCores, "validator-cores", 0, "hold each validator to this many cores, its own if the machine has enough")
+	flags.StringVar(&f.tuning, "tuning", "", "the validators' tuning, in YAML, such as '{election_timeout: 500ms}'")
+	flags.StringVar(&f.DataDir, "data-dir", "", "keep the validators' data folders here, rather than with their logs")
+	flags.BoolVar(&f.isolate, "isolate", false, "give each node a network namespace, even if the workload needs none")
+}
+
+// complete fills in the options that follow from the flags.
+func (f *networkFlags) complete(cmd *cobra.Command) (err error) {
+	f.Progress = cmd.OutOrStdout()
+	if err := yaml.UnmarshalWithOptions([]byte(f.tuning), &f.Tuning, yaml.Strict()); err != nil {
+		return fmt.Errorf("--tuning: %w", err)
+	}
+	if f.Meridian, err = os.Executable(); err != nil {
+		return err
+	}
+	if f.Belay == "" {
+		f.Belay = filepath.Join(filepath.Dir(f.Meridian), "belay")
+		if _, err := os.Stat(f.Belay); err != nil {
+			f.Belay = "belay"
+		}
+	}
+	if f.Belay, err = exec.LookPath(f.Belay); err != nil {
+		return fmt.Errorf("no validator to run: 'make build' makes one, or give --belay: %w", err)
+	}
+	return nil
+}
+
+// mustIsolate reports whether the command is to be run again, in namespaces of its own.
+func (f *networkFlags) mustIsolate() bool {
+	return f.Hosts == nil && (f.isolate || runner.NeedsIsolation(f.Workload)) && !fault.IsIsolated()
+}
+
+// moment is a flag that holds a time.
+type moment struct{ *time.Time }
+
+func (moment) Type() string { return "time" }
+
+func (m moment) String() string {
+	if m.Time == nil || m.IsZero() {
+		return ""
+	}
+	return m.Format(time.RFC3339Nano)
+}
+
+func (m moment) Set(text string) (err error) {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		*m.Time = time.UnixMicro(int64(seconds * 1e6))
+		return nil
+	}
+	if *m.Time, err = time.Parse(time.RFC3339Nano, text); err != nil {
+		return fmt.Errorf("want Unix seconds or RFC 3339: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package chain
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/feed"
+)
+
+const (
+	maxRequestBytes = 16 << 20
+	maxBatch        = 1000
+	headerTimeout   = 10 * time.Second
+
+	// codeFailed is what go-ethereum gives any error that has no code of its own.
+	codeFailed = -32000
+)
+
+// Method serves one JSON-RPC method, and returns its result in JSON. The server is written by hand
+// because go-ethereum's validates and copies every result, and these are up to 40 MB.
+type Method func(ctx context.Context, params []json.RawMessage) ([]byte, error)
+
+// NewMethod makes a method of a function with one parameter.
+func NewMethod[P, R any](f func(context.Context, P) (R, error)) Method {
+	return func(ctx context.Context, params []json.RawMessage) ([]byte, error) {
+		var param P
+		if err := decodeFirst(params, &param); err != nil {
+			return nil, err
+		}
+		result, err := f(ctx, param)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(result)
+	}
+}
+
+func decodeFirst(params []json.RawMessage, v any) error {
+	if len(params) == 0 {
+		return &api.Error{Code: api.CodeMalformed, Message: "missing value for required argument 0"}
+	}
+	if err := json.Unmarshal(params[0], v); err != nil {
+		return &api.Error{Code: api.CodeMalformed, Message: "invalid argument 0: " + err.Error()}
+	}
+	return nil
+}
+
+// Serve serves JSON-RPC over HTTP and WebSocket, and the feed, until ctx ends. The owner's methods
+// are served beside Ethereum's.
+func (n *Node) Serve(ctx context.Context, listener net.Listener, own map[string]Method) error {
+	methods := router(n.ethMethods())
+	for name, method := range own {
+		methods[name] = method
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET "+feed.Path, &n.feed)
+	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) { n.serveSocket(w, r, methods) })
+	mux.Handle("POST /", methods)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+type request struct {
+	ID     json.RawMessage   `json:"id"`
+	Method string            `json:"method"`
+	Params []json.RawMessage `json:"params"`
+}
+
+// reply is a response in pieces, so that a large result is never copied.
+type reply [][]byte
+
+func (r reply) size() (n int) {
+	for _, piece := range r {
+		n += len(piece)
+	}
+	return n
+}
+
+func (r reply) writeTo(w io.Writer) error {
+	for _, piece := range r {
+		if _, err := w.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newReply(id json.RawMessage, result []byte, err error) reply {
+	if id == nil {
+		id = null
+	}
+	field := "result"
+	if err != nil {
+		failure := &api.Error{Code: codeFailed, Message: err.Error()}
+		errors.As(err, &failure)
+		field = "error"
+		result, _ = json.Marshal(failure) // A number and a string cannot fail.
+	}
+	return reply{fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"%s":`, id, field), result, []byte("}")}
+}
+
+type router map[string]Method
+
+// ServeHTTP answers a call or a batch.
+func (methods router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
+		return
+	}
+	answer := methods.answer(r.Context(), text)
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(answer.size()))
+	_ = answer.writeTo(w) // The caller has gone.
+}
+
+// answer answers a call or a batch. Notifications get an empty reply.
+func (methods router) answer(ctx context.Context, text []byte) reply {
+	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("[")) {
+		return methods.call(ctx, text)
+	}
+	var batch []json.RawMessage
+	if err := json.Unmarshal(text, &batch); err != nil || len(batch) == 0 || len(batch) > maxBatch {
+		return newReply(nil, nil, &api.Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("want a batch of 1 to %d calls", maxBatch)})
+	}
+	var all reply
+	for _, call := range batch {
+		if one := methods.call(ctx, call); one != nil {
+			all = append(append(all, []byte(",")), one...)
+		}
+	}
+	if all == nil {
+		return nil
+	}
+	all[0] = []byte("[")
+	return append(all, []byte("]"))
+}
+
+func (methods router) call(ctx context.Context, text []byte) reply {
+	var r request
+	if err := json.Unmarshal(text, &r); err != nil {
+		return newReply(r.ID, nil, &api.Error{Code: api.CodeNotJSON, Message: err.Error()})
+	}
+	method, ok := methods[r.Method]
+	if !ok {
+		return newReply(r.ID, nil, &api.Error{Code: api.CodeNoSuchMethod, Message: fmt.Sprintf("the method %s does not exist/is not available", r.Method)})
+	}
+	result, err := method(ctx, r.Params)
+	if r.ID == nil {
+		return nil
+	}
+	return newReply(r.ID, result, err)
+}

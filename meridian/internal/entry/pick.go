@@ -1,0 +1,128 @@
+package entry
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/feed"
+	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
+	"github.com/meridian-network/belay/message"
+)
+
+// sourced is a message, with its chain's index or [history.NoChain].
+type sourced struct {
+	message.Message
+	chain int
+}
+
+// pool says which messages are there to be asked about: those emitted by now, and
+// reported at level if that is set. Whoever needs a settled message waits until it
+// is one. Otherwise nearly all such checks would be too early, and never be timed.
+type pool struct {
+	now   uint64
+	level api.Level
+}
+
+// odd returns a message of a kind, and the executing timestamp that goes with it.
+func (d *drawer) odd(k kind, from pool) (sourced, uint64) {
+	now := from.now
+	switch k {
+	case forged:
+		return d.forge(d.genuine(from)), now
+	case future:
+		m := d.future(now)
+		return m, m.Identifier.Timestamp
+	case rolledBack:
+		if block := d.fallen(); block != nil {
+			return d.within(&block.Block), max(now, block.Timestamp)
+		}
+	case expired:
+		// One second too late, counting the timeout: the nearest miss.
+		m := d.genuine(from)
+		window := uint64(d.plan.Workload.Network.ExpiryWindow.Seconds())
+		return m, max(now, m.Identifier.Timestamp+window+1-timeoutSeconds)
+	}
+	return d.genuine(from), now
+}
+
+func (d *drawer) genuine(from pool) sourced {
+	chain := d.pick(d.chains)
+	branch := d.branch(chain)
+	if from.level != 0 {
+		branch = branch.Through(d.reached(chain, from.level))
+	}
+	blocks := branch.Aged(feed.Age(d.pick(d.ages)), from.now, timeoutSeconds)
+	if len(blocks) == 0 {
+		return d.within(&branch.Head().Block)
+	}
+	return d.within(&blocks[d.random.IntN(len(blocks))].Block)
+}
+
+// reached returns the number of a chain's head at a level, as last reported.
+func (d *drawer) reached(chain int, level api.Level) uint64 {
+	pace := &d.plan.Chains[chain]
+	if status := d.status(); status != nil {
+		for i := range status.Chains {
+			if c := &status.Chains[i]; c.ChainID == pace.ID && c.Heads.At(level) != nil {
+				return c.Heads.At(level).Number
+			}
+		}
+	}
+	return pace.Anchor
+}
+
+// within draws one of a block's messages by key_skew.
+func (d *drawer) within(block *traffic.Block) sourced {
+	rank := traffic.NewZipf(block.Messages, d.plan.Workload.Checks.KeySkew).Rank(d.random.Float64())
+	return sourced{d.plan.Message(block.Message(block.Ranked(rank))), block.Chain}
+}
+
+// forge makes one part of a message wrong.
+func (d *drawer) forge(m sourced) sourced {
+	id := &m.Identifier
+	switch d.random.IntN(8) {
+	case 0:
+		id.Origin[d.random.IntN(len(id.Origin))] ^= 1
+	case 1:
+		id.Timestamp--
+	case 2:
+		id.LogIndex = math.MaxUint32 - id.LogIndex
+	case 3:
+		id.ChainID[0], m.chain = 1, history.NoChain // right in its low 64 bits
+	default:
+		m.PayloadHash[d.random.IntN(len(m.PayloadHash))] ^= 1
+	}
+	return m
+}
+
+// future returns a message that a chain's next block will emit, if all goes well.
+func (d *drawer) future(now uint64) sourced {
+	chain := d.pick(d.chains)
+	number := max(d.branch(chain).Highest, d.plan.Chains[chain].NumberAt(time.Unix(int64(now), 0))) + 1
+	block := d.plan.Describe(chain, number, 0, d.plan.Quota(chain, number, d.plan.Workload.Traffic.MessagesPerSecond))
+	return d.within(&block)
+}
+
+// fallen returns a rolled-back block, or nil before there is any. Half the draws
+// go to the very latest, because the last stale valid, which ends a cascade, can
+// only be timed as finely as it is asked for.
+func (d *drawer) fallen() *feed.Block {
+	for chain := range d.lastFallen {
+		if blocks := d.branch(chain).RolledBack; len(blocks) > 0 && blocks[len(blocks)-1].Hash != d.lastFallen[chain] {
+			d.lastFallen[chain] = blocks[len(blocks)-1].Hash
+			d.fell = append(slices.DeleteFunc(d.fell, func(c int) bool { return c == chain }), chain)
+		}
+	}
+	if len(d.fell) == 0 {
+		return nil
+	}
+	if d.random.IntN(2) == 0 {
+		blocks := d.branch(d.fell[len(d.fell)-1]).RolledBack
+		return &blocks[len(blocks)-1]
+	}
+	blocks := d.branch(d.fell[d.random.IntN(len(d.fell))]).RolledBack
+	return &blocks[d.random.IntN(len(blocks))]
+}

@@ -1,0 +1,104 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+// A halt is a request to halt, with its resume.
+type halt struct {
+	number uint64
+	chain  int
+	// It was surely in force during sure, and cannot have been outside possible.
+	sure, possible window
+}
+
+func pairHalts(requests []*history.Halt, resumes []*history.Resume) (halts []halt) {
+	for _, r := range requests {
+		h := halt{r.Number, r.Chain, window{r.Acked, never}, window{r.Sent, never}}
+		if r.Acked == 0 {
+			h.sure.from = never
+		}
+		for _, resume := range resumes {
+			if resume.Number == r.Number {
+				h.sure.to = min(h.sure.to, resume.Sent)
+			}
+			if resume.Number == r.Number && resume.Acked != 0 {
+				h.possible.to = min(h.possible.to, resume.Acked)
+			}
+		}
+		halts = append(halts, h)
+	}
+	return halts
+}
+
+func (h halt) holdsThrough(w window) bool { return h.sure.from < w.from && w.to < h.sure.to }
+
+func (h halt) covers(q *history.Check) bool {
+	return h.chain == history.NoChain || h.chain == q.Chain ||
+		slices.ContainsFunc(q.Messages, func(m history.Message) bool { return m.Chain == h.chain })
+}
+
+func (t *trial) judgeHaltedCheck(found *findings, q *history.Check, a *history.Attempt, w window) {
+	for _, h := range t.halts {
+		if h.holdsThrough(w) && h.covers(q) {
+			t.judgeKept(found, ruleHaltedCheck, a.Answer.Verdict != api.Valid, window{h.sure.from, w.to}, func() (string, string) {
+				return t.describe(q, a, 0), fmt.Sprintf("halt %d was acknowledged at %s", h.number, t.clock(h.sure.from))
+			})
+		}
+	}
+}
+
+func (t *trial) judgeHaltsShown(found *findings, r *history.Status, w window) {
+	for _, h := range t.halts {
+		shown := slices.ContainsFunc(r.Status.Halts, func(s api.Halt) bool { return uint64(s.Number) == h.number })
+		judge := func(kept bool, what string, since moment) {
+			t.judgeKept(found, ruleHaltShown, kept, window{since, w.to}, func() (string, string) {
+				return fmt.Sprintf("%s's status had halt %d in force: %t", t.validator(r.Validator), h.number, shown),
+					fmt.Sprintf("%s was acknowledged at %s", what, t.clock(since))
+			})
+		}
+		if h.holdsThrough(w) {
+			judge(shown, "the halt", h.sure.from)
+		} else if h.possible.to < w.from {
+			judge(!shown, "its resume", h.possible.to)
+		}
+	}
+}
+
+func (t *trial) judgeSeals(found *findings) {
+	sealed := map[*block]moment{}
+	for _, seal := range t.seals {
+		c := t.chain(seal.Chain)
+		if c == nil {
+			continue
+		}
+		sealed[c.byHash[seal.Hash]] = seal.At
+		paused := func(e *history.Event) bool { return e.Do == doPause && e.Node == c.node() }
+		if seal.Looked != 0 && t.eventDuring(t.window(seal.Looked, seal.At), paused) {
+			sealed[c.byHash[seal.Hash]] = seal.Looked
+		}
+	}
+	for _, b := range t.blocks {
+		at, ok := sealed[b]
+		if !ok {
+			at = b.appeared
+		}
+		for _, h := range t.halts {
+			if h.holdsThrough(t.window(at-b.chain.BlockTime, at)) && !found.holds(ruleHaltedSeal, !h.coversBlock(b)) {
+				found.explain(ruleHaltedSeal, at, fmt.Sprintf("%v was sealed with %d messages", b, b.consumed),
+					"halt %d was acknowledged at %s, more than a block time before", h.number, t.clock(h.sure.from))
+			}
+		}
+	}
+}
+
+func (h halt) coversBlock(b *block) bool {
+	if h.chain == history.NoChain || h.chain == b.chain.index {
+		return b.consumed > 0
+	}
+	return slices.ContainsFunc(b.needs, func(n need) bool { return n.chain.index == h.chain })
+}

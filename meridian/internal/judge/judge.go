@@ -1,0 +1,127 @@
+// Package judge holds a recorded history against Belay's promises.
+//
+// It is a second, simpler model, written from the promises and sharing no code
+// with the validator. Where Belay keeps one link for each source chain, the judge
+// compares every message with every block that ever stood at its height. It works
+// in three steps:
+//
+//  1. It replays the chains' and settlement's own records, which gives every block
+//     its true level at every moment, and the time and cause of its fall.
+//  2. It replays the faults, which gives who could reach whom at every moment.
+//  3. It streams the answers past those two, and tallies each rule of each promise.
+//
+// Only the first two are kept in memory, at four bytes a log.
+package judge
+
+import (
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+// The promised bounds.
+const (
+	cascadeBound  = 10 * history.Second
+	silenceBound  = history.Second
+	rejoinBound   = 15 * history.Second
+	recoveryBound = 20 * history.Second
+	definiteFor   = history.Second
+)
+
+// longestCheck is how long an entry point may hold a check before it records it.
+const longestCheck = 15 * history.Second
+
+// A trial is all that is known of a run before its answers are judged. It does
+// not change afterwards, so files can be judged in parallel.
+type trial struct {
+	*facts
+	notices  noticeLog
+	cascades []*cascade
+	shown    *shown
+	// A promise is broken only if a fault surely held, and is excused if one maybe did.
+	surely, maybe steps[*epoch]
+}
+
+// Judge reads the histories in and below dirs, and judges them as one run. An
+// error means that the history cannot be read, not that a promise was broken.
+func Judge(dirs ...string) (*Report, error) {
+	t, err := prepare(dirs)
+	if err != nil {
+		return nil, err
+	}
+	found := t.newFindings()
+	for _, stream := range []history.Stream{history.Polls, history.Checks} {
+		files, err := history.Find(stream, dirs...)
+		if err != nil {
+			return nil, err
+		}
+		parts, err := inParallel(files, t.judgeFile)
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range parts {
+			found.add(part)
+		}
+	}
+	t.judgeNotices(found)
+	t.judgeFalls(found)
+	t.judgeSeals(found)
+	t.judgeAgreement(found)
+	return t.report(found), nil
+}
+
+func prepare(dirs []string) (*trial, error) {
+	facts, err := loadFacts(dirs)
+	if err != nil {
+		return nil, err
+	}
+	t := &trial{facts: facts, notices: gatherNotices(facts)}
+	if t.shown, err = t.gatherShown(dirs); err != nil {
+		return nil, err
+	}
+	for n := range t.notices.all() {
+		n.issued = t.shown.first(n)
+	}
+	if t.cascades, err = replayTruth(facts, t.notices); err != nil {
+		return nil, err
+	}
+	t.surely, t.maybe = t.sureEpochs(), t.possibleEpochs()
+	return t, nil
+}
+
+func (t *trial) judgeFile(file history.File) (*findings, error) {
+	found := t.newFindings()
+	for record, err := range file.Records() {
+		switch r := record.(type) {
+		case nil:
+			return nil, err
+		case *history.Status:
+			if r.Received <= t.horizon {
+				t.judgeStatus(found, r)
+			}
+		case *history.BlockReport:
+			if r.Received <= t.horizon {
+				t.judgeBlockReport(found, r)
+			}
+		case *history.Check:
+			t.judgeCheck(found, r)
+			t.timeCheck(found, file.Node, r)
+		}
+	}
+	return found, nil
+}
+
+func inParallel[T any](files []history.File, read func(history.File) (T, error)) ([]T, error) {
+	results := make([]T, len(files))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, file := range files {
+		group.Go(func() (err error) {
+			results[i], err = read(file)
+			return err
+		})
+	}
+	return results, group.Wait()
+}

@@ -1,0 +1,79 @@
+package judge
+
+import (
+	"math"
+	"sort"
+
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+type moment = history.Time
+
+// never is later than any moment, with room to add to it.
+const never moment = math.MaxInt64 / 2
+
+// A window is a closed span of time.
+type window struct{ from, to moment }
+
+func (w window) overlaps(o window) bool { return w.from <= o.to && o.from <= w.to }
+
+// steps is a value over time, in order. It has no value before the first step.
+type steps[T comparable] []step[T]
+
+type step[T comparable] struct {
+	at    moment
+	value T
+}
+
+func (s *steps[T]) set(at moment, value T) {
+	if n := len(*s); n == 0 || (*s)[n-1].value != value {
+		*s = append(*s, step[T]{at, value})
+	}
+}
+
+// during returns the steps in force at some moment of w. At the very moment of a
+// change, both the old value and the new one are.
+func (s steps[T]) during(w window) steps[T] {
+	first := max(sort.Search(len(s), func(i int) bool { return s[i].at >= w.from })-1, 0)
+	last := first
+	for last < len(s) && s[last].at <= w.to {
+		last++
+	}
+	return s[first:last]
+}
+
+// before returns the last step that began before at, or the zero step.
+func (s steps[T]) before(at moment) step[T] {
+	if i := sort.Search(len(s), func(i int) bool { return s[i].at >= at }); i > 0 {
+		return s[i-1]
+	}
+	return step[T]{}
+}
+
+// always reports whether every value in force during w passes the test.
+func (s steps[T]) always(w window, test func(T) bool) bool {
+	for _, step := range s.during(w) {
+		if !test(step.value) {
+			return false
+		}
+	}
+	return true
+}
+
+// lasting returns for how long within w the value passed the test.
+func (s steps[T]) lasting(w window, test func(T) bool) (total moment) {
+	until := w.to
+	within := s.during(w)
+	for i := len(within) - 1; i >= 0; i-- {
+		from := max(within[i].at, w.from)
+		if test(within[i].value) {
+			total += until - from
+		}
+		until = from
+	}
+	return total
+}
+
+func milliseconds(span moment) float64 { return float64(span) / float64(history.Millisecond) }
+
+func seconds(span moment) float64 { return float64(span) / float64(history.Second) }

@@ -1,0 +1,142 @@
+package runner
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/meridian-network/belay/meridian/internal/fault"
+	"github.com/meridian-network/belay/meridian/internal/workload"
+)
+
+// service is one of a node's listeners. Only validators have more than the first.
+type service int
+
+const (
+	rpcService service = iota
+	adminService
+	peerService
+	raftService
+	etcdService
+	validatorServices
+)
+
+func services(n workload.Node) int {
+	if n.IsValidator() {
+		return int(validatorServices)
+	}
+	return 1
+}
+
+// place gives every node its addresses: on its machine, on a host of the isolated network, or on loopback.
+func (r *run) place() error {
+	ports, err := r.ports()
+	if err != nil {
+		return err
+	}
+	if r.network != nil {
+		if r.witness, err = r.network.AddHost(); err != nil {
+			return err
+		}
+	}
+	r.nodes = map[workload.Node]*node{}
+	for _, name := range r.Workload.Nodes() {
+		n := &node{name: name, local: true, dir: r.path(nodesFolder, string(name)), onCrash: r.crashed}
+		ip, err := r.settle(n)
+		if err != nil {
+			return fmt.Errorf("place %s: %w", name, err)
+		}
+		for _, port := range ports[:services(name)] {
+			n.addrs = append(n.addrs, net.JoinHostPort(ip, strconv.Itoa(port)))
+		}
+		r.nodes[name], ports = n, ports[services(name):]
+	}
+	for i, name := range r.voters() {
+		ip, _, _ := net.SplitHostPort(r.nodes[name].addrs[rpcService]) // It was joined above.
+		r.relays = append(r.relays, net.JoinHostPort(ip, strconv.Itoa(ports[i])))
+	}
+	return r.shareCores()
+}
+
+func (r *run) settle(n *node) (ip string, err error) {
+	switch {
+	case r.Hosts != nil:
+		host := r.Hosts.of(r.Workload, n.name)
+		n.local = host == r.Host
+		return resolve(host)
+	case r.network != nil:
+		if n.program.Host, err = r.network.AddHost(); err != nil {
+			return "", err
+		}
+		return n.program.Host.Addr.String(), nil
+	}
+	return "127.0.0.1", nil
+}
+
+func (r *run) ports() ([]int, error) {
+	count := len(r.voters()) // for the floor's relays
+	for _, name := range r.Workload.Nodes() {
+		count += services(name)
+	}
+	fixed := make([]int, count)
+	for i := range fixed {
+		fixed[i] = firstFixedPort + i
+	}
+	if r.Hosts != nil || r.network != nil {
+		return fixed, nil
+	}
+	ports, release, err := claimPorts(len(fixed))
+	if err == nil {
+		r.cleanups = append(r.cleanups, release)
+	}
+	return ports, err
+}
+
+// shareCores holds each validator to its cores. Where the machine has enough, they are its own,
+// and the simulator keeps off them.
+func (r *run) shareCores() error {
+	if r.ValidatorCores == 0 {
+		return nil
+	}
+	cpus, err := fault.CPUs()
+	if err != nil {
+		return err
+	}
+	validators := r.local(r.Workload.Validators())
+	for _, n := range validators {
+		n.program.Env = []string{fmt.Sprint("GOMAXPROCS=", r.ValidatorCores)}
+	}
+	simulated := slices.DeleteFunc(r.local(r.Workload.Nodes()), func(n *node) bool { return n.name.IsValidator() })
+	spare := len(cpus) - len(validators)*r.ValidatorCores
+	if spare < min(len(simulated), r.ValidatorCores) {
+		r.say("too few cores to give each validator its own: holding them by GOMAXPROCS alone")
+		return nil
+	}
+	for i, n := range validators {
+		n.program.CPUs = cpus[spare+i*r.ValidatorCores:][:r.ValidatorCores]
+	}
+	for _, n := range simulated {
+		n.program.CPUs = cpus[:spare]
+	}
+	return nil
+}
+
+// local returns those of the named nodes that this machine runs.
+func (r *run) local(names []workload.Node) (nodes []*node) {
+	for _, name := range names {
+		if n := r.nodes[name]; n.local {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (r *run) urls(names []workload.Node) (urls []string) {
+	for _, name := range names {
+		urls = append(urls, r.nodes[name].url(rpcService))
+	}
+	return urls
+}
+
+func (n *node) url(s service) string { return "http://" + n.addrs[s] }

@@ -1,0 +1,221 @@
+package runner
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/control"
+	"github.com/meridian-network/belay/meridian/internal/entry"
+	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/sleep"
+	"github.com/meridian-network/belay/meridian/internal/workload"
+)
+
+// errLate means that a node was not ready by the run's time 0.
+var errLate = errors.New("not ready in time")
+
+// resumePatience is how long a machine that takes up a run again waits for the chains' anchors.
+const resumePatience = time.Minute
+
+// start brings up this machine's nodes, and returns once they are ready.
+func (r *run) start(ctx context.Context) (err error) {
+	if lastAlive, resumed := r.lastPulse(); resumed {
+		return r.resume(ctx, lastAlive)
+	}
+	r.say("starting %s: %d chains, %d validators, %d entry points", r.Workload.Name,
+		r.Workload.Network.Chains, len(r.Workload.Validators()), r.Workload.Cluster.EntryPoints)
+	ctx, cancel := context.WithDeadlineCause(ctx, r.Start, errLate)
+	defer cancel()
+	if err := r.freshFolder(); err != nil {
+		return err
+	}
+	anchors, err := r.launchSimulated(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.launchValidators(ctx, anchors, true); err != nil {
+		return err
+	}
+	if err := r.awaitReady(ctx); err != nil {
+		return err
+	}
+	if r.keepsRecord() {
+		r.record.Write(r.describe(anchors))
+	}
+	r.say("ready")
+	return errors.Join(r.firstPulse(), r.publishEndpoints())
+}
+
+// resume brings this machine's nodes back after it was lost, and records that they were down.
+func (r *run) resume(ctx context.Context, lastAlive time.Time) error {
+	r.resumed = true
+	r.say("taking up the run again, after %v", time.Since(lastAlive).Round(time.Millisecond))
+	ctx, cancel := context.WithTimeout(ctx, resumePatience)
+	defer cancel()
+	anchors, err := r.launchSimulated(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.launchValidators(ctx, anchors, false); err != nil {
+		return err
+	}
+	for _, n := range r.local(r.Workload.Nodes()) {
+		r.crashed(n, lastAlive, errors.New("its machine was lost"))
+	}
+	return nil
+}
+
+// launchSimulated starts all but the validators, and returns the anchors: the chains', then settlement's.
+func (r *run) launchSimulated(ctx context.Context) (anchors []control.Anchor, err error) {
+	if r.record, err = history.Create(r.path(historyFolder), "runner"); err != nil {
+		return nil, err
+	}
+	r.cleanups = append(r.cleanups, r.record.Close)
+	if err := errors.Join(r.readSecret(), r.place()); err != nil {
+		return nil, err
+	}
+	r.cleanups = append(r.cleanups, r.retireAll)
+	for _, n := range r.local(r.Workload.Nodes()) {
+		n.program.Log = filepath.Join(n.dir, "log")
+		if err := os.MkdirAll(n.dir, 0o755); err != nil {
+			return nil, err
+		}
+		if !n.name.IsValidator() {
+			n.program.Path, n.program.Args = r.Meridian, r.roleArgs(n)
+			if err := n.launch(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	paces := append(slices.Clone(r.plan.Chains), r.plan.Settlement)
+	for i, name := range append(r.Workload.ChainNodes(), workload.SettlementNode) {
+		anchor, err := control.FetchAnchor(ctx, r.nodes[name].url(rpcService), paces[i])
+		if err != nil {
+			return nil, r.nodes[name].notReady(ctx, err)
+		}
+		anchors = append(anchors, anchor)
+	}
+	return anchors, nil
+}
+
+// roleArgs returns the arguments that make meridian run one simulated node.
+func (r *run) roleArgs(n *node) []string {
+	args := []string{
+		string(n.name.Role()), "--workload", r.path(workloadFile), "--start", r.Start.Format(time.RFC3339Nano),
+		"--dir", n.dir, "--listen", n.addrs[rpcService],
+	}
+	if n.name == workload.SettlementNode {
+		return args
+	}
+	args = append(args, fmt.Sprint("--index=", n.name.Index()), fmt.Sprint("--endless=", r.endless),
+		"--chains", strings.Join(r.urls(r.Workload.ChainNodes()), ","),
+		"--validators", strings.Join(r.urls(r.Workload.Validators()), ","))
+	if n.name.Role() == workload.RoleChain {
+		args = append(args, "--settlement", r.nodes[workload.SettlementNode].url(rpcService))
+	}
+	return args
+}
+
+func (r *run) awaitReady(ctx context.Context) error {
+	for _, n := range r.local(r.Workload.EntryNodes()) {
+		if _, err := entry.Progress(ctx, n.url(rpcService)); err != nil {
+			return n.notReady(ctx, err)
+		}
+	}
+	for _, n := range r.local(r.Workload.Validators()) {
+		url := n.url(rpcService) + "/readyz"
+		for err := get(ctx, url); err != nil; err = get(ctx, url) {
+			if !sleep.For(ctx, 50*time.Millisecond) {
+				return n.notReady(ctx, err)
+			}
+		}
+	}
+	return nil
+}
+
+func get(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := direct.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return nil
+}
+
+// notReady explains a wait that failed. More time will not help a node that has crashed.
+func (n *node) notReady(ctx context.Context, last error) error {
+	if n.crashes.Load() > 0 {
+		return fmt.Errorf("%s does not stay up: %s", n.name, n.lastWords())
+	}
+	return fmt.Errorf("%s: %w", n.name, cmp.Or(context.Cause(ctx), last))
+}
+
+// lastWords returns the last line of the node's log.
+func (n *node) lastWords() string {
+	text, _ := os.ReadFile(n.program.Log)
+	text = bytes.TrimSpace(text)
+	return string(text[bytes.LastIndexByte(text, '\n')+1:])
+}
+
+func (r *run) describe(anchors []control.Anchor) *history.Run {
+	w := r.Workload
+	run := &history.Run{
+		Name: w.Name, Seed: int64(w.Seed), Start: history.At(r.Start), Stop: history.At(r.Start.Add(w.Duration)),
+		SettlementID: r.plan.Settlement.ID, ExpiryWindowSeconds: uint64(w.Network.ExpiryWindow / time.Second),
+		ChecksPerSecond: w.Checks.PerSecond, MessagesPerSecond: w.Traffic.MessagesPerSecond, Events: len(w.Schedule()),
+	}
+	for i, pace := range r.plan.Chains {
+		anchor := api.Block{Number: anchors[i].Number, Hash: anchors[i].Hash}
+		run.Chains = append(run.Chains, history.Chain{ID: pace.ID, BlockTime: history.Span(pace.BlockTime), Anchor: anchor})
+	}
+	for _, name := range w.Validators() {
+		run.Validators = append(run.Validators, history.Validator{Name: string(name), Voter: name.Role() == workload.RoleVoter})
+	}
+	if r.Hosts != nil {
+		run.ClockError = history.Span(r.Hosts.ClockError)
+	}
+	return run
+}
+
+// retireAll stops the clients before what they call, so that the history ends quietly.
+func (r *run) retireAll() error {
+	w := r.Workload
+	for _, group := range [][]workload.Node{w.EntryNodes(), w.ChainNodes(), append(w.Validators(), workload.SettlementNode)} {
+		var stopping sync.WaitGroup
+		for _, n := range r.local(group) {
+			stopping.Go(func() {
+				if err := n.retire(); err != nil {
+					r.say("%s did not stop cleanly: %v", n.name, err)
+				}
+			})
+		}
+		stopping.Wait()
+	}
+	return nil
+}
+
+// stop undoes as much as start has done.
+func (r *run) stop() (err error) {
+	for _, cleanup := range slices.Backward(r.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	return err
+}

@@ -1,0 +1,93 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/goccy/go-yaml"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/meridian/internal/control"
+	"github.com/meridian-network/belay/meridian/internal/fault"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
+	"github.com/meridian-network/belay/meridian/internal/workload"
+	"github.com/meridian-network/belay/message"
+)
+
+// fastElection is the shortest election timeout worth setting: validators need none set below it.
+const fastElection = 200 * time.Millisecond
+
+// launchValidators configures and starts this machine's validators, as an operator would.
+func (r *run) launchValidators(ctx context.Context, anchors []control.Anchor, found bool) error {
+	validators := r.local(r.Workload.Validators())
+	for _, n := range validators {
+		file := filepath.Join(n.dir, "belay.yaml")
+		n.program.Path, n.program.Args = r.Belay, []string{"serve", "--config", file}
+		text, err := yaml.Marshal(r.configure(n, anchors))
+		if err = errors.Join(err, os.WriteFile(file, text, 0o644)); err != nil {
+			return err
+		}
+		if found {
+			if err := r.found(ctx, n, file); err != nil {
+				return err
+			}
+		}
+	}
+	for _, n := range validators {
+		if err := n.launch(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) found(ctx context.Context, n *node, file string) error {
+	if err := fault.Empty(r.dataFolder(string(n.name))); err != nil || n.name.Role() != workload.RoleVoter {
+		return err
+	}
+	out, err := exec.CommandContext(ctx, r.Belay, "found", "--config", file).CombinedOutput()
+	if err != nil {
+		return n.notReady(ctx, fmt.Errorf("belay found: %w: %s", err, out))
+	}
+	return nil
+}
+
+func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
+	w := r.Workload
+	follow := func(name workload.Node, id message.ChainID, anchor control.Anchor) config.Chain {
+		return config.Chain{ID: id, RPC: "ws://" + r.nodes[name].addrs[rpcService], Anchor: config.Anchor(anchor)}
+	}
+	c := config.Config{
+		Cluster: fmt.Sprint("meridian-", r.Start.Unix()), Name: string(n.name), DataDir: r.dataFolder(string(n.name)),
+		Listen:        config.Listen{RPC: n.addrs[rpcService], Admin: n.addrs[adminService], Peer: n.addrs[peerService]},
+		JWTSecretFile: r.path(secretFile),
+		InsecurePeers: r.Hosts != nil,
+		Network: config.Network{
+			ExpiryWindow: w.Network.ExpiryWindow,
+			Settlement: config.Settlement{
+				Chain: follow(workload.SettlementNode, r.plan.Settlement.ID, anchors[w.Network.Chains]),
+				Inbox: traffic.BatchInbox,
+			},
+		},
+		Tuning: r.Tuning,
+	}
+	for i, name := range w.ChainNodes() {
+		c.Network.Chains = append(c.Network.Chains, follow(name, r.plan.Chains[i].ID, anchors[i]))
+	}
+	for _, name := range r.voters() {
+		addrs := r.nodes[name].addrs
+		c.Voters = append(c.Voters, config.Voter{Name: string(name), Peer: addrs[peerService], Raft: addrs[raftService], Etcd: addrs[etcdService]})
+	}
+	// etcd advises ten round trips.
+	if tenTrips := 20 * w.Network.LinkDelay; c.Tuning.ElectionTimeout == 0 && tenTrips > fastElection {
+		c.Tuning.ElectionTimeout = tenTrips
+	}
+	return c
+}
+
+func (r *run) voters() []workload.Node { return r.Workload.Validators()[:r.Workload.Cluster.Voters] }

@@ -1,0 +1,119 @@
+package sequencer
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/meridian/internal/chain"
+	"github.com/meridian-network/belay/meridian/internal/control"
+	"github.com/meridian-network/belay/meridian/internal/sleep"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
+)
+
+const minLead = 100 * time.Millisecond
+
+// round is the making of one block. A rewind ends it early.
+type round struct {
+	*sequencer
+	parent *chain.Block
+	block  traffic.Block
+	// The block is made from beginAt, and published at publishAt or as soon after as it can be.
+	beginAt, publishAt time.Time
+	// bare is set for the first block after a rewind, which consumes nothing.
+	bare bool
+	// ring and forgery are the orders that this block carries out, if any.
+	ring, forgery *control.Order
+	random        *rand.Rand
+
+	bundles []bundle
+	// checkedAt is the latest notice that all the bundles' checks knew of.
+	checkedAt uint64
+}
+
+func (s *sequencer) produce(ctx context.Context) error {
+	for ctx.Err() == nil {
+		roundCtx, interrupt := context.WithCancel(ctx)
+		err := s.newRound(interrupt).run(roundCtx)
+		if err != nil && roundCtx.Err() == nil {
+			interrupt()
+			return err
+		}
+		interrupt()
+	}
+	return nil
+}
+
+func (s *sequencer) newRound(interrupt context.CancelFunc) *round {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.interrupt = interrupt
+	r := &round{sequencer: s, parent: s.node.Head(), bare: !s.rewoundAt.IsZero()}
+	r.block.Number = r.parent.Number + 1
+	r.publishAt = s.pace.Due(r.block.Number)
+	r.beginAt = r.publishAt.Add(-s.lead)
+	if delay := s.plan.Workload.Network.RebuildDelay; r.bare && r.publishAt.Before(s.rewoundAt.Add(delay)) {
+		// Work starts halfway, so that it does not compete for cores with the cascade that caused it.
+		r.beginAt, r.publishAt = s.rewoundAt.Add(delay/2), s.rewoundAt.Add(delay)
+	}
+	return r
+}
+
+func (s *sequencer) maxLead() time.Duration { return s.pace.BlockTime / 2 }
+
+func (r *round) run(ctx context.Context) error {
+	if !sleep.Until(ctx, r.beginAt) {
+		return nil
+	}
+	began := time.Now()
+	quota := r.describe()
+	if !r.bare {
+		r.gather(ctx, quota)
+		r.bundles = append(r.bundles, r.ordered()...)
+	}
+	b, err := r.assemble(ctx)
+	if err != nil {
+		return err
+	}
+	// The next block begins early enough to be on time, and no earlier, so that its checks are fresh.
+	r.lead = min(max(minLead+time.Since(began)*3/2, r.lead*3/4), r.maxLead())
+	if !sleep.Until(ctx, r.publishAt) {
+		return nil
+	}
+	return r.seal(ctx, b)
+}
+
+// describe settles what the block emits and which orders it carries out, and returns how many
+// messages its users ask it to consume.
+func (r *round) describe() (quota int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	number := r.block.Number
+	emitted, quota := r.load(number)
+	r.block = r.plan.Describe(r.options.Index, number, r.node.Attempts(number), emitted)
+	if old, ok := r.reemitted[number]; ok {
+		r.block.Layers[0].Reemit = old.share
+		r.block.Layers = append(r.block.Layers, old.layers...)
+	}
+	r.random = rand.New(rand.NewPCG(r.block.Layers[0].Seed, 0))
+	r.ring, r.forgery = r.ringAt(number), r.state.firstPending(isForgery)
+	return quota
+}
+
+// assemble builds the block from the bundles that are left.
+func (r *round) assemble(ctx context.Context) (*chain.Block, error) {
+	contents := chain.Contents{Block: r.block}
+	var leading []traffic.Log
+	for _, b := range r.bundles {
+		if b.kind == ringLink && r.ring.Event.Circular {
+			leading, contents.Leads = b.logs, true
+		} else {
+			contents.Consumed = append(contents.Consumed, b.logs...)
+		}
+	}
+	consumed := contents.Consumed
+	r.random.Shuffle(len(consumed), func(i, j int) { consumed[i], consumed[j] = consumed[j], consumed[i] })
+	contents.Consumed = slices.Insert(consumed, 0, leading...)
+	return r.build(ctx, r.parent.Hash, contents)
+}

@@ -1,0 +1,199 @@
+// Package sequencer is a simulated chain's process: its node, and the sequencer that builds on it.
+//
+// The sequencer behaves as a real one would. It learns of messages from the source chains, checks
+// them with Belay through the public client, asks once more before it seals, rebuilds where a notice
+// says, and posts batches on settlement. It foresees other chains' logs only to stage
+// same-timestamp messages and rings.
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/meridian/internal/chain"
+	"github.com/meridian-network/belay/meridian/internal/control"
+	"github.com/meridian-network/belay/meridian/internal/feed"
+	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
+	"github.com/meridian-network/belay/meridian/internal/workload"
+)
+
+// Options configures one chain's process. A restart takes the same options.
+type Options struct {
+	Workload *workload.Workload
+	// Index says which of the workload's chains this is.
+	Index int
+	// Start is the workload's time 0. Until then the chain stays at its anchor.
+	Start time.Time
+	// Endless keeps the traffic going after the workload's duration. Otherwise blocks
+	// and batches go on from then, but with next to no logs, and consuming nothing.
+	Endless bool
+	// Dir holds the chain's blocks and its history.
+	Dir string
+	// Listen is the host:port for JSON-RPC over HTTP and WebSocket, the feed and control.
+	Listen string
+	// Chains, Settlement and Validators are URLs, as http://host:port. None need be up yet.
+	Chains     []string
+	Settlement string
+	Validators []string
+}
+
+type sequencer struct {
+	options Options
+	plan    *traffic.Plan
+	pace    traffic.Pace
+	node    *chain.Node
+	belay   *client.Client
+	// sources holds a follower for each chain consumed from, and nil for the others.
+	sources    []*feed.Follower
+	settlement *feed.Follower
+	// Blocks' contents have a writer of their own, so that a rewind never waits for one.
+	history, contents *history.Writer
+
+	// These belong to the goroutine that produces blocks. The lead is how long before it is due a block is begun.
+	lead     time.Duration
+	lastLook look
+
+	submitting sync.WaitGroup
+	// unanswered is set while the last checks to end did so by timing out.
+	unanswered atomic.Bool
+
+	// mu guards the rest, and is held from reading the head to moving it. Nothing slow runs under it.
+	mu    sync.Mutex
+	state *state
+	// interrupt drops the block being made.
+	interrupt context.CancelFunc
+	// rewoundAt is set from a rewind until the first new block.
+	rewoundAt time.Time
+	// reemitted holds what the next block at each number takes over from the one rolled back.
+	reemitted map[uint64]reemission
+	// offeredThrough is the last block whose messages have been submitted, and waiting holds
+	// those submitted before the sequencer had got to their block.
+	offeredThrough uint64
+	waiting        map[uint64]*submission
+	// punctualAt is when a block was last published on time.
+	punctualAt time.Time
+	// heard is the latest notice received, and unheeded are the rebuilds not yet acted on.
+	heard    uint64
+	unheeded []rebuild
+}
+
+// Run runs a chain until ctx ends, and then returns nil.
+func Run(ctx context.Context, o Options) (err error) {
+	if chains := o.Workload.Network.Chains; o.Index < 0 || o.Index >= chains || len(o.Chains) != chains {
+		return fmt.Errorf("the workload has %d chains: want an index below that, and a URL for each", chains)
+	}
+	s := &sequencer{
+		options: o, plan: traffic.NewPlan(o.Workload, o.Start), interrupt: func() {},
+		reemitted: map[uint64]reemission{}, waiting: map[uint64]*submission{}, punctualAt: later(o.Start, time.Now()),
+	}
+	s.pace = s.plan.Chains[o.Index]
+	s.lead = s.pace.BlockTime / 4
+	name := string(workload.RoleChain.Node(o.Index))
+	if s.contents, err = history.Create(o.Dir, name); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.contents.Close()) }()
+	if s.history, err = history.Create(o.Dir, name); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.history.Close()) }()
+	if s.node, err = chain.Open(filepath.Join(o.Dir, "chain"), s.plan, s.pace); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.node.Close()) }()
+	if s.belay, err = client.New(o.Validators, client.Options{Preferred: o.Index, Observe: s.recordAttempt}); err != nil {
+		return err
+	}
+	defer s.belay.Close()
+	if err := s.resume(); err != nil {
+		return err
+	}
+	return s.run(ctx)
+}
+
+// resume makes whatever is missing up to the anchor, and takes up where the last process left off.
+func (s *sequencer) resume() (err error) {
+	for head := s.node.Head(); head == nil || head.Number < s.pace.Anchor; head = s.node.Head() {
+		if err := s.extendHistory(head); err != nil {
+			return err
+		}
+	}
+	if s.state, err = loadState(filepath.Join(s.options.Dir, "chain", "sequencer"), s.node.At(s.pace.Anchor).Hash); err != nil {
+		return err
+	}
+	head := s.node.Head()
+	s.heard = s.state.Heeded
+	s.offeredThrough = head.Number
+	if s.node.Attempts(head.Number+1) > 0 {
+		s.rewoundAt = time.Now()
+	}
+	return s.move(head, history.Publish)
+}
+
+func (s *sequencer) extendHistory(head *chain.Block) error {
+	// The genesis block has no logs.
+	parent, block := common.Hash{}, traffic.Block{Chain: s.options.Index, Timestamp: s.pace.Timestamp(0), Layers: make([]traffic.Layer, 1)}
+	if head != nil {
+		parent, block = head.Hash, s.plan.Historic(s.options.Index, head.Number+1)
+	}
+	b, err := s.build(context.Background(), parent, chain.Contents{Block: block})
+	if err != nil {
+		return err
+	}
+	return s.node.Move(b.Hash, b.Number, nil)
+}
+
+func (s *sequencer) run(ctx context.Context) error {
+	listener, err := net.Listen("tcp", s.options.Listen)
+	if err != nil {
+		return err
+	}
+	defer s.submitting.Wait()
+	group, ctx := errgroup.WithContext(ctx)
+	s.sources = make([]*feed.Follower, len(s.plan.Chains))
+	for _, source := range s.plan.Workload.Sources(s.options.Index) {
+		s.sources[source] = feed.FollowChain(ctx, s.plan, source, s.options.Chains[source])
+	}
+	s.settlement = feed.FollowSettlement(ctx, s.plan, s.options.Settlement)
+	for _, task := range []func(context.Context) error{s.produce, s.intake, s.followNotices, s.postBatches, s.attend} {
+		group.Go(func() error { return task(ctx) })
+	}
+	group.Go(func() error {
+		return s.node.Serve(ctx, listener, map[string]chain.Method{control.MethodStage: chain.NewMethod(s.stage)})
+	})
+	return group.Wait()
+}
+
+// build makes, records and stores a block, which is then ready to be published or posted.
+func (s *sequencer) build(ctx context.Context, parent common.Hash, contents chain.Contents) (*chain.Block, error) {
+	draft, err := s.node.Build(ctx, parent, contents)
+	if err != nil {
+		return nil, err
+	}
+	s.contents.Write(draft.Record)
+	return draft.Block, s.node.Store(draft)
+}
+
+func (s *sequencer) move(head *chain.Block, why history.Move) error {
+	return s.node.Move(head.Hash, s.pace.Anchor, func([]*chain.Block) {
+		s.history.Write(&history.Head{At: history.Now(), Chain: s.options.Index, Block: head.Ref(), Move: why})
+	})
+}
+
+// rewind abandons the head for another block, and with it the block being made. It needs s.mu.
+func (s *sequencer) rewind(head *chain.Block, why history.Move) error {
+	s.interrupt()
+	s.rewoundAt = time.Now()
+	return s.move(head, why)
+}

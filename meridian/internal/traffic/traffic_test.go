@@ -1,0 +1,62 @@
+package traffic
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/meridian/internal/workload"
+)
+
+func TestQuotasAddUpToTheRate(t *testing.T) {
+	w := workload.Default()
+	w.Network.Chains, w.Network.BlockTimeOverrides = 120, map[int]time.Duration{3: time.Second}
+	plan, total := NewPlan(w, time.Unix(1000, 0)), 0
+	for chain, pace := range plan.Chains {
+		for number := pace.Anchor + 1; number <= pace.NumberAt(plan.Start.Add(1000*time.Second)); number++ {
+			total += plan.Quota(chain, number, 50)
+		}
+	}
+	if math.Abs(float64(total-50_000)) > 120 {
+		t.Errorf("%d messages in 1000 s at 50 a second", total)
+	}
+}
+
+func TestReemittedLogsKeepTheirIndex(t *testing.T) {
+	plan := NewPlan(workload.Default(), time.Unix(1000, 0))
+	old := plan.Describe(0, 5, 0, 5000)
+	for _, share := range []float64{0, 0.3, 1} {
+		rebuilt, same := plan.Describe(0, 5, 1, 5000), 0
+		rebuilt.Layers[0].Reemit = share
+		rebuilt.Layers = append(rebuilt.Layers, old.Layers...)
+		for i := range old.Logs {
+			if plan.Message(rebuilt.Log(i)) == plan.Message(old.Log(i)) {
+				same++
+			}
+		}
+		if got := float64(same) / float64(old.Logs); math.Abs(got-share) > 0.1*share*(1-share) {
+			t.Errorf("%.3f of the logs came back, want %.1f", got, share)
+		}
+	}
+}
+
+func TestZipfFallsOffByItsExponent(t *testing.T) {
+	for _, skew := range []float64{0, 0.5, 1, 1.1, 2} {
+		zipf, counts := NewZipf(100, skew), make([]float64, 100)
+		for i := range 1_000_000 {
+			counts[zipf.Rank(float64(i)/1_000_000)]++
+		}
+		if got := math.Log2(counts[39] / counts[79]); math.Abs(got-skew) > 0.03 {
+			t.Errorf("exponent %.3f, want %.1f", got, skew)
+		}
+	}
+}
+
+func TestWeightedSkipsZeroWeights(t *testing.T) {
+	w := NewWeighted(0, 1, 0, 3, 0)
+	for draw, want := range map[float64]int{0: 1, 0.24: 1, 0.25: 3, 0.999999: 3} {
+		if got := w.Pick(draw); got != want {
+			t.Errorf("Pick(%v) = %d, want %d", draw, got, want)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/meridian/internal/runner"
+	"github.com/meridian-network/belay/meridian/internal/workload"
+)
+
+func runCommand() *cobra.Command {
+	var f networkFlags
+	var hosts string
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD --out DIR",
+		Short: "Run a workload, and judge it",
+		Long: `Runs the workload for its duration, then the recovery period. Leaves the history,
+report.json and report.html in DIR, and exits 0 only for a valid run with no violation.
+
+With --hosts it runs just this machine's share, and judges nothing. Start it on every
+machine with the same --start, then give all their folders to 'meridian judge'.`,
+		Example: `  meridian run workloads/smoke.yaml --out runs/smoke
+  meridian run workloads/peak.yaml --out runs/peak --validator-cores 4
+  meridian run workloads/scale.yaml --out out --hosts hosts.yaml --host delta --start 1800000000`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if f.Workload, err = workload.Load(args[0]); err != nil {
+				return err
+			}
+			if hosts != "" {
+				if f.Hosts, err = runner.LoadHosts(hosts); err != nil {
+					return err
+				}
+			}
+			return runAndJudge(cmd, &f)
+		},
+	}
+	f.declare(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.Dir, "out", "", "the run's folder")
+	flags.StringVar(&hosts, "hosts", "", "a file that places the nodes on machines")
+	flags.StringVar(&f.Host, "host", "", "this machine's name in the hosts file")
+	flags.Var(moment{&f.Start}, "start", "the workload's time 0 on every machine, in Unix seconds or RFC 3339")
+	flags.BoolVar(&f.Supervise, "supervise", false, "expect nodes to be killed from outside: restart them, and keep the run valid")
+	requireFlags(cmd, "out")
+	cmd.MarkFlagsRequiredTogether("hosts", "host", "start")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "isolate")
+	return cmd
+}
+
+func chaosCommand() *cobra.Command {
+	var f networkFlags
+	var seed uint64
+	var rounds uint8
+	var dry bool
+	cmd := &cobra.Command{
+		Use:   "chaos --seed N",
+		Short: "Draw a workload of overlapping faults, run it, and judge it",
+		Long:  "A seed always draws the same workload. It is saved as DIR/workload.yaml, for 'meridian run'.",
+		Example: `  meridian chaos --seed 7
+  seq 200 | xargs -P 8 -I N meridian chaos --seed N`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			f.Workload, f.Dir = workload.Chaos(seed, int(rounds)), cmp.Or(f.Dir, fmt.Sprint("runs/chaos-", seed))
+			if !dry {
+				return runAndJudge(cmd, &f)
+			}
+			text, err := f.Workload.Marshal()
+			fmt.Fprintf(cmd.OutOrStdout(), "%s", text)
+			return err
+		},
+	}
+	f.declare(cmd)
+	cmd.Flags().Uint64Var(&seed, "seed", 0, "what to draw the workload from")
+	cmd.Flags().StringVar(&f.Dir, "out", "", "the run's folder (default: runs/chaos-N)")
+	cmd.Flags().Uint8Var(&rounds, "rounds", 1, "how many times over to draw the faults, into the same 75 s")
+	cmd.Flags().BoolVar(&dry, "print", false, "print the workload, and run nothing")
+	requireFlags(cmd, "seed")
+	return cmd
+}
+
+func runAndJudge(cmd *cobra.Command, f *networkFlags) error {
+	if err := f.complete(cmd); err != nil {
+		return err
+	}
+	if f.mustIsolate() {
+		return runner.Isolate(cmd.Context(), f.Workload)
+	}
+	if err := runner.Run(cmd.Context(), f.Options); err != nil {
+		return err
+	}
+	if f.Hosts != nil {
+		fmt.Fprintln(cmd.OutOrStdout(), "This machine's share is over. Give every machine's folder to 'meridian judge'.")
+		return nil
+	}
+	if err := judgeInto(cmd.OutOrStdout(), f.Dir, f.Dir); err != nil {
+		return err // and the validators' disks stay, as evidence
+	}
+	return runner.RemoveData(f.Options)
+}

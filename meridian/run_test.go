@@ -1,0 +1,143 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/meridian-network/belay/meridian/internal/runner"
+	"github.com/meridian-network/belay/meridian/meridiantest"
+)
+
+func readJSON(t *testing.T, path string, v any) {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, v)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// wantAllKept checks that a run was valid, and that each promise was examined and kept.
+func wantAllKept(t *testing.T, dir string) {
+	t.Helper()
+	var report struct {
+		ValidRun bool `json:"valid_run"`
+		Promises map[string]struct{ Examined, Violations int }
+	}
+	readJSON(t, filepath.Join(dir, runner.ReportJSON), &report)
+	if !report.ValidRun {
+		t.Error("the run is not valid")
+	}
+	for _, name := range []string{"support", "order", "cascade", "containment", "verdict", "halt", "durability", "recovery"} {
+		if p := report.Promises[name]; p.Examined == 0 || p.Violations > 0 {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+	if left := processesIn(t, dir); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
+
+func TestSmoke(t *testing.T) {
+	t.Parallel()
+	dir := meridiantest.Folder(t)
+	t.Log(succeed(t, "run", filepath.Join(moduleRoot, "workloads/smoke.yaml"), "--out", dir))
+	wantAllKept(t, dir)
+
+	again := t.TempDir()
+	succeed(t, "judge", dir, "--out", again)
+	wantAllKept(t, again)
+	if page, err := os.ReadFile(filepath.Join(again, runner.ReportHTML)); !strings.Contains(string(page), "smoke") {
+		t.Errorf("the page does not name the run (%v)", err)
+	}
+}
+
+// tiny has 5 nodes, and pauses one of them, since a stopped process takes no notice of most signals.
+const tiny = `
+network: {chains: 2}
+cluster: {voters: 1}
+events: [{at: 0s, do: pause, node: chain-1, for: 50s}]
+`
+
+func workloadFile(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "workload.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAnInterruptedRunnerLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		for _, network := range []string{"--isolate=false", "--isolate=true"} {
+			t.Run(fmt.Sprint(signal, network), func(t *testing.T) {
+				dir := meridiantest.Folder(t)
+				cmd, out := background(t, "run", workloadFile(t, tiny), "--out", dir, network)
+				out.await(t, "chain-1 is stopped")
+				if running := processesIn(t, dir); len(running) < 6 {
+					t.Fatalf("want a runner and 5 nodes, but found %v", running)
+				}
+				if err := cmd.Process.Signal(signal); err != nil {
+					t.Fatal(err)
+				}
+				if cmd.Wait() == nil {
+					t.Error("an interrupted run exited 0")
+				}
+				eventually(t, "no process is left", func() bool { return len(processesIn(t, dir)) == 0 })
+			})
+		}
+	}
+}
+
+func TestUpIsReachableFromOutsideAndTakesInjections(t *testing.T) {
+	t.Parallel()
+	dir := meridiantest.Folder(t)
+	cmd, out := background(t, "up", workloadFile(t, "network: {chains: 2}"), "--dir", dir, "--isolate")
+	out.await(t, "Ctrl-C")
+	var endpoints runner.Endpoints
+	readJSON(t, filepath.Join(dir, "endpoints.json"), &endpoints)
+	if len(endpoints.Validators) != 3 || len(endpoints.Chains) != 2 {
+		t.Fatalf("endpoints: %+v", endpoints)
+	}
+	curl := regexp.MustCompile(`curl .*`).FindString(out.String())
+	eventually(t, "the curl line answers valid", func() bool {
+		answer, _ := exec.Command("sh", "-c", curl).Output()
+		return strings.Contains(string(answer), `"valid"`)
+	})
+
+	succeed(t, "inject", "--dir", dir, "{do: partition, sides: [[leader], [others]], for: 1s}")
+	succeed(t, "inject", "--dir", dir, "{do: forge, chain: 1}")
+	out.await(t, "invalid-message at chain-1")
+	if refusal, err := meridian(t, "inject", "--dir", dir, "{do: forge, chain: 2}").CombinedOutput(); err == nil || !strings.Contains(string(refusal), "no chain 2") {
+		t.Errorf("a bad event gave %q (%v)", refusal, err)
+	}
+
+	if err := cmd.Process.Signal(syscall.SIGINT); err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Wait(); err != nil {
+		t.Errorf("up ended with %v", err)
+	}
+}
+
+func TestABadWorkloadStartsNothing(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "out")
+	out, err := meridian(t, "run", workloadFile(t, "name: x\nnetwork: {chainz: 2}"), "--out", dir).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "line 2: network.chainz") {
+		t.Errorf("got %q (%v)", out, err)
+	}
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("it made the run's folder")
+	}
+}

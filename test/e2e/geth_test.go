@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+// gethPath builds the geth command, at the version that tools/geth pins.
+var gethPath = sync.OnceValues(func() (string, error) {
+	cmd := exec.Command("go", "-C", moduleRoot+"/tools/geth", "tool", "-n", "geth")
+	cmd.Stderr = os.Stderr
+	path, err := cmd.Output()
+	return strings.TrimSpace(string(path)), err
+})
+
+var (
+	userKey = sure(crypto.GenerateKey())
+	user    = crypto.PubkeyToAddress(userKey.PublicKey)
+)
+
+// geth is an unmodified go-ethereum node with no peers. The test is its sequencer.
+type geth struct {
+	*ethclient.Client
+	t          *testing.T
+	id         message.ChainID
+	host       string
+	secretFile string
+	engine     *rpc.Client
+	genesis    api.Block
+}
+
+// block is one that a node has sealed, with the transaction and the message of each call.
+type block struct {
+	api.Block
+	transactions []common.Hash
+	messages     []message.Message
+}
+
+func startGeth(t *testing.T, id uint64, host, namespaces string) *geth {
+	path, err := gethPath()
+	must(t, err)
+	dir, secret := t.TempDir(), randomHash()
+	write := func(name string, content []byte) string {
+		must(t, os.WriteFile(filepath.Join(dir, name), content, 0o600))
+		return filepath.Join(dir, name)
+	}
+	g := &geth{t: t, id: message.ChainIDFromUint64(id), host: host, secretFile: write("jwt.hex", []byte(secret.Hex()))}
+	start(t, exec.Command(path, "--datadir", dir, "--datadir.minfreedisk", "0", "--cache", "16", "--ipcdisable", "--verbosity", "2",
+		"--override.genesis", write("genesis.json", genesis(path, id)), "--networkid", fmt.Sprint(id), "--syncmode", "full",
+		"--config", write("config.toml", []byte("[Node.P2P]\nListenAddr = ''")), "--nodiscover", "--maxpeers", "0", "--nat", "none",
+		"--http", "--http.addr", host, "--http.api", namespaces+",testing",
+		"--ws", "--ws.addr", host, "--ws.api", namespaces,
+		"--authrpc.addr", host, "--authrpc.jwtsecret", g.secretFile))
+	g.Client = sure(ethclient.Dial(g.httpURL()))
+	g.engine = sure(rpc.DialOptions(t.Context(), g.engineURL(), rpc.WithHTTPAuth(func(header http.Header) error {
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(secret[:])
+		header.Set("Authorization", "Bearer "+token)
+		return err
+	})))
+	eventually.Succeeds(t, func() error { return g.engine.Call(&g.genesis, "eth_getBlockByNumber", "0x0", false) })
+	g.finalize(g.genesis)
+	return g
+}
+
+// genesis is that of go-ethereum's development network, with the contracts and a user who can pay.
+func genesis(gethPath string, id uint64) []byte {
+	var g map[string]any
+	sure(0, json.Unmarshal(sure(exec.Command(gethPath, "--dev", "dumpgenesis").Output()), &g))
+	g["config"].(map[string]any)["chainId"], g["gasLimit"] = id, hexutil.Uint64(60e6)
+	accounts := g["alloc"].(map[string]any)
+	accounts[user.Hex()] = types.Account{Balance: new(big.Int).Lsh(common.Big1, 100)}
+	for _, c := range []contract{emitter, inbox, batchInbox} {
+		accounts[c.address.Hex()] = types.Account{Code: c.code(), Balance: common.Big0}
+	}
+	return sure(json.Marshal(g))
+}
+
+func (g *geth) httpURL() string   { return "http://" + g.host + ":8545" }
+func (g *geth) wsURL() string     { return "ws://" + g.host + ":8546" }
+func (g *geth) engineURL() string { return "http://" + g.host + ":8551" }
+
+// blockAt takes a number or a tag.
+func (g *geth) blockAt(name any) (b api.Block) {
+	must(g.t, g.engine.Call(&b, "eth_getBlockByNumber", name, false))
+	return b
+}
+
+func (g *geth) rewind(to api.Block)      { g.choose(to, api.Block{}) }
+func (g *geth) finalize(final api.Block) { g.choose(g.blockAt("latest"), final) }
+
+func (g *geth) choose(head, final api.Block) {
+	forkchoice := map[string]common.Hash{"headBlockHash": head.Hash, "safeBlockHash": final.Hash, "finalizedBlockHash": final.Hash}
+	must(g.t, g.engine.Call(nil, "engine_forkchoiceUpdatedV3", forkchoice, nil))
+	if got := g.blockAt("latest"); got != head {
+		g.t.Fatalf("chain %v is at %v, want %v", g.id, got, head)
+	}
+}
+
+// seal executes the calls in a new block.
+func (g *geth) seal(timestamp uint64, calls ...call) (b block) {
+	ctx, nonce := g.t.Context(), sure(g.NonceAt(g.t.Context(), user, nil))
+	signed := []hexutil.Bytes{}
+	for i, c := range calls {
+		signed = append(signed, sure(g.sign(nonce+uint64(i), c).MarshalBinary()))
+	}
+	attributes := map[string]any{
+		"timestamp": hexutil.Uint64(timestamp), "prevRandao": randomHash(), "suggestedFeeRecipient": user,
+		"withdrawals": []any{}, "parentBeaconBlockRoot": common.Hash{},
+	}
+	must(g.t, g.Client.Client().Call(&b.Hash, "testing_commitBlockV1", attributes, signed, nil))
+	b.Number = g.blockAt("latest").Number
+	for _, receipt := range sure(g.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(b.Hash, true))) {
+		log := receipt.Logs[0]
+		position := message.Position{ChainID: g.id, BlockNumber: log.BlockNumber, Timestamp: timestamp, LogIndex: uint32(log.Index)}
+		b.transactions = append(b.transactions, receipt.TxHash)
+		b.messages = append(b.messages, message.Message{
+			Identifier:  message.Identifier{Origin: log.Address, Position: position},
+			PayloadHash: crypto.Keccak256Hash(log.Topics[0][:], log.Topics[1][:], log.Data),
+		})
+	}
+	return b
+}
+
+// sign takes turns among three types of transaction, whose receipts are encoded differently.
+func (g *geth) sign(nonce uint64, c call) *types.Transaction {
+	const gas = 200_000
+	price := big.NewInt(100e9)
+	return types.MustSignNewTx(userKey, types.LatestSignerForChainID(new(big.Int).SetBytes(g.id[:])), []types.TxData{
+		&types.LegacyTx{Nonce: nonce, To: &c.to, Data: c.input, Gas: gas, GasPrice: price},
+		&types.AccessListTx{Nonce: nonce, To: &c.to, Data: c.input, Gas: gas, GasPrice: price},
+		&types.DynamicFeeTx{Nonce: nonce, To: &c.to, Data: c.input, Gas: gas, GasFeeCap: price, GasTipCap: price},
+	}[nonce%3])
+}
+
+func randomHash() (hash common.Hash) {
+	rand.Read(hash[:])
+	return hash
+}

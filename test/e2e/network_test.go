@@ -1,0 +1,130 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+// network is settlement and three chains on go-ethereum, and three validators that follow them.
+type network struct {
+	t                           *testing.T
+	subnet, bin, dir            string
+	settlement, one, two, three *geth
+	// now is the timestamp of the latest block of any chain.
+	now   uint64
+	belay *client.Client
+}
+
+func startChains(t *testing.T) *network {
+	n := &network{t: t, subnet: privateSubnet(), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
+	n.bin = meridiantest.Build(t, "./examples/rebuild")
+	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")
+	n.one = startGeth(t, 901, n.subnet+"101", "eth,debug")
+	n.two = startGeth(t, 902, n.subnet+"102", "eth") // so it has no raw receipts
+	n.three = startGeth(t, 903, n.subnet+"103", "eth,debug")
+	return n
+}
+
+// startValidators does as an operator would: init, doctor, serve.
+func (n *network) startValidators() {
+	t := n.t
+	sure(run(n.program("belay", "init", n.dir, "--settlement", n.settlement.wsURL(), "--inbox", batchInbox.address,
+		"--chain", n.one.wsURL(), "--chain", n.two.wsURL(), "--chain", n.three.httpURL(),
+		"--voter", fmt.Sprintf("%[1]s1,%[1]s2,%[1]s3", n.subnet))))
+	n.command(0, "certificate … settlement the anchor matches … 901 the anchor matches … 902 the anchor matches … 903 the anchor matches", "doctor")
+	var urls []string
+	for i := range 3 {
+		start(t, n.program("belay", "serve", "--config", n.config(i)))
+		urls = append(urls, "http://"+n.validator(i))
+	}
+	n.belay = sure(client.New(urls, client.Options{}))
+	t.Cleanup(n.belay.Close)
+	for i := range 3 {
+		eventually.Succeeds(t, func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
+	}
+}
+
+func (n *network) validator(i int) string { return fmt.Sprintf("%s%d:9650", n.subnet, i+1) }
+
+func (n *network) config(i int) string {
+	return filepath.Join(n.dir, fmt.Sprint("validator-", i), "belay.yaml")
+}
+
+func (n *network) program(name string, args ...any) *exec.Cmd {
+	cmd := exec.Command(filepath.Join(n.bin, name))
+	for _, arg := range args {
+		cmd.Args = append(cmd.Args, fmt.Sprint(arg))
+	}
+	return cmd
+}
+
+// command runs belay until it ends with a status, having said something.
+func (n *network) command(status int, says string, args ...any) {
+	n.t.Helper()
+	eventually.Succeeds(n.t, func() error {
+		cmd := n.program("belay", append(args, "--config", n.config(0))...)
+		output, err := run(cmd)
+		if got := cmd.ProcessState.ExitCode(); got != status {
+			return errors.Join(fmt.Errorf("exit status %d, want %d", got, status), err)
+		}
+		return shows(output, says)
+	})
+}
+
+// obey starts the example program that rebuilds a chain.
+func (n *network) obey(chain *geth) daemon {
+	d := start(n.t, n.program("rebuild", "-belay", "http://"+n.validator(1)+",http://"+n.validator(2),
+		"-node", chain.httpURL(), "-engine", chain.engineURL(), "-jwt-secret", chain.secretFile))
+	d.says(n.t, "follows the notices")
+	return d
+}
+
+func (n *network) seal(chain *geth, calls ...call) block {
+	n.now++
+	return chain.seal(n.now, calls...)
+}
+
+func (n *network) question(m message.Message, level api.Level) api.Check {
+	return api.Check{Messages: []message.Message{m}, MinLevel: level, Executing: api.Executing{Timestamp: hexutil.Uint64(n.now)}}
+}
+
+// reaches waits until a message is valid at exactly a level.
+func (n *network) reaches(level api.Level, m message.Message) {
+	n.t.Helper()
+	eventually.Succeeds(n.t, func() error {
+		answer, err := n.belay.Check(n.t.Context(), n.question(m, api.LocalUnsafe))
+		if answer.Verdict == api.Invalid {
+			n.t.Fatalf("%+v is invalid: %s", m.Identifier, answer.Reason)
+		}
+		if answer.Level != level {
+			return fmt.Errorf("%+v: got %+v and %v, want %v", m.Identifier, answer, err, level)
+		}
+		return nil
+	})
+}
+
+// notice waits for the notice of a number, which must be the last.
+func (n *network) notice(number uint64) (notice api.Notice) {
+	n.t.Helper()
+	eventually.Succeeds(n.t, func() error {
+		notices, err := n.belay.Notices(n.t.Context(), number-1)
+		if len(notices) != 1 {
+			return fmt.Errorf("from notice %d on: got %+v and %v, want one", number, notices, err)
+		}
+		notice = notices[0]
+		return nil
+	})
+	return notice
+}

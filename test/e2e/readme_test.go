@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+var (
+	consoleBlock = regexp.MustCompile("(?s)```console(\n.*?)```")
+	// A command goes on over indented lines. What follows it is some of its output.
+	consoleStep = regexp.MustCompile(`(?s)^([^\n]*(?:\n  [^\n]*)*)(.*)`)
+)
+
+// TestREADME types each of the README's console lines into a shell beside the demo, and expects what the README shows.
+func TestREADME(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.Symlink(meridiantest.Build(t), filepath.Join(dir, "bin")))
+	sourced := ""
+	shell := func(line string) *exec.Cmd {
+		cmd := exec.Command("bash", "-euc", sourced+line)
+		cmd.Dir = dir
+		return cmd
+	}
+	// By its first notice, the demo has blocks that can be rolled back.
+	start(t, shell("exec bin/meridian up")).says(t, "notice 1, rollback")
+
+	readme := strings.ReplaceAll(string(sure(os.ReadFile(moduleRoot+"/README.md"))), "127.0.0.", privateSubnet())
+	curls := 0
+	for _, block := range consoleBlock.FindAllStringSubmatch(readme, -1) {
+		for _, step := range strings.Split(block[1], "\n$ ")[1:] {
+			parts := consoleStep.FindStringSubmatch(step)
+			line, want := parts[1], parts[2]
+			if strings.HasPrefix(line, "curl ") && strings.TrimSpace(want) != "" {
+				curls++
+			}
+			if strings.HasPrefix(line, "source ") {
+				sourced += line + "\n"
+			} else if line, background := strings.CutSuffix(line, "&"); background {
+				start(t, shell("exec "+line))
+			} else {
+				eventually.Succeeds(t, func() error {
+					output, err := run(shell(line))
+					if err != nil {
+						return err
+					}
+					return shows(output, want)
+				})
+			}
+		}
+	}
+	if all := strings.Count(readme, "curl "); curls == 0 || curls != all {
+		t.Errorf("%d of the README's %d curl lines were tested", curls, all)
+	}
+}

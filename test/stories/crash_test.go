@@ -1,0 +1,76 @@
+//go:build crashpoints
+
+package stories
+
+import (
+	"context"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+func crashAt(point string) string { return crashpoint.Variable + "=" + point }
+
+func (v *node) crashes() {
+	v.t.Helper()
+	v.logs("crash point reached")
+	v.exitCode()
+}
+
+func TestACrashMidCascadeLosesAndRepeatsNoNotice(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0").start(crashAt("mid-cascade"))
+	a1, b1 := n.pair()
+	c1 := n.C.Add(consume(b1.Message(0)))
+	v.shows("cross-unsafe", c1)
+	n.A.Move(a1.Parent)
+	v.crashes()
+
+	// The source returns meanwhile, so only the agreed log can tell of the rollback.
+	n.A.Move(a1)
+	v.start().says(c1.Message(0), "invalid invalid-block")
+	v.shows("cross-unsafe", a1)
+	v.told("rollback A1: A0 B0 C0")
+}
+
+func TestACrashMidHaltLeavesOneHaltHoweverOftenItIsRepeated(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	voters[0].launch(crashAt("mid-halt"))
+	start(voters[1:]...)
+	a1 := n.A.Add(hello)
+	voters[0].says(a1.Message(0), "valid cross-unsafe")
+
+	ctx, giveUp := context.WithCancel(t.Context())
+	go func() { <-voters[0].exited; giveUp() }()
+	for ctx.Err() == nil {
+		if _, err := voters[0].admin.Halt(ctx, api.HaltRequest{Reason: "a story", Key: "once"}); err == nil {
+			t.Fatal("the halt was acknowledged")
+		}
+	}
+	voters[0].crashes()
+
+	halt := voters[1].halt("once")
+	voters[2].says(a1.Message(0), "retry halted")
+	voters[2].resume(halt)
+	voters[1].says(a1.Message(0), "valid cross-unsafe")
+}
+
+func TestACrashMidDigestPromotesNothing(t *testing.T) {
+	n := newNetwork(t)
+	voter := n.found(1)[0].start()
+	doomed := n.configure("reader").start(crashAt("mid-digest"))
+
+	// Only the reader can fetch the block, so it dies having shared the logs and reported nothing.
+	voter.endpoints[n.B].Tamper(chaintest.Receipts, half)
+	b1 := n.B.Add(hello, consume(forged(n.A.Head().Foresee(0, hello))))
+	doomed.crashes()
+	n.A.Add(hello)
+	voter.keeps("needs receipts B1", b1)
+	voter.withholds(b1.Message(0))
+
+	voter.endpoints[n.B].Heal()
+	voter.told("invalid-message B1: B0")
+}

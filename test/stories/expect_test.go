@@ -1,0 +1,206 @@
+package stories
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	lookPace = 20 * time.Millisecond
+	// aWhile is how long something that must not happen is given the chance to.
+	aWhile = 700 * time.Millisecond
+)
+
+// eventually waits until a look gives what is wanted.
+func eventually(t *testing.T, what, want string, look func() string) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(lookPace) {
+		if got := look(); got == want {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%s is\n%s\nand not\n%s", what, got, want)
+		}
+	}
+}
+
+func waitFor(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	eventually(t, "the wait for "+what, "true", func() string { return fmt.Sprint(done()) })
+}
+
+func checkOf(m message.Message, level api.Level) api.Check {
+	return api.Check{Messages: []message.Message{m}, MinLevel: level, Executing: api.Executing{Timestamp: genesisTime + expiryWindow/2}}
+}
+
+// ask gives an answer in words, such as "valid cross-unsafe" or "retry halted".
+func (v *node) ask(check api.Check) string {
+	answer, err := v.client.Check(v.t.Context(), check)
+	if err != nil {
+		return "retry " + err.Error()
+	}
+	return inWords(answer)
+}
+
+func inWords(answer api.Answer) string {
+	if answer.Verdict == api.Valid {
+		return "valid " + answer.Level.String()
+	}
+	return string(answer.Verdict) + " " + string(answer.Reason)
+}
+
+// says waits for an answer about a message, asked at the level wanted if that is
+// valid. Until then the validator may say retry, and nothing else.
+func (v *node) says(m message.Message, want string) {
+	v.t.Helper()
+	check := checkOf(m, api.LocalUnsafe)
+	if level, valid := strings.CutPrefix(want, "valid "); valid {
+		must(v.t, check.MinLevel.UnmarshalText([]byte(level)))
+	}
+	v.answers(check, want)
+}
+
+func (v *node) answers(check api.Check, want string) {
+	v.t.Helper()
+	eventually(v.t, v.config.Name+"'s answer", want, func() string {
+		v.t.Helper()
+		got := v.ask(check)
+		if got != want && !strings.HasPrefix(got, "retry") {
+			v.t.Fatalf("%s says %s, and not %s", v.config.Name, got, want)
+		}
+		return got
+	})
+}
+
+// withholds demands nothing but retry about some messages, from now and for a while.
+func (v *node) withholds(messages ...message.Message) {
+	v.t.Helper()
+	for began := time.Now(); time.Since(began) < aWhile; time.Sleep(lookPace) {
+		for k, m := range messages {
+			if got := v.ask(checkOf(m, api.LocalUnsafe)); !strings.HasPrefix(got, "retry") {
+				v.t.Fatalf("%s says %s of message %d, which it cannot know", v.config.Name, got, k)
+			}
+		}
+	}
+}
+
+// standing gives a block's level, what keeps it from cross-unsafe, or why it is not live.
+func (v *node) standing(b *block) string {
+	switch report, err := v.client.BlockByHash(v.t.Context(), b.Chain.ID, b.Hash); {
+	case err != nil:
+		return err.Error()
+	case report.Standing != api.Live:
+		return string(report.Standing)
+	case report.Waiting != nil && (report.Waiting.For == api.NeedSource || report.Waiting.For == api.NeedReceipts):
+		return fmt.Sprintf("needs %s %s%d", report.Waiting.For, v.chain(report.Waiting.ChainID).Name, report.Waiting.Number)
+	case report.Level == 0:
+		return "not vouched for"
+	default:
+		return report.Level.String()
+	}
+}
+
+// shows waits until blocks have a standing.
+func (v *node) shows(want string, blocks ...*block) {
+	v.t.Helper()
+	for _, b := range blocks {
+		eventually(v.t, fmt.Sprintf("on %s, %v", v.config.Name, b), want, func() string {
+			v.t.Helper()
+			got := v.standing(b)
+			if got == "invalid" && got != want {
+				v.t.Fatalf("on %s, %v is invalid for ever, and not %s", v.config.Name, b, want)
+			}
+			return got
+		})
+	}
+}
+
+// keeps waits until blocks have a standing, and demands that they still have it after a while.
+func (v *node) keeps(want string, blocks ...*block) {
+	v.t.Helper()
+	v.shows(want, blocks...)
+	time.Sleep(aWhile)
+	v.shows(want, blocks...)
+}
+
+// told waits until the notices are just these. Each reads as its cause, the block at
+// fault, and where each chain must rebuild: "rollback A2: A1 B0".
+func (v *node) told(want ...string) {
+	v.t.Helper()
+	eventually(v.t, v.config.Name+"'s list of notices", strings.Join(want, "\n"), func() string {
+		notices, err := v.client.Notices(v.t.Context(), 0)
+		if err != nil {
+			return err.Error()
+		}
+		lines := make([]string, len(notices))
+		for k, notice := range notices {
+			lines[k] = fmt.Sprintf("%s %s:", notice.Cause, v.chain(notice.Fault.ChainID).NameOf(notice.Fault.Block))
+			for _, fall := range notice.Chains {
+				if fall.RebuildOn != nil {
+					lines[k] += " " + v.chain(fall.ChainID).NameOf(*fall.RebuildOn)
+				}
+			}
+		}
+		return strings.Join(lines, "\n")
+	})
+}
+
+// owes waits until a chain's gate names the block to rebuild on, or "nothing".
+func (v *node) owes(c *chain, want string) {
+	v.t.Helper()
+	eventually(v.t, "the rebuild owed by "+c.Name, want, func() string {
+		switch gate, err := v.client.Gate(v.t.Context(), c.ID); {
+		case err != nil:
+			return err.Error()
+		case gate.Rebuild == nil:
+			return "nothing"
+		default:
+			return c.NameOf(gate.Rebuild.RebuildOn)
+		}
+	})
+}
+
+func (v *node) status() (status api.Status) {
+	v.t.Helper()
+	waitFor(v.t, "a status", func() bool {
+		var err error
+		status, err = v.client.Status(v.t.Context())
+		return err == nil
+	})
+	return status
+}
+
+// hears waits until the validator has read a chain's present head, and asked again.
+func (v *node) hears(c *chain) {
+	v.t.Helper()
+	polls := v.endpoints[c].Polls()
+	waitFor(v.t, "polls of "+c.Name, func() bool { return v.endpoints[c].Polls() >= polls+4 })
+}
+
+// meetsFault waits until some requests have met the fault of a chain's endpoint.
+func (v *node) meetsFault(c *chain, requests int64) {
+	v.t.Helper()
+	waitFor(v.t, "requests to "+c.Name, func() bool { return v.endpoints[c].Faulted() >= requests })
+}
+
+// halt returns once a halt of every chain is acknowledged.
+func (v *node) halt(key string) (resume api.ResumeRequest) {
+	v.t.Helper()
+	waitFor(v.t, "a halt", func() bool {
+		number, err := v.admin.Halt(v.t.Context(), api.HaltRequest{Reason: "a story", Key: key})
+		resume.Halt = hexutil.Uint64(number)
+		return err == nil
+	})
+	return resume
+}
+
+func (v *node) resume(request api.ResumeRequest) {
+	v.t.Helper()
+	waitFor(v.t, "a resume", func() bool { return v.admin.Resume(v.t.Context(), request) == nil })
+}

@@ -1,0 +1,177 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// These stories sleep for an allowance, and then demand retry. A slow machine only makes the silence longer.
+
+func TestAnUnpostedLogOfASilentChainIsNotValidAfterASecond(t *testing.T) {
+	n, v := alone(t)
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	v.says(a1.Message(0), "valid cross-unsafe")
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	time.Sleep(time.Second)
+	v.withholds(a1.Message(0))
+	v.says(c1.Message(0), "valid cross-unsafe")
+	if a := v.status().Chains[0]; !a.Silent || a.Heads.LocalUnsafe != nil || a.Heads.CrossUnsafe != nil || a.Heads.Finalized == nil {
+		t.Errorf("the silent chain's status is %+v", a)
+	}
+
+	v.endpoints[n.A].Heal()
+	v.says(a1.Message(0), "valid cross-unsafe")
+}
+
+func TestInvalidNeedsAWitnessWithNoAllowance(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.BlockAllowance, v.config.Tuning.SupportAllowance = time.Hour, time.Hour
+	a1 := n.A.Add(hello)
+	v.start().says(forged(a1.Message(0)), "invalid no-such-log")
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	v.withholds(forged(a1.Message(0)))
+	v.says(a1.Message(0), "valid cross-unsafe")
+}
+
+func TestAConsumerOfASilentChainIsNotValidAfterEightSeconds(t *testing.T) {
+	n, v := alone(t)
+	_, b1 := n.pair()
+	c1 := n.C.Add(consume(b1.Message(0)))
+	v.says(c1.Message(0), "valid cross-unsafe")
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	time.Sleep(8 * time.Second)
+	v.withholds(b1.Message(0), c1.Message(0))
+
+	v.endpoints[n.A].Heal()
+	v.says(c1.Message(0), "valid cross-unsafe")
+}
+
+func TestAConsumerOutlastsTheSilenceOfItsSourceWithinTheAllowance(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.SupportAllowance = time.Hour
+	a1, b1 := n.pair()
+	v.start().says(b1.Message(0), "valid cross-unsafe")
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	time.Sleep(time.Second)
+	v.withholds(a1.Message(0))
+	v.says(b1.Message(0), "valid cross-unsafe")
+}
+
+func TestABlockThatWaitsForASilentChainIsNotValid(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.SupportAllowance = 2 * time.Second
+	b1 := n.B.Add(consume(n.A.Head().Foresee(0, hello)))
+	v.start().says(b1.Message(0), "valid local-unsafe")
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	time.Sleep(v.config.Tuning.SupportAllowance)
+	v.withholds(b1.Message(0))
+}
+
+func TestSettlementWitnessesThePostedBlocksOfASilentChain(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.SupportAllowance = 2 * time.Second
+	a1, b1 := n.pair()
+	n.S.Add(post(a1))
+	v.start().says(a1.Message(0), "valid cross-safe")
+
+	v.endpoints[n.A].Hold(chaintest.Heads)
+	time.Sleep(v.config.Tuning.SupportAllowance)
+	v.says(a1.Message(0), "valid cross-safe")
+	v.says(forged(a1.Message(0)), "invalid no-such-log")
+	v.says(b1.Message(0), "valid cross-unsafe")
+}
+
+func TestSilentSettlementStopsCrossSafeAtOnce(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.SupportAllowance = time.Hour
+	v.start()
+	a := grow(n.A, 3)
+	n.S.Finalize(n.S.Add(post(a[0])))
+	n.S.Add(post(a[1]))
+	v.shows("finalized", a[0])
+	v.says(a[1].Message(0), "valid cross-safe")
+
+	// Though asked only for local-unsafe, it does not name a lower level instead.
+	v.endpoints[n.S].Hold(chaintest.Everything)
+	v.withholds(a[1].Message(0))
+	v.says(a[0].Message(0), "valid finalized")
+	v.says(a[2].Message(0), "valid cross-unsafe")
+	if status := v.status(); status.Settlement.Head != nil || status.Chains[0].Heads.CrossSafe != nil {
+		t.Errorf("the status is %+v", status)
+	}
+}
+
+func TestAValidatorCutOffFromTheQuorumAnswersNothing(t *testing.T) {
+	n, voters := threeVoters(t)
+	reader := n.configure("reader").start()
+	a1 := n.A.Add(hello)
+	n.S.Finalize(n.S.Add(post(a1)))
+	left := []*node{voters[0], reader}
+	for _, v := range left {
+		v.says(a1.Message(0), "valid finalized")
+	}
+
+	voters[1].pause()
+	voters[2].pause()
+	for _, v := range left {
+		v.withholds(a1.Message(0), forged(a1.Message(0)))
+		_, err := v.client.Gate(t.Context(), n.A.ID)
+		wantCode(t, err, api.CodeRetry)
+	}
+
+	voters[1].wake()
+	for _, v := range left {
+		v.says(a1.Message(0), "valid finalized")
+	}
+}
+
+func TestARivalOnUnheardSettlementIsNotCalledInvalid(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+
+	// The chain's node goes on showing the block that the batch displaces.
+	v.endpoints[n.S].Hold(chaintest.Everything)
+	rival := a1.Parent.Child(emit("other"))
+	n.S.Add(post(rival))
+	b1 := n.B.Add(consume(rival.Message(0)))
+	v.withholds(rival.Message(0))
+	v.keeps("needs source A1", b1)
+
+	v.endpoints[n.S].Heal()
+	v.shows("cross-unsafe", b1)
+	v.told("settlement-conflict A1: A1'")
+}
+
+func TestNoUnpostedLogIsValidOnceSettlementIsLongUnheard(t *testing.T) {
+	for name, unheard := range map[string]chaintest.Calls{"its head": chaintest.Heads, "its batches": chaintest.Receipts} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			v.config.Tuning.SupportAllowance = 2 * time.Second
+			a1, b1 := n.pair()
+			v.start().says(b1.Message(0), "valid cross-unsafe")
+
+			v.endpoints[n.S].Hold(unheard)
+			n.S.Add(post(a1.Parent.Child(emit("other"))))
+			time.Sleep(v.config.Tuning.SupportAllowance)
+			v.withholds(a1.Message(0), b1.Message(0))
+
+			v.endpoints[n.S].Heal()
+			v.says(b1.Message(0), "invalid invalid-block")
+		})
+	}
+}

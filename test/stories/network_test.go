@@ -1,0 +1,197 @@
+package stories
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/proctest"
+)
+
+const (
+	// patience bounds every wait. It is there to end a failing test, and times nothing.
+	patience     = 60 * time.Second
+	genesisTime  = 1_700_000_000
+	expiryWindow = 100_000 // seconds
+)
+
+type (
+	chain = chaintest.Chain
+	block = chaintest.Block
+)
+
+var (
+	emit, consume, post = chaintest.Emit, chaintest.Consume, chaintest.Post
+	hello               = emit("hello")
+)
+
+// network is three chains and their settlement.
+type network struct {
+	t          *testing.T
+	A, B, C, S *chain
+	// anchors are the heads as they were when the first validator was configured.
+	anchors map[*chain]*block
+	voters  []config.Voter
+}
+
+func newNetwork(t *testing.T) *network {
+	t.Parallel()
+	return &network{
+		t: t, A: chaintest.New("A", 1, genesisTime), B: chaintest.New("B", 2, genesisTime),
+		C: chaintest.New("C", 3, genesisTime), S: chaintest.New("S", 900, genesisTime),
+	}
+}
+
+// alone begins a story that needs only one validator.
+func alone(t *testing.T) (*network, *node) {
+	n := newNetwork(t)
+	return n, n.configure("validator-0").start()
+}
+
+// threeVoters begins a story with three voters.
+func threeVoters(t *testing.T) (*network, []*node) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	start(voters...)
+	return n, voters
+}
+
+// node is a validator, with an endpoint of its own for each chain.
+type node struct {
+	*network
+	config     *config.Config
+	configPath string
+	endpoints  map[*chain]*chaintest.Endpoint
+	client     *client.Client
+	admin      *client.Admin
+
+	process *exec.Cmd
+	exited  chan struct{}
+	said    proctest.Transcript // through its restarts
+}
+
+// found configures the voters of a new cluster.
+func (n *network) found(count int) (voters []*node) {
+	for i := range count {
+		v := n.configure(fmt.Sprintf("validator-%d", i))
+		host, _, _ := strings.Cut(v.config.Listen.Peer, ":")
+		n.voters = append(n.voters, config.Voter{Name: v.config.Name, Peer: v.config.Listen.Peer, Raft: host + ":19653", Etcd: host + ":19654"})
+		voters = append(voters, v)
+	}
+	for _, v := range voters {
+		v.config.Voters = n.voters
+		must(n.t, validator.Found(v.config))
+	}
+	return voters
+}
+
+// configure makes a validator that is alone, or a reader once there are voters.
+func (n *network) configure(name string) *node {
+	if n.anchors == nil {
+		n.anchors = map[*chain]*block{n.A: n.A.Head(), n.B: n.B.Head(), n.C: n.C.Head(), n.S: n.S.Head()}
+	}
+	dir := n.t.TempDir()
+	v := &node{network: n, configPath: filepath.Join(dir, "belay.yaml"), endpoints: map[*chain]*chaintest.Endpoint{}}
+	follow := func(c *chain) config.Chain {
+		v.endpoints[c] = c.Serve(n.t)
+		anchor := n.anchors[c]
+		return config.Chain{ID: c.ID, RPC: v.endpoints[c].URL, Anchor: config.Anchor{Number: anchor.Number, Hash: anchor.Hash, Timestamp: anchor.Time}}
+	}
+	// On a loopback address of its own, a validator's ports stay free while it is down.
+	host := fmt.Sprintf("127.%d.%d.%d", 128+rand.N(127), rand.N(256), 1+rand.N(254))
+	v.config = &config.Config{
+		Cluster: "cases", Name: name, DataDir: filepath.Join(dir, "data"), JWTSecretFile: filepath.Join(dir, "jwt.hex"),
+		Listen: config.Listen{RPC: host + ":19650", Admin: host + ":19651", Peer: host + ":19652"}, Voters: n.voters,
+		Network: config.Network{
+			ExpiryWindow: expiryWindow * time.Second, Chains: []config.Chain{follow(n.A), follow(n.B), follow(n.C)},
+			Settlement: config.Settlement{Chain: follow(n.S), Inbox: chaintest.BatchInbox},
+		},
+		// The machine may be busy.
+		Tuning: config.Tuning{ElectionTimeout: 500 * time.Millisecond},
+	}
+	v.connect()
+	n.t.Cleanup(v.bury)
+	return v
+}
+
+func (v *node) connect() {
+	must(v.t, os.WriteFile(v.config.JWTSecretFile, []byte(strings.Repeat("5e", 32)), 0o600))
+	secret, err := client.ReadSecret(v.config.JWTSecretFile)
+	must(v.t, err)
+	v.admin, err = client.NewAdmin([]string{"http://" + v.config.Listen.Admin}, secret)
+	must(v.t, err)
+	v.t.Cleanup(v.admin.Close)
+	v.client, err = client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience})
+	must(v.t, err)
+	v.t.Cleanup(v.client.Close)
+}
+
+func (v *node) start(env ...string) *node {
+	v.t.Helper()
+	v.launch(env...)
+	v.ready()
+	return v
+}
+
+func start(nodes ...*node) {
+	for _, v := range nodes {
+		v.launch()
+	}
+	for _, v := range nodes {
+		v.ready()
+	}
+}
+
+func (v *node) ready() {
+	v.t.Helper()
+	waitFor(v.t, v.config.Name+" to be ready", func() bool {
+		select {
+		case <-v.exited:
+			v.t.Fatalf("%s has exited", v.config.Name)
+		default:
+		}
+		node, err := v.client.Node(v.t.Context())
+		return err == nil && node.Ready
+	})
+}
+
+func (n *network) chain(id message.ChainID) *chain {
+	return map[message.ChainID]*chain{n.A.ID: n.A, n.B.ID: n.B, n.C.ID: n.C, n.S.ID: n.S}[id]
+}
+
+// pair publishes a source on A, and its consumer on B.
+func (n *network) pair() (source, consumer *block) {
+	source = n.A.Add(hello)
+	return source, n.B.Add(consume(source.Message(0)))
+}
+
+// grow publishes some blocks of one log each.
+func grow(c *chain, count int) (blocks []*block) {
+	for range count {
+		blocks = append(blocks, c.Add(hello))
+	}
+	return blocks
+}
+
+// forged returns a message with the place of a real one, but a payload that no log has.
+func forged(m message.Message) message.Message {
+	m.PayloadHash[0]++
+	return m
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
