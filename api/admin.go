@@ -19,10 +19,19 @@ type SeatRequest struct {
 // ChainRequest is the parameter of admin_addChain. It is safe to repeat.
 type ChainRequest struct {
 	ChainID message.ChainID `json:"chainID"`
-	// Endpoints has the head endpoint, and then any spares. A validator's own configuration overrides them.
+	// Endpoints are the URLs of the chain's nodes. A validator's own configuration overrides them.
 	Endpoints []string `json:"endpoints"`
 	// Anchor is the chain's last block posted up to settlement block SettledBy, which is final.
 	Anchor          Block          `json:"anchor"`
 	AnchorTimestamp hexutil.Uint64 `json:"anchorTimestamp"`
 	SettledBy       hexutil.Uint64 `json:"settledBy"`
+}
+
+// AbandonRequest is the parameter of admin_abandonChain, which gives the number of the notice.
+type AbandonRequest struct {
+	ChainID message.ChainID `json:"chainID"`
+	Reason  string          `json:"reason"`
+	By      string          `json:"by,omitempty"`
+	// Retire abandons the chain for good: Belay stops following it, even if it returns.
+	Retire bool `json:"retire,omitempty"`
 }

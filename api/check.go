@@ -14,6 +14,9 @@ type Check struct {
 	AccessList []common.Hash     `json:"accessList,omitempty"`
 	MinLevel   Level             `json:"minLevel"`
 	Executing  Executing         `json:"executing"`
+	// WaitMS asks the validator to hold the check for up to that many milliseconds,
+	// until its answer is definite, rather than say retry at once.
+	WaitMS hexutil.Uint64 `json:"wait,omitzero"`
 }
 
 // Executing says where and when messages would be consumed.

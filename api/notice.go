@@ -16,6 +16,7 @@ const (
 	CauseCycle              Cause = "cycle"
 	CauseSettlementConflict Cause = "settlement-conflict"
 	CauseSettlementReorg    Cause = "settlement-reorg"
+	CauseAbandoned          Cause = "abandoned"
 )
 
 // ChainBlock names a block and its chain, which may be settlement.

@@ -26,7 +26,12 @@ type ChainStatus struct {
 	// Posted is the highest settled block, which the OP Stack calls local-safe.
 	Posted  *Block   `json:"posted"`
 	Rebuild *Rebuild `json:"rebuild"`
-	Silent  bool     `json:"silent"`
+	Source
+	// Abandoned is set from an abandon until the chain returns, and Retired for good.
+	Abandoned bool `json:"abandoned,omitempty"`
+	Retired   bool `json:"retired,omitempty"`
+	// WaitsFor is set if the chain's blocks are kept from a level by a chain in trouble, which may be settlement.
+	WaitsFor *Wait `json:"waitsFor,omitempty"`
 }
 
 // SettlementStatus is settlement's part of a [Status].
@@ -34,7 +39,7 @@ type SettlementStatus struct {
 	ChainID   message.ChainID `json:"chainID"`
 	Head      *Block          `json:"head"`
 	Finalized *Block          `json:"finalized"`
-	Silent    bool            `json:"silent"`
+	Source
 }
 
 // Halt stops valid answers until its own resume. Halts are numbered from 1, and

@@ -193,7 +193,7 @@ func probeChain(ctx context.Context, chain config.Chain, needsFinality bool) (st
 		return "", err
 	}
 	if needsFinality {
-		if _, err := node.Finalized(ctx); err != nil {
+		if _, err := node.Nodes().Nodes[0].Finalized(ctx); err != nil {
 			return "", fmt.Errorf("the finalized tag: %w", err)
 		}
 	}
@@ -202,7 +202,7 @@ func probeChain(ctx context.Context, chain config.Chain, needsFinality bool) (st
 	for range 3 { // the first also connects
 		var err error
 		began := time.Now()
-		if head, err = node.Head(ctx); err != nil {
+		if head, err = node.Nodes().Nodes[0].Head(ctx); err != nil {
 			return "", fmt.Errorf("the head: %w", err)
 		}
 		roundTrip = min(roundTrip, time.Since(began))

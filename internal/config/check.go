@@ -19,6 +19,9 @@ import (
 // maxVoters allows for the sixth seat while one of five is being replaced.
 const maxVoters = 6
 
+// maxNodes bounds the nodes of one chain. Every validator polls each of them.
+const maxNodes = 9
+
 var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // problems gathers all that is wrong, so that one attempt shows it all.
@@ -148,6 +151,7 @@ func (p *problems) network(n Network) {
 	p.require(len(n.Chains) > 0, "network.chains", "give at least one")
 	ids := map[message.ChainID]bool{}
 	p.chain("network.settlement", n.Settlement.Chain, ids)
+	p.require(n.Settlement.Sequencer == "", "network.settlement.sequencer", "settlement has no sequencer; list that URL under nodes")
 	for i, chain := range n.Chains {
 		p.chain(fmt.Sprintf("network.chains[%d]", i), chain, ids)
 	}
@@ -158,10 +162,19 @@ func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool
 	p.require(chain.ID != message.ChainID{}, field+".id", "give the chain's ID")
 	p.require(!ids[chain.ID], field+".id", "%v is given twice", chain.ID)
 	ids[chain.ID] = chain.ID != message.ChainID{}
-	p.url(field+".rpc", chain.RPC, schemes...)
-	for i, spare := range chain.Spares {
-		p.url(fmt.Sprintf("%s.spares[%d]", field, i), spare, schemes...)
+	for name, text := range map[string]string{".rpc": chain.RPC, ".sequencer": chain.Sequencer} {
+		if text != "" {
+			p.url(field+name, text, schemes...)
+		}
 	}
+	for i, node := range chain.Nodes {
+		p.url(fmt.Sprintf("%s.nodes[%d]", field, i), node, schemes...)
+	}
+	nodes := len(chain.URLs())
+	p.require(nodes > 0 && nodes <= maxNodes, field+".nodes", "give the URLs of 1 to %d nodes", maxNodes)
+	p.require(chain.Agree == 0 || chain.Agree >= chain.majority() && chain.Agree <= nodes, field+".agree",
+		"with %d different nodes it must be %d to %d, not %d", nodes, chain.majority(), nodes, chain.Agree)
+	p.require(chain.BlockTime >= 0, field+".block_time", "it cannot be negative")
 	p.require(chain.Anchor.Hash != common.Hash{}, field+".anchor", "give a final block's number, hash and timestamp; `belay init` finds them")
 }
 
@@ -189,5 +202,8 @@ func (c *Config) Warnings() (warnings []string) {
 		"tuning.block_allowance: a log may stay valid for %v, not 1s, after its chain was last heard", c.Tuning.BlockAllowance)
 	warn(c.Tuning.SupportAllowance > 9*time.Second,
 		"tuning.support_allowance: a check that rests on a rollback may stay valid for longer than 10s")
+	for _, chain := range append(slices.Clip(c.Network.Chains), c.Network.Settlement.Chain) {
+		warn(len(chain.Spares) > 0, "chain %v: spares are ignored. List under nodes those that may have a say in the chain's head", chain.ID)
+	}
 	return warnings
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-
-	"github.com/meridian-network/belay/message"
 )
 
 // Config is one validator's configuration. Relative paths are relative to the file.
@@ -69,16 +67,6 @@ type Network struct {
 	ExpiryWindow time.Duration `yaml:"expiry_window,omitempty"`
 	Settlement   Settlement    `yaml:"settlement"`
 	Chains       []Chain       `yaml:"chains"`
-}
-
-// Chain is a chain to follow.
-type Chain struct {
-	ID message.ChainID `yaml:"id"`
-	// RPC is the head endpoint, over http(s) or ws(s). Only it can confirm a head or show a rollback.
-	RPC string `yaml:"rpc"`
-	// Spares serve blocks by hash.
-	Spares []string `yaml:"spares,omitempty"`
-	Anchor Anchor   `yaml:"anchor"`
 }
 
 // Settlement is the chain on which batches are posted.

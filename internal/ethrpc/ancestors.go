@@ -47,8 +47,8 @@ func (c *Chain) Ancestors(ctx context.Context, of Header, n int) ([]Header, erro
 // guessBelow returns what some endpoint has at the n numbers below one, newest
 // first, or nothing. They may be of another branch, or be blank.
 func (c *Chain) guessBelow(ctx context.Context, number uint64, n int) []Header {
-	guesses, err := fromAny(ctx, c, func(e *endpoint) ([]Header, error) {
-		return ask(ctx, e.headers, func(conn *conn) ([]Header, error) { return conn.headersBelow(number, n) })
+	guesses, err := fromAny(ctx, c, func(node *Node) ([]Header, error) {
+		return ask(ctx, node.headers, func(conn *conn) ([]Header, error) { return conn.headersBelow(number, n) })
 	})
 	if err != nil {
 		c.logger.Debug("reading headers one by one", "error", err)

@@ -33,7 +33,7 @@ func BenchmarkHead(b *testing.B) {
 		b.Run("lacks="+lacks, func(b *testing.B) {
 			c := follow(b, "http", newNode(b, lacks))
 			for b.Loop() {
-				if _, err := c.Head(b.Context()); err != nil {
+				if _, err := c.Nodes().Nodes[0].Head(b.Context()); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -11,11 +11,9 @@ package ethrpc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"sync"
+	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -33,102 +31,100 @@ var (
 	ErrBadReply = errors.New("bad reply")
 )
 
-const (
-	cachedHeaders = 1024
-	// spareCheckTimeout keeps an absent spare from delaying a start.
-	spareCheckTimeout = time.Second
-)
+const cachedHeaders = 1024
 
-// Chain reads one chain from its head endpoint and its spares. It is safe for
-// concurrent use, and connects when first asked.
+// Chain reads one chain through its nodes. What can be verified by its hash is read from
+// whichever node serves it. What cannot, such as the head, is read from each [Node].
+// A Chain is safe for concurrent use, and connects when first asked.
 type Chain struct {
-	config config.Chain
 	logger *slog.Logger
 	life   context.Context
 	close  context.CancelFunc
 
-	heads    *pool
-	lastHead atomic.Pointer[decodedHead]
-
-	// endpoints holds the head endpoint, then the spares.
-	endpoints []*endpoint
-	// preferred is the endpoint that last served a block, so that a dead one
+	nodes atomic.Pointer[NodeSet]
+	// preferred is the node that last served a block, so that a dead one
 	// costs one timeout rather than one for each block.
 	preferred atomic.Int32
 	headers   *lru.Cache[common.Hash, Header]
 }
 
-// endpoint is a node that serves block data.
-type endpoint struct {
-	headers, receipts *pool
-	lacksRawReceipts  atomic.Bool
+// NodeSet is a chain's configuration, with a [Node] for each of its URLs. It is immutable.
+type NodeSet struct {
+	Config config.Chain
+	Nodes  []*Node
 }
 
 // New returns a reader of the chain. Close releases its connections.
 func New(chain config.Chain, logger *slog.Logger) *Chain {
 	c := &Chain{
-		config:  chain,
 		logger:  logger.With("chain", chain.ID.String()),
 		headers: lru.NewCache[common.Hash, Header](cachedHeaders),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
-	for i, url := range append([]string{chain.RPC}, chain.Spares...) {
-		d := dialer{url: url, chainID: chain.ID, near: new(atomic.Bool)}
-		c.endpoints = append(c.endpoints, &endpoint{headers: newPool(c.life, d), receipts: newPool(c.life, d)})
-		if i == 0 {
-			d.tryWebSocket = true
-			c.heads = newPool(c.life, d)
+	c.nodes.Store(new(NodeSet))
+	c.Reconfigure(chain)
+	return c
+}
+
+// Nodes returns the chain's present nodes.
+func (c *Chain) Nodes() *NodeSet { return c.nodes.Load() }
+
+// Reconfigure changes the chain's nodes. One whose URL stays keeps its connections.
+// Only one goroutine may call it.
+func (c *Chain) Reconfigure(chain config.Chain) {
+	old, next := c.Nodes().Nodes, &NodeSet{Config: chain}
+	for _, url := range chain.URLs() {
+		if k := slices.IndexFunc(old, func(n *Node) bool { return n.heads.url == url }); k >= 0 {
+			next.Nodes = append(next.Nodes, old[k])
+		} else {
+			next.Nodes = append(next.Nodes, c.newNode(chain.ID, url))
 		}
 	}
-	return c
+	c.nodes.Store(next)
+	for _, n := range old {
+		if !slices.Contains(next.Nodes, n) {
+			n.close()
+		}
+	}
 }
 
 // Close ends every connection, and with them every call in progress.
 func (c *Chain) Close() { c.close() }
 
-// Verify checks that the head endpoint has the configured chain ID and anchor,
-// and that no spare within reach serves another chain. An error that does not
-// wrap [ErrWrongChain] means that the head endpoint could not say.
+// Verify checks that enough nodes to agree have the configured chain ID and anchor. Its
+// error wraps [ErrWrongChain] if so many have another that the rest can never agree.
 func (c *Chain) Verify(ctx context.Context) error {
-	errs := make([]error, len(c.endpoints))
-	var spares sync.WaitGroup
-	for i := 1; i < len(c.endpoints); i++ {
-		spares.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, spareCheckTimeout)
-			defer cancel()
-			if err := c.verifyAnchor(ctx, c.endpoints[i]); errors.Is(err, ErrWrongChain) {
-				errs[i] = err
+	set := c.Nodes()
+	results := make(chan error, len(set.Nodes))
+	for _, n := range set.Nodes {
+		go func() { results <- n.Verify(ctx, set.Config.Anchor) }()
+	}
+	var wrong, silent []error
+	for right := 0; right+len(wrong)+len(silent) < len(set.Nodes); {
+		switch err := <-results; {
+		case errors.Is(err, ErrWrongChain):
+			wrong = append(wrong, err)
+		case err != nil:
+			silent = append(silent, err)
+		default:
+			if right++; right == set.Config.MustAgree() {
+				return nil
 			}
-		})
+		}
 	}
-	errs[0] = c.verifyAnchor(ctx, c.endpoints[0])
-	spares.Wait()
-	return errors.Join(errs...)
+	if len(set.Nodes)-len(wrong) < set.Config.MustAgree() {
+		return errors.Join(wrong...)
+	}
+	return errors.Join(silent...)
 }
 
-func (c *Chain) verifyAnchor(ctx context.Context, e *endpoint) error {
-	anchor := c.config.Anchor
-	header, err := e.headerAt(ctx, anchor.Number)
-	switch {
-	case err != nil:
-		return fmt.Errorf("reading the anchor: %w", err)
-	case header.Hash != anchor.Hash:
-		return fmt.Errorf("%w: block %d at %s is %v, but the anchor is %v",
-			ErrWrongChain, anchor.Number, e.headers.host(), header.Hash, anchor.Hash)
-	case header.Time != anchor.Timestamp:
-		return fmt.Errorf("%w: the anchor's timestamp is %d, but is configured as %d",
-			ErrWrongChain, header.Time, anchor.Timestamp)
-	}
-	return nil
-}
-
-// fromAny returns what the first endpoint able to serve it gives.
-func fromAny[T any](ctx context.Context, c *Chain, read func(*endpoint) (T, error)) (T, error) {
+// fromAny returns what the first node able to serve it gives.
+func fromAny[T any](ctx context.Context, c *Chain, read func(*Node) (T, error)) (T, error) {
 	var errs []error
-	first := int(c.preferred.Load())
-	for i := range c.endpoints {
-		at := (first + i) % len(c.endpoints)
-		result, err := read(c.endpoints[at])
+	nodes, first := c.Nodes().Nodes, int(c.preferred.Load())
+	for i := range nodes {
+		at := (first + i) % len(nodes)
+		result, err := read(nodes[at])
 		if err == nil {
 			c.preferred.Store(int32(at))
 			return result, nil
@@ -136,7 +132,7 @@ func fromAny[T any](ctx context.Context, c *Chain, read func(*endpoint) (T, erro
 		errs = append(errs, err)
 		if ctx.Err() != nil {
 			// The caller's patience may be shorter than our timeouts.
-			c.preferred.Store(int32((at + 1) % len(c.endpoints)))
+			c.preferred.Store(int32((at + 1) % len(nodes)))
 			break
 		}
 	}

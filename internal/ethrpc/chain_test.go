@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -29,7 +30,7 @@ func eachTransport(t *testing.T, test func(*testing.T, *node, *Chain)) {
 
 func wantHead(t *testing.T, c *Chain, want Header) {
 	t.Helper()
-	if got, err := c.Head(t.Context()); err != nil || got != want {
+	if got, err := c.Nodes().Nodes[0].Head(t.Context()); err != nil || got != want {
 		t.Errorf("head is %v, %v; want %v", got.Block(), err, want.Block())
 	}
 }
@@ -45,19 +46,10 @@ func TestHeadFollowsGrowthAndRollbacks(t *testing.T) {
 		n.rewind(3)
 		wantHead(t, c, n.branch[3].want())
 		wantHead(t, c, n.add())
-		if got, err := c.Finalized(t.Context()); err != nil || got != n.branch[2].want() {
+		if got, err := c.Nodes().Nodes[0].Finalized(t.Context()); err != nil || got != n.branch[2].want() {
 			t.Errorf("finalized is %v, %v", got, err)
 		}
 	})
-}
-
-func TestSparesNeverGiveTheHead(t *testing.T) {
-	n := newNode(t)
-	c := follow(t, "http", n, newNode(t))
-	n.server.Close()
-	if head, err := c.Head(t.Context()); err == nil {
-		t.Fatalf("got %v", head)
-	}
 }
 
 func TestChainIDIsCheckedOnEveryConnection(t *testing.T) {
@@ -68,7 +60,7 @@ func TestChainIDIsCheckedOnEveryConnection(t *testing.T) {
 		n.with(func() { n.chainID = message.ChainIDFromUint64(1) })
 		eventually(t, func() bool {
 			n.hangUp()
-			_, err := c.Head(t.Context())
+			_, err := c.Nodes().Nodes[0].Head(t.Context())
 			return errors.Is(err, ErrWrongChain)
 		})
 	})
@@ -85,21 +77,21 @@ func eventually(t *testing.T, holds func() bool) {
 
 func TestVerifyTellsWrongFromUnreachable(t *testing.T) {
 	for name, test := range map[string]struct {
-		spoil     func(c *Chain, head, spare *node)
+		spoil     func(anchor *config.Anchor, a, b *node)
 		ok, wrong bool
 	}{
-		"all is well":        {func(*Chain, *node, *node) {}, true, false},
-		"a spare is down":    {func(_ *Chain, _, spare *node) { spare.server.Close() }, true, false},
-		"the head is down":   {func(_ *Chain, head, _ *node) { head.server.Close() }, false, false},
-		"the head is behind": {func(c *Chain, _, _ *node) { c.config.Anchor.Number = 5 }, false, false},
-		"another ID":         {func(_ *Chain, head, _ *node) { head.chainID[0]++ }, false, true},
-		"a wrong spare":      {func(_ *Chain, _, spare *node) { spare.chainID[0]++ }, false, true},
-		"another anchor":     {func(c *Chain, _, _ *node) { c.config.Anchor.Hash[0]++ }, false, true},
-		"another timestamp":  {func(c *Chain, _, _ *node) { c.config.Anchor.Timestamp++ }, false, true},
+		"all is well":         {func(*config.Anchor, *node, *node) {}, true, false},
+		"one is down":         {func(_ *config.Anchor, a, _ *node) { a.server.Close() }, true, false},
+		"two are down":        {func(_ *config.Anchor, a, b *node) { a.server.Close(); b.server.Close() }, false, false},
+		"all are behind":      {func(anchor *config.Anchor, _, _ *node) { anchor.Number = 5 }, false, false},
+		"one has another ID":  {func(_ *config.Anchor, a, _ *node) { a.chainID[0]++ }, true, false},
+		"two have another ID": {func(_ *config.Anchor, a, b *node) { a.chainID[0]++; b.chainID[0]++ }, false, true},
+		"another anchor":      {func(anchor *config.Anchor, _, _ *node) { anchor.Hash[0]++ }, false, true},
+		"another timestamp":   {func(anchor *config.Anchor, _, _ *node) { anchor.Timestamp++ }, false, true},
 	} {
-		head, spare := newNode(t), newNode(t)
-		c := follow(t, "http", head, spare)
-		test.spoil(c, head, spare)
+		a, b := newNode(t), newNode(t)
+		c := follow(t, "http", a, b, newNode(t))
+		test.spoil(&c.Nodes().Config.Anchor, a, b)
 		if err := c.Verify(t.Context()); (err == nil) != test.ok || errors.Is(err, ErrWrongChain) != test.wrong {
 			t.Errorf("%s: got %v", name, err)
 		}
@@ -108,11 +100,11 @@ func TestVerifyTellsWrongFromUnreachable(t *testing.T) {
 
 func TestErrorsDoNotShowTheURLsSecrets(t *testing.T) {
 	n := newNode(t, "websocket")
-	chain := follow(t, "ws", n).config
+	chain := follow(t, "ws", n).Nodes().Config
 	chain.RPC += "/secret-key"
 	c := New(chain, follow(t, "ws", n).logger)
 	defer c.Close()
-	if _, err := c.Head(t.Context()); err == nil || strings.Contains(err.Error(), "secret") {
+	if _, err := c.Nodes().Nodes[0].Head(t.Context()); err == nil || strings.Contains(err.Error(), "secret") {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -129,7 +121,7 @@ func TestBadHeadsGiveErrors(t *testing.T) {
 		n.tamper = func(_ string, reply []byte) []byte { earlier = reply; return reply }
 		wantHead(t, c, n.branch[0].want())
 		n.with(func() { n.tamper = func(_ string, reply []byte) []byte { return spoil(reply) } })
-		if _, err := c.Head(t.Context()); !errors.Is(err, ErrBadReply) {
+		if _, err := c.Nodes().Nodes[0].Head(t.Context()); !errors.Is(err, ErrBadReply) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -154,11 +146,11 @@ func TestSilenceForEverGivesErrors(t *testing.T) {
 		}
 		hasty, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
-		if _, err := c.Head(hasty); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := c.Nodes().Nodes[0].Head(hasty); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("a hasty caller got %v", err)
 		}
 		errs := make(chan error)
-		go func() { _, err := c.Head(t.Context()); errs <- err }()
+		go func() { _, err := c.Nodes().Nodes[0].Head(t.Context()); errs <- err }()
 		go func() { _, err := c.Logs(t.Context(), header); errs <- err }()
 		if <-errs == nil || <-errs == nil { //nolint:staticcheck // Each call takes effect.
 			t.Error("silence was taken for an answer")
@@ -168,7 +160,7 @@ func TestSilenceForEverGivesErrors(t *testing.T) {
 
 func TestPromptsSurviveReconnection(t *testing.T) {
 	n := newNode(t)
-	prompts := follow(t, "http", n).Prompts(t.Context())
+	prompts := follow(t, "http", n).Nodes().Nodes[0].Prompts(t.Context())
 	for range 3 {
 		<-prompts // for whatever was missed
 		n.add()

@@ -11,10 +11,10 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
-// Head returns the head endpoint's latest block. The request is sent after the
+// Head returns the node's latest block. The request is sent after the
 // call begins, and is never shared with another call.
-func (c *Chain) Head(ctx context.Context) (Header, error) {
-	return ask(ctx, c.heads, c.readHead)
+func (n *Node) Head(ctx context.Context) (Header, error) {
+	return ask(ctx, n.heads, n.readHead)
 }
 
 // decodedHead is the latest reply to a poll, less its ID, with what it meant.
@@ -24,46 +24,46 @@ type decodedHead struct {
 	header            Header
 }
 
-func (c *Chain) readHead(conn *conn) (Header, error) {
+func (n *Node) readHead(conn *conn) (Header, error) {
 	reply, err := conn.fetch(conn.compose(blockByNumber, `["latest",false]`), maxReplyBytes)
 	if err != nil {
 		return Header{}, err
 	}
 	var digits [20]byte
 	before, after, found := bytes.Cut(reply, strconv.AppendUint(digits[:0], conn.id, 10))
-	if last := c.lastHead.Load(); found && last != nil && bytes.Equal(before, last.beforeID) && bytes.Equal(after, last.afterID) {
+	if last := n.lastHead.Load(); found && last != nil && bytes.Equal(before, last.beforeID) && bytes.Equal(after, last.afterID) {
 		return last.header, nil
 	}
 	var header Header
 	if err := conn.decode(reply, (*verified)(&header)); err != nil {
 		return Header{}, err
 	}
-	c.lastHead.Store(&decodedHead{bytes.Clone(before), bytes.Clone(after), header})
-	c.headers.Add(header.Hash, header)
+	n.lastHead.Store(&decodedHead{bytes.Clone(before), bytes.Clone(after), header})
+	n.chain.headers.Add(header.Hash, header)
 	return header, nil
 }
 
-// Finalized returns the block that the head endpoint tags as finalized.
-func (c *Chain) Finalized(ctx context.Context) (Header, error) {
-	return c.endpoints[0].header(ctx, blockByNumber, "finalized")
+// Finalized returns the block that the node tags as finalized.
+func (n *Node) Finalized(ctx context.Context) (Header, error) {
+	return n.header(ctx, blockByNumber, "finalized")
 }
 
 const (
 	resubscribeDelay = 200 * time.Millisecond
-	// unofferedDelay is the wait before asking again an endpoint that has no subscriptions.
+	// unofferedDelay is the wait before asking again a node that has no subscriptions.
 	unofferedDelay = 2 * time.Second
 )
 
 // Prompts signals whenever the head may have changed, until ctx ends or the
-// chain is closed. A push may be old, so it carries nothing and only prompts a
-// call of [Chain.Head]. Pushes may also be lost, or not on offer, so the caller
+// node is closed. A push may be old, so it carries nothing and only prompts a
+// call of [Node.Head]. Pushes may also be lost, or not on offer, so the caller
 // polls as well. The channel is never closed.
-func (c *Chain) Prompts(ctx context.Context) <-chan struct{} {
+func (n *Node) Prompts(ctx context.Context) <-chan struct{} {
 	prompts := latest.NewPrompt()
 	go func() {
 		for {
-			err := c.subscribe(ctx, prompts)
-			c.logger.Debug("not subscribed to heads", "error", err)
+			err := n.subscribe(ctx, prompts)
+			n.chain.logger.Debug("not subscribed to heads", "error", err)
 			delay := resubscribeDelay
 			if answered(err) || errors.Is(err, errNoWebSocket) {
 				delay = unofferedDelay
@@ -72,7 +72,7 @@ func (c *Chain) Prompts(ctx context.Context) <-chan struct{} {
 			case <-time.After(delay):
 			case <-ctx.Done():
 				return
-			case <-c.life.Done():
+			case <-n.life.Done():
 				return
 			}
 		}
@@ -81,8 +81,8 @@ func (c *Chain) Prompts(ctx context.Context) <-chan struct{} {
 }
 
 // subscribe prompts until the connection fails.
-func (c *Chain) subscribe(ctx context.Context, prompts latest.Prompt) error {
-	conn, err := c.heads.dial(c.life)
+func (n *Node) subscribe(ctx context.Context, prompts latest.Prompt) error {
+	conn, err := n.heads.dial(n.life)
 	if err != nil {
 		return err
 	}

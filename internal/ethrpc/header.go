@@ -65,8 +65,8 @@ func (c *Chain) Header(ctx context.Context, hash common.Hash) (Header, error) {
 	if header, ok := c.headers.Get(hash); ok {
 		return header, nil
 	}
-	return fromAny(ctx, c, func(e *endpoint) (Header, error) {
-		header, err := e.header(ctx, blockByHash, hash.Hex())
+	return fromAny(ctx, c, func(n *Node) (Header, error) {
+		header, err := n.header(ctx, blockByHash, hash.Hex())
 		if err != nil {
 			return Header{}, err
 		}
@@ -85,8 +85,8 @@ func (c *Chain) FinalHeader(ctx context.Context, number uint64, final api.Block)
 	if number > final.Number {
 		return Header{}, fmt.Errorf("block %d is not an ancestor of %v", number, final)
 	}
-	return fromAny(ctx, c, func(e *endpoint) (Header, error) {
-		return ask(ctx, e.headers, func(conn *conn) (Header, error) {
+	return fromAny(ctx, c, func(n *Node) (Header, error) {
+		return ask(ctx, n.headers, func(conn *conn) (Header, error) {
 			if err := conn.shows(final); err != nil {
 				return Header{}, err
 			}
@@ -99,12 +99,12 @@ func (c *Chain) FinalHeader(ctx context.Context, number uint64, final api.Block)
 	})
 }
 
-func (e *endpoint) header(ctx context.Context, method, key string) (Header, error) {
-	return ask(ctx, e.headers, func(c *conn) (Header, error) { return c.header(method, key) })
+func (n *Node) header(ctx context.Context, method, key string) (Header, error) {
+	return ask(ctx, n.headers, func(c *conn) (Header, error) { return c.header(method, key) })
 }
 
-func (e *endpoint) headerAt(ctx context.Context, number uint64) (Header, error) {
-	return ask(ctx, e.headers, func(c *conn) (Header, error) { return c.headerAt(number) })
+func (n *Node) headerAt(ctx context.Context, number uint64) (Header, error) {
+	return ask(ctx, n.headers, func(c *conn) (Header, error) { return c.headerAt(number) })
 }
 
 func (c *conn) header(method, key string) (header Header, err error) {

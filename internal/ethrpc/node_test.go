@@ -68,13 +68,13 @@ func newNode(t testing.TB, lacks ...string) *node {
 	return n
 }
 
-// follow returns a reader of the first node, with the others as spares.
-func follow(t testing.TB, scheme string, head *node, spares ...*node) *Chain {
+// follow returns a reader of some nodes.
+func follow(t testing.TB, scheme string, head *node, others ...*node) *Chain {
 	genesis := head.branch[0].want()
 	chain := config.Chain{ID: testChainID, Anchor: config.Anchor{Hash: genesis.Hash, Timestamp: genesis.Time}}
 	chain.RPC = strings.Replace(head.server.URL, "http", scheme, 1)
-	for _, spare := range spares {
-		chain.Spares = append(chain.Spares, spare.server.URL)
+	for _, other := range others {
+		chain.Nodes = append(chain.Nodes, other.server.URL)
 	}
 	c := New(chain, slog.New(slog.DiscardHandler))
 	t.Cleanup(c.Close)

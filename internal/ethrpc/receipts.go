@@ -32,11 +32,11 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, newPa
 	if header.ReceiptRoot == types.EmptyReceiptsHash {
 		return nil, nil
 	}
-	return fromAny(ctx, c, func(e *endpoint) (parts []Part, err error) {
+	return fromAny(ctx, c, func(n *Node) (parts []Part, err error) {
 		ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
 		defer cancel()
-		err = e.byEitherMethod(func(method receiptsMethod) error {
-			return e.receipts.do(ctx, func(conn *conn) (err error) {
+		err = n.byEitherMethod(func(method receiptsMethod) error {
+			return n.receipts.do(ctx, func(conn *conn) (err error) {
 				parts, err = digest(header, newPart, func(to *slicer) error { return method(conn, `["`+header.Hash.Hex()+`"]`, to) })
 				return err
 			})
@@ -47,19 +47,19 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, newPa
 
 // byEitherMethod tries raw receipts, then JSON. A mismatch is reason enough to
 // go on: early OP Stack deposits have a raw form that their trie does not hold.
-func (e *endpoint) byEitherMethod(try func(receiptsMethod) error) error {
+func (n *Node) byEitherMethod(try func(receiptsMethod) error) error {
 	var rawErr error
-	if !e.lacksRawReceipts.Load() {
+	if !n.lacksRawReceipts.Load() {
 		if rawErr = try((*conn).rawReceipts); !answered(rawErr) {
 			return rawErr
 		}
 	}
 	if err := try((*conn).jsonReceipts); err != nil {
-		e.lacksRawReceipts.Store(false) // the node may have been replaced
+		n.lacksRawReceipts.Store(false) // the node may have been replaced
 		return errors.Join(rawErr, err)
 	}
 	if refused, ok := errors.AsType[*refusal](rawErr); ok && refused.Code == codeNoSuchMethod {
-		e.lacksRawReceipts.Store(true)
+		n.lacksRawReceipts.Store(true)
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (
 		return spec, errors.New("it needs an endpoint")
 	}
 	chain := config.Chain{
-		ID: request.ChainID, RPC: request.Endpoints[0], Spares: request.Endpoints[1:],
+		ID: request.ChainID, Nodes: request.Endpoints,
 		Anchor: config.Anchor{Number: request.Anchor.Number, Hash: request.Anchor.Hash, Timestamp: uint64(request.AnchorTimestamp)},
 	}
 	if err := v.config.CheckChain(chain); err != nil {

@@ -120,7 +120,7 @@ func endpointsOf(configured config.Network, spec safety.ChainSpec) (chain config
 		return chain, false
 	}
 	anchor := config.Anchor{Number: spec.Anchor.Number, Hash: spec.Anchor.Hash, Timestamp: spec.AnchorTime}
-	return config.Chain{ID: spec.ID, RPC: spec.Endpoints[0], Spares: spec.Endpoints[1:], Anchor: anchor}, true
+	return config.Chain{ID: spec.ID, Nodes: spec.Endpoints, Anchor: anchor}, true
 }
 
 func expiryWindow(network *safety.Network) time.Duration {

@@ -55,7 +55,7 @@ func (q *inquiry) status() api.Status {
 	state := q.snapshot.State
 	head, finalized, _ := state.SettlementHeads()
 	status := api.Status{
-		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Finalized: &finalized, Silent: q.silent(q.settlement)},
+		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Finalized: &finalized, Source: api.Source{Silent: q.silent(q.settlement)}},
 		Halts:      append([]api.Halt{}, state.HaltsInForce()...),
 		Notice:     hexutil.Uint64(state.LatestNotice()),
 	}
@@ -73,7 +73,7 @@ func (q *inquiry) status() api.Status {
 
 func (q *inquiry) chainStatus(i int) api.ChainStatus {
 	c := q.snapshot.Chain(i)
-	status := api.ChainStatus{ChainID: c.ID(), Heads: c.Heads(), Rebuild: c.Owed(), Silent: q.silent(q.chains[i].Watcher)}
+	status := api.ChainStatus{ChainID: c.ID(), Heads: c.Heads(), Rebuild: c.Owed(), Source: api.Source{Silent: q.silent(q.chains[i].Watcher)}}
 	// Any head could be higher by now, and that is no harm. What needs a witness is that it is no lower.
 	vouched := func(level api.Level) bool { return q.vouchesFor(i, c.At(c.Height(level))) }
 	if !vouched(api.CrossSafe) {

@@ -198,7 +198,7 @@ func TestANodeThatLostItsNewestBlocksHasRolledBack(t *testing.T) {
 func TestALaggingSpareServesBlocksButShowsNoRollback(t *testing.T) {
 	n := newNetwork(t)
 	v, spare := n.configure("validator-0"), n.A.Serve(t)
-	v.config.Network.Chains[0].Spares = []string{spare.URL}
+	v.config.Network.Chains[0].Nodes = []string{spare.URL}
 	a := grow(n.A, 3)
 	spare.Lag(a[0])
 	v.endpoints[n.A].Tamper(chaintest.Receipts, half)

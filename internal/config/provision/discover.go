@@ -38,7 +38,7 @@ func Discover(ctx context.Context, settlementURL string, inbox common.Address, c
 		nodes = append(nodes, n)
 	}
 	settlement, chains := nodes[0], nodes[1:]
-	final, err := settlement.Finalized(ctx)
+	final, err := settlement.Nodes().Nodes[0].Finalized(ctx)
 	if err != nil {
 		return config.Network{}, fmt.Errorf("asking settlement for its finalized block: %w", err)
 	}
@@ -51,7 +51,7 @@ func Discover(ctx context.Context, settlementURL string, inbox common.Address, c
 		if !chain.anchored() {
 			logger.Warn("no finalized batch found, so the chain is new or the inbox is wrong; anchoring at its own finalized block",
 				"chain", chain.config.ID.String(), "inbox", inbox)
-			header, err := chain.Finalized(ctx)
+			header, err := chain.Nodes().Nodes[0].Finalized(ctx)
 			if err != nil {
 				return config.Network{}, fmt.Errorf("chain %v has no finalized batch, and no finalized block: %w", chain.config.ID, err)
 			}

@@ -76,7 +76,7 @@ func (s *settlementSubject) record(ctx context.Context, state *safety.State, vie
 		record.Blocks, top = append(record.Blocks, block), next
 	}
 	// A node with no finalized block yet answers with an error, which holds no news either.
-	final, err := s.source.Finalized(ctx)
+	final, err := s.source.Nodes().Nodes[0].Finalized(ctx)
 	if err != nil || final.Number <= agreed.final || !view.Has(final.Block()) {
 		s.finalitySeen.Store(new(time.Now()))
 	} else {

@@ -70,7 +70,7 @@ func (w *Watcher) Run(ctx context.Context, rank func() int) {
 	defer reporter.Wait()
 	reporter.Go(func() { w.keepReporting(ctx, rank) })
 
-	pushes := w.source.Prompts(ctx)
+	pushes := w.source.Nodes().Nodes[0].Prompts(ctx)
 	idle := time.NewTimer(0)
 	defer idle.Stop()
 	for failing := false; ; {
@@ -102,7 +102,7 @@ func (w *Watcher) pollOnce(ctx context.Context) error {
 	began := time.Now()
 	w.unanswered.CompareAndSwap(nil, &began)
 	asking, cancel := context.WithTimeout(ctx, pollTimeout)
-	head, err := w.source.Head(asking)
+	head, err := w.source.Nodes().Nodes[0].Head(asking)
 	cancel()
 	if err != nil {
 		return err

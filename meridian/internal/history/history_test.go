@@ -29,8 +29,8 @@ func samples() []Record {
 		&Notices{Received: 1, Notices: []api.Notice{{Number: 1, Cause: api.CauseCycle}}},
 		&Status{1, 2, 3, api.Status{
 			Notice: 4, Halt: &api.Halt{Number: 1}, Halts: []api.Halt{{Number: 1}},
-			Settlement: api.SettlementStatus{ChainID: id, Head: &block, Silent: true},
-			Chains:     []api.ChainStatus{{ChainID: id, Heads: api.Heads{CrossSafe: &block}, Rebuild: &api.Rebuild{RebuildOn: block}, Silent: true}},
+			Settlement: api.SettlementStatus{ChainID: id, Head: &block, Source: api.Source{Silent: true}},
+			Chains:     []api.ChainStatus{{ChainID: id, Heads: api.Heads{CrossSafe: &block}, Rebuild: &api.Rebuild{RebuildOn: block}, Source: api.Source{Silent: true}}},
 		}},
 		&BlockReport{1, 2, 3, api.BlockReport{Block: block, Standing: api.Live, Level: api.Finalized}},
 		&Check{Malformed: true, Chain: NoChain},

@@ -1,0 +1,69 @@
+package api
+
+import "github.com/ethereum/go-ethereum/common/hexutil"
+
+// Source says how well one validator can follow a chain, or settlement.
+type Source struct {
+	// Silent is set if fewer than Agree of the nodes are heard.
+	Silent bool           `json:"silent"`
+	Agree  hexutil.Uint64 `json:"agree"`
+	Nodes  []NodeStatus   `json:"nodes"`
+	// Problems lists whatever keeps Belay from following it. It is empty only if all is well.
+	Problems []Problem `json:"problems"`
+}
+
+// NodeStatus describes one of a chain's nodes, as one validator sees it.
+type NodeStatus struct {
+	// Name is the node's host and port. The rest of its URL may hold a secret.
+	Name      string    `json:"name"`
+	Sequencer bool      `json:"sequencer,omitempty"`
+	State     NodeState `json:"state"`
+	// Head is the last that it showed, or nil.
+	Head *Block `json:"head"`
+	// LagBlocks is how far that is below the chain's agreed head.
+	LagBlocks hexutil.Uint64 `json:"lagBlocks"`
+}
+
+// NodeState sums up a node.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeHealthy NodeState = "healthy"
+	// NodeBehind: it lacks a block that the others showed over a second ago.
+	NodeBehind NodeState = "behind"
+	// NodeFrozen: it answers, but its head has not changed for four block times.
+	NodeFrozen      NodeState = "frozen"
+	NodeUnreachable NodeState = "unreachable"
+	// NodeDissenting: for over a second it has shown another branch than the agreed one, or it has served false data.
+	NodeDissenting NodeState = "dissenting"
+)
+
+// NodeStates lists the states of a node.
+var NodeStates = [...]NodeState{NodeHealthy, NodeBehind, NodeFrozen, NodeUnreachable, NodeDissenting}
+
+// Problem is something that keeps Belay from following a chain.
+type Problem struct {
+	Kind ProblemKind `json:"kind"`
+	// Detail says what is wrong, in a sentence for an operator.
+	Detail string `json:"detail"`
+}
+
+// ProblemKind is a short, fixed name for a problem. It is also a label of the metric belay_chain_problem.
+type ProblemKind string
+
+// The kinds of problem.
+const (
+	// ProblemSilent: too few of its nodes are heard.
+	ProblemSilent ProblemKind = "silent"
+	// ProblemNoAgreement: enough nodes are heard, but too few of them hold the agreed head.
+	ProblemNoAgreement ProblemKind = "no-agreement"
+	// ProblemUnrecordable: the nodes agree on blocks that Belay cannot record.
+	ProblemUnrecordable ProblemKind = "unrecordable"
+	// ProblemUnreadable: no node serves a block's receipts.
+	ProblemUnreadable ProblemKind = "unreadable"
+	// ProblemOversize: a block has more logs than the configured limit, and stays local-unsafe.
+	ProblemOversize ProblemKind = "oversize"
+	// ProblemDisputed: a batch posts other blocks than the chain published, and they cannot be checked yet.
+	ProblemDisputed ProblemKind = "disputed"
+)

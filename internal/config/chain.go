@@ -1,0 +1,63 @@
+package config
+
+import (
+	"cmp"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Chain is a chain to follow, and the nodes through which to follow it. A running
+// validator picks up changes to all but ID and Anchor.
+type Chain struct {
+	ID message.ChainID `yaml:"id"`
+	// Nodes are the URLs of the chain's nodes, over http(s) or ws(s). Each must be one
+	// node, not a load balancer. A URL that is given twice counts once.
+	Nodes []string `yaml:"nodes,omitempty"`
+	// Sequencer is the URL of the sequencer's own node. It is one more node, unless Nodes has it too.
+	Sequencer string `yaml:"sequencer,omitempty"`
+	// Agree is how many nodes must show a block before Belay believes it. The default,
+	// and the least, is a majority of the nodes.
+	Agree int `yaml:"agree,omitempty"`
+	// BlockTime is the chain's usual time between blocks. A node whose head stands still
+	// for four of them is frozen, and is not believed. Leave it out if the chain keeps no steady pace.
+	BlockTime time.Duration `yaml:"block_time,omitempty"`
+	Anchor    Anchor        `yaml:"anchor"`
+
+	// RPC is the older spelling of a list of Nodes with one entry.
+	RPC string `yaml:"rpc,omitempty"`
+	// Spares are from older files too, and are ignored: they never had a say in the head.
+	Spares []string `yaml:"spares,omitempty"`
+}
+
+// URLs lists each of the chain's nodes once. The sequencer's comes first, if there is one.
+func (c Chain) URLs() []string {
+	var urls []string
+	for _, u := range slices.Concat([]string{c.Sequencer, c.RPC}, c.Nodes) {
+		if u != "" && !slices.ContainsFunc(urls, func(listed string) bool { return SameNode(listed, u) }) {
+			urls = append(urls, u)
+		}
+	}
+	return urls
+}
+
+// MustAgree returns Agree, or its default.
+func (c Chain) MustAgree() int { return cmp.Or(c.Agree, c.majority()) }
+
+func (c Chain) majority() int { return len(c.URLs())/2 + 1 }
+
+// SameNode reports whether two URLs plainly name one node. The scheme, the credentials
+// and a final slash make no difference.
+func SameNode(a, b string) bool { return nodeIdentity(a) == nodeIdentity(b) }
+
+func nodeIdentity(text string) string {
+	u, err := url.Parse(text)
+	if err != nil {
+		return text
+	}
+	port := cmp.Or(u.Port(), map[string]string{"http": "80", "ws": "80", "https": "443", "wss": "443"}[u.Scheme])
+	return strings.ToLower(u.Hostname()) + " " + port + " " + strings.TrimSuffix(u.Path, "/") + "?" + u.RawQuery
+}

@@ -1,0 +1,52 @@
+package ethrpc
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
+)
+
+// Node is one of a chain's nodes.
+type Node struct {
+	chain *Chain
+	life  context.Context
+	close context.CancelFunc
+
+	heads, headers, receipts *pool
+	lastHead                 atomic.Pointer[decodedHead]
+	lacksRawReceipts         atomic.Bool
+}
+
+func (c *Chain) newNode(id message.ChainID, url string) *Node {
+	n := &Node{chain: c}
+	n.life, n.close = context.WithCancel(c.life)
+	d := dialer{url: url, chainID: id, near: new(atomic.Bool)}
+	n.headers, n.receipts = newPool(n.life, d), newPool(n.life, d)
+	d.tryWebSocket = true
+	n.heads = newPool(n.life, d)
+	return n
+}
+
+// Name returns the node's host and port. The rest of its URL often holds a key.
+func (n *Node) Name() string { return n.heads.host() }
+
+// Life returns a context that ends when the node is no longer configured, or its chain is closed.
+func (n *Node) Life() context.Context { return n.life }
+
+// Verify checks that the node has its chain's ID and anchor. An error that
+// does not wrap [ErrWrongChain] means that the node could not say.
+func (n *Node) Verify(ctx context.Context, anchor config.Anchor) error {
+	header, err := n.headerAt(ctx, anchor.Number)
+	switch {
+	case err != nil:
+		return fmt.Errorf("reading the anchor: %w", err)
+	case header.Hash != anchor.Hash:
+		return fmt.Errorf("%w: block %d at %s is %v, but the anchor is %v", ErrWrongChain, anchor.Number, n.Name(), header.Hash, anchor.Hash)
+	case header.Time != anchor.Timestamp:
+		return fmt.Errorf("%w: the anchor's timestamp is %d, but is configured as %d", ErrWrongChain, header.Time, anchor.Timestamp)
+	}
+	return nil
+}
