@@ -4,22 +4,26 @@ import "github.com/meridian-network/belay/api"
 
 // Check is a question, and the attempts to have it answered.
 type Check struct {
-	// Due is when an entry point's schedule called for the check, and Done when it
-	// had a definite answer or gave up. Both are zero for a sequencer's check, and
-	// for an attempt that is recorded apart from its check: those are judged, but not timed.
+	// Due is when an entry point's schedule called for the check, or a sequencer submitted it,
+	// and Done when it had its last answer or gave up. Both are zero for an attempt that is
+	// recorded apart from its check: that is judged, but not timed.
 	Due, Done Time
 	Messages  []Message
 	MinLevel  api.Level
 	// Chain, Timestamp and Timeout say where and when the messages would be consumed.
-	Chain              int // or NoChain
+	Chain              int // or NoChain if the check does not say, or UnknownChain
 	Timestamp, Timeout uint64
 	// Malformed says that the question was broken on the wire. It needs no Messages.
 	Malformed bool
+	// Sequencer says that a sequencer asked, with its key. It writes the check with Due and Done
+	// once, whatever came of it, even an error or no reply. Such checks are timed apart.
+	Sequencer bool
 	Attempts  []Attempt
 }
 
 // Attempt is one request to one validator. Sent is read before the request is
-// written, and Received after the reply is read.
+// written, and Received after the reply is read. So they include any time for which the
+// validator held the check, as its wait allowed.
 type Attempt struct {
 	Validator      int
 	Sent, Received Time

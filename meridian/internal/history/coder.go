@@ -49,6 +49,20 @@ func (c *coder) flag(v bool) bool {
 	return n == 1
 }
 
+// flags codes several as one number, so that one can be added without changing the format.
+func (c *coder) flags(flags ...*bool) {
+	bits := 0
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	number(c, &bits)
+	for i := 0; c.reading && i < len(flags); i++ {
+		*flags[i] = bits&(1<<i) != 0
+	}
+}
+
 func (c *coder) time(t *Time) {
 	if c.flag(*t != 0) {
 		near(c, t, c.clock)

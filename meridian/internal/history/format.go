@@ -33,13 +33,15 @@ func (c *coder) read() (Record, error) {
 	return r, c.err
 }
 
-// body codes the three bulky records by hand, and the rare ones as JSON.
+// body codes the bulky records by hand, and the rare ones as JSON.
 func (c *coder) body(r Record) {
 	switch r := r.(type) {
 	case *Check:
 		c.check(r)
 	case *Block:
 		c.block(r)
+	case *MadeUp:
+		c.block((*Block)(r))
 	case *Status:
 		c.status(r)
 	default:
@@ -93,9 +95,7 @@ func (c *coder) check(q *Check) {
 	number(c, &q.Chain)
 	c.timestamp(&q.Timestamp)
 	number(c, &q.Timeout)
-	if malformed := c.flag(q.Malformed); c.reading {
-		q.Malformed = malformed
-	}
+	c.flags(&q.Malformed, &q.Sequencer)
 	for i := range list(c, &q.Messages) {
 		c.message(&q.Messages[i])
 	}

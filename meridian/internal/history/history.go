@@ -43,6 +43,9 @@ func Span(d time.Duration) Time { return Time(d.Microseconds()) }
 // NoChain stands for a chain that is not in the run, or for none.
 const NoChain = -1
 
+// UnknownChain is the [Check.Chain] of a check that names an executing chain which is not in the run.
+const UnknownChain = -2
+
 // Tag stands for a log's origin and payload. Two different logs at one position
 // share a tag once in four billion, which is enough where nobody searches for
 // collisions, and an eighth the size of a hash.
@@ -100,6 +103,10 @@ const (
 	kindCheck
 	kindFloor
 	kindReturn
+	kindView
+	kindMadeUp
+	kindAnnounce
+	kindAbandon
 )
 
 func (*Run) kind() kind         { return kindRun }
@@ -120,6 +127,10 @@ func (*BlockReport) kind() kind { return kindBlockReport }
 func (*Check) kind() kind       { return kindCheck }
 func (*Floor) kind() kind       { return kindFloor }
 func (*Return) kind() kind      { return kindReturn }
+func (*View) kind() kind        { return kindView }
+func (*MadeUp) kind() kind      { return kindMadeUp }
+func (*Announce) kind() kind    { return kindAnnounce }
+func (*Abandon) kind() kind     { return kindAbandon }
 
 // blank returns an empty record of the kind, or nil if the kind is unknown.
 func (k kind) blank() Record {
@@ -160,6 +171,14 @@ func (k kind) blank() Record {
 		return new(Floor)
 	case kindReturn:
 		return new(Return)
+	case kindView:
+		return new(View)
+	case kindMadeUp:
+		return new(MadeUp)
+	case kindAnnounce:
+		return new(Announce)
+	case kindAbandon:
+		return new(Abandon)
 	}
 	return nil
 }

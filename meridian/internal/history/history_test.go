@@ -19,9 +19,10 @@ func samples() []Record {
 	block, id := api.Block{Number: 7, Hash: common.Hash{1}}, message.ChainIDFromUint64(9)
 	odd := Message{NoChain, math.MaxUint64, math.MaxUint64, math.MaxUint32, math.MaxUint32}
 	return []Record{
-		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, block}}, Validators: []Validator{{"reader-0", false}}},
+		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, Nodes{[]string{"a", "b"}, "a", 2}, block}}, Validators: []Validator{{"reader-0", false}}},
 		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain}, &Resume{1, 2, 3},
 		&Usage{1, "node", 1.5, 2}, &Offered{1, 2, 3}, &Head{1, 2, block, Obey}, &Told{1, 2, 3}, &Seal{1, 2, block.Hash, 3},
+		&View{1, "chain-1-replica-0", block}, &MadeUp{Chain: 1, Logs: []Tag{5}}, &Announce{1, 2, 3, block, block}, &Abandon{1, 2, 3, 4},
 		&Floor{At: 7, Took: 900},
 		&Return{Node: "validator-1", Disk: "empty", Started: 7, Answered: 9},
 		&Block{1, 7, block.Hash, common.Hash{2}, 99, []Tag{0, 5}, []Consumed{{4, Message{1, 2, 3, 4, 5}}, {9, odd}}},
@@ -33,8 +34,8 @@ func samples() []Record {
 			Chains:     []api.ChainStatus{{ChainID: id, Heads: api.Heads{CrossSafe: &block}, Rebuild: &api.Rebuild{RebuildOn: block}, Source: api.Source{Silent: true}}},
 		}},
 		&BlockReport{1, 2, 3, api.BlockReport{Block: block, Standing: api.Live, Level: api.Finalized}},
-		&Check{Malformed: true, Chain: NoChain},
-		&Check{Now(), Now(), []Message{odd, {}}, api.CrossSafe, 3, 4, 5, false, []Attempt{
+		&Check{Malformed: true, Chain: UnknownChain},
+		&Check{Now(), Now(), []Message{odd, {}}, api.CrossSafe, 3, 4, 5, false, true, []Attempt{
 			{1, 2, 3, api.Answer{}},
 			{1, 2, 3, api.Answer{Verdict: api.Valid, Level: api.Finalized, Notice: 8}},
 			{1, 2, 3, api.Answer{Verdict: api.Retry, Reason: "a reason not yet invented"}},

@@ -13,6 +13,12 @@ type Run struct {
 	Start, Stop         Time
 	Chains              []Chain
 	SettlementID        message.ChainID
+	SettlementBlockTime Time
+	SettlementNodes     Nodes
+	// NodeLag is how far behind the workload keeps every replica.
+	NodeLag Time
+	// AbandonAfter is the validators' abandon_after, or zero for never.
+	AbandonAfter        Time
 	ExpiryWindowSeconds uint64
 	Validators          []Validator
 	// ChecksPerSecond and MessagesPerSecond are the stated load, without bursts.
@@ -25,8 +31,10 @@ type Run struct {
 
 // Chain describes one chain of a run.
 type Chain struct {
-	ID        message.ChainID
+	ID message.ChainID
+	// BlockTime is also what the validators are configured with.
 	BlockTime Time
+	Nodes     Nodes
 	// Anchor is final from the start, with all below it.
 	Anchor api.Block
 }
@@ -47,6 +55,8 @@ type Event struct {
 	Do string
 	// Start is read before anything is done, and End after all is undone. The event
 	// was surely in force from Applied to Lifted. For an instant, only Start is needed.
+	// A node that comes back behind is restarted after Lifted, and has caught up by End.
+	// A freeze, lag, lie, flood or flap has all four times, as a kill has.
 	Start, Applied, Lifted, End Time
 	// Node and Sides are resolved: never "leader", "follower" or "others".
 	Node   string     `json:",omitempty"`
@@ -58,7 +68,11 @@ type Event struct {
 	Chains []int  `json:",omitempty"`
 	// Depth is the depth reached.
 	Depth int `json:",omitempty"`
-	// Factor and Of ("checks" or "messages") describe a burst.
+	// Behind is how many blocks lower a killed node came back.
+	Behind int `json:",omitempty"`
+	// How is a lie's "fork", "lower", "receipts" or "finality".
+	How string `json:",omitempty"`
+	// Factor and Of describe a burst of "checks" or "messages", or a flood with "checks", "reads"...
 	Factor float64 `json:",omitempty"`
 	Of     string  `json:",omitempty"`
 	// Unplanned marks a fault that is not among the workload's events: a node that ended by
@@ -83,7 +97,7 @@ type Resume struct {
 	Number      uint64
 }
 
-// Usage is a sample of a process's resources.
+// Usage is a sample of a process's resources. The runner samples every process, voters and readers among them.
 type Usage struct {
 	At   Time
 	Node string

@@ -40,9 +40,12 @@ const (
 	Obey Move = "obey"
 	// Switch: the chain moved to other blocks that it had posted.
 	Switch Move = "switch"
+	// Flap: the chain moved straight to a sibling of its newest block, or back.
+	Flap Move = "flap"
 )
 
-// Head says that a chain's RPC serves a new head. The chain reads At, and writes
+// Head says that a chain has published a new head. That is the truth, whatever its nodes show
+// Belay: a node that comes back behind writes a [View] for each old block, but no Head. The chain reads At, and writes
 // the record, while it holds the lock that its RPC takes: no request sees the
 // new head before At, nor the old one after.
 type Head struct {

@@ -58,7 +58,7 @@ func (t *timing) add(other timing) {
 }
 
 func (t *trial) timeCheck(found *findings, entry string, q *history.Check) {
-	if q.Due < t.run.Start || q.Due >= t.run.Stop {
+	if q.Sequencer || q.Due < t.run.Start || q.Due >= t.run.Stop {
 		return
 	}
 	timing, second := &found.timing, int((q.Due-t.run.Start)/history.Second)
