@@ -57,6 +57,7 @@ type Progress struct {
 // marks that block final. All blocks below it are then fetched and marked in
 // the background, newest first, as far as expiry and the budget allow.
 func (f *Filler) SetFinal(chain message.ChainID, final api.Block, time uint64) {
+	f.index.expiry.setFinal(chain, time)
 	if c := f.chain(chain); c != nil && c.backfill.extend(final, time) {
 		f.index.MarkFinal(chain, final.Number, final.Hash)
 	}
@@ -67,7 +68,7 @@ func (f *Filler) Progress() []Progress {
 	var all []Progress
 	for _, held := range f.chains.Range {
 		c := held.(*chainFiller)
-		p := c.backfill.report(f.index.expirySeconds)
+		p := c.backfill.report(f.index.expiry.windowSeconds)
 		p.Chain = c.id
 		all = append(all, p)
 	}
@@ -79,7 +80,7 @@ func (f *Filler) Progress() []Progress {
 func (f *Filler) Lowest(chain message.ChainID) (number, time uint64) {
 	var p Progress
 	if c := f.chain(chain); c != nil {
-		p = c.backfill.report(f.index.expirySeconds)
+		p = c.backfill.report(f.index.expiry.windowSeconds)
 	}
 	return p.Number, p.Time
 }
@@ -101,7 +102,7 @@ func (f *Filler) fillBack(c *chainFiller) {
 	var owed cost
 	retry := backfillRetry
 	for f.ctx.Err() == nil {
-		g, next, finalTime := c.backfill.newestGap()
+		g, next := c.backfill.newestGap()
 		if g == nil {
 			sleep.Unless(f.ctx, maxBackfillRetry, c.backfill.wake)
 			continue
@@ -126,7 +127,7 @@ func (f *Filler) fillBack(c *chainFiller) {
 		if marked, _ := f.index.Final(c.id, b.Number); marked != b.Hash {
 			f.index.keep(finalMark(id))
 		}
-		c.backfill.passed(g, b, f.index.expired(b.Time, finalTime) || b.Time < f.index.horizon.Load())
+		c.backfill.passed(g, b, f.index.expiry.passed(c.id, b.Time) || b.Time < f.index.horizon.Load())
 	}
 }
 
@@ -158,14 +159,14 @@ func (w *backfill) extend(final api.Block, time uint64) bool {
 	return true
 }
 
-func (w *backfill) newestGap() (g *gap, next api.Block, finalTime uint64) {
+func (w *backfill) newestGap() (g *gap, next api.Block) {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	if len(w.gaps) == 0 {
-		return nil, api.Block{}, 0
+		return nil, api.Block{}
 	}
 	g = w.gaps[len(w.gaps)-1]
-	return g, g.next, w.finalTime
+	return g, g.next
 }
 
 // passed moves a gap on from b, its next block. If b is the last worth keeping,

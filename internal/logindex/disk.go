@@ -118,6 +118,16 @@ func dropIfDamaged(s *segment, r *record, err error) {
 	}
 }
 
+// erase makes a block read as damaged, for good. To append a new record is not
+// enough: if that one were lost, a restart would bring back the old one.
+func (d *disk) erase(id blockID) {
+	if s, r := d.find(id); r != nil {
+		s.drop(r)
+		_, _ = s.pages.WriteAt(make([]byte, r.pagesBytes()), r.offset) // a failing disk can do no better
+		_ = s.pages.Sync()
+	}
+}
+
 func (d *disk) write(p *packed) error {
 	s := d.segment(p.id().segment())
 	if s.holds(&p.record) {

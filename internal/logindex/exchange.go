@@ -17,6 +17,7 @@ import (
 // Between peers a block is | chain 32 | record | pages |.
 //
 //	POST /index/blocks                     here is a new block
+//	PUT  /index/blocks                     replace your reading of this block, which is wrong
 //	GET  /index/blocks/CHAIN/NUMBER/HASH   give me this one; a zero hash means the final one
 const (
 	blocksPath = "/index/blocks"
@@ -52,6 +53,7 @@ func (f format) decodeBlock(from io.Reader) (*packed, error) {
 // Register adds the handlers that peers' fillers call.
 func (f *Filler) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+blocksPath, f.receive)
+	mux.HandleFunc("PUT "+blocksPath, f.receive)
 	mux.HandleFunc("GET "+blocksPath+"/{chain}/{number}/{hash}", f.serve)
 }
 
@@ -89,7 +91,11 @@ func (f *Filler) send(addr string, p *packed) error {
 	ctx, cancel := context.WithTimeout(f.ctx, peerTimeout)
 	defer cancel()
 	body, sizeBytes := f.index.format.encodeBlock(p)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, f.transport.URL(addr, blocksPath), body)
+	method := http.MethodPost
+	if p.corrects {
+		method = http.MethodPut
+	}
+	request, err := http.NewRequestWithContext(ctx, method, f.transport.URL(addr, blocksPath), body)
 	if err != nil {
 		return err
 	}
@@ -111,7 +117,11 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	f.index.add(p)
+	if r.Method == http.MethodPut {
+		f.index.replace(p)
+	} else {
+		f.index.add(p)
+	}
 	w.WriteHeader(http.StatusNoContent)
 }
 

@@ -24,7 +24,7 @@ type Source interface {
 
 // Filler keeps an index full: it shares new blocks with peers, fetches what is
 // wanted, and works back through the expiry window. Peers are believed, as they
-// are in the agreed log. No method waits for the network or the disk.
+// are in the agreed log. No method waits for the network.
 type Filler struct {
 	index     *Index
 	transport *peer.Transport
@@ -117,6 +117,21 @@ func (f *Filler) Share(b Block, logHashes []common.Hash) {
 	for _, addr := range f.peers() {
 		f.push(addr, p)
 	}
+}
+
+// Correct takes a second reading of a block, and believes it over the first. If the index holds
+// other fingerprints it reports so, and replaces them here and on every peer. It waits for the disk.
+func (f *Filler) Correct(b Block, logHashes []common.Hash) (wasWrong bool) {
+	p, held := f.index.format.pack(b, logHashes), f.index.whole(b.id())
+	if held == nil || held.equal(p) {
+		f.index.add(p)
+		return false
+	}
+	f.index.replace(p)
+	for _, addr := range f.peers() {
+		f.push(addr, p)
+	}
+	return true
 }
 
 // Want has a block fetched, from a peer or else from its chain, unless it is

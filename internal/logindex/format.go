@@ -1,6 +1,7 @@
 package logindex
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -64,6 +65,12 @@ func (r *record) pagesBytes() int64 {
 type packed struct {
 	record
 	pages []byte
+	// corrects is set if the block takes the place of a wrong reading of it.
+	corrects bool
+}
+
+func (p *packed) equal(other *packed) bool {
+	return p.Block == other.Block && bytes.Equal(p.pages, other.pages)
 }
 
 func finalMark(id blockID) *packed {

@@ -68,7 +68,7 @@ type Options struct {
 	BudgetBytes int64
 	// MemoryBytes bounds the blocks held in memory. The default is 160 MiB.
 	MemoryBytes int64
-	// ExpiryWindow is how long a block is kept, by its chain's own timestamps.
+	// ExpiryWindow is how long a block is kept.
 	ExpiryWindow time.Duration
 	Logger       *slog.Logger
 }
@@ -76,12 +76,12 @@ type Options struct {
 // Index holds blocks' logs. It is safe for concurrent use. Only reads of blocks
 // that have left memory wait for the disk, and none waits for another.
 type Index struct {
-	format        format
-	memory        *memory
-	disk          *disk
-	budgetBytes   int64
-	expirySeconds uint64
-	log           *slog.Logger
+	format      format
+	memory      *memory
+	disk        *disk
+	budgetBytes int64
+	expiry      expiry
+	log         *slog.Logger
 
 	changed latest.Value[struct{}]
 	// horizon is the newest timestamp that was pruned for lack of room.
@@ -106,13 +106,13 @@ func Open(dir string, o Options) (*Index, error) {
 
 func newIndex(dir string, o Options) *Index {
 	x := &Index{
-		format:        newFormat(o.Key),
-		memory:        newMemory(cmp.Or(o.MemoryBytes, 160<<20)),
-		budgetBytes:   cmp.Or(o.BudgetBytes, 64<<30),
-		expirySeconds: cmp.Or(uint64(o.ExpiryWindow/time.Second), message.DefaultExpiryWindowSeconds),
-		log:           cmp.Or(o.Logger, slog.Default()),
-		wake:          latest.NewPrompt(),
-		closing:       make(chan struct{}),
+		format:      newFormat(o.Key),
+		memory:      newMemory(cmp.Or(o.MemoryBytes, 160<<20)),
+		budgetBytes: cmp.Or(o.BudgetBytes, 64<<30),
+		expiry:      expiry{windowSeconds: cmp.Or(uint64(o.ExpiryWindow/time.Second), message.DefaultExpiryWindowSeconds)},
+		log:         cmp.Or(o.Logger, slog.Default()),
+		wake:        latest.NewPrompt(),
+		closing:     make(chan struct{}),
 	}
 	x.disk = newDisk(dir, x.format, x.wake.Send)
 	return x
@@ -134,6 +134,21 @@ func (x *Index) put(b Block, logHashes []common.Hash) *packed {
 		x.add(p)
 	}
 	return p
+}
+
+// replace puts a block in place of a wrong reading of it, in memory and on disk.
+func (x *Index) replace(p *packed) {
+	p.corrects = true
+	x.disk.erase(p.id()) // now, since the writer may lose p if the disk is slow
+	x.add(p)
+}
+
+// whole returns a block with all its pages, or nil if it is not held.
+func (x *Index) whole(id blockID) *packed {
+	if p := x.memory.block(id); p != nil {
+		return p
+	}
+	return x.disk.readBlock(id)
 }
 
 // MarkFinal records which block is final at a height, whether or not the block

@@ -208,11 +208,13 @@ func TestAnotherKeyDiscardsTheFiles(t *testing.T) {
 	}
 }
 
-func TestExpiryFollowsEachChainsOwnTime(t *testing.T) {
+func TestExpiryFollowsEachChainsFinalTime(t *testing.T) {
 	dir, o := t.TempDir(), Options{ExpiryWindow: 600 * time.Second}
 	x := manual(t, dir, o)
 	a, stopped := run(chainA, 0, 812, 1), run(chainB, 0, 10, 1)
 	store(t, x, append(stopped, a...)...)
+	x.expiry.setFinal(chainA, a[811].Time)
+	x.expiry.setFinal(chainB, stopped[9].Time)
 	x.prune()
 
 	x = manual(t, dir, o)
@@ -220,6 +222,7 @@ func TestExpiryFollowsEachChainsOwnTime(t *testing.T) {
 	a[511].expect(t, x, Matches) // exactly as old as the window
 	stopped[0].expect(t, x, Matches)
 	store(t, x, newSample(chainA, 812, 0, 1))
+	x.expiry.setFinal(chainA, newSample(chainA, 812, 0, 1).Time)
 	x.prune()
 	a[511].expect(t, x, Missing)
 	a[512].expect(t, x, Matches)

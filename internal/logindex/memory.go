@@ -25,7 +25,7 @@ type memory struct {
 	mu sync.Mutex
 	// Old blocks have a queue of their own, so that they never push out new ones.
 	fresh, old queue
-	tips       map[message.ChainID]Block // the highest block of each chain
+	tips       map[message.ChainID]uint64 // the highest number of each chain
 }
 
 type queue struct {
@@ -39,7 +39,7 @@ func newMemory(limitBytes int64) *memory {
 	return &memory{
 		fresh: queue{limitBytes: limitBytes - limitBytes/5},
 		old:   queue{limitBytes: limitBytes / 5},
-		tips:  map[message.ChainID]Block{},
+		tips:  map[message.ChainID]uint64{},
 	}
 }
 
@@ -71,16 +71,16 @@ func (m *memory) add(p *packed) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	table, key := m.place(p)
-	if held, ok := table.Load(key); ok && held.(*packed).Hash == p.Hash {
+	if held, ok := table.Load(key); ok && held.(*packed).Hash == p.Hash && !p.corrects {
 		return
 	}
 	table.Store(key, p)
 
 	q := &m.fresh
-	if tip := m.tips[p.Chain]; p.Number < tip.Number && tip.Number-p.Number > oldAfterBlocks {
+	if tip := m.tips[p.Chain]; p.Number < tip && tip-p.Number > oldAfterBlocks {
 		q = &m.old
-	} else if p.Number >= tip.Number && p.kind == kindBlock {
-		m.tips[p.Chain] = p.Block
+	} else if p.Number > tip && p.kind == kindBlock {
+		m.tips[p.Chain] = p.Number
 	}
 	q.push(p)
 	for q.bytes > q.limitBytes && len(q.items) > 1 {
@@ -106,13 +106,6 @@ func (m *memory) congested() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.old.unwrittenBytes > m.old.limitBytes/4
-}
-
-// now returns the time on a chain, or zero if none of its blocks was added yet.
-func (m *memory) now(chain message.ChainID) uint64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.tips[chain].Time
 }
 
 func (q *queue) push(p *packed) {

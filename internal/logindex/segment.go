@@ -86,14 +86,27 @@ func (s *segment) holds(r *record) bool {
 	return s.block(r.Number, r.Hash) != nil
 }
 
-// newestTime returns the timestamp of the highest block, if there is one.
-func (s *segment) newestTime() (uint64, bool) {
+// newestTime returns the timestamp of the highest block, if there is one. It passes
+// over blocks that lost to a final one, since nothing bounds their timestamps.
+func (s *segment) newestTime() (time uint64, found bool) {
 	for i := range uint64(segmentHeights) {
-		if blocks := s.slot(segmentHeights - 1 - i).blocks; len(blocks) > 0 {
-			return blocks[0].Time, true
+		at := s.slot(segmentHeights - 1 - i)
+		for _, r := range at.blocks {
+			if at.final == nil || at.final.Hash == r.Hash {
+				return r.Time, true
+			}
 		}
 	}
 	return 0, false
+}
+
+// writtenAt returns when a block was last appended, in Unix seconds.
+func (s *segment) writtenAt() uint64 {
+	info, err := s.pages.Stat()
+	if err != nil {
+		return noTime
+	}
+	return uint64(info.ModTime().Unix())
 }
 
 func (s *segment) change(number uint64, edit func(*slot)) {

@@ -42,6 +42,9 @@ func (x *Index) writeBehind() {
 func (x *Index) flush() (failure error) {
 	x.disk.sweep()
 	for p := x.memory.nextToWrite(); p != nil; p = x.memory.nextToWrite() {
+		if p.corrects {
+			x.disk.erase(p.id()) // the wrong reading may have been ahead in the queue
+		}
 		var err error = unix.ENOSPC
 		if x.makeRoom(int64(len(p.pages)) + recordBytes) {
 			err = x.disk.write(p)
@@ -55,8 +58,7 @@ func (x *Index) flush() (failure error) {
 	return failure
 }
 
-// prune removes what has expired. Each chain tells its own time, because the
-// machine's clock may jump.
+// prune removes what has expired.
 func (x *Index) prune() {
 	if !x.disk.catalog.complete.Load() {
 		return
@@ -64,7 +66,7 @@ func (x *Index) prune() {
 	for _, chain := range x.disk.catalog.chains() {
 		for {
 			oldest := x.oldest(chain)
-			if !x.expired(oldest.time, x.memory.now(chain)) {
+			if !x.expiry.passed(chain, oldest.time) {
 				break
 			}
 			x.remove(oldest, "expiry")
@@ -72,8 +74,6 @@ func (x *Index) prune() {
 	}
 	x.makeRoom(0)
 }
-
-func (x *Index) expired(time, now uint64) bool { return now > time && now-time > x.expirySeconds }
 
 // makeRoom removes the oldest segments of any chain until sizeBytes more will fit.
 func (x *Index) makeRoom(sizeBytes int64) bool {
@@ -83,15 +83,15 @@ func (x *Index) makeRoom(sizeBytes int64) bool {
 		}
 		var victim tail
 		for _, chain := range x.disk.catalog.chains() {
-			if oldest := x.oldest(chain); len(oldest.segments) > 0 && (victim.segments == nil || oldest.time < victim.time) {
+			if oldest := x.oldest(chain); len(oldest.segments) > 0 && (victim.segments == nil || oldest.seen < victim.seen) {
 				victim = oldest
 			}
 		}
 		if victim.segments == nil {
 			return false
 		}
-		if victim.time != noTime {
-			x.horizon.Store(max(x.horizon.Load(), victim.time))
+		if victim.seen != noTime {
+			x.horizon.Store(max(x.horizon.Load(), victim.seen))
 		}
 		x.remove(victim, "room")
 	}
@@ -103,17 +103,21 @@ func (x *Index) makeRoom(sizeBytes int64) bool {
 type tail struct {
 	segments []segmentID
 	time     uint64 // of the highest block in them
+	// seen is that time, or when they were last written if that is earlier. It compares
+	// chains: one that stamps its blocks in the future must not outstay all the others.
+	seen uint64
 }
 
 const noTime = math.MaxUint64
 
 func (x *Index) oldest(chain message.ChainID) tail {
-	t := tail{time: noTime}
+	t := tail{time: noTime, seen: noTime}
 	for _, first := range x.disk.catalog.firsts(chain) {
 		id := segmentID{chain, first}
 		t.segments = append(t.segments, id)
-		if time, ok := x.disk.segment(id).newestTime(); ok {
-			t.time = time
+		s := x.disk.segment(id)
+		if time, ok := s.newestTime(); ok {
+			t.time, t.seen = time, min(time, s.writtenAt())
 			break
 		}
 		x.disk.sweep()

@@ -94,14 +94,14 @@ func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
 
 func (l Logs) compareFinal(c safety.Chain, claim message.Claim) Finding {
 	head := c.At(c.Height(api.Finalized))
-	// Timestamps rise along a chain, which settles a careless forgery without a fetch.
-	if claim.Timestamp >= head.Time {
+	// Timestamps never fall along a chain, which settles a careless forgery without a fetch.
+	if claim.Timestamp > head.Time {
 		return l.absent(c, head, claim)
 	}
 	hash, known := l.Index.Final(c.ID(), claim.BlockNumber)
 	if !known {
 		// The same goes for the oldest block indexed, below which a node may have kept nothing.
-		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp >= time {
+		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp > time {
 			return l.absent(c, head, claim)
 		}
 		l.want(c, api.Block{Number: claim.BlockNumber})
