@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/message"
@@ -29,9 +31,11 @@ type ChainBlock struct {
 // from 1, without gaps, the same on every validator.
 type Notice struct {
 	Number hexutil.Uint64 `json:"number"`
-	Cause  Cause          `json:"cause"`
-	// Fault is the first block rolled back, the block with the wrong message, a
-	// block on the cycle, or the first settlement block replaced.
+	// Time is when a validator proposed the record that caused it. It is zero for a notice from before notices had times.
+	Time  time.Time `json:"time,omitzero"`
+	Cause Cause     `json:"cause"`
+	// Fault is the first block rolled back, the block with the wrong message, a block on the cycle,
+	// or the first settlement block replaced. If an abandoned chain lost no block, it is that chain's head.
 	Fault  ChainBlock `json:"fault"`
 	Chains []Fall     `json:"chains"`
 }
@@ -43,6 +47,7 @@ type Fall struct {
 	FirstReplaced *Block          `json:"firstReplaced"`
 	LastReplaced  *Block          `json:"lastReplaced"`
 	// RebuildOn is where to rewind to, if FirstReplaced is still on the chain's branch.
+	// It is nil for a chain that was abandoned, which need not rebuild.
 	RebuildOn *Block `json:"rebuildOn"`
 	// Via is the fallen block that FirstReplaced consumed from. It is nil where the cascade began.
 	Via *ChainBlock `json:"via,omitempty"`

@@ -47,7 +47,7 @@ mutant 'A refutation outlives its source' digest.go '&& !t.chains[i].has(r.Again
 mutant 'Cross-safe ignores sources' cut.go 'range t.level(api.CrossSafe)' 'range t.cutOf(func(c *chain) uint64 { return t.ceiling(c, api.CrossSafe) })'
 mutant 'Whatever is posted is final' cut.go 'c.postedBy(s.settlement.finalized().Number)' 'c.Posted'
 mutant 'Batches are not reconsidered' cascade.go 'c.retakeFrom(c.batchOf(height + 1))' 'c.Posted = height'
-mutant 'Vouching ignores waits' cut.go 'slices.ContainsFunc(b.Waits, unwitnessed)' 'slices.ContainsFunc(b.Waits[:0], unwitnessed)'
+mutant 'Vouching ignores waits' cut.go 'slices.ContainsFunc(b.Waits, unheard)' 'slices.ContainsFunc(b.Waits[:0], unheard)'
 mutant 'A checkpoint forgets gone blocks' checkpoint.go 'range saved.Gone {' 'range saved.Gone[:0] {'
 mutant 'A resume lifts the newest halt' halt.go $'\tcase t.halts[r.Halt-1].Resumed != nil:\n\t\treturn ErrNoNews\n\t}' $'\t}\n\tr = &Resume{Halt: uint64(len(t.halts))}'
 exit "$survivors"

@@ -83,7 +83,7 @@ func (r *Replica) apply(before *safety.State, entry raftlog.Entry) *safety.State
 		after, err = before.Apply(record)
 	}
 	switch {
-	case errors.Is(err, safety.ErrNonsense):
+	case errors.Is(err, safety.ErrInvalidRecord):
 		r.logger.Warn("refused a record", "index", entry.Index, "error", err)
 	case err == nil:
 		if after.LatestNotice() > before.LatestNotice() {
@@ -104,7 +104,7 @@ func (r *Replica) Propose(ctx context.Context, record safety.Record) (*Snapshot,
 	if r.distrusted.Load() {
 		return nil, errors.New("this replica has diverged")
 	}
-	index, err := r.log.Append(ctx, safety.Encode(record))
+	index, err := r.log.Append(ctx, safety.Encode(&safety.Dated{Record: record, UnixMilli: uint64(time.Now().UnixMilli())}))
 	if err != nil {
 		return nil, err
 	}

@@ -310,7 +310,7 @@ components:
     Falls:
       type: [array, "null"]
       items:
-        description: What happens to one chain. The three blocks are null if only a level fell.
+        description: What happens to one chain. The three blocks are null if only a level fell. An abandoned chain has no rebuildOn.
         type: object
         properties:
           chainID: { $ref: "#/components/schemas/ChainID" }
@@ -325,6 +325,7 @@ components:
       type: object
       properties:
         number: { $ref: "#/components/schemas/Quantity" }
+        time: { type: string, format: date-time, description: The same on every validator. }
         cause: { $ref: "#/components/schemas/Cause" }
         fault: { $ref: "#/components/schemas/ChainBlock" }
         chains: { $ref: "#/components/schemas/Falls" }

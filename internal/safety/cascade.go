@@ -19,7 +19,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 	if first > c.top() {
 		return
 	}
-	rolledBack := &fate{Cause: cause, Origin: c.name(first)}
+	rolledBack := &fate{Cause: cause, Origin: c.name(first), Notice: t.nextNotice()}
 	for n := first; n <= c.top(); n++ {
 		b := c.at(n)
 		f := c.fateOf(b.Block)
@@ -32,6 +32,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		t.cascade(map[int]uint64{i: first}, rolledBack)
 	}
 	c.branch = c.branch.Slice(0, int(first-c.final()))
+	c.SequencerShown = min(c.SequencerShown, c.top())
 	if c.top() == c.live() {
 		c.Owed = nil
 	}
@@ -40,9 +41,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 // condemn makes live blocks invalid, one on each of some chains, and with them
 // all that depends on them.
 func (t *step) condemn(blocks map[int]uint64, f fate) {
-	// The record that fells a block may be the first to count its messages, and the notice should too.
-	t.announced = t.clone()
-	f.Invalid = true
+	f.Invalid, f.Notice = true, t.nextNotice()
 	for i, number := range blocks {
 		t.chains[i].markInvalid(number, &f)
 	}
@@ -60,7 +59,7 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 	for i, source := range t.lower(survivors, t.cutOf((*chain).final)) {
 		c, first := &t.chains[i], survivors[i]+1
 		via := t.chains[source].name(c.at(first).Reach[source])
-		c.markInvalid(first, &fate{Invalid: true, Cause: root.Cause, Origin: root.Origin, Via: &via})
+		c.markInvalid(first, &fate{Invalid: true, Cause: root.Cause, Origin: root.Origin, Via: &via, Notice: root.Notice})
 	}
 	for i, height := range survivors {
 		if c := &t.chains[i]; height < c.live() {

@@ -24,6 +24,8 @@ type chain struct {
 	gone *immutable.SortedMap[uint64, []*block]
 	// batches holds what has been posted above the finalized head, in settlement's order.
 	batches *immutable.List[*postedBatch]
+	// rewinds holds the latest announcements whose blocks have not returned, oldest first.
+	rewinds []Rewind
 	marks
 }
 
@@ -40,6 +42,12 @@ type marks struct {
 	// Revision rises when Published changes, or settlement changes the branch.
 	Revision uint64
 	Owed     *api.Rebuild `rlp:"nil"`
+	// LastNotice is the latest notice that lists this chain.
+	LastNotice uint64 `rlp:"optional"`
+	// SequencerShown is the highest block of the branch that the sequencer's own node has shown.
+	SequencerShown uint64 `rlp:"optional"`
+	// Abandoned is set from an Abandon until the chain's next Head.
+	Abandoned *abandonment `rlp:"optional,nil"`
 }
 
 // block is immutable once it is part of a State.
@@ -70,6 +78,8 @@ type fate struct {
 	// Via is the next block on the path to Origin, if there is one.
 	Via    *api.ChainBlock `rlp:"nil"`
 	Detail string
+	// Notice is the notice that reported this fate, or zero if none did.
+	Notice uint64 `rlp:"optional"`
 }
 
 func newChain(spec ChainSpec) chain {
@@ -132,7 +142,7 @@ func (c *chain) fateOf(b api.Block) *fate {
 		return own
 	}
 	root := c.at(c.live() + 1).Fate
-	return &fate{Invalid: true, Cause: root.Cause, Origin: root.Origin, Via: new(c.name(c.live() + 1))}
+	return &fate{Invalid: true, Cause: root.Cause, Origin: root.Origin, Via: new(c.name(c.live() + 1)), Notice: root.Notice}
 }
 
 func (c *chain) isInvalid(b api.Block) bool {

@@ -21,8 +21,10 @@ import (
 //	┌─────────────┬───────────────────────┬────────────────────────┐
 //	│ version (1) │ CRC-32 of the RLP (4) │ savedState, in RLP ... │
 //	└─────────────┴───────────────────────┴────────────────────────┘
+//
+// Version 1 is still read. It lacks the fields that are tagged optional.
 const (
-	checkpointVersion     = 1
+	checkpointVersion     = 2
 	checkpointHeaderBytes = 5
 )
 
@@ -40,13 +42,15 @@ type savedChain struct {
 	Branch  []*block
 	Gone    [][]*block
 	Batches []*postedBatch
+	Rewinds []Rewind `rlp:"optional"`
 }
 
 type savedNotice struct {
-	Number hexutil.Uint64
-	Cause  api.Cause
-	Fault  api.ChainBlock
-	Falls  []savedFall
+	Number    hexutil.Uint64
+	Cause     api.Cause
+	Fault     api.ChainBlock
+	Falls     []savedFall
+	UnixMilli uint64 `rlp:"optional"`
 }
 
 // savedFall is api.Fall, with the tags that RLP needs.
@@ -76,14 +80,14 @@ func (s *State) Checkpoint() []byte {
 	}
 	for _, notice := range s.notices {
 		falls := mapped(notice.Chains, func(f api.Fall) savedFall { return savedFall(f) })
-		saved.Notices = append(saved.Notices, savedNotice{notice.Number, notice.Cause, notice.Fault, falls})
+		saved.Notices = append(saved.Notices, savedNotice{notice.Number, notice.Cause, notice.Fault, falls, uint64(max(0, notice.Time.UnixMilli()))})
 	}
 	body := mustRLP(&saved)
 	return append(binary.BigEndian.AppendUint32([]byte{checkpointVersion}, crc32.ChecksumIEEE(body)), body...)
 }
 
 func (c *chain) save() savedChain {
-	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches)}
+	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: append([]Rewind{}, c.rewinds...)}
 	for it := c.gone.Iterator(); !it.Done(); {
 		_, siblings, _ := it.Next()
 		saved.Gone = append(saved.Gone, siblings)
@@ -113,14 +117,26 @@ func Restore(checkpoint []byte) (*State, error) {
 	}
 	for _, notice := range saved.Notices {
 		falls := mapped(notice.Falls, func(f savedFall) api.Fall { return api.Fall(f) })
-		s.notices = append(s.notices, api.Notice{Number: notice.Number, Cause: notice.Cause, Fault: notice.Fault, Chains: falls})
+		s.notices = append(s.notices, api.Notice{
+			Number: notice.Number, Time: timeOf(notice.UnixMilli), Cause: notice.Cause, Fault: notice.Fault, Chains: falls,
+		})
+	}
+	if checkpoint[0] == 1 {
+		s.upgrade()
 	}
 	return s, nil
 }
 
+// upgrade fills in what a checkpoint of version 1 lacks.
+func (s *State) upgrade() {
+	for i := range s.chains {
+		s.chains[i].LastNotice = s.notices.latest() // Any notice may have listed it.
+	}
+}
+
 func decodeCheckpoint(data []byte) (*savedState, error) {
-	if data[0] != checkpointVersion {
-		return nil, fmt.Errorf("it has version %d, and this build reads version %d", data[0], checkpointVersion)
+	if data[0] == 0 || data[0] > checkpointVersion {
+		return nil, fmt.Errorf("it has version %d, and this build reads up to version %d", data[0], checkpointVersion)
 	}
 	if len(data) < checkpointHeaderBytes || binary.BigEndian.Uint32(data[1:]) != crc32.ChecksumIEEE(data[checkpointHeaderBytes:]) {
 		return nil, errors.New("it is damaged")
@@ -132,6 +148,7 @@ func decodeCheckpoint(data []byte) (*savedState, error) {
 func (saved savedChain) restore(spec ChainSpec) chain {
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
+	c.rewinds = saved.Rewinds
 	for _, siblings := range saved.Gone {
 		c.gone = c.gone.Set(siblings[0].Number, siblings)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 // TestCheckpointFormatIsPinned fails if the format changes. Clusters hold such
 // bytes, so a change needs a new version, and a way to read the old one.
 func TestCheckpointFormatIsPinned(t *testing.T) {
-	const path = "testdata/checkpoint-v1"
+	const path = "testdata/checkpoint-v2"
 	state := busyScript(t).state
 	if flag.Lookup("rewrite").Value.String() == "true" {
 		if err := os.WriteFile(path, state.Checkpoint(), 0o600); err != nil {
@@ -27,6 +28,29 @@ func TestCheckpointFormatIsPinned(t *testing.T) {
 	restored, err := safety.Restore(pinned)
 	if err != nil || restored.Fingerprint() != state.Fingerprint() || !bytes.Equal(pinned, state.Checkpoint()) {
 		t.Errorf("%s no longer holds the state that wrote it: %v", path, err)
+	}
+}
+
+func TestCheckpointOfVersion1IsRead(t *testing.T) {
+	old, err := os.ReadFile("testdata/checkpoint-v1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, err := safety.Restore(old)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var chains []string
+	for i := range state.Network().Chains {
+		chains = append(chains, describeChain(state.Chain(i)))
+	}
+	want := []string{
+		"A: A1 finalized, A2 cross-safe, A3' local-unsafe; posted to A3'",
+		"B: B1 finalized, B2 cross-safe, B3 invalid; owes a rebuild on B2 (notice 1)",
+		"C: C1 finalized, C2 cross-unsafe, C4 local-unsafe",
+	}
+	if !slices.Equal(chains, want) || len(state.HaltsInForce()) != 1 || state.Chain(1).LastNotice() != state.LatestNotice() {
+		t.Errorf("it holds %q, %d halts and %d notices", chains, len(state.HaltsInForce()), state.LatestNotice())
 	}
 }
 

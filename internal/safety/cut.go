@@ -115,25 +115,25 @@ func (t *step) promote() {
 	}
 }
 
-// Witness says what a validator has lately heard of one chain.
-type Witness struct {
-	// Through is the highest block of the branch that is confirmed.
+// Observation says what a validator has lately heard of one chain.
+type Observation struct {
+	// Through is the highest block of the branch that the chain's nodes, or settlement's, have shown it.
 	Through uint64
-	// Heard is whether the chain's own head was heard, and agrees with the branch.
+	// Heard is whether the chain's own nodes were heard, and agree with the branch.
 	Heard bool
 }
 
-// Vouch returns the blocks whose whole support is witnessed: every block that
+// Vouch returns the blocks whose whole support has been observed: every block that
 // they depend on or wait for. An undigested block could depend on anything, so
 // it is left out.
-func (s *State) Vouch(witnesses []Witness) Cut {
+func (s *State) Vouch(observed []Observation) Cut {
 	floor := s.cutOf((*chain).final)
 	cut := make(Cut, len(s.chains))
-	for i, w := range witnesses {
+	for i, w := range observed {
 		cut[i] = max(floor[i], min(w.Through, s.chains[i].live()))
 	}
-	unwitnessed := func(w Wait) bool {
-		return !witnesses[w.Chain].Heard || cut[w.Chain] < min(w.Number, s.chains[w.Chain].live())
+	unheard := func(w Wait) bool {
+		return !observed[w.Chain].Heard || cut[w.Chain] < min(w.Number, s.chains[w.Chain].live())
 	}
 	for moved := true; moved; {
 		moved = false
@@ -141,7 +141,7 @@ func (s *State) Vouch(witnesses []Witness) Cut {
 		for i := range s.chains {
 			c := &s.chains[i]
 			for n := c.Matched + 1; n <= cut[i]; n++ {
-				if b := c.at(n); !b.Digested || slices.ContainsFunc(b.Waits, unwitnessed) {
+				if b := c.at(n); !b.Digested || slices.ContainsFunc(b.Waits, unheard) {
 					cut[i], moved = n-1, true
 				}
 			}

@@ -27,6 +27,11 @@ func describeChain(c safety.Chain) string {
 	if c.Posted() > c.Height(api.CrossSafe) {
 		text += "; posted to " + name(c.Posted())
 	}
+	if c.Retired() {
+		text += "; retired"
+	} else if c.Abandoned() {
+		text += "; abandoned"
+	}
 	if owed := c.Owed(); owed != nil {
 		text += fmt.Sprintf("; owes a rebuild on %s (notice %d)", nameOf(owed.RebuildOn.Hash), owed.Notice)
 	}
@@ -55,6 +60,8 @@ func describeFalls(falls []api.Fall) (text string) {
 			if fall.Via != nil {
 				parts[0] += " (via " + nameOf(fall.Via.Block.Hash) + ")"
 			}
+		}
+		if fall.RebuildOn != nil {
 			parts = append(parts, "rebuild on "+nameOf(fall.RebuildOn.Hash))
 		}
 		if fall.MessagesLost > 0 {

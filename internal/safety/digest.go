@@ -19,6 +19,8 @@ func (d *Digest) apply(t *step) error {
 	i, number := int(d.Chain), d.Block.Number
 	before := c.at(number)
 	c.update(number, d.addTo)
+	// If this record invalidates the block, the notice must count the messages that it brings.
+	t.announced = t.clone()
 
 	// The block matched a source that was live then and has fallen since. Had this
 	// record come first, the block would have fallen with it.
@@ -61,7 +63,7 @@ func (t *step) undecided(index uint32, b api.Block) (*chain, error) {
 func (d *Digest) validate(t *step, c *chain) error {
 	b, parent := c.at(d.Block.Number), c.at(d.Block.Number-1)
 	if d.Parent != parent.Hash || d.Time <= parent.Time || (b.Time != 0 && b.Time != d.Time) {
-		return fmt.Errorf("%w: block %v has another parent or timestamp", ErrNonsense, d.Block)
+		return fmt.Errorf("%w: block %v has another parent or timestamp", ErrInvalidRecord, d.Block)
 	}
 	linkTimes := make(map[uint32]uint64, len(d.Links))
 	for _, link := range d.Links {
@@ -74,7 +76,7 @@ func (d *Digest) validate(t *step, c *chain) error {
 	for _, edge := range d.Edges {
 		// A time of zero is a source known only from a batch.
 		if time, linked := linkTimes[edge.Source]; !linked || (time != 0 && time != d.Time) {
-			return fmt.Errorf("%w: an edge has no link at the block's timestamp", ErrNonsense)
+			return fmt.Errorf("%w: an edge has no link at the block's timestamp", ErrInvalidRecord)
 		}
 	}
 	for _, wait := range d.Waits {
@@ -99,9 +101,9 @@ func (d *Digest) timeOf(t *step, link Link) (uint64, error) {
 	case b == nil && link.Block.Number < source.final():
 		return 0, fmt.Errorf("%w: link %v can no longer be told from the final block", ErrStale, link.Block)
 	case b == nil:
-		return 0, fmt.Errorf("%w: link %v is unknown", ErrNonsense, link.Block)
+		return 0, fmt.Errorf("%w: link %v is unknown", ErrInvalidRecord, link.Block)
 	case b.Time > d.Time || (link.Chain == d.Chain && b.Number > d.Block.Number):
-		return 0, fmt.Errorf("%w: link %v is in the future", ErrNonsense, link.Block)
+		return 0, fmt.Errorf("%w: link %v is in the future", ErrInvalidRecord, link.Block)
 	}
 	return b.Time, nil
 }
@@ -151,24 +153,40 @@ func (r *Refutation) apply(t *step) error {
 	if err != nil {
 		return err
 	}
-	f := fate{Cause: api.CauseInvalidMessage, Origin: c.name(r.Block.Number)}
-	i, known := t.indexOf[r.Source]
-	switch {
-	case known && r.Reason == api.ReasonUnknownChain:
-		return fmt.Errorf("%w: chain %s has been added", ErrStale, r.Source)
-	case r.Against == api.Block{} && r.Lost == api.Block{}:
-	case !known:
-		return fmt.Errorf("%w: no chain %s", ErrNonsense, r.Source)
-	case r.Against != api.Block{} && !t.chains[i].has(r.Against):
-		return fmt.Errorf("%w: block %v has gone", ErrStale, r.Against)
-	case r.Lost == api.Block{}:
-	case t.chains[i].fateOf(r.Lost) == nil:
-		return fmt.Errorf("%w: block %v has returned", ErrStale, r.Lost)
-	default:
-		f = t.chains[i].fateOfConsumer(r.Lost)
+	f, err := r.fate(t)
+	if err != nil {
+		return err
 	}
 	f.Detail = fmt.Sprintf("log %d consumes a message of chain %s: %.32s", r.Log, r.Source, r.Reason)
 	c.update(r.Block.Number, func(b *block) { b.Messages = max(b.Messages, r.Messages) })
+	t.announced = t.clone() // The notice must count those messages.
 	t.condemn(map[int]uint64{int(r.Chain): r.Block.Number}, f)
 	return nil
+}
+
+// fate returns what a refutation proves of its block, unless the proof no longer holds.
+func (r *Refutation) fate(t *step) (fate, error) {
+	forged := fate{Cause: api.CauseInvalidMessage, Origin: t.chains[r.Chain].name(r.Block.Number)}
+	i, known := t.indexOf[r.Source]
+	switch {
+	case known && r.Reason == api.ReasonUnknownChain:
+		return fate{}, fmt.Errorf("%w: chain %s has been added", ErrStale, r.Source)
+	case r.Against == api.Block{} && r.Lost == api.Block{} && !r.Abandoned:
+		return forged, nil
+	case !known:
+		return fate{}, fmt.Errorf("%w: no chain %s", ErrInvalidRecord, r.Source)
+	}
+	switch source := &t.chains[i]; {
+	case r.Against != api.Block{} && !source.has(r.Against):
+		return fate{}, fmt.Errorf("%w: block %v has gone", ErrStale, r.Against)
+	case r.Abandoned && (source.Abandoned == nil || source.top() > max(r.Against.Number, source.final())):
+		return fate{}, fmt.Errorf("%w: chain %s has returned, or posted more", ErrStale, r.Source)
+	case r.Lost != api.Block{} && source.fateOf(r.Lost) == nil:
+		return fate{}, fmt.Errorf("%w: block %v has returned", ErrStale, r.Lost)
+	case r.Lost != api.Block{}:
+		return source.fateOfConsumer(r.Lost), nil
+	case r.Abandoned:
+		return source.fateOfWaiter(), nil
+	}
+	return forged, nil
 }

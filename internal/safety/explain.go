@@ -57,6 +57,16 @@ func (s *State) Explain(i int, b api.Block) api.BlockReport {
 	return report
 }
 
+// WaitsFor says what keeps a chain's head at a level, from cross-unsafe up, from rising. That
+// may be a block of another chain, at any distance. It is nil if the level below is no higher.
+func (s *State) WaitsFor(i int, level api.Level) *api.Wait {
+	c := &s.chains[i]
+	if c.Heads[level] == c.Heads[level-1] {
+		return nil
+	}
+	return s.holdUp(i, s.closure(i, c.Heads[level]+1), level)
+}
+
 // restsOn returns a settlement block by which the whole of a posted cut was
 // posted: the first such, unless that is below the finalized one.
 func (s *State) restsOn(cut Cut) api.Block {

@@ -26,17 +26,17 @@ func busyScript(t reporter) *script {
 func survives(t reporter, state *safety.State, record safety.Record) *safety.State {
 	before := state.Checkpoint()
 	next, err := state.Apply(record)
-	known := errors.Is(err, safety.ErrNonsense) || errors.Is(err, safety.ErrStale) || errors.Is(err, safety.ErrNoNews)
+	known := errors.Is(err, safety.ErrInvalidRecord) || errors.Is(err, safety.ErrStale) || errors.Is(err, safety.ErrNoNews)
 	if !bytes.Equal(state.Checkpoint(), before) || err != nil && (next != state || !known) {
 		t.Fatalf("%+v changed the old state, or was refused oddly: %v", record, err)
 	}
 	if err != nil {
 		return state
 	}
-	witnesses := make([]safety.Witness, len(next.Network().Chains))
+	witnesses := make([]safety.Observation, len(next.Network().Chains))
 	for i := range witnesses {
 		c := next.Chain(i)
-		witnesses[i] = safety.Witness{Through: c.Top(), Heard: true}
+		witnesses[i] = safety.Observation{Through: c.Top(), Heard: true}
 		for n := c.Height(api.Finalized); n <= c.Top(); n++ {
 			next.Exposure(i, n)
 			for _, b := range append(c.Gone(n), c.At(n).Block) {
@@ -64,7 +64,7 @@ func FuzzDecodeAndApply(f *testing.F) {
 		record, err := safety.Decode(data)
 		if err == nil {
 			survives(t, s.state, record)
-		} else if !errors.Is(err, safety.ErrNonsense) {
+		} else if !errors.Is(err, safety.ErrInvalidRecord) {
 			t.Fatalf("decoding: %v", err)
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -21,17 +20,15 @@ const BrokenFinality = "settlement contradicts its own finality"
 
 func (a Act) wire() api.Act {
 	// Only what survives JSON is kept, so that a checkpoint restores it exactly.
-	const year9999 = 253370764800000
-	at := time.UnixMilli(int64(min(a.UnixMilli, year9999))).UTC()
-	return api.Act{By: strings.ToValidUTF8(a.By, "?"), Reason: strings.ToValidUTF8(a.Reason, "?"), At: at}
+	return api.Act{By: strings.ToValidUTF8(a.By, "?"), Reason: strings.ToValidUTF8(a.Reason, "?"), At: timeOf(a.UnixMilli)}
 }
 
 func (h *Halt) apply(t *step) error {
 	if _, known := t.indexOf[h.ChainID]; !known && h.ChainID != (message.ChainID{}) {
-		return fmt.Errorf("%w: no chain %s", ErrNonsense, h.ChainID)
+		return fmt.Errorf("%w: no chain %s", ErrInvalidRecord, h.ChainID)
 	}
 	if h.Key == "" || !utf8.ValidString(h.Key) || len(h.Key)+len(h.By)+len(h.Reason) > maxActBytes {
-		return fmt.Errorf("%w: a halt needs a key, and at most %d bytes of text", ErrNonsense, maxActBytes)
+		return fmt.Errorf("%w: a halt needs a key, and at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	}
 	if _, begun := t.HaltByKey(h.Key); begun {
 		return ErrNoNews
@@ -59,9 +56,9 @@ func (t *step) haltForBrokenFinality(r *Settlement) error {
 func (r *Resume) apply(t *step) error {
 	switch {
 	case r.Halt == 0 || r.Halt > uint64(len(t.halts)):
-		return fmt.Errorf("%w: no halt %d", ErrNonsense, r.Halt)
+		return fmt.Errorf("%w: no halt %d", ErrInvalidRecord, r.Halt)
 	case len(r.By)+len(r.Reason) > maxActBytes:
-		return fmt.Errorf("%w: a resume has at most %d bytes of text", ErrNonsense, maxActBytes)
+		return fmt.Errorf("%w: a resume has at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	case t.halts[r.Halt-1].Resumed != nil:
 		return ErrNoNews
 	}

@@ -81,7 +81,7 @@ func (h *harness) restart() {
 func (h *harness) deliver(o observation) ([]api.Notice, error) {
 	m, latest, stale := h.model, h.state.LatestNotice(), o.stale()
 	err := h.apply(o.record)
-	if errors.Is(err, safety.ErrNonsense) || stale && err == nil || !stale && errors.Is(err, safety.ErrStale) {
+	if errors.Is(err, safety.ErrInvalidRecord) || stale && err == nil || !stale && errors.Is(err, safety.ErrStale) {
 		h.t.Fatalf("%s: the core says %v; stale by the model: %v", o.what, err, stale)
 	}
 	if stale {
@@ -124,6 +124,7 @@ func (h *harness) compareChain(i int) {
 	if want := [...]api.Block{m.chains[i].top.ref(), settled.ref()}; want != [...]api.Block{c.At(c.Top()).Block, c.At(c.Posted()).Block} {
 		h.t.Fatalf("the core has top %d and settled head %d, and should have %v and %v", c.Top(), c.Posted(), m.chains[i].top, settled)
 	}
+	h.same("abandoned and retired", [...]bool{c.Abandoned(), c.Retired()}, [...]bool{m.chains[i].abandoned, m.chains[i].retired})
 	got, want := c.Owed(), m.chains[i].owed
 	if (got == nil) != (want == nil) || got != nil && (got.FirstReplaced != want.first.ref() || got.RebuildOn != want.on.ref()) {
 		h.t.Fatalf("chain %c: the core has %q, and should have %+v", 'A'+i, describeChain(c), want)
@@ -205,7 +206,7 @@ func (h *harness) compareExposure(b *block) (falls []api.Fall, ok bool) {
 	return falls, ok
 }
 
-func (h *harness) compareVouch(witnesses []safety.Witness) safety.Cut {
+func (h *harness) compareVouch(witnesses []safety.Observation) safety.Cut {
 	cut := h.state.Vouch(witnesses)
 	h.same("vouching", cut, h.model.vouch(h.model.before, witnesses))
 	return cut

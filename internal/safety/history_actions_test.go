@@ -95,6 +95,26 @@ func (h *history) rewind() {
 	h.show(tip)
 }
 
+// announceRewind has a sequencer drop some blocks, of which its replicas may have yet to show the last.
+func (h *history) announceRewind() {
+	last := h.tips[h.anyChain()]
+	for range h.pick(3) {
+		last = h.newBlock(last)
+	}
+	first := h.below(last, 4)
+	if first.parent == nil {
+		return
+	}
+	h.count("announcement of unseen blocks", !h.model.of(first).seen)
+	h.send(h.observeRewind(first, last))
+	if h.oneIn(2) {
+		h.show(h.below(last, 2))
+	}
+	h.tips[first.chain] = first.parent
+}
+
+func (h *history) abandon() { h.send(h.observeSilence(h.anyChain(), h.oneIn(12))) }
+
 func (h *history) goBack() { h.show(h.anyBlock(h.anyChain())) }
 
 func (h *history) obey() {

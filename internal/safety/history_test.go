@@ -18,6 +18,7 @@ var histories = flag.Int("histories", 2000, "how many random histories to hold a
 // mustOccur lists what the histories must have held, or they have tested too little.
 var mustOccur = []string{
 	"notice: rollback", "notice: invalid-message", "notice: cycle", "notice: settlement-conflict", "notice: settlement-reorg",
+	"notice: abandoned", "abandoned chain returned", "announcement of unseen blocks", "fallen blocks kept out",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
 	"reappeared log matched", "partial digest", "late record taken", "stale record", "record with no news",
@@ -66,7 +67,7 @@ func runHistory(t *rapid.T, counts map[string]int) {
 	}{
 		{8, h.grow}, {3, h.ring}, {6, h.catchUp}, {3, h.digestOne}, {2, h.look}, {3, h.obey}, {2, h.rewind}, {2, h.goBack},
 		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {3, h.repeat},
-		{3, h.ask}, {1, h.sendNonsense}, {1, h.restartCore}, {1, h.addChain},
+		{3, h.ask}, {1, h.sendNonsense}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}
@@ -151,6 +152,9 @@ func (h *history) countChanges(before *model, state *safety.State) {
 		h.count("cross-safe fell", now[api.CrossSafe].number < old[api.CrossSafe].number)
 		h.count("finalized rose", now[api.Finalized] != old[api.Finalized])
 		h.count("posted block became invalid", m.of(before.chains[i].top.ancestor(state.Chain(i).Posted())).invalid)
+		h.count("abandoned chain returned", before.chains[i].abandoned && !m.chains[i].abandoned)
+		c := m.chains[i]
+		h.count("fallen blocks kept out", c.published != before.chains[i].published && c.published != c.top && c.published.extends(c.top))
 		top := now[api.LocalUnsafe]
 		h.count("rolled-back block returned", before.of(top).seen && !before.of(top).canonical)
 		if risen := now[api.CrossUnsafe]; !old[api.CrossUnsafe].extends(risen) {
@@ -170,11 +174,11 @@ func (h *history) ask() {
 	falls, _ := h.compareExposure(h.below(top, 4))
 	h.count("exposure of other chains", len(falls) > 1)
 
-	witnesses := make([]safety.Witness, len(h.tips))
+	witnesses := make([]safety.Observation, len(h.tips))
 	for i, c := range h.model.chains {
-		witnesses[i] = safety.Witness{Through: c.top.number + 1, Heard: true}
+		witnesses[i] = safety.Observation{Through: c.top.number + 1, Heard: true}
 		if h.oneIn(3) {
-			witnesses[i] = safety.Witness{Through: h.below(c.top, 4).number, Heard: h.oneIn(2)}
+			witnesses[i] = safety.Observation{Through: h.below(c.top, 4).number, Heard: h.oneIn(2)}
 		}
 	}
 	for i, height := range h.compareVouch(witnesses) {
@@ -201,7 +205,7 @@ func (h *history) sendNonsense() {
 	tip := h.tips[h.anyChain()]
 	records := nonsense(h.harness, tip.chain)
 	spoiled := records[h.pick(len(records))]
-	if err := h.apply(spoiled.record); !errors.Is(err, safety.ErrNonsense) {
+	if err := h.apply(spoiled.record); !errors.Is(err, safety.ErrInvalidRecord) {
 		h.t.Fatalf("%s: the core says %v", spoiled.what, err)
 	}
 	h.count("nonsense", true)

@@ -30,30 +30,110 @@ func (m *model) seeHead(tip *block) {
 	c := &m.chains[tip.chain]
 	was := *c
 	settled, _ := m.settled(tip.chain, m.settlement)
-	c.published = tip
+	c.published, c.abandoned = tip, false
 	switch final := m.final(tip.chain); {
 	case tip.extends(settled):
-		m.switchTo(tip, api.CauseRollback)
-		m.demand(c, m.firstInvalid(tip), inherited)
+		top := tip
+		for !m.of(top).canonical && (m.of(top).reported || m.underAnnouncement(top)) {
+			top = top.parent
+		}
+		m.switchTo(top, api.CauseRollback)
+		for b := tip; b != top; b = b.parent {
+			m.of(b).seen = true
+		}
+		c.announced = c.announced.without(func(a *announcement) bool {
+			return a.last.number <= final || top.extends(a.first) && top.number > a.last.number
+		})
+		m.demand(c, m.firstInvalid(top), inherited)
+		if owed := m.firstInvalid(tip); c.owed == nil && owed != nil {
+			c.owed = &rebuild{owed.first, owed.on, true}
+		}
+		if c.owed != nil && was.owed != nil && *c.owed == *was.owed {
+			c.owed = was.owed
+		}
 	case settled.extends(tip) || tip.number < final:
 		m.switchTo(settled, api.CauseRollback)
 		c.owed = nil
 	default:
 		m.switchTo(settled, api.CauseRollback)
-		for b := tip; b.number > final; b = b.parent {
-			m.of(b).seen = true
-		}
 		first := tip.ancestor(max(fork(tip, settled).number+1, final))
 		m.demand(c, &rebuild{first: first, on: settled}, api.CauseSettlementConflict)
+		for b := tip; b.number > final && !m.of(b).canonical; b = b.parent {
+			m.of(b).seen = true
+			m.of(b).reported = m.of(b).reported || !c.owed.told
+		}
 	}
 	if *c != was {
 		c.news++
 	}
 }
 
+// underAnnouncement reports whether a block rests on one that was announced as dropped, and is no higher than the last of those.
+func (m *model) underAnnouncement(b *block) bool {
+	dropped := func(named *block) bool { return b.extends(named) && !m.of(named).canonical }
+	for a := m.chains[b.chain].announced; a != nil; a = a.earlier {
+		if b.number <= a.last.number && (dropped(a.first) || dropped(a.last)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *announcement) without(drop func(*announcement) bool) *announcement {
+	if a == nil {
+		return nil
+	}
+	switch earlier := a.earlier.without(drop); {
+	case drop(a):
+		return earlier
+	case earlier != a.earlier:
+		return &announcement{a.first, a.last, earlier}
+	}
+	return a
+}
+
+func (m *model) seeRewind(first, last *block) {
+	c := &m.chains[first.chain]
+	settled, _ := m.settled(first.chain, m.settlement)
+	builtUpon := c.top.extends(first) && c.top.number >= last.number && c.top != last
+	repeated := c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
+	if first.number <= settled.number || m.of(first).invalid || builtUpon || repeated {
+		return
+	}
+	if c.top.extends(first) {
+		m.switchTo(first.parent, api.CauseRollback)
+	}
+	c.announced, c.news = &announcement{first, last, c.announced}, c.news+1
+}
+
+func (m *model) seeAbandon(chain int, retire bool) {
+	c := &m.chains[chain]
+	owed := c.owed
+	settled, _ := m.settled(chain, m.settlement)
+	m.blame(api.CauseAbandoned, m.before[chain][api.LocalUnsafe].ancestor(settled.number+1))
+	m.switchTo(settled, api.CauseAbandoned)
+	c.abandoned, c.retired, c.news, m.abandoning = true, retire, c.news+1, c
+	if c.owed == nil {
+		c.owed = owed
+	}
+	var waiting []*block
+	for _, other := range m.chains {
+		for _, b := range other.top.path() {
+			number, waits := m.of(b).waits[chain]
+			source := c.top.ancestor(number)
+			if waits && m.of(b).compared&(1<<chain) == 0 && (source.number < number || !m.live(source) || !m.of(source).digested) {
+				waiting = append(waiting, b)
+			}
+		}
+	}
+	m.condemn(waiting...)
+}
+
 func (m *model) firstInvalid(top *block) (owed *rebuild) {
-	for b := top; m.of(b).invalid; b = b.parent {
-		owed = &rebuild{first: b, on: b.parent}
+	for b := top; !m.live(b); b = b.parent {
+		if m.of(b).invalid {
+			owed = &rebuild{first: b, on: b.parent}
+		}
 	}
 	return owed
 }
@@ -84,7 +164,7 @@ func (m *model) switchTo(top *block, cause api.Cause) {
 		}
 	}
 	for b := c.top; b != shared; b = b.parent {
-		m.of(b).canonical = false
+		m.of(b).canonical, m.of(b).reported = false, true
 	}
 	for _, b := range top.path()[shared.number+1:] {
 		*m.of(b) = facts{seen: true, canonical: true, invalid: m.of(b).invalid || m.of(b.parent).invalid}
@@ -106,8 +186,9 @@ func (m *model) condemn(blocks ...*block) {
 	}
 }
 
-func (m *model) seeDigest(b *block, matches []match, compared uint64) {
+func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[int]uint64) {
 	f := m.of(b)
+	f.waits = waits
 	f.counted, f.digested, f.compared = true, true, f.compared|compared
 	f.matches = slices.Concat(f.matches, matches)
 	if slices.ContainsFunc(matches, func(found match) bool { return !m.live(found.source) }) {
@@ -199,7 +280,7 @@ func (m *model) announce() {
 			c.owed = &rebuild{c.owed.first, c.owed.on, true}
 		}
 	}
-	m.before, m.cause = now, ""
+	m.before, m.cause, m.abandoning = now, "", nil
 }
 
 // falls lists each chain that lost a block or a level, or has a rebuild to be told of.
@@ -220,7 +301,10 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 				fall.FirstReplaced, fall.LastReplaced = new(c.owed.first.ref()), new(c.published.ref())
 			}
 		}
-		if fall.RebuildOn != nil || now[i][api.CrossSafe].number < old[api.CrossSafe].number {
+		if m.abandoning == &m.chains[i] && (c.owed == nil || c.owed.told) {
+			fall.RebuildOn = nil
+		}
+		if fall.FirstReplaced != nil || now[i][api.CrossSafe].number < old[api.CrossSafe].number {
 			falls = append(falls, fall)
 		}
 	}

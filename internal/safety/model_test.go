@@ -18,16 +18,25 @@ type model struct {
 	news                  int
 
 	// What follows is the notice being gathered, and those that the last event gave.
-	before  []levels
-	cause   api.Cause
-	fault   *block
-	notices []expectedNotice
+	before     []levels
+	cause      api.Cause
+	fault      *block
+	abandoning *modelChain
+	notices    []expectedNotice
 }
 
 type modelChain struct {
-	top, published *block
-	news           int
-	owed           *rebuild
+	top, published     *block
+	news               int
+	owed               *rebuild
+	abandoned, retired bool
+	// announced is the latest of a list of announcements.
+	announced *announcement
+}
+
+type announcement struct {
+	first, last *block
+	earlier     *announcement
 }
 
 // rebuild says to rewind to on, if first is on the chain's branch.
@@ -39,11 +48,15 @@ type rebuild struct {
 // facts is what has been agreed about one block.
 type facts struct {
 	seen, canonical, invalid bool
+	// reported is whether a notice has named it since it was last live.
+	reported bool
 	// counted is whether the number of its messages is known.
 	counted, digested bool
 	matches           []match
 	// compared has a bit for each source whose messages have all been compared.
 	compared uint64
+	// waits has the highest block that the latest digest waited for, by source.
+	waits map[int]uint64
 }
 
 // match says that the message in a log was found in a source block.
@@ -188,7 +201,7 @@ func (m *model) comesAfter(log, wanted match, visited map[match]bool) bool {
 }
 
 // vouch returns each chain's highest block whose whole support is witnessed.
-func (m *model) vouch(now []levels, witnesses []safety.Witness) safety.Cut {
+func (m *model) vouch(now []levels, witnesses []safety.Observation) safety.Cut {
 	var cut safety.Cut
 	for _, head := range m.supported(func(b *block, stands []bool) bool {
 		unheard := func(msg *consumed) bool {

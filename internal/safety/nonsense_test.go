@@ -74,14 +74,14 @@ func TestNonsenseIsRefusedAndChangesNothing(t *testing.T) {
 	s.run("block A1", "block B1 A1.0", "block A2", "see A1 B1", "post A1", "head A2")
 	state, checkpoint := s.state, s.state.Checkpoint()
 	for _, o := range nonsense(s.harness, 0) {
-		if next, err := state.Apply(o.record); !errors.Is(err, safety.ErrNonsense) || next != state {
+		if next, err := state.Apply(o.record); !errors.Is(err, safety.ErrInvalidRecord) || next != state {
 			t.Errorf("%s: got %v", o.what, err)
 		}
 		if !bytes.Equal(state.Checkpoint(), checkpoint) {
 			t.Fatalf("%s changed the state", o.what)
 		}
 	}
-	if _, err := new(safety.State).Apply(&safety.Head{}); !errors.Is(err, safety.ErrNonsense) {
+	if _, err := new(safety.State).Apply(&safety.Head{}); !errors.Is(err, safety.ErrInvalidRecord) {
 		t.Errorf("a head before the network: got %v", err)
 	}
 }

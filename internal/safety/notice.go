@@ -2,6 +2,7 @@ package safety
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -13,6 +14,10 @@ const (
 	noticesKept = 4096
 	fallsKept   = 16384
 )
+
+// maxClockSkew is how far validators' clocks may differ. A notice dated further ahead than
+// that came from a wrong clock, and later notices do not inherit its time.
+const maxClockSkew = time.Minute
 
 // noticeLog holds the newest notices. The latest is always among them.
 type noticeLog []api.Notice
@@ -38,8 +43,11 @@ func (t *step) announce() {
 	if t.cause == "" {
 		return
 	}
-	number := hexutil.Uint64(t.notices.latest() + 1)
-	t.notices = t.notices.with(api.Notice{Number: number, Cause: t.cause, Fault: t.origin, Chains: t.falls()})
+	number, falls := hexutil.Uint64(t.nextNotice()), t.falls()
+	t.notices = t.notices.with(api.Notice{Number: number, Time: t.noticeTime(), Cause: t.cause, Fault: t.origin, Chains: falls})
+	for _, fall := range falls {
+		t.chains[t.indexOf[fall.ChainID]].LastNotice = uint64(number)
+	}
 	for i := range t.chains {
 		if c := &t.chains[i]; c.owesUntold() {
 			c.Owed = &api.Rebuild{FirstReplaced: c.Owed.FirstReplaced, RebuildOn: c.Owed.RebuildOn, Notice: number}
@@ -47,6 +55,28 @@ func (t *step) announce() {
 	}
 	t.announced, t.cause = t.clone(), ""
 	clear(t.replacedFrom)
+}
+
+func (s *State) nextNotice() uint64 { return s.notices.latest() + 1 }
+
+// noticeTime returns the record's date, raised if need be so that notices' times keep their order.
+func (t *step) noticeTime() time.Time {
+	now := timeOf(t.unixMilli)
+	if len(t.notices) > 0 {
+		if last := t.notices[len(t.notices)-1].Time; last.After(now) && last.Sub(now) <= maxClockSkew {
+			return last
+		}
+	}
+	return now
+}
+
+// timeOf returns a time that JSON can write. Zero stays zero.
+func timeOf(unixMilli uint64) time.Time {
+	const year9999 = 253370764800000
+	if unixMilli == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(min(unixMilli, year9999))).UTC()
 }
 
 // announceSoFar issues a notice in the middle of a step. Batches are taken again
@@ -83,6 +113,8 @@ func (t *step) falls() []api.Fall {
 		}
 		if c.owesUntold() {
 			fall.RebuildOn = new(c.Owed.RebuildOn)
+		} else if c.Abandoned != nil && c.Abandoned.Notice == t.nextNotice() {
+			fall.RebuildOn = nil // An abandoned chain may carry on from its old branch.
 		}
 		if fall.FirstReplaced != nil {
 			if f := c.fateOf(*fall.FirstReplaced); f != nil {

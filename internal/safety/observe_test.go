@@ -29,9 +29,33 @@ func (h *harness) observeHead(tip *block) observation {
 	return observation{
 		what: "head " + tip.name, record: record,
 		stale: func() bool {
-			return news != m.chains[tip.chain].news || base != tip && base.number < m.final(tip.chain)
+			return news != m.chains[tip.chain].news || m.chains[tip.chain].retired || base != tip && base.number < m.final(tip.chain)
 		},
 		event: func() { m.seeHead(tip) },
+	}
+}
+
+// observeRewind is a sequencer's word that it has dropped some blocks.
+func (h *harness) observeRewind(first, last *block) observation {
+	return observation{
+		what:   fmt.Sprintf("announce %v..%v", first, last),
+		record: &safety.Rewind{Chain: uint32(first.chain), First: first.ref(), Last: last.ref()},
+		stale:  func() bool { return false },
+		event:  func() { h.model.seeRewind(first, last) },
+	}
+}
+
+// observeSilence abandons a chain.
+func (h *harness) observeSilence(chain int, retire bool) observation {
+	m, news := h.model, h.model.chains[chain].news
+	return observation{
+		what:   fmt.Sprintf("abandon %c, retire %v", 'A'+chain, retire),
+		record: &safety.Abandon{Chain: uint32(chain), Revision: h.state.Chain(chain).Revision(), Retire: retire},
+		stale: func() bool {
+			c := m.chains[chain]
+			return news != c.news || c.retired || c.abandoned && !retire
+		},
+		event: func() { m.seeAbandon(chain, retire) },
 	}
 }
 
@@ -52,6 +76,8 @@ func (h *harness) observeLogs(b *block, skip func(*consumed) bool) observation {
 			lost = msg.from
 		}
 		switch {
+		case !skip(msg) && source.number < msg.from.number && m.chains[source.chain].abandoned:
+			return h.waitInVain(b, log, source)
 		case skip(msg) || source.number < msg.from.number && source.time < msg.from.time && lost == nil:
 			waits[source.chain] = max(waits[source.chain], msg.from.number)
 		case found && m.live(source):
@@ -82,7 +108,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 	return observation{
 		what: "digest " + b.name, record: record,
 		stale: func() bool { return !m.live(b) || m.complete(b) || slices.ContainsFunc(links, forgotten) },
-		event: func() { m.seeDigest(b, matches, compared) },
+		event: func() { m.seeDigest(b, matches, compared, waits) },
 	}
 }
 
@@ -129,6 +155,19 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 		},
 		event: func() { m.seeRefutation(b, cause) },
 	}
+}
+
+// waitInVain says that a message names a block above the top of an abandoned chain.
+func (h *harness) waitInVain(b *block, log int, top *block) observation {
+	o := h.refutation(b, log, top, nil)
+	o.record.(*safety.Refutation).Abandoned = true
+	stale := o.stale
+	o.stale = func() bool {
+		c := h.model.chains[top.chain]
+		return stale() || !c.abandoned || c.top.number > max(o.record.(*safety.Refutation).Against.Number, h.model.final(top.chain))
+	}
+	o.event = func() { h.model.seeRefutation(b, inherited) }
+	return o
 }
 
 // observeSettlement reports settlement's heads, which must not contradict its finality.

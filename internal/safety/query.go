@@ -74,6 +74,34 @@ func (v Chain) Revision() uint64 { return v.c.Revision }
 // Owed returns the rebuild that the chain owes, or nil. The caller must not change it.
 func (v Chain) Owed() *api.Rebuild { return v.c.Owed }
 
+// LastNotice returns the number of the latest notice that lists the chain, or 0.
+func (v Chain) LastNotice() uint64 { return v.c.LastNotice }
+
+// SequencerShown returns the highest block of the branch that the sequencer's own node is known to have shown.
+func (v Chain) SequencerShown() uint64 { return v.c.SequencerShown }
+
+// Abandoned reports whether the chain was abandoned or retired, and has not returned.
+func (v Chain) Abandoned() bool { return v.c.Abandoned != nil }
+
+// Retired reports whether the chain was abandoned for good.
+func (v Chain) Retired() bool { return v.c.retired() }
+
+// Abandonment returns the notice of an abandoned chain, and who abandoned it. The notice is 0 for any other chain.
+func (v Chain) Abandonment() (notice uint64, act api.Act) {
+	if !v.Abandoned() {
+		return 0, api.Act{}
+	}
+	return v.c.Abandoned.Notice, v.c.Abandoned.wire()
+}
+
+// UndoneBy returns the notice that rolled a block back or made it invalid, or 0 if none did.
+func (v Chain) UndoneBy(b api.Block) uint64 {
+	if f := v.c.fateOf(b); f != nil {
+		return f.Notice
+	}
+	return 0
+}
+
 // Has reports whether a block is on the branch, from the finalized head to the top.
 func (v Chain) Has(b api.Block) bool { return v.c.has(b) }
 

@@ -1,12 +1,7 @@
 package safety
 
 import (
-	"fmt"
-	"reflect"
-	"slices"
-
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
@@ -52,8 +47,7 @@ type Posting struct {
 	In api.Block
 }
 
-// Head reports a chain's head, as its head endpoint showed it: the last of
-// Headers, or else Base.
+// Head reports a chain's head, as its nodes showed it: the last of Headers, or else Base.
 type Head struct {
 	Chain uint32
 	// Revision is the chain's revision that the observer held before it asked.
@@ -62,12 +56,34 @@ type Head struct {
 	// Base is on the chain's branch, unless it is no higher than the finalized head.
 	Base    api.Block
 	Headers []Header
+	// SequencerShown is the highest block of this branch that the sequencer's own node had shown.
+	SequencerShown uint64 `rlp:"optional"`
+	// Beyond is the chain's real head if Headers stop short of it, for a long branch takes several records.
+	Beyond api.Block `rlp:"optional"`
 }
 
 // Header is a child of the block before it.
 type Header struct {
 	Hash common.Hash
 	Time uint64
+}
+
+// Rewind is a sequencer's announcement that it has dropped the blocks from First to Last.
+// It may name blocks that the chain's other nodes have yet to show.
+type Rewind struct {
+	Chain       uint32
+	First, Last api.Block
+}
+
+// Abandon stops the waiting for a silent chain. Its unposted blocks are rolled back,
+// and the blocks that wait for it become invalid.
+type Abandon struct {
+	Chain uint32
+	// Revision is the chain's revision at which it was found silent.
+	Revision uint64
+	// Retire makes it for good: no later Head brings the chain back.
+	Retire bool
+	Act
 }
 
 // Digest reports a block's messages, compared with their sources. It may be
@@ -116,13 +132,16 @@ type Refutation struct {
 	// Source is the chain that the message names.
 	Source message.ChainID
 	// Against is the source block that lacks the log, or the source's head if the
-	// message names a block beyond it. Its witness was read after Block was seen.
+	// message names a block beyond it. The source was read after Block was seen.
 	// It is zero if the proof rests on nothing that could change.
 	Against api.Block
 	// Lost is the source block, now rolled back or invalid, that did have the log. It may be zero.
 	Lost api.Block
 	// Messages counts the messages that the block consumes, for its notice.
 	Messages uint64 `rlp:"optional"`
+	// Abandoned says that the proof is the source's having been abandoned, with Against as its
+	// top block. It no longer holds once the source has returned, or posted more.
+	Abandoned bool `rlp:"optional"`
 }
 
 // Settlement reports settlement's head: the last of Blocks, or else Base.
@@ -170,36 +189,9 @@ type Act struct {
 	UnixMilli  uint64
 }
 
-// recordKinds gives each kind of record its first byte on disk. Only append to it.
-var recordKinds = []reflect.Type{
-	reflect.TypeFor[Network](), reflect.TypeFor[AddChain](), reflect.TypeFor[Head](),
-	reflect.TypeFor[Digest](), reflect.TypeFor[Refutation](), reflect.TypeFor[Settlement](),
-	reflect.TypeFor[Halt](), reflect.TypeFor[Resume](),
-}
-
-// Encode returns a record's form in the agreed log: its kind, then its fields in RLP.
-func Encode(record Record) []byte {
-	kind := slices.Index(recordKinds, reflect.TypeOf(record).Elem())
-	return append([]byte{byte(kind)}, mustRLP(record)...)
-}
-
-// Decode reverses [Encode]. Its error wraps [ErrNonsense].
-func Decode(data []byte) (Record, error) {
-	if len(data) == 0 || int(data[0]) >= len(recordKinds) {
-		return nil, fmt.Errorf("%w: unknown kind", ErrNonsense)
-	}
-	record := reflect.New(recordKinds[data[0]]).Interface().(Record)
-	if err := rlp.DecodeBytes(data[1:], record); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNonsense, err)
-	}
-	return record, nil
-}
-
-// mustRLP encodes a value of one of this package's types, all of which RLP can express.
-func mustRLP(value any) []byte {
-	data, err := rlp.EncodeToBytes(value)
-	if err != nil {
-		panic(err)
-	}
-	return data
+// Dated is a record with its proposer's clock reading. A notice takes its time from
+// there, and so has the same time on every validator.
+type Dated struct {
+	Record
+	UnixMilli uint64
 }

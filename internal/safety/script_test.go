@@ -99,6 +99,8 @@ func (s *script) do(words []string) {
 		"hold":       func(args []string) { s.holding = args[0]; s.do(args[1:]); s.holding = "" },
 		"deliver":    func(args []string) { s.send(s.held[args[0]]) },
 		"add-chain":  each(func(anchor *block) { s.send(s.observeNewChain(anchor)) }),
+		"announce":   s.announce,
+		"abandon":    func(args []string) { s.send(s.observeSilence(int(args[0][0]-'A'), slices.Contains(args, "retire"))) },
 		"halt":       s.halt,
 		"resume":     func(args []string) { s.sendHalting(&safety.Resume{Halt: s.number(args[0])}) },
 		"explain":    each(func(b *block) { s.printf("%s\n", describeReport(s.compareBlock(b))) }),
@@ -207,6 +209,12 @@ func (s *script) post(batches []string) {
 	s.send(s.observeSettlement(s.settlement, s.finalized))
 }
 
+// announce takes the blocks that a sequencer has dropped, such as A2..A4.
+func (s *script) announce(args []string) {
+	ends := strings.Split(args[0], "..")
+	s.send(s.observeRewind(s.block(ends[0]), s.block(ends[len(ends)-1])))
+}
+
 func (s *script) contradictFinality([]string) {
 	_, finalized, revision := s.state.SettlementHeads()
 	s.sendHalting(&safety.Settlement{Revision: revision, Base: api.Block{Number: finalized.Number}})
@@ -253,12 +261,12 @@ func (s *script) exposure(b *block) {
 
 // vouch takes the chains that are silent. Settlement still witnesses their posted blocks.
 func (s *script) vouch(silent []string) {
-	witnesses := make([]safety.Witness, len(s.model.chains))
+	witnesses := make([]safety.Observation, len(s.model.chains))
 	for i := range witnesses {
 		c := s.state.Chain(i)
-		witnesses[i] = safety.Witness{Through: c.Top(), Heard: true}
+		witnesses[i] = safety.Observation{Through: c.Top(), Heard: true}
 		if slices.Contains(silent, "silent="+letterOf(c.ID())) {
-			witnesses[i] = safety.Witness{Through: c.Posted()}
+			witnesses[i] = safety.Observation{Through: c.Posted()}
 		}
 	}
 	var names []string

@@ -42,7 +42,7 @@ func (r *Settlement) apply(t *step) error {
 	case r.Base.Number == final.Number && r.Base != final:
 		return t.haltForBrokenFinality(r)
 	case !s.has(r.Base) || r.Base.Number+uint64(len(r.Blocks)) < r.Base.Number:
-		return fmt.Errorf("%w: base %v is not on settlement's branch", ErrNonsense, r.Base)
+		return fmt.Errorf("%w: base %v is not on settlement's branch", ErrInvalidRecord, r.Base)
 	}
 	head, final := s.head(), s.finalized()
 	if err := t.followSettlement(r); err != nil {

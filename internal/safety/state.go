@@ -24,9 +24,9 @@ import (
 // The reasons for which a record is refused. Any validator may append a record,
 // late or twice, so the first two are everyday events.
 var (
-	ErrNoNews   = errors.New("record brings no news")
-	ErrStale    = errors.New("record is stale")
-	ErrNonsense = errors.New("record makes no sense")
+	ErrNoNews        = errors.New("record brings no news")
+	ErrStale         = errors.New("record is stale")
+	ErrInvalidRecord = errors.New("record is invalid")
 )
 
 // highestAnchor leaves room to count blocks without overflow.
@@ -59,16 +59,21 @@ type step struct {
 	origin    api.ChainBlock
 	// replacedFrom has, for each chain that lost live blocks, the lowest of them.
 	replacedFrom map[int]uint64
+	// unixMilli is the record's date, or zero if it has none.
+	unixMilli uint64
 }
 
 // Apply returns the state after a record. If the record is refused, it returns s
 // itself and the reason. As s is untouched either way, Apply also serves to ask
 // whether a record is worth appending.
 func (s *State) Apply(record Record) (*State, error) {
-	if _, founding := record.(*Network); !founding && s.network == nil {
-		return s, fmt.Errorf("%w: no network yet", ErrNonsense)
-	}
 	t := s.begin()
+	if dated, ok := record.(*Dated); ok {
+		record, t.unixMilli = dated.Record, dated.UnixMilli
+	}
+	if _, founding := record.(*Network); !founding && s.network == nil {
+		return s, fmt.Errorf("%w: no network yet", ErrInvalidRecord)
+	}
 	if err := record.apply(t); err != nil {
 		return s, err
 	}
@@ -93,7 +98,7 @@ func (s *State) clone() *State {
 // chain returns the chain that a record names.
 func (t *step) chain(index uint32) (*chain, error) {
 	if int(index) >= len(t.chains) {
-		return nil, fmt.Errorf("%w: no chain %d", ErrNonsense, index)
+		return nil, fmt.Errorf("%w: no chain %d", ErrInvalidRecord, index)
 	}
 	return &t.chains[index], nil
 }
@@ -103,7 +108,7 @@ func (n *Network) apply(t *step) error {
 		return ErrNoNews
 	}
 	if n.Settlement.Anchor.Number > highestAnchor {
-		return fmt.Errorf("%w: settlement's anchor %v is too high", ErrNonsense, n.Settlement.Anchor)
+		return fmt.Errorf("%w: settlement's anchor %v is too high", ErrInvalidRecord, n.Settlement.Anchor)
 	}
 	empty := *n
 	empty.Chains = nil
@@ -128,7 +133,7 @@ func (a *AddChain) apply(t *step) error {
 	c := &t.chains[index]
 	for k, p := range a.Posted {
 		if p.In.Number >= s.finalized().Number && !s.has(p.In) || k > 0 && p.In.Number < a.Posted[k-1].In.Number {
-			return fmt.Errorf("%w: a batch in %v is off settlement's branch, or out of order", ErrNonsense, p.In)
+			return fmt.Errorf("%w: a batch in %v is off settlement's branch, or out of order", ErrInvalidRecord, p.In)
 		}
 		p.Chain = uint32(index)
 		c.batches = c.batches.Append(&postedBatch{Batch: p.Batch, In: p.In})
@@ -142,10 +147,10 @@ func (t *step) addChain(spec ChainSpec) error {
 	if i, known := t.indexOf[spec.ID]; known && t.network.Chains[i].Anchor == spec.Anchor {
 		return ErrNoNews
 	} else if known || spec.ID == (message.ChainID{}) || spec.ID == t.network.Settlement.ID {
-		return fmt.Errorf("%w: chain ID %s is zero or taken", ErrNonsense, spec.ID)
+		return fmt.Errorf("%w: chain ID %s is zero or taken", ErrInvalidRecord, spec.ID)
 	}
 	if spec.Anchor.Number > highestAnchor {
-		return fmt.Errorf("%w: anchor %v is too high", ErrNonsense, spec.Anchor)
+		return fmt.Errorf("%w: anchor %v is too high", ErrInvalidRecord, spec.Anchor)
 	}
 	network := *t.network
 	network.Chains = append(slices.Clip(network.Chains), spec)

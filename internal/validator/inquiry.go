@@ -144,7 +144,7 @@ func (q *inquiry) support() *support {
 	now := time.Now()
 	since := now.Add(supportLife - q.config.Tuning.SupportAllowance)
 	settled := verdict.SettlementWitnessed(state, q.settlement.View(), since)
-	witnesses := make([]safety.Witness, len(state.Network().Chains))
+	witnesses := make([]safety.Observation, len(state.Network().Chains))
 	for i := range witnesses {
 		c, w := state.Chain(i), &witnesses[i]
 		if view := q.chains[i].Watcher.View(); !view.Began.Before(since) {
@@ -159,7 +159,7 @@ func (q *inquiry) support() *support {
 		clear(witnesses) // A batch may have displaced any block, and its chain need not show it.
 	}
 	found := &support{state, now, state.Vouch(witnesses), sync.OnceValue(func() safety.Cut {
-		return state.Vouch(slices.Repeat([]safety.Witness{{Through: math.MaxUint64, Heard: true}}, len(witnesses)))
+		return state.Vouch(slices.Repeat([]safety.Observation{{Through: math.MaxUint64, Heard: true}}, len(witnesses)))
 	})}
 	q.lastSupport.Store(found)
 	return found

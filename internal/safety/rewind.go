@@ -1,0 +1,87 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// rewindsKept bounds a chain's announcements. One matters only while replicas trail the sequencer.
+const rewindsKept = 64
+
+func (r *Rewind) apply(t *step) error {
+	c, err := t.chain(r.Chain)
+	switch {
+	case err != nil:
+		return err
+	case r.First.Number > r.Last.Number || r.First.Number == r.Last.Number && r.First != r.Last:
+		return fmt.Errorf("%w: %v is not an ancestor of %v", ErrInvalidRecord, r.First, r.Last)
+	case r.First.Number <= c.Posted || c.isInvalid(r.First) || c.builtUpon(r) || slices.Contains(c.rewinds, *r):
+		return ErrNoNews
+	}
+	if c.has(r.First) {
+		t.rollBack(int(r.Chain), r.First.Number, api.CauseRollback)
+	}
+	c.rewinds = append(slices.Clip(c.rewinds[max(0, len(c.rewinds)+1-rewindsKept):]), *r)
+	c.Revision++
+	return nil
+}
+
+// builtUpon reports whether the branch has gone on from an announcement's blocks, with one that it does not name.
+func (c *chain) builtUpon(r *Rewind) bool {
+	return c.has(r.First) && c.top() >= r.Last.Number && c.at(c.top()).Block != r.Last
+}
+
+// returning counts the headers, from the first, that may join the branch. The first
+// shared of them are on it already.
+//
+// Blocks that were rolled back return only under a new block, which must be above the
+// last of any announcement that names them. So a replica that trails cannot undo a
+// rollback, and a chain that flaps between two blocks causes two notices, and no more.
+func (c *chain) returning(h *Head, shared int) int {
+	if h.Beyond != (api.Block{}) && !c.reportedGone(h.Beyond) && c.firstAnnounced(h, shared, len(h.Headers), h.Beyond) < 0 {
+		return len(h.Headers)
+	}
+	count := len(h.Headers)
+	for count > shared {
+		tip := h.block(count - 1)
+		if c.reportedGone(tip) {
+			count--
+		} else if first := c.firstAnnounced(h, shared, count, tip); first >= 0 {
+			count = first
+		} else {
+			break
+		}
+	}
+	return count
+}
+
+// reportedGone reports whether a block is off the branch, and a notice has said so.
+func (c *chain) reportedGone(b api.Block) bool {
+	gone := c.findGone(b)
+	return gone != nil && gone.Fate.Notice > 0
+}
+
+// firstAnnounced returns the first header in [from, to) that an announcement keeps out
+// while the chain's head is only tip, or -1.
+func (c *chain) firstAnnounced(h *Head, from, to int, tip api.Block) int {
+	first := -1
+	for _, r := range c.rewinds {
+		for _, named := range []api.Block{r.First, r.Last} {
+			k := h.index(named)
+			if from <= k && k < to && tip.Number <= r.Last.Number && (first < 0 || k < first) {
+				first = k
+			}
+		}
+	}
+	return first
+}
+
+// forgetReturnedRewinds drops the announcements whose blocks the chain has gone back to.
+func (c *chain) forgetReturnedRewinds() {
+	returned := func(r Rewind) bool { return r.Last.Number <= c.final() || c.has(r.First) && c.top() > r.Last.Number }
+	if slices.ContainsFunc(c.rewinds, returned) {
+		c.rewinds = slices.DeleteFunc(slices.Clone(c.rewinds), returned)
+	}
+}
