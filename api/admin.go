@@ -19,8 +19,13 @@ type SeatRequest struct {
 // ChainRequest is the parameter of admin_addChain. It is safe to repeat.
 type ChainRequest struct {
 	ChainID message.ChainID `json:"chainID"`
-	// Endpoints are the URLs of the chain's nodes. A validator's own configuration overrides them.
-	Endpoints []string `json:"endpoints"`
+	// Endpoints are the URLs of the chain's nodes. They and the next four fields mean what they
+	// do in a validator's configuration, which overrides them all once it names the chain.
+	Endpoints   []string       `json:"endpoints"`
+	Name        string         `json:"name,omitempty"`
+	Sequencer   string         `json:"sequencer,omitempty"`
+	Agree       hexutil.Uint64 `json:"agree,omitempty"`
+	BlockTimeMS hexutil.Uint64 `json:"blockTimeMS,omitempty"`
 	// Anchor is the chain's last block posted up to settlement block SettledBy, which is final.
 	Anchor          Block          `json:"anchor"`
 	AnchorTimestamp hexutil.Uint64 `json:"anchorTimestamp"`

@@ -22,7 +22,9 @@ type Status struct {
 // ChainStatus is one chain's part of a [Status].
 type ChainStatus struct {
 	ChainID message.ChainID `json:"chainID"`
-	Heads   Heads           `json:"heads"`
+	// Name is what this validator's configuration calls the chain, if anything.
+	Name  string `json:"name,omitempty"`
+	Heads Heads  `json:"heads"`
 	// Posted is the highest settled block, which the OP Stack calls local-safe.
 	Posted  *Block   `json:"posted"`
 	Rebuild *Rebuild `json:"rebuild"`

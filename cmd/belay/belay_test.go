@@ -73,7 +73,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	outcome{0, "ok chain 902 the anchor matches"}.of(t, with("doctor")...)
+	outcome{0, "ok chain 902 at " + config.NodeName(n.b.endpoint.URL) + " the anchor matches"}.of(t, with("doctor")...)
 	background(t, with("serve")...)
 	outcome{0, "validator-0 leader"}.eventuallyOf(t, with("members")...)
 	follower := background(t, with("notices", "--follow", "--json", "--after", "0")...)
@@ -122,7 +122,7 @@ func TestAWrongChainIsRefused(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	cfg := load(t, path)
-	cfg.Network.Chains[0].RPC = n.b.endpoint.URL
+	cfg.Network.Chains[0].Nodes = []string{n.b.endpoint.URL}
 	save(t, path, cfg)
 	outcome{exitAttention, "serves chain 902, not 901"}.of(t, "doctor", "--config", path)
 	outcome{exitFailed, "serves chain 902, not 901"}.of(t, "serve", "--config", path)

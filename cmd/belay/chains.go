@@ -2,57 +2,93 @@ package main
 
 import (
 	"context"
-	"log/slog"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/config/provision"
 )
 
 func chainsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "chains", Short: "Add a chain to a running cluster"}
-	cmd.AddCommand(patient(commanding(&cobra.Command{
-		Use:   "add URL [SPARE-URL...] --config FILE",
-		Short: "Make a running cluster follow one more chain",
-		Long: `Make a running cluster follow one more chain, from its last finalized batch. It cannot be undone.
-
-Every validator uses these URLs until its own configuration names the chain. They
-are kept in the agreed log, and so in backups. Add a chain before any other
-consumes from it: until then its messages are invalid, and so are their consumers.`,
-		Example: "  belay chains add ws://three:8546 --config belay.yaml",
-		Args:    cobra.MinimumNArgs(1),
-	}, addChain)))
+	cmd := &cobra.Command{Use: "chains", Short: "Add a chain to a running cluster, or give up on a dead one"}
+	cmd.AddCommand(addChainCommand())
 	return cmd
 }
 
-func addChain(ctx context.Context, admin *client.Admin, r *remote, urls []string) error {
+func addChainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add URL... --config FILE",
+		Short: "Make a running cluster follow one more chain",
+		Long: `Make a running cluster follow one more chain, from its last finalized batch. Give the URL of each of its nodes.
+
+The chain is also written into FILE. Every other validator uses these same nodes
+until its own file names the chain. The URLs are kept in the agreed log, and so in backups.
+
+Add a chain before any other consumes from it. Until then its messages are
+invalid, and so are the blocks that consume them.`,
+		Example: "  belay chains add ws://three-a:8546 ws://three-b:8546 --sequencer ws://three:8546 --name 903=three --config belay.yaml",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	var settings chainSettings
+	settings.addFlags(cmd)
+	return patient(commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, urls []string) error {
+		network, err := settings.discoverChain(ctx, r, urls)
+		if err != nil {
+			return err
+		}
+		chain := network.Chains[0]
+		request := api.ChainRequest{
+			ChainID: chain.ID, Name: chain.Name, Endpoints: chain.Nodes, Sequencer: chain.Sequencer, BlockTimeMS: hexutil.Uint64(chain.BlockTime.Milliseconds()),
+			Anchor: api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}, AnchorTimestamp: hexutil.Uint64(chain.Anchor.Timestamp),
+			SettledBy: hexutil.Uint64(network.Settlement.Anchor.Number),
+		}
+		if err := admin.Call(ctx, nil, "admin_addChain", request); err != nil {
+			return err
+		}
+		return r.chainAdded(request, chain)
+	}))
+}
+
+// discoverChain returns a network of only the new chain, with settlement anchored at the block that fixes the chain's anchor.
+func (s *chainSettings) discoverChain(ctx context.Context, r *remote, urls []string) (*config.Network, error) {
 	if *r.configPath == "" {
-		return misuse("give --config, which says where settlement is")
+		return nil, misuse("give --config, which says where settlement is")
 	}
 	cfg, err := r.config()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	settlement, progress := cfg.Network.Settlement, slog.New(slog.NewTextHandler(r.cmd.ErrOrStderr(), nil))
-	found, err := provision.Discover(ctx, settlement.RPC, settlement.Inbox, urls[:1], progress)
+	chain, err := provision.GroupOne(ctx, urls, s.sequencers)
+	if err != nil {
+		return nil, err
+	}
+	network := &config.Network{Settlement: cfg.Network.Settlement, Chains: []config.Chain{chain}}
+	if err := s.apply(ctx, network.All()[1:], r.logger()); err != nil {
+		return nil, err
+	}
+	return network, provision.FindAnchors(ctx, network, r.logger())
+}
+
+// chainAdded writes a chain that the cluster now follows into the configuration, and shows it.
+func (r *remote) chainAdded(request api.ChainRequest, chain config.Chain) error {
+	err := config.EditNetwork(*r.configPath, func(n *config.Network) error {
+		if n.Find(chain.ID) == nil {
+			n.Chains = append(n.Chains, chain)
+		}
+		return nil
+	})
+	if err != nil {
+		r.progress("The chain is added, but could not be written into %s: %v", *r.configPath, err)
+	}
+	entry, err := chain.Entry()
 	if err != nil {
 		return err
 	}
-	chain := found.Chains[0]
-	request := api.ChainRequest{
-		ChainID: chain.ID, Endpoints: urls,
-		Anchor: api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}, AnchorTimestamp: hexutil.Uint64(chain.Anchor.Timestamp),
-		SettledBy: hexutil.Uint64(found.Settlement.Anchor.Number),
-	}
-	if err := admin.Call(ctx, nil, "admin_addChain", request); err != nil {
-		return err
-	}
 	return r.show(request, func() {
-		r.line("The cluster follows chain %v. To give a validator URLs of its own, add this to its network.chains:", chain.ID)
-		r.line("  - {id: %v, rpc: %q, anchor: {number: %d, hash: %v, timestamp: %d}}",
-			chain.ID, chain.RPC, chain.Anchor.Number, chain.Anchor.Hash, chain.Anchor.Timestamp)
+		r.chainSetups([]*config.Chain{&chain})
+		r.line("\nThe cluster follows chain %v. To give another validator nodes of its own, add this to its network.chains, and edit it:\n%s", chain.ID, entry)
 	})
 }

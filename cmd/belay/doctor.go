@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,16 +18,12 @@ import (
 
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/config/provision"
 )
 
 const (
-	probeTimeout = 10 * time.Second
-	// slowHead is a round trip that would show in the latency of checks.
-	slowHead = 50 * time.Millisecond
-	// staleHead is an age that suggests a node that is stuck or still syncing.
-	staleHead   = 5 * time.Minute
-	renewBefore = 30 * 24 * time.Hour
+	probeTimeout = 20 * time.Second
+	renewBefore  = 30 * 24 * time.Hour
 )
 
 // finding is the outcome of one probe.
@@ -39,9 +34,6 @@ type finding struct {
 	Detail string `json:"detail"`
 }
 
-// warning is a probe's error that would not stop a validator from starting.
-type warning struct{ error }
-
 type probe struct {
 	subject string
 	run     func(context.Context) (detail string, err error)
@@ -50,8 +42,8 @@ type probe struct {
 func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor --config FILE",
-		Short: "Test a configuration against its files and endpoints; it changes nothing",
-		Long: `Test a configuration against its files and endpoints; it changes nothing.
+		Short: "Test a configuration against its files and nodes; it changes nothing",
+		Long: `Test a configuration against its files and nodes; it changes nothing.
 
 It exits 5 if a test failed. Warnings alone do not count.`,
 		Example: "  belay doctor --config cluster/validator-0/belay.yaml",
@@ -80,7 +72,7 @@ func examine(ctx context.Context, probes []probe) []finding {
 		running.Go(func() {
 			detail, err := p.run(ctx)
 			findings[i] = finding{p.subject, "ok", detail}
-			if _, mild := errors.AsType[warning](err); mild {
+			if _, mild := errors.AsType[provision.Warning](err); mild {
 				findings[i] = finding{p.subject, "warning", err.Error()}
 			} else if err != nil {
 				findings[i] = finding{p.subject, "failed", err.Error()}
@@ -96,7 +88,7 @@ func probes(cfg *config.Config) (all []probe) {
 		all = append(all, probe{subject, run})
 	}
 	for _, text := range cfg.Warnings() {
-		add("configuration", func(context.Context) (string, error) { return "", warning{errors.New(text)} })
+		add("configuration", func(context.Context) (string, error) { return "", provision.Warnf("%s", text) })
 	}
 	add("admin secret", func(context.Context) (string, error) { return probeSecret(cfg) })
 	add("data folder", func(context.Context) (string, error) { return cfg.DataDir, probeWritable(cfg.DataDir) })
@@ -108,15 +100,20 @@ func probes(cfg *config.Config) (all []probe) {
 			add("voter "+voter.Name, func(ctx context.Context) (string, error) { return probeVoter(ctx, voter) })
 		}
 	}
-	for i, chain := range append([]config.Chain{cfg.Network.Settlement.Chain}, cfg.Network.Chains...) {
-		subject, isSettlement := "chain "+chain.ID.String(), i == 0
-		if isSettlement {
+	return append(all, networkProbes(&cfg.Network)...)
+}
+
+func networkProbes(network *config.Network) []probe {
+	all := []probe{{"inbox", func(ctx context.Context) (string, error) { return provision.ProbeInbox(ctx, network) }}}
+	for i, chain := range network.All() {
+		subject := "chain " + chainText(chain.ID, chain.Name)
+		if i == 0 {
 			subject = "settlement"
 		}
-		add(subject, func(ctx context.Context) (string, error) { return probeChain(ctx, chain, isSettlement) })
-		for j, spare := range chain.Spares {
-			alone := config.Chain{ID: chain.ID, RPC: spare, Anchor: chain.Anchor}
-			add(fmt.Sprint(subject, " spare ", j), func(ctx context.Context) (string, error) { return probeChain(ctx, alone, false) })
+		for _, url := range chain.URLs() {
+			all = append(all, probe{subject + " at " + config.NodeName(url), func(ctx context.Context) (string, error) {
+				return provision.ProbeNode(ctx, network, *chain, url)
+			}})
 		}
 	}
 	return all
@@ -131,7 +128,7 @@ func probeSecret(cfg *config.Config) (string, error) {
 		_, err = client.ReadSecret(cfg.JWTSecretFile)
 	}
 	if err == nil && info.Mode()&0o004 != 0 {
-		err = warning{fmt.Errorf("anyone on this machine can read %s", cfg.JWTSecretFile)}
+		err = provision.Warnf("anyone on this machine can read %s", cfg.JWTSecretFile)
 	}
 	return cfg.JWTSecretFile, err
 }
@@ -173,7 +170,7 @@ func probeCertificate(cfg *config.Config) (string, error) {
 	}
 	detail := fmt.Sprintf("for %s, until %s", options.DNSName, own.Leaf.NotAfter.Format(time.DateOnly))
 	if time.Until(own.Leaf.NotAfter) < renewBefore {
-		return "", warning{errors.New(detail)}
+		return "", provision.Warnf("%s", detail)
 	}
 	return detail, nil
 }
@@ -181,41 +178,7 @@ func probeCertificate(cfg *config.Config) (string, error) {
 func probeVoter(ctx context.Context, voter config.Voter) (string, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", voter.Peer)
 	if err != nil {
-		return "", warning{fmt.Errorf("not running, or out of reach: %w", err)}
+		return "", provision.Warnf("not running, or out of reach: %w", err)
 	}
 	return "listening at " + voter.Peer, conn.Close()
-}
-
-func probeChain(ctx context.Context, chain config.Chain, needsFinality bool) (string, error) {
-	node := ethrpc.New(chain, slog.Default())
-	defer node.Close()
-	if err := node.Verify(ctx); err != nil {
-		return "", err
-	}
-	if needsFinality {
-		if _, err := node.Nodes().Nodes[0].Finalized(ctx); err != nil {
-			return "", fmt.Errorf("the finalized tag: %w", err)
-		}
-	}
-	var head ethrpc.Header
-	roundTrip := probeTimeout
-	for range 3 { // the first also connects
-		var err error
-		began := time.Now()
-		if head, err = node.Nodes().Nodes[0].Head(ctx); err != nil {
-			return "", fmt.Errorf("the head: %w", err)
-		}
-		roundTrip = min(roundTrip, time.Since(began))
-	}
-	logs, err := node.Logs(ctx, head)
-	if err != nil {
-		return "", fmt.Errorf("the head's receipts: %w", err)
-	}
-	age := time.Since(time.Unix(int64(head.Time), 0)).Round(time.Second)
-	detail := fmt.Sprintf("the anchor matches; head %v is %v old, with %d logs verified; a poll takes %v",
-		head.Block(), age, len(logs.Hashes), roundTrip.Round(10*time.Microsecond))
-	if roundTrip > slowHead || age > staleHead {
-		return "", warning{errors.New(detail)}
-	}
-	return detail, nil
 }

@@ -42,7 +42,7 @@ func TestDrills(t *testing.T) {
 }
 
 func firstMessage(t *testing.T, chain config.Chain) string {
-	node, err := ethclient.Dial(chain.RPC)
+	node, err := ethclient.Dial(chain.URLs()[0])
 	must(t, err)
 	defer node.Close()
 	receipts, err := node.BlockReceipts(t.Context(), rpc.BlockNumberOrHashWithHash(chain.Anchor.Hash, false))
@@ -127,7 +127,7 @@ func (d drill) addChain(t *testing.T) {
 	c := newCluster(t, fewer, 3)
 	c.start(c.voters...)
 	c.awaitFinality("v0", 2)
-	outcome{0, "The cluster follows chain"}.of(t, c.at("v0", "chains", "add", d.network.Chains[2].RPC)...)
+	outcome{0, "The cluster follows chain"}.of(t, c.at("v0", "chains", "add", d.network.Chains[2].URLs()[0])...)
 	for range 3 { // The last is beyond the batches that came with it.
 		c.awaitFinality("v1", 3)
 	}
@@ -172,10 +172,10 @@ func (d drill) refusals(t *testing.T) {
 		"the cluster's settlement is":  func(cfg *config.Config) { cfg.Network.Settlement.Inbox[0]++ },
 		"does not follow chain 7": func(cfg *config.Config) {
 			other := newChain(t, 7)
-			chain := config.Chain{ID: message.ChainIDFromUint64(7), RPC: other.endpoint.URL, Anchor: config.Anchor{Hash: other.genesis.Hash, Timestamp: genesisTime}}
+			chain := config.Chain{ID: message.ChainIDFromUint64(7), Nodes: []string{other.endpoint.URL}, Anchor: config.Anchor{Hash: other.genesis.Hash, Timestamp: genesisTime}}
 			cfg.Network.Chains = append(slices.Clone(cfg.Network.Chains), chain)
 		},
-		"serves chain":                     func(cfg *config.Config) { cfg.Network.Chains[0].RPC = cfg.Network.Chains[1].RPC },
+		"serves chain":                     func(cfg *config.Config) { cfg.Network.Chains[0].Nodes = cfg.Network.Chains[1].Nodes },
 		`of cluster "drill", not to`:       func(cfg *config.Config) { cfg.Cluster = "another" },
 		`belongs to validator "reader" of`: func(cfg *config.Config) { cfg.Name = "another" },
 	} {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
@@ -10,36 +11,44 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/validator"
 )
 
 type initFlags struct {
-	cluster, settlement     string
-	inbox                   common.Address
-	chains, voters, readers []string
+	chainSettings
+	cluster                             string
+	inbox                               common.Address
+	settlement, chains, voters, readers []string
 }
 
 func initCommand() *cobra.Command {
 	var f initFlags
 	cmd := &cobra.Command{
-		Use:   "init DIR --settlement URL --inbox ADDRESS --chain URL...",
+		Use:   "init DIR --settlement URL... --inbox ADDRESS --chain URL...",
 		Short: "Write a new cluster's configurations, certificates and secret",
 		Long: `Write a new cluster's configurations, certificates and secret, in the new folder DIR.
 
-Chain IDs and anchors are found from the endpoints. Each member gets a folder to
-move to its machine; the voters' are founded, so start each of those only once
-and never from a copy. Keep the rest, ca-key.pem above all, for later members.`,
-		Example: `  belay init cluster --settlement ws://l1:8546 --inbox 0x00000000000000000000000000000000000000b0 \
-    --chain ws://one:8546 --chain ws://two:8546 --voter 10.0.0.1,10.0.0.2,10.0.0.3`,
+Give the URL of each node, by repeating a flag or with commas between. Nodes with the
+same chain ID serve one chain, and Belay believes what a majority of them show. With
+three to a chain, one may die or lie. Anchors and block times are found from the nodes.
+
+Each member gets a folder to move to its machine. The voters' are founded, so never start
+one from a second copy. Keep the rest, ca-key.pem above all, for later members.`,
+		Example: `  belay init cluster --voter 10.0.0.1,10.0.0.2,10.0.0.3 \
+    --settlement ws://l1-a:8546,ws://l1-b:8546,ws://l1-c:8546 --inbox 0x00000000000000000000000000000000000000b0 \
+    --chain ws://one-a:8546,ws://one-b:8546 --sequencer ws://one:8546 --name 901=one \
+    --chain ws://two:8546 --block-time 902=2s`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&f.settlement, "settlement", "", "settlement's endpoint, a `URL`")
+	flags.StringSliceVar(&f.settlement, "settlement", nil, "the `URL` of each of settlement's nodes")
 	flags.TextVar(&f.inbox, "inbox", common.Address{}, "the `ADDRESS` that emits BatchPosted")
 	flags.Lookup("inbox").DefValue = ""
-	flags.StringSliceVar(&f.chains, "chain", nil, "each chain's head endpoint, a `URL`")
+	flags.StringSliceVar(&f.chains, "chain", nil, "the `URL` of each node of each chain")
+	f.addFlags(cmd)
 	flags.StringSliceVar(&f.voters, "voter", []string{"127.0.0.1"}, "each voter's `HOST`: 1, 3 or 5 of them, which may repeat")
 	flags.StringSliceVar(&f.readers, "reader", nil, "each reader's `HOST`")
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster's `NAME` (default: a random one)")
@@ -64,26 +73,38 @@ func (f initFlags) run(cmd *cobra.Command, dir string) error {
 	for i, host := range f.readers {
 		members = append(members, provision.Member{Name: fmt.Sprint("reader-", i), Host: host})
 	}
-	progress := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	network, err := provision.Discover(cmd.Context(), f.settlement, f.inbox, f.chains, progress)
+	out := &output{cmd: cmd}
+	network, err := f.discover(cmd.Context(), out.logger())
 	if err != nil {
 		return err
 	}
 	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
 		return err
 	}
-	out := &output{cmd: cmd}
 	return out.show(nil, func() {
-		out.row("CHAIN", "ANCHOR", "HASH")
-		out.row("settlement "+network.Settlement.ID.String(), network.Settlement.Anchor.Number, network.Settlement.Anchor.Hash)
-		for _, chain := range network.Chains {
-			out.row(chain.ID, chain.Anchor.Number, chain.Anchor.Hash)
-		}
+		network.Settlement.Name = "settlement"
+		out.chainSetups(network.All())
 		out.line("\nCluster %s is ready. Move each folder to its host, and run:", f.cluster)
 		for _, m := range members {
 			out.row("  on "+m.Host, "belay serve --config "+provision.ConfigPath(dir, m.Name))
 		}
 	})
+}
+
+// discover learns the network from its nodes.
+func (f initFlags) discover(ctx context.Context, logger *slog.Logger) (network config.Network, err error) {
+	network.Settlement.Inbox = f.inbox
+	if network.Settlement.Chain, err = provision.GroupOne(ctx, f.settlement, nil); err != nil {
+		return network, fmt.Errorf("--settlement: %w", err)
+	}
+	if network.Chains, err = provision.Group(ctx, f.chains, f.sequencers); err != nil {
+		return network, err
+	}
+	if err := f.apply(ctx, network.All(), logger); err != nil {
+		return network, err
+	}
+	err = provision.FindAnchors(ctx, &network, logger)
+	return network, err
 }
 
 func initMemberCommand() *cobra.Command {

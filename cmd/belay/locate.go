@@ -8,9 +8,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
 )
@@ -26,16 +26,14 @@ func (f *checkFlags) locate(ctx context.Context, r *remote, chainText, tx, index
 	if !common.IsHexHash(tx) {
 		return message.Message{}, misuse("%q is not a transaction's hash", tx)
 	}
-	chain := config.Chain{ID: id, RPC: f.chainNode}
-	for _, configured := range cfg.Network.Chains {
-		if configured.ID == id && chain.RPC == "" {
-			chain = configured
-		}
+	chain := &config.Chain{ID: id, Nodes: []string{f.chainNode}}
+	if f.chainNode == "" {
+		chain = cfg.Network.Find(id)
 	}
-	if chain.RPC == "" {
+	if chain == nil {
 		return message.Message{}, misuse("give a node of chain %v with --chain-rpc, or a --config that has the chain", id)
 	}
-	return messageOfLog(ctx, chain, common.HexToHash(tx), index)
+	return messageOfLog(ctx, *chain, common.HexToHash(tx), index)
 }
 
 type transactionLog struct {
@@ -47,7 +45,12 @@ type transactionLog struct {
 }
 
 func messageOfLog(ctx context.Context, chain config.Chain, tx common.Hash, index uint64) (m message.Message, err error) {
-	log, err := findLog(ctx, chain.RPC, tx, index)
+	var log transactionLog
+	for _, url := range chain.URLs() { // Any node will do, since Belay checks what it says.
+		if log, err = findLog(ctx, url, tx, index); err == nil {
+			break
+		}
+	}
 	if err != nil {
 		return m, fmt.Errorf("chain %v: %w", chain.ID, err)
 	}
@@ -60,13 +63,8 @@ func messageOfLog(ctx context.Context, chain config.Chain, tx common.Hash, index
 }
 
 func findLog(ctx context.Context, url string, tx common.Hash, index uint64) (transactionLog, error) {
-	node, err := rpc.DialContext(ctx, url)
-	if err != nil {
-		return transactionLog{}, err
-	}
-	defer node.Close()
 	var receipt *struct{ Logs []transactionLog }
-	if err := node.CallContext(ctx, &receipt, "eth_getTransactionReceipt", tx); err != nil {
+	if err := provision.Call(ctx, url, &receipt, "eth_getTransactionReceipt", tx); err != nil {
 		return transactionLog{}, err
 	}
 	if receipt == nil || len(receipt.Logs) == 0 {

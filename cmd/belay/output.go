@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
 )
 
 // output shows a result: in tables for people, or as one line of JSON.
@@ -61,6 +63,14 @@ func blockText(block *api.Block) string {
 	return block.String()
 }
 
+// chainText shows a chain's ID, and its name if it has one.
+func chainText(id message.ChainID, name string) string {
+	if name == "" {
+		return id.String()
+	}
+	return fmt.Sprintf("%v (%s)", id, name)
+}
+
 func chainBlockText(b api.ChainBlock) string {
 	return fmt.Sprintf("chain %v block %v", b.ChainID, b.Block)
 }
@@ -71,3 +81,8 @@ func actText(act api.Act) string {
 
 // progress tells a person what is taking time. It is no part of the result.
 func (o *output) progress(format string, args ...any) { o.cmd.PrintErrf(format+"\n", args...) }
+
+// logger is for the progress of work in other packages.
+func (o *output) logger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(o.cmd.ErrOrStderr(), nil))
+}

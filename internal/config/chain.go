@@ -14,6 +14,8 @@ import (
 // validator picks up changes to all but ID and Anchor.
 type Chain struct {
 	ID message.ChainID `yaml:"id"`
+	// Name is what people call the chain. The commands and the console show it beside the ID.
+	Name string `yaml:"name,omitempty"`
 	// Nodes are the URLs of the chain's nodes, over http(s) or ws(s). Each must be one
 	// node, not a load balancer. A URL that is given twice counts once.
 	Nodes []string `yaml:"nodes,omitempty"`
@@ -27,7 +29,7 @@ type Chain struct {
 	BlockTime time.Duration `yaml:"block_time,omitempty"`
 	Anchor    Anchor        `yaml:"anchor"`
 
-	// RPC is the older spelling of a list of Nodes with one entry.
+	// RPC is the older spelling of a list of Nodes with one entry. Loading a file moves it there.
 	RPC string `yaml:"rpc,omitempty"`
 	// Spares are from older files too, and are ignored: they never had a say in the head.
 	Spares []string `yaml:"spares,omitempty"`
@@ -44,10 +46,30 @@ func (c Chain) URLs() []string {
 	return urls
 }
 
+// modernize moves what an older file gave as rpc to the list of nodes.
+func (n *Network) modernize() {
+	for _, c := range n.All() {
+		if c.RPC != "" {
+			c.Nodes, c.RPC = append([]string{c.RPC}, c.Nodes...), ""
+		}
+	}
+}
+
 // MustAgree returns Agree, or its default.
 func (c Chain) MustAgree() int { return cmp.Or(c.Agree, c.majority()) }
 
 func (c Chain) majority() int { return len(c.URLs())/2 + 1 }
+
+// NodeSchemes are those that a node's URL may have.
+var NodeSchemes = []string{"http", "https", "ws", "wss"}
+
+// NodeName returns a node's host and port, for people to read. The rest of a URL often holds a secret.
+func NodeName(text string) string {
+	if u, err := url.Parse(text); err == nil && u.Host != "" {
+		return u.Host
+	}
+	return "an unparsable URL"
+}
 
 // SameNode reports whether two URLs plainly name one node. The scheme, the credentials
 // and a final slash make no difference.

@@ -158,17 +158,19 @@ func (p *problems) network(n Network) {
 }
 
 func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool) {
-	schemes := []string{"http", "https", "ws", "wss"}
 	p.require(chain.ID != message.ChainID{}, field+".id", "give the chain's ID")
 	p.require(!ids[chain.ID], field+".id", "%v is given twice", chain.ID)
 	ids[chain.ID] = chain.ID != message.ChainID{}
+	if chain.Name != "" {
+		p.name(field+".name", chain.Name)
+	}
 	for name, text := range map[string]string{".rpc": chain.RPC, ".sequencer": chain.Sequencer} {
 		if text != "" {
-			p.url(field+name, text, schemes...)
+			p.url(field+name, text, NodeSchemes...)
 		}
 	}
 	for i, node := range chain.Nodes {
-		p.url(fmt.Sprintf("%s.nodes[%d]", field, i), node, schemes...)
+		p.url(fmt.Sprintf("%s.nodes[%d]", field, i), node, NodeSchemes...)
 	}
 	nodes := len(chain.URLs())
 	p.require(nodes > 0 && nodes <= maxNodes, field+".nodes", "give the URLs of 1 to %d nodes", maxNodes)

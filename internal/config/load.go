@@ -50,8 +50,7 @@ func Load(path string) (*Config, error) {
 
 // Parse is [Load] for the text of a file in dir.
 func Parse(text []byte, dir string) (*Config, error) {
-	c := new(Config)
-	err := yaml.UnmarshalWithOptions(text, c, yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID]())
+	c, err := decode(text)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +67,15 @@ func Parse(text []byte, dir string) (*Config, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
+	c.Network.modernize()
 	return c, nil
+}
+
+// decode reads a file's text as it stands, with no defaults and no checks.
+func decode(text []byte, options ...yaml.DecodeOption) (*Config, error) {
+	c := new(Config)
+	options = append(options, yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID]())
+	return c, yaml.UnmarshalWithOptions(text, c, options...)
 }
 
 // verbatim decodes a type from its text as written. YAML would first take a small hash for a number.
@@ -87,9 +94,11 @@ func verbatim[T any, P interface {
 }
 
 // Marshal returns the text of a file, with chain IDs in decimal as people know them.
-func (c *Config) Marshal() ([]byte, error) {
-	return yaml.MarshalWithOptions(c, yaml.IndentSequence(true),
-		yaml.CustomMarshaler(func(id message.ChainID) ([]byte, error) { return []byte(id.String()), nil }))
+func (c *Config) Marshal() ([]byte, error) { return encode(c) }
+
+func encode(value any, options ...yaml.EncodeOption) ([]byte, error) {
+	return yaml.MarshalWithOptions(value, append(options, yaml.IndentSequence(true),
+		yaml.CustomMarshaler(func(id message.ChainID) ([]byte, error) { return []byte(id.String()), nil }))...)
 }
 
 // Alone reports whether the validator is its own only voter, with no cluster to found or join.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -45,12 +46,7 @@ type dialer struct {
 }
 
 // host names the endpoint in errors. The rest of a URL often holds a key.
-func (d dialer) host() string {
-	if u, err := url.Parse(d.url); err == nil {
-		return u.Host
-	}
-	return "an unparsable URL"
-}
+func (d dialer) host() string { return config.NodeName(d.url) }
 
 // dial returns a connection on which the endpoint has shown the right chain ID.
 // It is closed when life ends.

@@ -78,27 +78,6 @@ func (c *Chain) Header(ctx context.Context, hash common.Hash) (Header, error) {
 	})
 }
 
-// FinalHeader returns the ancestor of a final block at a number, without
-// walking the links between them. It takes the word of one endpoint, which must
-// show final on its branch both before and after.
-func (c *Chain) FinalHeader(ctx context.Context, number uint64, final api.Block) (Header, error) {
-	if number > final.Number {
-		return Header{}, fmt.Errorf("block %d is not an ancestor of %v", number, final)
-	}
-	return fromAny(ctx, c, func(n *Node) (Header, error) {
-		return ask(ctx, n.headers, func(conn *conn) (Header, error) {
-			if err := conn.shows(final); err != nil {
-				return Header{}, err
-			}
-			header, err := conn.headerAt(number)
-			if err != nil {
-				return Header{}, err
-			}
-			return header, conn.shows(final)
-		})
-	})
-}
-
 func (n *Node) header(ctx context.Context, method, key string) (Header, error) {
 	return ask(ctx, n.headers, func(c *conn) (Header, error) { return c.header(method, key) })
 }

@@ -154,7 +154,11 @@ methods:
           required: [chainID, endpoints, anchor, anchorTimestamp, settledBy]
           properties:
             chainID: { $ref: "#/components/schemas/ChainID" }
-            endpoints: { type: array, minItems: 1, items: { type: string }, description: "the head endpoint, then any spares" }
+            endpoints: { type: array, minItems: 1, items: { type: string }, description: "the URLs of the chain's nodes" }
+            name: { type: string }
+            sequencer: { type: string, description: "the URL of the sequencer's own node" }
+            agree: { $ref: "#/components/schemas/Quantity" }
+            blockTimeMS: { $ref: "#/components/schemas/Quantity" }
             anchor: { $ref: "#/components/schemas/Block" }
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }

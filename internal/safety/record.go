@@ -30,6 +30,9 @@ type ChainSpec struct {
 	AnchorTime uint64
 	// Endpoints are for validators whose own configuration predates the chain.
 	Endpoints []string
+	// The rest is for those validators too. The core only keeps it.
+	Name, Sequencer    string `rlp:"optional"`
+	Agree, BlockTimeMS uint64 `rlp:"optional"`
 }
 
 // AddChain adds a chain to the network. The settlement blocks agreed so far were

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -45,23 +46,30 @@ func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) erro
 	}
 }
 
-// verifyChain makes sure that the head endpoint serves that chain, with that anchor.
-func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (spec safety.ChainSpec, err error) {
-	if len(request.Endpoints) == 0 {
-		return spec, errors.New("it needs an endpoint")
+// verifyChain makes sure that the request's nodes serve that chain, with that anchor.
+func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (safety.ChainSpec, error) {
+	spec := safety.ChainSpec{
+		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints,
+		Name: request.Name, Sequencer: request.Sequencer, Agree: uint64(request.Agree), BlockTimeMS: uint64(request.BlockTimeMS),
 	}
-	chain := config.Chain{
-		ID: request.ChainID, Nodes: request.Endpoints,
-		Anchor: config.Anchor{Number: request.Anchor.Number, Hash: request.Anchor.Hash, Timestamp: uint64(request.AnchorTimestamp)},
+	if len(spec.Endpoints) == 0 {
+		return spec, errors.New("it needs a node")
 	}
-	if err := v.config.CheckChain(chain); err != nil {
+	if err := v.config.CheckChain(chainOf(spec)); err != nil {
 		return spec, err
 	}
-	endpoint := ethrpc.New(chain, v.logger)
-	defer endpoint.Close()
-	spec = specOf(chain)
-	spec.Endpoints = request.Endpoints
-	return spec, endpoint.Verify(ctx)
+	nodes := ethrpc.New(chainOf(spec), v.logger)
+	defer nodes.Close()
+	return spec, nodes.Verify(ctx)
+}
+
+// chainOf returns the configuration that a chain was added with.
+func chainOf(spec safety.ChainSpec) config.Chain {
+	return config.Chain{
+		ID: spec.ID, Name: spec.Name, Nodes: spec.Endpoints, Sequencer: spec.Sequencer,
+		Agree: int(spec.Agree), BlockTime: time.Duration(spec.BlockTimeMS) * time.Millisecond,
+		Anchor: config.Anchor{Number: spec.Anchor.Number, Hash: spec.Anchor.Hash, Timestamp: spec.AnchorTime},
+	}
 }
 
 // batchSearch finds the batches that a chain has posted since its anchor.

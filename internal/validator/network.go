@@ -116,11 +116,7 @@ func endpointsOf(configured config.Network, spec safety.ChainSpec) (chain config
 	if k := slices.IndexFunc(configured.Chains, func(c config.Chain) bool { return c.ID == spec.ID }); k >= 0 {
 		return configured.Chains[k], true
 	}
-	if len(spec.Endpoints) == 0 {
-		return chain, false
-	}
-	anchor := config.Anchor{Number: spec.Anchor.Number, Hash: spec.Anchor.Hash, Timestamp: spec.AnchorTime}
-	return config.Chain{ID: spec.ID, Nodes: spec.Endpoints, Anchor: anchor}, true
+	return chainOf(spec), len(spec.Endpoints) > 0
 }
 
 func expiryWindow(network *safety.Network) time.Duration {

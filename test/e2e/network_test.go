@@ -43,7 +43,7 @@ func (n *network) startValidators() {
 	sure(run(n.program("belay", "init", n.dir, "--settlement", n.settlement.wsURL(), "--inbox", batchInbox.address,
 		"--chain", n.one.wsURL(), "--chain", n.two.wsURL(), "--chain", n.three.httpURL(),
 		"--voter", fmt.Sprintf("%[1]s1,%[1]s2,%[1]s3", n.subnet))))
-	n.command(0, "certificate … settlement the anchor matches … 901 the anchor matches … 902 the anchor matches … 903 the anchor matches", "doctor")
+	n.command(0, "certificate … settlement at … the anchor matches … 901 at … the anchor matches … 902 at … the anchor matches … 903 at … the anchor matches", "doctor")
 	var urls []string
 	for i := range 3 {
 		start(t, n.program("belay", "serve", "--config", n.config(i)))

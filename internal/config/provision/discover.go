@@ -8,12 +8,10 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -22,109 +20,93 @@ const (
 	blocksPerStep   = 50
 )
 
-// Discover asks the endpoints for their chain IDs, and chooses anchors.
+// FindAnchors gives settlement and each chain an anchor, on which enough of its nodes agree.
 //
 // Batches are read only above settlement's anchor, and must extend a chain's
 // anchor exactly. So a chain's anchor is the last block posted at or below
 // settlement's. A chain's own finalized tag may lag that, and is the last resort.
-func Discover(ctx context.Context, settlementURL string, inbox common.Address, chainURLs []string, logger *slog.Logger) (config.Network, error) {
-	var nodes []*node
-	for _, url := range append([]string{settlementURL}, chainURLs...) {
-		n, err := connect(ctx, url, logger)
-		if err != nil {
-			return config.Network{}, fmt.Errorf("asking %s for its chain ID: %w", url, err)
-		}
-		defer n.Close()
-		nodes = append(nodes, n)
+func FindAnchors(ctx context.Context, network *config.Network, logger *slog.Logger) error {
+	var all []*reader
+	for _, chain := range network.All() {
+		chain.Anchor = config.Anchor{}
+		r := &reader{ethrpc.New(*chain, logger), chain}
+		defer r.Close()
+		all = append(all, r)
 	}
-	settlement, chains := nodes[0], nodes[1:]
-	final, err := settlement.Nodes().Nodes[0].Finalized(ctx)
+	settlement, chains, inbox := all[0], all[1:], network.Settlement.Inbox
+	final, err := settlement.Concurred(ctx, (*ethrpc.Node).Finalized)
 	if err != nil {
-		return config.Network{}, fmt.Errorf("asking settlement for its finalized block: %w", err)
+		return fmt.Errorf("asking settlement for its finalized block: %w", err)
 	}
 	settlement.anchorAt(final)
-	if err := searchBatches(ctx, settlement, final, inbox, chains, logger); err != nil {
-		return config.Network{}, fmt.Errorf("searching settlement for batches: %w", err)
+	logger.Info("searching settlement for each chain's last finalized batch", "from", final.Number)
+	if err := searchBatches(ctx, settlement, final, inbox, chains); err != nil {
+		return fmt.Errorf("searching settlement for batches: %w", err)
 	}
-	network := config.Network{Settlement: config.Settlement{Chain: settlement.config, Inbox: inbox}}
-	for _, chain := range chains {
-		if !chain.anchored() {
-			logger.Warn("no finalized batch found, so the chain is new or the inbox is wrong; anchoring at its own finalized block",
-				"chain", chain.config.ID.String(), "inbox", inbox)
-			header, err := chain.Nodes().Nodes[0].Finalized(ctx)
-			if err != nil {
-				return config.Network{}, fmt.Errorf("chain %v has no finalized batch, and no finalized block: %w", chain.config.ID, err)
-			}
-			chain.anchorAt(header)
+	for _, chain := range slices.DeleteFunc(chains, (*reader).anchored) {
+		logger.Warn("no finalized batch found, so the chain is new or the inbox is wrong; anchoring at its own finalized block",
+			"chain", chain.config.ID.String(), "inbox", inbox)
+		header, err := chain.Concurred(ctx, (*ethrpc.Node).Finalized)
+		if err != nil {
+			return fmt.Errorf("chain %v has no finalized batch, and no finalized block: %w", chain.config.ID, err)
 		}
-		network.Chains = append(network.Chains, chain.config)
-	}
-	return network, nil
-}
-
-// node is an endpoint, and what has been learned of it.
-type node struct {
-	*ethrpc.Chain
-	config config.Chain
-}
-
-func connect(ctx context.Context, url string, logger *slog.Logger) (*node, error) {
-	client, err := rpc.DialContext(ctx, url)
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	var id message.ChainID
-	if err := client.CallContext(ctx, &id, "eth_chainId"); err != nil {
-		return nil, err
-	}
-	chain := config.Chain{ID: id, RPC: url}
-	return &node{ethrpc.New(chain, logger), chain}, nil
-}
-
-func (n *node) anchored() bool { return n.config.Anchor != config.Anchor{} }
-
-func (n *node) anchorAt(h ethrpc.Header) {
-	n.config.Anchor = config.Anchor{Number: h.Number, Hash: h.Hash, Timestamp: h.Time}
-}
-
-// searchBatches walks settlement backward until every chain has an anchor.
-func searchBatches(ctx context.Context, settlement *node, final ethrpc.Header, inbox common.Address, chains []*node, logger *slog.Logger) error {
-	unanchored := func(n *node) bool { return !n.anchored() }
-	for headers := []ethrpc.Header{final}; len(headers) > 0 && final.Number-headers[0].Number < maxSearchBlocks; {
-		logger.Info("searching settlement for each chain's last finalized batch", "block", headers[0].Number)
-		for _, header := range headers {
-			batches, err := settlement.Batches(ctx, header, inbox)
-			if err != nil {
-				return err
-			}
-			for _, chain := range chains {
-				if err := chain.anchorIn(ctx, batches); err != nil {
-					return err
-				}
-			}
-			if !slices.ContainsFunc(chains, unanchored) {
-				return nil
-			}
-		}
-		var err error
-		if headers, err = settlement.Ancestors(ctx, headers[len(headers)-1], blocksPerStep); err != nil {
-			return err
-		}
+		chain.anchorAt(header)
 	}
 	return nil
 }
 
+// reader reads a chain, and fills in its configuration.
+type reader struct {
+	*ethrpc.Chain
+	config *config.Chain
+}
+
+func (r *reader) anchored() bool { return r.config.Anchor != config.Anchor{} }
+
+func (r *reader) anchorAt(h ethrpc.Header) {
+	r.config.Anchor = config.Anchor{Number: h.Number, Hash: h.Hash, Timestamp: h.Time}
+}
+
+// searchBatches walks settlement backward until every chain has an anchor.
+func searchBatches(ctx context.Context, settlement *reader, final ethrpc.Header, inbox common.Address, chains []*reader) error {
+	return walkBack(ctx, settlement.Chain, final, maxSearchBlocks, func(header ethrpc.Header) (done bool, err error) {
+		batches, err := settlement.Batches(ctx, header, inbox)
+		for i := 0; i < len(chains) && err == nil; i++ {
+			err = chains[i].anchorIn(ctx, batches)
+		}
+		return !slices.ContainsFunc(chains, func(r *reader) bool { return !r.anchored() }), err
+	})
+}
+
+// walkBack visits a header and about so many of its ancestors, newest first, until visit is done or fails.
+func walkBack(ctx context.Context, chain *ethrpc.Chain, from ethrpc.Header, blocks uint64, visit func(ethrpc.Header) (done bool, err error)) error {
+	for headers := []ethrpc.Header{from}; ; {
+		for _, header := range headers {
+			if done, err := visit(header); done || err != nil {
+				return err
+			}
+		}
+		last := headers[len(headers)-1]
+		if last.Number == 0 || from.Number-last.Number >= blocks {
+			return nil
+		}
+		var err error
+		if headers, err = chain.Ancestors(ctx, last, blocksPerStep); err != nil {
+			return err
+		}
+	}
+}
+
 // anchorIn takes the last posted block that the chain still has. Any after it were invalid, or ignored.
-func (n *node) anchorIn(ctx context.Context, batches []ethrpc.Batch) error {
+func (r *reader) anchorIn(ctx context.Context, batches []ethrpc.Batch) error {
 	for _, batch := range slices.Backward(batches) {
-		for i := len(batch.Hashes) - 1; i >= 0 && batch.ChainID == n.config.ID && !n.anchored(); i-- {
+		for i := len(batch.Hashes) - 1; i >= 0 && batch.ChainID == r.config.ID && !r.anchored(); i-- {
 			posted := api.Block{Number: batch.First + uint64(i), Hash: batch.Hashes[i]}
-			header, err := n.FinalHeader(ctx, posted.Number, posted)
+			header, err := r.FinalHeader(ctx, posted.Number, posted)
 			if err == nil {
-				n.anchorAt(header)
+				r.anchorAt(header)
 			} else if !errors.Is(err, ethrpc.ErrNotFound) {
-				return fmt.Errorf("chain %v: %w", n.config.ID, err)
+				return fmt.Errorf("chain %v: %w", r.config.ID, err)
 			}
 		}
 	}

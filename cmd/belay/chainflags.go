@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/config/provision"
+)
+
+// chainSettings is what init and "chains add" can be told about chains, besides their nodes.
+type chainSettings struct {
+	sequencers        []string
+	blockTimes, names map[string]string
+}
+
+func (s *chainSettings) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringSliceVar(&s.sequencers, "sequencer", nil, "the `URL` of a sequencer's own node: one more node, or one already given")
+	flags.StringToStringVar(&s.blockTimes, "block-time", nil, "a chain's time between blocks, as `ID=2s`, or ID=0 for no steady pace (default: measured)")
+	flags.StringToStringVar(&s.names, "name", nil, "what to call a chain, as `ID=NAME`")
+	flags.Lookup("block-time").DefValue, flags.Lookup("name").DefValue = "", ""
+}
+
+// apply gives chains their names and block times, and measures the block times that were not given.
+func (s *chainSettings) apply(ctx context.Context, chains []*config.Chain, logger *slog.Logger) error {
+	names, err := byChain(chains, "name", s.names)
+	if err != nil {
+		return err
+	}
+	blockTimes, err := byChain(chains, "block-time", s.blockTimes)
+	if err != nil {
+		return err
+	}
+	for _, chain := range chains {
+		chain.Name = names[chain]
+		if text, given := blockTimes[chain]; given {
+			if chain.BlockTime, err = time.ParseDuration(text); err != nil {
+				return misuse("--block-time: %q is not a time, such as 2s or 250ms", text)
+			}
+		} else if chain.BlockTime, err = provision.MeasureBlockTime(ctx, *chain, logger); err != nil {
+			return fmt.Errorf("measuring the block time of chain %v, which --block-time can give instead: %w", chain.ID, err)
+		}
+	}
+	return nil
+}
+
+// byChain takes a flag's ID=VALUE pairs to the chains that they name.
+func byChain(chains []*config.Chain, flag string, pairs map[string]string) (map[*config.Chain]string, error) {
+	values := map[*config.Chain]string{}
+	for key, value := range pairs {
+		id, err := parseChain(key)
+		if err != nil {
+			return nil, err
+		}
+		k := slices.IndexFunc(chains, func(c *config.Chain) bool { return c.ID == id })
+		if k < 0 {
+			return nil, misuse("--%s names chain %v, but none of the nodes given serves it", flag, id)
+		}
+		values[chains[k]] = value
+	}
+	return values, nil
+}
+
+// chainSetups shows how chains are to be followed.
+func (o *output) chainSetups(chains []*config.Chain) {
+	o.row("CHAIN", "NODES", "MUST AGREE", "SEQUENCER", "BLOCK TIME", "ANCHOR")
+	for _, c := range chains {
+		sequencer, blockTime := "-", "no steady pace"
+		if c.Sequencer != "" {
+			sequencer = config.NodeName(c.Sequencer)
+		}
+		if c.BlockTime > 0 {
+			blockTime = c.BlockTime.String()
+		}
+		o.row(chainText(c.ID, c.Name), len(c.URLs()), c.MustAgree(), sequencer, blockTime, api.Block{Number: c.Anchor.Number, Hash: c.Anchor.Hash})
+	}
+}

@@ -1,0 +1,84 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/goccy/go-yaml"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// All returns settlement, and then each chain.
+func (n *Network) All() []*Chain {
+	all := []*Chain{&n.Settlement.Chain}
+	for i := range n.Chains {
+		all = append(all, &n.Chains[i])
+	}
+	return all
+}
+
+// Find returns the chain with an ID, which may be settlement, or nil.
+func (n *Network) Find(id message.ChainID) *Chain {
+	for _, chain := range n.All() {
+		if chain.ID == id {
+			return chain
+		}
+	}
+	return nil
+}
+
+// Entry returns the chain as an item of a file's network.chains.
+func (c Chain) Entry() ([]byte, error) { return encode([]Chain{c}) }
+
+// EditNetwork changes the network in a configuration file, unless the result would not load.
+// The file keeps its other settings and its comments, but is laid out anew.
+func EditNetwork(path string, change func(*Network) error) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	comments := yaml.CommentMap{}
+	c, err := decode(text, yaml.CommentToMap(comments))
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	c.Network.modernize()
+	if err := change(&c.Network); err != nil {
+		return err
+	}
+	if text, err = encode(c, yaml.WithComment(comments), yaml.OmitZero()); err != nil {
+		return err
+	}
+	if _, err := Parse(text, filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%s is unchanged, because the result would not load: %w", path, err)
+	}
+	return replaceFile(path, text)
+}
+
+// replaceFile writes a file in one step, so that a running validator never reads half of it.
+// The file keeps its owner, who is often not the operator who changes it.
+func replaceFile(path string, text []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	next, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(next.Name())
+	owner := old.Sys().(*syscall.Stat_t)
+	_, err = next.Write(text)
+	if err := errors.Join(err, next.Chown(int(owner.Uid), int(owner.Gid)), next.Chmod(old.Mode()), next.Sync(), next.Close()); err != nil {
+		return err
+	}
+	return os.Rename(next.Name(), path)
+}

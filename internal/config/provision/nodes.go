@@ -1,0 +1,77 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
+)
+
+const callTimeout = 10 * time.Second
+
+// Group asks each node for its chain ID, and makes one chain of the nodes that give the same.
+// A sequencer's URL may be among the nodes, or be one more. A URL that is given twice counts once.
+func Group(ctx context.Context, nodes, sequencers []string) (chains []config.Chain, err error) {
+	for i, node := range slices.Concat(nodes, sequencers) {
+		var id message.ChainID
+		if err := Call(ctx, node, &id, "eth_chainId"); err != nil {
+			return nil, fmt.Errorf("asking %s for its chain ID: %w", config.NodeName(node), err)
+		}
+		k := slices.IndexFunc(chains, func(c config.Chain) bool { return c.ID == id })
+		if k < 0 {
+			k, chains = len(chains), append(chains, config.Chain{ID: id})
+		}
+		chain := &chains[k]
+		if !slices.ContainsFunc(chain.Nodes, func(listed string) bool { return config.SameNode(listed, node) }) {
+			chain.Nodes = append(chain.Nodes, node)
+		}
+		if i < len(nodes) {
+			continue
+		}
+		if chain.Sequencer != "" && !config.SameNode(chain.Sequencer, node) {
+			return nil, fmt.Errorf("chain %v has one sequencer, but both %s and %s are given", id, config.NodeName(chain.Sequencer), config.NodeName(node))
+		}
+		chain.Sequencer = node
+	}
+	return chains, nil
+}
+
+// GroupOne is [Group] for nodes that must all serve one chain.
+func GroupOne(ctx context.Context, nodes, sequencers []string) (config.Chain, error) {
+	chains, err := Group(ctx, nodes, sequencers)
+	switch {
+	case err != nil:
+		return config.Chain{}, err
+	case len(chains) == 0:
+		return config.Chain{}, errors.New("no node is given")
+	case len(chains) > 1:
+		return config.Chain{}, fmt.Errorf("these must be nodes of one chain, but %s serves chain %v, and %s serves chain %v",
+			config.NodeName(chains[0].Nodes[0]), chains[0].ID, config.NodeName(chains[1].Nodes[0]), chains[1].ID)
+	}
+	return chains[0], nil
+}
+
+// Call makes one call of a node, and verifies nothing. Its error leaves out the URL, which may hold a secret.
+func Call(ctx context.Context, node string, result any, method string, params ...any) error {
+	if u, err := url.Parse(node); err != nil || !slices.Contains(config.NodeSchemes, u.Scheme) {
+		return fmt.Errorf("want a URL whose scheme is one of %v", config.NodeSchemes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	client, err := rpc.DialContext(ctx, node)
+	if err == nil {
+		defer client.Close()
+		err = client.CallContext(ctx, result, method, params...)
+	}
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return withURL.Err
+	}
+	return err
+}

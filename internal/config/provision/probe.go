@@ -1,0 +1,146 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
+)
+
+const (
+	// slowHead is a round trip that would show in the latency of checks.
+	slowHead = 50 * time.Millisecond
+	// staleHead is an age that suggests a node that is stuck or still syncing.
+	staleHead = 5 * time.Minute
+	// inboxSearchTime bounds the search for a batch, which reads each settlement block's receipts.
+	inboxSearchTime = 5 * time.Second
+)
+
+// Warning is a probe's error that would not stop a validator from working.
+type Warning struct{ error }
+
+// Warnf returns a [Warning].
+func Warnf(format string, args ...any) error { return Warning{fmt.Errorf(format, args...)} }
+
+// ProbeNode tries all that a validator asks of one of a chain's nodes, and says what it found.
+func ProbeNode(ctx context.Context, network *config.Network, chain config.Chain, url string) (string, error) {
+	alone := ethrpc.New(config.Chain{ID: chain.ID, Nodes: []string{url}, Anchor: chain.Anchor}, slog.Default())
+	defer alone.Close()
+	if err := alone.Verify(ctx); err != nil {
+		return "", err
+	}
+	node := alone.Nodes().Nodes[0]
+	if chain.ID == network.Settlement.ID {
+		if _, err := node.Finalized(ctx); err != nil {
+			return "", fmt.Errorf("the finalized tag: %w", err)
+		}
+	}
+	head, roundTrip, err := timeHead(ctx, node)
+	if err != nil {
+		return "", fmt.Errorf("the head: %w", err)
+	}
+	receipts, err := probeReceipts(ctx, alone, url, head)
+	if err != nil {
+		return "", fmt.Errorf("it serves no usable receipts, by debug_getRawReceipts or eth_getBlockReceipts: %w", err)
+	}
+	age := time.Since(time.Unix(int64(head.Time), 0)).Round(time.Second)
+	detail := fmt.Sprintf("the anchor matches; head %v is %v old; %s; a poll takes %v", head.Block(), age, receipts, roundTrip.Round(10*time.Microsecond))
+	if roundTrip > slowHead || age > staleHead {
+		return "", Warnf("%s", detail)
+	}
+	return detail, nil
+}
+
+// timeHead returns the best of a few polls, since the first also connects.
+func timeHead(ctx context.Context, node *ethrpc.Node) (head ethrpc.Header, best time.Duration, err error) {
+	best = callTimeout
+	for i := 0; i < 3 && err == nil; i++ {
+		began := time.Now()
+		head, err = node.Head(ctx)
+		best = min(best, time.Since(began))
+	}
+	return head, best, err
+}
+
+// probeReceipts verifies the receipts of a recent block that has some. A validator asks for no
+// empty block's, so an idle node that lacks both methods would pass until its first transaction.
+func probeReceipts(ctx context.Context, alone *ethrpc.Chain, url string, head ethrpc.Header) (detail string, err error) {
+	err = walkBack(ctx, alone, head, blocksPerStep, func(header ethrpc.Header) (bool, error) {
+		if header.ReceiptRoot == types.EmptyReceiptsHash {
+			return false, nil
+		}
+		_, err := alone.Postings(ctx, header)
+		detail = fmt.Sprintf("the receipts of block %d match its header", header.Number)
+		return true, err
+	})
+	if detail != "" {
+		return detail, err
+	}
+	rawErr := Call(ctx, url, new([]any), "debug_getRawReceipts", head.Hash)
+	if rawErr != nil {
+		if err := Call(ctx, url, new([]any), "eth_getBlockReceipts", head.Hash); err != nil {
+			return "", fmt.Errorf("%w; %w", rawErr, err)
+		}
+	}
+	return "it offers receipts, though its recent blocks have none", nil
+}
+
+// ProbeInbox looks in settlement's recent blocks for a sign that the configured inbox is the right one.
+func ProbeInbox(ctx context.Context, network *config.Network) (string, error) {
+	inbox := network.Settlement.Inbox
+	found, blocks, err := findInbox(ctx, network)
+	switch {
+	case found == inbox:
+		return fmt.Sprintf("%v has posted a batch within the last %d blocks", inbox, blocks), nil
+	case found != common.Address{}:
+		return "", fmt.Errorf("%v has posted no batch in the last %d blocks, but %v has: that may be the inbox", inbox, blocks, found)
+	case blocks == 0:
+		return "", fmt.Errorf("reading settlement: %w", err)
+	}
+	lacking := 0
+	for _, url := range network.Settlement.URLs() {
+		var code hexutil.Bytes
+		if Call(ctx, url, &code, "eth_getCode", inbox, "latest") == nil && len(code) == 0 {
+			lacking++
+		}
+	}
+	if lacking >= network.Settlement.MustAgree() {
+		return "", fmt.Errorf("there is no contract at %v, so it can post no batch", inbox)
+	}
+	return "", Warnf("%v has posted no batch in the last %d blocks. Either the network is new, or the address is wrong", inbox, blocks)
+}
+
+// findInbox returns the configured inbox if it has lately posted a batch of a configured chain.
+// Otherwise it returns any other address that has, or zero.
+func findInbox(ctx context.Context, network *config.Network) (found common.Address, blocks int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	settlement := ethrpc.New(network.Settlement.Chain, slog.Default())
+	defer settlement.Close()
+	head, err := settlement.Concurred(ctx, (*ethrpc.Node).Head)
+	if err != nil {
+		return found, 0, err
+	}
+	began := time.Now()
+	err = walkBack(ctx, settlement, head, maxSearchBlocks, func(header ethrpc.Header) (bool, error) {
+		postings, err := settlement.Postings(ctx, header)
+		if err != nil {
+			return true, err
+		}
+		blocks++
+		for p := range postings {
+			if network.Find(p.ChainID) != nil && found != network.Settlement.Inbox {
+				found = p.Inbox
+			}
+		}
+		return found == network.Settlement.Inbox || time.Since(began) > inboxSearchTime, nil
+	})
+	return found, blocks, err
+}
