@@ -7,9 +7,9 @@ type Source struct {
 	// Silent is set if fewer than Agree of the nodes are heard.
 	Silent bool           `json:"silent"`
 	Agree  hexutil.Uint64 `json:"agree"`
-	Nodes  []NodeStatus   `json:"nodes"`
+	Nodes  []NodeStatus   `json:"nodes,omitempty"`
 	// Problems lists whatever keeps Belay from following it. It is empty only if all is well.
-	Problems []Problem `json:"problems"`
+	Problems []Problem `json:"problems,omitempty"`
 }
 
 // NodeStatus describes one of a chain's nodes, as one validator sees it.

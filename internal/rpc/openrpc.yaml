@@ -352,6 +352,25 @@ components:
           type: object
           properties: { by: { type: string }, at: { type: string, format: date-time }, reason: { type: string } }
     Halts: { type: [array, "null"], items: { $ref: "#/components/schemas/Halt" } }
+    Nodes:
+      description: A chain's nodes, as the answering validator sees them.
+      type: array
+      items:
+        type: object
+        properties:
+          name: { type: string }
+          sequencer: { type: boolean }
+          state: { enum: [healthy, behind, frozen, unreachable, dissenting] }
+          head: { $ref: "#/components/schemas/Block" }
+          lagBlocks: { $ref: "#/components/schemas/Quantity" }
+    Problems:
+      description: Whatever keeps Belay from following a chain. Absent if all is well.
+      type: array
+      items:
+        type: object
+        properties:
+          kind: { type: string }
+          detail: { type: string }
     Status:
       type: object
       properties:
@@ -364,14 +383,29 @@ components:
               heads: { $ref: "#/components/schemas/Heads" }
               posted: { $ref: "#/components/schemas/Block" }
               rebuild: { $ref: "#/components/schemas/Rebuild" }
-              silent: { type: boolean }
+              silent: { type: boolean, description: Fewer than `agree` of its nodes are heard. }
+              agree: { $ref: "#/components/schemas/Quantity" }
+              nodes: { $ref: "#/components/schemas/Nodes" }
+              problems: { $ref: "#/components/schemas/Problems" }
+              abandoned: { type: boolean }
+              retired: { type: boolean }
+              waitsFor:
+                description: The chain in trouble that holds this one back.
+                type: object
+                properties:
+                  for: { type: string }
+                  chainID: { $ref: "#/components/schemas/ChainID" }
+                  number: { $ref: "#/components/schemas/Quantity" }
         settlement:
           type: object
           properties:
             chainID: { $ref: "#/components/schemas/ChainID" }
             head: { $ref: "#/components/schemas/Block" }
             finalized: { $ref: "#/components/schemas/Block" }
-            silent: { type: boolean }
+            silent: { type: boolean, description: Fewer than `agree` of its nodes are heard. }
+            agree: { $ref: "#/components/schemas/Quantity" }
+            nodes: { $ref: "#/components/schemas/Nodes" }
+            problems: { $ref: "#/components/schemas/Problems" }
         halt: { $ref: "#/components/schemas/Halt" }
         halts: { $ref: "#/components/schemas/Halts" }
         notice: { $ref: "#/components/schemas/Quantity" }

@@ -124,6 +124,30 @@ func (n *network) configure(name string) *node {
 	return v
 }
 
+// follows returns the validator's configuration of a chain, or of settlement.
+func (v *node) follows(c *chain) *config.Chain {
+	for i := range v.config.Network.Chains {
+		if chain := &v.config.Network.Chains[i]; chain.ID == c.ID {
+			return chain
+		}
+	}
+	return &v.config.Network.Settlement.Chain
+}
+
+// threeNodes makes some validators follow a chain through the same three nodes. On a chain
+// other than settlement, the first is the sequencer's own.
+func (n *network) threeNodes(c *chain, validators ...*node) []*chaintest.Endpoint {
+	nodes := []*chaintest.Endpoint{c.Serve(n.t), c.Serve(n.t), c.Serve(n.t)}
+	for _, v := range validators {
+		chain := v.follows(c)
+		chain.RPC, chain.Nodes, v.endpoints[c] = "", []string{nodes[0].URL, nodes[1].URL, nodes[2].URL}, nodes[0]
+		if c != n.S {
+			chain.Sequencer = nodes[0].URL
+		}
+	}
+	return nodes
+}
+
 func (v *node) connect() {
 	must(v.t, os.WriteFile(v.config.JWTSecretFile, []byte(strings.Repeat("5e", 32)), 0o600))
 	secret, err := client.ReadSecret(v.config.JWTSecretFile)

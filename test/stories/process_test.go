@@ -74,12 +74,21 @@ func reportMemory(asked <-chan os.Signal) {
 	}
 }
 
-// launch starts the validator's process, and does not wait for it to be ready.
-func (v *node) launch(env ...string) {
+// writeConfig saves the configuration, which a running validator then rereads.
+func (v *node) writeConfig() {
 	text, err := v.config.Marshal()
 	must(v.t, err)
 	must(v.t, os.WriteFile(v.configPath, text, 0o600))
+}
+
+// launch starts the validator's process, and does not wait for it to be ready.
+// BELAY_BIN names another build to run, such as one from before a bug was fixed.
+func (v *node) launch(env ...string) {
+	v.writeConfig()
 	process, exited := exec.Command(os.Args[0]), make(chan struct{})
+	if other := os.Getenv("BELAY_BIN"); other != "" {
+		process = exec.Command(other, "serve", "--config", v.configPath)
+	}
 	process.Env = append(env, configVariable+"="+v.configPath, "GORACE=atexit_sleep_ms=0")
 	proctest.Start(v.t, process, &v.said)
 	go func() { _ = process.Wait(); close(exited) }()
