@@ -19,6 +19,11 @@ type Check struct {
 	WaitMS hexutil.Uint64 `json:"wait,omitzero"`
 }
 
+// StreamProtocol is a WebSocket subprotocol. With it, the reply to a batch may come in several
+// parts, each an array, so that a check which is held delays no other. A held check is
+// also given back early if the validator becomes unsure of it.
+const StreamProtocol = "belay.stream"
+
 // Executing says where and when messages would be consumed.
 type Executing struct {
 	// ChainID is zero if the asker doesn't say. A halt of any chain then applies.

@@ -72,13 +72,38 @@ func (a *Admin) Close() { a.client.Close() }
 func (a *Admin) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {
 	request.Key = cmp.Or(request.Key, rand.Text())
 	var number hexutil.Uint64
-	err := a.insist(ctx, &number, "admin_halt", request)
+	err := a.client.insist(ctx, &number, "admin_halt", request)
 	return uint64(number), err
 }
 
 // Resume lifts one halt. It keeps trying until ctx ends.
 func (a *Admin) Resume(ctx context.Context, request api.ResumeRequest) error {
-	return a.insist(ctx, nil, "admin_resume", request)
+	return a.client.insist(ctx, nil, "admin_resume", request)
+}
+
+// AbandonChain counts a silent chain's unposted blocks as rolled back, and returns the
+// number of the notice. It asks the first validator, once.
+func (a *Admin) AbandonChain(ctx context.Context, request api.AbandonRequest) (uint64, error) {
+	var notice hexutil.Uint64
+	err := a.Call(ctx, &notice, "admin_abandonChain", request)
+	return uint64(notice), err
+}
+
+// IssueKey makes a key, which holds on every validator. It asks the first validator, once.
+// After an error the name may be taken by a key that nobody has: revoke it, and issue again.
+func (a *Admin) IssueKey(ctx context.Context, request api.KeyRequest) (issued api.IssuedKey, err error) {
+	err = a.Call(ctx, &issued, "admin_issueKey", request)
+	return issued, err
+}
+
+// Keys lists every key that was ever issued, without its secret.
+func (a *Admin) Keys(ctx context.Context) ([]api.Key, error) {
+	return read[[]api.Key](ctx, a.client, "admin_keys")
+}
+
+// RevokeKey ends the key with the request's name. It keeps trying until ctx ends.
+func (a *Admin) RevokeKey(ctx context.Context, request api.KeyRequest) error {
+	return a.client.insist(ctx, nil, "admin_revokeKey", request)
 }
 
 // Backup copies the agreed log to w, from the first validator. After an error, what w got is no backup.
@@ -106,11 +131,12 @@ func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
 	return err
 }
 
-func (a *Admin) insist(ctx context.Context, result any, method string, request any) error {
+// insist repeats a call until it has an answer, or ctx ends.
+func (c *Client) insist(ctx context.Context, result any, method string, params ...any) error {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
 	for {
-		err := a.client.Call(ctx, result, method, request)
+		err := c.Call(ctx, result, method, params...)
 		if err == nil || definite(err) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrClosed) {
 			return err
 		}

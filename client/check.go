@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,8 +26,9 @@ var unanswered = api.Answer{Verdict: api.Retry}
 
 // Check asks whether messages may be included. Concurrent checks travel together.
 //
-// It makes one pass over the validators. The verdict is retry if the messages
-// are not yet safe enough, if no validator is sure, or if there is an error.
+// The verdict is retry if the messages are not yet safe enough, if no validator is
+// sure, or if there is an error. With [api.Check.WaitMS], it is retry only once that time
+// is up: a validator holds the check, and answers the moment that it can.
 // The check's slices must not be changed afterwards: a slower attempt may still hold them.
 func (c *Client) Check(ctx context.Context, check api.Check) (api.Answer, error) {
 	result := make(chan outcome, 1)
@@ -42,7 +44,7 @@ func (c *Client) Check(ctx context.Context, check api.Check) (api.Answer, error)
 // Submit is [Client.Check] without waiting. It calls done exactly once, perhaps
 // before it returns; done must be quick. The tag is passed to [Options.Observe].
 func (c *Client) Submit(check api.Check, tag any, done func(api.Answer, error)) {
-	if err := c.queue.push(&call{check: check, tag: tag, done: done}); err != nil {
+	if err := c.queue.push(&call{check: check, tag: tag, done: done, began: time.Now()}); err != nil {
 		done(unanswered, err)
 	}
 }
@@ -51,12 +53,18 @@ func (c *Client) Submit(check api.Check, tag any, done func(api.Answer, error)) 
 // through [Client.Check]. It always returns an answer for each, which is retry
 // where it got none, and then also the first error.
 func (c *Client) CheckAll(ctx context.Context, checks []api.Check) ([]api.Answer, error) {
+	type finished struct {
+		index int
+		outcome
+	}
 	calls, waiting := make([]call, len(checks)), make([]*call, len(checks))
+	results, began := make(chan finished, len(checks)), time.Now()
 	for i, check := range checks {
-		calls[i].check, waiting[i] = check, &calls[i]
+		done := func(answer api.Answer, err error) { results <- finished{i, outcome{answer, err}} }
+		calls[i], waiting[i] = call{check: check, done: done, began: began}, &calls[i]
 	}
 	// Once a whole batch fails, the rest would only wait out the same timeout.
-	ctx, giveUp := context.WithCancelCause(ctx)
+	sending, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	var group errgroup.Group
 	group.SetLimit(bulkBatches)
@@ -64,7 +72,7 @@ func (c *Client) CheckAll(ctx context.Context, checks []api.Check) ([]api.Answer
 		batch := waiting[:batchLength(waiting)]
 		waiting = waiting[len(batch):]
 		group.Go(func() error {
-			c.send(ctx, batch)
+			c.send(sending, batch)
 			if !slices.ContainsFunc(batch, func(call *call) bool { return !call.unsure() || call.err == nil }) {
 				giveUp(batch[0].err)
 			}
@@ -72,12 +80,19 @@ func (c *Client) CheckAll(ctx context.Context, checks []api.Check) ([]api.Answer
 		})
 	}
 	err := group.Wait()
-	answers := make([]api.Answer, len(checks))
-	for i := range calls {
-		answers[i] = calls[i].answer
-		if err == nil {
-			err = calls[i].err
+	answers := slices.Repeat([]api.Answer{unanswered}, len(checks))
+	for range checks {
+		var result finished
+		select {
+		case result = <-results:
+		default: // It is held.
+			select {
+			case result = <-results:
+			case <-ctx.Done():
+				return answers, cmp.Or(err, ctx.Err())
+			}
 		}
+		answers[result.index], err = result.answer, cmp.Or(err, result.err)
 	}
 	return answers, err
 }
@@ -90,6 +105,10 @@ type call struct {
 	// outcome is the best so far, and is final once finished is set.
 	outcome
 	finished bool
+	// from is the validator that gave the outcome's reason.
+	from *validator
+	// began is when the check was made, and heldAt when its latest hold began.
+	began, heldAt time.Time
 }
 
 type outcome struct {
@@ -109,13 +128,6 @@ func (o outcome) unsure() bool {
 func definite(err error) bool {
 	refusal, ok := errors.AsType[*api.Error](err)
 	return ok && refusal.Code != api.CodeRetry && refusal.Code != api.CodeInternal
-}
-
-func (c *call) finish() {
-	c.finished = true
-	if c.done != nil {
-		c.done(c.answer, c.err)
-	}
 }
 
 // batchLength says how many of the first calls make a batch: at least one.
@@ -141,7 +153,7 @@ func (c *Client) send(ctx context.Context, calls []*call) {
 		if call.answer.Verdict == "" {
 			call.outcome = outcome{unanswered, err}
 		}
-		call.finish()
+		c.finish(call)
 	}
 }
 
@@ -154,13 +166,14 @@ type batch struct {
 
 // outcomes is what one validator said of each of the calls put to it.
 type outcomes struct {
+	from  *validator
 	calls []*call
 	said  []outcome
 }
 
 func (b *batch) prepare(v *validator) func() (outcomes, showing) {
 	c, calls := b.client, b.open
-	body := encodeChecks(calls)
+	body := encodeChecks(calls, 0, func(*call) time.Duration { return 0 })
 	return func() (outcomes, showing) {
 		defer bodies.Put(body)
 		said := make([]outcome, len(calls))
@@ -175,11 +188,15 @@ func (b *batch) prepare(v *validator) func() (outcomes, showing) {
 			if reason := said[i].answer.Reason; reason == api.ReasonNoQuorum || reason == api.ReasonOverloaded {
 				did = unfit
 			}
-			if c.options.Observe != nil {
-				c.options.Observe(Attempt{v.index, sent, received, &call.check, call.tag, said[i].answer, said[i].err})
-			}
+			c.observe(v, call, sent, received, said[i])
 		}
-		return outcomes{calls, said}, did
+		return outcomes{v, calls, said}, did
+	}
+}
+
+func (c *Client) observe(v *validator, call *call, sent, received time.Time, said outcome) {
+	if c.options.Observe != nil {
+		c.options.Observe(Attempt{v.index, sent, received, &call.check, call.tag, said.answer, said.err})
 	}
 }
 
@@ -188,10 +205,12 @@ func (b *batch) absorb(result outcomes) bool {
 		switch said := result.said[i]; {
 		case call.finished:
 		case !said.unsure():
-			call.outcome = said
-			call.finish()
+			call.outcome, call.from = said, result.from
+			b.client.finish(call)
 		case call.answer.Reason == "": // A validator's reason says more than an error.
-			call.outcome = said
+			if call.outcome = said; said.err == nil {
+				call.from = result.from
+			}
 		}
 	}
 	var open []*call

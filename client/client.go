@@ -29,6 +29,9 @@ var (
 
 // Options adjust a [Client]. The zero value is good.
 type Options struct {
+	// Key is a sequencer's or an entry point's key, from `belay keys issue`. It gives
+	// reserved capacity, and a sequencer's allows [Client.AnnounceRewind].
+	Key string
 	// Preferred is the index of the validator to ask first, modulo their number.
 	// Give each process its own, to spread the load.
 	Preferred int
@@ -81,6 +84,9 @@ func New(urls []string, options Options) (*Client, error) {
 		v, err := newValidator(index, url, options.Timeout)
 		if err != nil {
 			return nil, fmt.Errorf("belay: validator %d: %w", index, err)
+		}
+		if options.Key != "" {
+			v.token = func() (string, error) { return options.Key, nil }
 		}
 		c.validators = append(c.validators, v)
 	}

@@ -22,7 +22,7 @@ type validator struct {
 	paused sync.RWMutex
 	// unsureOfOdd makes it unsure of every log with an odd index, and cutOff of everything.
 	unsureOfOdd, cutOff atomic.Bool
-	delay               atomic.Int64
+	delay, holding      atomic.Int64
 
 	mu      sync.Mutex
 	batches []int
@@ -63,6 +63,12 @@ func (v *validator) Check(questions []rpc.Question, answers []api.Answer) {
 	}
 }
 
+func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) []int {
+	v.holding.Add(1)
+	defer v.holding.Add(-1)
+	return v.Backend.Await(ctx, questions, last)
+}
+
 func (v *validator) Gate(ctx context.Context, chain message.ChainID) (api.Gate, error) {
 	if v.wait(); v.cutOff.Load() {
 		return api.Gate{}, &api.Error{Code: api.CodeRetry, Message: "no quorum"}
@@ -79,7 +85,10 @@ func (v *validator) AwaitNotices(ctx context.Context, after uint64) ([]api.Notic
 	return notices, err
 }
 
-func (v *validator) Node() api.Node { return api.Node{Ready: !v.cutOff.Load()} }
+func (v *validator) Node() api.Node {
+	v.wait()
+	return api.Node{Ready: !v.cutOff.Load()}
+}
 
 // Halt takes effect even if its reply is held up.
 func (v *validator) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
@@ -18,13 +19,13 @@ import (
 
 var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
-// encodeChecks writes a batch, with each call's index as its ID, into one of bodies.
-func encodeChecks(calls []*call) *[]byte {
+// encodeChecks writes a batch, with IDs that count up from firstID, into one of bodies.
+func encodeChecks(calls []*call, firstID int, wait func(*call) time.Duration) *[]byte {
 	body := bodies.Get().(*[]byte)
 	b := append((*body)[:0], '[')
 	for i, call := range calls {
-		b = strconv.AppendInt(append(b, `{"jsonrpc":"2.0","id":`...), int64(i), 10)
-		b = appendCheck(append(b, `,"method":"belay_check","params":[`...), &call.check)
+		b = strconv.AppendInt(append(b, `{"jsonrpc":"2.0","id":`...), int64(firstID+i), 10)
+		b = appendCheck(append(b, `,"method":"belay_check","params":[`...), &call.check, uint64(wait(call).Milliseconds()))
 		b = append(b, "]},"...)
 	}
 	b[len(b)-1] = ']'
@@ -32,7 +33,7 @@ func encodeChecks(calls []*call) *[]byte {
 	return body
 }
 
-func appendCheck(b []byte, check *api.Check) []byte {
+func appendCheck(b []byte, check *api.Check, waitMS uint64) []byte {
 	b = append(b, '{')
 	if len(check.Messages) > 0 {
 		b = append(b, `"messages":[`...)
@@ -57,7 +58,11 @@ func appendCheck(b []byte, check *api.Check) []byte {
 	if timeout := check.Executing.Timeout; timeout != 0 {
 		b = appendQuantity(append(b, `,"timeout":`...), uint64(timeout))
 	}
-	return append(b, "}}"...)
+	b = append(b, '}')
+	if waitMS != 0 {
+		b = appendQuantity(append(b, `,"wait":`...), waitMS)
+	}
+	return append(b, '}')
 }
 
 func appendMessage(b []byte, m *message.Message) []byte {
@@ -105,50 +110,71 @@ type answerMemo struct {
 	known map[string]api.Answer
 }
 
-// decode reads the reply to a batch of len(said) checks.
+// answered is a check's ID, and what came of it.
+type answered struct {
+	id int
+	outcome
+}
+
+// decode reads the reply to a batch of len(said) checks, whose IDs are their indexes.
 func (m *answerMemo) decode(reply []byte, said []outcome) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.decodeUsual(reply, said) {
-		return nil
-	}
-	var responses []response
-	if json.Unmarshal(reply, &responses) != nil || len(responses) != len(said) {
+	responses, err := m.decodeAny(reply)
+	if err != nil || len(responses) != len(said) {
 		return fmt.Errorf("%w: %.200s", errBadReply, reply)
 	}
-	clear(said)
 	for _, r := range responses {
-		if r.ID == nil || *r.ID < 0 || *r.ID >= len(said) || said[*r.ID] != (outcome{}) {
+		if r.id < 0 || r.id >= len(said) || said[r.id] != (outcome{}) {
 			return fmt.Errorf("%w: wrong ID", errBadReply)
 		}
-		if r.Error != nil {
-			said[*r.ID] = outcome{unanswered, r.Error}
-		} else if answer, ok := m.answer(r.Result); ok {
-			said[*r.ID] = outcome{answer, nil}
-		} else {
-			return fmt.Errorf("%w: %.200s", errBadReply, r.Result)
-		}
+		said[r.id] = r.outcome
 	}
 	return nil
 }
 
+// decodeAny reads an array of responses to checks.
+func (m *answerMemo) decodeAny(reply []byte) ([]answered, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if all, ok := m.decodeUsual(reply); ok {
+		return all, nil
+	}
+	var responses []response
+	if json.Unmarshal(reply, &responses) != nil {
+		return nil, errBadReply
+	}
+	all := make([]answered, len(responses))
+	for i, r := range responses {
+		switch answer, ok := m.answer(r.Result); {
+		case r.ID != nil && r.Error != nil:
+			all[i] = answered{*r.ID, outcome{unanswered, r.Error}}
+		case r.ID != nil && ok:
+			all[i] = answered{*r.ID, outcome{answer, nil}}
+		default:
+			return nil, errBadReply
+		}
+	}
+	return all, nil
+}
+
 // decodeUsual reads a reply with no errors, laid out as a validator writes it.
-func (m *answerMemo) decodeUsual(reply []byte, said []outcome) bool {
-	var scratch [64]byte
-	for i, opening := 0, "["; i < len(said); i, opening = i+1, "}," {
-		prefix := append(append(scratch[:0], opening...), `{"jsonrpc":"2.0","id":`...)
-		prefix = append(strconv.AppendInt(prefix, int64(i), 10), `,"result":`...)
-		rest, ok := bytes.CutPrefix(reply, prefix)
-		if !ok {
-			return false
+func (m *answerMemo) decodeUsual(reply []byte) ([]answered, bool) {
+	const leastResponseBytes = 72
+	all := make([]answered, 0, len(reply)/leastResponseBytes)
+	for opening := `[{"jsonrpc":"2.0","id":`; string(reply) != "}]" || len(all) == 0; opening = `},{"jsonrpc":"2.0","id":` {
+		rest, opened := bytes.CutPrefix(reply, []byte(opening))
+		digits, rest, _ := bytes.Cut(rest, []byte(`,"result":`))
+		id, err := strconv.Atoi(string(digits))
+		if !opened || err != nil || digits[0] < '1' && len(digits) > 1 {
+			return nil, false
 		}
 		end := bytes.IndexByte(rest, '}') + 1
-		if said[i].answer, ok = m.answer(rest[:end]); !ok {
-			return false
+		answer, ok := m.answer(rest[:end])
+		if !ok {
+			return nil, false
 		}
-		reply = rest[end:]
+		all, reply = append(all, answered{id, outcome{answer: answer}}), rest[end:]
 	}
-	return string(reply) == "}]"
+	return all, true
 }
 
 func (m *answerMemo) answer(text []byte) (api.Answer, bool) {

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,11 +20,11 @@ func TestChecksAreWrittenAsEncodingJSONWould(t *testing.T) {
 	}}
 	for _, check := range []api.Check{
 		{},
-		{Messages: []message.Message{{}, wide}, MinLevel: api.Finalized},
+		{Messages: []message.Message{{}, wide}, MinLevel: api.Finalized, WaitMS: 9},
 		{AccessList: message.AccessList(wide.Claim()), Executing: api.Executing{ChainID: message.ChainIDFromUint64(6), Timestamp: 7, Timeout: 8}},
 	} {
 		want, _ := json.Marshal(check)
-		if got := appendCheck(nil, &check); string(got) != string(want) {
+		if got := appendCheck(nil, &check, uint64(check.WaitMS)); string(got) != string(want) {
 			t.Errorf(" got %s\nwant %s", got, want)
 		}
 	}
@@ -50,7 +51,7 @@ func BenchmarkEncode(b *testing.B) {
 	b.Run("by hand", func(b *testing.B) {
 		calls := slices.Repeat([]*call{{check: check}}, 100)
 		for b.Loop() {
-			bodies.Put(encodeChecks(calls))
+			bodies.Put(encodeChecks(calls, 0, func(*call) time.Duration { return 0 }))
 		}
 	})
 	b.Run("reflection", func(b *testing.B) {

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -26,8 +24,6 @@ const (
 	// maxSilence is how long a validator may be silent or without a quorum before
 	// it is left. An election is far shorter, and must not cost a reconnection.
 	maxSilence = 3 * time.Second
-	// pushOpeningBytes of a message are enough to see whether it is a notification.
-	pushOpeningBytes = 64
 )
 
 // FollowNotices calls handle with every notice after a number: in order, once
@@ -80,44 +76,18 @@ type follower struct {
 
 // subscribe passes on one validator's notices, until that fails.
 func (f *follower) subscribe(ctx context.Context, v *validator) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(maxSilence, cancel)
-	defer watchdog.Stop()
-	conn, _, err := websocket.Dial(ctx, v.url, nil) //nolint:bodyclose // The library closes it.
-	if err != nil {
-		return err
-	}
-	defer conn.CloseNow() //nolint:errcheck // The connection has already failed.
-	conn.SetReadLimit(maxResponseBytes)
-	last := f.cursor.Load()
-	if err := write(ctx, conn, "belay_subscribe", "notices", hexutil.Uint64(last)); err != nil {
-		return err
-	}
-	// A ping would show only that the process lives, not that it hears of notices.
-	go func() {
-		for sleep(ctx, heartbeatInterval) && write(ctx, conn, "belay_node") == nil {
-		}
-	}()
-	for {
-		_, text, err := conn.Read(ctx)
-		if err != nil {
-			return err
-		}
-		healthy := true
-		if bytes.Contains(text[:min(len(text), pushOpeningBytes)], []byte(`_subscription"`)) {
+	after := f.cursor.Load()
+	last := after
+	return socket{
+		heartbeat: heartbeatInterval, maxSilence: maxSilence,
+		speak: func(ctx context.Context, conn *websocket.Conn) error {
+			return write(ctx, conn, "belay_subscribe", "notices", hexutil.Uint64(after))
+		},
+		hear: func(ctx context.Context, text []byte) error {
 			last++
-			err = f.pass(ctx, last, text)
-		} else {
-			healthy, err = readHeartbeat(text)
-		}
-		if err != nil {
-			return err
-		}
-		if healthy {
-			watchdog.Reset(maxSilence)
-		}
-	}
+			return f.pass(ctx, last, text)
+		},
+	}.run(ctx, v)
 }
 
 // pass hands on a pushed notice, unless another subscription has. A large notice
@@ -147,25 +117,4 @@ func (f *follower) pass(ctx context.Context, number uint64, text []byte) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-func write(ctx context.Context, conn *websocket.Conn, method string, params ...any) error {
-	body, err := encodeRequest(method, params...)
-	if err != nil {
-		return err
-	}
-	return conn.Write(ctx, websocket.MessageText, body)
-}
-
-// readHeartbeat reads the reply to belay_node, or the subscription's ID.
-func readHeartbeat(text []byte) (healthy bool, err error) {
-	var reply response
-	if err := json.Unmarshal(text, &reply); err != nil {
-		return false, errors.Join(errBadReply, err)
-	}
-	if reply.Error != nil {
-		return false, reply.Error
-	}
-	var node api.Node
-	return json.Unmarshal(reply.Result, &node) == nil && node.Ready, nil
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/meridian-network/belay/internal/base/latest"
 )
 
 const (
@@ -26,6 +28,7 @@ type validator struct {
 	// token, if set, makes the credentials for a request.
 	token   func() (string, error)
 	answers answerMemo
+	holder  holder
 
 	outstanding atomic.Int32
 	// lastTook is how long its latest reply took, in nanoseconds.
@@ -53,6 +56,7 @@ func newValidator(index int, address string, timeout time.Duration) (*validator,
 		WriteBufferSize: 32 << 10,
 		ReadBufferSize:  16 << 10,
 	}}
+	v.holder.sent, v.holder.arrived = map[int]*call{}, latest.NewPrompt()
 	v.lastTook.Store(int64(firstReplyGuess))
 	return v, nil
 }

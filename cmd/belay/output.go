@@ -76,7 +76,11 @@ func chainBlockText(b api.ChainBlock) string {
 }
 
 func actText(act api.Act) string {
-	return fmt.Sprintf("%s by %s: %q", act.At.UTC().Format(time.RFC3339), act.By, act.Reason)
+	text := fmt.Sprintf("%s by %s", act.At.UTC().Format(time.RFC3339), act.By)
+	if act.Reason == "" {
+		return text
+	}
+	return fmt.Sprintf("%s: %q", text, act.Reason)
 }
 
 // progress tells a person what is taking time. It is no part of the result.

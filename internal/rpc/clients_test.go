@@ -100,12 +100,12 @@ func TestAdminRefusesAnyoneWithoutTheSecret(t *testing.T) {
 	for name, header := range map[string]http.Header{
 		"no token":          nil,
 		"rubbish":           {"Authorization": {"Bearer a.b.c"}},
-		"another secret":    bearer(t, jwt.SigningMethodHS256, make([]byte, 32), issued(0)),
-		"another algorithm": bearer(t, jwt.SigningMethodHS512, rpctest.Secret[:], issued(0)),
-		"unsigned":          bearer(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, issued(0)),
-		"stale":             bearer(t, jwt.SigningMethodHS256, rpctest.Secret[:], issued(2*time.Minute)),
-		"from the future":   bearer(t, jwt.SigningMethodHS256, rpctest.Secret[:], issued(-5*time.Minute)),
-		"undated":           bearer(t, jwt.SigningMethodHS256, rpctest.Secret[:], jwt.MapClaims{}),
+		"another secret":    signed(t, jwt.SigningMethodHS256, make([]byte, 32), issued(0)),
+		"another algorithm": signed(t, jwt.SigningMethodHS512, rpctest.Secret[:], issued(0)),
+		"unsigned":          signed(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, issued(0)),
+		"stale":             signed(t, jwt.SigningMethodHS256, rpctest.Secret[:], issued(2*time.Minute)),
+		"from the future":   signed(t, jwt.SigningMethodHS256, rpctest.Secret[:], issued(-5*time.Minute)),
+		"undated":           signed(t, jwt.SigningMethodHS256, rpctest.Secret[:], jwt.MapClaims{}),
 	} {
 		for _, path := range []string{"/", "/debug/pprof/"} {
 			if status, reply := fetch(t, http.MethodPost, door.AdminURL+path, header, halt); status != http.StatusUnauthorized {
@@ -122,7 +122,7 @@ func TestAdminRefusesAnyoneWithoutTheSecret(t *testing.T) {
 	}
 
 	unguarded := open(t, rpc.New(backend, rpc.Options{}))
-	if status, _ := fetch(t, http.MethodPost, unguarded.AdminURL, bearer(t, jwt.SigningMethodHS256, make([]byte, 32), issued(0)), halt); status != http.StatusUnauthorized {
+	if status, _ := fetch(t, http.MethodPost, unguarded.AdminURL, signed(t, jwt.SigningMethodHS256, make([]byte, 32), issued(0)), halt); status != http.StatusUnauthorized {
 		t.Errorf("a secret that was never set lets one in: %d", status)
 	}
 }

@@ -114,11 +114,22 @@ type checkJSON struct {
 	Messages   []wholeMessage
 	AccessList []wholeHash
 	MinLevel   api.Level
+	Wait       milliseconds
 	Executing  struct {
 		ChainID   message.ChainID
 		Timestamp *hexutil.Uint64
 		Timeout   hexutil.Uint64
 	}
+}
+
+// milliseconds is written as a JSON number, or as a quantity.
+type milliseconds uint64
+
+func (m *milliseconds) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		return (*hexutil.Uint64)(m).UnmarshalJSON(text)
+	}
+	return json.Unmarshal(text, (*uint64)(m))
 }
 
 // wholeMessage and wholeHash end the decoding of a list at its first bad or null
@@ -150,7 +161,7 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 	var err error
 	if dialect == belayCheck {
 		err = params.Decode(1, &check)
-		q.MinLevel = check.MinLevel
+		q.MinLevel, q.Wait = check.MinLevel, waitOf(uint64(check.Wait))
 	} else {
 		var safety string
 		err = params.Decode(3, &check.AccessList, &safety, &check.Executing)

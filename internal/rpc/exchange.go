@@ -28,6 +28,8 @@ var (
 type caller struct {
 	// admin names whoever passed the admin listener's guard. It is empty on the public one.
 	admin string
+	// token is the bearer token given to the public listener. It may be no key.
+	token []byte
 	// session is nil over HTTP.
 	session *session
 }
@@ -68,7 +70,12 @@ type call struct {
 	method    string
 	params    json.RawMessage
 	err       *api.Error
+	// held is set while a check waits, and responded once the response is in a reply.
+	held, responded bool
 }
+
+// asks reports whether the call has a question.
+func (c *call) asks() bool { return c.dialect != notACheck && !c.malformed }
 
 // exchange is one request or batch, and its reply. It is pooled with all its
 // buffers, so that a check allocates nothing.
@@ -89,6 +96,8 @@ type exchange struct {
 	unhashed unhashed
 	// afterReply starts the subscriptions, whose IDs must reach the client first.
 	afterReply []func()
+	// unanswered counts the exchange among its WebSocket's, until it is answered or held.
+	unanswered chan struct{}
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -104,6 +113,7 @@ func (s *Server) newExchange(from caller) *exchange {
 
 // release ends the exchange, once its reply has been written or copied.
 func (x *exchange) release() {
+	x.stepAside()
 	x.bodyLoan.repay()
 	x.replyLoan.repay()
 	if cap(x.body) > maxPooledBytes || cap(x.reply) > maxPooledBytes {
@@ -113,6 +123,14 @@ func (x *exchange) release() {
 	x.server, x.caller, x.bodyLoan, x.replyLoan = nil, caller{}, loan{}, loan{}
 	x.body, x.reply, x.afterReply = x.body[:0], x.reply[:0], nil
 	exchanges.Put(x)
+}
+
+// stepAside lets the exchange's WebSocket read another request in its place.
+func (x *exchange) stepAside() {
+	if x.unanswered != nil {
+		<-x.unanswered
+		x.unanswered = nil
+	}
 }
 
 func (x *exchange) forgetCalls() {
@@ -150,9 +168,17 @@ func (x *exchange) answer(ctx context.Context) {
 		x.decode()
 	}
 	if len(x.questions) > 0 {
-		x.check()
-		x.server.metrics.checked(x.answers, time.Since(began))
+		x.answers = slices.Grow(x.answers[:0], len(x.questions))[:len(x.questions)]
+		x.check(x.questions, x.answers)
+		took := time.Since(began)
+		x.hold(ctx, began)
+		x.server.metrics.checked(x.answers, took)
 	}
+	x.respondAll(ctx)
+}
+
+// respondAll puts in the reply each response that is ready, and has not been sent.
+func (x *exchange) respondAll(ctx context.Context) {
 	if x.caller.admin == "" && slices.ContainsFunc(x.calls, func(c call) bool { return c.method != "" }) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, publicCallTimeout)
@@ -160,6 +186,10 @@ func (x *exchange) answer(ctx context.Context) {
 	}
 	separator := byte('[')
 	for i := range x.calls {
+		if x.calls[i].held || x.calls[i].responded {
+			continue
+		}
+		x.calls[i].responded = true
 		mark := len(x.reply)
 		if x.batch {
 			x.reply = append(x.reply, separator)
@@ -192,14 +222,15 @@ func (x *exchange) addCheck(id []byte, dialect dialect, q Question, firstClaim i
 	x.calls = append(x.calls, c)
 }
 
-func (x *exchange) check() {
-	x.answers = slices.Grow(x.answers[:0], len(x.questions))[:len(x.questions)]
-	for i := range x.answers {
-		x.answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}
+func (x *exchange) check(questions []Question, answers []api.Answer) {
+	count := 0
+	for i := range answers {
+		answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}
+		count += len(questions[i].Claims)
 	}
-	if claims := &x.server.limits.claims; claims.take(len(x.claims)) {
-		defer claims.give(len(x.claims))
-		x.server.backend.Check(x.questions, x.answers)
+	if claims := &x.server.limits.claims; claims.take(count) {
+		defer claims.give(count)
+		x.server.backend.Check(questions, answers)
 	}
 }
 

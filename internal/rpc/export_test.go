@@ -19,7 +19,7 @@ func (s *Server) budgets() map[string]*budget {
 	l := &s.limits
 	return map[string]*budget{
 		"body_bytes": &l.bodyBytes, "reply_bytes": &l.replyBytes, "claims": &l.claims,
-		"calls": &l.calls, "websockets": &l.sessions, "subscriptions": &l.subscriptions,
+		"held": &l.held, "calls": &l.calls, "websockets": &l.sessions, "subscriptions": &l.subscriptions,
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *Server) publicHandler() fasthttp.RequestHandler {
 }
 
 func (s *Server) servePublic(request *fasthttp.RequestCtx) {
-	x := s.newExchange(caller{})
+	x := s.newExchange(caller{token: bearer(request.Request.Header.Peek(fasthttp.HeaderAuthorization))})
 	status := x.readBody(cmp.Or[io.Reader](request.RequestBodyStream(), http.NoBody))
 	if status == http.StatusOK {
 		x.answer(s.serving)

@@ -42,7 +42,9 @@ type limits struct {
 
 	bodyBytes, replyBytes budget
 	// claims are those before the backend, and calls are the other methods' there.
-	claims, calls           budget
+	claims, calls budget
+	// held counts the claims of the checks that wait.
+	held                    budget
 	sessions, subscriptions budget
 }
 
@@ -51,6 +53,7 @@ func (l *limits) init(registry prometheus.Registerer) {
 	l.bodyBytes.init(registry, "body_bytes", 128<<20)
 	l.replyBytes.init(registry, "reply_bytes", 128<<20)
 	l.claims.init(registry, "claims", 1<<18)
+	l.held.init(registry, "held", 1<<18)
 	l.calls.init(registry, "calls", 512)
 	l.sessions.init(registry, "websockets", 2048)
 	l.subscriptions.init(registry, "subscriptions", 2048)

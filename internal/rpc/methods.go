@@ -27,8 +27,8 @@ type method struct {
 	admin bool
 }
 
-// withoutParams makes a method of a function that takes none.
-func withoutParams[R any](f func(context.Context) (R, error)) Method {
+// WithoutParams makes a method of a function that takes none.
+func WithoutParams[R any](f func(context.Context) (R, error)) Method {
 	return func(ctx context.Context, params Params) (any, error) {
 		if err := params.Decode(0); err != nil {
 			return nil, err
@@ -37,8 +37,8 @@ func withoutParams[R any](f func(context.Context) (R, error)) Method {
 	}
 }
 
-// withParam makes a method of a function that takes one.
-func withParam[P, R any](f func(context.Context, P) (R, error)) Method {
+// WithParam makes a method of a function that takes one.
+func WithParam[P, R any](f func(context.Context, P) (R, error)) Method {
 	return func(ctx context.Context, params Params) (any, error) {
 		var param P
 		if err := params.Decode(1, &param); err != nil {
@@ -50,17 +50,19 @@ func withParam[P, R any](f func(context.Context, P) (R, error)) Method {
 
 // handleBelay adds Belay's own methods, but for belay_check, which an exchange handles.
 func (s *Server) handleBelay() {
-	s.Handle("belay_status", withoutParams(s.backend.Status))
-	s.Handle("belay_gate", withParam(s.backend.Gate))
+	s.Handle("belay_status", WithoutParams(s.backend.Status))
+	s.Handle("belay_gate", WithParam(s.backend.Gate))
 	s.Handle("belay_block", s.block)
 	s.Handle("belay_exposure", s.exposure)
 	s.Handle("belay_notices", s.listNotices)
 	s.handleSubscriptions()
-	s.Handle("belay_halts", withoutParams(s.halts))
-	s.Handle("belay_node", withoutParams(func(context.Context) (api.Node, error) { return s.backend.Node(), nil }))
-	s.Handle("rpc.discover", withoutParams(discover))
-	s.HandleAdmin("admin_halt", withParam(s.halt))
-	s.HandleAdmin("admin_resume", withParam(s.resume))
+	s.Handle("belay_halts", WithoutParams(s.halts))
+	s.Handle("belay_node", WithoutParams(func(context.Context) (api.Node, error) { return s.backend.Node(), nil }))
+	s.Handle("rpc.discover", WithoutParams(discover))
+	s.Handle("belay_announceRewind", s.announceRewind)
+	s.HandleAdmin("admin_abandonChain", WithParam(s.abandon))
+	s.HandleAdmin("admin_halt", WithParam(s.halt))
+	s.HandleAdmin("admin_resume", WithParam(s.resume))
 }
 
 func (s *Server) block(ctx context.Context, params Params) (any, error) {
@@ -122,4 +124,16 @@ func (s *Server) resume(ctx context.Context, request api.ResumeRequest) (any, er
 	}
 	request.By = cmp.Or(request.By, exchangeOf(ctx).caller.admin)
 	return nil, s.backend.Resume(ctx, request)
+}
+
+func (s *Server) abandon(ctx context.Context, request api.AbandonRequest) (hexutil.Uint64, error) {
+	switch {
+	case request.ChainID == message.ChainID{}:
+		return 0, malformed("an abandon must name its chain")
+	case len(request.Reason)+len(request.By) > maxHaltText:
+		return 0, errHaltText
+	}
+	request.By = cmp.Or(request.By, exchangeOf(ctx).caller.admin)
+	number, err := s.backend.Abandon(ctx, request)
+	return hexutil.Uint64(number), err
 }

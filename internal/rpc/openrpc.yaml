@@ -25,6 +25,15 @@ methods:
           notice: { $ref: "#/components/schemas/Quantity" }
           halts: { $ref: "#/components/schemas/Halts" }
           rebuild: { $ref: "#/components/schemas/Rebuild" }
+  - name: belay_announceRewind
+    summary: A sequencer names the blocks that it has dropped. It needs that chain's key as a bearer token, and is safe to repeat.
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+      - { name: first, required: true, schema: { $ref: "#/components/schemas/Block" } }
+      - { name: last, required: true, schema: { $ref: "#/components/schemas/Block" } }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+    errors: [{ code: -32012, message: the caller lacks the chain's key }]
   - name: belay_status
     summary: Each chain's head at each level. A head that cannot be vouched for is null.
     params: []
@@ -119,6 +128,56 @@ methods:
             halt: { $ref: "#/components/schemas/Quantity" }
             reason: { type: string }
             by: { type: string }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_abandonChain
+    summary: Counts a silent chain's unposted blocks as rolled back, and returns the number of the notice.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [chainID]
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            reason: { type: string }
+            by: { type: string }
+            retire: { type: boolean, description: stop following the chain for good }
+    result: { name: notice, schema: { $ref: "#/components/schemas/Quantity" } }
+  - name: admin_issueKey
+    summary: Makes a key for a chain's sequencer or, with no chainID, for an entry point. It is shown only this once.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params: [{ $ref: "#/components/contentDescriptors/keyRequest" }]
+    result:
+      name: issued
+      schema:
+        type: object
+        properties:
+          name: { type: string }
+          chainID: { $ref: "#/components/schemas/ChainID" }
+          key: { type: string }
+  - name: admin_keys
+    summary: Every key that was ever issued, without its secret.
+    tags: [{ name: admin }]
+    params: []
+    result:
+      name: keys
+      schema:
+        type: array
+        items:
+          type: object
+          properties:
+            name: { type: string }
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            issued: { $ref: "#/components/schemas/Act" }
+            revoked: { $ref: "#/components/schemas/Act" }
+  - name: admin_revokeKey
+    summary: Ends the key of that name, on every validator. It is safe to repeat.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params: [{ $ref: "#/components/contentDescriptors/keyRequest" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_addVoter
     summary: Gives a running reader a seat, after taking away that of the voter that it replaces.
@@ -248,6 +307,16 @@ methods:
 components:
   contentDescriptors:
     chainID: { name: chainID, required: true, schema: { $ref: "#/components/schemas/ChainID" } }
+    keyRequest:
+      name: request
+      required: true
+      schema:
+        type: object
+        required: [name]
+        properties:
+          name: { type: string }
+          chainID: { $ref: "#/components/schemas/ChainID" }
+          by: { type: string }
     nothing: { name: nothing, schema: { type: "null" } }
   schemas:
     Quantity: { type: string, pattern: "^0x(0|[1-9a-fA-F][0-9a-fA-F]{0,15})$" }
@@ -300,6 +369,9 @@ components:
         accessList: { type: array, items: { $ref: "#/components/schemas/Hash" } }
         minLevel: { $ref: "#/components/schemas/Level" }
         executing: { $ref: "#/components/schemas/Executing" }
+        wait:
+          description: Hold the check for up to this many milliseconds, 30,000 at most, until its answer is definite.
+          anyOf: [{ type: integer, minimum: 0 }, { $ref: "#/components/schemas/Quantity" }]
     Answer:
       description: A valid answer has level and notice, the latest notice's number. Any other has reason.
       type: object

@@ -95,14 +95,14 @@ func opStackCode(answer api.Answer) int64 {
 }
 
 func (s *Server) handleOPStack() {
-	s.Handle("supervisor_syncStatus", withoutParams(s.syncStatus))
-	s.Handle("supervisor_localUnsafe", withParam(s.headAt(api.LocalUnsafe)))
-	s.Handle("supervisor_localSafe", withParam(s.derived(func(c api.ChainStatus) *api.Block { return c.Posted })))
-	s.Handle("supervisor_crossSafe", withParam(s.derived(func(c api.ChainStatus) *api.Block { return c.Heads.CrossSafe })))
-	s.Handle("supervisor_finalized", withParam(s.headAt(api.Finalized)))
-	s.Handle("supervisor_finalizedL1", withoutParams(s.finalizedL1))
-	s.Handle("admin_getFailsafeEnabled", withoutParams(s.failsafeEnabled))
-	s.HandleAdmin("admin_setFailsafeEnabled", withParam(s.setFailsafe))
+	s.Handle("supervisor_syncStatus", WithoutParams(s.syncStatus))
+	s.Handle("supervisor_localUnsafe", WithParam(s.headAt(api.LocalUnsafe)))
+	s.Handle("supervisor_localSafe", WithParam(s.derived(func(c api.ChainStatus) *api.Block { return c.Posted })))
+	s.Handle("supervisor_crossSafe", WithParam(s.derived(func(c api.ChainStatus) *api.Block { return c.Heads.CrossSafe })))
+	s.Handle("supervisor_finalized", WithParam(s.headAt(api.Finalized)))
+	s.Handle("supervisor_finalizedL1", WithoutParams(s.finalizedL1))
+	s.Handle("admin_getFailsafeEnabled", WithoutParams(s.failsafeEnabled))
+	s.HandleAdmin("admin_setFailsafeEnabled", WithParam(s.setFailsafe))
 }
 
 func idOf(block *api.Block) blockID { return blockID{block.Hash, block.Number} }

@@ -97,6 +97,9 @@ func (x *exchange) scanCheck(s *scanner, q *Question) {
 			for more := s.open('[', ']'); more; more = s.next(']') {
 				x.addMessage(scanMessage(s))
 			}
+		case "wait":
+			seen.add(s, 4)
+			q.Wait = waitOf(s.quantity())
 		default:
 			s.fail()
 		}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,8 @@ type Question struct {
 	Executing api.Executing
 	// Posted asks for the OP Stack's local-safe: each claim's own block must also be posted.
 	Posted bool
+	// Wait is how long the front door may hold the question. A backend ignores it.
+	Wait time.Duration
 }
 
 // Backend decides what the front door says. An error that wraps an [*api.Error]
@@ -40,6 +43,10 @@ type Backend interface {
 	// Check fills in the answer to each question of one request. It never fails,
 	// bounds its own wait, and keeps neither slice nor any claims.
 	Check(questions []Question, answers []api.Answer)
+	// Await is given held questions, and the retry that each got last. It blocks until some would
+	// now get another answer, and returns their indexes, or none if ctx ends first. That is only a
+	// hint, and needs no confirmation: they are then put to Check again.
+	Await(ctx context.Context, questions []Question, last []api.Answer) (ripe []int)
 	Status(ctx context.Context) (api.Status, error)
 	Gate(ctx context.Context, chain message.ChainID) (api.Gate, error)
 	// Block is given a number or a hash. The chain may be settlement.
@@ -52,6 +59,12 @@ type Backend interface {
 	Halts(ctx context.Context) ([]api.Halt, error)
 	Halt(ctx context.Context, request api.HaltRequest) (uint64, error)
 	Resume(ctx context.Context, request api.ResumeRequest) error
+	// Abandon returns the number of its notice.
+	Abandon(ctx context.Context, request api.AbandonRequest) (uint64, error)
+	// AnnounceRewind is called only for a caller with the chain's key.
+	AnnounceRewind(ctx context.Context, chain message.ChainID, first, last api.Block) error
+	// Key says whose a bearer token is. It is quick, and may trail the agreed log.
+	Key(token []byte) (key api.Key, inForce bool)
 	Node() api.Node
 }
 

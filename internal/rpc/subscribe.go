@@ -24,7 +24,7 @@ var errNeedsWebSocket = &api.Error{Code: api.CodeNoSuchMethod, Message: "subscri
 func (s *Server) handleSubscriptions() {
 	for _, namespace := range []string{"belay", "eth"} {
 		s.Handle(namespace+"_subscribe", func(ctx context.Context, params Params) (any, error) { return s.subscribe(ctx, namespace, params) })
-		s.Handle(namespace+"_unsubscribe", withParam(unsubscribe))
+		s.Handle(namespace+"_unsubscribe", WithParam(unsubscribe))
 	}
 }
 

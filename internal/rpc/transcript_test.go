@@ -91,14 +91,14 @@ func open(t testing.TB, server *rpc.Server) rpctest.Door {
 	return door
 }
 
-func bearer(t *testing.T, method jwt.SigningMethod, key any, claims jwt.MapClaims) http.Header {
+func signed(t *testing.T, method jwt.SigningMethod, key any, claims jwt.MapClaims) http.Header {
 	token, err := jwt.NewWithClaims(method, claims).SignedString(key)
 	must(t, err)
 	return http.Header{"Authorization": {"Bearer " + token}}
 }
 
 func operator(t *testing.T) http.Header {
-	return bearer(t, jwt.SigningMethodHS256, rpctest.Secret[:], jwt.MapClaims{"iat": time.Now().Unix(), "id": "ada"})
+	return signed(t, jwt.SigningMethodHS256, rpctest.Secret[:], jwt.MapClaims{"iat": time.Now().Unix(), "id": "ada"})
 }
 
 func fetch(t *testing.T, method, url string, header http.Header, body string) (status int, reply string) {

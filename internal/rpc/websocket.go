@@ -12,12 +12,16 @@ import (
 	"github.com/coder/websocket"
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // session is one WebSocket. Its requests are answered concurrently.
 type session struct {
 	server *Server
 	conn   *websocket.Conn
+	// streams is set if the client asked for [api.StreamProtocol].
+	streams bool
 	// ctx ends with the session. Ending it during a read or a write closes conn.
 	ctx context.Context
 	end context.CancelFunc
@@ -72,21 +76,21 @@ func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, admin st
 	}
 	defer s.limits.sessions.give(1)
 	// Any origin may connect: there are no cookies for another site to ride on.
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: []string{api.StreamProtocol}})
 	if err != nil {
 		return
 	}
 	conn.SetReadLimit(-1) // An exchange has its own, and says why.
-	c := &session{server: s, conn: conn, subscriptions: map[string]context.CancelFunc{}}
+	c := &session{server: s, conn: conn, streams: conn.Subprotocol() != "", subscriptions: map[string]context.CancelFunc{}}
 	c.ctx, c.end = context.WithCancel(s.serving)
-	c.serve(admin)
+	c.serve(caller{admin, bearer([]byte(r.Header.Get("Authorization"))), c})
 	c.end()
 	_ = conn.CloseNow()
 	c.running.Wait()
 }
 
 // serve reads requests until the connection fails or breaks a limit.
-func (c *session) serve(admin string) {
+func (c *session) serve(from caller) {
 	unanswered := make(chan struct{}, maxSessionRequests)
 	for {
 		unanswered <- struct{}{}
@@ -94,7 +98,8 @@ func (c *session) serve(admin string) {
 		if err != nil {
 			return
 		}
-		x := c.server.newExchange(caller{admin, c})
+		x := c.server.newExchange(from)
+		x.unanswered = unanswered
 		slow := time.AfterFunc(c.server.limits.transferTimeout, c.end)
 		status := x.readBody(body)
 		slow.Stop()
@@ -104,7 +109,6 @@ func (c *session) serve(admin string) {
 			return
 		}
 		c.running.Go(func() {
-			defer func() { <-unanswered }()
 			defer x.release()
 			if x.answer(c.ctx); len(x.reply) > 0 {
 				c.write(x.reply)

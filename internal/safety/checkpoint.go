@@ -35,6 +35,7 @@ type savedState struct {
 	SettlementRevision uint64
 	Halts              []byte // JSON, as RLP has no times
 	Notices            []savedNotice
+	Keys               []key `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -72,7 +73,7 @@ func (s *State) Checkpoint() []byte {
 		panic(err) // Act.wire keeps every time within what JSON can write.
 	}
 	saved := savedState{
-		Network: s.network, Halts: halts,
+		Network: s.network, Halts: halts, Keys: s.keys.all,
 		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision,
 	}
 	for i := range s.chains {
@@ -111,6 +112,7 @@ func Restore(checkpoint []byte) (*State, error) {
 	}
 	s.setNetwork(saved.Network)
 	s.setHalts(halts)
+	s.keys = newKeyRing(saved.Keys)
 	s.settlement = settlement{blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision}
 	for i, c := range saved.Chains {
 		s.chains = append(s.chains, c.restore(saved.Network.Chains[i]))

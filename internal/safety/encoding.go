@@ -25,6 +25,7 @@ var recordKinds = []reflect.Type{
 	reflect.TypeFor[Digest](), reflect.TypeFor[Refutation](), reflect.TypeFor[Settlement](),
 	reflect.TypeFor[Halt](), reflect.TypeFor[Resume](),
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Abandon](),
+	reflect.TypeFor[IssueKey](), reflect.TypeFor[RevokeKey](),
 }
 
 // Encode returns a record's form in the agreed log.

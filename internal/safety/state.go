@@ -47,6 +47,7 @@ type State struct {
 	halts      []api.Halt // all that ever were; halt n is halts[n-1]
 	inForce    []api.Halt // those not resumed
 	notices    noticeLog
+	keys       keyRing
 }
 
 // step is a State under construction, while one record is applied. It shares

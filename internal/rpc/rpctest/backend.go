@@ -4,6 +4,7 @@ package rpctest
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,8 @@ type Backend struct {
 	published chan struct{}
 	halts     []api.Halt
 	rebuild   *api.Rebuild
+	// arrived has the blocks above the scripted heights that have become cross-unsafe.
+	arrived sync.Map
 }
 
 // Publish adds a notice in which the chains fall as given.
@@ -57,6 +60,18 @@ func (b *Backend) Publish(falls ...api.Fall) {
 	number := hexutil.Uint64(len(b.notices) + 1)
 	fault := api.ChainBlock{ChainID: Chain, Block: *Block(99)}
 	b.notices = append(b.notices, api.Notice{Number: number, Cause: api.CauseRollback, Fault: fault, Chains: falls})
+	b.changed()
+}
+
+// Arrive makes a block above the scripted heights cross-unsafe.
+func (b *Backend) Arrive(number uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.arrived.Store(number, true)
+	b.changed()
+}
+
+func (b *Backend) changed() {
 	if b.published != nil {
 		close(b.published)
 		b.published = nil
@@ -81,7 +96,7 @@ func (b *Backend) Owe(rebuild *api.Rebuild) {
 func (b *Backend) Check(questions []rpc.Question, answers []api.Answer) {
 	gate, _ := b.Gate(context.Background(), Chain)
 	for i, q := range questions {
-		if answers[i] = decide(q); len(gate.Halts) > 0 {
+		if answers[i] = b.decide(q); len(gate.Halts) > 0 {
 			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted}
 		} else if answers[i].Verdict == api.Valid {
 			answers[i].Notice = gate.Notice
@@ -89,9 +104,34 @@ func (b *Backend) Check(questions []rpc.Question, answers []api.Answer) {
 	}
 }
 
-func decide(q rpc.Question) api.Answer {
+// Await implements [rpc.Backend].
+func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
+	answers := make([]api.Answer, len(questions))
+	for {
+		_, changed, _ := b.noticesAfter(math.MaxUint64)
+		b.Check(questions, answers)
+		for k := range answers {
+			if answers[k] != last[k] {
+				ripe = append(ripe, k)
+			}
+		}
+		if len(ripe) > 0 {
+			return ripe
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (b *Backend) decide(q rpc.Question) api.Answer {
 	level := api.Finalized
 	for _, claim := range q.Claims {
+		if _, arrived := b.arrived.Load(claim.BlockNumber); arrived {
+			claim = Message(heights[api.CrossUnsafe], 0).Claim()
+		}
 		switch {
 		case claim.ChainID != Chain:
 			return api.Answer{Verdict: api.Invalid, Reason: api.ReasonUnknownChain}
@@ -217,6 +257,30 @@ func (b *Backend) Resume(_ context.Context, request api.ResumeRequest) error {
 	}
 	b.halts[request.Halt-1].Resumed = &api.Act{By: request.By, At: time.Unix(0, 0).UTC(), Reason: request.Reason}
 	return nil
+}
+
+// Abandon implements [rpc.Backend].
+func (b *Backend) Abandon(ctx context.Context, request api.AbandonRequest) (uint64, error) {
+	b.Publish(api.Fall{ChainID: request.ChainID})
+	gate, err := b.Gate(ctx, request.ChainID)
+	return uint64(gate.Notice), err
+}
+
+// AnnounceRewind implements [rpc.Backend].
+func (b *Backend) AnnounceRewind(_ context.Context, chain message.ChainID, first, last api.Block) error {
+	b.Publish(api.Fall{ChainID: chain, FirstReplaced: &first, LastReplaced: &last})
+	return nil
+}
+
+// The keys in force: that of [Chain]'s sequencer, and an entry point's.
+const SequencerKey, EntryKey = "sequencer-key", "entry-key"
+
+// Key implements [rpc.Backend].
+func (b *Backend) Key(token []byte) (api.Key, bool) {
+	if string(token) == SequencerKey {
+		return api.Key{Name: "sequencer", ChainID: Chain}, true
+	}
+	return api.Key{Name: "entry"}, string(token) == EntryKey
 }
 
 // Node implements [rpc.Backend].

@@ -1,0 +1,29 @@
+package api
+
+import "github.com/meridian-network/belay/message"
+
+// KeyRequest is the parameter of admin_issueKey, and of admin_revokeKey, which needs only the name.
+type KeyRequest struct {
+	// Name says whose the key is. No two keys in force have the same.
+	Name string `json:"name"`
+	// ChainID is the chain whose sequencer gets the key. It is zero for an entry
+	// point's key, which gives reserved capacity and nothing else.
+	ChainID message.ChainID `json:"chainID,omitzero"`
+	By      string          `json:"by,omitempty"`
+}
+
+// IssuedKey is the result of admin_issueKey.
+type IssuedKey struct {
+	Name    string          `json:"name"`
+	ChainID message.ChainID `json:"chainID,omitzero"`
+	// Key is the bearer token. Belay keeps only its hash, and cannot show it again.
+	Key string `json:"key"`
+}
+
+// Key is what Belay knows of a key. admin_keys lists them.
+type Key struct {
+	Name    string          `json:"name"`
+	ChainID message.ChainID `json:"chainID,omitzero"`
+	Issued  Act             `json:"issued"`
+	Revoked *Act            `json:"revoked,omitempty"`
+}

@@ -1,0 +1,111 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+)
+
+const (
+	// maxWait caps a check's wait.
+	maxWait = 30 * time.Second
+	// fruitlessPause keeps a backend whose hints are wrong from being asked in a tight loop.
+	fruitlessPause = 2 * time.Millisecond
+)
+
+func waitOf(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, uint64(maxWait.Milliseconds()))) * time.Millisecond
+}
+
+// held is the part of an exchange's checks whose wait is still running.
+type held struct {
+	// The three go together. calls indexes the exchange's.
+	calls     []int
+	questions []Question
+	last      []api.Answer
+}
+
+// hold keeps the checks that gave a wait until each has a definite answer, or its wait is
+// up. On a stream, each is sent as soon as it is released, with all that needed no holding.
+func (x *exchange) hold(ctx context.Context, arrived time.Time) {
+	var h held
+	claims := 0
+	for i := range x.calls {
+		if c := &x.calls[i]; c.asks() && x.questions[c.question].Wait > 0 && worthHolding(x.answers[c.question]) {
+			h.calls, h.questions, h.last = append(h.calls, i), append(h.questions, x.questions[c.question]), append(h.last, x.answers[c.question])
+			claims += len(x.questions[c.question].Claims)
+		}
+	}
+	if claims == 0 || !x.server.limits.held.take(claims) {
+		return
+	}
+	defer x.server.limits.held.give(claims)
+	for _, i := range h.calls {
+		x.calls[i].held = true
+	}
+	x.stepAside()
+	for len(h.calls) > 0 {
+		if x.streams() {
+			x.flush(ctx)
+		}
+		soonest := slices.MinFunc(h.questions, func(a, b Question) int { return int(a.Wait - b.Wait) }).Wait
+		waiting, cancel := context.WithDeadline(ctx, arrived.Add(soonest))
+		if ripe := x.server.backend.Await(waiting, h.questions, h.last); len(ripe) > 0 && !x.checkAgain(&h, ripe) {
+			sleep.For(waiting, fruitlessPause)
+		}
+		cancel()
+		waited := time.Since(arrived)
+		h.keep(func(k int) bool {
+			c := &x.calls[h.calls[k]]
+			c.held = c.held && h.questions[k].Wait > waited && ctx.Err() == nil
+			return c.held
+		})
+	}
+}
+
+func worthHolding(answer api.Answer) bool {
+	return answer.Verdict == api.Retry && answer.Reason != api.ReasonOverloaded
+}
+
+// checkAgain checks some of the held questions, and reports whether it released any.
+func (x *exchange) checkAgain(h *held, ripe []int) (released bool) {
+	questions, answers := make([]Question, len(ripe)), make([]api.Answer, len(ripe))
+	for n, k := range ripe {
+		questions[n] = h.questions[k]
+	}
+	x.check(questions, answers)
+	for n, k := range ripe {
+		// The client of a stream knows other validators, and would rather ask them.
+		doubted := x.streams() && answers[n].Reason.Unsure() && !h.last[k].Reason.Unsure()
+		c := &x.calls[h.calls[k]]
+		h.last[k], x.answers[c.question] = answers[n], answers[n]
+		c.held = worthHolding(answers[n]) && !doubted
+		released = released || !c.held
+	}
+	return released
+}
+
+func (h *held) keep(wanted func(k int) bool) {
+	n := 0
+	for k := range h.calls {
+		if wanted(k) {
+			h.calls[n], h.questions[n], h.last[n] = h.calls[k], h.questions[k], h.last[k]
+			n++
+		}
+	}
+	h.calls, h.questions, h.last = h.calls[:n], h.questions[:n], h.last[:n]
+}
+
+// streams reports whether the reply may be sent in parts.
+func (x *exchange) streams() bool { return x.caller.session != nil && x.caller.session.streams }
+
+// flush sends the responses that are ready, as one part of the reply.
+func (x *exchange) flush(ctx context.Context) {
+	if x.respondAll(ctx); len(x.reply) > 0 {
+		x.caller.session.write(x.reply)
+		x.reply = x.reply[:0]
+	}
+}

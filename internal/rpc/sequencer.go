@@ -1,0 +1,47 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// bearer returns the token in an Authorization header, or nil.
+func bearer(authorization []byte) []byte {
+	if token, found := bytes.CutPrefix(authorization, []byte("Bearer ")); found {
+		return token
+	}
+	return nil
+}
+
+// announceRewind takes (chainID, first, last), from that chain's sequencer alone.
+func (s *Server) announceRewind(ctx context.Context, params Params) (any, error) {
+	var chain message.ChainID
+	var first, last api.Block
+	if err := params.Decode(3, &chain, &first, &last); err != nil {
+		return nil, err
+	}
+	if first.Number > last.Number {
+		return nil, malformed("the first block dropped is above the last")
+	}
+	if err := s.requireSequencer(ctx, chain); err != nil {
+		return nil, err
+	}
+	return nil, s.backend.AnnounceRewind(ctx, chain, first, last)
+}
+
+// requireSequencer fails unless the caller has the chain's key.
+func (s *Server) requireSequencer(ctx context.Context, chain message.ChainID) error {
+	if token := exchangeOf(ctx).caller.token; len(token) > 0 {
+		// This confirms the backend's state, so a key that was just issued or revoked counts as such.
+		if _, err := s.backend.Gate(ctx, chain); err != nil {
+			return err
+		}
+		if key, inForce := s.backend.Key(token); inForce && key.ChainID == chain {
+			return nil
+		}
+	}
+	return &api.Error{Code: api.CodeUnauthorized, Message: "this needs the key of chain " + chain.String() + "'s sequencer, as a bearer token"}
+}

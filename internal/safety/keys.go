@@ -1,0 +1,114 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	// maxKeys counts revoked keys too. They are kept, so that a record which
+	// arrives twice cannot bring one back.
+	maxKeys         = 16384
+	maxKeyNameBytes = 64
+)
+
+// IssueKey lets a sequencer or an entry point identify itself. The log holds only the key's hash.
+type IssueKey struct {
+	Name string
+	// ChainID is zero for an entry point.
+	ChainID message.ChainID
+	Hash    common.Hash
+	Act
+}
+
+// RevokeKey ends the key with that hash, for good.
+type RevokeKey struct {
+	Hash common.Hash
+	Act
+}
+
+type key struct {
+	IssueKey
+	Revoked *Act `rlp:"nil"`
+}
+
+// keyRing has every key that was ever issued, oldest first.
+type keyRing struct {
+	all     []key
+	indexOf map[common.Hash]int
+}
+
+func newKeyRing(all []key) keyRing {
+	ring := keyRing{all, make(map[common.Hash]int, len(all))}
+	for i := range all {
+		ring.indexOf[all[i].Hash] = i
+	}
+	return ring
+}
+
+func (r *IssueKey) apply(t *step) error {
+	_, issued := t.keys.indexOf[r.Hash]
+	_, known := t.indexOf[r.ChainID]
+	switch {
+	case issued:
+		return ErrNoNews
+	case !known && r.ChainID != message.ChainID{}:
+		return fmt.Errorf("%w: no chain %s", ErrInvalidRecord, r.ChainID)
+	case r.Name == "" || len(r.Name) > maxKeyNameBytes || !utf8.ValidString(r.Name) || len(r.By)+len(r.Reason) > maxActBytes:
+		return fmt.Errorf("%w: a key needs a name of at most %d bytes", ErrInvalidRecord, maxKeyNameBytes)
+	case slices.ContainsFunc(t.keys.all, func(k key) bool { return k.Name == r.Name && k.Revoked == nil }):
+		return fmt.Errorf("%w: a key named %q is in force; revoke it, or choose another name", ErrInvalidRecord, r.Name)
+	case len(t.keys.all) >= maxKeys:
+		return fmt.Errorf("%w: %d keys have been issued", ErrInvalidRecord, maxKeys)
+	}
+	t.keys = newKeyRing(append(slices.Clip(t.keys.all), key{IssueKey: *r}))
+	return nil
+}
+
+func (r *RevokeKey) apply(t *step) error {
+	i, issued := t.keys.indexOf[r.Hash]
+	switch {
+	case !issued || len(r.By)+len(r.Reason) > maxActBytes:
+		return fmt.Errorf("%w: no such key, or over %d bytes of text", ErrInvalidRecord, maxActBytes)
+	case t.keys.all[i].Revoked != nil:
+		return ErrNoNews
+	}
+	t.keys.all = slices.Clone(t.keys.all)
+	t.keys.all[i].Revoked = &r.Act
+	return nil
+}
+
+func (k key) wire() api.Key {
+	described := api.Key{Name: k.Name, ChainID: k.ChainID, Issued: k.Act.wire()}
+	if k.Revoked != nil {
+		described.Revoked = new(k.Revoked.wire())
+	}
+	return described
+}
+
+// Keys lists every key that was ever issued, oldest first.
+func (s *State) Keys() []api.Key { return mapped(s.keys.all, key.wire) }
+
+// KeyInForce returns the key with that hash, unless it has been revoked.
+func (s *State) KeyInForce(hash common.Hash) (api.Key, bool) {
+	if i, issued := s.keys.indexOf[hash]; issued && s.keys.all[i].Revoked == nil {
+		return s.keys.all[i].wire(), true
+	}
+	return api.Key{}, false
+}
+
+// KeyNamed returns the hash of the newest key with that name.
+func (s *State) KeyNamed(name string) (hash common.Hash, found bool) {
+	for _, k := range slices.Backward(s.keys.all) {
+		if k.Name == name {
+			return k.Hash, true
+		}
+	}
+	return hash, false
+}
