@@ -36,14 +36,14 @@ func (q *queue) push(call *call) error {
 	}
 	q.calls = append(q.calls, call)
 	if n := len(q.calls); n == 1 || n == maxBatchChecks {
-		q.wake()
+		wake(q.changed)
 	}
 	return nil
 }
 
-func (q *queue) wake() {
+func wake(sleeper chan<- struct{}) {
 	select {
-	case q.changed <- struct{}{}:
+	case sleeper <- struct{}{}:
 	default:
 	}
 }
@@ -67,7 +67,7 @@ func (q *queue) batchFinished() {
 	defer q.mu.Unlock()
 	q.out--
 	if len(q.calls) > 0 {
-		q.wake()
+		wake(q.changed)
 	}
 }
 

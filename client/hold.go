@@ -8,7 +8,6 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/base/latest"
 )
 
 // A check with a wait first makes an ordinary pass over the validators, without it. So it
@@ -37,7 +36,7 @@ type holder struct {
 	sent   map[int]*call
 	nextID int
 	// arrived wakes the socket's writer.
-	arrived latest.Prompt
+	arrived chan struct{}
 }
 
 // finish ends a call's pass over the validators.
@@ -102,7 +101,7 @@ func (c *Client) hold(v *validator, held *call) bool {
 		return false
 	}
 	h.unsent = append(h.unsent, held)
-	h.arrived.Send()
+	wake(h.arrived)
 	return true
 }
 

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/meridian-network/belay/internal/base/latest"
 )
 
 const (
@@ -56,7 +54,7 @@ func newValidator(index int, address string, timeout time.Duration) (*validator,
 		WriteBufferSize: 32 << 10,
 		ReadBufferSize:  16 << 10,
 	}}
-	v.holder.sent, v.holder.arrived = map[int]*call{}, latest.NewPrompt()
+	v.holder.sent, v.holder.arrived = map[int]*call{}, make(chan struct{}, 1)
 	v.lastTook.Store(int64(firstReplyGuess))
 	return v, nil
 }

@@ -420,9 +420,10 @@ components:
         by: { type: string }
         at: { type: string, format: date-time }
         reason: { type: string }
-        resumed:
-          type: object
-          properties: { by: { type: string }, at: { type: string, format: date-time }, reason: { type: string } }
+        resumed: { $ref: "#/components/schemas/Act" }
+    Act:
+      type: object
+      properties: { by: { type: string }, at: { type: string, format: date-time }, reason: { type: string } }
     Halts: { type: [array, "null"], items: { $ref: "#/components/schemas/Halt" } }
     Nodes:
       description: A chain's nodes, as the answering validator sees them.
