@@ -12,18 +12,20 @@ import (
 
 // beat is what a validator says of itself, both to ask and to reply.
 //
-//	┌───────────┬─────────────────┬─────────────┬────────────────┐
-//	│ index (8) │ fingerprint (8) │ working (1) │ comparison (1) │
-//	└───────────┴─────────────────┴─────────────┴────────────────┘
+//	┌───────────┬─────────────────┬─────────────┬────────────────┬────────────┬──────┐
+//	│ index (8) │ fingerprint (8) │ working (1) │ comparison (1) │ length (2) │ work │
+//	└───────────┴─────────────────┴─────────────┴────────────────┴────────────┴──────┘
 type beat struct {
 	// Index is how far the log is applied, and Fingerprint sums up the state there.
 	Index, Fingerprint uint64
 	Working            bool
 	// Comparison, in a reply, is what the asker's fingerprint was found to be.
 	Comparison comparison
+	// Work, in a reply, is what was last given to [Health.SetWork].
+	Work []byte
 }
 
-const beatBytes = 18
+const beatBytes = 20
 
 type comparison uint8
 
@@ -41,7 +43,8 @@ func (b beat) write(w io.Writer) error {
 		frame[16] = 1
 	}
 	frame[17] = byte(b.Comparison)
-	_, err := w.Write(frame)
+	binary.BigEndian.PutUint16(frame[18:], uint16(len(b.Work)))
+	_, err := w.Write(append(frame, b.Work...))
 	return err
 }
 
@@ -52,9 +55,11 @@ func readBeat(r *bufio.Reader) (beat, error) {
 	}
 	b := beat{
 		Index: binary.BigEndian.Uint64(frame), Fingerprint: binary.BigEndian.Uint64(frame[8:]),
-		Working: frame[16] == 1, Comparison: comparison(frame[17]),
+		Working: frame[16] == 1, Comparison: comparison(frame[17]), Work: make([]byte, binary.BigEndian.Uint16(frame[18:])),
 	}
-	_, err = r.Discard(beatBytes)
+	if _, err = r.Discard(beatBytes); err == nil {
+		_, err = io.ReadFull(r, b.Work)
+	}
 	return b, err
 }
 
@@ -88,7 +93,7 @@ func (p *Health) serve(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		reply := p.beat()
-		reply.Comparison = p.compare(asked)
+		reply.Comparison, reply.Work = p.compare(asked), p.work.Load()
 		if reply.write(conn) != nil {
 			return
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
 )
@@ -40,6 +41,7 @@ type Health struct {
 	working  atomic.Bool
 	outvoted atomic.Bool
 	standing atomic.Pointer[standing]
+	work     latest.Value[[]byte]
 	lag      lag // belongs to Run
 }
 
@@ -159,9 +161,6 @@ func (p *Health) Rank(ticket uint64) int {
 	}
 	return int((uint64(s.place) + ticket%uint64(s.workers)) % uint64(s.workers))
 }
-
-// Workers counts the live validators that take a share of the work, this one included.
-func (p *Health) Workers() int { return p.standing.Load().workers }
 
 // Peers returns the addresses of the other validators that are alive.
 func (p *Health) Peers() []string { return p.standing.Load().peers }

@@ -88,6 +88,13 @@ type Tuning struct {
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
 	// IndexBudgetMB bounds the log index on disk.
 	IndexBudgetMB int64 `yaml:"index_budget_mb,omitempty"`
+	// MaxBlockLogs is the most logs that a block may have. A larger one stays local-unsafe, and raises an alert.
+	MaxBlockLogs int64 `yaml:"max_block_logs,omitempty"`
+	// NodeRepliesMB bounds the memory for the replies of all nodes together. One node may use half of it.
+	NodeRepliesMB int64 `yaml:"node_replies_mb,omitempty"`
+	// ClientReadsPerSecond and ClientReadMBPerSecond bound what each node is asked on behalf of clients.
+	ClientReadsPerSecond  int64 `yaml:"client_reads_per_second,omitempty"`
+	ClientReadMBPerSecond int64 `yaml:"client_read_mb_per_second,omitempty"`
 	// BlockAllowance is how old the witness of a checked block may be. Raising it
 	// lets a rolled-back log stay valid that much longer on a validator that cannot hear its chain.
 	BlockAllowance time.Duration `yaml:"block_allowance,omitempty"`

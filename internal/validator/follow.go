@@ -54,7 +54,7 @@ func (v *Validator) follow(ctx context.Context) error {
 
 	digester := &digest.Digester{
 		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains,
-		Rank: v.health.Rank, Workers: v.health.Workers, Ready: v.health.StartWork, Logger: v.logger,
+		Rank: v.health.Rank, Workers: func() int { return max(1, len(v.health.Workers())) }, Ready: v.health.StartWork, Logger: v.logger,
 	}
 	workers.Go(func() { digester.Run(ctx) })
 	workers.Go(func() {

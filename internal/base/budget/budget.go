@@ -1,0 +1,75 @@
+// Package budget shares a fixed amount of memory among parties that don't trust each other.
+//
+// A party may hold no more than is left free. So one greedy party gets at most half, two
+// get at most three quarters, and there is always some for a modest one. Switches share their packet
+// buffers by this rule (Choudhury and Hahne's dynamic threshold).
+//
+// Nobody waits for memory, so nobody can deadlock: whoever is refused gives back what it has.
+package budget
+
+import (
+	"errors"
+	"sync"
+)
+
+// ErrSpent means that a party has used up its share.
+var ErrSpent = errors.New("its share of the memory is used up")
+
+// Budget is an amount of memory. It is safe for concurrent use, as are its accounts and loans.
+type Budget struct {
+	mu                    sync.Mutex
+	limitBytes, heldBytes int64
+}
+
+// New returns a budget of so many bytes.
+func New(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
+
+// HeldBytes returns how much is lent.
+func (b *Budget) HeldBytes() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.heldBytes
+}
+
+// Account is what one party holds.
+type Account struct {
+	budget    *Budget
+	heldBytes int64
+}
+
+// Open returns an account for a new party. It needs no closing.
+func (b *Budget) Open() *Account { return &Account{budget: b} }
+
+// Loan is what one piece of work holds, on its party's account.
+type Loan struct {
+	account   *Account
+	heldBytes int64
+}
+
+// Borrow returns an empty loan.
+func (a *Account) Borrow() *Loan { return &Loan{account: a} }
+
+// Grow adds to the loan, or else returns [ErrSpent]. A negative amount gives some back.
+func (l *Loan) Grow(bytes int64) error {
+	b := l.account.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if bytes > 0 && l.account.heldBytes+bytes > b.limitBytes-b.heldBytes-bytes {
+		return ErrSpent
+	}
+	l.add(bytes)
+	return nil
+}
+
+// Repay gives everything back. The loan may grow again.
+func (l *Loan) Repay() {
+	l.account.budget.mu.Lock()
+	defer l.account.budget.mu.Unlock()
+	l.add(-l.heldBytes)
+}
+
+func (l *Loan) add(bytes int64) {
+	l.heldBytes += bytes
+	l.account.heldBytes += bytes
+	l.account.budget.heldBytes += bytes
+}

@@ -1,0 +1,39 @@
+package cluster
+
+import (
+	"math"
+	"slices"
+)
+
+// MaxWorkBytes bounds what a validator can say of its work.
+const MaxWorkBytes = math.MaxUint16
+
+// Worker is a live validator that takes a share of the work.
+type Worker struct {
+	Self bool
+	// Peer is another validator's address, and Work what it last gave to [Health.SetWork].
+	Peer string
+	Work []byte
+}
+
+// SetWork says what this validator is working on, in up to [MaxWorkBytes]. The others hear it with their next heartbeat.
+func (p *Health) SetWork(work []byte) { p.work.Store(work[:min(len(work), MaxWorkBytes)]) }
+
+// Workers lists the workers, in the same order on every validator. It leaves this one out
+// if it is not ready for a share, or has given up its share.
+func (p *Health) Workers() []Worker {
+	var workers []Worker
+	place := 0
+	for _, l := range *p.links.Load() {
+		if heard := l.heard.Load(); heard.alive() && heard.Working {
+			workers = append(workers, Worker{Peer: l.addr, Work: heard.Work})
+			if l.name < p.Name {
+				place++
+			}
+		}
+	}
+	if p.works() {
+		workers = slices.Insert(workers, place, Worker{Self: true})
+	}
+	return workers
+}
