@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"io/fs"
 	"maps"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
@@ -35,7 +32,6 @@ func TestDrills(t *testing.T) {
 	d.network = load(t, d.Config("validator-0")).Network
 	d.message = firstMessage(t, d.network.Chains[0])
 	t.Run("refusals", d.refusals)
-	t.Run("an operator's etcd", d.operatorsEtcd)
 	t.Run("backup and restore", d.backupAndRestore)
 	t.Run("recover", d.recoverFromALostMajority)
 	t.Run("add a chain", d.addChain)
@@ -132,29 +128,6 @@ func (d drill) addChain(t *testing.T) {
 		c.awaitFinality("v1", 3)
 	}
 	outcome{0, "Latest notice: 0"}.eventuallyOf(t, c.at("v2", "status")...)
-}
-
-func (d drill) operatorsEtcd(t *testing.T) {
-	c, settings := newCluster(t, d.network, 2), embed.NewConfig()
-	settings.Dir, settings.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
-	settings.ListenPeerUrls = []url.URL{{Scheme: "http", Host: freeAddress(t, c.host)}}
-	settings.ListenClientUrls = []url.URL{{Scheme: "http", Host: freeAddress(t, c.host)}}
-	etcd, err := embed.StartEtcd(settings)
-	must(t, err)
-	defer etcd.Close()
-	c.loseDisk(c.voters...)
-	for _, name := range c.voters {
-		c.edit(name, func(cfg *config.Config) { cfg.Voters, cfg.Etcd = nil, []string{settings.ListenClientUrls[0].String()} })
-	}
-	c.start(c.voters...)
-	awaitVoters(t, c.path("v0"), "", 2)
-	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "kept in etcd")...)
-	outcome{exitFailed, "operator's etcd"}.of(t, c.at("v0", "members", "add", "v1")...)
-	c.kill(c.voters...)
-	c.loseDisk(c.voters...)
-	c.start(c.voters...)
-	d.wantHaltedUntil(t, c, "1")
-	c.kill(c.voters...) // Or etcd would wait for them as it closes.
 }
 
 func (d drill) refusals(t *testing.T) {

@@ -46,7 +46,7 @@ func serveCommand() *cobra.Command {
 		Short: "Run one validator, until interrupted",
 		Long: `Run one validator, until interrupted.
 
-With neither voters nor etcd in its configuration it is a cluster of one, needs
+With no voters in its configuration it is a cluster of one, needs
 no founding, and creates its admin secret if there is none.`,
 		Example: "  belay serve --config cluster/validator-0/belay.yaml",
 	}

@@ -1,21 +1,14 @@
 package cluster
 
 import (
-	"bufio"
-	"encoding/binary"
-	"io"
-	"net/http"
-	"time"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/internal/peer"
 )
 
 // beat is what a validator says of itself, both to ask and to reply.
-//
-//	┌───────────┬─────────────────┬─────────────┬────────────────┬────────────┬──────┐
-//	│ index (8) │ fingerprint (8) │ working (1) │ comparison (1) │ length (2) │ work │
-//	└───────────┴─────────────────┴─────────────┴────────────────┴────────────┴──────┘
 type beat struct {
+	Reply bool
 	// Index is how far the log is applied, and Fingerprint sums up the state there.
 	Index, Fingerprint uint64
 	Working            bool
@@ -25,8 +18,6 @@ type beat struct {
 	Work []byte
 }
 
-const beatBytes = 20
-
 type comparison uint8
 
 const (
@@ -34,34 +25,6 @@ const (
 	same
 	different
 )
-
-func (b beat) write(w io.Writer) error {
-	frame := make([]byte, beatBytes)
-	binary.BigEndian.PutUint64(frame, b.Index)
-	binary.BigEndian.PutUint64(frame[8:], b.Fingerprint)
-	if b.Working {
-		frame[16] = 1
-	}
-	frame[17] = byte(b.Comparison)
-	binary.BigEndian.PutUint16(frame[18:], uint16(len(b.Work)))
-	_, err := w.Write(append(frame, b.Work...))
-	return err
-}
-
-func readBeat(r *bufio.Reader) (beat, error) {
-	frame, err := r.Peek(beatBytes)
-	if err != nil {
-		return beat{}, err
-	}
-	b := beat{
-		Index: binary.BigEndian.Uint64(frame), Fingerprint: binary.BigEndian.Uint64(frame[8:]),
-		Working: frame[16] == 1, Comparison: comparison(frame[17]), Work: make([]byte, binary.BigEndian.Uint16(frame[18:])),
-	}
-	if _, err = r.Discard(beatBytes); err == nil {
-		_, err = io.ReadFull(r, b.Work)
-	}
-	return b, err
-}
 
 func (p *Health) beat() beat {
 	snapshot := p.Replica.Load()
@@ -80,22 +43,23 @@ func (p *Health) compare(theirs beat) comparison {
 	return different
 }
 
-// serve replies to each beat of a peer's stream.
-func (p *Health) serve(w http.ResponseWriter, r *http.Request) {
-	conn, err := peer.Accept(w, r)
-	if err != nil {
+func (b beat) encode() []byte {
+	data, _ := rlp.EncodeToBytes(&b) // every beat has an encoding
+	return data
+}
+
+// receive replies to a peer's beat, or takes its reply to one of ours.
+func (p *Health) receive(from string, message []byte) {
+	var theirs beat
+	if rlp.DecodeBytes(message, &theirs) != nil {
 		return
 	}
-	defer conn.Close()
-	for in := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(peer.StreamTimeout)) == nil; {
-		asked, err := readBeat(in)
-		if err != nil {
-			return
-		}
+	if !theirs.Reply {
 		reply := p.beat()
-		reply.Comparison, reply.Work = p.compare(asked), p.work.Load()
-		if reply.write(conn) != nil {
-			return
-		}
+		reply.Reply, reply.Comparison = true, p.compare(theirs)
+		reply.Work = p.work.Load()
+		p.Mesh.Send(from, peer.Health, reply.encode())
+	} else if l := p.link(from); l != nil {
+		l.receive(theirs)
 	}
 }

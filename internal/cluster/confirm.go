@@ -2,24 +2,125 @@ package cluster
 
 import (
 	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
 	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/peer"
 )
 
-const (
-	readTimeout  = 2 * time.Second
-	failurePause = 20 * time.Millisecond
-	// idlePace is how often the quorum is asked with no question waiting, to know that it is there.
-	idlePace = 200 * time.Millisecond
-)
+// idlePace is how often the quorum is asked with no question waiting, to know that it is there.
+const idlePace = 200 * time.Millisecond
 
-// Confirmer confirms snapshots while its Run is running.
-type Confirmer interface {
-	Run(ctx context.Context)
-	// Demand begins a request, so that it can run while the caller does other work.
-	Demand()
-	// Await returns a snapshot confirmed for a question that arrived at a time.
-	// The caller has called Demand since then.
-	Await(ctx context.Context, arrived time.Time) (*Snapshot, error)
-	// Last returns when the latest request began that the quorum answered.
-	Last() time.Time
+// Mesh is a [peer.Mesh], or a test's stand-in.
+type Mesh interface {
+	Handle(peer.Channel, peer.Handler)
+	Connect(addresses map[string]string)
+	Send(to string, c peer.Channel, message []byte)
+}
+
+// AgreedLog is what a [Confirmer] needs of the agreed log.
+type AgreedLog interface {
+	// Latest returns the last committed index, by a linearizable read.
+	Latest(context.Context) (uint64, error)
+	// Serving reports whether this validator has finished rejoining.
+	Serving() bool
+}
+
+// Confirmer confirms snapshots while its Run is running. It is the shell of a [Barrier].
+type Confirmer struct {
+	replica *Replica
+	log     AgreedLog
+	tally   latest.Value[Tally]
+
+	mu      sync.Mutex
+	barrier *Barrier
+	timer   *time.Timer // nil unless a request is waiting for its turn
+}
+
+// NewConfirmer returns the confirmer of the named validator. It also answers the others' requests.
+func NewConfirmer(name string, r *Replica, log AgreedLog, mesh Mesh) *Confirmer {
+	c := &Confirmer{replica: r, log: log}
+	c.barrier = NewBarrier(name, rand.Uint64(), log.Serving, func(to string, m BarrierMessage) { mesh.Send(to, peer.Barrier, m.encode()) })
+	mesh.Handle(peer.Barrier, peer.Handler{Receive: func(from string, data []byte) {
+		if m, ok := decodeBarrierMessage(data); ok {
+			c.step(func(now time.Time) { c.barrier.Receive(now, from, m) })
+		}
+	}})
+	return c
+}
+
+// step gives the barrier one input, and publishes what comes of it.
+func (c *Confirmer) step(input func(now time.Time)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now() // under the lock, or a request could claim to be older than a demand that it serves
+	c.barrier.Applied(now, c.replica.Load())
+	input(now)
+	if t := c.barrier.Tally(); t != c.tally.Load() {
+		c.tally.Store(t)
+	}
+	if c.timer == nil && c.barrier.Holding() {
+		c.timer = time.AfterFunc(overlapAfter, func() {
+			c.step(func(now time.Time) { c.timer = nil; c.barrier.Tick(now) })
+		})
+	}
+}
+
+// Run keeps the barrier up to date until ctx ends.
+func (c *Confirmer) Run(ctx context.Context) {
+	var recovering sync.WaitGroup
+	defer recovering.Wait()
+	recovering.Go(func() {
+		if index, err := c.log.Latest(ctx); err == nil { // it fails only when the validator is stopping
+			c.step(func(now time.Time) { c.barrier.Recover(now, index) })
+		}
+	})
+	idle := time.NewTicker(idlePace)
+	defer idle.Stop()
+	for {
+		_, applied := c.replica.Watch()
+		c.step(func(time.Time) {})
+		select {
+		case <-ctx.Done():
+			return
+		case <-applied:
+		case <-idle.C:
+			c.Demand()
+		}
+	}
+}
+
+// Demand begins a request, so that it can run while the caller does other work.
+func (c *Confirmer) Demand() { c.step(c.barrier.Demand) }
+
+// Await returns a snapshot confirmed for a question that arrived at a time.
+// The caller has called Demand since then.
+func (c *Confirmer) Await(ctx context.Context, arrived time.Time) (confirmed *Snapshot, err error) {
+	q := Question{Arrived: arrived}
+	_, err = c.tally.Await(ctx, func(t Tally) bool { confirmed = q.Confirmed(t); return confirmed != nil })
+	return confirmed, err
+}
+
+// Last returns when the latest request began that the quorum answered.
+func (c *Confirmer) Last() time.Time { return c.tally.Load().began }
+
+// On the wire a message is: reply (1), ID (8), index (8).
+const barrierMessageBytes = 17
+
+func (m BarrierMessage) encode() []byte {
+	data := make([]byte, 1, barrierMessageBytes)
+	if m.Reply {
+		data[0] = 1
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, m.ID), m.Index)
+}
+
+func decodeBarrierMessage(data []byte) (m BarrierMessage, ok bool) {
+	if len(data) != barrierMessageBytes {
+		return m, false
+	}
+	return BarrierMessage{Reply: data[0] == 1, ID: binary.BigEndian.Uint64(data[1:]), Index: binary.BigEndian.Uint64(data[9:])}, true
 }

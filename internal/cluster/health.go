@@ -3,10 +3,8 @@ package cluster
 import (
 	"context"
 	"log/slog"
-	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,16 +20,15 @@ const (
 	beatPace = 50 * time.Millisecond
 	// A peer is alive if it replied this recently. A wrong guess only doubles or delays some work.
 	aliveWithin = 400 * time.Millisecond
-	healthPath  = "/pulse"
 )
 
-// HealthOptions say whose pulse it is.
+// HealthOptions say whose view it is.
 type HealthOptions struct {
-	Name      string
-	Replica   *Replica
-	Members   func() []raftlog.Member
-	Transport *peer.Transport
-	Logger    *slog.Logger
+	Name    string
+	Replica *Replica
+	Members func() []raftlog.Member
+	Mesh    Mesh
+	Logger  *slog.Logger
 }
 
 // Health is one validator's view of the others.
@@ -53,23 +50,21 @@ type standing struct {
 	disputed, resting bool
 }
 
-// NewHealth returns a pulse that answers beats on mux.
-func NewHealth(o HealthOptions, mux *http.ServeMux) *Health {
+// NewHealth returns a view with no peers yet, which answers their beats.
+func NewHealth(o HealthOptions) *Health {
 	p := &Health{HealthOptions: o}
 	p.links.Store(new([]*peerLink))
 	p.standing.Store(&standing{workers: 1})
-	mux.HandleFunc("GET "+healthPath, p.serve)
+	o.Mesh.Handle(peer.Health, peer.Handler{Receive: p.receive, Closed: p.closed})
 	return p
 }
 
-// Run keeps a peerLink to each member until ctx ends.
+// Run sends beats to each member until ctx ends.
 func (p *Health) Run(ctx context.Context) {
-	var running sync.WaitGroup
-	defer running.Wait()
 	ticker := time.NewTicker(beatPace)
 	defer ticker.Stop()
 	for {
-		p.relink(ctx, &running)
+		p.relink()
 		p.survey()
 		select {
 		case <-ctx.Done():
@@ -79,33 +74,24 @@ func (p *Health) Run(ctx context.Context) {
 	}
 }
 
-// relink starts and stops links as members come and go, and sends a beat on each.
-func (p *Health) relink(ctx context.Context, running *sync.WaitGroup) {
-	old := *p.links.Load()
+// relink follows the members as they come and go, and sends a beat to each.
+func (p *Health) relink() {
 	var links []*peerLink
+	addresses := map[string]string{}
 	for _, member := range p.Members() {
-		if member.Name == p.Name {
-			continue
-		}
-		k := slices.IndexFunc(old, func(l *peerLink) bool { return l.name == member.Name && l.addr == member.Peer })
-		if k >= 0 {
-			links = append(links, old[k])
-			continue
-		}
-		linkCtx, stop := context.WithCancel(ctx)
-		l := newPeerLink(p, member, stop)
-		running.Go(func() { p.Transport.Keep(linkCtx, l.addr, healthPath, l.talk) })
-		links = append(links, l)
-	}
-	for _, l := range old {
-		if !slices.Contains(links, l) {
-			l.stop()
+		addresses[member.Name] = member.Peer
+		if l := p.link(member.Name); l != nil && l.addr == member.Peer {
+			links = append(links, l)
+		} else if member.Name != p.Name {
+			links = append(links, newPeerLink(p, member))
 		}
 	}
+	p.Mesh.Connect(addresses)
 	slices.SortFunc(links, func(a, b *peerLink) int { return strings.Compare(a.name, b.name) })
 	p.links.Store(&links)
+	message := p.beat().encode()
 	for _, l := range links {
-		l.send.Send()
+		p.Mesh.Send(l.name, peer.Health, message)
 	}
 }
 
@@ -170,12 +156,11 @@ func (p *Health) Describe(member raftlog.Member) api.Member {
 	described := api.Member{Name: member.Name, Peer: member.Peer, Voter: member.Voter}
 	heard := &heard{at: time.Now(), beat: p.beat()}
 	if member.Name != p.Name {
-		links := *p.links.Load()
-		k := slices.IndexFunc(links, func(l *peerLink) bool { return l.name == member.Name })
-		if k < 0 {
+		l := p.link(member.Name)
+		if l == nil {
 			return described
 		}
-		heard = links[k].heard.Load()
+		heard = l.heard.Load()
 	}
 	described.Alive, described.Applied = heard.alive(), hexutil.Uint64(heard.Index)
 	return described

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"log/slog"
-	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -16,14 +15,14 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func newHealth(name string) *Health {
-	return NewHealth(HealthOptions{Name: name, Replica: NewReplica(nil, quiet, func(_, _ *safety.State) {}), Logger: quiet}, http.NewServeMux())
+	return NewHealth(HealthOptions{Name: name, Replica: NewReplica(nil, quiet, func(_, _ *safety.State) {}), Mesh: new(simulated), Logger: quiet})
 }
 
-// hear gives a pulse a reply from each of some peers, just now.
+// hear gives a validator a reply from each of some peers, just now.
 func (p *Health) hear(replies map[string]beat) {
 	var links []*peerLink
 	for name, reply := range replies {
-		l := newPeerLink(p, raftlog.Member{Name: name, Peer: name}, nil)
+		l := newPeerLink(p, raftlog.Member{Name: name, Peer: name})
 		l.receive(reply)
 		links = append(links, l)
 	}
@@ -35,12 +34,12 @@ var working = beat{Working: true}
 
 func TestEachTicketGivesEachRankToOneValidatorAndTheFirstToEachInTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var pulses []*Health
+		var views []*Health
 		for _, name := range []string{"a", "b", "c"} {
 			peers := map[string]beat{"a": working, "b": working, "c": working}
 			delete(peers, name)
-			pulses = append(pulses, newHealth(name))
-			p := pulses[len(pulses)-1]
+			views = append(views, newHealth(name))
+			p := views[len(views)-1]
 			if p.hear(peers); p.Rank(0) != 2 || p.Rank(1) != 2 {
 				t.Errorf("%s does not come last before it has started work", name)
 			}
@@ -48,13 +47,13 @@ func TestEachTicketGivesEachRankToOneValidatorAndTheFirstToEachInTurn(t *testing
 		}
 		firsts := map[int]bool{}
 		for _, ticket := range []uint64{1<<64 - 3, 1<<64 - 2, 1<<64 - 1} {
-			ranks := []int{pulses[0].Rank(ticket), pulses[1].Rank(ticket), pulses[2].Rank(ticket)}
+			ranks := []int{views[0].Rank(ticket), views[1].Rank(ticket), views[2].Rank(ticket)}
 			firsts[slices.Index(ranks, 0)] = true
 			if slices.Sort(ranks); !slices.Equal(ranks, []int{0, 1, 2}) {
 				t.Errorf("ticket %d gives ranks %v", ticket, ranks)
 			}
 		}
-		if len(firsts) != len(pulses) {
+		if len(firsts) != len(views) {
 			t.Errorf("only %v come first", firsts)
 		}
 	})

@@ -1,23 +1,17 @@
 package cluster
 
 import (
-	"bufio"
-	"context"
-	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/meridian-network/belay/internal/base/latest"
-	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
 )
 
-// peerLink is the stream to one peer.
+// peerLink is what is known of one peer.
 type peerLink struct {
-	pulse      *Health
+	health     *Health
 	name, addr string
-	stop       context.CancelFunc
-	send       latest.Prompt
 	heard      atomic.Pointer[heard]
 }
 
@@ -31,37 +25,30 @@ type heard struct {
 
 func (h *heard) alive() bool { return time.Since(h.at) < aliveWithin }
 
-func newPeerLink(p *Health, member raftlog.Member, stop context.CancelFunc) *peerLink {
-	l := &peerLink{pulse: p, name: member.Name, addr: member.Peer, stop: stop, send: latest.NewPrompt()}
+func newPeerLink(p *Health, member raftlog.Member) *peerLink {
+	l := &peerLink{health: p, name: member.Name, addr: member.Peer}
 	l.heard.Store(new(heard))
 	return l
 }
 
-// talk sends beats on a stream until it fails.
-func (l *peerLink) talk(ctx context.Context, conn net.Conn) {
-	// A broken stream tells of a death sooner than silence would.
-	defer func() { l.heard.Store(&heard{beat: l.heard.Load().beat}) }()
-	go func() {
-		defer conn.Close()
-		for l.pulse.beat().write(conn) == nil {
-			select {
-			case <-ctx.Done():
-				return
-			case <-l.send:
-			}
-		}
-	}()
-	for in := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(peer.StreamTimeout)) == nil; {
-		reply, err := readBeat(in)
-		if err != nil {
-			return
-		}
-		l.receive(reply)
+// link returns nil for a validator that is not a member.
+func (p *Health) link(name string) *peerLink {
+	links := *p.links.Load()
+	if k := slices.IndexFunc(links, func(l *peerLink) bool { return l.name == name }); k >= 0 {
+		return links[k]
+	}
+	return nil
+}
+
+// closed takes a peer's closed stream for its death, which silence would show only later.
+func (p *Health) closed(name string) {
+	if l := p.link(name); l != nil {
+		l.heard.Store(&heard{beat: l.heard.Load().beat})
 	}
 }
 
 func (l *peerLink) receive(reply beat) {
-	now := &heard{beat: reply, at: time.Now(), comparison: l.pulse.compare(reply)}
+	now := &heard{beat: reply, at: time.Now(), comparison: l.health.compare(reply)}
 	if now.comparison == unknown {
 		now.comparison = reply.Comparison
 	}

@@ -20,7 +20,7 @@ type Snapshot struct {
 	Index uint64
 	// Sum is the state's fingerprint.
 	Sum uint64
-	// Voters is nil if the log is on an operator's etcd. VotersSince rises whenever it may have changed.
+	// VotersSince rises whenever Voters may have changed.
 	Voters      []config.Voter
 	VotersSince uint64
 	// Applied is when this validator reached the index.

@@ -76,7 +76,6 @@ func (p *problems) url(field, text string, schemes ...string) {
 }
 
 func (p *problems) voters(c *Config) {
-	p.require(len(c.Voters) == 0 || len(c.Etcd) == 0, "etcd", "give either voters or etcd, not both")
 	p.require(len(c.Voters) <= maxVoters, "voters", "%d is too many: run 1, 3 or 5, and the rest as readers", len(c.Voters))
 	names := map[string]bool{}
 	for i, voter := range c.Voters {
@@ -90,9 +89,6 @@ func (p *problems) voters(c *Config) {
 	}
 	if seat, ok := c.Seat(); ok {
 		p.require(seat.Peer == c.Listen.Peer, "listen.peer", "it is %s, but the voter %s has %s", c.Listen.Peer, c.Name, seat.Peer)
-	}
-	for i, endpoint := range c.Etcd {
-		p.url(fmt.Sprintf("etcd[%d]", i), endpoint, "http", "https")
 	}
 }
 
@@ -126,11 +122,6 @@ func (p *problems) security(c *Config) {
 		return
 	}
 	const advice = "is not on loopback, so it needs mutual TLS: `belay init` issues certificates, and insecure_peers: true goes without"
-	for i, endpoint := range c.Etcd {
-		if u, err := url.Parse(endpoint); err == nil {
-			p.require(IsLoopback(u.Hostname()) || c.TLS != nil && u.Scheme == "https", fmt.Sprintf("etcd[%d]", i), "%s %s", u.Host, advice)
-		}
-	}
 	for _, address := range c.peerAddresses() {
 		if host, _, err := net.SplitHostPort(address); err == nil && c.TLS == nil && !IsLoopback(host) {
 			p.require(false, "tls", "%s %s", address, advice)

@@ -17,10 +17,8 @@ type Config struct {
 	// JWTSecretFile holds the admin listener's secret: 32 bytes in hex.
 	JWTSecretFile string `yaml:"jwt_secret_file"`
 	// Voters hold the agreed log. A validator that is not among them is a reader.
-	// With neither Voters nor Etcd, the validator is its own only voter.
+	// With no Voters, the validator is its own only voter.
 	Voters []Voter `yaml:"voters,omitempty"`
-	// Etcd lists the client URLs of an etcd cluster to use instead of Voters.
-	Etcd []string `yaml:"etcd,omitempty"`
 	// TLS is required unless every peer address is on loopback, or InsecurePeers is set.
 	TLS           *TLS    `yaml:"tls,omitempty"`
 	InsecurePeers bool    `yaml:"insecure_peers,omitempty"`

@@ -102,7 +102,7 @@ func encode(value any, options ...yaml.EncodeOption) ([]byte, error) {
 }
 
 // Alone reports whether the validator is its own only voter, with no cluster to found or join.
-func (c *Config) Alone() bool { return len(c.Voters) == 0 && len(c.Etcd) == 0 }
+func (c *Config) Alone() bool { return len(c.Voters) == 0 }
 
 // Seat returns the validator's own entry among the voters, if it has one.
 func (c *Config) Seat() (Voter, bool) {

@@ -19,8 +19,7 @@ func (l *Log) Append(ctx context.Context, data []byte) (uint64, error) {
 	if len(data) > MaxRecordBytes {
 		return 0, fmt.Errorf("a record of %d bytes is over the limit of %d", len(data), MaxRecordBytes)
 	}
-	index, err := l.indexAfter(ctx, l.keys.putEntry(kindRecord, data))
-	return index, l.explainQuota(err)
+	return l.indexAfter(ctx, l.keys.putEntry(kindRecord, data))
 }
 
 // Latest returns the index of the last entry, by a linearizable read. It is 0 for an empty log.

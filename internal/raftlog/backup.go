@@ -105,9 +105,6 @@ func Restore(ctx context.Context, cfg Config, r io.Reader, record []byte) error 
 		return err
 	}
 	b.Records = append(b.Records, record)
-	if cfg.external() {
-		return restoreExternal(ctx, cfg, b)
-	}
 	f, err := lockFolder(cfg)
 	if err != nil {
 		return err
@@ -130,19 +127,6 @@ func Restore(ctx context.Context, cfg Config, r io.Reader, record []byte) error 
 // later and that no disk remembers: no log gains an entry every microsecond.
 func (b backup) nextEpoch() uint64 {
 	return max(uint64(time.Now().UnixMicro()), b.Index+1<<32)
-}
-
-func restoreExternal(ctx context.Context, cfg Config, b backup) error {
-	d, err := newDialer(cfg)
-	if err != nil {
-		return err
-	}
-	r, err := d.route(cfg.Etcd)
-	if err != nil {
-		return err
-	}
-	defer r.close()
-	return logAt(cfg, r).fill(ctx, b, b.nextEpoch(), nil)
 }
 
 // logAt is a Log for offline work, with nothing running in the background.

@@ -47,7 +47,7 @@ func (l *Log) SaveCheckpoint(ctx context.Context, index uint64, data []byte) err
 	if errors.Is(err, rpctypes.ErrCompacted) { // overtaken by another
 		return nil
 	}
-	return l.explainQuota(err)
+	return err
 }
 
 func (l *Log) saveCheckpoint(ctx context.Context, m manifest, data []byte) error {

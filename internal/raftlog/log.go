@@ -7,13 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/latest"
-	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/peer"
 )
@@ -35,10 +32,7 @@ type Config struct {
 	// and these only help to find it. With neither Voters nor Etcd, the validator
 	// is its own only voter, and takes no readers.
 	Voters []config.Voter
-	// Etcd lists the client URLs of an etcd cluster to use instead of Voters.
-	// The log compacts that cluster, and nothing else may.
-	Etcd []string
-	TLS  *config.TLS
+	TLS    *config.TLS
 	// ElectionTimeout is how long voters wait for a silent leader.
 	ElectionTimeout time.Duration
 	// BeforeReseat, if set, must succeed before each change of a seat. No other
@@ -53,13 +47,11 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	if len(c.Voters) == 0 && !c.external() {
+	if len(c.Voters) == 0 {
 		c.Voters = []config.Voter{{Name: c.Name, Peer: c.Peer, Raft: anyLoopbackPort}}
 	}
 	return c
 }
-
-func (c Config) external() bool { return len(c.Etcd) > 0 }
 
 // Log is one validator's handle on the agreed log. It is safe for concurrent use.
 type Log struct {
@@ -71,8 +63,6 @@ type Log struct {
 	route  latest.Value[*route] // nil until this validator may trust what it reads
 	stage  latest.Value[string] // why there is no route
 	roster latest.Value[roster]
-
-	overQuota atomic.Bool // the last write was refused for it
 
 	life    context.Context
 	end     context.CancelFunc
@@ -98,30 +88,10 @@ func Open(cfg Config) (*Log, error) {
 	if l.folder, err = openFolder(cfg); err != nil {
 		return nil, err
 	}
-	if cfg.external() {
-		r, err := dialer.route(cfg.Etcd)
-		if err != nil {
-			return nil, errors.Join(err, l.folder.close())
-		}
-		l.workers.Go(func() { l.useExternal(l.life, r) })
-	} else {
-		l.seat = newSeat(l, dialer)
-		l.workers.Go(func() { l.seat.run(l.life) })
-	}
+	l.seat = newSeat(l, dialer)
+	l.workers.Go(func() { l.seat.run(l.life) })
 	l.workers.Go(func() { l.keepRoster(l.life) })
 	return l, nil
-}
-
-func (l *Log) useExternal(ctx context.Context, r *route) {
-	l.stage.Store("waiting for etcd at " + strings.Join(l.cfg.Etcd, ", "))
-	for ok := true; ok; ok = sleep.For(ctx, rosterInterval) {
-		err := l.keys.begin(ctx, r, seats{})
-		if err == nil {
-			break
-		}
-		l.stage.Store("etcd refuses: " + err.Error())
-	}
-	l.use(ctx, r)
 }
 
 // use serves through r until ctx ends, and then closes it.

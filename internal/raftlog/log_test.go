@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,10 +12,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.uber.org/zap"
-
-	"github.com/meridian-network/belay/internal/config"
 )
 
 func newReader(t testing.TB, name string, of []*node) *node {
@@ -196,43 +190,6 @@ func TestReadersRegisterAndOutliveEachVoter(t *testing.T) {
 	must(t, nodes[1].RemoveReader(deadline(t), "r"))
 	eventually(t, "the reader is forgotten", func() bool { return !registered() })
 	wantError(t, nodes[1].RemoveReader(deadline(t), "r"), "no reader")
-}
-
-func startEtcd(t *testing.T) (address string) { return startEtcdWithQuota(t, 0) }
-
-func startEtcdWithQuota(t *testing.T, bytes int64) (address string) {
-	c := embed.NewConfig()
-	c.QuotaBackendBytes = bytes
-	c.Dir, c.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
-	c.ListenPeerUrls = []url.URL{{Scheme: "http", Host: freeAddress(t)}}
-	c.ListenClientUrls = []url.URL{{Scheme: "http", Host: freeAddress(t)}}
-	e, err := embed.StartEtcd(c)
-	must(t, err)
-	t.Cleanup(e.Close)
-	<-e.Server.ReadyNotify()
-	return c.ListenClientUrls[0].String()
-}
-
-func newClientOf(t *testing.T, name string, etcd ...string) *node {
-	n := newNode(t, newVoter(t, name), nil)
-	n.cfg.Etcd = etcd
-	return n
-}
-
-func TestOperatorsEtcdWithASilentEndpoint(t *testing.T) {
-	silent, err := net.Listen("tcp", freeAddress(t))
-	must(t, err)
-	defer silent.Close()
-	etcd := []string{"http://" + silent.Addr().String(), startEtcd(t)}
-	a, b := newClientOf(t, "a", etcd...), newClientOf(t, "b", etcd...)
-	start(a)
-	a.append("a")
-	a.saveCheckpoint(0)
-	start(b)
-	b.append("b")
-	wantRecords("a b", a, b)
-	eventually(t, "both are members", func() bool { return len(a.Members()) == 2 })
-	wantError(t, a.AddVoter(deadline(t), config.Voter{Name: "c"}), "operator's etcd")
 }
 
 func TestFolderOfAnotherIsRefusedUnchanged(t *testing.T) {

@@ -153,16 +153,6 @@ func TestRestoreGoesBackAndIndexesStillRise(t *testing.T) {
 	wantRecords("a b halt c", nodes...)
 }
 
-func TestRestoreIntoAnOperatorsEtcd(t *testing.T) {
-	from, to := newClientOf(t, "a", startEtcd(t)), newClientOf(t, "a", startEtcd(t))
-	start(from)
-	file := takeBackup(from)
-	wantError(t, Restore(deadline(t), from.cfg, bytes.NewReader(file), []byte("halt")), "holds a log")
-	must(t, Restore(deadline(t), to.cfg, bytes.NewReader(file), []byte("halt")))
-	start(to)
-	wantRecords("a b halt", to)
-}
-
 func TestRecoverFromALostMajority(t *testing.T) {
 	nodes := startCluster(t, 3)
 	survivor := nodes[2]

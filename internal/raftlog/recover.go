@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -46,9 +45,6 @@ func Recover(ctx context.Context, cfg Config, record []byte) (Loss, error) {
 }
 
 func salvage(ctx context.Context, cfg Config, then func(*folder, backup) error) (loss Loss, err error) {
-	if cfg.external() {
-		return loss, errors.New("this cluster uses an operator's etcd; recover that, or restore a backup")
-	}
 	f, err := lockFolder(cfg)
 	if err != nil {
 		return loss, err

@@ -101,9 +101,6 @@ func (l *Log) reseat(ctx context.Context, change func(seats) ([]config.Voter, er
 
 // checkSeats refuses a change that would stop the cluster, or overlap with the last one.
 func (l *Log) checkSeats(ctx context.Context, now, next seats) error {
-	if l.cfg.external() {
-		return errors.New("this cluster uses an operator's etcd, and has no voters of its own")
-	}
 	if err := next.validate(); err != nil {
 		return err
 	}

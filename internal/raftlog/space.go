@@ -2,9 +2,7 @@ package raftlog
 
 import (
 	"errors"
-	"fmt"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
@@ -18,22 +16,6 @@ const (
 	shrinkAboveBytes = 32 << 20
 	sparseFactor     = 8
 )
-
-// explainQuota passes on a write's outcome. If an operator's etcd is full it adds the
-// remedy, and logs that once, as most writers only try again.
-func (l *Log) explainQuota(err error) error {
-	if err == nil {
-		l.overQuota.Store(false)
-	}
-	if !errors.Is(err, rpctypes.ErrNoSpace) {
-		return err
-	}
-	err = fmt.Errorf("%w: raise etcd's --quota-backend-bytes, then run `etcdctl alarm disarm`; do not compact it", err)
-	if !l.overQuota.Swap(true) {
-		l.cfg.Logger.Error("the agreed log takes no more writes", "error", err)
-	}
-	return err
-}
 
 // shrinkIfSparse gives back the room that large checkpoints took. The file never shrinks of
 // itself, and all of it is sent to each voter that rejoins. The member stalls while the rest is copied.

@@ -24,14 +24,6 @@ func TestNoSizeOfDatabaseRefusesAWrite(t *testing.T) {
 	}
 }
 
-func TestAFullEtcdOfTheOperatorsSaysWhatToDo(t *testing.T) {
-	n := newClientOf(t, "a", startEtcdWithQuota(t, 1<<20))
-	start(n)
-	var err error
-	eventually(t, "etcd is full", func() bool { _, err = n.Append(deadline(t), make([]byte, chunkBytes)); return err != nil })
-	wantError(t, err, "etcdctl alarm disarm")
-}
-
 func TestDatabaseShrinksAfterALargeCheckpoint(t *testing.T) {
 	nodes := startCluster(t, 3)
 	large := func(n *node) bool {

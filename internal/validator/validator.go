@@ -44,10 +44,11 @@ type Validator struct {
 	logger    *slog.Logger
 	transport *peer.Transport
 	peerMux   *http.ServeMux
+	mesh      *peer.Mesh
 	log       *raftlog.Log
 	replica   *cluster.Replica
 	health    *cluster.Health
-	confirmer cluster.Confirmer
+	confirmer *cluster.Confirmer
 	metrics   *metrics
 	tripwire  *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
@@ -61,7 +62,7 @@ func Found(cfg *config.Config) error { return raftlog.Found(logConfig(cfg)) }
 func logConfig(cfg *config.Config) raftlog.Config {
 	return raftlog.Config{
 		Cluster: cfg.Cluster, Name: cfg.Name, Dir: filepath.Join(cfg.DataDir, "log"), Peer: cfg.Listen.Peer,
-		Voters: cfg.Voters, Etcd: cfg.Etcd, TLS: cfg.TLS, ElectionTimeout: cfg.Tuning.ElectionTimeout,
+		Voters: cfg.Voters, TLS: cfg.TLS, ElectionTimeout: cfg.Tuning.ElectionTimeout,
 	}
 }
 
@@ -84,6 +85,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 		return err
 	}
 	defer v.transport.Client.CloseIdleConnections()
+	defer v.mesh.Close()
 	server := rpc.New(v, rpc.Options{JWTSecret: secret, Registry: v.metrics.registry, Log: logger})
 	server.Mount("/", console.Handler())
 	v.serveOperations(server)
@@ -119,6 +121,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 		return nil, err
 	}
 	v := &Validator{config: cfg, logger: logger, transport: transport, peerMux: http.NewServeMux()}
+	v.mesh = peer.NewMesh(transport, cfg.Name, v.peerMux)
 	logCfg := logConfig(cfg)
 	if _, err := os.Stat(logCfg.Dir); cfg.Alone() && errors.Is(err, os.ErrNotExist) {
 		// A lone validator has no cluster that it could be mistaken for a member of.
@@ -135,13 +138,9 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	v.tripwire = autohalt.New(cfg.AutoHalt)
 	v.replica = cluster.NewReplica(v.log, logger, v.observe)
 	v.health = cluster.NewHealth(cluster.HealthOptions{
-		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Transport: transport, Logger: logger,
-	}, v.peerMux)
-	if len(cfg.Etcd) > 0 {
-		v.confirmer = cluster.NewLinearizable(v.replica)
-	} else {
-		v.confirmer = cluster.NewQuorum(cfg.Name, v.replica, v.log.Serving, transport, v.peerMux)
-	}
+		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Mesh: v.mesh, Logger: logger,
+	})
+	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log, v.mesh)
 	v.metrics = newMetrics(v)
 	return v, nil
 }

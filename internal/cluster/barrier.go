@@ -1,0 +1,194 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const (
+	// A request waits for the reply to the one before, but no longer than overlapAfter.
+	// So a near voter sets the pace itself, and a far one costs one round trip, not two.
+	overlapAfter = 2 * time.Millisecond
+	maxInFlight  = 512
+
+	// markUnknown is the reply of a voter that has yet to recover its mark, or to rejoin. It counts for nothing.
+	markUnknown = 0
+)
+
+// Barrier is the read barrier: it confirms snapshots by asking a majority of the voters, with
+// no leader. It is passive, and [Confirmer] gives it the time and the network.
+//
+// Each voter keeps a high-water mark: the highest log index that any validator has told it of.
+// A request tells a voter the asker's index, and the reply gives the voter's mark.
+// A snapshot is shown only if
+//
+//  1. a majority, asked after the question arrived, have marks no higher than its index, and
+//  2. a majority have marks at least as high.
+//
+// By 2, whatever was shown has raised a majority's marks. By 1, and since two
+// majorities meet, nothing older is shown afterwards. Usually one round trip
+// proves both. If a voter has heard of a later index, the asker catches up and asks again.
+//
+// So checks go on through an election, and no leader carries the readers' load.
+//
+// Voters change one at a time, with a confirmation between, so that the majorities
+// of consecutive lists meet. An asker with an old list therefore learns of the next.
+type Barrier struct {
+	name string
+	// serving reports whether this validator has its part in the agreed log. The mark outlives
+	// that, but voters that could commit no halt and no rollback must not keep the answers flowing.
+	serving func() bool
+	send    func(to string, m BarrierMessage)
+
+	// mark is kept in memory only, for a disk may come back old. It counts once it is recovered.
+	mark      uint64
+	recovered bool
+
+	snapshot *Snapshot
+	voters   []*voterLink // the snapshot's voters, but for this validator
+	lastID   uint64
+	tally    Tally
+	owed     uint64 // the highest mark that a question may be waiting for
+}
+
+// BarrierMessage is a request, with the asker's index, or its reply, with the voter's mark.
+type BarrierMessage struct {
+	Reply     bool
+	ID, Index uint64
+}
+
+// voterLink is what has been asked of one voter, and what it last replied.
+type voterLink struct {
+	name     string
+	wanted   bool // another request
+	last     exchange
+	inFlight []exchange
+	replied  exchange
+}
+
+// exchange is a request, and then the voter's mark, read after began and after it was told the index of sent.
+type exchange struct {
+	id    uint64
+	began time.Time
+	sent  *Snapshot
+	mark  uint64
+}
+
+// NewBarrier returns the named validator's barrier. firstID is random, so that no reply
+// to an earlier life of the validator is taken for one to this.
+func NewBarrier(name string, firstID uint64, serving func() bool, send func(to string, m BarrierMessage)) *Barrier {
+	return &Barrier{name: name, lastID: firstID, serving: serving, send: send, snapshot: new(Snapshot)}
+}
+
+// Recover makes up for the mark that a restart forgot. It takes the result of a linearizable read
+// begun since the restart, which is at least as high, because only committed indexes are ever told.
+func (b *Barrier) Recover(now time.Time, latest uint64) {
+	b.mark, b.recovered = max(b.mark, latest), true
+	b.Demand(now)
+}
+
+// raise lifts the mark to an index, unless it is higher, and returns what this voter may reply.
+func (b *Barrier) raise(index uint64) uint64 {
+	if b.mark = max(b.mark, index); !b.recovered || !b.serving() {
+		return markUnknown
+	}
+	return b.mark
+}
+
+// Applied takes this validator's newest snapshot.
+func (b *Barrier) Applied(now time.Time, s *Snapshot) {
+	if s == b.snapshot {
+		return
+	}
+	changed := s.VotersSince != b.snapshot.VotersSince
+	if b.snapshot = s; changed {
+		b.relink()
+		b.Demand(now)
+	}
+	if !b.tally.reaches(b.owed) {
+		b.count(now)
+	}
+}
+
+func (b *Barrier) relink() {
+	old := b.voters
+	b.voters = nil
+	for _, voter := range b.snapshot.Voters {
+		if k := slices.IndexFunc(old, func(l *voterLink) bool { return l.name == voter.Name }); k >= 0 {
+			b.voters = append(b.voters, old[k])
+		} else if voter.Name != b.name {
+			b.voters = append(b.voters, &voterLink{name: voter.Name})
+		}
+	}
+}
+
+// Demand asks each voter, now or as soon as its turn comes.
+func (b *Barrier) Demand(now time.Time) {
+	for _, l := range b.voters {
+		l.wanted = true
+	}
+	if b.Tick(now); len(b.voters) == 0 {
+		b.count(now)
+	}
+}
+
+// Tick sends the requests whose turn has come. Call it again within overlapAfter while [Barrier.Holding].
+func (b *Barrier) Tick(now time.Time) {
+	for _, l := range b.voters {
+		if !l.wanted || len(l.inFlight) > 0 && now.Sub(l.last.began) < overlapAfter {
+			continue
+		}
+		b.lastID++
+		l.wanted, l.last = false, exchange{id: b.lastID, began: now, sent: b.snapshot}
+		l.inFlight = append(l.inFlight[max(0, len(l.inFlight)+1-maxInFlight):], l.last)
+		b.send(l.name, BarrierMessage{ID: b.lastID, Index: b.snapshot.Index})
+	}
+}
+
+// Holding reports whether a request is waiting for its turn.
+func (b *Barrier) Holding() bool {
+	return slices.ContainsFunc(b.voters, func(l *voterLink) bool { return l.wanted })
+}
+
+// Receive takes another validator's request or reply.
+func (b *Barrier) Receive(now time.Time, from string, m BarrierMessage) {
+	if !m.Reply {
+		b.send(from, BarrierMessage{Reply: true, ID: m.ID, Index: b.raise(m.Index)})
+		return
+	}
+	for _, l := range b.voters {
+		if l.name != from {
+			continue
+		}
+		if k := slices.IndexFunc(l.inFlight, func(e exchange) bool { return e.id == m.ID }); k >= 0 {
+			l.replied, l.replied.mark = l.inFlight[k], m.Index
+			l.inFlight = slices.Delete(l.inFlight, 0, k+1)
+			b.count(now)
+		}
+	}
+}
+
+// Tally returns what the latest replies prove.
+func (b *Barrier) Tally() Tally { return b.tally }
+
+// count tallies the latest replies. While a question may be waiting for a mark to
+// reach a majority, it tells the voters of each index that this validator applies.
+func (b *Barrier) count(now time.Time) {
+	replies := make([]exchange, 0, 8)
+	if slices.ContainsFunc(b.snapshot.Voters, func(v config.Voter) bool { return v.Name == b.name }) {
+		replies = append(replies, exchange{began: now, sent: b.snapshot, mark: b.raise(b.snapshot.Index)})
+	}
+	for _, l := range b.voters {
+		replies = append(replies, l.replied)
+	}
+	if t, ok := countReplies(replies, b.snapshot); ok {
+		b.tally, b.owed = t, max(b.owed, t.mark)
+	}
+	for _, l := range b.voters {
+		untold := l.last.sent == nil || l.last.sent.Index < b.snapshot.Index
+		l.wanted = l.wanted || untold && !b.tally.reaches(b.owed)
+	}
+	b.Tick(now)
+}

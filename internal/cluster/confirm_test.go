@@ -1,0 +1,255 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/peer"
+)
+
+// world is a cluster of real confirmers, in which a test chooses when each thing happens: records
+// are committed and applied, messages arrive, validators restart, and their reads of the log return.
+type world struct {
+	t          *testing.T
+	voters     []config.Voter
+	validators []*simulated
+
+	mu        sync.Mutex
+	committed uint64
+	wires     map[[2]string][][]byte // the messages on their way, by sender and receiver
+	shown     uint64                 // the highest index shown to anyone
+	answers   int
+}
+
+// simulated is one life of a validator. It stands in for its mesh, and for its agreed log.
+type simulated struct {
+	*world
+	*Confirmer
+	name     string
+	deafTo   string
+	handler  peer.Handler
+	readDone chan struct{}
+	left     atomic.Bool // the agreed log
+	asking   atomic.Bool
+	life     context.Context
+	end      context.CancelFunc
+}
+
+func (v *simulated) Handle(_ peer.Channel, h peer.Handler) { v.handler = h }
+
+func (v *simulated) Connect(map[string]string) {}
+
+func (v *simulated) Send(to string, _ peer.Channel, message []byte) {
+	v.world.mu.Lock()
+	defer v.world.mu.Unlock()
+	v.wires[[2]string{v.name, to}] = append(v.wires[[2]string{v.name, to}], message)
+}
+
+func (v *simulated) Serving() bool { return !v.left.Load() }
+
+func (v *simulated) Latest(ctx context.Context) (uint64, error) {
+	select {
+	case <-v.readDone:
+		return v.committed, nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// newWorld has one reader after the voters.
+func newWorld(t *testing.T, voters int) *world {
+	w := &world{t: t, committed: 1, wires: map[[2]string][][]byte{}}
+	for i := range voters {
+		w.voters = append(w.voters, config.Voter{Name: fmt.Sprint(i)})
+	}
+	for i := range voters + 1 {
+		w.validators = append(w.validators, w.start(fmt.Sprint(i)))
+	}
+	return w
+}
+
+func (w *world) start(name string) *simulated {
+	v := &simulated{world: w, name: name, readDone: make(chan struct{})}
+	v.life, v.end = context.WithCancel(w.t.Context())
+	v.Confirmer = NewConfirmer(name, NewReplica(nil, quiet, nil), v, v)
+	v.apply(1)
+	go v.Run(v.life)
+	synctest.Wait()
+	return v
+}
+
+func (v *simulated) apply(index uint64) {
+	v.replica.Store(&Snapshot{Index: min(index, v.committed), Voters: v.voters, VotersSince: 1})
+}
+
+func (v *simulated) finishRead() {
+	select {
+	case v.readDone <- struct{}{}:
+	default:
+	}
+	synctest.Wait()
+}
+
+// ask puts a question, and holds its answer against all that were given before.
+func (v *simulated) ask() {
+	w := v.world
+	if v.asking.Swap(true) {
+		return
+	}
+	arrived, mustSee := time.Now(), w.shown
+	v.Demand()
+	go func() {
+		defer v.asking.Store(false)
+		snapshot, err := v.Await(v.life, arrived)
+		if err != nil {
+			return
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if snapshot.Index < mustSee {
+			w.t.Errorf("validator %s showed index %d, after index %d had been shown", v.name, snapshot.Index, mustSee)
+		}
+		w.shown, w.answers = max(w.shown, snapshot.Index), w.answers+1
+	}()
+}
+
+// hear delivers what is on its way from one validator.
+func (v *simulated) hear(from string) {
+	v.world.mu.Lock()
+	messages := v.wires[[2]string{from, v.name}]
+	delete(v.wires, [2]string{from, v.name})
+	v.world.mu.Unlock()
+	for _, message := range messages {
+		if from != v.deafTo {
+			v.handler.Receive(from, message)
+		}
+	}
+}
+
+func (w *world) step(random *rand.Rand, event string) {
+	time.Sleep(time.Millisecond)
+	i, other := random.IntN(len(w.validators)), w.validators[random.IntN(len(w.validators))]
+	switch v := w.validators[i]; event {
+	case "commit":
+		w.committed++
+		v.apply(w.committed)
+	case "apply":
+		v.apply(v.replica.Load().Index + 1 + random.Uint64N(20))
+	case "question":
+		v.ask()
+	case "cut":
+		v.deafTo = other.name
+	case "exchange":
+		other.hear(v.name)
+		v.hear(other.name)
+	case "hear":
+		v.hear(other.name)
+	case "restart":
+		v.end()
+		w.validators[i] = w.start(v.name)
+	case "recover":
+		v.finishRead()
+	}
+	synctest.Wait()
+}
+
+func TestNothingOlderIsShownAfterwards(t *testing.T) {
+	answers := 0
+	for seed := uint64(0); seed < 120 && !t.Failed(); seed++ {
+		// Each seed has its own mix, so that some have many restarts and others none.
+		random := rand.New(rand.NewPCG(seed, 0))
+		events := []string{"commit", "apply", "question", "exchange", "hear", "recover", "recover", "cut"}
+		for range 20 {
+			events = append(events, []string{"commit", "apply", "question", "question", "exchange", "exchange", "exchange", "hear", "recover", "restart"}[random.IntN(10)])
+		}
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, []int{1, 3, 3, 3, 4, 5}[seed%6])
+			for range 4000 {
+				w.step(random, events[random.IntN(len(events))])
+			}
+			answers += w.answers
+		})
+	}
+	if answers < 10000 {
+		t.Fatalf("only %d questions were answered, which shows too little", answers)
+	}
+}
+
+// talk lets some validators hear each other until they have no more to say.
+func talk(validators ...*simulated) {
+	for range 10 {
+		time.Sleep(overlapAfter)
+		synctest.Wait()
+		for _, v := range validators {
+			for _, other := range validators {
+				v.hear(other.name)
+			}
+		}
+	}
+	synctest.Wait()
+}
+
+func threeRecoveredVoters(t *testing.T) (w *world, a, b, c *simulated) {
+	w = newWorld(t, 3)
+	for _, v := range w.validators {
+		v.finishRead()
+	}
+	return w, w.validators[0], w.validators[1], w.validators[2]
+}
+
+func (w *world) wantAnswers(want int, when string) {
+	w.t.Helper()
+	if w.answers != want {
+		w.t.Fatalf("%d questions were answered %s, want %d", w.answers, when, want)
+	}
+}
+
+func TestARestartedVoterRecoversItsMarkBeforeItCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, a, b, behind := threeRecoveredVoters(t)
+		w.committed = 2
+		a.apply(2)
+		a.ask()
+		talk(a, b)
+		w.wantAnswers(1, "by a majority")
+
+		b.end()
+		b = w.start(b.name)
+		behind.ask()
+		talk(behind, b)
+		w.wantAnswers(1, "before the voter had recovered")
+		b.finishRead()
+		behind.Demand()
+		talk(behind, b)
+		w.wantAnswers(1, "before the asker had caught up")
+		behind.apply(2)
+		talk(behind, b)
+		w.wantAnswers(2, "in the end")
+	})
+}
+
+func TestAVoterThatHasLeftTheLogCountsForNothingAndForgetsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, a, b, c := threeRecoveredVoters(t)
+		w.committed = 7
+		b.left.Store(true)
+		a.apply(7)
+		a.ask()
+		talk(a, b)
+		w.wantAnswers(0, "with the word of a voter that is rejoining")
+		b.left.Store(false)
+		c.ask()
+		talk(c, b)
+		w.wantAnswers(0, "below an index that the voter was told of meanwhile")
+		c.apply(7)
+		talk(c, b)
+		w.wantAnswers(1, "in the end")
+	})
+}

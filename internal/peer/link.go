@@ -1,0 +1,154 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+)
+
+// A stream is a series of frames. A message is one or more frames of its channel, so that
+// an urgent message waits for one frame of a large one, and not for all of it.
+//
+//	┌─────────────┬──────────┬────────────┬─────────┐
+//	│ channel (1) │ kind (1) │ length (2) │ payload │
+//	└─────────────┴──────────┴────────────┴─────────┘
+const (
+	frameHeaderBytes = 4
+	maxFrameBytes    = 16 << 10
+
+	frameKeepAlive byte = iota
+	framePart
+	frameLast
+)
+
+const (
+	maxMessageBytes = 16 << 20
+	// Messages for a channel that has this much queued are dropped.
+	maxQueuedBytes = 64 << 20
+
+	// streamTimeout is how long a stream may be silent before it is given up for a new one.
+	streamTimeout = 1500 * time.Millisecond
+)
+
+var errBadFrame = errors.New("malformed frame")
+
+// link is the stream to one peer.
+type link struct {
+	conn   net.Conn
+	dialer string // the name of the validator that opened it
+	close  func()
+	closed chan struct{}
+
+	mu     sync.Mutex
+	queues [channels]queue
+	queued latest.Prompt
+}
+
+type queue struct {
+	messages [][]byte // the first may be the rest of one that is partly sent
+	bytes    int
+}
+
+func newLink(conn net.Conn, dialer string) *link {
+	l := &link{conn: conn, dialer: dialer, closed: make(chan struct{}), queued: latest.NewPrompt()}
+	l.close = sync.OnceFunc(func() { close(l.closed); _ = conn.Close() })
+	return l
+}
+
+func (l *link) send(c Channel, message []byte) {
+	l.mu.Lock()
+	if q := &l.queues[c]; q.bytes < maxQueuedBytes {
+		q.messages, q.bytes = append(q.messages, message), q.bytes+len(message)
+	}
+	l.mu.Unlock()
+	l.queued.Send()
+}
+
+// write sends what is queued, until the stream is closed.
+func (l *link) write() {
+	defer l.close()
+	keepAlive := time.NewTicker(streamTimeout / 5)
+	defer keepAlive.Stop()
+	var frames []byte
+	for {
+		if frames = l.take(frames[:0]); len(frames) == 0 {
+			select {
+			case <-l.closed:
+				return
+			case <-l.queued:
+				continue
+			case <-keepAlive.C:
+				frames = appendFrame(frames, 0, frameKeepAlive, nil)
+			}
+		}
+		if _, err := l.conn.Write(frames); err != nil {
+			return
+		}
+	}
+}
+
+// take appends frames for one write, the most urgent first.
+func (l *link) take(frames []byte) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c := range channels {
+		for q := &l.queues[c]; len(q.messages) > 0 && len(frames) < maxFrameBytes; {
+			payload, kind := q.messages[0], frameLast
+			if len(payload) > maxFrameBytes {
+				payload, q.messages[0], kind = payload[:maxFrameBytes], payload[maxFrameBytes:], framePart
+			} else {
+				q.messages[0], q.messages = nil, q.messages[1:]
+			}
+			q.bytes -= len(payload)
+			frames = appendFrame(frames, c, kind, payload)
+		}
+	}
+	return frames
+}
+
+func appendFrame(frames []byte, c Channel, kind byte, payload []byte) []byte {
+	frames = binary.BigEndian.AppendUint16(append(frames, byte(c), kind), uint16(len(payload)))
+	return append(frames, payload...)
+}
+
+// read delivers each message that arrives, until the stream fails.
+func (l *link) read(deliver func(Channel, []byte)) error {
+	in := bufio.NewReaderSize(impatientReader{l.conn}, 4*maxFrameBytes)
+	var header [frameHeaderBytes]byte
+	var partial [channels][]byte
+	for {
+		if _, err := io.ReadFull(in, header[:]); err != nil {
+			return err
+		}
+		c, kind, length := Channel(header[0]), header[1], int(binary.BigEndian.Uint16(header[2:]))
+		if c >= channels || len(partial[c])+length > maxMessageBytes {
+			return errBadFrame
+		}
+		had := len(partial[c])
+		partial[c] = slices.Grow(partial[c], length)[:had+length]
+		if _, err := io.ReadFull(in, partial[c][had:]); err != nil {
+			return err
+		}
+		if kind == frameLast {
+			deliver(c, partial[c])
+			partial[c] = nil
+		}
+	}
+}
+
+// impatientReader fails a read that gets nothing for streamTimeout.
+type impatientReader struct{ net.Conn }
+
+func (r impatientReader) Read(p []byte) (int, error) {
+	if err := r.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
+		return 0, err
+	}
+	return r.Conn.Read(p)
+}

@@ -1,0 +1,100 @@
+package peer
+
+import (
+	"bytes"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+// meshed is a validator that keeps what it receives on the Log channel.
+type meshed struct {
+	*Mesh
+	address  string
+	received chan []byte
+	closed   chan string
+}
+
+func newMeshed(t *testing.T, name string, files *config.TLS) *meshed {
+	transport, mux, listener := must(New("a", files)), http.NewServeMux(), must(net.Listen("tcp", "127.0.0.1:0"))
+	m := &meshed{NewMesh(transport, name, mux), listener.Addr().String(), make(chan []byte, 1000), make(chan string, 1000)}
+	m.Handle(Log, Handler{Receive: func(_ string, message []byte) { m.received <- message }, Closed: func(name string) { m.closed <- name }})
+	go func() { _ = transport.Serve(t.Context(), listener, mux) }()
+	t.Cleanup(m.Close)
+	return m
+}
+
+// awaitOneStream waits until both ends use the same connection.
+func awaitOneStream(t *testing.T, a, b *meshed) {
+	t.Helper()
+	eventually.Succeeds(t, func() error {
+		ours, theirs := a.link(b.name), b.link(a.name)
+		if ours == nil || theirs == nil || ours.conn.LocalAddr().String() != theirs.conn.RemoteAddr().String() {
+			return net.ErrClosed
+		}
+		return nil
+	})
+}
+
+func TestEitherEndMayDialAndAClosedStreamIsReported(t *testing.T) {
+	for _, order := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		dialer, other := newMeshed(t, order[0], nil), newMeshed(t, order[1], nil)
+		dialer.Connect(map[string]string{other.name: other.address})
+		awaitOneStream(t, dialer, other)
+		other.Connect(map[string]string{dialer.name: dialer.address})
+		for _, size := range []int{0, 1, maxFrameBytes, maxFrameBytes + 1, maxMessageBytes} {
+			message := bytes.Repeat([]byte{byte(size)}, size)
+			if other.Send(dialer.name, Log, message); !bytes.Equal(<-dialer.received, message) {
+				t.Fatalf("a message of %d bytes was changed", size)
+			}
+		}
+		if other.Close(); <-dialer.closed != other.name {
+			t.Error("another was reported closed")
+		}
+	}
+}
+
+func TestTwoThatDialAtOnceKeepOneStream(t *testing.T) {
+	for range 50 {
+		a, b := newMeshed(t, "a", nil), newMeshed(t, "b", nil)
+		both := map[string]string{"a": a.address, "b": b.address}
+		a.Connect(both)
+		b.Connect(both)
+		awaitOneStream(t, a, b)
+		a.Close()
+		b.Close()
+	}
+}
+
+func TestAnUrgentMessageOvertakesALargeOneThatIsUnderWay(t *testing.T) {
+	near, far := net.Pipe()
+	sender, receiver := newLink(near, "a"), newLink(far, "a")
+	defer sender.close()
+	sender.send(Log, make([]byte, 4<<20))
+	first := sender.take(nil)
+	sender.send(Barrier, []byte("urgent"))
+	go func() { _, _ = near.Write(first); sender.write() }()
+	var order []Channel
+	_ = receiver.read(func(c Channel, _ []byte) {
+		if order = append(order, c); len(order) == 2 {
+			receiver.close()
+		}
+	})
+	if !slices.Equal(order, []Channel{Barrier, Log}) {
+		t.Errorf("the channels came in the order %v", order)
+	}
+}
+
+func TestAPeerThatReadsNothingCostsBoundedMemory(t *testing.T) {
+	l, message := newLink(nil, "a"), make([]byte, 1<<20)
+	for range 1000 {
+		l.send(Log, message)
+	}
+	if queued := l.queues[Log].bytes; queued > maxQueuedBytes {
+		t.Errorf("%d bytes are queued", queued)
+	}
+}
