@@ -87,10 +87,13 @@ type Answer struct {
 	Reason Reason         `json:"reason,omitzero"`
 }
 
-// Gate is the result of belay_gate(chainID): all that a sequencer must know
+// Gate is the result of belay_gate(chainID, sources): all that a sequencer must know
 // before it seals a block.
 type Gate struct {
 	Notice hexutil.Uint64 `json:"notice"`
+	// SourcesNotice is the number of the latest notice that touches any of the sources. With
+	// no sources given, it is the latest of all. A check that named a lower one must be made again.
+	SourcesNotice hexutil.Uint64 `json:"sourcesNotice"`
 	// Halts are all those in force, whichever chain they cover.
 	Halts   []Halt   `json:"halts"`
 	Rebuild *Rebuild `json:"rebuild"`

@@ -64,6 +64,8 @@ type Client struct {
 	// Checks and reads differ in cost, so each has its own idea of slow.
 	checkPace, readPace pace
 	queue               queue
+	// rebuilds has, by chain ID, the last [api.Rebuild] that BeforeSeal asked for of a draft with no OnBranch.
+	rebuilds sync.Map
 
 	// closing ends with Close. mu orders that against additions to running.
 	closing context.Context

@@ -69,11 +69,11 @@ func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []
 	return v.Backend.Await(ctx, questions, last)
 }
 
-func (v *validator) Gate(ctx context.Context, chain message.ChainID) (api.Gate, error) {
+func (v *validator) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
 	if v.wait(); v.cutOff.Load() {
 		return api.Gate{}, &api.Error{Code: api.CodeRetry, Message: "no quorum"}
 	}
-	return v.Backend.Gate(ctx, chain)
+	return v.Backend.Gate(ctx, chain, sources...)
 }
 
 func (v *validator) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {

@@ -13,6 +13,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -30,11 +31,21 @@ const (
 // each, and one at a time, whichever validators come and go. It returns when ctx
 // ends, when the client is closed, or with [api.CodeCursorTooOld].
 func (c *Client) FollowNotices(ctx context.Context, after uint64, handle func(api.Notice)) error {
+	return c.follow(ctx, after, handle)
+}
+
+// FollowChain is [Client.FollowNotices] with every other chain left out of each notice, which
+// in a large network is a hundredth of the bytes. A notice that spares the chain lists none.
+func (c *Client) FollowChain(ctx context.Context, chain message.ChainID, after uint64, handle func(api.Notice)) error {
+	return c.follow(ctx, after, handle, chain)
+}
+
+func (c *Client) follow(ctx context.Context, after uint64, handle func(api.Notice), filter ...any) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer context.AfterFunc(c.closing, func() { stop(ErrClosed) })()
 
-	f := follower{arrivals: make(chan api.Notice)}
+	f := follower{arrivals: make(chan api.Notice), filter: filter}
 	f.cursor.Store(after)
 	// Each subscription takes the validator that has been unused for longest.
 	unused := make(chan *validator, len(c.validators))
@@ -72,6 +83,8 @@ type follower struct {
 	passing  sync.Mutex
 	cursor   atomic.Uint64
 	arrivals chan api.Notice
+	// filter is the subscription's parameters after the cursor.
+	filter []any
 }
 
 // subscribe passes on one validator's notices, until that fails.
@@ -81,7 +94,7 @@ func (f *follower) subscribe(ctx context.Context, v *validator) error {
 	return socket{
 		heartbeat: heartbeatInterval, maxSilence: maxSilence,
 		speak: func(ctx context.Context, conn *websocket.Conn) error {
-			return write(ctx, conn, "belay_subscribe", "notices", hexutil.Uint64(after))
+			return write(ctx, conn, "belay_subscribe", append([]any{"notices", hexutil.Uint64(after)}, f.filter...)...)
 		},
 		hear: func(ctx context.Context, text []byte) error {
 			last++

@@ -20,8 +20,11 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 }
 
 // Gate returns what a sequencer must know before it seals. [Client.BeforeSeal] interprets it.
-func (c *Client) Gate(ctx context.Context, chain message.ChainID) (api.Gate, error) {
-	return read[api.Gate](ctx, c, "belay_gate", chain)
+func (c *Client) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
+	if len(sources) == 0 {
+		return read[api.Gate](ctx, c, "belay_gate", chain)
+	}
+	return read[api.Gate](ctx, c, "belay_gate", chain, sources)
 }
 
 // BlockByNumber says where a chain's block of that number stands, and why.

@@ -17,7 +17,8 @@ type Draft struct {
 	// Notice is the lowest [api.Answer.Notice] among the checks of those messages.
 	Notice uint64
 	// OnBranch reports whether a block is on the branch that the draft extends.
-	// Without it, a rebuild is asked for until Belay has seen the chain obey.
+	// A rebuild stays owed until Belay has seen the chain's first new block, and this tells
+	// whether it has been obeyed. Without it, a client asks for each rebuild only once.
 	OnBranch func(api.Block) bool
 }
 
@@ -31,7 +32,7 @@ const (
 	LeaveOut Action = iota
 	// Seal: go ahead, while [Decision.MaySeal] holds.
 	Seal
-	// Recheck: a notice has come since the checks. Check the messages again, then ask again.
+	// Recheck: a notice has touched a source since the checks. Check the messages again, then ask again.
 	Recheck
 	// Rebuild: drop the draft, and rewind to [Decision.Rebuild]. The first new block consumes no messages.
 	Rebuild
@@ -66,22 +67,31 @@ func (d Decision) MaySeal(blockTime time.Duration) bool {
 // cannot fail: with no answer by the time ctx ends, the messages are left out.
 func (c *Client) BeforeSeal(ctx context.Context, draft Draft) Decision {
 	requestedAt := time.Now()
-	gate, err := c.Gate(ctx, draft.ChainID)
+	gate, err := c.Gate(ctx, draft.ChainID, draft.Sources...)
 	if err != nil {
 		return Decision{RequestedAt: requestedAt, Halted: draft.Sources, Err: err}
 	}
 	d := Decision{RequestedAt: requestedAt, Notice: uint64(gate.Notice), Halted: draft.haltedSources(gate.Halts)}
 	switch {
-	case gate.Rebuild != nil && (draft.OnBranch == nil || draft.OnBranch(gate.Rebuild.FirstReplaced)):
+	case gate.Rebuild != nil && c.mustRebuild(draft, *gate.Rebuild):
 		d.Action, d.Rebuild = Rebuild, gate.Rebuild
 	case len(d.Halted) > 0 || haltCovers(gate.Halts, draft.ChainID):
 		d.Action = LeaveOut
-	case len(draft.Sources) > 0 && d.Notice != draft.Notice:
+	case len(draft.Sources) > 0 && (uint64(gate.SourcesNotice) > draft.Notice || d.Notice < draft.Notice):
+		// The latest notice is below the checks' only if the cluster has been restored from a backup.
 		d.Action = Recheck
 	default:
 		d.Action = Seal
 	}
 	return d
+}
+
+func (c *Client) mustRebuild(draft Draft, owed api.Rebuild) bool {
+	if draft.OnBranch != nil {
+		return draft.OnBranch(owed.FirstReplaced)
+	}
+	previous, _ := c.rebuilds.Swap(draft.ChainID, owed)
+	return previous != owed
 }
 
 func (d Draft) haltedSources(halts []api.Halt) (halted []message.ChainID) {

@@ -28,7 +28,8 @@ func TestBeforeSeal(t *testing.T) {
 		halted []message.ChainID
 	}{
 		"nothing happened":          {func(*cluster) {}, client.Seal, nil},
-		"a notice since the checks": {func(c *cluster) { c.Publish() }, client.Recheck, nil},
+		"a notice touches a source": {func(c *cluster) { c.Publish(api.Fall{ChainID: b}); c.Publish() }, client.Recheck, nil},
+		"a notice touches another":  {func(c *cluster) { c.Publish(api.Fall{ChainID: other}) }, client.Seal, nil},
 		"all is halted":             {halt(message.ChainID{}), client.LeaveOut, both},
 		"this chain is halted":      {halt(rpctest.Chain), client.LeaveOut, both},
 		"one source is halted":      {halt(b), client.LeaveOut, both[1:]},

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -40,7 +41,7 @@ func main() {
 }
 
 func run(ctx context.Context) error {
-	belay, err := client.New(strings.Split(*belayURLs, ","), client.Options{})
+	belay, err := client.New(strings.Split(*belayURLs, ","), client.Options{Key: os.Getenv("BELAY_KEY")})
 	if err != nil {
 		return err
 	}
@@ -49,24 +50,12 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The gate stands in for all the notices so far, so there is no cursor to keep.
-	gate, err := belay.Gate(ctx, c.id)
-	if err == nil && gate.Rebuild != nil {
-		err = c.rebuild(ctx, gate.Rebuild.FirstReplaced, gate.Rebuild.RebuildOn)
-	}
-	if err != nil {
-		return err
-	}
-	log.Printf("chain %v follows the notices after %d", c.id, gate.Notice)
+	log.Printf("chain %v follows the notices", c.id)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	return belay.FollowNotices(ctx, uint64(gate.Notice), func(notice api.Notice) {
-		for _, fall := range notice.Chains {
-			if fall.ChainID == c.id && fall.RebuildOn != nil {
-				if err := c.rebuild(ctx, *fall.FirstReplaced, *fall.RebuildOn); err != nil {
-					fail(err)
-				}
-			}
+	return belay.FollowRebuilds(ctx, c.id, func(owed api.Rebuild) {
+		if err := c.rebuild(ctx, owed.FirstReplaced, owed.RebuildOn); err != nil {
+			fail(err)
 		}
 	})
 }

@@ -51,7 +51,7 @@ func WithParam[P, R any](f func(context.Context, P) (R, error)) Method {
 // handleBelay adds Belay's own methods, but for belay_check, which an exchange handles.
 func (s *Server) handleBelay() {
 	s.Handle("belay_status", WithoutParams(s.backend.Status))
-	s.Handle("belay_gate", WithParam(s.backend.Gate))
+	s.Handle("belay_gate", s.gate)
 	s.Handle("belay_block", s.block)
 	s.Handle("belay_exposure", s.exposure)
 	s.Handle("belay_notices", s.listNotices)

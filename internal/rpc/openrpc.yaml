@@ -16,13 +16,18 @@ methods:
   - name: belay_gate
     summary: All that a sequencer must know before it seals a block.
     paramStructure: by-position
-    params: [{ $ref: "#/components/contentDescriptors/chainID" }]
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+      - { name: sources, schema: { type: array, items: { $ref: "#/components/schemas/ChainID" } } }
     result:
       name: gate
       schema:
         type: object
         properties:
           notice: { $ref: "#/components/schemas/Quantity" }
+          sourcesNotice:
+            description: The latest notice that touches any of the sources or, with none given, the latest of all.
+            $ref: "#/components/schemas/Quantity"
           halts: { $ref: "#/components/schemas/Halts" }
           rebuild: { $ref: "#/components/schemas/Rebuild" }
   - name: belay_announceRewind
@@ -68,6 +73,7 @@ methods:
     params: &subscribeParams
       - { name: topic, required: true, schema: { const: notices } }
       - { name: after, schema: { $ref: "#/components/schemas/Quantity" } }
+      - { name: chainID, description: Leaves every other chain out of each notice., schema: { $ref: "#/components/schemas/ChainID" } }
     result: { name: subscription, schema: { type: string } }
     errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
   - name: belay_unsubscribe

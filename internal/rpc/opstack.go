@@ -6,10 +6,8 @@ import (
 	"crypto/rand"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
@@ -52,9 +50,6 @@ type chainSyncStatus struct {
 	Finalized   blockID  `json:"finalized"`
 }
 
-// syncStatusLookups is how many chains' headers one call looks up at a time.
-const syncStatusLookups = 32
-
 var (
 	errUnknownChain = &api.Error{Code: api.CodeUnknownChain, Message: "unknown chain"}
 	// errUnvouched stands in for a null head, for which these shapes have no room.
@@ -84,12 +79,12 @@ func opStackCode(answer api.Answer) int64 {
 	switch {
 	case answer.Reason == api.ReasonHalted:
 		return api.CodeHalted
+	case answer.Reason == api.ReasonUnknownChain:
+		return api.CodeUnknownChain
 	case answer.Verdict != api.Invalid:
 		return api.CodeRetry
 	case answer.Reason == api.ReasonMalformed:
 		return api.CodeMalformed
-	case answer.Reason == api.ReasonUnknownChain:
-		return api.CodeUnknownChain
 	}
 	return api.CodeInvalid
 }
@@ -142,20 +137,14 @@ func (s *Server) derived(pick func(api.ChainStatus) *api.Block) func(context.Con
 	}
 }
 
-// refs adds to each of a chain's blocks what its header says.
-func (s *Server) refs(ctx context.Context, chain message.ChainID, blocks ...*api.Block) ([]blockRef, error) {
-	var refs []blockRef
-	for _, block := range blocks {
-		if block == nil {
-			return nil, errUnvouched
-		}
-		report, err := s.backend.Block(ctx, chain, nil, &block.Hash)
-		if err != nil {
-			return nil, err
-		}
-		refs = append(refs, blockRef{idOf(block), report.ParentHash, uint64(report.Timestamp)})
+// ref adds to a head what its header says. It fails rather than guess: a timestamp of
+// zero would take the lowest over all chains back to zero.
+func (s *Server) ref(ctx context.Context, chain message.ChainID, head *api.Block, withParent bool) (blockRef, error) {
+	if head == nil {
+		return blockRef{}, errUnvouched
 	}
-	return refs, nil
+	header, err := s.backend.Header(ctx, chain, *head, withParent)
+	return blockRef{idOf(head), header.Parent, header.Time}, err
 }
 
 func (s *Server) finalizedL1(ctx context.Context) (blockRef, error) {
@@ -163,11 +152,7 @@ func (s *Server) finalizedL1(ctx context.Context) (blockRef, error) {
 	if err != nil {
 		return blockRef{}, err
 	}
-	refs, err := s.refs(ctx, status.Settlement.ChainID, status.Settlement.Finalized)
-	if err != nil {
-		return blockRef{}, err
-	}
-	return refs[0], nil
+	return s.ref(ctx, status.Settlement.ChainID, status.Settlement.Finalized, true)
 }
 
 func (s *Server) syncStatus(ctx context.Context) (*syncStatus, error) {
@@ -175,30 +160,26 @@ func (s *Server) syncStatus(ctx context.Context) (*syncStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	settlement, err := s.refs(ctx, status.Settlement.ChainID, status.Settlement.Head)
+	settlement, err := s.ref(ctx, status.Settlement.ChainID, status.Settlement.Head, true)
 	if err != nil {
 		return nil, err
 	}
-	result := &syncStatus{settlement[0], math.MaxUint64, math.MaxUint64, map[string]chainSyncStatus{}}
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(syncStatusLookups)
+	result := &syncStatus{settlement, math.MaxUint64, math.MaxUint64, map[string]chainSyncStatus{}}
 	for _, c := range status.Chains {
-		group.Go(func() error {
-			refs, err := s.refs(ctx, c.ChainID, c.Heads.LocalUnsafe, c.Heads.CrossSafe, c.Heads.Finalized)
-			if err != nil || c.Heads.CrossUnsafe == nil || c.Posted == nil {
-				return cmp.Or[error](err, errUnvouched)
-			}
-			unsafe, safe, finalized := refs[0], refs[1], refs[2]
-			mu.Lock()
-			defer mu.Unlock()
-			result.Chains[c.ChainID.String()] = chainSyncStatus{unsafe, idOf(c.Heads.CrossUnsafe), idOf(c.Posted), safe.blockID, finalized.blockID}
-			result.SafeTimestamp = min(result.SafeTimestamp, safe.Timestamp)
-			result.FinalizedTimestamp = min(result.FinalizedTimestamp, finalized.Timestamp)
-			return nil
-		})
+		if c.Heads.CrossUnsafe == nil || c.Posted == nil {
+			return nil, errUnvouched
+		}
+		unsafe, err1 := s.ref(ctx, c.ChainID, c.Heads.LocalUnsafe, true)
+		safe, err2 := s.ref(ctx, c.ChainID, c.Heads.CrossSafe, false)
+		finalized, err3 := s.ref(ctx, c.ChainID, c.Heads.Finalized, false)
+		if err := cmp.Or(err1, err2, err3); err != nil {
+			return nil, err
+		}
+		result.Chains[c.ChainID.String()] = chainSyncStatus{unsafe, idOf(c.Heads.CrossUnsafe), idOf(c.Posted), safe.blockID, finalized.blockID}
+		result.SafeTimestamp = min(result.SafeTimestamp, safe.Timestamp)
+		result.FinalizedTimestamp = min(result.FinalizedTimestamp, finalized.Timestamp)
 	}
-	return result, group.Wait()
+	return result, nil
 }
 
 // networkHalts returns the halts in force that cover every chain. Only they count

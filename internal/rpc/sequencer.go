@@ -3,6 +3,8 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
@@ -14,6 +16,28 @@ func bearer(authorization []byte) []byte {
 		return token
 	}
 	return nil
+}
+
+// maxSources bounds the list that a gate is given.
+const maxSources = 4096
+
+// gate takes (chainID, sources).
+func (s *Server) gate(ctx context.Context, params Params) (any, error) {
+	var chain message.ChainID
+	var sources chainList
+	if err := params.Decode(1, &chain, &sources); err != nil {
+		return nil, err
+	}
+	return s.backend.Gate(ctx, chain, sources...)
+}
+
+type chainList []message.ChainID
+
+func (l *chainList) UnmarshalJSON(text []byte) error {
+	if bytes.Count(text, []byte(",")) >= maxSources {
+		return fmt.Errorf("there may be %d sources at most", maxSources)
+	}
+	return json.Unmarshal(text, (*[]message.ChainID)(l))
 }
 
 // announceRewind takes (chainID, first, last), from that chain's sequencer alone.

@@ -37,6 +37,12 @@ type Question struct {
 	Wait time.Duration
 }
 
+// Header is what the OP Stack's methods tell of a block, beside its number and hash.
+type Header struct {
+	Parent common.Hash
+	Time   uint64
+}
+
 // Backend decides what the front door says. An error that wraps an [*api.Error]
 // goes out as that, an ended context as [api.CodeRetry], and any other as internal.
 type Backend interface {
@@ -48,9 +54,11 @@ type Backend interface {
 	// hint, and needs no confirmation: they are then put to Check again.
 	Await(ctx context.Context, questions []Question, last []api.Answer) (ripe []int)
 	Status(ctx context.Context) (api.Status, error)
-	Gate(ctx context.Context, chain message.ChainID) (api.Gate, error)
+	Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error)
 	// Block is given a number or a hash. The chain may be settlement.
 	Block(ctx context.Context, chain message.ChainID, number *uint64, hash *common.Hash) (api.BlockReport, error)
+	// Header may leave the parent out, unless it is asked for.
+	Header(ctx context.Context, chain message.ChainID, block api.Block, withParent bool) (Header, error)
 	Exposure(ctx context.Context, chain message.ChainID, number uint64) (api.Exposure, error)
 	Notices(ctx context.Context, after uint64) ([]api.Notice, error)
 	// AwaitNotices blocks until there is at least one, or ctx ends.

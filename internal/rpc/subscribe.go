@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/message"
 )
 
 // awaitInterval paces a subscription whose backend cannot serve it for now.
@@ -28,7 +30,9 @@ func (s *Server) handleSubscriptions() {
 	}
 }
 
-// subscribe takes ("notices", after). Without a cursor it starts at the latest notice.
+// subscribe takes ("notices", after, chainID). Without a cursor it starts at the latest notice.
+// With a chain, each notice lists that chain alone, or none. They all still come, so that the
+// subscriber's cursor stays among those that are kept.
 func (s *Server) subscribe(ctx context.Context, namespace string, params Params) (any, error) {
 	x := exchangeOf(ctx)
 	c := x.caller.session
@@ -37,7 +41,8 @@ func (s *Server) subscribe(ctx context.Context, namespace string, params Params)
 	}
 	var topic string
 	var cursor *hexutil.Uint64
-	if err := params.Decode(1, &topic, &cursor); err != nil {
+	var chain *message.ChainID
+	if err := params.Decode(1, &topic, &cursor, &chain); err != nil {
 		return nil, err
 	}
 	if topic != "notices" {
@@ -53,7 +58,7 @@ func (s *Server) subscribe(ctx context.Context, namespace string, params Params)
 	}
 	x.afterReply = append(x.afterReply, func() {
 		defer c.removeSubscription(id)
-		c.push(subscribed, namespace, id, after)
+		c.push(subscribed, namespace, id, after, chain)
 	})
 	return id, nil
 }
@@ -113,7 +118,7 @@ func (c *session) removeSubscription(id string) (found bool) {
 
 // push sends notices until ctx ends. A subscriber is only a cursor into the
 // backend's notices, so one that falls behind holds no queue.
-func (c *session) push(ctx context.Context, namespace, id string, after uint64) {
+func (c *session) push(ctx context.Context, namespace, id string, after uint64, chain *message.ChainID) {
 	opening := []byte(`{"jsonrpc":"2.0","method":"` + namespace + `_subscription","params":{"subscription":"` + id + `","result":`)
 	for ctx.Err() == nil {
 		notices, err := c.server.backend.AwaitNotices(ctx, after)
@@ -127,7 +132,7 @@ func (c *session) push(ctx context.Context, namespace, id string, after uint64) 
 			continue
 		}
 		for i := range notices {
-			if ctx.Err() != nil || !c.write(opening, c.server.notices.encode(&notices[i]), []byte("}}")) {
+			if ctx.Err() != nil || !c.write(opening, c.server.notices.encode(&notices[i], chain), []byte("}}")) {
 				return
 			}
 			after = uint64(notices[i].Number)
@@ -143,7 +148,16 @@ type noticeCache [MaxNotices]struct {
 	text   []byte
 }
 
-func (c *noticeCache) encode(notice *api.Notice) []byte {
+func (c *noticeCache) encode(notice *api.Notice, only *message.ChainID) []byte {
+	if only != nil {
+		part := *notice
+		part.Chains = []api.Fall{}
+		if i := slices.IndexFunc(notice.Chains, func(fall api.Fall) bool { return fall.ChainID == *only }); i >= 0 {
+			part.Chains = notice.Chains[i : i+1]
+		}
+		text, _ := json.Marshal(&part)
+		return text
+	}
 	slot := &c[notice.Number%MaxNotices]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()

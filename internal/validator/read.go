@@ -99,13 +99,31 @@ func (v *Validator) silent(watcher *watch.Watcher) bool {
 }
 
 // Gate reports what a sequencer must know before it seals a block.
-func (v *Validator) Gate(ctx context.Context, chain message.ChainID) (api.Gate, error) {
+func (v *Validator) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
 	snapshot, i, err := v.readChain(ctx, chain)
 	if err != nil {
 		return api.Gate{}, err
 	}
-	halts := append([]api.Halt{}, snapshot.HaltsInForce()...)
-	return api.Gate{Notice: hexutil.Uint64(snapshot.LatestNotice()), Halts: halts, Rebuild: snapshot.Chain(i).Owed()}, nil
+	return api.Gate{
+		Notice: hexutil.Uint64(snapshot.LatestNotice()), SourcesNotice: hexutil.Uint64(lastNoticeOf(snapshot, sources)),
+		Halts: append([]api.Halt{}, snapshot.HaltsInForce()...), Rebuild: snapshot.Chain(i).Owed(),
+	}, nil
+}
+
+// lastNoticeOf returns the latest notice that touches any of some chains, or any chain at all if none is given.
+// Whatever undoes a log, or lowers its level, lists the log's own chain.
+func lastNoticeOf(snapshot *cluster.Snapshot, chains []message.ChainID) (number uint64) {
+	if len(chains) == 0 {
+		return snapshot.LatestNotice()
+	}
+	for _, id := range chains {
+		i, known := snapshot.IndexOf(id)
+		if !known {
+			return snapshot.LatestNotice()
+		}
+		number = max(number, snapshot.Chain(i).LastNotice())
+	}
+	return number
 }
 
 // Exposure reports what a rollback of a block would undo.

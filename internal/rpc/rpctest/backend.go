@@ -168,14 +168,25 @@ func (b *Backend) Status(ctx context.Context) (api.Status, error) {
 }
 
 // Gate implements [rpc.Backend].
-func (b *Backend) Gate(_ context.Context, chain message.ChainID) (api.Gate, error) {
+func (b *Backend) Gate(_ context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
 	if chain != Chain {
 		return api.Gate{}, &api.Error{Code: api.CodeUnknownChain, Message: "unknown chain"}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	inForce := slices.DeleteFunc(append([]api.Halt{}, b.halts...), func(halt api.Halt) bool { return halt.Resumed != nil })
-	return api.Gate{Notice: hexutil.Uint64(len(b.notices)), Halts: inForce, Rebuild: b.rebuild}, nil
+	gate := api.Gate{Notice: hexutil.Uint64(len(b.notices)), Halts: inForce, Rebuild: b.rebuild}
+	for _, notice := range b.notices {
+		if len(sources) == 0 || slices.ContainsFunc(notice.Chains, func(fall api.Fall) bool { return slices.Contains(sources, fall.ChainID) }) {
+			gate.SourcesNotice = notice.Number
+		}
+	}
+	return gate, nil
+}
+
+// Header implements [rpc.Backend].
+func (b *Backend) Header(_ context.Context, _ message.ChainID, block api.Block, _ bool) (rpc.Header, error) {
+	return rpc.Header{Parent: Block(block.Number - 1).Hash, Time: 2 * block.Number}, nil
 }
 
 // Block implements [rpc.Backend].
