@@ -63,13 +63,15 @@ func (b *scriptedBelay) Check(_ []rpc.Question, answers []api.Answer) {
 	}
 }
 
-func (b *scriptedBelay) Gate(context.Context, message.ChainID) (api.Gate, error) {
+func (b *scriptedBelay) Gate(context.Context, message.ChainID, ...message.ChainID) (api.Gate, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.cutOff {
 		return api.Gate{}, context.DeadlineExceeded
 	}
-	return b.gate, nil
+	gate := b.gate
+	gate.SourcesNotice = gate.Notice
+	return gate, nil
 }
 
 func (b *scriptedBelay) Notices(_ context.Context, after uint64) ([]api.Notice, error) {
