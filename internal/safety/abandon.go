@@ -36,7 +36,7 @@ func (a *Abandon) apply(t *step) error {
 	if c.Owed == nil {
 		c.Owed = owed // The chain has not obeyed, and must if it returns.
 	}
-	t.condemn(t.waitingFor(i), c.fateOfWaiter())
+	t.invalidate(t.waitingFor(i), c.fateOfWaiter())
 	return nil
 }
 

@@ -26,7 +26,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		if f == nil {
 			f = rolledBack
 		}
-		c.remember(b.Block, b.Time, f)
+		c.remember(&block{Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: f})
 	}
 	if first <= c.live() {
 		t.cascade(map[int]uint64{i: first}, rolledBack)
@@ -38,9 +38,12 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 	}
 }
 
-// condemn makes live blocks invalid, one on each of some chains, and with them
+// invalidate makes live blocks invalid, one on each of some chains, and with them
 // all that depends on them.
-func (t *step) condemn(blocks map[int]uint64, f fate) {
+func (t *step) invalidate(blocks map[int]uint64, f fate) {
+	if t.cause != "" && (t.cause != f.Cause || t.origin != f.Origin) {
+		t.announceSoFar() // A notice has one cause.
+	}
 	f.Invalid, f.Notice = true, t.nextNotice()
 	for i, number := range blocks {
 		t.chains[i].markInvalid(number, &f)

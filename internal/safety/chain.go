@@ -10,6 +10,9 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
+// siblingsKept bounds the gone blocks of one height, of which a chain could make any number.
+const siblingsKept = 1024
+
 // chain is what is agreed about one chain.
 //
 //	finalized   cross-safe   cross-unsafe   matched   local-unsafe     top
@@ -57,11 +60,13 @@ type block struct {
 	Time     uint64
 	Digested bool
 	Messages uint64
-	// Reach has, for each chain, the highest block that this block or an ancestor
-	// links to. Missing entries are zero. As it never falls along a branch, a
-	// chain's part in a cut can be found by bisection, however long finality stalls.
+	// Reach has, for each chain, the highest block that this block links to. Missing entries are zero.
+	//
+	// Up to the chain's Matched it includes the ancestors' links, so it never falls, and a chain's
+	// part in a cut is found by bisection however long finality stalls. Above Matched it does not:
+	// passing each new link to every descendant took quadratic time when many blocks came at once.
 	Reach []uint64
-	// Edges are kept until the block is cross-unsafe.
+	// Edges are in the order of their logs, and are kept until the block is cross-unsafe.
 	Edges []Edge
 	Waits []Wait
 	// Fate is set on a block that is gone, and on the first invalid block of a branch.
@@ -151,10 +156,10 @@ func (c *chain) isInvalid(b api.Block) bool {
 }
 
 // remember keeps a block that is not on the branch.
-func (c *chain) remember(b api.Block, time uint64, f *fate) {
-	c.forget(b)
+func (c *chain) remember(b *block) {
+	c.forget(b.Block)
 	siblings, _ := c.gone.Get(b.Number)
-	c.gone = c.gone.Set(b.Number, append(slices.Clip(siblings), &block{Block: b, Time: time, Fate: f}))
+	c.gone = c.gone.Set(b.Number, append(slices.Clip(siblings[max(0, len(siblings)+1-siblingsKept):]), b))
 }
 
 func (c *chain) forget(b api.Block) {
@@ -174,7 +179,7 @@ func (c *chain) forget(b api.Block) {
 // undigested, for its sources may have changed since. One that was invalid stays so.
 func (c *chain) extend(hash common.Hash, time uint64) {
 	parent := c.at(c.top())
-	b := &block{Block: api.Block{Number: parent.Number + 1, Hash: hash}, Time: time, Reach: parent.Reach}
+	b := &block{Block: api.Block{Number: parent.Number + 1, Hash: hash}, Time: time}
 	if gone := c.findGone(b.Block); gone != nil {
 		b.Time = max(b.Time, gone.Time)
 		if gone.Fate.Invalid {

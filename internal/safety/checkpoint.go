@@ -132,7 +132,15 @@ func Restore(checkpoint []byte) (*State, error) {
 // upgrade fills in what a checkpoint of version 1 lacks.
 func (s *State) upgrade() {
 	for i := range s.chains {
-		s.chains[i].LastNotice = s.notices.latest() // Any notice may have listed it.
+		c := &s.chains[i]
+		c.LastNotice = s.notices.latest() // Any notice may have listed it.
+		for n := c.final(); n <= c.top(); n++ {
+			for b, k := c.at(n), 0; k < len(b.Edges); k++ {
+				if source := int(b.Edges[k].Source); source < len(b.Reach) {
+					b.Edges[k].SourceBlock = b.Reach[source]
+				}
+			}
+		}
 	}
 }
 

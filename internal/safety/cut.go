@@ -42,32 +42,44 @@ func (s *State) lower(ceiling, floor Cut) (forcedBy map[int]int) {
 		moved = false
 		for i := range s.chains {
 			c := &s.chains[i]
-			if ceiling[i] == floor[i] || ceiling.escape(c.at(ceiling[i]).Reach) < 0 {
-				continue
+			if first, found := c.firstOutside(ceiling, floor[i], ceiling[i]); found {
+				forcedBy[i] = ceiling.escape(c.at(first).Reach)
+				ceiling[i] = first - 1
+				moved = true
 			}
-			fit := sort.Search(int(ceiling[i]-floor[i]-1), func(k int) bool {
-				return ceiling.escape(c.at(floor[i]+1+uint64(k)).Reach) >= 0
-			})
-			first := floor[i] + 1 + uint64(fit)
-			forcedBy[i] = ceiling.escape(c.at(first).Reach)
-			ceiling[i] = first - 1
-			moved = true
 		}
 	}
 	return forcedBy
 }
 
+// firstOutside returns the first block above low, and up to high, that reaches outside a cut.
+func (c *chain) firstOutside(cut Cut, low, high uint64) (first uint64, found bool) {
+	outside := func(number uint64) bool { return cut.escape(c.at(number).Reach) >= 0 }
+	matched := max(low, min(high, c.Matched))
+	if matched > low && outside(matched) {
+		fit := sort.Search(int(matched-low-1), func(k int) bool { return outside(low + 1 + uint64(k)) })
+		return low + 1 + uint64(fit), true
+	}
+	for n := matched + 1; n <= high; n++ {
+		if outside(n) {
+			return n, true
+		}
+	}
+	return 0, false
+}
+
 // closure returns the smallest consistent cut that holds a live block: all that
 // the block depends on.
 func (s *State) closure(chainIndex int, number uint64) Cut {
-	cut := s.cutOf((*chain).final)
+	cut, visited := s.cutOf((*chain).final), s.cutOf((*chain).final)
 	cut[chainIndex] = number
-	for moved := true; moved; {
-		moved = false
+	for !slices.Equal(cut, visited) {
 		for i := range s.chains {
-			for j, height := range s.chains[i].at(cut[i]).Reach {
-				if height > cut[j] {
-					cut[j], moved = height, true
+			c := &s.chains[i]
+			for visited[i] < cut[i] {
+				visited[i] = max(visited[i]+1, min(cut[i], c.Matched))
+				for j, height := range c.at(visited[i]).Reach {
+					cut[j] = max(cut[j], height)
 				}
 			}
 		}
@@ -135,14 +147,13 @@ func (s *State) Vouch(observed []Observation) Cut {
 	unheard := func(w Wait) bool {
 		return !observed[w.Chain].Heard || cut[w.Chain] < min(w.Number, s.chains[w.Chain].live())
 	}
-	for moved := true; moved; {
-		moved = false
-		s.lower(cut, floor)
+	for before := (Cut{}); !slices.Equal(cut, before); s.lower(cut, floor) {
+		before = slices.Clone(cut)
 		for i := range s.chains {
 			c := &s.chains[i]
 			for n := c.Matched + 1; n <= cut[i]; n++ {
 				if b := c.at(n); !b.Digested || slices.ContainsFunc(b.Waits, unheard) {
-					cut[i], moved = n-1, true
+					cut[i] = n - 1
 				}
 			}
 		}

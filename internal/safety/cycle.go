@@ -7,96 +7,104 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// cursor replays one block's logs. It stops at each edge until the log consumed
-// has been replayed. Timestamps rise along a chain, so among the blocks of one
-// timestamp a chain's index names its cursor.
+// position is a log's place on its chain.
+type position struct {
+	block uint64
+	log   uint32
+}
+
+func (p position) before(q position) bool {
+	return p.block < q.block || p.block == q.block && p.log < q.log
+}
+
+func (e Edge) source() position { return position{e.SourceBlock, e.SourceLog} }
+
+// Implies reports whether an edge makes another of its block needless: its log is no later,
+// and already waits for a log of the same source that is no earlier.
+func (e Edge) Implies(other Edge) bool {
+	return e.Source == other.Source && e.Log <= other.Log && !e.source().before(other.source())
+}
+
+// replay looks for a cycle among the logs of one timestamp. It goes through each chain's logs in
+// order, and at each edge first replays the source as far as the log consumed. If that needs a
+// chain to go on which is itself stopped at an edge, there is a cycle.
+type replay struct {
+	*State
+	time    uint64
+	cursors []*cursor // by chain
+	// stopped lists the chains that are stopped at an edge. Each waits for the next.
+	stopped []int
+}
+
+// cursor is how far one chain has been replayed.
 type cursor struct {
-	number  uint64
-	edges   []Edge // those not yet passed
-	waiters []int  // cursors stopped at a log of this block
+	block   uint64
+	edges   []Edge // those of the block that are not yet passed
+	stopped bool
 }
 
-// passed reports whether a log has been replayed. A block with no cursor can be
-// on no cycle, as far as is known, so it holds nobody up.
-func (c *cursor) passed(log uint32) bool {
-	return c == nil || len(c.edges) == 0 || log < c.edges[0].Log
-}
-
-// findCycles returns the blocks that are on a cycle of logs, by chain. There was
-// none before block b of chain i got its edges, so only what b reaches is replayed.
-// A block that merely depends on a cycle is left to the cascade.
-func (s *State) findCycles(i int, b *block) map[int]uint64 {
-	if len(b.Edges) == 0 {
-		return nil
+// invalidateCycle makes the blocks on a cycle invalid, if the edges that block b of chain i has
+// just gained close one. A block that merely depends on the cycle is left to the cascade.
+//
+// There was no cycle before, so none runs through b's ancestors: b comes after them anyway.
+func (t *step) invalidateCycle(i int, b *block) {
+	r := replay{State: t.State, time: b.Time, cursors: make([]*cursor, len(t.chains))}
+	r.cursors[i] = &cursor{block: b.Number, edges: b.Edges}
+	circle := r.through(i, position{b.Number, b.Edges[len(b.Edges)-1].Log})
+	if circle == nil {
+		return
 	}
-	cursors, ready := s.cursorsFrom(i, b)
-	for len(ready) > 0 {
-		j := ready[len(ready)-1]
-		ready = ready[:len(ready)-1]
-		c := cursors[j]
-		before := len(c.edges)
-		for len(c.edges) > 0 && cursors[c.edges[0].Source].passed(c.edges[0].SourceLog) {
-			c.edges = c.edges[1:]
-		}
-		if len(c.edges) < before {
-			ready, c.waiters = append(ready, c.waiters...), c.waiters[:0]
-		}
-		if len(c.edges) > 0 {
-			source := cursors[c.edges[0].Source]
-			source.waiters = append(source.waiters, j)
-		}
-	}
-	return stuckInCircles(cursors)
-}
-
-// cursorsFrom makes a cursor for b and for each block that it reaches by edges,
-// and lists their chains.
-func (s *State) cursorsFrom(i int, b *block) (cursors []*cursor, chains []int) {
-	cursors = make([]*cursor, len(s.chains))
-	seen := make([]bool, len(s.chains))
-	cursors[i], seen[i] = &cursor{number: b.Number, edges: b.Edges}, true
-	chains = []int{i}
-	for k := 0; k < len(chains); k++ {
-		consumer := s.chains[chains[k]].at(cursors[chains[k]].number)
-		for _, edge := range consumer.Edges {
-			j := int(edge.Source)
-			if seen[j] {
-				continue
-			}
-			seen[j] = true
-			if j < len(consumer.Reach) && consumer.Reach[j] > s.chains[j].Heads[api.CrossUnsafe] {
-				source := s.chains[j].at(consumer.Reach[j])
-				cursors[j] = &cursor{number: source.Number, edges: source.Edges}
-				chains = append(chains, j)
-			}
-		}
-	}
-	return cursors, chains
-}
-
-// stuckInCircles follows each stuck cursor to the one that it waits for, and
-// returns those that come back to themselves.
-func stuckInCircles(cursors []*cursor) map[int]uint64 {
-	circles := map[int]uint64{}
-	for start, c := range cursors {
-		if c == nil || len(c.edges) == 0 {
-			continue
-		}
-		for j, hops := start, 0; hops < len(cursors); hops++ {
-			if j = int(cursors[j].edges[0].Source); j == start {
-				circles[start] = c.number
-				break
-			}
-		}
-	}
-	return circles
-}
-
-func (t *step) condemnCycles(blocks map[int]uint64) {
-	first := slices.Min(slices.Collect(maps.Keys(blocks)))
-	t.condemn(blocks, fate{
+	first := slices.Min(slices.Collect(maps.Keys(circle)))
+	t.invalidate(circle, fate{
 		Cause:  api.CauseCycle,
-		Origin: t.chains[first].name(blocks[first]),
+		Origin: t.chains[first].name(circle[first]),
 		Detail: "its logs are on a cycle of messages with one timestamp",
 	})
+}
+
+// through replays a chain up to and including a log. If it cannot, it returns a block
+// of each chain on the cycle. It recurses no deeper than there are chains.
+func (r *replay) through(i int, to position) (circle map[int]uint64) {
+	c := r.cursorOf(i, to.block)
+	for c.seekEdge(&r.chains[i], to) {
+		if c.stopped {
+			return r.circleFrom(i)
+		}
+		c.stopped, r.stopped = true, append(r.stopped, i)
+		if circle := r.through(int(c.edges[0].Source), c.edges[0].source()); circle != nil {
+			return circle
+		}
+		c.stopped, r.stopped, c.edges = false, r.stopped[:len(r.stopped)-1], c.edges[1:]
+	}
+	return nil
+}
+
+// cursorOf returns a chain's cursor. A new one stands before the chain's first block at the replay's
+// timestamp, which it finds from another such block. A cross-unsafe block can be on no cycle.
+func (r *replay) cursorOf(i int, block uint64) *cursor {
+	if r.cursors[i] == nil {
+		c := &r.chains[i]
+		for block > c.Heads[api.CrossUnsafe] && (c.at(block).Time == r.time || c.at(block).Time == 0) {
+			block--
+		}
+		r.cursors[i] = &cursor{block: max(block, c.Heads[api.CrossUnsafe])}
+	}
+	return r.cursors[i]
+}
+
+// seekEdge moves to the chain's next edge, and reports whether there is one at or before a log.
+func (c *cursor) seekEdge(of *chain, to position) bool {
+	for len(c.edges) == 0 && c.block < to.block {
+		c.block++
+		c.edges = of.at(c.block).Edges
+	}
+	return len(c.edges) > 0 && !to.before(position{c.block, c.edges[0].Log})
+}
+
+func (r *replay) circleFrom(i int) map[int]uint64 {
+	circle := map[int]uint64{}
+	for _, j := range r.stopped[slices.Index(r.stopped, i):] {
+		circle[j] = r.cursors[j].block
+	}
+	return circle
 }

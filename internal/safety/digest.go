@@ -2,12 +2,50 @@ package safety
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
 )
 
+// pieceEdges is how many edges go in one record: about half a megabyte of them.
+const pieceEdges = 1 << 15
+
+// Pieces returns records that add up to the digest, each small enough for the agreed log.
+// One must have been applied, or refused as no news, before the next is proposed.
+func (d *Digest) Pieces() (pieces []*Digest) {
+	rest := *d
+	rest.Edges = slices.DeleteFunc(slices.Clone(d.Edges), d.backward)
+	for ; len(rest.Edges) > pieceEdges; rest.Edges = rest.Edges[pieceEdges:] {
+		piece := rest
+		piece.Edges, piece.More = rest.Edges[:pieceEdges], true
+		pieces = append(pieces, &piece)
+	}
+	return append(pieces, &rest)
+}
+
+func (f *Findings) apply(t *step) error {
+	taken, refusal := false, ErrNoNews
+	take := func(err error) {
+		taken = taken || err == nil
+		if errors.Is(err, ErrInvalidRecord) {
+			refusal = err
+		}
+	}
+	for k := range f.Digests {
+		take(f.Digests[k].apply(t))
+	}
+	for k := range f.Refutations {
+		take(f.Refutations[k].apply(t))
+	}
+	if taken {
+		return nil
+	}
+	return refusal
+}
+
+// apply changes nothing if it refuses the digest, which [Findings] relies on.
 func (d *Digest) apply(t *step) error {
 	c, err := t.undecided(d.Chain, d.Block)
 	if err != nil {
@@ -17,33 +55,53 @@ func (d *Digest) apply(t *step) error {
 		return err
 	}
 	i, number := int(d.Chain), d.Block.Number
-	before := c.at(number)
-	c.update(number, d.addTo)
-	// If this record invalidates the block, the notice must count the messages that it brings.
-	t.announced = t.clone()
 
 	// The block matched a source that was live then and has fallen since. Had this
 	// record come first, the block would have fallen with it.
 	for _, link := range d.Links {
 		if source := &t.chains[link.Chain]; !source.isLive(link.Block) {
-			t.condemn(map[int]uint64{i: number}, source.fateOfConsumer(link.Block))
+			c.update(number, func(b *block) { b.Time, b.Messages = d.Time, d.Messages })
+			t.invalidate(map[int]uint64{i: number}, source.fateOfConsumer(link.Block))
 			return nil
 		}
 	}
 
-	grew := c.raiseReach(number, d.Links, len(t.chains))
-	after := c.at(number)
-	if !grew && before.Digested && len(after.Waits) == len(before.Waits) && len(after.Edges) == len(before.Edges) {
+	before := c.at(number)
+	after := d.addedTo(*before, t.State)
+	gainedEdges := len(after.Edges) > len(before.Edges)
+	if !gainedEdges && after.Digested == before.Digested && len(after.Waits) == len(before.Waits) && slices.Equal(after.Reach, before.Reach) {
 		return ErrNoNews
 	}
-	if cycle := t.findCycles(i, after); len(cycle) > 0 {
-		t.condemnCycles(cycle)
-		return nil
+	c.update(number, func(b *block) { *b = after })
+	if gainedEdges {
+		t.invalidateCycle(i, &after)
 	}
-	for c.Matched < c.live() && c.at(c.Matched+1).complete() {
-		c.Matched++
-	}
+	c.raiseMatched()
 	return nil
+}
+
+// raiseMatched moves Matched over the complete blocks above it, each of which takes on its parent's reach.
+func (c *chain) raiseMatched() {
+	for ; c.Matched < c.live() && c.at(c.Matched+1).complete(); c.Matched++ {
+		inherited := c.at(c.Matched).Reach
+		c.update(c.Matched+1, func(b *block) { b.Reach = higher(inherited, b.Reach) })
+	}
+}
+
+// higher returns the higher of two reaches on each chain. It is the first itself, if the second adds nothing.
+func higher(reach, other []uint64) []uint64 {
+	raised := make([]uint64, max(len(reach), len(other)))
+	copy(raised, reach)
+	grew := false
+	for i, height := range other {
+		if height > raised[i] {
+			raised[i], grew = height, true
+		}
+	}
+	if !grew {
+		return reach
+	}
+	return raised
 }
 
 // undecided returns the chain of a live block whose digest is not complete.
@@ -61,21 +119,22 @@ func (t *step) undecided(index uint32, b api.Block) (*chain, error) {
 }
 
 func (d *Digest) validate(t *step, c *chain) error {
-	b, parent := c.at(d.Block.Number), c.at(d.Block.Number-1)
-	if d.Parent != parent.Hash || d.Time <= parent.Time || (b.Time != 0 && b.Time != d.Time) {
+	if !c.fits(d.Block.Number, d.Time) || d.Parent != c.at(d.Block.Number-1).Hash {
 		return fmt.Errorf("%w: block %v has another parent or timestamp", ErrInvalidRecord, d.Block)
 	}
-	linkTimes := make(map[uint32]uint64, len(d.Links))
+	// sameTime has the links that edges may follow. A time of zero is a source known only from a batch.
+	sameTime := make(map[uint32]uint64, len(d.Links))
 	for _, link := range d.Links {
 		time, err := d.timeOf(t, link)
 		if err != nil {
 			return err
 		}
-		linkTimes[link.Chain] = max(linkTimes[link.Chain], time)
+		if time == 0 || time == d.Time {
+			sameTime[link.Chain] = max(sameTime[link.Chain], link.Block.Number)
+		}
 	}
 	for _, edge := range d.Edges {
-		// A time of zero is a source known only from a batch.
-		if time, linked := linkTimes[edge.Source]; !linked || (time != 0 && time != d.Time) {
+		if linked, ok := sameTime[edge.Source]; !ok || edge.SourceBlock > linked {
 			return fmt.Errorf("%w: an edge has no link at the block's timestamp", ErrInvalidRecord)
 		}
 	}
@@ -85,6 +144,15 @@ func (d *Digest) validate(t *step, c *chain) error {
 		}
 	}
 	return nil
+}
+
+// fits reports whether a block may have a timestamp. If its own is not known, its neighbours' bound it.
+func (c *chain) fits(number, time uint64) bool {
+	if known := c.at(number).Time; known != 0 {
+		return time == known && time >= c.at(number-1).Time
+	}
+	belowChild := number == c.top() || c.at(number+1).Time == 0 || time <= c.at(number+1).Time
+	return belowChild && time >= c.at(number-1).Time
 }
 
 // timeOf checks a link, and returns the timestamp of the block linked.
@@ -102,91 +170,65 @@ func (d *Digest) timeOf(t *step, link Link) (uint64, error) {
 		return 0, fmt.Errorf("%w: link %v can no longer be told from the final block", ErrStale, link.Block)
 	case b == nil:
 		return 0, fmt.Errorf("%w: link %v is unknown", ErrInvalidRecord, link.Block)
-	case b.Time > d.Time || (link.Chain == d.Chain && b.Number > d.Block.Number):
+	case b.Time > d.Time:
 		return 0, fmt.Errorf("%w: link %v is in the future", ErrInvalidRecord, link.Block)
 	}
 	return b.Time, nil
 }
 
-// addTo adds a digest's facts to a block. A source is waited for only if every digest says so.
-func (d *Digest) addTo(b *block) {
-	b.Waits = slices.DeleteFunc(slices.Clone(d.Waits), func(w Wait) bool {
-		return b.Digested && !slices.ContainsFunc(b.Waits, func(old Wait) bool { return old.Chain == w.Chain })
-	})
-	b.Edges = slices.Concat(b.Edges, d.Edges)
-	slices.SortFunc(b.Edges, func(x, y Edge) int {
-		return cmp.Or(cmp.Compare(x.Log, y.Log), cmp.Compare(x.Source, y.Source), cmp.Compare(x.SourceLog, y.SourceLog))
-	})
-	b.Edges = slices.Compact(b.Edges)
-	b.Time, b.Logs, b.Messages, b.Digested = d.Time, d.Logs, d.Messages, true
+// addedTo returns a block with the digest's facts added. A source is waited for only if every digest says so.
+func (d *Digest) addedTo(b block, s *State) block {
+	linked := make([]uint64, len(s.chains))
+	for _, link := range d.Links {
+		linked[link.Chain] = max(linked[link.Chain], link.Block.Number)
+	}
+	b.Time, b.Logs, b.Messages = d.Time, d.Logs, d.Messages
+	b.Reach, b.Edges = higher(b.Reach, linked), merged(b.Edges, d.edgesThatMatter(s, linked))
+	if !d.More {
+		b.Waits = slices.DeleteFunc(slices.Clone(d.Waits), func(w Wait) bool {
+			return b.Digested && !slices.ContainsFunc(b.Waits, func(old Wait) bool { return old.Chain == w.Chain })
+		})
+		b.Digested = true
+	}
+	return b
 }
 
-// raiseReach adds links to a block's reach, and to that of its live descendants.
-func (c *chain) raiseReach(number uint64, links []Link, chains int) (grew bool) {
-	for n := number; n <= c.live(); n++ {
-		old := c.at(n).Reach
-		reach := make([]uint64, chains)
-		copy(reach, old)
-		raised := false
-		for _, link := range links {
-			if link.Block.Number > reach[link.Chain] {
-				reach[link.Chain], raised = link.Block.Number, true
-			}
+// edgesThatMatter returns, in order, the edges that could be on a cycle.
+func (d *Digest) edgesThatMatter(s *State, linked []uint64) (edges []Edge) {
+	for _, edge := range d.Edges {
+		edge.SourceBlock = cmp.Or(edge.SourceBlock, linked[edge.Source])
+		if !d.backward(edge) && edge.SourceBlock > s.chains[edge.Source].Heads[api.CrossUnsafe] {
+			edges = append(edges, edge)
 		}
-		if !raised {
-			break
+	}
+	slices.SortFunc(edges, compareEdges)
+	return edges
+}
+
+// backward reports whether an edge names an earlier log of its own chain, which comes first anyway.
+func (d *Digest) backward(edge Edge) bool {
+	return edge.Source == d.Chain && edge.SourceBlock != 0 && edge.source().before(position{d.Block.Number, edge.Log})
+}
+
+func compareEdges(x, y Edge) int {
+	if x.Log != y.Log {
+		return cmp.Compare(x.Log, y.Log)
+	}
+	return cmp.Or(cmp.Compare(x.Source, y.Source), cmp.Compare(x.SourceBlock, y.SourceBlock), cmp.Compare(x.SourceLog, y.SourceLog))
+}
+
+// merged returns the union of two ordered lists of edges.
+func merged(old, more []Edge) []Edge {
+	if len(more) == 0 {
+		return old
+	}
+	all := make([]Edge, 0, len(old)+len(more))
+	for len(old) > 0 && len(more) > 0 {
+		if compareEdges(old[0], more[0]) <= 0 {
+			all, old = append(all, old[0]), old[1:]
+		} else {
+			all, more = append(all, more[0]), more[1:]
 		}
-		c.update(n, func(b *block) { b.Reach = reach })
-		grew = true
 	}
-	return grew
-}
-
-// fateOfConsumer returns the fate of a block that consumed from one that is gone or invalid.
-func (c *chain) fateOfConsumer(lost api.Block) fate {
-	f := c.fateOf(lost)
-	return fate{Cause: f.Cause, Origin: f.Origin, Via: &api.ChainBlock{ChainID: c.id, Block: lost}}
-}
-
-func (r *Refutation) apply(t *step) error {
-	c, err := t.undecided(r.Chain, r.Block)
-	if err != nil {
-		return err
-	}
-	f, err := r.fate(t)
-	if err != nil {
-		return err
-	}
-	f.Detail = fmt.Sprintf("log %d consumes a message of chain %s: %.32s", r.Log, r.Source, r.Reason)
-	c.update(r.Block.Number, func(b *block) { b.Messages = max(b.Messages, r.Messages) })
-	t.announced = t.clone() // The notice must count those messages.
-	t.condemn(map[int]uint64{int(r.Chain): r.Block.Number}, f)
-	return nil
-}
-
-// fate returns what a refutation proves of its block, unless the proof no longer holds.
-func (r *Refutation) fate(t *step) (fate, error) {
-	forged := fate{Cause: api.CauseInvalidMessage, Origin: t.chains[r.Chain].name(r.Block.Number)}
-	i, known := t.indexOf[r.Source]
-	switch {
-	case known && r.Reason == api.ReasonUnknownChain:
-		return fate{}, fmt.Errorf("%w: chain %s has been added", ErrStale, r.Source)
-	case r.Against == api.Block{} && r.Lost == api.Block{} && !r.Abandoned:
-		return forged, nil
-	case !known:
-		return fate{}, fmt.Errorf("%w: no chain %s", ErrInvalidRecord, r.Source)
-	}
-	switch source := &t.chains[i]; {
-	case r.Against != api.Block{} && !source.has(r.Against):
-		return fate{}, fmt.Errorf("%w: block %v has gone", ErrStale, r.Against)
-	case r.Abandoned && (source.Abandoned == nil || source.top() > max(r.Against.Number, source.final())):
-		return fate{}, fmt.Errorf("%w: chain %s has returned, or posted more", ErrStale, r.Source)
-	case r.Lost != api.Block{} && source.fateOf(r.Lost) == nil:
-		return fate{}, fmt.Errorf("%w: block %v has returned", ErrStale, r.Lost)
-	case r.Lost != api.Block{}:
-		return source.fateOfConsumer(r.Lost), nil
-	case r.Abandoned:
-		return source.fateOfWaiter(), nil
-	}
-	return forged, nil
+	return slices.Compact(append(append(all, old...), more...))
 }

@@ -26,6 +26,7 @@ var recordKinds = []reflect.Type{
 	reflect.TypeFor[Halt](), reflect.TypeFor[Resume](),
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Abandon](),
 	reflect.TypeFor[IssueKey](), reflect.TypeFor[RevokeKey](),
+	reflect.TypeFor[Findings](),
 }
 
 // Encode returns a record's form in the agreed log.

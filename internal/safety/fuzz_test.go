@@ -125,7 +125,7 @@ func (l liar) record() safety.Record {
 	switch l.pick(8) {
 	case 0, 1:
 		return &safety.Head{Chain: chain, Revision: l.state.Chain(int(chain)).Revision(), Base: b.Block, Headers: several(l, func() safety.Header {
-			b.Time += 1 + l.pick(2)
+			b.Time += l.pick(3)
 			return safety.Header{Hash: l.hash(), Time: b.Time}
 		})}
 	case 2:
@@ -149,7 +149,7 @@ func (l liar) digest(chain uint32) *safety.Digest {
 		source := l.chain()
 		from := l.block(source)
 		if from.Time == 0 || from.Time == d.Time {
-			d.Edges = append(d.Edges, safety.Edge{Log: uint32(l.pick(3)), Source: source, SourceLog: uint32(l.pick(3))})
+			d.Edges = append(d.Edges, safety.Edge{Log: uint32(l.pick(3)), Source: source, SourceLog: uint32(l.pick(3)), SourceBlock: from.Number - l.pick(2)})
 		}
 		return safety.Link{Chain: source, Block: from.Block}
 	})

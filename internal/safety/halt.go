@@ -30,7 +30,8 @@ func (h *Halt) apply(t *step) error {
 	if h.Key == "" || !utf8.ValidString(h.Key) || len(h.Key)+len(h.By)+len(h.Reason) > maxActBytes {
 		return fmt.Errorf("%w: a halt needs a key, and at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	}
-	if _, begun := t.HaltByKey(h.Key); begun {
+	since := t.halts[min(h.After, uint64(len(t.halts))):]
+	if slices.ContainsFunc(since, func(begun api.Halt) bool { return begun.Key == h.Key }) {
 		return ErrNoNews
 	}
 	t.beginHalt(h)
@@ -45,7 +46,7 @@ func (t *step) beginHalt(h *Halt) {
 // haltForBrokenFinality halts, and halts again after a resume if settlement still disagrees.
 func (t *step) haltForBrokenFinality(r *Settlement) error {
 	key := "finality-" + t.settlement.finalized().Hash.Hex()
-	if slices.ContainsFunc(t.inForce, func(h api.Halt) bool { return h.Key == key }) {
+	if _, halted := t.HaltInForce(key, message.ChainID{}); halted {
 		return ErrNoNews
 	}
 	t.beginHalt(&Halt{Key: key, Act: Act{By: "belay", Reason: BrokenFinality, UnixMilli: r.UnixMilli}})
@@ -79,10 +80,10 @@ func (s *State) Halts() []api.Halt { return s.halts }
 // HaltsInForce returns the halts not yet resumed, oldest first. The caller must not change them.
 func (s *State) HaltsInForce() []api.Halt { return s.inForce }
 
-// HaltByKey returns the halt that a request with that key began.
-func (s *State) HaltByKey(key string) (api.Halt, bool) {
-	if k := slices.IndexFunc(s.halts, func(h api.Halt) bool { return h.Key == key }); k >= 0 {
-		return s.halts[k], true
+// HaltInForce returns the halt in force that has that key and that scope.
+func (s *State) HaltInForce(key string, chain message.ChainID) (api.Halt, bool) {
+	if k := slices.IndexFunc(s.inForce, func(h api.Halt) bool { return h.Key == key && h.ChainID == chain }); k >= 0 {
+		return s.inForce[k], true
 	}
 	return api.Halt{}, false
 }

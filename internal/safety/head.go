@@ -13,11 +13,14 @@ func (h *Head) apply(t *step) error {
 	if err != nil {
 		return err
 	}
-	if h.Revision != c.Revision || c.retired() {
+	if h.Revision != c.Revision {
 		return ErrStale
 	}
 	if err := h.validate(c); err != nil {
 		return err
+	}
+	if c.retired() {
+		return fmt.Errorf("%w: chain %s is retired", ErrStale, c.id)
 	}
 	before, top := c.marks, c.at(c.top())
 	c.Abandoned = nil
@@ -45,8 +48,8 @@ func (h *Head) validate(c *chain) error {
 		return fmt.Errorf("%w: base %v is already final", ErrStale, h.Base)
 	}
 	for _, header := range h.Headers {
-		if header.Time <= time {
-			return fmt.Errorf("%w: timestamps must rise", ErrInvalidRecord)
+		if header.Time < time {
+			return fmt.Errorf("%w: timestamps must not fall", ErrInvalidRecord)
 		}
 		time = header.Time
 	}
@@ -110,7 +113,7 @@ func (c *chain) keepOut(h *Head, from int) {
 		switch f := c.fateOf(b); {
 		case f == nil:
 			first := api.ChainBlock{ChainID: c.id, Block: h.block(from)}
-			c.remember(b, h.Headers[k].Time, &fate{Cause: api.CauseRollback, Origin: first})
+			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: &fate{Cause: api.CauseRollback, Origin: first}})
 		case f.Invalid && f.Notice > 0 && c.Owed == nil:
 			c.Owed = &api.Rebuild{FirstReplaced: b, RebuildOn: h.block(k - 1), Notice: hexutil.Uint64(f.Notice)}
 		}
@@ -136,7 +139,7 @@ func (t *step) demandSettledBranch(c *chain, h *Head, differs int) {
 	}
 	for k := max(differs, 0); k < len(h.Headers); k++ {
 		if b := h.block(k); !c.has(b) && !c.isInvalid(b) && !c.reportedGone(b) {
-			c.remember(b, h.Headers[k].Time, conflict)
+			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: conflict})
 		}
 	}
 }

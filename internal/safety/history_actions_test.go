@@ -22,8 +22,8 @@ func (h *history) below(b *block, depth int) *block {
 
 // newBlock builds a block that consumes recent logs, and now and then a lost or forged one.
 func (h *history) newBlock(parent *block) *block {
-	b := h.build(parent.chain, parent, parent.time+1+uint64(h.pick(2)))
-	if rival := h.byName[b.name[:len(b.name)-1]]; rival != nil && rival.number == b.number && rival.time > parent.time && h.oneIn(3) {
+	b := h.build(parent.chain, parent, max(1, parent.time+uint64(h.pick(3))))
+	if rival := h.byName[b.name[:len(b.name)-1]]; rival != nil && rival.number == b.number && rival.time >= parent.time && h.oneIn(3) {
 		b.time, b.original, b.logs = rival.time, rival.original, make([]*consumed, len(rival.logs))
 		return b
 	}
@@ -55,8 +55,9 @@ func (h *history) grow() {
 }
 
 // ring builds blocks of one timestamp that consume from each other, in any order of logs.
+// Some rings are longer than there are chains, and so have two blocks of one chain.
 func (h *history) ring() {
-	first, size := h.anyChain(), 1+h.pick(len(h.tips))
+	first, size := h.anyChain(), 1+h.pick(len(h.tips)+2)
 	var time uint64
 	for _, tip := range h.tips {
 		time = max(time, tip.time+1)
@@ -64,6 +65,9 @@ func (h *history) ring() {
 	members := make([]*block, size)
 	for k := range members {
 		tip := h.tips[(first+k)%len(h.tips)]
+		if k >= len(h.tips) {
+			tip = members[k-len(h.tips)]
+		}
 		members[k] = h.build(tip.chain, tip, time)
 		members[k].logs = make([]*consumed, 2+h.pick(3))
 	}

@@ -187,11 +187,14 @@ func (m *model) comesAfter(log, wanted match, visited map[match]bool) bool {
 	if log == wanted {
 		return true
 	}
-	if log.log < 0 || visited[log] {
+	b := log.source
+	if b.time < wanted.source.time || b.parent == nil || visited[log] {
 		return false
 	}
+	if log.log < 0 {
+		return m.comesAfter(match{len(b.parent.logs) - 1, b.parent}, wanted, visited)
+	}
 	visited[log] = true
-	b := log.source
 	for _, found := range m.of(b).matches {
 		if found.log == log.log && m.comesAfter(match{b.logs[found.log].log, found.source}, wanted, visited) {
 			return true

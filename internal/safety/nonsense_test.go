@@ -25,8 +25,8 @@ func nonsense(h *harness, chain int) []observation {
 	records := []observation{
 		{what: "a head of no chain", record: &safety.Head{Chain: none}},
 		{what: "a head on an unknown base", record: &safety.Head{Chain: index, Revision: c.Revision(), Base: unknown}},
-		{what: "a timestamp that does not rise", record: &safety.Head{
-			Chain: index, Revision: c.Revision(), Base: top.Block, Headers: []safety.Header{{Hash: unknown.Hash, Time: top.Time}},
+		{what: "a timestamp that falls", record: &safety.Head{
+			Chain: index, Revision: c.Revision(), Base: top.Block, Headers: []safety.Header{{Hash: unknown.Hash, Time: top.Time + 1}, {Time: top.Time}},
 		}},
 		{what: "a digest of no chain", record: &safety.Digest{Chain: none}},
 		{what: "a refutation of no chain", record: &safety.Refutation{Chain: none}},
@@ -64,6 +64,9 @@ func nonsenseAbout(b *block, none uint32) []observation {
 		digest("a link to no chain", func(d *safety.Digest) { d.Links = []safety.Link{{Chain: none}} }),
 		digest("a link to an unknown block", func(d *safety.Digest) { d.Links = []safety.Link{{Chain: index, Block: unknown}} }),
 		digest("an edge with no link", func(d *safety.Digest) { d.Edges = []safety.Edge{{Source: index}} }),
+		digest("an edge above its link", func(d *safety.Digest) {
+			d.Links, d.Edges = []safety.Link{{Chain: index, Block: b.ref()}}, []safety.Edge{{Source: index, SourceBlock: b.number + 1}}
+		}),
 		digest("a wait for no chain", func(d *safety.Digest) { d.Waits = []safety.Wait{{Chain: none}} }),
 		{what: "a refutation against no chain", record: &safety.Refutation{Chain: index, Block: b.ref(), Source: idOf(int(none)), Against: unknown}},
 	}

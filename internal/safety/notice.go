@@ -106,7 +106,7 @@ func (t *step) falls() []api.Fall {
 			fall.FirstReplaced, fall.RebuildOn = new(old.at(from).Block), new(old.at(from-1).Block)
 			fall.LastReplaced = new(old.at(old.live()).Block)
 			for n := from; n <= old.live(); n++ {
-				fall.MessagesLost += hexutil.Uint64(old.at(n).Messages)
+				fall.MessagesLost += hexutil.Uint64(c.messagesOf(old.at(n)))
 			}
 		} else if c.owesUntold() {
 			fall.FirstReplaced, fall.LastReplaced = new(c.Owed.FirstReplaced), new(c.Published)
@@ -124,6 +124,15 @@ func (t *step) falls() []api.Fall {
 		falls = append(falls, fall)
 	}
 	return falls
+}
+
+// messagesOf counts the messages of a block that has just fallen. A block can be invalidated
+// before it is digested, and then only the record that did so has counted them.
+func (c *chain) messagesOf(fallen *block) uint64 {
+	if c.has(fallen.Block) {
+		return c.at(fallen.Number).Messages
+	}
+	return c.findGone(fallen.Block).Messages
 }
 
 func (c *chain) heads() api.Heads {

@@ -78,7 +78,7 @@ func (h *harness) observeLogs(b *block, skip func(*consumed) bool) observation {
 		switch {
 		case !skip(msg) && source.number < msg.from.number && m.chains[source.chain].abandoned:
 			return h.waitInVain(b, log, source)
-		case skip(msg) || source.number < msg.from.number && source.time < msg.from.time && lost == nil:
+		case skip(msg) || source.number < msg.from.number && source.time <= msg.from.time && lost == nil:
 			waits[source.chain] = max(waits[source.chain], msg.from.number)
 		case found && m.live(source):
 			matches = append(matches, match{log, source})
@@ -114,7 +114,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 
 // addSource boils one source's matches down to a link and the edges that matter.
 func (h *harness) addSource(record *safety.Digest, b *block, chain int, matches []match) (link *block) {
-	needed := -1
+	var last *safety.Edge
 	for _, found := range matches {
 		if found.source.chain != chain || found.source.number <= h.model.final(chain) {
 			continue
@@ -122,9 +122,9 @@ func (h *harness) addSource(record *safety.Digest, b *block, chain int, matches 
 		if link == nil || found.source.number > link.number {
 			link = found.source
 		}
-		if log := b.logs[found.log].log; found.source.time == b.time && log > needed {
-			needed = log
-			record.Edges = append(record.Edges, safety.Edge{Log: uint32(found.log), Source: uint32(chain), SourceLog: uint32(log)})
+		edge := safety.Edge{Log: uint32(found.log), Source: uint32(chain), SourceBlock: found.source.number, SourceLog: uint32(b.logs[found.log].log)}
+		if found.source.time == b.time && (last == nil || !last.Implies(edge)) {
+			record.Edges, last = append(record.Edges, edge), &edge
 		}
 	}
 	if link != nil {

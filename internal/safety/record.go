@@ -106,6 +106,15 @@ type Digest struct {
 	Waits []Wait
 	// Logs counts all the block's logs. The core only keeps it, for the sharing of work.
 	Logs uint64 `rlp:"optional"`
+	// More marks a piece that only brings links and edges, ahead of the rest; see [Digest.Pieces].
+	More bool `rlp:"optional"`
+}
+
+// Findings carries many digests and refutations in one record. Each is applied by itself,
+// and skipped if it is refused. Those in a row that have one cause share one notice.
+type Findings struct {
+	Digests     []Digest
+	Refutations []Refutation
 }
 
 // Link names a block of some chain.
@@ -114,10 +123,13 @@ type Link struct {
 	Block api.Block
 }
 
-// Edge says that log Log consumes log SourceLog of the block linked on chain
-// Source. An edge may be left out if an earlier one needs a later log of that source.
+// Edge says that log Log consumes log SourceLog of block SourceBlock on chain Source, which
+// is no higher than that chain's link. An edge may be left out if it names an earlier log of its own
+// chain, or a cross-unsafe block, or if an earlier edge needs a later log of that source.
 type Edge struct {
 	Log, Source, SourceLog uint32
+	// SourceBlock is zero for the block linked.
+	SourceBlock uint64 `rlp:"optional"`
 }
 
 // Wait names a source block that has not arrived.
@@ -172,12 +184,15 @@ type Batch struct {
 	Hashes []common.Hash
 }
 
-// Halt begins a halt, unless one with the same Key was ever begun.
+// Halt begins a halt, unless one with the same Key, and a number above After, was ever begun.
 type Halt struct {
 	Key string
 	// ChainID is zero for a halt of every chain.
 	ChainID message.ChainID
 	Act
+	// After counts the halts that its proposer knew of. So a key can be used again, and yet a
+	// delayed copy of this record cannot undo a resume. With zero, a key works only once.
+	After uint64 `rlp:"optional"`
 }
 
 // Resume ends the halt with that number, and no other.

@@ -220,11 +220,15 @@ func (s *script) contradictFinality([]string) {
 	s.sendHalting(&safety.Settlement{Revision: revision, Base: api.Block{Number: finalized.Number}})
 }
 
-// halt takes a key, and perhaps a chain.
+// halt takes a key, and perhaps a chain, and how many halts its proposer knew of.
 func (s *script) halt(args []string) {
 	halt := &safety.Halt{Key: args[0], Act: safety.Act{Reason: args[0]}}
-	if len(args) > 1 {
-		halt.ChainID = idOf(int(args[1][0] - 'A'))
+	for _, arg := range args[1:] {
+		if after, given := strings.CutPrefix(arg, "after="); given {
+			halt.After = s.number(after)
+		} else {
+			halt.ChainID = idOf(int(arg[0] - 'A'))
+		}
 	}
 	s.sendHalting(halt)
 }

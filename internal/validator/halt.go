@@ -28,14 +28,21 @@ func (v *Validator) Halts(ctx context.Context) ([]api.Halt, error) {
 }
 
 // Halt begins a halt, and returns its number once no validator can answer without it.
+// A request whose key and scope are those of a halt in force gets that halt.
 func (v *Validator) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {
 	record := &safety.Halt{Key: cmp.Or(request.Key, rand.Text()), ChainID: request.ChainID, Act: act(request.By, request.Reason)}
-	snapshot, err := v.change(ctx, record)
-	if err != nil {
-		return 0, err
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	snapshot, err := v.read(ctx)
+	// It goes round again only if a concurrent request took the key, or resumed the halt at once.
+	for err == nil {
+		if halt, inForce := snapshot.HaltInForce(record.Key, record.ChainID); inForce {
+			return uint64(halt.Number), nil
+		}
+		record.After = uint64(len(snapshot.Halts()))
+		snapshot, err = v.change(ctx, record)
 	}
-	halt, _ := snapshot.HaltByKey(record.Key)
-	return uint64(halt.Number), nil
+	return 0, err
 }
 
 // Resume ends one halt.
@@ -44,7 +51,8 @@ func (v *Validator) Resume(ctx context.Context, request api.ResumeRequest) error
 	return err
 }
 
-// haltWhenTripped begins the halt that the tripwire asks for. Every validator does, under one key.
+// haltWhenTripped begins the halt that the tripwire asks for. Every validator does, under one key,
+// which works only once: a slow validator must not halt again after the resume.
 func (v *Validator) haltWhenTripped(ctx context.Context) error {
 	for {
 		if err := v.tripwire.Await(ctx); err != nil {
@@ -53,8 +61,8 @@ func (v *Validator) haltWhenTripped(ctx context.Context) error {
 		// A validator that is replaying the log may be about to find the halt in it.
 		if _, err := v.read(ctx); err == nil {
 			if request := v.tripwire.Due(); request != nil {
-				if number, err := v.Halt(ctx, *request); err == nil {
-					v.logger.Error("halted automatically", "halt", number, "reason", request.Reason)
+				if _, err := v.change(ctx, &safety.Halt{Key: request.Key, Act: act(request.By, request.Reason)}); err == nil {
+					v.logger.Error("halted automatically", "key", request.Key, "reason", request.Reason)
 					v.tripwire.Done(request)
 				}
 			}

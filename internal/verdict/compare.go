@@ -83,7 +83,7 @@ func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
 	}
 	top := c.At(c.Top())
 	finding := l.absent(c, top, claim)
-	if top.Time < claim.Timestamp {
+	if top.Time <= claim.Timestamp {
 		if finding.Lost == (api.Block{}) {
 			return Finding{Outcome: NotSeen}
 		}

@@ -164,7 +164,10 @@ func TestOnAReturnToAnOldBranchOnlyNewConsumersStand(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(emit("other"))))
 
-	v.shows("cross-unsafe", n.A.Move(a1))
+	n.A.Move(a1)
+	v.told("rollback A1: A0 B0", "rollback A1': A0")
+	v.shows("rolled-back", a1) // It returns only under a new block.
+	v.shows("cross-unsafe", n.A.Add(hello), a1)
 	v.says(a1.Message(0), "valid cross-unsafe")
 	v.shows("cross-unsafe", n.C.Add(consume(a1.Message(0))))
 	v.shows("invalid", b1)

@@ -144,12 +144,11 @@ func (s *sourceMatch) add(chain uint32, consumed ethrpc.Consumed, from safety.Bl
 	if from.Number > s.link.Number {
 		s.link = from.Block
 	}
-	if consumed.Timestamp != time {
+	if consumed.Timestamp != time || from.Level >= api.CrossUnsafe {
 		return
 	}
-	// An edge says nothing new if an earlier log already waits for a later one of that source.
-	edge := safety.Edge{Log: consumed.LogIndex, Source: chain, SourceLog: consumed.Claim.LogIndex}
-	if n := len(s.edges); n == 0 || edge.SourceLog > s.edges[n-1].SourceLog || edge.Log < s.edges[n-1].Log {
+	edge := safety.Edge{Log: consumed.LogIndex, Source: chain, SourceBlock: from.Number, SourceLog: consumed.Claim.LogIndex}
+	if len(s.edges) == 0 || !s.edges[len(s.edges)-1].Implies(edge) {
 		s.edges = append(s.edges, edge)
 	}
 }

@@ -1,0 +1,55 @@
+package safety
+
+import (
+	"fmt"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// fateOfConsumer returns the fate of a block that consumed from one that is gone or invalid.
+func (c *chain) fateOfConsumer(lost api.Block) fate {
+	f := c.fateOf(lost)
+	return fate{Cause: f.Cause, Origin: f.Origin, Via: &api.ChainBlock{ChainID: c.id, Block: lost}}
+}
+
+func (r *Refutation) apply(t *step) error {
+	c, err := t.undecided(r.Chain, r.Block)
+	if err != nil {
+		return err
+	}
+	f, err := r.fate(t)
+	if err != nil {
+		return err
+	}
+	f.Detail = fmt.Sprintf("log %d consumes a message of chain %s: %.32s", r.Log, r.Source, r.Reason)
+	c.update(r.Block.Number, func(b *block) { b.Messages = max(b.Messages, r.Messages) })
+	t.invalidate(map[int]uint64{int(r.Chain): r.Block.Number}, f)
+	return nil
+}
+
+// fate returns what a refutation proves of its block, unless the proof no longer holds.
+func (r *Refutation) fate(t *step) (fate, error) {
+	forged := fate{Cause: api.CauseInvalidMessage, Origin: t.chains[r.Chain].name(r.Block.Number)}
+	i, known := t.indexOf[r.Source]
+	switch {
+	case known && r.Reason == api.ReasonUnknownChain:
+		return fate{}, fmt.Errorf("%w: chain %s has been added", ErrStale, r.Source)
+	case r.Against == api.Block{} && r.Lost == api.Block{} && !r.Abandoned:
+		return forged, nil
+	case !known:
+		return fate{}, fmt.Errorf("%w: no chain %s", ErrInvalidRecord, r.Source)
+	}
+	switch source := &t.chains[i]; {
+	case r.Against != api.Block{} && !source.has(r.Against):
+		return fate{}, fmt.Errorf("%w: block %v has gone", ErrStale, r.Against)
+	case r.Abandoned && (source.Abandoned == nil || source.top() > max(r.Against.Number, source.final())):
+		return fate{}, fmt.Errorf("%w: chain %s has returned, or posted more", ErrStale, r.Source)
+	case r.Lost != api.Block{} && source.fateOf(r.Lost) == nil:
+		return fate{}, fmt.Errorf("%w: block %v has returned", ErrStale, r.Lost)
+	case r.Lost != api.Block{}:
+		return source.fateOfConsumer(r.Lost), nil
+	case r.Abandoned:
+		return source.fateOfWaiter(), nil
+	}
+	return forged, nil
+}
