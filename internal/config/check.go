@@ -176,6 +176,12 @@ func (p *problems) tuning(t Tuning) {
 	p.require(t.ElectionTimeout == 0 || t.ElectionTimeout >= minElection && t.ElectionTimeout <= maxElection,
 		"tuning.election_timeout", "want %v to %v, not %v", minElection, maxElection, t.ElectionTimeout)
 	p.require(t.IndexBudgetMB > 0 && t.IndexBudgetMB < 1<<40, "tuning.index_budget_mb", "%d is out of range", t.IndexBudgetMB)
+	for field, limit := range map[string]int64{
+		"max_block_logs": t.MaxBlockLogs, "node_replies_mb": t.NodeRepliesMB,
+		"client_reads_per_second": t.ClientReadsPerSecond, "client_read_mb_per_second": t.ClientReadMBPerSecond,
+	} {
+		p.require(limit >= 0 && limit < 1<<31, "tuning."+field, "%d is out of range", limit)
+	}
 	p.require(t.BlockAllowance > 0, "tuning.block_allowance", "it cannot be negative")
 	p.require(t.SupportAllowance > 0, "tuning.support_allowance", "it cannot be negative")
 }

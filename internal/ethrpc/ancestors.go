@@ -3,9 +3,9 @@ package ethrpc
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/go-json-experiment/json"
 )
 
 // headersPerBatch is within the batch limits that providers commonly set.
@@ -47,7 +47,7 @@ func (c *Chain) Ancestors(ctx context.Context, of Header, n int) ([]Header, erro
 // guessBelow returns what some endpoint has at the n numbers below one, newest
 // first, or nothing. They may be of another branch, or be blank.
 func (c *Chain) guessBelow(ctx context.Context, number uint64, n int) []Header {
-	guesses, err := fromAny(ctx, c, func(node *Node) ([]Header, error) {
+	guesses, err := fromAny(ctx, c, number, patience, func(ctx context.Context, node *Node, _ func(time.Duration)) ([]Header, error) {
 		return ask(ctx, node.headers, func(conn *conn) ([]Header, error) { return conn.headersBelow(number, n) })
 	})
 	if err != nil {
@@ -58,18 +58,18 @@ func (c *Chain) guessBelow(ctx context.Context, number uint64, n int) []Header {
 
 func (c *conn) headersBelow(number uint64, n int) ([]Header, error) {
 	first := c.id + 1
-	batch := []byte{'['}
+	batch, form := []byte{'['}, c.headerMethods.known()
 	for i := range uint64(n) {
-		batch = append(append(batch, c.compose(blockByNumber, blockParams(hexutil.EncodeUint64(number-1-i)))...), ',')
+		batch = append(append(batch, c.compose(form.request(hexutil.EncodeUint64(number-1-i)))...), ',')
 	}
 	batch[len(batch)-1] = ']'
-	reply, err := c.fetch(batch, maxReplyBytes)
+	reply, err := c.fetch(batch)
 	if err != nil {
 		return nil, err
 	}
-	var responses []response
-	if err := json.Unmarshal(reply, &responses); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBadReply, err)
+	responses, err := decodeBatch(reply, n)
+	if err != nil {
+		return nil, err
 	}
 	headers := make([]Header, n)
 	for _, r := range responses {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -25,7 +27,7 @@ type Batch struct {
 // Batches returns the batches that the inbox emitted in a settlement block, in
 // order. A log that cannot be decoded is not a batch.
 func (c *Chain) Batches(ctx context.Context, header Header, inbox common.Address) ([]Batch, error) {
-	parts, err := fromReceipts(ctx, c, header, func() *batchesPart { return &batchesPart{inbox: inbox} })
+	parts, err := fromReceipts(ctx, c, header, math.MaxInt64, func() *batchesPart { return &batchesPart{inbox: inbox} })
 	var batches []Batch
 	for _, part := range parts {
 		batches = append(batches, part.batches...)
@@ -47,7 +49,12 @@ func (p *batchesPart) add(log *rawLog) {
 	}
 }
 
-func (*batchesPart) finish() {}
+func (p *batchesPart) finish() (bytes int64) {
+	for _, batch := range p.batches {
+		bytes += int64(unsafe.Sizeof(batch)) + int64(len(batch.Hashes))*common.HashLength
+	}
+	return bytes
+}
 
 // parseBatch decodes the event, whose data is these 32-byte words:
 //

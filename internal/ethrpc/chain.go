@@ -11,7 +11,9 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -29,6 +31,13 @@ var (
 	ErrNotFound = errors.New("block not found")
 	// ErrBadReply is wrapped when a reply cannot be parsed, or fails verification.
 	ErrBadReply = errors.New("bad reply")
+	// ErrOversize is wrapped when enough nodes to agree say that a block has more logs than the limit.
+	ErrOversize = errors.New("the block has more logs than tuning.max_block_logs")
+
+	// errFalse marks a whole and well-formed reply that the block's hash contradicts.
+	errFalse = fmt.Errorf("%w, with false data", ErrBadReply)
+	// errTooManyLogs is one node's word for [ErrOversize].
+	errTooManyLogs = errors.New("it sends too many logs")
 )
 
 const cachedHeaders = 1024
@@ -41,11 +50,14 @@ type Chain struct {
 	life   context.Context
 	close  context.CancelFunc
 
-	nodes atomic.Pointer[NodeSet]
-	// preferred is the node that last served a block, so that a dead one
-	// costs one timeout rather than one for each block.
-	preferred atomic.Int32
-	headers   *lru.Cache[common.Hash, Header]
+	nodes   atomic.Pointer[NodeSet]
+	limits  *Limits
+	headers *lru.Cache[common.Hash, Header]
+	// turn moves the reads by hash from node to node.
+	turn atomic.Uint32
+	// What is usual of late: the wait for a header, for the first of a block's
+	// receipts and for each megabyte of them, and their size.
+	headerTime, receiptsTime, megabyteTime, receiptsBytes estimate
 }
 
 // NodeSet is a chain's configuration, with a [Node] for each of its URLs. It is immutable.
@@ -54,14 +66,21 @@ type NodeSet struct {
 	Nodes  []*Node
 }
 
-// New returns a reader of the chain. Close releases its connections.
+// New returns a reader of the chain, with the default limits to itself. Close releases its connections.
 func New(chain config.Chain, logger *slog.Logger) *Chain {
+	return NewLimits(config.Tuning{}).New(chain, logger)
+}
+
+// New returns a reader of the chain that keeps to the limits. Close releases its connections.
+func (l *Limits) New(chain config.Chain, logger *slog.Logger) *Chain {
 	c := &Chain{
+		limits:  l,
 		logger:  logger.With("chain", chain.ID.String()),
 		headers: lru.NewCache[common.Hash, Header](cachedHeaders),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	c.nodes.Store(new(NodeSet))
+	c.turn.Store(rand.Uint32()) // so that validators don't move in step
 	c.Reconfigure(chain)
 	return c
 }
@@ -116,26 +135,4 @@ func (c *Chain) Verify(ctx context.Context) error {
 		return errors.Join(wrong...)
 	}
 	return errors.Join(silent...)
-}
-
-// fromAny returns what the first node able to serve it gives.
-func fromAny[T any](ctx context.Context, c *Chain, read func(*Node) (T, error)) (T, error) {
-	var errs []error
-	nodes, first := c.Nodes().Nodes, int(c.preferred.Load())
-	for i := range nodes {
-		at := (first + i) % len(nodes)
-		result, err := read(nodes[at])
-		if err == nil {
-			c.preferred.Store(int32(at))
-			return result, nil
-		}
-		errs = append(errs, err)
-		if ctx.Err() != nil {
-			// The caller's patience may be shorter than our timeouts.
-			c.preferred.Store(int32((at + 1) % len(nodes)))
-			break
-		}
-	}
-	var none T
-	return none, errors.Join(errs...)
 }

@@ -195,7 +195,7 @@ func TestAncestors(t *testing.T) {
 			if got, err := c.Ancestors(t.Context(), tip, 1000); err != nil || !slices.Equal(got, want) {
 				t.Fatalf("got %d ancestors, %v", len(got), err)
 			}
-			if calls := n.count(blockByHash); calls < test.wantByHash || calls > test.wantByHash+20 {
+			if calls := n.count("eth_getHeaderByHash"); calls < test.wantByHash || calls > test.wantByHash+20 {
 				t.Errorf("asked by hash %d times, want %d", calls, test.wantByHash)
 			}
 			if got, err := c.Ancestors(t.Context(), tip, 3); err != nil || !slices.Equal(got, want[:3]) {

@@ -4,9 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -14,16 +14,15 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 const (
 	// stallTimeout bounds each wait for more of a reply.
 	stallTimeout = 5 * time.Second
 	// maxReplyBytes bounds a reply that is held whole. Blocks come with their transactions' hashes.
-	maxReplyBytes = 64 << 20
-	// maxKeptBytes bounds the buffer that an idle connection holds on to.
-	maxKeptBytes = 4 << 20
+	maxReplyBytes = 80 << 20
+	// replyCopies is the memory that such a reply takes, in its lengths: a buffer that grows by doubling, and its result.
+	replyCopies = 3
 	// firstID has so many digits that they are easy to find in a reply.
 	firstID = 1_000_000_000_000
 )
@@ -40,6 +39,13 @@ type conn struct {
 
 	socket  *websocket.Conn // nil for HTTP
 	replies *bufio.Reader   // nil for a WebSocket
+
+	headerMethods *headerMethods
+	// memory is what the present read holds. ration is nil unless that read is for a client.
+	memory holding
+	ration *ration
+	// requests counts those of the present read.
+	requests int
 
 	id      uint64 // of the latest request
 	request []byte
@@ -100,6 +106,9 @@ func appendRequest(to []byte, id uint64, method, params string) []byte {
 // exchange sends a request, and lets read consume the reply as it arrives.
 func (c *conn) exchange(request []byte, limitBytes int64, read func(io.Reader) error) error {
 	c.spent = true
+	if c.requests++; c.ration != nil && c.requests > 1 {
+		c.ration.payRequest()
+	}
 	send := c.post
 	if c.socket != nil {
 		send = c.sendMessage
@@ -107,6 +116,9 @@ func (c *conn) exchange(request []byte, limitBytes int64, read func(io.Reader) e
 	body, reusable, err := send(request)
 	if err != nil {
 		return err
+	}
+	if c.ration != nil {
+		body = metered{body, c.ration.payBytes}
 	}
 	bounded := http.MaxBytesReader(nil, io.NopCloser(body), limitBytes)
 	if err := read(bounded); err != nil {
@@ -137,14 +149,13 @@ func (c *conn) post(request []byte) (body io.Reader, reusable bool, err error) {
 		return nil, false, err
 	}
 	// Nothing in ReadResponse bounds the headers.
-	const maxHeaderBytes = 1 << 20
-	wire := &io.LimitedReader{R: c.stream, N: maxHeaderBytes}
+	wire := &io.LimitedReader{R: c.stream, N: freeBytes}
 	c.replies.Reset(wire)
 	response, err := http.ReadResponse(c.replies, post) //nolint:bodyclose // Closing would wait for the rest.
 	if err != nil {
 		return nil, false, err
 	}
-	wire.N = 2 * maxReceiptsBytes
+	wire.N = math.MaxInt64
 	if response.StatusCode != http.StatusOK {
 		return nil, false, &refusal{Code: response.StatusCode, Message: "HTTP " + response.Status}
 	}
@@ -152,14 +163,14 @@ func (c *conn) post(request []byte) (body io.Reader, reusable bool, err error) {
 }
 
 // fetch returns a whole reply, which is good until the next.
-func (c *conn) fetch(request []byte, limitBytes int64) ([]byte, error) {
+func (c *conn) fetch(request []byte) ([]byte, error) {
 	c.reply.Reset()
-	err := c.exchange(request, limitBytes, func(body io.Reader) error {
-		_, err := c.reply.ReadFrom(body)
+	err := c.exchange(request, maxReplyBytes, func(body io.Reader) error {
+		_, err := c.reply.ReadFrom(metered{body, func(n int) error { return c.memory.resize(replyCopies * int64(c.reply.Len()+n)) }})
 		return err
 	})
 	reply := c.reply.Bytes()
-	if c.reply.Cap() > maxKeptBytes {
+	if c.reply.Cap() > freeBytes {
 		c.reply = bytes.Buffer{}
 	}
 	return reply, err
@@ -167,7 +178,7 @@ func (c *conn) fetch(request []byte, limitBytes int64) ([]byte, error) {
 
 // call makes a call, and decodes its result.
 func (c *conn) call(result any, method, params string) error {
-	reply, err := c.fetch(c.compose(method, params), maxReplyBytes)
+	reply, err := c.fetch(c.compose(method, params))
 	if err != nil {
 		return err
 	}
@@ -177,7 +188,7 @@ func (c *conn) call(result any, method, params string) error {
 // decode decodes the result of the latest request.
 func (c *conn) decode(reply []byte, result any) error {
 	var r response
-	if err := json.Unmarshal(reply, &r); err != nil {
+	if err := json.Unmarshal(reply, &r, frugal); err != nil {
 		c.spent = true
 		return fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
@@ -188,40 +199,4 @@ func (c *conn) decode(reply []byte, result any) error {
 		}
 	}
 	return r.decode(result)
-}
-
-// response is JSON-RPC's envelope.
-type response struct {
-	ID     uint64         `json:"id"`
-	Result jsontext.Value `json:"result"`
-	Error  *refusal       `json:"error"`
-}
-
-func (r response) decode(result any) error {
-	if r.Error != nil {
-		return r.Error
-	}
-	if r.Result.Kind() == 'n' {
-		return ErrNotFound
-	}
-	if err := json.Unmarshal(r.Result, result); err != nil {
-		return fmt.Errorf("%w: %w", ErrBadReply, err)
-	}
-	return nil
-}
-
-// refusal is an endpoint's own error: JSON-RPC's, or an HTTP status.
-type refusal struct {
-	Code    int    `json:"code"`
-	Message string `json:"message"`
-}
-
-const codeNoSuchMethod = -32601
-
-func (r *refusal) Error() string { return fmt.Sprintf("refused: %.200s (%d)", r.Message, r.Code) }
-
-// answered reports whether an error came from a reply, rather than from the lack of one.
-func answered(err error) bool {
-	_, refused := errors.AsType[*refusal](err)
-	return refused || errors.Is(err, ErrNotFound) || errors.Is(err, ErrBadReply)
 }

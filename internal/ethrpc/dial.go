@@ -9,11 +9,13 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
+	"github.com/meridian-network/belay/internal/base/hedge"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
@@ -42,7 +44,8 @@ type dialer struct {
 	// tryWebSocket asks for a WebSocket even at an http URL.
 	tryWebSocket bool
 	// near is set once the endpoint has answered within nearRoundTrip. Its dialers share it.
-	near *atomic.Bool
+	near          *atomic.Bool
+	headerMethods *headerMethods
 }
 
 // host names the endpoint in errors. The rest of a URL often holds a key.
@@ -55,7 +58,7 @@ func (d dialer) dial(life context.Context) (*conn, error) {
 	defer cancel()
 	u, err := url.Parse(d.url)
 	if err != nil {
-		return nil, errors.Unwrap(err) // without the URL
+		return nil, errors.New("the URL cannot be parsed") // The parser's error quotes it.
 	}
 	wantsWebSocket := u.Scheme == "ws" || u.Scheme == "wss"
 	if wantsWebSocket || d.tryWebSocket {
@@ -68,13 +71,13 @@ func (d dialer) dial(life context.Context) (*conn, error) {
 	if err == nil && c.spent {
 		// The server gives one reply a connection, so the check just made is the nearest there can be.
 		c.close()
-		return connect(ctx, life, u, keepAlive)
+		return d.connect(ctx, life, u, keepAlive)
 	}
 	return c, err
 }
 
 func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*conn, error) {
-	c, err := connect(ctx, life, u, speak)
+	c, err := d.connect(ctx, life, u, speak)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +103,7 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 // protocol prepares a new connection for calls.
 type protocol func(context.Context, *conn) error
 
-func connect(ctx, life context.Context, u *url.URL, speak protocol) (*conn, error) {
+func (d dialer) connect(ctx, life context.Context, u *url.URL, speak protocol) (*conn, error) {
 	secure := u.Scheme == "https" || u.Scheme == "wss"
 	port := u.Port()
 	if port == "" {
@@ -113,7 +116,7 @@ func connect(ctx, life context.Context, u *url.URL, speak protocol) (*conn, erro
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{url: u, tcp: tcp, stream: impatient{tcp}, id: firstID}
+	c := &conn{url: u, tcp: tcp, stream: impatient{tcp}, id: firstID, headerMethods: d.headerMethods}
 	c.outlive = context.AfterFunc(life, c.interrupt)
 	if secure {
 		c.stream = tls.Client(c.stream, &tls.Config{ServerName: u.Hostname()})
@@ -154,34 +157,27 @@ func upgrade(ctx context.Context, c *conn) error {
 // dialTCP starts an attempt every redialInterval, and returns the first outcome.
 // Earlier attempts go on meanwhile, since the link may only be slow.
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	type outcome struct {
 		tcp net.Conn
 		err error
 	}
-	outcomes := make(chan outcome)
-	attempt := func() {
+	const attempts = int(dialTimeout / redialInterval)
+	var opened [attempts]net.Conn
+	first, err := hedge.First(ctx, attempts, redialInterval, func(ctx context.Context, k int, _ func(time.Duration)) (outcome, error) {
 		tcp, err := (&net.Dialer{Timeout: attemptLife}).DialContext(ctx, "tcp", address)
 		if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
-			return
+			return outcome{}, err
 		}
-		select {
-		case outcomes <- outcome{tcp, err}:
-		case <-ctx.Done():
-			if err == nil {
-				_ = tcp.Close()
-			}
-		}
-	}
-	for {
-		go attempt()
-		select {
-		case first := <-outcomes:
-			return first.tcp, first.err
-		case <-ctx.Done():
-			return nil, fmt.Errorf("connecting: %w", ctx.Err())
-		case <-time.After(redialInterval):
+		opened[k] = tcp
+		return outcome{tcp, err}, nil
+	})
+	for _, tcp := range opened {
+		if tcp != nil && tcp != first.tcp {
+			_ = tcp.Close()
 		}
 	}
+	if err != nil {
+		return nil, fmt.Errorf("connecting: %w", os.ErrDeadlineExceeded)
+	}
+	return first.tcp, first.err
 }

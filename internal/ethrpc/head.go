@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"hash/maphash"
 	"strconv"
 	"time"
 
@@ -17,35 +18,41 @@ func (n *Node) Head(ctx context.Context) (Header, error) {
 	return ask(ctx, n.heads, n.readHead)
 }
 
-// decodedHead is the latest reply to a poll, less its ID, with what it meant.
+// decodedHead is a sum of the latest reply to a poll, less its ID, with what it meant.
 // Nearly every poll gets the same again.
 type decodedHead struct {
-	beforeID, afterID []byte
-	header            Header
+	sum    [2]uint64
+	header Header
 }
 
-func (n *Node) readHead(conn *conn) (Header, error) {
-	reply, err := conn.fetch(conn.compose(blockByNumber, `["latest",false]`), maxReplyBytes)
-	if err != nil {
-		return Header{}, err
-	}
-	var digits [20]byte
-	before, after, found := bytes.Cut(reply, strconv.AppendUint(digits[:0], conn.id, 10))
-	if last := n.lastHead.Load(); found && last != nil && bytes.Equal(before, last.beforeID) && bytes.Equal(after, last.afterID) {
-		return last.header, nil
-	}
-	var header Header
-	if err := conn.decode(reply, (*verified)(&header)); err != nil {
-		return Header{}, err
-	}
-	n.lastHead.Store(&decodedHead{bytes.Clone(before), bytes.Clone(after), header})
-	n.chain.headers.Add(header.Hash, header)
-	return header, nil
+var sumSeed = maphash.MakeSeed()
+
+func (n *Node) readHead(conn *conn) (header Header, err error) {
+	err = conn.headerMethods.try(func(form headerForm) error {
+		reply, err := conn.fetch(conn.compose(form.request("latest")))
+		if err != nil {
+			return err
+		}
+		var digits [20]byte
+		before, after, found := bytes.Cut(reply, strconv.AppendUint(digits[:0], conn.id, 10))
+		sum := [2]uint64{maphash.Bytes(sumSeed, before), maphash.Bytes(sumSeed, after)}
+		if last := n.lastHead.Load(); found && last != nil && last.sum == sum {
+			header = last.header
+			return nil
+		}
+		if err := conn.decode(reply, (*verified)(&header)); err != nil {
+			return err
+		}
+		n.lastHead.Store(&decodedHead{sum, header})
+		n.chain.headers.Add(header.Hash, header)
+		return nil
+	})
+	return header, err
 }
 
 // Finalized returns the block that the node tags as finalized.
 func (n *Node) Finalized(ctx context.Context) (Header, error) {
-	return n.header(ctx, blockByNumber, "finalized")
+	return n.header(ctx, "finalized")
 }
 
 const (
@@ -110,7 +117,7 @@ func (c *conn) listen(heard func()) error {
 			sleep.For(ctx, pingInterval)
 		}
 	}()
-	c.socket.SetReadLimit(maxKeptBytes)
+	c.socket.SetReadLimit(freeBytes)
 	for {
 		heard()
 		if _, _, err := c.socket.Read(ctx); err != nil {

@@ -1,9 +1,11 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -14,10 +16,8 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-const (
-	blockByNumber = "eth_getBlockByNumber"
-	blockByHash   = "eth_getBlockByHash"
-)
+// maxHeaderBytes bounds the fields of a header, as JSON. They are usually under 2 kB.
+const maxHeaderBytes = 256 << 10
 
 // Header is what Belay needs of a block's header. Hash commits to all the rest.
 type Header struct {
@@ -33,23 +33,19 @@ func (h Header) Block() api.Block { return api.Block{Number: h.Number, Hash: h.H
 // verified is a header that decodes only if its fields give its hash.
 type verified Header
 
-func (v *verified) UnmarshalJSON(block []byte) error {
-	// The transactions' hashes can be nearly all of a block. Dropping them
-	// first spares go-ethereum's much slower decoder.
-	var fields map[string]jsontext.Value
-	if err := json.Unmarshal(block, &fields); err != nil {
-		return err
-	}
-	delete(fields, "transactions")
-	block, err := json.Marshal(fields)
+func (v *verified) UnmarshalJSONFrom(block *jsontext.Decoder) error {
+	fields, err := plainFields(block)
 	if err != nil {
 		return err
 	}
 	var header types.Header
-	var claimed common.Hash
-	if err := errors.Join(header.UnmarshalJSON(block), claimed.UnmarshalJSON(fields["hash"])); err != nil {
+	var claim struct {
+		Hash common.Hash `json:"hash"`
+	}
+	if err := errors.Join(header.UnmarshalJSON(fields), json.Unmarshal(fields, &claim)); err != nil {
 		return err
 	}
+	claimed := claim.Hash
 	if !header.Number.IsUint64() {
 		return errors.New("the block number is too large")
 	}
@@ -60,52 +56,83 @@ func (v *verified) UnmarshalJSON(block []byte) error {
 	return nil
 }
 
-// Header returns the header with a hash, from any endpoint.
+// plainFields returns an object without its lists. Those are no part of a header,
+// and the transactions' hashes can be nearly all of a block.
+func plainFields(block *jsontext.Decoder) ([]byte, error) {
+	if opening, err := block.ReadToken(); err != nil || opening.Kind() != '{' {
+		return nil, cmp.Or(err, errors.New("the header is not an object"))
+	}
+	fields := []byte(`{"":0`)
+	for block.PeekKind() != '}' {
+		mark := len(fields)
+		for _, separator := range []byte(",:") {
+			value, err := block.ReadValue()
+			if err != nil {
+				return nil, err
+			}
+			if kind := value.Kind(); kind == '[' || kind == '{' {
+				fields = fields[:mark]
+			} else if len(fields)+len(value) > maxHeaderBytes {
+				return nil, errors.New("the header is too large")
+			} else {
+				fields = append(append(fields, separator), value...)
+			}
+		}
+	}
+	_, err := block.ReadToken()
+	return append(fields, '}'), err
+}
+
+// Header returns the header with a hash, from any node.
 func (c *Chain) Header(ctx context.Context, hash common.Hash) (Header, error) {
 	if header, ok := c.headers.Get(hash); ok {
 		return header, nil
 	}
-	return fromAny(ctx, c, func(n *Node) (Header, error) {
-		header, err := n.header(ctx, blockByHash, hash.Hex())
+	return fromAny(ctx, c, 0, c.headerTime.patience(minHeaderPatience), func(ctx context.Context, n *Node, _ func(time.Duration)) (Header, error) {
+		began := time.Now()
+		header, err := n.header(ctx, hash.Hex())
 		if err != nil {
 			return Header{}, err
 		}
 		if header.Hash != hash {
-			return Header{}, fmt.Errorf("%w: asked for %v, got %v", ErrBadReply, hash, header.Hash)
+			return Header{}, fmt.Errorf("%w: asked for %v, got %v", errFalse, hash, header.Hash)
 		}
+		c.headerTime.observe(int64(time.Since(began)))
 		c.headers.Add(hash, header)
 		return header, nil
 	})
 }
 
-func (n *Node) header(ctx context.Context, method, key string) (Header, error) {
-	return ask(ctx, n.headers, func(c *conn) (Header, error) { return c.header(method, key) })
+func (n *Node) header(ctx context.Context, key string) (Header, error) {
+	return ask(ctx, n.headers, func(c *conn) (Header, error) { return c.header(key) })
 }
 
 func (n *Node) headerAt(ctx context.Context, number uint64) (Header, error) {
 	return ask(ctx, n.headers, func(c *conn) (Header, error) { return c.headerAt(number) })
 }
 
-func (c *conn) header(method, key string) (header Header, err error) {
-	err = c.call((*verified)(&header), method, blockParams(key))
+// header reads the header with a hash, a number or a tag.
+func (c *conn) header(key string) (header Header, err error) {
+	err = c.headerMethods.try(func(form headerForm) error {
+		method, params := form.request(key)
+		return c.call((*verified)(&header), method, params)
+	})
 	return header, err
 }
 
-func blockParams(key string) string { return `["` + key + `",false]` }
-
 func (c *conn) headerAt(number uint64) (Header, error) {
-	header, err := c.header(blockByNumber, hexutil.EncodeUint64(number))
+	header, err := c.header(hexutil.EncodeUint64(number))
 	if err == nil && header.Number != number {
 		return Header{}, fmt.Errorf("%w: asked for block %d, got %d", ErrBadReply, number, header.Number)
 	}
 	return header, err
 }
 
-// shows checks that a block is on the endpoint's branch.
+// shows checks that a block is on the node's branch.
 func (c *conn) shows(block api.Block) error {
 	header, err := c.headerAt(block.Number)
 	if err == nil && header.Hash != block.Hash {
-		return fmt.Errorf("%w: %v is not on the endpoint's branch", ErrNotFound, block)
+		return fmt.Errorf("%w: %v is not on the node's branch", ErrNotFound, block)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"maps"
+	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -18,7 +19,7 @@ type Posting struct {
 // Postings returns who emitted batches in a settlement block, whatever the configured
 // inbox is. Anyone can emit such a log, so this only helps to find a mistyped address.
 func (c *Chain) Postings(ctx context.Context, header Header) (map[Posting]bool, error) {
-	parts, err := fromReceipts(ctx, c, header, func() postingsPart { return postingsPart{} })
+	parts, err := fromReceipts(ctx, c, header, math.MaxInt64, func() postingsPart { return postingsPart{} })
 	all := postingsPart{}
 	for _, part := range parts {
 		maps.Copy(all, part)
@@ -34,4 +35,7 @@ func (p postingsPart) add(log *rawLog) {
 	}
 }
 
-func (postingsPart) finish() {}
+func (p postingsPart) finish() (bytes int64) {
+	const entryBytes = 128
+	return int64(len(p)) * entryBytes
+}

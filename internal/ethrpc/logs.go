@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"slices"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -27,10 +28,13 @@ type Consumed struct {
 	Malformed bool
 }
 
-// Logs fetches a block's receipts from any endpoint, verifies them against the
+// ConsumedBytes is the size of a [Consumed] in memory.
+const ConsumedBytes = int64(unsafe.Sizeof(Consumed{}))
+
+// Logs fetches a block's receipts from any node, verifies them against the
 // header, and hashes their logs.
 func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
-	parts, err := fromReceipts(ctx, c, header, newLogsPart)
+	parts, err := fromReceipts(ctx, c, header, c.limits.maxBlockLogs, newLogsPart)
 	if err != nil {
 		return nil, err
 	}
@@ -65,11 +69,20 @@ func (p *logsPart) add(log *rawLog) {
 	}
 	p.hashing.AddPayload(log.topics, log.data)
 	if p.origins = append(p.origins, log.address); len(p.origins) == logsPerBatch {
-		p.finish()
+		p.flush()
 	}
 }
 
-func (p *logsPart) finish() {
+func (p *logsPart) finish() (bytes int64) {
+	p.flush()
+	*p = logsPart{done: p.done}
+	for _, logs := range p.done {
+		bytes += int64(len(logs.Hashes))*common.HashLength + int64(cap(logs.Consumed))*ConsumedBytes
+	}
+	return bytes
+}
+
+func (p *logsPart) flush() {
 	if p.hashing == nil {
 		return
 	}

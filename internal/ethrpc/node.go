@@ -18,15 +18,18 @@ type Node struct {
 	heads, headers, receipts *pool
 	lastHead                 atomic.Pointer[decodedHead]
 	lacksRawReceipts         atomic.Bool
+	headerMethods            headerMethods
+	conduct
 }
 
 func (c *Chain) newNode(id message.ChainID, url string) *Node {
 	n := &Node{chain: c}
 	n.life, n.close = context.WithCancel(c.life)
-	d := dialer{url: url, chainID: id, near: new(atomic.Bool)}
-	n.headers, n.receipts = newPool(n.life, d), newPool(n.life, d)
+	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods}
+	ration, memory := c.limits.newRation(), c.limits.replies
+	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	d.tryWebSocket = true
-	n.heads = newPool(n.life, d)
+	n.heads = newPool(n.life, d, ration, memory)
 	return n
 }
 

@@ -1,11 +1,16 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
+
+	"github.com/meridian-network/belay/internal/base/budget"
+	"github.com/meridian-network/belay/internal/base/hedge"
 )
 
 const (
@@ -23,16 +28,40 @@ type pool struct {
 	life  context.Context
 	idle  chan *conn
 	dials chan struct{}
+
+	ration *ration
+	memory *budget.Account
+	// unanswered is when the oldest call began that has had no reply since, or nil.
+	unanswered atomic.Pointer[time.Time]
 }
 
-func newPool(life context.Context, d dialer) *pool {
-	return &pool{d, life, make(chan *conn, maxIdle), make(chan struct{}, maxDials)}
+func newPool(life context.Context, d dialer, r *ration, memory *budget.Budget) *pool {
+	return &pool{dialer: d, life: life, idle: make(chan *conn, maxIdle), dials: make(chan struct{}, maxDials), ration: r, memory: memory.Open()}
+}
+
+// silence is how long the node has left this pool's calls unanswered.
+func (p *pool) silence() time.Duration {
+	if since := p.unanswered.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// rationFor returns the ration that a read draws on, or nil.
+func (p *pool) rationFor(ctx context.Context) *ration {
+	if ctx.Value(forClientKey{}) == nil {
+		return nil
+	}
+	return p.ration
 }
 
 // do runs calls on a connection of their own. If that had been idle and turns
 // out dead, they run again on a new one.
 func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
 	defer func() {
+		if err == nil || answered(err) {
+			p.unanswered.Store(nil)
+		}
 		if err != nil {
 			err = fmt.Errorf("%s: %w", p.host(), err)
 		}
@@ -40,10 +69,16 @@ func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if ration := p.rationFor(ctx); ration != nil {
+		if err := ration.admit(); err != nil {
+			return err
+		}
+	}
+	p.unanswered.CompareAndSwap(nil, new(time.Now()))
 	select {
 	case c := <-p.idle:
 		err := p.run(ctx, c, calls)
-		if err == nil || answered(err) || ctx.Err() != nil {
+		if err == nil || answered(err) || tooLarge(err) || ctx.Err() != nil {
 			return err
 		}
 		p.closeIdle()
@@ -61,6 +96,9 @@ func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
 
 func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error {
 	defer p.release(c)
+	loan := p.memory.Borrow()
+	defer loan.Repay()
+	c.memory, c.ration, c.requests = holding{loan: loan}, p.rationFor(ctx), 0
 	return c.during(ctx, func() error { return calls(c) })
 }
 
@@ -126,25 +164,22 @@ func (p *pool) closeIdle() {
 func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	attempt := func() (result T, err error) {
-		err = p.do(ctx, func(c *conn) error {
-			result, err = call(c)
+	type outcome struct {
+		result T
+		err    error
+	}
+	first, err := hedge.First(ctx, 2, patience, func(ctx context.Context, k int, _ func(time.Duration)) (o outcome, _ error) {
+		if k > 0 {
+			p.closeIdle()
+		}
+		o.err = p.do(ctx, func(c *conn) (err error) {
+			o.result, err = call(c)
 			return err
 		})
-		return result, err
-	}
-	rescued := make(chan T, 1)
-	rescue := time.AfterFunc(patience, func() {
-		p.closeIdle()
-		if result, err := attempt(); err == nil {
-			rescued <- result
-			cancel()
+		if k > 0 {
+			return o, o.err
 		}
+		return o, nil // Even a failure ends the race: the second attempt is only for silence.
 	})
-	defer rescue.Stop()
-	result, err := attempt()
-	if err != nil && len(rescued) > 0 {
-		return <-rescued, nil
-	}
-	return result, err
+	return first.result, cmp.Or(err, first.err)
 }

@@ -14,7 +14,10 @@ type rawLog struct {
 	data    []byte
 }
 
-var errLogShape = errors.New("a log's address or topic has the wrong length")
+// maxTopics is the most that the EVM can give a log.
+const maxTopics = 4
+
+var errLogShape = errors.New("a log's address or topics have the wrong length")
 
 // each points l at each log of an encoded receipt in turn. Every transaction
 // type so far begins its receipt alike, and what follows the logs is ignored:
@@ -56,7 +59,7 @@ func (l *rawLog) next(logs []byte) (rest []byte, err error) {
 	l.address, l.topics = common.Address(address), l.topics[:0]
 	for len(topics) > 0 {
 		var topic []byte
-		if topic, topics, err = rlp.SplitString(topics); err != nil || len(topic) != common.HashLength {
+		if topic, topics, err = rlp.SplitString(topics); err != nil || len(topic) != common.HashLength || len(l.topics) == maxTopics {
 			return nil, errLogShape
 		}
 		l.topics = append(l.topics, common.Hash(topic))

@@ -4,82 +4,130 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/meridian-network/belay/internal/base/budget"
 )
 
-const (
-	// maxReceiptsBytes bounds the reply that carries a block's receipts.
-	maxReceiptsBytes = 1 << 30
-	// receiptsTimeout bounds a reply that trickles but never stalls.
-	receiptsTimeout = 2 * time.Minute
-)
+// receiptsTimeout bounds a reply that trickles but never stalls.
+const receiptsTimeout = 2 * time.Minute
 
-// receiptsMethod fetches a block's receipts, and passes each on in hex as it arrives.
-type receiptsMethod func(c *conn, params string, to *slicer) error
+// receiptsMethod is a way to ask for a block's receipts.
+type receiptsMethod struct {
+	name string
+	// read passes each receipt on as it arrives. It returns what is left of the reply, if that must still be checked.
+	read func(reply io.Reader, to *slicer) (envelope []byte, err error)
+}
+
+var (
+	rawReceipts  = receiptsMethod{"debug_getRawReceipts", readRawReceipts}
+	jsonReceipts = receiptsMethod{"eth_getBlockReceipts", readJSONReceipts}
+)
 
 // part is what is made of a run of a block's logs.
 type part interface {
 	add(*rawLog)
-	// finish follows the last add, as part of the same bulk job.
-	finish()
+	// finish follows the last add, as part of the same bulk job. It returns the part's size in memory.
+	finish() (bytes int64)
 }
 
 // fromReceipts folds runs of a block's logs into parts, in parallel. It returns
 // the parts in order, and only if the receipts match the header.
-func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, newPart func() Part) ([]Part, error) {
+func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, maxLogs int64, newPart func() Part) ([]Part, error) {
 	if header.ReceiptRoot == types.EmptyReceiptsHash {
 		return nil, nil
 	}
-	return fromAny(ctx, c, func(n *Node) (parts []Part, err error) {
-		ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
-		defer cancel()
-		err = n.byEitherMethod(func(method receiptsMethod) error {
+	ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
+	defer cancel()
+	var oversize atomic.Int64
+	var servedAsJSON atomic.Bool
+	patience := c.receiptsTime.patience(minReceiptsPatience)
+	parts, err := fromAny(ctx, c, header.Number, patience, func(ctx context.Context, n *Node, wait func(time.Duration)) (parts []Part, err error) {
+		err = n.byEitherMethod(wait, &servedAsJSON, func(method receiptsMethod) error {
 			return n.receipts.do(ctx, func(conn *conn) (err error) {
-				parts, err = digest(header, newPart, func(to *slicer) error { return method(conn, `["`+header.Hash.Hex()+`"]`, to) })
+				flow := c.newFlow(patience, wait)
+				parts, err = digest(header, newPart, conn.memory.loan, maxLogs, func(to *slicer) error { return conn.receipts(method, header, flow, to) })
+				if err == nil {
+					flow.served()
+				}
 				return err
 			})
 		})
+		if errors.Is(err, errTooManyLogs) && oversize.Add(1) >= int64(c.Nodes().Config.MustAgree()) {
+			cancel()
+			err = ErrOversize
+		}
 		return parts, err
 	})
+	return parts, err
 }
 
-// byEitherMethod tries raw receipts, then JSON. A mismatch is reason enough to
-// go on: early OP Stack deposits have a raw form that their trie does not hold.
-func (n *Node) byEitherMethod(try func(receiptsMethod) error) error {
+func (c *conn) receipts(method receiptsMethod, header Header, f *flow, to *slicer) error {
+	var envelope []byte
+	err := c.exchange(c.compose(method.name, `["`+header.Hash.Hex()+`"]`), f.chain.limits.maxReceiptsBytes(), func(body io.Reader) (err error) {
+		envelope, err = method.read(f.of(body), to)
+		return err
+	})
+	if err != nil || envelope == nil {
+		return err
+	}
+	return c.decode(envelope, new([0]string))
+}
+
+// byEitherMethod tries raw receipts, then JSON. A mismatch is reason enough to go on, since
+// early OP Stack deposits have a raw form that their trie does not hold. But the node
+// may as well be lying, so the next one is asked meanwhile.
+func (n *Node) byEitherMethod(wait func(time.Duration), servedAsJSON *atomic.Bool, try func(receiptsMethod) error) error {
 	var rawErr error
 	if !n.lacksRawReceipts.Load() {
-		if rawErr = try((*conn).rawReceipts); !answered(rawErr) {
+		if rawErr = try(rawReceipts); !answered(rawErr) {
 			return rawErr
 		}
 	}
-	if err := try((*conn).jsonReceipts); err != nil {
-		n.lacksRawReceipts.Store(false) // the node may have been replaced
+	refused, _ := errors.AsType[*refusal](rawErr)
+	if rawErr != nil && refused == nil {
+		wait(0)
+	}
+	if err := try(jsonReceipts); err != nil && servedAsJSON.Load() {
+		return err // Another node has served the block, and has not shown that its raw form can match.
+	} else if err != nil {
+		if answered(err) {
+			n.lacksRawReceipts.Store(false) // the node may have been replaced
+		}
 		return errors.Join(rawErr, err)
 	}
-	if refused, ok := errors.AsType[*refusal](rawErr); ok && refused.Code == codeNoSuchMethod {
+	servedAsJSON.Store(true)
+	if refused != nil && refused.Code == codeNoSuchMethod {
 		n.lacksRawReceipts.Store(true)
 	}
 	return nil
 }
 
 // digest works on receipts while fetch is still receiving them.
-func digest[Part part](header Header, newPart func() Part, fetch func(*slicer) error) ([]Part, error) {
+func digest[Part part](header Header, newPart func() Part, memory *budget.Loan, maxLogs int64, fetch func(*slicer) error) ([]Part, error) {
 	var parts []Part
-	slices := newSlicer(func() part {
+	slices := newSlicer(memory, maxLogs, func() part {
 		parts = append(parts, newPart())
 		return parts[len(parts)-1]
 	})
 	fetchErr := fetch(slices)
-	leaves, err := slices.finish()
+	leaves, err := slices.finish(fetchErr == nil)
 	switch {
+	case tooLarge(err):
+		return nil, err
 	case fetchErr != nil:
 		return nil, fetchErr
 	case err != nil:
-		return nil, fmt.Errorf("%w: a receipt of %v: %w", ErrBadReply, header.Block(), err)
-	case receiptRoot(leaves) != header.ReceiptRoot:
-		return nil, fmt.Errorf("%w: the receipts of %v don't match its root", ErrBadReply, header.Block())
+		return nil, err
+	case receiptRoot(leaves) == header.ReceiptRoot:
+		return parts, nil
+	case len(leaves.hashes) == 0:
+		// geth says this of a block that it does not have.
+		return nil, fmt.Errorf("%w: no receipts for %v", ErrBadReply, header.Block())
 	}
-	return parts, nil
+	return nil, fmt.Errorf("%w: the receipts of %v don't match its root", errFalse, header.Block())
 }

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,55 +13,107 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-func (c *conn) jsonReceipts(params string, to *slicer) error {
+func readJSONReceipts(body io.Reader, to *slicer) ([]byte, error) {
+	stream := &receiptStream{to: to, memory: holding{loan: to.memory}}
 	reply := struct {
-		Result receiptStream `json:"result"`
-		Error  *refusal      `json:"error"`
-	}{Result: receiptStream{to}}
-	err := c.exchange(c.compose("eth_getBlockReceipts", params), maxReceiptsBytes, func(body io.Reader) error {
-		return json.UnmarshalRead(body, &reply)
-	})
+		Result receiptList `json:"result"`
+		Error  *refusal    `json:"error"`
+	}{Result: receiptList{stream}}
+	err := json.UnmarshalRead(metered{body, stream.pay}, &reply, frugal)
 	_, syntactic := errors.AsType[*jsontext.SyntacticError](err)
 	_, semantic := errors.AsType[*json.SemanticError](err)
 	switch {
 	case reply.Error != nil:
-		return reply.Error
+		return nil, reply.Error
 	case errors.Is(err, ErrNotFound):
-		return ErrNotFound
-	case syntactic || semantic:
-		return fmt.Errorf("%w: %w", ErrBadReply, err)
+		return nil, ErrNotFound
+	case (syntactic || semantic) && !tooLarge(err):
+		return nil, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
-	return err
+	return nil, err
 }
 
-// receiptStream decodes an array of receipts, and holds only one at a time.
-type receiptStream struct{ to *slicer }
+// receiptStream decodes receipts. It holds one log as JSON, and one receipt's logs in RLP.
+type receiptStream struct {
+	to *slicer
+	// logs has the present receipt's, each encoded.
+	logs []byte
+	// unusedBytes have been read since the last log or receipt ended. The decoder
+	// keeps a buffer that fits the longest such run.
+	unusedBytes, mostUnusedBytes int64
+	memory                       holding
+}
 
-func (s *receiptStream) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+// pay borrows for what has been read, before it is decoded.
+func (s *receiptStream) pay(bytes int) error {
+	s.unusedBytes += int64(bytes)
+	s.mostUnusedBytes = max(s.mostUnusedBytes, s.unusedBytes)
+	return s.to.fail(s.memory.resize(replyCopies*s.mostUnusedBytes + int64(cap(s.logs))))
+}
+
+// eachElement calls decode for each element of an array. It returns ifNull for a null.
+func eachElement(decoder *jsontext.Decoder, ifNull error, decode func() error) error {
 	switch opening, err := decoder.ReadToken(); {
 	case err != nil:
 		return err
 	case opening.Kind() == 'n':
-		return ErrNotFound
+		return ifNull
 	case opening.Kind() != '[':
-		return errors.New("the receipts are not an array")
+		return errors.New("it is not an array")
 	}
 	for decoder.PeekKind() != ']' {
-		var receipt jsonReceipt
-		if err := json.UnmarshalDecode(decoder, &receipt); err != nil {
-			return err
-		}
-		encoded, err := receipt.encode()
-		if err != nil {
-			return err
-		}
-		s.to.write([]byte(hexutil.Encode(encoded)))
-		if err := s.to.endReceipt(); err != nil {
+		if err := decode(); err != nil {
 			return err
 		}
 	}
 	_, err := decoder.ReadToken()
 	return err
+}
+
+type receiptList struct{ *receiptStream }
+
+func (s receiptList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return eachElement(decoder, ErrNotFound, func() error {
+		s.logs, s.unusedBytes = s.logs[:0], 0
+		receipt := jsonReceipt{Logs: logList(s)}
+		if err := json.UnmarshalDecode(decoder, &receipt); err != nil {
+			return err
+		}
+		return receipt.encode(s.logs, s.to)
+	})
+}
+
+type logList struct{ *receiptStream }
+
+func (s logList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	count := int64(0)
+	return eachElement(decoder, nil, func() error {
+		var log struct {
+			Address common.Address `json:"address"`
+			Topics  topicList      `json:"topics"`
+			Data    hexutil.Bytes  `json:"data"`
+		}
+		if err := json.UnmarshalDecode(decoder, &log); err != nil {
+			return err
+		}
+		if count++; count > s.to.logsLeft.Load() {
+			return s.to.fail(errTooManyLogs)
+		}
+		encoded, err := rlp.EncodeToBytes(&log)
+		s.logs, s.unusedBytes = append(s.logs, encoded...), 0
+		return err
+	})
+}
+
+type topicList []common.Hash
+
+func (l *topicList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return eachElement(decoder, nil, func() error {
+		if *l = append(*l, common.Hash{}); len(*l) > maxTopics {
+			return errLogShape
+		}
+		return json.UnmarshalDecode(decoder, &(*l)[len(*l)-1])
+	})
 }
 
 // jsonReceipt is what the receipt root commits to, of a receipt from eth_getBlockReceipts.
@@ -70,33 +123,38 @@ type jsonReceipt struct {
 	Status            hexutil.Uint64 `json:"status"`
 	CumulativeGasUsed hexutil.Uint64 `json:"cumulativeGasUsed"`
 	Bloom             hexutil.Bytes  `json:"logsBloom"`
-	Logs              []struct {
-		Address common.Address `json:"address"`
-		Topics  []common.Hash  `json:"topics"`
-		Data    hexutil.Bytes  `json:"data"`
-	} `json:"logs"`
+	Logs              logList        `json:"logs"`
 	// An OP Stack deposit commits to these two only if it has a version.
 	DepositNonce   hexutil.Uint64  `json:"depositNonce"`
 	DepositVersion *hexutil.Uint64 `json:"depositReceiptVersion"`
 }
 
-// encode returns the receipt as the trie holds it. go-ethereum's own encoder
+// encode passes the receipt on as the trie holds it. go-ethereum's own encoder
 // gives nothing for a transaction type that it doesn't know.
-func (r *jsonReceipt) encode() ([]byte, error) {
+func (r *jsonReceipt) encode(logs []byte, to *slicer) error {
 	const maxType = 0x7f
 	if r.Type > maxType {
-		return nil, fmt.Errorf("transaction type %v", r.Type)
+		return fmt.Errorf("transaction type %v", r.Type)
 	}
-	fields := []any{r.Status, r.CumulativeGasUsed, r.Bloom, r.Logs}
+	var head, before, after []byte
 	if len(r.PostState) > 0 {
-		fields[0] = r.PostState
+		before = appendRLPString(before, r.PostState)
+	} else {
+		before = rlp.AppendUint64(before, uint64(r.Status))
 	}
+	before = appendRLPString(rlp.AppendUint64(before, uint64(r.CumulativeGasUsed)), r.Bloom)
+	before = appendRLPHead(before, rlpList, len(logs))
 	if r.DepositVersion != nil {
-		fields = append(fields, r.DepositNonce, r.DepositVersion)
+		after = rlp.AppendUint64(rlp.AppendUint64(after, uint64(r.DepositNonce)), uint64(*r.DepositVersion))
 	}
-	encoded, err := rlp.EncodeToBytes(fields)
 	if r.Type != 0 {
-		encoded = append([]byte{byte(r.Type)}, encoded...)
+		head = []byte{byte(r.Type)}
 	}
-	return encoded, err
+	head = appendRLPHead(head, rlpList, len(before)+len(logs)+len(after))
+	return cmp.Or(to.write(head), to.write(before), to.write(logs), to.write(after), to.endReceipt())
+}
+
+// appendRLPString encodes a string of more than one byte.
+func appendRLPString(to, s []byte) []byte {
+	return append(appendRLPHead(to, rlpString, len(s)), s...)
 }

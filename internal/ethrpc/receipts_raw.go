@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,20 +16,14 @@ const (
 
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readAheadBytes) }}
 
-func (c *conn) rawReceipts(params string, to *slicer) error {
-	var envelope []byte
-	err := c.exchange(c.compose("debug_getRawReceipts", params), maxReceiptsBytes, func(body io.Reader) (err error) {
-		reader := readers.Get().(*bufio.Reader)
-		defer readers.Put(reader)
-		defer reader.Reset(nil)
-		reader.Reset(body)
-		envelope, err = scanStrings(reader, to)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return c.decode(envelope, new([0]string))
+func readRawReceipts(reply io.Reader, to *slicer) (envelope []byte, err error) {
+	reader := readers.Get().(*bufio.Reader)
+	defer readers.Put(reader)
+	defer reader.Reset(nil)
+	reader.Reset(reply)
+	to.inHex = true
+	envelope, err = scanStrings(reader, to)
+	return append([]byte{}, envelope...), err
 }
 
 // scanStrings passes on the strings of a reply's first array, and returns the
@@ -69,12 +64,13 @@ func scanString(reply *bufio.Reader, to *slicer) error {
 	for {
 		text, err := reply.ReadSlice('"')
 		if err == nil {
-			to.write(text[:len(text)-1])
-			return to.endReceipt()
+			return cmp.Or(to.write(text[:len(text)-1]), to.endReceipt())
 		}
 		if !errors.Is(err, bufio.ErrBufferFull) {
 			return err
 		}
-		to.write(text)
+		if err := to.write(text); err != nil {
+			return err
+		}
 	}
 }

@@ -1,18 +1,18 @@
 package ethrpc
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/trie"
-	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -67,20 +67,20 @@ func TestReceiptRootAgreesWithGoEthereum(t *testing.T) {
 			list[i] = fmt.Appendf(testReceipt{}.encode(), "%d", i)
 		}
 		header := Header{ReceiptRoot: types.DeriveSha(list, trie.NewStackTrie(nil))}
-		if _, err := digestReply(header, mustJSON(list)); err != nil {
+		if _, err := digestReply(rawReceipts, header, mustJSON(list)); err != nil {
 			t.Errorf("%d receipts: %v", size, err)
 		}
 	}
 }
 
-func digestReply(header Header, reply []byte) ([]*logsPart, error) {
-	return digest(header, newLogsPart, func(to *slicer) error {
-		_, err := scanStrings(bufio.NewReader(bytes.NewReader(reply)), to)
+func digestReply(method receiptsMethod, header Header, reply []byte) ([]*logsPart, error) {
+	return digest(header, newLogsPart, budget.New(1<<30).Open().Borrow(), math.MaxInt64, func(to *slicer) error {
+		_, err := method.read(bytes.NewReader(reply), to)
 		return err
 	})
 }
 
-func TestBadReceiptsGiveErrorsAndASpareStepsIn(t *testing.T) {
+func TestBadReceiptsGiveErrorsAndAnotherNodeStepsIn(t *testing.T) {
 	replace := func(pairs ...string) func([]byte) []byte {
 		return func(reply []byte) []byte {
 			for i := 0; i < len(pairs); i += 2 {
@@ -160,8 +160,8 @@ func FuzzReceipts(f *testing.F) {
 	f.Add(n.branch[1].raw)
 	f.Add(n.branch[1].json)
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		raw, rawErr := digestReply(header, reply)
-		decoded, jsonErr := digest(header, newLogsPart, func(to *slicer) error { return json.Unmarshal(reply, &receiptStream{to}) })
+		raw, rawErr := digestReply(rawReceipts, header, reply)
+		decoded, jsonErr := digestReply(jsonReceipts, header, fmt.Appendf(nil, `{"result":%s}`, reply))
 		if rawErr == nil && !reflect.DeepEqual(joinLogs(raw), want) || jsonErr == nil && !reflect.DeepEqual(joinLogs(decoded), want) {
 			t.Fatal("other logs passed")
 		}

@@ -6,45 +6,55 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
-	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/base/bulk"
 )
 
 const (
 	// sliceBytes of hex are a few hundred logs, and about half a millisecond of work.
 	sliceBytes = 128 << 10
-	// minReceiptHex is the length of a bloom, which every receipt has. It bounds the number of receipts.
-	minReceiptHex = 2 * 256
+	// maxPooledBytes bounds a slice that is of the usual size. Only a larger one needs a loan.
+	maxPooledBytes = 4 * sliceBytes
+	// minReceiptBytes is the length of a bloom, which every receipt has. It bounds the number of receipts.
+	minReceiptBytes = 256
 )
 
 var sliceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// slicer cuts a stream of receipts in hex into slices, and digests each as bulk
-// work. It blocks the stream while no worker is free.
+// slicer cuts a stream of receipts into slices, and digests each as bulk work. It blocks
+// the stream while no worker is free, and fails it once a limit is passed.
 type slicer struct {
 	// newPart is called for each slice in order, on the stream's goroutine.
 	newPart func() part
+	// inHex is set, before the first write, if the receipts come as text.
+	inHex bool
 	// slices ends with the one being filled.
-	slices   []*slice
-	receipts int
-	working  sync.WaitGroup
+	slices  []*slice
+	working sync.WaitGroup
+
+	memory   *budget.Loan
+	logsLeft atomic.Int64
+	failure  atomic.Pointer[error]
 }
 
 // slice is a run of whole receipts.
 type slice struct {
-	hex  *bytes.Buffer
-	ends []int // of each receipt in hex
+	text *bytes.Buffer
+	ends []int // of each receipt in text
+	// borrowedBytes pays for text, if that is unusually long.
+	borrowedBytes int64
 	// first and last say whether it holds the block's first or last receipt.
 	first, last bool
-
-	leaves []leaf
-	err    error
+	leaves      leaves
 }
 
-func newSlicer(newPart func() part) *slicer {
-	s := &slicer{newPart: newPart}
+func newSlicer(memory *budget.Loan, maxLogs int64, newPart func() part) *slicer {
+	s := &slicer{newPart: newPart, memory: memory}
+	s.logsLeft.Store(maxLogs)
 	s.open()
 	return s
 }
@@ -54,52 +64,85 @@ func (s *slicer) filling() *slice { return s.slices[len(s.slices)-1] }
 func (s *slicer) open() {
 	buffer := sliceBuffers.Get().(*bytes.Buffer)
 	buffer.Reset()
-	s.slices = append(s.slices, &slice{hex: buffer, first: len(s.slices) == 0})
+	s.slices = append(s.slices, &slice{text: buffer, first: len(s.slices) == 0})
+}
+
+// fail keeps the first error that it is given, and returns that, if there is one.
+func (s *slicer) fail(err error) error {
+	if err != nil {
+		s.failure.CompareAndSwap(nil, new(err))
+	}
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 // write adds to the current receipt. A full slice is sent off only now, when it is known not to be the last.
-func (s *slicer) write(hex []byte) {
+func (s *slicer) write(text []byte) error {
 	if s.filling().wholeBytes() >= sliceBytes {
 		s.dispatch()
 		s.open()
 	}
-	s.filling().hex.Write(hex)
+	current := s.filling()
+	// The buffer grows by doubling.
+	if size := 2 * int64(current.text.Len()+len(text)); size > 2*maxPooledBytes {
+		if err := s.memory.Grow(size - current.borrowedBytes); err != nil {
+			return s.fail(err)
+		}
+		current.borrowedBytes = size
+	}
+	current.text.Write(text)
+	return s.fail(nil)
 }
 
 func (s *slicer) endReceipt() error {
 	current := s.filling()
-	if n := current.hex.Len() - current.wholeBytes(); n < minReceiptHex || n%2 != 0 {
-		return fmt.Errorf("%w: a receipt of %d digits", ErrBadReply, n)
+	n := current.text.Len() - current.wholeBytes()
+	if n < minReceiptBytes || s.inHex && (n < 2*minReceiptBytes || n%2 != 0) {
+		return fmt.Errorf("%w: a receipt of length %d", ErrBadReply, n)
 	}
-	current.ends = append(current.ends, current.hex.Len())
-	s.receipts++
+	current.ends = append(current.ends, current.text.Len())
 	return nil
 }
 
 func (s *slicer) dispatch() {
 	current, into := s.filling(), s.newPart()
 	bulk.Go(&s.working, func() {
-		current.err = current.digest(into)
-		if current.hex.Cap() <= maxKeptBytes {
-			sliceBuffers.Put(current.hex)
+		logs, err := current.digest(into, s.inHex)
+		if err != nil {
+			err = fmt.Errorf("%w: a receipt: %w", ErrBadReply, err)
+		} else if s.logsLeft.Add(-logs) < 0 {
+			err = errTooManyLogs
 		}
-		current.hex = nil
+		_ = s.fail(err)
+		_ = s.fail(s.memory.Grow(into.finish() + current.leaves.bytes() - current.borrowedBytes))
+		if current.text.Cap() <= 2*maxPooledBytes {
+			sliceBuffers.Put(current.text)
+		}
+		current.text, current.ends = nil, nil
 	})
 }
 
-// finish waits for the work, and returns each receipt's leaf.
-func (s *slicer) finish() ([]leaf, error) {
-	s.filling().last = true
-	s.dispatch()
-	s.working.Wait()
-	leaves := make([]leaf, 0, s.receipts)
-	for _, done := range s.slices {
-		if done.err != nil {
-			return nil, done.err
-		}
-		leaves = append(leaves, done.leaves...)
+// finish waits for the work. If the stream was whole, it returns the receipts' leaves.
+func (s *slicer) finish(whole bool) (all leaves, err error) {
+	if whole {
+		s.filling().last = true
+		s.dispatch()
 	}
-	return leaves, nil
+	s.working.Wait()
+	if err := s.fail(nil); err != nil || !whole {
+		return all, err
+	}
+	count := 0
+	for _, done := range s.slices {
+		count += len(done.leaves.hashes)
+	}
+	all = leaves{make([]common.Hash, 0, count), s.slices[0].leaves.first, s.filling().leaves.last}
+	for _, done := range s.slices {
+		all.hashes = append(all.hashes, done.leaves.hashes...)
+	}
+	return all, nil
 }
 
 // wholeBytes is the length of the receipts that have ended.
@@ -110,29 +153,25 @@ func (s *slice) wholeBytes() int {
 	return s.ends[len(s.ends)-1]
 }
 
-func (s *slice) digest(into part) error {
-	defer into.finish()
+func (s *slice) digest(into part, inHex bool) (logs int64, err error) {
 	var log rawLog
-	start, visit := 0, func() { into.add(&log) }
-	hasher := nodeHasher{state: crypto.NewKeccakState()}
-	s.leaves = make([]leaf, len(s.ends))
+	start, visit := 0, func() { logs++; into.add(&log) }
+	receipts := make([][]byte, len(s.ends))
 	for i, end := range s.ends {
-		hex, prefixed := bytes.CutPrefix(s.hex.Bytes()[start:end], []byte("0x"))
-		if !prefixed {
-			return errors.New("it is not in hex")
+		receipts[i], start = s.text.Bytes()[start:end], end
+		if inHex {
+			digits, prefixed := bytes.CutPrefix(receipts[i], []byte("0x"))
+			if !prefixed {
+				return logs, errors.New("it is not in hex")
+			}
+			receipts[i] = unhex(digits)
 		}
-		receipt := unhex(hex)
-		if err := log.each(receipt, visit); err != nil {
-			return err
+		if err := log.each(receipts[i], visit); err != nil {
+			return logs, err
 		}
-		if s.first && i == 0 || s.last && i == len(s.ends)-1 {
-			s.leaves[i].receipt = bytes.Clone(receipt)
-		} else {
-			s.leaves[i].hash = hasher.leaf(nil, receipt)
-		}
-		start = end
 	}
-	return nil
+	s.leaves = hashLeaves(receipts, s.first, s.last)
+	return logs, nil
 }
 
 // unhex decodes in place, eight digits at a time. It does not check the digits:

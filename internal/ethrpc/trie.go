@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"sort"
@@ -11,37 +12,58 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 )
 
-// leaf is a receipt's place in the receipt trie.
+// leaves are the receipts' places in the receipt trie.
 //
 // go-ethereum's StackTrie hashes one receipt after another, and that is half of
 // a digest's work. A leaf's hash depends on the rest of the trie only through
 // the nibbles of its key that no branch has used. Keys are consecutive, so none
 // are left but perhaps for the first and last receipts. Those two are kept
 // whole, and all the others are hashed in parallel as they arrive.
-type leaf struct {
-	hash    common.Hash
-	receipt []byte
+type leaves struct {
+	hashes      []common.Hash
+	first, last []byte
+}
+
+func (l leaves) bytes() int64 {
+	return int64(len(l.hashes)*common.HashLength + len(l.first) + len(l.last))
+}
+
+// hashLeaves hashes a run of receipts, which may begin or end the block's.
+func hashLeaves(receipts [][]byte, first, last bool) leaves {
+	l := leaves{hashes: make([]common.Hash, len(receipts))}
+	hasher := nodeHasher{state: crypto.NewKeccakState()}
+	for i, receipt := range receipts {
+		switch {
+		case first && i == 0:
+			l.first = bytes.Clone(receipt)
+		case last && i == len(receipts)-1:
+			l.last = bytes.Clone(receipt)
+		default:
+			l.hashes[i] = hasher.leaf(nil, receipt)
+		}
+	}
+	return l
 }
 
 // receiptRoot returns the root of the Merkle Patricia trie that maps rlp(i) to
-// leaves[i]. A receipt is longer than a hash, so no node is embedded in another.
-func receiptRoot(leaves []leaf) common.Hash {
-	if len(leaves) == 0 {
+// receipt i. A receipt is longer than a hash, so no node is embedded in another.
+func receiptRoot(l leaves) common.Hash {
+	if len(l.hashes) == 0 {
 		return types.EmptyReceiptsHash
 	}
-	t := receiptTrie{leaves, nodeHasher{state: crypto.NewKeccakState()}}
-	return t.node(0, len(leaves), 0)
+	t := receiptTrie{l, nodeHasher{state: crypto.NewKeccakState()}}
+	return t.node(0, len(l.hashes), 0)
 }
 
 // receiptTrie addresses leaves by rank, which is their place in key order.
 type receiptTrie struct {
-	leaves []leaf
+	leaves
 	hasher nodeHasher
 }
 
 // index returns the index of a rank. The key of 0 is 0x80, so it sorts after 127.
 func (t *receiptTrie) index(rank int) int {
-	switch zero := min(len(t.leaves)-1, 0x7f); {
+	switch zero := min(len(t.hashes)-1, 0x7f); {
 	case rank < zero:
 		return rank + 1
 	case rank == zero:
@@ -68,11 +90,14 @@ func (t *receiptTrie) key(rank int) (k key) {
 func (t *receiptTrie) node(from, to, depth int) common.Hash {
 	first := t.key(from)
 	if to-from == 1 {
-		l := &t.leaves[t.index(from)]
-		if l.receipt == nil {
-			return l.hash
+		switch i := t.index(from); i {
+		case 0:
+			return t.hasher.leaf(first.nibbles[depth:first.length], t.first)
+		case len(t.hashes) - 1:
+			return t.hasher.leaf(first.nibbles[depth:first.length], t.last)
+		default:
+			return t.hashes[i]
 		}
-		return t.hasher.leaf(first.nibbles[depth:first.length], l.receipt)
 	}
 	last, fork := t.key(to-1), depth
 	for first.nibbles[fork] == last.nibbles[fork] {

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -39,8 +40,10 @@ func (v *Validator) Block(ctx context.Context, chain message.ChainID, number *ui
 		// The core forgets final blocks, so the chain may have to say which number has that hash.
 		if b, found := snapshot.Chain(i).Find(*hash); found {
 			asked = b
-		} else if header, found := lookUp(ctx, chains[i].Source, *hash); found {
+		} else if header, err := lookUp(ctx, chains[i].Source, *hash); err == nil {
 			asked = header.Block()
+		} else if errors.Is(err, ethrpc.ErrRationed) {
+			return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "too many unknown hashes are being asked about; try again, or ask by number"}
 		} else {
 			return api.BlockReport{ChainID: chain, Block: asked, Standing: api.Unknown}, nil
 		}
@@ -76,15 +79,14 @@ func (v *Validator) settlementBlock(ctx context.Context, asked api.Block) (api.B
 	return report, nil
 }
 
-func lookUp(ctx context.Context, from *ethrpc.Chain, hash common.Hash) (header ethrpc.Header, found bool) {
-	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+func lookUp(ctx context.Context, from *ethrpc.Chain, hash common.Hash) (ethrpc.Header, error) {
+	ctx, cancel := context.WithTimeout(ethrpc.ForClient(ctx), headerTimeout)
 	defer cancel()
-	header, err := from.Header(ctx, hash)
-	return header, err == nil
+	return from.Header(ctx, hash)
 }
 
 func addHeader(ctx context.Context, report *api.BlockReport, from *ethrpc.Chain) {
-	if header, found := lookUp(ctx, from, report.Block.Hash); found {
+	if header, err := lookUp(ctx, from, report.Block.Hash); err == nil {
 		report.ParentHash, report.Timestamp = header.Parent, hexutil.Uint64(header.Time)
 	}
 }

@@ -46,7 +46,7 @@ func (v *Validator) follow(ctx context.Context) error {
 	defer stop()
 
 	logger := v.logger.With("chain", "settlement")
-	f.settlementSource = ethrpc.New(v.config.Network.Settlement.Chain, logger)
+	f.settlementSource = v.nodeLimits.New(v.config.Network.Settlement.Chain, logger)
 	f.settlement = watch.Settlement(f.settlementSource, v.replica, logger)
 	workers.Go(func() { v.watch(ctx, f.settlement, f.settlementSource, 0) })
 	v.followNewChains(ctx, f, snapshot.State, &workers)
@@ -95,7 +95,7 @@ func (v *Validator) followNewChains(ctx context.Context, f *following, state *sa
 		spec := state.Network().Chains[i]
 		endpoints, _ := endpointsOf(v.config.Network, spec)
 		logger := v.logger.With("chain", spec.ID.String())
-		from := ethrpc.New(endpoints, logger)
+		from := v.nodeLimits.New(endpoints, logger)
 		watcher := watch.Chain(i, from, v.replica, logger)
 		f.logs.Filler.AddChain(spec.ID, from)
 		workers.Go(func() { v.watch(ctx, watcher, from, uint64(i)) })

@@ -31,6 +31,7 @@ import (
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -40,17 +41,18 @@ import (
 
 // Validator answers questions. It implements [rpc.Backend].
 type Validator struct {
-	config    *config.Config
-	logger    *slog.Logger
-	transport *peer.Transport
-	peerMux   *http.ServeMux
-	mesh      *peer.Mesh
-	log       *raftlog.Log
-	replica   *cluster.Replica
-	health    *cluster.Health
-	confirmer *cluster.Confirmer
-	metrics   *metrics
-	tripwire  *autohalt.Tripwire
+	config     *config.Config
+	logger     *slog.Logger
+	transport  *peer.Transport
+	peerMux    *http.ServeMux
+	mesh       *peer.Mesh
+	log        *raftlog.Log
+	replica    *cluster.Replica
+	health     *cluster.Health
+	confirmer  *cluster.Confirmer
+	metrics    *metrics
+	nodeLimits *ethrpc.Limits
+	tripwire   *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
 	following   atomic.Pointer[following]
 	lastSupport atomic.Pointer[support]
@@ -120,7 +122,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Validator{config: cfg, logger: logger, transport: transport, peerMux: http.NewServeMux()}
+	v := &Validator{config: cfg, logger: logger, transport: transport, peerMux: http.NewServeMux(), nodeLimits: ethrpc.NewLimits(cfg.Tuning)}
 	v.mesh = peer.NewMesh(transport, cfg.Name, v.peerMux)
 	logCfg := logConfig(cfg)
 	if _, err := os.Stat(logCfg.Dir); cfg.Alone() && errors.Is(err, os.ErrNotExist) {

@@ -55,7 +55,11 @@ type race[T any] struct {
 func (r *race[T]) run(k int) {
 	late := time.AfterFunc(r.patience, func() { r.begin(k + 1) })
 	defer late.Stop()
-	result, err := r.attempt(r.ctx, k, func(d time.Duration) { late.Reset(d) })
+	result, err := r.attempt(r.ctx, k, func(d time.Duration) {
+		if late.Reset(d); d <= 0 {
+			r.begin(k + 1) // or a later wait could take it back
+		}
+	})
 	r.end(k, result, err)
 	// After this a timer that fires late begins nothing: the next attempt has begun, or never will.
 	r.begin(k + 1)

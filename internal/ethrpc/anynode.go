@@ -1,0 +1,111 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/hedge"
+)
+
+const (
+	// A node that failed, or was overtaken by one asked after it, is asked last for avoidSlow.
+	// One that served false data is asked after even those, for avoidFalse.
+	avoidSlow  = 10 * time.Second
+	avoidFalse = time.Minute
+)
+
+// conduct is how a node has dealt with reads by hash.
+type conduct struct {
+	reading             atomic.Int32
+	lastSlow, lastFalse atomic.Pointer[time.Time]
+}
+
+// LastFalseReply returns when the node last served what a block's hash proves false, or the zero time.
+func (n *Node) LastFalseReply() time.Time { return *cmp.Or(n.lastFalse.Load(), new(time.Time)) }
+
+func (n *Node) noteFalseReply(err error) {
+	if time.Since(n.LastFalseReply()) > avoidFalse {
+		n.chain.logger.Warn("a node served false data", "node", n.Name(), "error", err)
+	}
+	n.lastFalse.Store(new(time.Now()))
+	falseRepliesTotal.Inc()
+}
+
+// demerits is higher the less likely a node is to serve a block at once.
+func (n *Node) demerits(number uint64) int {
+	slow, head := n.lastSlow.Load(), n.lastHead.Load()
+	switch {
+	case time.Since(n.LastFalseReply()) < avoidFalse:
+		return 4
+	case n.heads.silence() > n.chain.headerTime.patience(minHeaderPatience):
+		return 3
+	case head != nil && head.header.Number < number:
+		return 2
+	case slow != nil && time.Since(*slow) < avoidSlow:
+		return 1
+	}
+	return 0
+}
+
+// inOrder lists the nodes in the order in which to ask for a block. Among equals the
+// least busy comes first, and then each in turn, which spreads the reads over the nodes.
+func (c *Chain) inOrder(number uint64) []*Node {
+	nodes := c.Nodes().Nodes
+	turn := int(c.turn.Add(1)) % max(1, len(nodes))
+	nodes = slices.Concat(nodes[turn:], nodes[:turn])
+	scores := make(map[*Node]int, len(nodes))
+	for _, n := range nodes {
+		scores[n] = n.demerits(number)<<16 + int(n.reading.Load())
+	}
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return cmp.Compare(scores[a], scores[b]) })
+	return nodes
+}
+
+// nodeRead reads something from one node, and verifies it. wait is as in [hedge.Attempt].
+type nodeRead[T any] func(ctx context.Context, n *Node, wait func(time.Duration)) (T, error)
+
+// fromAny returns what the first node able to serve it gives. number is that of the block, or zero if unknown.
+func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.Duration, read nodeRead[T]) (T, error) {
+	nodes, progress := c.inOrder(number), progressOf(ctx)
+	errs := make([]error, len(nodes))
+	result, err := hedge.First(ctx, len(nodes), patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
+		if k > 0 {
+			hedgesTotal.Inc()
+		}
+		nodes[k].reading.Add(1)
+		defer nodes[k].reading.Add(-1)
+		progress.expect(k, patience)
+		defer progress.end(k)
+		result, errs[k] = read(ctx, nodes[k], func(d time.Duration) { wait(d); progress.expect(k, d) })
+		return result, errs[k]
+	})
+	// The nodes after the winner had less time, or were never asked.
+	for k := 0; k < len(nodes) && errs[k] != nil; k++ {
+		nodes[k].noteFailure(errs[k], err == nil)
+	}
+	return result, err
+}
+
+func (n *Node) noteFailure(err error, anotherServed bool) {
+	switch {
+	case errors.Is(err, errFalse), anotherServed && errors.Is(err, errTooManyLogs):
+		n.noteFalseReply(err)
+	case anotherServed && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrRationed):
+		n.lastSlow.Store(new(time.Now()))
+	}
+}
+
+// estimate follows the longest that something has lately taken. It rises at once and falls
+// slowly, so that when all nodes slow down together, the reads are not multiplied for long.
+type estimate struct{ atomic.Int64 }
+
+func (e *estimate) observe(v int64) { e.Store(max(v, e.Load()-e.Load()/16)) }
+
+// patience is how long to wait for what usually takes the estimated time.
+func (e *estimate) patience(least time.Duration) time.Duration {
+	return min(least+2*time.Duration(e.Load()), time.Second)
+}

@@ -1,0 +1,119 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/meridian-network/belay/internal/base/budget"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// Limits bound what nodes can cost a validator, and what its clients can cost the nodes.
+// All of a validator's chains share one Limits.
+type Limits struct {
+	maxBlockLogs int64
+	// replies is the memory for replies that are being read. Each node has an
+	// account for each kind of call, so its receipts cannot crowd out its heads.
+	replies                      *budget.Budget
+	clientReads, clientReadBytes int
+}
+
+// NewLimits returns the limits that a configuration asks for.
+func NewLimits(t config.Tuning) *Limits {
+	return &Limits{
+		maxBlockLogs:    cmp.Or(t.MaxBlockLogs, 1_000_000),
+		replies:         budget.New(cmp.Or(t.NodeRepliesMB, 512) << 20),
+		clientReads:     int(cmp.Or(t.ClientReadsPerSecond, 20)),
+		clientReadBytes: int(cmp.Or(t.ClientReadMBPerSecond, 8) << 20),
+	}
+}
+
+// HeldBytes returns the memory that nodes' replies hold now.
+func (l *Limits) HeldBytes() int64 { return l.replies.HeldBytes() }
+
+// maxReceiptsBytes bounds the reply that carries a block's receipts. A log with
+// a transaction of its own takes about 1.1 kB raw, and 2 kB as JSON.
+func (l *Limits) maxReceiptsBytes() int64 { return max(1<<30, l.maxBlockLogs*4<<10) }
+
+// ErrRationed is wrapped when a read for a client is not sent, because the node has had its ration of those.
+var ErrRationed = errors.New("it has been asked enough on behalf of clients")
+
+type forClientKey struct{}
+
+// ForClient marks the reads made with a context as caused by a client, and so by anyone.
+// Each node gets only a set rate of those. Other reads are neither counted nor held up.
+func ForClient(ctx context.Context) context.Context {
+	return context.WithValue(ctx, forClientKey{}, true)
+}
+
+// ration is what one node may still be asked on behalf of clients. The size of a reply is
+// not known beforehand, so bytes are paid for afterwards, and nothing is sent while any are owed.
+type ration struct{ reads, bytes *rate.Limiter }
+
+func (l *Limits) newRation() *ration {
+	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), n) }
+	return &ration{perSecond(l.clientReads), perSecond(l.clientReadBytes)}
+}
+
+// admit is called before a node is sent the requests of one read, which are at most three.
+func (r *ration) admit() error {
+	if r.bytes.Tokens() <= 0 || !r.reads.Allow() {
+		rationedTotal.Inc()
+		return ErrRationed
+	}
+	return nil
+}
+
+// payRequest counts a request beyond a read's first.
+func (r *ration) payRequest() { r.reads.Reserve() }
+
+func (r *ration) payBytes(n int) error {
+	for now := time.Now(); n > 0; n -= r.bytes.Burst() {
+		r.bytes.ReserveN(now, min(n, r.bytes.Burst()))
+	}
+	return nil
+}
+
+// metered is a reader that says how much it reads, and fails if that is refused.
+type metered struct {
+	io.Reader
+	pay func(bytes int) error
+}
+
+func (m metered) Read(p []byte) (int, error) {
+	n, err := m.Reader.Read(p)
+	if refused := m.pay(n); refused != nil {
+		return 0, refused // The JSON decoder ignores an error that comes with bytes.
+	}
+	return n, err
+}
+
+// freeBytes of each reply need no loan. Callers bound their number of reads, and
+// nearly every reply but receipts is smaller, so no want of memory can hide a head.
+const freeBytes = 64 << 10
+
+// holding keeps a loan as large as what its holder needs, less what is free.
+type holding struct {
+	loan      *budget.Loan
+	paidBytes int64
+}
+
+func (h *holding) resize(bytes int64) error {
+	owed := max(0, bytes-freeBytes)
+	if owed == h.paidBytes {
+		return nil
+	}
+	if h.loan == nil {
+		return budget.ErrSpent
+	}
+	if err := h.loan.Grow(owed - h.paidBytes); err != nil {
+		return err
+	}
+	h.paidBytes = owed
+	return nil
+}

@@ -1,0 +1,21 @@
+package ethrpc
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	receiptBytesTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_node_receipt_bytes_total", Help: "Bytes of receipts read from the chains' nodes.",
+	})
+	hedgesTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_node_hedges_total", Help: "Reads put to a further node, because the one before failed or was slow.",
+	})
+	falseRepliesTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_node_false_replies_total", Help: "Replies that a block's hash proved false.",
+	})
+	rationedTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_node_reads_rationed_total", Help: "Reads for clients that were not sent, because the node had had its ration.",
+	})
+)

@@ -1,0 +1,121 @@
+package ethrpc
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	// The next node is asked too if one keeps a read waiting for twice as long as
+	// is usual of late, and this much more: for a header; for the first of a
+	// block's receipts; and for each further megabyte.
+	minHeaderPatience   = 20 * time.Millisecond
+	minReceiptsPatience = 40 * time.Millisecond
+	minMegabytePatience = 25 * time.Millisecond
+	// So it is if a reply grows past four times the largest of late, and this much more.
+	minPlausibleBytes = 32 << 20
+)
+
+// flow follows one node's reply as it arrives, and decides when the next node is asked.
+// It counts only the time spent waiting for the node. If the validator is too busy to
+// read, that is no reason to ask for the same bytes again.
+type flow struct {
+	chain *Chain
+	wait  func(time.Duration)
+	// credit is how much longer the node may keep us waiting. Bytes earn more, up to patience.
+	// A node that drips its reply runs ever deeper into debt.
+	credit, patience, perMegabyte time.Duration
+	plausibleBytes                int64
+
+	asked                    time.Time
+	body                     io.Reader
+	firstByte, waitedForRest time.Duration
+	bytes                    int64
+}
+
+func (c *Chain) newFlow(patience time.Duration, wait func(time.Duration)) *flow {
+	return &flow{
+		chain: c, wait: wait, credit: patience, patience: patience, asked: time.Now(),
+		perMegabyte: c.megabyteTime.patience(minMegabytePatience), plausibleBytes: minPlausibleBytes + 4*c.receiptsBytes.Load(),
+	}
+}
+
+// of returns the body of the reply, to be read through the flow.
+func (f *flow) of(body io.Reader) io.Reader {
+	f.body, f.firstByte = body, time.Since(f.asked)
+	return f
+}
+
+func (f *flow) Read(p []byte) (int, error) {
+	if f.bytes > f.plausibleBytes {
+		f.wait(0)
+	}
+	f.wait(f.credit)
+	began := time.Now()
+	n, err := f.body.Read(p)
+	waited := time.Since(began)
+	f.wait(receiptsTimeout)
+	f.bytes, f.waitedForRest = f.bytes+int64(n), f.waitedForRest+waited
+	f.credit = min(f.patience, f.credit-waited+f.perMegabyte*time.Duration(n)>>20)
+	receiptBytesTotal.Add(float64(n))
+	return n, err
+}
+
+// served notes that the reply was good, and so shows what is usual.
+func (f *flow) served() {
+	f.chain.receiptsTime.observe(int64(f.firstByte))
+	f.chain.receiptsBytes.observe(f.bytes)
+	if megabytes := f.bytes >> 20; megabytes > 0 {
+		f.chain.megabyteTime.observe(int64(f.waitedForRest) / megabytes)
+	}
+}
+
+// Progress lets another goroutine see whether a read is getting on. The zero Progress is ready for use.
+type Progress struct {
+	mu sync.Mutex
+	// due has, for each node being asked, when it will have kept us waiting for too long.
+	due map[int]time.Time
+}
+
+type progressKey struct{}
+
+// WithProgress has the reads made with a context, one at a time, report to p.
+func WithProgress(ctx context.Context, p *Progress) context.Context {
+	return context.WithValue(ctx, progressKey{}, p)
+}
+
+func progressOf(ctx context.Context) *Progress {
+	if p, ok := ctx.Value(progressKey{}).(*Progress); ok {
+		return p
+	}
+	return new(Progress)
+}
+
+// Overdue reports whether the read waits for nodes, and every one of them has been late for at least so long.
+func (p *Progress) Overdue(by time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, due := range p.due {
+		if time.Since(due) < by {
+			return false
+		}
+	}
+	return len(p.due) > 0
+}
+
+func (p *Progress) expect(attempt int, within time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.due == nil {
+		p.due = map[int]time.Time{}
+	}
+	p.due[attempt] = time.Now().Add(within)
+}
+
+func (p *Progress) end(attempt int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.due, attempt)
+}
