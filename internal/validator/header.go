@@ -31,8 +31,8 @@ func (v *Validator) Header(ctx context.Context, chain message.ChainID, b api.Blo
 		}
 		source = chains[i].Source
 	}
-	header, found := lookUp(ctx, source, b.Hash)
-	if !found {
+	header, err := lookUp(ctx, source, b.Hash)
+	if err != nil {
 		return rpc.Header{}, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("no node of chain %s has given the header of block %v", chain, b)}
 	}
 	return rpc.Header{Parent: header.Parent, Time: header.Time}, nil
