@@ -3,7 +3,6 @@ package workload
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,8 +18,15 @@ const (
 	chaosStorms = 4
 )
 
-// Chaos draws a light workload in which every action happens at least rounds times, and many overlap.
+// chaosActions are drawn by every seed. To change them, or their order, is to change every seed's workload.
+var chaosActions = []Action{
+	Burst, Cycle, Forge, Halt, IgnoreNotices, Kill, Partition, Pause, Rollback,
+	SettleOtherBlocks, SettlementReorg, SlowLink, WithholdBatches,
+}
+
+// Chaos draws a light workload in which each of chaosActions happens at least rounds times, and many overlap.
 // It takes disks from only a minority of the voters, so every promise must hold.
+// Seeds from [FirstNodeFaultSeed] up also have replicas, and faults of nodes.
 func Chaos(seed uint64, rounds int) *Workload {
 	d := &draw{Rand: rand.New(rand.NewPCG(seed, 0)), w: Default()}
 	w := d.w
@@ -29,7 +35,7 @@ func Chaos(seed uint64, rounds int) *Workload {
 	for range chaosStorms {
 		d.storms = append(d.storms, d.between(chaosFirst, chaosLast-4*time.Second))
 	}
-	actions := slices.Repeat(slices.Sorted(maps.Keys(fields)), rounds)
+	actions := slices.Repeat(chaosActions, rounds)
 	for range (3 + d.IntN(5)) * rounds {
 		actions = append(actions, pick(d, Kill, Kill, Kill, Partition, Partition, Pause, Rollback, Rollback))
 	}
@@ -37,6 +43,9 @@ func Chaos(seed uint64, rounds int) *Workload {
 		w.Events = append(w.Events, d.event(action))
 	}
 	w.Events = append(w.Events, d.lostDisks()...)
+	if seed >= FirstNodeFaultSeed {
+		d.nodeFaults(rounds)
+	}
 	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return w
 }

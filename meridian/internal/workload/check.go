@@ -14,8 +14,9 @@ import (
 
 // Bounds on a workload, far above what any machine carries.
 const (
-	maxNodesOfARole = 10_000
-	maxOccurrences  = 100_000
+	maxNodesOfARole  = 10_000
+	maxNodesOfAChain = 9
+	maxOccurrences   = 100_000
 )
 
 // checker finds the first fault in a decoded workload.
@@ -95,6 +96,10 @@ func (c *checker) workload() {
 	c.require(slices.Contains([]int{1, 3, 5}, w.Cluster.Voters), "cluster.voters", "is %d, but must be 1, 3 or 5", w.Cluster.Voters)
 	within(c, "cluster.readers", w.Cluster.Readers, 0, maxNodesOfARole)
 	within(c, "cluster.entry_points", w.Cluster.EntryPoints, 1, maxNodesOfARole)
+	atLeast(c, "cluster.abandon_after", w.Cluster.AbandonAfter, 0)
+	if archive := w.Cluster.Archive; archive != nil {
+		atLeast(c, "cluster.archive.delay", archive.Delay, 0)
+	}
 	c.traffic(w.Traffic)
 	c.checks(w.Checks)
 	for i := 0; i < len(w.Events) && c.err == nil; i++ {
@@ -118,6 +123,9 @@ func (c *checker) network(n Network) {
 	atLeast(c, "network.history.messages_per_second", n.History.MessagesPerSecond, 0)
 	atLeast(c, "network.rebuild_delay", n.RebuildDelay, 0)
 	atLeast(c, "network.link_delay", n.LinkDelay, 0)
+	within(c, "network.nodes.per_chain", n.Nodes.PerChain, 1, maxNodesOfAChain)
+	within(c, "network.nodes.settlement", n.Nodes.Settlement, 1, maxNodesOfAChain)
+	atLeast(c, "network.nodes.lag", n.Nodes.Lag, 0)
 }
 
 func (c *checker) traffic(t Traffic) {
@@ -129,6 +137,8 @@ func (c *checker) traffic(t Traffic) {
 			c.chain(fmt.Sprint("traffic.sources.", chain), named)
 		}
 	}
+	atLeast(c, "traffic.sources_per_chain", t.SourcesPerChain, 0)
+	atLeast(c, "traffic.logs_per_transaction", t.LogsPerTransaction, 0)
 	atLeast(c, "traffic.other_logs_per_message", t.OtherLogsPerMessage, 0)
 	c.shares("traffic.message_age", t.MessageAge.Fresh, t.MessageAge.Minutes, t.MessageAge.Oldest)
 	within(c, "traffic.same_timestamp_share", t.SameTimestampShare, 0, 1)

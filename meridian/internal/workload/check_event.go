@@ -43,7 +43,29 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		}},
 		{"reemit", func(f string) { within(c, f, e.Reemit, 0, 1) }},
 		{"circular", func(string) {}},
-		{"node", func(f string) { c.node(f, e.Node) }},
+		{"node", func(f string) {
+			c.node(f, e.Node)
+			c.require(!e.Distorts() || e.Node.ServesBlocks(), f, "%s needs a node of a chain or of settlement", e.Do)
+		}},
+		{"behind", func(f string) {
+			atLeast(c, f, e.Behind, 0)
+			c.require(e.Behind == 0 || e.Node.ServesBlocks(), f, "only a node of a chain or of settlement can come back behind")
+		}},
+		{"catch_up", func(f string) {
+			if e.Behind > 0 && !c.written(f) {
+				e.CatchUp = time.Second
+			}
+			atLeast(c, f, e.CatchUp, 0)
+			c.require(e.CatchUp == 0 || e.Behind > 0, f, "needs behind")
+		}},
+		{"how", func(f string) {
+			oneOf(c, f, e.How, LieFork, LieLower, LieReceipts, LieFinality)
+			c.require(e.How != LieFinality || e.Node.Primary() == SettlementNode, f, "only a node of settlement can lie about finality")
+		}},
+		{"with", func(f string) {
+			oneOf(c, f, e.With, FloodChecks, FloodReads, FloodSubscriptions, FloodConnections, FloodJunk)
+		}},
+		{"per_second", func(f string) { within(c, f, e.PerSecond, 0.1, 1000) }},
 		{"disk", func(f string) {
 			e.Disk = cmp.Or(e.Disk, DiskKeep)
 			oneOf(c, f, e.Disk, DiskKeep, DiskEmpty, DiskOld, DiskDamaged)

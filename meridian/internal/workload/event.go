@@ -11,7 +11,7 @@ import (
 // Action is what an event does.
 type Action string
 
-// The actions. The first seven are staged by chains or settlement, and the rest befall processes.
+// The actions. docs/meridian.md says what each does.
 const (
 	Rollback          Action = "rollback"
 	Cycle             Action = "cycle"
@@ -26,6 +26,29 @@ const (
 	SlowLink          Action = "slow_link"
 	Burst             Action = "burst"
 	Halt              Action = "halt"
+	Freeze            Action = "freeze"
+	Lag               Action = "lag"
+	Lie               Action = "lie"
+	Abandon           Action = "abandon"
+	Flood             Action = "flood"
+	Flap              Action = "flap"
+)
+
+// How a node lies.
+const (
+	LieFork     = "fork"
+	LieLower    = "lower"
+	LieReceipts = "receipts"
+	LieFinality = "finality"
+)
+
+// What a flood is made of.
+const (
+	FloodChecks        = "checks"
+	FloodReads         = "reads"
+	FloodSubscriptions = "subscriptions"
+	FloodConnections   = "connections"
+	FloodJunk          = "junk"
 )
 
 // Disk is what a killed node finds in its data folder when it comes back.
@@ -70,9 +93,16 @@ type Event struct {
 	// OneWay drops only what the first side sends to the second.
 	OneWay bool          `yaml:"one_way,omitempty"`
 	Delay  time.Duration `yaml:"delay,omitempty"`
+	// A killed node comes back Behind blocks lower, and takes CatchUp to go through them again.
+	Behind  int           `yaml:"behind,omitempty"`
+	CatchUp time.Duration `yaml:"catch_up,omitempty"`
+	How     string        `yaml:"how,omitempty"`
+	// PerSecond is how often a flapping chain changes branches.
+	PerSecond float64 `yaml:"per_second,omitempty"`
 
 	Factor float64 `yaml:"factor,omitempty"`
 	Of     string  `yaml:"of,omitempty"`
+	With   string  `yaml:"with,omitempty"`
 	// Via is the validator asked to halt. If empty, any that answers will do.
 	Via Node `yaml:"via,omitempty"`
 }
@@ -87,12 +117,18 @@ var fields = map[Action]struct{ needs, may []string }{
 	SettleOtherBlocks: {[]string{"chain"}, []string{"depth"}},
 	WithholdBatches:   {[]string{"chain", "for"}, nil},
 	SettlementReorg:   {nil, []string{"depth"}},
-	Kill:              {[]string{"node", "for"}, []string{"disk"}},
+	Kill:              {[]string{"node", "for"}, []string{"disk", "behind", "catch_up"}},
 	Pause:             {[]string{"node", "for"}, nil},
 	Partition:         {[]string{"sides", "for"}, []string{"one_way"}},
 	SlowLink:          {[]string{"node", "delay", "for"}, nil},
 	Burst:             {[]string{"factor", "for"}, []string{"of"}},
 	Halt:              {[]string{"for"}, []string{"via"}},
+	Freeze:            {[]string{"node", "for"}, nil},
+	Lag:               {[]string{"node", "delay", "for"}, nil},
+	Lie:               {[]string{"node", "how", "for"}, nil},
+	Abandon:           {[]string{"chain"}, nil},
+	Flood:             {[]string{"with", "factor", "for"}, nil},
+	Flap:              {[]string{"chain", "per_second", "for"}, nil},
 }
 
 // has reports whether the event's action takes the field.
@@ -114,11 +150,15 @@ func (e Event) String() string {
 	}{
 		{"chain", e.Chain}, {"chains", list(e.Chains)}, {"depth", e.Depth}, {"reemit", e.Reemit},
 		{"circular", e.Circular}, {"node", e.Node}, {"disk", e.Disk}, {"sides", list(sides)},
-		{"one_way", e.OneWay}, {"delay", e.Delay}, {"factor", e.Factor}, {"of", e.Of}, {"via", e.Via}, {"for", e.For},
+		{"one_way", e.OneWay}, {"delay", e.Delay}, {"how", e.How}, {"with", e.With}, {"factor", e.Factor},
+		{"of", e.Of}, {"via", e.Via}, {"per_second", e.PerSecond}, {"for", e.For},
 	} {
 		if text := fmt.Sprint(f.value); e.has(f.name) && text != "" {
 			parts = append(parts, f.name+": "+text)
 		}
+	}
+	if e.Behind > 0 {
+		parts = append(parts, fmt.Sprintf("behind: %d, catch_up: %s", e.Behind, e.CatchUp))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -165,6 +205,9 @@ func (w *Workload) occurrences(e Event) int {
 
 // NamesChain reports whether the event befalls the one chain in its Chain field.
 func (e Event) NamesChain() bool { return e.has("chain") }
+
+// Distorts reports whether the event changes what its node shows Belay, and nothing else.
+func (e Event) Distorts() bool { return e.Do == Freeze || e.Do == Lag || e.Do == Lie }
 
 // CastByRole reports whether the event names the leader or a follower.
 func (e Event) CastByRole() bool {

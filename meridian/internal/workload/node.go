@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -29,23 +30,43 @@ const (
 	RoleChain      Role = "chain"
 	RoleEntry      Role = "entry"
 	RoleSettlement Role = "settlement"
+	RoleReplica    Role = "replica"
 )
+
+// replicaMark joins a primary's name to its replica's number, as in "chain-3-replica-0".
+const replicaMark = "-replica-"
 
 // Node returns the name of the role's node with that index.
 func (r Role) Node(index int) Node {
 	return Node(fmt.Sprintf("%s-%d", r, index))
 }
 
-// Role returns the part of the name before its number.
+// Replica returns the name of one of the node's replicas.
+func (n Node) Replica(index int) Node { return Node(fmt.Sprint(n, replicaMark, index)) }
+
+// Primary returns the node that a replica follows. Any other node is its own primary.
+func (n Node) Primary() Node {
+	primary, _, _ := strings.Cut(string(n), replicaMark)
+	return Node(primary)
+}
+
+// ServesBlocks reports whether the node is one of a chain's, or of settlement's.
+func (n Node) ServesBlocks() bool {
+	return n.Primary().Role() == RoleChain || n.Primary() == SettlementNode
+}
+
+// Role returns the kind of the node.
 func (n Node) Role() Role {
+	if n != n.Primary() {
+		return RoleReplica
+	}
 	role, _, _ := strings.Cut(string(n), "-")
 	return Role(role)
 }
 
-// Index returns the node's number among those of its role, or 0 if it has none.
+// Index returns the node's number among those of its role, or among its primary's replicas. It is 0 if there is none.
 func (n Node) Index() int {
-	_, digits, _ := strings.Cut(string(n), "-")
-	index, _ := strconv.Atoi(digits)
+	index, _ := strconv.Atoi(string(n[strings.LastIndexByte(string(n), '-')+1:]))
 	return index
 }
 
@@ -54,10 +75,29 @@ func (n Node) IsValidator() bool {
 	return n.Role() == RoleVoter || n.Role() == RoleReader || n == Leader || n == Follower
 }
 
-// Nodes returns every node: settlement, the chains, the validators, then the entry points.
+// Nodes returns every node: settlement, the chains, the validators, the entry points, then the replicas.
 func (w *Workload) Nodes() []Node {
-	nodes := append([]Node{SettlementNode}, w.ChainNodes()...)
-	return append(append(nodes, w.Validators()...), w.EntryNodes()...)
+	return slices.Concat([]Node{SettlementNode}, w.ChainNodes(), w.Validators(), w.EntryNodes(), w.Replicas())
+}
+
+// Replicas returns the chains' replicas, then settlement's.
+func (w *Workload) Replicas() (replicas []Node) {
+	for _, primary := range append(w.ChainNodes(), SettlementNode) {
+		replicas = append(replicas, w.ReplicasOf(primary)...)
+	}
+	return replicas
+}
+
+// ReplicasOf returns the replicas of a chain's own node, or of settlement's.
+func (w *Workload) ReplicasOf(primary Node) (replicas []Node) {
+	nodes := w.Network.Nodes.PerChain
+	if primary == SettlementNode {
+		nodes = w.Network.Nodes.Settlement
+	}
+	for i := range nodes - 1 {
+		replicas = append(replicas, primary.Replica(i))
+	}
+	return replicas
 }
 
 // Validators returns the voters, then the readers.
@@ -65,7 +105,7 @@ func (w *Workload) Validators() []Node {
 	return append(RoleVoter.first(w.Cluster.Voters), RoleReader.first(w.Cluster.Readers)...)
 }
 
-// ChainNodes returns the chains' nodes in order.
+// ChainNodes returns the sequencers' own nodes, in order.
 func (w *Workload) ChainNodes() []Node { return RoleChain.first(w.Network.Chains) }
 
 // EntryNodes returns the entry points in order.

@@ -3,6 +3,10 @@
 package workload
 
 import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -34,6 +38,17 @@ type Network struct {
 	RebuildDelay time.Duration `yaml:"rebuild_delay"`
 	// LinkDelay is one way, between all processes.
 	LinkDelay time.Duration `yaml:"link_delay"`
+	Nodes     NodeCounts    `yaml:"nodes"`
+	// AnnounceRewinds has sequencers tell Belay of the blocks that they drop.
+	AnnounceRewinds bool `yaml:"announce_rewinds"`
+}
+
+// NodeCounts says how many nodes serve each chain, and settlement. The first is the
+// sequencer's own, and the others are replicas, which show each block Lag later.
+type NodeCounts struct {
+	PerChain   int           `yaml:"per_chain"`
+	Settlement int           `yaml:"settlement"`
+	Lag        time.Duration `yaml:"lag"`
 }
 
 // History is the final blocks from before the run, below the anchors.
@@ -54,6 +69,15 @@ type Cluster struct {
 	Voters      int `yaml:"voters"`
 	Readers     int `yaml:"readers"`
 	EntryPoints int `yaml:"entry_points"`
+	// AbandonAfter, unless zero, has the validators abandon a chain that is silent for that long.
+	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
+	// Archive, if set, keeps the validators' old history in an object store.
+	Archive *Archive `yaml:"archive,omitempty"`
+}
+
+// Archive is an object store, which takes Delay to answer.
+type Archive struct {
+	Delay time.Duration `yaml:"delay"`
 }
 
 // Traffic is what the chains emit and consume.
@@ -63,8 +87,12 @@ type Traffic struct {
 	// ChainSkew and UserSkew are Zipf exponents.
 	ChainSkew float64 `yaml:"chain_skew"`
 	UserSkew  float64 `yaml:"user_skew"`
-	// Sources says who consumes from whom. A chain not listed consumes from all.
-	Sources             map[int][]int     `yaml:"sources,omitempty"`
+	// Sources says who consumes from whom. A chain not listed consumes from
+	// SourcesPerChain chains, drawn by ChainSkew, or from all if that is zero.
+	Sources         map[int][]int `yaml:"sources,omitempty"`
+	SourcesPerChain int           `yaml:"sources_per_chain,omitempty"`
+	// LogsPerTransaction, if zero, leaves a block with at most 32 transactions.
+	LogsPerTransaction  int               `yaml:"logs_per_transaction,omitempty"`
 	OtherLogsPerMessage float64           `yaml:"other_logs_per_message"`
 	MessageAge          MessageAge        `yaml:"message_age"`
 	SameTimestampShare  float64           `yaml:"same_timestamp_share"`
@@ -119,6 +147,7 @@ func Default() *Workload {
 		Network: Network{
 			Chains: 4, BlockTime: 2 * time.Second, Users: 10_000,
 			ExpiryWindow: 7 * 24 * time.Hour, RebuildDelay: 100 * time.Millisecond,
+			Nodes: NodeCounts{PerChain: 1, Settlement: 1},
 		},
 		Settlement: Settlement{BlockTime: 12 * time.Second, BatchInterval: 30 * time.Second, FinalityDelay: 2 * time.Minute},
 		Cluster:    Cluster{Voters: 3, EntryPoints: 1},
@@ -158,5 +187,20 @@ func (w *Workload) Sources(chain int) []int {
 	for i := range all {
 		all[i] = i
 	}
+	if count := w.Traffic.SourcesPerChain; count > 0 && count < len(all) {
+		return w.drawSources(chain, all, count)
+	}
 	return all
+}
+
+// drawSources draws count different chains, favouring the busy ones. Each chain gets a random
+// waiting time, shorter in proportion to its share of the traffic, and the first to arrive are taken.
+func (w *Workload) drawSources(chain int, all []int, count int) []int {
+	random, arrivals := rand.New(rand.NewPCG(w.Seed, uint64(chain))), make([]float64, len(all))
+	for i := range arrivals {
+		arrivals[i] = random.ExpFloat64() * math.Pow(float64(i+1), w.Traffic.ChainSkew)
+	}
+	slices.SortFunc(all, func(a, b int) int { return cmp.Compare(arrivals[a], arrivals[b]) })
+	slices.Sort(all[:count])
+	return all[:count]
 }

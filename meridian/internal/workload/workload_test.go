@@ -51,7 +51,7 @@ func TestOverrides(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := []any{w.BlockTime(3), w.BlockTime(4), w.AcceptAt(7), w.AcceptAt(8), w.Sources(5), len(w.Sources(6)), len(w.Sources(7))}
-	want := []any{time.Second, 2 * time.Second, api.CrossSafe, api.CrossUnsafe, []int{0, 4}, 0, 12}
+	want := []any{time.Second, 2 * time.Second, api.CrossSafe, api.CrossUnsafe, []int{0, 4}, 0, 8}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -118,6 +118,13 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		{events + "{at: 1s, do: forge, chain: 0, every: 40s, times: 3}", 3, "events[1].times", "outside the run"},
 		{events + "{at: 1s, do: pause, node: reader-0, for: 1s}", 3, "events[1].node", "no node"},
 		{events + "{at: 1s, do: kill, node: chain-0, for: 1s, disk: empty}", 3, "events[1].disk", "only a validator"},
+		{events + "{at: 1s, do: freeze, node: chain-0-replica-0, for: 1s}", 3, "events[1].node", "no node"},
+		{events + "{at: 1s, do: lag, node: leader, delay: 1s, for: 1s}", 3, "events[1].node", "a node of a chain"},
+		{events + "{at: 1s, do: lie, node: chain-0, how: finality, for: 1s}", 3, "events[1].how", "only a node of settlement"},
+		{events + "{at: 1s, do: kill, node: leader, for: 1s, behind: 2}", 3, "events[1].behind", "only a node of a chain"},
+		{events + "{at: 1s, do: kill, node: chain-0, for: 1s, catch_up: 2s}", 3, "events[1].catch_up", "needs behind"},
+		{events + "{at: 1s, do: flood, with: water, factor: 2, for: 1s}", 3, "events[1].with", "one of"},
+		{"\nnetwork: {nodes: {lag: 30}}", 2, "network.nodes.lag", "not a duration"},
 		{events + "{at: 1s, do: cycle, chains: [1, 1]}", 3, "events[1].chains", "twice"},
 		{events + "{at: 1s, do: partition, sides: [[leader], [leader]], for: 1s}", 3, "events[1].sides[1]", "twice"},
 	} {
@@ -147,12 +154,12 @@ func TestChaosIsRepeatableAndFair(t *testing.T) {
 				overlaps++
 			}
 		}
-		if lost := len(losers) + max(losers[Leader]-1, 0); lost > w.Cluster.Voters/2 || len(actions) != len(fields) || overlaps < 2 {
+		if lost := len(losers) + max(losers[Leader]-1, 0); lost > w.Cluster.Voters/2 || len(actions) != len(chaosActions) || overlaps < 2 {
 			t.Fatalf("seed %d: %d of %d voters lose disks, with %d actions and %d overlaps", seed, lost, w.Cluster.Voters, len(actions), overlaps)
 		}
 		seen[w.Cluster] = true
 	}
-	for _, want := range []any{DiskKeep, DiskEmpty, DiskOld, DiskDamaged, Cluster{3, 0, 2}, Cluster{5, 2, 2}} {
+	for _, want := range []any{DiskKeep, DiskEmpty, DiskOld, DiskDamaged, Cluster{Voters: 3, EntryPoints: 2}, Cluster{Voters: 5, Readers: 2, EntryPoints: 2}} {
 		if !seen[want] {
 			t.Errorf("no seed drew %v", want)
 		}

@@ -10,13 +10,22 @@ network:
   history: {span: 1h, messages_per_second: 500}   # final blocks from before the run, below the anchors
   rebuild_delay: 100ms            # from a chain's rewind to its first new block
   link_delay: 0ms                 # one way, between all processes
+  nodes: {per_chain: 3, settlement: 3, lag: 30ms}   # a chain's first is its sequencer's own; the others are replicas, that far behind
+  announce_rewinds: true          # sequencers call belay_announceRewind
 settlement: {block_time: 12s, batch_interval: 30s, finality_delay: 120s}
-cluster: {voters: 3, readers: 0, entry_points: 3}
+cluster:
+  voters: 3
+  readers: 0
+  entry_points: 3
+  abandon_after: 20s              # abandon a silent chain without an operator; by default never
+  archive: {delay: 30ms}          # old history is in an object store, which takes that long to answer; by default none
 traffic:
   messages_per_second: 40000      # emitted, and as many consumed
   chain_skew: 1.0                 # Zipf exponent, over sources and destinations
   user_skew: 1.1
-  sources: {5: [0, 4], 6: []}     # who consumes from whom; a chain not listed consumes from all
+  sources: {5: [0, 4], 6: []}     # who consumes from whom
+  sources_per_chain: 8            # a chain not listed consumes from that many, drawn by chain_skew; by default from all
+  logs_per_transaction: 1         # as on real chains; by default a block has at most 32 transactions
   other_logs_per_message: 1.0     # logs that nobody consumes
   message_age: {fresh: 0.9, minutes: 0.09, oldest: 0.01}   # last few blocks; 1-10 minutes; the oldest unexpired
   same_timestamp_share: 0.01
@@ -43,3 +52,11 @@ events:                           # any event may repeat: every: 20s, times: 3 (
   - {at: 90s, do: slow_link, node: validator-1, delay: 200ms, for: 10s}
   - {at: 95s, do: burst, factor: 3, of: checks, for: 5s}       # or messages
   - {at: 100s, do: halt, for: 10s, via: follower}
+  - {at: 110s, do: kill, node: chain-2, for: 3s, behind: 40, catch_up: 4s}   # back that many blocks lower, then through the same blocks
+  - {at: 115s, do: freeze, node: chain-2-replica-0, for: 30s}                # answers, with the head that it had
+  - {at: 120s, do: lag, node: settlement-replica-1, delay: 15s, for: 40s}
+  - {at: 125s, do: lie, node: chain-3-replica-1, how: fork, for: 20s}        # or lower, receipts, finality
+  - {at: 130s, do: kill, node: chain-4, for: 30s}
+  - {at: 145s, do: abandon, chain: 4}                                        # the chain must be silent
+  - {at: 150s, do: flood, with: checks, factor: 10, for: 20s}                # or reads, subscriptions, connections, junk
+  - {at: 160s, do: flap, chain: 6, per_second: 20, for: 10s}                 # between two branches of its newest block
