@@ -3,13 +3,18 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/meridian-network/belay/meridian/internal/chain"
 	"github.com/meridian-network/belay/meridian/internal/entry"
+	"github.com/meridian-network/belay/meridian/internal/flood"
+	"github.com/meridian-network/belay/meridian/internal/replica"
 	"github.com/meridian-network/belay/meridian/internal/sequencer"
 	"github.com/meridian-network/belay/meridian/internal/settlement"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
@@ -18,11 +23,13 @@ type roleFlags struct {
 	workload    *workload.Workload
 	start       time.Time
 	dir, listen string
+	restart     chain.Restart
 
 	// Only the validators' clients have these.
 	index              int
 	endless            bool
 	chains, validators []string
+	keyFile            string
 }
 
 // command returns a role's command, with the flags that all roles have.
@@ -30,7 +37,7 @@ func (f *roleFlags) command(use, short, example string, run func(context.Context
 	var path string
 	cmd := &cobra.Command{
 		Use: use, Short: short, Args: cobra.NoArgs,
-		Example: "  meridian " + use + " --workload w.yaml --start 1800000000 --dir data --listen :8545" + example,
+		Example: "  meridian " + use + " --workload w.yaml --start 1800000000" + example,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if f.workload, err = workload.Load(path); err != nil {
 				return err
@@ -41,10 +48,22 @@ func (f *roleFlags) command(use, short, example string, run func(context.Context
 	flags := cmd.Flags()
 	flags.StringVar(&path, "workload", "", "the workload's file")
 	flags.Var(moment{&f.start}, "start", "the workload's time 0, the same for every node, in Unix seconds or RFC 3339")
-	flags.StringVar(&f.dir, "dir", "", "the folder for its data and its history")
-	flags.StringVar(&f.listen, "listen", "", "the host:port to serve on")
-	requireFlags(cmd, "workload", "start", "dir", "listen")
+	requireFlags(cmd, "workload", "start")
 	return cmd
+}
+
+// nodeCommand is [roleFlags.command] for a role that has a folder, and serves.
+func (f *roleFlags) nodeCommand(use, short, example string, run func(context.Context) error) *cobra.Command {
+	cmd := f.command(use, short, " --dir data --listen :8545"+example, run)
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder for its data and its history")
+	cmd.Flags().StringVar(&f.listen, "listen", "", "the host:port to serve on")
+	requireFlags(cmd, "dir", "listen")
+	return cmd
+}
+
+func (f *roleFlags) declareRestart(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&f.restart.Behind, "behind", 0, "begin this many blocks below the head that it had")
+	cmd.Flags().DurationVar(&f.restart.CatchUp, "catch-up", time.Second, "how long it then takes to go through them again")
 }
 
 func (f *roleFlags) declareClient(cmd *cobra.Command) {
@@ -53,6 +72,7 @@ func (f *roleFlags) declareClient(cmd *cobra.Command) {
 	flags.BoolVar(&f.endless, "endless", false, "keep up the load after the workload's duration")
 	flags.StringSliceVar(&f.chains, "chains", nil, "every chain's URL, in order")
 	flags.StringSliceVar(&f.validators, "validators", nil, "every validator's URL: the voters', then the readers'")
+	flags.StringVar(&f.keyFile, "key-file", "", "a file with its key from 'belay keys issue', for which it waits")
 	requireFlags(cmd, "index", "chains", "validators")
 }
 
@@ -71,40 +91,86 @@ const clientExample = " \\\n    --index 0 --chains http://a:8545,http://b:8545 -
 
 func settlementCommand() *cobra.Command {
 	var f roleFlags
-	return f.command("settlement", "Run the settlement chain", "", func(ctx context.Context) error {
-		return settlement.Run(ctx, settlement.Options{Workload: f.workload, Start: f.start, Dir: f.dir, Listen: f.listen})
+	cmd := f.nodeCommand("settlement", "Run the settlement chain", "", func(ctx context.Context) error {
+		return settlement.Run(ctx, settlement.Options{Workload: f.workload, Start: f.start, Dir: f.dir, Listen: f.listen, Restart: f.restart})
 	})
+	f.declareRestart(cmd)
+	return cmd
+}
+
+func replicaCommand() *cobra.Command {
+	var f roleFlags
+	var name, primary string
+	const example = " \\\n    --name chain-0-replica-1 --primary http://a:8545"
+	cmd := f.nodeCommand("replica", "Run one replica of a chain or of settlement", example, func(ctx context.Context) error {
+		if !slices.Contains(f.workload.Replicas(), workload.Node(name)) {
+			return fmt.Errorf("this workload has no replica %q", name)
+		}
+		return replica.Run(ctx, replica.Options{
+			Workload: f.workload, Name: workload.Node(name), Start: f.start, Dir: f.dir, Listen: f.listen, Primary: primary, Restart: f.restart,
+		})
+	})
+	f.declareRestart(cmd)
+	cmd.Flags().StringVar(&name, "name", "", "which replica it is, as a workload would name it")
+	cmd.Flags().StringVar(&primary, "primary", "", "the URL of the node that it follows")
+	requireFlags(cmd, "name", "primary")
+	return cmd
 }
 
 func chainCommand() *cobra.Command {
 	var f roleFlags
 	var settlementURL string
-	cmd := f.command("chain", "Run one chain and its sequencer", clientExample+" --settlement http://s:8545", func(ctx context.Context) error {
+	var oldBelay bool
+	cmd := f.nodeCommand("chain", "Run one chain and its sequencer", clientExample+" --settlement http://s:8545", func(ctx context.Context) error {
 		if err := f.checkClient(f.workload.Network.Chains); err != nil {
 			return err
 		}
 		return sequencer.Run(ctx, sequencer.Options{
 			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
-			Chains: f.chains, Settlement: settlementURL, Validators: f.validators,
+			Chains: f.chains, Settlement: settlementURL, Validators: f.validators, KeyFile: f.keyFile, OldBelay: oldBelay, Restart: f.restart,
 		})
 	})
 	f.declareClient(cmd)
+	f.declareRestart(cmd)
 	cmd.Flags().StringVar(&settlementURL, "settlement", "", "settlement's URL")
+	cmd.Flags().BoolVar(&oldBelay, "old-belay", false, "ask only what validators from before keys understand")
 	requireFlags(cmd, "settlement")
 	return cmd
 }
 
 func entryCommand() *cobra.Command {
 	var f roleFlags
-	cmd := f.command("entry", "Run one entry point, which checks messages and watches the validators", clientExample, func(ctx context.Context) error {
+	cmd := f.nodeCommand("entry", "Run one entry point, which checks messages and watches the validators", clientExample, func(ctx context.Context) error {
 		if err := f.checkClient(f.workload.Cluster.EntryPoints); err != nil {
 			return err
 		}
 		return entry.Run(ctx, entry.Options{
 			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
-			Chains: f.chains, Validators: f.validators,
+			Chains: f.chains, Validators: f.validators, KeyFile: f.keyFile,
 		})
 	})
 	f.declareClient(cmd)
+	return cmd
+}
+
+func floodCommand() *cobra.Command {
+	var f roleFlags
+	var o flood.Options
+	var factor float64
+	const example = " --target 127.0.0.1:8547 --with junk --factor 10"
+	cmd := f.command("flood", "Flood one of your own validators until interrupted", example, func(ctx context.Context) error {
+		o.Plan, o.Size = traffic.NewPlan(f.workload, f.start), factor*f.workload.Checks.PerSecond
+		outcome, err := flood.Run(ctx, o)
+		if err == nil && outcome.Connections == 0 {
+			return fmt.Errorf("%s was never reached", o.Target)
+		} else if err == nil {
+			fmt.Printf("%s got %s\n", o.Target, outcome)
+		}
+		return err
+	})
+	cmd.Flags().StringVar(&o.Target, "target", "", "the host:port of the validator's public listener")
+	cmd.Flags().StringVar(&o.With, "with", workload.FloodChecks, "checks, reads, subscriptions, connections or junk")
+	cmd.Flags().Float64Var(&factor, "factor", 10, "its size, as a multiple of the workload's checks a second")
+	requireFlags(cmd, "target")
 	return cmd
 }

@@ -4,13 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"math/big"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/ethereum/go-ethereum/trie"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -18,9 +16,9 @@ import (
 )
 
 const (
-	logsPerTransaction = 4
-	// maxTransactions makes a busy block's transactions into bundles of many logs. A head is
-	// polled thousands of times a second, and each reply lists every transaction's hash.
+	// Unless the workload says how many logs a transaction has, it has bundledLogs, or as many
+	// more as keep a block to maxTransactions.
+	bundledLogs     = 4
 	maxTransactions = 32
 	gasPerLog       = 3_000
 	gasLimit        = 1 << 40
@@ -35,6 +33,8 @@ type Contents struct {
 	// Consumed begins with the message that takes the place of log 0, if the block Leads.
 	Consumed []traffic.Log `json:"-"`
 	Batches  []traffic.Batch
+	// LogsPerTransaction is the workload's, and is set by [Node.Build].
+	LogsPerTransaction int `json:",omitempty"`
 }
 
 func (c *Contents) leading() int {
@@ -47,7 +47,10 @@ func (c *Contents) leading() int {
 func (c *Contents) logCount() int { return c.Logs + len(c.Consumed) - c.leading() + len(c.Batches) }
 
 func (c *Contents) transactionCount() int {
-	return min(maxTransactions, (c.logCount()+logsPerTransaction-1)/logsPerTransaction)
+	if each := c.LogsPerTransaction; each > 0 {
+		return (c.logCount() + each - 1) / each
+	}
+	return min(maxTransactions, (c.logCount()+bundledLogs-1)/bundledLogs)
 }
 
 // firstLog returns the index of a transaction's first log.
@@ -72,42 +75,37 @@ type Draft struct {
 
 // Build makes a block on a parent. It changes nothing in the node, and takes none of its locks.
 func (n *Node) Build(ctx context.Context, parent common.Hash, c Contents) (*Draft, error) {
-	receipts, err := expand(ctx, n.plan, &c)
+	c.LogsPerTransaction = n.plan.Workload.Traffic.LogsPerTransaction
+	d := &Draft{
+		Block:  &Block{Block: feed.Block{Block: c.Block, Batches: c.Batches}, Parent: parent, Transactions: c.transactionCount()},
+		Record: &history.Block{Chain: c.Chain, Number: c.Number, Parent: parent, Timestamp: c.Timestamp},
+	}
+	receipts, err := expand(ctx, n.plan, &c, d.Record)
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{body: &body{Contents: c}}
-	var encoding errgroup.Group
-	encoding.Go(func() error { d.rawReceipts = receipts.rawJSON(); return nil })
-	transactions, err := n.transactions(&c)
-	if err != nil {
-		return nil, err
-	}
-	for _, tx := range transactions {
-		d.body.Transactions = append(d.body.Transactions, tx.Hash())
-	}
-	d.body.Header = newHeader(parent, &c, transactions, receipts)
-	hash := d.body.Header.Hash()
-	d.Block = &Block{Block: feed.Block{Block: c.Block, Hash: hash, Batches: c.Batches}, Parent: parent}
-	d.Record = &history.Block{
-		Chain: c.Chain, Number: c.Number, Hash: hash, Parent: parent, Timestamp: c.Timestamp,
-		Logs: receipts.tags, Consumed: receipts.consumed,
-	}
-	return d, encoding.Wait()
+	header := newHeader(parent, &c, receipts.bloom)
+	var parts sync.WaitGroup
+	parts.Go(func() { d.rawReceipts = receipts.rawJSON() })
+	parts.Go(func() { header.TxHash = n.transactions.root(d.Block) })
+	header.ReceiptHash = trieRoot(len(receipts.encoded), func(i int, _ []byte) []byte { return receipts.encoded[i] })
+	parts.Wait()
+	d.body, d.Block.Hash = &body{Header: header, Contents: c}, header.Hash()
+	d.Record.Hash = d.Block.Hash
+	return d, nil
 }
 
-func newHeader(parent common.Hash, c *Contents, transactions types.Transactions, receipts *receipts) *types.Header {
+// newHeader returns a header that lacks only the roots of the transactions and the receipts.
+func newHeader(parent common.Hash, c *Contents, bloom types.Bloom) *types.Header {
 	return &types.Header{
 		ParentHash:       parent,
 		UncleHash:        types.EmptyUncleHash,
 		Root:             types.EmptyRootHash,
-		TxHash:           types.DeriveSha(transactions, trie.NewStackTrie(nil)),
-		ReceiptHash:      types.DeriveSha(receipts, trie.NewStackTrie(nil)),
-		Bloom:            receipts.bloom(),
+		Bloom:            bloom,
 		Difficulty:       new(big.Int),
 		Number:           new(big.Int).SetUint64(c.Number),
 		GasLimit:         gasLimit,
-		GasUsed:          c.gasBefore(len(transactions)),
+		GasUsed:          c.gasBefore(c.transactionCount()),
 		Time:             c.Timestamp,
 		Extra:            c.seed(), // Even an empty block differs from the one that it replaces.
 		BaseFee:          big.NewInt(params.GWei),
@@ -119,29 +117,3 @@ func newHeader(parent common.Hash, c *Contents, transactions types.Transactions,
 }
 
 func (c *Contents) seed() []byte { return binary.BigEndian.AppendUint64(nil, c.Layers[0].Seed) }
-
-// bundler is the contract that every transaction calls.
-var bundler = common.HexToAddress("0x00000000000000000000000000000000b0d1e000")
-
-func (n *Node) signer() types.Signer {
-	return types.LatestSignerForChainID(new(big.Int).SetBytes(n.pace.ID[:]))
-}
-
-// transactions signs a block's transactions. Signing is deterministic, so they need not be stored.
-func (n *Node) transactions(c *Contents) (types.Transactions, error) {
-	signer, transactions := n.signer(), make(types.Transactions, c.transactionCount())
-	for i := range transactions {
-		key, err := crypto.ToECDSA(crypto.Keccak256([]byte{byte(i)}))
-		if err != nil {
-			return nil, err
-		}
-		transactions[i], err = types.SignNewTx(key, signer, &types.DynamicFeeTx{
-			ChainID: signer.ChainID(), Nonce: c.Number, To: &bundler, Data: c.seed(),
-			Gas: c.gasBefore(i+1) - c.gasBefore(i), GasFeeCap: big.NewInt(params.GWei),
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return transactions, nil
-}

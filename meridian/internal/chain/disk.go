@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -19,7 +20,7 @@ import (
 
 // disk is a node's folder. Nothing is synced: it survives kill -9, not the loss of power.
 //
-//	journal        a line of JSON for each block stored and each move of the head
+//	journal        a line of JSON for each block stored, each move of the head, and each distortion
 //	bodies/HASH    a line of JSON with the header and the descriptor, then for each consumed message:
 //	               | chain | number | log index (uvarints) | content (8 bytes) |
 //
@@ -27,20 +28,26 @@ import (
 type disk struct {
 	dir     string
 	journal *os.File
+	// size is the journal's length. grown is closed, and forgotten, when that grows.
+	size  int64
+	grown chan struct{}
 }
 
-// entry is a line of the journal: a Block, or else a move to Head.
+// entry is a line of the journal: a Block, a Distortion, or else a move to Head.
 type entry struct {
-	Block     *Block      `json:"block,omitempty"`
-	Head      common.Hash `json:"head,omitzero"`
-	Finalized uint64      `json:"finalized,omitzero"`
+	Block      *Block      `json:"block,omitempty"`
+	Distortion *distortion `json:"distortion,omitempty"`
+	Head       common.Hash `json:"head,omitzero"`
+	Finalized  uint64      `json:"finalized,omitzero"`
+	At         time.Time   `json:"at,omitzero"`
+	// Copied is how much of its primary's journal a replica had read when it made the move.
+	Copied int64 `json:"copied,omitzero"`
 }
 
 // body is what a node keeps of a block, and from which it can make the rest again.
 type body struct {
-	Header       *types.Header
-	Transactions []common.Hash
-	Contents     Contents
+	Header   *types.Header
+	Contents Contents
 }
 
 var errPruned = errors.New("pruned history unavailable")
@@ -54,7 +61,7 @@ func openDisk(dir string, replay func(entry) error) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{dir, journal}
+	d := &disk{dir: dir, journal: journal}
 	if err := d.replay(replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", journal.Name(), err), journal.Close())
 	}
@@ -62,11 +69,11 @@ func openDisk(dir string, replay func(entry) error) (*disk, error) {
 }
 
 func (d *disk) replay(apply func(entry) error) error {
-	lines, whole := bufio.NewReader(d.journal), int64(0)
+	lines := bufio.NewReader(d.journal)
 	for {
 		line, err := lines.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			return d.journal.Truncate(whole)
+			return d.journal.Truncate(d.size)
 		}
 		var e entry
 		if err := errors.Join(err, json.Unmarshal(line, &e)); err != nil {
@@ -75,18 +82,41 @@ func (d *disk) replay(apply func(entry) error) error {
 		if err := apply(e); err != nil {
 			return err
 		}
-		whole += int64(len(line))
+		d.size += int64(len(line))
 	}
 }
 
-func (d *disk) append(e entry) error { return json.NewEncoder(d.journal).Encode(e) }
+func (d *disk) append(e entry) error {
+	line, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	if _, err := d.journal.Write(append(line, '\n')); err != nil {
+		return err
+	}
+	d.size += int64(len(line)) + 1
+	if d.grown != nil {
+		close(d.grown)
+		d.grown = nil
+	}
+	return nil
+}
+
+// growth returns a channel that is closed at the next append.
+func (d *disk) growth() <-chan struct{} {
+	if d.grown == nil {
+		d.grown = make(chan struct{})
+	}
+	return d.grown
+}
 
 func (d *disk) bodyPath(hash common.Hash) string { return filepath.Join(d.dir, "bodies", hash.Hex()) }
 
-func (d *disk) writeBody(hash common.Hash, b *body) error {
+// file returns the body as it is on disk.
+func (b *body) file() ([]byte, error) {
 	out, err := json.Marshal(b)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	out = append(out, '\n')
 	for _, log := range b.Contents.Consumed {
@@ -95,7 +125,15 @@ func (d *disk) writeBody(hash common.Hash, b *body) error {
 		}
 		out = binary.BigEndian.AppendUint64(out, log.Content)
 	}
-	return os.WriteFile(d.bodyPath(hash), out, 0o644)
+	return out, nil
+}
+
+func (d *disk) readFile(hash common.Hash) ([]byte, error) {
+	file, err := os.ReadFile(d.bodyPath(hash))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errPruned
+	}
+	return file, err
 }
 
 // readBody reads a body; with its consumed messages, which are its bulk, only if whole is set.

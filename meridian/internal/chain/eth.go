@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -14,22 +15,27 @@ import (
 
 var null = []byte("null")
 
-// ethMethods returns the standard methods that read the chain.
+// ethMethods returns the standard methods that read the chain. They see only what the node shows.
 func (n *Node) ethMethods() map[string]Method {
+	header := func(_ context.Context, b *Block, _ []json.RawMessage) ([]byte, error) { return n.header(b.Hash) }
 	return map[string]Method{
 		"eth_chainId": func(context.Context, []json.RawMessage) ([]byte, error) { return json.Marshal(n.pace.ID) },
 		"eth_blockNumber": func(context.Context, []json.RawMessage) ([]byte, error) {
-			return json.Marshal(hexutil.Uint64(n.Head().Number))
+			head, _ := n.shown()
+			return json.Marshal(hexutil.Uint64(head.Number))
 		},
-		"eth_getBlockByNumber": n.ofBlock(n.getBlock),
-		"eth_getBlockByHash":   n.ofBlock(n.getBlock),
-		"eth_getBlockReceipts": n.ofBlock(n.getBlockReceipts),
-		"debug_getRawReceipts": n.ofBlock(n.getRawReceipts),
+		"eth_getHeaderByNumber":     n.ofBlock(header),
+		"eth_getHeaderByHash":       n.ofBlock(header),
+		"eth_getBlockByNumber":      n.ofBlock(n.getBlock),
+		"eth_getBlockByHash":        n.ofBlock(n.getBlock),
+		"eth_getBlockReceipts":      n.ofBlock(n.getBlockReceipts),
+		"debug_getRawReceipts":      n.ofBlock(n.getRawReceipts),
+		"eth_getTransactionReceipt": NewMethod(n.getTransactionReceipt),
 	}
 }
 
 // ofBlock makes a method whose first parameter names a block, by number, tag or hash.
-func (n *Node) ofBlock(get func(context.Context, common.Hash, []json.RawMessage) ([]byte, error)) Method {
+func (n *Node) ofBlock(get func(context.Context, *Block, []json.RawMessage) ([]byte, error)) Method {
 	return func(ctx context.Context, params []json.RawMessage) ([]byte, error) {
 		var name rpc.BlockNumberOrHash
 		if err := decodeFirst(params, &name); err != nil {
@@ -39,79 +45,101 @@ func (n *Node) ofBlock(get func(context.Context, common.Hash, []json.RawMessage)
 		if b == nil {
 			return null, nil
 		}
-		return get(ctx, b.Hash, params[1:])
+		return get(ctx, b, params[1:])
 	}
 }
 
 func (n *Node) named(name rpc.BlockNumberOrHash) *Block {
 	if hash, ok := name.Hash(); ok {
-		return n.Find(hash)
+		return n.shownByHash(hash)
 	}
+	head, finalized := n.shown()
 	switch number, _ := name.Number(); number {
 	case rpc.LatestBlockNumber, rpc.PendingBlockNumber:
-		return n.Head()
+		return head
 	case rpc.FinalizedBlockNumber, rpc.SafeBlockNumber:
-		return n.Finalized()
+		return finalized
 	case rpc.EarliestBlockNumber:
-		return n.At(0)
+		return n.shownAt(0)
 	default:
-		return n.At(uint64(number))
+		return n.shownAt(uint64(number))
 	}
 }
 
-func (n *Node) getBlock(_ context.Context, hash common.Hash, params []json.RawMessage) ([]byte, error) {
-	if len(params) == 0 || string(params[0]) != "true" {
-		return n.render(hash)
+// header returns a block's header in JSON.
+func (n *Node) header(hash common.Hash) ([]byte, error) {
+	if rendered, ok := n.headers.Get(hash); ok {
+		return rendered, nil
 	}
-	b, transactions, err := n.readWhole(hash)
+	b, err := n.body(hash, false)
 	if err != nil {
 		return nil, err
 	}
-	full := make([]json.RawMessage, len(transactions))
-	for i, tx := range transactions {
-		from, err := types.Sender(n.signer(), tx)
+	rendered, err := json.Marshal(b.Header)
+	if err == nil {
+		n.headers.Add(hash, rendered)
+	}
+	return rendered, err
+}
+
+func (n *Node) getBlock(_ context.Context, b *Block, params []json.RawMessage) ([]byte, error) {
+	if len(params) > 0 && string(params[0]) == "true" {
+		return n.wholeBlock(b)
+	}
+	if rendered, ok := n.rendered.Get(b.Hash); ok {
+		return rendered, nil
+	}
+	return n.once("block", b, func() ([]byte, error) {
+		rendered, err := n.renderBlock(b, n.transactions.hashesJSON(b))
+		if err == nil {
+			n.rendered.Add(b.Hash, rendered)
+		}
+		return rendered, err
+	})
+}
+
+// once lets all who ask for the same part of a block at the same time share the work.
+func (n *Node) once(part string, b *Block, work func() ([]byte, error)) ([]byte, error) {
+	result, err, _ := n.working.Do(part+string(b.Hash[:]), func() (any, error) { return work() })
+	return result.([]byte), err
+}
+
+func (n *Node) wholeBlock(b *Block) ([]byte, error) {
+	full := make([]json.RawMessage, b.Transactions)
+	for i := range full {
+		tx, from, err := n.transactionAndSender(b, i)
 		if err != nil {
 			return nil, err
 		}
 		full[i], err = merge(tx, map[string]any{
-			"blockHash": hash, "blockNumber": hexutil.Uint64(b.Contents.Number), "transactionIndex": hexutil.Uint(i), "from": from,
+			"blockHash": b.Hash, "blockNumber": hexutil.Uint64(b.Number), "transactionIndex": hexutil.Uint(i), "from": from,
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	return renderBlock(b, full)
-}
-
-func (n *Node) readWhole(hash common.Hash) (*body, types.Transactions, error) {
-	b, err := n.disk.readBody(hash, true)
-	if err != nil {
-		return nil, nil, err
-	}
-	transactions, err := n.transactions(&b.Contents)
-	return b, transactions, err
-}
-
-// render returns a block with its transactions' hashes. A head is always in the cache.
-func (n *Node) render(hash common.Hash) ([]byte, error) {
-	if rendered, ok := n.rendered.Get(hash); ok {
-		return rendered, nil
-	}
-	b, err := n.disk.readBody(hash, false)
+	list, err := json.Marshal(full)
 	if err != nil {
 		return nil, err
 	}
-	rendered, err := renderBlock(b, b.Transactions)
-	if err == nil {
-		n.rendered.Add(hash, rendered)
-	}
-	return rendered, err
+	return n.renderBlock(b, list)
 }
 
-func renderBlock[T any](b *body, transactions []T) ([]byte, error) {
-	return merge(b.Header, map[string]any{
-		"transactions": append([]T{}, transactions...), "uncles": []T{}, "withdrawals": []T{},
-	})
+func (n *Node) transactionAndSender(b *Block, index int) (*types.Transaction, common.Address, error) {
+	tx, err := n.transactions.decoded(b, index)
+	if err != nil {
+		return nil, common.Address{}, err
+	}
+	from, err := types.Sender(n.transactions.signer, tx)
+	return tx, from, err
+}
+
+func (n *Node) renderBlock(b *Block, transactions []byte) ([]byte, error) {
+	header, err := n.header(b.Hash)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(header[:len(header)-1], []byte(`,"transactions":`), transactions, []byte(`,"uncles":[],"withdrawals":[]}`)), nil
 }
 
 // merge returns one JSON object with the fields of two.
@@ -125,50 +153,48 @@ func merge(first, second any) ([]byte, error) {
 	return append(a, b[1:]...), nil
 }
 
-func (n *Node) getRawReceipts(_ context.Context, hash common.Hash, _ []json.RawMessage) ([]byte, error) {
-	if raw, ok := n.rawReceipts.Peek(hash); ok {
-		return raw, nil
-	}
-	// An old block is made again, and not cached: a backfill must not push out the new blocks.
-	raw, err, _ := n.expanding.Do(string(hash[:]), func() (any, error) {
-		b, err := n.disk.readBody(hash, true)
-		if err != nil {
-			return nil, err
-		}
-		receipts, err := expand(context.Background(), n.plan, &b.Contents)
-		if err != nil {
-			return nil, err
-		}
-		return receipts.rawJSON(), nil
-	})
+func (n *Node) getBlockReceipts(ctx context.Context, b *Block, _ []json.RawMessage) ([]byte, error) {
+	receipts, err := n.decodedReceipts(ctx, b, 0, b.Transactions)
 	if err != nil {
 		return nil, err
 	}
-	return raw.([]byte), nil
+	return json.Marshal(receipts)
 }
 
-func (n *Node) getBlockReceipts(ctx context.Context, hash common.Hash, _ []json.RawMessage) ([]byte, error) {
-	b, transactions, err := n.readWhole(hash)
+func (n *Node) getTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
+	b, index := n.findTransaction(hash)
+	if b == nil {
+		return null, nil
+	}
+	receipts, errReceipt := n.decodedReceipts(ctx, b, index, index+1)
+	_, from, errSender := n.transactionAndSender(b, index)
+	if err := errors.Join(errReceipt, errSender); err != nil {
+		return nil, err
+	}
+	return merge(receipts[0], map[string]any{"from": from, "to": bundler})
+}
+
+// decodedReceipts returns the receipts of a block's transactions, from first up to end.
+func (n *Node) decodedReceipts(ctx context.Context, b *Block, first, end int) ([]*types.Receipt, error) {
+	body, encoded, err := n.shownReceipts(ctx, b, n.falsifies())
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := expand(ctx, n.plan, &b.Contents)
-	if err != nil {
-		return nil, err
+	c, all := &body.Contents, []*types.Receipt{}
+	if end == b.Transactions {
+		end = len(encoded.encoded) // False receipts may be more than the transactions.
 	}
-	c, all := &b.Contents, make([]json.RawMessage, len(transactions))
-	for i, tx := range transactions {
-		var receipt types.Receipt
-		if err := receipt.UnmarshalBinary(encoded.encoded[i]); err != nil {
+	for i := first; i < end; i++ {
+		receipt := new(types.Receipt)
+		tx, err := n.transactions.decoded(b, i)
+		if err = errors.Join(err, receipt.UnmarshalBinary(encoded.encoded[i])); err != nil {
 			return nil, fmt.Errorf("receipt %d: %w", i, err)
 		}
-		receipt.DeriveFields(n.signer(), types.DeriveReceiptContext{
-			BlockHash: hash, BlockNumber: c.Number, BlockTime: c.Timestamp, BaseFee: b.Header.BaseFee,
-			GasUsed: tx.Gas(), LogIndex: uint(c.firstLog(i)), Tx: tx, TxIndex: uint(i),
+		receipt.DeriveFields(n.transactions.signer, types.DeriveReceiptContext{
+			BlockHash: b.Hash, BlockNumber: c.Number, BlockTime: c.Timestamp, BaseFee: body.Header.BaseFee,
+			GasUsed: c.gasBefore(i+1) - c.gasBefore(i), LogIndex: uint(c.firstLog(i)), Tx: tx, TxIndex: uint(i),
 		})
-		if all[i], err = json.Marshal(&receipt); err != nil {
-			return nil, err
-		}
+		all = append(all, receipt)
 	}
-	return json.Marshal(all)
+	return all, nil
 }

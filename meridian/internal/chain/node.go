@@ -1,13 +1,20 @@
 // Package chain is a simulated Ethereum node, for the chains and for settlement alike. It builds
 // real blocks from compact [Contents], keeps them on disk, and serves them over JSON-RPC.
-// What to build, and where to move the head, is for its owner to say.
+// What to build, and where to move the head, is for its owner to say, or for the node that it replicates.
+//
+// A node holds one branch, and usually shows the same one over Ethereum's methods. While it is
+// frozen, lagging, lying or catching up, it shows another: see distortion.go.
 package chain
 
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/big"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,8 +28,9 @@ import (
 )
 
 const (
-	cachedBlocks   = 256
-	cachedReceipts = 4
+	cachedHeaders    = 256
+	cachedBlockBytes = 32 << 20
+	cachedReceipts   = 4
 	// pruneMargin is how long a body is kept after its messages have expired and could be final.
 	pruneMargin = 30 * time.Minute
 	// standing is how long a head takes to be seen by all who follow the chain.
@@ -33,6 +41,8 @@ const (
 type Block struct {
 	feed.Block
 	Parent common.Hash `json:"parent"`
+	// Transactions is how many it has.
+	Transactions int `json:"transactions"`
 }
 
 // Ref returns the block's number and hash.
@@ -45,15 +55,25 @@ type Node struct {
 	disk *disk
 	feed feed.Server
 
-	rendered    *lru.Cache[common.Hash, []byte]
-	rawReceipts *lru.Cache[common.Hash, []byte]
-	expanding   singleflight.Group
+	transactions transactions
+	// These hold replies in JSON.
+	headers, rawReceipts *lru.Cache[common.Hash, []byte]
+	rendered             *lru.SizeConstrainedCache[common.Hash, []byte]
+	working              singleflight.Group
+	// receiptsAskedAt is when a new block's were last asked for, in Unix nanoseconds.
+	receiptsAskedAt atomic.Int64
+	// madeUp maps the hash of each block of a liar's forks to its *Draft.
+	madeUp sync.Map
+	// copied is how much of its primary's journal a replica has read. It belongs to [Node.Replicate].
+	copied int64
 
-	// writing orders the journal, and guards unpruned. It is taken before mu.
+	// writing orders the journal, and guards the next two. It is taken before mu.
 	writing  sync.Mutex
 	unpruned []*Block
+	// lastAdvance is when the head last moved to a block that was not on the branch.
+	lastAdvance time.Time
 
-	// mu is what every request takes. It is never held while a block is built or stored.
+	// mu is what every request takes. It is never held while a true block is built or stored.
 	mu        sync.RWMutex
 	blocks    map[common.Hash]*Block
 	canonical []*Block
@@ -62,37 +82,60 @@ type Node struct {
 	// attempts counts, for each number, the blocks that have been canonical there.
 	attempts    []int
 	subscribers map[*subscription]bool
+	// past changes only with writing held too.
+	past past
+	view view
+	// forks holds each made-up branch, from its base on, by the hash of that base.
+	forks map[common.Hash][]*Block
+	// appearance is nil before [Node.Appear], and after [Node.Close].
+	appearance *appearance
+	refresher  *time.Timer
 }
 
 // Open opens the node in a folder. A new node has no blocks, and must be given one before it serves.
-func Open(dir string, plan *traffic.Plan, pace traffic.Pace) (*Node, error) {
-	n := &Node{
-		plan: plan, pace: pace, blocks: map[common.Hash]*Block{}, subscribers: map[*subscription]bool{},
-		rendered:    lru.NewCache[common.Hash, []byte](cachedBlocks),
+func Open(dir string, plan *traffic.Plan, pace traffic.Pace) (n *Node, err error) {
+	n = &Node{
+		plan: plan, pace: pace, past: past{pace: pace},
+		blocks: map[common.Hash]*Block{}, forks: map[common.Hash][]*Block{}, subscribers: map[*subscription]bool{},
+		headers:     lru.NewCache[common.Hash, []byte](cachedHeaders),
+		rendered:    lru.NewSizeConstrainedCache[common.Hash, []byte](cachedBlockBytes),
 		rawReceipts: lru.NewCache[common.Hash, []byte](cachedReceipts),
 	}
-	var err error
+	n.refresher = time.AfterFunc(math.MaxInt64, n.refreshByClock)
+	if n.transactions, err = newTransactions(new(big.Int).SetBytes(pace.ID[:])); err != nil {
+		return nil, err
+	}
 	n.disk, err = openDisk(dir, n.replay)
 	return n, err
 }
 
 func (n *Node) replay(e entry) error {
-	if e.Block == nil {
+	switch {
+	case e.Distortion != nil:
+		n.past.distortions = append(n.past.distortions, *e.Distortion)
+	case e.Block == nil:
 		path, err := n.pathTo(e.Head)
-		if err == nil {
-			n.follow(path, e.Finalized)
+		if err != nil {
+			return err
 		}
-		return err
-	}
-	if e.Block.Timestamp != n.pace.Timestamp(e.Block.Number) {
+		n.copied = e.Copied
+		n.follow(path, e)
+	case e.Block.Timestamp != n.pace.Timestamp(e.Block.Number):
 		return fmt.Errorf("block %d is from another run: use an empty folder", e.Block.Number)
+	default:
+		n.add(e.Block)
 	}
-	n.add(e.Block)
 	return nil
 }
 
 // Close closes the node's files.
-func (n *Node) Close() error { return n.disk.journal.Close() }
+func (n *Node) Close() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.appearance = nil
+	n.refresher.Stop()
+	return n.disk.journal.Close()
+}
 
 // Head returns the head, or nil if there is none yet.
 func (n *Node) Head() *Block {
@@ -157,26 +200,34 @@ func (n *Node) Attempts(number uint64) int {
 // Store writes a block to disk, and serves it by hash. All the slow work of publishing is here,
 // so that [Node.Move] is quick.
 func (n *Node) Store(d *Draft) error {
-	hash := d.Block.Hash
-	if n.Find(hash) != nil {
-		return nil
-	}
-	rendered, err := renderBlock(d.body, d.body.Transactions)
+	file, err := d.body.file()
 	if err != nil {
 		return err
 	}
-	if err := n.disk.writeBody(hash, d.body); err != nil {
-		return err
+	n.rawReceipts.Add(d.Block.Hash, d.rawReceipts)
+	return n.store(d.Block, file)
+}
+
+// store takes a block with the file of its body, or with none if that has been pruned.
+func (n *Node) store(b *Block, file []byte) error {
+	if n.Find(b.Hash) != nil {
+		return nil
 	}
-	n.rendered.Add(hash, rendered)
-	n.rawReceipts.Add(hash, d.rawReceipts)
+	if file != nil {
+		if err := os.WriteFile(n.disk.bodyPath(b.Hash), file, 0o644); err != nil {
+			return err
+		}
+		if _, err := n.header(b.Hash); err != nil { // so that it is cached when the head moves
+			return err
+		}
+	}
 	n.writing.Lock()
 	defer n.writing.Unlock()
-	if err := n.disk.append(entry{Block: d.Block}); err != nil {
+	if err := n.disk.append(entry{Block: b}); err != nil {
 		return err
 	}
-	n.add(d.Block)
-	return n.prune(d.Block.Timestamp)
+	n.add(b)
+	return n.prune(b.Timestamp)
 }
 
 func (n *Node) add(b *Block) {
@@ -206,17 +257,18 @@ func (n *Node) prune(now uint64) error {
 // before that call, nor the old one after. The path ends with the new head, and begins with the
 // first block that was not on the branch, if there is one.
 func (n *Node) Move(head common.Hash, finalized uint64, record func(path []*Block)) error {
+	return n.move(entry{Head: head, Finalized: finalized}, record)
+}
+
+func (n *Node) move(e entry, record func(path []*Block)) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
-	path, err := n.pathTo(head)
+	path, err := n.pathTo(e.Head)
 	if err != nil {
 		return err
 	}
-	rendered, err := n.render(head)
-	if err != nil {
-		return err
-	}
-	if err := n.disk.append(entry{Head: head, Finalized: finalized}); err != nil {
+	e.At = time.Now().Round(0) // as it will be read from the journal
+	if err := n.disk.append(e); err != nil {
 		return err
 	}
 	n.mu.Lock()
@@ -224,11 +276,8 @@ func (n *Node) Move(head common.Hash, finalized uint64, record func(path []*Bloc
 	if record != nil {
 		record(path)
 	}
-	for s := range n.subscribers {
-		s.push(rendered)
-	}
-	n.follow(path, finalized)
-	return nil
+	n.follow(path, e)
+	return n.refresh()
 }
 
 func (n *Node) pathTo(head common.Hash) ([]*Block, error) {
@@ -247,8 +296,13 @@ func (n *Node) pathTo(head common.Hash) ([]*Block, error) {
 	return path, nil
 }
 
-func (n *Node) follow(path []*Block, finalized uint64) {
-	n.finalized, n.movedAt = finalized, time.Now()
+func (n *Node) follow(path []*Block, e entry) {
+	head := path[len(path)-1]
+	if n.at(head.Number) != head {
+		n.lastAdvance = e.At
+	}
+	n.finalized, n.movedAt = e.Finalized, time.Now()
+	n.past.add(move{e.At, head, e.Finalized})
 	for _, b := range path {
 		if b.Number == uint64(len(n.attempts)) {
 			n.attempts = append(n.attempts, 0)

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"context"
 	"errors"
 	"io"
 	"math/big"
@@ -74,12 +73,19 @@ func grow(t testing.TB, n *Node, last uint64) *Block {
 }
 
 func dial(t testing.TB, n *Node, scheme string) *ethclient.Client {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	ctx, stop := context.WithCancel(context.Background())
-	go func() { _ = n.Serve(ctx, listener, nil) }()
-	client := must(ethclient.Dial(scheme + "://" + listener.Addr().String()))
-	t.Cleanup(func() { client.Close(); stop() })
+	client := must(ethclient.Dial(scheme + "://" + serve(t, n, Restart{})))
+	t.Cleanup(client.Close)
 	return client
+}
+
+// serve returns the address on which the node serves until the test ends.
+func serve(t testing.TB, n *Node, restart Restart) string {
+	if err := n.Appear("chain-0", nil, restart); err != nil {
+		t.Fatal(err)
+	}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = n.Serve(t.Context(), listener, nil) }()
+	return listener.Addr().String()
 }
 
 // verify reads a block as any Ethereum client would, recomputes all that its header commits to,
@@ -139,7 +145,8 @@ func TestBatchIsAnABIEvent(t *testing.T) {
 	n := open(t, t.TempDir(), testPlan)
 	batch := traffic.Batch{Chain: 2, FirstNumber: 7, ParentHash: common.Hash{1}, BlockHashes: []common.Hash{{2}, {3}}}
 	c := Contents{Block: traffic.Block{Layers: make([]traffic.Layer, 1)}, Batches: []traffic.Batch{batch}}
-	log := verify(t, dial(t, n, "http"), publish(t, n, common.Hash{}, c).Block.Hash)[0]
+	hash := publish(t, n, common.Hash{}, c).Block.Hash
+	log := verify(t, dial(t, n, "http"), hash)[0]
 	event := must(abi.JSON(strings.NewReader(`[{"type": "event", "name": "BatchPosted", "inputs": [
 		{"type": "uint256", "indexed": true}, {"type": "uint64"}, {"type": "bytes32"}, {"type": "bytes32[]"}]}]`))).Events["BatchPosted"]
 	want := must(event.Inputs.NonIndexed().Pack(batch.FirstNumber, batch.ParentHash, batch.BlockHashes))
@@ -229,20 +236,30 @@ func BenchmarkBuildPeakBlock(b *testing.B) {
 func BenchmarkPollHead(b *testing.B) {
 	n := open(b, b.TempDir(), testPlan)
 	publish(b, n, grow(b, n, 0).Hash, busy(testPlan, 1, 0, peakMessages))
+	serve(b, n, Restart{})
 	methods := router(n.ethMethods())
 	for b.Loop() {
-		methods.answer(b.Context(), []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_getBlockByNumber","params":["latest",false]}`))
+		methods.answer(b.Context(), []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_getHeaderByNumber","params":["latest"]}`))
 	}
 }
 
 func BenchmarkServePeakReceipts(b *testing.B) {
 	n := open(b, b.TempDir(), testPlan)
 	publish(b, n, grow(b, n, 0).Hash, busy(testPlan, 1, 0, peakMessages))
+	serve(b, n, Restart{})
 	server := httptest.NewServer(router(n.ethMethods()))
 	defer server.Close()
 	for b.Loop() {
 		response := must(http.Post(server.URL, "", strings.NewReader(`{"id":1,"method":"debug_getRawReceipts","params":["latest"]}`)))
 		b.SetBytes(must(io.Copy(io.Discard, response.Body)))
 		_ = response.Body.Close()
+	}
+}
+
+func BenchmarkBuildPeakBlockWithATransactionForEachLog(b *testing.B) {
+	plan := planWith(func(w *workload.Workload) { w.Traffic.LogsPerTransaction = 1 })
+	n, c := open(b, b.TempDir(), plan), busy(plan, 1, 0, peakMessages)
+	for b.Loop() {
+		must(n.Build(b.Context(), common.Hash{}, c))
 	}
 }

@@ -3,7 +3,9 @@ package chain
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/hex"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/bitutil"
@@ -11,35 +13,26 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/message"
 )
 
+const (
+	// logsPerBuilder is how many logs are worth another goroutine.
+	logsPerBuilder = 1024
+	// receiptOverhead is room for all of a receipt but its logs.
+	receiptOverhead = types.BloomByteLength + 32
+)
+
 var batchPosted = crypto.Keccak256Hash([]byte("BatchPosted(uint256,uint64,bytes32,bytes32[])"))
 
-// receipts is a block's receipts in their consensus encoding, with what the judge needs of the logs.
-// No [types.Log] is ever made: at 77,000 to a block, the collector would stall the serving of heads.
+// receipts is a block's receipts in their consensus encoding. No [types.Log] is ever
+// made: at 77,000 to a block, the collector would stall the serving of heads.
 type receipts struct {
-	encoded  [][]byte
-	blooms   []types.Bloom
-	tags     []history.Tag
-	consumed []history.Consumed
-}
-
-// Len implements [types.DerivableList].
-func (r *receipts) Len() int { return len(r.encoded) }
-
-// EncodeIndex implements [types.DerivableList].
-func (r *receipts) EncodeIndex(i int, w *bytes.Buffer) { w.Write(r.encoded[i]) }
-
-func (r *receipts) bloom() (all types.Bloom) {
-	for i := range r.blooms {
-		bitutil.ORBytes(all[:], all[:], r.blooms[i][:])
-	}
-	return all
+	encoded [][]byte
+	bloom   types.Bloom
 }
 
 // rawJSON returns the result of debug_getRawReceipts.
@@ -58,61 +51,72 @@ func (r *receipts) rawJSON() []byte {
 	return append(out, ']')
 }
 
-func expand(ctx context.Context, plan *traffic.Plan, c *Contents) (*receipts, error) {
+// expand makes a block's receipts. It fills in the logs of record too, unless that is nil.
+func expand(ctx context.Context, plan *traffic.Plan, c *Contents, record *history.Block) (*receipts, error) {
 	count := c.transactionCount()
-	r := &receipts{
-		encoded: make([][]byte, count), blooms: make([]types.Bloom, count),
-		tags: make([]history.Tag, c.logCount()), consumed: make([]history.Consumed, len(c.Consumed)),
+	r := &receipts{encoded: make([][]byte, count)}
+	if record != nil {
+		record.Logs, record.Consumed = make([]history.Tag, c.logCount()), make([]history.Consumed, len(c.Consumed))
 	}
-	var group errgroup.Group
-	group.SetLimit(builders)
-	for i := range count {
-		group.Go(func() error {
-			if ctx.Err() == nil {
-				w := receiptWriter{plan: plan, contents: c, receipts: r, bloom: &r.blooms[i], bloomed: map[string]bool{}}
-				r.encoded[i] = w.receipt(i)
+	writers := make([]receiptWriter, min(builders, 1+c.logCount()/logsPerBuilder))
+	var group sync.WaitGroup
+	for i := range writers {
+		w := &writers[i]
+		*w = receiptWriter{plan: plan, contents: c, record: record, out: rlp.NewEncoderBuffer(nil), keccak: crypto.NewKeccakState(), bits: map[string]bloomBits{}}
+		// They take turns, as consuming logs come last in a block and cost more.
+		group.Go(func() {
+			for transaction := i; transaction < count && ctx.Err() == nil; transaction += len(writers) {
+				r.encoded[transaction] = w.receipt(transaction)
 			}
-			return ctx.Err()
 		})
 	}
-	return r, group.Wait()
+	group.Wait()
+	for i := range writers {
+		bitutil.ORBytes(r.bloom[:], r.bloom[:], writers[i].blockBloom[:])
+	}
+	return r, ctx.Err()
 }
 
-// receiptWriter encodes one receipt.
+// receiptWriter encodes receipts on one goroutine.
 type receiptWriter struct {
 	plan     *traffic.Plan
 	contents *Contents
-	receipts *receipts
+	record   *history.Block
 
-	out   rlp.EncoderBuffer
-	bloom *types.Bloom
-	// bloomed holds the addresses and events already in the bloom. There are few, and each costs a hash.
-	bloomed map[string]bool
+	out               rlp.EncoderBuffer
+	bloom, blockBloom types.Bloom
+	// bits remembers the addresses and events. There are few, and each costs a hash.
+	bits map[string]bloomBits
 	// These are scratch space, here so that no log allocates.
+	keccak  crypto.KeccakState
 	origin  common.Address
 	payload traffic.Payload
-	hashed  [6]byte
+	hashed  bloomBits
+	logs    []byte
 }
 
+// bloomBits is the start of an item's hash, which names its three bits in a bloom.
+type bloomBits [6]byte
+
 func (w *receiptWriter) receipt(transaction int) []byte {
-	w.out = rlp.NewEncoderBuffer(nil)
-	receipt := w.out.List()
-	w.out.WriteUint64(types.ReceiptStatusSuccessful)
-	w.out.WriteUint64(w.contents.gasBefore(transaction + 1))
-	w.out.WriteBytes(w.bloom[:])
+	// The bloom stands before the logs that fill it, so they are encoded first.
+	w.bloom = types.Bloom{}
 	logs := w.out.List()
 	for i, end := w.contents.firstLog(transaction), w.contents.firstLog(transaction+1); i < end; i++ {
 		w.log(i)
 	}
 	w.out.ListEnd(logs)
-	w.out.ListEnd(receipt)
-	encoded := w.out.AppendToBytes([]byte{types.DynamicFeeTxType})
-	_ = w.out.Flush() // It has no writer to fail, and only gives its memory back.
+	w.logs = w.out.AppendToBytes(w.logs[:0])
+	w.out.Reset(nil)
 
-	// The bloom stands before the logs that fill it, so it went in empty.
-	const bloomPrefix = "\xb9\x01\x00"
-	empty := append([]byte(bloomPrefix), make([]byte, types.BloomByteLength)...)
-	copy(encoded[bytes.Index(encoded, empty)+len(bloomPrefix):], w.bloom[:])
+	receipt := w.out.List()
+	w.out.WriteUint64(types.ReceiptStatusSuccessful)
+	w.out.WriteUint64(w.contents.gasBefore(transaction + 1))
+	w.out.WriteBytes(w.bloom[:])
+	_, _ = w.out.Write(w.logs) // It only appends.
+	w.out.ListEnd(receipt)
+	encoded := w.out.AppendToBytes(append(make([]byte, 0, len(w.logs)+receiptOverhead), types.DynamicFeeTxType))
+	w.out.Reset(nil)
 	return encoded
 }
 
@@ -134,14 +138,18 @@ func (w *receiptWriter) log(index int) {
 func (w *receiptWriter) plain(index int) {
 	const topicBytes = traffic.Topics * common.HashLength
 	w.origin = w.plan.Expand(w.contents.Log(index).Content, &w.payload)
-	w.receipts.tags[index] = history.TagOf(w.origin, message.PayloadHash(nil, w.payload[:]))
+	if w.record != nil {
+		w.record.Logs[index] = history.TagOf(w.origin, message.PayloadHash(nil, w.payload[:]))
+	}
 	w.write(w.payload[:topicBytes], w.payload[topicBytes:])
 }
 
 func (w *receiptWriter) executing(index, consumed int) {
 	source := w.contents.Consumed[consumed]
 	m := w.plan.Message(source)
-	w.receipts.consumed[consumed] = history.Consumed{At: uint32(index), Message: history.MessageOf(source.Chain, m)}
+	if w.record != nil {
+		w.record.Consumed[consumed] = history.Consumed{At: uint32(index), Message: history.MessageOf(source.Chain, m)}
+	}
 	topics, data := m.Event()
 	w.origin = message.Inbox
 	w.write(append(append(w.payload[:0], topics[0][:]...), topics[1][:]...), data)
@@ -162,15 +170,15 @@ func (w *receiptWriter) batch(b traffic.Batch) {
 func (w *receiptWriter) write(topics, data []byte) {
 	log := w.out.List()
 	w.out.WriteBytes(w.origin[:])
-	w.bloomOnce(w.origin[:])
+	w.bloomCommon(w.origin[:])
 	list := w.out.List()
 	for at := 0; at < len(topics); at += common.HashLength {
 		topic := topics[at : at+common.HashLength]
 		w.out.WriteBytes(topic)
 		if at == 0 {
-			w.bloomOnce(topic)
+			w.bloomCommon(topic)
 		} else {
-			w.bloom.AddWithBuffer(topic, &w.hashed)
+			w.set(w.bitsOf(topic))
 		}
 	}
 	w.out.ListEnd(list)
@@ -178,9 +186,28 @@ func (w *receiptWriter) write(topics, data []byte) {
 	w.out.ListEnd(log)
 }
 
-func (w *receiptWriter) bloomOnce(item []byte) {
-	if !w.bloomed[string(item)] {
-		w.bloomed[string(item)] = true
-		w.bloom.AddWithBuffer(item, &w.hashed)
+// bloomCommon adds to the blooms an item that many logs share.
+func (w *receiptWriter) bloomCommon(item []byte) {
+	bits, ok := w.bits[string(item)]
+	if !ok {
+		bits = w.bitsOf(item)
+		w.bits[string(item)] = bits
+	}
+	w.set(bits)
+}
+
+func (w *receiptWriter) bitsOf(item []byte) bloomBits {
+	w.keccak.Reset()
+	_, _ = w.keccak.Write(item) // A hash cannot fail.
+	_, _ = w.keccak.Read(w.hashed[:])
+	return w.hashed
+}
+
+func (w *receiptWriter) set(bits bloomBits) {
+	for i := 0; i < len(bits); i += 2 {
+		bit := binary.BigEndian.Uint16(bits[i:]) % types.BloomBitLength
+		at, mask := types.BloomByteLength-1-bit/8, byte(1)<<(bit%8)
+		w.bloom[at] |= mask
+		w.blockBloom[at] |= mask
 	}
 }

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/control"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 )
 
@@ -54,15 +56,18 @@ func decodeFirst(params []json.RawMessage, v any) error {
 	return nil
 }
 
-// Serve serves JSON-RPC over HTTP and WebSocket, and the feed, until ctx ends. The owner's methods
+// Serve serves JSON-RPC over HTTP and WebSocket, the feed and the journal, until ctx ends. The owner's methods
 // are served beside Ethereum's.
 func (n *Node) Serve(ctx context.Context, listener net.Listener, own map[string]Method) error {
 	methods := router(n.ethMethods())
-	for name, method := range own {
-		methods[name] = method
+	methods[control.MethodDistort] = NewMethod(n.stageDistortion)
+	methods[control.MethodAwaitCaughtUp] = func(ctx context.Context, _ []json.RawMessage) ([]byte, error) {
+		return []byte("true"), n.AwaitCaughtUp(ctx)
 	}
+	maps.Copy(methods, own)
 	mux := http.NewServeMux()
 	mux.Handle("GET "+feed.Path, &n.feed)
+	mux.HandleFunc("GET "+journalPath, n.ship)
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, r *http.Request) { n.serveSocket(w, r, methods) })
 	mux.Handle("POST /", methods)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}

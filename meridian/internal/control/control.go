@@ -26,6 +26,10 @@ const (
 	MethodStage = "meridian_stage"
 	// MethodPost hands settlement a [traffic.Batch] for its next block.
 	MethodPost = "meridian_post"
+	// MethodDistort takes an [Order] to freeze, lag or lie, and gives its [Outcome]. Replicas serve it too.
+	MethodDistort = "meridian_distort"
+	// MethodAwaitCaughtUp answers once a node that came back behind shows its newest block.
+	MethodAwaitCaughtUp = "meridian_awaitCaughtUp"
 )
 
 const (
@@ -41,7 +45,8 @@ type Order struct {
 	// Key makes an order safe to repeat.
 	Key   string         `json:"key"`
 	Event workload.Event `json:"event"`
-	// At is the event's moment. For a cycle, it is when the ring's blocks are due.
+	// At is the event's moment. For a cycle, it is when the ring's blocks are due. For a fork,
+	// it is when the first of the chain's present liars began.
 	At time.Time `json:"at"`
 }
 
@@ -65,7 +70,7 @@ type Network struct {
 func Stages(e workload.Event) bool {
 	return e.Do == workload.Burst && e.Of == workload.OfMessages || slices.Contains([]workload.Action{
 		workload.Rollback, workload.Cycle, workload.Forge, workload.IgnoreNotices,
-		workload.SettleOtherBlocks, workload.WithholdBatches, workload.SettlementReorg,
+		workload.SettleOtherBlocks, workload.WithholdBatches, workload.SettlementReorg, workload.Flap,
 	}, e.Do)
 }
 
@@ -90,6 +95,15 @@ func (n Network) Inject(ctx context.Context, e workload.Event) (Outcome, error) 
 		return Outcome{}, fmt.Errorf("there is no chain %d", e.Chain)
 	}
 	return send(ctx, n.Chains[e.Chain], order)
+}
+
+// Distort makes the node at url freeze, lag or lie, and returns once it does. The event ends by itself.
+// Nodes that are given the same forkAt serve the same fork. While the node is down, Distort keeps trying.
+func Distort(ctx context.Context, url string, e workload.Event, forkAt time.Time) (outcome Outcome, err error) {
+	order := newOrder(e, time.Now())
+	order.At = forkAt
+	err = Call(ctx, url, &outcome, MethodDistort, order)
+	return outcome, err
 }
 
 func newOrder(e workload.Event, at time.Time) Order {

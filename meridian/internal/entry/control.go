@@ -17,8 +17,6 @@ type Counts struct {
 	Offered, Late int64
 	// Valid, Invalid and Unanswered count checks by how they ended.
 	Valid, Invalid, Unanswered int64
-	// Attempts counts the requests that those checks took.
-	Attempts int64
 }
 
 // Progress returns the counts of the entry point whose control address is url, as
@@ -34,24 +32,35 @@ func Burst(ctx context.Context, url string, factor float64, until time.Time) err
 	return control.Call(ctx, url, nil, "entry_burst", burst{factor, history.At(until)})
 }
 
-// controls serves the methods of the control address.
-type controls struct {
-	schedule *schedule
-	tally    *tally
+// Fork tells the entry point at url to ask about the made-up logs of a chain's fork, between two
+// moments. It is safe to repeat.
+func Fork(ctx context.Context, url string, chain int, from, until time.Time) error {
+	return control.Call(ctx, url, nil, "entry_fork", fork{chain, history.At(from), history.At(until)})
 }
 
-func (c controls) Progress() Counts { return c.tally.read() }
+// controls serves the methods of the control address.
+type controls struct{ point *point }
+
+func (c controls) Fork(f fork) error {
+	if f.Chain < 0 || f.Chain >= len(c.point.plan.Chains) {
+		return fmt.Errorf("there is no chain %d", f.Chain)
+	}
+	c.point.forks.add(f)
+	return nil
+}
+
+func (c controls) Progress() Counts { return c.point.tally.read() }
 
 func (c controls) Burst(b burst) error {
 	if !(b.Factor > 0 && b.Factor <= maxBurstFactor) {
 		return fmt.Errorf("a burst's factor must be above 0 and at most %d", maxBurstFactor)
 	}
-	c.schedule.add(b, time.Now())
+	c.point.bursts.add(b, time.Now())
 	return nil
 }
 
 // tally is [Counts] in the making.
-type tally struct{ offered, late, valid, invalid, unanswered, attempts atomic.Int64 }
+type tally struct{ offered, late, valid, invalid, unanswered atomic.Int64 }
 
 func (t *tally) ended(verdict api.Verdict) *atomic.Int64 {
 	switch verdict {
@@ -64,5 +73,5 @@ func (t *tally) ended(verdict api.Verdict) *atomic.Int64 {
 }
 
 func (t *tally) read() Counts {
-	return Counts{t.offered.Load(), t.late.Load(), t.valid.Load(), t.invalid.Load(), t.unanswered.Load(), t.attempts.Load()}
+	return Counts{t.offered.Load(), t.late.Load(), t.valid.Load(), t.invalid.Load(), t.unanswered.Load()}
 }

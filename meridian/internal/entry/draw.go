@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/question"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/message"
 )
@@ -44,6 +45,7 @@ type drawer struct {
 	branch func(chain int) *feed.Branch
 	// status gives the latest that any validator has reported, or nil.
 	status func() *api.Status
+	forks  *forks
 	random *rand.Rand
 
 	kinds, levels, ages, chains, sizeShares traffic.Weighted
@@ -55,11 +57,11 @@ type drawer struct {
 	fell       []int
 }
 
-func newDrawer(plan *traffic.Plan, branch func(int) *feed.Branch, status func() *api.Status, random *rand.Rand) *drawer {
+func newDrawer(plan *traffic.Plan, branch func(int) *feed.Branch, status func() *api.Status, forks *forks, random *rand.Rand) *drawer {
 	checks, age := plan.Workload.Checks, plan.Workload.Traffic.MessageAge
 	mix, level := checks.Mix, checks.MinLevel
 	d := &drawer{
-		plan: plan, branch: branch, status: status, random: random,
+		plan: plan, branch: branch, status: status, forks: forks, random: random,
 		kinds:      traffic.NewWeighted(mix.Real, mix.Forged, mix.Future, mix.RolledBack, mix.Expired, mix.Malformed),
 		levels:     traffic.NewWeighted(level.LocalUnsafe, level.CrossUnsafe, level.CrossSafe, level.Finalized),
 		ages:       traffic.NewWeighted(age.Fresh, age.Minutes, age.Oldest),
@@ -79,13 +81,13 @@ func (d *drawer) pick(w traffic.Weighted) int { return w.Pick(d.random.Float64()
 
 // draw makes a question. Only one of its messages is of the kind drawn, at any
 // place among genuine ones, so a validator must look at all of them.
-func (d *drawer) draw(now time.Time) *question {
+func (d *drawer) draw(now time.Time) *question.Question {
 	k, level := kind(d.pick(d.kinds)), api.Levels[d.pick(d.levels)]
 	from := pool{now: uint64(now.Unix())}
 	if level >= api.CrossSafe && d.random.Float64() >= impatientShare {
 		from.level = level
 	}
-	odd, timestamp := d.odd(k, from)
+	odd, timestamp := d.odd(k, from, now)
 	messages := make([]sourced, d.sizes[d.pick(d.sizeShares)])
 	place := d.random.IntN(len(messages))
 	for i := range messages {
@@ -101,33 +103,33 @@ func (d *drawer) draw(now time.Time) *question {
 }
 
 // about asks about one of a block's messages, at the level that is easiest to grant.
-func (d *drawer) about(block *feed.Block, now time.Time) *question {
-	return d.phrase([]sourced{d.within(&block.Block)}, api.LocalUnsafe, max(uint64(now.Unix()), block.Timestamp))
+func (d *drawer) about(block *traffic.Block, now time.Time) *question.Question {
+	return d.phrase([]sourced{d.within(block)}, api.LocalUnsafe, max(uint64(now.Unix()), block.Timestamp))
 }
 
 // phrase asks about messages, half the time as an access list.
-func (d *drawer) phrase(messages []sourced, level api.Level, timestamp uint64) *question {
-	q := &question{
-		check: api.Check{MinLevel: level, Executing: api.Executing{Timestamp: hexutil.Uint64(timestamp), Timeout: timeoutSeconds}},
-		record: history.Check{
+func (d *drawer) phrase(messages []sourced, level api.Level, timestamp uint64) *question.Question {
+	q := &question.Question{
+		Check: api.Check{MinLevel: level, Executing: api.Executing{Timestamp: hexutil.Uint64(timestamp), Timeout: timeoutSeconds}},
+		Record: history.Check{
 			Messages: make([]history.Message, len(messages)),
 			MinLevel: level, Chain: history.NoChain, Timestamp: timestamp, Timeout: timeoutSeconds,
 		},
 	}
 	if d.random.Float64() >= anonymousShare {
-		q.record.Chain = d.pick(d.chains)
-		q.check.Executing.ChainID = d.plan.Chains[q.record.Chain].ID
+		q.Record.Chain = d.pick(d.chains)
+		q.Check.Executing.ChainID = d.plan.Chains[q.Record.Chain].ID
 	}
 	for i, m := range messages {
-		q.record.Messages[i] = history.MessageOf(m.chain, m.Message)
+		q.Record.Messages[i] = history.MessageOf(m.chain, m.Message)
 	}
 	if d.random.IntN(2) == 0 {
-		q.check.AccessList = accessList(messages)
+		q.Check.AccessList = accessList(messages)
 		return q
 	}
-	q.check.Messages = make([]message.Message, len(messages))
+	q.Check.Messages = make([]message.Message, len(messages))
 	for i, m := range messages {
-		q.check.Messages[i] = m.Message
+		q.Check.Messages[i] = m.Message
 	}
 	return q
 }
@@ -141,7 +143,7 @@ func accessList(messages []sourced) []common.Hash {
 }
 
 // mangle turns a question into an access list that breaks the format.
-func (d *drawer) mangle(q *question, messages []sourced) {
+func (d *drawer) mangle(q *question.Question, messages []sourced) {
 	entries := accessList(messages)
 	last := len(entries) - 1
 	switch d.random.IntN(4) {
@@ -154,6 +156,6 @@ func (d *drawer) mangle(q *question, messages []sourced) {
 	default:
 		entries[last-1], entries[last] = entries[last], entries[last-1]
 	}
-	q.check.Messages, q.check.AccessList = nil, entries
-	q.record.Messages, q.record.Malformed = nil, true
+	q.Check.Messages, q.Check.AccessList = nil, entries
+	q.Record.Messages, q.Record.Malformed = nil, true
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/question"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 	"github.com/meridian-network/belay/message"
@@ -46,7 +47,7 @@ func newWorld(t *testing.T, w *workload.Workload) *world {
 
 func (w *world) drawer() *drawer {
 	branch := func(chain int) *feed.Branch { return w.branches[chain] }
-	return newDrawer(w.plan, branch, func() *api.Status { return w.status }, rand.New(rand.NewPCG(1, 2)))
+	return newDrawer(w.plan, branch, func() *api.Status { return w.status }, new(forks), rand.New(rand.NewPCG(1, 2)))
 }
 
 func claimsOf(check api.Check) ([]message.Claim, error) {
@@ -92,13 +93,13 @@ func TestChecksHaveTheWorkloadsMix(t *testing.T) {
 	got := map[any]float64{}
 	for range draws {
 		q := d.draw(now)
-		k := world.kindOf(q.check)
+		k := world.kindOf(q.Check)
 		got[k]++
-		got[q.check.MinLevel]++
-		claims, _ := claimsOf(q.check)
+		got[q.Check.MinLevel]++
+		claims, _ := claimsOf(q.Check)
 		got[len(claims)]++
 		world.requireFaithful(t, q, claims, k)
-		if q.check.Messages != nil {
+		if q.Check.Messages != nil {
 			got["as messages"]++
 		}
 		if k != genuine {
@@ -122,12 +123,12 @@ func TestChecksHaveTheWorkloadsMix(t *testing.T) {
 }
 
 // requireFaithful demands that the judge is told the question that went on the wire.
-func (w *world) requireFaithful(t *testing.T, q *question, claims []message.Claim, k kind) {
+func (w *world) requireFaithful(t *testing.T, q *question.Question, claims []message.Claim, k kind) {
 	t.Helper()
-	r := &q.record
-	if r.Malformed != (k == malformed) || len(r.Messages) != len(claims) || r.MinLevel != q.check.MinLevel ||
-		r.Timestamp != uint64(q.check.Executing.Timestamp) || r.Timeout != uint64(q.check.Executing.Timeout) {
-		t.Fatalf("asked %+v, recorded %+v", q.check, r)
+	r := &q.Record
+	if r.Malformed != (k == malformed) || len(r.Messages) != len(claims) || r.MinLevel != q.Check.MinLevel ||
+		r.Timestamp != uint64(q.Check.Executing.Timestamp) || r.Timeout != uint64(q.Check.Executing.Timeout) {
+		t.Fatalf("asked %+v, recorded %+v", q.Check, r)
 	}
 	for i, claim := range claims {
 		m := r.Messages[i]
@@ -145,7 +146,7 @@ func TestKeySkewMakesHotMessages(t *testing.T) {
 		world := newWorld(t, w)
 		d, asked := world.drawer(), map[history.Message]int{}
 		for range 3000 {
-			m := d.draw(world.plan.Start).record.Messages[0]
+			m := d.draw(world.plan.Start).Record.Messages[0]
 			asked[m]++
 			most = max(most, asked[m])
 		}
@@ -164,7 +165,7 @@ func TestMostChecksForASettledLevelAskWhatHasReachedIt(t *testing.T) {
 	world.status = &api.Status{Chains: []api.ChainStatus{{ChainID: traffic.ChainID(0), Heads: api.Heads{CrossSafe: &api.Block{Number: safe}}}}}
 	d, tooEarly := world.drawer(), 0
 	for range 1000 {
-		if d.draw(world.plan.Start).record.Messages[0].Number > safe {
+		if d.draw(world.plan.Start).Record.Messages[0].Number > safe {
 			tooEarly++
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/question"
 	"github.com/meridian-network/belay/meridian/internal/sleep"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
@@ -39,12 +40,14 @@ type Options struct {
 	Endless bool
 	// Dir is where the history goes. If it is empty, none is kept.
 	Dir string
-	// Listen is the host:port for [Progress] and [Burst].
+	// Listen is the host:port for [Progress], [Burst] and [Fork].
 	Listen string
 	// Chains and Validators are URLs, as http://host:port, in the workload's order.
 	// None need be up yet.
 	Chains     []string
 	Validators []string
+	// KeyFile holds the entry point's key, or soon will. If it is empty there is no key.
+	KeyFile string
 }
 
 // Run runs an entry point until ctx ends. It then returns nil, unless some of its
@@ -75,13 +78,28 @@ type point struct {
 	history *history.Writer
 	feeds   []*feed.Follower
 	status  atomic.Pointer[api.Status]
+	key     string
+	tally   tally
+	bursts  bursts
+	forks   forks
 	streams uint64 // of random numbers, handed out so far
 }
 
-func (p *point) run(ctx context.Context, listener net.Listener) error {
+func (p *point) run(ctx context.Context, listener net.Listener) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.feeds = feed.Follow(ctx, p.plan, p.Chains)
+	methods := rpc.NewServer()
+	if err := methods.RegisterName("entry", controls{p}); err != nil {
+		return err
+	}
+	server := &http.Server{Handler: methods, ReadHeaderTimeout: 5 * time.Second}
+	defer server.Close()
+	go server.Serve(listener) //nolint:errcheck // It ends with Close, and callers notice if it ends sooner.
+
+	if p.key, err = question.AwaitKey(ctx, p.KeyFile); err != nil {
+		return err
+	}
 	load, err := newLoad(p)
 	if err != nil {
 		return err
@@ -92,19 +110,9 @@ func (p *point) run(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	defer watch.close()
-
-	methods := rpc.NewServer()
-	if err := methods.RegisterName("entry", controls{load.schedule, &load.tally}); err != nil {
-		return err
-	}
-	server := &http.Server{Handler: methods, ReadHeaderTimeout: 5 * time.Second}
-	defer server.Close()
-	go server.Serve(listener) //nolint:errcheck // It ends with Close, and callers notice if it ends sooner.
-
 	if sleep.Until(ctx, p.Start) {
 		var halves sync.WaitGroup
 		halves.Go(func() { load.run(ctx) })
-		halves.Go(func() { load.account(ctx) })
 		halves.Go(func() { watch.run(ctx) })
 		halves.Wait()
 	}
@@ -119,4 +127,6 @@ func (p *point) random() *rand.Rand {
 	return rand.New(rand.NewPCG(p.Workload.Seed, uint64(p.Index)<<32|p.streams))
 }
 
-func (p *point) drawer() *drawer { return newDrawer(p.plan, p.branch, p.status.Load, p.random()) }
+func (p *point) drawer() *drawer {
+	return newDrawer(p.plan, p.branch, p.status.Load, &p.forks, p.random())
+}

@@ -27,10 +27,13 @@ type pool struct {
 }
 
 // odd returns a message of a kind, and the executing timestamp that goes with it.
-func (d *drawer) odd(k kind, from pool) (sourced, uint64) {
+func (d *drawer) odd(k kind, from pool, at time.Time) (sourced, uint64) {
 	now := from.now
 	switch k {
 	case forged:
+		if block := d.madeUp(at); block != nil && d.random.IntN(2) == 0 {
+			return d.within(block), max(now, block.Timestamp)
+		}
 		return d.forge(d.genuine(from)), now
 	case future:
 		m := d.future(now)
@@ -64,11 +67,10 @@ func (d *drawer) genuine(from pool) sourced {
 // reached returns the number of a chain's head at a level, as last reported.
 func (d *drawer) reached(chain int, level api.Level) uint64 {
 	pace := &d.plan.Chains[chain]
-	if status := d.status(); status != nil {
-		for i := range status.Chains {
-			if c := &status.Chains[i]; c.ChainID == pace.ID && c.Heads.At(level) != nil {
-				return c.Heads.At(level).Number
-			}
+	// A status lists the chains in the order of the validators' configuration, which is the plan's.
+	if status := d.status(); status != nil && chain < len(status.Chains) {
+		if c := &status.Chains[chain]; c.ChainID == pace.ID && c.Heads.At(level) != nil {
+			return c.Heads.At(level).Number
 		}
 	}
 	return pace.Anchor

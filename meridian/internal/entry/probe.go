@@ -40,7 +40,7 @@ func (w *watch) probeFall(fall api.Fall) {
 	}
 	for _, replaced := range []*api.Block{fall.FirstReplaced, fall.LastReplaced} {
 		if block := find(w.branch(chain), replaced); block != nil {
-			q := w.drawer.about(block, time.Now())
+			q := w.drawer.about(&block.Block, time.Now())
 			for _, v := range w.watchers {
 				v.ask(q)
 			}

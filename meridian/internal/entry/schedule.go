@@ -25,45 +25,48 @@ type schedule struct {
 	perSecond float64
 	random    *rand.Rand
 	slot      time.Time // where the next check's slot begins
-
-	mu sync.Mutex
-	// bursts has when each began here.
-	bursts map[burst]time.Time
+	bursts    *bursts
 }
 
-func newSchedule(from time.Time, perSecond float64, random *rand.Rand) *schedule {
-	return &schedule{perSecond: perSecond, random: random, slot: from, bursts: map[burst]time.Time{}}
+// bursts holds those that the entry point has been told of, with when each began here. The zero value is ready.
+type bursts struct {
+	mu    sync.Mutex
+	began map[burst]time.Time
 }
 
-// next returns when the next check is due, or the zero time if none ever is.
+func newSchedule(from time.Time, perSecond float64, bursts *bursts, random *rand.Rand) *schedule {
+	return &schedule{perSecond: perSecond, random: random, slot: from, bursts: bursts}
+}
+
+// next returns when the next check is due.
 func (s *schedule) next() time.Time {
-	if s.perSecond == 0 {
-		return time.Time{}
-	}
-	width := float64(time.Second) / (s.perSecond * s.factor(s.slot))
+	width := float64(time.Second) / (s.perSecond * s.bursts.factor(s.slot))
 	due := s.slot.Add(time.Duration(width * s.random.Float64()))
 	s.slot = s.slot.Add(max(1, time.Duration(width+0.5)))
 	return due
 }
 
-func (s *schedule) factor(at time.Time) float64 {
+func (s *bursts) factor(at time.Time) float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	factor := 1.0
-	for b, from := range s.bursts {
-		if history.At(at) >= b.Until {
-			delete(s.bursts, b)
-		} else if !at.Before(from) {
+	for b, from := range s.began {
+		if history.At(at) >= b.Until+history.Span(patience) { // No lane is that far behind another.
+			delete(s.began, b)
+		} else if history.At(at) < b.Until && !at.Before(from) {
 			factor *= b.Factor
 		}
 	}
 	return factor
 }
 
-func (s *schedule) add(b burst, now time.Time) {
+func (s *bursts) add(b burst, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, repeated := s.bursts[b]; !repeated {
-		s.bursts[b] = now
+	if s.began == nil {
+		s.began = map[burst]time.Time{}
+	}
+	if _, repeated := s.began[b]; !repeated {
+		s.began[b] = now
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/question"
 	"github.com/meridian-network/belay/meridian/internal/sleep"
 )
 
@@ -52,8 +53,8 @@ func newWatch(p *point) (*watch, error) {
 	pairs := len(p.Validators) * p.Workload.Cluster.EntryPoints
 	w := &watch{point: p, drawer: p.drawer(), every: min(max(pollEvery*time.Duration(pairs)/briskPairs, pollEvery), slowestPoll)}
 	for index, url := range p.Validators {
-		record := func(a client.Attempt) { p.history.Write(a.Tag.(*question).untimed(index, a)) }
-		c, err := client.New([]string{url}, client.Options{Observe: record})
+		record := func(a client.Attempt) { p.history.Write(a.Tag.(*question.Question).Untimed(index, a)) }
+		c, err := client.New([]string{url}, client.Options{Key: p.key, Observe: record})
 		if err != nil {
 			w.close()
 			return nil, err
@@ -147,6 +148,9 @@ func (v *watcher) sample(ctx context.Context) {
 		now := time.Now()
 		v.ask(v.drawer.draw(now))
 		if block := v.drawer.fallen(); block != nil {
+			v.ask(v.drawer.about(&block.Block, now))
+		}
+		if block := v.drawer.madeUp(now); block != nil {
 			v.ask(v.drawer.about(block, now))
 		}
 		for range len(v.named) {
@@ -156,7 +160,7 @@ func (v *watcher) sample(ctx context.Context) {
 	}
 }
 
-func (v *watcher) ask(q *question) { v.client.Submit(q.check, q, func(api.Answer, error) {}) }
+func (v *watcher) ask(q *question.Question) { v.client.Submit(q.Check, q, func(api.Answer, error) {}) }
 
 // anyBlock draws a fallen block or a recent one. Half the recent ones have no
 // hash, and are asked for by number.

@@ -26,6 +26,8 @@ type Program struct {
 	Host *Host
 	// CPUs are those that it may run on, or nil for all.
 	CPUs []int
+	// Nice, unless zero, is its niceness.
+	Nice int
 }
 
 // Process is a running Program. It never outlives the caller, even one that gets SIGKILL.
@@ -49,7 +51,7 @@ func (g Program) Start() (*Process, error) {
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
 	go func() {
-		// A child inherits its namespace and CPUs from the thread that forks it, and
+		// A child inherits its namespace, CPUs and niceness from the thread that forks it, and
 		// Pdeathsig fires when that thread ends. So each has a thread for life.
 		runtime.LockOSThread()
 		err := g.placeThread()
@@ -72,6 +74,9 @@ func (g Program) placeThread() error {
 		if err := netns.Set(g.Host.ns); err != nil {
 			return err
 		}
+	}
+	if g.Nice != 0 {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), g.Nice) // It fails only if the caller is nicer still.
 	}
 	if g.CPUs == nil {
 		return nil

@@ -17,10 +17,11 @@ import (
 
 // Endpoints is the content of endpoints.json. Its addresses are URLs.
 type Endpoints struct {
-	Validators    []ValidatorEndpoints `json:"validators"`
-	Chains        []ChainEndpoint      `json:"chains"`
-	Settlement    string               `json:"settlement"`
-	JWTSecretFile string               `json:"jwt_secret_file"`
+	Validators         []ValidatorEndpoints `json:"validators"`
+	Chains             []ChainEndpoint      `json:"chains"`
+	Settlement         string               `json:"settlement"`
+	SettlementReplicas []string             `json:"settlement_replicas,omitempty"`
+	JWTSecretFile      string               `json:"jwt_secret_file"`
 }
 
 // ValidatorEndpoints are a validator's two listeners.
@@ -30,10 +31,11 @@ type ValidatorEndpoints struct {
 	Admin string        `json:"admin"`
 }
 
-// ChainEndpoint is a chain's node.
+// ChainEndpoint is a chain's nodes: its sequencer's own, and its replicas.
 type ChainEndpoint struct {
-	ID  message.ChainID `json:"id"`
-	RPC string          `json:"rpc"`
+	ID       message.ChainID `json:"id"`
+	RPC      string          `json:"rpc"`
+	Replicas []string        `json:"replicas,omitempty"`
 }
 
 // publishEndpoints writes endpoints.json, whole or not at all, since its appearing means ready.
@@ -47,20 +49,26 @@ func (r *run) publishEndpoints() (err error) {
 		doors, err = doors+1, errors.Join(err, errDoor)
 		return "http://" + addr
 	}
+	replicas := func(primary workload.Node) (urls []string) {
+		for _, name := range r.Workload.ReplicasOf(primary) {
+			urls = append(urls, outside(name, rpcService))
+		}
+		return urls
+	}
 	e := &r.endpoints
+	e.SettlementReplicas = replicas(workload.SettlementNode)
 	e.Settlement, e.JWTSecretFile = outside(workload.SettlementNode, rpcService), r.path(secretFile)
 	for _, name := range r.Workload.Validators() {
 		e.Validators = append(e.Validators, ValidatorEndpoints{name, outside(name, rpcService), outside(name, adminService)})
 	}
 	for i, name := range r.Workload.ChainNodes() {
-		e.Chains = append(e.Chains, ChainEndpoint{r.plan.Chains[i].ID, outside(name, rpcService)})
+		e.Chains = append(e.Chains, ChainEndpoint{r.plan.Chains[i].ID, outside(name, rpcService), replicas(name)})
 	}
 	text, errJSON := json.MarshalIndent(e, "", "  ")
-	draft := r.path(endpointsFile + ".new")
-	if err = errors.Join(err, errJSON, os.WriteFile(draft, append(text, '\n'), 0o644)); err != nil {
+	if err = errors.Join(err, errJSON); err != nil {
 		return err
 	}
-	return os.Rename(draft, r.path(endpointsFile))
+	return writeWhole(r.path(endpointsFile), append(text, '\n'), 0o644)
 }
 
 // welcome tells a person where everything is, and what to try.

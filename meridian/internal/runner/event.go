@@ -22,8 +22,8 @@ import (
 // at the moment, one might hear of the successor to a leader that another had just killed.
 const castingLead = time.Second
 
-// burstReminder is how often a burst is ordered again, for an entry point forgets it in a restart.
-const burstReminder = 50 * time.Millisecond
+// reminder is how often an entry point is given an order again, for it forgets them in a restart.
+const reminder = 50 * time.Millisecond
 
 // firing is one occurrence of an event, on its way into the history.
 type firing struct {
@@ -89,13 +89,14 @@ func (r *run) prepare(ctx context.Context, f *firing) (err error) {
 }
 
 // carriesOut reports whether the event is this machine's: whether it runs the node most concerned.
-// A halt is settlement's machine's, so that its resume and its timing outlive any harm to a validator's.
+// Halts and abandons are settlement's machine's, so that they and their timing outlive any harm to a validator's.
+// So are lies, since one machine must know of all the liars on a chain.
 func (r *run) carriesOut(f *firing) bool {
 	subject := workload.SettlementNode
 	if f.Do == workload.Kill || f.Do == workload.Pause {
 		subject = f.cast.of(f.Node)
 	}
-	if f.NamesChain() {
+	if f.NamesChain() && f.Do != workload.Abandon {
 		subject = workload.RoleChain.Node(f.Chain)
 	}
 	if n := r.nodes[subject]; n != nil {
@@ -108,7 +109,7 @@ func (r *run) carriesOut(f *firing) bool {
 func (r *run) opening(f *firing) history.Event {
 	record := history.Event{
 		Do: string(f.Do), Start: history.Now(), Node: string(f.cast.of(f.Node)), OneWay: f.OneWay,
-		Disk: string(f.Disk), Chains: f.Chains, Factor: f.Factor, Of: f.Of,
+		Disk: string(f.Disk), Chains: f.Chains, Factor: f.Factor, Of: cmp.Or(f.Of, f.With), Behind: f.Behind, How: f.How,
 	}
 	if f.NamesChain() {
 		record.Chains = []int{f.Chain}
@@ -122,7 +123,7 @@ func (r *run) opening(f *firing) history.Event {
 }
 
 func (r *run) carryOut(ctx context.Context, f *firing) error {
-	ctx, cancel := context.WithTimeout(ctx, f.For+r.patience())
+	ctx, cancel := context.WithTimeout(ctx, f.For+f.CatchUp+r.patience())
 	defer cancel()
 	lift, err := r.effectOf(f.Event)(ctx, f)
 	f.record.Applied = cmp.Or(f.record.Applied, history.Now())
@@ -144,7 +145,7 @@ func (r *run) carryOut(ctx context.Context, f *firing) error {
 func (r *run) patience() time.Duration {
 	var longest time.Duration
 	for _, e := range r.Workload.Events {
-		longest = max(longest, e.For)
+		longest = max(longest, e.For+e.CatchUp)
 	}
 	return longest + 2*r.Workload.Settlement.BatchInterval + eventPatience
 }
@@ -156,6 +157,7 @@ func (r *run) effectOf(e workload.Event) effect {
 	return map[workload.Action]effect{
 		workload.Kill: r.kill, workload.Pause: r.pause, workload.Partition: r.partition,
 		workload.SlowLink: r.slowLink, workload.Halt: r.halt, workload.Burst: r.burstChecks,
+		workload.Freeze: r.distort, workload.Lag: r.distort, workload.Lie: r.distort, workload.Abandon: r.abandon, workload.Flood: r.flood,
 	}[e.Do]
 }
 
@@ -171,24 +173,30 @@ func (r *run) stage(ctx context.Context, f *firing) (func() error, error) {
 func (r *run) burstChecks(ctx context.Context, f *firing) (func() error, error) {
 	var group errgroup.Group
 	asked, until := 0, time.Now().Add(f.For)
+	order := func(url string) error { return entry.Burst(ctx, url, f.Factor, until) }
 	for _, name := range r.Workload.EntryNodes() {
-		n := r.nodes[name]
-		order := func() error { return entry.Burst(ctx, n.url(rpcService), f.Factor, until) }
-		if !n.harmed() {
+		if n := r.nodes[name]; !n.harmed() {
 			asked++
-			group.Go(order)
+			group.Go(func() error { return order(n.url(rpcService)) })
 		}
-		go func() {
-			for sleep.For(ctx, burstReminder) {
-				_ = order() // fails only when the event is over
-			}
-		}()
 	}
+	r.remindEntryPoints(ctx, order)
 	if asked == 0 {
 		return nil, errors.New("no entry point was running")
 	}
 	f.record.Detail = fmt.Sprintf("at %d entry points", asked)
 	return nil, group.Wait()
+}
+
+// remindEntryPoints gives each entry point an order again and again, until ctx ends.
+func (r *run) remindEntryPoints(ctx context.Context, order func(url string) error) {
+	for _, url := range r.urls(r.Workload.EntryNodes()) {
+		go func() {
+			for sleep.For(ctx, reminder) {
+				_ = order(url) // fails only when the event is over
+			}
+		}()
+	}
 }
 
 // crashed records that a node was down since at, though no event asked for it.

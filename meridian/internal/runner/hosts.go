@@ -18,6 +18,7 @@ const firstFixedPort = 10000
 
 // Hosts places a run's nodes on machines, named as they reach each other. The nodes
 // of each kind are dealt out in turn over its machines: voters first, then readers.
+// Replicas go to the chains' machines, each to the next after its primary's or the last replica's.
 type Hosts struct {
 	Settlement  string   `yaml:"settlement"`
 	Chains      []string `yaml:"chains"`
@@ -61,6 +62,8 @@ func (h *Hosts) of(w *workload.Workload, n workload.Node) string {
 	switch n.Role() {
 	case workload.RoleChain:
 		return deal(h.Chains, n.Index())
+	case workload.RoleReplica:
+		return deal(h.Chains, n.Primary().Index()+1+n.Index())
 	case workload.RoleEntry:
 		return deal(h.EntryPoints, n.Index())
 	case workload.RoleVoter:

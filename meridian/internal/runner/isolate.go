@@ -55,7 +55,9 @@ func Isolate(ctx context.Context, w *workload.Workload) error {
 	return cmd.Wait()
 }
 
-func doors(w *workload.Workload) int { return 2*len(w.Validators()) + w.Network.Chains + 1 }
+func doors(w *workload.Workload) int {
+	return 2*len(w.Validators()) + w.Network.Chains + 1 + len(w.Replicas())
+}
 
 // isolatedNetwork returns the network of a process that Isolate started, and nil in any other.
 func isolatedNetwork(w *workload.Workload) (*fault.Network, error) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/meridian-network/belay/meridian/internal/control"
 	"github.com/meridian-network/belay/meridian/internal/fault"
 	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/sleep"
@@ -51,7 +52,7 @@ func (r *run) backUp(ctx context.Context, f *firing) error {
 	return nil
 }
 
-func (r *run) kill(_ context.Context, f *firing) (func() error, error) {
+func (r *run) kill(ctx context.Context, f *firing) (func() error, error) {
 	n := r.nodes[f.cast.of(f.Node)]
 	revive, err := n.kill()
 	if err != nil {
@@ -61,6 +62,10 @@ func (r *run) kill(_ context.Context, f *firing) (func() error, error) {
 	disk, err := r.harmDisk(n, f)
 	f.record.Detail = fmt.Sprintf("%s died of SIGKILL%s", n.name, disk)
 	return func() error {
+		if f.Behind > 0 {
+			n.nextStartWith(fmt.Sprint("--behind=", f.Behind), fmt.Sprint("--catch-up=", f.CatchUp))
+			return errors.Join(revive(), control.Call(ctx, n.url(rpcService), nil, control.MethodAwaitCaughtUp))
+		}
 		err := revive()
 		if n.name.IsValidator() {
 			r.timeReturn(n, f.Disk)

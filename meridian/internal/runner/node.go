@@ -2,6 +2,7 @@ package runner
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ type node struct {
 	// kills and pauses count the faults in force, which may overlap.
 	kills, pauses int
 	retired       bool
+	// extraArgs are for the next start alone.
+	extraArgs []string
 }
 
 func (n *node) launch() error {
@@ -51,7 +54,9 @@ func (n *node) launchLocked() (err error) {
 	if n.process != nil || n.kills > 0 || n.retired {
 		return nil
 	}
-	if n.process, err = n.program.Start(); err != nil {
+	program := n.program
+	program.Args, n.extraArgs = slices.Concat(program.Args, n.extraArgs), nil
+	if n.process, err = program.Start(); err != nil {
 		return err
 	}
 	go n.supervise(n.process)
@@ -59,6 +64,12 @@ func (n *node) launchLocked() (err error) {
 		return n.process.Pause()
 	}
 	return nil
+}
+
+func (n *node) nextStartWith(args ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.extraArgs = args
 }
 
 func (n *node) supervise(p *fault.Process) {

@@ -67,10 +67,12 @@ type run struct {
 	endless bool
 	// resumed says that an earlier runner on this machine began the run.
 	resumed bool
-	plan    *traffic.Plan
-	record  *history.Writer
-	network *fault.Network // nil on a machine's own network
-	// witness is a host that no partition touches, for probes of slow links.
+	// oldBelay says that the validators' program is from before several nodes, block times and keys.
+	oldBelay bool
+	plan     *traffic.Plan
+	record   *history.Writer
+	network  *fault.Network // nil on a machine's own network
+	// witness is a host that no partition touches, for probes of slow links, and for floods.
 	witness *fault.Host
 	nodes   map[workload.Node]*node
 	// relays are the addresses at which the floor is measured, one for each voter.
@@ -79,6 +81,7 @@ type run struct {
 	endpoints Endpoints
 	// lastLeader is the workload.Node that led when the voters were last asked.
 	lastLeader atomic.Value
+	forks      forks
 
 	// cleanups undo the start, last first.
 	cleanups []func() error
@@ -209,7 +212,7 @@ func (r *run) playOnce(ctx context.Context) {
 	r.play(ctx, r.plan.Start, &events)
 	over := r.Workload.Duration
 	for _, e := range r.Workload.Schedule() {
-		over = max(over, e.At+e.For) // some may be other machines' to carry out
+		over = max(over, e.At+e.For+e.CatchUp) // some may be other machines' to carry out
 	}
 	sleep.Until(ctx, r.plan.Start.Add(over))
 	events.Wait()

@@ -44,10 +44,16 @@ func (r *run) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if _, err := r.fetchAnchors(ctx, r.Workload.Replicas()); err != nil {
+		return err
+	}
 	if err := r.launchValidators(ctx, anchors, true); err != nil {
 		return err
 	}
 	if err := r.awaitReady(ctx); err != nil {
+		return err
+	}
+	if err := r.issueKeys(ctx); err != nil {
 		return err
 	}
 	if r.keepsRecord() {
@@ -82,7 +88,8 @@ func (r *run) launchSimulated(ctx context.Context) (anchors []control.Anchor, er
 		return nil, err
 	}
 	r.cleanups = append(r.cleanups, r.record.Close)
-	if err := errors.Join(r.readSecret(), r.place()); err != nil {
+	r.oldBelay = isOld(ctx, r.Belay)
+	if err := errors.Join(r.readSecret(), r.checkBelayIsNewEnough(), r.place()); err != nil {
 		return nil, err
 	}
 	r.cleanups = append(r.cleanups, r.retireAll)
@@ -98,9 +105,12 @@ func (r *run) launchSimulated(ctx context.Context) (anchors []control.Anchor, er
 			}
 		}
 	}
-	paces := append(slices.Clone(r.plan.Chains), r.plan.Settlement)
-	for i, name := range append(r.Workload.ChainNodes(), workload.SettlementNode) {
-		anchor, err := control.FetchAnchor(ctx, r.nodes[name].url(rpcService), paces[i])
+	return r.fetchAnchors(ctx, append(r.Workload.ChainNodes(), workload.SettlementNode))
+}
+
+func (r *run) fetchAnchors(ctx context.Context, names []workload.Node) (anchors []control.Anchor, err error) {
+	for _, name := range names {
+		anchor, err := control.FetchAnchor(ctx, r.nodes[name].url(rpcService), r.plan.PaceOf(name))
 		if err != nil {
 			return nil, r.nodes[name].notReady(ctx, err)
 		}
@@ -115,14 +125,17 @@ func (r *run) roleArgs(n *node) []string {
 		string(n.name.Role()), "--workload", r.path(workloadFile), "--start", r.Start.Format(time.RFC3339Nano),
 		"--dir", n.dir, "--listen", n.addrs[rpcService],
 	}
-	if n.name == workload.SettlementNode {
+	switch n.name.Role() {
+	case workload.RoleSettlement:
 		return args
+	case workload.RoleReplica:
+		return append(args, "--name", string(n.name), "--primary", r.nodes[n.name.Primary()].url(rpcService))
 	}
-	args = append(args, fmt.Sprint("--index=", n.name.Index()), fmt.Sprint("--endless=", r.endless),
+	args = append(args, fmt.Sprint("--index=", n.name.Index()), fmt.Sprint("--endless=", r.endless), "--key-file", filepath.Join(n.dir, keyFile),
 		"--chains", strings.Join(r.urls(r.Workload.ChainNodes()), ","),
 		"--validators", strings.Join(r.urls(r.Workload.Validators()), ","))
 	if n.name.Role() == workload.RoleChain {
-		args = append(args, "--settlement", r.nodes[workload.SettlementNode].url(rpcService))
+		args = append(args, "--settlement", r.nodes[workload.SettlementNode].url(rpcService), fmt.Sprint("--old-belay=", r.oldBelay))
 	}
 	return args
 }
@@ -163,14 +176,13 @@ func get(ctx context.Context, url string) error {
 // notReady explains a wait that failed. More time will not help a node that has crashed.
 func (n *node) notReady(ctx context.Context, last error) error {
 	if n.crashes.Load() > 0 {
-		return fmt.Errorf("%s does not stay up: %s", n.name, n.lastWords())
+		return fmt.Errorf("%s does not stay up: %s", n.name, lastLine(n.program.Log))
 	}
 	return fmt.Errorf("%s: %w", n.name, cmp.Or(context.Cause(ctx), last))
 }
 
-// lastWords returns the last line of the node's log.
-func (n *node) lastWords() string {
-	text, _ := os.ReadFile(n.program.Log)
+func lastLine(path string) string {
+	text, _ := os.ReadFile(path)
 	text = bytes.TrimSpace(text)
 	return string(text[bytes.LastIndexByte(text, '\n')+1:])
 }
@@ -181,10 +193,14 @@ func (r *run) describe(anchors []control.Anchor) *history.Run {
 		Name: w.Name, Seed: int64(w.Seed), Start: history.At(r.Start), Stop: history.At(r.Start.Add(w.Duration)),
 		SettlementID: r.plan.Settlement.ID, ExpiryWindowSeconds: uint64(w.Network.ExpiryWindow / time.Second),
 		ChecksPerSecond: w.Checks.PerSecond, MessagesPerSecond: w.Traffic.MessagesPerSecond, Events: len(w.Schedule()),
+		SettlementBlockTime: history.Span(w.Settlement.BlockTime), SettlementNodes: r.describeNodes(workload.SettlementNode),
+		NodeLag: history.Span(w.Network.Nodes.Lag), AbandonAfter: history.Span(w.Cluster.AbandonAfter),
 	}
 	for i, pace := range r.plan.Chains {
 		anchor := api.Block{Number: anchors[i].Number, Hash: anchors[i].Hash}
-		run.Chains = append(run.Chains, history.Chain{ID: pace.ID, BlockTime: history.Span(pace.BlockTime), Anchor: anchor})
+		run.Chains = append(run.Chains, history.Chain{
+			ID: pace.ID, BlockTime: history.Span(pace.BlockTime), Nodes: r.describeNodes(workload.RoleChain.Node(i)), Anchor: anchor,
+		})
 	}
 	for _, name := range w.Validators() {
 		run.Validators = append(run.Validators, history.Validator{Name: string(name), Voter: name.Role() == workload.RoleVoter})
@@ -195,10 +211,21 @@ func (r *run) describe(anchors []control.Anchor) *history.Run {
 	return run
 }
 
+func (r *run) describeNodes(primary workload.Node) history.Nodes {
+	nodes := history.Nodes{Names: []string{string(primary)}}
+	for _, replica := range r.Workload.ReplicasOf(primary) {
+		nodes.Names = append(nodes.Names, string(replica))
+	}
+	if primary != workload.SettlementNode && !r.oldBelay {
+		nodes.Sequencer = string(primary)
+	}
+	return nodes
+}
+
 // retireAll stops the clients before what they call, so that the history ends quietly.
 func (r *run) retireAll() error {
 	w := r.Workload
-	for _, group := range [][]workload.Node{w.EntryNodes(), w.ChainNodes(), append(w.Validators(), workload.SettlementNode)} {
+	for _, group := range [][]workload.Node{w.EntryNodes(), w.ChainNodes(), append(w.Validators(), workload.SettlementNode), w.Replicas()} {
 		var stopping sync.WaitGroup
 		for _, n := range r.local(group) {
 			stopping.Go(func() {

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,6 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/fault"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
-	"github.com/meridian-network/belay/message"
 )
 
 // fastElection is the shortest election timeout worth setting: validators need none set below it.
@@ -59,9 +59,6 @@ func (r *run) found(ctx context.Context, n *node, file string) error {
 
 func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 	w := r.Workload
-	follow := func(name workload.Node, id message.ChainID, anchor control.Anchor) config.Chain {
-		return config.Chain{ID: id, RPC: "ws://" + r.nodes[name].addrs[rpcService], Anchor: config.Anchor(anchor)}
-	}
 	c := config.Config{
 		Cluster: fmt.Sprint("meridian-", r.Start.Unix()), Name: string(n.name), DataDir: r.dataFolder(string(n.name)),
 		Listen:        config.Listen{RPC: n.addrs[rpcService], Admin: n.addrs[adminService], Peer: n.addrs[peerService]},
@@ -70,14 +67,14 @@ func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 		Network: config.Network{
 			ExpiryWindow: w.Network.ExpiryWindow,
 			Settlement: config.Settlement{
-				Chain: follow(workload.SettlementNode, r.plan.Settlement.ID, anchors[w.Network.Chains]),
+				Chain: r.follow(workload.SettlementNode, anchors[w.Network.Chains]),
 				Inbox: traffic.BatchInbox,
 			},
 		},
 		Tuning: r.Tuning,
 	}
 	for i, name := range w.ChainNodes() {
-		c.Network.Chains = append(c.Network.Chains, follow(name, r.plan.Chains[i].ID, anchors[i]))
+		c.Network.Chains = append(c.Network.Chains, r.follow(name, anchors[i]))
 	}
 	for _, name := range r.voters() {
 		addrs := r.nodes[name].addrs
@@ -88,6 +85,40 @@ func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 		c.Tuning.ElectionTimeout = tenTrips
 	}
 	return c
+}
+
+// follow returns the configuration of a chain, or of settlement.
+func (r *run) follow(primary workload.Node, anchor control.Anchor) config.Chain {
+	pace := r.plan.PaceOf(primary)
+	c := config.Chain{ID: pace.ID, Anchor: config.Anchor(anchor)}
+	socket := func(name workload.Node) string { return "ws://" + r.nodes[name].addrs[rpcService] }
+	if r.oldBelay {
+		c.RPC = socket(primary)
+		return c
+	}
+	c.BlockTime, c.Nodes = pace.BlockTime, []string{socket(primary)}
+	for _, replica := range r.Workload.ReplicasOf(primary) {
+		c.Nodes = append(c.Nodes, socket(replica))
+	}
+	if primary != workload.SettlementNode {
+		c.Sequencer = socket(primary)
+	}
+	return c
+}
+
+// isOld reports whether a validator's program is from before keys, and so from before several nodes
+// and block times too. Such a program can still run the older workloads, to be compared with a new one.
+func isOld(ctx context.Context, belay string) bool {
+	out, err := exec.CommandContext(ctx, belay, "keys", "list", "--help").CombinedOutput()
+	return err != nil && bytes.Contains(out, []byte("unknown command"))
+}
+
+func (r *run) checkBelayIsNewEnough() error {
+	w := r.Workload
+	if r.oldBelay && (len(w.Replicas()) > 0 || w.Network.AnnounceRewinds || w.Cluster.AbandonAfter > 0 || w.Cluster.Archive != nil) {
+		return fmt.Errorf("%s is too old for replicas, announce_rewinds, abandon_after or an archive", r.Belay)
+	}
+	return nil
 }
 
 func (r *run) voters() []workload.Node { return r.Workload.Validators()[:r.Workload.Cluster.Voters] }

@@ -46,8 +46,8 @@ func (s *sequencer) postBatches(ctx context.Context) error {
 func (s *sequencer) nextBatch() (batch traffic.Batch, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.withholding() {
-		return batch, nil
+	if err := s.leaveTwin(); err != nil || s.withholding() {
+		return batch, err
 	}
 	settled, last := s.settledHead(), s.node.At(s.postable())
 	if others := s.others(); others != nil {
@@ -95,7 +95,7 @@ func (s *sequencer) staged(e workload.Event, at time.Time) bool {
 
 // below returns the number that an event of some depth leaves on top, at the lowest the anchor.
 func (s *sequencer) below(number uint64, depth int) uint64 {
-	return number - min(uint64(max(depth, 1)), number-s.pace.Anchor)
+	return s.pace.Below(number, max(depth, 1))
 }
 
 // settledHead takes this chain's batches as Belay does: in order, each only if it extends what is

@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/question"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -24,8 +24,7 @@ func (r *round) check(ctx context.Context) {
 	asked, replies := 0, make(chan reply, len(r.bundles))
 	r.drop(func(b bundle) bool {
 		if len(b.checked) > 0 {
-			check, record := r.question(b)
-			r.belay.Submit(check, record, func(answer api.Answer, _ error) { replies <- reply{b, answer} })
+			r.question(b).Submit(r.belay, r.history, func(answer api.Answer) { replies <- reply{b, answer} })
 			asked++
 		}
 		return len(b.checked) > 0
@@ -49,9 +48,10 @@ func (r *round) check(ctx context.Context) {
 	r.unanswered.Store(false)
 }
 
-// question returns a bundle's check, by access list as a transaction declares it, and its record.
-func (r *round) question(b bundle) (api.Check, *history.Check) {
-	record := &history.Check{
+// question returns a bundle's check, by access list as a transaction declares it.
+func (r *round) question(b bundle) *question.Question {
+	record := history.Check{
+		Due: history.Now(), Sequencer: true,
 		MinLevel: b.level, Chain: r.options.Index, Timestamp: r.block.Timestamp, Timeout: r.timeoutSeconds(),
 		Messages: make([]history.Message, len(b.checked)),
 	}
@@ -61,15 +61,5 @@ func (r *round) question(b bundle) (api.Check, *history.Check) {
 		claims[i], record.Messages[i] = m.Claim(), history.MessageOf(log.Chain, m)
 	}
 	executing := api.Executing{ChainID: r.pace.ID, Timestamp: hexutil.Uint64(record.Timestamp), Timeout: hexutil.Uint64(record.Timeout)}
-	return api.Check{AccessList: message.AccessList(claims...), MinLevel: b.level, Executing: executing}, record
-}
-
-// recordAttempt records each answer that a check got, so that the judge holds Belay to these too.
-func (s *sequencer) recordAttempt(a client.Attempt) {
-	if a.Err != nil {
-		return
-	}
-	record := *a.Tag.(*history.Check)
-	record.Attempts = []history.Attempt{{Validator: a.Validator, Sent: history.At(a.Sent), Received: history.At(a.Received), Answer: a.Answer}}
-	s.history.Write(&record)
+	return &question.Question{Check: api.Check{AccessList: message.AccessList(claims...), MinLevel: b.level, Executing: executing}, Record: record}
 }

@@ -22,7 +22,7 @@ const (
 // submission is a block's messages, submitted before the sequencer has got to that block.
 type submission struct {
 	*round
-	// afterNotice is the latest notice when they were drawn. A later one makes them stale.
+	// afterNotice is the latest notice for this chain when they were drawn. A later one makes them stale.
 	afterNotice uint64
 	checked     chan struct{}
 }
@@ -51,7 +51,7 @@ func (s *sequencer) submitAhead(ctx context.Context, number uint64, first bool) 
 	if !first && r.waitingFor() != nil {
 		return
 	}
-	next := &submission{round: r, afterNotice: s.heard, checked: make(chan struct{})}
+	next := &submission{round: r, afterNotice: s.touched, checked: make(chan struct{})}
 	s.waiting[number] = next
 	s.submitting.Go(func() {
 		defer close(next.checked)
@@ -61,7 +61,7 @@ func (s *sequencer) submitAhead(ctx context.Context, number uint64, first bool) 
 
 // waitingFor returns the block's submission, unless a notice or a rewind has come since. It needs s.mu.
 func (r *round) waitingFor() *submission {
-	if w := r.waiting[r.block.Number]; w != nil && w.afterNotice == r.heard && w.block.Layers[0] == r.block.Layers[0] {
+	if w := r.waiting[r.block.Number]; w != nil && w.afterNotice == r.touched && w.block.Layers[0] == r.block.Layers[0] {
 		return w
 	}
 	return nil

@@ -31,7 +31,7 @@ func (s *sequencer) followNotices(ctx context.Context) error {
 		s.mu.Lock()
 		after := s.heard
 		s.mu.Unlock()
-		err := s.belay.FollowNotices(ctx, after, func(notice api.Notice) {
+		err := s.follow(ctx, after, func(notice api.Notice) {
 			if err := s.toldByNotice(notice); err != nil {
 				failure = err
 				fail()
@@ -69,7 +69,10 @@ func (s *sequencer) toldByNotice(notice api.Notice) error {
 	defer s.mu.Unlock()
 	s.heard = uint64(notice.Number)
 	for _, fall := range notice.Chains {
-		if fall.ChainID == s.pace.ID && fall.RebuildOn != nil && fall.FirstReplaced != nil {
+		if fall.ChainID != s.pace.ID {
+			continue
+		}
+		if s.touched = s.heard; fall.RebuildOn != nil && fall.FirstReplaced != nil {
 			s.unheeded = append(s.unheeded, rebuild{*fall.FirstReplaced, *fall.RebuildOn, notice.Cause})
 		}
 	}
@@ -93,7 +96,7 @@ func (s *sequencer) heed() error {
 		return nil
 	}
 	for _, r := range s.unheeded {
-		if err := s.obey(r); err != nil {
+		if err := errors.Join(s.leaveTwin(), s.obey(r)); err != nil {
 			return err
 		}
 	}

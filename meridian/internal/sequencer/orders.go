@@ -32,6 +32,11 @@ func isForgery(o control.Order) bool { return o.Event.Do == workload.Forge }
 
 // stage takes an order, and waits until it has been carried out.
 func (s *sequencer) stage(ctx context.Context, order control.Order) (control.Outcome, error) {
+	select {
+	case <-s.running:
+	case <-ctx.Done():
+		return control.Outcome{}, ctx.Err()
+	}
 	for {
 		if order.Event.Do == workload.Rollback {
 			if err := s.node.Await(ctx, s.pace.NumberAt(order.At)); err != nil {
@@ -68,6 +73,10 @@ func (s *sequencer) accept(order control.Order) error {
 		s.state.IgnoreUntil = later(s.state.IgnoreUntil, until)
 	case workload.WithholdBatches:
 		s.state.WithholdUntil = later(s.state.WithholdUntil, until)
+	case workload.Flap:
+		flap := order
+		flap.At, until = time.Now(), time.Now().Add(order.Event.For)
+		s.state.Flap = &flap
 	case workload.Burst:
 		over := func(o control.Order) bool { return time.Since(o.At) > o.Event.For+keptBurst }
 		s.state.Bursts = append(slices.DeleteFunc(s.state.Bursts, over), order)
@@ -89,6 +98,9 @@ func (s *sequencer) queue(order control.Order) error {
 
 // rollBack does nothing if a notice has just rewound the chain: the order then waits for it to catch up.
 func (s *sequencer) rollBack(order control.Order) error {
+	if err := s.leaveTwin(); err != nil {
+		return err
+	}
 	old := s.node.Head()
 	if old.Number < s.pace.NumberAt(order.At) {
 		return nil

@@ -49,7 +49,7 @@ func (s *sequencer) newRound(interrupt context.CancelFunc) *round {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.interrupt = interrupt
-	r := &round{sequencer: s, parent: s.node.Head(), bare: !s.rewoundAt.IsZero()}
+	r := &round{sequencer: s, parent: s.head(), bare: !s.rewoundAt.IsZero()}
 	r.block.Number = r.parent.Number + 1
 	r.publishAt = s.pace.Due(r.block.Number)
 	r.beginAt = r.publishAt.Add(-s.lead)

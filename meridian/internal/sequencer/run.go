@@ -24,11 +24,12 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/control"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/question"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
-// Options configures one chain's process. A restart takes the same options.
+// Options configures one chain's process.
 type Options struct {
 	Workload *workload.Workload
 	// Index says which of the workload's chains this is.
@@ -46,6 +47,11 @@ type Options struct {
 	Chains     []string
 	Settlement string
 	Validators []string
+	// KeyFile holds the sequencer's key, or soon will. If it is empty there is no key.
+	KeyFile string
+	// OldBelay says that the validators know of neither keys nor a chain's own part of a notice.
+	OldBelay bool
+	Restart  chain.Restart
 }
 
 type sequencer struct {
@@ -64,6 +70,10 @@ type sequencer struct {
 	lead     time.Duration
 	lastLook look
 
+	// running is closed once the sequencer has its key, and its node has caught up. Until then belay is nil.
+	running chan struct{}
+	// dropped holds the rewinds that are yet to be announced.
+	dropped    chan history.Announce
 	submitting sync.WaitGroup
 	// unanswered is set while the last checks to end did so by timing out.
 	unanswered atomic.Bool
@@ -83,9 +93,11 @@ type sequencer struct {
 	waiting        map[uint64]*submission
 	// punctualAt is when a block was last published on time.
 	punctualAt time.Time
-	// heard is the latest notice received, and unheeded are the rebuilds not yet acted on.
-	heard    uint64
-	unheeded []rebuild
+	// heard is the latest notice received, and touched the latest that named this chain.
+	// unheeded are the rebuilds not yet acted on.
+	heard, touched uint64
+	unheeded       []rebuild
+	flapping       flapping
 }
 
 // Run runs a chain until ctx ends, and then returns nil.
@@ -95,7 +107,8 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	s := &sequencer{
 		options: o, plan: traffic.NewPlan(o.Workload, o.Start), interrupt: func() {},
-		reemitted: map[uint64]reemission{}, waiting: map[uint64]*submission{}, punctualAt: later(o.Start, time.Now()),
+		reemitted: map[uint64]reemission{}, waiting: map[uint64]*submission{},
+		running: make(chan struct{}), dropped: make(chan history.Announce, queuedAnnouncements),
 	}
 	s.pace = s.plan.Chains[o.Index]
 	s.lead = s.pace.BlockTime / 4
@@ -112,11 +125,10 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.node.Close()) }()
-	if s.belay, err = client.New(o.Validators, client.Options{Preferred: o.Index, Observe: s.recordAttempt}); err != nil {
+	if err := s.resume(); err != nil {
 		return err
 	}
-	defer s.belay.Close()
-	if err := s.resume(); err != nil {
+	if err := s.node.Appear(workload.Node(name), s.history, o.Restart); err != nil {
 		return err
 	}
 	return s.run(ctx)
@@ -159,19 +171,37 @@ func (s *sequencer) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer s.submitting.Wait()
 	group, ctx := errgroup.WithContext(ctx)
-	s.sources = make([]*feed.Follower, len(s.plan.Chains))
-	for _, source := range s.plan.Workload.Sources(s.options.Index) {
-		s.sources[source] = feed.FollowChain(ctx, s.plan, source, s.options.Chains[source])
-	}
-	s.settlement = feed.FollowSettlement(ctx, s.plan, s.options.Settlement)
-	for _, task := range []func(context.Context) error{s.produce, s.intake, s.followNotices, s.postBatches, s.attend} {
-		group.Go(func() error { return task(ctx) })
-	}
+	group.Go(func() error { return s.sequence(ctx) })
 	group.Go(func() error {
 		return s.node.Serve(ctx, listener, map[string]chain.Method{control.MethodStage: chain.NewMethod(s.stage)})
 	})
+	return group.Wait()
+}
+
+// sequence does all that the process does beside serving its node.
+func (s *sequencer) sequence(ctx context.Context) error {
+	o := s.options
+	s.sources = make([]*feed.Follower, len(s.plan.Chains))
+	for _, source := range s.plan.Workload.Sources(o.Index) {
+		s.sources[source] = feed.FollowChain(ctx, s.plan, source, o.Chains[source])
+	}
+	s.settlement = feed.FollowSettlement(ctx, s.plan, o.Settlement)
+	key, err := question.AwaitKey(ctx, o.KeyFile)
+	if err != nil || s.node.AwaitCaughtUp(ctx) != nil {
+		return err
+	}
+	if s.belay, err = client.New(o.Validators, client.Options{Key: key, Preferred: o.Index, Observe: question.Observer(s.history)}); err != nil {
+		return err
+	}
+	defer s.belay.Close()
+	defer s.submitting.Wait()
+	s.punctualAt = later(o.Start, time.Now())
+	close(s.running)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range []func(context.Context) error{s.produce, s.intake, s.followNotices, s.postBatches, s.attend, s.flap, s.announceRewinds} {
+		group.Go(func() error { return task(ctx) })
+	}
 	return group.Wait()
 }
 
@@ -194,6 +224,9 @@ func (s *sequencer) move(head *chain.Block, why history.Move) error {
 // rewind abandons the head for another block, and with it the block being made. It needs s.mu.
 func (s *sequencer) rewind(head *chain.Block, why history.Move) error {
 	s.interrupt()
-	s.rewoundAt = time.Now()
+	s.rewoundAt, s.flapping = time.Now(), flapping{}
+	if why == history.Rollback {
+		return s.dropFor(head, why)
+	}
 	return s.move(head, why)
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -77,7 +78,7 @@ func (r *round) ask(ctx context.Context, looks int) client.Decision {
 	draft := client.Draft{ChainID: r.pace.ID, Notice: r.checkedAt, OnBranch: func(b api.Block) bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return !r.ignoring() && r.node.Holds(b)
+		return !r.ignoring() && (r.node.Holds(b) || b == r.head().Ref())
 	}}
 	for _, b := range r.bundles {
 		if id := r.plan.Chains[b.source].ID; !slices.Contains(draft.Sources, id) {
@@ -89,7 +90,7 @@ func (r *round) ask(ctx context.Context, looks int) client.Decision {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.patience())
 	defer cancel()
-	decision := r.belay.BeforeSeal(ctx, draft)
+	decision := r.beforeSeal(ctx, draft)
 	reuse := min(reusedRoundTrips*time.Since(decision.RequestedAt), r.maxLead())
 	r.lastLook = look{decision: decision, sources: draft.Sources, until: decision.RequestedAt.Add(reuse)}
 	return decision
@@ -113,15 +114,15 @@ func (r *round) publish(ctx context.Context, b *chain.Block, decision client.Dec
 	}
 	if len(r.bundles) > 0 {
 		looked := history.Now()
-		if r.heard > decision.Notice || !decision.MaySeal(r.pace.BlockTime) {
+		if r.touched > decision.Notice || !decision.MaySeal(r.pace.BlockTime) {
 			return false, nil
 		}
 		r.history.Write(&history.Seal{At: history.Now(), Chain: r.options.Index, Hash: b.Hash, Looked: looked})
 	}
-	if err := r.move(b, history.Publish); err != nil {
+	if err := errors.Join(r.leaveTwin(), r.move(b, history.Publish)); err != nil {
 		return false, err
 	}
-	r.rewoundAt = time.Time{}
+	r.rewoundAt, r.flapping = time.Time{}, flapping{}
 	delete(r.reemitted, b.Number)
 	maps.DeleteFunc(r.waiting, func(number uint64, _ *submission) bool { return number <= b.Number })
 	if time.Since(r.pace.Due(b.Number)) < maxLag {

@@ -32,6 +32,8 @@ type state struct {
 
 	IgnoreUntil, WithholdUntil time.Time
 	Bursts                     []control.Order
+	// Flap is the latest order to flap.
+	Flap *control.Order
 	// Pending are the orders that wait for a block or a batch, and Done the last few carried out.
 	Pending []control.Order
 	Done    []done

@@ -13,7 +13,7 @@ func (s *settlement) stage(ctx context.Context, order control.Order) (control.Ou
 	if order.Event.Do != workload.SettlementReorg {
 		return control.Outcome{}, fmt.Errorf("settlement cannot stage %s", order.Event.Do)
 	}
-	if err := s.node.Await(ctx, s.plan.Settlement.NumberAt(order.At)); err != nil {
+	if err := errors.Join(s.node.AwaitCaughtUp(ctx), s.node.Await(ctx, s.plan.Settlement.NumberAt(order.At))); err != nil {
 		return control.Outcome{}, err
 	}
 	s.mu.Lock()

@@ -25,7 +25,7 @@ import (
 // maxPending bounds the batches that wait for a block.
 const maxPending = 1 << 14
 
-// Options configures settlement's process. A restart takes the same options.
+// Options configures settlement's process.
 type Options struct {
 	Workload *workload.Workload
 	// Start is the workload's time 0. Until then settlement stays at its anchor.
@@ -33,7 +33,8 @@ type Options struct {
 	// Dir holds settlement's blocks and its history.
 	Dir string
 	// Listen is the host:port for JSON-RPC over HTTP and WebSocket, the feed and control.
-	Listen string
+	Listen  string
+	Restart chain.Restart
 }
 
 type settlement struct {
@@ -59,6 +60,9 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, s.history.Close()) }()
 	if err := s.resume(); err != nil {
+		return err
+	}
+	if err := s.node.Appear(workload.SettlementNode, s.history, o.Restart); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", o.Listen)
@@ -88,7 +92,7 @@ func (s *settlement) resume() error {
 }
 
 func (s *settlement) produce(ctx context.Context) error {
-	for sleep.Until(ctx, s.plan.Settlement.Due(s.node.Head().Number+1)) {
+	for s.node.AwaitCaughtUp(ctx) == nil && sleep.Until(ctx, s.plan.Settlement.Due(s.node.Head().Number+1)) {
 		if err := s.extend(); err != nil {
 			return err
 		}

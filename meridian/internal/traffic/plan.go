@@ -78,6 +78,22 @@ func (p Pace) NumberAt(t time.Time) uint64 {
 	return p.Anchor + uint64(max(0, t.Sub(p.start)/p.BlockTime))
 }
 
+// Below returns the number that is some depth below another, at the lowest the anchor.
+func (p Pace) Below(number uint64, depth int) uint64 {
+	return number - min(uint64(depth), number-p.Anchor)
+}
+
+// ForkBase returns the last true block under a lying node's fork, which is two blocks deep as it begins.
+func (p Pace) ForkBase(begins time.Time) uint64 { return p.Below(p.NumberAt(begins), 2) }
+
+// PaceOf returns the pace of a chain's node, or of settlement's.
+func (p *Plan) PaceOf(node workload.Node) Pace {
+	if node.Primary() == workload.SettlementNode {
+		return p.Settlement
+	}
+	return p.Chains[node.Primary().Index()]
+}
+
 // Quota returns how many messages a block carries if all chains together carry perSecond.
 // Fractions carry over from block to block, so that quiet chains get their share too.
 func (p *Plan) Quota(chain int, number uint64, perSecond float64) int {
@@ -96,6 +112,12 @@ func (p *Plan) Describe(chain int, number uint64, attempt, messages int) Block {
 		Chain: chain, Number: number, Timestamp: p.Chains[chain].Timestamp(number),
 		Messages: messages, Logs: max(messages+others, MinLogs), Layers: []Layer{{Seed: seed}},
 	}
+}
+
+// MadeUp returns a block of a lying node's fork. No true block has any of its logs.
+func (p *Plan) MadeUp(chain int, number uint64) Block {
+	const attempt, messages = -1, 16
+	return p.Describe(chain, number, attempt, messages)
 }
 
 // Historic returns a block from 1 up to the anchor. Such blocks consume nothing.

@@ -1,0 +1,94 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+)
+
+// searchedTransactions is how far back a node finds a transaction by its hash. It keeps no
+// index of them, which at the busiest would grow by 100,000 entries a second.
+const searchedTransactions = 1 << 20
+
+// bundler is the contract that every transaction calls.
+var bundler = common.HexToAddress("0x00000000000000000000000000000000b0d1e000")
+
+// transactions makes a chain's transactions, which are never stored. They differ only in their data,
+// which says where they are. Signing 100,000 a second would take five cores, so all carry the same
+// signature. That is valid for any transaction, and gives each a sender of its own.
+type transactions struct {
+	signer types.Signer
+	// before and after are an encoded transaction on either side of its data.
+	before, after []byte
+}
+
+func newTransactions(chainID *big.Int) (transactions, error) {
+	data, onCurve := bytes.Repeat([]byte{0xff}, 3*8), crypto.S256().Params().Gx
+	encoded, err := types.NewTx(&types.DynamicFeeTx{
+		ChainID: chainID, To: &bundler, Data: data, Gas: gasLimit, GasFeeCap: big.NewInt(params.GWei),
+		V: new(big.Int), R: onCurve, S: onCurve,
+	}).MarshalBinary()
+	before, after, _ := bytes.Cut(encoded, data)
+	return transactions{types.LatestSignerForChainID(chainID), before, after}, err
+}
+
+// encode returns a block's transaction, in the buffer if that is large enough.
+func (t transactions) encode(b *Block, index int, buffer []byte) []byte {
+	out := append(buffer[:0], t.before...)
+	for _, word := range [...]uint64{b.Layers[0].Seed, b.Number, uint64(index)} {
+		out = binary.BigEndian.AppendUint64(out, word)
+	}
+	return append(out, t.after...)
+}
+
+func (t transactions) decoded(b *Block, index int) (*types.Transaction, error) {
+	tx := new(types.Transaction)
+	return tx, tx.UnmarshalBinary(t.encode(b, index, nil))
+}
+
+func (t transactions) root(b *Block) common.Hash {
+	return trieRoot(b.Transactions, func(i int, buffer []byte) []byte { return t.encode(b, i, buffer) })
+}
+
+// hashes yields the index and the hash of each of a block's transactions.
+func (t transactions) hashes(b *Block) func(yield func(int, common.Hash) bool) {
+	return func(yield func(int, common.Hash) bool) {
+		var encoded []byte
+		for i, keccak := 0, crypto.NewKeccakState(); i < b.Transactions; i++ {
+			if encoded = t.encode(b, i, encoded); !yield(i, crypto.HashData(keccak, encoded)) {
+				return
+			}
+		}
+	}
+}
+
+func (t transactions) hashesJSON(b *Block) []byte {
+	out := append(make([]byte, 0, 2+b.Transactions*(2*common.HashLength+len(`"0x",`))), '[')
+	for i, hash := range t.hashes(b) {
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = append(hex.AppendEncode(append(out, `"0x`...), hash[:]), '"')
+	}
+	return append(out, ']')
+}
+
+// findTransaction searches the branch that the node shows, from its head down.
+func (n *Node) findTransaction(hash common.Hash) (b *Block, index int) {
+	b, _ = n.shown()
+	for searched := 0; b != nil && searched < searchedTransactions; b = n.shownAt(b.Number - 1) {
+		for i, candidate := range n.transactions.hashes(b) {
+			if candidate == hash {
+				return b, i
+			}
+		}
+		searched += b.Transactions
+	}
+	return nil, 0
+}
