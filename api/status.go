@@ -143,6 +143,20 @@ type Node struct {
 	Members []Member `json:"members"`
 	// Backfill has the chains whose history this validator is still fetching.
 	Backfill []Backfill `json:"backfill,omitempty"`
+	// History has every chain, once the validator follows them.
+	History []History `json:"history,omitempty"`
+}
+
+// History is how far back a chain's messages can be checked from a validator's disk or the archive.
+// A check of an older message gets retry while its whole block is fetched.
+type History struct {
+	ChainID message.ChainID `json:"chainID"`
+	// Since is a timestamp of that chain.
+	Since hexutil.Uint64 `json:"since"`
+	// Share is the part of the expiry window that lies after it, from 0 to 1.
+	Share float64 `json:"share"`
+	// ArchiveProblem says why the chain's archive is not being kept up, or is empty.
+	ArchiveProblem string `json:"archiveProblem,omitempty"`
 }
 
 // Backfill is how far down a validator has indexed a chain. A check below that gets retry while its block is fetched.

@@ -44,6 +44,7 @@ func doctorCommand() *cobra.Command {
 		Use:   "doctor --config FILE",
 		Short: "Test a configuration against its files and nodes; it changes nothing",
 		Long: `Test a configuration against its files and nodes; it changes nothing.
+If there is an archive, it writes one small object there, and deletes it again.
 
 It exits 5 if a test failed. Warnings alone do not count.`,
 		Example: "  belay doctor --config cluster/validator-0/belay.yaml",
@@ -94,6 +95,9 @@ func probes(cfg *config.Config) (all []probe) {
 	add("data folder", func(context.Context) (string, error) { return cfg.DataDir, probeWritable(cfg.DataDir) })
 	if cfg.TLS != nil {
 		add("certificate", func(context.Context) (string, error) { return probeCertificate(cfg) })
+	}
+	if cfg.Archive != nil {
+		add("archive", func(ctx context.Context) (string, error) { return probeArchive(ctx, cfg.Archive) })
 	}
 	for _, voter := range cfg.Voters {
 		if voter.Name != cfg.Name {

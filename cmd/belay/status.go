@@ -28,7 +28,7 @@ It exits 5 if there is a halt, a silent chain, or a rebuild owed.`,
 		return r.showThen(statusOutcome(status), status, func() {
 			r.status(status)
 			if node, err := c.Node(ctx); err == nil {
-				r.backfill(node)
+				r.history(node)
 			}
 		})
 	})
@@ -59,15 +59,6 @@ func (o *output) status(status api.Status) {
 	o.line("\nSettlement (chain %v): head %s, finalized %s, %s",
 		s.ChainID, blockText(s.Head), blockText(s.Finalized), cmp.Or(trouble(s.Silent, nil), "ok"))
 	o.line("Latest notice: %d", status.Notice)
-}
-
-func (o *output) backfill(node api.Node) {
-	if len(node.Backfill) > 0 {
-		o.line("\n%s is still fetching history. Checks of older messages may get retry.", node.Name)
-	}
-	for _, b := range node.Backfill {
-		o.row(fmt.Sprint("  chain ", b.ChainID), fmt.Sprintf("%.1f%% of the expiry window, down to block %d", 100*b.Share, b.Reached))
-	}
 }
 
 func trouble(silent bool, rebuild *api.Rebuild) string {

@@ -45,6 +45,7 @@ func (c *Config) check() error {
 	p.security(c)
 	p.network(c.Network)
 	p.tuning(c.Tuning)
+	p.archive(c.Archive)
 	p.require(c.AutoHalt.Rollbacks == 0 && c.AutoHalt.Within == 0 || c.AutoHalt.Rollbacks > 0 && c.AutoHalt.Within >= time.Second,
 		"auto_halt", "give rollbacks and within together, the latter 1s or more")
 	return errors.Join(p...)

@@ -24,6 +24,8 @@ type Config struct {
 	InsecurePeers bool    `yaml:"insecure_peers,omitempty"`
 	Network       Network `yaml:"network"`
 	Tuning        Tuning  `yaml:"tuning,omitempty"`
+	// Archive is optional. Without one, old history is kept on each validator's disk, as far as its budget allows.
+	Archive *Archive `yaml:"archive,omitempty"`
 	// AutoHalt should be the same on every validator. Any one that has it will halt the cluster.
 	AutoHalt AutoHalt `yaml:"auto_halt,omitempty"`
 }

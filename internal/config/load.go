@@ -59,6 +59,9 @@ func Parse(text []byte, dir string) (*Config, error) {
 	if c.TLS != nil {
 		paths = append(paths, &c.TLS.CAFile, &c.TLS.CertFile, &c.TLS.KeyFile)
 	}
+	if c.Archive != nil {
+		paths = append(paths, &c.Archive.CredentialsFile)
+	}
 	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)

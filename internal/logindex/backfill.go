@@ -1,7 +1,6 @@
 package logindex
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -41,48 +40,23 @@ type gap struct {
 	lowest uint64
 }
 
-// Progress says how far a chain's history has been filled.
-type Progress struct {
-	Chain message.ChainID `json:"chainID"`
-	// Number and Time are those of the lowest final block reached.
-	Number uint64 `json:"number"`
-	Time   uint64 `json:"timestamp"`
-	// Share is the part of the expiry window that lies above that block, from 0 to 1.
-	Share float64 `json:"share"`
-	// Done is set once the walk has reached expiry, genesis or the disk budget.
-	Done bool `json:"done"`
-}
-
 // SetFinal tells the filler a chain's finalized head and its timestamp, and
 // marks that block final. All blocks below it are then fetched and marked in
 // the background, newest first, as far as expiry and the budget allow.
 func (f *Filler) SetFinal(chain message.ChainID, final api.Block, time uint64) {
 	f.index.expiry.setFinal(chain, time)
-	if c := f.chain(chain); c != nil && c.backfill.extend(final, time) {
-		f.index.MarkFinal(chain, final.Number, final.Hash)
+	c := f.chain(chain)
+	if c == nil {
+		return
 	}
-}
-
-// Progress reports on each chain, in the order of their IDs.
-func (f *Filler) Progress() []Progress {
-	var all []Progress
-	for _, held := range f.chains.Range {
-		c := held.(*chainFiller)
-		p := c.backfill.report(f.index.expiry.windowSeconds)
-		p.Chain = c.id
-		all = append(all, p)
+	before, started := c.backfill.finalHead()
+	if !c.backfill.extend(final, time) {
+		return
 	}
-	slices.SortFunc(all, func(a, b Progress) int { return bytes.Compare(a.Chain[:], b.Chain[:]) })
-	return all
-}
-
-// Lowest returns the number and timestamp of the lowest final block that a chain's backfill has reached.
-func (f *Filler) Lowest(chain message.ChainID) (number, time uint64) {
-	var p Progress
-	if c := f.chain(chain); c != nil {
-		p = c.backfill.report(f.index.expiry.windowSeconds)
+	f.index.MarkFinal(chain, final.Number, final.Hash)
+	if !started || archivedBelow(final.Number) > archivedBelow(before.Number) {
+		c.shelf.wake.Send()
 	}
-	return p.Number, p.Time
 }
 
 // FilledBack reports whether a chain's final blocks are held for a span back from the
@@ -192,12 +166,8 @@ func (w *backfill) passed(g *gap, b Block, last bool) {
 	}
 }
 
-func (w *backfill) report(expirySeconds uint64) Progress {
+func (w *backfill) report() Progress {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	p := w.progress
-	if w.finalTime > p.Time {
-		p.Share = min(1, float64(w.finalTime-p.Time)/float64(expirySeconds))
-	}
-	return p
+	return w.progress
 }

@@ -41,7 +41,7 @@ func TestAWrongReadingNeverComesBackFromTheDisk(t *testing.T) {
 		if written {
 			store(t, x, newSample(chainB, 1, 0, 1))
 		}
-		x.replace(x.format.pack(block.Block, block.logHashes()))
+		x.replace(x.format.pack(block.Block, block.logHashes()).asCorrection())
 		store(t, x, block)
 		block.expect(t, manual(t, dir, Options{}), Matches)
 

@@ -118,15 +118,15 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.Method == http.MethodPut {
-		f.index.replace(p)
+		f.correct(p.asCorrection())
 	} else {
 		f.index.add(p)
 	}
 	w.WriteHeader(http.StatusNoContent)
 }
 
-// pull signals replying when the peer has begun to send the block.
-func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying chan<- struct{}) (*packed, error) {
+// pull calls replying when the peer has begun to send the block.
+func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying func()) (*packed, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	path := fmt.Sprintf("%s/%s/%d/%s", blocksPath, id.chain, id.number, id.hash)
@@ -142,7 +142,7 @@ func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying cha
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", addr, response.Status)
 	}
-	replying <- struct{}{}
+	replying()
 	return f.index.format.decodeBlock(response.Body)
 }
 
@@ -153,9 +153,7 @@ func (f *Filler) serve(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if id.wantsFinal() {
-		id.hash, _ = f.index.Final(id.chain, id.number)
-	}
+	id = f.index.resolve(id)
 	p := f.index.memory.block(id)
 	if p == nil {
 		select {

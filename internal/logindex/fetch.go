@@ -1,13 +1,12 @@
 package logindex
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/hedge"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
@@ -25,56 +24,36 @@ type fetched struct {
 	*packed
 	from string // "peer" or "chain"
 	cost cost
-	err  error
 }
 
-// fetch asks each peer in turn and then the chain, and takes the first block
-// that comes. A slow peer is overtaken but not abandoned, since it may be the
-// only one that has the block.
-func (f *Filler) fetch(c *chainFiller, purpose string, id blockID) (fetched, error) {
-	began := time.Now()
-	leavePeers := f.awaitPeers(purpose)
+// fetch asks each of some peers in turn and then the chain, and takes the first block that comes.
+func (f *Filler) fetch(c *chainFiller, purpose string, id blockID, peers []string) (fetched, error) {
+	began, leavePeers := time.Now(), func() {}
+	if len(peers) > 0 {
+		leavePeers = f.awaitPeers(purpose)
+	}
 	defer leavePeers()
 	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
 	defer cancel()
-	peers := f.peersToAsk()
-	places := len(peers) + 1
-	results, replying := make(chan fetched, places), make(chan struct{}, places)
-	ask := func(place int) {
-		if place < len(peers) {
-			results <- f.fromPeer(ctx, peers[place], id, replying)
+	got, err := hedge.First(ctx, len(peers)+1, replyPatience, func(ctx context.Context, k int, wait func(time.Duration)) (got fetched, err error) {
+		if k < len(peers) {
+			got, err = f.fromPeer(ctx, peers[k], id, func() { wait(transferPatience) })
 		} else {
 			leavePeers()
-			results <- f.fromChain(ctx, c, id)
+			got, err = f.fromChain(ctx, c, id)
 		}
-	}
-
-	var failures []error
-	next := time.NewTimer(0)
-	defer next.Stop()
-	for asked := 0; len(failures) < places; {
-		select {
-		case <-next.C:
-			if asked < places {
-				go ask(asked)
-				asked++
-				next.Reset(replyPatience)
-			}
-		case <-replying:
-			next.Reset(transferPatience)
-		case got := <-results:
-			if got.err == nil && got.answers(id) {
-				fetchSeconds.WithLabelValues(purpose, got.from).Observe(time.Since(began).Seconds())
-				return got, nil
-			}
-			failures = append(failures, cmp.Or(got.err, errOtherBlock))
-			next.Reset(0)
+		if err == nil && !got.answers(id) {
+			err = errOtherBlock
 		}
+		return got, err
+	})
+	if err != nil {
+		fetchFailuresTotal.WithLabelValues(purpose).Inc()
+		f.index.log.Debug("block not fetched", "chain", id.chain, "number", id.number, "err", err)
+		return fetched{cost: failureCost}, err
 	}
-	err := errors.Join(failures...)
-	fetchFailuresTotal.WithLabelValues(purpose).Inc()
-	f.index.log.Debug("block not fetched", "chain", id.chain, "number", id.number, "err", err)
-	return fetched{}, err
+	fetchSeconds.WithLabelValues(purpose, got.from).Observe(time.Since(began).Seconds())
+	return got, nil
 }
 
 // awaitPeers waits for a turn to ask the peers. Lanes bound each chain's fetches, but all chains
@@ -100,27 +79,27 @@ func (f *Filler) peersToAsk() []string {
 	return peers
 }
 
-func (f *Filler) fromPeer(ctx context.Context, addr string, id blockID, replying chan<- struct{}) fetched {
+func (f *Filler) fromPeer(ctx context.Context, addr string, id blockID, replying func()) (fetched, error) {
 	p, err := f.pull(ctx, addr, id, replying)
 	if err != nil {
-		return fetched{err: err}
+		return fetched{}, err
 	}
 	f.helpful.Store(&addr)
-	return fetched{packed: p, from: "peer", cost: peerCost(p.logs)}
+	return fetched{packed: p, from: "peer", cost: peerCost(p.logs)}, nil
 }
 
-func (f *Filler) fromChain(ctx context.Context, c *chainFiller, id blockID) fetched {
+func (f *Filler) fromChain(ctx context.Context, c *chainFiller, id blockID) (fetched, error) {
 	header, err := c.header(ctx, id)
 	if err != nil {
-		return fetched{err: err}
+		return fetched{}, err
 	}
 	logs, err := c.source.Logs(ctx, header)
 	if err != nil {
-		return fetched{err: err}
+		return fetched{}, err
 	}
 	b := Block{Chain: c.id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}
 	p := f.index.format.pack(b, logs.Hashes)
-	return fetched{packed: p, from: "chain", cost: chainCost(p.logs)}
+	return fetched{packed: p, from: "chain", cost: chainCost(p.logs)}, nil
 }
 
 func (c *chainFiller) header(ctx context.Context, id blockID) (ethrpc.Header, error) {

@@ -53,8 +53,9 @@ type Filler struct {
 type chainFiller struct {
 	id       message.ChainID
 	source   Source
-	lanes    [laneKinds]*lane
+	lanes    [laneKinds]*lane[blockID]
 	backfill backfill
+	shelf    shelf
 }
 
 // NewFiller returns a running filler. peers lists the other live validators'
@@ -77,6 +78,9 @@ func (f *Filler) Close() {
 	f.cancel()
 	f.mu.Unlock()
 	f.tasks.Wait()
+	if f.index.archive != nil {
+		f.index.archive.Bucket.Close()
+	}
 }
 
 // spawn runs a task that Close waits for, unless Close has been called.
@@ -92,15 +96,20 @@ func (f *Filler) spawn(task func()) {
 func (f *Filler) AddChain(id message.ChainID, from Source) {
 	c := &chainFiller{
 		id: id, source: from,
-		lanes: [...]*lane{
-			newLane:      openLane("new", 16, newPace(unpaced)),
-			consumedLane: openLane("consumed", 4, newPace(unpaced)),
-			askedLane:    openLane("asked", 4, f.askedPace),
+		lanes: [...]*lane[blockID]{
+			newLane:      openLane[blockID]("new", 16, maxLaneRequests, newPace(unpaced)),
+			consumedLane: openLane[blockID]("consumed", 4, maxLaneRequests, newPace(unpaced)),
+			askedLane:    openLane[blockID]("asked", 4, maxLaneRequests, f.askedPace),
 		},
 		backfill: backfill{wake: latest.NewPrompt()},
+		shelf:    shelf{wake: latest.NewPrompt(), damaged: map[uint64]bool{}},
 	}
-	if _, known := f.chains.LoadOrStore(id, c); !known {
-		f.spawn(func() { f.fillBack(c) })
+	if _, known := f.chains.LoadOrStore(id, c); known {
+		return
+	}
+	f.spawn(func() { f.fillBack(c) })
+	if f.index.archive != nil {
+		f.spawn(func() { f.keepArchive(c) })
 	}
 }
 
@@ -120,18 +129,46 @@ func (f *Filler) Share(b Block, logHashes []common.Hash) {
 }
 
 // Correct takes a second reading of a block, and believes it over the first. If the index holds
-// other fingerprints it reports so, and replaces them here and on every peer. It waits for the disk.
+// other fingerprints it reports so, and replaces them here, on every peer and in the archive. It waits for the disk.
 func (f *Filler) Correct(b Block, logHashes []common.Hash) (wasWrong bool) {
 	p, held := f.index.format.pack(b, logHashes), f.index.whole(b.id())
 	if held == nil || held.equal(p) {
 		f.index.add(p)
+		f.auditArchive(p)
 		return false
 	}
-	f.index.replace(p)
+	f.correctEverywhere(p)
+	return true
+}
+
+func (f *Filler) correctEverywhere(p *packed) {
+	p = p.asCorrection()
+	f.correct(p)
 	for _, addr := range f.peers() {
 		f.push(addr, p)
 	}
-	return true
+}
+
+func (f *Filler) correct(p *packed) {
+	f.index.replace(p)
+	f.auditArchive(p)
+}
+
+// auditArchive has a block compared with the archive, if its segment may be there.
+func (f *Filler) auditArchive(p *packed) {
+	if c := f.archiving(p.id().height); c != nil {
+		c.shelf.suspect(p)
+	}
+}
+
+// archiving returns the chain, if there is an archive and a height is in a segment that belongs there.
+func (f *Filler) archiving(at height) *chainFiller {
+	if c := f.chain(at.chain); c != nil && f.index.archive != nil {
+		if final, _ := c.backfill.finalHead(); at.number < archivedBelow(final.Number) {
+			return c
+		}
+	}
+	return nil
 }
 
 // Want has a block fetched, from a peer or else from its chain, unless it is
@@ -141,16 +178,23 @@ func (f *Filler) Want(chain message.ChainID, number uint64, hash common.Hash) {
 	f.request(blockID{height{chain, number}, hash}, askedLane)
 }
 
-// WantFinal is [Filler.Want] for the final block at a number, and marks it
-// final. It ignores a number above the head given to [Filler.SetFinal].
-func (f *Filler) WantFinal(chain message.ChainID, number uint64) {
-	f.request(blockID{height: height{chain, number}}, askedLane)
-}
-
-// Need is [Filler.Want] for a block that a new block consumes from, or with a
-// zero hash [Filler.WantFinal]. No flood of checks can delay it.
+// Need is [Filler.Want] for a block that a new block consumes from. No flood of checks can delay it.
 func (f *Filler) Need(chain message.ChainID, number uint64, hash common.Hash) {
 	f.request(blockID{height{chain, number}, hash}, consumedLane)
+}
+
+// WantFinal is [Filler.Want] for a log of a final block, or with forBlock [Filler.Need]. It fetches one
+// page if that is in the archive, and else the block. It ignores a number above the head given to [Filler.SetFinal].
+func (f *Filler) WantFinal(at message.Position, forBlock bool) {
+	id, kind := pageOf(at), askedLane
+	if forBlock {
+		kind = consumedLane
+	}
+	if c := f.archiving(id.height); c != nil {
+		f.requestPage(c, id, kind)
+	} else {
+		f.request(blockID{height: id.height}, kind)
+	}
 }
 
 func (f *Filler) request(id blockID, ifFinal laneKind) {
@@ -181,13 +225,11 @@ func (f *Filler) request(id blockID, ifFinal laneKind) {
 // obtain sees to it that a block is held. It wakes nobody, because the backfill
 // would then wake every waiting check a thousand times a second.
 func (f *Filler) obtain(c *chainFiller, purpose string, id blockID) (cost, error) {
-	if id.wantsFinal() {
-		id.hash, _ = f.index.Final(id.chain, id.number)
-	}
+	id = f.index.resolve(id)
 	if _, held := f.index.header(id); held {
 		return lookupCost, nil
 	}
-	got, err := f.fetch(c, purpose, id)
+	got, err := f.fetch(c, purpose, id, f.peersToAsk())
 	if err != nil {
 		return failureCost, err
 	}

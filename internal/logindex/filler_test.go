@@ -13,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
@@ -74,12 +75,17 @@ func listen(t testing.TB) net.Listener {
 func pausedPeer(t testing.TB) string { return listen(t).Addr().String() }
 
 func startNode(t testing.TB, dir string, o Options, chain *fakeChain, peers ...string) node {
+	return startNodeWith(t, dir, o, chain, func(*Filler) {}, peers...)
+}
+
+func startNodeWith(t testing.TB, dir string, o Options, chain *fakeChain, prepare func(*Filler), peers ...string) node {
 	transport, err := peer.New("test", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	x := open(t, dir, o)
 	f := NewFiller(x, transport, func() []string { return peers })
+	prepare(f)
 	f.AddChain(chainA, chain)
 	mux, listener := http.NewServeMux(), listen(t)
 	f.Register(mux)
@@ -143,7 +149,7 @@ func TestWantFallsBackToTheChainOnce(t *testing.T) {
 func TestFetchRefusesABlockAtAnotherNumber(t *testing.T) {
 	chain := &fakeChain{blocks: run(chainA, 0, 6, 1)}
 	n := startNode(t, t.TempDir(), Options{}, chain)
-	if _, err := n.fetch(n.chain(chainA), "test", blockID{height{chainA, 4}, chain.blocks[5].Hash}); err == nil {
+	if _, err := n.fetch(n.chain(chainA), "test", blockID{height{chainA, 4}, chain.blocks[5].Hash}, nil); err == nil {
 		t.Error("block 5 was taken for block 4")
 	}
 }
@@ -158,7 +164,7 @@ func TestWantFinalLearnsTheHash(t *testing.T) {
 	n := startNode(t, t.TempDir(), short, &fakeChain{blocks: blocks[:15]}, holder.addr)
 	n.setFinal(blocks[99])
 	for _, s := range []sample{blocks[20], blocks[10]} { // one from the peer, one from the chain
-		eventually.Holds(t, "the final block arrives", func() bool { n.WantFinal(chainA, s.Number); return n.isFinal(s) })
+		eventually.Holds(t, "the final block arrives", func() bool { n.WantFinal(s.claim(0).Position, false); return n.isFinal(s) })
 		s.expect(t, n.index, Matches)
 	}
 }
@@ -168,11 +174,11 @@ func TestAFloodForOldBlocksIsBoundedAndStarvesNoNewOne(t *testing.T) {
 	n := startNode(t, t.TempDir(), Options{ExpiryWindow: time.Second}, chain) // the backfill stops after two blocks
 	n.setFinal(chain.blocks[2000])
 	for number := range uint64(100_000) {
-		n.WantFinal(chainA, number)
+		n.WantFinal(message.Position{ChainID: chainA, BlockNumber: number}, false)
 	}
 	n.await(t, chain.blocks[2001])
 	eventually.Holds(t, "the consumed block arrives", func() bool {
-		n.Need(chainA, 1995, common.Hash{})
+		n.WantFinal(chain.blocks[1995].claim(0).Position, true)
 		return n.isFinal(chain.blocks[1995])
 	})
 	old := n.chain(chainA).lanes[askedLane]
@@ -191,7 +197,7 @@ func TestBackfillCoversTheWindowAndLaterGaps(t *testing.T) {
 	first := startNode(t, t.TempDir(), o, chain)
 	first.setFinal(chain.blocks[200])
 	eventually.Holds(t, "the backfill ends", func() bool { return first.Progress()[0].Done })
-	if got, want := first.Progress()[0], (Progress{chainA, 99, chain.blocks[99].Time, 1, true}); got != want || chain.blocks[98].in(first.index) {
+	if got, want := first.Progress()[0], (Progress{chainA, 99, chain.blocks[99].Time, chain.blocks[99].Time, 1, true, nil}); got != want || chain.blocks[98].in(first.index) {
 		t.Errorf("progress %+v, want %+v", got, want)
 	}
 	for _, s := range chain.blocks[201:] { // more heads than there may be gaps

@@ -69,6 +69,8 @@ type packed struct {
 	corrects bool
 }
 
+func (p *packed) asCorrection() *packed { return &packed{p.record, p.pages, true} }
+
 func (p *packed) equal(other *packed) bool {
 	return p.Block == other.Block && bytes.Equal(p.pages, other.pages)
 }
@@ -92,14 +94,17 @@ type format struct {
 	// salt seeds the sums. They guard against accidents and may give it away.
 	salt   uint64
 	secret [16]byte // keys the fingerprints
+	// sealKey authenticates the archive's objects.
+	sealKey [32]byte
 }
 
 func newFormat(key [32]byte) format {
 	derived := sha256.Sum256(append(key[:], formatName...))
 	return format{
-		name:   hex.EncodeToString(derived[:8]),
-		salt:   binary.BigEndian.Uint64(derived[8:]),
-		secret: [16]byte(derived[16:]),
+		name:    hex.EncodeToString(derived[:8]),
+		salt:    binary.BigEndian.Uint64(derived[8:]),
+		secret:  [16]byte(derived[16:]),
+		sealKey: sha256.Sum256(append(key[:], formatName+": the archive"...)),
 	}
 }
 

@@ -4,6 +4,9 @@
 // It is a cache. The newest blocks are in memory and are written behind to
 // append-only segment files, which are never synced. Whatever is lost, damaged
 // or pruned reads as [Missing], and a [Filler] fetches it again.
+//
+// A cluster may also have an archive: a bucket to which each segment is written once
+// it is final. A log that the disk no longer has is then one small read away.
 package logindex
 
 import (
@@ -79,6 +82,7 @@ type Index struct {
 	format      format
 	memory      *memory
 	disk        *disk
+	archive     *archive // nil if there is none
 	budgetBytes int64
 	expiry      expiry
 	log         *slog.Logger
@@ -136,10 +140,10 @@ func (x *Index) put(b Block, logHashes []common.Hash) *packed {
 	return p
 }
 
-// replace puts a block in place of a wrong reading of it, in memory and on disk.
+// replace puts a correction in place of the wrong reading of its block, in memory and on disk.
 func (x *Index) replace(p *packed) {
-	p.corrects = true
 	x.disk.erase(p.id()) // now, since the writer may lose p if the disk is slow
+	x.archive.forget(p.id().segment())
 	x.add(p)
 }
 
@@ -190,6 +194,22 @@ func (x *Index) Final(chain message.ChainID, number uint64) (common.Hash, bool) 
 	return x.disk.final(height{chain, number})
 }
 
+// FinalAt is [Index.Final] for the block of a log. It also knows the hash if that log's page has come from the archive.
+func (x *Index) FinalAt(at message.Position) (common.Hash, bool) {
+	if p := x.archive.cached(pageOf(at)); p != nil {
+		return p.Hash, true
+	}
+	return x.Final(at.ChainID, at.BlockNumber)
+}
+
+// resolve fills in the hash of an ID that asks for the final block, if that is known.
+func (x *Index) resolve(id blockID) blockID {
+	if id.wantsFinal() {
+		id.hash, _ = x.Final(id.chain, id.number)
+	}
+	return id
+}
+
 // Match compares a claim with the block of that hash at the claim's chain and
 // number. A block found damaged is dropped. Match does not allocate.
 func (x *Index) Match(hash common.Hash, claim message.Claim) Result {
@@ -200,18 +220,21 @@ func (x *Index) Match(hash common.Hash, claim message.Claim) Result {
 		}
 		return x.format.compare(p.entry(claim.LogIndex), claim)
 	}
-	s, r := x.disk.find(id)
-	if r == nil {
-		return Missing
+	if s, r := x.disk.find(id); r != nil {
+		if !r.covers(claim.Position) {
+			return Differs
+		}
+		if stored, ok := x.disk.readEntry(s, r, claim.LogIndex); ok {
+			return x.format.compare(stored, claim)
+		}
 	}
-	if !r.covers(claim.Position) {
-		return Differs
+	if p := x.archive.cached(pageOf(claim.Position)); p != nil && p.Hash == hash {
+		if !p.covers(claim.Position) {
+			return Differs
+		}
+		return x.format.compare(entryIn(p.entries[:], claim.LogIndex), claim)
 	}
-	stored, ok := x.disk.readEntry(s, r, claim.LogIndex)
-	if !ok {
-		return Missing
-	}
-	return x.format.compare(stored, claim)
+	return Missing
 }
 
 // Prefetch has the disk begin on what a [Index.Match] at that position would read, and does

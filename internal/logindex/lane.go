@@ -25,28 +25,29 @@ const (
 	laneKinds
 )
 
-// lane bounds one kind of request for one chain's blocks.
-type lane struct {
+// lane bounds one kind of request, for blocks or for pages.
+type lane[ID comparable] struct {
 	name    string
+	limit   int           // of requests admitted
 	running chan struct{} // a token for each fetch under way
 	pace    *pace
 
 	mu       sync.Mutex
-	admitted map[blockID]struct{}
+	admitted map[ID]struct{}
 }
 
-func openLane(name string, parallel int, p *pace) *lane {
-	return &lane{name: name, running: make(chan struct{}, parallel), pace: p, admitted: map[blockID]struct{}{}}
+func openLane[ID comparable](name string, parallel, limit int, p *pace) *lane[ID] {
+	return &lane[ID]{name: name, limit: limit, running: make(chan struct{}, parallel), pace: p, admitted: map[ID]struct{}{}}
 }
 
 // admit reports whether the request is new and there is room. If so, run must follow.
-func (l *lane) admit(id blockID) bool {
+func (l *lane[ID]) admit(id ID) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if _, ok := l.admitted[id]; ok {
 		return false
 	}
-	if len(l.admitted) >= maxLaneRequests {
+	if len(l.admitted) >= l.limit {
 		turnedAwayTotal.WithLabelValues(l.name).Inc()
 		return false
 	}
@@ -55,7 +56,7 @@ func (l *lane) admit(id blockID) bool {
 }
 
 // run does an admitted request's work in its turn.
-func (l *lane) run(ctx context.Context, id blockID, work func() (cost, error)) {
+func (l *lane[ID]) run(ctx context.Context, id ID, work func() (cost, error)) {
 	select {
 	case l.running <- struct{}{}:
 	case <-ctx.Done():
@@ -77,6 +78,7 @@ type cost int
 
 const (
 	lookupCost  cost = 5
+	readCost    cost = 100 // of a page or a table, from the archive
 	failureCost cost = 1000
 )
 

@@ -535,6 +535,15 @@ components:
               chainID: { $ref: "#/components/schemas/ChainID" }
               reached: { $ref: "#/components/schemas/Quantity" }
               share: { type: number, minimum: 0, maximum: 1 }
+        history:
+          type: array
+          items:
+            type: object
+            properties:
+              chainID: { $ref: "#/components/schemas/ChainID" }
+              since: { $ref: "#/components/schemas/Quantity" }
+              share: { type: number, minimum: 0, maximum: 1 }
+              archiveProblem: { type: string }
     OPBlock:
       type: object
       required: [hash, number]

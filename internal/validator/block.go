@@ -113,10 +113,11 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 }
 
 func (q *inquiry) explainFinal(chain message.ChainID, b api.Block) (api.BlockReport, error) {
-	hash, known := q.logs.Index.Final(chain, b.Number)
+	first := message.Position{ChainID: chain, BlockNumber: b.Number}
+	hash, known := q.logs.Index.FinalAt(first)
 	switch {
 	case !known:
-		q.logs.Filler.WantFinal(chain, b.Number)
+		q.logs.Filler.WantFinal(first, false)
 		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that old block is being fetched"}
 	case b.Hash != hash && b.Hash != common.Hash{}:
 		return api.BlockReport{ChainID: chain, Block: b, Standing: api.Unknown}, nil

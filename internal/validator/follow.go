@@ -83,6 +83,10 @@ func (v *Validator) openIndex(network *safety.Network) (*following, error) {
 		return nil, fmt.Errorf("opening the log index: %w", err)
 	}
 	filler := logindex.NewFiller(index, v.transport, v.health.Peers)
+	if err := v.useArchive(filler); err != nil {
+		index.Close()
+		return nil, err
+	}
 	filler.Register(v.peerMux)
 	f := &following{logs: verdict.Logs{Index: index, Filler: filler}}
 	f.followed.Store(new([]digest.Chain))

@@ -21,11 +21,7 @@ func (v *Validator) Node() api.Node {
 	for _, member := range v.log.Members() {
 		node.Members = append(node.Members, v.health.Describe(member))
 	}
-	for _, p := range v.backfill() {
-		if !p.Done {
-			node.Backfill = append(node.Backfill, api.Backfill{ChainID: p.Chain, Reached: hexutil.Uint64(p.Number), Share: p.Share})
-		}
-	}
+	v.describeHistory(&node)
 	return node
 }
 

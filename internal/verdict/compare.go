@@ -6,8 +6,6 @@ package verdict
 import (
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
@@ -54,14 +52,11 @@ type Logs struct {
 	ForBlock bool
 }
 
-// want has a block fetched. A zero hash means the final block with that number.
+// want has a block fetched.
 func (l Logs) want(c safety.Chain, b api.Block) {
-	switch {
-	case l.ForBlock:
+	if l.ForBlock {
 		l.Filler.Need(c.ID(), b.Number, b.Hash)
-	case b.Hash == common.Hash{}:
-		l.Filler.WantFinal(c.ID(), b.Number)
-	default:
+	} else {
 		l.Filler.Want(c.ID(), b.Number, b.Hash)
 	}
 }
@@ -98,13 +93,13 @@ func (l Logs) compareFinal(c safety.Chain, claim message.Claim) Finding {
 	if claim.Timestamp > head.Time {
 		return l.absent(c, head, claim)
 	}
-	hash, known := l.Index.Final(c.ID(), claim.BlockNumber)
+	hash, known := l.Index.FinalAt(claim.Position)
 	if !known {
 		// The same goes for the oldest block indexed, below which a node may have kept nothing.
 		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp > time {
 			return l.absent(c, head, claim)
 		}
-		l.want(c, api.Block{Number: claim.BlockNumber})
+		l.Filler.WantFinal(claim.Position, l.ForBlock)
 		return Finding{Outcome: NotIndexed}
 	}
 	block := api.Block{Number: claim.BlockNumber, Hash: hash}
@@ -123,6 +118,8 @@ func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) F
 		return Finding{Outcome: Absent, Block: b, Reason: api.ReasonInvalidBlock, Lost: b.Block}
 	case result == logindex.Matches:
 		return Finding{Outcome: Found, Block: b}
+	case b.Level == api.Finalized:
+		l.Filler.WantFinal(claim.Position, l.ForBlock)
 	case b.Digested || b.Level == 0:
 		l.want(c, b.Block)
 	default:

@@ -1,0 +1,144 @@
+// Package bucket reads and writes objects under one prefix of an S3-compatible store.
+// It neither retries nor trusts: callers set the deadlines, and verify what they read.
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const (
+	// idleConnections is enough for every read that a validator may have under way.
+	idleConnections = 4096
+	// maxSinglePutBytes is S3's limit. Below it no upload has parts, which a crash would leave behind.
+	maxSinglePutBytes = 5 << 30
+)
+
+// ErrAbsent means that the store has no such object, or that the object has no such range.
+var ErrAbsent = errors.New("not in the bucket")
+
+// Bucket is safe for concurrent use. Object names are relative to its prefix.
+type Bucket struct {
+	client       *minio.Core
+	transport    *http.Transport
+	name, prefix string
+}
+
+// Open returns a bucket without contacting the store.
+func Open(c *config.Archive) (*Bucket, error) {
+	endpoint, err := url.Parse(cmp.Or(c.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil {
+		return nil, fmt.Errorf("the archive's endpoint: %w", err)
+	}
+	b, secure := new(Bucket), endpoint.Scheme == "https"
+	b.name, b.prefix = c.Place()
+	if b.transport, err = minio.DefaultTransport(secure); err != nil {
+		return nil, err
+	}
+	b.transport.MaxIdleConns, b.transport.MaxIdleConnsPerHost = idleConnections, idleConnections
+	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: credentialsOf(c), Secure: secure, Transport: b.transport, Region: cmp.Or(c.Region, os.Getenv("AWS_REGION")), MaxRetries: 1,
+	})
+	return b, err
+}
+
+func credentialsOf(c *config.Archive) *credentials.Credentials {
+	if c.CredentialsFile != "" {
+		return credentials.NewFileAWSCredentials(c.CredentialsFile, "")
+	}
+	return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}})
+}
+
+// Close closes the connections that are not in use.
+func (b *Bucket) Close() { b.transport.CloseIdleConnections() }
+
+// ReadAt fills data, which must not be empty, from an offset in an object.
+func (b *Bucket) ReadAt(ctx context.Context, name string, data []byte, offset int64) error {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(data))-1); err != nil {
+		return err
+	}
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	if err != nil {
+		if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.InvalidRange {
+			return ErrAbsent
+		}
+		return err
+	}
+	defer body.Close()
+	if 0 <= info.Size && info.Size < int64(len(data)) {
+		return ErrAbsent
+	}
+	_, err = io.ReadFull(body, data)
+	return err
+}
+
+// Put writes an object. Readers see the old object or the new one, never a part.
+func (b *Bucket) Put(ctx context.Context, name string, from io.ReaderAt, sizeBytes int64) error {
+	options := minio.PutObjectOptions{DisableMultipart: sizeBytes <= maxSinglePutBytes}
+	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(from, 0, sizeBytes), sizeBytes, options)
+	return err
+}
+
+// Delete removes an object, if it exists.
+func (b *Bucket) Delete(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+}
+
+// List yields the names in a folder, without the folder's own, until it yields an error.
+func (b *Bucket) List(ctx context.Context, folder string) iter.Seq2[string, error] {
+	prefix := b.prefix + folder + "/"
+	return func(yield func(string, error) bool) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+			if !yield(strings.TrimPrefix(object.Key, prefix), object.Err) || object.Err != nil {
+				return
+			}
+		}
+		if err := ctx.Err(); err != nil { // the library ends such a listing as if it were complete
+			yield("", err)
+		}
+	}
+}
+
+// Probe tries everything that the archive needs on a small object of its own, and says which step failed.
+func (b *Bucket) Probe(ctx context.Context) (err error) {
+	folder, content := "probe-"+rand.Text(), []byte(rand.Text())
+	name := folder + "/object"
+	if err := b.Put(ctx, name, bytes.NewReader(content), int64(len(content))); err != nil {
+		return fmt.Errorf("cannot write: %w", err)
+	}
+	defer func() {
+		if failure := b.Delete(ctx, name); failure != nil {
+			err = errors.Join(err, fmt.Errorf("cannot delete: %w", failure))
+		}
+	}()
+	part := make([]byte, len(content)/2)
+	if err := b.ReadAt(ctx, name, part, 1); err != nil {
+		return fmt.Errorf("cannot read: %w", err)
+	}
+	if !bytes.HasPrefix(content[1:], part) {
+		return errors.New("cannot read a range: other bytes came back")
+	}
+	for _, err := range b.List(ctx, folder) {
+		if err != nil {
+			return fmt.Errorf("cannot list: %w", err)
+		}
+		return nil
+	}
+	return errors.New("cannot list: an object just written is not shown")
+}

@@ -1,0 +1,39 @@
+package bucket
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+func TestProbeSaysWhatIsWrongAndLeavesNothing(t *testing.T) {
+	store := s3test.Start(t)
+	probe := func(c config.Archive, want string) {
+		t.Helper()
+		b, err := Open(&c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer b.Close()
+		if err := b.Probe(t.Context()); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("the probe gave %v, want %q", err, want)
+		}
+	}
+	probe(store.Archive, "")
+	if objects := store.Objects(); len(objects) > 0 {
+		t.Errorf("the probe left %v", objects)
+	}
+
+	elsewhere := store.Archive
+	elsewhere.URL = "s3://no-such-bucket"
+	probe(elsewhere, "bucket does not exist")
+	if err := os.WriteFile(store.Archive.CredentialsFile, []byte("[default]\naws_access_key_id = test\naws_secret_access_key = wrong\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	probe(store.Archive, "signature")
+	store.Kill()
+	probe(store.Archive, "connection refused")
+}

@@ -1,0 +1,212 @@
+package logindex
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/bucket"
+)
+
+const (
+	readTimeout = 2 * time.Second
+	// For checks, and again for digests: the reads under way, and those together with the ones waiting.
+	// With a store that takes 30 ms, a block's 5,000 old messages take five round trips.
+	parallelReads, maxReadRequests = 1024, 8192
+	// arrivalPace is how often pages wake those who wait. Thousands may come in a second.
+	arrivalPace = 4 * time.Millisecond
+	// cacheEntryBytes is what the cache spends on a page or a table, apart from its bytes.
+	cacheEntryBytes = 300
+)
+
+// ArchiveOptions configure the archive. Zero means the default.
+type ArchiveOptions struct {
+	Bucket *bucket.Bucket
+	// Rank gives this validator's place, from 0, in the queue of live validators for a ticket.
+	Rank func(ticket uint64) int
+	// CacheBytes bounds the pages and tables held in memory. The default is 64 MiB.
+	CacheBytes int64
+	// ReadsPerSecond bounds the reads for checks. The default is 5,000. Digests' reads are not counted.
+	ReadsPerSecond float64
+	// BackfillCores bounds the work of fetching blocks for the archive. The default is 1.
+	BackfillCores float64
+}
+
+// archive is a validator's access to the bucket in which the cluster keeps its final segments.
+// This file reads them, and archiver.go writes them.
+type archive struct {
+	ArchiveOptions
+	format format
+
+	tables       *lru.Cache[segmentID, *table]
+	readingTable singleflight.Group
+	// Checks and digests each have their own lane and cache, so that no flood of checks can slow a digest.
+	asked, consumed pageLane
+	arrived         latest.Prompt
+	// failing is set if the store did not answer the last read.
+	failing atomic.Bool
+
+	// These are shared by all chains.
+	writers   chan struct{} // a token for each segment being written
+	writePace *pace
+}
+
+type pageLane struct {
+	*lane[pageID]
+	cache *lru.Cache[pageID, *page]
+}
+
+// UseArchive has old history kept in a bucket, and read from there. It comes before any other use of the filler.
+func (f *Filler) UseArchive(o ArchiveOptions) {
+	share, cores := int(cmp.Or(o.CacheBytes, 64<<20)/3), cmp.Or(o.BackfillCores, 1)
+	reads := func(name string, p *pace) pageLane {
+		return pageLane{openLane[pageID](name, parallelReads, maxReadRequests, p), lru.NewCache[pageID, *page](share / (sealedPageBytes + cacheEntryBytes))}
+	}
+	a := &archive{
+		ArchiveOptions: o, format: f.index.format,
+		tables:    lru.NewCache[segmentID, *table](share / (tableBytes + cacheEntryBytes)),
+		asked:     reads("asked-page", newPace(cmp.Or(o.ReadsPerSecond, 5000)*float64(readCost)/1e6)),
+		consumed:  reads("consumed-page", newPace(unpaced)),
+		arrived:   latest.NewPrompt(),
+		writers:   make(chan struct{}, int(math.Ceil(writersPerCore*cores))),
+		writePace: newPace(cores),
+	}
+	f.index.archive = a
+	f.spawn(func() {
+		for sleep.For(f.ctx, arrivalPace) {
+			select {
+			case <-a.arrived:
+				f.index.announce()
+			case <-f.ctx.Done():
+			}
+		}
+	})
+}
+
+// cached returns nil if the page has not been read lately, or there is no archive.
+func (a *archive) cached(id pageID) *page {
+	if a == nil {
+		return nil
+	}
+	p, ok := a.consumed.cache.Get(id)
+	if !ok {
+		p, _ = a.asked.cache.Get(id)
+	}
+	return p
+}
+
+// forget drops whatever may be cached of a segment.
+func (a *archive) forget(id segmentID) {
+	if a != nil {
+		a.tables.Remove(id)
+		a.asked.cache.Purge()
+		a.consumed.cache.Purge()
+	}
+}
+
+// requestPage has a page read. If the archive does not give it, the whole block is fetched as if there were none.
+func (f *Filler) requestPage(c *chainFiller, id pageID, kind laneKind) {
+	a, whole := f.index.archive, blockID{height: id.height}
+	if a.failing.Load() { // do not wait to find out again
+		f.request(whole, kind)
+	}
+	l := a.asked
+	if kind == consumedLane {
+		l = a.consumed
+	}
+	if !l.admit(id) {
+		return
+	}
+	f.spawn(func() {
+		l.run(f.ctx, id, func() (cost, error) {
+			if a.cached(id) != nil {
+				return 0, nil
+			}
+			began := time.Now()
+			p, spent, err := a.readPage(f.ctx, id)
+			if err != nil {
+				f.request(whole, kind)
+				if unusable(err) {
+					a.tables.Remove(id.segment())
+					c.shelf.reportDamage(id.segment().first)
+				}
+				return spent, err
+			}
+			fetchSeconds.WithLabelValues(l.name, "archive").Observe(time.Since(began).Seconds())
+			l.cache.Add(id, p)
+			a.arrived.Send()
+			return spent, nil
+		})
+	})
+}
+
+// unusable reports whether the store answered, but not with what was written.
+func unusable(err error) bool { return errors.Is(err, bucket.ErrAbsent) || errors.Is(err, errDamaged) }
+
+// readPage gives the last page of the block in place of one beyond it, since that proves where the logs end.
+func (a *archive) readPage(ctx context.Context, id pageID) (_ *page, spent cost, err error) {
+	t, ok := a.tables.Get(id.segment())
+	if !ok {
+		spent += readCost
+		if t, err = a.table(ctx, id.segment()); err != nil {
+			return nil, spent, err
+		}
+	}
+	offset, logs := t.locate(id.number)
+	id.page = min(id.page, uint32(sealedPages(logs)-1))
+	skipped := int64(id.page) * sealedPageBytes
+	sealed, err := a.read(ctx, id.segment(), offset+skipped, min(sealedPageBytes, sealedBytes(logs)-skipped))
+	if err != nil {
+		return nil, spent + readCost, err
+	}
+	p, err := a.format.sealer().openPage(id, logs, sealed)
+	return p, spent + readCost, err
+}
+
+func (a *archive) table(ctx context.Context, id segmentID) (*table, error) {
+	found, err, _ := a.readingTable.Do(a.format.objectName(id), func() (any, error) {
+		if t, ok := a.tables.Get(id); ok {
+			return t, nil
+		}
+		sealed, err := a.read(ctx, id, 0, tableBytes)
+		if err != nil {
+			return nil, err
+		}
+		t, err := a.format.sealer().openTable(id, sealed)
+		if err == nil {
+			a.tables.Add(id, t)
+		}
+		return t, err
+	})
+	t, _ := found.(*table)
+	return t, err
+}
+
+func (a *archive) read(ctx context.Context, id segmentID, offset, sizeBytes int64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout+transferTime(sizeBytes))
+	defer cancel()
+	data := make([]byte, sizeBytes)
+	err := a.Bucket.ReadAt(ctx, a.format.objectName(id), data, offset)
+	a.failing.Store(count("read", err))
+	return data, err
+}
+
+// transferTime is how long a store may take to move that much: it is given 1 MB a second.
+func transferTime(sizeBytes int64) time.Duration { return time.Duration(sizeBytes) * time.Microsecond }
+
+// count adds a request to the metrics, and reports whether the store failed to answer it.
+func count(operation string, err error) (failed bool) {
+	archiveRequestsTotal.WithLabelValues(operation).Inc()
+	if failed = err != nil && !unusable(err); failed {
+		archiveFailuresTotal.Inc()
+	}
+	return failed
+}

@@ -1,0 +1,215 @@
+package logindex
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/sleep"
+)
+
+const (
+	// A segment's blocks are fetched one after another, so it takes several segments at once to use a core.
+	writersPerCore = 4
+	// Rounds are at least minRoundPause apart unless they write something, and at most maxRoundPause.
+	minRoundPause, maxRoundPause = time.Second, time.Minute
+	requestTimeout               = 30 * time.Second
+)
+
+// archiver keeps one chain's segments in the bucket. Each round lists the bucket, deletes
+// what has expired, and writes some of what is missing or damaged. The listing is the only
+// record of progress, so a restart resumes where any validator left off.
+type archiver struct {
+	*Filler
+	*archive
+	chain *chainFiller
+	coverage
+	// stalledSince is when the number of missing segments last fell, or was zero.
+	stalledSince time.Time
+	wasMissing   uint64
+}
+
+func (f *Filler) keepArchive(c *chainFiller) {
+	w := &archiver{Filler: f, archive: f.index.archive, chain: c, stalledSince: time.Now()}
+	for f.ctx.Err() == nil {
+		final, started := c.backfill.finalHead()
+		if !started {
+			sleep.Unless(f.ctx, maxRoundPause, c.shelf.wake)
+			continue
+		}
+		w.end = archivedBelow(final.Number)
+		busy, err := w.round()
+		w.report(err)
+		if busy && err == nil {
+			continue
+		}
+		pause := maxRoundPause
+		if err != nil || w.missing() > 0 {
+			pause = min(time.Since(w.stalledSince)/4, maxRoundPause)
+		}
+		sleep.For(f.ctx, minRoundPause)
+		sleep.Unless(f.ctx, pause, c.shelf.wake)
+	}
+}
+
+// round reports whether it had anything to write.
+func (w *archiver) round() (busy bool, err error) {
+	listed, err := w.list()
+	if err != nil {
+		return false, fmt.Errorf("listing the bucket: %w", err)
+	}
+	w.chain.shelf.relist(listed, w.floor)
+	failure := errors.Join(w.audit(), w.expire(listed))
+	damaged := w.chain.shelf.relist(listed, w.floor)
+	maps.DeleteFunc(listed, func(first uint64, _ bool) bool { return damaged[first] })
+	w.held = listed
+	if missing := w.missing(); missing < w.wasMissing || w.wasMissing == 0 {
+		w.stalledSince = time.Now()
+	}
+	w.wasMissing = w.missing()
+
+	due := w.due(func(first uint64) int {
+		if damaged[first] {
+			return 0 // the others may never read the damaged part
+		}
+		return w.Rank(w.format.recordSeed(w.chain.id) + first/segmentHeights)
+	}, time.Since(w.stalledSince), 2*cap(w.writers))
+	return len(due) > 0, cmp.Or(w.writeAll(due, damaged), failure)
+}
+
+// list returns the chain's complete segments that are in the bucket, sound or not.
+func (w *archiver) list() (listed map[uint64]bool, err error) {
+	ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
+	defer cancel()
+	defer func() { count("list", err) }()
+	listed = map[uint64]bool{}
+	for name, err := range w.Bucket.List(ctx, w.format.folder(w.chain.id)) {
+		if err != nil {
+			return nil, err
+		}
+		if first, err := strconv.ParseUint(name, 10, 64); err == nil && first < w.end && first%segmentHeights == 0 {
+			listed[first] = true
+		}
+	}
+	return listed, nil
+}
+
+// expire deletes the segments that have expired, from the bucket and from listed, and raises the floor.
+func (w *archiver) expire(listed map[uint64]bool) error {
+	for _, first := range slices.Sorted(maps.Keys(listed)) {
+		id := segmentID{w.chain.id, first}
+		if first >= w.floor {
+			t, err := w.checkedTable(first)
+			if t == nil {
+				return err
+			}
+			if w.index.expiry.passed(id.chain, t.oldestTime) {
+				w.floor = first
+			}
+			if !w.index.expiry.passed(id.chain, t.newestTime) {
+				return nil
+			}
+			w.floor = first + segmentHeights
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
+		err := w.Bucket.Delete(ctx, w.format.objectName(id))
+		cancel()
+		if count("delete", err) {
+			return fmt.Errorf("deleting segment %d: %w", first, err)
+		}
+		delete(listed, first)
+	}
+	return nil
+}
+
+// checkedTable returns a listed segment's table. If that is damaged, it reports so and returns neither a table nor an error.
+func (w *archiver) checkedTable(first uint64) (*table, error) {
+	t, err := w.table(w.ctx, segmentID{w.chain.id, first})
+	if unusable(err) {
+		w.chain.shelf.reportDamage(first)
+		return nil, nil
+	}
+	return t, err
+}
+
+// audit compares second readings with the archive. A segment that has another reading counts as damaged.
+func (w *archiver) audit() (failure error) {
+	for _, p := range w.chain.shelf.takeSuspects() {
+		switch same, err := w.archived(p); {
+		case unusable(err):
+			w.chain.shelf.reportDamage(p.id().segment().first)
+		case err != nil:
+			w.chain.shelf.suspect(p)
+			failure = err
+		case !same:
+			w.chain.shelf.reportDamage(p.id().segment().first)
+			if !p.corrects { // the peers have not been told, and may have cached the wrong pages
+				w.correctEverywhere(p)
+			}
+		}
+	}
+	return failure
+}
+
+// archived reports whether the archive has exactly that reading of a block.
+func (w *archiver) archived(p *packed) (bool, error) {
+	id := p.id().segment()
+	t, err := w.table(w.ctx, id)
+	if err != nil {
+		return false, err
+	}
+	offset, logs := t.locate(p.Number)
+	stored, err := w.read(w.ctx, id, offset, sealedBytes(logs))
+	return bytes.Equal(stored, w.format.sealer().sealBlock(p)), err
+}
+
+// writeAll writes segments side by side, and returns the first failure.
+func (w *archiver) writeAll(firsts []uint64, damaged map[uint64]bool) error {
+	var writing sync.WaitGroup
+	results := make([]error, len(firsts))
+	for i, first := range firsts {
+		w.writers <- struct{}{}
+		writing.Go(func() {
+			defer func() { <-w.writers }()
+			results[i] = w.writeSegment(w.chain, segmentID{w.chain.id, first}, damaged[first])
+		})
+	}
+	writing.Wait()
+	var failure error
+	for i, first := range firsts {
+		switch err := results[i]; {
+		case err == nil:
+			w.held[first] = true
+			w.chain.shelf.repaired(first)
+		case errors.Is(err, errExpired):
+			w.floor = max(w.floor, first+segmentHeights)
+		case failure == nil:
+			failure = fmt.Errorf("archiving blocks %d to %d: %w", first, first+segmentHeights-1, err)
+		}
+	}
+	return failure
+}
+
+// report publishes how the archive stands, and logs when it begins to fail.
+func (w *archiver) report(err error) {
+	status := w.chain.shelf.status.Load()
+	if err != nil && status.err == nil && w.ctx.Err() == nil {
+		w.index.log.Warn("the archive is not being kept up", "chain", w.chain.id.String(), "err", err)
+	}
+	status.err, status.complete = err, w.held != nil && w.missing() == 0
+	if lowest, highest, found := w.newestRun(); found {
+		oldest, _ := w.checkedTable(lowest)
+		if newest, _ := w.checkedTable(highest); oldest != nil && newest != nil {
+			status.lowest, status.oldestTime, status.newestTime = lowest, oldest.oldestTime, newest.newestTime
+			status.current = highest+segmentHeights == w.end
+		}
+	}
+	w.chain.shelf.status.Store(status)
+}

@@ -1,0 +1,106 @@
+// Package s3test starts a real S3 server for a test: versitygw, at the version that tools/s3 pins.
+package s3test
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/proctest"
+)
+
+const accessKey, secretKey, bucketName = "test", "test-secret", "history"
+
+var build = sync.OnceValues(func() ([]byte, error) {
+	_, file, _, _ := runtime.Caller(0)
+	cmd := exec.Command("go", "-C", filepath.Join(filepath.Dir(file), "../../tools/s3"), "tool", "-n", "versitygw")
+	cmd.Stderr = os.Stderr
+	return cmd.Output()
+})
+
+// Program returns the path of the server, and builds it if need be.
+func Program(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal("building the S3 server:", err)
+	}
+	return strings.TrimSpace(string(path))
+}
+
+// Server has one bucket, and keeps each object as a plain file.
+type Server struct {
+	// Archive is the configuration that reaches the bucket.
+	Archive config.Archive
+
+	t          testing.TB
+	root, addr string
+	cmd        *exec.Cmd
+}
+
+// Start starts a server on loopback, which ends with the test.
+func Start(t testing.TB) *Server {
+	t.Helper()
+	dir := t.TempDir()
+	s := &Server{t: t, root: filepath.Join(dir, "buckets"), addr: freeAddress(t)}
+	s.Archive = config.Archive{
+		URL: "s3://" + bucketName + "/belay", Endpoint: "http://" + s.addr, Region: "us-east-1", CredentialsFile: filepath.Join(dir, "credentials"),
+	}
+	credentials := "[default]\naws_access_key_id = " + accessKey + "\naws_secret_access_key = " + secretKey + "\n"
+	if err := errors.Join(os.MkdirAll(filepath.Join(s.root, bucketName), 0o700), os.WriteFile(s.Archive.CredentialsFile, []byte(credentials), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Kill)
+	s.Restart()
+	return s
+}
+
+// freeAddress is on a loopback address that connections do not come from, so none takes the port while the server is down.
+func freeAddress(t testing.TB) string {
+	listener, err := net.Listen("tcp", "127.0.0.3:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// Restart starts a server that was killed, with the objects that it had.
+func (s *Server) Restart() {
+	s.t.Helper()
+	s.cmd = exec.Command(Program(s.t), "--port", s.addr, "--access", accessKey, "--secret", secretKey, "--keep-alive", "--quiet", "posix", "--nometa", s.root)
+	proctest.Start(s.t, s.cmd, new(proctest.Transcript))
+	eventually.Holds(s.t, "the S3 server listens", func() bool {
+		conn, err := net.Dial("tcp", s.addr)
+		return err == nil && conn.Close() == nil
+	})
+}
+
+// Kill ends the server with SIGKILL.
+func (s *Server) Kill() {
+	if s.cmd != nil {
+		_ = s.cmd.Process.Kill()
+		_ = s.cmd.Wait()
+		s.cmd = nil
+	}
+}
+
+// Objects returns the file of each object, in the order of their names.
+func (s *Server) Objects() (files []string) {
+	_ = filepath.WalkDir(filepath.Join(s.root, bucketName, "belay"), func(path string, file fs.DirEntry, err error) error {
+		if err == nil && !file.IsDir() && !strings.HasPrefix(file.Name(), ".") {
+			files = append(files, path)
+		}
+		return nil // a folder may be gone since it was listed
+	})
+	return files
+}

@@ -1,0 +1,139 @@
+package stories
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// archivedPast begins a story with three voters, and a bucket that holds four segments of A from before its anchor.
+func archivedPast(t *testing.T) (*network, []*node, *s3test.Server, []*block) {
+	n, store := newNetwork(t), s3test.Start(t)
+	past := grow(n.A, 4*256+10)[:4*256-1]
+	n.B.Move(n.B.Head().ChildAt(n.A.Head().Time))
+	voters := n.found(3)
+	for _, v := range voters {
+		v.config.Archive = &store.Archive
+	}
+	start(voters...)
+	for _, v := range voters {
+		v.hasFilled()
+	}
+	if objects := store.Objects(); len(objects) != 4 {
+		t.Fatalf("the bucket has %v", objects)
+	}
+	return n, voters, store, past
+}
+
+func (v *node) hasFilled() {
+	v.t.Helper()
+	waitFor(v.t, v.config.Name+" to fill its history", func() bool {
+		node, err := v.client.Node(v.t.Context())
+		return err == nil && len(node.History) > 0 && len(node.Backfill) == 0
+	})
+}
+
+// forgetPast restarts all validators with empty indexes, and with nodes that serve none of A's receipts.
+func forgetPast(n *network, voters []*node) {
+	for _, v := range voters {
+		v.stop()
+		must(n.t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
+		v.endpoints[n.A].Tamper(chaintest.Receipts, half)
+	}
+	start(voters...)
+}
+
+func TestAnEmptyValidatorChecksOldMessagesFromTheArchive(t *testing.T) {
+	n, voters, store, past := archivedPast(t)
+	forgetPast(n, voters)
+	reader := n.configure("reader-0")
+	reader.config.Archive = &store.Archive
+	reader.endpoints[n.A].Tamper(chaintest.Receipts, half)
+	reader.start().says(past[0].Message(0), "valid finalized")
+	reader.says(forged(past[700].Message(0)), "invalid no-such-log")
+	reader.shows("finalized", past[300])
+
+	var consumed []chaintest.Log
+	for _, b := range past {
+		consumed = append(consumed, consume(b.Message(0)))
+	}
+	reader.shows("cross-unsafe", n.B.Add(consumed...))
+	reader.hasFilled()
+	node, err := reader.client.Node(t.Context())
+	if must(t, err); node.History[0].Since != genesisTime {
+		t.Errorf("the history is %+v", node.History)
+	}
+}
+
+func TestTheStoreIsKilledAndItsObjectsAreDamagedAndSwappedUnderLoad(t *testing.T) {
+	n, voters, store, past := archivedPast(t)
+	files := store.Objects()
+	contents := func() (all []string) {
+		for _, file := range files {
+			content, _ := os.ReadFile(file)
+			all = append(all, string(content))
+		}
+		return all
+	}
+	sound := contents()
+	forgetPast(n, voters)
+
+	// Each round asks every validator about a block that none has read yet, in each segment.
+	var rounds atomic.Int64
+	var load sync.WaitGroup
+	var ended atomic.Bool
+	load.Go(func() {
+		for ; !ended.Load(); rounds.Add(1) {
+			for i := int(rounds.Load()) % 200; i < len(past); i += 256 {
+				for _, v := range voters {
+					v.neverWrongAbout(past[i])
+				}
+			}
+		}
+	})
+	defer load.Wait()
+	defer ended.Store(true)
+	underLoad := func() {
+		from, recent := rounds.Load(), n.B.Add(hello)
+		voters[0].shows("cross-unsafe", n.B.Add(consume(recent.Message(0))))
+		waitFor(t, "more checks", func() bool { return rounds.Load() > from+5 })
+	}
+
+	underLoad()
+	store.Kill()
+	underLoad()
+	waiting := n.C.Head().ChildAt(n.A.Head().Time, consume(past[254].Message(0)), consume(past[510].Message(0)), consume(past[766].Message(0)))
+	for i, content := range []string{sound[1], sound[0], strings.Map(func(r rune) rune { return r ^ 1 }, sound[2]), sound[3][:2000]} {
+		must(t, os.WriteFile(files[i], []byte(content), 0o600))
+	}
+	store.Restart()
+	n.C.Move(waiting)
+	underLoad()
+	voters[0].shows(fmt.Sprint("needs source A", past[766].Number), waiting)
+
+	for _, v := range voters {
+		v.endpoints[n.A].Heal()
+	}
+	voters[0].shows("cross-unsafe", waiting)
+	waitFor(t, "the repair", func() bool { return slices.Equal(contents(), sound) })
+	voters[0].told()
+}
+
+// neverWrongAbout asks about a final block's message and a forgery of it. Retry is never wrong.
+func (v *node) neverWrongAbout(b *block) {
+	if got := v.ask(checkOf(b.Message(0), api.Finalized)); strings.HasPrefix(got, "invalid") {
+		v.t.Errorf("%s says %s of %v", v.config.Name, got, b)
+	}
+	if got := v.ask(checkOf(forged(b.Message(0)), api.Finalized)); strings.HasPrefix(got, "valid") {
+		v.t.Errorf("%s says %s of a forgery in %v", v.config.Name, got, b)
+	}
+}
