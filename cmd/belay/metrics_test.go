@@ -55,7 +55,7 @@ func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
 	save(t, path, cfg)
 	n.a.endpoint.Hold(chaintest.Calls(old.Hash.Hex()))
 	background(t, "serve", "--config", path)
-	outcome{0, "chain 901 0.1% of the expiry window, down to block 2"}.eventuallyOf(t, "status", "--config", path)
+	outcome{0, "0.1% down to block 2 so far"}.eventuallyOf(t, "status", "--config", path)
 	n.a.endpoint.Heal()
 	eventually.Succeeds(t, func() error {
 		node, err := clientOf(t, path).Node(t.Context())

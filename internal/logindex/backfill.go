@@ -86,7 +86,7 @@ func (f *Filler) fillBack(c *chainFiller) {
 			continue
 		}
 		id := blockID{height{c.id, next.Number}, next.Hash}
-		spent, err := f.obtain(c, "backfill", id)
+		spent, err := f.obtain(f.ctx, c, "backfill", id)
 		if owed += spent; owed >= backfillLot {
 			f.backfillPace.pay(f.ctx, owed)
 			owed = 0

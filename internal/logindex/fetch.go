@@ -27,13 +27,13 @@ type fetched struct {
 }
 
 // fetch asks each of some peers in turn and then the chain, and takes the first block that comes.
-func (f *Filler) fetch(c *chainFiller, purpose string, id blockID, peers []string) (fetched, error) {
+func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id blockID, peers []string) (fetched, error) {
 	began, leavePeers := time.Now(), func() {}
 	if len(peers) > 0 {
 		leavePeers = f.awaitPeers(purpose)
 	}
 	defer leavePeers()
-	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	got, err := hedge.First(ctx, len(peers)+1, replyPatience, func(ctx context.Context, k int, wait func(time.Duration)) (got fetched, err error) {
 		if k < len(peers) {

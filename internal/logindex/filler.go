@@ -202,7 +202,7 @@ func (f *Filler) request(id blockID, ifFinal laneKind) {
 	if c == nil {
 		return
 	}
-	l := c.lanes[newLane]
+	ctx, l := f.ctx, c.lanes[newLane]
 	if final, ok := c.backfill.finalHead(); ok && id.number <= final.Number {
 		l = c.lanes[ifFinal]
 	} else if id.wantsFinal() {
@@ -211,9 +211,12 @@ func (f *Filler) request(id blockID, ifFinal laneKind) {
 	if !l.admit(id) {
 		return
 	}
+	if l == c.lanes[askedLane] {
+		ctx = ethrpc.ForClient(ctx)
+	}
 	f.spawn(func() {
 		l.run(f.ctx, id, func() (cost, error) {
-			spent, err := f.obtain(c, l.name, id)
+			spent, err := f.obtain(ctx, c, l.name, id)
 			if err == nil {
 				f.index.announce()
 			}
@@ -224,12 +227,12 @@ func (f *Filler) request(id blockID, ifFinal laneKind) {
 
 // obtain sees to it that a block is held. It wakes nobody, because the backfill
 // would then wake every waiting check a thousand times a second.
-func (f *Filler) obtain(c *chainFiller, purpose string, id blockID) (cost, error) {
+func (f *Filler) obtain(ctx context.Context, c *chainFiller, purpose string, id blockID) (cost, error) {
 	id = f.index.resolve(id)
 	if _, held := f.index.header(id); held {
 		return lookupCost, nil
 	}
-	got, err := f.fetch(c, purpose, id, f.peersToAsk())
+	got, err := f.fetch(ctx, c, purpose, id, f.peersToAsk())
 	if err != nil {
 		return failureCost, err
 	}

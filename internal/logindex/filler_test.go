@@ -149,7 +149,7 @@ func TestWantFallsBackToTheChainOnce(t *testing.T) {
 func TestFetchRefusesABlockAtAnotherNumber(t *testing.T) {
 	chain := &fakeChain{blocks: run(chainA, 0, 6, 1)}
 	n := startNode(t, t.TempDir(), Options{}, chain)
-	if _, err := n.fetch(n.chain(chainA), "test", blockID{height{chainA, 4}, chain.blocks[5].Hash}, nil); err == nil {
+	if _, err := n.fetch(t.Context(), n.chain(chainA), "test", blockID{height{chainA, 4}, chain.blocks[5].Hash}, nil); err == nil {
 		t.Error("block 5 was taken for block 4")
 	}
 }

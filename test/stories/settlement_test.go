@@ -183,13 +183,14 @@ func TestAForgeryThatNamesAPrunedBlockDoesNotWaitForEver(t *testing.T) {
 	pruned := grow(n.A, 2)
 	n.A.Forget(pruned...)
 	a3 := n.A.Move(pruned[1].ChildAt(genesisTime+1000, hello))
-	grow(n.A, 2)
+	a4 := grow(n.A, 2)[0]
 	v := n.configure("validator-0").start()
 
-	m := a3.Message(0)
-	m.Identifier.BlockNumber = 1
-	v.shows("invalid", n.B.Add(consume(m)))
-	v.withholds(pruned[0].Message(0))
+	// A1 cannot be later than A3, but for all that Belay knows they share a timestamp.
+	later, asLate := a4.Message(0), a3.Message(0)
+	later.Identifier.BlockNumber, asLate.Identifier.BlockNumber = 1, 1
+	v.shows("invalid", n.B.Add(consume(later)))
+	v.withholds(pruned[0].Message(0), asLate)
 }
 
 func TestCatchingUpAfterALongAbsence(t *testing.T) {
