@@ -66,7 +66,7 @@ func (t *trial) setDeadlines(away absences, e *epoch, at moment) absences {
 		switch {
 		case e.heard(func(v view) bool { return e.connected(a.node, v.node) }):
 		case t.canRefound(e, a.node, away):
-			refounding = refounding || a.deadline == never && !e.heard(func(view) bool { return true })
+			refounding = refounding || a.deadline == never && !e.hasQuorum()
 		default:
 			a.deadline = never
 			continue

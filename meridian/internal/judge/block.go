@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -30,13 +31,17 @@ type block struct {
 	published, batched moment
 	// lastArrival is the last time that it joined the published branch, or was in a batch.
 	lastArrival moment
+	// lastPresent is the last time that the chain moved to it, or to a block on top of it. It is never if it stayed.
+	lastPresent moment
+	// concurred is when agree nodes had first shown it.
+	concurred moment
 	// left has the times at which it left the published branch.
 	left []moment
 	// levels is its true level, which is zero unless it is canonical and sound.
 	levels steps[api.Level]
 	falls  []*fall
-	// excuse is a ground on which it may fall but need not. See [replay.examine].
-	excuse *fall
+	// excuses are grounds on which it may fall but need not. See [replay.examine].
+	excuses []*fall
 	// named has the notices that replaced it.
 	named []*notice
 	// circular is set if it was on a cycle of logs, or behind one.
@@ -55,6 +60,15 @@ type block struct {
 	invalid bool
 	fallen  bool   // invalid, or off the canonical branch
 	open    []need // the needs whose sources are not yet known to be cross-unsafe
+	held    bool   // rolled back by a notice, and not yet returned
+	vouched bool   // posted in a published block's place, and known to be sound
+}
+
+func newBlock(c *chain, named api.Block, parent *block) *block {
+	return &block{
+		chain: c, number: named.Number, hash: named.Hash, parent: parent, levels: steps[api.Level]{{}},
+		appeared: never, posted: never, published: never, batched: never, concurred: never,
+	}
 }
 
 func (b *block) String() string {
@@ -85,6 +99,22 @@ func (b *block) fallBy(at moment) *fall {
 	return nil
 }
 
+// lostSupport reports whether b, or a block under it that is not posted, had by then consumed
+// a log of another chain whose every holder had fallen, or one that never existed.
+func (b *block) lostSupport(at moment) bool {
+	for ; b.posted > at; b = b.parent {
+		for _, n := range b.needs {
+			if n.chain != b.chain && !slices.ContainsFunc(slices.Collect(n.blocks(n.all)), func(s *block) bool { return s.appeared <= at && s.fallBy(at) == nil }) {
+				return true
+			}
+		}
+		if b.wrong {
+			return true
+		}
+	}
+	return false
+}
+
 // under reports whether b is head or an ancestor of it.
 func (b *block) under(head *block) bool {
 	for head != nil && head.number > b.number && !head.trunk {
@@ -111,6 +141,7 @@ func fork(a, b *block) *block {
 // A chain is all the blocks that one chain built, and its true heads over time.
 type chain struct {
 	history.Chain
+	source
 	index  int
 	anchor *block
 	byHash map[common.Hash]*block
@@ -123,6 +154,10 @@ type chain struct {
 	// highest is the highest block that has ever appeared, and latest the greatest timestamp.
 	highest, latest steps[uint64]
 	told            []*history.Told
+	// madeUp has the blocks of lying nodes' forks, by height.
+	madeUp map[uint64][]*block
+	// disputes has the posted block, if any, that would displace a published one but is not known to be sound.
+	disputes steps[*block]
 
 	// The rest is the replay's working state.
 	published *block
@@ -130,6 +165,8 @@ type chain struct {
 	settled, settledFinally *block
 	canonical               []*block // from the height base
 	final                   uint64   // the highest finalized block
+	dispute                 *block
+	abandon                 *cascade // the last
 }
 
 // rivals returns every block that the chain built at a height.

@@ -16,7 +16,11 @@ func (t *trial) judgeCheck(found *findings, q *history.Check) {
 		}
 		w := t.window(a.Sent, a.Received)
 		t.judgeHaltedCheck(found, q, a, w)
-		t.judgeReach(found, q, a, w)
+		if t.knows(a.Validator) {
+			t.judgeCutOff(found, q, a, w)
+			t.judgeEvidence(found, q, a, w)
+			t.judgeRetry(found, q, a, w)
+		}
 		t.judgeFallenLogs(found, q, a, w)
 		switch a.Answer.Verdict {
 		case api.Valid:
@@ -76,6 +80,9 @@ func (t *trial) bestHolder(m history.Message, level api.Level, w window) (best *
 func (t *trial) judgeValid(found *findings, q *history.Check, a *history.Attempt, w window) {
 	level, number := a.Answer.Level, uint64(a.Answer.Notice)
 	i, why := t.whyNotValid(q, level, w)
+	if why != "" && level == api.CrossSafe {
+		i, why = t.whyNotValid(q, level, t.trailing(a.Validator, t.settler, w))
+	}
 	if !found.holds(ruleTrueLevel, why == "") {
 		found.explain(ruleTrueLevel, a.Received, t.describe(q, a, i), "%s", why)
 		return
@@ -98,6 +105,9 @@ func (t *trial) judgeValid(found *findings, q *history.Check, a *history.Attempt
 func (t *trial) whyNotValid(q *history.Check, level api.Level, w window) (int, string) {
 	if q.Malformed {
 		return 0, "the question was malformed"
+	}
+	if q.Chain == history.UnknownChain {
+		return 0, "the chain that would consume it is not configured"
 	}
 	if level < max(q.MinLevel, api.LocalUnsafe) {
 		return 0, fmt.Sprintf("the question asked for %v", q.MinLevel)
@@ -142,40 +152,43 @@ func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.At
 		if f.undoneAt(level, t.run.ClockError) < w.from && !found.holds(ruleNotUndone, !valid) {
 			found.explain(ruleNotUndone, a.Received, t.describe(q, a, i), "%s", t.truthOf(b, w))
 		}
-		// For a check that rests on a rollback, the clock never stops.
-		late := w.from-f.at > cascadeBound && (f.cascade.cause == api.CauseRollback || t.ticked(f, w.from) > cascadeBound)
-		if late && !found.holds(ruleNoLateValid, !valid) {
-			found.explain(ruleNoLateValid, a.Received, t.describe(q, a, i), "%s", t.truthOf(b, w))
+		if r, late := t.lateFor(a.Validator, f, w); late && !found.holds(r, !valid) {
+			found.explain(r, a.Received, t.describe(q, a, i), "%s", t.truthOf(b, w))
 		}
 	}
 }
 
-// judgeReach tests any answer from a validator that was cut off from the quorum,
-// or from the chain of an unposted log.
-func (t *trial) judgeReach(found *findings, q *history.Check, a *history.Attempt, w window) {
-	v, valid := a.Validator, a.Answer.Verdict == api.Valid
-	if v < 0 || v >= len(t.run.Validators) || len(t.surely.before(w.from).value.faults) == 0 {
-		return
+// lateFor reports whether a valid answer in w would come too long after a fall, and by which rule.
+// For a check that rests on a rollback, the clock never stops. It may trail by the lag of nodes
+// that are heard, and nodes that freeze on the old branch have until 2 s after they count as frozen.
+func (t *trial) lateFor(validator int, f *fall, w window) (rule, bool) {
+	c := f.cascade.chain
+	switch {
+	case w.from-f.at <= cascadeBound:
+		return ruleNoLateValid, false
+	case f.cascade.cause != api.CauseRollback:
+		return ruleNoLateValid, t.ticked(f, w.from) > cascadeBound
+	case count(c.nodes, func(n *node) bool { return n.shows(f.cascade.falls[0].block, w) }) >= c.agree && c.frozenAfter != never && f.cascade.isRewind():
+		return ruleFrozen, w.from-f.at > c.frozenAfter+frozenBound
 	}
-	if t.cutOff(v, w) && !found.holds(ruleCutOff, !valid) {
+	return ruleNoLateValid, t.trailing(validator, c, w).from-f.at > cascadeBound
+}
+
+// judgeCutOff tests any answer from a validator that was cut off from the quorum.
+func (t *trial) judgeCutOff(found *findings, q *history.Check, a *history.Attempt, w window) {
+	if t.cutOff(a.Validator, w) && !found.holds(ruleCutOff, a.Answer.Verdict != api.Valid) {
 		found.explain(ruleCutOff, a.Received, t.describe(q, a, 0), "it was cut off from the quorum all that time")
-	}
-	for i, m := range q.Messages {
-		b := t.bestHolder(m, api.LocalUnsafe, w)
-		if b == nil || b.posted <= w.to {
-			continue
-		}
-		silent := t.surely.always(window{w.from - silenceBound, w.to}, func(e *epoch) bool { return !e.views[v].chains[m.Chain] })
-		if silent && !found.holds(ruleSilentChain, !valid) {
-			found.explain(ruleSilentChain, a.Received, t.describe(q, a, i), "%v was not posted, and its chain had been out of reach for over 1 s", b)
-		}
 	}
 }
 
 func (t *trial) judgeInvalid(found *findings, q *history.Check, a *history.Attempt, w window) {
-	justified := q.Malformed || len(q.Messages) == 0
+	justified := t.wrongOnItsFace(q) || len(q.Messages) == 0
 	for _, m := range q.Messages {
-		justified = justified || t.faceFault(m, q.Timestamp, q.Timeout) != "" || t.chains[m.Chain].mayDeny(m, w)
+		justified = justified || t.chains[m.Chain].mayDeny(m, w)
+	}
+	for i := 0; i < len(q.Messages) && !justified; i++ {
+		m, c := q.Messages[i], t.chains[q.Messages[i].Chain]
+		justified = c.mayDeny(m, t.trailing(a.Validator, c, w)) || c.mayDeny(m, t.trailing(a.Validator, t.settler, w))
 	}
 	if found.holds(ruleNotInvalid, justified) {
 		return
@@ -191,12 +204,30 @@ func (t *trial) judgeInvalid(found *findings, q *history.Check, a *history.Attem
 // and no sound, canonical block held its log.
 func (c *chain) mayDeny(m history.Message, w window) bool {
 	p, holders := c.holders(m)
+	before := w.to + 1
 	for b := range p.blocks(holders) {
-		// A fall that a notice chose is dated before the levels show it.
-		f := b.fallBy(w.to)
-		if lowest, _ := b.levelRange(w); lowest > 0 && (f == nil || !f.invalid) {
+		if b.stands(w) {
 			return false
 		}
+		if b.fallBy(w.to) == nil {
+			before = min(before, b.appeared)
+		}
 	}
-	return c.highest.before(w.to+1).value >= m.Number || c.latest.before(w.to+1).value >= m.Timestamp
+	return c.highest.before(before).value >= m.Number || c.latest.before(before).value > m.Timestamp
+}
+
+// stands reports whether b was sound and on its chain all through w. That includes a block which
+// its chain has gone back to and which has yet to return: its logs may be retry, but not invalid.
+func (b *block) stands(w window) bool {
+	// A fall that a notice chose is dated before the levels show it.
+	f := b.fallBy(w.to)
+	switch lowest, _ := b.levelRange(w); {
+	case f == nil:
+		return lowest > 0
+	case f.invalid || f.cascade.excusedUntil >= w.from || f.cascade.presumed && f.over >= w.from:
+		return false
+	case lowest > 0:
+		return true
+	}
+	return f.cascade.cause == api.CauseRollback && b.chain.moves.always(w, b.under) && !b.lostSupport(w.to)
 }

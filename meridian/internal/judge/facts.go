@@ -21,8 +21,10 @@ type facts struct {
 	end moment
 	// horizon is when the facts were read, if the run may still be going. Later answers
 	// may speak of blocks that the facts lack, and cannot be judged.
-	horizon    moment
-	chains     []*chain
+	horizon moment
+	chains  []*chain
+	// settler is settlement, as a chain without logs. Its index follows the chains'.
+	settler    *chain
 	byID       map[message.ChainID]*chain
 	blocks     []*block // those above the anchors, by timestamp
 	heads      []*history.Head
@@ -30,11 +32,15 @@ type facts struct {
 	replies    []*history.Notices
 	seals      []*history.Seal
 	events     []*history.Event
-	halts      []halt
-	usage      []*history.Usage
-	floors     []*history.Floor
-	returns    []*history.Return
-	offered    map[string]history.Offered // summed for each node
+	// faults has those of the events that part or spoil a process, and the spells of the nodes.
+	faults    []*history.Event
+	announces []*history.Announce
+	abandons  []*history.Abandon
+	halts     []halt
+	usage     []*history.Usage
+	floors    []*history.Floor
+	returns   []*history.Return
+	offered   map[string]history.Offered // summed for each node
 	// owedChecks counts the checks offered, less those that may have died with their entry point.
 	owedChecks int64
 }
@@ -64,6 +70,8 @@ func loadFacts(dirs []string) (*facts, error) {
 		replies:    only[*history.Notices](all),
 		seals:      only[*history.Seal](all),
 		events:     only[*history.Event](all),
+		announces:  only[*history.Announce](all),
+		abandons:   only[*history.Abandon](all),
 		usage:      only[*history.Usage](all),
 		floors:     only[*history.Floor](all),
 		returns:    only[*history.Return](all),
@@ -84,6 +92,10 @@ func loadFacts(dirs []string) (*facts, error) {
 	if err := f.buildChains(only[*history.Block](all), only[*history.Told](all)); err != nil {
 		return nil, err
 	}
+	if err := f.buildSources(only[*history.View](all), only[*history.MadeUp](all)); err != nil {
+		return nil, err
+	}
+	f.gatherFaults()
 	return f, f.compareMessages(files)
 }
 
@@ -136,7 +148,7 @@ func (f *facts) sort() {
 func (f *facts) buildChains(blocks []*history.Block, told []*history.Told) error {
 	f.byID = map[message.ChainID]*chain{}
 	for i, described := range f.run.Chains {
-		c := &chain{Chain: described, index: i, byHash: map[common.Hash]*block{}}
+		c := &chain{Chain: described, index: i, byHash: map[common.Hash]*block{}, madeUp: map[uint64][]*block{}}
 		f.chains, f.byID[c.ID] = append(f.chains, c), c
 	}
 	slices.SortFunc(blocks, func(a, b *history.Block) int {
@@ -170,11 +182,8 @@ func (f *facts) addBlock(record *history.Block) error {
 	if c.byHash[record.Hash] != nil {
 		return nil
 	}
-	b := &block{
-		chain: c, number: record.Number, timestamp: record.Timestamp, hash: record.Hash,
-		parent: c.byHash[record.Parent], logs: record.Logs,
-		appeared: never, posted: never, published: never, batched: never, levels: steps[api.Level]{{}},
-	}
+	b := newBlock(c, api.Block{Number: record.Number, Hash: record.Hash}, c.byHash[record.Parent])
+	b.timestamp, b.logs = record.Timestamp, record.Logs
 	if len(c.heights) == 0 {
 		c.base = b.number
 	} else if b.parent == nil || b.parent.number+1 != b.number {
@@ -217,8 +226,14 @@ func (f *facts) window(sent, received moment) window {
 // clock prints a moment as the report gives times.
 func (f *facts) clock(at moment) string { return fmt.Sprintf("%.6f s", seconds(at-f.run.Start)) }
 
+// knows reports whether a record says which validator answered.
+func (f *facts) knows(validator int) bool { return validator >= 0 && validator < len(f.run.Validators) }
+
+// sources returns the chains, and then settlement.
+func (f *facts) sources() []*chain { return append(slices.Clone(f.chains), f.settler) }
+
 func (f *facts) validator(index int) string {
-	if index < 0 || index >= len(f.run.Validators) {
+	if !f.knows(index) {
 		return "a validator"
 	}
 	return f.run.Validators[index].Name

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -8,9 +9,13 @@ import (
 
 // A fall is a block's leaving the canonical branch, or becoming invalid.
 type fall struct {
-	block   *block
-	at      moment
-	invalid bool
+	block *block
+	// It lasts from at until over, which is never unless the block returns. An excuse is
+	// over once the block has all its sources again.
+	at, over moment
+	invalid  bool
+	// unpublished says that the block was only posted, and never took a place on its chain.
+	unpublished bool
 	// because is the fall of its parent or of a source, or nil where a cascade began.
 	because *fall
 	cascade *cascade
@@ -21,7 +26,19 @@ type fall struct {
 // A cascade is a cause, and all the falls that follow from it.
 type cascade struct {
 	cause api.Cause
-	falls []*fall // the first is the cause's own
+	chain *chain
+	falls []*fall // the first is the cause's own, unless an abandoned chain had nothing to lose
+	// declared is when a notice began it, where the truth alone would not have: the chain was
+	// abandoned, had taken its rollback back, or is presumed to have rolled back as its node stayed low.
+	declared moment
+	presumed bool
+	// An abandoned chain was surely silent until silentUntil, and may be taken for it until excusedUntil.
+	silentUntil, excusedUntil moment
+	// A rewind was first shown by the sequencer's node at shownLow, announced, and followed by
+	// rivalBlock at rival. Each is never if it did not happen.
+	shownLow, announced, rival moment
+	rivalBlock                 *block
+	flap                       bool
 	// needless says that a chain gave up sound blocks because it was told to.
 	needless bool
 }
@@ -35,34 +52,40 @@ func (c *cascade) isRollback() bool {
 func (f *fall) inherited() bool { return f.because != nil && f.because.block == f.block.parent }
 
 // drop takes a block off the canonical branch. It is not for ever.
-func (r *replay) drop(b *block, cause api.Cause) {
+// The cascade counts only if the block's parent stands.
+func (r *replay) drop(b *block, c *cascade) {
 	if b.fallen {
 		return
 	}
-	f := &fall{block: b}
+	f := &fall{block: b, cascade: c}
 	if b.parent.fallen {
 		f.because = b.parent.fallBy(never)
+	} else if c.cause == api.CauseSettlementConflict && b.chain.settled.number >= b.number && b.parent.under(b.chain.settled) {
+		f.witnesses = branch(b.parent, b.chain.settled)[0].sourceChains()
 	}
-	r.fell(f, cause)
+	r.fell(f)
 }
 
 // condemn makes a block invalid for ever. The cause counts only if f begins a cascade.
 func (r *replay) condemn(f *fall, cause api.Cause) {
 	f.invalid, f.block.invalid = true, true
-	r.fell(f, cause)
+	f.cascade = cmp.Or(f.cascade, &cascade{cause: cause, chain: f.block.chain})
+	r.fell(f)
 }
 
-func (r *replay) fell(f *fall, cause api.Cause) {
+func (r *replay) fell(f *fall) {
 	b := f.block
 	if f.because != nil {
 		f.cascade = f.because.cascade
-	} else {
-		f.cascade = &cascade{cause: cause}
+	}
+	if len(f.cascade.falls) == 0 {
 		r.cascades = append(r.cascades, f.cascade)
 	}
-	f.at = max(r.since, b.appeared)
+	if f.at, f.over = max(r.since, b.appeared), never; len(b.falls) > 0 {
+		f.at = max(f.at, b.fallBy(never).at)
+	}
 	f.cascade.falls = append(f.cascade.falls, f)
-	b.falls, b.fallen, b.level, b.open = append(b.falls, f), true, 0, nil
+	b.falls, b.fallen, b.level, b.open, b.vouched = append(b.falls, f), true, 0, nil, false
 	b.levels.set(r.now, 0)
 	r.shaken = min(r.shaken, b.timestamp)
 	r.unsettled = true
@@ -98,38 +121,56 @@ func (r *replay) examine(b *block) {
 		r.condemn(&fall{block: b}, api.CauseInvalidMessage)
 		return
 	}
-	open := b.open[:0]
+	open, waits := b.open[:0], false
 	for _, n := range b.open {
-		source, lost := n.source(), n.lost()
-		switch {
-		case source != nil && lost != nil && lost.noticedAfter(b.appeared-r.run.ClockError, n):
-			r.excuse(b, n, lost)
-		case source != nil, lost == nil && !n.passedBy(n.chain.tip()):
-		case n.mayYetBeMet(r.now):
-			r.excuse(b, n, lost)
-		default:
-			r.condemn(ground(b, n, lost), api.CauseInvalidMessage)
+		source := n.source()
+		if f, certain := r.threat(b, n, source); certain {
+			r.condemn(f, api.CauseInvalidMessage)
 			return
+		} else if f != nil {
+			r.excuse(f)
 		}
-		if source == nil || source.level < api.CrossUnsafe {
+		if waits = waits || source == nil; source == nil || source.level < api.CrossUnsafe {
 			open = append(open, n)
 		}
 	}
 	b.open = open
+	for _, f := range b.excuses {
+		if !waits {
+			f.over = min(f.over, r.now)
+		}
+	}
+}
+
+// threat returns the ground, if any, on which b may fall for the sake of a need, and whether it must.
+// The ground's over is never if b must fall unless the need is met in time.
+func (r *replay) threat(b *block, n need, source *block) (_ *fall, certain bool) {
+	lost, abandon := n.lost(), n.chain.abandon
+	switch {
+	case source != nil && lost != nil && lost.noticedAfter(b.appeared-r.run.ClockError, n):
+		return ground(b, n, lost, r.now), false
+	case source == nil && (lost != nil || n.passedBy(n.chain.tip())):
+		return ground(b, n, lost, never), !n.mayYetBeMet(r.now)
+	case abandon == nil || b.chain == n.chain || b.appeared > abandon.excusedUntil || source != nil && source.posted <= abandon.declared:
+		return nil, false
+	case n.chain.abandoned(r.now) && source == nil:
+		return &fall{block: b, over: abandon.silentUntil, cascade: abandon}, !n.mayYetBeMet(r.now)
+	}
+	return &fall{block: b, over: r.now, cascade: abandon}, false
 }
 
 // ground describes b's fall for want of a need, which lost, if not nil, used to meet.
-func ground(b *block, n need, lost *block) *fall {
+func ground(b *block, n need, lost *block, over moment) *fall {
 	if lost == nil {
-		return &fall{block: b, witnesses: []*chain{n.chain}}
+		return &fall{block: b, over: over, witnesses: []*chain{n.chain}}
 	}
-	return &fall{block: b, because: lost.fallBy(never)}
+	return &fall{block: b, over: over, because: lost.fallBy(never)}
 }
 
-func (r *replay) excuse(b *block, n need, lost *block) {
-	if b.excuse == nil {
-		b.excuse = ground(b, n, lost)
-		b.excuse.at = r.now
+func (r *replay) excuse(f *fall) {
+	b := f.block
+	if !slices.ContainsFunc(b.excuses, func(old *fall) bool { return old.because == f.because && old.cascade == f.cascade }) {
+		f.at, b.excuses = max(r.since, b.appeared), append(b.excuses, f)
 	}
 }
 
@@ -137,18 +178,4 @@ func (r *replay) excuse(b *block, n need, lost *block) {
 func (b *block) noticedAfter(at moment, n need) bool {
 	return slices.Contains(slices.Collect(n.blocks(n.all)), b) &&
 		slices.ContainsFunc(b.named, func(notice *notice) bool { return notice.received >= at })
-}
-
-// follow lets a notice choose, for each block with an excuse, that it falls.
-func (r *replay) follow(n *notice) {
-	var chosen []*fall
-	for _, b := range n.replaced {
-		if b.excuse != nil && !b.fallen {
-			chosen = append(chosen, b.excuse)
-			r.since = min(r.since, b.excuse.at)
-		}
-	}
-	for _, f := range chosen {
-		r.condemn(f, api.CauseInvalidMessage)
-	}
 }

@@ -14,11 +14,14 @@ func (t *trial) report(found *findings) *Report {
 		Name: t.run.Name, Seed: t.run.Seed, Start: time.UnixMicro(int64(t.run.Start)).UTC(),
 		DurationS: seconds(t.run.Stop - t.run.Start), EndS: seconds(t.lastMoment() - t.run.Start),
 		ClockErrorMs: milliseconds(t.run.ClockError), Answers: found.answers, FreshnessMs: t.freshness(found),
+		Floods: found.floods, OutsidePromises: t.outsidePromises(),
 	}
 	r.Promises, r.Violations = found.tallies()
 	t.reportValidity(r, found)
 	t.reportCascades(r, found)
 	t.reportTiming(r, found.timing)
+	t.reportWaits(r, found.timing)
+	t.reportAbandons(r, found)
 	t.reportFloor(r)
 	t.reportReturns(r, found.timing)
 	t.reportUsage(r)
@@ -64,7 +67,7 @@ func (t *trial) reportUsage(r *Report) {
 	}
 	for node, used := range cpu {
 		if cores := used / max(running[node], 1e-6); t.isValidator(node) {
-			r.ValidatorCores = max(r.ValidatorCores, cores)
+			r.ValidatorCores, r.AllValidatorCores = max(r.ValidatorCores, cores), r.AllValidatorCores+cores
 		} else {
 			r.SimulatorCores += cores
 		}
@@ -87,6 +90,9 @@ func label(e *history.Event) string {
 	}
 	if e.Disk != "" {
 		words = append(words, "disk "+e.Disk)
+	}
+	if words = append(words, e.How); e.Behind > 0 {
+		words = append(words, fmt.Sprintf("back %d blocks", e.Behind))
 	}
 	if e.Factor != 0 {
 		words = append(words, fmt.Sprintf("of %s ×%g", e.Of, e.Factor))

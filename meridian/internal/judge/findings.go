@@ -18,6 +18,7 @@ const (
 	ruleFallHasNotice
 	ruleNoticesAgree
 	ruleNoticesServed
+	ruleNoticeTime
 	ruleChainTold
 	ruleFallShown
 	ruleNoLateValid
@@ -36,6 +37,20 @@ const (
 	ruleSurvives
 	ruleAgrees
 	ruleKeepsUp
+	ruleConcurredCheck
+	ruleConcurredLevel
+	ruleMadeUp
+	ruleNoFalseNotice
+	ruleNoRetry
+	ruleFrozen
+	ruleDisputed
+	ruleAbandon
+	ruleAbandonedRebuild
+	ruleFloodedHalt
+	ruleFloodedNotice
+	ruleFloodedSequencer
+	ruleIndependentCheck
+	ruleKeepsSealing
 	ruleCount
 )
 
@@ -49,6 +64,7 @@ var rules = [ruleCount]struct {
 	ruleFallHasNotice:    {Order, "fall-has-notice"},
 	ruleNoticesAgree:     {Order, "notices-same-and-gapless"},
 	ruleNoticesServed:    {Order, "notices-served"},
+	ruleNoticeTime:       {Order, "notice-has-a-time"},
 	ruleChainTold:        {Cascade, "chain-told"},
 	ruleFallShown:        {Cascade, "fall-reported"},
 	ruleNoLateValid:      {Cascade, "no-late-valid"},
@@ -67,6 +83,20 @@ var rules = [ruleCount]struct {
 	ruleSurvives:         {Durability, "survives-restart"},
 	ruleAgrees:           {Recovery, "agrees-with-truth"},
 	ruleKeepsUp:          {Recovery, "keeps-up"},
+	ruleConcurredCheck:   {Nodes, "valid-only-if-nodes-concur"},
+	ruleConcurredLevel:   {Nodes, "level-only-if-nodes-concur"},
+	ruleMadeUp:           {Nodes, "made-up-log-never-valid"},
+	ruleNoFalseNotice:    {Nodes, "no-false-notice"},
+	ruleNoRetry:          {Nodes, "no-retry-for-a-spare-node"},
+	ruleFrozen:           {Nodes, "frozen-nodes-keep-nothing-valid"},
+	ruleDisputed:         {Nodes, "disputed-log-not-valid"},
+	ruleAbandon:          {Nodes, "abandon-only-if-silent"},
+	ruleAbandonedRebuild: {Nodes, "no-rebuild-for-an-abandon"},
+	ruleFloodedHalt:      {Isolation, "halt-in-a-flood"},
+	ruleFloodedNotice:    {Isolation, "notice-in-a-flood"},
+	ruleFloodedSequencer: {Isolation, "sequencers-checks-in-a-flood"},
+	ruleIndependentCheck: {Isolation, "no-retry-for-another-chain"},
+	ruleKeepsSealing:     {Isolation, "chains-keep-sealing"},
 }
 
 // examplesKept bounds the violations that are spelled out, for each rule.
@@ -84,6 +114,9 @@ type findings struct {
 	// agreed has when each validator first agreed with the truth, after each of [trial.calms].
 	agreed map[agreement]moment
 	timing timing
+	// risen and floods are worked out last, from all the rest.
+	risen  map[*block]moment
+	floods []FloodReport
 }
 
 func (t *trial) newFindings() *findings {

@@ -42,6 +42,11 @@ func (h halt) covers(q *history.Check) bool {
 		slices.ContainsFunc(q.Messages, func(m history.Message) bool { return m.Chain == h.chain })
 }
 
+// inHalt reports whether a halt that covers the check may have been in force during w.
+func (t *trial) inHalt(q *history.Check, w window) bool {
+	return slices.ContainsFunc(t.halts, func(h halt) bool { return h.possible.overlaps(w) && h.covers(q) })
+}
+
 func (t *trial) judgeHaltedCheck(found *findings, q *history.Check, a *history.Attempt, w window) {
 	for _, h := range t.halts {
 		if h.holdsThrough(w) && h.covers(q) {
@@ -77,7 +82,7 @@ func (t *trial) judgeSeals(found *findings) {
 			continue
 		}
 		sealed[c.byHash[seal.Hash]] = seal.At
-		paused := func(e *history.Event) bool { return e.Do == doPause && e.Node == c.node() }
+		paused := func(e *history.Event) bool { return e.Do == doPause && e.Node == c.name }
 		if seal.Looked != 0 && t.eventDuring(t.window(seal.Looked, seal.At), paused) {
 			sealed[c.byHash[seal.Hash]] = seal.Looked
 		}

@@ -5,9 +5,10 @@
 // compares every message with every block that ever stood at its height. It works
 // in three steps:
 //
-//  1. It replays the chains' and settlement's own records, which gives every block
+//  1. It replays the faults, and what each node showed, which gives who could hear
+//     and reach whom at every moment.
+//  2. It replays the chains' and settlement's own records, which gives every block
 //     its true level at every moment, and the time and cause of its fall.
-//  2. It replays the faults, which gives who could reach whom at every moment.
 //  3. It streams the answers past those two, and tallies each rule of each promise.
 //
 // Only the first two are kept in memory, at four bytes a log.
@@ -28,6 +29,14 @@ const (
 	rejoinBound   = 15 * history.Second
 	recoveryBound = 20 * history.Second
 	definiteFor   = history.Second
+	checkBound    = 50 * history.Millisecond
+	floodBound    = 2 * history.Second
+	// A node is healthy up to healthyLag behind, and frozen once its head has stood for
+	// frozenAfterBlocks block times. A sequencer's shows a rollback by staying low for lowFor.
+	healthyLag        = history.Second
+	frozenAfterBlocks = 4
+	frozenBound       = 2 * history.Second // after a node is frozen
+	lowFor            = 8 * history.Second
 )
 
 // longestCheck is how long an entry point may hold a check before it records it.
@@ -42,6 +51,10 @@ type trial struct {
 	shown    *shown
 	// A promise is broken only if a fault surely held, and is excused if one maybe did.
 	surely, maybe steps[*epoch]
+	// disturbed has when something other than a chain's node, a flood or a flap may have slowed a validator.
+	disturbed, floods, flaps windows
+	// disputed has the chains against which a posted block ever stood undecided.
+	disputed []*chain
 }
 
 // Judge reads the histories in and below dirs, and judges them as one run. An
@@ -69,6 +82,8 @@ func Judge(dirs ...string) (*Report, error) {
 	t.judgeFalls(found)
 	t.judgeSeals(found)
 	t.judgeAgreement(found)
+	t.judgeAbandons(found)
+	found.floods, found.risen = t.judgeIsolation(found), t.risen(found)
 	return t.report(found), nil
 }
 
@@ -84,10 +99,9 @@ func prepare(dirs []string) (*trial, error) {
 	for n := range t.notices.all() {
 		n.issued = t.shown.first(n)
 	}
-	if t.cascades, err = replayTruth(facts, t.notices); err != nil {
-		return nil, err
-	}
 	t.surely, t.maybe = t.sureEpochs(), t.possibleEpochs()
+	t.gatherDisturbances()
+	t.replayTruth()
 	return t, nil
 }
 

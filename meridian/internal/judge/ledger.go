@@ -61,14 +61,15 @@ func (l *ledger) move(record *history.Settlement) {
 }
 
 // settle takes the batches in settlement's order. One counts only if it extends
-// what is settled so far, and only up to its first invalid block.
+// what is settled so far, and only up to its first invalid block. A chain's batches
+// wait at a block that would displace a published one, until it is known to be sound.
 func (r *replay) settle() {
 	var pages []*page
 	for p := r.ledger.head; p != nil; p = p.parent {
 		pages = append(pages, p)
 	}
 	for _, c := range r.chains {
-		c.settled, c.settledFinally = c.anchor, c.anchor
+		c.settled, c.settledFinally, c.dispute = c.anchor, c.anchor, nil
 	}
 	for _, p := range slices.Backward(pages) {
 		for _, batch := range p.batches {
@@ -76,7 +77,7 @@ func (r *replay) settle() {
 		}
 	}
 	for _, c := range r.chains {
-		r.rebranch(c, api.CauseSettlementConflict)
+		r.rebranch(c, &cascade{cause: api.CauseSettlementConflict, chain: c})
 		for _, b := range c.unfinalized() {
 			b.level = min(b.level, api.CrossUnsafe)
 		}
@@ -85,7 +86,11 @@ func (r *replay) settle() {
 
 func (r *replay) take(batch []*block, finally bool) {
 	for _, b := range batch {
-		if b.invalid || b.parent != b.chain.settled {
+		if b.invalid || b.parent != b.chain.settled || b.chain.dispute != nil {
+			return
+		}
+		if !b.vouched && b.displaces() {
+			b.chain.dispute = b
 			return
 		}
 		b.chain.settled, b.posted = b, min(b.posted, r.now)

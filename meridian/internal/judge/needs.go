@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
@@ -24,6 +25,8 @@ type place struct {
 type rivalSet uint64
 
 const maxRivals = 64
+
+func (s rivalSet) single() bool { return bits.OnesCount64(uint64(s)) == 1 }
 
 func (p place) blocks(set rivalSet) iter.Seq[*block] {
 	return func(yield func(*block) bool) {
@@ -110,20 +113,21 @@ func (n need) source() *block {
 	return nil
 }
 
-// lost returns the last to fall of the blocks that held any of the logs, or nil.
+// lost returns the last to fall of the blocks that held any of the logs, or nil. It may have returned since.
 func (n need) lost() (last *block) {
 	for b := range n.blocks(n.some) {
-		if b.fallen && (last == nil || b.fallBy(never).at > last.fallBy(never).at) {
+		if len(b.falls) > 0 && (last == nil || b.fallBy(never).at > last.fallBy(never).at) {
 			last = b
 		}
 	}
 	return last
 }
 
-// mayYetBeMet reports whether a block that meets the need arrives after now.
+// mayYetBeMet reports whether a block that meets the need arrives after now, or may return.
 func (n need) mayYetBeMet(now moment) bool {
 	for b := range n.blocks(n.all) {
-		if !b.invalid && b.lastArrival >= now {
+		overruled := b.fallen && b.fallBy(never).cascade.cause == api.CauseSettlementConflict
+		if !b.invalid && (b.lastArrival >= now || b.lastPresent >= now && !overruled) {
 			return true
 		}
 	}
@@ -131,6 +135,7 @@ func (n need) mayYetBeMet(now moment) bool {
 }
 
 // passedBy reports whether a chain with this head would already hold the place's logs.
+// Its timestamp must be later, since the next block may share it.
 func (p place) passedBy(head *block) bool {
-	return head.number >= p.number || head.timestamp >= p.timestamp
+	return head.number >= p.number || head.timestamp > p.timestamp
 }

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -14,29 +13,71 @@ const (
 	doPartition = "partition"
 	doSlowLink  = "slow_link"
 	doBurst     = "burst"
+	doFreeze    = "freeze"
+	doLag       = "lag"
+	doLie       = "lie"
+	doFlood     = "flood"
+	doFlap      = "flap"
+	// A spell is a fault that follows from what a node showed, whatever the reason.
+	spellFrozen = "(frozen)"
+	spellBehind = "(behind)"
 
 	settlementNode = "settlement"
 )
 
-func (c *chain) node() string { return fmt.Sprintf("chain-%d", c.index) }
-
 func isFault(e *history.Event) bool {
-	return e.Do == doKill || e.Do == doPause || e.Do == doPartition || e.Do == doSlowLink
+	return slices.Contains([]string{doKill, doPause, doPartition, doSlowLink, doFreeze, doLag, doLie, doFlood, doFlap}, e.Do)
+}
+
+// gatherFaults lists what can change who reaches whom. A freeze or a lag does so only through its spells.
+func (f *facts) gatherFaults() {
+	for _, e := range f.events {
+		if e.Do == doKill || e.Do == doPause || e.Do == doPartition || e.Do == doLie {
+			f.faults = append(f.faults, e)
+		}
+	}
+	for _, c := range f.sources() {
+		for _, n := range c.nodes {
+			f.faults = append(f.faults, n.spells()...)
+		}
+	}
+}
+
+// gatherDisturbances allows a validator as long as a cascade to get over each.
+func (t *trial) gatherDisturbances() {
+	for _, e := range t.events {
+		sides := count(e.Sides, func(side []string) bool { return slices.ContainsFunc(side, t.isValidator) })
+		switch {
+		case e.Do == doFlood:
+			t.floods = append(t.floods, window{e.Start, e.End})
+		case e.Do == doFlap:
+			t.flaps = append(t.flaps, window{e.Start, e.End})
+		case e.Do == doKill && t.isValidator(e.Node):
+			t.disturbed = append(t.disturbed, window{e.Start, e.End + rejoinBound})
+		case e.Do == doBurst, e.Do == doSlowLink, t.isValidator(e.Node) && isFault(e), sides > 1:
+			t.disturbed = append(t.disturbed, window{e.Start, e.End + cascadeBound})
+		}
+	}
 }
 
 // An epoch is a stretch of time in which nobody's reach changed.
 type epoch struct {
 	faults []*history.Event
 	views  []view // one for each validator
+	// nodeTrouble says that some node is not healthy for some validator that is up.
+	nodeTrouble bool
 }
 
 // A view is what one validator can reach.
 type view struct {
-	node string
+	node  string
+	voter bool
 	// quorum says that it is connected to a majority of the voters.
-	quorum     bool
-	settlement bool
-	chains     []bool
+	quorum bool
+	// hears and reaches say, for each chain and then settlement, whether agree nodes are heard, and healthy.
+	hears, reaches []bool
+	// unheard has the nodes that are frozen, or do not answer it.
+	unheard map[*node]bool
 	// whole says that it has a quorum, settlement and every chain.
 	whole bool
 }
@@ -62,20 +103,55 @@ func (e *epoch) heard(test func(view) bool) bool {
 	return slices.ContainsFunc(e.views, func(v view) bool { return v.quorum && test(v) })
 }
 
+func (e *epoch) hasQuorum() bool { return e.heard(func(view) bool { return true }) }
+
+// reaches reports whether any validator with a quorum has agree healthy nodes of a chain, or of settlement.
+func (e *epoch) reaches(c *chain) bool {
+	return e.heard(func(v view) bool { return v.reaches[c.index] })
+}
+
+func (e *epoch) voterHears(c *chain) bool {
+	return e.heard(func(v view) bool { return v.voter && v.hears[c.index] })
+}
+
+// reachesDeciders reports whether the nodes that can show a rollback by staying low answer a validator with a quorum.
+func (e *epoch) reachesDeciders(c *chain) bool {
+	return e.heard(func(v view) bool {
+		return count(c.deciders, func(n *node) bool { return e.connected(v.node, n.name) }) >= c.decidersNeed
+	})
+}
+
+// look works out which nodes a validator hears, and which of them are healthy.
+func (e *epoch) look(v *view, sources []*chain) {
+	ails := func(n *node, dos ...string) bool {
+		return slices.ContainsFunc(e.faults, func(f *history.Event) bool { return f.Node == n.name && slices.Contains(dos, f.Do) })
+	}
+	for _, c := range sources {
+		var heard, healthy int
+		for _, n := range c.nodes {
+			if !e.connected(v.node, n.name) || ails(n, spellFrozen) {
+				v.unheard[n] = true
+			} else if heard++; !ails(n, spellBehind, doLie) {
+				healthy++
+			}
+		}
+		v.hears, v.reaches = append(v.hears, heard >= c.agree), append(v.reaches, healthy >= c.agree)
+		e.nodeTrouble = e.nodeTrouble || healthy < len(c.nodes) && e.connected(v.node, v.node)
+	}
+}
+
 // newEpoch works out everyone's reach. A validator that is away counts as down.
 func (t *trial) newEpoch(faults []*history.Event, away func(node string) bool) *epoch {
 	e := &epoch{faults: faults}
 	for _, validator := range t.run.Validators {
-		v := view{node: validator.Name, settlement: e.connected(validator.Name, settlementNode)}
-		for _, c := range t.chains {
-			v.chains = append(v.chains, e.connected(v.node, c.node()))
-		}
+		v := view{node: validator.Name, voter: validator.Voter, unheard: map[*node]bool{}}
+		e.look(&v, t.sources())
 		v.quorum = !away(v.node) && t.hasQuorum(validator, func(a, b string) bool { return !away(b) && e.connected(a, b) })
 		if !validator.Voter {
 			// Voters come first. A reader does not join two of them that are cut off from each other.
 			v.quorum = v.quorum && e.heard(func(other view) bool { return e.connected(v.node, other.node) })
 		}
-		v.whole = v.quorum && v.settlement && !slices.Contains(v.chains, false)
+		v.whole = v.quorum && !slices.Contains(v.reaches, false)
 		e.views = append(e.views, v)
 	}
 	return e
@@ -110,8 +186,8 @@ func (t *trial) cutOff(validator int, w window) bool {
 }
 
 func (t *trial) faultsAt(at moment, span func(*history.Event) window) (faults []*history.Event) {
-	for _, e := range t.events {
-		if w := span(e); isFault(e) && w.from <= at && at < w.to {
+	for _, e := range t.faults {
+		if w := span(e); w.from <= at && at < w.to {
 			faults = append(faults, e)
 		}
 	}
@@ -121,9 +197,9 @@ func (t *trial) faultsAt(at moment, span func(*history.Event) window) (faults []
 // nextChange returns the first moment after at when a fault begins or ends.
 func (t *trial) nextChange(at moment, span func(*history.Event) window) moment {
 	next := never
-	for _, e := range t.events {
+	for _, e := range t.faults {
 		for _, edge := range []moment{span(e).from, span(e).to} {
-			if isFault(e) && edge > at {
+			if edge > at {
 				next = min(next, edge)
 			}
 		}

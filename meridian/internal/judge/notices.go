@@ -114,9 +114,28 @@ func (t *trial) judgeNotices(found *findings) {
 		})
 	}
 	for n := range t.notices.all() {
-		for _, part := range n.Chains {
-			t.judgeReplacement(found, n, part)
+		t.judgeNotice(found, n)
+	}
+}
+
+func (t *trial) judgeNotice(found *findings, n *notice) {
+	answer := fmt.Sprintf("notice %d (%s) blamed %v", uint64(n.Number), n.Cause, n.Fault.Block)
+	if !found.holds(ruleNoticeTime, !n.Time.IsZero()) {
+		found.explain(ruleNoticeTime, n.received, answer, "it has no time")
+	}
+	before := found.broken[ruleOnlyFallen]
+	if n.Cause == api.CauseSettlementReorg {
+		replaced := t.settler.find(&n.Fault.Block)
+		if !found.holds(ruleOnlyFallen, replaced != nil && len(replaced.left) > 0 && replaced.left[0] <= n.received+t.run.ClockError) {
+			found.explain(ruleOnlyFallen, n.received, answer, "settlement had not replaced that block")
 		}
+	}
+	for _, part := range n.Chains {
+		t.judgeReplacement(found, n, part)
+	}
+	// If a node was faulty, a false notice is also laid at its door.
+	if t.nodeTrouble(window{n.issued - cascadeBound, n.issued}) && !found.holds(ruleNoFalseNotice, found.broken[ruleOnlyFallen] == before) {
+		found.explain(ruleNoFalseNotice, n.received, answer, "it undid what had not fallen, while a node was faulty")
 	}
 }
 
@@ -173,9 +192,16 @@ func (t *trial) judgeReplacement(found *findings, n *notice, part api.Fall) {
 		return
 	}
 	for _, b := range blocks {
-		if !found.holds(ruleOnlyFallen, b.fallBy(n.received+t.run.ClockError) != nil) {
+		if !found.holds(ruleOnlyFallen, t.fellLately(b, n.issued) || b.fallBy(n.received+t.run.ClockError) != b.fallBy(n.issued)) {
 			found.explain(ruleOnlyFallen, n.received, answer, "%v was canonical and sound", b)
 		}
+	}
+	if n.Cause == api.CauseAbandoned && n.rolledBack(blocks[0]) {
+		// It need not be told to rebuild at all. If it is, then from the first block that consumed what fell.
+		if part.RebuildOn == nil {
+			return
+		}
+		blocks = blocks[max(slices.IndexFunc(blocks, func(b *block) bool { return b.parent.hash == part.RebuildOn.Hash }), 0):]
 	}
 	t.judgeRebuildPoint(found, blocks[0], part.RebuildOn, uint64(n.Number), n.received, answer)
 }
@@ -191,5 +217,8 @@ func (t *trial) judgeRebuildPoint(found *findings, first *block, named *api.Bloc
 	exact := on != nil && (on == first.parent || settled(on) && on.number >= first.number && !first.under(on))
 	if !found.holds(ruleRebuildPoint, exact) {
 		found.explain(ruleRebuildPoint, at, answer, "that is neither the parent of %v nor a settled rival", first)
+	}
+	if f := first.fallBy(at); f != nil && f.cascade.cause == api.CauseAbandoned && !f.invalid && !found.holds(ruleAbandonedRebuild, first.lostSupport(at)) {
+		found.explain(ruleAbandonedRebuild, at, answer, "%v was only abandoned, and had consumed nothing that fell", first)
 	}
 }

@@ -25,7 +25,7 @@ func (t *trial) judgeStatus(found *findings, r *history.Status) {
 					return fmt.Sprintf("%s's status, as of notice %d, had %v as chain %d's %v head",
 						t.validator(r.Validator), number, named, c.index, level)
 				}
-				if head := c.find(named); t.judgeLevel(found, head, level, w, answer) {
+				if head := c.find(named); t.judgeLevel(found, r.Validator, head, level, w, answer) {
 					t.judgeOrder(found, head, level, number, w, answer)
 				}
 			}
@@ -51,7 +51,7 @@ func (t *trial) judgeBlockReport(found *findings, r *history.BlockReport) {
 	}
 	switch b := c.find(&r.Report.Block); r.Report.Standing {
 	case api.Live:
-		t.judgeLevel(found, b, max(r.Report.Level, api.LocalUnsafe), w, answer)
+		t.judgeLevel(found, r.Validator, b, max(r.Report.Level, api.LocalUnsafe), w, answer)
 	case api.InvalidBlock, api.RolledBack:
 		t.judgeFallen(found, b, w, answer())
 	case api.Unknown:
@@ -67,14 +67,17 @@ func (t *trial) judgeFallen(found *findings, b *block, w window, answer string) 
 }
 
 // judgeLevel tests a report that b has a level, and returns whether b exists.
-func (t *trial) judgeLevel(found *findings, b *block, level api.Level, w window, answer func() string) bool {
+func (t *trial) judgeLevel(found *findings, validator int, b *block, level api.Level, w window, answer func() string) bool {
 	r := ruleSupported
 	if level < api.CrossSafe {
 		r = ruleNeverCrossUnsafe
 	}
-	if !found.holds(r, b != nil && b.mayShow(level, w)) {
+	if !found.holds(r, b != nil && (b.mayShow(level, w) || b.mayShow(level, t.trailing(validator, t.settler, w)))) {
 		found.explain(r, w.to, answer(), "%s", t.truthOf(b, w))
 		return b != nil
+	}
+	if len(b.chain.nodes) > 1 && !found.holds(ruleConcurredLevel, min(b.concurred, b.batched) <= w.to) {
+		found.explain(ruleConcurredLevel, w.to, answer(), "it was not posted, and fewer than %d nodes had ever shown it", b.chain.agree)
 	}
 	if f := b.staleFall(w); f != nil {
 		if undone := f.undoneAt(level, t.run.ClockError); !found.holds(ruleFallShown, undone >= w.from && t.ticked(f, w.from) <= cascadeBound) {

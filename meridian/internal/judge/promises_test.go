@@ -3,6 +3,9 @@ package judge
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -16,7 +19,10 @@ type pair struct {
 	play   func(s *story, bad bool)
 }
 
-var allPairs = slices.Concat(supportPairs, orderPairs, cascadePairs, containmentPairs, verdictPairs, haltPairs, recoveryPairs)
+var allPairs = slices.Concat(
+	supportPairs, orderPairs, cascadePairs, containmentPairs, verdictPairs, haltPairs, recoveryPairs,
+	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs,
+)
 
 func TestPromises(t *testing.T) {
 	for _, p := range allPairs {
@@ -140,14 +146,25 @@ var orderPairs = []pair{
 		s.show(api.CrossSafe, a.parent)
 	}},
 	{"validators differ on a notice", []rule{ruleNoticesAgree}, func(s *story, bad bool) {
-		s.notice(api.CauseSettlementReorg)
-		s.serve(api.Notice{Number: 1, Cause: either(bad, api.CauseCycle, api.CauseSettlementReorg)})
+		s.reorgNotice()
+		other := s.notices[0]
+		other.Cause = either(bad, api.CauseCycle, other.Cause)
+		s.serve(other)
+	}},
+	{"validators differ on a notice's time", []rule{ruleNoticesAgree}, func(s *story, bad bool) {
+		s.reorgNotice()
+		other := s.notices[0]
+		other.Time = other.Time.Add(either(bad, time.Millisecond, 0))
+		s.serve(other)
+	}},
+	{"a notice has no time", []rule{ruleNoticeTime}, func(s *story, bad bool) {
+		s.push(api.Notice{Number: 1, Time: either(bad, time.Time{}, storyTime)})
 	}},
 	{"notices have a gap", []rule{ruleNoticesAgree}, func(s *story, bad bool) {
-		s.serve(api.Notice{Number: 1}, either(bad, api.Notice{Number: 3}, api.Notice{Number: 2}))
+		s.serve(api.Notice{Number: 1, Time: storyTime}, api.Notice{Number: either[hexutil.Uint64](bad, 3, 2), Time: storyTime})
 	}},
 	{"a notice that was shown is not served", []rule{ruleNoticesServed}, func(s *story, bad bool) {
-		s.notice(api.CauseSettlementReorg)
+		s.reorgNotice()
 		s.serve(either(bad, nil, s.notices)...)
 	}},
 	{"a level is lost in a restart", []rule{ruleFallHasNotice, ruleSurvives}, func(s *story, bad bool) {
@@ -157,7 +174,7 @@ var orderPairs = []pair{
 		s.at(2).show(api.CrossUnsafe, either(bad, a.parent, a))
 	}},
 	{"a notice is lost in a restart", []rule{ruleNoticesServed, ruleSurvives}, func(s *story, bad bool) {
-		s.notice(api.CauseSettlementReorg)
+		s.reorgNotice()
 		s.kill("validator-0", 1)
 		s.notices = either(bad, nil, s.notices)
 		s.at(2).status()
@@ -248,7 +265,8 @@ var cascadePairs = []pair{
 		m := s.grow(chainA).log(0)
 		m.Number += 1000
 		b := s.grow(chainB, m)
-		s.at(either(bad, 10.1, 9.9)).cascade(api.CauseInvalidMessage, b)
+		s.at(1).grow(chainA) // Only now is the source past the message's timestamp.
+		s.at(either(bad, 11.1, 10.9)).cascade(api.CauseInvalidMessage, b)
 	}},
 	{"a conflict with settlement goes untold", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a := s.grow(chainA)
@@ -375,6 +393,7 @@ var containmentPairs = []pair{
 		s.rollBack(a)
 		s.cascade(api.CauseRollback, a, b)
 		s.move(a, history.Publish)
+		s.grow(chainA)
 		c := s.grow(chainC, a.log(0))
 		s.answer(validAt(api.CrossUnsafe), a.log(0), either(bad, b, c).log(0))
 	}},
@@ -394,6 +413,11 @@ var verdictPairs = []pair{
 	{"valid for a malformed question", []rule{ruleTrueLevel}, func(s *story, bad bool) {
 		q := s.check(either(bad, validAt(api.CrossUnsafe), invalid))
 		q.Malformed = true
+		s.out.Write(q)
+	}},
+	{"valid on an unknown chain", []rule{ruleTrueLevel}, func(s *story, bad bool) {
+		q := s.check(either(bad, validAt(api.CrossUnsafe), invalid), s.grow(chainA).log(0))
+		q.Chain = history.UnknownChain
 		s.out.Write(q)
 	}},
 	{"valid above the true level", []rule{ruleTrueLevel}, func(s *story, bad bool) {

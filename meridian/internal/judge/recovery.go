@@ -42,7 +42,7 @@ func (t *trial) judgeRecovery(found *findings, r *history.Status, w window) {
 		}
 		for _, level := range api.Levels {
 			head := c.find(status.Heads.At(level))
-			agrees = agrees && head != nil && head.wasHead(level, window{w.from - agreementLag, w.to})
+			agrees = agrees && head != nil && head.wasHead(level, window{w.from - agreementLag - t.run.NodeLag, w.to})
 			if head == nil || w.from < calms[0]+recoveryBound {
 				continue
 			}

@@ -2,9 +2,9 @@ package judge
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -13,13 +13,14 @@ import (
 // A replay works out the truth. It takes the chains' and settlement's records in
 // order of time, and after each one applies the rules of docs/promises.md until nothing moves.
 type replay struct {
-	*facts
-	now moment
+	*trial
+	// script has what is yet to happen, in order.
+	script []cue
+	now    moment
 	// since is when this step's falls are dated. It is now, except where a notice
 	// chooses an outcome that has been allowed since earlier.
-	since    moment
-	ledger   ledger
-	cascades []*cascade
+	since  moment
+	ledger ledger
 	// shaken is the earliest timestamp of any block that has fallen since the last
 	// look. Nothing earlier can depend on it.
 	shaken uint64
@@ -29,27 +30,29 @@ type replay struct {
 
 const unshaken = math.MaxUint64
 
-func replayTruth(f *facts, notices noticeLog) ([]*cascade, error) {
-	r := &replay{facts: f, shaken: unshaken, ledger: newLedger()}
-	for _, c := range f.chains {
+func (t *trial) replayTruth() {
+	r := &replay{trial: t, shaken: unshaken, ledger: newLedger()}
+	for _, c := range t.chains {
 		c.start()
 	}
-	script, err := r.script(notices)
-	if err != nil {
-		return nil, err
-	}
-	for _, cue := range script {
-		r.now, r.since = cue.at, cue.at
+	for r.writeScript(); len(r.script) > 0; {
+		cue := r.script[0]
+		r.script, r.now, r.since = r.script[1:], cue.at, cue.at
 		cue.do()
 		r.resolve()
 	}
-	for _, c := range f.chains {
+	for _, c := range t.chains {
 		for _, b := range c.canonical {
 			b.trunk = true
 		}
+		if len(c.disputes) > 1 {
+			t.disputed = append(t.disputed, c)
+		}
 	}
-	f.traceSupport()
-	return r.cascades, nil
+	for _, c := range t.cascades {
+		t.dateEvidence(c)
+	}
+	t.traceSupport()
 }
 
 // start makes the anchor, and all below it, final from the beginning of time.
@@ -57,7 +60,7 @@ func (c *chain) start() {
 	c.canonical = make([]*block, c.anchor.number-c.base+1)
 	for b := c.anchor; b != nil; b = b.parent {
 		c.canonical[b.number-c.base] = b
-		b.appeared, b.posted, b.level = 0, 0, api.Finalized
+		b.appeared, b.posted, b.concurred, b.level = 0, 0, 0, api.Finalized
 		b.levels[0].value = api.Finalized
 	}
 	c.published, c.settled, c.settledFinally, c.final = c.anchor, c.anchor, c.anchor, c.anchor.number
@@ -69,61 +72,50 @@ type cue struct {
 	do func()
 }
 
-// script orders all that happens, and notes on each block when it comes and goes.
-func (r *replay) script(notices noticeLog) (script []cue, _ error) {
-	for n := range notices.all() {
-		script = append(script, cue{n.issued, func() { r.follow(n) }})
+// writeScript orders all that happens.
+func (r *replay) writeScript() {
+	add := func(at moment, do func()) { r.script = append(r.script, cue{at, do}) }
+	for n := range r.notices.all() {
+		add(n.issued, func() { r.follow(n) })
 	}
 	for i, record := range r.settlement {
 		r.ledger.learn(record, r.facts)
 		if i+1 == len(r.settlement) || r.settlement[i+1].At != record.At {
-			script = append(script, cue{record.At, func() { r.ledger.move(record); r.unsettled = true }})
+			add(record.At, func() { r.ledger.move(record); r.unsettled = true })
 		}
 	}
-	last := map[*chain]*block{}
 	for _, record := range r.heads {
-		c := r.chain(record.Chain)
-		if c == nil || c.find(&record.Block) == nil {
-			return nil, fmt.Errorf("chain %d's head %v is not recorded", record.Chain, record.Block)
-		}
-		if head := c.find(&record.Block); head.number >= c.anchor.number {
-			noteMove(cmp.Or(last[c], c.anchor), head, record.At)
-			last[c] = head
-			script = append(script, cue{record.At, func() { r.publish(head, record.Move) }})
+		if c := r.chains[record.Chain]; record.Block.Number >= c.anchor.number {
+			add(record.At, func() { r.publish(c.find(&record.Block), record.Move) })
 		}
 	}
-	slices.SortStableFunc(script, func(a, b cue) int { return cmp.Compare(a.at, b.at) })
-	return script, nil
+	for _, b := range r.blocks {
+		if len(b.parent.named) > 0 && b.concurred != never {
+			add(b.concurred, func() { r.publish(b.chain.published, history.Publish) }) // Its parent may return.
+		}
+	}
+	slices.SortStableFunc(r.script, func(a, b cue) int { return cmp.Compare(a.at, b.at) })
 }
 
-func noteMove(from, to *block, at moment) {
-	shared := fork(from, to)
-	for ; from != shared; from = from.parent {
-		from.left = append(from.left, at)
-	}
-	for ; to != shared; to = to.parent {
-		to.lastArrival, to.published = max(to.lastArrival, at), min(to.published, at)
+// schedule adds to the script, once the replay has begun.
+func (r *replay) schedule(at moment, do func()) {
+	if i := sort.Search(len(r.script), func(i int) bool { return r.script[i].at > at }); at != never {
+		r.script = slices.Insert(r.script, i, cue{at, do})
 	}
 }
 
 func (r *replay) publish(head *block, move history.Move) {
 	head.chain.published = head
-	cause, known := api.CauseRollback, len(r.cascades)
+	c := &cascade{cause: api.CauseRollback, chain: head.chain, needless: move == history.Obey, flap: move == history.Flap}
 	if move == history.Switch {
-		cause = api.CauseSettlementConflict
+		c.cause = api.CauseSettlementConflict
 	}
-	r.rebranch(head.chain, cause)
-	for _, c := range r.cascades[known:] {
-		c.needless = move == history.Obey
-	}
+	r.rebranch(head.chain, c)
 }
 
-// rebranch makes canonical the settled blocks, and what is published on top of them.
-func (r *replay) rebranch(c *chain, cause api.Cause) {
-	tip := c.published
-	if !c.settled.under(tip) {
-		tip = c.settled
-	}
+// rebranch makes canonical the settled blocks, and what stands on top of them. Any others fall in that cascade.
+func (r *replay) rebranch(c *chain, cause *cascade) {
+	tip := r.standing(c)
 	shared := fork(c.tip(), tip)
 	kept := shared.number - c.base + 1
 	for _, b := range c.canonical[kept:] {
@@ -135,8 +127,9 @@ func (r *replay) rebranch(c *chain, cause api.Cause) {
 		r.join(b)
 	}
 	for _, b := range branch(fork(tip, c.published), c.published) {
-		b.appeared = min(b.appeared, r.now)
-		r.drop(b, api.CauseSettlementConflict)
+		if b.appeared = min(b.appeared, r.now); !tip.under(c.published) {
+			r.drop(b, &cascade{cause: api.CauseSettlementConflict, chain: c})
+		}
 	}
 }
 
@@ -157,7 +150,10 @@ func (r *replay) join(b *block) {
 			return lost != nil && n.source() == nil && lost.fallBy(never).cascade.isRollback()
 		})
 	}
-	if !b.invalid {
+	if b.held = false; !b.invalid {
+		if b.fallen {
+			b.fallBy(never).over = r.now
+		}
 		b.fallen, b.level, b.open = false, api.LocalUnsafe, slices.Clone(b.needs)
 	}
 }
@@ -165,6 +161,24 @@ func (r *replay) join(b *block) {
 // resolve applies the rules until nothing more falls, then lets blocks rise.
 func (r *replay) resolve() {
 	resettled := false
+	for again := true; again; again = r.unsettled {
+		resettled = r.fall() || resettled
+		r.raise(api.CrossUnsafe)
+		for _, c := range r.chains {
+			r.unsettled = c.dispute != nil && r.vouch(c.dispute) || r.unsettled
+		}
+	}
+	if resettled {
+		r.raise(api.CrossSafe)
+		r.raise(api.Finalized)
+	}
+	for _, c := range r.chains {
+		c.record(r.now)
+	}
+}
+
+// fall lets blocks fall until no more do, and reports whether the settled ones were worked out again.
+func (r *replay) fall() (resettled bool) {
 	for again := true; again; again = r.shaken != unshaken {
 		if r.unsettled {
 			r.unsettled, resettled = false, true
@@ -178,14 +192,7 @@ func (r *replay) resolve() {
 			r.findCycles()
 		}
 	}
-	r.raise(api.CrossUnsafe)
-	if resettled {
-		r.raise(api.CrossSafe)
-		r.raise(api.Finalized)
-	}
-	for _, c := range r.chains {
-		c.record(r.now)
-	}
+	return resettled
 }
 
 // record notes the levels that the chain's blocks now have.
@@ -203,6 +210,7 @@ func (c *chain) record(now moment) {
 	for level, head := range heads {
 		c.heads[level].set(now, head)
 	}
+	c.disputes.set(now, c.dispute)
 	c.final = heads[api.Finalized].number
 	c.highest.set(now, max(c.highest.before(never).value, c.tip().number, c.published.number))
 	c.latest.set(now, max(c.latest.before(never).value, c.tip().timestamp, c.published.timestamp))

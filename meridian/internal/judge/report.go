@@ -3,7 +3,6 @@ package judge
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -23,10 +22,12 @@ const (
 	Halt        Promise = "halt"
 	Durability  Promise = "durability"
 	Recovery    Promise = "recovery"
+	Nodes       Promise = "nodes"
+	Isolation   Promise = "isolation"
 )
 
 // Promises lists the promises in the order of docs/promises.md.
-var Promises = [...]Promise{Support, Order, Cascade, Containment, Verdict, Halt, Durability, Recovery}
+var Promises = [...]Promise{Support, Order, Cascade, Containment, Verdict, Halt, Durability, Recovery, Nodes, Isolation}
 
 // Report is report.json. Fields that end in S are seconds from the run's start.
 type Report struct {
@@ -47,24 +48,48 @@ type Report struct {
 	Promises map[Promise]Tally `json:"promises"`
 	// Violations has the earliest few of each rule. Promises counts them all.
 	Violations []Violation `json:"violations"`
+	// OutsidePromises says where the run did more harm than Belay promises to withstand.
+	OutsidePromises []string `json:"outside_promises"`
 
 	CascadeMs        CascadeTimes `json:"cascade_ms"`
 	CascadeHealthyMs CascadeTimes `json:"cascade_healthy_ms"`
 	// CascadeInvalidMs has those that began with a wrong message or a cycle, not a rollback.
 	CascadeInvalidMs CascadeTimes `json:"cascade_invalid_ms"`
+	// CascadeFromRivalMs has the same cascades as CascadeMs, timed from the first rival block rather than the rewind.
+	CascadeFromRivalMs CascadeTimes `json:"cascade_from_rival_ms"`
+	// CascadeFlapMs has those of a flapping chain's moves that got a notice.
+	CascadeFlapMs CascadeTimes `json:"cascade_flap_ms"`
+	// RollbacksWithoutNotice got none and needed none, so they are not timed: the chain took them back within
+	// 10 s, or Belay had not yet shown the block. One that needed a notice and got none is timed to the run's end.
+	RollbacksWithoutNotice int `json:"rollbacks_without_notice"`
+	// NoticesPerRollback has counts, not times.
+	NoticesPerRollback CascadeTimes `json:"notices_per_rollback"`
+	// ResumeMs runs from a rollback until every chain that it reached has a rebuilt block at cross-unsafe.
+	ResumeMs CascadeTimes `json:"resume_ms"`
 	// FloorMs is a bare notification, quorum write and push, on the same machines during the workload.
 	FloorMs          Latency   `json:"floor_ms"`
 	CascadeOverFloor OverFloor `json:"cascade_over_floor"`
 	CheckMs          Latency   `json:"check_ms"`
+	// CheckP99Worst10sMs is the highest p99 of those checks in any 10 s.
+	CheckP99Worst10sMs float64 `json:"check_p99_worst_10s_ms"`
+	// SequencerCheckMs is as CheckMs, for the sequencers' own checks.
+	SequencerCheckMs Latency `json:"sequencer_check_ms"`
+	// WaitMs has all the entry points' checks, from when each was due or became definite. It leaves out only
+	// those in a "halt", and those "not_definite" within 10 s. One that was given up counts as at least 11 s.
+	WaitMs            Latency          `json:"wait_ms"`
+	WaitsLeftOut      map[string]int64 `json:"waits_left_out"`
+	WaitsLeftOutShare float64          `json:"waits_left_out_share"`
+	AnsweredShare     AnsweredShare    `json:"answered_share"`
 	// ChecksUnanswered were counted, but given up on. They are timed to the run's end.
 	ChecksUnanswered int64 `json:"checks_unanswered"`
-	// CheckMsApart has the checks that were due in a "halt", a "burst" or a "slow_link".
-	CheckMsApart      map[string]Latency `json:"check_ms_apart"`
-	ChecksLeftOut     map[string]int64   `json:"checks_left_out"`
-	LongestGapMs      float64            `json:"longest_gap_ms"`
-	FreshnessMs       Latency            `json:"freshness_ms"`
-	ChecksPerSecond   float64            `json:"checks_per_second"`
-	MessagesPerSecond float64            `json:"messages_per_second"`
+	// CheckMsApart has the checks that were due in a "halt", a "flood", a "flap", a "burst" or a "slow_link".
+	CheckMsApart       map[string]Latency `json:"check_ms_apart"`
+	ChecksLeftOut      map[string]int64   `json:"checks_left_out"`
+	ChecksLeftOutShare float64            `json:"checks_left_out_share"`
+	LongestGapMs       float64            `json:"longest_gap_ms"`
+	FreshnessMs        Latency            `json:"freshness_ms"`
+	ChecksPerSecond    float64            `json:"checks_per_second"`
+	MessagesPerSecond  float64            `json:"messages_per_second"`
 	// MessagesKeptPerSecond leaves out the blocks that were later undone.
 	MessagesKeptPerSecond float64 `json:"messages_kept_per_second"`
 	// Answers counts attempts by outcome: "valid", "invalid/expired", "failed"...
@@ -76,13 +101,23 @@ type Report struct {
 
 	ValidatorCores    float64 `json:"validator_cores"`
 	ValidatorMemoryMB float64 `json:"validator_memory_mb"`
+	// AllValidatorCores sums the mean CPU of the voters and readers.
+	AllValidatorCores float64 `json:"all_validator_cores"`
 	// SimulatorCores sums the mean CPU of all other sampled processes.
 	SimulatorCores float64 `json:"simulator_cores"`
 
 	Cascades []CascadeReport `json:"cascades"`
 	Events   []EventReport   `json:"events"`
 	Returns  []ReturnReport  `json:"returns"`
+	Abandons []AbandonReport `json:"abandons"`
+	Floods   []FloodReport   `json:"floods"`
 	Timeline Timeline        `json:"timeline"`
+}
+
+// AnsweredShare is the share of the checks in wait_ms that waited at most 1 s.
+type AnsweredShare struct {
+	All      float64 `json:"all"`
+	Worst10s float64 `json:"worst_10s"`
 }
 
 // Tally says how often a promise, or one rule of it, was put to the test. One
@@ -136,6 +171,10 @@ type CascadeReport struct {
 	NoticeMs     float64 `json:"notice_ms"`
 	ToldMs       float64 `json:"told_ms"`
 	StaleValidMs float64 `json:"stale_valid_ms"`
+	// FromRivalMs is Ms less the time until the chain's first rival block. It is zero if an announcement beat that.
+	FromRivalMs float64 `json:"from_rival_ms"`
+	Announced   bool    `json:"announced"`
+	ResumeMs    float64 `json:"resume_ms"`
 	// ClockMs is ToldMs less the time in which the promise's clock stood still. It must stay under 10 s.
 	ClockMs float64 `json:"clock_ms"`
 	// Healthy says that no fault was in force.
@@ -183,6 +222,12 @@ type CheckPoint struct {
 	P50      float64 `json:"p50"`
 	P99      float64 `json:"p99"`
 	Max      float64 `json:"max"`
+	// Waited counts those that are in wait_ms, and Prompt those of them that waited at most 1 s.
+	Waited  int64   `json:"waited"`
+	Prompt  int64   `json:"prompt"`
+	WaitP99 float64 `json:"wait_p99"`
+	// AnsweredShareSoFar is answered_share from the run's start to this second's end.
+	AnsweredShareSoFar float64 `json:"answered_share_so_far"`
 }
 
 // Passed reports whether the run was valid and broke no promise.
@@ -195,51 +240,4 @@ func (r *Report) WriteJSON(path string) error {
 		return err
 	}
 	return os.WriteFile(path, append(text, '\n'), 0o644)
-}
-
-// Summary writes the report's main points for a person.
-func (r *Report) Summary(w io.Writer) {
-	line := func(name, format string, args ...any) {
-		fmt.Fprintf(w, "%-14s%s\n", name, fmt.Sprintf(format, args...))
-	}
-	for _, promise := range Promises {
-		switch t := r.Promises[promise]; {
-		case t.Violations > 0:
-			line(string(promise), "BROKEN %d times in %d", t.Violations, t.Examined)
-		case t.Examined == 0:
-			line(string(promise), "not examined")
-		default:
-			line(string(promise), "kept %d times", t.Examined)
-		}
-	}
-	line("cascades", "%d: p50 %.1f ms, max %.1f ms; %d healthy: max %.1f ms",
-		r.CascadeMs.Count, r.CascadeMs.P50, r.CascadeMs.Max, r.CascadeHealthyMs.Count, r.CascadeHealthyMs.Max)
-	if r.CascadeOverFloor.P50 > 0 {
-		line("floor", "p50 %.2f ms, p99 %.2f ms: healthy cascades took %.1f times its p50, and %.1f at worst",
-			r.FloorMs.P50, r.FloorMs.P99, r.CascadeOverFloor.P50, r.CascadeOverFloor.Max)
-	}
-	line("checks", "%.0f/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms, max %.1f ms; longest gap %.0f ms",
-		r.ChecksPerSecond, r.CheckMs.P50, r.CheckMs.P99, r.CheckMs.P999, r.CheckMs.Max, r.LongestGapMs)
-	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
-		r.MessagesPerSecond, r.MessagesKeptPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
-	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
-	line("validator", "%.2f cores, %.0f MB (simulator %.1f cores)", r.ValidatorCores, r.ValidatorMemoryMB, r.SimulatorCores)
-	for _, back := range r.Returns {
-		if back.Ms == 0 {
-			line("return", "%s at %.0f s, disk %s: not seen to answer for new blocks", back.Node, back.AtS, back.Disk)
-		} else {
-			line("return", "%s at %.0f s, disk %s: %.0f ms; check p99 meanwhile %.2f ms", back.Node, back.AtS, back.Disk, back.Ms, back.CheckMs.P99)
-		}
-	}
-	for _, v := range r.Violations {
-		line("violation", "%s", v)
-	}
-	for _, why := range r.InvalidBecause {
-		line("invalid run", "%s", why)
-	}
-	if r.Passed() {
-		line("result", "a valid run with no violation")
-	} else {
-		line("result", "FAILED")
-	}
 }

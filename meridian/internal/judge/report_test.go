@@ -168,7 +168,11 @@ func TestUsageSkipsRestarts(t *testing.T) {
 	for i, cpu := range []float64{10, 12, 0.5, 2.5} {
 		s.out.Write(&history.Usage{At: s.at(float64(i)).now, Node: "validator-1", CPUSeconds: cpu, MemoryBytes: uint64(cpu) << 20})
 	}
+	for i := range 2 {
+		s.out.Write(&history.Usage{At: s.at(float64(i)).now, Node: "validator-2", CPUSeconds: float64(i)})
+	}
 	report := s.judge()
+	near(t, "all cores", report.AllValidatorCores, 3)
 	near(t, "cores", report.ValidatorCores, 2)
 	near(t, "memory", report.ValidatorMemoryMB, 12)
 }

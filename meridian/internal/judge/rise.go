@@ -27,7 +27,7 @@ func (r *replay) raise(level api.Level) {
 	for b := range r.at(level - 1) {
 		if level == api.CrossUnsafe ||
 			level == api.CrossSafe && b.number <= b.chain.settled.number ||
-			level == api.Finalized && b.number <= b.chain.settledFinally.number && !b.willFall() {
+			level == api.Finalized && b.number <= b.chain.settledFinally.number && !b.willFall(r.now) {
 			b.level, lifted = level, append(lifted, b)
 		}
 	}
@@ -42,7 +42,9 @@ func (r *replay) raise(level api.Level) {
 }
 
 // willFall reports whether a block may go either way, and a notice yet to come has it fall.
-func (b *block) willFall() bool { return b.excuse != nil && len(b.named) > 0 }
+func (b *block) willFall(now moment) bool {
+	return len(b.excuses) > 0 && slices.ContainsFunc(b.named, func(n *notice) bool { return n.issued >= now && !n.rolledBack(b) })
+}
 
 func (b *block) isSupportedAt(level api.Level) bool {
 	needs := b.needs
@@ -91,14 +93,16 @@ func (r *replay) findCycles() {
 	r.condemn(first, api.CauseCycle)
 }
 
-// blocker returns the block with the log that b's next message waits for, if that
-// log has no place yet. A source that is missing is not a cycle.
+// blocker returns the block with a log that b's next message waits for, and that has no place yet: the
+// log consumed, or one before it on its chain with the same timestamp. A source that is missing is not a cycle.
 func (r *replay) blocker(b *block, done map[*block]int) *block {
 	m := b.ring[done[b]]
 	p, set := r.chains[m.Chain].holders(m.Message)
 	source := need{p, set, set}.source()
-	if next, ok := done[source]; ok && next < len(source.ring) && source.ring[next].At <= m.LogIndex {
-		return source
+	for s := source; s != nil && s.timestamp == b.timestamp; s = s.parent {
+		if next, ok := done[s]; ok && next < len(s.ring) && (s != source || s.ring[next].At <= m.LogIndex) {
+			return s
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -16,6 +17,12 @@ const never moment = math.MaxInt64 / 2
 type window struct{ from, to moment }
 
 func (w window) overlaps(o window) bool { return w.from <= o.to && o.from <= w.to }
+
+func (w window) holds(at moment) bool { return w.from <= at && at <= w.to }
+
+type windows []window
+
+func (ws windows) overlap(w window) bool { return slices.ContainsFunc(ws, w.overlaps) }
 
 // steps is a value over time, in order. It has no value before the first step.
 type steps[T comparable] []step[T]
@@ -62,6 +69,9 @@ func (s steps[T]) always(w window, test func(T) bool) bool {
 
 // lasting returns for how long within w the value passed the test.
 func (s steps[T]) lasting(w window, test func(T) bool) (total moment) {
+	if w.to <= w.from {
+		return 0
+	}
 	until := w.to
 	within := s.during(w)
 	for i := len(within) - 1; i >= 0; i-- {
@@ -77,3 +87,36 @@ func (s steps[T]) lasting(w window, test func(T) bool) (total moment) {
 func milliseconds(span moment) float64 { return float64(span) / float64(history.Millisecond) }
 
 func seconds(span moment) float64 { return float64(span) / float64(history.Second) }
+
+// nth returns when the nth of some things had happened, or never.
+func nth(times []moment, n int) moment {
+	if len(times) < n {
+		return never
+	}
+	slices.Sort(times)
+	return times[n-1]
+}
+
+func count[T any](all []T, test func(T) bool) (n int) {
+	for _, one := range all {
+		if test(one) {
+			n++
+		}
+	}
+	return n
+}
+
+// upTo counts the steps that began by that moment.
+func (s steps[T]) upTo(at moment) int {
+	return sort.Search(len(s), func(i int) bool { return s[i].at > at })
+}
+
+// first returns the first moment of w at which the value passed the test, or never.
+func (s steps[T]) first(w window, test func(T) bool) moment {
+	for i := max(s.upTo(w.from)-1, 0); i < len(s) && s[i].at <= w.to; i++ {
+		if test(s[i].value) {
+			return max(s[i].at, w.from)
+		}
+	}
+	return never
+}

@@ -1,10 +1,12 @@
 package judge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -26,9 +28,13 @@ type story struct {
 	heads   [3]*draft
 	anchors [3]*draft
 	pages   []api.Block
-	final   uint64
-	notices []api.Notice
-	halts   []api.Halt
+	// replaced is the settlement block that was last reorganized away.
+	replaced api.Block
+	final    uint64
+	notices  []api.Notice
+	halts    []api.Halt
+	// following has the nodes of chain A that show each of its new blocks at once.
+	following []string
 	// via is the validator that answers.
 	via int
 }
@@ -41,6 +47,8 @@ const (
 	storyStart  = 1_000_000 * history.Second
 	storyExpiry = 1000
 )
+
+var storyTime = time.UnixMicro(int64(storyStart)).UTC()
 
 // A draft is a block of a story. It has three logs.
 type draft struct {
@@ -137,6 +145,11 @@ func (s *story) twin(d *draft) *draft {
 func (s *story) move(to *draft, why history.Move) {
 	s.heads[to.Chain] = to
 	s.out.Write(&history.Head{At: s.tick(), Chain: to.Chain, Block: *to.ref(), Move: why})
+	for _, node := range s.following {
+		if to.Chain == chainA && (why != history.Rollback || node == sequencerA) {
+			s.view(to, node)
+		}
+	}
 }
 
 func (s *story) rollBack(d *draft) { s.move(d.parent, history.Rollback) }
@@ -162,7 +175,7 @@ func (s *story) finalize() {
 
 // reorganize takes away settlement's last block.
 func (s *story) reorganize() {
-	s.pages = s.pages[:len(s.pages)-1]
+	s.replaced, s.pages = s.pages[len(s.pages)-1], s.pages[:len(s.pages)-1]
 	s.out.Write(&history.Settlement{At: s.tick(), Block: s.pages[len(s.pages)-1], Finalized: s.final})
 }
 
@@ -172,7 +185,22 @@ func replacing(d *draft) api.Fall {
 
 // notice pushes the next notice to the entry point.
 func (s *story) notice(cause api.Cause, falls ...api.Fall) {
-	s.notices = append(s.notices, api.Notice{Number: s.latest() + 1, Cause: cause, Chains: falls})
+	n := api.Notice{Number: s.latest() + 1, Cause: cause, Chains: falls, Time: storyTime, Fault: api.ChainBlock{Block: s.replaced}}
+	if len(falls) > 0 && cause != api.CauseSettlementReorg {
+		n.Fault = api.ChainBlock{ChainID: falls[0].ChainID, Block: *cmp.Or(falls[0].FirstReplaced, &api.Block{})}
+	}
+	s.push(n)
+}
+
+// reorgNotice is the least notice that is true.
+func (s *story) reorgNotice() {
+	s.post()
+	s.reorganize()
+	s.notice(api.CauseSettlementReorg)
+}
+
+func (s *story) push(n api.Notice) {
+	s.notices = append(s.notices, n)
 	after := len(s.notices) - 1
 	s.out.Write(&history.Notices{Validator: s.via, Received: s.tick(), After: uint64(after), Notices: s.notices[after:]})
 }

@@ -14,20 +14,30 @@ const (
 	apartHalt     = "halt"
 	apartBurst    = doBurst
 	apartSlowLink = doSlowLink
+	apartFlood    = doFlood
+	apartFlap     = doFlap
 
 	leftIndefinite  = "not_definite"
 	leftNoQuorum    = "no_quorum"
 	leftUnreachable = "source_unreachable"
 )
 
-// timing is what the entry points' checks say about speed.
+// apartEvents are the classes that are named after an event, in the order in which they are tried.
+var apartEvents = []string{apartFlood, apartFlap, apartBurst, apartSlowLink}
+
+// A slot is the checks of one class that were due in one second of the run.
+type slot struct {
+	second int
+	class  string
+}
+
+// timing is what the checks say about speed. Its int keys are the second in which checks were due.
 type timing struct {
-	classes histograms[string]
-	leftOut map[string]int64
-	// seconds, due and answered are keyed by the second in which checks were due.
-	seconds       histograms[int]
-	due, answered map[int]int64
-	unanswered    int64
+	entries, sequencers   histograms[slot]
+	leftOut, waitsLeftOut map[string]int64
+	waits                 histograms[int]
+	due, answered, prompt map[int]int64
+	unanswered            int64
 	// recorded is what is found of the facts' owedChecks.
 	recorded int64
 	// heard has, for each entry point, whether it got a definite answer in each millisecond.
@@ -36,14 +46,18 @@ type timing struct {
 
 func newTiming() timing {
 	return timing{
-		classes: histograms[string]{}, leftOut: map[string]int64{}, seconds: histograms[int]{},
-		due: map[int]int64{}, answered: map[int]int64{}, heard: map[string][]bool{},
+		entries: histograms[slot]{}, sequencers: histograms[slot]{}, waits: histograms[int]{},
+		leftOut: map[string]int64{}, waitsLeftOut: map[string]int64{},
+		due: map[int]int64{}, answered: map[int]int64{}, prompt: map[int]int64{}, heard: map[string][]bool{},
 	}
 }
 
 func (t *timing) add(other timing) {
-	t.classes.add(other.classes)
-	t.seconds.add(other.seconds)
+	t.entries.add(other.entries)
+	t.sequencers.add(other.sequencers)
+	t.waits.add(other.waits)
+	addCounts(t.waitsLeftOut, other.waitsLeftOut)
+	addCounts(t.prompt, other.prompt)
 	addCounts(t.leftOut, other.leftOut)
 	addCounts(t.due, other.due)
 	addCounts(t.answered, other.answered)
@@ -57,36 +71,61 @@ func (t *timing) add(other timing) {
 	}
 }
 
-func (t *trial) timeCheck(found *findings, entry string, q *history.Check) {
-	if q.Sequencer || q.Due < t.run.Start || q.Due >= t.run.Stop {
+// second returns one second of the run.
+func (t *trial) second(second int) window {
+	from := t.run.Start + moment(second)*history.Second
+	return window{from, from + history.Second - 1}
+}
+
+// during gathers the checks of some classes, by whole seconds.
+func (t *trial) during(slots histograms[slot], w window, classes ...string) *histogram {
+	all := newHistogram()
+	last := int((min(w.to, t.run.Stop) - t.run.Start) / history.Second)
+	for second := int((w.from - t.run.Start) / history.Second); second <= last; second++ {
+		for _, class := range classes {
+			if h := slots[slot{second, class}]; h != nil {
+				all.add(h)
+			}
+		}
+	}
+	return all
+}
+
+func (t *trial) timeCheck(found *findings, asker string, q *history.Check) {
+	if q.Due < t.run.Start || q.Due >= t.run.Stop {
 		return
 	}
-	timing, second := &found.timing, int((q.Due-t.run.Start)/history.Second)
+	timing, second, class := &found.timing, int((q.Due-t.run.Start)/history.Second), t.classify(asker, q)
+	got, delay := api.Retry, max(q.Done, t.lastMoment())-q.Due
+	for _, a := range q.Attempts {
+		if a.Answer.Verdict == api.Valid || a.Answer.Verdict == api.Invalid {
+			got, delay = a.Answer.Verdict, q.Done-q.Due
+		}
+	}
+	answered, slots := got != api.Retry, timing.entries
+	if q.Sequencer {
+		slots = timing.sequencers
+	}
+	if answered || class == counted || class == apartFlood || class == apartFlap {
+		slots.of(slot{second, class}).observe(delay)
+	}
+	if q.Sequencer {
+		return
+	}
 	timing.due[second]++
-	if !t.killedSoonAfter(entry, q.Due) {
+	if !t.killedSoonAfter(asker, q.Due) {
 		timing.recorded++
 	}
-	answered := slices.ContainsFunc(q.Attempts, func(a history.Attempt) bool {
-		return a.Answer.Verdict == api.Valid || a.Answer.Verdict == api.Invalid
-	})
-	delay := max(q.Done, t.lastMoment()) - q.Due
 	if answered {
-		delay = q.Done - q.Due
 		timing.answered[second]++
 	}
-	t.noteHeard(timing, entry, q, answered)
-	class := t.classify(entry, q)
 	if class != counted {
 		timing.leftOut[class]++
 	} else if !answered {
 		timing.unanswered++
 	}
-	if class == counted || answered && (class == apartBurst || class == apartSlowLink) {
-		timing.seconds.of(second).observe(delay)
-	}
-	if class == counted || answered {
-		timing.classes.of(class).observe(delay)
-	}
+	t.noteHeard(timing, asker, q, answered)
+	t.timeWait(timing, second, q, got)
 }
 
 // noteHeard overlooks questions that are wrong on their face. A validator could
@@ -103,7 +142,7 @@ func (t *trial) noteHeard(timing *timing, entry string, q *history.Check, answer
 }
 
 func (t *trial) wrongOnItsFace(q *history.Check) bool {
-	return q.Malformed || slices.ContainsFunc(q.Messages, func(m history.Message) bool {
+	return q.Malformed || q.Chain == history.UnknownChain || slices.ContainsFunc(q.Messages, func(m history.Message) bool {
 		return t.faceFault(m, q.Timestamp, q.Timeout) != ""
 	})
 }
@@ -112,7 +151,7 @@ func (t *trial) wrongOnItsFace(q *history.Check) bool {
 // the check was under way counts as in force, but only within its first second.
 func (t *trial) classify(entry string, q *history.Check) string {
 	w := window{q.Due, max(q.Due, min(q.Done, q.Due+definiteFor))}
-	if !t.definite(q, window{q.Due - definiteFor, q.Due}) {
+	if !t.definite(q, window{q.Due - definiteFor - t.run.NodeLag, q.Due}) {
 		return leftIndefinite
 	}
 	for _, step := range t.maybe.during(w) {
@@ -124,10 +163,10 @@ func (t *trial) classify(entry string, q *history.Check) string {
 			return leftUnreachable
 		}
 	}
-	if slices.ContainsFunc(t.halts, func(h halt) bool { return h.possible.overlaps(w) && h.covers(q) }) {
+	if t.inHalt(q, w) {
 		return apartHalt
 	}
-	for _, apart := range []string{apartBurst, apartSlowLink} {
+	for _, apart := range apartEvents {
 		if t.eventDuring(w, func(e *history.Event) bool { return e.Do == apart }) {
 			return apart
 		}
@@ -142,19 +181,32 @@ func (t *trial) definite(q *history.Check, w window) bool {
 	}
 	valid := true
 	for _, m := range q.Messages {
-		c := t.chains[m.Chain]
-		p, holders := c.holders(m)
-		var held, stood, fell bool
-		for b := range p.blocks(holders) {
-			lowest, highest := b.levelRange(w)
-			held, stood, fell = held || lowest >= max(q.MinLevel, api.LocalUnsafe), stood || highest > 0, fell || b.fallBy(w.from) != nil
-		}
-		if !stood && (fell || c.heads[0].always(w, p.passedBy)) {
+		truth := t.chains[m.Chain].truth(m, q.MinLevel, w)
+		if truth == api.Invalid {
 			return true
 		}
-		valid = valid && held
+		valid = valid && truth == api.Valid
 	}
 	return valid
+}
+
+// truth returns the true answer for one message if it was the same all through w, and else retry.
+func (c *chain) truth(m history.Message, level api.Level, w window) api.Verdict {
+	p, holders := c.holders(m)
+	var stood, fell bool
+	for b := range p.blocks(holders) {
+		lowest, highest := b.levelRange(w)
+		if lowest >= max(level, api.LocalUnsafe) {
+			return api.Valid
+		}
+		// A block that is down while its chain shows it is neither.
+		stood = stood || highest > 0 || b.stands(window{w.to, w.to})
+		fell = fell || b.fallBy(w.from) != nil
+	}
+	if !stood && (fell || c.heads[0].always(w, p.passedBy)) {
+		return api.Invalid
+	}
+	return api.Retry
 }
 
 // suffices reports whether a validator reaches all that the answer rests on: each
@@ -166,12 +218,12 @@ func (t *trial) suffices(v view, q *history.Check) bool {
 	}
 	isFinal := func(c *chain, number uint64) bool { return number <= c.heads[api.Finalized].before(q.Due).value.number }
 	for _, m := range q.Messages {
-		if !v.chains[m.Chain] || !v.settlement && !isFinal(t.chains[m.Chain], m.Number) {
+		if !v.reaches[m.Chain] || !v.reaches[t.settler.index] && !isFinal(t.chains[m.Chain], m.Number) {
 			return false
 		}
 		if b := t.bestHolder(m, api.LocalUnsafe, window{q.Due, q.Due}); b != nil {
 			for c, number := range b.reach {
-				if !v.chains[c] && !isFinal(t.chains[c], number) {
+				if !v.reaches[c] && !isFinal(t.chains[c], number) {
 					return false
 				}
 			}
@@ -198,40 +250,62 @@ func (t *trial) longestGap(entry string, heard []bool) (longest moment) {
 }
 
 func (t *trial) reportTiming(r *Report, timing timing) {
-	r.CheckMs, r.ChecksUnanswered, r.ChecksLeftOut = timing.classes.of(counted).latency(), timing.unanswered, timing.leftOut
+	whole := window{t.run.Start, t.run.Stop}
+	r.CheckMs, r.ChecksUnanswered, r.ChecksLeftOut = t.during(timing.entries, whole, counted).latency(), timing.unanswered, timing.leftOut
+	r.SequencerCheckMs = t.during(timing.sequencers, whole, counted).latency()
 	r.CheckMsApart = map[string]Latency{}
-	for _, class := range []string{apartHalt, apartBurst, apartSlowLink} {
-		r.CheckMsApart[class] = timing.classes.of(class).latency()
+	for _, class := range append([]string{apartHalt}, apartEvents...) {
+		r.CheckMsApart[class] = t.during(timing.entries, whole, class).latency()
 	}
+	var leftOut int64
+	for _, n := range timing.leftOut {
+		leftOut += n
+	}
+	r.ChecksLeftOutShare = share(leftOut, leftOut+r.CheckMs.Count, 0)
 	for entry, heard := range timing.heard {
 		r.LongestGapMs = max(r.LongestGapMs, milliseconds(t.longestGap(entry, heard)))
 	}
 	for second := 0; float64(second) < r.DurationS; second++ {
-		l := timing.seconds.of(second).latency()
-		r.Timeline.Checks = append(r.Timeline.Checks, CheckPoint{float64(second), timing.due[second], timing.answered[second], l.P50, l.P99, l.Max})
+		l := t.timed(timing, t.second(second))
+		r.Timeline.Checks = append(r.Timeline.Checks, CheckPoint{
+			AtS: float64(second), Due: timing.due[second], Answered: timing.answered[second], P50: l.P50, P99: l.P99, Max: l.Max,
+		})
 		r.ChecksPerSecond += float64(timing.answered[second]) / r.DurationS
+		if second == 0 || float64(second+worstSpan) <= r.DurationS {
+			span := window{t.second(second).from, t.second(second + worstSpan - 1).to}
+			r.CheckP99Worst10sMs = max(r.CheckP99Worst10sMs, t.during(timing.entries, span, counted).latency().P99)
+		}
 	}
 }
 
-// freshness ends when anyone first saw the block, or one on top of it, at
+// timed has the entry points' checks that count, and those that an event sets apart.
+func (t *trial) timed(timing timing, w window) Latency {
+	return t.during(timing.entries, w, append([]string{counted}, apartEvents...)...).latency()
+}
+
+// risen returns when anyone first saw each block, or one on top of it, at
 // cross-unsafe, in a status or a valid answer. So it errs on the slow side.
-func (t *trial) freshness(found *findings) Latency {
+func (t *trial) risen(found *findings) map[*block]moment {
 	seen := map[*block]moment{}
 	for c := range t.chains {
 		for _, s := range t.shown.heads[c][api.CrossUnsafe] {
 			keepEarliest(seen, s.value.head, s.at)
 		}
 	}
-	delays := newHistogram()
 	for _, b := range slices.Backward(t.blocks) {
 		if at, ok := found.checkable[b.hash]; ok {
 			keepEarliest(seen, b, at)
 		}
-		at, ok := seen[b]
-		if !ok {
-			continue
+		if at, ok := seen[b]; ok {
+			keepEarliest(seen, b.parent, at)
 		}
-		keepEarliest(seen, b.parent, at)
+	}
+	return seen
+}
+
+func (t *trial) freshness(found *findings) Latency {
+	delays := newHistogram()
+	for b, at := range found.risen {
 		if b.appeared >= t.run.Start && b.appeared < t.run.Stop && b.supported != never {
 			delays.observe(at - b.supported)
 		}

@@ -68,7 +68,7 @@ func (t *trial) loadSeconds(of, node string) (total float64) {
 		if e.Do == doBurst && e.Applied != 0 && e.Lifted != 0 {
 			return window{e.Applied, e.Lifted}
 		}
-		if i := slices.IndexFunc(t.chains, func(c *chain) bool { return c.node() == e.Node }); i >= 0 {
+		if i := slices.IndexFunc(t.chains, func(c *chain) bool { return c.name == e.Node }); i >= 0 {
 			// A block carries the load of the block time before it is due, so a chain loses whole blocks.
 			lastDue := func(at moment) moment { return at - (at-t.run.Start)%t.chains[i].BlockTime }
 			return window{lastDue(e.Start), lastDue(e.End)}
@@ -95,4 +95,21 @@ func (t *trial) loadSeconds(of, node string) (total float64) {
 		total += weight * seconds(next-at)
 	}
 	return total
+}
+
+// outsidePromises lists the times at which agree nodes of one source lied together. Belay promises no
+// right answer then. The judge counts wrong ones all the same, so a workload should not do this.
+func (t *trial) outsidePromises() []string {
+	notes := []string{}
+	for _, c := range t.sources() {
+		at := t.maybe.first(window{0, never}, func(e *epoch) bool {
+			return count(c.nodes, func(n *node) bool {
+				return slices.ContainsFunc(e.faults, func(f *history.Event) bool { return f.Do == doLie && f.Node == n.name })
+			}) >= c.agree
+		})
+		if at != never {
+			notes = append(notes, fmt.Sprintf("from %s, enough nodes of %s lied to be believed", t.clock(at), c.name))
+		}
+	}
+	return notes
 }

@@ -1,6 +1,9 @@
 package judge
 
-import "github.com/meridian-network/belay/meridian/internal/history"
+import (
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
 
 // afterReturn is how long a validator that answers again may still be filling its index from the others.
 const afterReturn = 5 * history.Second
@@ -40,12 +43,46 @@ func (t *trial) reportReturns(r *Report, timing timing) {
 	for _, back := range t.returns {
 		report := ReturnReport{Node: back.Node, Disk: back.Disk, AtS: seconds(back.Started - t.run.Start)}
 		if back.Answered != 0 {
-			meanwhile := newHistogram()
-			for second := int(report.AtS); second <= int(seconds(back.Answered+afterReturn-t.run.Start)); second++ {
-				meanwhile.add(timing.seconds.of(second))
-			}
-			report.Ms, report.CheckMs = milliseconds(back.Answered-back.Started), meanwhile.latency()
+			report.Ms, report.CheckMs = milliseconds(back.Answered-back.Started), t.timed(timing, window{back.Started, back.Answered + afterReturn})
 		}
 		r.Returns = append(r.Returns, report)
 	}
+}
+
+// AbandonReport is a silent chain's being given up.
+type AbandonReport struct {
+	Chain  int     `json:"chain"`
+	Notice uint64  `json:"notice"`
+	AtS    float64 `json:"at_s"`
+	// ValidAgainMs runs from the notice until every other chain had been seen with a block at
+	// cross-unsafe that it published after the notice, or until the run's end if one never was.
+	ValidAgainMs float64 `json:"valid_again_ms"`
+}
+
+func (t *trial) reportAbandons(r *Report, found *findings) {
+	r.Abandons = []AbandonReport{}
+	for n := range t.notices.all() {
+		gone := t.byID[n.Fault.ChainID]
+		if n.Cause != api.CauseAbandoned || gone == nil {
+			continue
+		}
+		again := n.issued
+		for _, c := range t.chains {
+			if c != gone {
+				again = max(again, t.firstRisen(found, c, func(b *block) bool { return b.appeared >= n.issued }))
+			}
+		}
+		r.Abandons = append(r.Abandons, AbandonReport{gone.index, uint64(n.Number), seconds(n.issued - t.run.Start), milliseconds(again - n.issued)})
+	}
+}
+
+// firstRisen returns when a block of the chain that passes the test was first seen at cross-unsafe, or else the run's end.
+func (t *trial) firstRisen(found *findings, c *chain, test func(*block) bool) moment {
+	first := t.lastMoment()
+	for _, b := range c.byHash {
+		if at, ok := found.risen[b]; ok && test(b) {
+			first = min(first, at)
+		}
+	}
+	return first
 }

@@ -15,7 +15,7 @@ func TestTheFloorAndAReturnAreTakenFromTheirOwnTimes(t *testing.T) {
 	}}
 	timing := newTiming()
 	for second, took := range map[int]history.Time{9: 900 * ms, 10: ms, 17: 7 * ms, 18: 900 * ms} {
-		timing.seconds.of(second).observe(took)
+		timing.entries.of(slot{second, counted}).observe(took)
 	}
 	r := &Report{CascadeHealthyMs: CascadeTimes{Count: 2, P50: 6, Max: 10}}
 	tr.reportFloor(r)

@@ -21,7 +21,7 @@ func run(chains int) *judge.Report {
 		Name: "example", Start: time.Unix(1_800_000_000, 0), DurationS: 180, EndS: 200, ValidRun: true,
 		Promises:  map[judge.Promise]judge.Tally{},
 		CascadeMs: judge.CascadeTimes{Count: 1, P50: 412, Max: 412}, ChecksPerSecond: 39876.5,
-		Cascades: []judge.CascadeReport{{AtS: 100, Cause: api.CauseRollback, Chain: 1, Ms: 412, Chains: []int{0, 2}, Blocks: 15}},
+		Cascades: []judge.CascadeReport{{AtS: 100, Cause: api.CauseRollback, Chain: 1, Ms: 412, Chains: []int{0, 2}, Blocks: 15, Notices: []uint64{1}}},
 		Events:   []judge.EventReport{{Do: "kill", Label: "kill validator-1", StartS: 100, EndS: 150, Fault: true, TookEffect: true}},
 	}
 	for _, promise := range judge.Promises {
@@ -74,6 +74,18 @@ func TestALargeRunHasALaneForEachChainOnOneAxis(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestWaitsFloodsAndAbandonsAreShown(t *testing.T) {
+	r := run(2)
+	r.CheckMs, r.ChecksLeftOutShare = judge.Latency{Count: 9, P99: 4}, 0.215
+	r.WaitMs, r.WaitsLeftOutShare, r.AnsweredShare = judge.Latency{Count: 9, P99: 731}, 0.031, judge.AnsweredShare{All: 0.9321, Worst10s: 0.104}
+	r.Floods = []judge.FloodReport{{With: "junk", HaltMs: []float64{12, 1500}}}
+	r.Abandons = []judge.AbandonReport{{Chain: 1, ValidAgainMs: 2100}}
+	r.Timeline.Checks[7].Waited, r.Timeline.Checks[7].Prompt = 400, 100
+	r.Cascades = append(r.Cascades, judge.CascadeReport{AtS: 120, Blocks: 2})
+	render(t, r, "21.50% left out", "731 ms", "3.10% left out", "93.21%", "10.40% in the worst", "12 ms, 1.50 s",
+		"2.10 s after chain 1 was abandoned", "7 s: 100 of 400", "no notice, 2 blocks")
 }
 
 func TestABadRunIsNeverShownAsGood(t *testing.T) {

@@ -23,6 +23,7 @@ func drawTimeline(r *judge.Report) *chart {
 	c.events(r)
 	c.cascades(r.Cascades)
 	c.latency(r.Timeline.Checks)
+	c.answered(r.Timeline.Checks)
 	c.rates(r.Timeline.Checks)
 	c.levels(r)
 	c.backdrop(r, top)
@@ -138,6 +139,9 @@ func (c *chart) cascades(cascades []judge.CascadeReport) {
 	var marks []mark
 	for _, k := range cascades {
 		caption := fmt.Sprintf("%s, %d blocks", milliseconds(k.Ms), k.Blocks)
+		if len(k.Notices) == 0 {
+			caption = fmt.Sprintf("no notice, %d blocks", k.Blocks)
+		}
 		marks = append(marks, mark{"fallen", caption, describe(k), k.AtS, k.AtS + k.Ms/1000})
 	}
 	c.marks(marks)
@@ -150,11 +154,12 @@ func describe(k judge.CascadeReport) string {
 
 // latency has a logarithmic scale, because a failover is a thousand medians.
 func (c *chart) latency(points []judge.CheckPoint) {
-	c.heading("Check latency, each second", [2]string{"line p50", "p50"}, [2]string{"line p99", "p99"}, [2]string{"line max", "max"})
+	c.heading("Check latency, each second", [2]string{"line p50", "p50"}, [2]string{"line p99", "p99"}, [2]string{"line max", "max"},
+		[2]string{"line wait", "wait p99, over all checks"})
 	const lowest = -1 // decade: 0.1 ms
 	highest := 2.0
 	for _, p := range points {
-		highest = max(highest, math.Ceil(math.Log10(p.Max)))
+		highest = max(highest, math.Ceil(math.Log10(max(p.Max, p.WaitP99))))
 	}
 	top, bottom := c.row(170)
 	y := func(ms float64) float64 {
@@ -172,12 +177,34 @@ func (c *chart) latency(points []judge.CheckPoint) {
 	c.rule("bound", y(promisedP99Ms))
 	c.label("", plotRight+6, y(promisedP99Ms), "p99 bound")
 	timed := slices.DeleteFunc(slices.Clone(points), func(p judge.CheckPoint) bool { return p.Max == 0 })
+	c.series("line wait", waited(points), func(p judge.CheckPoint) float64 { return y(p.WaitP99) })
 	c.series("line max", timed, func(p judge.CheckPoint) float64 { return y(p.Max) })
 	c.series("line p99", timed, func(p judge.CheckPoint) float64 { return y(p.P99) })
 	c.series("line p50", timed, func(p judge.CheckPoint) float64 { return y(p.P50) })
 	for _, p := range points {
 		c.box("hover", fmt.Sprintf("%.0f s: p50 %s, p99 %s, max %s; %s of %s answered", p.AtS, milliseconds(p.P50),
 			milliseconds(p.P99), milliseconds(p.Max), grouped(p.Answered), grouped(p.Due)), c.x(p.AtS), top, c.x(p.AtS+1), bottom)
+	}
+}
+
+func waited(points []judge.CheckPoint) []judge.CheckPoint {
+	return slices.DeleteFunc(slices.Clone(points), func(p judge.CheckPoint) bool { return p.Waited == 0 })
+}
+
+func (c *chart) answered(points []judge.CheckPoint) {
+	c.heading("Share of checks that waited at most 1 s", [2]string{"line wait", "each second"}, [2]string{"line max", "so far"})
+	top, bottom := c.row(56)
+	y := func(share float64) float64 { return bottom - (bottom-top)*share }
+	for _, share := range []float64{0, 1} {
+		c.rule("grid", y(share))
+		c.label("end", plotLeft-6, y(share), fmt.Sprintf("%.0f%%", 100*share))
+	}
+	points = waited(points)
+	c.series("line max", points, func(p judge.CheckPoint) float64 { return y(p.AnsweredShareSoFar) })
+	c.series("line wait", points, func(p judge.CheckPoint) float64 { return y(float64(p.Prompt) / float64(p.Waited)) })
+	for _, p := range points {
+		c.box("hover", fmt.Sprintf("%.0f s: %s of %s; %.3f%% so far", p.AtS, grouped(p.Prompt), grouped(p.Waited), 100*p.AnsweredShareSoFar),
+			c.x(p.AtS), top, c.x(p.AtS+1), bottom)
 	}
 }
 

@@ -1,0 +1,78 @@
+package judge
+
+import (
+	"fmt"
+	"io"
+)
+
+// Summary writes the report's main points for a person.
+func (r *Report) Summary(w io.Writer) {
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(w, "%-14s%s\n", name, fmt.Sprintf(format, args...))
+	}
+	for _, promise := range Promises {
+		switch t := r.Promises[promise]; {
+		case t.Violations > 0:
+			line(string(promise), "BROKEN %d times in %d", t.Violations, t.Examined)
+		case t.Examined == 0:
+			line(string(promise), "not examined")
+		default:
+			line(string(promise), "kept %d times", t.Examined)
+		}
+	}
+	line("cascades", "%d: p50 %.1f ms, max %.1f ms; %d healthy: max %.1f ms",
+		r.CascadeMs.Count, r.CascadeMs.P50, r.CascadeMs.Max, r.CascadeHealthyMs.Count, r.CascadeHealthyMs.Max)
+	line("", "from the first rival block: p50 %.1f ms, max %.1f ms; at most %.0f notices each; resumed in p50 %.0f ms, max %.0f ms",
+		r.CascadeFromRivalMs.P50, r.CascadeFromRivalMs.Max, r.NoticesPerRollback.Max, r.ResumeMs.P50, r.ResumeMs.Max)
+	if r.CascadeOverFloor.P50 > 0 {
+		line("floor", "p50 %.2f ms, p99 %.2f ms: healthy cascades took %.1f times its p50, and %.1f at worst",
+			r.FloorMs.P50, r.FloorMs.P99, r.CascadeOverFloor.P50, r.CascadeOverFloor.Max)
+	}
+	line("checks", "%.0f/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms, max %.1f ms; longest gap %.0f ms",
+		r.ChecksPerSecond, r.CheckMs.P50, r.CheckMs.P99, r.CheckMs.P999, r.CheckMs.Max, r.LongestGapMs)
+	line("", "%.1f%% left out; p99 in the worst 10 s %.2f ms", 100*r.ChecksLeftOutShare, r.CheckP99Worst10sMs)
+	line("waits", "p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms; %.1f%% left out; %.3f%% within 1 s, and %.3f%% in the worst 10 s",
+		r.WaitMs.P50, r.WaitMs.P99, r.WaitMs.P999, 100*r.WaitsLeftOutShare, 100*r.AnsweredShare.All, 100*r.AnsweredShare.Worst10s)
+	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
+		r.MessagesPerSecond, r.MessagesKeptPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
+	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
+	line("validator", "%.2f cores, %.0f MB (all %.2f cores, simulator %.1f)", r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores, r.SimulatorCores)
+	r.summarizeEvents(line)
+	r.summarizeResult(line)
+}
+
+type liner func(name, format string, args ...any)
+
+func (r *Report) summarizeEvents(line liner) {
+	for _, a := range r.Abandons {
+		line("abandon", "chain %d at %.0f s: the others' new messages were valid again after %.0f ms", a.Chain, a.AtS, a.ValidAgainMs)
+	}
+	for _, f := range r.Floods {
+		line("flood", "%s at %.0f s: halts %.0f ms, notices %.0f ms; check p99 %.1f ms, sequencers' %.1f ms",
+			f.With, f.StartS, f.HaltMs, f.NoticeMs, f.CheckMs.P99, f.SequencerCheckMs.P99)
+	}
+	for _, back := range r.Returns {
+		if back.Ms == 0 {
+			line("return", "%s at %.0f s, disk %s: not seen to answer for new blocks", back.Node, back.AtS, back.Disk)
+		} else {
+			line("return", "%s at %.0f s, disk %s: %.0f ms; check p99 meanwhile %.2f ms", back.Node, back.AtS, back.Disk, back.Ms, back.CheckMs.P99)
+		}
+	}
+}
+
+func (r *Report) summarizeResult(line liner) {
+	for _, note := range r.OutsidePromises {
+		line("not promised", "%s", note)
+	}
+	for _, v := range r.Violations {
+		line("violation", "%s", v)
+	}
+	for _, why := range r.InvalidBecause {
+		line("invalid run", "%s", why)
+	}
+	if r.Passed() {
+		line("result", "a valid run with no violation")
+	} else {
+		line("result", "FAILED")
+	}
+}
