@@ -12,6 +12,16 @@ type Source struct {
 	Problems []Problem `json:"problems,omitempty"`
 }
 
+// Healthy counts the nodes that are.
+func (s Source) Healthy() (n int) {
+	for _, node := range s.Nodes {
+		if node.State == NodeHealthy {
+			n++
+		}
+	}
+	return n
+}
+
 // NodeStatus describes one of a chain's nodes, as one validator sees it.
 type NodeStatus struct {
 	// Name is the node's host and port. The rest of its URL may hold a secret.
@@ -67,3 +77,6 @@ const (
 	// ProblemDisputed: a batch posts other blocks than the chain published, and they cannot be checked yet.
 	ProblemDisputed ProblemKind = "disputed"
 )
+
+// ProblemKinds lists the kinds of problem.
+var ProblemKinds = [...]ProblemKind{ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemDisputed}

@@ -17,6 +17,29 @@ type Status struct {
 	Halt   *Halt          `json:"halt"`
 	Halts  []Halt         `json:"halts"`
 	Notice hexutil.Uint64 `json:"notice"`
+	// Diagnosis lists all that is wrong, gravest first. It is empty only if all is well.
+	Diagnosis []Trouble `json:"diagnosis,omitempty"`
+}
+
+// Label returns a chain's ID, followed by its name if it has one: "901 (base)".
+func (s Status) Label(id message.ChainID) string {
+	if id == s.Settlement.ChainID {
+		return Label(id, "settlement")
+	}
+	for i := range s.Chains {
+		if s.Chains[i].ChainID == id {
+			return Label(id, s.Chains[i].Name)
+		}
+	}
+	return id.String()
+}
+
+// Label is [Status.Label] for a name that is at hand, or is empty.
+func Label(id message.ChainID, name string) string {
+	if name == "" {
+		return id.String()
+	}
+	return id.String() + " (" + name + ")"
 }
 
 // ChainStatus is one chain's part of a [Status].
@@ -109,6 +132,10 @@ type BlockReport struct {
 	Cause  Cause        `json:"cause,omitzero"`
 	Path   []ChainBlock `json:"path,omitempty"`
 	Detail string       `json:"detail,omitempty"`
+	// Notice is the one that undid a block that is invalid or rolled back.
+	Notice hexutil.Uint64 `json:"notice,omitempty"`
+	// Replaced lists the other blocks that have had this number, and have fallen.
+	Replaced []Block `json:"replaced,omitempty"`
 }
 
 // Wait names the block, perhaps of another chain, that holds a block back.

@@ -76,7 +76,7 @@ func (v *validator) post(timeout time.Duration, body []byte, read func(reply []b
 		request.Header.Set(fasthttp.HeaderAuthorization, "Bearer "+token)
 	}
 	if err := v.http.DoTimeout(request, response, timeout); err != nil {
-		return fmt.Errorf("belay: %s: %w", v.http.Addr, err)
+		return &UnreachableError{v.http.Addr, err}
 	}
 	if status := response.StatusCode(); status != fasthttp.StatusOK {
 		return v.refusal(status, response.Body())

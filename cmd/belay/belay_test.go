@@ -62,7 +62,8 @@ func TestMisuseIsExplained(t *testing.T) {
 		"why one 5":                       {exitUsage, `"one" is not a chain ID`},
 		"check {":                         {exitUsage, "reading the messages"},
 		"check --min-level safe {}":       {exitUsage, `unknown level "safe"`},
-		"status --rpc http://127.0.0.1:1": {exitFailed, "refused"},
+		"status --rpc http://127.0.0.1:1": {exitFailed, "belay: no answer from the validator at 127.0.0.1:1: connection refused Is it running?"},
+		"--version":                       {0, "belay "},
 	} {
 		want.of(t, strings.Fields(args)...)
 	}
@@ -100,7 +101,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 
 	outcome{0, "Halt 1 of chain 901 is in force"}.of(t, with("halt", "--chain", "901", "--reason", "a drill", "--by", "ada")...)
 	outcome{exitRetry, "retry: halted"}.eventuallyOf(t, byTransaction...)
-	outcome{exitAttention, "HALTED: halt 1"}.eventuallyOf(t, with("status")...)
+	outcome{exitAttention, "HALTED: Halt 1"}.eventuallyOf(t, with("status")...)
 	outcome{exitFailed, "no halt 2"}.of(t, with("resume", "2")...)
 	outcome{0, "Halt 1 is lifted"}.of(t, with("resume", "1", "--reason", "over", "--by", "bob")...)
 	outcome{0, `by bob: "over"`}.eventuallyOf(t, with("halts")...)
@@ -109,9 +110,9 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	outcome{0, "Notice 1: rollback at chain 901 block 1:"}.eventuallyOf(t, with("notices")...)
 	outcome{exitInvalid, "invalid: rolled-back"}.eventuallyOf(t, byTransaction...)
 	outcome{exitInvalid, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", consumer.Hash.Hex())...)
-	outcome{exitAttention, "OWES A REBUILD on 0:"}.eventuallyOf(t, with("status")...)
+	outcome{exitAttention, "owes a rebuild on block 0:"}.eventuallyOf(t, with("status")...)
 	eventually.Succeeds(t, func() error {
-		if !strings.Contains(follower.said.String(), `"number":"0x1","cause":"rollback"`) {
+		if !strings.Contains(follower.said.String(), `"cause":"rollback"`) {
 			return fmt.Errorf("notices --follow said %q", follower.said.String())
 		}
 		return nil

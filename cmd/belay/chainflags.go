@@ -79,6 +79,6 @@ func (o *output) chainSetups(chains []*config.Chain) {
 		if c.BlockTime > 0 {
 			blockTime = c.BlockTime.String()
 		}
-		o.row(chainText(c.ID, c.Name), len(c.URLs()), c.MustAgree(), sequencer, blockTime, api.Block{Number: c.Anchor.Number, Hash: c.Anchor.Hash})
+		o.row(api.Label(c.ID, c.Name), len(c.URLs()), c.MustAgree(), sequencer, blockTime, api.Block{Number: c.Anchor.Number, Hash: c.Anchor.Hash})
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 func chainsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "chains", Short: "Add a chain to a running cluster, or give up on a dead one"}
-	cmd.AddCommand(addChainCommand())
+	cmd.AddCommand(addChainCommand(), abandonCommand(), retireCommand())
 	return cmd
 }
 

@@ -11,11 +11,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/config/provision"
@@ -109,8 +111,12 @@ func probes(cfg *config.Config) (all []probe) {
 
 func networkProbes(network *config.Network) []probe {
 	all := []probe{{"inbox", func(ctx context.Context) (string, error) { return provision.ProbeInbox(ctx, network) }}}
+	var exposed []string
 	for i, chain := range network.All() {
-		subject := "chain " + chainText(chain.ID, chain.Name)
+		if len(chain.URLs()) == chain.MustAgree() {
+			exposed = append(exposed, api.Label(chain.ID, chain.Name))
+		}
+		subject := "chain " + api.Label(chain.ID, chain.Name)
 		if i == 0 {
 			subject = "settlement"
 		}
@@ -119,6 +125,11 @@ func networkProbes(network *config.Network) []probe {
 				return provision.ProbeNode(ctx, network, *chain, url)
 			}})
 		}
+	}
+	if len(exposed) > 0 {
+		all = append(all, probe{"nodes", func(context.Context) (string, error) {
+			return "", provision.Warnf("these chains have no node to spare, which takes three: %s", strings.Join(exposed, ", "))
+		}})
 	}
 	return all
 }

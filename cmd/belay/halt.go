@@ -29,7 +29,9 @@ When it returns, the halt is durable and in force on every validator.`,
 	_ = cmd.MarkFlagRequired("reason")
 	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, _ []string) error {
 		number, err := admin.Halt(ctx, api.HaltRequest{Reason: *reason, ChainID: chain.id, By: *by})
-		if err != nil {
+		if isRefusal(err) {
+			return fmt.Errorf("the halt was refused, and has NOT begun: %w", err)
+		} else if err != nil {
 			return fmt.Errorf("the halt was not acknowledged; `belay halts` shows whether it began: %w", err)
 		}
 		return r.show(map[string]hexutil.Uint64{"halt": hexutil.Uint64(number)}, func() {

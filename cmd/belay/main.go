@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -48,7 +47,10 @@ func run(ctx context.Context) exit {
 	if code, shown := errors.AsType[exit](err); shown || err == nil {
 		return code
 	}
-	fmt.Fprintln(os.Stderr, "belay:", strings.TrimPrefix(err.Error(), "belay: ")) // as the client's errors begin
+	fmt.Fprintln(os.Stderr, "belay:", errorText(err))
+	if isRetry(err) {
+		return exitRetry
+	}
 	if _, misused := errors.AsType[usageError](err); began && !misused {
 		return exitFailed
 	}
@@ -68,11 +70,13 @@ func rootCommand() *cobra.Command {
 
 Exit status:
   0  done, valid, or all is well    3  invalid, or rolled back
-  1  it failed                      4  retry, or not known yet
+  1  it failed                      4  retry: no quorum, or not known yet
   2  a mistake in the command       5  something needs attention`,
+		Version:       versionText(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.SetVersionTemplate("belay {{.Version}}\n")
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, command := range commands {

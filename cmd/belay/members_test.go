@@ -131,7 +131,7 @@ func TestAnAddedChainKeepsTheBatchesThatItHadPosted(t *testing.T) {
 	c.awaitStatus("v0", func(s api.Status) bool { return s.Settlement.Head != nil && s.Settlement.Head.Number == 2 })
 
 	outcome{exitFailed, "is given twice"}.of(t, c.at("v0", "chains", "add", n.settlement.endpoint.URL)...)
-	outcome{0, "anchor: {number: 1,"}.of(t, c.at("v0", "chains", "add", late.endpoint.URL)...)
+	outcome{0, "anchor: number: 1 "}.of(t, c.at("v0", "chains", "add", late.endpoint.URL)...)
 	source, m := late.emit()
 	n.settlement.post(source)
 	n.settlement.post(n.a.Add(), n.a.Add(), n.a.consume(m))

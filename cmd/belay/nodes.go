@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +32,7 @@ It exits 5 unless every node is healthy.`,
 		sources := sourcesOf(status)
 		var outcome exit
 		for _, s := range sources {
-			if healthyNodes(s.Source) < len(s.Nodes) {
+			if s.Healthy() < len(s.Nodes) {
 				outcome = exitAttention
 			}
 		}
@@ -61,10 +60,6 @@ func sourcesOf(status api.Status) []namedSource {
 	return sources
 }
 
-func healthyNodes(s api.Source) int {
-	return len(slices.DeleteFunc(slices.Clone(s.Nodes), func(n api.NodeStatus) bool { return n.State != api.NodeHealthy }))
-}
-
 func (o *output) nodes(sources []namedSource) {
 	o.row("CHAIN", "MUST AGREE", "NODE", "HEAD", "BLOCKS BEHIND", "STATE")
 	for _, s := range sources {
@@ -72,7 +67,7 @@ func (o *output) nodes(sources []namedSource) {
 			if node.Sequencer {
 				node.Name += " (sequencer)"
 			}
-			o.row(chainText(s.ChainID, s.Name), uint64(s.Agree), node.Name, blockText(node.Head), uint64(node.LagBlocks), node.State)
+			o.row(api.Label(s.ChainID, s.Name), uint64(s.Agree), node.Name, blockText(node.Head), uint64(node.LagBlocks), node.State)
 		}
 	}
 }

@@ -25,11 +25,10 @@ func noticesCommand() *cobra.Command {
 	return asking(cmd, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
 		after := *cursor
 		if !cmd.Flags().Changed("after") {
-			status, err := c.Status(ctx)
-			if err != nil {
+			var err error
+			if after, err = cursorBefore(ctx, c, recentNotices); err != nil {
 				return err
 			}
-			after = max(uint64(status.Notice), recentNotices) - recentNotices
 		}
 		if *follow {
 			return r.followNotices(cmd.Context(), c, after)
@@ -38,22 +37,38 @@ func noticesCommand() *cobra.Command {
 	})
 }
 
-func (o *output) listNotices(ctx context.Context, c *client.Client, after uint64) error {
-	for shown := false; ; shown = true {
+// cursorBefore returns the cursor after which come the last few notices.
+func cursorBefore(ctx context.Context, c *client.Client, few uint64) (uint64, error) {
+	status, err := c.Status(ctx)
+	return max(uint64(status.Notice), few) - few, err
+}
+
+// eachNotice visits the notices after a cursor, up to the latest.
+func eachNotice(ctx context.Context, c *client.Client, after uint64, visit func(api.Notice) error) error {
+	for {
 		notices, err := c.Notices(ctx, after)
 		if err != nil || len(notices) == 0 {
-			if err == nil && !shown {
-				o.cmd.PrintErrln("No notices.")
-			}
 			return err
 		}
 		for _, notice := range notices {
-			if err := o.notice(notice); err != nil {
+			if err := visit(notice); err != nil {
 				return err
 			}
 			after = uint64(notice.Number)
 		}
 	}
+}
+
+func (o *output) listNotices(ctx context.Context, c *client.Client, after uint64) error {
+	shown := false
+	err := eachNotice(ctx, c, after, func(notice api.Notice) error {
+		shown = true
+		return o.notice(notice)
+	})
+	if err == nil && !shown {
+		o.progress("No notices.")
+	}
+	return err
 }
 
 func (o *output) followNotices(ctx context.Context, c *client.Client, after uint64) error {
@@ -75,6 +90,9 @@ func (o *output) followNotices(ctx context.Context, c *client.Client, after uint
 func (o *output) notice(notice api.Notice) error {
 	return o.show(notice, func() {
 		o.line("Notice %d: %s at %s", notice.Number, notice.Cause, chainBlockText(notice.Fault))
+		if !notice.Time.IsZero() {
+			o.line("Issued %s.", timeText(notice.Time))
+		}
 		o.falls(notice.Chains)
 		o.line("")
 	})

@@ -11,14 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/message"
 )
 
 // output shows a result: in tables for people, or as one line of JSON.
 type output struct {
 	cmd    *cobra.Command
 	asJSON bool
-	table  *tabwriter.Writer
+	// aside sends it to standard error, for what is no part of the result.
+	aside bool
+	table *tabwriter.Writer
 }
 
 func newOutput(cmd *cobra.Command) *output {
@@ -32,7 +33,11 @@ func (o *output) show(value any, describe func()) error {
 	if o.asJSON {
 		return json.NewEncoder(o.cmd.OutOrStdout()).Encode(value)
 	}
-	o.table = tabwriter.NewWriter(o.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	to := o.cmd.OutOrStdout()
+	if o.aside {
+		to = o.cmd.ErrOrStderr()
+	}
+	o.table = tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	describe()
 	return o.table.Flush()
 }
@@ -61,14 +66,6 @@ func blockText(block *api.Block) string {
 		return "-"
 	}
 	return block.String()
-}
-
-// chainText shows a chain's ID, and its name if it has one.
-func chainText(id message.ChainID, name string) string {
-	if name == "" {
-		return id.String()
-	}
-	return fmt.Sprintf("%v (%s)", id, name)
 }
 
 func chainBlockText(b api.ChainBlock) string {

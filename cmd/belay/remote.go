@@ -19,19 +19,22 @@ import (
 type remote struct {
 	*output
 	configPath *string
-	listener   string
 	timeout    time.Duration
 }
 
 func newRemote(cmd *cobra.Command, listener string) *remote {
-	r := &remote{output: newOutput(cmd), listener: listener, configPath: configFlag(cmd, "take addresses from a validator's configuration")}
-	variable := "BELAY_" + strings.ToUpper(listener)
-	cmd.Flags().String(listener, os.Getenv(variable), "the validators' "+listener+" `URLS`, with commas between ($"+variable+")")
+	r := &remote{output: newOutput(cmd), configPath: configFlag(cmd, "take addresses from a validator's configuration")}
+	addListenerFlag(cmd, listener)
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for an answer")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
 	return r
+}
+
+func addListenerFlag(cmd *cobra.Command, listener string) {
+	variable := "BELAY_" + strings.ToUpper(listener)
+	cmd.Flags().String(listener, os.Getenv(variable), "the validators' "+listener+" `URLS`, with commas between ($"+variable+")")
 }
 
 // config returns the configuration given, or else what a validator on this machine would have by default.
@@ -53,8 +56,8 @@ func (r *remote) setting(name string) string {
 	return flags.Lookup(name).Value.String()
 }
 
-func (r *remote) urlsOr(listen string) []string {
-	if urls := r.setting(r.listener); urls != "" {
+func (r *remote) urlsOr(listener, listen string) []string {
+	if urls := r.setting(listener); urls != "" {
 		return strings.Split(urls, ",")
 	}
 	host, port, _ := net.SplitHostPort(listen)
@@ -64,17 +67,26 @@ func (r *remote) urlsOr(listen string) []string {
 	return []string{"http://" + net.JoinHostPort(host, port)}
 }
 
+// publicClient returns a client of the public listeners, which the caller must close.
+func (r *remote) publicClient() (*client.Client, error) {
+	cfg, err := r.config()
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(r.urlsOr("rpc", cfg.Listen.RPC), client.Options{})
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return c, nil
+}
+
 // asking makes a command that uses the public listener.
 func asking(cmd *cobra.Command, run func(context.Context, *client.Client, *remote, []string) error) *cobra.Command {
 	r := newRemote(cmd, "rpc")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cfg, err := r.config()
+		c, err := r.publicClient()
 		if err != nil {
 			return err
-		}
-		c, err := client.New(r.urlsOr(cfg.Listen.RPC), client.Options{})
-		if err != nil {
-			return usageError{err}
 		}
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), r.timeout)
@@ -105,7 +117,7 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 		if err != nil {
 			return misuse("%w; give --config or --jwt-secret", err)
 		}
-		admin, err := client.NewAdmin(r.urlsOr(cfg.Listen.Admin), secret)
+		admin, err := client.NewAdmin(r.urlsOr("admin", cfg.Listen.Admin), secret)
 		if err != nil {
 			return usageError{err}
 		}

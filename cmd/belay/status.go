@@ -4,29 +4,46 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
 )
+
+// These keep a diagnosis on one screen. The table below it, and --json, have the rest.
+const troublesShown, chainsShown = 8, 10
 
 func statusCommand() *cobra.Command {
 	return asking(&cobra.Command{
 		Use:   "status",
-		Short: "Show each chain's head at each level",
-		Long: `Show each chain's head at each level. A dash is a head that cannot be vouched for.
+		Short: "Say what is wrong, if anything, and show each chain's head at each level",
+		Long: `Say what is wrong, if anything, and show each chain's head at each level.
+A dash is a head that the validator cannot vouch for.
 
-It exits 5 if there is a halt, a silent chain, or a rebuild owed.`,
+It exits 0 only if all is well, 5 if anything is wrong, and 4 if the validator has no quorum.`,
 		Example: "  belay status\n  belay status --rpc http://10.0.0.1:9650,http://10.0.0.2:9650 --json",
 	}, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
 		status, err := c.Status(ctx)
+		if isRetry(err) && !r.asJSON {
+			if node, nodeErr := c.Node(ctx); nodeErr == nil {
+				return cmp.Or(r.show(nil, func() { r.members(node); r.line("") }), err)
+			}
+		}
 		if err != nil {
 			return err
 		}
-		return r.showThen(statusOutcome(status), status, func() {
-			r.status(status)
+		var outcome exit
+		if len(status.Diagnosis) > 0 {
+			outcome = exitAttention
+		}
+		return r.showThen(outcome, status, func() {
+			r.diagnosis(status)
+			r.heads(status)
 			if node, err := c.Node(ctx); err == nil {
 				r.history(node)
 			}
@@ -34,40 +51,80 @@ It exits 5 if there is a halt, a silent chain, or a rebuild owed.`,
 	})
 }
 
-func statusOutcome(status api.Status) exit {
-	troubled := len(status.Halts) > 0 || status.Settlement.Silent
-	for _, chain := range status.Chains {
-		troubled = troubled || trouble(chain.Silent, chain.Rebuild) != ""
+func (o *output) diagnosis(status api.Status) {
+	if len(status.Diagnosis) == 0 {
+		o.line("All is well.\n")
 	}
-	if troubled {
-		return exitAttention
+	for _, t := range status.Diagnosis[:min(len(status.Diagnosis), troublesShown)] {
+		o.line("%s: %s", strings.ToUpper(strings.ReplaceAll(string(t.Kind), "-", " ")), t.Text)
+		o.line("  Since %s.", timeText(t.Since))
+		if len(t.HoldsUp) > 0 {
+			o.line("  Held up by it: %s.", chainsText(status, t.HoldsUp))
+		}
+		o.line("  %s\n", t.Advice)
 	}
-	return 0
+	if more := len(status.Diagnosis) - troublesShown; more > 0 {
+		o.line("And %d more, which --json lists.\n", more)
+	}
 }
 
-func (o *output) status(status api.Status) {
-	for _, halt := range status.Halts {
-		o.line("HALTED: halt %d of %s, since %s\n", halt.Number, scope(halt), actText(halt.Act))
+func chainsText(status api.Status, ids []message.ChainID) string {
+	var labels []string
+	for _, id := range ids[:min(len(ids), chainsShown)] {
+		labels = append(labels, status.Label(id))
 	}
-	o.row("CHAIN", "LOCAL-UNSAFE", "CROSS-UNSAFE", "POSTED", "CROSS-SAFE", "FINALIZED", "STATE")
-	for _, chain := range status.Chains {
-		h := chain.Heads
-		o.row(chain.ChainID, blockText(h.LocalUnsafe), blockText(h.CrossUnsafe), blockText(chain.Posted),
-			blockText(h.CrossSafe), blockText(h.Finalized), cmp.Or(trouble(chain.Silent, chain.Rebuild), "ok"))
+	if len(ids) > chainsShown {
+		labels = append(labels, fmt.Sprintf("and %d more", len(ids)-chainsShown))
+	}
+	return strings.Join(labels, ", ")
+}
+
+func (o *output) heads(status api.Status) {
+	o.row("CHAIN", "LOCAL-UNSAFE", "CROSS-UNSAFE", "POSTED", "CROSS-SAFE", "FINALIZED", "NODES", "STATE")
+	for _, c := range status.Chains {
+		h := c.Heads
+		o.row(status.Label(c.ChainID), blockText(h.LocalUnsafe), blockText(h.CrossUnsafe), blockText(c.Posted),
+			blockText(h.CrossSafe), blockText(h.Finalized), nodesText(c.Source), chainState(status, c))
 	}
 	s := status.Settlement
-	o.line("\nSettlement (chain %v): head %s, finalized %s, %s",
-		s.ChainID, blockText(s.Head), blockText(s.Finalized), cmp.Or(trouble(s.Silent, nil), "ok"))
+	o.line("\nSettlement (chain %v): head %s, finalized %s, nodes %s, %s",
+		s.ChainID, blockText(s.Head), blockText(s.Finalized), nodesText(s.Source), cmp.Or(strings.Join(troubleWords(status, s.ChainID), ", "), "ok"))
 	o.line("Latest notice: %d", status.Notice)
 }
 
-func trouble(silent bool, rebuild *api.Rebuild) string {
-	var troubles []string
-	if silent {
-		troubles = append(troubles, "SILENT")
+func nodesText(source api.Source) string {
+	return fmt.Sprintf("%d/%d", source.Healthy(), len(source.Nodes))
+}
+
+func chainState(status api.Status, c api.ChainStatus) string {
+	words := troubleWords(status, c.ChainID)
+	switch {
+	case c.Retired:
+		return "retired"
+	case c.WaitsFor != nil && c.WaitsFor.ChainID != c.ChainID:
+		words = append(words, "waits for "+status.Label(c.WaitsFor.ChainID))
+	case len(words) == 0 && (c.Heads.LocalUnsafe == nil || c.Heads.CrossUnsafe == nil || c.Heads.CrossSafe == nil):
+		return string(api.TroubleUnconfirmed)
 	}
-	if rebuild != nil {
-		troubles = append(troubles, fmt.Sprintf("OWES A REBUILD on %v (notice %d)", rebuild.RebuildOn, rebuild.Notice))
+	return cmp.Or(strings.Join(words, ", "), "ok")
+}
+
+// troubleWords names each kind of trouble that a chain has.
+func troubleWords(status api.Status, id message.ChainID) (words []string) {
+	for _, t := range status.Diagnosis {
+		word := string(t.Kind)
+		if t.Name != "" {
+			word = "node " + word
+		}
+		everyChain := t.Kind == api.TroubleHalted && t.ChainID == message.ChainID{} && id != status.Settlement.ChainID
+		if (t.ChainID == id || everyChain) && !slices.Contains(words, word) {
+			words = append(words, word)
+		}
 	}
-	return strings.Join(troubles, ", ")
+	return words
+}
+
+// timeText shows a time, and how long ago it was.
+func timeText(t time.Time) string {
+	return fmt.Sprintf("%s (%v ago)", t.UTC().Format(time.RFC3339), max(time.Since(t), 0).Round(time.Second))
 }

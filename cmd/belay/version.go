@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -8,14 +9,18 @@ import (
 	"github.com/meridian-network/belay/internal/validator"
 )
 
+const platform = runtime.GOOS + "/" + runtime.GOARCH
+
+func versionText() string {
+	return fmt.Sprintf("%s (%s, %s)", validator.Version(), runtime.Version(), platform)
+}
+
 func versionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "version", Short: "Print the version", Args: cobra.NoArgs}
 	out := newOutput(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
-		version := validator.Version()
-		platform := runtime.GOOS + "/" + runtime.GOARCH
-		return out.show(map[string]string{"version": version, "go": runtime.Version(), "platform": platform}, func() {
-			out.line("belay %s (%s, %s)", version, runtime.Version(), platform)
+		return out.show(map[string]string{"version": validator.Version(), "go": runtime.Version(), "platform": platform}, func() {
+			out.line("belay %s", versionText())
 		})
 	}
 	return cmd

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
@@ -13,37 +12,26 @@ import (
 
 func whyCommand() *cobra.Command {
 	return asking(&cobra.Command{
-		Use:   "why CHAIN NUMBER|HASH",
+		Use:   "why CHAIN BLOCK",
 		Short: "Say where a block stands, and why it is invalid or waiting",
 		Long: `Say where a block stands, and why it is invalid or waiting.
 
-Only its hash finds a block that has been replaced; "belay notices --json" has those.
+Give its number, its hash, or the short form that the other commands print.
 It exits 3 for a block that is invalid or rolled back, and 4 for one not known.`,
-		Example: "  belay why 901 1520\n  belay why 901 0x6f1c…",
+		Example: "  belay why 901 1520\n  belay why 901 1520:6f1c09ab",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
-		report, err := askBlock(ctx, c, args[0], args[1])
+		chain, err := parseChain(args[0])
+		if err != nil {
+			return err
+		}
+		report, err := askBlock(ctx, c, chain, args[1])
 		if err != nil {
 			return err
 		}
 		outcome := map[api.Standing]exit{api.InvalidBlock: exitInvalid, api.RolledBack: exitInvalid, api.Unknown: exitRetry}
 		return r.showThen(outcome[report.Standing], report, func() { r.blockReport(report, args[1]) })
 	})
-}
-
-func askBlock(ctx context.Context, c *client.Client, chainText, block string) (api.BlockReport, error) {
-	chain, err := parseChain(chainText)
-	if err != nil {
-		return api.BlockReport{}, err
-	}
-	if common.IsHexHash(block) {
-		return c.BlockByHash(ctx, chain, common.HexToHash(block))
-	}
-	number, err := parseNumber("block number or hash", block)
-	if err != nil {
-		return api.BlockReport{}, err
-	}
-	return c.BlockByNumber(ctx, chain, number)
 }
 
 var needs = map[api.Need]string{
@@ -57,7 +45,12 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 	block := chainBlockText(api.ChainBlock{ChainID: report.ChainID, Block: report.Block})
 	switch report.Standing {
 	case api.Live:
-		o.line("%s is %v.", block, report.Level)
+		if report.Level == 0 {
+			o.line("%s is on its chain's branch, but its level cannot be confirmed just now. `belay status` says why.", block)
+			report.Detail = ""
+		} else {
+			o.line("%s is %v.", block, report.Level)
+		}
 	case api.RolledBack:
 		o.line("%s was rolled back.", block)
 	case api.InvalidBlock:
@@ -76,6 +69,12 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 	}
 	if report.Detail != "" {
 		o.line("%s", report.Detail)
+	}
+	if report.Notice != 0 {
+		o.line("Notice %d undid it. To see all that fell with it: belay notices --after %d", report.Notice, report.Notice-1)
+	}
+	for _, other := range report.Replaced {
+		o.line("Another block of this number has fallen: belay why %v %v", report.ChainID, other)
 	}
 }
 

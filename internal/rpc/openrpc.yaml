@@ -459,6 +459,7 @@ components:
             type: object
             properties:
               chainID: { $ref: "#/components/schemas/ChainID" }
+              name: { type: string }
               heads: { $ref: "#/components/schemas/Heads" }
               posted: { $ref: "#/components/schemas/Block" }
               rebuild: { $ref: "#/components/schemas/Rebuild" }
@@ -488,6 +489,20 @@ components:
         halt: { $ref: "#/components/schemas/Halt" }
         halts: { $ref: "#/components/schemas/Halts" }
         notice: { $ref: "#/components/schemas/Quantity" }
+        diagnosis:
+          description: All that is wrong, gravest first. It is left out only if all is well.
+          type: array
+          items:
+            type: object
+            properties:
+              kind: { type: string }
+              warning: { type: boolean, description: Nothing is held up yet. }
+              chainID: { $ref: "#/components/schemas/ChainID" }
+              name: { type: string, description: The node or the validator at fault. }
+              since: { type: string, format: date-time }
+              text: { type: string }
+              holdsUp: { type: array, items: { $ref: "#/components/schemas/ChainID" } }
+              advice: { type: string }
     BlockReport:
       type: object
       properties:
@@ -507,6 +522,8 @@ components:
         cause: { $ref: "#/components/schemas/Cause" }
         path: { type: array, items: { $ref: "#/components/schemas/ChainBlock" } }
         detail: { type: string }
+        notice: { $ref: "#/components/schemas/Quantity" }
+        replaced: { type: array, items: { $ref: "#/components/schemas/Block" }, description: The fallen blocks that have had this number. }
     Node:
       type: object
       properties:

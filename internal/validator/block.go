@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -52,6 +53,7 @@ func (v *Validator) Block(ctx context.Context, chain message.ChainID, number *ui
 	if !v.inquire(ctx, func(q *inquiry, _ bool) { report, err = q.explain(i, asked) }) {
 		return api.BlockReport{}, errNoQuorum
 	}
+	addFalls(&report, snapshot.Chain(i))
 	if err == nil && report.Standing == api.Live && report.Timestamp == 0 {
 		addHeader(ctx, &report, chains[i].Source)
 	}
@@ -77,6 +79,14 @@ func (v *Validator) settlementBlock(ctx context.Context, asked api.Block) (api.B
 		}
 	}
 	return report, nil
+}
+
+// addFalls names the notice that undid a block, and the other blocks of its number that fell.
+func addFalls(report *api.BlockReport, c safety.Chain) {
+	if report.Standing == api.InvalidBlock || report.Standing == api.RolledBack {
+		report.Notice = hexutil.Uint64(c.UndoneBy(report.Block))
+	}
+	report.Replaced = slices.DeleteFunc(c.Gone(report.Block.Number), func(b api.Block) bool { return b == report.Block })
 }
 
 func lookUp(ctx context.Context, from *ethrpc.Chain, hash common.Hash) (ethrpc.Header, error) {

@@ -3,6 +3,7 @@ package validator
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -30,7 +31,7 @@ func newMetrics(v *Validator) *metrics {
 	}
 	// Prometheus sees no increase in a counter that first appears at 1.
 	for _, cause := range []api.Cause{
-		api.CauseRollback, api.CauseInvalidMessage, api.CauseCycle, api.CauseSettlementConflict, api.CauseSettlementReorg,
+		api.CauseRollback, api.CauseInvalidMessage, api.CauseCycle, api.CauseSettlementConflict, api.CauseSettlementReorg, api.CauseAbandoned,
 	} {
 		m.notices.WithLabelValues(string(cause))
 	}
@@ -43,17 +44,16 @@ func (m *metrics) countNotice(notice api.Notice) {
 }
 
 var (
-	headDesc    = prometheus.NewDesc("belay_head", "Number of a chain's agreed head at a level.", []string{"chain", "level"}, nil)
-	silentDesc  = prometheus.NewDesc("belay_chain_silent", "1 if this validator cannot hear a chain's head endpoint.", []string{"chain"}, nil)
-	owedDesc    = prometheus.NewDesc("belay_rebuild_owed", "1 if a chain has yet to obey a notice.", []string{"chain"}, nil)
-	haltsDesc   = prometheus.NewDesc("belay_halts_in_force", "Halts not yet resumed.", nil, nil)
-	appliedDesc = prometheus.NewDesc("belay_applied_index", "How far the agreed log is applied.", nil, nil)
-	readyDesc   = prometheus.NewDesc("belay_ready", "1 if this validator can confirm its state with a quorum.", nil, nil)
-	divergeDesc = prometheus.NewDesc("belay_diverged", "1 if this validator's state differs from its peers'.", nil, nil)
-	leaderDesc  = prometheus.NewDesc("belay_leader", "1 if this validator leads the agreed log.", nil, nil)
-	aliveDesc   = prometheus.NewDesc("belay_member_alive", "1 if this validator hears a member.", []string{"member", "voter"}, nil)
-	fillDesc    = prometheus.NewDesc("belay_backfill_ratio", "Part of a chain's history that is indexed; 1 once there is no more to fetch.", []string{"chain"}, nil)
-	defiantDesc = prometheus.NewDesc("belay_consumed_while_halted", "Messages in blocks, not yet final, that a chain sealed against a halt in force.", []string{"chain"}, nil)
+	headDesc    = desc("belay_head", "Number of a chain's agreed head at a level.", "chain", "level")
+	owedDesc    = desc("belay_rebuild_owed", "1 if a chain has yet to obey a notice.", "chain")
+	haltsDesc   = desc("belay_halts_in_force", "Halts not yet resumed.")
+	appliedDesc = desc("belay_applied_index", "How far the agreed log is applied.")
+	readyDesc   = desc("belay_ready", "1 if this validator can confirm its state with a quorum.")
+	divergeDesc = desc("belay_diverged", "1 if this validator's state differs from its peers'.")
+	leaderDesc  = desc("belay_leader", "1 if this validator leads the agreed log.")
+	aliveDesc   = desc("belay_member_alive", "1 if this validator hears a member.", "member", "voter")
+	fillDesc    = desc("belay_backfill_ratio", "Part of a chain's history that is indexed; 1 once there is no more to fetch.", "chain")
+	defiantDesc = desc("belay_consumed_while_halted", "Messages in blocks, not yet final, that a chain sealed against a halt in force.", "chain")
 )
 
 type stateCollector struct{ *Validator }
@@ -62,17 +62,12 @@ type stateCollector struct{ *Validator }
 func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (v stateCollector) Collect(out chan<- prometheus.Metric) {
-	gauge := func(desc *prometheus.Desc, value uint64, labels ...string) {
-		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
-	}
-	flag := func(desc *prometheus.Desc, set bool, labels ...string) {
-		gauge(desc, map[bool]uint64{true: 1}[set], labels...)
-	}
+	g := gauges(out)
 	node := v.Node()
-	flag(readyDesc, node.Ready)
-	flag(leaderDesc, node.Leader == node.Name)
+	g.flag(readyDesc, node.Ready)
+	g.flag(leaderDesc, node.Leader == node.Name)
 	for _, member := range node.Members {
-		flag(aliveDesc, member.Alive, member.Name, strconv.FormatBool(member.Voter))
+		g.flag(aliveDesc, member.Alive, member.Name, strconv.FormatBool(member.Voter))
 	}
 	for _, p := range v.backfill() {
 		if p.Done {
@@ -80,25 +75,21 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, p.Share, p.Chain.String())
 	}
-	flag(divergeDesc, v.health.Diverged())
-	f := v.following.Load()
-	if f == nil {
+	g.flag(divergeDesc, v.health.Diverged())
+	survey, following := v.survey()
+	if !following {
 		return
 	}
-	chains := f.chains()
+	v.history.Load().Explain(time.Now(), &survey.Status)
+	g.network(survey.Status)
 	snapshot := v.replica.Load()
-	gauge(appliedDesc, snapshot.Index)
-	gauge(haltsDesc, uint64(len(snapshot.HaltsInForce())))
-	flag(silentDesc, v.silent(f.settlement), "settlement")
-	for i, chain := range chains {
-		c := snapshot.Chain(i)
-		id := c.ID().String()
+	g.set(appliedDesc, snapshot.Index)
+	g.set(haltsDesc, uint64(len(snapshot.HaltsInForce())))
+	for i, chain := range survey.Status.Chains {
 		for _, level := range api.Levels {
-			gauge(headDesc, c.Height(level), id, level.String())
+			g.set(headDesc, chain.Heads.At(level).Number, chain.ChainID.String(), level.String())
 		}
-		flag(silentDesc, v.silent(chain.Watcher), id)
-		flag(owedDesc, c.Owed() != nil, id)
-		gauge(defiantDesc, consumedWhileHalted(c, snapshot.HaltsInForce()), id)
+		g.set(defiantDesc, consumedWhileHalted(snapshot.Chain(i), snapshot.HaltsInForce()), chain.ChainID.String())
 	}
 }
 

@@ -48,6 +48,7 @@ func (v *Validator) Status(ctx context.Context) (status api.Status, err error) {
 	if !v.inquire(ctx, func(q *inquiry, _ bool) { status = q.status() }) {
 		return api.Status{}, errNoQuorum
 	}
+	v.diagnose(&status)
 	return status, nil
 }
 

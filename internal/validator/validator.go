@@ -31,6 +31,7 @@ import (
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/diagnosis"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -51,6 +52,7 @@ type Validator struct {
 	health     *cluster.Health
 	confirmer  *cluster.Confirmer
 	metrics    *metrics
+	history    atomic.Pointer[diagnosis.History]
 	nodeLimits *ethrpc.Limits
 	tripwire   *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
@@ -108,6 +110,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	group.Go(func() error { return v.replica.Follow(running) })
 	group.Go(func() error { return v.follow(running) })
 	group.Go(func() error { return v.haltWhenTripped(running) })
+	group.Go(func() error { v.keepHistory(running); return nil })
 	group.Go(func() error { v.health.Run(running); return nil })
 	group.Go(func() error { v.confirmer.Run(running); return nil })
 	logger.Info("listening", "rpc", cfg.Listen.RPC, "admin", cfg.Listen.Admin, "peer", cfg.Listen.Peer)
@@ -143,6 +146,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Mesh: v.mesh, Logger: logger,
 	})
 	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log, v.mesh)
+	v.history.Store(new(diagnosis.History))
 	v.metrics = newMetrics(v)
 	return v, nil
 }

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// Trouble is one thing that is wrong, as one validator sees it, in words for an operator.
+type Trouble struct {
+	Kind TroubleKind `json:"kind"`
+	// Warning is set if nothing is held up yet, but the next failure may do harm.
+	Warning bool `json:"warning,omitempty"`
+	// ChainID is the chain at fault, which may be settlement. It is zero if there is none.
+	ChainID message.ChainID `json:"chainID,omitzero"`
+	// Name is the node or the validator at fault, if it is one of those.
+	Name string `json:"name,omitempty"`
+	// Since is when this validator first saw it, which is never before the validator started.
+	Since time.Time `json:"since"`
+	Text  string    `json:"text"`
+	// HoldsUp lists the other chains whose blocks cannot rise because of it.
+	HoldsUp []message.ChainID `json:"holdsUp,omitempty"`
+	// Advice says what to do. Commands in it are between backquotes.
+	Advice string `json:"advice"`
+}
+
+// TroubleKind is a [ProblemKind], a [NodeState] other than healthy, or one of the kinds below.
+type TroubleKind string
+
+// The other kinds of trouble.
+const (
+	TroubleHalted        TroubleKind = "halted"
+	TroubleRebuildOwed   TroubleKind = "rebuild-owed"
+	TroubleAbandoned     TroubleKind = "abandoned"
+	TroubleValidatorDown TroubleKind = "validator-down"
+	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.
+	TroubleStalled TroubleKind = "stalled"
+	// TroubleNotPosting: the chain's next batch is overdue, by the pace that it has kept.
+	TroubleNotPosting TroubleKind = "not-posting"
+	// TroubleNotFinalizing: likewise for settlement's next finalized block.
+	TroubleNotFinalizing TroubleKind = "not-finalizing"
+	// TroubleUnconfirmed: the validator cannot vouch for a head, and knows no better reason.
+	TroubleUnconfirmed TroubleKind = "unconfirmed"
+)

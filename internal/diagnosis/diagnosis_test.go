@@ -1,0 +1,185 @@
+package diagnosis_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/diagnosis"
+	"github.com/meridian-network/belay/message"
+)
+
+var start = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+
+func id(n uint64) message.ChainID { return message.ChainIDFromUint64(n) }
+
+// world is settlement (900) and three chains (901 to 903), each with three nodes, on a clock of its own.
+type world struct {
+	t *testing.T
+	diagnosis.Survey
+	history *diagnosis.History
+	seconds int
+	waits   map[[2]int]*api.Wait // by chain and level
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{t: t, history: new(diagnosis.History), waits: map[[2]int]*api.Wait{}}
+	w.WaitsFor = func(chain int, level api.Level) *api.Wait { return w.waits[[2]int{chain, int(level)}] }
+	source := func() api.Source {
+		return api.Source{Agree: 2, Nodes: []api.NodeStatus{
+			{Name: "a", State: api.NodeHealthy}, {Name: "b", State: api.NodeHealthy}, {Name: "c", State: api.NodeHealthy},
+		}}
+	}
+	w.Status.Settlement = api.SettlementStatus{ChainID: id(900), Head: new(api.Block), Finalized: new(api.Block), Source: source()}
+	for i := range uint64(3) {
+		heads := api.Heads{LocalUnsafe: new(api.Block), CrossUnsafe: new(api.Block), CrossSafe: new(api.Block), Finalized: new(api.Block)}
+		w.Status.Chains = append(w.Status.Chains, api.ChainStatus{ChainID: id(901 + i), Heads: heads, Posted: new(api.Block), Source: source()})
+	}
+	return w
+}
+
+func (w *world) now() time.Time { return start.Add(time.Duration(w.seconds) * time.Second) }
+
+// run lets time pass, with a survey after each second's steps.
+func (w *world) run(span time.Duration, steps ...func()) {
+	for range int(span / time.Second) {
+		w.seconds++
+		for _, step := range steps {
+			step()
+		}
+		w.history = w.history.Observe(w.now(), w.Survey)
+	}
+}
+
+// grow adds a block to settlement, and one to each chain that is cross-unsafe at once.
+func (w *world) grow() {
+	w.Status.Settlement.Head.Number++
+	for _, c := range w.Status.Chains {
+		c.Heads.LocalUnsafe.Number++
+		c.Heads.CrossUnsafe.Number++
+	}
+}
+
+func (w *world) every(seconds int, step func()) func() {
+	return func() {
+		if w.seconds%seconds == 0 {
+			step()
+		}
+	}
+}
+
+func (w *world) post(chains ...int) func() {
+	return func() {
+		for _, i := range chains {
+			c := w.Status.Chains[i]
+			*c.Posted, *c.Heads.CrossSafe = *c.Heads.CrossUnsafe, *c.Heads.CrossUnsafe
+		}
+	}
+}
+
+func (w *world) finalize() { *w.Status.Settlement.Finalized = *w.Status.Settlement.Head }
+
+// want compares the diagnosis with lines of: kind, chain, name, the second since when, and who is held up.
+func (w *world) want(lines ...string) []api.Trouble {
+	w.t.Helper()
+	status := w.Status
+	status.Chains = slices.Clone(status.Chains)
+	w.history.Explain(w.now(), &status)
+	var got []string
+	for _, t := range status.Diagnosis {
+		got = append(got, strings.Join(strings.Fields(fmt.Sprintln(t.Kind, t.ChainID, t.Name, t.Since.Sub(start).Seconds(), t.HoldsUp)), " "))
+		if !strings.HasSuffix(t.Text, ".") || t.Advice == "" || strings.Contains(t.Text+t.Advice, "%!") {
+			w.t.Errorf("badly put: %+v", t)
+		}
+	}
+	if !slices.Equal(got, lines) {
+		w.t.Fatalf("at %d s: got %q, want %q", w.seconds, got, lines)
+	}
+	return status.Diagnosis
+}
+
+func TestAnIdleOrSteadyNetworkHasNoTrouble(t *testing.T) {
+	w := newWorld(t)
+	w.run(time.Hour)
+	w.want()
+	for range 100 {
+		w.run(time.Minute, w.grow, w.every(20*60, w.post(0, 1, 2)), w.every(384, w.finalize))
+		w.want()
+	}
+}
+
+func TestADeadChainComesFirstWithThoseThatWaitForIt(t *testing.T) {
+	w := newWorld(t)
+	chains := w.Status.Chains
+	chains[2].Name, chains[0].Nodes[1].State = "three", api.NodeDissenting
+	w.Members = []api.Member{{Name: "v0", Alive: true}, {Name: "v1"}}
+	w.run(5 * time.Second)
+	chains[2].Problems = []api.Problem{{Kind: api.ProblemSilent, Detail: "no node answers"}}
+	chains[0].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: id(903)}
+	chains[1].Heads.LocalUnsafe.Number++
+	w.waits[[2]int{1, int(api.CrossUnsafe)}] = chains[0].WaitsFor
+	w.run(time.Minute)
+	got := w.want("silent 903 6 [901 902]", "dissenting 901 b 1 []", "validator-down 0 v1 1 []")
+	if !strings.Contains(got[0].Text, "chain 903 (three)") || !strings.Contains(got[0].Advice, "`belay chains abandon 903`") ||
+		!strings.Contains(got[1].Text, "No node is left to spare") {
+		t.Errorf("got %+v", got)
+	}
+
+	chains[2].Abandoned, chains[0].WaitsFor, chains[0].Nodes[1].State, w.Members = true, nil, api.NodeHealthy, nil
+	chains[1].Heads.CrossUnsafe.Number++
+	w.run(time.Second)
+	w.want("abandoned 903 66 []")
+	chains[2].Retired = true
+	w.want()
+}
+
+func TestAStallWithNoOtherCauseNamesTheBlockAwaited(t *testing.T) {
+	w := newWorld(t)
+	for i := range 3 {
+		w.Status.Chains[i].Heads.LocalUnsafe.Number++
+		w.waits[[2]int{i, int(api.CrossUnsafe)}] = &api.Wait{For: api.NeedReceipts, ChainID: id(902), Number: 1}
+	}
+	w.run(11 * time.Second)
+	w.want()
+	w.run(time.Second)
+	w.want("stalled 902 1 [901 903]")
+}
+
+func TestAChainThatStopsPostingIsNoticedByItsOwnPace(t *testing.T) {
+	w := newWorld(t)
+	w.run(5*time.Minute, w.grow, w.every(30, w.post(0, 1, 2)), w.finalize)
+	w.waits[[2]int{1, int(api.CrossSafe)}] = &api.Wait{For: api.NeedPosting, ChainID: id(901)}
+	w.waits[[2]int{2, int(api.CrossSafe)}] = &api.Wait{For: api.NeedPosting, ChainID: id(903)}
+	others := []func(){w.grow, w.every(30, w.post(1, 2)), w.finalize}
+	w.run(80*time.Second, others...)
+	w.want()
+	w.run(10*time.Second, others...)
+	w.want("not-posting 901 301 [902]")
+
+	t.Log("a long outage does not hide the next for as long")
+	w.run(time.Hour, others...)
+	w.run(time.Second, w.post(0))
+	w.want()
+	w.run(5*time.Minute, others...)
+	w.want("not-posting 901 3992 [902]")
+}
+
+func TestSettlementThatStopsFinalizingHoldsUpEveryChain(t *testing.T) {
+	w := newWorld(t)
+	w.run(2*time.Minute, w.grow, w.post(0, 1, 2), w.every(12, w.finalize))
+	w.run(62*time.Second, w.grow, w.post(0, 1, 2))
+	w.want("not-finalizing 900 121 [901 902 903]")
+}
+
+func TestAHaltOrAWithheldHeadShowsBeforeAnySurvey(t *testing.T) {
+	w := newWorld(t)
+	w.seconds = 9
+	w.Status.Halts = []api.Halt{{Number: 1, Act: api.Act{At: start}}}
+	w.Status.Chains[1].Heads.LocalUnsafe = nil
+	w.want("halted 0 0 []", "unconfirmed 902 9 []")
+	w.Status.Chains[1].Rebuild = &api.Rebuild{Notice: 4}
+	w.want("halted 0 0 []", "rebuild-owed 902 9 []")
+}

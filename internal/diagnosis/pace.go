@@ -1,0 +1,57 @@
+package diagnosis
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A step is overdue once it has taken this many times the longest of its last few.
+	overdueFactor = 3
+	waitsKept     = 8
+	// minPatience keeps a fast network from being troubled by a hiccup.
+	minPatience = time.Minute
+	// firstPatience is for a step that has not been seen often enough to have a pace.
+	firstPatience = 30 * time.Minute
+	minWaits      = 2
+)
+
+// pace follows a number that should rise in steps, such as a chain's posted head. No one
+// limit suits both a chain that posts each minute and one that posts each hour, so it learns.
+type pace struct {
+	height uint64
+	// since is when the wait for the next step began. It is zero while there is nothing to wait for.
+	since time.Time
+	// waits are how long the last few steps took. Copies share it, so it is never changed in place.
+	waits []time.Duration
+}
+
+// observe returns the pace after one more look. pending says whether anything waits for a step.
+func (p pace) observe(now time.Time, height uint64, pending bool) pace {
+	if height > p.height && !p.since.IsZero() {
+		// An outage counts only as the patience that it used up, so that it cannot hide the next for hours.
+		wait := min(now.Sub(p.since), p.patience())
+		p.waits = append(slices.Clone(p.waits[max(0, len(p.waits)-waitsKept+1):]), wait)
+	}
+	switch {
+	case !pending:
+		p.since = time.Time{}
+	case height > p.height || p.since.IsZero():
+		p.since = now
+	}
+	p.height = height
+	return p
+}
+
+func (p pace) patience() time.Duration {
+	if len(p.waits) < minWaits {
+		return firstPatience
+	}
+	return max(overdueFactor*slices.Max(p.waits), minPatience)
+}
+
+func (p pace) longerThan(patience time.Duration, now time.Time) bool {
+	return !p.since.IsZero() && now.Sub(p.since) > patience
+}
+
+func (p pace) overdue(now time.Time) bool { return p.longerThan(p.patience(), now) }

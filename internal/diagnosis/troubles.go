@@ -1,0 +1,215 @@
+package diagnosis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// troubles lists all that is wrong. Each chain's come in order, from the likeliest cause of the others.
+func (h *History) troubles(status api.Status) (all []api.Trouble) {
+	name := namesIn(status)
+	for _, halt := range status.Halts {
+		all = append(all, halted(name, halt))
+	}
+	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source)...)
+	for _, c := range status.Chains {
+		switch {
+		case c.Retired:
+			continue
+		case c.Abandoned:
+			all = append(all, abandoned(name, c))
+		default:
+			all = append(all, sourceTroubles(name, c.ChainID, c.Source)...)
+		}
+		if c.Rebuild != nil {
+			all = append(all, rebuildOwed(name, c))
+		}
+	}
+	all = append(all, h.overdue...)
+	if !slices.ContainsFunc(all, func(t api.Trouble) bool { return !t.Warning && t.Kind != api.TroubleHalted }) {
+		all = append(all, unconfirmed(name, status)...)
+	}
+	for _, member := range h.members {
+		if !member.Alive {
+			all = append(all, validatorDown(member))
+		}
+	}
+	return all
+}
+
+// names gives each chain's name as the subject of a sentence.
+type names func(message.ChainID) string
+
+func namesIn(status api.Status) names {
+	return func(id message.ChainID) string {
+		if id == status.Settlement.ChainID {
+			return "settlement"
+		}
+		return "chain " + status.Label(id)
+	}
+}
+
+func sentence(format string, args ...any) string {
+	text := strings.TrimSuffix(fmt.Sprintf(format, args...), ".")
+	return strings.ToUpper(text[:1]) + text[1:] + "."
+}
+
+func halted(name names, halt api.Halt) api.Trouble {
+	scope := "on any chain"
+	if halt.ChainID != (message.ChainID{}) {
+		scope = "from or to " + name(halt.ChainID)
+	}
+	return api.Trouble{
+		Kind: api.TroubleHalted, ChainID: halt.ChainID, Since: halt.At,
+		Text:   sentence("halt %d is in force, so no message %s is valid. %s began it: %q", halt.Number, scope, cmp.Or(halt.By, "Someone"), halt.Reason),
+		Advice: sentence("once its cause is gone, `belay resume %d`", halt.Number),
+	}
+}
+
+var problemAdvice = map[api.ProblemKind]string{
+	api.ProblemSilent:       "repair its nodes, which `belay doctor` tests, or `belay nodes replace CHAIN OLD URL`",
+	api.ProblemNoAgreement:  "compare their heads in `belay nodes`, and repair or replace those that are wrong",
+	api.ProblemUnrecordable: "see the validator's log, and ask the chain's operator about its newest blocks",
+	api.ProblemUnreadable:   "`belay doctor` shows which nodes serve receipts. Add one with `belay nodes add CHAIN URL`",
+	api.ProblemOversize:     "raise tuning.max_block_logs on every validator, or have the chain drop that block",
+	api.ProblemDisputed:     "give Belay a node that has the posted blocks: `belay nodes add CHAIN URL`",
+}
+
+// sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
+func sourceTroubles(name names, id message.ChainID, source api.Source) (all []api.Trouble) {
+	for _, problem := range source.Problems {
+		advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
+		t := api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: sentence("Belay cannot follow %s: %s", name(id), problem.Detail)}
+		if problem.Kind == api.ProblemSilent && name(id) != "settlement" {
+			advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v` frees those that wait for it", id)
+		}
+		t.Advice = sentence("%s", advice)
+		all = append(all, t)
+	}
+	for _, node := range source.Nodes {
+		if node.State != api.NodeHealthy {
+			all = append(all, unwellNode(name, id, source, node))
+		}
+	}
+	return all
+}
+
+func unwellNode(name names, id message.ChainID, source api.Source, node api.NodeStatus) api.Trouble {
+	how := map[api.NodeState]string{
+		api.NodeBehind:      fmt.Sprintf("is %s behind", count(uint64(node.LagBlocks), "block")),
+		api.NodeFrozen:      "is frozen: it answers, but its head does not change",
+		api.NodeUnreachable: "is unreachable",
+		api.NodeDissenting:  "dissents: it shows another branch than the agreed one, or has served false data",
+	}[node.State]
+	t := api.Trouble{
+		Kind: api.TroubleKind(node.State), Warning: true, ChainID: id, Name: node.Name,
+		Text:   sentence("node %s of %s %s", node.Name, name(id), how),
+		Advice: sentence("repair it, or `belay nodes replace %v %s URL`", id, node.Name),
+	}
+	if source.Healthy() == int(source.Agree) {
+		t.Text += " No node is left to spare."
+	}
+	if node.State == api.NodeDissenting {
+		t.Advice = "It may have been broken into. " + t.Advice
+	}
+	return t
+}
+
+func abandoned(name names, c api.ChainStatus) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleAbandoned, Warning: true, ChainID: c.ChainID,
+		Text:   sentence("%s was abandoned, and has not returned. No chain waits for it", name(c.ChainID)),
+		Advice: sentence("it carries on by itself when its nodes are back. If they never will be, `belay chains retire %v`", c.ChainID),
+	}
+}
+
+func rebuildOwed(name names, c api.ChainStatus) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleRebuildOwed, ChainID: c.ChainID,
+		Text: sentence("%s owes a rebuild on block %v, by notice %d. All that it builds until then is invalid",
+			name(c.ChainID), c.Rebuild.RebuildOn, c.Rebuild.Notice),
+		Advice: sentence("have its sequencer rewind to that block. `belay why %v %v` traces the fault", c.ChainID, c.Rebuild.FirstReplaced),
+	}
+}
+
+// stalled blames the chain whose block is awaited, which may be the one that waits.
+func stalled(name names, c api.ChainStatus, wait api.Wait, p pace) api.Trouble {
+	what := "has not been seen"
+	if wait.For == api.NeedReceipts {
+		what = "has not had its receipts checked"
+	}
+	return api.Trouble{
+		Kind: api.TroubleStalled, ChainID: wait.ChainID, Since: p.since,
+		Text:   sentence("block %d of %s %s, so the blocks that rest on it stay local-unsafe", wait.Number, name(wait.ChainID), what),
+		Advice: sentence("`belay why %v %d` shows the wait, and `belay doctor` tests the nodes", c.ChainID, c.Heads.CrossUnsafe.Number+1),
+	}
+}
+
+func notPosting(name names, c api.ChainStatus, p pace) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleNotPosting, ChainID: c.ChainID, Since: p.since,
+		Text:   sentence("%s has posted nothing on settlement after block %d%s", name(c.ChainID), c.Posted.Number, usually(p)),
+		Advice: "Have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address.",
+	}
+}
+
+func notFinalizing(s api.SettlementStatus, p pace) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleNotFinalizing, ChainID: s.ChainID, Since: p.since,
+		Text:   sentence("settlement has finalized nothing after block %d%s", s.Finalized.Number, usually(p)),
+		Advice: "Look at the consensus clients of its nodes, and at settlement itself. Validators use more memory until finality returns.",
+	}
+}
+
+func usually(p pace) string {
+	if len(p.waits) < minWaits {
+		return ""
+	}
+	return fmt.Sprintf(", though it lately did so within %v", slices.Max(p.waits).Round(time.Second))
+}
+
+// unconfirmed is the last resort: a head that is withheld must never pass for all being well.
+func unconfirmed(name names, status api.Status) (all []api.Trouble) {
+	add := func(id message.ChainID) {
+		all = append(all, api.Trouble{
+			Kind: api.TroubleUnconfirmed, ChainID: id,
+			Text:   sentence("this validator cannot vouch for the newest blocks of %s, so checks of them get retry", name(id)),
+			Advice: "For a moment, during a rollback, that is normal. If it lasts, see `belay nodes`.",
+		})
+	}
+	if status.Settlement.Head == nil {
+		add(status.Settlement.ChainID)
+		return all
+	}
+	for _, c := range status.Chains {
+		if !c.Abandoned && slices.ContainsFunc(api.Levels[:], func(level api.Level) bool { return c.Heads.At(level) == nil }) {
+			add(c.ChainID)
+		}
+	}
+	return all
+}
+
+func validatorDown(member api.Member) api.Trouble {
+	t := api.Trouble{
+		Kind: api.TroubleValidatorDown, Warning: true, Name: member.Name,
+		Text:   sentence("the validator %s is not heard from", member.Name),
+		Advice: sentence("start it, or if it is gone for good, `belay members remove %s`", member.Name),
+	}
+	if member.Voter {
+		t.Advice = sentence("start it, and restart no other voter meanwhile. If it is gone for good, `belay members replace %s NEW`", member.Name)
+	}
+	return t
+}
+
+func count(n uint64, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}

@@ -1,0 +1,59 @@
+package validator
+
+import (
+	"context"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/diagnosis"
+)
+
+const surveyInterval = time.Second
+
+// keepHistory surveys the network until ctx ends, so that a status can say how long things have been as they are.
+func (v *Validator) keepHistory(ctx context.Context) {
+	for ctx.Err() == nil {
+		if survey, ok := v.survey(); ok {
+			v.history.Store(v.history.Load().Observe(time.Now(), survey))
+		}
+		sleep.For(ctx, surveyInterval)
+	}
+}
+
+// survey returns what this validator knows, without asking a quorum. It is for people and metrics, and promises nothing.
+func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
+	f := v.following.Load()
+	if f == nil {
+		return survey, false
+	}
+	chains := f.chains()
+	state := v.replica.Load().State
+	head, finalized, _ := state.SettlementHeads()
+	status := api.Status{
+		Halts:      state.HaltsInForce(),
+		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Head: &head, Finalized: &finalized, Source: api.Source{Silent: v.silent(f.settlement)}},
+	}
+	for i, chain := range chains {
+		c := state.Chain(i)
+		status.Chains = append(status.Chains, api.ChainStatus{
+			ChainID: c.ID(), Heads: c.Heads(), Posted: new(c.At(c.Posted()).Block), Rebuild: c.Owed(),
+			Source: api.Source{Silent: v.silent(chain.Watcher)}, Abandoned: c.Abandoned(), Retired: c.Retired(),
+		})
+	}
+	v.nameChains(&status)
+	return diagnosis.Survey{Status: status, Members: v.Node().Members, WaitsFor: state.WaitsFor}, true
+}
+
+// diagnose adds the chains' names to a status, and what is wrong.
+func (v *Validator) diagnose(status *api.Status) {
+	v.nameChains(status)
+	v.history.Load().Explain(time.Now(), status)
+}
+
+func (v *Validator) nameChains(status *api.Status) {
+	chains := v.following.Load().chains()
+	for i := range min(len(chains), len(status.Chains)) {
+		status.Chains[i].Name = chains[i].Source.Nodes().Config.Name
+	}
+}
