@@ -46,6 +46,7 @@ func (c *Config) check() error {
 	p.network(c.Network)
 	p.tuning(c.Tuning)
 	p.archive(c.Archive)
+	p.require(c.AbandonAfter == 0 || c.AbandonAfter >= time.Second, "abandon_after", "give 1s or more, or leave it out")
 	p.require(c.AutoHalt.Rollbacks == 0 && c.AutoHalt.Within == 0 || c.AutoHalt.Rollbacks > 0 && c.AutoHalt.Within >= time.Second,
 		"auto_halt", "give rollbacks and within together, the latter 1s or more")
 	return errors.Join(p...)
@@ -183,6 +184,7 @@ func (p *problems) tuning(t Tuning) {
 	} {
 		p.require(limit >= 0 && limit < 1<<31, "tuning."+field, "%d is out of range", limit)
 	}
+	p.require(t.HeadPollsPerSecond >= 10, "tuning.head_polls_per_second", "it must be at least 10")
 	p.require(t.BlockAllowance > 0, "tuning.block_allowance", "it cannot be negative")
 	p.require(t.SupportAllowance > 0, "tuning.support_allowance", "it cannot be negative")
 }

@@ -26,8 +26,13 @@ type Config struct {
 	Tuning        Tuning  `yaml:"tuning,omitempty"`
 	// Archive is optional. Without one, old history is kept on each validator's disk, as far as its budget allows.
 	Archive *Archive `yaml:"archive,omitempty"`
+	// AbandonAfter, unless zero, abandons a chain that no voter has heard for that long, with no operator.
+	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
 	// AutoHalt should be the same on every validator. Any one that has it will halt the cluster.
 	AutoHalt AutoHalt `yaml:"auto_halt,omitempty"`
+
+	// Path is the file that the configuration was loaded from, if any.
+	Path string `yaml:"-"`
 }
 
 // AutoHalt says when Belay halts every chain by itself. A limit of zero is off.
@@ -95,7 +100,9 @@ type Tuning struct {
 	// ClientReadsPerSecond and ClientReadMBPerSecond bound what each node is asked on behalf of clients.
 	ClientReadsPerSecond  int64 `yaml:"client_reads_per_second,omitempty"`
 	ClientReadMBPerSecond int64 `yaml:"client_read_mb_per_second,omitempty"`
-	// BlockAllowance is how old the witness of a checked block may be. Raising it
+	// HeadPollsPerSecond bounds the requests for each node's head, however many checks want a fresh one.
+	HeadPollsPerSecond int `yaml:"head_polls_per_second,omitempty"`
+	// BlockAllowance is how long ago the nodes may last have shown a checked block. Raising it
 	// lets a rolled-back log stay valid that much longer on a validator that cannot hear its chain.
 	BlockAllowance time.Duration `yaml:"block_allowance,omitempty"`
 	// SupportAllowance is the same for the blocks that it depends on. Above 9s,

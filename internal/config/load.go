@@ -45,6 +45,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	c.Path = path
 	return c, nil
 }
 
@@ -131,6 +132,7 @@ func (c *Config) fillDefaults() {
 	fill(&c.Listen.Peer, cmp.Or(seat.Peer, loopback(PeerPort)))
 	fill(&c.Network.ExpiryWindow, message.DefaultExpiryWindowSeconds*time.Second)
 	fill(&c.Tuning.IndexBudgetMB, 64<<10)
+	fill(&c.Tuning.HeadPollsPerSecond, 500)
 	fill(&c.Tuning.BlockAllowance, time.Second)
 	fill(&c.Tuning.SupportAllowance, 8*time.Second)
 }

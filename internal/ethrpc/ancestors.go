@@ -3,7 +3,6 @@ package ethrpc
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
@@ -11,16 +10,31 @@ import (
 // headersPerBatch is within the batch limits that providers commonly set.
 const headersPerBatch = 50
 
-// Ancestors returns the n headers below one, newest first, each the parent of
-// the one before. There are fewer only at genesis, or beside an error.
-func (c *Chain) Ancestors(ctx context.Context, of Header, n int) ([]Header, error) {
+// Ancestors is [Node.Ancestors], from the node that has most of them.
+func (c *Chain) Ancestors(ctx context.Context, of Header, n int) (most []Header, err error) {
+	for _, node := range c.Nodes().Nodes {
+		var ancestors []Header
+		if ancestors, err = node.Ancestors(ctx, of, n); err == nil {
+			return ancestors, nil
+		} else if len(ancestors) > len(most) {
+			most = ancestors
+		}
+	}
+	return most, err
+}
+
+// Ancestors returns the n headers below one, newest first, each the parent of the one
+// before. There are fewer only at genesis, or beside an error. No other node is asked, so
+// that a node with a made-up branch causes the others no work.
+func (node *Node) Ancestors(ctx context.Context, of Header, n int) ([]Header, error) {
+	c := node.chain
 	n = int(min(uint64(max(n, 0)), of.Number))
 	var ancestors, guesses []Header
 	batching := true
 	for child := of; len(ancestors) < n; {
 		parent, known := c.headers.Get(child.Parent)
 		if want := min(n-len(ancestors), headersPerBatch); !known && batching && len(guesses) == 0 && want > 1 {
-			guesses = c.guessBelow(ctx, child.Number, want)
+			guesses = node.guessBelow(ctx, child.Number, want)
 			batching = len(guesses) > 0
 		}
 		if len(guesses) > 0 {
@@ -32,7 +46,7 @@ func (c *Chain) Ancestors(ctx context.Context, of Header, n int) ([]Header, erro
 		}
 		if !known {
 			var err error
-			if parent, err = c.Header(ctx, child.Parent); err != nil {
+			if parent, err = node.headerByHash(ctx, child.Parent); err != nil {
 				return ancestors, err
 			}
 		}
@@ -44,14 +58,12 @@ func (c *Chain) Ancestors(ctx context.Context, of Header, n int) ([]Header, erro
 	return ancestors, nil
 }
 
-// guessBelow returns what some endpoint has at the n numbers below one, newest
+// guessBelow returns what the node has at the n numbers below one, newest
 // first, or nothing. They may be of another branch, or be blank.
-func (c *Chain) guessBelow(ctx context.Context, number uint64, n int) []Header {
-	guesses, err := fromAny(ctx, c, number, patience, func(ctx context.Context, node *Node, _ func(time.Duration)) ([]Header, error) {
-		return ask(ctx, node.headers, func(conn *conn) ([]Header, error) { return conn.headersBelow(number, n) })
-	})
+func (node *Node) guessBelow(ctx context.Context, number uint64, n int) []Header {
+	guesses, err := ask(ctx, node.headers, func(conn *conn) ([]Header, error) { return conn.headersBelow(number, n) })
 	if err != nil {
-		c.logger.Debug("reading headers one by one", "error", err)
+		node.chain.logger.Debug("reading headers one by one", "error", err)
 	}
 	return guesses
 }

@@ -18,10 +18,24 @@ func (n *Node) Head(ctx context.Context) (Header, error) {
 	return ask(ctx, n.heads, n.readHead)
 }
 
+// HeadBytes returns the size of the node's last reply to [Node.Head].
+func (n *Node) HeadBytes() int {
+	if last := n.lastHead.Load(); last != nil {
+		return last.bytes
+	}
+	return 0
+}
+
+// HeaderAt returns the header that the node has at a number. Only the node's word says that it is canonical.
+func (n *Node) HeaderAt(ctx context.Context, number uint64) (Header, error) {
+	return n.headerAt(ctx, number)
+}
+
 // decodedHead is a sum of the latest reply to a poll, less its ID, with what it meant.
 // Nearly every poll gets the same again.
 type decodedHead struct {
 	sum    [2]uint64
+	bytes  int
 	header Header
 }
 
@@ -43,7 +57,7 @@ func (n *Node) readHead(conn *conn) (header Header, err error) {
 		if err := conn.decode(reply, (*verified)(&header)); err != nil {
 			return err
 		}
-		n.lastHead.Store(&decodedHead{sum, header})
+		n.lastHead.Store(&decodedHead{sum, len(reply), header})
 		n.chain.headers.Add(header.Hash, header)
 		return nil
 	})

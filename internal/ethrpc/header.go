@@ -89,18 +89,22 @@ func (c *Chain) Header(ctx context.Context, hash common.Hash) (Header, error) {
 		return header, nil
 	}
 	return fromAny(ctx, c, 0, c.headerTime.patience(minHeaderPatience), func(ctx context.Context, n *Node, _ func(time.Duration)) (Header, error) {
-		began := time.Now()
-		header, err := n.header(ctx, hash.Hex())
-		if err != nil {
-			return Header{}, err
-		}
-		if header.Hash != hash {
-			return Header{}, fmt.Errorf("%w: asked for %v, got %v", errFalse, hash, header.Hash)
-		}
-		c.headerTime.observe(int64(time.Since(began)))
-		c.headers.Add(hash, header)
-		return header, nil
+		return n.headerByHash(ctx, hash)
 	})
+}
+
+func (n *Node) headerByHash(ctx context.Context, hash common.Hash) (Header, error) {
+	began := time.Now()
+	header, err := n.header(ctx, hash.Hex())
+	if err != nil {
+		return Header{}, err
+	}
+	if header.Hash != hash {
+		return Header{}, fmt.Errorf("%w: asked for %v, got %v", errFalse, hash, header.Hash)
+	}
+	n.chain.headerTime.observe(int64(time.Since(began)))
+	n.chain.headers.Add(hash, header)
+	return header, nil
 }
 
 func (n *Node) header(ctx context.Context, key string) (Header, error) {

@@ -21,8 +21,8 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 	}
 	for lookAgain := false; ; {
 		snapshot, replaced := v.replica.Watch()
-		q := &inquiry{Validator: v, following: v.following.Load(), arrived: time.Now()}
-		usable := q.following != nil && snapshot.Network() != nil && q.use(snapshot)
+		q := v.newInquiry()
+		usable := q != nil && q.use(snapshot)
 		for k := range questions {
 			if last[k].Reason.Unsure() {
 				if lookAgain {

@@ -103,7 +103,7 @@ func addHeader(ctx context.Context, report *api.BlockReport, from *ethrpc.Chain)
 
 // explain reports on a block. A zero hash means whichever block has that number, or last had it.
 func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
-	c := q.snapshot.Chain(i)
+	c := q.State.Chain(i)
 	gone := c.Gone(b.Number)
 	if b.Number < c.Height(api.Finalized) && !slices.Contains(gone, b) {
 		return q.explainFinal(c.ID(), b)
@@ -113,8 +113,8 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 	} else if b.Hash == (common.Hash{}) && len(gone) > 0 {
 		b = gone[len(gone)-1]
 	}
-	report := q.snapshot.Explain(i, b)
-	if report.Standing == api.Live && !q.vouchesFor(i, c.At(b.Number)) {
+	report := q.State.Explain(i, b)
+	if report.Standing == api.Live && !q.Vouches(i, c.At(b.Number)) {
 		// What it waits for is most wanted just when a chain is silent, so only the level is withheld.
 		report.Level, report.Settlement = 0, nil
 		report.Detail = "this validator cannot vouch for its level yet"
@@ -124,15 +124,15 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 
 func (q *inquiry) explainFinal(chain message.ChainID, b api.Block) (api.BlockReport, error) {
 	first := message.Position{ChainID: chain, BlockNumber: b.Number}
-	hash, known := q.logs.Index.FinalAt(first)
+	hash, known := q.Logs.Index.FinalAt(first)
 	switch {
 	case !known:
-		q.logs.Filler.WantFinal(first, false)
+		q.Logs.Filler.WantFinal(first, false)
 		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that old block is being fetched"}
 	case b.Hash != hash && b.Hash != common.Hash{}:
 		return api.BlockReport{ChainID: chain, Block: b, Standing: api.Unknown}, nil
 	}
-	_, settlement, _ := q.snapshot.SettlementHeads()
+	_, settlement, _ := q.State.SettlementHeads()
 	b.Hash = hash
 	return api.BlockReport{ChainID: chain, Block: b, Standing: api.Live, Level: api.Finalized, Settlement: &settlement}, nil
 }

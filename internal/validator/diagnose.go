@@ -32,15 +32,16 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	head, finalized, _ := state.SettlementHeads()
 	status := api.Status{
 		Halts:      state.HaltsInForce(),
-		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Head: &head, Finalized: &finalized, Source: api.Source{Silent: v.silent(f.settlement)}},
+		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Head: &head, Finalized: &finalized},
 	}
-	for i, chain := range chains {
+	for i := range chains {
 		c := state.Chain(i)
 		status.Chains = append(status.Chains, api.ChainStatus{
 			ChainID: c.ID(), Heads: c.Heads(), Posted: new(c.At(c.Posted()).Block), Rebuild: c.Owed(),
-			Source: api.Source{Silent: v.silent(chain.Watcher)}, Abandoned: c.Abandoned(), Retired: c.Retired(),
+			Abandoned: c.Abandoned(), Retired: c.Retired(),
 		})
 	}
+	f.describeSources(state, &status)
 	v.nameChains(&status)
 	return diagnosis.Survey{Status: status, Members: v.Node().Members, WaitsFor: state.WaitsFor}, true
 }

@@ -28,6 +28,17 @@ type following struct {
 // chains returns the chains by index. For a moment after one is added, a snapshot may have more.
 func (f *following) chains() []digest.Chain { return *f.followed.Load() }
 
+// watcher returns the watcher of a chain, or of [verdict.OfSettlement].
+func (f *following) watcher(chain int) *watch.Watcher {
+	if chain == verdict.OfSettlement {
+		return f.settlement
+	}
+	return f.chains()[chain].Watcher
+}
+
+// Nodes implements [verdict.Readings].
+func (f *following) Nodes(chain int) *verdict.Nodes { return f.watcher(chain).Nodes() }
+
 // follow joins the cluster, and then watches, digests and indexes every chain until ctx ends.
 func (v *Validator) follow(ctx context.Context) error {
 	snapshot, err := v.join(ctx)
@@ -47,8 +58,9 @@ func (v *Validator) follow(ctx context.Context) error {
 
 	logger := v.logger.With("chain", "settlement")
 	f.settlementSource = v.nodeLimits.New(v.config.Network.Settlement.Chain, logger)
-	f.settlement = watch.Settlement(f.settlementSource, v.replica, logger)
-	workers.Go(func() { v.watch(ctx, f.settlement, f.settlementSource, 0) })
+	shared := &watch.Shared{Replica: v.replica, Rank: v.health.Rank, PollsPerSecond: v.config.Tuning.HeadPollsPerSecond}
+	f.settlement = watch.Settlement(shared, f.settlementSource, logger)
+	workers.Go(func() { defer f.settlementSource.Close(); f.settlement.Run(ctx) })
 	v.followNewChains(ctx, f, snapshot.State, &workers)
 	f.setFinal(snapshot.State)
 
@@ -61,12 +73,18 @@ func (v *Validator) follow(ctx context.Context) error {
 		v.replica.KeepCheckpoints(ctx, func() bool { return v.health.Rank(0) == 0 && !v.health.Diverged() })
 	})
 	v.following.Store(f)
+	workers.Go(func() { v.keepRereadingNodes(ctx, f) })
+	workers.Go(func() { v.abandonWhenSilent(ctx, f) })
 	v.logger.Info("following", "chains", len(f.chains()), "index", snapshot.Index)
 
 	for {
 		snapshot, changed := v.replica.Watch()
 		v.followNewChains(ctx, f, snapshot.State, &workers)
 		f.setFinal(snapshot.State)
+		f.settlement.Follow(snapshot.State)
+		for _, chain := range f.chains() {
+			chain.Watcher.Follow(snapshot.State)
+		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -100,17 +118,12 @@ func (v *Validator) followNewChains(ctx context.Context, f *following, state *sa
 		endpoints, _ := endpointsOf(v.config.Network, spec)
 		logger := v.logger.With("chain", spec.ID.String())
 		from := v.nodeLimits.New(endpoints, logger)
-		watcher := watch.Chain(i, from, v.replica, logger)
+		watcher := watch.Chain(i, from, f.settlement, logger)
 		f.logs.Filler.AddChain(spec.ID, from)
-		workers.Go(func() { v.watch(ctx, watcher, from, uint64(i)) })
+		workers.Go(func() { defer from.Close(); watcher.Run(ctx) })
 		chains = append(chains, digest.Chain{Source: from, Watcher: watcher})
 	}
 	f.followed.Store(&chains)
-}
-
-func (v *Validator) watch(ctx context.Context, watcher *watch.Watcher, from *ethrpc.Chain, ticket uint64) {
-	defer from.Close()
-	watcher.Run(ctx, func() int { return v.health.Rank(ticket) })
 }
 
 // observe sees each change of the agreed state before any question can.

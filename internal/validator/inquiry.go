@@ -2,165 +2,104 @@ package validator
 
 import (
 	"context"
-	"math"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/ingest/digest"
 	"github.com/meridian-network/belay/internal/ingest/watch"
-	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-const (
-	// maxRounds bounds how often an inquiry waits for witnesses. A second wait is
-	// needed only if a head moved during the first.
-	maxRounds = 2
-	// supportLife is how long the support of all blocks, once worked out, is reused.
-	supportLife = 5 * time.Millisecond
-)
+// maxRounds bounds how often an inquiry waits for nodes. A second wait is
+// needed only if a head moved during the first.
+const maxRounds = 2
 
-// inquiry gathers what the questions of one request rest on.
+// inquiry gathers the evidence for the questions of one request.
 type inquiry struct {
-	*Validator
-	*following
-	chains   []digest.Chain
-	arrived  time.Time
-	snapshot *cluster.Snapshot
-	// polled has the witnesses whose reply is awaited.
+	verdict.Evidence
+	following *following
+	// fresh is the time since which a reading is as good as any: it is recent enough
+	// for every allowance, and no older than the state.
+	fresh time.Time
+	// polled has the chains whose nodes' replies are awaited.
 	polled []*watch.Watcher
-	// hurried is set by decide if a witness is not worth more than its usual round trip.
+	// hurried is set by decide if a node is not worth more than its usual round trip.
 	hurried bool
 }
 
 // inquire calls decide until it has been given all that it rests on, or that cannot
-// be had. The first call is on a guess of the snapshot, so that the quorum and the
-// witnesses are asked at once, and the guess is nearly always right. anew tells
+// be had. The first call is on a guess of the state, so that the quorum and the
+// nodes are asked at once, and the guess is nearly always right. anew tells
 // decide to drop all its earlier results. If inquire returns false, none may go out.
 func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bool)) bool {
-	q := &inquiry{Validator: v, following: v.following.Load(), arrived: time.Now()}
-	if q.following == nil {
+	q := v.newInquiry()
+	if q == nil {
 		return false
 	}
+	defer v.keepSupport(q, q.Support)
 	v.confirmer.Demand()
 	if !q.use(v.replica.Load()) {
 		return false
 	}
 	decide(q, true)
-	confirmed, ok := v.confirmed(ctx, q.arrived)
+	q.poll()
+	confirmed, ok := v.confirmed(ctx, q.Arrived)
 	if !ok {
 		return false
 	}
-	if confirmed.State != q.snapshot.State {
+	if confirmed.State != q.State {
 		if !q.use(confirmed) {
 			return false
 		}
 		decide(q, true)
+		q.poll()
 	}
 	for round := 0; round < maxRounds && len(q.polled) > 0; round++ {
 		for _, watcher := range q.polled {
-			watcher.Await(ctx, q.fresh(), q.hurried)
+			watcher.Await(ctx, q.fresh, q.hurried)
 		}
-		q.polled = q.polled[:0]
 		decide(q, false)
+		q.poll()
 	}
 	return true
 }
 
+// newInquiry returns nil until the validator follows the chains.
+func (v *Validator) newInquiry() *inquiry {
+	f := v.following.Load()
+	if f == nil {
+		return nil
+	}
+	q := &inquiry{following: f}
+	q.Evidence = verdict.Evidence{
+		Logs: f.logs, Readings: f, Arrived: time.Now(), Support: v.lastSupport.Load(),
+		BlockAllowance: v.config.Tuning.BlockAllowance, SupportAllowance: v.config.Tuning.SupportAllowance,
+	}
+	return q
+}
+
+// keepSupport saves later inquiries the work, if this one had to replace the support that it was given.
+func (v *Validator) keepSupport(q *inquiry, given *verdict.Support) {
+	if q.Support != given {
+		v.lastSupport.Store(q.Support)
+	}
+}
+
+// use reports whether every chain of a snapshot is being followed.
 func (q *inquiry) use(snapshot *cluster.Snapshot) bool {
-	q.snapshot, q.chains, q.polled = snapshot, q.following.chains(), q.polled[:0]
-	return len(q.chains) >= len(snapshot.Network().Chains)
+	if q.State, q.fresh = snapshot.State, q.Arrived; snapshot.Applied.After(q.Arrived) {
+		q.fresh = snapshot.Applied
+	}
+	return len(q.following.chains()) >= len(snapshot.Network().Chains)
 }
 
-// fresh is the time since which a view is as good as any: it is recent enough for
-// every allowance, and no older than the snapshot.
-func (q *inquiry) fresh() time.Time {
-	if q.snapshot.Applied.After(q.arrived) {
-		return q.snapshot.Applied
-	}
-	return q.arrived
-}
-
-// ask polls a witness, unless its view is fresh and so a new one would say the same.
-func (q *inquiry) ask(watcher *watch.Watcher) {
-	if watcher.View().Began.Before(q.fresh()) && !slices.Contains(q.polled, watcher) {
-		watcher.Poll()
-		q.polled = append(q.polled, watcher)
-	}
-}
-
-// witnessed reports whether a finding about chain i has a witness within an allowance.
-func (q *inquiry) witnessed(i int, finding verdict.Finding, allowance time.Duration) bool {
-	c, chain := q.snapshot.Chain(i), q.chains[i].Watcher
-	if finding.Witnessed(q.snapshot.State, c, chain.View(), q.settlement.View(), q.arrived.Add(-allowance)) {
-		return true
-	}
-	q.ask(chain)
-	if finding.Outcome == verdict.Absent || finding.Block.Number <= c.Posted() {
-		q.ask(q.settlement)
-	}
-	return false
-}
-
-// settled reports whether settlement's head is confirmed, with no allowance.
-func (q *inquiry) settled() bool {
-	if verdict.SettlementWitnessed(q.snapshot.State, q.settlement.View(), q.arrived) {
-		return true
-	}
-	q.ask(q.settlement)
-	return false
-}
-
-// vouchesFor reports whether this validator may say that a live block of chain i is at its level.
-func (q *inquiry) vouchesFor(i int, b safety.Block) bool {
-	switch b.Level {
-	case api.Finalized:
-		return true
-	case api.CrossSafe:
-		return q.settled()
-	}
-	return q.witnessed(i, verdict.Finding{Block: b}, q.config.Tuning.BlockAllowance) && b.Number <= q.support().witnessed[i]
-}
-
-// support says, as of a time, for which blocks all that they depend on is known.
-type support struct {
-	state *safety.State
-	at    time.Time
-	// witnessed has those for which all of it has a witness within the allowance. A
-	// rollback that a view shows counts at once, before it is agreed.
-	witnessed safety.Cut
-	// digested has those that would be witnessed if every chain were heard.
-	digested func() safety.Cut
-}
-
-func (q *inquiry) support() *support {
-	state := q.snapshot.State
-	if cached := q.lastSupport.Load(); cached != nil && cached.state == state && q.arrived.Sub(cached.at) < supportLife {
-		return cached
-	}
-	now := time.Now()
-	since := now.Add(supportLife - q.config.Tuning.SupportAllowance)
-	settled := verdict.SettlementWitnessed(state, q.settlement.View(), since)
-	witnesses := make([]safety.Observation, len(state.Network().Chains))
-	for i := range witnesses {
-		c, w := state.Chain(i), &witnesses[i]
-		if view := q.chains[i].Watcher.View(); !view.Began.Before(since) {
-			w.Through = view.Through(c)
-			w.Heard = w.Through >= c.Height(api.LocalUnsafe)
-		}
-		if settled {
-			w.Through = max(w.Through, c.Posted())
+// poll asks for the readings that the last decision wanted, unless a new one would say the same.
+func (q *inquiry) poll() {
+	q.polled = q.polled[:0]
+	for _, chain := range q.Wanted {
+		if watcher := q.following.watcher(chain); !watcher.Fresh(q.fresh) {
+			watcher.Poll()
+			q.polled = append(q.polled, watcher)
 		}
 	}
-	if !verdict.SettlementRecorded(state, q.settlement.View(), since) {
-		clear(witnesses) // A batch may have displaced any block, and its chain need not show it.
-	}
-	found := &support{state, now, state.Vouch(witnesses), sync.OnceValue(func() safety.Cut {
-		return state.Vouch(slices.Repeat([]safety.Observation{{Through: math.MaxUint64, Heard: true}}, len(witnesses)))
-	})}
-	q.lastSupport.Store(found)
-	return found
+	q.Wanted = q.Wanted[:0]
 }

@@ -10,9 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -41,62 +39,6 @@ func (v *Validator) readChain(ctx context.Context, id message.ChainID) (*cluster
 		return nil, 0, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("unknown chain %s", id)}
 	}
 	return snapshot, i, nil
-}
-
-// Status reports every chain's heads, as far as this validator can vouch for them.
-func (v *Validator) Status(ctx context.Context) (status api.Status, err error) {
-	if !v.inquire(ctx, func(q *inquiry, _ bool) { status = q.status() }) {
-		return api.Status{}, errNoQuorum
-	}
-	v.diagnose(&status)
-	return status, nil
-}
-
-func (q *inquiry) status() api.Status {
-	state := q.snapshot.State
-	head, finalized, _ := state.SettlementHeads()
-	status := api.Status{
-		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Finalized: &finalized, Source: api.Source{Silent: q.silent(q.settlement)}},
-		Halts:      append([]api.Halt{}, state.HaltsInForce()...),
-		Notice:     hexutil.Uint64(state.LatestNotice()),
-	}
-	if q.settled() {
-		status.Settlement.Head = &head
-	}
-	if n := len(status.Halts); n > 0 {
-		status.Halt = &status.Halts[n-1]
-	}
-	for i := range state.Network().Chains {
-		status.Chains = append(status.Chains, q.chainStatus(i))
-	}
-	return status
-}
-
-func (q *inquiry) chainStatus(i int) api.ChainStatus {
-	c := q.snapshot.Chain(i)
-	status := api.ChainStatus{ChainID: c.ID(), Heads: c.Heads(), Rebuild: c.Owed(), Source: api.Source{Silent: q.silent(q.chains[i].Watcher)}}
-	// Any head could be higher by now, and that is no harm. What needs a witness is that it is no lower.
-	vouched := func(level api.Level) bool { return q.vouchesFor(i, c.At(c.Height(level))) }
-	if !vouched(api.CrossSafe) {
-		status.Heads.CrossSafe = nil
-	}
-	crossUnsafe := vouched(api.CrossUnsafe)
-	if !crossUnsafe {
-		status.Heads.CrossUnsafe = nil
-	}
-	// The newest block is often still being digested, and is shown all the same.
-	newest := verdict.Finding{Block: c.At(c.Height(api.LocalUnsafe))}
-	if !crossUnsafe || !q.witnessed(i, newest, q.config.Tuning.BlockAllowance) {
-		status.Heads.LocalUnsafe = nil
-	}
-	if c.Posted() == c.Height(api.Finalized) || q.settled() {
-		status.Posted = new(c.At(c.Posted()).Block)
-	}
-	return status
-}
-
-func (v *Validator) silent(watcher *watch.Watcher) bool {
-	return time.Since(watcher.View().Began) > v.config.Tuning.BlockAllowance
 }
 
 // Gate reports what a sequencer must know before it seals a block.

@@ -1,16 +1,5 @@
-// Package validator is one node of a Belay cluster. It joins the parts, and
-// decides what each question gets for an answer.
-//
-// One rule governs every answer but retry: each thing that it rests on was
-// confirmed by a request begun no earlier than the question's arrival, less an allowance.
-//
-//	the answer                rests on                                   allowance
-//	any                       the agreed log                             0
-//	cross-safe                settlement's head                          0
-//	invalid, by comparison    a witness of the block, and settlement     0
-//	valid, below cross-safe   a witness of the block                     1 s
-//	valid, below cross-safe   a witness of all that the block rests on,  8 s
-//	                          and settlement
+// Package validator is the shell of one validator. It joins the parts, gives them time, goroutines
+// and I/O, and gathers the evidence from which package verdict decides each answer.
 package validator
 
 import (
@@ -38,6 +27,7 @@ import (
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/console"
 	"github.com/meridian-network/belay/internal/validator/autohalt"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // Validator answers questions. It implements [rpc.Backend].
@@ -57,7 +47,7 @@ type Validator struct {
 	tripwire   *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
 	following   atomic.Pointer[following]
-	lastSupport atomic.Pointer[support]
+	lastSupport atomic.Pointer[verdict.Support]
 }
 
 // Found marks a voter's data folder as a founder of a new cluster.
@@ -147,6 +137,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	})
 	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log, v.mesh)
 	v.history.Store(new(diagnosis.History))
+	v.peerMux.HandleFunc("GET "+silencePath+"{chain}", v.serveSilence)
 	v.metrics = newMetrics(v)
 	return v, nil
 }

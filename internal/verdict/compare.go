@@ -1,9 +1,7 @@
-// Package verdict holds a message against its source: the agreed branch says which
-// block it names, and the log index whether that block has the log. Checks and
-// digests both go through here, so they cannot disagree.
 package verdict
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -15,6 +13,22 @@ import (
 // recentBlocks of each chain are nearly always in memory, and most messages name one of them.
 const recentBlocks = 8
 
+// Admit applies the rules that need no source block. It returns the index of the
+// claim's chain, or else why the message is wrong.
+func Admit(state *safety.State, claim message.Claim, executing, timeout uint64) (chain int, wrong api.Reason) {
+	chain, known := state.IndexOf(claim.ChainID)
+	if !known {
+		return 0, api.ReasonUnknownChain
+	}
+	switch err := message.CheckTime(claim.Timestamp, executing, timeout, state.Network().ExpiryWindowSeconds); {
+	case errors.Is(err, message.ErrExpired):
+		return 0, api.ReasonExpired
+	case err != nil:
+		return 0, api.ReasonBeforeSource
+	}
+	return chain, ""
+}
+
 // Outcome is the kind of a [Finding].
 type Outcome uint8
 
@@ -22,7 +36,7 @@ type Outcome uint8
 const (
 	// Found: a live block has the log.
 	Found Outcome = iota
-	// Absent: no live block has the log, provided that the finding's witness holds.
+	// Absent: no live block has the log, provided that the chain's nodes confirm it.
 	Absent
 	// NotSeen: the source block has not arrived, or nobody has hashed it yet.
 	NotSeen
@@ -34,14 +48,16 @@ const (
 type Finding struct {
 	Outcome Outcome
 	// Block is the source block, if Found. If Absent, it is the block compared, or the
-	// top of the branch for a message beyond it. Unless final, it needs a witness.
+	// top of the branch for a message beyond it. Unless it is final, it must stand.
 	Block safety.Block
 	// Reason and Lost are set if Absent. Lost is the fallen block that had the log, or zero.
 	Reason api.Reason
 	Lost   api.Block
-	// Unbuilt, unless zero, is a block number that the chain must not have reached
-	// for an absence to hold. Nothing but the chain's own head can witness that.
+	// Unbuilt, unless zero, is the number of a block that has fallen and has not been
+	// replaced. The absence holds only if the chain has built no other block there.
 	Unbuilt uint64
+	// Abandoned is set if the block is unbuilt because its chain has been abandoned.
+	Abandoned bool
 }
 
 // Logs is a validator's log index, and the means to fill it.
@@ -78,11 +94,12 @@ func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
 	}
 	top := c.At(c.Top())
 	finding := l.absent(c, top, claim)
+	// Blocks may share a timestamp, so the block may yet come until the chain has passed the message's.
 	if top.Time <= claim.Timestamp {
-		if finding.Lost == (api.Block{}) {
+		if finding.Lost == (api.Block{}) && !c.Abandoned() {
 			return Finding{Outcome: NotSeen}
 		}
-		finding.Unbuilt = claim.BlockNumber
+		finding.Unbuilt, finding.Abandoned = claim.BlockNumber, c.Abandoned()
 	}
 	return finding
 }
@@ -115,7 +132,7 @@ func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) F
 	case result == logindex.Differs:
 		return l.absent(c, b, claim)
 	case result == logindex.Matches && b.Level == 0:
-		return Finding{Outcome: Absent, Block: b, Reason: api.ReasonInvalidBlock, Lost: b.Block}
+		return Finding{Outcome: Absent, Block: b, Reason: api.ReasonInvalidBlock, Lost: b.Block, Unbuilt: b.Number}
 	case result == logindex.Matches:
 		return Finding{Outcome: Found, Block: b}
 	case b.Level == api.Finalized:

@@ -105,7 +105,6 @@ func (s *sourceMatch) keepLink(c safety.Chain) bool {
 func (m *matching) match(ctx context.Context, state *safety.State, i int) *safety.Refutation {
 	s, c := &m.sources[i], state.Chain(i)
 	var left []ethrpc.Consumed
-	asked := false
 	for k, consumed := range s.unmatched {
 		if k%claimsPerTurn == 0 {
 			m.beginTurn(c, s.unmatched[k:])
@@ -115,11 +114,8 @@ func (m *matching) match(ctx context.Context, state *safety.State, i int) *safet
 			s.add(uint32(i), consumed, finding.Block, m.header.Time)
 			continue
 		}
-		if finding.Outcome == verdict.Absent {
-			if m.witnessed(ctx, state, i, finding, !asked) {
-				return m.refutationBy(consumed, finding)
-			}
-			asked = true
+		if finding.Outcome == verdict.Absent && m.refutes(state, i, finding) {
+			return m.refutationBy(consumed, finding)
 		}
 		left = append(left, consumed)
 	}
@@ -153,23 +149,10 @@ func (s *sourceMatch) add(chain uint32, consumed ethrpc.Consumed, from safety.Bl
 	}
 }
 
-// witnessed reports whether an absence is proof. If it is not yet, it may ask the witnesses once.
-func (m *matching) witnessed(ctx context.Context, state *safety.State, i int, finding verdict.Finding, ask bool) bool {
+// refutes reports whether an absence is proof yet.
+func (m *matching) refutes(state *safety.State, i int, finding verdict.Finding) bool {
 	chains := m.Chains()
-	if i >= len(chains) {
-		return false
-	}
-	chain, c := chains[i].Watcher, state.Chain(i)
-	if finding.Witnessed(state, c, chain.View(), m.Settlement.View(), m.seen) {
-		return true
-	}
-	if !ask {
-		return false
-	}
-	now := time.Now()
-	chain.Poll()
-	m.Settlement.Poll()
-	return finding.Witnessed(state, c, chain.Await(ctx, now, false), m.Settlement.Await(ctx, now, false), m.seen)
+	return i < len(chains) && finding.Refutes(state.Chain(i), chains[i].Watcher.Nodes(), m.Settlement.Settlement(state), m.seen, time.Now())
 }
 
 func (m *matching) refutation(consumed ethrpc.Consumed, reason api.Reason) *safety.Refutation {
@@ -181,7 +164,7 @@ func (m *matching) refutation(consumed ethrpc.Consumed, reason api.Reason) *safe
 
 func (m *matching) refutationBy(consumed ethrpc.Consumed, finding verdict.Finding) *safety.Refutation {
 	refutation := m.refutation(consumed, finding.Reason)
-	refutation.Lost = finding.Lost
+	refutation.Lost, refutation.Abandoned = finding.Lost, finding.Abandoned
 	if finding.Block.Level != api.Finalized {
 		refutation.Against = finding.Block.Block
 	}

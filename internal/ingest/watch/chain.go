@@ -4,20 +4,17 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
-	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
-// maxRecordBlocks bounds one record. A longer absence is made up in several.
-const maxRecordBlocks = 2048
-
 // Chain returns a watcher of the chain with that index in the agreed network.
-func Chain(index int, from *ethrpc.Chain, r *cluster.Replica, logger *slog.Logger) *Watcher {
-	return newWatcher(from, r, logger, chainSubject{index, from})
+func Chain(index int, from *ethrpc.Chain, settlement *Watcher, logger *slog.Logger) *Watcher {
+	w := newWatcher(settlement.Shared, from, logger, chainSubject{index, from})
+	w.settlement = settlement
+	return w
 }
 
 type chainSubject struct {
@@ -25,44 +22,43 @@ type chainSubject struct {
 	source *ethrpc.Chain
 }
 
-func (s chainSubject) branch(state *safety.State) branch {
-	c := state.Chain(s.index)
-	return branch{final: c.Height(api.Finalized), top: c.Top(), revision: c.Revision(), at: func(number uint64) safety.Header {
-		b := c.At(number)
-		return safety.Header{Hash: b.Hash, Time: b.Time}
-	}}
+func (s chainSubject) agreed(state *safety.State) verdict.Agreed {
+	return verdict.AgreedChain(state.Chain(s.index))
 }
 
-func (chainSubject) lagPatience() time.Duration { return chainLagPatience }
+func (s chainSubject) ticket() uint64 { return uint64(s.index) }
 
-func (s chainSubject) agrees(state *safety.State, view *View) bool {
-	c, head := state.Chain(s.index), view.Head()
-	sound := c.Top() == c.Height(api.LocalUnsafe)
-	return c.Published() == head && c.At(c.Top()).Block == head && sound == (c.Owed() == nil)
+func (s chainSubject) upToDate(state *safety.State, r *verdict.Reading) bool {
+	return s.holds(state, r.Branch)
 }
 
-func (s chainSubject) record(ctx context.Context, state *safety.State, view *View) (safety.Record, error) {
-	base := view.base(s.branch(state))
-	headers := view.headers[base.Number-view.first+1:]
-	headers = slices.Clone(headers[:min(len(headers), maxRecordBlocks)])
-	for k, h := range headers {
-		// The view took this block from the agreed branch, which knew it only from a batch.
+// holds reports whether a state says that the chain shows just that branch, and has drawn the consequences.
+func (s chainSubject) holds(state *safety.State, shown verdict.Branch) bool {
+	c, agreed := state.Chain(s.index), s.agreed(state)
+	sound := agreed.Top == agreed.Live
+	return c.Published() == shown.Head() && agreed.At(agreed.Top) == shown.Head() && sound == (c.Owed() == nil) && !c.Abandoned()
+}
+
+func (s chainSubject) record(ctx context.Context, state *safety.State, nodes *verdict.Nodes, shown verdict.Branch) (safety.Record, error) {
+	if s.holds(state, shown) {
+		return nil, nil
+	}
+	agreed := s.agreed(state)
+	head := &safety.Head{Chain: uint32(s.index), Revision: agreed.Revision, Base: shown.Base(agreed), SequencerShown: nodes.SequencerShown(shown)}
+	headers := shown.Above(head.Base.Number)
+	if len(headers) > verdict.MaxNewBlocks {
+		headers, head.Beyond = headers[:verdict.MaxNewBlocks], shown.Head()
+	}
+	head.Headers = slices.Clone(headers)
+	for k, h := range head.Headers {
+		// The node's branch took this block from the agreed one, which knew it only from a batch.
 		if h.Time == 0 {
 			full, err := s.source.Header(ctx, h.Hash)
 			if err != nil {
 				return nil, err
 			}
-			headers[k].Time = full.Time
+			head.Headers[k].Time = full.Time
 		}
 	}
-	return &safety.Head{Chain: uint32(s.index), Revision: view.revision, Base: base, Headers: headers}, nil
-}
-
-// Through returns the highest block of a chain's agreed branch that a view confirms.
-func (v *View) Through(c safety.Chain) uint64 {
-	n := min(v.Head().Number, c.Top())
-	for n > c.Height(api.Finalized) && !v.Has(c.At(n).Block) {
-		n--
-	}
-	return n
+	return head, nil
 }

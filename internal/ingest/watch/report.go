@@ -5,26 +5,26 @@ import (
 	"errors"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
 const (
-	// turnDelay is how long each validator leaves ordinary news to the one ranked
-	// before it. It keeps the log from holding every block once for each validator.
-	turnDelay = 30 * time.Millisecond
-	// lastTurn bounds that wait in a large cluster.
-	lastTurn      = 8
+	// Each validator leaves ordinary news to the one ranked before it for a turn, or the log
+	// would hold every block once for each validator. A turn lasts at least minTurn, and grows
+	// with the log's latency, so that a slow log is not given more to do.
+	minTurn = 30 * time.Millisecond
+	// maxTurnWait bounds the wait for all turns.
+	maxTurnWait   = 2 * time.Second
 	reportTimeout = 5 * time.Second
-	// An endpoint that may only be lagging is believed once the agreed head has stood
-	// still for this long. Each is above a block time, so one that trails a moving chain never is.
-	chainLagPatience      = 3 * time.Second
-	settlementLagPatience = 30 * time.Second
+	// settlementPace is how often a ruling that waits for settlement is tried again.
+	settlementPace = 10 * time.Millisecond
 )
 
-// keepReporting appends a record whenever a view holds news.
-func (w *Watcher) keepReporting(ctx context.Context, rank func() int) {
-	var turn <-chan time.Time
+// keepReporting appends a record whenever the nodes show news.
+func (w *Watcher) keepReporting(ctx context.Context) {
+	var again <-chan time.Time
 	var newsSince time.Time
 	var newsAt uint64 // the revision at which that news was first held
 	for {
@@ -32,67 +32,73 @@ func (w *Watcher) keepReporting(ctx context.Context, rank func() int) {
 		case <-ctx.Done():
 			return
 		case <-w.tell:
-		case <-turn:
+		case <-again:
 		}
-		view := w.View()
-		record, urgent := w.news(ctx, view)
-		if record == nil {
+		state, nodes := w.Replica.Load().State, w.Nodes()
+		agreed := w.subject.agreed(state)
+		ruling := nodes.Rule(agreed, w.Settlement(state), time.Now())
+		if ruling.AskSettlement {
+			w.settlement.Poll()
+			again = time.After(settlementPace)
+		}
+		if !ruling.Report {
+			continue
+		}
+		record, err := w.subject.record(ctx, state, nodes, ruling.Branch)
+		after := w.try(ctx, state, record, err)
+		if after == nil {
 			newsSince = time.Time{}
 			continue
 		}
-		if newsSince.IsZero() || newsAt != view.revision {
-			newsSince, newsAt = time.Now(), view.revision
+		if newsSince.IsZero() || newsAt != agreed.Revision {
+			newsSince, newsAt = time.Now(), agreed.Revision
 		}
-		delay := time.Duration(min(rank(), lastTurn)) * turnDelay
-		if view.lagging {
-			delay += w.subject.lagPatience()
-		} else if urgent {
-			delay = 0
-		}
-		if wait := delay - time.Since(newsSince); wait > 0 {
-			turn = time.After(wait)
+		// Whoever first sees anything undone reports it.
+		if wait := w.turnWait() - time.Since(newsSince); wait > 0 && after.LatestNotice() == state.LatestNotice() {
+			again = time.After(wait)
 			continue
 		}
 		w.propose(ctx, record)
 	}
 }
 
-// news returns the record that a view calls for, or nil. It is urgent if it undoes
-// anything: whoever sees a rollback first reports it.
-func (w *Watcher) news(ctx context.Context, view *View) (record safety.Record, urgent bool) {
-	state := w.replica.Load().State
-	if w.subject.agrees(state, view) {
-		return nil, false
-	}
-	if view.revision != w.subject.branch(state).revision {
-		w.Poll()
-		return nil, false
-	}
-	record, err := w.subject.record(ctx, state, view)
-	after := state
-	if err == nil {
+func (w *Watcher) turnWait() time.Duration {
+	turn := max(minTurn, 3*time.Duration(w.appendTime.Load()))
+	return min(maxTurnWait, time.Duration(w.Rank(w.subject.ticket()))*turn)
+}
+
+// try returns the state that a record would give, or nil if it holds no news or could not be made.
+func (w *Watcher) try(ctx context.Context, state *safety.State, record safety.Record, err error) (after *safety.State) {
+	if err == nil && record != nil {
 		after, err = state.Apply(record)
-	}
-	if err == nil && len(safety.Encode(record)) > raftlog.MaxRecordBytes {
-		err = errors.New("its record is too large for the agreed log")
-	}
-	if err != nil {
-		if !errors.Is(err, safety.ErrNoNews) && !errors.Is(err, safety.ErrStale) && ctx.Err() == nil {
-			w.logger.Warn("cannot report a head", "head", view.Head(), "error", err)
-			time.Sleep(pollPace)
+		if err == nil && len(safety.Encode(record)) > raftlog.MaxRecordBytes {
+			err = errors.New("its record is too large for the agreed log")
 		}
-		return nil, false
 	}
-	return record, after.LatestNotice() > state.LatestNotice()
+	switch {
+	case err == nil:
+		w.unrecordable.Store(nil)
+		return after
+	case errors.Is(err, safety.ErrNoNews), errors.Is(err, safety.ErrStale):
+		w.unrecordable.Store(nil)
+	case ctx.Err() == nil:
+		if w.unrecordable.Swap(&err) == nil {
+			w.logger.Warn("cannot report a head", "error", err)
+		}
+		sleep.For(ctx, pollPace)
+	}
+	return nil
 }
 
 func (w *Watcher) propose(ctx context.Context, record safety.Record) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if _, err := w.replica.Propose(ctx, record); err != nil {
+	began := time.Now()
+	if _, err := w.Replica.Propose(ctx, record); err != nil {
 		w.logger.Debug("could not report a head", "error", err)
-		time.Sleep(failurePause)
+		sleep.For(ctx, failurePause)
+	} else {
+		w.appendTime.Store((7*w.appendTime.Load() + int64(time.Since(began))) / 8)
 	}
-	// Another report may have come first, and made this one stale.
 	w.tell.Send()
 }

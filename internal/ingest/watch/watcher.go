@@ -1,161 +1,225 @@
 // Package watch follows the head of a chain, or of settlement, from headers alone.
 //
-// Every validator watches every chain. A [Watcher] polls, and keeps the reply as a
-// [View]. A view is put to two uses: it is the witness without which no verdict
-// goes out, and where it differs from the agreed state it is reported to the
-// agreed log. Polling never waits for reporting.
+// Every validator polls every node of every chain, and keeps the replies as [verdict.Nodes].
+// Those are put to two uses: no verdict goes out without them, and where the rule in package
+// verdict finds that they hold news, a [Watcher] reports it to the agreed log. This package
+// decides nothing itself. Polling never waits for reporting, nor one node for another.
 package watch
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
-const (
-	// pollPace is how often a head is polled when nothing prompts it.
-	pollPace    = 100 * time.Millisecond
-	pollTimeout = 2 * time.Second
-	// failurePause keeps a refusing endpoint from being polled in a tight loop.
-	failurePause = 25 * time.Millisecond
-	// basePatience is how long a question waits for a poll, beyond the usual round trips.
-	basePatience    = 25 * time.Millisecond
-	hurriedPatience = time.Millisecond
-)
+// Shared is what all the watchers of one validator have in common.
+type Shared struct {
+	Replica *cluster.Replica
+	// Rank gives this validator's place, from 0, in the queue to report a chain's new blocks.
+	Rank func(ticket uint64) int
+	// PollsPerSecond bounds the requests for one node's head, however many questions ask for them.
+	PollsPerSecond int
 
-// Watcher follows one head endpoint.
+	// appendTime is a moving average of how long a report takes to be agreed, in nanoseconds.
+	appendTime atomic.Int64
+}
+
+// Watcher follows one chain, or settlement, through its nodes.
 type Watcher struct {
+	*Shared
 	source  *ethrpc.Chain
-	replica *cluster.Replica
 	logger  *slog.Logger
 	subject subject
+	// settlement is settlement's watcher, which may be this one.
+	settlement *Watcher
 
-	view       *latest.Value[*View]
-	poll, tell latest.Prompt
-	// unanswered is when the oldest poll began that has had no good reply since, or nil.
-	unanswered atomic.Pointer[time.Time]
-	// roundTrip is a moving average in nanoseconds, and quickTrip follows the quickest of late.
-	roundTrip, quickTrip atomic.Int64
+	// mu is held to replace watched, so that no node's reading is lost.
+	mu      sync.Mutex
+	watched *latest.Value[*watched]
+
+	tell, reconfigured latest.Prompt
+	revised            atomic.Pointer[revised]
+	// unrecordable is why the last news could not be reported, or nil.
+	unrecordable atomic.Pointer[error]
+}
+
+// watched has a poller for each of the readings. It is immutable.
+type watched struct {
+	verdict.Nodes
+	pollers []*poller
+	// heard is when enough of the nodes were last heard, or else when the watcher started.
+	heard time.Time
+}
+
+// revised says when the agreed branch was first seen at a revision.
+type revised struct {
+	revision uint64
+	at       time.Time
 }
 
 // subject is how a chain and settlement differ.
 type subject interface {
-	branch(*safety.State) branch
-	// agrees is a cheap test that a view holds no news. It may err towards false.
-	agrees(*safety.State, *View) bool
-	lagPatience() time.Duration
-	// record returns the record that reports a view.
-	record(context.Context, *safety.State, *View) (safety.Record, error)
+	agreed(*safety.State) verdict.Agreed
+	// ticket spreads the reporting of different chains over the validators.
+	ticket() uint64
+	// upToDate reports whether the state holds all that a node shows. It may err towards false.
+	upToDate(*safety.State, *verdict.Reading) bool
+	// record returns the record that reports a branch, or nil if that is plainly no news.
+	record(context.Context, *safety.State, *verdict.Nodes, verdict.Branch) (safety.Record, error)
 }
 
-func newWatcher(from *ethrpc.Chain, r *cluster.Replica, logger *slog.Logger, of subject) *Watcher {
-	return &Watcher{
-		source: from, replica: r, logger: logger, subject: of,
-		view: latest.New(new(View)), poll: latest.NewPrompt(), tell: latest.NewPrompt(),
+func newWatcher(shared *Shared, source *ethrpc.Chain, logger *slog.Logger, of subject) *Watcher {
+	w := &Watcher{
+		Shared: shared, source: source, logger: logger, subject: of,
+		watched: latest.New(&watched{heard: time.Now()}), tell: latest.NewPrompt(), reconfigured: latest.NewPrompt(),
 	}
+	agreed := of.agreed(shared.Replica.Load().State)
+	w.revised.Store(&revised{agreed.Revision, time.Now()})
+	w.adopt(source.Nodes())
+	w.Nodes().Resume(agreed)
+	return w
 }
 
-// Run watches until ctx ends. rank gives this validator's place in the queue to
-// report a new block, from 0.
-func (w *Watcher) Run(ctx context.Context, rank func() int) {
-	var reporter sync.WaitGroup
-	defer reporter.Wait()
-	reporter.Go(func() { w.keepReporting(ctx, rank) })
-
-	pushes := w.source.Nodes().Nodes[0].Prompts(ctx)
-	idle := time.NewTimer(0)
-	defer idle.Stop()
-	for failing := false; ; {
+// Run watches until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { w.keepReporting(ctx) })
+	for running := []*poller(nil); ; {
+		pollers := w.watched.Load().pollers
+		for _, p := range pollers {
+			if !slices.Contains(running, p) {
+				workers.Go(func() { p.run(ctx) })
+			}
+		}
+		running = pollers
 		select {
 		case <-ctx.Done():
 			return
-		case <-idle.C:
-		case <-pushes:
-		case <-w.poll:
+		case <-w.reconfigured:
 		}
-		err := w.pollOnce(ctx)
-		if (err != nil) != failing && ctx.Err() == nil {
-			if failing = err != nil; failing {
-				w.logger.Warn("head endpoint is silent", "error", err)
-			} else {
-				w.logger.Info("head endpoint is heard again")
+	}
+}
+
+// Reconfigure changes the chain's nodes. Only one goroutine may call it.
+func (w *Watcher) Reconfigure(chain config.Chain) {
+	w.source.Reconfigure(chain)
+	w.adopt(w.source.Nodes())
+	w.reconfigured.Send()
+}
+
+// adopt starts to count a set of nodes. Those that were counted before keep their readings.
+func (w *Watcher) adopt(set *ethrpc.NodeSet) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	old := w.watched.Load()
+	next := &watched{heard: old.heard}
+	next.Agree, next.BlockTime, next.Sequencer = set.Config.MustAgree(), set.Config.BlockTime, set.Config.Sequencer != ""
+	for _, node := range set.Nodes {
+		p, reading := newPoller(w, node), new(verdict.Reading)
+		if k := slices.IndexFunc(old.pollers, func(p *poller) bool { return p.node == node }); k >= 0 {
+			p, reading = old.pollers[k], old.Readings[k]
+		}
+		next.pollers, next.Readings = append(next.pollers, p), append(next.Readings, reading)
+	}
+	w.watched.Store(next)
+}
+
+// reading returns a poller's latest reading, which is empty once its node has been removed.
+func (w *Watcher) reading(p *poller) *verdict.Reading {
+	now := w.watched.Load()
+	if k := slices.Index(now.pollers, p); k >= 0 {
+		return now.Readings[k]
+	}
+	return new(verdict.Reading)
+}
+
+func (w *Watcher) publish(p *poller, reading *verdict.Reading) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	next := *w.watched.Load()
+	if k := slices.Index(next.pollers, p); k >= 0 {
+		next.Readings = slices.Clone(next.Readings)
+		next.Readings[k] = reading
+		if !next.Silent(verdict.Lately(reading.Answered)) {
+			next.heard = reading.Answered
+		}
+		w.watched.Store(&next)
+	}
+}
+
+// Nodes returns what the nodes have shown.
+func (w *Watcher) Nodes() *verdict.Nodes { return &w.watched.Load().Nodes }
+
+// Settlement returns what is known of settlement, beside a state.
+func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
+	return verdict.Settlement{Nodes: w.settlement.Nodes(), Agreed: verdict.AgreedSettlement(state), Revised: w.settlement.revised.Load().at}
+}
+
+// Follow tells the watcher of a new agreed state. If the branch has changed, the
+// nodes that showed something else are read again.
+func (w *Watcher) Follow(state *safety.State) {
+	agreed := w.subject.agreed(state)
+	if agreed.Revision == w.revised.Load().revision {
+		return
+	}
+	w.revised.Store(&revised{agreed.Revision, time.Now()})
+	now := w.watched.Load()
+	for k, p := range now.pollers {
+		if !w.subject.upToDate(state, now.Readings[k]) {
+			p.prompt.Send()
+		}
+	}
+}
+
+// Poll asks for a new reading of each node, without waiting. All who ask at one time share it.
+func (w *Watcher) Poll() {
+	for _, p := range w.watched.Load().pollers {
+		p.prompt.Send()
+	}
+}
+
+// Fresh reports whether there is no point in a [Watcher.Poll], given what has been read since a time.
+func (w *Watcher) Fresh(since time.Time) bool { return w.watched.Load().fresh(since) }
+
+func (w *watched) fresh(since time.Time) bool {
+	stale := func(r *verdict.Reading) bool { return r.Asked.Before(since) }
+	return w.Concur(verdict.Window{Since: since, Now: since}, (*verdict.Reading).InStep) || !slices.ContainsFunc(w.Readings, stale)
+}
+
+// Await waits briefly until the readings are [Watcher.Fresh]. The caller has asked for a poll
+// since that time. A node that is already overdue is not waited for, so that a silent
+// chain does not hold up the checks batched with one that concerns it. In a hurry,
+// a node is overdue as soon as it is slower than it can be.
+func (w *Watcher) Await(ctx context.Context, since time.Time, hurry bool) {
+	began := time.Now()
+	for {
+		now, replaced := w.watched.Watch()
+		if now.fresh(since) {
+			return
+		}
+		var overdue time.Time
+		for k, p := range now.pollers {
+			if at := p.overdue(began, hurry); now.Readings[k].Asked.Before(since) && at.After(overdue) {
+				overdue = at
 			}
 		}
-		idle.Reset(pollPace)
-		if err != nil {
-			time.Sleep(failurePause)
+		select {
+		case <-replaced:
+		case <-time.After(time.Until(overdue)):
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
-}
-
-func (w *Watcher) pollOnce(ctx context.Context) error {
-	// The revision is taken before the question, so that a slow reply is known for stale.
-	agreed := w.subject.branch(w.replica.Load().State)
-	began := time.Now()
-	w.unanswered.CompareAndSwap(nil, &began)
-	asking, cancel := context.WithTimeout(ctx, pollTimeout)
-	head, err := w.source.Nodes().Nodes[0].Head(asking)
-	cancel()
-	if err != nil {
-		return err
-	}
-	w.noteRoundTrip(int64(time.Since(began)))
-
-	last := w.View()
-	view, err := last.moveTo(ctx, w.source, head, agreed)
-	if view == nil {
-		return err
-	}
-	view.succeed(last, began, agreed)
-	w.unanswered.Store(nil)
-	w.view.Store(view)
-	if !w.subject.agrees(w.replica.Load().State, view) {
-		w.tell.Send()
-	}
-	return nil
-}
-
-func (w *Watcher) noteRoundTrip(took int64) {
-	w.roundTrip.Store((7*w.roundTrip.Load() + took) / 8)
-	quick := cmp.Or(w.quickTrip.Load(), took)
-	w.quickTrip.Store(min(took, quick+quick/16))
-}
-
-// View returns what was last heard.
-func (w *Watcher) View() *View { return w.view.Load() }
-
-// Poll asks for a poll, without waiting. All who ask at one time share it.
-func (w *Watcher) Poll() { w.poll.Send() }
-
-// Await waits briefly for a view that began at or after a time, and returns the
-// newest view in any case. The caller has asked for a [Watcher.Poll] since that
-// time. An endpoint that is already overdue is not waited for, so that a silent
-// chain does not hold up the checks batched with one that concerns it. In a hurry,
-// an endpoint is overdue as soon as it is slower than it can be.
-func (w *Watcher) Await(ctx context.Context, since time.Time, hurry bool) *View {
-	view := w.View()
-	if !view.Began.Before(since) {
-		return view
-	}
-	start := time.Now()
-	if unanswered := w.unanswered.Load(); unanswered != nil {
-		start = *unanswered
-	}
-	// One round trip for a poll that had already begun, and two for slack and our own.
-	patience := basePatience + 3*time.Duration(w.roundTrip.Load())
-	if hurry {
-		patience = hurriedPatience + 3*time.Duration(w.quickTrip.Load())
-	}
-	ctx, cancel := context.WithDeadline(ctx, start.Add(patience))
-	defer cancel()
-	view, _ = w.view.Await(ctx, func(v *View) bool { return !v.Began.Before(since) })
-	return view
 }

@@ -1,0 +1,219 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+const (
+	// With nothing to prompt it, a head is polled at pollPace, or at pushedPace while the node pushes its heads.
+	pollPace    = 100 * time.Millisecond
+	pushedPace  = 250 * time.Millisecond
+	pollTimeout = 2 * time.Second
+	// failurePause keeps a refusing node from being polled in a tight loop.
+	failurePause = 25 * time.Millisecond
+	// finalityPace is how often settlement's finalized tag is read while the head stands still.
+	finalityPace = 500 * time.Millisecond
+
+	// A reply counts against PollsPerSecond once for every bytesPerPoll, as a node that serves no
+	// bare headers sends all of a block's transaction hashes. burstPolls may come at once.
+	bytesPerPoll = 4 << 10
+	burstPolls   = 16
+
+	// basePatience is how long a question waits for a poll, beyond the usual round trips.
+	basePatience    = 25 * time.Millisecond
+	hurriedPatience = time.Millisecond
+	// maxAncestors bounds one request for headers.
+	maxAncestors = 512
+)
+
+// poller reads one node.
+type poller struct {
+	watcher *Watcher
+	node    *ethrpc.Node
+	prompt  latest.Prompt
+	// finalized is the block that a settlement node last tagged as final.
+	finalized    atomic.Pointer[ethrpc.Header]
+	readFinality latest.Prompt
+
+	// unanswered is when the oldest poll began that has had no good reply since, or nil.
+	unanswered atomic.Pointer[time.Time]
+	// roundTrip is a moving average in nanoseconds, and quickTrip follows the quickest of late.
+	roundTrip, quickTrip atomic.Int64
+}
+
+func newPoller(w *Watcher, node *ethrpc.Node) *poller {
+	return &poller{watcher: w, node: node, prompt: latest.NewPrompt(), readFinality: latest.NewPrompt()}
+}
+
+// run polls until ctx ends, or the node is removed. A push may be old, so it only prompts a poll.
+func (p *poller) run(ctx context.Context) {
+	var finality sync.WaitGroup
+	defer finality.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(p.node.Life(), stop)()
+	if p.watcher.settlement == p.watcher {
+		finality.Go(func() { p.keepReadingFinality(ctx) })
+	}
+
+	pushes, idle, pace := p.node.Prompts(ctx), time.NewTimer(0), pollPace
+	defer idle.Stop()
+	var allowed time.Time
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-idle.C:
+		case <-p.prompt:
+		case <-pushes:
+			pace = pushedPace
+		}
+		allowed = p.awaitTurn(allowed)
+		reading, err := p.poll(ctx)
+		if (err != nil) != failing && ctx.Err() == nil {
+			failing = err != nil
+			p.logChange(err)
+		}
+		if err != nil {
+			pace = pollPace
+			idle.Reset(pace)
+			sleep.For(ctx, failurePause)
+		} else if lasts := reading.RivalSince().Add(verdict.RivalLasts); lasts.After(reading.Asked) {
+			idle.Reset(time.Until(lasts))
+		} else {
+			idle.Reset(pace)
+		}
+	}
+}
+
+// awaitTurn keeps polls within their rate. It is given, and returns, when the next is allowed.
+func (p *poller) awaitTurn(allowed time.Time) time.Time {
+	time.Sleep(time.Until(allowed))
+	if saved := time.Now().Add(-burstPolls * p.interval()); allowed.Before(saved) {
+		allowed = saved
+	}
+	return allowed.Add(min(p.interval()*time.Duration(1+p.node.HeadBytes()/bytesPerPoll), pushedPace))
+}
+
+func (p *poller) interval() time.Duration {
+	return time.Second / time.Duration(p.watcher.PollsPerSecond)
+}
+
+func (p *poller) logChange(err error) {
+	if err != nil {
+		p.watcher.logger.Warn("a node does not answer", "node", p.node.Name(), "error", err)
+	} else {
+		p.watcher.logger.Info("a node answers again", "node", p.node.Name())
+	}
+}
+
+func (p *poller) poll(ctx context.Context) (*verdict.Reading, error) {
+	w := p.watcher
+	// The agreed branch is taken before the question, so that a slow reply is known for stale.
+	agreed, last := w.subject.agreed(w.Replica.Load().State), w.reading(p)
+	reply, err := p.ask(ctx, last, agreed)
+	if err != nil {
+		return nil, err
+	}
+	reading := last.Next(reply, agreed)
+	p.unanswered.Store(nil)
+	w.publish(p, reading)
+
+	if reading.Tip != last.Tip {
+		p.readFinality.Send()
+	}
+	if since := reading.RivalSince(); !since.IsZero() && since != last.RivalSince() {
+		w.settlement.Poll()
+	}
+	if state := w.Replica.Load().State; !w.subject.upToDate(state, reading) {
+		if w.tell.Send(); w.subject.agreed(state).Revision != agreed.Revision {
+			p.prompt.Send()
+		}
+	}
+	return reading, nil
+}
+
+func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.Agreed) (reply verdict.Reply, err error) {
+	final := p.finalized.Load()
+	reply.Asked = time.Now()
+	p.unanswered.CompareAndSwap(nil, new(reply.Asked))
+	asking, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	head, err := p.node.Head(asking)
+	if err != nil {
+		return reply, err
+	}
+	reply.Tip, reply.TipTime, reply.Answered = head.Block(), head.Time, time.Now()
+	p.noteRoundTrip(int64(reply.Answered.Sub(reply.Asked)))
+
+	if horizon := agreed.Horizon(); head.Number > horizon {
+		if head, err = p.node.HeaderAt(asking, horizon); err != nil {
+			return reply, err
+		}
+	}
+	if reply.Branch, err = p.walk(ctx, last.Branch, head, agreed); err != nil {
+		return reply, err
+	}
+	// The tag was read before the branch. So if it is above the horizon, all of the branch was final by then.
+	if final != nil && (reply.Has(final.Block()) || reply.Head() != reply.Tip && final.Number > head.Number) {
+		reply.Finalized = min(final.Number, head.Number)
+	}
+	return reply, nil
+}
+
+// walk returns the branch that ends in a header. It fetches ancestors until it meets
+// the node's last branch or the agreed one, so a plain rollback needs no fetch.
+func (p *poller) walk(ctx context.Context, last verdict.Branch, head ethrpc.Header, agreed verdict.Agreed) (verdict.Branch, error) {
+	fresh := []ethrpc.Header{head} // newest first
+	for want, tried := 1, 0; ; want = min(4*want, maxAncestors) {
+		if branch, ok := last.Graft(fresh, tried, agreed); ok {
+			return branch, nil
+		}
+		tried = len(fresh)
+		lowest := fresh[tried-1]
+		older, err := p.node.Ancestors(ctx, lowest, int(min(uint64(want), lowest.Number-agreed.Final)))
+		if len(older) == 0 {
+			return last, err
+		}
+		fresh = append(fresh, older...)
+	}
+}
+
+// keepReadingFinality has its own goroutine, so that the head is never read late for it.
+func (p *poller) keepReadingFinality(ctx context.Context) {
+	for ok := true; ok; ok = sleep.Unless(ctx, finalityPace, p.readFinality) {
+		// A node with no finalized block yet answers with an error.
+		if final, err := p.node.Finalized(ctx); err == nil {
+			if last := p.finalized.Swap(&final); last == nil || *last != final {
+				p.prompt.Send()
+			}
+		}
+	}
+}
+
+func (p *poller) noteRoundTrip(took int64) {
+	p.roundTrip.Store((7*p.roundTrip.Load() + took) / 8)
+	quick := cmp.Or(p.quickTrip.Load(), took)
+	p.quickTrip.Store(min(took, quick+quick/16))
+}
+
+// overdue returns when to stop waiting for a poll that was asked for at some time.
+func (p *poller) overdue(asked time.Time, hurry bool) time.Time {
+	if unanswered := p.unanswered.Load(); unanswered != nil && unanswered.Before(asked) {
+		asked = *unanswered
+	}
+	// One round trip for a poll that had already begun, and two for slack and our own.
+	if hurry {
+		return asked.Add(p.interval() + hurriedPatience + 3*time.Duration(p.quickTrip.Load()))
+	}
+	return asked.Add(p.interval() + basePatience + 3*time.Duration(p.roundTrip.Load()))
+}

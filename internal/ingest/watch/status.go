@@ -1,0 +1,60 @@
+package watch
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// falseReplyMemory is how long a node that served false data is shown as dissenting.
+const falseReplyMemory = time.Minute
+
+// SilentFor returns how long this validator has not heard enough of the nodes, or 0 if it hears them.
+func (w *Watcher) SilentFor(now time.Time) time.Duration {
+	watched := w.watched.Load()
+	if !watched.Silent(verdict.Lately(now)) {
+		return 0
+	}
+	return max(1, now.Sub(watched.heard))
+}
+
+// Source describes each node, and whatever keeps the watcher from following them.
+func (w *Watcher) Source(state *safety.State, now time.Time) api.Source {
+	watched, agreed := w.watched.Load(), w.subject.agreed(state)
+	source := api.Source{Silent: watched.Silent(verdict.Lately(now)), Agree: hexutil.Uint64(watched.Agree)}
+	heard, inStep := 0, 0
+	for k, r := range watched.Readings {
+		node := watched.pollers[k].node
+		status := api.NodeStatus{Name: node.Name(), Sequencer: watched.Sequencer && k == 0, State: watched.State(r, now)}
+		if status.State != api.NodeUnreachable && status.State != api.NodeFrozen {
+			heard++
+		}
+		if status.State == api.NodeHealthy {
+			if inStep++; now.Sub(node.LastFalseReply()) < falseReplyMemory {
+				status.State = api.NodeDissenting
+			}
+		}
+		if !r.Asked.IsZero() {
+			status.Head, status.LagBlocks = new(r.Tip), hexutil.Uint64(agreed.Live-min(agreed.Live, r.Tip.Number))
+		}
+		source.Nodes = append(source.Nodes, status)
+	}
+	problem := func(kind api.ProblemKind, format string, args ...any) {
+		source.Problems = append(source.Problems, api.Problem{Kind: kind, Detail: fmt.Sprintf(format, args...)})
+	}
+	switch nodes := len(source.Nodes); {
+	case source.Silent:
+		problem(api.ProblemSilent, "%d of its %d nodes answer with a moving head, and %d must", heard, nodes, watched.Agree)
+	case inStep < watched.Agree:
+		problem(api.ProblemNoAgreement, "%d of its %d nodes hold block %v, and %d must", inStep, nodes, agreed.At(agreed.Live), watched.Agree)
+	}
+	if err := w.unrecordable.Load(); err != nil && !source.Silent {
+		problem(api.ProblemUnrecordable, "its new blocks cannot be recorded: %v", *err)
+	}
+	return source
+}

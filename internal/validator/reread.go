@@ -1,0 +1,61 @@
+package validator
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"reflect"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const rereadPace = 500 * time.Millisecond
+
+// keepRereadingNodes applies changes to the chains' nodes in the configuration file. A
+// text counts once it has been read twice, as half a list of nodes might well parse.
+func (v *Validator) keepRereadingNodes(ctx context.Context, f *following) {
+	var applied, last []byte
+	for v.config.Path != "" && sleep.For(ctx, rereadPace) {
+		text, err := os.ReadFile(v.config.Path)
+		if err == nil && bytes.Equal(text, last) && !bytes.Equal(text, applied) {
+			if applied = text; !v.applyNodes(f, text) {
+				applied = nil
+			}
+		}
+		last = text
+	}
+}
+
+// applyNodes returns false if it is to be called again with the same text.
+func (v *Validator) applyNodes(f *following, text []byte) (done bool) {
+	network, chains := v.replica.Load().Network(), f.chains()
+	if len(chains) < len(network.Chains) {
+		return false
+	}
+	cfg, err := config.Parse(text, filepath.Dir(v.config.Path))
+	if err == nil {
+		err = sameNetwork(cfg.Network, network)
+	}
+	if err != nil {
+		v.logger.Error("the changed configuration is ignored", "error", err)
+		return true
+	}
+	if settlement := cfg.Network.Settlement.Chain; !reflect.DeepEqual(settlement, f.settlementSource.Nodes().Config) {
+		f.settlement.Reconfigure(settlement)
+		v.logNodes(settlement)
+	}
+	for i, spec := range network.Chains {
+		if chain, _ := endpointsOf(cfg.Network, spec); !reflect.DeepEqual(chain, chains[i].Source.Nodes().Config) {
+			chains[i].Watcher.Reconfigure(chain)
+			v.logNodes(chain)
+		}
+	}
+	return true
+}
+
+func (v *Validator) logNodes(chain config.Chain) {
+	v.logger.Info("a chain's nodes have changed", "chain", chain.ID.String(), "nodes", len(chain.URLs()), "agree", chain.MustAgree())
+}

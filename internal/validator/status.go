@@ -1,0 +1,84 @@
+package validator
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// maxBlamed bounds the chains in trouble whose dependents one status works out.
+const maxBlamed = 8
+
+// Status reports every chain's heads, as far as this validator can vouch for them, and how its nodes are.
+func (v *Validator) Status(ctx context.Context) (api.Status, error) {
+	var status api.Status
+	var state *safety.State
+	if !v.inquire(ctx, func(q *inquiry, _ bool) { status, state = q.status(), q.State }) {
+		return api.Status{}, errNoQuorum
+	}
+	v.following.Load().describeSources(state, &status)
+	v.diagnose(&status)
+	return status, nil
+}
+
+func (q *inquiry) status() api.Status {
+	head, finalized, _ := q.State.SettlementHeads()
+	status := api.Status{
+		Settlement: api.SettlementStatus{ChainID: q.State.Network().Settlement.ID, Finalized: &finalized},
+		Halts:      append([]api.Halt{}, q.State.HaltsInForce()...),
+		Notice:     hexutil.Uint64(q.State.LatestNotice()),
+	}
+	settled := q.SettlementStands()
+	if settled {
+		status.Settlement.Head = &head
+	}
+	if n := len(status.Halts); n > 0 {
+		status.Halt = &status.Halts[n-1]
+	}
+	for i := range q.State.Network().Chains {
+		c := q.State.Chain(i)
+		chain := api.ChainStatus{ChainID: c.ID(), Heads: q.Heads(i), Rebuild: c.Owed(), Abandoned: c.Abandoned(), Retired: c.Retired()}
+		if settled || c.Posted() == c.Height(api.Finalized) {
+			chain.Posted = new(c.At(c.Posted()).Block)
+		}
+		status.Chains = append(status.Chains, chain)
+	}
+	return status
+}
+
+// describeSources fills in each Source and WaitsFor of a status that has an entry for
+// each of a state's chains. These are this validator's own view, and need no quorum.
+func (f *following) describeSources(state *safety.State, status *api.Status) {
+	now, blamed := time.Now(), 0
+	status.Settlement.Source = f.settlement.Source(state, now)
+	for i := range status.Chains {
+		c, chain := state.Chain(i), &status.Chains[i]
+		if chain.Source = f.watcher(i).Source(state, now); c.Retired() {
+			chain.Nodes, chain.Problems = nil, nil
+		}
+		if len(chain.Problems) == 0 || blamed == maxBlamed {
+			continue
+		}
+		blamed++
+		sound := c.Matched()
+		if kind := chain.Problems[0].Kind; kind == api.ProblemSilent || kind == api.ProblemNoAgreement {
+			sound = min(sound, c.Posted())
+		}
+		for _, held := range verdict.HeldUpBy(state, i, sound) {
+			if status.Chains[held].WaitsFor == nil {
+				status.Chains[held].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: c.ID(), Number: hexutil.Uint64(sound + 1)}
+			}
+		}
+	}
+	if len(status.Settlement.Problems) > 0 {
+		head, _, _ := state.SettlementHeads()
+		for i := range status.Chains {
+			status.Chains[i].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: status.Settlement.ChainID, Number: hexutil.Uint64(head.Number + 1)}
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package verdict
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+const (
+	// MaxNewBlocks bounds one report of a branch. A longer absence is made up in several.
+	MaxNewBlocks = 2048
+	// branchSlackBlocks is how far a branch reaches below the finalized head, so that it
+	// also serves a state that is a moment old.
+	branchSlackBlocks = 256
+)
+
+// Agreed is the agreed branch of a chain, or of settlement.
+type Agreed struct {
+	// Final <= Posted <= Live <= Top. The blocks above Live are invalid.
+	Final, Posted, Live, Top uint64
+	Revision                 uint64
+	// Owed is the rebuild that the chain has been told to do, or nil.
+	Owed *api.Rebuild
+
+	// Only one of these is set.
+	chain      safety.Chain
+	settlement *safety.State
+}
+
+// AgreedChain returns a chain's agreed branch.
+func AgreedChain(c safety.Chain) Agreed {
+	return Agreed{
+		Final: c.Height(api.Finalized), Posted: c.Posted(), Live: c.Height(api.LocalUnsafe), Top: c.Top(),
+		Revision: c.Revision(), Owed: c.Owed(), chain: c,
+	}
+}
+
+// AgreedSettlement returns settlement's agreed branch.
+func AgreedSettlement(state *safety.State) Agreed {
+	head, final, revision := state.SettlementHeads()
+	return Agreed{Final: final.Number, Posted: final.Number, Live: head.Number, Top: head.Number, Revision: revision, settlement: state}
+}
+
+func (a Agreed) header(number uint64) safety.Header {
+	if a.settlement != nil {
+		return safety.Header{Hash: a.settlement.SettlementAt(number).Hash}
+	}
+	b := a.chain.At(number)
+	return safety.Header{Hash: b.Hash, Time: b.Time}
+}
+
+// Horizon returns the highest block of a node's branch that is worth reading now. The
+// limit keeps a node that claims a vast head from taking time and memory without end.
+// It lies above any blocks that have fallen, for those return only under a new one.
+func (a Agreed) Horizon() uint64 {
+	horizon := a.Top + MaxNewBlocks
+	for a.settlement == nil && len(a.chain.Gone(horizon)) > 0 {
+		horizon += MaxNewBlocks
+	}
+	return horizon
+}
+
+// At returns the block with a number, from Final to Top.
+func (a Agreed) At(number uint64) api.Block {
+	return api.Block{Number: number, Hash: a.header(number).Hash}
+}
+
+// Has reports whether a block is on the branch, and not below Final.
+func (a Agreed) Has(b api.Block) bool {
+	return b.Number >= a.Final && b.Number <= a.Top && a.At(b.Number) == b
+}
+
+func (a Agreed) upTo(number uint64) Branch {
+	b := Branch{first: a.Final}
+	for n := a.Final; n <= number; n++ {
+		b.headers = append(b.headers, a.header(n))
+	}
+	return b
+}
+
+// Branch is a run of blocks that a node has shown, each the parent of the next. It reaches
+// down to the finalized head at least, unless its own head is lower. It is immutable.
+type Branch struct {
+	first   uint64
+	headers []safety.Header
+}
+
+// Head returns the highest block, or zero if there is none.
+func (b Branch) Head() api.Block {
+	if len(b.headers) == 0 {
+		return api.Block{}
+	}
+	return b.At(b.first + uint64(len(b.headers)) - 1)
+}
+
+// At returns the block with a number, which the branch must span.
+func (b Branch) At(number uint64) api.Block {
+	return api.Block{Number: number, Hash: b.headers[number-b.first].Hash}
+}
+
+// Above returns the headers above a block of the branch. The caller must not change them.
+func (b Branch) Above(number uint64) []safety.Header { return b.headers[number-b.first+1:] }
+
+// Has reports whether a block is on the branch.
+func (b Branch) Has(block api.Block) bool {
+	return b.spans(block.Number) && b.At(block.Number) == block
+}
+
+// Replaces reports whether the branch has another block at a block's height.
+func (b Branch) Replaces(block api.Block) bool {
+	return b.spans(block.Number) && b.At(block.Number) != block
+}
+
+func (b Branch) spans(number uint64) bool {
+	return number >= b.first && number-b.first < uint64(len(b.headers))
+}
+
+// shares returns the highest block that the branch has in common with another, which runs from low to high.
+func (b Branch) shares(low, high uint64, at func(uint64) api.Block) (number uint64, any bool) {
+	low, high = max(low, b.first), min(high, b.Head().Number)
+	switch {
+	case len(b.headers) == 0 || low > high:
+		return 0, false
+	case b.At(high) == at(high):
+		return high, true
+	}
+	common := sort.Search(int(high-low), func(k int) bool { return b.At(low+uint64(k)) != at(low+uint64(k)) })
+	if common == 0 {
+		return 0, false
+	}
+	return low + uint64(common) - 1, true
+}
+
+// Base returns the branch's highest agreed block. If it has none, it returns its block
+// at the finalized height, or its head if that is lower.
+func (b Branch) Base(agreed Agreed) api.Block {
+	if number, any := b.shares(agreed.Final, agreed.Top, agreed.At); any {
+		return b.At(number)
+	}
+	return b.At(max(b.first, min(agreed.Final, b.Head().Number)))
+}
+
+// rival returns the branch's first block that differs from the agreed one of its height, or zero.
+func (b Branch) rival(agreed Agreed) api.Block {
+	switch base := b.Base(agreed); {
+	case base.Number < agreed.Final || base.Number > agreed.Top:
+	case !agreed.Has(base):
+		return base
+	case base.Number < min(agreed.Top, b.Head().Number):
+		return b.At(base.Number + 1)
+	}
+	return api.Block{}
+}
+
+// Graft returns the branch that ends in some headers, given newest first. Their ancestors
+// come from b, or from the agreed branch. If neither has them, ok is false: fetch more,
+// and say how many of the headers have been tried.
+func (b Branch) Graft(fresh []ethrpc.Header, tried int, agreed Agreed) (grafted Branch, ok bool) {
+	whole := b.first <= agreed.Final
+	if whole && b.Has(fresh[0].Block()) {
+		return b.upTo(fresh[0].Number, agreed), true
+	}
+	for k := tried; k < len(fresh); k++ {
+		h := fresh[k]
+		switch parent := (api.Block{Number: h.Number - 1, Hash: h.Parent}); {
+		case h.Number <= agreed.Final:
+			grafted = Branch{first: h.Number}
+		case whole && b.Has(parent):
+			grafted = b.upTo(parent.Number, agreed)
+		case agreed.Has(parent):
+			grafted = agreed.upTo(parent.Number)
+		default:
+			continue
+		}
+		for _, h := range slices.Backward(fresh[:k+1]) {
+			grafted.headers = append(grafted.headers, safety.Header{Hash: h.Hash, Time: h.Time})
+		}
+		return grafted, true
+	}
+	return Branch{}, false
+}
+
+// upTo returns the part that ends at a block, less what is long final.
+func (b Branch) upTo(number uint64, agreed Agreed) Branch {
+	part := Branch{first: b.first, headers: b.headers[:number-b.first+1]}
+	if len(part.headers) < len(b.headers) {
+		// Appending must not overwrite what readers of b still see.
+		part.headers = slices.Clip(part.headers)
+	}
+	if low := min(agreed.Final, number); low > part.first+branchSlackBlocks {
+		drop := low - branchSlackBlocks - part.first
+		part.first, part.headers = part.first+drop, part.headers[drop:]
+	}
+	return part
+}

@@ -1,0 +1,182 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// OfSettlement stands for settlement where a chain's index is expected.
+const OfSettlement = -1
+
+// Readings gives the latest that the nodes of a chain, or [OfSettlement], have shown.
+type Readings interface{ Nodes(chain int) *Nodes }
+
+// Evidence is what a validator has for the questions of one request.
+type Evidence struct {
+	State    *safety.State
+	Logs     Logs
+	Readings Readings
+	Arrived  time.Time
+	// The allowances are those of the table in the package's comment.
+	BlockAllowance, SupportAllowance time.Duration
+	// Support may be given from an earlier request. It is replaced if it will not do.
+	Support *Support
+
+	// Wanted collects the chains of which a new reading might turn a retry into an answer.
+	Wanted []int
+}
+
+func (e *Evidence) settlement() Settlement {
+	return Settlement{Nodes: e.Readings.Nodes(OfSettlement), Agreed: AgreedSettlement(e.State)}
+}
+
+func (e *Evidence) want(chain int) {
+	if !slices.Contains(e.Wanted, chain) {
+		e.Wanted = append(e.Wanted, chain)
+	}
+}
+
+func (e *Evidence) window(allowance time.Duration) Window {
+	return Window{Since: e.Arrived.Add(-allowance), Now: e.Arrived}
+}
+
+// Question is a well-formed check.
+type Question struct {
+	Claims    []message.Claim
+	MinLevel  api.Level
+	Executing api.Executing
+	// Posted demands that each claim's own block is also posted.
+	Posted bool
+}
+
+func retry(reason api.Reason) api.Answer   { return api.Answer{Verdict: api.Retry, Reason: reason} }
+func invalid(reason api.Reason) api.Answer { return api.Answer{Verdict: api.Invalid, Reason: reason} }
+
+// Check answers one check. Its messages are valid only together, so one that is
+// invalid decides, whatever is unknown of the others.
+func (e *Evidence) Check(q Question) api.Answer {
+	// A halt of the chain that the asker meant would not cover one that does not exist.
+	if on := q.Executing.ChainID; on != (message.ChainID{}) {
+		if _, known := e.State.IndexOf(on); !known {
+			return invalid(api.ReasonUnknownChain)
+		}
+	}
+	answer := api.Answer{Verdict: api.Valid, Level: api.Finalized, Notice: hexutil.Uint64(e.State.LatestNotice())}
+	for _, claim := range q.Claims {
+		switch one := e.checkOne(&q, claim); {
+		case one.Verdict == api.Invalid:
+			return one
+		case one.Verdict == api.Retry && weight(one.Reason) > weight(answer.Reason):
+			answer = one
+		case one.Verdict == api.Valid && answer.Verdict == api.Valid:
+			answer.Level = min(answer.Level, one.Level)
+		}
+	}
+	return answer
+}
+
+// weight orders the reasons for retry, when several messages have one. Unconfirmed
+// weighs most, as it is the one that a new reading may change.
+func weight(reason api.Reason) int {
+	switch reason {
+	case "":
+		return 0
+	case api.ReasonNotIndexed:
+		return 1
+	case api.ReasonHalted:
+		return 3
+	case api.ReasonUnconfirmed:
+		return 4
+	}
+	return 2
+}
+
+func (e *Evidence) checkOne(q *Question, claim message.Claim) api.Answer {
+	i, wrong := Admit(e.State, claim, uint64(q.Executing.Timestamp), uint64(q.Executing.Timeout))
+	if wrong != "" {
+		return invalid(wrong)
+	}
+	if e.State.Halted(claim.ChainID, q.Executing.ChainID) {
+		return retry(api.ReasonHalted)
+	}
+	c := e.State.Chain(i)
+	finding := e.Logs.Compare(c, claim)
+	switch b := finding.Block; {
+	case finding.Outcome == NotSeen, finding.Abandoned && finding.Lost == api.Block{}:
+		return retry(api.ReasonNotSeen)
+	case finding.Outcome == NotIndexed:
+		return retry(api.ReasonNotIndexed)
+	case finding.Outcome == Absent:
+		if e.confirmed(i, finding, 0) {
+			return invalid(finding.Reason)
+		}
+	case !b.Digested:
+		return retry(api.ReasonNotSeen)
+	case b.Level < q.MinLevel || q.Posted && b.Number > c.Posted():
+		return retry(api.ReasonBelowLevel)
+	case b.Level == api.LocalUnsafe && b.Number > e.support().digested()[i]:
+		// No validator could vouch for it, so it would be no use to ask another.
+		return retry(api.ReasonNotSeen)
+	case e.Vouches(i, b) && (!q.Posted || b.Level == api.Finalized || e.SettlementStands()):
+		return api.Answer{Verdict: api.Valid, Level: b.Level}
+	}
+	return retry(api.ReasonUnconfirmed)
+}
+
+// confirmed reports whether the nodes bear out a finding about chain i, within an allowance.
+func (e *Evidence) confirmed(i int, f Finding, allowance time.Duration) bool {
+	c := e.State.Chain(i)
+	if f.confirmed(c, e.Readings.Nodes(i), e.settlement(), e.window(allowance)) {
+		return true
+	}
+	e.want(i)
+	if f.Outcome == Absent || f.Block.Number <= c.Posted() {
+		e.want(OfSettlement)
+	}
+	return false
+}
+
+// SettlementStands reports whether settlement's agreed head stands, with no allowance.
+func (e *Evidence) SettlementStands() bool {
+	stands := e.settlement().stands(e.window(0))
+	if !stands {
+		e.want(OfSettlement)
+	}
+	return stands
+}
+
+// Vouches reports whether the validator may say that a live block of chain i is at its level.
+func (e *Evidence) Vouches(i int, b safety.Block) bool {
+	switch b.Level {
+	case api.Finalized:
+		return true
+	case api.CrossSafe:
+		return e.SettlementStands()
+	}
+	return e.confirmed(i, Finding{Block: b}, e.BlockAllowance) && b.Number <= e.support().stands[i]
+}
+
+// Heads returns a chain's head at each level, or nil where the validator cannot vouch for it.
+// Any head could be higher by now, and that is no harm. What must be confirmed is that it is no lower.
+func (e *Evidence) Heads(i int) api.Heads {
+	c := e.State.Chain(i)
+	heads := c.Heads()
+	if !e.Vouches(i, c.At(c.Height(api.CrossSafe))) {
+		heads.CrossSafe = nil
+	}
+	if !e.Vouches(i, c.At(c.Height(api.CrossUnsafe))) {
+		heads.CrossUnsafe = nil
+	}
+	// The newest block is often still being digested, and is shown all the same.
+	newest := Finding{Block: c.At(c.Height(api.LocalUnsafe))}
+	if heads.CrossUnsafe == nil || !e.confirmed(i, newest, e.BlockAllowance) {
+		heads.LocalUnsafe = nil
+	}
+	return heads
+}
