@@ -94,6 +94,9 @@ func (n *Nodes) highest(w Window, height func(*Reading) (uint64, bool)) (uint64,
 // Concurred returns the longest branch that Agree nodes hold.
 func (n *Nodes) Concurred(agreed Agreed, w Window) (longest Branch, any bool) {
 	for _, one := range n.Readings {
+		if !n.heard(one, w) {
+			continue
+		}
 		number, concur := n.highest(w, func(r *Reading) (uint64, bool) { return r.shares(one.first, one.Head().Number, one.At) })
 		if concur && (!any || number > longest.Head().Number) {
 			longest, any = one.upTo(number, agreed), true

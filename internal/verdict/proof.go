@@ -34,7 +34,7 @@ func (f Finding) confirmed(c safety.Chain, nodes *Nodes, settlement Settlement, 
 	var shown bool
 	switch {
 	case f.Abandoned:
-		shown = nodes.Silent(Lately(w.Now))
+		shown = c.Retired() || nodes.Silent(Lately(w.Now))
 	case f.Unbuilt > 0:
 		shown = f.unbuilt(c, nodes, w)
 	case f.Block.Level == api.Finalized, f.Block.Number <= c.Posted() && settlement.stands(onSettlement):

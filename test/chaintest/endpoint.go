@@ -26,11 +26,12 @@ const (
 type Endpoint struct {
 	URL string
 
-	server  *httptest.Server
-	methods *rpc.Server
-	chain   atomic.Pointer[Chain]
-	stuckAt atomic.Pointer[Block]
-	fault   atomic.Pointer[fault]
+	server         *httptest.Server
+	own            *Chain
+	methods        *rpc.Server
+	chain          atomic.Pointer[Chain]
+	stuckAt, final atomic.Pointer[Block]
+	fault          atomic.Pointer[fault]
 
 	polls, faulted atomic.Int64
 }
@@ -44,7 +45,7 @@ type fault struct {
 
 // Serve returns a new endpoint, which lasts as long as the test.
 func (c *Chain) Serve(t testing.TB) *Endpoint {
-	e := &Endpoint{methods: rpc.NewServer()}
+	e := &Endpoint{own: c, methods: rpc.NewServer()}
 	e.chain.Store(c)
 	if err := e.methods.RegisterName("eth", eth{e}); err != nil {
 		t.Fatal(err)
@@ -100,6 +101,9 @@ func (e *Endpoint) replaceFault(f *fault) {
 // Lag makes a block the endpoint's head, and higher ones unknown to it. With nil it catches up.
 func (e *Endpoint) Lag(at *Block) { e.stuckAt.Store(at) }
 
+// CallFinal makes the endpoint tag a block as finalized, whatever its chain says.
+func (e *Endpoint) CallFinal(b *Block) { e.final.Store(b) }
+
 // Restart drops every connection, and comes back serving a chain.
 func (e *Endpoint) Restart(with *Chain) {
 	e.Tamper(Everything, func(string) string { return "" })
@@ -110,6 +114,9 @@ func (e *Endpoint) Restart(with *Chain) {
 
 // Polls counts the requests for the head that met no fault.
 func (e *Endpoint) Polls() int64 { return e.polls.Load() }
+
+// Faulty reports whether some calls are being held or tampered with, or another chain is served than at first.
+func (e *Endpoint) Faulty() bool { return e.fault.Load() != nil || e.chain.Load() != e.own }
 
 // Faulted counts the requests that met a fault.
 func (e *Endpoint) Faulted() int64 { return e.faulted.Load() }

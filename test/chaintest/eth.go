@@ -1,6 +1,7 @@
 package chaintest
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,7 +22,7 @@ func (e eth) ChainId() message.ChainID { return e.chain.Load().ID } //nolint:rev
 func (e eth) GetBlockByNumber(number rpc.BlockNumber, _ bool) (any, error) {
 	c := e.chain.Load()
 	c.mu.Lock()
-	b, final := c.head, c.final
+	b, final := c.head, cmp.Or(e.final.Load(), c.final)
 	c.mu.Unlock()
 	if stuck := e.stuckAt.Load(); stuck != nil {
 		b = stuck

@@ -23,7 +23,7 @@ func TestAWokenValidatorSaysValidToNothingStale(t *testing.T) {
 		sleeper.says(consumer.Message(0), "valid cross-unsafe")
 
 		sleeper.pause()
-		n.A.Move(source.Parent)
+		replace(source)
 		awake.shows("invalid", consumer)
 		sleeper.wakeInto(func() { sleeper.says(consumer.Message(0), "invalid invalid-block") })
 		n.B.Move(consumer.Parent)

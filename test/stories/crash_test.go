@@ -25,14 +25,14 @@ func TestACrashMidCascadeLosesAndRepeatsNoNotice(t *testing.T) {
 	a1, b1 := n.pair()
 	c1 := n.C.Add(consume(b1.Message(0)))
 	v.shows("cross-unsafe", c1)
-	n.A.Move(a1.Parent)
+	replace(a1)
 	v.crashes()
 
 	// The source returns meanwhile, so only the agreed log can tell of the rollback.
-	n.A.Move(a1)
+	n.A.Move(a1.Child())
 	v.start().says(c1.Message(0), "invalid invalid-block")
 	v.shows("cross-unsafe", a1)
-	v.told("rollback A1: A0 B0 C0")
+	v.told("rollback A1: A0 B0 C0", "rollback A1': A0")
 }
 
 func TestACrashMidHaltLeavesOneHaltHoweverOftenItIsRepeated(t *testing.T) {

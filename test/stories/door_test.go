@@ -101,7 +101,7 @@ func TestAbuseLeavesHonestAnswersRightAndMemoryBounded(t *testing.T) {
 		source, consumer := n.pair()
 		v.says(history[150].Message(0), "valid finalized")
 		v.says(consumer.Message(0), "valid cross-unsafe")
-		n.A.Move(source.Parent)
+		replace(source)
 		notices = append(notices, fmt.Sprintf("rollback %v: %v B0", source, source.Parent))
 		v.told(notices...)
 		v.says(source.Message(0), "invalid rolled-back")

@@ -9,14 +9,12 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
 )
 
-const (
-	lookPace = 20 * time.Millisecond
-	// aWhile is how long something that must not happen is given the chance to.
-	aWhile = 700 * time.Millisecond
-)
+const lookPace = 20 * time.Millisecond
 
 // eventually waits until a look gives what is wanted.
 func eventually(t *testing.T, what, want string, look func() string) {
@@ -39,11 +37,14 @@ func checkOf(m message.Message, level api.Level) api.Check {
 	return api.Check{Messages: []message.Message{m}, MinLevel: level, Executing: api.Executing{Timestamp: genesisTime + expiryWindow/2}}
 }
 
+// unanswered begins what ask gives if the validator said nothing. To a client that is as good as retry.
+const unanswered = "retry, unanswered: "
+
 // ask gives an answer in words, such as "valid cross-unsafe" or "retry halted".
 func (v *node) ask(check api.Check) string {
 	answer, err := v.client.Check(v.t.Context(), check)
 	if err != nil {
-		return "retry " + err.Error()
+		return unanswered + err.Error()
 	}
 	return inWords(answer)
 }
@@ -78,16 +79,46 @@ func (v *node) answers(check api.Check, want string) {
 	})
 }
 
-// withholds demands nothing but retry about some messages, from now and for a while.
+// hadItsChance returns a test of whether the validator has had every chance to go wrong since now.
+// That goes by its own progress, so that a slow machine does not make a test easier: the longest
+// that it waits for a node has passed, and after that it has read each sound node several times.
+func (v *node) hadItsChance() func() bool {
+	began, polls := time.Now(), map[*chaintest.Endpoint]int64{}
+	return func() bool {
+		if time.Since(began) < verdict.MaxLag {
+			return false
+		}
+		if node, err := v.client.Node(v.t.Context()); err == nil && !node.Ready {
+			return true // It has no quorum, and may not be reading the nodes at all.
+		}
+		done := true
+		for _, e := range v.endpoints {
+			if _, counting := polls[e]; !counting {
+				polls[e] = e.Polls()
+			}
+			done = done && (e.Faulty() || e.Polls() >= polls[e]+4)
+		}
+		return done
+	}
+}
+
+// withholds demands that the validator answers retry about some messages, and
+// nothing else, until it has had its chance. One that does not answer fails.
 func (v *node) withholds(messages ...message.Message) {
 	v.t.Helper()
-	for began := time.Now(); time.Since(began) < aWhile; time.Sleep(lookPace) {
+	done, answered := v.hadItsChance(), 0
+	waitFor(v.t, v.config.Name+" to say retry", func() bool {
+		v.t.Helper()
+		over := done()
 		for k, m := range messages {
 			if got := v.ask(checkOf(m, api.LocalUnsafe)); !strings.HasPrefix(got, "retry") {
 				v.t.Fatalf("%s says %s of message %d, which it cannot know", v.config.Name, got, k)
+			} else if over && !strings.HasPrefix(got, unanswered) {
+				answered++
 			}
 		}
-	}
+		return answered >= len(messages)
+	})
 }
 
 // standing gives a block's level, what keeps it from cross-unsafe, or why it is not live.
@@ -121,11 +152,11 @@ func (v *node) shows(want string, blocks ...*block) {
 	}
 }
 
-// keeps waits until blocks have a standing, and demands that they still have it after a while.
+// keeps waits until blocks have a standing, and demands that they still have it once the validator has had its chance.
 func (v *node) keeps(want string, blocks ...*block) {
 	v.t.Helper()
 	v.shows(want, blocks...)
-	time.Sleep(aWhile)
+	waitFor(v.t, v.config.Name+" to have had its chance", v.hadItsChance())
 	v.shows(want, blocks...)
 }
 

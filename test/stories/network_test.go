@@ -199,6 +199,9 @@ func (n *network) pair() (source, consumer *block) {
 	return source, n.B.Add(consume(source.Message(0)))
 }
 
+// replace rolls a chain back, by publishing an empty rival of a block. It returns the rival.
+func replace(b *block) *block { return b.Chain.Move(b.Parent.Child()) }
+
 // grow publishes some blocks of one log each.
 func grow(c *chain, count int) (blocks []*block) {
 	for range count {

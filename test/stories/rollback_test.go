@@ -74,7 +74,7 @@ func TestARollbackDoesNotWaitForReceipts(t *testing.T) {
 	a2 := n.A.Add(hello)
 	v.meetsFault(n.A, 1)
 
-	n.A.Move(a1.Parent)
+	replace(a1)
 	v.told("rollback A1: A0 B0")
 
 	// The receipts come after all, and bring nothing back.
@@ -101,7 +101,7 @@ func TestAWaitingBlockFallsWithItsOtherSource(t *testing.T) {
 	b1 := n.B.Add(consume(a1.Message(0)), consume(n.C.Head().Foresee(0, hello)))
 	v.shows("needs source C1", b1)
 
-	n.A.Move(a1.Parent)
+	replace(a1)
 	v.told("rollback A1: A0 B0")
 }
 
@@ -129,7 +129,9 @@ func TestABlockNumberFarBeyondTheHeadDoesNotWaitForEver(t *testing.T) {
 	b1 := n.B.Add(consume(far))
 	v.keeps("needs source A4611686018427387904", b1)
 
-	// Once the source has reached the message's timestamp, no later block can have it.
+	// More blocks may share the message's timestamp. Once the source has passed that, none can have it.
+	n.A.Add()
+	v.keeps("needs source A4611686018427387904", b1)
 	n.A.Add()
 	v.told("invalid-message B1: B0")
 	v.says(far, "invalid no-such-log")
@@ -143,9 +145,9 @@ func TestAChainCutOffThroughSeveralNoticesGetsItsDeepestRebuild(t *testing.T) {
 
 	v.endpoints[n.B].Hold(chaintest.Everything)
 	b3 := n.B.Add(hello)
-	n.A.Move(a2.Parent)
+	replace(a2)
 	v.told("rollback A2: A1 B1")
-	n.A.Move(a1.Parent)
+	replace(a1)
 	v.told("rollback A2: A1 B1", "rollback A1: A0 B0")
 
 	v.endpoints[n.B].Heal()
@@ -164,10 +166,11 @@ func TestOnAReturnToAnOldBranchOnlyNewConsumersStand(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(emit("other"))))
 
+	// The old block returns only under a new one. Until then its log is neither valid nor invalid.
 	n.A.Move(a1)
 	v.told("rollback A1: A0 B0", "rollback A1': A0")
-	v.shows("rolled-back", a1) // It returns only under a new block.
-	v.shows("cross-unsafe", n.A.Add(hello), a1)
+	v.withholds(a1.Message(0))
+	v.shows("cross-unsafe", n.A.Add(), a1)
 	v.says(a1.Message(0), "valid cross-unsafe")
 	v.shows("cross-unsafe", n.C.Add(consume(a1.Message(0))))
 	v.shows("invalid", b1)
@@ -184,7 +187,7 @@ func TestAReappearingLogIsValidAgainButItsConsumerIsNot(t *testing.T) {
 	v.shows("invalid", b1)
 }
 
-func TestANodeThatLostItsNewestBlocksHasRolledBack(t *testing.T) {
+func TestANodeThatStaysBelowItsOldHeadHasRolledBack(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	a2, b2 := n.pair()
@@ -196,24 +199,6 @@ func TestANodeThatLostItsNewestBlocksHasRolledBack(t *testing.T) {
 	v.told("rollback A2: A1 B1")
 	v.says(a2.Message(0), "invalid rolled-back")
 	v.shows("cross-unsafe", b1, n.A.Add(hello))
-}
-
-func TestALaggingSpareServesBlocksButShowsNoRollback(t *testing.T) {
-	n := newNetwork(t)
-	v, spare := n.configure("validator-0"), n.A.Serve(t)
-	v.config.Network.Chains[0].Nodes = []string{spare.URL}
-	a := grow(n.A, 3)
-	spare.Lag(a[0])
-	v.endpoints[n.A].Tamper(chaintest.Receipts, half)
-	v.start()
-	v.shows("cross-unsafe", a[0])
-	v.keeps("needs receipts A2", a[1])
-
-	v.endpoints[n.A].Heal()
-	v.shows("cross-unsafe", a[2])
-	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.keeps("not vouched for", a[2])
-	v.told()
 }
 
 func TestALowerHeadIsARollbackThoughNobodySawItFall(t *testing.T) {

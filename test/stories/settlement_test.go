@@ -77,7 +77,7 @@ func TestThePostedConsumerOfARolledBackBlockIsReplaced(t *testing.T) {
 	n.S.Finalize(n.S.Add(post(b1)))
 	waitFor(t, "the batch", func() bool { return *v.status().Settlement.Finalized == n.S.Head().Block })
 
-	n.A.Move(a1.Parent)
+	replace(a1)
 	v.told("rollback A1: A0 B0")
 	replacement := n.B.Move(b1.Parent.Child(hello))
 	n.S.Finalize(n.S.Add(post(replacement)))
@@ -242,13 +242,14 @@ func TestOneValidatorsLaggingSettlementNodeIsNoReorganization(t *testing.T) {
 
 	lagging.start().hears(n.S)
 	n.S.Add()
-	time.Sleep(aWhile)
-	if notice := voter.status().Notice; notice != 0 {
-		t.Fatalf("there are %d notices", notice)
-	}
 	lagging.withholds(a1.Message(0))
+	voter.told()
 
-	// A node that has shown a block, and then lacks it, has reorganized.
-	n.S.Move(n.anchors[n.S])
+	// A node that comes down shows no reorganization either, however long it stays. Only a rival does.
+	voter.endpoints[n.S].Lag(n.anchors[n.S])
+	time.Sleep(dipLasts)
+	voter.withholds(a1.Message(0))
+	voter.told()
+	voter.endpoints[n.S].Lag(n.anchors[n.S].Child())
 	voter.told("settlement-reorg S1:")
 }

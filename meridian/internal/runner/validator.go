@@ -64,6 +64,7 @@ func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 		Listen:        config.Listen{RPC: n.addrs[rpcService], Admin: n.addrs[adminService], Peer: n.addrs[peerService]},
 		JWTSecretFile: r.path(secretFile),
 		InsecurePeers: r.Hosts != nil,
+		AbandonAfter:  w.Cluster.AbandonAfter,
 		Network: config.Network{
 			ExpiryWindow: w.Network.ExpiryWindow,
 			Settlement: config.Settlement{
