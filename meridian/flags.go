@@ -20,6 +20,7 @@ type networkFlags struct {
 	runner.Options
 	tuning  string
 	isolate bool
+	gather  bool
 }
 
 func (f *networkFlags) declare(cmd *cobra.Command) {

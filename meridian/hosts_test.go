@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/meridian/internal/gather"
 	"github.com/meridian-network/belay/meridian/meridiantest"
 )
 
@@ -37,7 +38,7 @@ func TestARunAcrossMachinesSurvivesTheLossOfOne(t *testing.T) {
 	folders, machines := make([]string, 4), make([]*exec.Cmd, 4)
 	boot := func(i int) {
 		folders[i] = filepath.Join(dir, fmt.Sprint(i))
-		machines[i], _ = background(t, "run", workload, "--out", folders[i], "--supervise",
+		machines[i], _ = background(t, "run", workload, "--out", folders[i], "--supervise", "--gather",
 			"--hosts", hosts, "--host", fmt.Sprint(subnet, i+1), "--start", fmt.Sprint(start.Unix()))
 	}
 	for i := range machines {
@@ -54,4 +55,9 @@ func TestARunAcrossMachinesSurvivesTheLossOfOne(t *testing.T) {
 	}
 	t.Log(succeed(t, append([]string{"judge", "--out", dir}, folders...)...))
 	wantAllKept(t, dir)
+	wantAllKept(t, folders[3]) // settlement's machine, which has gathered and judged by itself
+	var links []gather.Link
+	if readJSON(t, filepath.Join(folders[3], "links.json"), &links); len(links) != 3 || links[0].MBPerSecond == 0 || links[0].RoundTripMS == 0 {
+		t.Errorf("the links to the other machines: %v", links)
+	}
 }

@@ -19,11 +19,12 @@ func runCommand() *cobra.Command {
 		Long: `Runs the workload for its duration, then the recovery period. Leaves the history,
 report.json and report.html in DIR, and exits 0 only for a valid run with no violation.
 
-With --hosts it runs just this machine's share, and judges nothing. Start it on every
-machine with the same --start, then give all their folders to 'meridian judge'.`,
+With --hosts it runs just this machine's share. Start it on every machine with the same
+--start. With --gather, settlement's machine then gets the others' histories, and judges
+the run. Without, give all their folders to 'meridian judge'.`,
 		Example: `  meridian run workloads/smoke.yaml --out runs/smoke
   meridian run workloads/peak.yaml --out runs/peak --validator-cores 4
-  meridian run workloads/scale.yaml --out out --hosts hosts.yaml --host delta --start 1800000000`,
+  meridian run workloads/scale.yaml --out out --hosts hosts.yaml --host delta --start 1800000000 --gather`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if f.Workload, err = workload.Load(args[0]); err != nil {
@@ -44,6 +45,7 @@ machine with the same --start, then give all their folders to 'meridian judge'.`
 	flags.StringVar(&f.Host, "host", "", "this machine's name in the hosts file")
 	flags.Var(moment{&f.Start}, "start", "the workload's time 0 on every machine, in Unix seconds or RFC 3339")
 	flags.BoolVar(&f.Supervise, "supervise", false, "expect nodes to be killed from outside: restart them, and keep the run valid")
+	flags.BoolVar(&f.gather, "gather", false, "with --hosts: at the end, bring every history to settlement's machine, and judge there")
 	requireFlags(cmd, "out")
 	cmd.MarkFlagsRequiredTogether("hosts", "host", "start")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "isolate")
@@ -93,11 +95,26 @@ func runAndJudge(cmd *cobra.Command, f *networkFlags) error {
 		return err
 	}
 	if f.Hosts != nil {
-		fmt.Fprintln(cmd.OutOrStdout(), "This machine's share is over. Give every machine's folder to 'meridian judge'.")
-		return nil
+		return endShare(cmd, f)
 	}
 	if err := judgeInto(cmd.OutOrStdout(), f.Dir, f.Dir); err != nil {
 		return err // and the validators' disks stay, as evidence
 	}
 	return runner.RemoveData(f.Options)
+}
+
+// endShare ends one machine's share of a run.
+func endShare(cmd *cobra.Command, f *networkFlags) error {
+	if !f.gather {
+		fmt.Fprintln(cmd.OutOrStdout(), "This machine's share is over. Give every machine's folder to 'meridian judge'.")
+		return nil
+	}
+	switch here, err := runner.Gather(cmd.Context(), f.Options); {
+	case err != nil:
+		return err
+	case here:
+		return judgeInto(cmd.OutOrStdout(), f.Dir, f.Dir)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "This machine's share is over. The report will be on %s.\n", f.Hosts.Settlement)
+	return nil
 }

@@ -25,6 +25,9 @@ const (
 	socketFile    = "inject.sock"
 	historyFolder = "history"
 	nodesFolder   = "nodes"
+	// machinesFolder holds what was gathered from other machines, and linksFile the network to them.
+	machinesFolder = "machines"
+	linksFile      = "links.json"
 	// pulseFile holds the run's start, and is touched while the runner lives.
 	pulseFile = "pulse"
 
@@ -34,7 +37,7 @@ const (
 )
 
 // leftovers are what a new run removes from its folder.
-var leftovers = []string{endpointsFile, envFile, secretFile, socketFile, historyFolder, nodesFolder, pulseFile, ReportJSON, ReportHTML}
+var leftovers = []string{endpointsFile, envFile, secretFile, socketFile, historyFolder, nodesFolder, machinesFolder, linksFile, pulseFile, ReportJSON, ReportHTML}
 
 // lockFolder claims a run's folder. It refuses one in use, and one where it would remove a stranger's files.
 func lockFolder(dir string) (unlock func(), err error) {

@@ -44,9 +44,14 @@ func LoadHosts(path string) (*Hosts, error) {
 	return &h, nil
 }
 
+// all lists each machine once.
+func (h *Hosts) all() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat([]string{h.Settlement}, h.Chains, h.Validators, h.EntryPoints))))
+}
+
 func (h *Hosts) check(o *Options) error {
 	switch {
-	case !slices.Contains(slices.Concat([]string{h.Settlement}, h.Chains, h.Validators, h.EntryPoints), o.Host):
+	case !slices.Contains(h.all(), o.Host):
 		return fmt.Errorf("the hosts file does not name this host, %q", o.Host)
 	case o.Start.IsZero():
 		return errors.New("a run across machines needs a start, the same on each")

@@ -23,17 +23,24 @@ func (s *sequencer) flap(ctx context.Context) error {
 		if err != nil && ctx.Err() == nil {
 			return err
 		}
+		if pause == 0 {
+			select {
+			case <-s.flapOrdered:
+			case <-ctx.Done():
+			}
+		}
 		next = later(next.Add(pause), time.Now())
 	}
 	return nil
 }
 
+// flapOnce takes one step, and returns the pause before the next. That is zero if no flap is in force.
 func (s *sequencer) flapOnce(ctx context.Context) (pause time.Duration, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	order, head := s.state.Flap, s.node.Head()
 	if order == nil || time.Since(order.At) > order.Event.For {
-		return attendEvery, s.leaveTwin()
+		return 0, s.leaveTwin()
 	}
 	pause = time.Duration(float64(time.Second) / order.Event.PerSecond)
 	switch {

@@ -14,7 +14,7 @@ const (
 	// maxCatchUp is how long a sequencer may stay behind its schedule. After that it is simply too
 	// slow: its load no longer counts as offered, and the run is not valid.
 	maxCatchUp = 20 * time.Second
-	// These bound what a chain that is catching up submits ahead of the block in hand.
+	// These bound what a chain that is catching up submits ahead of the block in hand, beyond one block.
 	blocksAhead   = 16
 	messagesAhead = 2048
 )
@@ -67,13 +67,14 @@ func (r *round) waitingFor() *submission {
 	return nil
 }
 
-// gather fills the block with valid bundles. A chain that is catching up checks those of the next
-// few small blocks meanwhile, or far from Belay it would gain only one block in each round trip.
+// gather fills the block with valid bundles. A chain that is catching up has the next block's
+// checked meanwhile, and while it builds this one. If blocks are small it does so for the next
+// few, or far from Belay it would gain only one block in each round trip.
 func (r *round) gather(ctx context.Context, quota int) {
 	r.mu.Lock()
 	waiting, offered := r.waitingFor(), r.offeredThrough
 	r.mu.Unlock()
-	last := min(offered, r.block.Number+uint64(min(blocksAhead, messagesAhead/max(quota, 1))))
+	last := min(offered, r.block.Number+uint64(max(1, min(blocksAhead, messagesAhead/max(quota, 1)))))
 	for number := r.block.Number + 1; number <= last; number++ {
 		r.submitAhead(context.WithoutCancel(ctx), number, false)
 	}

@@ -77,6 +77,10 @@ func (s *sequencer) accept(order control.Order) error {
 		flap := order
 		flap.At, until = time.Now(), time.Now().Add(order.Event.For)
 		s.state.Flap = &flap
+		select {
+		case s.flapOrdered <- struct{}{}:
+		default:
+		}
 	case workload.Burst:
 		over := func(o control.Order) bool { return time.Since(o.At) > o.Event.For+keptBurst }
 		s.state.Bursts = append(slices.DeleteFunc(s.state.Bursts, over), order)

@@ -73,8 +73,9 @@ type sequencer struct {
 	// running is closed once the sequencer has its key, and its node has caught up. Until then belay is nil.
 	running chan struct{}
 	// dropped holds the rewinds that are yet to be announced.
-	dropped    chan history.Announce
-	submitting sync.WaitGroup
+	dropped     chan history.Announce
+	flapOrdered chan struct{}
+	submitting  sync.WaitGroup
 	// unanswered is set while the last checks to end did so by timing out.
 	unanswered atomic.Bool
 
@@ -108,7 +109,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	s := &sequencer{
 		options: o, plan: traffic.NewPlan(o.Workload, o.Start), interrupt: func() {},
 		reemitted: map[uint64]reemission{}, waiting: map[uint64]*submission{},
-		running: make(chan struct{}), dropped: make(chan history.Announce, queuedAnnouncements),
+		running: make(chan struct{}), flapOrdered: make(chan struct{}, 1), dropped: make(chan history.Announce, queuedAnnouncements),
 	}
 	s.pace = s.plan.Chains[o.Index]
 	s.lead = s.pace.BlockTime / 4
