@@ -53,6 +53,7 @@ type Chain struct {
 	nodes   atomic.Pointer[NodeSet]
 	limits  *Limits
 	headers *lru.Cache[common.Hash, Header]
+	onHead  atomic.Pointer[func(Header)]
 	// turn moves the reads by hash from node to node.
 	turn atomic.Uint32
 	// What is usual of late: the wait for a header, for the first of a block's
@@ -106,6 +107,9 @@ func (c *Chain) Reconfigure(chain config.Chain) {
 		}
 	}
 }
+
+// OnHead has a function called whenever a node shows another head than it did before. It must not block.
+func (c *Chain) OnHead(f func(Header)) { c.onHead.Store(&f) }
 
 // Close ends every connection, and with them every call in progress.
 func (c *Chain) Close() { c.close() }

@@ -59,6 +59,9 @@ func (n *Node) readHead(conn *conn) (header Header, err error) {
 		}
 		n.lastHead.Store(&decodedHead{sum, len(reply), header})
 		n.chain.headers.Add(header.Hash, header)
+		if tell := n.chain.onHead.Load(); tell != nil {
+			(*tell)(header)
+		}
 		return nil
 	})
 	return header, err

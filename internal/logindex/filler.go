@@ -128,6 +128,12 @@ func (f *Filler) Share(b Block, logHashes []common.Hash) {
 	}
 }
 
+// Differs reports whether the index holds a block with other fingerprints than these hashes give. It waits for the disk.
+func (x *Index) Differs(b Block, logHashes []common.Hash) bool {
+	held := x.whole(b.id())
+	return held != nil && !held.equal(x.format.pack(b, logHashes))
+}
+
 // Correct takes a second reading of a block, and believes it over the first. If the index holds
 // other fingerprints it reports so, and replaces them here, on every peer and in the archive. It waits for the disk.
 func (f *Filler) Correct(b Block, logHashes []common.Hash) (wasWrong bool) {

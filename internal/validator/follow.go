@@ -22,6 +22,7 @@ type following struct {
 	logs             verdict.Logs
 	settlement       *watch.Watcher
 	settlementSource *ethrpc.Chain
+	digester         *digest.Digester
 	followed         atomic.Pointer[[]digest.Chain]
 }
 
@@ -64,11 +65,11 @@ func (v *Validator) follow(ctx context.Context) error {
 	v.followNewChains(ctx, f, snapshot.State, &workers)
 	f.setFinal(snapshot.State)
 
-	digester := &digest.Digester{
-		Replica: v.replica, Logs: f.logs, Settlement: f.settlement, Chains: f.chains,
-		Rank: v.health.Rank, Workers: func() int { return max(1, len(v.health.Workers())) }, Ready: v.health.StartWork, Logger: v.logger,
-	}
-	workers.Go(func() { digester.Run(ctx) })
+	f.digester = digest.New(digest.Options{
+		Replica: v.replica, Health: v.health, Transport: v.transport, Logs: f.logs, Settlement: f.settlement, Chains: f.chains, Logger: v.logger,
+	}, v.peerMux)
+	f.logs.Lacks = f.digester.Suspect
+	workers.Go(func() { f.digester.Run(ctx) })
 	workers.Go(func() {
 		v.replica.KeepCheckpoints(ctx, func() bool { return v.health.Rank(0) == 0 && !v.health.Diverged() })
 	})

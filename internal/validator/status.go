@@ -58,7 +58,8 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 	status.Settlement.Source = f.settlement.Source(state, now)
 	for i := range status.Chains {
 		c, chain := state.Chain(i), &status.Chains[i]
-		if chain.Source = f.watcher(i).Source(state, now); c.Retired() {
+		chain.Source = f.watcher(i).Source(state, now)
+		if chain.Problems = append(chain.Problems, f.digester.Problems(i)...); c.Retired() {
 			chain.Nodes, chain.Problems = nil, nil
 		}
 		if len(chain.Problems) == 0 || blamed == maxBlamed {

@@ -66,6 +66,8 @@ type Logs struct {
 	Filler *logindex.Filler
 	// ForBlock is set if a block's digest waits for what is missing, rather than a check.
 	ForBlock bool
+	// Lacks, unless nil, is told of each block whose fingerprints lack a claim's log. It must not block.
+	Lacks func(message.ChainID, api.Block)
 }
 
 // want has a block fetched.
@@ -126,7 +128,9 @@ func (l Logs) compareFinal(c safety.Chain, claim message.Claim) Finding {
 func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) Finding {
 	result := logindex.Differs
 	if b.Time == 0 || b.Time == claim.Timestamp {
-		result = l.Index.Match(b.Hash, claim)
+		if result = l.Index.Match(b.Hash, claim); result == logindex.Differs && l.Lacks != nil {
+			l.Lacks(c.ID(), b.Block)
+		}
 	}
 	switch {
 	case result == logindex.Differs:

@@ -6,3 +6,6 @@ package crashpoint
 
 // Variable is the environment variable that arms a crash point.
 const Variable = "BELAY_CRASH_AT"
+
+// FlipVariable arms a place where a bit is flipped: NAME for every time, and NAME:3 for the first three.
+const FlipVariable = "BELAY_FLIP_AT"

@@ -4,3 +4,6 @@ package crashpoint
 
 // Reach marks a crash point. In this build it does nothing.
 func Reach(string) {}
+
+// Flip marks a place where a fault in memory could spoil some bytes. In this build it does nothing.
+func Flip(string, []byte) {}

@@ -28,3 +28,17 @@ func Reach(name string) {
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	select {} // Delivery is not instant, and the next step must not run.
 }
+
+var flipped, flips, _ = strings.Cut(os.Getenv(FlipVariable), ":")
+
+// Flip marks a place where a fault in memory could spoil some bytes. If it is the armed one, it flips a bit of them.
+func Flip(name string, bytes []byte) {
+	if name != flipped {
+		return
+	}
+	if n, _ := strconv.ParseInt(flips, 10, 64); flipsDone.Add(1) <= n || n == 0 {
+		bytes[0] ^= 1
+	}
+}
+
+var flipsDone atomic.Int64

@@ -2,95 +2,168 @@ package digest
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/crashpoint"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
 const (
-	fetchTimeout = 20 * time.Second
-	// failurePause comes before a block that could not be fetched is tried again.
-	failurePause   = 250 * time.Millisecond
-	proposeTimeout = 5 * time.Second
+	fetchTimeout = 30 * time.Second
 	// partialAfter is how long a digest waits for its sources before what is known so
 	// far is reported. Most blocks wait a moment for others of their own timestamp.
 	partialAfter = 300 * time.Millisecond
-	// lookPace is how often a block that waits longer than that is looked at.
-	lookPace = 25 * time.Millisecond
+
+	// A block that is among the next nearBlocks of its chain is looked at whenever anything changes,
+	// for eagerFor. Any other is looked at less and less often, from minLookPace to maxLookPace.
+	nearBlocks               = 16
+	eagerFor                 = 2 * time.Second
+	minLookPace, maxLookPace = 25 * time.Millisecond, 250 * time.Millisecond
 )
 
-// digest sees one block through, until it is decided or no longer live. It calls
-// fetched when it has the receipts, or has failed to get them.
-func (d *Digester) digest(ctx context.Context, i int, q *queue, b api.Block, fetched func()) {
-	seen := time.Now()
-	header, logs, err := d.hash(ctx, i, d.Chains()[i].Source, b)
-	if err != nil {
-		d.Logger.Debug("could not fetch a block", "chain", i, "block", b, "error", err)
-		sleep.For(ctx, failurePause)
+// run sees a task through, until its block is decided or no longer live, or that fails.
+func (d *Digester) run(ctx context.Context, t *task, progress *ethrpc.Progress) {
+	began := time.Now()
+	header, logs, err := d.read(ethrpc.WithProgress(ctx, progress), t.chain, t.block)
+	if err == nil {
+		d.note(t, func(q *queue) { q.noteFetched(t) })
+		if d.share(ctx, t, header, logs) {
+			crashpoint.Reach("mid-digest")
+			err = d.decide(ctx, t, d.newMatching(t.chain, header, logs, t.seen))
+		}
 	}
-	fetched()
 	if err != nil {
-		return
+		d.Logger.Debug("could not digest a block", "chain", t.chain, "block", t.block, "error", err)
 	}
-	crashpoint.Reach("mid-digest")
-	m := &matching{Digester: d, chain: i, header: header, seen: seen, logs: len(logs.Hashes), messages: len(logs.Consumed), unsorted: logs.Consumed}
-	held := 0
-	defer func() { q.heldClaims.Add(int64(-held)) }()
+	d.note(t, func(q *queue) { q.noteEnd(t, err, time.Since(began), time.Now()) })
+}
+
+// read fetches a block from its chain's nodes, and hashes its logs.
+func (d *Digester) read(ctx context.Context, chain int, b api.Block) (ethrpc.Header, *ethrpc.Logs, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	source := d.Chains()[chain].Source
+	header, err := source.Header(ctx, b.Hash)
+	if err != nil {
+		return header, nil, err
+	}
+	logs, err := source.Logs(ctx, header)
+	if err == nil && len(logs.Hashes) > 0 {
+		crashpoint.Flip("log-hash", logs.Hashes[0][:])
+	}
+	if err == nil && len(logs.Consumed) > 0 {
+		crashpoint.Flip("claim", logs.Consumed[0].Checksum[1:])
+	}
+	return header, logs, err
+}
+
+// share gives a block's hashes to the log index and the peers. That comes before any comparing, or
+// two blocks that consume from each other would wait for ever. It waits until the block has been
+// agreed, and reports false if it is not: what one node has made up must not fill the index.
+func (d *Digester) share(ctx context.Context, t *task, header ethrpc.Header, logs *ethrpc.Logs) bool {
+	var agreed bool
+	d.note(t, func(*queue) { agreed = t.agreed })
+	ctx, cancel := context.WithDeadline(ctx, t.seen.Add(sightingLife))
+	defer cancel()
+	snapshot, err := d.Replica.Await(ctx, func(s *cluster.Snapshot) bool {
+		c := s.Chain(t.chain)
+		return agreed || c.Has(t.block) || slices.Contains(c.Gone(t.block.Number), t.block)
+	})
+	c, outcome := snapshot.Chain(t.chain), "first"
+	switch {
+	case err != nil:
+		outcome = "never_agreed"
+	case d.indexed(c, t.block):
+		outcome = "repeated"
+	default:
+		d.Logs.Filler.Share(indexBlock(c, header), logs.Hashes)
+	}
+	logsTotal.WithLabelValues(outcome).Add(float64(len(logs.Hashes)))
+	return err == nil
+}
+
+func indexBlock(c safety.Chain, h ethrpc.Header) logindex.Block {
+	return logindex.Block{Chain: c.ID(), Number: h.Number, Hash: h.Hash, Parent: h.Parent, Time: h.Time}
+}
+
+// decide compares a block's messages with their sources as those arrive, and reports what it finds.
+// It returns nil when there is no more for it to do.
+func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
+	reported := -1 // how many messages were unmatched in the last digest that was taken
 	for began := time.Now(); ctx.Err() == nil; {
 		indexed := d.Logs.Index.Changed()
 		snapshot, agreed := d.Replica.Watch()
-		if c := snapshot.Chain(i); !c.IsLive(b) || c.At(b.Number).Complete {
-			return
+		c, looked := snapshot.Chain(t.chain), time.Now()
+		if !c.IsLive(t.block) || c.At(t.block.Number).Complete {
+			return nil
 		}
-		record, decisive := m.advance(ctx, snapshot.State)
-		q.heldClaims.Add(int64(m.unmatched() - held))
-		held = m.unmatched()
-
-		patient := time.Since(began) < partialAfter
-		if (decisive || !patient) && d.report(ctx, snapshot.State, record) {
-			continue
+		record, decisive := m.advance(snapshot.State)
+		worked, waited := time.Since(looked), time.Since(began)
+		news := m.unmatched() != reported || !c.At(t.block.Number).Digested
+		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
+		var err error
+		if decisive || news && (waited > partialAfter || len(m.before) > 0) {
+			if err = d.report(ctx, m, record); err == nil {
+				reported = m.unmatched()
+				continue
+			} else if errors.Is(err, errMisread) {
+				return err
+			}
 		}
-		if !patient {
+		if d.hold(t, m, snapshot.State, err) && !news {
+			return nil
+		}
+		if rest(ctx, worked); err != nil || waited > eagerFor || t.block.Number > c.Matched()+nearBlocks {
 			indexed, agreed = nil, nil
 		}
 		select {
 		case <-indexed:
 		case <-agreed:
-		case <-time.After(lookPace):
+		case <-ctx.Done():
+		case <-time.After(min(max(minLookPace, waited/16), maxLookPace)):
 		}
 	}
+	return nil
 }
 
-// hash fetches a block's logs, and shares their hashes. That comes before any
-// comparing, or two blocks that consume from each other would wait for ever.
-func (d *Digester) hash(ctx context.Context, i int, from *ethrpc.Chain, b api.Block) (ethrpc.Header, *ethrpc.Logs, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	header, err := from.Header(ctx, b.Hash)
-	if err != nil {
-		return header, nil, err
+// hold tells the planner that a block must wait, perhaps after a report that failed. It
+// reports whether the chain's blocks hold so many messages that this one should let go of its own.
+func (d *Digester) hold(t *task, m *matching, state *safety.State, reportErr error) (crowded bool) {
+	failed := reportErr != nil && !errors.Is(reportErr, safety.ErrStale)
+	next := comparing
+	if m.lack.lasts(t.seen, time.Now()) || failed {
+		next = stuck
 	}
-	logs, err := from.Logs(ctx, header)
-	if err != nil {
-		return header, nil, err
-	}
-	id := d.Replica.Load().Chain(i).ID()
-	d.Logs.Filler.Share(logindex.Block{Chain: id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}, logs.Hashes)
-	return header, logs, nil
+	d.note(t, func(q *queue) {
+		q.enter(t, next, m.unmatched())
+		if errors.Is(reportErr, safety.ErrInvalidRecord) || errors.Is(reportErr, errNoSecondReading) {
+			t.noteTrouble(reportErr, time.Now())
+		}
+		crowded = q.crowds(t, state)
+	})
+	return crowded
 }
 
-// report appends a record if it holds news, and says whether it did.
-func (d *Digester) report(ctx context.Context, state *safety.State, record safety.Record) bool {
-	if _, err := state.Apply(record); err != nil {
-		return false
+// report has a record agreed: a refutation once a second reading bears it out, and a digest piece by piece.
+func (d *Digester) report(ctx context.Context, m *matching, record safety.Record) error {
+	if digest, ok := record.(*safety.Digest); ok {
+		for _, piece := range digest.Pieces() {
+			if err := d.reporter.report(ctx, piece); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
-	defer cancel()
-	_, err := d.Replica.Propose(ctx, record)
-	return err == nil
+	if err := m.confirm(ctx); err != nil {
+		sleep.For(ctx, maxLookPace)
+		return err
+	}
+	return d.reporter.report(ctx, record)
 }

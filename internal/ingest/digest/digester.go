@@ -2,42 +2,38 @@
 //
 // Digesting is the heavy work: fetch a block's receipts, hash its logs, share the
 // hashes, and compare each message that it consumes with its source. The result
-// names the block hashes that it holds for, so it needs no owner and no lock.
-// Validators are ranked for each block. The first digests it, and the next steps
-// in if no result comes.
+// names the block hashes that it holds for, so it needs no lock, and doing it twice is only a waste.
+//
+//	planner.go, queue.go, work.go   which validator digests which block; passive
+//	block.go, matching.go           one block, from its receipts to its record
+//	reporter.go                     many records in one append
+//	reread.go, audit.go             second readings, for one can be wrong
+//	digester.go                     the goroutines and the clock
 package digest
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const (
-	schedulePace = 25 * time.Millisecond
-	// maxWarmUp bounds the wait for logs that nobody may have any more.
-	maxWarmUp = 90 * time.Second
-	// recentPast is how far back new blocks draw on so many final ones that fetching
-	// them on demand would take seconds. Before the anchors, the others are no better off.
-	recentPast = 10 * time.Minute
-
-	// For each chain: blocks being fetched, blocks looked at, and messages held while they wait.
-	maxFetches     = 3
-	maxBacklog     = 4096
-	maxHeldClaims  = 1 << 18
-	maxWantsAtOnce = 8
+	planPace = 25 * time.Millisecond
+	// stallAfter is how long every node must have been overdue for a fetch to be passed on.
+	stallAfter = 500 * time.Millisecond
 )
 
 // Chain is a validator's access to one chain.
@@ -46,94 +42,147 @@ type Chain struct {
 	Watcher *watch.Watcher
 }
 
-// Digester does a validator's share of the digesting.
-type Digester struct {
+// Options join a [Digester] to the rest of its validator.
+type Options struct {
 	Replica    *cluster.Replica
+	Health     *cluster.Health
+	Transport  *peer.Transport
 	Logs       verdict.Logs
 	Settlement *watch.Watcher
 	// Chains returns the chains followed so far, by index.
 	Chains func() []Chain
-	// Rank gives this validator's place, from 0, in the queue of live validators for a ticket.
-	Rank func(ticket uint64) int
-	// Workers counts those validators.
-	Workers func() int
-	// Ready is called once the log index holds enough for this validator to take its share.
-	Ready  func()
 	Logger *slog.Logger
-
-	queues  []*queue
-	workers sync.WaitGroup
-	// fetched tells that a fetch has ended, and so another may begin.
-	fetched latest.Prompt
 }
 
-// queue is the digester's state for one chain.
-type queue struct {
-	fetches, heldClaims atomic.Int64
-	// The rest belongs to the scheduling goroutine.
-	pending map[common.Hash]*pendingBlock
-	// indexed is a block up to which the log index is known to hold the branch.
-	indexed api.Block
+// Digester does a validator's share of the digesting.
+type Digester struct {
+	Options
+	reporter *reporter
+	suspects chan suspect
+	// beforeNotices has the last state seen before each of the latest notices, oldest first.
+	beforeNotices latest.Value[[]*safety.State]
+	workers       sync.WaitGroup
+	replan        latest.Prompt
+
+	mu      sync.Mutex
+	planner planner
+	fetches map[*task]*ethrpc.Progress
+}
+
+// New returns a digester that serves its peers on mux.
+func New(o Options, mux *http.ServeMux) *Digester {
+	o.Logs.ForBlock = true
+	d := &Digester{
+		Options: o, reporter: newReporter(o.Replica), suspects: make(chan suspect, maxSuspects),
+		replan: latest.NewPrompt(), fetches: map[*task]*ethrpc.Progress{},
+	}
+	mux.HandleFunc("GET "+readingPath+"/{chain}/{hash}/{log}", d.serveReading)
+	return d
 }
 
 // Run digests until ctx ends.
 func (d *Digester) Run(ctx context.Context) {
 	defer d.workers.Wait()
-	d.Logs.ForBlock, d.fetched = true, latest.NewPrompt()
-	ticker := time.NewTicker(schedulePace)
+	d.workers.Go(func() { d.reporter.run(ctx) })
+	d.workers.Go(func() { d.keepIndexed(ctx) })
+	d.workers.Go(func() { d.keepAuditing(ctx) })
+	ticker := time.NewTicker(planPace)
 	defer ticker.Stop()
-	began := time.Now()
-	for tick, ready := false, false; ; {
+	var heard teamCache
+	for last := d.Replica.Load().State; ctx.Err() == nil; {
 		snapshot, changed := d.Replica.Watch()
-		for len(d.queues) < min(len(d.Chains()), len(snapshot.Network().Chains)) {
-			d.queues = append(d.queues, &queue{pending: map[common.Hash]*pendingBlock{}})
-		}
-		d.schedule(ctx, snapshot.State)
-		for i := 0; tick && i < len(d.queues); i++ {
-			d.refill(snapshot.Chain(i), d.queues[i])
-		}
-		// Until then every digest here would wait for fetches, and hold up all chains.
-		if tick && !ready && (d.caughtUp(snapshot.State) || time.Since(began) > maxWarmUp) {
-			ready = true
-			d.Ready()
-		}
+		d.noteNotices(last, snapshot.State)
+		last = snapshot.State
+		began := time.Now()
+		d.plan(ctx, view{state: snapshot.State, team: heard.team(d.Health.Workers()), indexed: d.indexed, now: began})
+		rest(ctx, time.Since(began))
 		select {
 		case <-ctx.Done():
-			return
 		case <-changed:
-			tick = false
-		case <-d.fetched:
-			tick = false
+		case <-d.replan:
 		case <-ticker.C:
-			tick = true
 		}
 	}
 }
 
-func (d *Digester) caughtUp(state *safety.State) bool {
-	for i, q := range d.queues {
-		c, anchor := state.Chain(i), state.Network().Chains[i].Anchor
-		if q.indexed.Number < c.Height(api.CrossUnsafe) || !d.Logs.Filler.FilledBack(c.ID(), recentPast, anchor.Number) {
-			return false
-		}
+// rest follows some work that is repeated at each change, so that it can never take a whole core.
+func rest(ctx context.Context, worked time.Duration) {
+	if worked > 200*time.Microsecond {
+		sleep.For(ctx, min(3*worked, planPace))
 	}
-	return true
 }
 
-// refill asks for the logs of unfinalized blocks that others have digested, but whose
-// hashes never came: newest first, as those are what checks ask about.
-func (d *Digester) refill(c safety.Chain, q *queue) {
-	if !c.Has(q.indexed) {
-		q.indexed = c.At(c.Height(api.Finalized)).Block
+func (d *Digester) plan(ctx context.Context, v view) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	chains := d.Chains()
+	for i := len(d.planner.queues); i < min(len(chains), len(v.state.Network().Chains)); i++ {
+		d.planner.queues = append(d.planner.queues, newQueue(i))
+		chains[i].Source.OnHead(func(h ethrpc.Header) { d.sight(i, h) })
 	}
-	for n := q.indexed.Number + 1; n <= c.Top() && d.Logs.Index.Has(c.ID(), n, c.At(n).Hash); n++ {
-		q.indexed = c.At(n).Block
+	for t, progress := range d.fetches {
+		d.planner.queues[t.chain].noteProgress(t, progress.Overdue(stallAfter), v.now)
 	}
-	wanted := 0
-	for n := c.Top(); n > q.indexed.Number && wanted < maxWantsAtOnce; n-- {
-		if b := c.At(n); b.Digested && !d.Logs.Index.Has(c.ID(), n, b.Hash) {
-			d.Logs.Filler.Want(c.ID(), n, b.Hash)
-			wanted++
+	start, work := d.planner.plan(v)
+	d.Health.SetWork(work.encode())
+	for _, t := range start {
+		progress := new(ethrpc.Progress)
+		d.fetches[t] = progress
+		startedTotal.WithLabelValues(t.why).Inc()
+		d.workers.Go(func() { d.run(ctx, t, progress) })
+	}
+}
+
+func (d *Digester) sight(chain int, h ethrpc.Header) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.planner.queues[chain].sight(d.Replica.Load().Chain(chain), h, time.Now())
+	d.replan.Send()
+}
+
+// note tells a task's queue of something.
+func (d *Digester) note(t *task, change func(*queue)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := t.phase
+	if change(d.planner.queues[t.chain]); t.phase != before {
+		delete(d.fetches, t)
+		d.replan.Send()
+	}
+}
+
+func (d *Digester) indexed(c safety.Chain, b api.Block) bool {
+	return d.Logs.Index.Has(c.ID(), b.Number, b.Hash)
+}
+
+// Problems says what keeps this validator from digesting the blocks of the chain with an index.
+func (d *Digester) Problems(chain int) []api.Problem {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if chain < 0 || chain >= len(d.planner.queues) {
+		return nil
+	}
+	return d.planner.queues[chain].problems(time.Now())
+}
+
+// teamCache decodes what each peer says only when that changes.
+type teamCache []struct {
+	encoded []byte
+	member  member
+}
+
+func (c *teamCache) team(workers []cluster.Worker) team {
+	if len(*c) != len(workers) {
+		*c = make(teamCache, len(workers))
+	}
+	t := make(team, len(workers))
+	for k, w := range workers {
+		known := &(*c)[k]
+		if !bytes.Equal(known.encoded, w.Work) {
+			known.encoded, known.member = w.Work, newMember(w.Work)
 		}
+		t[k] = known.member
+		t[k].self = w.Self
 	}
+	return t
 }

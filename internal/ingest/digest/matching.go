@@ -1,7 +1,7 @@
 package digest
 
 import (
-	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -20,17 +20,38 @@ type matching struct {
 	*Digester
 	chain  int
 	header ethrpc.Header
-	// seen is a time by which the block had been seen. A refutation's witness must be
+	// seen is a time by which the block had been seen. For a refutation the source's nodes must be read
 	// later, or the block might have drawn on source blocks that we have yet to see.
 	seen           time.Time
 	logs, messages int
 	// unsorted holds the messages until they have passed the rules that need no source.
 	unsorted []ethrpc.Consumed
-	sources  []sourceMatch // by chain index
+	sources  []sourceMatch
+
+	// before has the states in which the block was live, and which a notice then followed.
+	before []*safety.State
+	lack   lack
+	// grounds are those of the last refutation, and confirmed the last that were read again.
+	grounds, confirmed grounds
+}
+
+// grounds is what a refutation rests on that one reading could have got wrong.
+type grounds struct {
+	consumed ethrpc.Consumed
+	// rereadConsumer is false if the message matched a fallen block, which a misread one could not.
+	rereadConsumer bool
+	// compared, unless zero, is the block of chain source whose fingerprints lack the log.
+	source   int
+	compared api.Block
+}
+
+func (d *Digester) newMatching(chain int, header ethrpc.Header, logs *ethrpc.Logs, seen time.Time) *matching {
+	return &matching{Digester: d, chain: chain, header: header, seen: seen, logs: len(logs.Hashes), messages: len(logs.Consumed), unsorted: logs.Consumed}
 }
 
 // sourceMatch is what a block consumes from one chain.
 type sourceMatch struct {
+	chain     int
 	unmatched []ethrpc.Consumed
 	// link is the highest block matched that was not final. All matches are on its branch.
 	link  api.Block
@@ -39,20 +60,22 @@ type sourceMatch struct {
 
 // advance compares what it can, and returns the record that says so. A record is
 // decisive if it completes the block or makes it invalid.
-func (m *matching) advance(ctx context.Context, state *safety.State) (record safety.Record, decisive bool) {
+func (m *matching) advance(state *safety.State) (record safety.Record, decisive bool) {
 	if refutation := m.sort(state); refutation != nil {
 		return refutation, true
 	}
 	// Every source is looked at, for the core refuses a digest with a link below finality.
 	fallen := false
-	for i := range m.sources {
-		fallen = !m.sources[i].keepLink(state.Chain(i)) || fallen
+	for k := range m.sources {
+		fallen = !m.sources[k].keepLink(state.Chain(m.sources[k].chain)) || fallen
 	}
 	if fallen {
-		return m.digest(), true // The core fells a block that links to a fallen one.
+		return m.digest(), true // The core invalidates a block that links to a fallen one.
 	}
-	for i := range m.sources {
-		if refutation := m.match(ctx, state, i); refutation != nil {
+	m.lack.forget()
+	m.recallNotices()
+	for k := range m.sources {
+		if refutation := m.match(state, &m.sources[k]); refutation != nil {
 			return refutation, true
 		}
 	}
@@ -61,29 +84,29 @@ func (m *matching) advance(ctx context.Context, state *safety.State) (record saf
 
 // sort groups the messages by source, unless one is wrong on its face.
 func (m *matching) sort(state *safety.State) *safety.Refutation {
-	if m.sources != nil {
-		return nil
-	}
-	sources := make([]sourceMatch, len(state.Network().Chains))
-	chains, counts := make([]int32, len(m.unsorted)), make([]int, len(sources))
+	chains, counts := make([]int32, len(m.unsorted)), map[int]int{}
 	for k, consumed := range m.unsorted {
 		i, wrong := verdict.Admit(state, consumed.Claim, m.header.Time, 0)
 		if consumed.Malformed {
 			wrong = api.ReasonMalformed
 		}
 		if wrong != "" {
+			m.grounds = grounds{consumed: consumed, rereadConsumer: true}
 			return m.refutation(consumed, wrong)
 		}
 		chains[k] = int32(i)
 		counts[i]++
 	}
-	for i := range sources {
-		sources[i].unmatched = make([]ethrpc.Consumed, 0, counts[i])
+	places := make(map[int]int, len(counts))
+	for _, i := range slices.Sorted(maps.Keys(counts)) {
+		places[i] = len(m.sources)
+		m.sources = append(m.sources, sourceMatch{chain: i, unmatched: make([]ethrpc.Consumed, 0, counts[i])})
 	}
 	for k, i := range chains {
-		sources[i].unmatched = append(sources[i].unmatched, m.unsorted[k])
+		s := &m.sources[places[int(i)]]
+		s.unmatched = append(s.unmatched, m.unsorted[k])
 	}
-	m.sources, m.unsorted = sources, nil
+	m.unsorted = nil
 	return nil
 }
 
@@ -102,8 +125,8 @@ func (s *sourceMatch) keepLink(c safety.Chain) bool {
 }
 
 // match compares the messages from one source that have not matched yet.
-func (m *matching) match(ctx context.Context, state *safety.State, i int) *safety.Refutation {
-	s, c := &m.sources[i], state.Chain(i)
+func (m *matching) match(state *safety.State, s *sourceMatch) *safety.Refutation {
+	i, c := s.chain, state.Chain(s.chain)
 	var left []ethrpc.Consumed
 	for k, consumed := range s.unmatched {
 		if k%claimsPerTurn == 0 {
@@ -114,9 +137,15 @@ func (m *matching) match(ctx context.Context, state *safety.State, i int) *safet
 			s.add(uint32(i), consumed, finding.Block, m.header.Time)
 			continue
 		}
-		if finding.Outcome == verdict.Absent && m.refutes(state, i, finding) {
-			return m.refutationBy(consumed, finding)
+		refutation := m.fellUnder(c, i, consumed)
+		if refutation == nil && finding.Outcome == verdict.Absent && m.refutes(state, i, finding) {
+			refutation = m.refutationBy(consumed, i, finding)
 		}
+		if refutation != nil {
+			s.unmatched = append(left, s.unmatched[k:]...)
+			return refutation
+		}
+		m.lack.note(c, consumed, finding, m.blockTime(i))
 		left = append(left, consumed)
 	}
 	s.unmatched = left
@@ -155,6 +184,13 @@ func (m *matching) refutes(state *safety.State, i int, finding verdict.Finding) 
 	return i < len(chains) && finding.Refutes(state.Chain(i), chains[i].Watcher.Nodes(), m.Settlement.Settlement(state), m.seen, time.Now())
 }
 
+func (m *matching) blockTime(source int) time.Duration {
+	if chains := m.Chains(); source < len(chains) {
+		return chains[source].Watcher.Nodes().BlockTime
+	}
+	return 0
+}
+
 func (m *matching) refutation(consumed ethrpc.Consumed, reason api.Reason) *safety.Refutation {
 	return &safety.Refutation{
 		Chain: uint32(m.chain), Block: m.header.Block(), Log: consumed.LogIndex, Reason: reason, Source: consumed.ChainID,
@@ -162,7 +198,11 @@ func (m *matching) refutation(consumed ethrpc.Consumed, reason api.Reason) *safe
 	}
 }
 
-func (m *matching) refutationBy(consumed ethrpc.Consumed, finding verdict.Finding) *safety.Refutation {
+func (m *matching) refutationBy(consumed ethrpc.Consumed, source int, finding verdict.Finding) *safety.Refutation {
+	m.grounds = grounds{consumed: consumed, rereadConsumer: finding.Lost == api.Block{}, source: source}
+	if b := finding.Block; b.Number == consumed.BlockNumber && b.Block != finding.Lost && (b.Time == 0 || b.Time == consumed.Timestamp) {
+		m.grounds.compared = b.Block
+	}
 	refutation := m.refutation(consumed, finding.Reason)
 	refutation.Lost, refutation.Abandoned = finding.Lost, finding.Abandoned
 	if finding.Block.Level != api.Finalized {
@@ -176,7 +216,8 @@ func (m *matching) digest() *safety.Digest {
 		Chain: uint32(m.chain), Block: m.header.Block(), Parent: m.header.Parent, Time: m.header.Time,
 		Logs: uint64(m.logs), Messages: uint64(m.messages),
 	}
-	for i, s := range m.sources {
+	for _, s := range m.sources {
+		i := s.chain
 		if s.link != (api.Block{}) {
 			digest.Links = append(digest.Links, safety.Link{Chain: uint32(i), Block: s.link})
 			digest.Edges = append(digest.Edges, s.edges...)

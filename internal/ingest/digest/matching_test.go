@@ -45,13 +45,13 @@ func TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile(t *testing.T
 	// Both sources had matched, and nothing could be reported, when one was finalized and the other fell.
 	m := &matching{
 		chain: consumer, header: ethrpc.Header{Number: 1, Hash: block(consumer, 1).Hash, Parent: block(consumer, 0).Hash, Time: 1},
-		sources: []sourceMatch{fallen: {link: block(fallen, 1)}, final: {link: block(final, 1)}, consumer: {}},
+		sources: []sourceMatch{{chain: fallen, link: block(fallen, 1)}, {chain: final, link: block(final, 1)}},
 	}
 	s1 := block(9, 1)
 	apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: s1.Hash, Batches: []safety.Batch{batch}}}, Finalized: s1})
 	apply(&safety.Head{Chain: fallen, Revision: 1, Base: block(fallen, 0)})
 
-	record, _ := m.advance(t.Context(), state)
+	record, _ := m.advance(state)
 	if apply(record); state.Chain(consumer).IsLive(block(consumer, 1)) {
 		t.Error("the consumer stands")
 	}

@@ -25,7 +25,11 @@ func weigh(c safety.Chain) uint64 {
 // ticket deals the blocks of one timestamp to the validators in turn, so that the busiest
 // chains, which are usually listed first, go to different ones. The deal moves on with
 // the timestamp, so that a chain catching up is spread over all validators.
-func ticket(chain int, b safety.Block) uint64 {
+// So are the blocks that share a timestamp, or have none yet.
+func ticket(chain int, number, time, parentTime uint64) uint64 {
 	const golden = 0x9e3779b97f4a7c15
-	return (b.Time*golden)>>32 + uint64(chain)
+	if time == parentTime || time == 0 {
+		time += number
+	}
+	return (time*golden)>>32 + uint64(chain)
 }

@@ -1,0 +1,116 @@
+package digest
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+const (
+	// A block that nobody claims is left this long to each able validator whose turn comes
+	// first. It happens only if validators disagree on who is alive, and so on whose turn it is.
+	unclaimedPatience = time.Second
+
+	// Fetches at once, of one chain and of all. Those that have stalled count only for their chain.
+	maxChainFetches = 4
+	maxFetches      = 64
+	// maxHeldClaims bounds the messages that one chain's blocks keep in memory while they
+	// wait for their sources. The lowest block may always keep its own.
+	maxHeldClaims = 1 << 18
+)
+
+// planner decides which blocks this validator digests, and when. It is passive: it has no
+// clock, goroutine or I/O.
+//
+// Validators take turns to be first for a block. A later one steps in on evidence: when all
+// before it are dead, have given up their share, or have said that they cannot do the block.
+// That a block takes long is no evidence, so a slow log or a busy cluster never adds to the work.
+type planner struct {
+	queues []*queue
+}
+
+// view is what a plan is made from.
+type view struct {
+	state *safety.State
+	team  team
+	// indexed reports whether the log index holds a block.
+	indexed func(safety.Chain, api.Block) bool
+	now     time.Time
+}
+
+// plan returns the tasks to start, and what to tell the others. Its cost grows with the chains
+// and with the blocks that have arrived since the last plan, but not with the length of a backlog.
+func (p *planner) plan(v view) (start []*task, w work) {
+	var ours []*task
+	fetches := 0
+	for _, q := range p.queues {
+		q.follow(v)
+		for _, t := range q.tasks {
+			if t.phase == fetching {
+				fetches++
+			}
+			if q.isOurs(t, v) {
+				ours = append(ours, t)
+			}
+		}
+	}
+	// The oldest go first, as later ones wait for them, and of those the largest, as it takes longest.
+	slices.SortStableFunc(ours, func(a, b *task) int {
+		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(b.logs, a.logs))
+	})
+	for _, t := range ours {
+		if q := p.queues[t.chain]; fetches < maxFetches && q.fetches < maxChainFetches && (!t.digested || !q.crowds(t, v.state)) {
+			q.begin(t)
+			start, fetches = append(start, t), fetches+1
+		}
+	}
+	return start, p.work(ours, v.now)
+}
+
+// isOurs reports whether this validator should start on a task as soon as it has room.
+func (q *queue) isOurs(t *task, v view) bool {
+	unclaimed := v.now.Sub(t.looked)
+	t.looked = v.now
+	if t.phase != idle || v.now.Before(t.notBefore) || v.team.claims(t.id()) {
+		return false
+	}
+	t.unclaimed += unclaimed
+	all, able := v.team.ahead(t.id(), t.ticket)
+	switch {
+	case t.failures > 0:
+		t.why = whyRetry
+	case all == 0:
+		t.why = whyTurn
+	case able == 0:
+		t.why = whyPassed
+	default:
+		t.why = whyUnclaimed
+	}
+	return t.unclaimed >= time.Duration(able)*unclaimedPatience
+}
+
+// work says what this validator is doing. ours has the tasks that it means to start.
+func (p *planner) work(ours []*task, now time.Time) (w work) {
+	for _, q := range p.queues {
+		if now.Before(q.unreadableUntil) {
+			w.Unreadable = append(w.Unreadable, uint32(q.chain))
+		}
+		for _, t := range q.tasks {
+			switch {
+			case t.phase == comparing, t.phase == fetching && t.failures == 0:
+				w.Claimed = append(w.Claimed, t.id())
+			case t.phase != idle || t.failures > 0:
+				w.Passed = append(w.Passed, t.id())
+			}
+		}
+	}
+	for _, t := range ours {
+		if t.phase == idle && t.failures == 0 && !now.Before(p.queues[t.chain].unreadableUntil) {
+			w.Claimed = append(w.Claimed, t.id())
+		}
+	}
+	return w
+}
