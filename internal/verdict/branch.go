@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxNewBlocks bounds one report of a branch. A longer absence is made up in several.
-	MaxNewBlocks = 2048
+	// maxNewBlocks bounds one report of a branch. A longer absence is made up in several.
+	maxNewBlocks = 2048
 	// branchSlackBlocks is how far a branch reaches below the finalized head, so that it
 	// also serves a state that is a moment old.
 	branchSlackBlocks = 256
@@ -56,9 +56,9 @@ func (a Agreed) header(number uint64) safety.Header {
 // limit keeps a node that claims a vast head from taking time and memory without end.
 // It lies above any blocks that have fallen, for those return only under a new one.
 func (a Agreed) Horizon() uint64 {
-	horizon := a.Top + MaxNewBlocks
+	horizon := a.Top + maxNewBlocks
 	for a.settlement == nil && len(a.chain.Gone(horizon)) > 0 {
-		horizon += MaxNewBlocks
+		horizon += maxNewBlocks
 	}
 	return horizon
 }
@@ -101,8 +101,11 @@ func (b Branch) At(number uint64) api.Block {
 	return api.Block{Number: number, Hash: b.headers[number-b.first].Hash}
 }
 
-// Above returns the headers above a block of the branch. The caller must not change them.
-func (b Branch) Above(number uint64) []safety.Header { return b.headers[number-b.first+1:] }
+// IsPublished reports whether the core holds that a chain shows just this branch, and has drawn the consequences.
+func (b Branch) IsPublished(c safety.Chain) bool {
+	sound := c.Top() == c.Height(api.LocalUnsafe)
+	return c.Published() == b.Head() && c.At(c.Top()).Block == b.Head() && sound == (c.Owed() == nil) && !c.Abandoned()
+}
 
 // Has reports whether a block is on the branch.
 func (b Branch) Has(block api.Block) bool {

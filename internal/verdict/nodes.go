@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 // Nodes is what the nodes of a chain, or of settlement, have shown one validator. It is immutable.
@@ -33,12 +34,18 @@ func (n *Nodes) Resume(agreed Agreed) {
 	}
 }
 
-// SequencerShown returns the highest block of a branch that the sequencer's node has shown, or 0.
-func (n *Nodes) SequencerShown(b Branch) (number uint64) {
-	if n.Sequencer {
-		number, _ = n.Readings[0].peak.shares(b.first, b.Head().Number, b.At)
+// Head returns the record which says that the chain with an index shows a branch.
+func (n *Nodes) Head(chain int, agreed Agreed, shown Branch) *safety.Head {
+	head := &safety.Head{Chain: uint32(chain), Revision: agreed.Revision, Base: shown.Base(agreed)}
+	headers := shown.headers[head.Base.Number-shown.first+1:]
+	if len(headers) > maxNewBlocks {
+		headers, head.Beyond = headers[:maxNewBlocks], shown.Head()
 	}
-	return number
+	head.Headers = slices.Clone(headers)
+	if n.Sequencer {
+		head.SequencerShown, _ = n.Readings[0].peak.shares(shown.first, shown.Head().Number, shown.At)
+	}
+	return head
 }
 
 // Window says which readings count.

@@ -1,0 +1,225 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// scene is one chain with one node, whose replies a test gives by hand.
+type scene struct {
+	*testing.T
+	tree
+	now   time.Time
+	state *safety.State
+	nodes Nodes
+	// blocks are those agreed at the start, from genesis.
+	blocks []*treeBlock
+}
+
+func newScene(t *testing.T, length int) *scene {
+	s := &scene{T: t, now: epoch, nodes: Nodes{Agree: 1, Readings: []*Reading{{}}}}
+	s.blocks = s.grow(s.child(nil, epoch), length)
+	s.state = found(t, s.blocks[0])
+	for s.agreed().Top < uint64(length) {
+		s.shows(s.blocks[min(length, int(s.agreed().Horizon()))], tick)
+	}
+	return s
+}
+
+// grow returns a block and some descendants.
+func (s *scene) grow(from *treeBlock, count int) []*treeBlock {
+	blocks := []*treeBlock{from}
+	for range count {
+		blocks = append(blocks, s.child(blocks[len(blocks)-1], s.now))
+	}
+	return blocks
+}
+
+func (s *scene) agreed() Agreed { return AgreedChain(s.state.Chain(0)) }
+
+func (s *scene) apply(record safety.Record) {
+	s.Helper()
+	var err error
+	if s.state, err = s.state.Apply(record); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *scene) rule() Ruling {
+	return s.nodes.Rule(s.agreed(), quietSettlement(s.state, s.now), s.now)
+}
+
+// shows has the node show a head for a while, and reports whatever the rule finds.
+func (s *scene) shows(head *treeBlock, span time.Duration) {
+	for end := s.now.Add(span); s.now.Before(end); {
+		s.now = s.now.Add(tick)
+		s.nodes.Readings[0] = read(s.nodes.Readings[0], head, s.agreed(), s.now)
+		if ruling := s.rule(); ruling.Report {
+			s.state, _ = s.state.Apply(s.nodes.Head(0, s.agreed(), ruling.Branch))
+		}
+	}
+}
+
+func (s *scene) want(top *treeBlock, notices uint64) {
+	s.Helper()
+	if agreed := s.agreed(); agreed.At(agreed.Top) != top.Block() || s.state.LatestNotice() != notices {
+		s.Fatalf("%v is agreed after %d notices, and not %v after %d", agreed.At(agreed.Top), s.state.LatestNotice(), top.Block(), notices)
+	}
+}
+
+func TestARewindByWayOfASiblingSparesItsTarget(t *testing.T) {
+	s := newScene(t, 3)
+	target := s.blocks[2]
+	s.shows(s.child(target.parent, s.now), 40*time.Millisecond)
+	s.shows(target, 100*time.Millisecond)
+	s.want(s.blocks[3], 0)
+
+	rebuilt := s.child(target, s.now)
+	s.shows(rebuilt, RivalLasts+tick)
+	s.want(rebuilt, 1)
+	if !s.state.Chain(0).IsLive(target.Block()) {
+		t.Error("the target has fallen")
+	}
+}
+
+func TestAChainThatObeysMayShowTheSiblingForLonger(t *testing.T) {
+	s := newScene(t, 3)
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	sibling := s.child(s.blocks[1], s.now)
+	s.shows(sibling, MaxLag)
+	s.want(s.blocks[3], 1)
+	s.shows(sibling, 2*tick)
+	s.want(sibling, 2)
+}
+
+func TestANodeThatTrailsARollbackDoesNotUndoIt(t *testing.T) {
+	s := newScene(t, 2)
+	s.shows(s.blocks[2], tick)
+	rival := s.child(s.blocks[1], s.now)
+	// Another validator, whose nodes are quicker, reports the rival.
+	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: rival.Hash, Time: rival.Time}}})
+	s.shows(s.blocks[2], MaxLag)
+	s.want(rival, 1)
+}
+
+func TestAReadingFromBeforeTheLastChangeReportsNothing(t *testing.T) {
+	s := newScene(t, 1)
+	stale, next := s.agreed(), s.child(s.blocks[1], s.now)
+	s.apply(&safety.Rewind{First: api.Block{Number: 9}, Last: api.Block{Number: 9}})
+	s.nodes.Readings[0] = read(s.nodes.Readings[0], next, stale, s.now)
+	if s.rule().Report {
+		t.Error("it does")
+	}
+	if s.nodes.Readings[0] = read(s.nodes.Readings[0], next, s.agreed(), s.now); !s.rule().Report {
+		t.Error("nor does a current one")
+	}
+}
+
+func TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise(t *testing.T) {
+	s := newScene(t, 9)
+	s.shows(s.blocks[2], dipLasts-time.Second)
+	s.shows(s.blocks[3], dipLasts/2)
+	s.now = s.now.Add(time.Minute)
+	s.shows(s.blocks[3], time.Second)
+	s.want(s.blocks[9], 0)
+
+	// It comes down further. That is timed by itself.
+	s.shows(s.blocks[1], dipLasts/2)
+	s.want(s.blocks[3], 1)
+	s.shows(s.blocks[1], dipLasts/2+2*tick)
+	s.want(s.blocks[1], 2)
+}
+
+func TestANodeBelowTheSettledHeadNeverShowsARollback(t *testing.T) {
+	s := newScene(t, 3)
+	batch := safety.Batch{First: 1, Parent: s.blocks[0].Hash, Hashes: []common.Hash{s.blocks[1].Hash, s.blocks[2].Hash}}
+	base, _, _ := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Base: base, Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 2}, Batches: []safety.Batch{batch}}}})
+	s.shows(s.blocks[1], 3*dipLasts)
+	s.want(s.blocks[3], 0)
+}
+
+func TestAFallenBranchLongerThanOneRecordReturnsUnderANewBlock(t *testing.T) {
+	const length = 2*maxNewBlocks + 10
+	s := newScene(t, length)
+	s.shows(s.child(s.blocks[0], s.now), RivalLasts+tick)
+	back := s.child(s.blocks[length], s.now)
+	for range 20 {
+		s.shows(back.below(int(back.Number-min(back.Number, s.agreed().Horizon()))), RivalLasts)
+	}
+	s.want(back, 2)
+}
+
+func TestABranchThatIsCutBackLeavesOlderReadingsAlone(t *testing.T) {
+	s := newScene(t, 5)
+	old, rival := s.nodes.Readings[0], s.child(s.blocks[2], s.now)
+	next := read(read(old, s.blocks[2], s.agreed(), s.now), rival, s.agreed(), s.now)
+	if !old.Has(s.blocks[3].Block()) || old.Has(rival.Block()) {
+		t.Error("the old reading has changed")
+	}
+	if !next.Replaces(s.blocks[3].Block()) || next.Replaces(s.blocks[4].Block()) || next.Base(s.agreed()) != s.blocks[2].Block() {
+		t.Error("the new reading should replace block 3, and know nothing of block 4")
+	}
+}
+
+func TestABranchMayLieBelowFinalityOrAgainstIt(t *testing.T) {
+	s := newScene(t, 6)
+	s.state = found(t, s.blocks[4])
+	rival, reading := s.grow(s.blocks[1], 5), new(Reading)
+	for _, step := range []struct{ head, base *treeBlock }{{s.blocks[2], s.blocks[2]}, {s.blocks[6], s.blocks[4]}, {rival[5], rival[3]}} {
+		if reading = read(reading, step.head, s.agreed(), s.now); reading.Base(s.agreed()) != step.base.Block() {
+			t.Errorf("with the head at %v, the base is %v", step.head.Block(), reading.Base(s.agreed()))
+		}
+	}
+}
+
+func TestABranchForgetsWhatIsLongFinal(t *testing.T) {
+	s := newScene(t, 0)
+	reading := new(Reading)
+	for _, b := range s.grow(s.blocks[0], 3*branchSlackBlocks)[1:] {
+		reading = read(reading, b, AgreedChain(found(t, b.parent).Chain(0)), s.now)
+	}
+	if len(reading.headers) > branchSlackBlocks+2 {
+		t.Errorf("it holds %d headers", len(reading.headers))
+	}
+}
+
+func TestARefutationWaitsUntilNoHealthyNodeCanTrail(t *testing.T) {
+	s := newScene(t, 1)
+	seen := s.now
+	refutes := func(settlement Settlement) bool {
+		c := s.state.Chain(0)
+		return Finding{Outcome: Absent, Block: c.At(1)}.Refutes(c, &s.nodes, settlement, seen, s.now)
+	}
+	if s.shows(s.blocks[1], MaxLag-tick); refutes(quietSettlement(s.state, s.now)) {
+		t.Error("it does not")
+	}
+	if s.shows(s.blocks[1], tick); !refutes(quietSettlement(s.state, s.now)) {
+		t.Error("it waits for longer")
+	}
+	if refutes(quietSettlement(s.state, s.now.Add(-tick))) {
+		t.Error("it does not wait for settlement's nodes")
+	}
+	if s.nodes.BlockTime = modelBlockTime; refutes(quietSettlement(s.state, s.now)) {
+		t.Error("it does not wait for a sign that the node is not frozen")
+	}
+	if s.shows(s.child(s.blocks[1], s.now), tick); !refutes(quietSettlement(s.state, s.now)) {
+		t.Error("a new block is not taken for that sign")
+	}
+}
+
+func TestSupportIsNotReusedForAnotherStateOrForLong(t *testing.T) {
+	s := newScene(t, 1)
+	support := &Support{state: s.state, at: s.now}
+	if !support.Serves(s.state, s.now) || support.Serves(s.state, s.now.Add(supportLife)) {
+		t.Error("it is not reused just for its life")
+	}
+	if s.apply(&safety.Rewind{First: s.blocks[1].Block(), Last: s.blocks[1].Block()}); support.Serves(s.state, s.now) {
+		t.Error("it is reused after a rollback")
+	}
+}
