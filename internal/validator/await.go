@@ -3,44 +3,156 @@ package validator
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
-// doubtInterval is how often a held check is made again while this validator is unsure
-// of it. Such a doubt can end with no change in the agreed state.
-const doubtInterval = 25 * time.Millisecond
+const (
+	// A doubt can end with no change in the agreed state, so a held check that this validator is
+	// unsure of is made again after a pause. That grows with their number: while a chain is dead,
+	// most checks are in doubt, and repeating them all would leave no time for the rest.
+	minDoubtPause   = 10 * time.Millisecond
+	pausePerDoubted = 20 * time.Microsecond
+	// lookPace is how often any held check is looked at, in case what it waits for moved none of its chains' heads.
+	lookPace = 250 * time.Millisecond
+)
 
 // Await returns those of the held questions that are worth checking again, once there are any.
 func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
-	var doubted <-chan time.Time
-	if slices.ContainsFunc(last, func(answer api.Answer) bool { return answer.Reason.Unsure() }) {
-		doubted = time.After(doubtInterval)
+	wake := latest.NewPrompt()
+	defer v.waiting.subscribe(wake, topicsOf(v.replica.Load().State, questions, last))()
+	var doubtOver <-chan time.Time
+	if doubted := int64(len(indexesOf(last, api.Reason.Unsure))); doubted > 0 {
+		doubtOver = time.After(max(minDoubtPause, pausePerDoubted*time.Duration(v.waiting.doubted.Add(doubted))))
+		defer v.waiting.doubted.Add(-doubted)
 	}
-	for lookAgain := false; ; {
-		snapshot, replaced := v.replica.Watch()
-		q := v.newInquiry()
-		usable := q != nil && q.use(snapshot)
-		for k := range questions {
-			if last[k].Reason.Unsure() {
-				if lookAgain {
-					ripe = append(ripe, k)
-				}
-			} else if usable && q.check(&questions[k]).Reason != last[k].Reason {
-				ripe = append(ripe, k)
-			}
+	unindexed := indexesOf(last, func(r api.Reason) bool { return r == api.ReasonNotIndexed })
+	sure := indexesOf(last, func(r api.Reason) bool { return !r.Unsure() })
+	look := time.NewTicker(lookPace)
+	defer look.Stop()
+	for candidates := slices.Concat(sure, unindexed); ; {
+		var indexed <-chan struct{}
+		if f := v.following.Load(); f != nil && len(unindexed) > 0 {
+			indexed = f.logs.Index.Changed()
 		}
-		if len(ripe) > 0 {
+		if ripe = v.changed(questions, last, candidates); len(ripe) > 0 {
 			return ripe
 		}
 		select {
-		case <-replaced:
-		case <-doubted:
-			lookAgain = true
+		case <-wake:
+			candidates = sure
+		case <-look.C:
+			candidates = sure
+		case <-indexed:
+			candidates = unindexed
+		case <-doubtOver:
+			return indexesOf(last, api.Reason.Unsure)
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+func indexesOf(answers []api.Answer, picks func(api.Reason) bool) (indexes []int) {
+	for k, answer := range answers {
+		if picks(answer.Reason) {
+			indexes = append(indexes, k)
+		}
+	}
+	return indexes
+}
+
+// changed returns those of some questions that would get another answer now. It asks no quorum and no node.
+func (v *Validator) changed(questions []rpc.Question, last []api.Answer, candidates []int) (changed []int) {
+	q := v.newInquiry()
+	if q == nil || !q.use(v.replica.Load()) {
+		return nil
+	}
+	defer v.keepSupport(q, q.Support)
+	for _, k := range candidates {
+		if q.check(&questions[k]).Reason != last[k].Reason {
+			changed = append(changed, k)
+		}
+	}
+	return changed
+}
+
+// topic is what a held check waits for: a change to one chain's head at a level.
+type topic struct {
+	chain int
+	level api.Level
+}
+
+func topicsOf(state *safety.State, questions []rpc.Question, last []api.Answer) (topics []topic) {
+	for k := range questions {
+		level := questions[k].MinLevel
+		if last[k].Reason != api.ReasonBelowLevel || questions[k].Posted {
+			level = api.LocalUnsafe
+		}
+		for _, claim := range questions[k].Claims {
+			if i, known := state.IndexOf(claim.ChainID); known && !slices.Contains(topics, topic{i, level}) {
+				topics = append(topics, topic{i, level})
+			}
+		}
+	}
+	return topics
+}
+
+// waiting wakes held checks. Thousands wait for settlement at any time, and waking
+// them all for each record would cost more than answering every other check.
+type waiting struct {
+	mu      sync.Mutex
+	waiters map[topic]map[latest.Prompt]struct{}
+	// doubted counts the held checks that this validator is unsure of.
+	doubted atomic.Int64
+}
+
+func (w *waiting) subscribe(wake latest.Prompt, topics []topic) (unsubscribe func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.waiters == nil {
+		w.waiters = map[topic]map[latest.Prompt]struct{}{}
+	}
+	for _, t := range topics {
+		if w.waiters[t] == nil {
+			w.waiters[t] = map[latest.Prompt]struct{}{}
+		}
+		w.waiters[t][wake] = struct{}{}
+	}
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, t := range topics {
+			delete(w.waiters[t], wake)
+		}
+	}
+}
+
+// notify wakes the checks for which something has changed between two states.
+func (w *waiting) notify(before, after *safety.State) {
+	halts := len(before.Halts()) != len(after.Halts()) || len(before.HaltsInForce()) != len(after.HaltsInForce())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for t, waiters := range w.waiters {
+		if halts || t.chain < len(before.Network().Chains) && t.moved(before.Chain(t.chain), after.Chain(t.chain)) {
+			for wake := range waiters {
+				wake.Send()
+			}
+		}
+	}
+}
+
+func (t topic) moved(before, after safety.Chain) bool {
+	if before.Height(t.level) != after.Height(t.level) || before.LastNotice() != after.LastNotice() {
+		return true
+	}
+	// A block that was not seen gets an answer once it is digested, and OP Stack clients wait for it to be posted.
+	return t.level == api.LocalUnsafe && (before.Matched() != after.Matched() ||
+		before.Height(api.CrossUnsafe) != after.Height(api.CrossUnsafe) || before.Posted() != after.Posted())
 }

@@ -78,8 +78,10 @@ func (v *Validator) follow(ctx context.Context) error {
 	workers.Go(func() { v.abandonWhenSilent(ctx, f) })
 	v.logger.Info("following", "chains", len(f.chains()), "index", snapshot.Index)
 
-	for {
+	for before := snapshot.State; ; {
 		snapshot, changed := v.replica.Watch()
+		v.waiting.notify(before, snapshot.State)
+		before = snapshot.State
 		v.followNewChains(ctx, f, snapshot.State, &workers)
 		f.setFinal(snapshot.State)
 		f.settlement.Follow(snapshot.State)

@@ -48,6 +48,7 @@ type Validator struct {
 	// following is nil until the validator has caught up with the log, and knows the network.
 	following   atomic.Pointer[following]
 	lastSupport atomic.Pointer[verdict.Support]
+	waiting     waiting
 }
 
 // Found marks a voter's data folder as a founder of a new cluster.
