@@ -13,7 +13,7 @@ func (t *trial) reportCascades(r *Report, found *findings) {
 	for _, c := range t.cascades {
 		report := t.measure(c, found)
 		switch {
-		case c.isRollback() && !t.owesNotice(c):
+		case c.isRollback() && len(report.Notices) == 0 && !t.owesNotice(c):
 			if r.RollbacksWithoutNotice++; c.flap {
 				continue
 			}
