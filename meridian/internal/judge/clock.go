@@ -21,7 +21,7 @@ func (t *trial) dateEvidence(c *cascade) {
 	}
 	c.shownLow = nth(lows, c.chain.decidersNeed)
 	for _, a := range t.announces {
-		if a.Acked != 0 && a.Sent >= at && a.Chain == c.chain.index && a.First.Hash == first.hash {
+		if a.Acked != 0 && (window{at, c.falls[0].over}).holds(a.Sent) && a.Chain == c.chain.index && a.First.Hash == first.hash {
 			c.announced = min(c.announced, a.Acked)
 		}
 	}

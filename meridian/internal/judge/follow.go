@@ -53,6 +53,7 @@ func (r *replay) followFault(n *notice, c *chain) {
 			continue
 		}
 		b.held, held = true, append(held, b)
+		declared.flap = declared.flap || len(b.falls) > 0 && b.fallBy(never).cascade.flap
 	}
 	if abandoned {
 		r.abandon(declared)

@@ -14,12 +14,10 @@ func (t *trial) reportCascades(r *Report, found *findings) {
 		report := t.measure(c, found)
 		switch {
 		case c.isRollback() && len(report.Notices) == 0 && !t.owesNotice(c):
-			if r.RollbacksWithoutNotice++; c.flap {
-				continue
-			}
+			r.RollbacksWithoutNotice++
 		case c.flap:
 			flaps = append(flaps, report.Ms)
-		case c.declared != 0:
+		case c.declared != 0 || c.needless:
 		case !c.isRollback():
 			others = append(others, report.Ms)
 		default:
@@ -28,7 +26,9 @@ func (t *trial) reportCascades(r *Report, found *findings) {
 				healthy = append(healthy, report.Ms)
 			}
 		}
-		r.Cascades = append(r.Cascades, report)
+		if !c.flap {
+			r.Cascades = append(r.Cascades, report)
+		}
 	}
 	r.CascadeMs, r.CascadeHealthyMs, r.CascadeFromRivalMs = summarize(all), summarize(healthy), summarize(fromRival)
 	r.CascadeInvalidMs, r.CascadeFlapMs = summarize(others), summarize(flaps)

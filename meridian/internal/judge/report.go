@@ -57,7 +57,7 @@ type Report struct {
 	CascadeInvalidMs CascadeTimes `json:"cascade_invalid_ms"`
 	// CascadeFromRivalMs has the same cascades as CascadeMs, timed from the first rival block rather than the rewind.
 	CascadeFromRivalMs CascadeTimes `json:"cascade_from_rival_ms"`
-	// CascadeFlapMs has those of a flapping chain's moves that got a notice.
+	// CascadeFlapMs has those of a flapping chain's moves that got a notice. They are not in Cascades.
 	CascadeFlapMs CascadeTimes `json:"cascade_flap_ms"`
 	// RollbacksWithoutNotice got none and needed none, so they are not timed: the chain took them back within
 	// 10 s, or Belay had not yet shown the block. One that needed a notice and got none is timed to the run's end.
