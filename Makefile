@@ -25,6 +25,7 @@ lint: bin/golangci-lint
 # Breaks the safety core in twenty ways, and fails unless its tests notice each.
 mutants:
 	scripts/mutants.sh
+	scripts/guards.sh
 
 # The linter is pinned in a module of its own, so that Belay's users do not inherit its dependencies.
 bin/golangci-lint: tools/go.mod tools/go.sum

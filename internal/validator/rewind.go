@@ -10,6 +10,18 @@ import (
 
 // AnnounceRewind records that a chain's sequencer has dropped its blocks from first to last.
 func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, first, last api.Block) error {
+	// The cascade waits for this record, so it goes to the log before the quorum is asked anything.
+	snapshot := v.replica.Load()
+	if i, known := snapshot.IndexOf(chain); known {
+		record := &safety.Rewind{Chain: uint32(i), First: first, Last: last}
+		if _, err := snapshot.Apply(record); err == nil {
+			proposing, cancel := context.WithTimeout(ctx, changeTimeout)
+			defer cancel()
+			if _, err := v.replica.Propose(proposing, record); err != nil {
+				return errOutcomeUnknown
+			}
+		}
+	}
 	_, i, err := v.readChain(ctx, chain)
 	if err == nil {
 		_, err = v.change(ctx, &safety.Rewind{Chain: uint32(i), First: first, Last: last})

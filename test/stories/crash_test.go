@@ -58,6 +58,29 @@ func TestACrashMidHaltLeavesOneHaltHoweverOftenItIsRepeated(t *testing.T) {
 	voters[1].says(a1.Message(0), "valid cross-unsafe")
 }
 
+// Being in the log is not enough: a majority must know of a halt, or another validator might still answer without it.
+func TestAHaltIsNotAcknowledgedUntilAQuorumHasConfirmedIt(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	voters[0].launch(crashAt("mid-halt:pause"))
+	start(voters[1:]...)
+	voters[0].ready()
+	acknowledged := make(chan error, 1)
+	go func() {
+		_, err := voters[0].admin.Halt(t.Context(), api.HaltRequest{Reason: "a story"})
+		acknowledged <- err
+	}()
+	voters[0].logs("pause point reached")
+	voters[0].pause()
+
+	voters[1].kill()
+	voters[2].kill()
+	voters[0].wake()
+	if <-acknowledged == nil {
+		t.Error("the halt was acknowledged")
+	}
+}
+
 func TestACrashMidDigestPromotesNothing(t *testing.T) {
 	n := newNetwork(t)
 	voter := n.found(1)[0].start()

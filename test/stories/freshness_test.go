@@ -130,6 +130,8 @@ func TestAValidatorCutOffFromTheQuorumAnswersNothing(t *testing.T) {
 		v.withholds(a1.Message(0), forged(a1.Message(0)))
 		_, err := v.client.Gate(t.Context(), n.A.ID)
 		wantCode(t, err, api.CodeRetry)
+		_, err = v.client.Notices(t.Context(), 0)
+		wantCode(t, err, api.CodeRetry)
 	}
 
 	voters[1].wake()

@@ -2,6 +2,7 @@
 //
 // It acts only in builds with the tag "crashpoints". There, BELAY_CRASH_AT=NAME kills the
 // process when it reaches the point NAME, and BELAY_CRASH_AT=NAME:3 when it does so the third time.
+// BELAY_CRASH_AT=NAME:pause stops the process there instead, until it is sent SIGCONT.
 package crashpoint
 
 // Variable is the environment variable that arms a crash point.

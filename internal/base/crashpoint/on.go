@@ -5,6 +5,7 @@ package crashpoint
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,13 @@ var (
 // Reach marks a crash point. If it is the armed one, the process dies as by kill -9.
 func Reach(name string) {
 	if name != armed {
+		return
+	}
+	if times == "pause" {
+		runtime.LockOSThread() // A signal to this very thread stops it before the call returns.
+		defer runtime.UnlockOSThread()
+		fmt.Fprintln(os.Stderr, "pause point reached:", name)
+		_ = syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGSTOP)
 		return
 	}
 	if n, _ := strconv.ParseInt(times, 10, 64); reached.Add(1) < n {
