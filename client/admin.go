@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -36,8 +37,11 @@ type Admin struct {
 }
 
 // NewAdmin returns a client of the admin listeners at urls, which share a secret.
-func NewAdmin(urls []string, secret [32]byte) (*Admin, error) {
-	c, err := New(urls, Options{})
+func NewAdmin(urls []string, secret [32]byte) (*Admin, error) { return NewAdminTLS(urls, secret, nil) }
+
+// NewAdminTLS is [NewAdmin] with a configuration for https URLs, as in [Options.TLS].
+func NewAdminTLS(urls []string, secret [32]byte, config *tls.Config) (*Admin, error) {
+	c, err := New(urls, Options{TLS: config})
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +122,7 @@ func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := v.streams.Do(request)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"sync"
@@ -32,6 +33,8 @@ type Options struct {
 	// Key is a sequencer's or an entry point's key, from `belay keys issue`. It gives
 	// reserved capacity, and a sequencer's allows [Client.AnnounceRewind].
 	Key string
+	// TLS is for https URLs. Set its RootCAs to trust an authority that the system does not.
+	TLS *tls.Config
 	// Preferred is the index of the validator to ask first, modulo their number.
 	// Give each process its own, to spread the load.
 	Preferred int
@@ -83,12 +86,9 @@ func New(urls []string, options Options) (*Client, error) {
 	options.Timeout = cmp.Or(options.Timeout, defaultTimeout)
 	c := &Client{options: options}
 	for index, url := range urls {
-		v, err := newValidator(index, url, options.Timeout)
+		v, err := newValidator(index, url, options)
 		if err != nil {
 			return nil, fmt.Errorf("belay: validator %d: %w", index, err)
-		}
-		if options.Key != "" {
-			v.token = func() (string, error) { return options.Key, nil }
 		}
 		c.validators = append(c.validators, v)
 	}
@@ -109,6 +109,7 @@ func (c *Client) Close() {
 	c.running.Wait()
 	for _, v := range c.validators {
 		v.http.CloseIdleConnections()
+		v.streams.CloseIdleConnections()
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	// firstUnsureHold is how long a validator holds a check of which it is unsure, before the
 	// others are asked again. Each further hold is four times as long.
 	firstUnsureHold = 100 * time.Millisecond
+	// holdLinger gathers checks into few batches, since each batch is woken by every new block.
+	holdLinger = 10 * time.Millisecond
 	// Two passes of one check are apart by its age, within these bounds, even if nobody will hold it.
 	minPassInterval, maxPassInterval = 10 * time.Millisecond, 500 * time.Millisecond
 )
@@ -138,7 +140,7 @@ func (h *holder) speak(ctx context.Context, conn *websocket.Conn) error {
 		}
 		select {
 		case <-h.arrived:
-			sleep(ctx, maxLinger)
+			sleep(ctx, holdLinger)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -72,7 +72,7 @@ func (s socket) run(ctx context.Context, v *validator) error {
 }
 
 func (v *validator) dial(ctx context.Context) (*websocket.Conn, error) {
-	options := websocket.DialOptions{Subprotocols: []string{api.StreamProtocol}}
+	options := websocket.DialOptions{HTTPClient: v.streams, Subprotocols: []string{api.StreamProtocol}}
 	if v.token != nil {
 		token, err := v.token()
 		if err != nil {

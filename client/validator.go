@@ -1,8 +1,11 @@
 package client
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 	"sync/atomic"
 	"time"
@@ -23,6 +26,8 @@ type validator struct {
 	index int
 	url   string
 	http  *fasthttp.HostClient
+	// streams is for what fasthttp cannot do: WebSockets, and a backup.
+	streams *http.Client
 	// token, if set, makes the credentials for a request.
 	token   func() (string, error)
 	answers answerMemo
@@ -36,15 +41,18 @@ type validator struct {
 	probeAt time.Time
 }
 
-func newValidator(index int, address string, timeout time.Duration) (*validator, error) {
+func newValidator(index int, address string, options Options) (*validator, error) {
 	parsed, err := url.Parse(address)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return nil, fmt.Errorf("%q is not of the form http://host:port or https://host:port", address)
+		return nil, errors.New("its URL is not of the form http://host:port or https://host:port")
 	}
 	secure := parsed.Scheme == "https"
-	dialer := net.Dialer{Timeout: timeout}
+	dialer := net.Dialer{Timeout: options.Timeout}
 	v := &validator{index: index, url: address, http: &fasthttp.HostClient{
-		Addr:                     fasthttp.AddMissingPort(parsed.Host, secure),
+		Addr:      fasthttp.AddMissingPort(parsed.Host, secure),
+		TLSConfig: options.TLS,
+		// In a flood of connections a new one may wait, so those that are open are kept.
+		MaxIdleConnDuration:      90 * time.Second,
 		IsTLS:                    secure,
 		Dial:                     func(addr string) (net.Conn, error) { return dialer.Dial("tcp", addr) },
 		MaxConns:                 maxConnections,
@@ -54,6 +62,10 @@ func newValidator(index int, address string, timeout time.Duration) (*validator,
 		WriteBufferSize: 32 << 10,
 		ReadBufferSize:  16 << 10,
 	}}
+	v.streams = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: options.TLS.Clone()}}
+	if options.Key != "" {
+		v.token = func() (string, error) { return options.Key, nil }
+	}
 	v.holder.sent, v.holder.arrived = map[int]*call{}, make(chan struct{}, 1)
 	v.lastTook.Store(int64(firstReplyGuess))
 	return v, nil
@@ -87,6 +99,10 @@ func (v *validator) post(timeout time.Duration, body []byte, read func(reply []b
 func (v *validator) refusal(status int, body []byte) error {
 	if status == fasthttp.StatusUnauthorized {
 		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.http.Addr, body)
+	}
+	var r response
+	if status == fasthttp.StatusServiceUnavailable && json.Unmarshal(body, &r) == nil && r.Error != nil {
+		return r.Error
 	}
 	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.http.Addr, status, body)
 }

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/internal/config"
 )
 
 // exit is an outcome that the command has already shown, and that a script can tell apart.
@@ -47,7 +49,7 @@ func run(ctx context.Context) exit {
 	if code, shown := errors.AsType[exit](err); shown || err == nil {
 		return code
 	}
-	fmt.Fprintln(os.Stderr, "belay:", errorText(err))
+	fmt.Fprintln(os.Stderr, "belay:", config.HidePasswords(errorText(err)))
 	if isRetry(err) {
 		return exitRetry
 	}

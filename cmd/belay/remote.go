@@ -3,6 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"net"
 	"os"
@@ -25,6 +28,7 @@ type remote struct {
 func newRemote(cmd *cobra.Command, listener string) *remote {
 	r := &remote{output: newOutput(cmd), configPath: configFlag(cmd, "take addresses from a validator's configuration")}
 	addListenerFlag(cmd, listener)
+	cmd.Flags().String("ca", os.Getenv("BELAY_CA"), "a `FILE` of certificates to trust for https ($BELAY_CA)")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for an answer")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
@@ -56,7 +60,7 @@ func (r *remote) setting(name string) string {
 	return flags.Lookup(name).Value.String()
 }
 
-func (r *remote) urlsOr(listener, listen string) []string {
+func (r *remote) urlsOr(cfg *config.Config, listener, listen string) []string {
 	if urls := r.setting(listener); urls != "" {
 		return strings.Split(urls, ",")
 	}
@@ -64,7 +68,43 @@ func (r *remote) urlsOr(listener, listen string) []string {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "127.0.0.1"
 	}
+	if cfg.Listen.TLS != nil {
+		return []string{"https://" + net.JoinHostPort(host, port)}
+	}
 	return []string{"http://" + net.JoinHostPort(host, port)}
+}
+
+// trust returns what to trust for https: the system's authorities, --ca, and the configuration's own certificate.
+func (r *remote) trust(cfg *config.Config, listener string) (*tls.Config, error) {
+	var files []string
+	if path := r.setting("ca"); path != "" {
+		files = append(files, path)
+	}
+	if cfg.Listen.TLS != nil {
+		files = append(files, cfg.Listen.TLS.CertFile)
+	}
+	trusted := &tls.Config{MinVersion: tls.VersionTLS12}
+	if len(files) == 0 {
+		return trusted, nil
+	}
+	system, _ := x509.SystemCertPool()
+	trusted.RootCAs = cmp.Or(system, x509.NewCertPool())
+	var text []byte
+	for _, path := range files {
+		var err error
+		if text, err = os.ReadFile(path); err != nil || !trusted.RootCAs.AppendCertsFromPEM(text) {
+			return nil, cmp.Or(err, fmt.Errorf("%s holds no certificate", path))
+		}
+	}
+	// A validator's listening address need not be among its certificate's names.
+	if block, _ := pem.Decode(text); cfg.Listen.TLS != nil && r.setting(listener) == "" {
+		if own, err := x509.ParseCertificate(block.Bytes); err == nil && len(own.DNSNames) > 0 {
+			trusted.ServerName = strings.Replace(own.DNSNames[0], "*", "any", 1)
+		} else if err == nil && len(own.IPAddresses) > 0 {
+			trusted.ServerName = own.IPAddresses[0].String()
+		}
+	}
+	return trusted, nil
 }
 
 // publicClient returns a client of the public listeners, which the caller must close.
@@ -73,7 +113,11 @@ func (r *remote) publicClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.New(r.urlsOr("rpc", cfg.Listen.RPC), client.Options{})
+	trusted, err := r.trust(cfg, "rpc")
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(r.urlsOr(cfg, "rpc", cfg.Listen.RPC), client.Options{Key: os.Getenv("BELAY_KEY"), TLS: trusted})
 	if err != nil {
 		return nil, usageError{err}
 	}
@@ -117,7 +161,11 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 		if err != nil {
 			return misuse("%w; give --config or --jwt-secret", err)
 		}
-		admin, err := client.NewAdmin(r.urlsOr("admin", cfg.Listen.Admin), secret)
+		trusted, err := r.trust(cfg, "admin")
+		if err != nil {
+			return err
+		}
+		admin, err := client.NewAdminTLS(r.urlsOr(cfg, "admin", cfg.Listen.Admin), secret, trusted)
 		if err != nil {
 			return usageError{err}
 		}

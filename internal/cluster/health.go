@@ -29,6 +29,8 @@ type HealthOptions struct {
 	Members func() []raftlog.Member
 	Mesh    Mesh
 	Logger  *slog.Logger
+	// Overloaded, if set before Run, says whether clients are offering this validator more than it can do.
+	Overloaded func() bool
 }
 
 // Health is one validator's view of the others.
@@ -45,9 +47,9 @@ type Health struct {
 // standing is what the beats have shown, as of the last survey.
 type standing struct {
 	// place is this validator's position among the workers, which include it.
-	place, workers    int
-	peers             []string
-	disputed, resting bool
+	place, workers                int
+	peers                         []string
+	disputed, resting, overloaded bool
 }
 
 // NewHealth returns a view with no peers yet, which answers their beats.
@@ -97,7 +99,7 @@ func (p *Health) relink() {
 
 func (p *Health) survey() {
 	s := &standing{workers: 1}
-	agree, differ := 1, 0
+	agree, differ, unburdened := 1, 0, 0
 	var highest uint64
 	for _, l := range *p.links.Load() {
 		heard := l.heard.Load()
@@ -106,6 +108,9 @@ func (p *Health) survey() {
 		}
 		s.peers = append(s.peers, l.addr)
 		if heard.Working {
+			if !heard.Overloaded {
+				unburdened++
+			}
 			highest = max(highest, heard.Index)
 			s.workers++
 			if l.name < p.Name {
@@ -120,7 +125,9 @@ func (p *Health) survey() {
 		case unknown:
 		}
 	}
-	s.resting = p.lag.observe(p.Replica.Load().Index, highest)
+	s.overloaded = p.Overloaded != nil && p.Overloaded()
+	// Only a minority may give up its share, or a flood could push all the work onto a few.
+	s.resting = p.lag.observe(p.Replica.Load().Index, highest) || s.overloaded && 2*unburdened > len(s.peers)+1
 	// In a tie nobody knows who is right, so both sides stop until a third is heard.
 	s.disputed = differ >= agree
 	if differ > agree && !p.outvoted.Swap(true) {

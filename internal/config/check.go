@@ -40,6 +40,7 @@ func (c *Config) check() error {
 	p.address("listen.rpc", c.Listen.RPC)
 	p.address("listen.admin", c.Listen.Admin)
 	p.reachable("listen.peer", c.Listen.Peer)
+	p.door(c)
 	p.voters(c)
 	p.distinct(c)
 	p.security(c)
@@ -179,7 +180,7 @@ func (p *problems) tuning(t Tuning) {
 		"tuning.election_timeout", "want %v to %v, not %v", minElection, maxElection, t.ElectionTimeout)
 	p.require(t.IndexBudgetMB > 0 && t.IndexBudgetMB < 1<<40, "tuning.index_budget_mb", "%d is out of range", t.IndexBudgetMB)
 	for field, limit := range map[string]int64{
-		"max_block_logs": t.MaxBlockLogs, "node_replies_mb": t.NodeRepliesMB,
+		"max_block_logs":          t.MaxBlockLogs,
 		"client_reads_per_second": t.ClientReadsPerSecond, "client_read_mb_per_second": t.ClientReadMBPerSecond,
 	} {
 		p.require(limit >= 0 && limit < 1<<31, "tuning."+field, "%d is out of range", limit)
@@ -197,7 +198,7 @@ func (c *Config) Warnings() (warnings []string) {
 		}
 	}
 	admin, _, _ := net.SplitHostPort(c.Listen.Admin)
-	warn(!IsLoopback(admin), "listen.admin is not on loopback, and its tokens travel in the clear")
+	warn(!IsLoopback(admin) && c.Listen.TLS == nil, "listen.admin is not on loopback, and its tokens travel in the clear: set listen.tls")
 	warn(c.InsecurePeers, "insecure_peers is set: whoever can reach the peer ports can rewrite the agreed log")
 	warn(len(c.Voters) > 0 && len(c.Voters)%2 == 0, "%d voters survive no more failures than %d", len(c.Voters), len(c.Voters)-1)
 	warn(c.Tuning.BlockAllowance > time.Second,

@@ -26,6 +26,7 @@ type Config struct {
 	Tuning        Tuning  `yaml:"tuning,omitempty"`
 	// Archive is optional. Without one, old history is kept on each validator's disk, as far as its budget allows.
 	Archive *Archive `yaml:"archive,omitempty"`
+	Limits  Limits   `yaml:"limits,omitempty"`
 	// AbandonAfter, unless zero, abandons a chain that no voter has heard for that long, with no operator.
 	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
 	// AutoHalt should be the same on every validator. Any one that has it will halt the cluster.
@@ -49,6 +50,13 @@ type Listen struct {
 	RPC   string `yaml:"rpc"`
 	Admin string `yaml:"admin"`
 	Peer  string `yaml:"peer"`
+	// TLS makes the RPC and Admin listeners serve HTTPS.
+	TLS *ListenTLS `yaml:"tls,omitempty"`
+	// Hosts are the names by which clients call those two, beside localhost, any IP address,
+	// and the names in the three addresses above. "*" allows any.
+	Hosts []string `yaml:"hosts,omitempty"`
+	// Origins are the web sites whose pages may call them, beside the console. "*" allows any.
+	Origins []string `yaml:"origins,omitempty"`
 }
 
 // Voter is a seat in the agreed log, with its addresses as host:port.
@@ -95,8 +103,6 @@ type Tuning struct {
 	IndexBudgetMB int64 `yaml:"index_budget_mb,omitempty"`
 	// MaxBlockLogs is the most logs that a block may have. A larger one stays local-unsafe, and raises an alert.
 	MaxBlockLogs int64 `yaml:"max_block_logs,omitempty"`
-	// NodeRepliesMB bounds the memory for the replies of all nodes together. One node may use half of it.
-	NodeRepliesMB int64 `yaml:"node_replies_mb,omitempty"`
 	// ClientReadsPerSecond and ClientReadMBPerSecond bound what each node is asked on behalf of clients.
 	ClientReadsPerSecond  int64 `yaml:"client_reads_per_second,omitempty"`
 	ClientReadMBPerSecond int64 `yaml:"client_read_mb_per_second,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -60,6 +61,9 @@ func Parse(text []byte, dir string) (*Config, error) {
 	if c.TLS != nil {
 		paths = append(paths, &c.TLS.CAFile, &c.TLS.CertFile, &c.TLS.KeyFile)
 	}
+	if c.Listen.TLS != nil {
+		paths = append(paths, &c.Listen.TLS.CertFile, &c.Listen.TLS.KeyFile)
+	}
 	if c.Archive != nil {
 		paths = append(paths, &c.Archive.CredentialsFile)
 	}
@@ -79,7 +83,11 @@ func Parse(text []byte, dir string) (*Config, error) {
 func decode(text []byte, options ...yaml.DecodeOption) (*Config, error) {
 	c := new(Config)
 	options = append(options, yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID]())
-	return c, yaml.UnmarshalWithOptions(text, c, options...)
+	if err := yaml.UnmarshalWithOptions(text, c, options...); err != nil {
+		// The parser would quote the lines around the mistake, and a node's URL often holds a secret.
+		return nil, errors.New(HidePasswords(yaml.FormatError(err, false, false)))
+	}
+	return c, nil
 }
 
 // verbatim decodes a type from its text as written. YAML would first take a small hash for a number.

@@ -46,7 +46,7 @@ func (n *node) intercept(t *testing.T, text string, serve http.HandlerFunc) (*no
 
 // limited is c again, under other limits.
 func limited(t *testing.T, c *Chain, tuning config.Tuning) *Chain {
-	c = NewLimits(tuning).New(c.Nodes().Config, c.logger)
+	c = NewLimits(tuning, config.Limits{}.NodeBytes()).New(c.Nodes().Config, c.logger)
 	t.Cleanup(c.Close)
 	return c
 }

@@ -69,7 +69,7 @@ type NodeSet struct {
 
 // New returns a reader of the chain, with the default limits to itself. Close releases its connections.
 func New(chain config.Chain, logger *slog.Logger) *Chain {
-	return NewLimits(config.Tuning{}).New(chain, logger)
+	return NewLimits(config.Tuning{}, config.Limits{}.NodeBytes()).New(chain, logger)
 }
 
 // New returns a reader of the chain that keeps to the limits. Close releases its connections.

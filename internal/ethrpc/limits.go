@@ -24,10 +24,10 @@ type Limits struct {
 }
 
 // NewLimits returns the limits that a configuration asks for.
-func NewLimits(t config.Tuning) *Limits {
+func NewLimits(t config.Tuning, replyBytes int64) *Limits {
 	return &Limits{
 		maxBlockLogs:    cmp.Or(t.MaxBlockLogs, 1_000_000),
-		replies:         budget.New(cmp.Or(t.NodeRepliesMB, 512) << 20),
+		replies:         budget.New(replyBytes),
 		clientReads:     int(cmp.Or(t.ClientReadsPerSecond, 20)),
 		clientReadBytes: int(cmp.Or(t.ClientReadMBPerSecond, 8) << 20),
 	}

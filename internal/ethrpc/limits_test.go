@@ -71,7 +71,9 @@ func TestMemoryIsBoundedWhateverANodeSends(t *testing.T) {
 			default:
 			}
 		})
-		c := limited(t, follow(t, "http", hostile), config.Tuning{NodeRepliesMB: budgetMB})
+		c := follow(t, "http", hostile)
+		c = NewLimits(config.Tuning{}, budgetMB<<20).New(c.Nodes().Config, c.logger)
+		t.Cleanup(c.Close)
 		before := liveHeapBytes()
 		err := test.read(c)
 		hostile.server.Close()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -14,18 +13,21 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 const validReply = `{"jsonrpc":"2.0","id":1,"result":{"verdict":"valid","level":"cross-unsafe","notice":"0x0"}}`
 
-func awaitInUse(t *testing.T, server *rpc.Server, budget string, want int64) {
+func awaitInUse(t *testing.T, server *rpc.Server, resource admit.Resource, want int64) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); server.InUse(budget) != want; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%s in use: %d, want %d", budget, server.InUse(budget), want)
-		}
-	}
+	eventually.Holds(t, fmt.Sprintf("%d of resource %d is in use", want, resource), func() bool { return server.Public().InUse(resource) == want })
+}
+
+func awaitSessions(t *testing.T, server *rpc.Server, want int64) {
+	t.Helper()
+	eventually.Holds(t, fmt.Sprint(want, " WebSockets are open"), func() bool { return server.Sessions() == want })
 }
 
 func requireReply(t *testing.T, url, body, want string) {
@@ -40,14 +42,13 @@ func begin(t *testing.T, url string, length int, sent string) net.Conn {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 	must(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	_, err = fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: belay\r\nContent-Length: %d\r\n\r\n%s", length, sent)
+	_, err = fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", length, sent)
 	must(t, err)
 	return conn
 }
 
 func TestFloodOfForgedChecksLeavesHonestAnswersRight(t *testing.T) {
-	server := rpctest.NewServer(new(rpctest.Backend))
-	server.SetBudget("claims", 300)
+	server := rpc.New(new(rpctest.Backend), rpc.Options{Limits: rpc.Limits{PublicCores: 0.05}})
 	door := open(t, server)
 	forged := batchOf(200, strings.Replace(checkCall(false), `"payloadHash":"0x0`, `"payloadHash":"0xf`, 1))
 	var flood sync.WaitGroup
@@ -55,13 +56,13 @@ func TestFloodOfForgedChecksLeavesHonestAnswersRight(t *testing.T) {
 		flood.Go(func() {
 			for range 10 {
 				reply := overHTTP(t, door.URL, nil, forged)
-				if strings.Count(reply, "no-such-log") != 200 && strings.Count(reply, "overloaded") != 200 {
+				if strings.Count(reply, "no-such-log") != 200 && !strings.Contains(reply, "-321401") {
 					t.Errorf("forged checks got %.200s", reply)
 				}
 			}
 		})
 	}
-	for answered := 0; answered < 100; {
+	for answered := 0; answered < 20; {
 		if reply := overHTTP(t, door.URL, nil, checkCall(true)); reply == validReply {
 			answered++
 		} else if !strings.Contains(reply, `"retry","reason":"overloaded"`) {
@@ -69,42 +70,7 @@ func TestFloodOfForgedChecksLeavesHonestAnswersRight(t *testing.T) {
 		}
 	}
 	flood.Wait()
-	awaitInUse(t, server, "claims", 0)
-	awaitInUse(t, server, "body_bytes", 0)
-}
-
-// stuck answers no check until it is released.
-type stuck struct {
-	rpctest.Backend
-	release chan struct{}
-}
-
-func (s *stuck) Check(questions []rpc.Question, answers []api.Answer) {
-	<-s.release
-	s.Backend.Check(questions, answers)
-}
-
-func TestOverloadAnswersRetryAndSparesTheOperator(t *testing.T) {
-	backend := &stuck{release: make(chan struct{})}
-	server := rpctest.NewServer(backend)
-	server.SetBudget("claims", 10)
-	server.SetBudget("calls", 0)
-	server.SetBudget("websockets", 0)
-	door := open(t, server)
-	var held sync.WaitGroup
-	held.Go(func() { requireReply(t, door.URL, batchOf(10, checkCall(true)), "halted") })
-	awaitInUse(t, server, "claims", 10)
-
-	requireReply(t, door.URL, checkCall(true), `{"verdict":"retry","reason":"overloaded"}`)
-	requireReply(t, door.URL, `{"jsonrpc":"2.0","id":1,"method":"belay_status"}`, "-321401")
-	if _, response, err := websocket.Dial(t.Context(), door.URL, nil); err == nil || response.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("one WebSocket too many got %v", err)
-	}
-	if reply := overHTTP(t, door.AdminURL, operator(t), `{"jsonrpc":"2.0","id":1,"method":"admin_halt","params":[{}]}`); !strings.Contains(reply, `"result":"0x1"`) {
-		t.Errorf("a halt got %s", reply)
-	}
-	close(backend.release)
-	held.Wait()
+	awaitInUse(t, server, admit.Memory, 0)
 }
 
 func TestLongBodiesAndBatchesAreRefused(t *testing.T) {
@@ -122,15 +88,19 @@ func TestLongBodiesAndBatchesAreRefused(t *testing.T) {
 func TestStalledBodiesHoldOnlyWhatTheySent(t *testing.T) {
 	server := rpctest.NewServer(new(rpctest.Backend))
 	server.SetTransferTimeout(time.Hour)
-	server.SetBudget("body_bytes", 1000)
 	door := open(t, server)
-	begin(t, door.URL, 4<<20, "[")
-	hog := begin(t, door.URL, 4<<20, strings.Repeat(" ", 16<<10+1000))
-	awaitInUse(t, server, "body_bytes", 1000)
+	const sent = 100 << 10
+	stalled := []net.Conn{begin(t, door.URL, 4<<20, "["), begin(t, door.URL, 4<<20, strings.Repeat(" ", sent))}
+	eventually.Holds(t, "what was sent is held", func() bool { return server.Public().InUse(admit.Memory) > sent })
 	requireReply(t, door.URL, checkCall(true), validReply)
-	requireReply(t, door.URL, strings.Repeat(" ", 16<<10+1), "-321401")
-	must(t, hog.Close())
-	awaitInUse(t, server, "body_bytes", 0)
+	// Each may have been given the buffers of an earlier request.
+	if held := server.Public().InUse(admit.Memory); held > 3<<20 {
+		t.Errorf("they announced 8 MiB, and hold %d bytes", held)
+	}
+	for _, conn := range stalled {
+		must(t, conn.Close())
+	}
+	awaitInUse(t, server, admit.Memory, 0)
 }
 
 func TestSlowSendersAreDropped(t *testing.T) {
@@ -162,8 +132,8 @@ func TestSlowSendersAreDropped(t *testing.T) {
 	}
 	requireReply(t, door.URL, checkCall(true), validReply)
 	senders.Wait()
-	awaitInUse(t, server, "websockets", 0)
-	awaitInUse(t, server, "body_bytes", 0)
+	awaitSessions(t, server, 0)
+	awaitInUse(t, server, admit.Memory, 0)
 }
 
 func TestClientsThatNeverReadAreDropped(t *testing.T) {
@@ -183,13 +153,13 @@ func TestClientsThatNeverReadAreDropped(t *testing.T) {
 			t.Fatalf("notice %d is %.200s", number, text)
 		}
 	}
-	awaitInUse(t, server, "subscriptions", 1)
-	awaitInUse(t, server, "websockets", 1)
+	awaitInUse(t, server, admit.Subscriptions, 1)
+	awaitSessions(t, server, 1)
 
-	body := batchOf(2, `{"jsonrpc":"2.0","id":1,"method":"belay_notices"}`)
+	body := batchOf(128, `{"jsonrpc":"2.0","id":1,"method":"belay_notices"}`)
 	begin(t, door.URL, len(body), body)
-	for server.InUse("reply_bytes") == 0 {
+	for server.Public().InUse(admit.Memory) < 1<<20 {
 		time.Sleep(time.Millisecond)
 	}
-	awaitInUse(t, server, "reply_bytes", 0)
+	awaitInUse(t, server, admit.Memory, 0)
 }

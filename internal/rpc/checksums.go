@@ -18,6 +18,8 @@ type unhashed struct {
 	hashes  []common.Hash
 }
 
+func (u *unhashed) bytes() int { return bytesOf(u.claims) + bytesOf(u.origins) + bytesOf(u.hashes) }
+
 func (x *exchange) addMessage(m message.Message) {
 	u := &x.unhashed
 	u.claims, u.origins, u.hashes = append(u.claims, len(x.claims)), append(u.origins, m.Identifier.Origin), append(u.hashes, m.PayloadHash)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 	"github.com/meridian-network/belay/message"
 )
@@ -79,7 +80,7 @@ func TestGethClientFollowsNotices(t *testing.T) {
 		t.Errorf("without a cursor, got notice %d", got.Number)
 	}
 	subscription.Unsubscribe()
-	awaitInUse(t, server, "subscriptions", 1)
+	awaitInUse(t, server, admit.Subscriptions, 1)
 
 	var page []api.Notice
 	if must(t, client.Call(&page, "belay_notices", hexutil.Uint64(10))); len(page) != 64 {
@@ -89,7 +90,7 @@ func TestGethClientFollowsNotices(t *testing.T) {
 		t.Errorf("subscribing over HTTP got %s", reply)
 	}
 	door.Stop()
-	awaitInUse(t, server, "websockets", 0)
+	awaitSessions(t, server, 0)
 }
 
 func TestAdminRefusesAnyoneWithoutTheSecret(t *testing.T) {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,26 +14,21 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
 
-// maxPooledBytes keeps one huge request from leaving huge buffers in the pool.
-const maxPooledBytes = 512 << 10
+const (
+	// maxPooledBytes keeps one huge request from leaving huge buffers in the pool.
+	maxPooledBytes = 1 << 20
+	// responseBytes is enough for an answer or an error, with the longest ID.
+	responseBytes = 640
+)
 
 var (
 	errBodyTooLarge  = &api.Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("a request may have %d bytes at most", maxBodyBytes)}
 	errReplyTooLarge = &api.Error{Code: api.CodeRetry, Message: "the reply is full: ask for the rest separately"}
 )
-
-// caller says where a request came from.
-type caller struct {
-	// admin names whoever passed the admin listener's guard. It is empty on the public one.
-	admin string
-	// token is the bearer token given to the public listener. It may be no key.
-	token []byte
-	// session is nil over HTTP.
-	session *session
-}
 
 // dialect is the kind of a check's method. It decides how the answer is written.
 type dialect uint8
@@ -83,8 +79,17 @@ type exchange struct {
 	server *Server
 	caller caller
 
-	body, reply         []byte
-	bodyLoan, replyLoan loan
+	// account pays for the exchange. memory covers its bytes, and credit is what it may do before its next turn.
+	account *admit.Account
+	memory  admit.Loan
+	bytes   int
+	credit  time.Duration
+	// refused is set once the exchange is to answer all its checks with retry.
+	refused bool
+
+	body, reply []byte
+	// paramBytes counts the copies of the body that calls hold.
+	paramBytes int
 
 	batch     bool
 	calls     []call
@@ -102,11 +107,16 @@ type exchange struct {
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-func (s *Server) newExchange(from caller) *exchange {
-	x := exchanges.Get().(*exchange)
-	x.server, x.caller = s, from
-	if from.admin == "" {
-		x.bodyLoan.from, x.replyLoan.from = &s.limits.bodyBytes, &s.limits.replyBytes
+func (s *Server) newExchange(from caller) (x *exchange) {
+	if from.session != nil && from.session.streams {
+		x = new(exchange) // It may be held for long, so it must not bring another's large buffers.
+	} else {
+		x = exchanges.Get().(*exchange)
+	}
+	x.server, x.caller, x.account = s, from, s.accountOf(from)
+	x.memory = x.account.Borrow(admit.Memory)
+	if from.conn != nil {
+		from.conn.Serve(x.account)
 	}
 	return x
 }
@@ -114,13 +124,12 @@ func (s *Server) newExchange(from caller) *exchange {
 // release ends the exchange, once its reply has been written or copied.
 func (x *exchange) release() {
 	x.stepAside()
-	x.bodyLoan.repay()
-	x.replyLoan.repay()
-	if cap(x.body) > maxPooledBytes || cap(x.reply) > maxPooledBytes {
+	x.memory.Resize(0)
+	if x.bytes > maxPooledBytes || cap(x.reply) > maxPooledBytes || x.streams() {
 		return
 	}
 	x.forgetCalls()
-	x.server, x.caller, x.bodyLoan, x.replyLoan = nil, caller{}, loan{}, loan{}
+	x.server, x.caller, x.account, x.refused = nil, caller{}, nil, false
 	x.body, x.reply, x.afterReply = x.body[:0], x.reply[:0], nil
 	exchanges.Put(x)
 }
@@ -134,24 +143,26 @@ func (x *exchange) stepAside() {
 }
 
 func (x *exchange) forgetCalls() {
-	x.batch, x.calls, x.questions = false, x.calls[:0], x.questions[:0]
+	clear(x.calls)
+	x.batch, x.calls, x.questions, x.paramBytes = false, x.calls[:0], x.questions[:0], 0
 	x.dropClaims(0)
 }
 
 // read takes in the body. It borrows for what has arrived, not for what is
-// announced, so that holding the budget costs an attacker the bytes.
+// announced, so that holding memory costs an attacker the bytes.
 func (x *exchange) read(from io.Reader) error {
 	for {
 		if len(x.body) == cap(x.body) {
 			x.body = slices.Grow(x.body, max(len(x.body)/2, 1024))
+		}
+		if !x.cover(0) {
+			return errOverloaded
 		}
 		n, err := from.Read(x.body[len(x.body):cap(x.body)])
 		x.body = x.body[:len(x.body)+n]
 		switch {
 		case len(x.body) > maxBodyBytes:
 			return errBodyTooLarge
-		case !x.bodyLoan.cover(len(x.body)):
-			return errOverloaded
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
@@ -160,21 +171,63 @@ func (x *exchange) read(from io.Reader) error {
 	}
 }
 
+// admit waits for the request's turn. If that does not come, it is charged only for what has been done.
+func (x *exchange) admit(ctx context.Context) {
+	done := x.caller.conn.Settle()
+	if x.refused = !x.turn(ctx, done+requestPrice+time.Duration(len(x.body))*requestBytePrice); x.refused {
+		x.account.Charge(done + requestPrice)
+	}
+}
+
 // answer turns the body into the reply, which is empty if every call was a notification.
-func (x *exchange) answer(ctx context.Context) {
+// If it returns false, the reply is one error that refuses the whole request.
+func (x *exchange) answer(ctx context.Context) bool {
 	began := time.Now()
-	if !x.scan() {
-		x.forgetCalls()
-		x.decode()
+	if !x.parse(ctx) {
+		x.refuse(errOverloaded)
+		return false
 	}
 	if len(x.questions) > 0 {
 		x.answers = slices.Grow(x.answers[:0], len(x.questions))[:len(x.questions)]
 		x.check(x.questions, x.answers)
-		took := time.Since(began)
+		x.server.metrics.checkSeconds.Observe(time.Since(began).Seconds())
 		x.hold(ctx, began)
-		x.server.metrics.checked(x.answers, took)
 	}
 	x.respondAll(ctx)
+	return true
+}
+
+// refuse makes one error the reply, and lets go of all else: the reply may never be read.
+func (x *exchange) refuse(refusal *api.Error) {
+	x.dropBuffers()
+	x.reply = appendError(nil, null, refusal)
+	x.cover(0)
+}
+
+func (x *exchange) dropBuffers() {
+	x.body, x.reply, x.calls, x.questions, x.answers, x.claims, x.entries = nil, nil, nil, nil, nil, nil, nil
+	x.unhashed, x.paramBytes = unhashed{}, 0
+}
+
+// parse reads the body, if there is the time and the memory for that and for the reply.
+func (x *exchange) parse(ctx context.Context) bool {
+	// A few checks are read even when refused: that costs little more, and each then gets a proper retry.
+	const fewChecksBytes = 2 << 10
+	// What is read from a body takes at most twice its size, or six times on the long way.
+	if x.refused && len(x.body) > fewChecksBytes || !x.cover(2*len(x.body)) {
+		return false
+	}
+	if !x.scan() {
+		x.forgetCalls()
+		elements := min(bytes.Count(x.body, []byte(",")), maxBatchCalls)
+		price := time.Duration(len(x.body))*decodeBytePrice + time.Duration(elements)*decodeElementPrice
+		if x.refused || !x.pay(ctx, price) || !x.cover(6*len(x.body)+elements*responseBytes) {
+			return false
+		}
+		x.decode()
+		x.paramBytes = len(x.body)
+	}
+	return x.cover(len(x.calls) * responseBytes)
 }
 
 // respondAll puts in the reply each response that is ready, and has not been sent.
@@ -184,12 +237,14 @@ func (x *exchange) respondAll(ctx context.Context) {
 		ctx, cancel = context.WithTimeout(ctx, publicCallTimeout)
 		defer cancel()
 	}
-	separator := byte('[')
+	separator, valid := byte('['), 0
 	for i := range x.calls {
 		if x.calls[i].held || x.calls[i].responded {
 			continue
 		}
-		x.calls[i].responded = true
+		if x.calls[i].responded = true; x.calls[i].asks() {
+			valid += x.server.metrics.count(x.answers[x.calls[i].question])
+		}
 		mark := len(x.reply)
 		if x.batch {
 			x.reply = append(x.reply, separator)
@@ -204,6 +259,7 @@ func (x *exchange) respondAll(ctx context.Context) {
 	if x.batch && len(x.reply) > 0 {
 		x.reply = append(x.reply, ']')
 	}
+	x.server.metrics.valid.Add(float64(valid))
 }
 
 // addCheck adds a call that asks about the claims from that index on, or else
@@ -223,13 +279,11 @@ func (x *exchange) addCheck(id []byte, dialect dialect, q Question, firstClaim i
 }
 
 func (x *exchange) check(questions []Question, answers []api.Answer) {
-	count := 0
+	keyed := x.account == nil || x.account.Class() == x.server.classes.keyed
 	for i := range answers {
-		answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}
-		count += len(questions[i].Claims)
+		answers[i], questions[i].Keyed = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}, keyed
 	}
-	if claims := &x.server.limits.claims; claims.take(count) {
-		defer claims.give(count)
+	if !x.refused {
 		x.server.backend.Check(questions, answers)
 	}
 }
@@ -263,23 +317,40 @@ func (x *exchange) invoke(ctx context.Context, c *call) (result []byte, refusal 
 	if len(x.reply) > maxReplyBytes {
 		return nil, errReplyTooLarge
 	}
-	if x.caller.admin == "" {
-		if ctx.Err() != nil || !s.limits.calls.take(1) {
-			return nil, errOverloaded
-		}
-		defer s.limits.calls.give(1)
+	if x.refused = x.refused || ctx.Err() != nil || !x.pay(ctx, callPrice); x.refused {
+		return nil, errOverloaded
 	}
 	value, err := m.run(context.WithValue(ctx, exchangeKey{}, x), Params(c.params))
 	if err == nil {
-		result, err = json.Marshal(value)
+		result, err = x.encode(value)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, s.refusal(c.method, err)
-	case !x.replyLoan.cover(len(x.reply) + len(result)):
-		return nil, errOverloaded
 	}
 	return result, nil
+}
+
+// encode writes a result, whose size is known only afterwards. So the calls of a class take
+// turns at it, and stop once the class is far in debt.
+func (x *exchange) encode(value any) ([]byte, error) {
+	if x.account == nil {
+		return json.Marshal(value)
+	}
+	encoding := x.server.classes.encoding[x.account.Class()]
+	encoding.Lock()
+	defer encoding.Unlock()
+	if x.account.Class().InDebt() {
+		return nil, errOverloaded
+	}
+	result, err := json.Marshal(value)
+	price := time.Duration(len(result)) * resultBytePrice
+	x.credit -= price
+	x.account.Charge(price)
+	// The reply grows by a quarter more than it needs.
+	if x.refused = !x.cover(len(x.reply)/4 + 2*len(result) + len(x.calls)*responseBytes); x.refused {
+		return nil, errOverloaded
+	}
+	return result, err
 }
 
 // exchangeKey finds the exchange in a method's context.

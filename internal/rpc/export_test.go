@@ -4,24 +4,24 @@ import (
 	"bytes"
 	"context"
 	"time"
+
+	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 // SetTransferTimeout shortens the time given to slow senders and readers.
-func (s *Server) SetTransferTimeout(timeout time.Duration) { s.limits.transferTimeout = timeout }
+func (s *Server) SetTransferTimeout(timeout time.Duration) { s.transferTimeout = timeout }
 
-// SetBudget resizes a budget, by its name in the metrics.
-func (s *Server) SetBudget(name string, size int64) { s.budgets()[name].size = size }
+// Public returns the class of the clients without keys.
+func (s *Server) Public() *admit.Class { return s.classes.public }
 
-// InUse says how much of a budget is taken.
-func (s *Server) InUse(name string) int64 { return s.budgets()[name].used.Load() }
+// Keyed returns the class of the clients with keys.
+func (s *Server) Keyed() *admit.Class { return s.classes.keyed }
 
-func (s *Server) budgets() map[string]*budget {
-	l := &s.limits
-	return map[string]*budget{
-		"body_bytes": &l.bodyBytes, "reply_bytes": &l.replyBytes, "claims": &l.claims,
-		"held": &l.held, "calls": &l.calls, "websockets": &l.sessions, "subscriptions": &l.subscriptions,
-	}
-}
+// Room says how many connections the public may have.
+func (s *Server) Room() int { return s.classes.room }
+
+// Sessions counts the open WebSockets.
+func (s *Server) Sessions() int64 { return s.sessions.Load() }
 
 // Answer appends the reply to a public request's body, without any transport.
 func (s *Server) Answer(reply, body []byte) []byte {

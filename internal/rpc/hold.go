@@ -7,6 +7,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -32,17 +34,19 @@ type held struct {
 // up. On a stream, each is sent as soon as it is released, with all that needed no holding.
 func (x *exchange) hold(ctx context.Context, arrived time.Time) {
 	var h held
-	claims := 0
 	for i := range x.calls {
 		if c := &x.calls[i]; c.asks() && x.questions[c.question].Wait > 0 && worthHolding(x.answers[c.question]) {
 			h.calls, h.questions, h.last = append(h.calls, i), append(h.questions, x.questions[c.question]), append(h.last, x.answers[c.question])
-			claims += len(x.questions[c.question].Claims)
 		}
 	}
-	if claims == 0 || !x.server.limits.held.take(claims) {
+	if len(h.calls) == 0 {
 		return
 	}
-	defer x.server.limits.held.give(claims)
+	loan := x.account.Borrow(admit.Held)
+	if !loan.Resize(max(x.bytes, leastHeldBytes)) {
+		return
+	}
+	defer loan.Resize(0)
 	for _, i := range h.calls {
 		x.calls[i].held = true
 	}
@@ -50,10 +54,12 @@ func (x *exchange) hold(ctx context.Context, arrived time.Time) {
 	for len(h.calls) > 0 {
 		if x.streams() {
 			x.flush(ctx)
+			x.shrink(&h)
+			loan.Resize(max(x.bytes, leastHeldBytes))
 		}
 		soonest := slices.MinFunc(h.questions, func(a, b Question) int { return int(a.Wait - b.Wait) }).Wait
 		waiting, cancel := context.WithDeadline(ctx, arrived.Add(soonest))
-		if ripe := x.server.backend.Await(waiting, h.questions, h.last); len(ripe) > 0 && !x.checkAgain(&h, ripe) {
+		if ripe := x.server.backend.Await(waiting, h.questions, h.last); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
 			sleep.For(waiting, fruitlessPause)
 		}
 		cancel()
@@ -71,11 +77,14 @@ func worthHolding(answer api.Answer) bool {
 }
 
 // checkAgain checks some of the held questions, and reports whether it released any.
-func (x *exchange) checkAgain(h *held, ripe []int) (released bool) {
+func (x *exchange) checkAgain(ctx context.Context, h *held, ripe []int) (released bool) {
 	questions, answers := make([]Question, len(ripe)), make([]api.Answer, len(ripe))
+	price := requestPrice
 	for n, k := range ripe {
 		questions[n] = h.questions[k]
+		price += time.Duration(len(questions[n].Claims)) * claimPrice
 	}
+	x.refused = !x.turn(ctx, price)
 	x.check(questions, answers)
 	for n, k := range ripe {
 		// The client of a stream knows other validators, and would rather ask them.
@@ -108,4 +117,26 @@ func (x *exchange) flush(ctx context.Context) {
 		x.caller.session.write(x.reply)
 		x.reply = x.reply[:0]
 	}
+}
+
+// shrink lets go of all but the checks that are still held, once those are few. Most are soon
+// answered, and would otherwise take memory for as long as the last of their batch.
+func (x *exchange) shrink(h *held) {
+	if 2*len(h.calls) > len(x.calls) {
+		return
+	}
+	calls := make([]call, len(h.calls))
+	var claims []message.Claim
+	for k, i := range h.calls {
+		calls[k] = call{id: slices.Clone(x.calls[i].id), dialect: x.calls[i].dialect, question: k, held: true}
+		h.calls[k], claims = k, append(claims, h.questions[k].Claims...)
+	}
+	h.questions, h.last = slices.Clone(h.questions), slices.Clone(h.last)
+	x.dropBuffers()
+	x.calls, x.claims, x.answers = calls, claims, slices.Clone(h.last)
+	for k := range h.questions {
+		n := len(h.questions[k].Claims)
+		h.questions[k].Claims, claims = claims[:n:n], claims[n:]
+	}
+	x.cover(len(calls) * responseBytes)
 }

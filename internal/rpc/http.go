@@ -4,53 +4,93 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/pprof"
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 const contentType = "application/json"
 
-// publicHandler keeps POST / on fasthttp, and hands the rest to net/http's kind of handler.
+// publicHandler keeps POST / on fasthttp, and hands pages to net/http's kind of handler.
 func (s *Server) publicHandler() fasthttp.RequestHandler {
 	pages := fasthttpadaptor.NewFastHTTPHandler(s.publicPages)
 	return func(request *fasthttp.RequestCtx) {
-		root := string(request.Path()) == "/"
-		switch length := request.Request.Header.ContentLength(); {
-		case root && request.IsPost():
-			s.servePublic(request)
-		case length > freeBytes || length == -1: // The adaptor would read it all. -1 is chunked.
-			request.Error("only JSON-RPC takes a long or chunked body", http.StatusRequestEntityTooLarge)
-			request.SetConnectionClose()
-		case root && request.Request.Header.ConnectionUpgrade():
-			s.hijackWebSocket(request)
+		header := &request.Request.Header
+		from := caller{token: bearer(header.Peek(fasthttp.HeaderAuthorization)), conn: admit.ConnOf(request.Conn())}
+		root, origin := string(request.Path()) == "/", string(header.Peek(fasthttp.HeaderOrigin))
+		forbidden := s.sites.refuse(string(header.Host()), origin)
+		switch length := header.ContentLength(); {
+		case root && request.IsPost() && forbidden == "":
+			s.serveCalls(request, from)
+		case isProbe(request.Path()) && (length == 0 || length == noBody):
+			s.serveProbe(request, from)
+		case forbidden != "":
+			turnAway(request, http.StatusForbidden, forbidden)
+		case length != 0 && length != noBody:
+			turnAway(request, http.StatusRequestEntityTooLarge, "only JSON-RPC takes a body")
+		case root && header.ConnectionUpgrade():
+			s.hijackWebSocket(request, from)
 		default:
-			pages(request)
+			s.servePage(request, from, pages)
+		}
+		if origin != "" && forbidden == "" {
+			request.Response.Header.Set(fasthttp.HeaderAccessControlAllowOrigin, origin)
+			request.Response.Header.Set(fasthttp.HeaderAccessControlAllowHeaders, "Content-Type, Authorization")
+			request.Response.Header.Set(fasthttp.HeaderVary, fasthttp.HeaderOrigin)
 		}
 	}
 }
 
-func (s *Server) servePublic(request *fasthttp.RequestCtx) {
-	x := s.newExchange(caller{token: bearer(request.Request.Header.Peek(fasthttp.HeaderAuthorization))})
+// noBody is the length that fasthttp gives a request that announces none.
+const noBody = -2
+
+// turnAway closes the connection too, so that another request costs its sender another.
+func turnAway(request *fasthttp.RequestCtx, status int, why string) {
+	request.Error(why, status)
+	request.SetConnectionClose()
+}
+
+func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
+	x, ctx := s.newExchange(from), from.conn.Context()
 	status := x.readBody(cmp.Or[io.Reader](request.RequestBodyStream(), http.NoBody))
-	if status == http.StatusOK {
-		x.answer(s.serving)
-	} else {
+	if status != http.StatusOK {
 		request.SetConnectionClose()
+	} else if x.admit(ctx); !x.answer(ctx) {
+		status = http.StatusServiceUnavailable
 	}
 	request.SetStatusCode(status)
 	request.SetContentType(contentType)
-	if len(x.reply) <= freeBytes {
+	x.replyTo(request)
+}
+
+// servePage holds the page in an exchange, so that a client which does not read it is charged for it.
+func (s *Server) servePage(request *fasthttp.RequestCtx, from caller, pages fasthttp.RequestHandler) {
+	x := s.newExchange(from)
+	served := x.turn(from.conn.Context(), from.conn.Settle()+pagePrice)
+	if served && !request.IsOptions() { // A browser's question about its origin needs only the headers.
+		pages(request)
+		x.reply = append(x.reply, request.Response.Body()...)
+		request.Response.ReleaseBody(0)
+	}
+	if !served || !x.cover(0) {
+		x.release()
+		request.Error(errOverloaded.Message, http.StatusServiceUnavailable)
+		return
+	}
+	x.replyTo(request)
+}
+
+// replyTo gives fasthttp the reply, and sees to it that the exchange is released.
+func (x *exchange) replyTo(request *fasthttp.RequestCtx) {
+	if len(x.reply) <= smallBytes {
 		request.SetBody(x.reply)
 		x.release()
 	} else {
@@ -82,54 +122,49 @@ func (x *exchange) readBody(body io.Reader) (status int) {
 	case errors.Is(err, errOverloaded):
 		refusal, status = errOverloaded, http.StatusServiceUnavailable
 	}
-	x.reply = appendError(x.reply, null, refusal)
+	x.refuse(refusal)
 	return status
 }
 
 func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	transfer := http.NewResponseController(w)
 	name, err := s.authenticate(r)
-	switch root := r.URL.Path == "/"; {
-	case err != nil:
+	status := http.StatusUnauthorized
+	if forbidden := s.sites.refuse(r.Host, r.Header.Get("Origin")); forbidden != "" {
+		status, err = http.StatusForbidden, errors.New(forbidden)
+	}
+	if err != nil {
 		w.Header().Set("Connection", "close")
 		_ = transfer.SetReadDeadline(time.Now()) // Or net/http would wait for the body.
-		http.Error(w, err.Error(), http.StatusUnauthorized)
+		http.Error(w, err.Error(), status)
+		return
+	}
+	from := caller{admin: name, conn: r.Context().Value(connKey{}).(*admit.Conn)}
+	from.conn.Serve(nil)
+	switch root := r.URL.Path == "/"; {
 	case root && r.Method == http.MethodPost:
-		x := s.newExchange(caller{admin: name})
+		x := s.newExchange(from)
 		defer x.release()
-		_ = transfer.SetReadDeadline(time.Now().Add(s.limits.transferTimeout))
+		_ = transfer.SetReadDeadline(time.Now().Add(s.transferTimeout))
 		status := x.readBody(r.Body)
 		if status == http.StatusOK {
 			_ = transfer.SetReadDeadline(time.Time{}) // Or its passing would end the request's context.
 			x.answer(r.Context())
 		}
-		_ = transfer.SetWriteDeadline(time.Now().Add(s.limits.transferTimeout))
+		_ = transfer.SetWriteDeadline(time.Now().Add(s.transferTimeout))
 		w.Header().Set("Content-Type", contentType)
 		w.WriteHeader(status)
 		_, _ = w.Write(x.reply)
 	case root && strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		s.serveWebSocket(w, r, name)
+		s.serveWebSocket(w, r, from)
 	default:
 		s.adminPages.ServeHTTP(w, r)
 	}
 }
 
-func (s *Server) mountOperations(registry *prometheus.Registry) {
-	// The runtime, etcd and the log index keep theirs in the default registry.
-	all := prometheus.Gatherers{registry, prometheus.DefaultGatherer}
-	s.Mount("GET /metrics", promhttp.HandlerFor(all, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	s.Mount("GET /healthz", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") }))
-	s.Mount("GET /readyz", http.HandlerFunc(s.serveReady))
+func (s *Server) mountProfiles() {
 	s.MountAdmin("/debug/pprof/", http.HandlerFunc(pprof.Index))
 	s.MountAdmin("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
 	s.MountAdmin("/debug/pprof/symbol", http.HandlerFunc(pprof.Symbol))
 	s.MountAdmin("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
-}
-
-func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if node := s.backend.Node(); !node.Ready {
-		http.Error(w, cmp.Or(node.Problem, "not ready"), http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = fmt.Fprintln(w, "ready")
 }

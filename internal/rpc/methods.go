@@ -14,6 +14,8 @@ import (
 const (
 	// MaxNotices is the most notices in one reply.
 	MaxNotices = 64
+	// maxPageFalls ends a reply sooner, where notices are large.
+	maxPageFalls = 256
 	// maxHaltText bounds what a halt or a resume puts in the agreed log.
 	maxHaltText = 2048
 )
@@ -96,7 +98,12 @@ func (s *Server) listNotices(ctx context.Context, params Params) (any, error) {
 		return nil, err
 	}
 	notices, err := s.backend.Notices(ctx, uint64(after))
-	return append([]api.Notice{}, notices[:min(len(notices), MaxNotices)]...), err
+	page := []api.Notice{}
+	for falls := 0; len(page) < min(len(notices), MaxNotices) && falls < maxPageFalls; {
+		falls += len(notices[len(page)].Chains)
+		page = append(page, notices[len(page)])
+	}
+	return page, err
 }
 
 func (s *Server) halts(ctx context.Context) ([]api.Halt, error) {

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -24,7 +23,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "belay_checks_total", Help: "Well-formed checks answered.",
 		}, []string{"verdict", "reason"}),
 		checkSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "belay_check_duration_seconds", Help: "Time from reading a request of checks to having its answers.",
+			Name: "belay_check_duration_seconds", Help: "Time from reading a request of checks to having its first answers.",
 			Buckets: []float64{.00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1},
 		}),
 		calls: factory.NewCounterVec(prometheus.CounterOpts{
@@ -35,17 +34,13 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) checked(answers []api.Answer, took time.Duration) {
-	valid := 0
-	for i := range answers {
-		if answer := &answers[i]; answer.Verdict == api.Valid {
-			valid++
-		} else {
-			m.checks.WithLabelValues(string(answer.Verdict), string(answer.Reason)).Inc()
-		}
+// count counts an answer that is not valid. For a valid one it returns 1, to be added in bulk.
+func (m *metrics) count(answer api.Answer) (valid int) {
+	if answer.Verdict == api.Valid {
+		return 1
 	}
-	m.valid.Add(float64(valid))
-	m.checkSeconds.Observe(took.Seconds())
+	m.checks.WithLabelValues(string(answer.Verdict), string(answer.Reason)).Inc()
+	return 0
 }
 
 func (m *metrics) called(method string, refusal *api.Error) {

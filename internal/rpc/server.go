@@ -3,25 +3,29 @@
 //
 // Whatever the transport, a request becomes an exchange. Its checks are decoded
 // together, put to the [Backend] in one call, and encoded by hand. Every other
-// method goes through a table and encoding/json. What clients can hold is bounded in limits.go.
+// method goes through a table and encoding/json. What each client may use is set in limits.go,
+// and enforced by package admit.
 package rpc
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -35,6 +39,8 @@ type Question struct {
 	Posted bool
 	// Wait is how long the front door may hold the question. A backend ignores it.
 	Wait time.Duration
+	// Keyed is set if the client has a key, and so a claim to capacity that the public cannot take.
+	Keyed bool
 }
 
 // Header is what the OP Stack's methods tell of a block, beside its number and hash.
@@ -83,6 +89,10 @@ type Options struct {
 	// Registry gets the front door's metrics, and is served at /metrics. Nil makes a new one.
 	Registry *prometheus.Registry
 	Log      *slog.Logger
+	Limits   Limits
+	Sites    Sites
+	// TLS, if set, is for both listeners.
+	TLS *tls.Config
 }
 
 // Server serves a [Backend]. Methods and handlers are added before [Server.Serve].
@@ -90,33 +100,43 @@ type Server struct {
 	backend Backend
 	secret  [32]byte
 	log     *slog.Logger
-	limits  limits
+	sites   Sites
+	tls     *tls.Config
+	classes classes
+	scraper scraper
 	metrics *metrics
 	methods map[string]method
 	notices noticeCache
 	// publicPages and adminPages serve whatever is not JSON-RPC.
 	publicPages, adminPages *http.ServeMux
 
-	// serving ends when Serve is told to stop.
-	serving context.Context
+	// transferTimeout is how long a request may take to arrive, and a reply to leave.
+	transferTimeout time.Duration
+	// sessions counts the open WebSockets.
+	sessions atomic.Int64
 }
 
 // New returns a server with every method that a [Backend] answers.
 func New(backend Backend, options Options) *Server {
 	registry := cmp.Or(options.Registry, prometheus.NewRegistry())
 	s := &Server{
-		backend:     backend,
-		secret:      options.JWTSecret,
-		log:         cmp.Or(options.Log, slog.Default()),
-		metrics:     newMetrics(registry),
-		methods:     map[string]method{},
-		publicPages: http.NewServeMux(),
-		adminPages:  http.NewServeMux(),
+		backend:         backend,
+		secret:          options.JWTSecret,
+		log:             cmp.Or(options.Log, slog.Default()),
+		sites:           options.Sites,
+		tls:             options.TLS,
+		transferTimeout: 10 * time.Second,
+		metrics:         newMetrics(registry),
+		methods:         map[string]method{},
+		publicPages:     http.NewServeMux(),
+		adminPages:      http.NewServeMux(),
 	}
-	s.limits.init(registry)
+	s.classes.init(options.Limits, registry)
+	// The runtime, the agreed log and the log index keep theirs in the default registry.
+	s.scraper.gatherer = prometheus.Gatherers{registry, prometheus.DefaultGatherer}
 	s.handleBelay()
 	s.handleOPStack()
-	s.mountOperations(registry)
+	s.mountProfiles()
 	return s
 }
 
@@ -139,10 +159,11 @@ func (s *Server) MountAdmin(pattern string, handler http.Handler) {
 // briefly, and closes the listeners and the connections.
 func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
-	s.serving = ctx
+	public = s.listen(ctx, public, admit.Gate{Strangers: s.classes.strangers, Public: s.classes.public, Room: s.classes.room})
+	admin = s.listen(ctx, admin, admit.Gate{Strangers: s.classes.adminStrangers, Room: maxAdminConnections})
 	publicServer, adminServer := s.newPublicServer(), s.newAdminServer()
-	group.Go(func() error { return publicServer.Serve(patientListener{public}) })
-	group.Go(func() error { return adminServer.Serve(netutil.LimitListener(admin, maxAdminConnections)) })
+	group.Go(func() error { return publicServer.Serve(public) })
+	group.Go(func() error { return adminServer.Serve(admin) })
 
 	<-ctx.Done()
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
@@ -152,24 +173,32 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	_ = public.Close() // Shutdown misses a listener that Serve has yet to take up.
 	_ = adminServer.Shutdown(grace)
 	_ = adminServer.Close()
-	s.limits.sessions.drain(grace)
+	for s.sessions.Load() > 0 && sleep.For(grace, time.Millisecond) {
+	}
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
+func (s *Server) listen(ctx context.Context, listener net.Listener, gate admit.Gate) net.Listener {
+	if s.tls == nil {
+		return admit.Listen(ctx, listener, gate)
+	}
+	gate.Handshake = handshakePrice
+	return tls.NewListener(admit.Listen(ctx, listener, gate), s.tls)
+}
+
 func (s *Server) newPublicServer() *fasthttp.Server {
 	return &fasthttp.Server{
 		Handler:      s.publicHandler(),
 		Logger:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
-		Concurrency:  connectionLimit(),
-		ReadTimeout:  s.limits.transferTimeout,
-		WriteTimeout: s.limits.transferTimeout,
+		ReadTimeout:  s.transferTimeout,
+		WriteTimeout: s.transferTimeout,
 		IdleTimeout:  idleTimeout,
 		// Streamed, a body takes memory only as its bytes arrive.
 		StreamRequestBody:            true,
-		MaxRequestBodySize:           freeBytes,
+		MaxRequestBodySize:           smallBytes,
 		DisablePreParseMultipartForm: true,
 		ReadBufferSize:               8 << 10,
 		WriteBufferSize:              16 << 10,
@@ -182,8 +211,14 @@ func (s *Server) newAdminServer() *http.Server {
 	return &http.Server{
 		Handler:           http.HandlerFunc(s.serveAdmin),
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: s.limits.transferTimeout,
+		ReadHeaderTimeout: s.transferTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    8 << 10,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, admit.ConnOf(conn))
+		},
 	}
 }
+
+// connKey finds the connection in the context of an admin request.
+type connKey struct{}

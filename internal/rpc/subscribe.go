@@ -14,6 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -52,7 +53,7 @@ func (s *Server) subscribe(ctx context.Context, namespace string, params Params)
 	if err != nil {
 		return nil, err
 	}
-	id, subscribed, err := c.addSubscription()
+	id, subscribed, err := c.addSubscription(x.account)
 	if err != nil {
 		return nil, err
 	}
@@ -91,27 +92,34 @@ func unsubscribe(ctx context.Context, id string) (bool, error) {
 	return c.removeSubscription(id), nil
 }
 
-func (c *session) addSubscription() (id string, subscribed context.Context, err error) {
+type subscription struct {
+	cancel context.CancelFunc
+	loan   *admit.Loan
+}
+
+func (c *session) addSubscription(account *admit.Account) (id string, subscribed context.Context, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.subscriptions) == maxSessionSubscriptions || !c.server.limits.subscriptions.take(1) {
+	loan := account.Borrow(admit.Subscriptions)
+	if len(c.subscriptions) == maxSessionSubscriptions || !loan.Resize(1) {
 		return "", nil, errOverloaded
 	}
 	var random [16]byte
 	_, _ = rand.Read(random[:]) // It cannot fail.
 	id = hexutil.Encode(random[:])
-	subscribed, c.subscriptions[id] = context.WithCancel(c.ctx)
+	subscribed, cancel := context.WithCancel(c.ctx)
+	c.subscriptions[id] = subscription{cancel, &loan}
 	return id, subscribed, nil
 }
 
 func (c *session) removeSubscription(id string) (found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cancel, found := c.subscriptions[id]
+	ended, found := c.subscriptions[id]
 	if found {
-		cancel()
+		ended.cancel()
+		ended.loan.Resize(0)
 		delete(c.subscriptions, id)
-		c.server.limits.subscriptions.give(1)
 	}
 	return found
 }
@@ -132,12 +140,32 @@ func (c *session) push(ctx context.Context, namespace, id string, after uint64, 
 			continue
 		}
 		for i := range notices {
-			if ctx.Err() != nil || !c.write(opening, c.server.notices.encode(&notices[i], chain), []byte("}}")) {
+			if !c.pushOne(ctx, opening, &notices[i], chain) {
 				return
 			}
 			after = uint64(notices[i].Number)
 		}
 	}
+}
+
+// pushOne waits for its turn, so that the public's subscribers cannot delay a sequencer's.
+func (c *session) pushOne(ctx context.Context, opening []byte, notice *api.Notice, chain *message.ChainID) bool {
+	account := c.server.accountOf(c.caller)
+	if !account.Turn(ctx, c.caller.conn.Settle()+requestPrice, 0) || ctx.Err() != nil {
+		return false
+	}
+	text, fresh := c.server.notices.encode(notice, chain)
+	if fresh {
+		account.Charge(time.Duration(len(text)) * resultBytePrice)
+	}
+	// Subscribers that keep up share one text, but each that has stopped reading may hold its own.
+	memory := account.Borrow(admit.Memory)
+	defer memory.Resize(0)
+	if !memory.Resize(len(text)) {
+		c.end()
+		return false
+	}
+	return c.write(opening, text, []byte("}}"))
 }
 
 // noticeCache holds recent notices as JSON, so that each is encoded once however
@@ -148,22 +176,22 @@ type noticeCache [MaxNotices]struct {
 	text   []byte
 }
 
-func (c *noticeCache) encode(notice *api.Notice, only *message.ChainID) []byte {
+func (c *noticeCache) encode(notice *api.Notice, only *message.ChainID) (text []byte, fresh bool) {
 	if only != nil {
 		part := *notice
 		part.Chains = []api.Fall{}
 		if i := slices.IndexFunc(notice.Chains, func(fall api.Fall) bool { return fall.ChainID == *only }); i >= 0 {
 			part.Chains = notice.Chains[i : i+1]
 		}
-		text, _ := json.Marshal(&part)
-		return text
+		text, _ = json.Marshal(&part)
+		return text, true
 	}
 	slot := &c[notice.Number%MaxNotices]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
-	if slot.number != notice.Number {
+	if fresh = slot.number != notice.Number; fresh {
 		slot.number = notice.Number
 		slot.text, _ = json.Marshal(notice) // None of its types can fail.
 	}
-	return slot.text
+	return slot.text, fresh
 }

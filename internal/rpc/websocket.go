@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -14,11 +15,13 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 // session is one WebSocket. Its requests are answered concurrently.
 type session struct {
 	server *Server
+	caller caller
 	conn   *websocket.Conn
 	// streams is set if the client asked for [api.StreamProtocol].
 	streams bool
@@ -29,29 +32,33 @@ type session struct {
 	running sync.WaitGroup
 
 	mu            sync.Mutex
-	subscriptions map[string]context.CancelFunc
+	subscriptions map[string]subscription
 }
 
 // hijackWebSocket takes a connection from fasthttp, and serves it as net/http would.
-func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx) {
+func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from caller) {
 	var r http.Request
 	if err := fasthttpadaptor.ConvertRequest(request, &r, true); err != nil {
-		request.Error(err.Error(), http.StatusBadRequest)
+		turnAway(request, http.StatusBadRequest, err.Error())
 		return
 	}
+	from.token = bytes.Clone(from.token)
+	from.conn.Serve(s.accountOf(from))
+	from.conn.Stranger().Charge(pagePrice)
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(conn net.Conn) {
 		// fasthttp's wrapper ignores Close, which is how a session ends a stuck write.
 		if wrapper, ok := conn.(interface{ UnsafeConn() net.Conn }); ok {
 			conn = wrapper.UnsafeConn()
 		}
-		s.serveWebSocket(&handshake{Conn: conn, header: http.Header{}}, &r, "")
+		s.serveWebSocket(&handshake{Conn: conn, payer: from.conn, header: http.Header{}}, &r, from)
 	})
 }
 
 // handshake is as much of an [http.ResponseWriter] as a WebSocket's handshake needs.
 type handshake struct {
 	net.Conn
+	payer  *admit.Conn
 	header http.Header
 }
 
@@ -66,31 +73,45 @@ func (h *handshake) WriteHeader(status int) {
 }
 
 func (h *handshake) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	return h.Conn, bufio.NewReadWriter(bufio.NewReader(h.Conn), bufio.NewWriter(h.Conn)), nil
+	return h, bufio.NewReadWriter(bufio.NewReaderSize(h, frameBufferBytes), bufio.NewWriter(h.Conn)), nil
 }
 
-func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, admin string) {
-	if !s.limits.sessions.take(1) {
-		http.Error(w, errOverloaded.Message, http.StatusServiceUnavailable)
-		return
+// frameBufferBytes is small, since it bounds the frames that are parsed before they are paid for.
+const frameBufferBytes = 512
+
+// Read charges for what goes through the buffer. A longer read goes straight into a request's body.
+func (h *handshake) Read(p []byte) (int, error) {
+	n, err := h.Conn.Read(p)
+	if len(p) <= frameBufferBytes && !h.payer.Pay(time.Duration(n)*frameBytePrice) {
+		return 0, net.ErrClosed
 	}
-	defer s.limits.sessions.give(1)
-	// Any origin may connect: there are no cookies for another site to ride on.
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true, Subprotocols: []string{api.StreamProtocol}})
+	return n, err
+}
+
+func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from caller) {
+	s.sessions.Add(1)
+	defer s.sessions.Add(-1)
+	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
+		InsecureSkipVerify: true, // The origin has been checked already.
+		Subprotocols:       []string{api.StreamProtocol},
+		OnPingReceived:     func(context.Context, []byte) bool { return from.conn.Pay(requestPrice) },
+	})
 	if err != nil {
 		return
 	}
 	conn.SetReadLimit(-1) // An exchange has its own, and says why.
-	c := &session{server: s, conn: conn, streams: conn.Subprotocol() != "", subscriptions: map[string]context.CancelFunc{}}
-	c.ctx, c.end = context.WithCancel(s.serving)
-	c.serve(caller{admin, bearer([]byte(r.Header.Get("Authorization"))), c})
+	c := &session{server: s, conn: conn, streams: conn.Subprotocol() != "", subscriptions: map[string]subscription{}}
+	c.ctx, c.end = context.WithCancel(from.conn.Context())
+	from.session = c
+	c.caller = from
+	c.serve()
 	c.end()
 	_ = conn.CloseNow()
 	c.running.Wait()
 }
 
 // serve reads requests until the connection fails or breaks a limit.
-func (c *session) serve(from caller) {
+func (c *session) serve() {
 	unanswered := make(chan struct{}, maxSessionRequests)
 	for {
 		unanswered <- struct{}{}
@@ -98,9 +119,9 @@ func (c *session) serve(from caller) {
 		if err != nil {
 			return
 		}
-		x := c.server.newExchange(from)
+		x := c.server.newExchange(c.caller)
 		x.unanswered = unanswered
-		slow := time.AfterFunc(c.server.limits.transferTimeout, c.end)
+		slow := time.AfterFunc(c.server.transferTimeout, c.end)
 		status := x.readBody(body)
 		slow.Stop()
 		if status != http.StatusOK {
@@ -108,9 +129,12 @@ func (c *session) serve(from caller) {
 			x.release()
 			return
 		}
+		x.admit(c.ctx)
 		c.running.Go(func() {
 			defer x.release()
-			if x.answer(c.ctx); len(x.reply) > 0 {
+			if !x.answer(c.ctx) {
+				c.end() // An error could not tell the client which of its requests was refused.
+			} else if len(x.reply) > 0 {
 				c.write(x.reply)
 			}
 			for _, start := range x.afterReply {
@@ -122,7 +146,7 @@ func (c *session) serve(from caller) {
 
 // write sends the parts as one message. It ends the session if the client does not take it in time.
 func (c *session) write(parts ...[]byte) bool {
-	ctx, cancel := context.WithTimeout(c.ctx, c.server.limits.transferTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, c.server.transferTimeout)
 	defer cancel()
 	err := writeMessage(ctx, c.conn, parts)
 	if err != nil {

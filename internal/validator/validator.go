@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/diagnosis"
@@ -63,7 +62,7 @@ func logConfig(cfg *config.Config) raftlog.Config {
 
 // Serve runs a validator until ctx ends, and then returns nil.
 func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
-	secret, err := client.ReadSecret(cfg.JWTSecretFile)
+	door, err := doorOptions(cfg)
 	if err != nil {
 		return err
 	}
@@ -81,7 +80,9 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	}
 	defer v.transport.Client.CloseIdleConnections()
 	defer v.mesh.Close()
-	server := rpc.New(v, rpc.Options{JWTSecret: secret, Registry: v.metrics.registry, Log: logger})
+	door.Registry, door.Log = v.metrics.registry, logger
+	server := rpc.New(v, door)
+	v.health.Overloaded = server.Overloaded
 	server.Mount("/", console.Handler())
 	v.serveOperations(server)
 
@@ -116,7 +117,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Validator{config: cfg, logger: logger, transport: transport, peerMux: http.NewServeMux(), nodeLimits: ethrpc.NewLimits(cfg.Tuning)}
+	v := &Validator{config: cfg, logger: logger, transport: transport, peerMux: http.NewServeMux(), nodeLimits: ethrpc.NewLimits(cfg.Tuning, cfg.Limits.NodeBytes())}
 	v.mesh = peer.NewMesh(transport, cfg.Name, v.peerMux)
 	logCfg := logConfig(cfg)
 	if _, err := os.Stat(logCfg.Dir); cfg.Alone() && errors.Is(err, os.ErrNotExist) {

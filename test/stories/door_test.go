@@ -42,7 +42,7 @@ func (v *node) stall() {
 	conn, err := net.Dial("tcp", v.config.Listen.RPC)
 	must(v.t, err)
 	v.t.Cleanup(func() { _ = conn.Close() })
-	_, err = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: h\r\nContent-Type: application/json\r\nContent-Length: 4194304\r\n\r\n[")
+	_, err = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 4194304\r\n\r\n[")
 	must(v.t, err)
 }
 

@@ -13,7 +13,8 @@ var Secret = [32]byte{1, 2, 3}
 
 // NewServer returns a front door for a backend.
 func NewServer(backend rpc.Backend) *rpc.Server {
-	return rpc.New(backend, rpc.Options{JWTSecret: Secret})
+	// The public may have all the CPU time, so that a benchmark measures the work and not its limit.
+	return rpc.New(backend, rpc.Options{JWTSecret: Secret, Limits: rpc.Limits{PublicCores: 1000}})
 }
 
 // Door is a running front door.

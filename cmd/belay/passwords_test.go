@@ -1,0 +1,35 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestNoErrorShowsAPassword(t *testing.T) {
+	const url, inbox = "http://user:hunter2@127.0.0.1:1/", "0x0000000000000000000000000000000000000001"
+	file := func(text string) string {
+		path := filepath.Join(t.TempDir(), "belay.yaml")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	chain := "network:\n  chains:\n    - rpc: " + url + "key-hunter2\n"
+	for _, args := range [][]string{
+		{"init", t.TempDir() + "/new", "--settlement", url, "--inbox", inbox, "--chain", url},
+		{"init", t.TempDir() + "/new", "--settlement", "htp://user:hunter2@host", "--inbox", inbox, "--chain", url},
+		{"init", t.TempDir() + "/new", "--settlement", "http://user:hunter2/%@host", "--inbox", inbox, "--chain", url},
+		{"init", t.TempDir() + "/new", "--settlement", url, "--inbox", url, "--chain", url},
+		{"chains", "add", url, "--timeout", "1s", "--jwt-secret", file(strings.Repeat("5e", 32))},
+		{"status", "--rpc", "htp://user:hunter2@host"},
+		{"serve", "--config", file(chain + "      unclosed: [\n")},
+		{"serve", "--config", file(chain + "      unknown: 1\n")},
+		{"doctor", "--config", file("network:\n  expiry_window: " + url + "\n")},
+	} {
+		if p := launch(t, args...); p.wait() == 0 || strings.Contains(p.said.String(), "hunter2") {
+			t.Errorf("belay %v said:\n%s", args, p.said.String())
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package rpc
+
+import (
+	"bytes"
+	"cmp"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/expfmt"
+	"github.com/valyala/fasthttp"
+
+	"github.com/meridian-network/belay/internal/rpc/admit"
+)
+
+// scrapeShare is the most of one core that gathering the metrics takes, once they are asked for
+// too often. They are then served from the last gathering.
+const scrapeShare, scrapeBurst = 20, time.Second
+
+// serveProbe answers /healthz, /readyz and /metrics. They are never refused, and wait behind no request of the public's.
+func (s *Server) serveProbe(request *fasthttp.RequestCtx, from caller) {
+	stranger := from.conn.Stranger()
+	from.conn.Serve(stranger)
+	stranger.Turn(from.conn.Context(), from.conn.Settle()+requestPrice, 0)
+	switch string(request.Path()) {
+	case "/healthz":
+		request.SetBodyString("ok\n")
+	case "/readyz":
+		if problem := s.problem(s.accountOf(from).Class()); problem != "" {
+			request.Error(problem+"\n", http.StatusServiceUnavailable)
+		} else {
+			request.SetBodyString("ready\n")
+		}
+	default:
+		request.SetContentType(string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+		request.Response.SetBodyRaw(s.scrape())
+	}
+}
+
+func isProbe(path []byte) bool {
+	return string(path) == "/healthz" || string(path) == "/readyz" || string(path) == "/metrics"
+}
+
+// problem says why a client of some class should use another validator, or is empty.
+func (s *Server) problem(class *admit.Class) string {
+	switch node := s.backend.Node(); {
+	case !node.Ready:
+		return cmp.Or(node.Problem, "not ready")
+	case !class.Overloaded():
+		return ""
+	case class == s.classes.public:
+		return "overloaded: clients without a key are being delayed or refused"
+	}
+	return "overloaded: clients with keys are being delayed or refused"
+}
+
+// scraper keeps the text of the metrics, which all who are reading it share.
+type scraper struct {
+	gatherer prometheus.Gatherer
+
+	mu   sync.Mutex
+	text []byte
+	// paidUntil is when the time spent on gathering will have been earned.
+	paidUntil time.Time
+}
+
+func (s *Server) scrape() []byte {
+	m := &s.scraper
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	began := time.Now()
+	if m.paidUntil.After(began) {
+		return m.text
+	}
+	families, err := m.gatherer.Gather()
+	if err != nil {
+		s.log.Warn("some metrics could not be gathered", "error", err)
+	}
+	var text bytes.Buffer
+	for _, family := range families {
+		_, _ = expfmt.MetricFamilyToText(&text, family) // A gathered family is well formed.
+	}
+	m.text, m.paidUntil = text.Bytes(), began.Add(min(max(m.paidUntil.Sub(began), -scrapeBurst)+scrapeShare*time.Since(began), scrapeBurst))
+	return m.text
+}

@@ -1,0 +1,59 @@
+package validator
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/rpc"
+)
+
+// doorOptions reads what the configuration says of the public and admin listeners.
+func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
+	if options.JWTSecret, err = client.ReadSecret(cfg.JWTSecretFile); err != nil {
+		return options, err
+	}
+	options.Limits = rpc.Limits{MemoryBytes: cfg.Limits.ClientBytes(), PublicCores: cfg.Limits.PublicCores}
+	options.Sites.Origins = cfg.Listen.Origins
+	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Admin, cfg.Listen.Peer} {
+		host, _, _ := net.SplitHostPort(address)
+		options.Sites.Hosts = append(options.Sites.Hosts, host)
+	}
+	options.Sites.Hosts = append(options.Sites.Hosts, cfg.Listen.Hosts...)
+	if files := cfg.Listen.TLS; files != nil {
+		certificate := &renewable{files: *files}
+		if _, err := certificate.get(nil); err != nil {
+			return options, fmt.Errorf("listen.tls: %w", err)
+		}
+		options.TLS = &tls.Config{GetCertificate: certificate.get, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	}
+	return options, nil
+}
+
+// renewable is a certificate whose files may be replaced while the validator runs.
+type renewable struct {
+	files config.ListenTLS
+
+	mu     sync.Mutex
+	last   *tls.Certificate
+	readAt time.Time
+}
+
+// get reads the files once a second at most. While they do not match, as when one has been replaced, the last pair stays.
+func (r *renewable) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.readAt) > time.Second {
+		r.readAt = time.Now()
+		if certificate, err := tls.LoadX509KeyPair(r.files.CertFile, r.files.KeyFile); err == nil {
+			r.last = &certificate
+		} else if r.last == nil {
+			return nil, err
+		}
+	}
+	return r.last, nil
+}
