@@ -83,7 +83,7 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	next.Reply, next.Revision, next.top = reply, agreed.Revision, agreed.Top
 	next.shared, _ = reply.shares(agreed.Final, agreed.Top, agreed.At)
 	if reply.Tip != r.Tip {
-		next.moved = r.whenMoved(reply)
+		next.moved = r.whenMoved(reply, agreed)
 	}
 	if next.rival = r.rival.then(reply.rival(agreed), reply.Answered); next.rival != r.rival {
 		next.mayTrail = r.Asked.IsZero() || r.Has(next.rival.value) && r.shared >= next.rival.value.Number
@@ -107,9 +107,15 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 // ago, or never. Then the block's own timestamp says how old the head is, so that a validator
 // does not take a frozen node for a lively one just because it has restarted. A timestamp
 // from the future says nothing. At worst, the node is believed from its next block on.
-func (r *Reading) whenMoved(reply Reply) time.Time {
-	const maxClockSkewSeconds = 2
-	if reply.TipTime > uint64(reply.Asked.Unix())+maxClockSkewSeconds {
+//
+// The exception is a chain that is about to be launched. Its only block is final and is stamped with
+// the launch, so its nodes are right to stand still until then.
+func (r *Reading) whenMoved(reply Reply, agreed Agreed) time.Time {
+	const maxClockSkewSeconds, maxLaunchSeconds = 2, 24 * 60 * 60
+	if now := uint64(reply.Asked.Unix()); reply.TipTime > now+maxClockSkewSeconds {
+		if agreed.Top == agreed.Final && agreed.Has(reply.Tip) && reply.TipTime <= now+maxLaunchSeconds {
+			return time.Unix(int64(reply.TipTime), 0)
+		}
 		return r.Asked
 	}
 	age := max(0, reply.Asked.Sub(time.Unix(int64(reply.TipTime), 0)))
