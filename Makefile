@@ -12,7 +12,7 @@ build:
 demo: build
 	bin/meridian up
 
-test: lint examples/viem/node_modules
+test: lint examples/viem/node_modules contracts/node_modules
 	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
 	spec/check.sh --quick
 	$(MAKE) audit AUDIT=-short
@@ -44,7 +44,7 @@ audit: build
 model:
 	spec/check.sh
 
-examples/viem/node_modules: examples/viem/package-lock.json
+%/node_modules: %/package-lock.json
 	npm ci --prefix $(@D) --no-audit --no-fund
 
 # The micro-benchmarks, then peak, one validator's capacity, and its return. They need about 24 cores.

@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -20,10 +19,7 @@ var events = sure(abi.JSON(strings.NewReader(`[
 		{"name": "payloadHash", "type": "bytes32", "indexed": true},
 		{"name": "id", "type": "tuple", "components": [
 			{"name": "origin", "type": "address"}, {"name": "blockNumber", "type": "uint256"}, {"name": "logIndex", "type": "uint256"},
-			{"name": "timestamp", "type": "uint256"}, {"name": "chainID", "type": "uint256"}]}]},
-	{"type": "event", "name": "BatchPosted", "inputs": [
-		{"name": "chainID", "type": "uint256", "indexed": true}, {"name": "firstNumber", "type": "uint64"},
-		{"name": "parentHash", "type": "bytes32"}, {"name": "blockHashes", "type": "bytes32[]"}]}
+			{"name": "timestamp", "type": "uint256"}, {"name": "chainID", "type": "uint256"}]}]}
 ]`))).Events
 
 // A contract emits one kind of event.
@@ -33,9 +29,8 @@ type contract struct {
 }
 
 var (
-	emitter    = contract{common.HexToAddress("0x00000000000000000000000000000000000e0000"), events["Sent"]}
-	inbox      = contract{common.HexToAddress("0x4200000000000000000000000000000000000022"), events["ExecutingMessage"]}
-	batchInbox = contract{common.HexToAddress("0x00000000000000000000000000000000000b0000"), events["BatchPosted"]}
+	emitter = contract{common.HexToAddress("0x00000000000000000000000000000000000e0000"), events["Sent"]}
+	inbox   = contract{common.HexToAddress("0x4200000000000000000000000000000000000022"), events["ExecutingMessage"]}
 )
 
 // code logs the event, with the call's first word as its indexed field, and the rest as its data.
@@ -49,14 +44,14 @@ func (c contract) code() []byte {
 	)
 }
 
-// A call is what a transaction does.
+// A call is what a transaction does. With no address, it creates a contract.
 type call struct {
-	to    common.Address
+	to    *common.Address
 	input []byte
 }
 
 func (c contract) call(indexed [32]byte, fields ...any) call {
-	return call{c.address, slices.Concat(indexed[:], sure(c.event.Inputs.NonIndexed().Pack(fields...)))}
+	return call{&c.address, slices.Concat(indexed[:], sure(c.event.Inputs.NonIndexed().Pack(fields...)))}
 }
 
 func send(to *geth, text string) call { return emitter.call(to.id, text) }
@@ -67,14 +62,6 @@ func consume(m message.Message) call {
 		Origin                                    common.Address
 		BlockNumber, LogIndex, Timestamp, ChainID *big.Int
 	}{id.Origin, word(id.BlockNumber), word(uint64(id.LogIndex)), word(id.Timestamp), new(big.Int).SetBytes(id.ChainID[:])})
-}
-
-func post(chain *geth, parent api.Block, blocks ...block) call {
-	var hashes []common.Hash
-	for _, b := range blocks {
-		hashes = append(hashes, b.Hash)
-	}
-	return batchInbox.call(chain.id, parent.Number+1, parent.Hash, hashes)
 }
 
 // sure is for calls that fail only if the test itself is miswritten.

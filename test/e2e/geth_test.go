@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -40,7 +41,7 @@ var (
 	user    = crypto.PubkeyToAddress(userKey.PublicKey)
 )
 
-// geth is an unmodified go-ethereum node with no peers. The test is its sequencer.
+// geth is an unmodified go-ethereum node with no peers. The test is its sequencer, or its consensus client.
 type geth struct {
 	*ethclient.Client
 	t          *testing.T
@@ -49,6 +50,10 @@ type geth struct {
 	secretFile string
 	engine     *rpc.Client
 	genesis    api.Block
+	command    []string
+	process    *os.Process
+	// replicas are given each block that this node seals.
+	replicas []*geth
 }
 
 // block is one that a node has sealed, with the transaction and the message of each call.
@@ -67,21 +72,36 @@ func startGeth(t *testing.T, id uint64, host, namespaces string) *geth {
 		return filepath.Join(dir, name)
 	}
 	g := &geth{t: t, id: message.ChainIDFromUint64(id), host: host, secretFile: write("jwt.hex", []byte(secret.Hex()))}
-	start(t, exec.Command(path, "--datadir", dir, "--datadir.minfreedisk", "0", "--cache", "16", "--ipcdisable", "--verbosity", "2",
+	g.command = []string{path, "--datadir", dir, "--datadir.minfreedisk", "0", "--cache", "16", "--ipcdisable", "--verbosity", "2",
 		"--override.genesis", write("genesis.json", genesis(path, id)), "--networkid", fmt.Sprint(id), "--syncmode", "full",
 		"--config", write("config.toml", []byte("[Node.P2P]\nListenAddr = ''")), "--nodiscover", "--maxpeers", "0", "--nat", "none",
-		"--http", "--http.addr", host, "--http.api", namespaces+",testing",
+		"--http", "--http.addr", host, "--http.api", namespaces + ",testing",
 		"--ws", "--ws.addr", host, "--ws.api", namespaces,
-		"--authrpc.addr", host, "--authrpc.jwtsecret", g.secretFile))
+		"--authrpc.addr", host, "--authrpc.jwtsecret", g.secretFile}
 	g.Client = sure(ethclient.Dial(g.httpURL()))
 	g.engine = sure(rpc.DialOptions(t.Context(), g.engineURL(), rpc.WithHTTPAuth(func(header http.Header) error {
 		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(secret[:])
 		header.Set("Authorization", "Bearer "+token)
 		return err
 	})))
-	eventually.Succeeds(t, func() error { return g.engine.Call(&g.genesis, "eth_getBlockByNumber", "0x0", false) })
+	g.start()
 	g.finalize(g.genesis)
 	return g
+}
+
+// start runs the node on its own disk, and waits until it answers.
+func (g *geth) start() {
+	cmd := exec.Command(g.command[0], g.command[1:]...)
+	start(g.t, cmd)
+	g.process = cmd.Process
+	eventually.Succeeds(g.t, func() error { return g.engine.Call(&g.genesis, "eth_getBlockByNumber", "0x0", false) })
+	g.forkchoice(g.blockAt("latest"), api.Block{}) // Until it hears this, geth takes itself for syncing, and ignores blocks that it once had.
+}
+
+// kill gives the node no chance to write what it holds in memory.
+func (g *geth) kill() {
+	must(g.t, g.process.Kill())
+	sure(g.process.Wait())
 }
 
 // genesis is that of go-ethereum's development network, with the contracts and a user who can pay.
@@ -89,9 +109,10 @@ func genesis(gethPath string, id uint64) []byte {
 	var g map[string]any
 	sure(0, json.Unmarshal(sure(exec.Command(gethPath, "--dev", "dumpgenesis").Output()), &g))
 	g["config"].(map[string]any)["chainId"], g["gasLimit"] = id, hexutil.Uint64(60e6)
+	delete(g["config"].(map[string]any), "bogotaTime") // No version of the Engine API takes that fork's blocks yet.
 	accounts := g["alloc"].(map[string]any)
 	accounts[user.Hex()] = types.Account{Balance: new(big.Int).Lsh(common.Big1, 100)}
-	for _, c := range []contract{emitter, inbox, batchInbox} {
+	for _, c := range []contract{emitter, inbox} {
 		accounts[c.address.Hex()] = types.Account{Code: c.code(), Balance: common.Big0}
 	}
 	return sure(json.Marshal(g))
@@ -111,10 +132,47 @@ func (g *geth) rewind(to api.Block)      { g.choose(to, api.Block{}) }
 func (g *geth) finalize(final api.Block) { g.choose(g.blockAt("latest"), final) }
 
 func (g *geth) choose(head, final api.Block) {
-	forkchoice := map[string]common.Hash{"headBlockHash": head.Hash, "safeBlockHash": final.Hash, "finalizedBlockHash": final.Hash}
-	must(g.t, g.engine.Call(nil, "engine_forkchoiceUpdatedV3", forkchoice, nil))
+	g.forkchoice(head, final)
 	if got := g.blockAt("latest"); got != head {
 		g.t.Fatalf("chain %v is at %v, want %v", g.id, got, head)
+	}
+}
+
+func (g *geth) forkchoice(head, final api.Block) {
+	forkchoice := map[string]common.Hash{"headBlockHash": head.Hash, "safeBlockHash": final.Hash, "finalizedBlockHash": final.Hash}
+	must(g.t, g.engine.Call(nil, "engine_forkchoiceUpdatedV3", forkchoice, nil))
+}
+
+func (g *geth) wholeBlock(number uint64) *types.Block {
+	return sure(g.BlockByNumber(g.t.Context(), new(big.Int).SetUint64(number)))
+}
+
+// execute gives the node a block over the Engine API, as a consensus client does. Its head stays where it is.
+func (g *geth) execute(b *types.Block) api.Block {
+	var reply engine.PayloadStatusV1
+	payload := engine.BlockToExecutableData(b, nil, nil, nil).ExecutionPayload
+	must(g.t, g.engine.Call(&reply, "engine_newPayloadV4", payload, []common.Hash{}, b.BeaconRoot(), []hexutil.Bytes{}))
+	if reply.Status != engine.VALID {
+		g.t.Fatalf("chain %v did not take block %d: %s", g.id, b.NumberU64(), sure(json.Marshal(reply)))
+	}
+	return api.Block{Number: b.NumberU64(), Hash: b.Hash()}
+}
+
+// take executes blocks, and makes each the head in turn.
+func (g *geth) take(blocks ...*types.Block) {
+	for _, b := range blocks {
+		g.choose(g.execute(b), api.Block{})
+	}
+}
+
+// catchUp takes the blocks of another node's branch that this one lacks.
+func (g *geth) catchUp(with *geth) {
+	from := g.blockAt("latest").Number
+	for g.wholeBlock(from).Hash() != with.wholeBlock(from).Hash() {
+		from--
+	}
+	for number, head := from+1, with.blockAt("latest"); number <= head.Number; number++ {
+		g.take(with.wholeBlock(number))
 	}
 }
 
@@ -132,6 +190,12 @@ func (g *geth) seal(timestamp uint64, calls ...call) (b block) {
 	must(g.t, g.Client.Client().Call(&b.Hash, "testing_commitBlockV1", attributes, signed, nil))
 	b.Number = g.blockAt("latest").Number
 	for _, receipt := range sure(g.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(b.Hash, true))) {
+		if receipt.Status != types.ReceiptStatusSuccessful {
+			g.t.Fatalf("a call in block %v of chain %v reverted", b.Block, g.id)
+		}
+		if len(receipt.Logs) == 0 {
+			continue
+		}
 		log := receipt.Logs[0]
 		position := message.Position{ChainID: g.id, BlockNumber: log.BlockNumber, Timestamp: timestamp, LogIndex: uint32(log.Index)}
 		b.transactions = append(b.transactions, receipt.TxHash)
@@ -140,17 +204,23 @@ func (g *geth) seal(timestamp uint64, calls ...call) (b block) {
 			PayloadHash: crypto.Keccak256Hash(log.Topics[0][:], log.Topics[1][:], log.Data),
 		})
 	}
+	for _, replica := range g.replicas {
+		replica.take(g.wholeBlock(b.Number))
+	}
 	return b
 }
 
 // sign takes turns among three types of transaction, whose receipts are encoded differently.
 func (g *geth) sign(nonce uint64, c call) *types.Transaction {
-	const gas = 200_000
+	gas := uint64(200_000)
+	if c.to == nil {
+		gas = 2_000_000
+	}
 	price := big.NewInt(100e9)
 	return types.MustSignNewTx(userKey, types.LatestSignerForChainID(new(big.Int).SetBytes(g.id[:])), []types.TxData{
-		&types.LegacyTx{Nonce: nonce, To: &c.to, Data: c.input, Gas: gas, GasPrice: price},
-		&types.AccessListTx{Nonce: nonce, To: &c.to, Data: c.input, Gas: gas, GasPrice: price},
-		&types.DynamicFeeTx{Nonce: nonce, To: &c.to, Data: c.input, Gas: gas, GasFeeCap: price, GasTipCap: price},
+		&types.LegacyTx{Nonce: nonce, To: c.to, Data: c.input, Gas: gas, GasPrice: price},
+		&types.AccessListTx{Nonce: nonce, To: c.to, Data: c.input, Gas: gas, GasPrice: price},
+		&types.DynamicFeeTx{Nonce: nonce, To: c.to, Data: c.input, Gas: gas, GasFeeCap: price, GasTipCap: price},
 	}[nonce%3])
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -23,37 +24,66 @@ type network struct {
 	subnet, bin, dir            string
 	settlement, one, two, three *geth
 	// now is the timestamp of the latest block of any chain.
-	now   uint64
+	now uint64
+	// belay asks any validator, and each of each asks only one.
 	belay *client.Client
+	each  []*client.Client
+	// meanwhile is called again and again while the test waits.
+	meanwhile func()
+}
+
+func newNetwork(t *testing.T) *network {
+	n := &network{t: t, subnet: privateSubnet(), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
+	n.meanwhile = func() {}
+	n.bin = meridiantest.Build(t, "./examples/rebuild")
+	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")
+	n.settlement.finalize(n.seal(n.settlement, deployInbox(901, 902, 903)...).Block)
+	n.one = startGeth(t, 901, n.subnet+"101", "eth,debug")
+	n.two = startGeth(t, 902, n.subnet+"102", "eth") // so it has no raw receipts
+	return n
 }
 
 func startChains(t *testing.T) *network {
-	n := &network{t: t, subnet: privateSubnet(), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
-	n.bin = meridiantest.Build(t, "./examples/rebuild")
-	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")
-	n.one = startGeth(t, 901, n.subnet+"101", "eth,debug")
-	n.two = startGeth(t, 902, n.subnet+"102", "eth") // so it has no raw receipts
+	n := newNetwork(t)
 	n.three = startGeth(t, 903, n.subnet+"103", "eth,debug")
 	return n
 }
 
-// startValidators does as an operator would: init, doctor, serve.
+// startValidators follows settlement and the three chains, each through its one node.
 func (n *network) startValidators() {
+	n.initAndServe("--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL(), "--chain", n.two.wsURL(), "--chain", n.three.httpURL())
+}
+
+// initAndServe does as an operator would: init, doctor, serve.
+func (n *network) initAndServe(nodes ...any) {
 	t := n.t
-	sure(run(n.program("belay", "init", n.dir, "--settlement", n.settlement.wsURL(), "--inbox", batchInbox.address,
-		"--chain", n.one.wsURL(), "--chain", n.two.wsURL(), "--chain", n.three.httpURL(),
-		"--voter", fmt.Sprintf("%[1]s1,%[1]s2,%[1]s3", n.subnet))))
-	n.command(0, "certificate … settlement at … the anchor matches … 901 at … the anchor matches … 902 at … the anchor matches … 903 at … the anchor matches", "doctor")
+	sure(run(n.program("belay", append([]any{"init", n.dir, "--inbox", batchInbox, "--voter", fmt.Sprintf("%[1]s1,%[1]s2,%[1]s3", n.subnet)}, nodes...)...)))
+	n.command(0, "the anchor matches", "doctor")
 	var urls []string
 	for i := range 3 {
+		n.each = append(n.each, n.client("http://"+n.validator(i)))
 		start(t, n.program("belay", "serve", "--config", n.config(i)))
 		urls = append(urls, "http://"+n.validator(i))
 	}
-	n.belay = sure(client.New(urls, client.Options{}))
-	t.Cleanup(n.belay.Close)
+	n.belay = n.client(urls...)
 	for i := range 3 {
-		eventually.Succeeds(t, func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
+		n.until(func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
 	}
+}
+
+func (n *network) client(urls ...string) *client.Client {
+	c := sure(client.New(urls, client.Options{}))
+	n.t.Cleanup(c.Close)
+	return c
+}
+
+// until repeats try until it succeeds, and meanwhile keeps the network going.
+func (n *network) until(try func() error) {
+	n.t.Helper()
+	eventually.Succeeds(n.t, func() error {
+		n.meanwhile()
+		return try()
+	})
 }
 
 func (n *network) validator(i int) string { return fmt.Sprintf("%s%d:9650", n.subnet, i+1) }
@@ -64,6 +94,9 @@ func (n *network) config(i int) string {
 
 func (n *network) program(name string, args ...any) *exec.Cmd {
 	cmd := exec.Command(filepath.Join(n.bin, name))
+	if other := os.Getenv("BELAY_BIN"); other != "" && name == "belay" {
+		cmd = exec.Command(other) // such as a build from before a bug was fixed
+	}
 	for _, arg := range args {
 		cmd.Args = append(cmd.Args, fmt.Sprint(arg))
 	}
@@ -73,7 +106,7 @@ func (n *network) program(name string, args ...any) *exec.Cmd {
 // command runs belay until it ends with a status, having said something.
 func (n *network) command(status int, says string, args ...any) {
 	n.t.Helper()
-	eventually.Succeeds(n.t, func() error {
+	n.until(func() error {
 		cmd := n.program("belay", append(args, "--config", n.config(0))...)
 		output, err := run(cmd)
 		if got := cmd.ProcessState.ExitCode(); got != status {
@@ -103,7 +136,7 @@ func (n *network) question(m message.Message, level api.Level) api.Check {
 // reaches waits until a message is valid at exactly a level.
 func (n *network) reaches(level api.Level, m message.Message) {
 	n.t.Helper()
-	eventually.Succeeds(n.t, func() error {
+	n.until(func() error {
 		answer, err := n.belay.Check(n.t.Context(), n.question(m, api.LocalUnsafe))
 		if answer.Verdict == api.Invalid {
 			n.t.Fatalf("%+v is invalid: %s", m.Identifier, answer.Reason)
@@ -118,7 +151,7 @@ func (n *network) reaches(level api.Level, m message.Message) {
 // notice waits for the notice of a number, which must be the last.
 func (n *network) notice(number uint64) (notice api.Notice) {
 	n.t.Helper()
-	eventually.Succeeds(n.t, func() error {
+	n.until(func() error {
 		notices, err := n.belay.Notices(n.t.Context(), number-1)
 		if len(notices) != 1 {
 			return fmt.Errorf("from notice %d on: got %+v and %v, want one", number, notices, err)

@@ -30,6 +30,7 @@ func TestRealNodes(t *testing.T) {
 	ancient, anchor := n.seal(n.one, send(n.two, "before Belay")), n.seal(n.one)
 	n.settlement.finalize(n.seal(n.settlement, post(n.one, n.one.genesis, ancient, anchor)).Block)
 	n.startValidators()
+	n.command(0, "certificate … has posted a batch … settlement at … 901 at … 902 at … 903 at … it offers receipts", "doctor")
 	n.reaches(api.Finalized, ancient.messages[0])
 
 	t.Log("a message crosses two hops, and finalizes only when its source does")
@@ -72,6 +73,7 @@ func TestRealNodes(t *testing.T) {
 	n.seal(n.settlement, batches...)
 	n.reaches(api.CrossSafe, again.arrived.messages[0])
 	n.settlement.rewind(posted.Block)
+	n.seal(n.settlement) // Without a rival, its node might only be behind.
 	wantNotice(t, n.notice(2), api.CauseSettlementReorg)
 	n.reaches(api.CrossUnsafe, again.arrived.messages[0])
 	n.settlement.finalize(n.seal(n.settlement, batches...).Block)
