@@ -25,25 +25,54 @@ groups:
         annotations:
           summary: "A sequencer published a block that cannot stand: {{ $labels.cause }}."
       - alert: BelayChainSilent
-        expr: min by (cluster, chain) (belay_chain_silent) == 1
+        expr: min by (cluster, chain) (belay_chain_silent) == 1 unless max by (cluster, chain) (belay_chain_abandoned) == 1
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "No validator hears chain {{ $labels.chain }}."
-      - alert: BelayCrossUnsafeStalled
-        expr: >
-          max by (cluster, chain) (changes(belay_head{level="cross-unsafe"}[1m])) == 0
-          and max by (cluster, chain) (changes(belay_head{level="local-unsafe"}[1m])) > 0
-        for: 1m
-        labels: { severity: page }
-        annotations:
-          summary: "Chain {{ $labels.chain }} grows, but its blocks do not become cross-unsafe."
-      - alert: BelayFinalityStalled
-        expr: max by (cluster, chain) (changes(belay_head{level="finalized"}[30m])) == 0
-        for: 30m
+      - alert: BelayChainAbandoned
+        expr: max by (cluster, chain) (belay_chain_abandoned) == 1
         labels: { severity: ticket }
         annotations:
-          summary: "No block of chain {{ $labels.chain }} has been finalized for an hour."
+          summary: "Chain {{ $labels.chain }} was abandoned, and has not returned."
+      - alert: BelayCannotFollow
+        expr: >
+          max by (cluster, chain, kind) (belay_chain_problem{kind!="silent"}) == 1
+          unless on (cluster, chain) belay_chain_abandoned == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Belay cannot follow chain {{ $labels.chain }}: {{ $labels.kind }}."
+      - alert: BelayCrossUnsafeStalled
+        expr: max by (cluster, chain) (belay_chain_overdue{kind="stalled"}) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Blocks do not become cross-unsafe, for want of a block of chain {{ $labels.chain }}."
+      - alert: BelayFinalityStalled
+        expr: max by (cluster, chain, kind) (belay_chain_overdue{kind=~"not-posting|not-finalizing"}) == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Finality has stopped, because chain {{ $labels.chain }} is {{ $labels.kind }}."
+
+  - name: belay-nodes
+    rules:
+      - alert: BelayNodeDissents
+        expr: max by (cluster, chain, node) (belay_node_state{state="dissenting"}) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Node {{ $labels.node }} of chain {{ $labels.chain }} shows another branch than the others, or false data."
+      - alert: BelayNoNodeToSpare
+        # A chain that was given no more nodes than must agree never had one to spare, and `belay doctor` says so.
+        expr: >
+          sum without (node, state) (belay_node_state{state="healthy"}) == belay_nodes_must_agree
+          and count without (node, state) (belay_node_state{state="healthy"}) > belay_nodes_must_agree
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "If one more node of chain {{ $labels.chain }} fails, {{ $labels.instance }} cannot follow it."
 
   - name: belay-validators
     rules:

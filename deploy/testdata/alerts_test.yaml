@@ -41,20 +41,57 @@ tests:
           - { labels: '{alertname="BelayChainSilent", chain="1"}', value: 1 }
           - { labels: '{alertname="BelayEndpointSilent", chain="2"}', value: 1 }
 
-  - name: chain 1 is stuck at local-unsafe, chain 2 is idle, and chain 3 is well
+  - name: chain 1 is stuck at local-unsafe, chain 2 only for a moment, and chain 3 has stopped posting
     interval: 15s
     input_series:
-      - { series: 'belay_head{chain="1", level="local-unsafe"}', values: 0+7x300 }
-      - { series: 'belay_head{chain="1", level="cross-unsafe"}', values: 0x300 }
-      - { series: 'belay_head{chain="1", level="finalized"}', values: 0x300 }
-      - { series: 'belay_head{chain="2", level="local-unsafe"}', values: 5x300 }
-      - { series: 'belay_head{chain="2", level="cross-unsafe"}', values: 5x300 }
-      - { series: 'belay_head{chain="3", level="local-unsafe"}', values: 9+7x300 }
-      - { series: 'belay_head{chain="3", level="cross-unsafe"}', values: 8+7x300 }
-      - { series: 'belay_head{chain="3", level="finalized"}', values: 0+7x300 }
+      - { series: 'belay_chain_overdue{chain="1", kind="stalled"}', values: 0 1x9 }
+      - { series: 'belay_chain_overdue{chain="2", kind="stalled"}', values: 0 1 0x8 }
+      - { series: 'belay_chain_overdue{chain="2", kind="not-posting"}', values: 0x10 }
+      - { series: 'belay_chain_overdue{chain="3", kind="not-posting"}', values: 0 1x9 }
+      - { series: 'belay_chain_overdue{chain="settlement", kind="not-finalizing"}', values: 0 1x9 }
     promql_expr_test:
       - expr: count by (alertname, chain) (ALERTS{alertstate="firing"})
-        eval_time: 70m
+        eval_time: 2m
         exp_samples:
           - { labels: '{alertname="BelayCrossUnsafeStalled", chain="1"}', value: 1 }
-          - { labels: '{alertname="BelayFinalityStalled", chain="1"}', value: 1 }
+          - { labels: '{alertname="BelayFinalityStalled", chain="3"}', value: 1 }
+          - { labels: '{alertname="BelayFinalityStalled", chain="settlement"}', value: 1 }
+
+  - name: chain 1 has an oversize block, and chain 2 is silent until it is abandoned
+    interval: 1m
+    input_series:
+      - { series: 'belay_chain_problem{instance="a", chain="1", kind="oversize"}', values: 1x6 }
+      - { series: 'belay_chain_problem{instance="b", chain="1", kind="oversize"}', values: 0x6 }
+      - { series: 'belay_chain_problem{instance="a", chain="2", kind="silent"}', values: 1x6 }
+      - { series: 'belay_chain_silent{instance="a", chain="2"}', values: 1x6 }
+      - { series: 'belay_chain_abandoned{instance="a", chain="2"}', values: 0x2 1x3 }
+    promql_expr_test:
+      - expr: count by (alertname, chain, kind) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="BelayCannotFollow", chain="1", kind="oversize"}', value: 1 }
+          - { labels: '{alertname="BelayChainSilent", chain="2"}', value: 1 }
+      - expr: count by (alertname, chain) (ALERTS{alertstate="firing", chain="2"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="BelayChainAbandoned", chain="2"}', value: 1 }]
+
+  - name: one of chain 1's three nodes dissents, chain 2 has only one, and chain 3's three are well
+    interval: 1m
+    input_series:
+      - { series: 'belay_nodes_must_agree{instance="a", chain="1"}', values: 2x6 }
+      - { series: 'belay_node_state{instance="a", chain="1", node="x", state="healthy"}', values: 1x6 }
+      - { series: 'belay_node_state{instance="a", chain="1", node="y", state="healthy"}', values: 1x6 }
+      - { series: 'belay_node_state{instance="a", chain="1", node="z", state="healthy"}', values: 1 0x5 }
+      - { series: 'belay_node_state{instance="a", chain="1", node="z", state="dissenting"}', values: 0 1x5 }
+      - { series: 'belay_nodes_must_agree{instance="a", chain="2"}', values: 1x6 }
+      - { series: 'belay_node_state{instance="a", chain="2", node="x", state="healthy"}', values: 1x6 }
+      - { series: 'belay_nodes_must_agree{instance="a", chain="3"}', values: 2x6 }
+      - { series: 'belay_node_state{instance="a", chain="3", node="x", state="healthy"}', values: 1x6 }
+      - { series: 'belay_node_state{instance="a", chain="3", node="y", state="healthy"}', values: 1x6 }
+      - { series: 'belay_node_state{instance="a", chain="3", node="z", state="healthy"}', values: 1x6 }
+    promql_expr_test:
+      - expr: count by (alertname, chain, node) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="BelayNodeDissents", chain="1", node="z"}', value: 1 }
+          - { labels: '{alertname="BelayNoNodeToSpare", chain="1"}', value: 1 }
