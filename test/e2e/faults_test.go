@@ -18,8 +18,10 @@ import (
 // head, and returns to the same blocks as its consensus client gives them to it again.
 func TestRealNodeIsKilledAndComesBackBehind(t *testing.T) {
 	n := startChains(t)
+	settled := []block{n.seal(n.one, send(n.two, "old"))}
+	n.one.saveState()
 	n.startValidators()
-	settled := []block{n.seal(n.one, send(n.two, "old")), n.seal(n.one)}
+	settled = append(settled, n.seal(n.one))
 	n.settlement.finalize(n.seal(n.settlement, post(n.one, n.one.genesis, settled...)).Block)
 	n.reaches(api.Finalized, settled[0].messages[0])
 	first, second := n.relay("first"), n.relay("second")

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,6 +97,14 @@ func (g *geth) start() {
 	g.process = cmd.Process
 	eventually.Succeeds(g.t, func() error { return g.engine.Call(&g.genesis, "eth_getBlockByNumber", "0x0", false) })
 	g.forkchoice(g.blockAt("latest"), api.Block{}) // Until it hears this, geth takes itself for syncing, and ignores blocks that it once had.
+}
+
+// saveState restarts the node cleanly, so that after a kill it comes back at its present head.
+// One that has saved nothing comes back at genesis, and then insists on syncing from peers.
+func (g *geth) saveState() {
+	must(g.t, g.process.Signal(syscall.SIGTERM))
+	sure(g.process.Wait())
+	g.start()
 }
 
 // kill gives the node no chance to write what it holds in memory.

@@ -45,9 +45,11 @@ func TestThreeRealNodesToAChain(t *testing.T) {
 		"--settlement", n.startReplicas(n.settlement, 900), "--chain", n.startReplicas(n.one, 901), "--chain", n.startReplicas(n.two, 902),
 		"--sequencer", n.one.wsURL(), "--sequencer", n.two.wsURL(), "--block-time", "901=1s", "--name", "901=one",
 	}
+	a, b := n.one.replicas[0], n.one.replicas[1]
+	n.seal(n.one)
+	a.saveState()
 	n.meanwhile = every(300*time.Millisecond, func() { n.seal(n.one) })
 	n.initAndServe(nodes...)
-	a, b := n.one.replicas[0], n.one.replicas[1]
 	n.command(0, "All is well. … 901 (one) … 3/3 ok", "status")
 	n.carries("with three")
 
