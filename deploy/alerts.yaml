@@ -88,6 +88,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or cut off from the quorum."
+      - alert: BelayReadingsDiffer
+        expr: increase(belay_digest_mismatches_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} found that two readings of one block differ: some validator computes wrongly."
       - alert: BelayDiverged
         expr: belay_diverged == 1
         labels: { severity: page }

@@ -33,8 +33,8 @@ const (
 // is when the chain ID must be checked.
 type conn struct {
 	url     *url.URL
-	tcp     net.Conn
-	stream  net.Conn // tcp, with deadlines and perhaps TLS
+	tcp     *impatient
+	stream  net.Conn // tcp, perhaps with TLS
 	outlive func() bool
 
 	socket  *websocket.Conn // nil for HTTP
@@ -56,15 +56,18 @@ type conn struct {
 }
 
 // impatient gives each read and write its own deadline.
-type impatient struct{ net.Conn }
+type impatient struct {
+	net.Conn
+	timeout time.Duration
+}
 
-func (c impatient) Read(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout)) // if it fails, so does the read
+func (c *impatient) Read(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout)) // if it fails, so does the read
 	return c.Conn.Read(p)
 }
 
-func (c impatient) Write(p []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout))
+func (c *impatient) Write(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout))
 	return c.Conn.Write(p)
 }
 

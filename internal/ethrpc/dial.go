@@ -94,7 +94,7 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 	if time.Since(asked) < nearRoundTrip {
 		d.near.Store(true)
 	}
-	if tcp, ok := c.tcp.(*net.TCPConn); ok && d.near.Load() {
+	if tcp, ok := c.tcp.Conn.(*net.TCPConn); ok && d.near.Load() {
 		_ = tcp.SetReadBuffer(nearWindowBytes) // Without it, only the tail is longer.
 	}
 	return c, nil
@@ -116,7 +116,8 @@ func (d dialer) connect(ctx, life context.Context, u *url.URL, speak protocol) (
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{url: u, tcp: tcp, stream: impatient{tcp}, id: firstID, headerMethods: d.headerMethods}
+	c := &conn{url: u, tcp: &impatient{tcp, stallTimeout}, id: firstID, headerMethods: d.headerMethods}
+	c.stream = c.tcp
 	c.outlive = context.AfterFunc(life, c.interrupt)
 	if secure {
 		c.stream = tls.Client(c.stream, &tls.Config{ServerName: u.Hostname()})

@@ -53,6 +53,7 @@ func TestMemoryIsBoundedWhateverANodeSends(t *testing.T) {
 		method, opening, unit string
 	}{
 		"empty logs":        {logs, jsonReceipts.name, `{"result":[{"logs":[`, `{},`},
+		"many logs":         {logs, jsonReceipts.name, `{"result":[{"logs":[`, `{"address":"` + common.Address{}.Hex() + `"},`},
 		"empty topics":      {logs, jsonReceipts.name, `{"result":[{"logs":[{"topics":[`, `null,`},
 		"a log's data":      {logs, jsonReceipts.name, `{"result":[{"logs":[{"data":"0x`, `00`},
 		"unknown fields":    {logs, jsonReceipts.name, `{"result":[{`, `"a":0,`},

@@ -74,6 +74,9 @@ func (f *flow) served() {
 
 // Progress lets another goroutine see whether a read is getting on. The zero Progress is ready for use.
 type Progress struct {
+	// Failures says how often the same read has failed before. Its nodes are then given longer.
+	Failures int
+
 	mu sync.Mutex
 	// due has, for each node being asked, when it will have kept us waiting for too long.
 	due map[int]time.Time

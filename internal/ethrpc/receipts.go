@@ -13,8 +13,13 @@ import (
 	"github.com/meridian-network/belay/internal/base/budget"
 )
 
-// receiptsTimeout bounds a reply that trickles but never stalls.
-const receiptsTimeout = 2 * time.Minute
+const (
+	// receiptsTimeout bounds a reply that trickles but never stalls.
+	receiptsTimeout = 2 * time.Minute
+	// A node may think for longer than stallTimeout before it sends the first byte of a huge block. But
+	// a longer timeout would slow the recovery from a partition, so it grows only for a block that keeps failing.
+	maxStallDoublings = 2
+)
 
 // receiptsMethod is a way to ask for a block's receipts.
 type receiptsMethod struct {
@@ -49,6 +54,7 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, maxLo
 	parts, err := fromAny(ctx, c, header.Number, patience, func(ctx context.Context, n *Node, wait func(time.Duration)) (parts []Part, err error) {
 		err = n.byEitherMethod(wait, &servedAsJSON, func(method receiptsMethod) error {
 			return n.receipts.do(ctx, func(conn *conn) (err error) {
+				conn.tcp.timeout = stallTimeout << min(progressOf(ctx).Failures, maxStallDoublings)
 				flow := c.newFlow(patience, wait)
 				parts, err = digest(header, newPart, conn.memory.loan, maxLogs, func(to *slicer) error { return conn.receipts(method, header, flow, to) })
 				if err == nil {

@@ -89,12 +89,15 @@ func (s logList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	count := int64(0)
 	return eachElement(decoder, nil, func() error {
 		var log struct {
-			Address common.Address `json:"address"`
-			Topics  topicList      `json:"topics"`
-			Data    hexutil.Bytes  `json:"data"`
+			Address *common.Address `json:"address"`
+			Topics  topicList       `json:"topics"`
+			Data    hexutil.Bytes   `json:"data"`
 		}
 		if err := json.UnmarshalDecode(decoder, &log); err != nil {
 			return err
+		}
+		if log.Address == nil {
+			return errLogShape
 		}
 		if count++; count > s.to.logsLeft.Load() {
 			return s.to.fail(errTooManyLogs)

@@ -17,7 +17,7 @@ import (
 const lookPace = 20 * time.Millisecond
 
 // eventually waits until a look gives what is wanted.
-func eventually(t *testing.T, what, want string, look func() string) {
+func eventually(t testing.TB, what, want string, look func() string) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(lookPace) {
 		if got := look(); got == want {
@@ -28,7 +28,7 @@ func eventually(t *testing.T, what, want string, look func() string) {
 	}
 }
 
-func waitFor(t *testing.T, what string, done func() bool) {
+func waitFor(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	eventually(t, "the wait for "+what, "true", func() string { return fmt.Sprint(done()) })
 }

@@ -37,15 +37,17 @@ var (
 
 // network is three chains and their settlement.
 type network struct {
-	t          *testing.T
+	t          testing.TB
 	A, B, C, S *chain
 	// anchors are the heads as they were when the first validator was configured.
 	anchors map[*chain]*block
 	voters  []config.Voter
 }
 
-func newNetwork(t *testing.T) *network {
-	t.Parallel()
+func newNetwork(t testing.TB) *network {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	return &network{
 		t: t, A: chaintest.New("A", 1, genesisTime), B: chaintest.New("B", 2, genesisTime),
 		C: chaintest.New("C", 3, genesisTime), S: chaintest.New("S", 900, genesisTime),
@@ -53,13 +55,13 @@ func newNetwork(t *testing.T) *network {
 }
 
 // alone begins a story that needs only one validator.
-func alone(t *testing.T) (*network, *node) {
+func alone(t testing.TB) (*network, *node) {
 	n := newNetwork(t)
 	return n, n.configure("validator-0").start()
 }
 
 // threeVoters begins a story with three voters.
-func threeVoters(t *testing.T) (*network, []*node) {
+func threeVoters(t testing.TB) (*network, []*node) {
 	n := newNetwork(t)
 	voters := n.found(3)
 	start(voters...)
@@ -216,7 +218,7 @@ func forged(m message.Message) message.Message {
 	return m
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -70,11 +70,10 @@ func (d *Digester) keepAuditing(ctx context.Context) {
 	}
 }
 
-// randomBlock draws a recent block whose digest is complete. It returns the zero suspect if it draws a chain with none.
+// randomBlock draws a recent block whose digest is complete, or else returns the zero suspect.
 func (d *Digester) randomBlock() suspect {
 	state := d.Replica.Load().State
-	if chains := len(state.Network().Chains); chains > 0 {
-		i := rand.IntN(chains)
+	for _, i := range rand.Perm(len(state.Network().Chains)) {
 		c := state.Chain(i)
 		lowest := max(c.Height(api.Finalized), state.Network().Chains[i].Anchor.Number+1)
 		if c.Matched() >= lowest {

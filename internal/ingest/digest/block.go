@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	fetchTimeout = 30 * time.Second
+	fetchTimeout = time.Minute
 	// partialAfter is how long a digest waits for its sources before what is known so
 	// far is reported. Most blocks wait a moment for others of their own timestamp.
 	partialAfter = 300 * time.Millisecond

@@ -126,7 +126,7 @@ func (d *Digester) plan(ctx context.Context, v view) {
 	start, work := d.planner.plan(v)
 	d.Health.SetWork(work.encode())
 	for _, t := range start {
-		progress := new(ethrpc.Progress)
+		progress := &ethrpc.Progress{Failures: t.failures}
 		d.fetches[t] = progress
 		startedTotal.WithLabelValues(t.why).Inc()
 		d.workers.Go(func() { d.run(ctx, t, progress) })
