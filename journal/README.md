@@ -22,7 +22,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 ## Following the chains
 
-- [A lower head](lagging-endpoints.md): telling a rollback from an endpoint that lags.
+- [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
