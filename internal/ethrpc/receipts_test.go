@@ -65,6 +65,9 @@ func TestReceiptRootAgreesWithGoEthereum(t *testing.T) {
 		list := make(encodedList, size)
 		for i := range list {
 			list[i] = fmt.Appendf(testReceipt{}.encode(), "%d", i)
+			if i%97 == 5 {
+				list[i] = append(list[i], make([]byte, maxBatchedBytes)...)
+			}
 		}
 		header := Header{ReceiptRoot: types.DeriveSha(list, trie.NewStackTrie(nil))}
 		if _, err := digestReply(rawReceipts, header, mustJSON(list)); err != nil {

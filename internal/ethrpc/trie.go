@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/meridian-network/belay/internal/base/hashing"
 )
 
 // leaves are the receipts' places in the receipt trie.
@@ -18,7 +20,7 @@ import (
 // a digest's work. A leaf's hash depends on the rest of the trie only through
 // the nibbles of its key that no branch has used. Keys are consecutive, so none
 // are left but perhaps for the first and last receipts. Those two are kept
-// whole, and all the others are hashed in parallel as they arrive.
+// whole too, and all the others are hashed in parallel as they arrive.
 type leaves struct {
 	hashes      []common.Hash
 	first, last []byte
@@ -28,19 +30,29 @@ func (l leaves) bytes() int64 {
 	return int64(len(l.hashes)*common.HashLength + len(l.first) + len(l.last))
 }
 
+// maxBatchedBytes bounds a receipt that is hashed beside others. A longer one would leave the other lanes idle.
+const maxBatchedBytes = 8 << 10
+
 // hashLeaves hashes a run of receipts, which may begin or end the block's.
 func hashLeaves(receipts [][]byte, first, last bool) leaves {
 	l := leaves{hashes: make([]common.Hash, len(receipts))}
-	hasher := nodeHasher{state: crypto.NewKeccakState()}
+	hasher, batch := nodeHasher{state: crypto.NewKeccakState()}, hashing.NewBatch()
+	defer batch.Release()
+	batched := 0 // The batch has the receipts from this one on.
 	for i, receipt := range receipts {
-		switch {
-		case first && i == 0:
-			l.first = bytes.Clone(receipt)
-		case last && i == len(receipts)-1:
-			l.last = bytes.Clone(receipt)
-		default:
-			l.hashes[i] = hasher.leaf(nil, receipt)
+		if len(receipt) <= maxBatchedBytes {
+			batch.Add(hasher.pairHead(leafFlag, nil, len(receipt)), receipt)
+			continue
 		}
+		batch.Sum(l.hashes[batched:i])
+		l.hashes[i], batched = hasher.leaf(nil, receipt), i+1
+	}
+	batch.Sum(l.hashes[batched:])
+	if first && len(receipts) > 0 {
+		l.first = bytes.Clone(receipts[0])
+	}
+	if last && len(receipts) > 0 {
+		l.last = bytes.Clone(receipts[len(receipts)-1])
 	}
 	return l
 }
@@ -51,13 +63,35 @@ func receiptRoot(l leaves) common.Hash {
 	if len(l.hashes) == 0 {
 		return types.EmptyReceiptsHash
 	}
-	t := receiptTrie{l, nodeHasher{state: crypto.NewKeccakState()}}
+	t := receiptTrie{l, hashTwigs(l.hashes), nodeHasher{state: crypto.NewKeccakState()}}
 	return t.node(0, len(l.hashes), 0)
+}
+
+// hashTwigs hashes the branch that holds each run of 16 leaves, as far as the one with the last
+// leaf. Those are fifteen in sixteen of the trie's branches, and can be hashed side by side.
+func hashTwigs(leaves []common.Hash) []common.Hash {
+	const atOnce = 64
+	twigs, batch := make([]common.Hash, (len(leaves)-1)/fanOut), hashing.NewBatch()
+	defer batch.Release()
+	var head, fields []byte
+	for k := range twigs {
+		fields = fields[:0]
+		for _, leaf := range leaves[fanOut*k:][:fanOut] {
+			fields = append(append(fields, hashString), leaf[:]...)
+		}
+		fields = append(fields, emptyString)
+		head = appendRLPHead(head[:0], rlpList, len(fields))
+		if batch.Add(head, fields); (k+1)%atOnce == 0 || k == len(twigs)-1 {
+			batch.Sum(twigs[k-k%atOnce : k+1])
+		}
+	}
+	return twigs
 }
 
 // receiptTrie addresses leaves by rank, which is their place in key order.
 type receiptTrie struct {
 	leaves
+	twigs  []common.Hash
 	hasher nodeHasher
 }
 
@@ -111,9 +145,11 @@ func (t *receiptTrie) node(from, to, depth int) common.Hash {
 }
 
 func (t *receiptTrie) branch(from, to, depth int) common.Hash {
-	const emptyString, hashString = 0x80, 0x80 + common.HashLength
-	fields := make([]byte, 0, 16*(1+common.HashLength)+1)
-	for nibble := range byte(16) {
+	if i := t.index(from); to-from == fanOut && i >= fanOut && i%fanOut == 0 && i/fanOut < len(t.twigs) {
+		return t.twigs[i/fanOut]
+	}
+	fields := make([]byte, 0, fanOut*(1+common.HashLength)+1)
+	for nibble := range byte(fanOut) {
 		n := sort.Search(to-from, func(i int) bool { return t.key(from + i).nibbles[depth] > nibble })
 		if n == 0 {
 			fields = append(fields, emptyString)
@@ -135,12 +171,17 @@ type nodeHasher struct {
 }
 
 func (h *nodeHasher) leaf(path, receipt []byte) common.Hash {
-	const leafFlag = 0x20
 	return h.pair(leafFlag, path, receipt)
 }
 
 // pair hashes rlp([path in hex-prefix encoding, value]): a leaf or an extension.
 func (h *nodeHasher) pair(flag byte, path, value []byte) common.Hash {
+	h.pairHead(flag, path, len(value))
+	return h.sum(value)
+}
+
+// pairHead puts all of a pair that comes before its value in the buffer, and returns that.
+func (h *nodeHasher) pairHead(flag byte, path []byte, valueBytes int) []byte {
 	const oddFlag = 0x10
 	if len(path)%2 == 1 {
 		flag, path = flag|oddFlag|path[0], path[1:]
@@ -153,9 +194,9 @@ func (h *nodeHasher) pair(flag byte, path, value []byte) common.Hash {
 	for ; len(path) > 0; path = path[2:] {
 		fields = append(fields, path[0]<<4|path[1])
 	}
-	fields = appendRLPHead(fields, rlpString, len(value))
-	h.buffer = append(appendRLPHead(h.buffer[:0], rlpList, len(fields)+len(value)), fields...)
-	return h.sum(value)
+	fields = appendRLPHead(fields, rlpString, valueBytes)
+	h.buffer = append(appendRLPHead(h.buffer[:0], rlpList, len(fields)+valueBytes), fields...)
+	return h.buffer
 }
 
 // sum returns H(buffer ++ rest).
@@ -168,7 +209,12 @@ func (h *nodeHasher) sum(rest []byte) common.Hash {
 	return common.Hash(h.buffer)
 }
 
-const rlpString, rlpList = 0x80, 0xc0
+const (
+	rlpString, rlpList      = 0x80, 0xc0
+	emptyString, hashString = rlpString, rlpString + common.HashLength
+	leafFlag                = 0x20
+	fanOut                  = 16
+)
 
 func appendRLPHead(to []byte, kind byte, size int) []byte {
 	const maxShort = 55

@@ -41,13 +41,13 @@ func (b *Batch) AddPayload(topics []common.Hash, data []byte) {
 	for i := range topics {
 		b.blocks = append(b.blocks, topics[i][:]...)
 	}
-	b.add(data, nil)
+	b.Add(data, nil)
 }
 
 // LogHashes turns payload hashes into log hashes, in place.
 func (b *Batch) LogHashes(origins []common.Address, hashes []common.Hash) {
 	for i := range hashes {
-		b.add(origins[i][:], hashes[i][:])
+		b.Add(origins[i][:], hashes[i][:])
 	}
 	b.Sum(hashes)
 }
@@ -60,12 +60,12 @@ func (b *Batch) Checksums(hashes []common.Hash, at func(i int) message.Position)
 		binary.BigEndian.PutUint64(packed[12:], p.BlockNumber)
 		binary.BigEndian.PutUint64(packed[20:], p.Timestamp)
 		binary.BigEndian.PutUint32(packed[28:], p.LogIndex)
-		b.add(hashes[i][:], packed[:])
+		b.Add(hashes[i][:], packed[:])
 	}
 	b.Sum(hashes)
 	for i := range hashes {
 		chain := at(i).ChainID
-		b.add(hashes[i][:], chain[:])
+		b.Add(hashes[i][:], chain[:])
 	}
 	b.Sum(hashes)
 	for i := range hashes {
@@ -73,8 +73,8 @@ func (b *Batch) Checksums(hashes []common.Hash, at func(i int) message.Position)
 	}
 }
 
-// add ends an input with two last parts, and pads it.
-func (b *Batch) add(first, second []byte) {
+// Add adds the input first ++ second.
+func (b *Batch) Add(first, second []byte) {
 	var zeros [blockBytes]byte
 	b.blocks = append(append(append(b.blocks, first...), second...), 0x01)
 	b.blocks = append(b.blocks, zeros[:(blockBytes-len(b.blocks)%blockBytes)%blockBytes]...)
