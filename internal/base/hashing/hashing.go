@@ -1,6 +1,6 @@
 // Package hashing computes what package message does, for many logs at once.
 // Keccak is most of a digest's work, and vector instructions do four for about
-// the price of two.
+// the price of two or, with AVX-512, eight for the same.
 package hashing
 
 import (
@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	lanes      = 4
+	maxLanes   = 8
 	blockBytes = 136 // Keccak-256's rate
 	// checksumPrefix is the first byte of an access list's checksum entry.
 	checksumPrefix = 0x03
@@ -25,10 +25,13 @@ type Batch struct {
 	// blocks holds the inputs, each padded to whole blocks. Input i ends at ends[i].
 	blocks []byte
 	ends   []int
-	state  keccakf1600.StateX4
+	// lanes is how many hashes advance together: four, in narrow, or eight, in wide.
+	lanes  int
+	narrow keccakf1600.StateX4
+	wide   [25 * maxLanes]uint64
 }
 
-var batches = sync.Pool{New: func() any { return new(Batch) }}
+var batches = sync.Pool{New: func() any { return &Batch{lanes: bestLanes()} }}
 
 // NewBatch returns an empty batch. Release it after use.
 func NewBatch() *Batch { return batches.Get().(*Batch) }
@@ -82,32 +85,38 @@ func (b *Batch) Add(first, second []byte) {
 	b.ends = append(b.ends, len(b.blocks))
 }
 
-// lane is one of the four hashes in progress.
+// lane is one of the hashes in progress.
 type lane struct {
-	rest []byte
-	sum  *common.Hash // nil while the lane is idle
+	// words begins with the lane's first word. The others follow at intervals of step.
+	words []uint64
+	step  int
+	rest  []byte
+	sum   *common.Hash // nil while the lane is idle
 }
 
 // Sum writes the keccak256 of each input to sums, and empties the batch. A lane
 // takes the next input as soon as it is free, so inputs may differ in length.
 func (b *Batch) Sum(sums []common.Hash) {
-	words := (*[25 * lanes]uint64)(b.state.Initialize(false))
-	var work [lanes]lane
+	words := b.wide[:]
+	if b.lanes < maxLanes {
+		words = b.narrow.Initialize(false)
+	}
+	var all [maxLanes]lane
+	work := all[:b.lanes]
 	for next, start, left := 0, 0, len(b.ends); left > 0; {
 		for k := range work {
 			if work[k].sum == nil && next < len(b.ends) {
-				work[k] = lane{b.blocks[start:b.ends[next]], &sums[next]}
+				work[k] = lane{words[k:], b.lanes, b.blocks[start:b.ends[next]], &sums[next]}
 				start, next = b.ends[next], next+1
 				for w := range 25 {
-					words[w*lanes+k] = 0
+					words[w*b.lanes+k] = 0
 				}
 			}
-			work[k].absorb(words, k)
+			work[k].absorb()
 		}
-		b.state.Permute()
-		leaveVectorMode()
+		b.permute()
 		for k := range work {
-			if work[k].finish(words, k) {
+			if work[k].finish() {
 				left--
 			}
 		}
@@ -115,23 +124,23 @@ func (b *Batch) Sum(sums []common.Hash) {
 	b.blocks, b.ends = b.blocks[:0], b.ends[:0]
 }
 
-func (l *lane) absorb(words *[25 * lanes]uint64, k int) {
+func (l *lane) absorb() {
 	if l.sum == nil {
 		return
 	}
-	block := (*[blockBytes]byte)(l.rest)
+	block, words, step := (*[blockBytes]byte)(l.rest), l.words, l.step
 	for w := range blockBytes / 8 {
-		words[w*lanes+k] ^= binary.LittleEndian.Uint64(block[8*w:])
+		words[w*step] ^= binary.LittleEndian.Uint64(block[8*w:])
 	}
 	l.rest = l.rest[blockBytes:]
 }
 
-func (l *lane) finish(words *[25 * lanes]uint64, k int) bool {
+func (l *lane) finish() bool {
 	if l.sum == nil || len(l.rest) > 0 {
 		return false
 	}
 	for w := range common.HashLength / 8 {
-		binary.LittleEndian.PutUint64(l.sum[8*w:], words[w*lanes+k])
+		binary.LittleEndian.PutUint64(l.sum[8*w:], l.words[w*l.step])
 	}
 	l.sum = nil
 	return true

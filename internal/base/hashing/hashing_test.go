@@ -1,6 +1,7 @@
 package hashing
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -11,14 +12,18 @@ import (
 
 // Every length of data up to three blocks is tried, in batches of every size up to two rounds of lanes.
 func TestAgreesWithPackageMessage(t *testing.T) {
+	for _, lanes := range []int{4, bestLanes()} {
+		agreesWithPackageMessage(t, &Batch{lanes: lanes})
+	}
+}
+
+func agreesWithPackageMessage(t *testing.T, batch *Batch) {
 	random := rand.NewChaCha8([32]byte{})
-	batch := NewBatch()
-	defer batch.Release()
 	for length := range 3 * blockBytes {
 		var want []common.Hash
 		var origins []common.Address
 		var positions []message.Position
-		for i := range length % (2*lanes + 2) {
+		for i := range length % (2*batch.lanes + 2) {
 			topics, data := make([]common.Hash, i%5), make([]byte, length/(1+i%3))
 			var origin common.Address
 			at := message.Position{BlockNumber: random.Uint64(), Timestamp: random.Uint64(), LogIndex: uint32(random.Uint64())}
@@ -38,8 +43,20 @@ func TestAgreesWithPackageMessage(t *testing.T) {
 		batch.Checksums(got, func(i int) message.Position { return positions[i] })
 		for i := range want {
 			if got[i] != want[i] {
-				t.Fatalf("length %d, log %d of %d: got %v, want %v", length, i, len(want), got[i], want[i])
+				t.Fatalf("%d lanes, length %d, log %d of %d: got %v, want %v", batch.lanes, length, i, len(want), got[i], want[i])
 			}
 		}
+	}
+}
+
+func BenchmarkChecksums(b *testing.B) {
+	for _, lanes := range []int{4, bestLanes()} {
+		b.Run(fmt.Sprint("lanes=", lanes), func(b *testing.B) {
+			batch, hashes := &Batch{lanes: lanes}, make([]common.Hash, 128)
+			for b.Loop() {
+				batch.Checksums(hashes, func(int) message.Position { return message.Position{} })
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(2*b.N*len(hashes)), "ns/hash")
+		})
 	}
 }

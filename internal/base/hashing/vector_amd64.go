@@ -1,13 +1,46 @@
 package hashing
 
-import "github.com/cloudflare/circl/simd/keccakf1600"
+import (
+	"github.com/cloudflare/circl/simd/keccakf1600"
+	"golang.org/x/sys/cpu"
+)
 
-// leaveVectorMode clears the upper halves of the vector registers, which the
-// permutation leaves in use. Until then SHA-256 runs several times slower on Intel processors.
-func leaveVectorMode() {
+// bestLanes asks for VBMI only to leave out the first processors with AVX-512, which slow their clock for it.
+func bestLanes() int {
+	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512VBMI {
+		return maxLanes
+	}
+	return 4
+}
+
+func (b *Batch) permute() {
+	if b.lanes == maxLanes {
+		permuteEight(&b.wide, &roundConstants)
+		return
+	}
+	b.narrow.Permute()
+	// That leaves the upper halves of the vector registers in use. Until they
+	// are cleared, SHA-256 runs several times slower on Intel processors.
 	if keccakf1600.IsEnabledX4() {
 		vzeroupper()
 	}
 }
+
+// roundConstants come from the shift register of FIPS 202, algorithm 5.
+var roundConstants = func() (constants [24]uint64) {
+	register := byte(1)
+	for round := range constants {
+		for j := range 7 {
+			constants[round] |= uint64(register&1) << (1<<j - 1)
+			register = register<<1 ^ (register>>7)*0x71
+		}
+	}
+	return constants
+}()
+
+// permuteEight applies Keccak-f[1600] to eight interleaved states. No Go library has one for AVX-512.
+//
+//go:noescape
+func permuteEight(words *[25 * maxLanes]uint64, roundConstants *[24]uint64)
 
 func vzeroupper()

@@ -2,4 +2,6 @@
 
 package hashing
 
-func leaveVectorMode() {}
+func bestLanes() int { return 4 }
+
+func (b *Batch) permute() { b.narrow.Permute() }
