@@ -136,7 +136,7 @@ func (t *trial) whyNotAbandon(n *notice, c *chain) string {
 // judgeAbandons holds that only a silent chain is abandoned, and that an acknowledged abandon has its notice.
 func (t *trial) judgeAbandons(found *findings) {
 	for n := range t.notices.all() {
-		if n.Cause != api.CauseAbandoned {
+		if !n.abandons {
 			continue
 		}
 		why := "no such chain is configured"

@@ -32,7 +32,7 @@ func (r *replay) follow(n *notice) {
 
 // rolledBack reports whether the notice takes b for rolled back, rather than for a consumer that fell.
 func (n *notice) rolledBack(b *block) bool {
-	return b.chain.ID == n.Fault.ChainID && (n.Cause == api.CauseAbandoned ||
+	return b.chain.ID == n.Fault.ChainID && (n.abandons ||
 		(n.Cause == api.CauseRollback || n.Cause == api.CauseSettlementConflict) && b.number >= n.Fault.Block.Number)
 }
 
@@ -40,7 +40,7 @@ func (n *notice) rolledBack(b *block) bool {
 // branch all the same: it may have taken the rollback back, or only have been silent or stayed low.
 func (r *replay) followFault(n *notice, c *chain) {
 	declared := &cascade{cause: n.Cause, chain: c, declared: r.now}
-	abandoned := n.Cause == api.CauseAbandoned && r.whyNotAbandon(n, c) == ""
+	abandoned := n.abandons && r.whyNotAbandon(n, c) == ""
 	var held []*block
 	for _, b := range n.replaced {
 		switch {

@@ -38,6 +38,9 @@ func (t *trial) trailing(validator int, c *chain, w window) window {
 	}
 	enough := t.maybe.always(window{w.from - healthyLag, w.from}, func(e *epoch) bool { return e.views[validator].reaches[c.index] })
 	from := w.from
+	if len(c.nodes) > 1 {
+		from -= t.run.NodeLag // A view cannot say how old it is if its chain has moved away and back.
+	}
 	for _, n := range c.nodes {
 		seen := n.views.before(w.from).value
 		if seen != nil && seen.superseded != 0 && t.mayHear(validator, n, window{w.from, w.from}) && (!enough || w.from <= seen.outdated+healthyLag) {

@@ -57,7 +57,7 @@ func (f *facts) buildSources(views []*history.View, madeUp []*history.MadeUp) er
 	for _, c := range f.sources() {
 		c.configure(c.Nodes, c.BlockTime)
 		for _, n := range c.nodes {
-			c.watch(n, byNode[n.name])
+			c.watch(n, byNode[n.name], f.run.ClockError)
 		}
 		c.concur()
 	}
@@ -152,10 +152,10 @@ func (s *source) configure(described history.Nodes, blockTime moment) {
 }
 
 // watch gives a node its views. Until its first, a source's own node shows the truth.
-func (c *chain) watch(n *node, views []*history.View) {
+func (c *chain) watch(n *node, views []*history.View, clockError moment) {
 	show := func(at moment, head *block) {
 		if last := n.views.before(never).value; last == nil || last.head != head {
-			n.views.set(at, c.sight(head, at))
+			n.views.set(at, c.sight(head, at+clockError))
 		}
 	}
 	for _, move := range c.moves {
@@ -168,14 +168,14 @@ func (c *chain) watch(n *node, views []*history.View) {
 	}
 }
 
-// sightSlack lets a node's record of a head come before its source's own, as on another machine.
-const sightSlack = 100 * history.Millisecond
-
-// sight dates a head that a node began to show at that moment.
+// sight dates a head that a node began to show at that moment, by the last time that the source moved to it.
 func (s *source) sight(head *block, at moment) *sight {
-	i := s.moves.upTo(at + sightSlack)
+	i := s.moves.upTo(at)
 	for i > 0 && s.moves[i-1].value != head {
 		i--
+	}
+	if i == 0 { // The node's record may come before its source's own.
+		i = 1 + slices.IndexFunc(s.moves, func(move step[*block]) bool { return move.value == head })
 	}
 	if i == 0 {
 		return &sight{head: head}

@@ -139,6 +139,13 @@ var evidencePairs = []pair{
 		s.stick(replica0, replica1)
 		s.answer(either(bad, invalid, retry), s.grow(chainA).log(0))
 	}},
+	{"invalid may trail a flap by the replicas' stated lag", []rule{ruleNotInvalid}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		s.run.NodeLag = 300 * history.Millisecond
+		a := s.grow(chainA)
+		s.flap(1, func(int) {})
+		s.at(either(bad, 0.9, 0.7)).answer(invalid, a.log(0))
+	}},
 	{"invalid may trail a reappeared log by the nodes' lag", []rule{ruleNotInvalid}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a := s.grow(chainA)
@@ -407,7 +414,7 @@ var abandonPairs = []pair{
 		s.kill(sequencerA, 5)
 		s.at(3).abandon(a, b)
 		second := s.at(6).grow(chainA, b.log(0))
-		s.at(either(bad, 16.1, 15.9)).cascade(api.CauseInvalidMessage, second)
+		s.at(either(bad, 16.1, 15.9)).cascade(api.CauseAbandoned, second) // The same cause, but no second abandon.
 	}},
 	{"a returned chain's blocks rise to finalized, and new consumers stand", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
 		a := s.grow(chainA)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/message"
 )
 
 // noticesPerReply is the most that belay_notices gives at once.
@@ -21,6 +22,8 @@ type notice struct {
 	// issued is the earliest that it is known to have existed. A status may show its effect before anyone has read it.
 	issued   moment
 	replaced []*block
+	// abandons says that it abandons its fault's chain. A later notice of the same cascade has the same cause.
+	abandons bool
 }
 
 // A noticeLog has the recorded notices, by number.
@@ -52,7 +55,14 @@ func gatherNotices(f *facts) noticeLog {
 			}
 		}
 	}
+	abandoned := map[message.ChainID]bool{}
 	for n := range log.all() {
+		if id := n.Fault.ChainID; n.Cause == api.CauseAbandoned {
+			n.abandons = !abandoned[id] ||
+				slices.ContainsFunc(f.abandons, func(a *history.Abandon) bool { return a.Notice == uint64(n.Number) }) ||
+				slices.ContainsFunc(n.Chains, func(p api.Fall) bool { return p.ChainID == id && p.FirstReplaced != nil && p.RebuildOn == nil })
+			abandoned[id] = true
+		}
 		for _, part := range n.Chains {
 			n.replaced = append(n.replaced, f.replacedBy(part)...)
 		}
@@ -196,7 +206,7 @@ func (t *trial) judgeReplacement(found *findings, n *notice, part api.Fall) {
 			found.explain(ruleOnlyFallen, n.received, answer, "%v was canonical and sound", b)
 		}
 	}
-	if n.Cause == api.CauseAbandoned && n.rolledBack(blocks[0]) {
+	if n.abandons && n.rolledBack(blocks[0]) {
 		// It need not be told to rebuild at all. If it is, then from the first block that consumed what fell.
 		if part.RebuildOn == nil {
 			return

@@ -1,9 +1,6 @@
 package judge
 
-import (
-	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/meridian/internal/history"
-)
+import "github.com/meridian-network/belay/meridian/internal/history"
 
 // afterReturn is how long a validator that answers again may still be filling its index from the others.
 const afterReturn = 5 * history.Second
@@ -63,7 +60,7 @@ func (t *trial) reportAbandons(r *Report, found *findings) {
 	r.Abandons = []AbandonReport{}
 	for n := range t.notices.all() {
 		gone := t.byID[n.Fault.ChainID]
-		if n.Cause != api.CauseAbandoned || gone == nil {
+		if !n.abandons || gone == nil {
 			continue
 		}
 		again := n.issued
