@@ -3,8 +3,10 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
 // notices returns those that replaced the block in this fall or a later one.
@@ -23,18 +25,41 @@ func (f *fall) ownNotices(clockError moment) []*notice {
 
 // undoneAt returns when anyone first received a notice after which the block cannot
 // seem to have the level: one that replaced it or a parent or, above local-unsafe,
-// a block that it depends on.
-func (f *fall) undoneAt(level api.Level, clockError moment) moment {
+// a block that it depends on. A notice does not count if its block may have returned by the end of w.
+func (t *trial) undoneAt(f *fall, level api.Level, w window) moment {
 	at := never
 	for ; f != nil; f = f.because {
-		for _, n := range f.notices(clockError) {
-			at = min(at, n.received)
+		for _, n := range f.notices(t.run.ClockError) {
+			if !t.seemsBack(f.block, n, w.to) {
+				at = min(at, n.received)
+			}
 		}
 		if level == api.LocalUnsafe && !f.inherited() {
 			break
 		}
 	}
 	return at
+}
+
+// seemsBack reports whether, between a notice that rolled b back and that moment, agree nodes showed
+// a new block on top of it. Replicas that lag can do so after the chain itself has left them both.
+func (t *trial) seemsBack(b *block, n *notice, by moment) bool {
+	if b.invalid || !n.rolledBack(b) || b.chain.abandon != nil && by < b.chain.abandon.silentUntil {
+		return false
+	}
+	from := n.issued
+	if n.Time.After(time.UnixMicro(int64(from - unseenFor))) {
+		from = min(from, history.At(n.Time)-t.run.ClockError)
+	}
+	isNew := func(head *block) bool {
+		return b.under(head) && (len(head.named) == 0 || head.named[0].Number > n.Number) &&
+			!slices.ContainsFunc(t.announces, func(a *history.Announce) bool {
+				return a.Acked != 0 && a.Sent <= n.issued && a.Chain == b.chain.index && head.under(b.chain.find(&a.Last))
+			})
+	}
+	return count(b.chain.nodes, func(node *node) bool {
+		return !node.views.always(window{from, by}, func(s *sight) bool { return !isNew(s.head) })
+	}) >= b.chain.agree
 }
 
 // toldAt returns when the fallen block's chain was told to rebuild below it, or

@@ -149,7 +149,7 @@ func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.At
 		if valid {
 			found.stale[b.hash] = max(found.stale[b.hash], a.Received)
 		}
-		if f.undoneAt(level, t.run.ClockError) < w.from && !found.holds(ruleNotUndone, !valid) {
+		if t.undoneAt(f, level, w) < w.from && !found.holds(ruleNotUndone, !valid) {
 			found.explain(ruleNotUndone, a.Received, t.describe(q, a, i), "%s", t.truthOf(b, w))
 		}
 		if r, late := t.lateFor(a.Validator, f, w); late && !found.holds(r, !valid) {

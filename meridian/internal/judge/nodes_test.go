@@ -305,6 +305,17 @@ var returnPairs = []pair{
 		s.at(0.5).view(top, either(bad, sequencerA, replica0))
 		s.answer(unsafe, a.log(0))
 	}},
+	{"replicas that lag may show one after the chain has left it, unless that was announced", []rule{ruleNotUndone}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		a := s.grow(chainA)
+		s.stick(replica0, replica1)
+		top := s.grow(chainA)
+		s.rollBack(a)
+		s.out.Write(&history.Announce{Sent: s.tick(), Acked: s.tick(), First: *a.ref(), Last: *either(bad, top, a).ref()})
+		s.cascade(api.CauseRollback, a)
+		s.at(0.3).view(top, replica0, replica1)
+		s.answer(unsafe, a.log(0))
+	}},
 	{"or once it is posted", []rule{ruleFallShown}, func(s *story, bad bool) {
 		a := undoneAndBack(s)
 		s.post(either(bad, nil, []*draft{a})...)

@@ -80,7 +80,7 @@ func (t *trial) judgeLevel(found *findings, validator int, b *block, level api.L
 		found.explain(ruleConcurredLevel, w.to, answer(), "it was not posted, and fewer than %d nodes had ever shown it", b.chain.agree)
 	}
 	if f := b.staleFall(w); f != nil {
-		if undone := f.undoneAt(level, t.run.ClockError); !found.holds(ruleFallShown, undone >= w.from && t.ticked(f, w.from) <= cascadeBound) {
+		if undone := t.undoneAt(f, level, w); !found.holds(ruleFallShown, undone >= w.from && t.ticked(f, w.from) <= cascadeBound) {
 			found.explain(ruleFallShown, w.to, answer(), "%s", t.truthOf(b, w))
 		}
 	}
@@ -133,7 +133,7 @@ func (t *trial) truthOf(b *block, w window) string {
 	}
 	cause := f.cascade.falls[0]
 	story := fmt.Sprintf("%v fell at %s, by the %s of %v at %s", b, t.clock(f.at), f.cascade.cause, cause.block, t.clock(cause.at))
-	if undone := f.undoneAt(api.CrossUnsafe, t.run.ClockError); undone != never {
+	if undone := t.undoneAt(f, api.CrossUnsafe, w); undone != never {
 		story += ", and a notice of it was received at " + t.clock(undone)
 	}
 	return story
