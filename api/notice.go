@@ -36,8 +36,11 @@ type Notice struct {
 	Cause Cause     `json:"cause"`
 	// Fault is the first block rolled back, the block with the wrong message, a block on the cycle,
 	// or the first settlement block replaced. If an abandoned chain lost no block, it is that chain's head.
-	Fault  ChainBlock `json:"fault"`
-	Chains []Fall     `json:"chains"`
+	Fault ChainBlock `json:"fault"`
+	// Ring is set for a cycle: one block of each chain on it. Each needs a log of the next chain's
+	// block, or of a later one there, and the last needs one of the first.
+	Ring   []ChainBlock `json:"ring,omitempty"`
+	Chains []Fall       `json:"chains"`
 }
 
 // Fall is what a notice, or an imagined rollback, does to one chain. The three

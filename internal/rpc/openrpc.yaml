@@ -410,6 +410,10 @@ components:
         time: { type: string, format: date-time, description: The same on every validator. }
         cause: { $ref: "#/components/schemas/Cause" }
         fault: { $ref: "#/components/schemas/ChainBlock" }
+        ring:
+          description: For a cycle, a block of each chain on it. Each consumes from the next chain, and the last from the first.
+          type: array
+          items: { $ref: "#/components/schemas/ChainBlock" }
         chains: { $ref: "#/components/schemas/Falls" }
     Rebuild:
       type: [object, "null"]

@@ -27,15 +27,12 @@ func (a *Abandon) apply(t *step) error {
 	case a.Revision != c.Revision:
 		return fmt.Errorf("%w: chain %s has moved", ErrStale, c.id)
 	}
-	i, owed := int(a.Chain), c.Owed
+	i := int(a.Chain)
 	origin := c.name(min(c.Posted+1, c.live()))
 	c.Abandoned = &abandonment{Notice: t.nextNotice(), Origin: origin, Retired: a.Retire, Act: a.Act}
 	c.Revision++
 	t.blame(api.CauseAbandoned, origin)
 	t.rollBack(i, c.Posted+1, api.CauseAbandoned)
-	if c.Owed == nil {
-		c.Owed = owed // The chain has not obeyed, and must if it returns.
-	}
 	t.invalidate(t.waitingFor(i), c.fateOfWaiter())
 	return nil
 }

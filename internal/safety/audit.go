@@ -21,7 +21,10 @@ func (s *State) audit() {
 		require(h[api.Finalized] <= h[api.CrossSafe] && h[api.CrossSafe] <= h[api.CrossUnsafe] &&
 			h[api.CrossUnsafe] <= c.Matched && c.Matched <= c.live() && c.live() <= c.top(), "levels are ordered")
 		require(h[api.CrossSafe] <= c.Posted && c.Posted <= c.live(), "the settled head is live")
-		require(int(c.Taken) == c.batches.Len(), "every batch is taken")
+		require(c.Paused || int(c.Taken) == c.batches.Len(), "every batch is taken, unless one is paused")
+		require(c.Rival == api.Block{} || c.Paused && c.Rival.Number == c.Posted+1 && c.Posted < c.live(), "a rival would displace a live block")
+		require(c.final() <= c.Shown && c.Shown <= c.top() && (c.top() == c.live() || c.top() == c.Shown), "invalid blocks stay only while shown")
+		require(h[api.CrossSafe] <= min(c.Sound, c.Corroborated) && max(c.Sound, c.Corroborated) <= c.live(), "sound and corroborated blocks are live")
 		require(c.live() == c.top() || c.at(c.live()+1).Fate.Invalid, "the first invalid block has a fate")
 		require(!c.owesUntold(), "every rebuild owed has a notice")
 		for _, level := range api.Levels {

@@ -32,10 +32,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		t.cascade(map[int]uint64{i: first}, rolledBack)
 	}
 	c.branch = c.branch.Slice(0, int(first-c.final()))
-	c.SequencerShown = min(c.SequencerShown, c.top())
-	if c.top() == c.live() {
-		c.Owed = nil
-	}
+	c.Shown, c.SequencerShown = min(c.Shown, c.top()), min(c.SequencerShown, c.top())
 }
 
 // invalidate makes live blocks invalid, one on each of some chains, and with them
@@ -76,7 +73,9 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 
 func (c *chain) markInvalid(number uint64, f *fate) {
 	c.update(number, func(b *block) { b.Fate = f })
-	c.Owed = &api.Rebuild{FirstReplaced: c.at(number).Block, RebuildOn: c.at(number - 1).Block}
+	if number <= c.Shown {
+		c.Owed = &api.Rebuild{FirstReplaced: c.at(number).Block, RebuildOn: c.at(number - 1).Block}
+	}
 }
 
 // fallTo makes height the highest live block.
@@ -84,10 +83,8 @@ func (c *chain) fallTo(height uint64) {
 	for _, level := range []api.Level{api.LocalUnsafe, api.CrossUnsafe, api.CrossSafe} {
 		c.Heads[level] = min(c.Heads[level], height)
 	}
-	c.Matched = min(c.Matched, height)
-	if c.Posted > height {
-		c.retakeFrom(c.batchOf(height + 1))
-	}
+	c.Matched, c.Sound, c.Corroborated = min(c.Matched, height), min(c.Sound, height), min(c.Corroborated, height)
+	c.reconsider()
 }
 
 // Exposure returns what a rollback of a live block that is not final would undo.

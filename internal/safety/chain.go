@@ -27,6 +27,8 @@ type chain struct {
 	gone *immutable.SortedMap[uint64, []*block]
 	// batches holds what has been posted above the finalized head, in settlement's order.
 	batches *immutable.List[*postedBatch]
+	// unread holds the settlement blocks whose batches of this chain are still to be recorded. They follow all in batches.
+	unread *immutable.List[unreadBlock]
 	// rewinds holds the latest announcements whose blocks have not returned, oldest first.
 	rewinds []Rewind
 	marks
@@ -51,6 +53,20 @@ type marks struct {
 	SequencerShown uint64 `rlp:"optional"`
 	// Abandoned is set from an Abandon until the chain's next Head.
 	Abandoned *abandonment `rlp:"optional,nil"`
+
+	// Shown is the highest block of the branch that the chain's nodes hold. Any above it came from batches.
+	Shown uint64 `rlp:"optional"`
+	// Sound is the highest cross-unsafe block that depends on nothing which a batch might displace.
+	Sound uint64 `rlp:"optional"`
+	// Corroborated is the highest block that is cross-safe, or that the chain's
+	// nodes have shown since the last late batch. See replay.go.
+	Corroborated uint64 `rlp:"optional"`
+	// Paused is set if the last batch taken stops at a block that cannot be taken yet, nor skipped.
+	Paused bool `rlp:"optional"`
+	// Rival is that block, if what it needs is a [Trial]. Otherwise it is zero.
+	Rival api.Block `rlp:"optional"`
+	// Read counts the batches of the first unread block that have been recorded.
+	Read uint64 `rlp:"optional"`
 }
 
 // block is immutable once it is part of a State.
@@ -94,7 +110,11 @@ func newChain(spec ChainSpec) chain {
 		branch:  immutable.NewList(&block{Block: spec.Anchor, Time: spec.AnchorTime, Digested: true}),
 		gone:    immutable.NewSortedMap[uint64, []*block](nil),
 		batches: immutable.NewList[*postedBatch](),
-		marks:   marks{Heads: [...]uint64{0, n, n, n, n}, Matched: n, Posted: n, Published: spec.Anchor},
+		unread:  immutable.NewList[unreadBlock](),
+		marks: marks{
+			Heads: [...]uint64{0, n, n, n, n}, Matched: n, Posted: n, Published: spec.Anchor,
+			Shown: n, Sound: n, Corroborated: n,
+		},
 	}
 }
 
@@ -162,6 +182,17 @@ func (c *chain) remember(b *block) {
 	c.gone = c.gone.Set(b.Number, append(slices.Clip(siblings[max(0, len(siblings)+1-siblingsKept):]), b))
 }
 
+// rememberInvalid makes a block that is not on the branch invalid. It takes no notice, as nothing rests on the block.
+func (c *chain) rememberInvalid(b api.Block, f fate) {
+	invalid := block{Block: b}
+	f.Invalid, f.Notice = true, 0
+	if gone := c.findGone(b); gone != nil {
+		invalid, f.Notice = *gone, gone.Fate.Notice
+	}
+	invalid.Fate = &f
+	c.remember(&invalid)
+}
+
 func (c *chain) forget(b api.Block) {
 	if c.findGone(b) == nil {
 		return
@@ -189,6 +220,9 @@ func (c *chain) extend(hash common.Hash, time uint64) {
 	}
 	if c.live() == parent.Number && b.Fate == nil {
 		c.Heads[api.LocalUnsafe] = b.Number
+	}
+	if b.Block == c.Published {
+		c.Shown = b.Number
 	}
 	c.branch = c.branch.Append(b)
 }

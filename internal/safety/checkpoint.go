@@ -36,6 +36,7 @@ type savedState struct {
 	Halts              []byte // JSON, as RLP has no times
 	Notices            []savedNotice
 	Keys               []key `rlp:"optional"`
+	SettlementBehind   bool  `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -43,7 +44,8 @@ type savedChain struct {
 	Branch  []*block
 	Gone    [][]*block
 	Batches []*postedBatch
-	Rewinds []Rewind `rlp:"optional"`
+	Rewinds []Rewind      `rlp:"optional"`
+	Unread  []unreadBlock `rlp:"optional"`
 }
 
 type savedNotice struct {
@@ -51,7 +53,8 @@ type savedNotice struct {
 	Cause     api.Cause
 	Fault     api.ChainBlock
 	Falls     []savedFall
-	UnixMilli uint64 `rlp:"optional"`
+	UnixMilli uint64           `rlp:"optional"`
+	Ring      []api.ChainBlock `rlp:"optional"`
 }
 
 // savedFall is api.Fall, with the tags that RLP needs.
@@ -73,22 +76,22 @@ func (s *State) Checkpoint() []byte {
 		panic(err) // Act.wire keeps every time within what JSON can write.
 	}
 	saved := savedState{
-		Network: s.network, Halts: halts, Keys: s.keys.all,
-		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision,
+		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...),
+		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementBehind: s.settlement.behind,
 	}
 	for i := range s.chains {
 		saved.Chains = append(saved.Chains, s.chains[i].save())
 	}
 	for _, notice := range s.notices {
 		falls := mapped(notice.Chains, func(f api.Fall) savedFall { return savedFall(f) })
-		saved.Notices = append(saved.Notices, savedNotice{notice.Number, notice.Cause, notice.Fault, falls, uint64(max(0, notice.Time.UnixMilli()))})
+		saved.Notices = append(saved.Notices, savedNotice{notice.Number, notice.Cause, notice.Fault, falls, uint64(max(0, notice.Time.UnixMilli())), notice.Ring})
 	}
 	body := mustRLP(&saved)
 	return append(binary.BigEndian.AppendUint32([]byte{checkpointVersion}, crc32.ChecksumIEEE(body)), body...)
 }
 
 func (c *chain) save() savedChain {
-	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: append([]Rewind{}, c.rewinds...)}
+	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread)}
 	for it := c.gone.Iterator(); !it.Done(); {
 		_, siblings, _ := it.Next()
 		saved.Gone = append(saved.Gone, siblings)
@@ -113,14 +116,14 @@ func Restore(checkpoint []byte) (*State, error) {
 	s.setNetwork(saved.Network)
 	s.setHalts(halts)
 	s.keys = newKeyRing(saved.Keys)
-	s.settlement = settlement{blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision}
+	s.settlement = settlement{blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, behind: saved.SettlementBehind}
 	for i, c := range saved.Chains {
 		s.chains = append(s.chains, c.restore(saved.Network.Chains[i]))
 	}
 	for _, notice := range saved.Notices {
 		falls := mapped(notice.Falls, func(f savedFall) api.Fall { return api.Fall(f) })
 		s.notices = append(s.notices, api.Notice{
-			Number: notice.Number, Time: timeOf(notice.UnixMilli), Cause: notice.Cause, Fault: notice.Fault, Chains: falls,
+			Number: notice.Number, Time: timeOf(notice.UnixMilli), Cause: notice.Cause, Fault: notice.Fault, Ring: notice.Ring, Chains: falls,
 		})
 	}
 	if checkpoint[0] == 1 {
@@ -134,6 +137,7 @@ func (s *State) upgrade() {
 	for i := range s.chains {
 		c := &s.chains[i]
 		c.LastNotice = s.notices.latest() // Any notice may have listed it.
+		c.Shown, c.Sound, c.Corroborated = c.top(), c.Heads[api.CrossUnsafe], c.live()
 		for n := c.final(); n <= c.top(); n++ {
 			for b, k := c.at(n), 0; k < len(b.Edges); k++ {
 				if source := int(b.Edges[k].Source); source < len(b.Reach) {
@@ -158,7 +162,7 @@ func decodeCheckpoint(data []byte) (*savedState, error) {
 func (saved savedChain) restore(spec ChainSpec) chain {
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
-	c.rewinds = saved.Rewinds
+	c.rewinds, c.unread = saved.Rewinds, immutable.NewList(saved.Unread...)
 	for _, siblings := range saved.Gone {
 		c.gone = c.gone.Set(siblings[0].Number, siblings)
 	}
@@ -189,7 +193,7 @@ func (s *State) Fingerprint() uint64 {
 	for i := range s.chains {
 		c := &s.chains[i]
 		add(c.Heads[:]...)
-		add(c.Matched, c.Posted, c.Revision, short(c.at(c.top()).Block))
+		add(c.Matched, c.Posted, c.Revision, c.undisputed(), short(c.Rival), short(c.at(c.top()).Block))
 		if c.Owed != nil {
 			add(short(c.Owed.FirstReplaced), short(c.Owed.RebuildOn))
 		}

@@ -123,7 +123,11 @@ func (t *step) promote() {
 		c.Heads[api.CrossUnsafe] = height
 	}
 	for i, height := range t.level(api.CrossSafe) {
-		t.chains[i].Heads[api.CrossSafe] = height
+		c := &t.chains[i]
+		c.Heads[api.CrossSafe], c.Corroborated = height, max(c.Corroborated, height)
+	}
+	for i, height := range t.soundCut() {
+		t.chains[i].Sound = height
 	}
 }
 
@@ -137,12 +141,12 @@ type Observation struct {
 
 // Vouch returns the blocks whose whole support has been observed: every block that
 // they depend on or wait for. An undigested block could depend on anything, so
-// it is left out.
+// it is left out. So is a disputed one.
 func (s *State) Vouch(observed []Observation) Cut {
 	floor := s.cutOf((*chain).final)
 	cut := make(Cut, len(s.chains))
 	for i, w := range observed {
-		cut[i] = max(floor[i], min(w.Through, s.chains[i].live()))
+		cut[i] = max(floor[i], min(w.Through, s.chains[i].live(), s.chains[i].undisputed()))
 	}
 	unheard := func(w Wait) bool {
 		return !observed[w.Chain].Heard || cut[w.Chain] < min(w.Number, s.chains[w.Chain].live())

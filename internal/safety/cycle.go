@@ -1,7 +1,6 @@
 package safety
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -25,10 +24,10 @@ func (e Edge) Implies(other Edge) bool {
 	return e.Source == other.Source && e.Log <= other.Log && !e.source().before(other.source())
 }
 
-// replay looks for a cycle among the logs of one timestamp. It goes through each chain's logs in
+// ordering looks for a cycle among the logs of one timestamp. It goes through each chain's logs in
 // order, and at each edge first replays the source as far as the log consumed. If that needs a
 // chain to go on which is itself stopped at an edge, there is a cycle.
-type replay struct {
+type ordering struct {
 	*State
 	time    uint64
 	cursors []*cursor // by chain
@@ -48,27 +47,28 @@ type cursor struct {
 //
 // There was no cycle before, so none runs through b's ancestors: b comes after them anyway.
 func (t *step) invalidateCycle(i int, b *block) {
-	r := replay{State: t.State, time: b.Time, cursors: make([]*cursor, len(t.chains))}
+	r := ordering{State: t.State, time: b.Time, cursors: make([]*cursor, len(t.chains))}
 	r.cursors[i] = &cursor{block: b.Number, edges: b.Edges}
 	circle := r.through(i, position{b.Number, b.Edges[len(b.Edges)-1].Log})
 	if circle == nil {
 		return
 	}
-	first := slices.Min(slices.Collect(maps.Keys(circle)))
-	t.invalidate(circle, fate{
-		Cause:  api.CauseCycle,
-		Origin: t.chains[first].name(circle[first]),
-		Detail: "its logs are on a cycle of messages with one timestamp",
-	})
+	blocks, ring := map[int]uint64{}, []api.ChainBlock{}
+	first := slices.Index(circle, slices.Min(circle))
+	for _, j := range slices.Concat(circle[first:], circle[:first]) {
+		blocks[j], ring = r.cursors[j].block, append(ring, t.chains[j].name(r.cursors[j].block))
+	}
+	t.invalidate(blocks, fate{Cause: api.CauseCycle, Origin: ring[0], Detail: "its logs are on a cycle of messages with one timestamp"})
+	t.ring = ring
 }
 
-// through replays a chain up to and including a log. If it cannot, it returns a block
-// of each chain on the cycle. It recurses no deeper than there are chains.
-func (r *replay) through(i int, to position) (circle map[int]uint64) {
+// through replays a chain up to and including a log. If it cannot, it returns the
+// chains on the cycle. It recurses no deeper than there are chains.
+func (r *ordering) through(i int, to position) (circle []int) {
 	c := r.cursorOf(i, to.block)
 	for c.seekEdge(&r.chains[i], to) {
 		if c.stopped {
-			return r.circleFrom(i)
+			return r.stopped[slices.Index(r.stopped, i):]
 		}
 		c.stopped, r.stopped = true, append(r.stopped, i)
 		if circle := r.through(int(c.edges[0].Source), c.edges[0].source()); circle != nil {
@@ -79,9 +79,9 @@ func (r *replay) through(i int, to position) (circle map[int]uint64) {
 	return nil
 }
 
-// cursorOf returns a chain's cursor. A new one stands before the chain's first block at the replay's
+// cursorOf returns a chain's cursor. A new one stands before the chain's first block at the
 // timestamp, which it finds from another such block. A cross-unsafe block can be on no cycle.
-func (r *replay) cursorOf(i int, block uint64) *cursor {
+func (r *ordering) cursorOf(i int, block uint64) *cursor {
 	if r.cursors[i] == nil {
 		c := &r.chains[i]
 		for block > c.Heads[api.CrossUnsafe] && (c.at(block).Time == r.time || c.at(block).Time == 0) {
@@ -99,12 +99,4 @@ func (c *cursor) seekEdge(of *chain, to position) bool {
 		c.edges = of.at(c.block).Edges
 	}
 	return len(c.edges) > 0 && !to.before(position{c.block, c.edges[0].Log})
-}
-
-func (r *replay) circleFrom(i int) map[int]uint64 {
-	circle := map[int]uint64{}
-	for _, j := range r.stopped[slices.Index(r.stopped, i):] {
-		circle[j] = r.cursors[j].block
-	}
-	return circle
 }

@@ -27,6 +27,12 @@ func describeChain(c safety.Chain) string {
 	if c.Posted() > c.Height(api.CrossSafe) {
 		text += "; posted to " + name(c.Posted())
 	}
+	if from, disputed := c.Disputed(); disputed {
+		text += fmt.Sprintf("; disputed from %d", from)
+	}
+	if rival, found := c.Rival(); found {
+		text += " by " + nameOf(rival.Hash)
+	}
 	if c.Retired() {
 		text += "; retired"
 	} else if c.Abandoned() {

@@ -37,6 +37,11 @@ func (f *Findings) apply(t *step) error {
 		take(f.Digests[k].apply(t))
 	}
 	for k := range f.Refutations {
+		if t.cause != "" {
+			// Blocks have fallen, which can change what is disputed.
+			t.settle()
+			t.promote()
+		}
 		take(f.Refutations[k].apply(t))
 	}
 	if taken {

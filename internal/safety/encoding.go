@@ -26,7 +26,7 @@ var recordKinds = []reflect.Type{
 	reflect.TypeFor[Halt](), reflect.TypeFor[Resume](),
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Abandon](),
 	reflect.TypeFor[IssueKey](), reflect.TypeFor[RevokeKey](),
-	reflect.TypeFor[Findings](),
+	reflect.TypeFor[Findings](), reflect.TypeFor[Postings](), reflect.TypeFor[Trial](),
 }
 
 // Encode returns a record's form in the agreed log.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,7 +18,7 @@ import (
 func busyScript(t reporter) *script {
 	s := newScript(t, 3)
 	s.run("block B2 A2.0", "block B3 A3.0", "block C3 A4.0 B2.0", "block C2 B2.0",
-		"see A3 B3 C3", "post A1 B1 C1", "finalize S1", "post A2 B2", "head A2", "post A3'", "head C4", "halt drill")
+		"see A3 B3 C3", "post A1 B1 C1", "finalize S1", "post A2 B2", "head A2", "post A3'", "head C4", "post C2'", "omit B3'", "announce C5..C6", "halt drill")
 	return s
 }
 
@@ -122,7 +123,16 @@ func (l liar) block(chain uint32) safety.Block {
 func (l liar) record() safety.Record {
 	chain := l.chain()
 	b := l.block(chain)
-	switch l.pick(8) {
+	switch l.pick(12) {
+	case 4:
+		return &safety.Rewind{Chain: chain, First: b.Block, Last: l.block(chain).Block}
+	case 5:
+		return &safety.Abandon{Chain: chain, Revision: l.state.Chain(int(chain)).Revision(), Retire: l.pick(8) == 1}
+	case 6:
+		in, skip, _ := l.state.Chain(int(chain)).Unread()
+		return &safety.Postings{Chain: chain, In: in, Skipped: skip, Batches: several(l, func() safety.Batch { return l.batch(chain) }), More: l.pick(3) == 1}
+	case 7:
+		return l.trial()
 	case 0, 1:
 		return &safety.Head{Chain: chain, Revision: l.state.Chain(int(chain)).Revision(), Base: b.Block, Headers: several(l, func() safety.Header {
 			b.Time += l.pick(3)
@@ -136,6 +146,20 @@ func (l liar) record() safety.Record {
 		return l.settlement()
 	}
 	return l.digest(chain)
+}
+
+// trial names some rivals, or one twice, and lies about the blocks that would then be live.
+func (l liar) trial() *safety.Trial {
+	trial := &safety.Trial{Rivals: several(l, func() safety.Link {
+		chain := l.chain()
+		rival, _ := l.state.Chain(int(chain)).Rival()
+		return safety.Link{Chain: chain, Block: rival}
+	})}
+	trial.Rivals = slices.DeleteFunc(trial.Rivals, func(r safety.Link) bool { return r.Block == api.Block{} })
+	if supposed, err := l.state.Supposing(trial.Rivals); err == nil {
+		trial.Findings.Digests = several(l, func() safety.Digest { return *liar{l.t, supposed}.digest(l.chain()) })
+	}
+	return trial
 }
 
 func (l liar) digest(chain uint32) *safety.Digest {
@@ -164,20 +188,24 @@ func (l liar) settlement() *safety.Settlement {
 	anyBlock := func() api.Block {
 		return l.state.SettlementAt(head.Number - l.pick(min(head.Number-finalized.Number+1, 2)))
 	}
-	batch := func() safety.Batch {
-		chain := l.chain()
-		c := l.state.Chain(int(chain))
-		batch := safety.Batch{Chain: chain, First: c.Posted() + 1, Parent: c.At(c.Posted()).Hash}
-		for n := batch.First; l.pick(4) > 0; n++ {
-			if n <= c.Top() && l.pick(4) > 0 {
-				batch.Hashes = append(batch.Hashes, c.At(n).Hash)
-			} else {
-				batch.Hashes = append(batch.Hashes, l.hash())
-			}
+	return &safety.Settlement{Revision: revision, Base: anyBlock(), Finalized: anyBlock(), More: l.pick(6) == 1, Blocks: several(l, func() safety.SettlementBlock {
+		block := safety.SettlementBlock{Hash: l.hash(), Batches: several(l, func() safety.Batch { return l.batch(l.chain()) })}
+		if l.pick(8) == 1 {
+			block.Omitted = []uint32{l.chain()}
 		}
-		return batch
-	}
-	return &safety.Settlement{Revision: revision, Base: anyBlock(), Finalized: anyBlock(), Blocks: several(l, func() safety.SettlementBlock {
-		return safety.SettlementBlock{Hash: l.hash(), Batches: several(l, batch)}
+		return block
 	})}
+}
+
+func (l liar) batch(chain uint32) safety.Batch {
+	c := l.state.Chain(int(chain))
+	batch := safety.Batch{Chain: chain, First: c.Posted() + 1, Parent: c.At(c.Posted()).Hash}
+	for n := batch.First; l.pick(4) > 0; n++ {
+		if n <= c.Top() && l.pick(4) > 0 {
+			batch.Hashes = append(batch.Hashes, c.At(n).Hash)
+		} else {
+			batch.Hashes = append(batch.Hashes, l.hash())
+		}
+	}
+	return batch
 }

@@ -87,9 +87,8 @@ func (h *harness) deliver(o observation) ([]api.Notice, error) {
 	if stale {
 		return nil, err
 	}
-	m.notices = nil
+	m.notices, m.justHeard, m.cycled = nil, nil, nil
 	o.event()
-	m.settle()
 	m.announce()
 	now := m.levels()
 	for i, old := range m.before {
@@ -100,8 +99,8 @@ func (h *harness) deliver(o observation) ([]api.Notice, error) {
 	m.before = now
 	notices, _ := h.state.Notices(latest)
 	h.compareNotices(notices, latest)
-	for i := range m.chains {
-		h.compareChain(i)
+	for i, undisputed := range m.undisputed() {
+		h.compareChain(i, undisputed)
 	}
 	return notices, err
 }
@@ -113,18 +112,21 @@ func (h *harness) same(what string, core, model any) {
 	}
 }
 
-func (h *harness) compareChain(i int) {
+func (h *harness) compareChain(i int, undisputed uint64) {
 	m, c := h.model, h.state.Chain(i)
 	for _, level := range api.Levels {
 		if got, want := c.At(c.Height(level)).Block, m.before[i][level]; got != want.ref() {
 			h.same(level.String(), nameOf(got.Hash), want.name)
 		}
 	}
-	settled, _ := m.settled(i, m.settlement)
+	settled := m.settled(i)
 	if want := [...]api.Block{m.chains[i].top.ref(), settled.ref()}; want != [...]api.Block{c.At(c.Top()).Block, c.At(c.Posted()).Block} {
 		h.t.Fatalf("the core has top %d and settled head %d, and should have %v and %v", c.Top(), c.Posted(), m.chains[i].top, settled)
 	}
 	h.same("abandoned and retired", [...]bool{c.Abandoned(), c.Retired()}, [...]bool{m.chains[i].abandoned, m.chains[i].retired})
+	from, disputed := c.Disputed()
+	rival, _ := c.Rival()
+	h.same("the dispute", []any{from, disputed, rival}, []any{undisputed + 1, m.disputes(i, from), m.rival(i).ref()})
 	got, want := c.Owed(), m.chains[i].owed
 	if (got == nil) != (want == nil) || got != nil && (got.FirstReplaced != want.first.ref() || got.RebuildOn != want.on.ref()) {
 		h.t.Fatalf("chain %c: the core has %q, and should have %+v", 'A'+i, describeChain(c), want)

@@ -22,13 +22,14 @@ func (h *Head) apply(t *step) error {
 	if c.retired() {
 		return fmt.Errorf("%w: chain %s is retired", ErrStale, c.id)
 	}
-	before, top := c.marks, c.at(c.top())
+	before, top, gone := c.marks, c.at(c.top()), c.gone
 	c.Abandoned = nil
 	t.follow(int(h.Chain), h)
+	t.settle()
 	if c.Owed != nil && before.Owed != nil && *c.Owed == *before.Owed {
 		c.Owed = before.Owed
 	}
-	if c.marks == before && c.at(c.top()) == top {
+	if c.marks == before && c.at(c.top()) == top && c.gone == gone {
 		return ErrNoNews
 	}
 	c.Revision++
@@ -71,33 +72,56 @@ func (h *Head) index(b api.Block) int {
 	return -1
 }
 
-// follow makes the branch the settled blocks, then what the chain has published on them.
-func (t *step) follow(i int, h *Head) {
-	c := &t.chains[i]
-	c.Published = h.block(len(h.Headers) - 1)
-
-	// differs indexes the first published block that is not on the branch.
-	differs := -1
+// leaves returns the index of the first block that is not on the branch, which is -1 for Base,
+// and the height up to which the two agree.
+func (h *Head) leaves(c *chain) (differs int, shared uint64) {
+	differs = -1
 	for differs < len(h.Headers) && c.has(h.block(differs)) {
 		differs++
 	}
-	shared := h.block(max(differs-1, -1)).Number
-	onSettled := differs >= 0 && shared >= c.Posted
-	if !onSettled {
-		shared = c.Posted
-	}
-	t.rollBack(i, shared+1, api.CauseRollback)
+	return differs, max(c.final(), h.block(max(differs-1, -1)).Number)
+}
 
-	switch {
-	case onSettled:
-		joining := c.returning(h, differs)
+// show notes how much of the branch a chain's nodes hold. That may let a paused batch go on.
+func (t *step) show(i int, height uint64) {
+	c := &t.chains[i]
+	c.Shown, c.Corroborated = height, max(c.Corroborated, min(height, c.live()))
+	c.reconsider()
+	t.takeBatches(i)
+}
+
+// follow makes the branch the settled blocks, then what the chain has published on them.
+func (t *step) follow(i int, h *Head) {
+	c := &t.chains[i]
+	c.Published, t.justHeard = h.block(len(h.Headers)-1), c
+	_, shared := h.leaves(c)
+	if t.show(i, shared); c.Shown < shared {
+		return // A batch has displaced the invalid blocks that this report builds on. The next one will start lower.
+	}
+
+	differs, shared := h.leaves(c)
+	onSettled, cause := differs >= 0 && shared >= c.Posted, api.CauseRollback
+	if h.index(c.Rival) >= 0 {
+		cause = api.CauseSettlementConflict // The chain has gone over to what it posted.
+	}
+	c.Shown = shared
+	t.rollBack(i, max(shared, c.Posted)+1, cause)
+	joining := differs
+	if onSettled {
+		joining = c.returning(h, differs)
 		for _, header := range h.Headers[differs:joining] {
 			c.extend(header.Hash, header.Time)
 		}
-		c.SequencerShown = max(c.SequencerShown, min(h.SequencerShown, c.top()))
-		c.forgetReturnedRewinds()
+		t.show(i, c.top())
+	}
+	c.SequencerShown = max(c.SequencerShown, min(h.SequencerShown, c.Shown))
+	c.forgetReturnedRewinds()
+
+	switch {
+	case onSettled:
 		t.demandSoundTop(c)
 		c.keepOut(h, joining)
+		c.remind(h, joining)
 	case differs < len(h.Headers) && h.Base.Number >= c.final():
 		t.demandSettledBranch(c, h, differs)
 	default:
@@ -105,17 +129,22 @@ func (t *step) follow(i int, h *Head) {
 	}
 }
 
-// keepOut notes the headers from an index on, which the chain shows but which may not return.
-// If one is invalid, the chain still owes the rebuild that it was told of.
+// keepOut remembers the headers from an index on, which the chain shows but which may not return.
 func (c *chain) keepOut(h *Head, from int) {
 	for k := from; k < len(h.Headers); k++ {
-		b := h.block(k)
-		switch f := c.fateOf(b); {
-		case f == nil:
-			first := api.ChainBlock{ChainID: c.id, Block: h.block(from)}
-			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: &fate{Cause: api.CauseRollback, Origin: first}})
-		case f.Invalid && f.Notice > 0 && c.Owed == nil:
-			c.Owed = &api.Rebuild{FirstReplaced: b, RebuildOn: h.block(k - 1), Notice: hexutil.Uint64(f.Notice)}
+		if b := h.block(k); !c.has(b) && c.findGone(b) == nil {
+			announced := &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: h.block(from)}}
+			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: announced})
+		}
+	}
+}
+
+// remind finds the first invalid block among the headers from an index on, which are off the
+// branch. The chain still owes the rebuild that a notice told it of, and needs no second one.
+func (c *chain) remind(h *Head, from int) {
+	for k := from; k < len(h.Headers) && c.Owed == nil; k++ {
+		if f := c.fateOf(h.block(k)); f != nil && f.Invalid && f.Notice > 0 {
+			c.Owed = &api.Rebuild{FirstReplaced: h.block(k), RebuildOn: h.block(k - 1), Notice: hexutil.Uint64(f.Notice)}
 		}
 	}
 }
@@ -130,15 +159,24 @@ func (t *step) demandSoundTop(c *chain) {
 	t.demand(c, api.Rebuild{FirstReplaced: first.Block, RebuildOn: c.at(c.live()).Block}, first.Fate)
 }
 
-// demandSettledBranch tells a chain whose blocks differ from its settled ones to rebuild on those.
+// demandSettledBranch tells a chain whose blocks differ from its settled ones to rebuild on those,
+// once the first of those is known to be sound. If it proves invalid instead, the chain was right.
 func (t *step) demandSettledBranch(c *chain, h *Head, differs int) {
+	t.announceSoFar()
 	first := h.block(differs)
+	if first.Number > min(c.Sound, c.Posted) {
+		if c.Owed != nil && c.Owed.FirstReplaced != first && !c.has(c.Owed.FirstReplaced) {
+			c.Owed = nil
+		}
+		c.remind(h, differs)
+		return
+	}
 	conflict := &fate{Cause: api.CauseSettlementConflict, Origin: api.ChainBlock{ChainID: c.id, Block: first}}
 	if t.demand(c, api.Rebuild{FirstReplaced: first, RebuildOn: c.at(c.Posted).Block}, conflict) {
 		conflict.Notice = t.nextNotice()
 	}
 	for k := max(differs, 0); k < len(h.Headers); k++ {
-		if b := h.block(k); !c.has(b) && !c.isInvalid(b) && !c.reportedGone(b) {
+		if b := h.block(k); !c.has(b) && (c.findGone(b) == nil || conflict.Notice > 0 && !c.isInvalid(b) && !c.reportedGone(b)) {
 			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: conflict})
 		}
 	}

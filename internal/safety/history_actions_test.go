@@ -54,9 +54,16 @@ func (h *history) grow() {
 	h.digestIfUndecided(b)
 }
 
-// ring builds blocks of one timestamp that consume from each other, in any order of logs.
-// Some rings are longer than there are chains, and so have two blocks of one chain.
 func (h *history) ring() {
+	for _, b := range h.buildRing(func(tip *block) *block { return tip }) {
+		h.show(b)
+		h.digestIfUndecided(b)
+	}
+}
+
+// buildRing builds blocks of one timestamp that consume from each other, in any order of logs.
+// Some rings are longer than there are chains, and so have two blocks of one chain.
+func (h *history) buildRing(parent func(tip *block) *block) []*block {
 	first, size := h.anyChain(), 1+h.pick(len(h.tips)+2)
 	var time uint64
 	for _, tip := range h.tips {
@@ -64,7 +71,7 @@ func (h *history) ring() {
 	}
 	members := make([]*block, size)
 	for k := range members {
-		tip := h.tips[(first+k)%len(h.tips)]
+		tip := parent(h.tips[(first+k)%len(h.tips)])
 		if k >= len(h.tips) {
 			tip = members[k-len(h.tips)]
 		}
@@ -83,10 +90,7 @@ func (h *history) ring() {
 			}
 		}
 	}
-	for _, b := range members {
-		h.show(b)
-		h.digestIfUndecided(b)
-	}
+	return members
 }
 
 func (h *history) look() { h.show(h.tips[h.anyChain()]) }
@@ -150,11 +154,45 @@ func (h *history) catchUp() {
 	}
 }
 
-func (h *history) showSettlement() { h.send(h.observeSettlement(h.settlement, h.finalized)) }
+// showSettlement now and then reports only a part: not the newest blocks, or not every chain's batches.
+func (h *history) showSettlement() {
+	head, omitted := h.settlement, uint64(0)
+	if part := h.below(head, 2); h.oneIn(6) && part.extends(fork(head, h.model.settlement)) && part.extends(h.model.finalized) {
+		head = part
+	}
+	if h.oneIn(10) {
+		omitted = 1 << h.anyChain()
+	}
+	h.send(h.observePartOfSettlement(head, h.finalized.ancestor(head.number), head != h.settlement, omitted))
+}
+
+// resolve reads a batch that is missing of each chain, and tries the rivals, alone or together.
+func (h *history) resolve() {
+	var rivals []*block
+	for i := range h.tips {
+		if h.firstUnread(i) != nil {
+			h.send(h.observePosting(i))
+		}
+	}
+	for i := range h.tips {
+		if rival := h.model.rival(i); rival != nil && !h.oneIn(4) {
+			rivals = append(rivals, rival)
+		}
+	}
+	if len(rivals) > 1 && h.oneIn(2) {
+		rivals = rivals[:1]
+	}
+	if len(rivals) > 0 {
+		h.send(h.observeTrial(rivals, func(b *block) observation { return h.observeLogs(b, skipNone) }))
+	}
+}
 
 // addBatch posts the blocks above the settled head. If end is on another branch, the batch should be ignored.
 func (h *history) addBatch(end *block) {
-	settled, _ := h.model.settled(end.chain, h.settlement)
+	settled := h.model.take(end.chain, h.settlement, h.settlement.number).head
+	if h.oneIn(8) {
+		settled = h.below(settled, 3)
+	}
 	if first := fork(settled, end).number + 1; first <= end.number {
 		h.settlement.batches = append(h.settlement.batches, end.path()[first:])
 	}
@@ -166,6 +204,9 @@ func (h *history) post() {
 		if !h.oneIn(4) {
 			h.addBatch(h.below(tip, 2))
 		}
+	}
+	if h.oneIn(8) {
+		h.finalized = h.settlement // The batches are late.
 	}
 	h.showSettlement()
 }
@@ -179,6 +220,15 @@ func (h *history) postOthers() {
 			end = h.newBlock(h.below(h.tips[end.chain], 3))
 		}
 		h.addBatch(end)
+	}
+	h.showSettlement()
+}
+
+// postRing posts siblings of the chains' heads, which consume from each other.
+func (h *history) postRing() {
+	h.settlement = h.build(settlementChain, h.settlement, 0)
+	for _, b := range h.buildRing(func(tip *block) *block { return h.below(tip, 2) }) {
+		h.addBatch(b)
 	}
 	h.showSettlement()
 }

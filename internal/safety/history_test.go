@@ -19,6 +19,8 @@ var histories = flag.Int("histories", 2000, "how many random histories to hold a
 var mustOccur = []string{
 	"notice: rollback", "notice: invalid-message", "notice: cycle", "notice: settlement-conflict", "notice: settlement-reorg",
 	"notice: abandoned", "abandoned chain returned", "announcement of unseen blocks", "fallen blocks kept out",
+	"rival displaced published blocks", "rivals tried together", "rival skipped", "contested block skipped", "batch read late",
+	"order withdrawn", "cycle through two blocks of one chain",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
 	"reappeared log matched", "partial digest", "late record taken", "stale record", "record with no news",
@@ -68,6 +70,7 @@ func runHistory(t *rapid.T, counts map[string]int) {
 		{8, h.grow}, {3, h.ring}, {6, h.catchUp}, {3, h.digestOne}, {2, h.look}, {3, h.obey}, {2, h.rewind}, {2, h.goBack},
 		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {3, h.repeat},
 		{3, h.ask}, {1, h.sendNonsense}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
+		{5, h.resolve}, {1, h.postRing},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}
@@ -141,6 +144,7 @@ func (h *history) deliverAndCount(o observation) error {
 	}
 	if err == nil {
 		h.countChanges(before, state)
+		h.countSettlement(o.record, before, len(notices) > 0)
 	}
 	return err
 }
@@ -165,6 +169,23 @@ func (h *history) countChanges(before *model, state *safety.State) {
 			}
 		}
 	}
+}
+
+func (h *history) countSettlement(record safety.Record, before *model, noticed bool) {
+	m := h.model
+	trial, isTrial := record.(*safety.Trial)
+	_, isPosting := record.(*safety.Postings)
+	_, isSettlement := record.(*safety.Settlement)
+	h.count("rival displaced published blocks", isTrial && noticed)
+	h.count("rivals tried together", isTrial && len(trial.Rivals) > 1)
+	h.count("rival skipped", isTrial && !noticed)
+	h.count("batch read late", isPosting)
+	for i, c := range before.chains {
+		t := before.taken(i)
+		h.count("contested block skipped", t.contested && m.justHeard != nil && m.of(t.next).invalid)
+		h.count("order withdrawn", isSettlement && c.owed != nil && m.chains[i].owed == nil)
+	}
+	h.count("cycle through two blocks of one chain", slices.ContainsFunc(m.cycled, func(b *block) bool { return slices.Contains(m.cycled, b.parent) }))
 }
 
 // ask puts each kind of question to the core.

@@ -28,43 +28,90 @@ func (m *model) final(chain int) uint64 { return m.before[chain][api.Finalized].
 // seeHead follows a chain: its settled blocks, then what it has published on them.
 func (m *model) seeHead(tip *block) {
 	c := &m.chains[tip.chain]
-	was := *c
-	settled, _ := m.settled(tip.chain, m.settlement)
-	c.published, c.abandoned = tip, false
-	switch final := m.final(tip.chain); {
-	case tip.extends(settled):
-		top := tip
-		for !m.of(top).canonical && (m.of(top).reported || m.underAnnouncement(top)) {
+	was, facts := *c, slices.Clone(m.facts)
+	m.follow(c, tip)
+	m.settle()
+	if c.owed != nil && was.owed != nil && *c.owed == *was.owed {
+		c.owed = was.owed
+	}
+	if *c != was || !slices.EqualFunc(facts, m.facts[:len(facts)], sameStanding) {
+		c.news++
+	}
+}
+
+func (m *model) follow(c *modelChain, tip *block) {
+	final, cause := m.final(tip.chain), api.CauseRollback
+	c.published, c.abandoned, m.justHeard = tip, false, tip
+	height := max(final, fork(tip, c.top).number)
+	if m.show(c, height); c.shown < height {
+		return
+	}
+	if rival := m.rival(tip.chain); rival != nil && tip.extends(rival) {
+		cause = api.CauseSettlementConflict
+	}
+	settled, shared := m.settled(tip.chain), fork(tip, c.top)
+	top := settled
+	if tip.extends(settled) {
+		for top = tip; !m.of(top).canonical && (m.of(top).reported || m.underAnnouncement(top)); {
 			top = top.parent
 		}
-		m.switchTo(top, api.CauseRollback)
+	}
+	c.shown = max(final, shared.number)
+	m.switchTo(top, cause)
+	if tip.extends(settled) {
+		m.show(c, top.number)
+	}
+	c.announced = c.announced.without(func(a *announcement) bool {
+		return a.last.number <= final || c.top.extends(a.first) && a.first.number >= final && c.top.number > a.last.number
+	})
+
+	switch {
+	case tip.extends(settled):
+		m.demand(c, m.firstInvalid(c.top), inherited)
 		for b := tip; b != top; b = b.parent {
 			m.of(b).seen = true
 		}
-		c.announced = c.announced.without(func(a *announcement) bool {
-			return a.last.number <= final || top.extends(a.first) && top.number > a.last.number
-		})
-		m.demand(c, m.firstInvalid(top), inherited)
-		if owed := m.firstInvalid(tip); c.owed == nil && owed != nil {
-			c.owed = &rebuild{owed.first, owed.on, true}
-		}
-		if c.owed != nil && was.owed != nil && *c.owed == *was.owed {
-			c.owed = was.owed
-		}
+		m.remind(tip, top.number+1)
 	case settled.extends(tip) || tip.number < final:
-		m.switchTo(settled, api.CauseRollback)
 		c.owed = nil
 	default:
-		m.switchTo(settled, api.CauseRollback)
-		first := tip.ancestor(max(fork(tip, settled).number+1, final))
-		m.demand(c, &rebuild{first: first, on: settled}, api.CauseSettlementConflict)
-		for b := tip; b.number > final && !m.of(b).canonical; b = b.parent {
-			m.of(b).seen = true
-			m.of(b).reported = m.of(b).reported || !c.owed.told
-		}
+		m.seeAstray(tip, tip.ancestor(max(shared.number+1, final)))
 	}
-	if *c != was {
-		c.news++
+}
+
+func (m *model) show(c *modelChain, height uint64) {
+	c.shown, c.corroborated = height, max(c.corroborated, min(height, m.liveHead(c.top.chain).number))
+	for m.takeNext(c.top.chain) {
+	}
+}
+
+func sameStanding(a, b facts) bool { return a.seen == b.seen && a.invalid == b.invalid }
+
+// seeAstray deals with a chain that has left its settled blocks, from first on.
+func (m *model) seeAstray(tip, first *block) {
+	c := &m.chains[tip.chain]
+	m.announce()
+	if first.number > min(m.sound()[tip.chain].number, m.settled(tip.chain).number) {
+		if c.owed != nil && c.owed.first != first && !m.of(c.owed.first).canonical {
+			c.owed = nil
+		}
+		m.remind(tip, first.number)
+		return
+	}
+	m.demand(c, &rebuild{first: first, on: m.settled(tip.chain)}, api.CauseSettlementConflict)
+	for b := tip; b.number > m.final(tip.chain) && !m.of(b).canonical; b = b.parent {
+		m.of(b).seen = true
+		m.of(b).reported = m.of(b).reported || !c.owed.told && !m.of(b).invalid
+	}
+}
+
+// remind has a chain owe again a rebuild that it was told of, if it shows the invalid block.
+func (m *model) remind(tip *block, from uint64) {
+	c := &m.chains[tip.chain]
+	for _, b := range tip.path()[from:] {
+		if f := m.of(b); c.owed == nil && f.invalid && f.reported {
+			c.owed = &rebuild{b, b.parent, true}
+		}
 	}
 }
 
@@ -94,7 +141,7 @@ func (a *announcement) without(drop func(*announcement) bool) *announcement {
 
 func (m *model) seeRewind(first, last *block) {
 	c := &m.chains[first.chain]
-	settled, _ := m.settled(first.chain, m.settlement)
+	settled := m.settled(first.chain)
 	builtUpon := c.top.extends(first) && c.top.number >= last.number && c.top != last
 	repeated := c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
 	if first.number <= settled.number || m.of(first).invalid || builtUpon || repeated {
@@ -108,14 +155,10 @@ func (m *model) seeRewind(first, last *block) {
 
 func (m *model) seeAbandon(chain int, retire bool) {
 	c := &m.chains[chain]
-	owed := c.owed
-	settled, _ := m.settled(chain, m.settlement)
+	settled := m.settled(chain)
 	m.blame(api.CauseAbandoned, m.before[chain][api.LocalUnsafe].ancestor(settled.number+1))
 	m.switchTo(settled, api.CauseAbandoned)
-	c.abandoned, c.retired, c.news, m.abandoning = true, retire, c.news+1, c
-	if c.owed == nil {
-		c.owed = owed
-	}
+	c.abandoned, c.retired, c.news, m.abandoning = true, retire, c.news+1, settled
 	var waiting []*block
 	for _, other := range m.chains {
 		for _, b := range other.top.path() {
@@ -126,7 +169,7 @@ func (m *model) seeAbandon(chain int, retire bool) {
 			}
 		}
 	}
-	m.condemn(waiting...)
+	m.invalidate(waiting...)
 }
 
 func (m *model) firstInvalid(top *block) (owed *rebuild) {
@@ -144,7 +187,6 @@ func (m *model) demand(c *modelChain, owed *rebuild, cause api.Cause) {
 	case owed == nil:
 		c.owed = nil
 	case c.owed == nil || c.owed.first != owed.first || c.owed.on != owed.on:
-		m.takeAgreeingBatches()
 		m.announce()
 		m.blame(cause, owed.first)
 		c.owed = owed
@@ -155,34 +197,39 @@ func (m *model) demand(c *modelChain, owed *rebuild, cause api.Cause) {
 func (m *model) switchTo(top *block, cause api.Cause) {
 	c := &m.chains[top.chain]
 	shared := fork(c.top, top)
-	if shared != c.top {
-		if first := c.top.ancestor(shared.number + 1); m.live(first) {
-			m.blame(cause, first)
-		}
-		if m.live(shared) {
-			c.owed = nil
-		}
+	if first := c.top.ancestor(shared.number + 1); first != shared && m.live(first) {
+		m.blame(cause, first)
 	}
 	for b := c.top; b != shared; b = b.parent {
-		m.of(b).canonical, m.of(b).reported = false, true
+		m.of(b).canonical, m.of(b).reported = false, m.of(b).reported || m.live(b)
 	}
+	c.top, c.shown = shared, min(c.shown, shared.number)
+	m.invalidate()
 	for _, b := range top.path()[shared.number+1:] {
-		*m.of(b) = facts{seen: true, canonical: true, invalid: m.of(b).invalid || m.of(b.parent).invalid}
+		f, parent := *m.of(b), *m.of(b.parent)
+		reported := f.invalid && f.reported || !f.invalid && parent.invalid && m.of(m.firstInvalid(b.parent).first).reported
+		*m.of(b) = facts{seen: true, canonical: true, invalid: f.invalid || parent.invalid, reported: reported}
+		if b == c.published {
+			c.shown = b.number
+		}
 	}
 	c.top = top
-	m.condemn()
 }
 
-// condemn makes some blocks invalid, and then every block that depends on one that is not live.
-func (m *model) condemn(blocks ...*block) {
+// invalidate makes some blocks invalid, and then every block that depends on one that is not live.
+func (m *model) invalidate(blocks ...*block) {
 	heads := m.supported(func(b *block, _ []bool) bool { return !slices.Contains(blocks, b) })
 	for i, head := range heads {
 		c := &m.chains[i]
+		if first := c.top.ancestor(head.number + 1); first != head && m.live(first) && first.number <= c.shown {
+			c.owed = &rebuild{first: first, on: head}
+		}
 		for b := c.top; b != head; b = b.parent {
 			if m.live(b) {
-				m.of(b).invalid, c.owed = true, &rebuild{first: b, on: b.parent}
+				m.of(b).invalid, m.of(b).reported = true, true
 			}
 		}
+		c.corroborated = min(c.corroborated, head.number)
 	}
 }
 
@@ -193,67 +240,18 @@ func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[
 	f.matches = slices.Concat(f.matches, matches)
 	if slices.ContainsFunc(matches, func(found match) bool { return !m.live(found.source) }) {
 		m.blame(inherited, nil)
-		m.condemn(b)
+		m.invalidate(b)
 	} else if cycle := m.onCycle(b.time); len(cycle) > 0 {
 		m.blame(api.CauseCycle, nil)
-		m.condemn(cycle...)
+		m.invalidate(cycle...)
+		m.cycled = slices.Concat(m.cycled, cycle)
 	}
 }
 
 func (m *model) seeRefutation(b *block, cause api.Cause) {
 	m.of(b).counted = true
 	m.blame(cause, b)
-	m.condemn(b)
-}
-
-func (m *model) seeSettlement(head, finalized *block) {
-	old := m.settlement
-	m.settlement = head
-	if !head.extends(old) {
-		m.blame(api.CauseSettlementReorg, old.ancestor(fork(old, head).number+1))
-		m.takeAgreeingBatches()
-		m.announce()
-	}
-	if head != old || finalized.number > m.finalized.number {
-		m.news++
-	}
-	if finalized.number > m.finalized.number {
-		m.finalized = finalized
-	}
-}
-
-func (m *model) takeAgreeingBatches() {
-	for i := range m.chains {
-		m.takeAgreeing(i)
-	}
-}
-
-func (m *model) takeAgreeing(chain int) (head, rival *block) {
-	head, rival = m.settled(chain, m.settlement)
-	if c := &m.chains[chain]; head.number > c.top.number {
-		m.switchTo(head, "")
-		c.news++
-	}
-	return head, rival
-}
-
-// settle lets settlement outrank every sequencer.
-func (m *model) settle() {
-	for again := true; again; {
-		again = false
-		for i := range m.chains {
-			c := &m.chains[i]
-			if _, rival := m.takeAgreeing(i); rival != nil {
-				first := c.top.ancestor(fork(c.top, rival).number + 1)
-				wasLive := m.live(first)
-				m.switchTo(rival, api.CauseSettlementConflict)
-				if head, _ := m.takeAgreeing(i); wasLive {
-					c.owed = &rebuild{first: first, on: head}
-				}
-				c.news, again = c.news+1, true
-			}
-		}
-	}
+	m.invalidate(b)
 }
 
 func (m *model) blame(cause api.Cause, fault *block) {
@@ -265,11 +263,16 @@ func (m *model) blame(cause api.Cause, fault *block) {
 	}
 }
 
+// announce draws the consequences of all that has happened, and gives a notice if anything was blamed.
 func (m *model) announce() {
+	m.settle()
+	now := m.levels()
+	for i := range m.chains {
+		m.chains[i].corroborated = max(m.chains[i].corroborated, now[i][api.CrossSafe].number)
+	}
 	if m.cause == "" {
 		return
 	}
-	now := m.levels()
 	for i := range m.before {
 		// Finality is no part of a fall: it rises once the notice is out.
 		now[i][api.Finalized] = m.before[i][api.Finalized]
@@ -301,7 +304,7 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 				fall.FirstReplaced, fall.LastReplaced = new(c.owed.first.ref()), new(c.published.ref())
 			}
 		}
-		if m.abandoning == &m.chains[i] && (c.owed == nil || c.owed.told) {
+		if m.abandoning != nil && m.abandoning.chain == i && (c.owed == nil || c.owed.told) {
 			fall.RebuildOn = nil
 		}
 		if fall.FirstReplaced != nil || now[i][api.CrossSafe].number < old[api.CrossSafe].number {

@@ -16,12 +16,17 @@ type model struct {
 	// settlement is its head; news counts the observations that changed it or finalized.
 	settlement, finalized *block
 	news                  int
+	behind                bool
+	// justHeard is the head that the event under way reports, if it does.
+	justHeard *block
+	// cycled has the blocks that the event under way has found on a cycle.
+	cycled []*block
 
 	// What follows is the notice being gathered, and those that the last event gave.
 	before     []levels
 	cause      api.Cause
 	fault      *block
-	abandoning *modelChain
+	abandoning *block // its chain's anchor
 	notices    []expectedNotice
 }
 
@@ -30,6 +35,11 @@ type modelChain struct {
 	news               int
 	owed               *rebuild
 	abandoned, retired bool
+	// shown is the highest canonical block that the chain's nodes hold, and corroborated
+	// the highest that is cross-safe or was shown since the last late batch.
+	shown, corroborated uint64
+	// read counts the batches that are known of the first unread settlement block.
+	read int
 	// announced is the latest of a list of announcements.
 	announced *announcement
 }
@@ -57,6 +67,9 @@ type facts struct {
 	compared uint64
 	// waits has the highest block that the latest digest waited for, by source.
 	waits map[int]uint64
+	// For a settlement block, late has a bit for each chain whose batches were
+	// already final when they were recorded, and unread for each whose are missing.
+	late, unread uint64
 }
 
 // match says that the message in a log was found in a source block.
@@ -125,8 +138,8 @@ func (m *model) levels() []levels {
 	all := make([]levels, len(m.chains))
 	posted, final := make([]*block, len(m.chains)), make([]*block, len(m.chains))
 	for i := range m.chains {
-		posted[i], _ = m.settled(i, m.settlement)
-		final[i], _ = m.settled(i, m.finalized)
+		posted[i] = m.settled(i)
+		final[i] = m.take(i, m.settlement, m.finalized.number).head
 	}
 	tests := [...]func(*block, []bool) bool{
 		api.LocalUnsafe: func(*block, []bool) bool { return true },
@@ -140,31 +153,6 @@ func (m *model) levels() []levels {
 		}
 	}
 	return all
-}
-
-// settled takes a chain's batches in order, up to a settlement block. It stops at
-// a batch that leaves the canonical blocks, and gives that one's end as rival.
-func (m *model) settled(chain int, through *block) (head, rival *block) {
-	top := m.chains[chain].top
-	if through.parent == nil {
-		return top.ancestor(0), nil
-	}
-	head, rival = m.settled(chain, through.parent)
-	for _, batch := range through.batches {
-		if rival != nil || batch[0].parent != head {
-			continue
-		}
-		end := head
-		for k := 0; k < len(batch) && !m.of(batch[k]).invalid; k++ {
-			end = batch[k]
-		}
-		if top.extends(end) || end.extends(top) {
-			head = end
-		} else {
-			rival = end
-		}
-	}
-	return head, rival
 }
 
 // onCycle returns the blocks of one timestamp that have a log which comes after itself.
@@ -206,13 +194,14 @@ func (m *model) comesAfter(log, wanted match, visited map[match]bool) bool {
 // vouch returns each chain's highest block whose whole support is witnessed.
 func (m *model) vouch(now []levels, witnesses []safety.Observation) safety.Cut {
 	var cut safety.Cut
+	undisputed := m.undisputed()
 	for _, head := range m.supported(func(b *block, stands []bool) bool {
 		unheard := func(msg *consumed) bool {
 			source := now[msg.from.chain][api.LocalUnsafe].ancestor(msg.from.number)
 			return !witnesses[source.chain].Heard || !stands[source.id]
 		}
 		return now[b.chain][api.Finalized].extends(b) ||
-			b.number <= witnesses[b.chain].Through && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)
+			b.number <= min(witnesses[b.chain].Through, undisputed[b.chain]) && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)
 	}) {
 		cut = append(cut, head.number)
 	}

@@ -44,7 +44,7 @@ func (t *step) announce() {
 		return
 	}
 	number, falls := hexutil.Uint64(t.nextNotice()), t.falls()
-	t.notices = t.notices.with(api.Notice{Number: number, Time: t.noticeTime(), Cause: t.cause, Fault: t.origin, Chains: falls})
+	t.notices = t.notices.with(api.Notice{Number: number, Time: t.noticeTime(), Cause: t.cause, Fault: t.origin, Ring: t.ring, Chains: falls})
 	for _, fall := range falls {
 		t.chains[t.indexOf[fall.ChainID]].LastNotice = uint64(number)
 	}
@@ -53,7 +53,7 @@ func (t *step) announce() {
 			c.Owed = &api.Rebuild{FirstReplaced: c.Owed.FirstReplaced, RebuildOn: c.Owed.RebuildOn, Notice: number}
 		}
 	}
-	t.announced, t.cause = t.clone(), ""
+	t.announced, t.cause, t.ring = t.clone(), "", nil
 	clear(t.replacedFrom)
 }
 
@@ -80,11 +80,9 @@ func timeOf(unixMilli uint64) time.Time {
 }
 
 // announceSoFar issues a notice in the middle of a step. Batches are taken again
-// first, so that no level dips for nothing. One that conflicts is left for the next notice.
+// first, so that no level dips for nothing.
 func (t *step) announceSoFar() {
-	for i := range t.chains {
-		t.chains[i].takeBatches()
-	}
+	t.settle()
 	t.promote()
 	t.announce()
 }

@@ -143,14 +143,22 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 	if lost != nil {
 		cause = inherited
 	}
+	record := &safety.Refutation{
+		Chain: uint32(b.chain), Block: b.ref(), Log: uint32(log), Reason: "no-such-log",
+		Source: idOf(source), Against: against.ref(), Lost: lost.ref(), Messages: b.messages(),
+	}
 	return observation{
-		what: "refutation " + b.name,
-		record: &safety.Refutation{
-			Chain: uint32(b.chain), Block: b.ref(), Log: uint32(log), Reason: "no-such-log",
-			Source: idOf(source), Against: against.ref(), Lost: lost.ref(), Messages: b.messages(),
-		},
+		what: "refutation " + b.name, record: record,
 		stale: func() bool {
-			return !m.live(b) || m.complete(b) || lost != nil && m.live(lost) ||
+			var height uint64
+			if against != nil {
+				height = against.number
+			}
+			if lost != nil && !m.of(lost).invalid {
+				height = max(height, lost.number)
+			}
+			disputed := !record.Abandoned && m.disputes(source, height) && (source != b.chain || height > b.number)
+			return !m.live(b) || m.complete(b) || lost != nil && m.live(lost) || disputed ||
 				against != nil && (!m.of(against).canonical || against.number < m.final(source))
 		},
 		event: func() { m.seeRefutation(b, cause) },
@@ -172,18 +180,77 @@ func (h *harness) waitInVain(b *block, log int, top *block) observation {
 
 // observeSettlement reports settlement's heads, which must not contradict its finality.
 func (h *harness) observeSettlement(head, finalized *block) observation {
+	return h.observePartOfSettlement(head, finalized, false, 0)
+}
+
+// observePartOfSettlement may say that more is to come, and leaves out the batches of the chains with a bit in omitted.
+func (h *harness) observePartOfSettlement(head, finalized *block, more bool, omitted uint64) observation {
 	m, news := h.model, h.model.news
 	base := fork(head, m.settlement)
 	_, _, revision := h.state.SettlementHeads()
-	record := &safety.Settlement{Revision: revision, Base: base.ref(), Finalized: finalized.ref()}
+	record := &safety.Settlement{Revision: revision, Base: base.ref(), Finalized: finalized.ref(), More: more}
 	for _, b := range head.path()[base.number+1:] {
-		posted := safety.SettlementBlock{Hash: b.ref().Hash, Batches: batchesOf(b, 0, len(m.chains))}
+		posted := safety.SettlementBlock{Hash: b.ref().Hash}
+		for _, batch := range batchesOf(b, 0, len(m.chains)) {
+			if omitted&(1<<batch.Chain) == 0 {
+				posted.Batches = append(posted.Batches, batch)
+			} else {
+				posted.Omitted = append(posted.Omitted, batch.Chain)
+			}
+		}
 		record.Blocks = append(record.Blocks, posted)
 	}
 	return observation{
-		what: fmt.Sprintf("settlement %s%v, finalized %s", head, head.batches, finalized), record: record,
-		stale: func() bool { return news != m.news || base.number < m.finalized.number },
-		event: func() { m.seeSettlement(head, finalized) },
+		what:   fmt.Sprintf("settlement %s%v, finalized %s, more %v, omitted %b", head, head.batches, finalized, more, omitted),
+		record: record,
+		stale:  func() bool { return news != m.news || base.number < m.finalized.number },
+		event:  func() { m.seeSettlement(head, finalized, more, omitted) },
+	}
+}
+
+// firstUnread returns the first settlement block whose batches of a chain are missing, or nil.
+func (h *harness) firstUnread(chain int) *block {
+	for _, in := range h.model.settlement.path() {
+		if h.model.of(in).unread&(1<<chain) != 0 {
+			return in
+		}
+	}
+	return nil
+}
+
+// observePosting brings the next batch that is missing of a chain.
+func (h *harness) observePosting(chain int) observation {
+	m, in, read := h.model, h.firstUnread(chain), h.model.chains[chain].read
+	batches := batchesOf(in, chain, chain+1)
+	return observation{
+		what:   fmt.Sprintf("posting %v in %v", in.batchesOf(chain)[read], in),
+		record: &safety.Postings{Chain: uint32(chain), In: in.ref(), Skipped: uint64(read), Batches: batches[read : read+1], More: read+1 < len(batches)},
+		stale:  func() bool { return h.firstUnread(chain) != in || m.chains[chain].read != read },
+		event:  func() { m.seePosting(chain, in) },
+	}
+}
+
+// observeTrial digests some rivals, as if they had displaced the published blocks.
+func (h *harness) observeTrial(rivals []*block, observe func(*block) observation) observation {
+	m, record := h.model, new(safety.Trial)
+	actual := m.clone()
+	m.overrule(rivals)
+	var digests, refutations []observation
+	for _, b := range rivals {
+		record.Rivals = append(record.Rivals, safety.Link{Chain: uint32(b.chain), Block: b.ref()})
+		switch o := observe(b); found := o.record.(type) {
+		case *safety.Digest:
+			record.Findings.Digests, digests = append(record.Findings.Digests, *found), append(digests, o)
+		case *safety.Refutation:
+			record.Findings.Refutations, refutations = append(record.Findings.Refutations, *found), append(refutations, o)
+		}
+	}
+	*m = *actual
+	skipped := func(b *block) bool { return h.state.Explain(b.chain, b.ref()).Standing == api.InvalidBlock }
+	return observation{
+		what: fmt.Sprint("trial ", rivals), record: record,
+		stale: func() bool { return slices.ContainsFunc(rivals, func(b *block) bool { return m.rival(b.chain) != b }) },
+		event: func() { m.seeTrial(rivals, slices.Concat(digests, refutations), skipped) },
 	}
 }
 
@@ -213,6 +280,12 @@ func (h *harness) observeNewChain(anchor *block) observation {
 	return observation{
 		what: "add chain " + anchor.name, record: record,
 		stale: func() bool { return m.of(anchor).seen || record.Through != m.settlement.ref() },
-		event: func() { m.addChain(anchor); m.news++ },
+		event: func() {
+			m.addChain(anchor)
+			for _, in := range m.finalized.path() {
+				m.of(in).late |= 1 << anchor.chain
+			}
+			m.news++
+		},
 	}
 }

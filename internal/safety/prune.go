@@ -11,27 +11,37 @@ const goneBlocksKept = 2048
 // prune raises the finalized level, and forgets what lies below it.
 func (t *step) prune() {
 	for i, height := range t.level(api.Finalized) {
-		if c := &t.chains[i]; height > c.final() {
+		c := &t.chains[i]
+		if height > c.final() {
 			c.finalize(height)
 		}
+		c.dropSpentBatches()
+	}
+}
+
+// dropSpentBatches drops the first batches, as far as they are final or were ignored. What
+// does not extend the finalized head, or begins with an invalid block, can never count.
+func (c *chain) dropSpentBatches() {
+	spent := c.batchOf(c.final() + 1)
+	if c.Paused {
+		spent = min(spent, int(c.Taken)-1)
+	}
+	if spent > 0 {
+		c.batches, c.Taken = c.batches.Slice(spent, c.batches.Len()), c.Taken-uint64(spent)
+	}
+	if c.Taken > 0 && c.batches.Get(0).First <= c.final() {
+		// The first batch left straddles the finalized head.
+		rest := *c.batches.Get(0)
+		rest.Hashes = rest.Hashes[c.final()+1-rest.First:]
+		rest.First, rest.Parent = c.final()+1, c.at(c.final()).Hash
+		c.batches = c.batches.Set(0, &rest)
 	}
 }
 
 func (c *chain) finalize(height uint64) {
 	c.update(height, func(b *block) { b.Reach = nil })
 	c.branch = c.branch.Slice(int(height-c.final()), c.branch.Len())
-	c.Heads[api.Finalized] = height
-
-	spent := c.batchOf(height + 1)
-	c.batches = c.batches.Slice(spent, c.batches.Len())
-	c.Taken -= uint64(spent)
-	if c.Taken > 0 {
-		// The first batch left may straddle the new finalized head.
-		rest := *c.batches.Get(0)
-		rest.Hashes = rest.Hashes[height+1-rest.First:]
-		rest.First, rest.Parent = height+1, c.at(height).Hash
-		c.batches = c.batches.Set(0, &rest)
-	}
+	c.Heads[api.Finalized], c.Shown = height, max(c.Shown, height)
 
 	for it := c.gone.Iterator(); !it.Done(); {
 		number, _, _ := it.Next()

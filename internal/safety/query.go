@@ -19,6 +19,9 @@ func (s *State) SettlementHeads() (head, finalized api.Block, revision uint64) {
 	return s.settlement.head(), s.settlement.finalized(), s.settlement.revision
 }
 
+// SettlementBehind reports whether settlement is known to have blocks that are not recorded yet.
+func (s *State) SettlementBehind() bool { return s.settlement.behind }
+
 // SettlementAt returns a block of settlement's branch, from its finalized block to its head.
 func (s *State) SettlementAt(number uint64) api.Block {
 	return s.settlement.blocks.Get(int(number - s.settlement.finalized().Number))

@@ -168,12 +168,36 @@ type Settlement struct {
 	Finalized api.Block
 	// UnixMilli dates the halt, should this record contradict finality.
 	UnixMilli uint64
+	// More says that settlement has further blocks, which a later record will bring.
+	More bool `rlp:"optional"`
 }
 
 // SettlementBlock is a child of the settlement block before it.
 type SettlementBlock struct {
 	Hash    common.Hash
 	Batches []Batch
+	// Omitted lists the chains whose batches did not fit in the record. [Postings] bring those.
+	Omitted []uint32 `rlp:"optional"`
+}
+
+// Postings brings batches of one chain that the core did not get, or had no room for, when
+// their settlement block was recorded. [Chain.Unread] says which it wants next.
+type Postings struct {
+	Chain uint32
+	In    api.Block
+	// Skipped counts the chain's batches in that block that come before these.
+	Skipped uint64
+	Batches []Batch
+	// More says that the block has further batches of the chain.
+	More bool
+}
+
+// Trial tries rivals: posted blocks that would displace published ones. Its findings were made
+// against [State.Supposing] those rivals. If they show all to be sound, the published blocks
+// are rolled back. A rival that they show to be invalid is skipped, and displaces nothing.
+type Trial struct {
+	Rivals   []Link
+	Findings Findings
 }
 
 // Batch posts consecutive blocks of a chain.

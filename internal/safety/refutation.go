@@ -44,6 +44,8 @@ func (r *Refutation) fate(t *step) (fate, error) {
 		return fate{}, fmt.Errorf("%w: block %v has gone", ErrStale, r.Against)
 	case r.Abandoned && (source.Abandoned == nil || source.top() > max(r.Against.Number, source.final())):
 		return fate{}, fmt.Errorf("%w: chain %s has returned, or posted more", ErrStale, r.Source)
+	case t.Disputes(r):
+		return fate{}, fmt.Errorf("%w: the source's block is disputed", ErrStale)
 	case r.Lost != api.Block{} && source.fateOf(r.Lost) == nil:
 		return fate{}, fmt.Errorf("%w: block %v has returned", ErrStale, r.Lost)
 	case r.Lost != api.Block{}:
@@ -52,4 +54,18 @@ func (r *Refutation) fate(t *step) (fate, error) {
 		return source.fateOfWaiter(), nil
 	}
 	return forged, nil
+}
+
+// Disputes reports whether a refutation must wait, because a block that has the log might yet be
+// canonical. That cannot help a block which consumes from its own ancestors, as its hash fixes those.
+func (s *State) Disputes(r *Refutation) bool {
+	i, known := s.indexOf[r.Source]
+	if !known || r.Abandoned {
+		return false
+	}
+	source, height := &s.chains[i], r.Against.Number
+	if !source.isInvalid(r.Lost) {
+		height = max(height, r.Lost.Number)
+	}
+	return source.disputes(height) && (i != int(r.Chain) || height > r.Block.Number)
 }

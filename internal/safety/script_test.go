@@ -99,6 +99,11 @@ func (s *script) do(words []string) {
 		"hold":       func(args []string) { s.holding = args[0]; s.do(args[1:]); s.holding = "" },
 		"deliver":    func(args []string) { s.send(s.held[args[0]]) },
 		"add-chain":  each(func(anchor *block) { s.send(s.observeNewChain(anchor)) }),
+		"try":        s.try,
+		"late":       func(args []string) { s.addBatches(args); s.finalized = s.settlement; s.showSettlement(false, 0) },
+		"late-part":  func(args []string) { s.addBatches(args); s.finalized = s.settlement; s.showSettlement(true, 0) },
+		"omit":       func(args []string) { s.addBatches(args); s.showSettlement(false, 1<<(args[0][0]-'A')) },
+		"read":       func(args []string) { s.send(s.observePosting(int(args[0][0] - 'A'))) },
 		"announce":   s.announce,
 		"abandon":    func(args []string) { s.send(s.observeSilence(int(args[0][0]-'A'), slices.Contains(args, "retire"))) },
 		"halt":       s.halt,
@@ -197,8 +202,13 @@ func (s *script) digestAll() {
 	}
 }
 
-// post adds a settlement block with batches such as A1..A3.
 func (s *script) post(batches []string) {
+	s.addBatches(batches)
+	s.showSettlement(false, 0)
+}
+
+// addBatches adds a settlement block with batches such as A1..A3.
+func (s *script) addBatches(batches []string) {
 	s.settlement = s.build(settlementChain, s.settlement, 0)
 	for _, batch := range batches {
 		ends := strings.Split(batch, "..")
@@ -206,7 +216,19 @@ func (s *script) post(batches []string) {
 		s.settlement.batches = append(s.settlement.batches, last.path()[first.number:])
 	}
 	s.printf("in %s\n", s.settlement)
-	s.send(s.observeSettlement(s.settlement, s.finalized))
+}
+
+func (s *script) showSettlement(more bool, omitted uint64) {
+	s.send(s.observePartOfSettlement(s.settlement, s.finalized, more, omitted))
+}
+
+// try puts the rivals that it names on trial, together.
+func (s *script) try(names []string) {
+	var rivals []*block
+	for _, name := range names {
+		rivals = append(rivals, s.block(name))
+	}
+	s.send(s.observeTrial(rivals, func(b *block) observation { return s.observeLogs(b, skipNone) }))
 }
 
 // announce takes the blocks that a sequencer has dropped, such as A2..A4.

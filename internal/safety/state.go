@@ -60,6 +60,10 @@ type step struct {
 	origin    api.ChainBlock
 	// replacedFrom has, for each chain that lost live blocks, the lowest of them.
 	replacedFrom map[int]uint64
+	// ring is the cycle that is the next notice's cause, if one is.
+	ring []api.ChainBlock
+	// justHeard is the chain whose head the record reports, if it does.
+	justHeard *chain
 	// unixMilli is the record's date, or zero if it has none.
 	unixMilli uint64
 }
@@ -78,12 +82,17 @@ func (s *State) Apply(record Record) (*State, error) {
 	if err := record.apply(t); err != nil {
 		return s, err
 	}
+	t.finish()
+	return t.State, nil
+}
+
+// finish draws the consequences of what a record has changed.
+func (t *step) finish() {
 	t.settle()
 	t.promote()
 	t.announce()
 	t.prune()
 	t.audit()
-	return t.State, nil
 }
 
 func (s *State) begin() *step {
@@ -137,7 +146,7 @@ func (a *AddChain) apply(t *step) error {
 			return fmt.Errorf("%w: a batch in %v is off settlement's branch, or out of order", ErrInvalidRecord, p.In)
 		}
 		p.Chain = uint32(index)
-		c.batches = c.batches.Append(&postedBatch{Batch: p.Batch, In: p.In})
+		c.receive([]Batch{p.Batch}, unreadBlock{In: p.In, Late: p.In.Number <= s.finalized().Number})
 	}
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++

@@ -122,6 +122,16 @@ func fork(a, b *block) *block {
 	return a
 }
 
+// batchesOf returns a settlement block's batches of one chain.
+func (b *block) batchesOf(chain int) (batches [][]*block) {
+	for _, batch := range b.batches {
+		if batch[0].chain == chain {
+			batches = append(batches, batch)
+		}
+	}
+	return batches
+}
+
 func (b *block) messages() uint64 {
 	return uint64(len(slices.DeleteFunc(slices.Clone(b.logs), func(m *consumed) bool { return m == nil })))
 }

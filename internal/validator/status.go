@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -59,6 +60,7 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 	for i := range status.Chains {
 		c, chain := state.Chain(i), &status.Chains[i]
 		chain.Source = f.watcher(i).Source(state, now)
+		chain.Problems = append(chain.Problems, disputes(c)...)
 		if chain.Problems = append(chain.Problems, f.digester.Problems(i)...); c.Retired() {
 			chain.Nodes, chain.Problems = nil, nil
 		}
@@ -67,7 +69,7 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 		}
 		blamed++
 		sound := c.Matched()
-		if kind := chain.Problems[0].Kind; kind == api.ProblemSilent || kind == api.ProblemNoAgreement {
+		if kind := chain.Problems[0].Kind; kind == api.ProblemSilent || kind == api.ProblemNoAgreement || kind == api.ProblemDisputed {
 			sound = min(sound, c.Posted())
 		}
 		for _, held := range verdict.HeldUpBy(state, i, sound) {
@@ -82,4 +84,16 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 			status.Chains[i].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: status.Settlement.ChainID, Number: hexutil.Uint64(head.Number + 1)}
 		}
 	}
+}
+
+// disputes returns a problem if a chain has posted what can be neither taken nor ignored yet.
+func disputes(c safety.Chain) []api.Problem {
+	if !c.Displaceable(c.Posted() + 1) {
+		return nil
+	}
+	detail := fmt.Sprintf("what it has posted from block %d on has not been checked yet", c.Posted()+1)
+	if rival, found := c.Rival(); found {
+		detail = fmt.Sprintf("it has posted block %v but published %v, and the posted one has not been checked yet", rival, c.At(rival.Number).Block)
+	}
+	return []api.Problem{{Kind: api.ProblemDisputed, Detail: detail}}
 }

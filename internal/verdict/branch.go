@@ -104,7 +104,8 @@ func (b Branch) At(number uint64) api.Block {
 // IsPublished reports whether the core holds that a chain shows just this branch, and has drawn the consequences.
 func (b Branch) IsPublished(c safety.Chain) bool {
 	sound := c.Top() == c.Height(api.LocalUnsafe)
-	return c.Published() == b.Head() && c.At(c.Top()).Block == b.Head() && sound == (c.Owed() == nil) && !c.Abandoned()
+	_, disputed := c.Disputed() // The core may be waiting to hear which side the chain is on.
+	return !disputed && c.Published() == b.Head() && c.At(c.Top()).Block == b.Head() && sound == (c.Owed() == nil) && !c.Abandoned()
 }
 
 // Has reports whether a block is on the branch.

@@ -106,6 +106,9 @@ func (e *Evidence) checkOne(q *Question, claim message.Claim) api.Answer {
 		return retry(api.ReasonHalted)
 	}
 	c := e.State.Chain(i)
+	if from, disputed := c.Disputed(); disputed && claim.BlockNumber >= from {
+		return retry(api.ReasonNotSeen)
+	}
 	finding := e.Logs.Compare(c, claim)
 	switch b := finding.Block; {
 	case finding.Outcome == NotSeen, finding.Abandoned && finding.Lost == api.Block{}:

@@ -66,6 +66,14 @@ func allObserved(state *safety.State) []safety.Observation {
 func HeldUpBy(state *safety.State, chain int, above uint64) (held []int) {
 	observed := allObserved(state)
 	all := state.Vouch(observed)
+	if from, disputed := state.Chain(chain).Disputed(); disputed {
+		// Vouch leaves out what depends on disputed blocks in any case.
+		falls, _ := state.Exposure(chain, from)
+		for _, fall := range falls {
+			i, _ := state.IndexOf(fall.ChainID)
+			all[i] = math.MaxUint64
+		}
+	}
 	observed[chain] = safety.Observation{Through: above}
 	for i, height := range state.Vouch(observed) {
 		if i != chain && height < all[i] {

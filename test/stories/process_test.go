@@ -25,6 +25,13 @@ const configVariable = "BELAY_TEST_CONFIG"
 
 // TestMain lets the test binary be run as a validator.
 func TestMain(m *testing.M) {
+	if os.Getenv(restoreVariable) != "" {
+		if err := restore(os.Args[2], os.Args[4]); err != nil {
+			fmt.Println(err)
+			os.Exit(1)
+		}
+		return
+	}
 	if path := os.Getenv(configVariable); path == "" {
 		os.Exit(m.Run())
 	} else if err := serve(path); err != nil {

@@ -6,6 +6,7 @@
 //
 //	planner.go, queue.go, work.go   which validator digests which block; passive
 //	block.go, matching.go           one block, from its receipts to its record
+//	rivals.go, restored.go          posted blocks that differ from the published ones; after a restore
 //	reporter.go                     many records in one append
 //	reread.go, audit.go             second readings, for one can be wrong
 //	digester.go                     the goroutines and the clock
@@ -83,9 +84,11 @@ func New(o Options, mux *http.ServeMux) *Digester {
 // Run digests until ctx ends.
 func (d *Digester) Run(ctx context.Context) {
 	defer d.workers.Wait()
+	d.awaitPresent(ctx)
 	d.workers.Go(func() { d.reporter.run(ctx) })
 	d.workers.Go(func() { d.keepIndexed(ctx) })
 	d.workers.Go(func() { d.keepAuditing(ctx) })
+	d.workers.Go(func() { d.keepTryingRivals(ctx) })
 	ticker := time.NewTicker(planPace)
 	defer ticker.Stop()
 	var heard teamCache

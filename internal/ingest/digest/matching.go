@@ -133,6 +133,10 @@ func (m *matching) match(state *safety.State, s *sourceMatch) *safety.Refutation
 			m.beginTurn(c, s.unmatched[k:])
 		}
 		finding := m.Logs.Compare(c, consumed.Claim)
+		if finding.Outcome == verdict.Found && i != m.chain && c.Displaceable(finding.Block.Number) {
+			left = append(left, consumed)
+			continue
+		}
 		if finding.Outcome == verdict.Found {
 			s.add(uint32(i), consumed, finding.Block, m.header.Time)
 			continue
@@ -141,7 +145,7 @@ func (m *matching) match(state *safety.State, s *sourceMatch) *safety.Refutation
 		if refutation == nil && finding.Outcome == verdict.Absent && m.refutes(state, i, finding) {
 			refutation = m.refutationBy(consumed, i, finding)
 		}
-		if refutation != nil {
+		if refutation != nil && !state.Disputes(refutation) {
 			s.unmatched = append(left, s.unmatched[k:]...)
 			return refutation
 		}

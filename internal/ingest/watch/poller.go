@@ -62,6 +62,10 @@ func (p *poller) run(ctx context.Context) {
 	defer stop()
 	defer context.AfterFunc(p.node.Life(), stop)()
 	if p.watcher.settlement == p.watcher {
+		// The core treats batches that were final before it heard of them differently, so the tag comes first.
+		first, cancel := context.WithTimeout(ctx, pollTimeout)
+		p.readFinalityOnce(first)
+		cancel()
 		finality.Go(func() { p.keepReadingFinality(ctx) })
 	}
 
@@ -191,11 +195,15 @@ func (p *poller) walk(ctx context.Context, last verdict.Branch, head ethrpc.Head
 // keepReadingFinality has its own goroutine, so that the head is never read late for it.
 func (p *poller) keepReadingFinality(ctx context.Context) {
 	for ok := true; ok; ok = sleep.Unless(ctx, finalityPace, p.readFinality) {
-		// A node with no finalized block yet answers with an error.
-		if final, err := p.node.Finalized(ctx); err == nil {
-			if last := p.finalized.Swap(&final); last == nil || *last != final {
-				p.prompt.Send()
-			}
+		p.readFinalityOnce(ctx)
+	}
+}
+
+func (p *poller) readFinalityOnce(ctx context.Context) {
+	// A node with no finalized block yet answers with an error.
+	if final, err := p.node.Finalized(ctx); err == nil {
+		if last := p.finalized.Swap(&final); last == nil || *last != final {
+			p.prompt.Send()
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
@@ -13,8 +12,7 @@ import (
 
 // Settlement returns a watcher of the settlement chain.
 func Settlement(shared *Shared, from *ethrpc.Chain, logger *slog.Logger) *Watcher {
-	batches := lru.NewBasicLRU[common.Hash, []ethrpc.Batch](maxRecordSettlementBlocks)
-	w := newWatcher(shared, from, logger, &settlementSubject{source: from, batches: batches})
+	w := newWatcher(shared, from, logger, &settlementSubject{source: from, batches: map[common.Hash][]ethrpc.Batch{}})
 	w.settlement = w
 	return w
 }
@@ -22,7 +20,11 @@ func Settlement(shared *Shared, from *ethrpc.Chain, logger *slog.Logger) *Watche
 type settlementSubject struct {
 	source *ethrpc.Chain
 	// batches spares a second fetch while a report waits for its turn.
-	batches lru.BasicLRU[common.Hash, []ethrpc.Batch]
+	batches map[common.Hash][]ethrpc.Batch
+	// cachedBlocks counts the posted blocks in batches.
+	cachedBlocks int
+	// lastRead is the chain whose unread batches were read last.
+	lastRead int
 }
 
 func (*settlementSubject) agreed(state *safety.State) verdict.Agreed {
@@ -33,5 +35,6 @@ func (*settlementSubject) ticket() uint64 { return 0 }
 
 func (*settlementSubject) upToDate(state *safety.State, r *verdict.Reading) bool {
 	head, final, _ := state.SettlementHeads()
-	return r.Tip == head && r.Finalized <= final.Number
+	_, unread := nextUnread(state, 0)
+	return r.Tip == head && r.Finalized <= final.Number && !state.SettlementBehind() && !unread
 }

@@ -1,7 +1,10 @@
 package watch
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,63 +13,149 @@ import (
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-// A record has at most this many settlement blocks, and posted blocks unless its one block has more.
 const (
+	// A record has at most this many settlement blocks, and this many posted blocks.
 	maxRecordSettlementBlocks = 256
 	maxRecordPostedBlocks     = 16384
+	// maxCachedBlocks bounds the cache of batches, to about 16 MB of hashes.
+	maxCachedBlocks = 1 << 19
+	// unreadTimeout keeps one chain's old batches from delaying settlement's new blocks for long.
+	unreadTimeout = 2 * time.Second
 )
 
+// record reports settlement's news or, if it has none, batches that the core has yet to get.
 func (s *settlementSubject) record(ctx context.Context, state *safety.State, nodes *verdict.Nodes, shown verdict.Branch) (safety.Record, error) {
 	agreed, now := s.agreed(state), time.Now()
 	record := &safety.Settlement{Revision: agreed.Revision, Base: shown.Base(agreed), UnixMilli: uint64(now.UnixMilli())}
 	if !agreed.Has(record.Base) {
 		return record, nil // The nodes contradict finality.
 	}
-	final := nodes.Finalized(shown, verdict.Lately(now))
 	top, posted := record.Base, 0
 	for top != shown.Head() && len(record.Blocks) < maxRecordSettlementBlocks {
 		next := shown.At(top.Number + 1)
-		block, err := s.block(ctx, state, next.Hash)
+		batches, err := s.batchesIn(ctx, state, next.Hash)
 		if err != nil {
 			if len(record.Blocks) == 0 && record.Base.Number == agreed.Top {
 				return nil, err
 			}
 			break // A reorganization, or the blocks so far, need not wait for this one.
 		}
-		for _, batch := range block.Batches {
-			posted += len(batch.Hashes)
-		}
-		if posted > maxRecordPostedBlocks && len(record.Blocks) > 0 {
+		if posted += countPosted(batches); posted > maxRecordPostedBlocks && len(record.Blocks) > 0 {
 			break
 		}
-		record.Blocks, top = append(record.Blocks, block), next
+		record.Blocks, top = append(record.Blocks, fit(next.Hash, batches)), next
 	}
-	if final = min(final, top.Number); final > agreed.Final {
+	record.More = top != shown.Head()
+	if final := min(nodes.Finalized(shown, verdict.Lately(now)), top.Number); final > agreed.Final {
 		record.Finalized = shown.At(final)
+	} else if top == agreed.At(agreed.Top) && record.More == state.SettlementBehind() {
+		return s.postings(ctx, state)
 	}
 	return record, nil
 }
 
-// block returns a settlement block with the batches of the network's chains.
-func (s *settlementSubject) block(ctx context.Context, state *safety.State, hash common.Hash) (safety.SettlementBlock, error) {
-	block := safety.SettlementBlock{Hash: hash}
-	batches, cached := s.batches.Get(hash)
-	if !cached {
-		header, err := s.source.Header(ctx, hash)
-		if err != nil {
-			return block, err
-		}
-		if batches, err = s.source.Batches(ctx, header, state.Network().Inbox); err != nil {
-			return block, err
-		}
-		s.batches.Add(hash, batches)
-	}
+func countPosted(batches []safety.Batch) (blocks int) {
 	for _, batch := range batches {
-		if index, known := state.IndexOf(batch.ChainID); known {
-			block.Batches = append(block.Batches, safety.Batch{
-				Chain: uint32(index), First: batch.First, Parent: batch.Parent, Hashes: batch.Hashes,
-			})
+		blocks += len(batch.Hashes)
+	}
+	return blocks
+}
+
+// fit returns a settlement block that fits in a record. The chains that posted
+// most are left out, so that one which posts without measure delays only itself.
+func fit(hash common.Hash, batches []safety.Batch) safety.SettlementBlock {
+	block, posted, total := safety.SettlementBlock{Hash: hash}, map[uint32]int{}, countPosted(batches)
+	for _, batch := range batches {
+		posted[batch.Chain] += len(batch.Hashes)
+	}
+	mostFirst := func(a, b uint32) int { return cmp.Or(cmp.Compare(posted[b], posted[a]), cmp.Compare(a, b)) }
+	for _, chain := range slices.SortedFunc(maps.Keys(posted), mostFirst) {
+		if total > maxRecordPostedBlocks {
+			block.Omitted, total = append(block.Omitted, chain), total-posted[chain]
 		}
 	}
-	return block, nil
+	block.Batches = slices.DeleteFunc(batches, func(b safety.Batch) bool { return slices.Contains(block.Omitted, b.Chain) })
+	return block
+}
+
+// nextUnread returns the first chain after one, going round, of which the core wants batches.
+func nextUnread(state *safety.State, after int) (chain int, found bool) {
+	chains := len(state.Network().Chains)
+	for k := range chains {
+		chain = (after + 1 + k) % chains
+		if _, _, wanted := state.Chain(chain).Unread(); wanted {
+			return chain, true
+		}
+	}
+	return 0, false
+}
+
+// postings returns the next batches that the core wants, or nil. The chains take turns.
+func (s *settlementSubject) postings(ctx context.Context, state *safety.State) (safety.Record, error) {
+	chain, found := nextUnread(state, s.lastRead)
+	if !found {
+		return nil, nil
+	}
+	s.lastRead = chain
+	in, skip, _ := state.Chain(chain).Unread()
+	ctx, cancel := context.WithTimeout(ctx, unreadTimeout)
+	defer cancel()
+	batches, err := s.batchesIn(ctx, state, in.Hash)
+	if err != nil {
+		return nil, err
+	}
+	batches = slices.DeleteFunc(batches, func(b safety.Batch) bool { return int(b.Chain) != chain })
+	record, posted := &safety.Postings{Chain: uint32(chain), In: in, Skipped: skip}, 0
+	for _, batch := range batches[min(skip, uint64(len(batches))):] {
+		if posted += len(batch.Hashes); posted > maxRecordPostedBlocks {
+			record.More = true
+			break
+		}
+		record.Batches = append(record.Batches, batch)
+	}
+	return record, nil
+}
+
+// batchesIn returns a settlement block's batches of the network's chains.
+// One that is too long for a record is cut into several.
+func (s *settlementSubject) batchesIn(ctx context.Context, state *safety.State, hash common.Hash) (batches []safety.Batch, err error) {
+	if err := s.fetch(ctx, hash, state.Network().Inbox); err != nil {
+		return nil, err
+	}
+	for _, whole := range s.batches[hash] {
+		index, known := state.IndexOf(whole.ChainID)
+		if !known {
+			continue
+		}
+		first, parent := whole.First, whole.Parent
+		for hashes := range slices.Chunk(whole.Hashes, maxRecordPostedBlocks) {
+			batches = append(batches, safety.Batch{Chain: uint32(index), First: first, Parent: parent, Hashes: hashes})
+			first, parent = first+uint64(len(hashes)), hashes[len(hashes)-1]
+		}
+	}
+	return batches, nil
+}
+
+// fetch puts a settlement block's batches in the cache.
+func (s *settlementSubject) fetch(ctx context.Context, hash common.Hash, inbox common.Address) error {
+	if _, cached := s.batches[hash]; cached {
+		return nil
+	}
+	header, err := s.source.Header(ctx, hash)
+	if err != nil {
+		return err
+	}
+	batches, err := s.source.Batches(ctx, header, inbox)
+	if err != nil {
+		return err
+	}
+	if s.cachedBlocks > maxCachedBlocks || len(s.batches) > 2*maxRecordSettlementBlocks {
+		clear(s.batches)
+		s.cachedBlocks = 0
+	}
+	s.batches[hash] = batches
+	for _, batch := range batches {
+		s.cachedBlocks += 1 + len(batch.Hashes)
+	}
+	return nil
 }

@@ -1,0 +1,103 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// maxBacklog bounds the posted hashes that the core holds for one chain, beyond those of blocks
+// that are settled and matched. A chain can post any number, and none need be real. What does
+// not fit is left on settlement, and read again when there is room. Only that chain waits.
+const maxBacklog = 16384
+
+// unreadBlock is a settlement block that holds batches of a chain.
+type unreadBlock struct {
+	In   api.Block
+	Late bool
+}
+
+// receiveBlock gives each chain its batches from a new settlement block, or a note to read them later.
+func (t *step) receiveBlock(b SettlementBlock, in unreadBlock) error {
+	byChain := map[uint32][]Batch{}
+	for _, batch := range b.Batches {
+		byChain[batch.Chain] = append(byChain[batch.Chain], batch)
+	}
+	for _, index := range b.Omitted {
+		byChain[index] = nil
+	}
+	for index, batches := range byChain {
+		c, err := t.chain(index)
+		switch {
+		case err != nil:
+			return err
+		case batches == nil || c.unread.Len() > 0 || !c.hasRoom():
+			c.unread = c.unread.Append(in)
+		default:
+			c.receive(batches, in)
+		}
+	}
+	return nil
+}
+
+func (c *chain) receive(batches []Batch, from unreadBlock) {
+	var tally uint64
+	if c.batches.Len() > 0 {
+		tally = c.batches.Get(c.batches.Len() - 1).Tally
+	}
+	for _, batch := range batches {
+		if tally += uint64(len(batch.Hashes)); len(batch.Hashes) > 0 {
+			c.batches = c.batches.Append(&postedBatch{Batch: batch, In: from.In, Late: from.Late, Tally: tally})
+		}
+	}
+	if from.Late {
+		c.Corroborated = c.Heads[api.CrossSafe]
+	}
+}
+
+func (c *chain) hasRoom() bool {
+	if c.batches.Len() == 0 {
+		return true
+	}
+	first, last := c.batches.Get(0), c.batches.Get(c.batches.Len()-1)
+	held := last.Tally - first.Tally + uint64(len(first.Hashes))
+	return held < maxBacklog+min(c.Matched, c.Posted)-c.final()
+}
+
+func (p *Postings) apply(t *step) error {
+	c, err := t.chain(p.Chain)
+	if err != nil {
+		return err
+	}
+	if in, skip, wanted := (Chain{c}).Unread(); !wanted || in != p.In || skip != p.Skipped {
+		return fmt.Errorf("%w: those batches are not the ones wanted", ErrStale)
+	}
+	if p.More && len(p.Batches) == 0 || slices.ContainsFunc(p.Batches, func(b Batch) bool { return b.Chain != p.Chain }) {
+		return fmt.Errorf("%w: postings need batches of their own chain", ErrInvalidRecord)
+	}
+	c.receive(p.Batches, c.unread.Get(0))
+	if c.Read += uint64(len(p.Batches)); !p.More {
+		c.unread, c.Read = c.unread.Slice(1, c.unread.Len()), 0
+	}
+	c.reconsider()
+	return nil
+}
+
+func (c *chain) dropUnreadAbove(settlementNumber uint64) {
+	for n := c.unread.Len(); n > 0 && c.unread.Get(n-1).In.Number > settlementNumber; n-- {
+		c.unread = c.unread.Slice(0, n-1)
+	}
+	if c.unread.Len() == 0 {
+		c.Read = 0
+	}
+}
+
+// Unread returns the settlement block whose batches of this chain the core wants next, and how
+// many of them to skip. wanted is false if it has them all, or has no room.
+func (v Chain) Unread() (in api.Block, skip uint64, wanted bool) {
+	if v.c.unread.Len() == 0 || !v.c.hasRoom() {
+		return api.Block{}, 0, false
+	}
+	return v.c.unread.Get(0).In, v.c.Read, true
+}

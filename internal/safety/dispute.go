@@ -1,0 +1,151 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// Settlement outranks the sequencer, but an invalid posted block is skipped. So where a posted
+// block and a published one differ, neither wins until the posted one has been digested, and the
+// outcome does not depend on which Belay heard of first:
+//
+//   - If the published block came first, it stays on the branch. The posted one is its rival,
+//     and waits for a [Trial].
+//   - If the posted block came first, it is on the branch and is digested like any other.
+//     The chain is told to rebuild only once that block is sound.
+//
+// Meanwhile the block on the branch is disputed. Nobody vouches for it, and no message is refuted by it.
+
+// pending reports whether the chain has posted something that is neither taken nor ignored yet.
+func (c *chain) pending() bool { return c.Paused || c.unread.Len() > 0 }
+
+// undisputed returns the highest block whose place on the branch is beyond dispute.
+func (c *chain) undisputed() uint64 {
+	height := max(c.Shown, min(c.Sound, c.Posted))
+	if c.pending() {
+		return min(height, c.Posted)
+	}
+	return height
+}
+
+// disputes reports whether it is open which block is canonical at a height.
+func (c *chain) disputes(number uint64) bool {
+	return number > c.undisputed() && (c.pending() || c.undisputed() < c.top())
+}
+
+// Disputed returns the lowest height at which it is open which block is canonical, if there is one.
+// From there up, a log can be called neither valid nor invalid.
+func (v Chain) Disputed() (from uint64, disputed bool) {
+	from = v.c.undisputed() + 1
+	return from, v.c.disputes(from)
+}
+
+// Displaceable reports whether a batch that is not yet taken might displace the block at a height.
+// A digest waits rather than link to such a block, whose rival may hold the same log.
+func (v Chain) Displaceable(number uint64) bool { return v.c.pending() && number > v.c.Posted }
+
+// Rival returns the posted block that waits for a [Trial], if there is one.
+func (v Chain) Rival() (rival api.Block, found bool) { return v.c.Rival, v.c.Rival != api.Block{} }
+
+// soundCut returns the cross-unsafe blocks that depend on nothing which a batch might displace.
+func (s *State) soundCut() Cut {
+	safe := s.cutOf(func(c *chain) uint64 { return c.Heads[api.CrossSafe] })
+	if s.settlement.behind {
+		return safe
+	}
+	lowered := false
+	cut := s.cutOf(func(c *chain) uint64 {
+		if c.pending() && c.Posted < c.Heads[api.CrossUnsafe] {
+			lowered = true
+			return c.Posted
+		}
+		return c.Heads[api.CrossUnsafe]
+	})
+	if lowered {
+		s.lower(cut, safe)
+	}
+	return cut
+}
+
+// Supposing returns the state as it would be if some rivals had displaced the published blocks.
+func (s *State) Supposing(rivals []Link) (*State, error) {
+	t := s.begin()
+	if err := t.overrule(rivals); err != nil {
+		return nil, err
+	}
+	t.finish()
+	return t.State, nil
+}
+
+// overrule puts rivals on their branches, and tells their chains to rebuild on the settled head.
+func (t *step) overrule(rivals []Link) error {
+	replaced := make([]api.Block, len(rivals))
+	for k, rival := range rivals {
+		c, err := t.chain(rival.Chain)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(rivals[:k], rival) {
+			return fmt.Errorf("%w: rival %v is named twice", ErrInvalidRecord, rival.Block)
+		}
+		if rival.Block != c.Rival || c.Rival == (api.Block{}) {
+			return fmt.Errorf("%w: %v is no rival", ErrStale, rival.Block)
+		}
+		replaced[k] = c.at(c.Rival.Number).Block
+	}
+	for _, rival := range rivals {
+		t.rollBack(int(rival.Chain), rival.Block.Number, api.CauseSettlementConflict)
+	}
+	t.settle()
+	for k, rival := range rivals {
+		if c := &t.chains[rival.Chain]; c.isLive(rival.Block) {
+			c.Owed = &api.Rebuild{FirstReplaced: replaced[k], RebuildOn: c.at(c.Posted).Block}
+		}
+	}
+	return nil
+}
+
+func (r *Trial) apply(t *step) error {
+	trial := t.begin()
+	trial.unixMilli = t.unixMilli
+	if err := trial.overrule(r.Rivals); err != nil {
+		return err
+	}
+	_ = r.Findings.apply(trial) // A finding that is refused proves nothing, which is seen below.
+	trial.settle()
+	trial.promote()
+
+	sound, skipped := len(r.Rivals) > 0, false
+	for _, rival := range r.Rivals {
+		c, supposed := &t.chains[rival.Chain], &trial.chains[rival.Chain]
+		sound = sound && supposed.has(rival.Block) && rival.Block.Number <= supposed.Sound
+		// One of several may only have fallen with another, and be sound once that is skipped.
+		f := supposed.fateOfRival(rival.Block, c.at(rival.Block.Number-1).Block)
+		if f != nil && (len(r.Rivals) == 1 || f.Cause == api.CauseCycle && f.Via == nil) {
+			c.rememberInvalid(rival.Block, *f)
+			c.reconsider()
+			skipped = true
+		}
+	}
+	switch {
+	case sound:
+		*t = *trial
+	case !skipped:
+		return fmt.Errorf("%w: the findings decide nothing", ErrNoNews)
+	}
+	return nil
+}
+
+// fateOfRival returns nil unless a rival has turned out invalid. So has one whose
+// own parent fell with the blocks that it displaced.
+func (c *chain) fateOfRival(rival, parent api.Block) *fate {
+	switch {
+	case c.isInvalid(rival):
+		return c.fateOf(rival)
+	case c.isInvalid(parent):
+		return new(c.fateOfConsumer(parent))
+	}
+	return nil
+}
