@@ -36,6 +36,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 ## The simulator
 
 - [Simulated chains](simulated-chains.md): 120,000 real logs a second, cheaply and without accidents.
+- [Simulated nodes](simulated-nodes.md): replicas that cost little, nodes that mislead, and a transaction for each log.
 - [The entry points' load](entry-load.md): waking on time, and retrying without a storm.
 - [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
 - [The judge](judge.md): a second model of the truth, and whether it catches anything.

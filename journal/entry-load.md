@@ -22,7 +22,12 @@ The tails are within the machine's noise; the medians are not. So about 0.4 ms o
 point of `scale.yaml` sends 71,000 a second on 1.17 cores (p99 1.8 ms).
 Against real validators, in one run of `faults.yaml`, the three took 1.48 cores together and offered all their checks.
 
+One goroutine used to draw all of an entry point's checks. Now there is one for each 10,000 a second, with a schedule of its own.
+
 ## Retrying without a storm
+
+*This section describes code that is gone.* Checks now carry `wait`, so a validator holds them and `client` does what little retrying is left.
+That removed the ladders, the budget and the backlog below, 190 lines, and with them the overstated outages. The last commit to have them is bc558b5.
 
 Plain backoff has to choose between overshooting the end of a failover and multiplying the load during it. But in an open loop
 the new checks are already probes. So a retry waits for its backoff *and* for some later check to get through,

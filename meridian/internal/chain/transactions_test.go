@@ -69,3 +69,33 @@ func TestATransactionForEachLog(t *testing.T) {
 		t.Errorf("a transaction that was rolled back gave %v", err)
 	}
 }
+
+// The receipts of real-scale.yaml's hottest block.
+func BenchmarkReceiptRoot(b *testing.B) {
+	plan := planWith(func(w *workload.Workload) { w.Traffic.LogsPerTransaction = 1 })
+	c := busy(plan, 1, 0, 71_000)
+	c.LogsPerTransaction = 1
+	list := encodedList(must(expand(b.Context(), plan, &c, nil)).encoded)
+	b.Run("DeriveSha", func(b *testing.B) {
+		for b.Loop() {
+			types.DeriveSha(list, trie.NewStackTrie(nil))
+		}
+	})
+	b.Run("trieRoot", func(b *testing.B) {
+		for b.Loop() {
+			trieRoot(len(list), func(i int, _ []byte) []byte { return list[i] })
+		}
+	})
+}
+
+type encodedList [][]byte
+
+func (l encodedList) Len() int                           { return len(l) }
+func (l encodedList) EncodeIndex(i int, w *bytes.Buffer) { w.Write(l[i]) }
+
+func BenchmarkSignATransaction(b *testing.B) {
+	key, signer := must(crypto.GenerateKey()), types.LatestSignerForChainID(common.Big1)
+	for b.Loop() {
+		must(types.SignNewTx(key, signer, &types.DynamicFeeTx{ChainID: common.Big1}))
+	}
+}
