@@ -125,6 +125,7 @@ func networkProbes(network *config.Network) []probe {
 				return provision.ProbeNode(ctx, network, *chain, url)
 			}})
 		}
+		all = append(all, probe{subject + " block time", func(ctx context.Context) (string, error) { return provision.ProbeBlockTime(ctx, *chain) }})
 	}
 	if len(exposed) > 0 {
 		all = append(all, probe{"nodes", func(context.Context) (string, error) {

@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/proctest"
 )
 
 func TestWhyTakesABlockAsTheOtherCommandsPrintIt(t *testing.T) {
@@ -41,4 +45,53 @@ func TestWithNoQuorumTheCommandsSayRetry(t *testing.T) {
 	outcome{0, "All is well."}.eventuallyOf(t, c.at("v0", "status")...)
 	c.kill("v2")
 	outcome{exitAttention, "The validator v2 is not heard from."}.eventuallyOf(t, c.at("v0", "status")...)
+}
+
+// answering runs belay with a line on its standard input.
+func (o outcome) answering(t *testing.T, line string, args ...string) {
+	t.Helper()
+	p := prepare(nil, args...)
+	p.Stdin = strings.NewReader(line + "\n")
+	proctest.Start(t, p.Cmd, &p.said)
+	must(t, o.mismatchOf(p))
+}
+
+func TestAnOperatorFindsADeadChainAndAbandonsIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	cfg := load(t, path)
+	cfg.Network.Chains[0].Name = "one"
+	save(t, path, cfg)
+	with := func(args string) []string { return append(strings.Fields(args), "--config", path) }
+	background(t, with("serve")...)
+	_, m := n.a.emit()
+	n.b.consume(m)
+	n.b.Add()
+	outcome{0, "is cross-unsafe"}.eventuallyOf(t, with("why 902 2")...)
+	outcome{exitFailed, "is not silent"}.of(t, with("chains abandon 901 --reason dead")...)
+	outcome{exitFailed, "hear"}.of(t, with("chains abandon 901 --reason dead --yes")...)
+
+	n.a.endpoint.Hold(chaintest.Everything)
+	for _, says := range []string{"SILENT: Belay cannot follow chain 901 (one)", "Held up by it: 902.", "`belay chains abandon 901", "waits for 901 (one)"} {
+		outcome{exitAttention, says}.eventuallyOf(t, with("status")...)
+	}
+	outcome{exitAttention, "unreachable"}.eventuallyOf(t, with("nodes")...)
+	node := config.NodeName(n.a.endpoint.URL)
+	wantMetrics(t, path, `belay_chain_problem{chain="901",kind="silent"} 1`, `belay_chain_problem{chain="902",kind="silent"} 0`,
+		`belay_chain_waits{chain="902",waits_for="901"} 1`, `belay_node_head{chain="901",node="`+node+`"} 1`,
+		`belay_node_state{chain="901",node="`+node+`",state="unreachable"} 1`)
+
+	outcome{exitFailed, "902 1..2"}.answering(t, "no", with("chains abandon 901 --reason dead")...)
+	outcome{0, "No notices."}.of(t, with("notices")...)
+	outcome{0, "Chain 901 is abandoned, by notice 1."}.answering(t, "yes", with("chains abandon 901 --reason dead")...)
+	outcome{0, "Notice 1: abandoned at chain 901"}.of(t, with("notices")...)
+	n.b.Move(n.b.genesis.Child())
+	outcome{0, "is cross-unsafe"}.eventuallyOf(t, with("why 902 1")...)
+	outcome{exitAttention, "ABANDONED: Chain 901 (one) was abandoned"}.eventuallyOf(t, with("status")...)
+	wantMetrics(t, path, `belay_chain_abandoned{chain="901"} 1`)
+
+	outcome{0, "Chain 901 is retired"}.of(t, with("chains retire 901 --reason gone --yes")...)
+	outcome{0, "retired"}.eventuallyOf(t, with("status")...)
+	outcome{0, "902"}.eventuallyOf(t, with("nodes")...)
 }

@@ -27,21 +27,9 @@ func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
 	}
 	n.b.consume(m)
 	n.b.consume(m)
-	wantMetrics := func(lines ...string) {
-		t.Helper()
-		for _, line := range lines {
-			eventually.Succeeds(t, func() error {
-				response, err := http.Get("http://" + load(t, path).Listen.RPC + "/metrics")
-				must(t, err)
-				defer response.Body.Close()
-				text, err := io.ReadAll(response.Body)
-				return expect(strings.Contains(string(text), "\n"+line+"\n"), "no %s in:\n%s%v", line, text, err)
-			})
-		}
-	}
-	wantMetrics(`belay_consumed_while_halted{chain="902"} 2`, `belay_consumed_while_halted{chain="901"} 0`)
+	wantMetrics(t, path, `belay_consumed_while_halted{chain="902"} 2`, `belay_consumed_while_halted{chain="901"} 0`)
 	outcome{0, "is lifted"}.of(t, "resume", "1", "--config", path)
-	wantMetrics(`belay_consumed_while_halted{chain="902"} 0`)
+	wantMetrics(t, path, `belay_consumed_while_halted{chain="902"} 0`)
 }
 
 func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
@@ -61,4 +49,17 @@ func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
 		node, err := clientOf(t, path).Node(t.Context())
 		return expect(err == nil && len(node.Backfill) == 0, "still filling: %+v, %v", node.Backfill, err)
 	})
+}
+
+func wantMetrics(t *testing.T, path string, lines ...string) {
+	t.Helper()
+	for _, line := range lines {
+		eventually.Succeeds(t, func() error {
+			response, err := http.Get("http://" + load(t, path).Listen.RPC + "/metrics")
+			must(t, err)
+			defer response.Body.Close()
+			text, err := io.ReadAll(response.Body)
+			return expect(strings.Contains(string(text), "\n"+line+"\n"), "no %s in:\n%s%v", line, text, err)
+		})
+	}
 }

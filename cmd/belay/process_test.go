@@ -35,9 +35,14 @@ func launch(t *testing.T, args ...string) *process { return launchWith(t, nil, a
 
 func launchWith(t *testing.T, env []string, args ...string) *process {
 	t.Helper()
+	p := prepare(env, args...)
+	proctest.Start(t, p.Cmd, &p.said)
+	return p
+}
+
+func prepare(env []string, args ...string) *process {
 	p := &process{Cmd: exec.Command(os.Args[0], args...)}
 	p.Env = append(env, asBelay+"=1", "GORACE=atexit_sleep_ms=0")
-	proctest.Start(t, p.Cmd, &p.said)
 	return p
 }
 
@@ -65,10 +70,11 @@ type outcome struct {
 	says string
 }
 
-func (o outcome) mismatch(t *testing.T, args []string) error {
-	p := launch(t, args...)
+func (o outcome) mismatch(t *testing.T, args []string) error { return o.mismatchOf(launch(t, args...)) }
+
+func (o outcome) mismatchOf(p *process) error {
 	if code := p.wait(); code != o.code || !strings.Contains(strings.Join(strings.Fields(p.said.String()), " "), o.says) {
-		return fmt.Errorf("belay %v exited %d, want %d and %q; it said:\n%s", args, code, o.code, o.says, p.said.String())
+		return fmt.Errorf("belay %v exited %d, want %d and %q; it said:\n%s", p.Args[1:], code, o.code, o.says, p.said.String())
 	}
 	return nil
 }

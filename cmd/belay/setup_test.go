@@ -50,6 +50,7 @@ func TestInitMeasuresTheBlockTimesThatItIsNotGiven(t *testing.T) {
 		n.a.Move(n.a.Head().ChildAt(uint64(time.Now().Unix()) + 60 + 12*i))
 		n.b.Add()
 	}
+	outcome{0, "warning chain 901 block time none is set, so a frozen node would be believed. Set block_time: 12s"}.of(t, "doctor", "-c", n.shortFile(t))
 	got := n.initNetwork(t, "--block-time", "900=250ms")
 	if s, a, b := got.Settlement.BlockTime, got.Chains[0].BlockTime, got.Chains[1].BlockTime; s != 250*time.Millisecond || a != 12*time.Second || b != 0 {
 		t.Errorf("got block times of %v for settlement, %v for the steady chain, and %v for the idle one", s, a, b)

@@ -123,7 +123,7 @@ func TestADeadChainComesFirstWithThoseThatWaitForIt(t *testing.T) {
 	w.waits[[2]int{1, int(api.CrossUnsafe)}] = chains[0].WaitsFor
 	w.run(time.Minute)
 	got := w.want("silent 903 6 [901 902]", "dissenting 901 b 1 []", "validator-down 0 v1 1 []")
-	if !strings.Contains(got[0].Text, "chain 903 (three)") || !strings.Contains(got[0].Advice, "`belay chains abandon 903`") ||
+	if !strings.Contains(got[0].Text, "chain 903 (three)") || !strings.Contains(got[0].Advice, "`belay chains abandon 903 ") ||
 		!strings.Contains(got[1].Text, "No node is left to spare") {
 		t.Errorf("got %+v", got)
 	}

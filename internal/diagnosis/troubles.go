@@ -87,7 +87,7 @@ func sourceTroubles(name names, id message.ChainID, source api.Source) (all []ap
 		advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
 		t := api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: sentence("Belay cannot follow %s: %s", name(id), problem.Detail)}
 		if problem.Kind == api.ProblemSilent && name(id) != "settlement" {
-			advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v` frees those that wait for it", id)
+			advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v --reason TEXT` frees those that wait for it", id)
 		}
 		t.Advice = sentence("%s", advice)
 		all = append(all, t)
@@ -125,7 +125,7 @@ func abandoned(name names, c api.ChainStatus) api.Trouble {
 	return api.Trouble{
 		Kind: api.TroubleAbandoned, Warning: true, ChainID: c.ChainID,
 		Text:   sentence("%s was abandoned, and has not returned. No chain waits for it", name(c.ChainID)),
-		Advice: sentence("it carries on by itself when its nodes are back. If they never will be, `belay chains retire %v`", c.ChainID),
+		Advice: sentence("it carries on by itself when its nodes are back. If they never will be, `belay chains retire %v --reason TEXT`", c.ChainID),
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	minGaps, minSpan = 3, 3
 	// A node is frozen after four block times, so a steady chain has no gap over three.
 	maxGapBlockTimes = 3
+	// Among this many gaps, one long one is an outage rather than the chain's habit.
+	gapsPerOutage = 20
 	// clockSlackSeconds allows for the clocks, and for a block's way to the nodes.
 	clockSlackSeconds = 2
 )
@@ -44,14 +46,24 @@ func MeasureBlockTime(ctx context.Context, chain config.Chain, logger *slog.Logg
 // as it has would sometimes be taken for frozen. Timestamps count whole seconds, so a chain
 // with several blocks a second gets one second. That only makes a frozen node slower to show.
 func steadyPace(stamps []uint64, now time.Time) time.Duration {
-	if len(stamps) <= minGaps || stamps[len(stamps)-1]-stamps[0] < minSpan {
-		return 0
-	}
 	var gaps []uint64
 	for i := 1; i < len(stamps); i++ {
 		gaps = append(gaps, stamps[i]-stamps[i-1])
 	}
+	if len(gaps) > minGaps {
+		gaps = gaps[1:] // A young chain's first block is often dated long before its launch.
+	}
 	slices.Sort(gaps)
+	if len(gaps) >= gapsPerOutage {
+		gaps = gaps[:len(gaps)-1]
+	}
+	var span uint64
+	for _, gap := range gaps {
+		span += gap
+	}
+	if len(gaps) < minGaps || span < minSpan {
+		return 0
+	}
 	usual := max(gaps[(len(gaps)-1)/2], 1)
 	longest, idle := gaps[len(gaps)-1], now.Unix()-int64(stamps[len(stamps)-1])-clockSlackSeconds
 	if max(longest, uint64(max(idle, 0))) > maxGapBlockTimes*usual {

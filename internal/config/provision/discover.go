@@ -43,14 +43,18 @@ func FindAnchors(ctx context.Context, network *config.Network, logger *slog.Logg
 	if err := searchBatches(ctx, settlement, final, inbox, chains); err != nil {
 		return fmt.Errorf("searching settlement for batches: %w", err)
 	}
+	var unposted []string
 	for _, chain := range slices.DeleteFunc(chains, (*reader).anchored) {
-		logger.Warn("no finalized batch found, so the chain is new or the inbox is wrong; anchoring at its own finalized block",
-			"chain", chain.config.ID.String(), "inbox", inbox)
+		unposted = append(unposted, chain.config.ID.String())
 		header, err := chain.Concurred(ctx, (*ethrpc.Node).Finalized)
 		if err != nil {
 			return fmt.Errorf("chain %v has no finalized batch, and no finalized block: %w", chain.config.ID, err)
 		}
 		chain.anchorAt(header)
+	}
+	if len(unposted) > 0 {
+		logger.Warn("these chains have no finalized batch, so they are new or the inbox is wrong; each is anchored at its own finalized block",
+			"chains", unposted, "inbox", inbox)
 	}
 	return nil
 }

@@ -144,3 +144,21 @@ func findInbox(ctx context.Context, network *config.Network) (found common.Addre
 	})
 	return found, blocks, err
 }
+
+// ProbeBlockTime compares a chain's configured block time with the pace that it keeps.
+func ProbeBlockTime(ctx context.Context, chain config.Chain) (string, error) {
+	measured, err := MeasureBlockTime(ctx, chain, slog.Default())
+	switch {
+	case err != nil:
+		return "", Warnf("it could not be measured: %w", err)
+	case chain.BlockTime == 0 && measured == 0:
+		return "none is set, and the chain keeps no steady pace", nil
+	case chain.BlockTime == 0:
+		return "", Warnf("none is set, so a frozen node would be believed. Set block_time: %v", measured)
+	case measured == 0:
+		return "", Warnf("%v is set, but the chain is young or keeps no steady pace. Its nodes will count as frozen when it is idle", chain.BlockTime)
+	case measured > max(chain.BlockTime, time.Second):
+		return "", Warnf("%v is set, but blocks come every %v, so its nodes may be taken for frozen", chain.BlockTime, measured)
+	}
+	return fmt.Sprintf("%v, which the chain keeps", chain.BlockTime), nil
+}
