@@ -1,10 +1,11 @@
-.PHONY: regressions audit build test lint model bench demo release clean mutants
+.PHONY: needs image regressions audit build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
 # Many tests run a whole network, so each package gets about eight cores, or the machine.
 PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 7) / 8)))
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+export PATH := $(PATH):$(CURDIR)/bin/tools
 
 build:
 	go build -o bin/ ./cmd/belay ./meridian
@@ -12,10 +13,15 @@ build:
 demo: build
 	bin/meridian up
 
-test: lint examples/viem/node_modules contracts/node_modules
+test: needs lint examples/viem/node_modules contracts/node_modules
 	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
+	go -C tools/image test ./...
 	spec/check.sh --quick
 	$(MAKE) audit AUDIT=-short
+
+# Gets the programs that the tests run, or says at once how to.
+needs:
+	@scripts/needs.sh
 
 lint: bin/golangci-lint
 	go vet -tags $(TAGS) ./...
@@ -41,10 +47,10 @@ audit: build
 	bin/audit $(AUDIT)
 
 # Model-checks the rule for a voter that comes back. It takes minutes, so `make test` uses smaller bounds.
-model:
+model: needs
 	spec/check.sh
 
-%/node_modules: %/package-lock.json
+%/node_modules: %/package-lock.json | needs
 	npm ci --prefix $(@D) --no-audit --no-fund
 
 # The micro-benchmarks, then peak, one validator's capacity, and its return. They need about 24 cores.
@@ -63,6 +69,12 @@ dist/belay-$(VERSION)-linux-%.tar.gz: FORCE
 	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -buildvcs=true -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/ ./cmd/belay ./meridian
 	cp -r LICENSE docs deploy $(@:.tar.gz=)/
 	tar -czf $@ -C dist --owner=0 --group=0 --exclude='*.go' --exclude=testdata $(@F:.tar.gz=)
+
+# A container image, which needs no container engine to build. `docker load -i dist/belay-image.tar` names it belay:latest.
+IMAGE_ARCH ?= $(shell go env GOARCH)
+image:
+	CGO_ENABLED=0 GOOS=linux GOARCH=$(IMAGE_ARCH) go build -buildvcs=auto -trimpath -ldflags '-s -w' -o dist/image/ ./cmd/belay
+	go -C tools/image run . -binary $(CURDIR)/dist/image/belay -arch $(IMAGE_ARCH) -version $(VERSION) -out $(CURDIR)/dist/belay-image.tar
 
 clean:
 	rm -rf bin dist
