@@ -62,6 +62,11 @@ forged block never reaches cross-unsafe meanwhile, so only its own chain, and th
 **A node's branch is read at most 2,048 blocks ahead.** A liar can claim block 10⁹ and serve ancestors without end. The walk now starts at a
 horizon, which moves up as blocks are agreed. The same bound makes a long catch-up go in steps.
 
+**A question waits 250 ms for a late poll.** It used to wait 25 ms, and a batch with few such questions only three round trips, after
+which those came back as retry. With one settlement node dead, a single late reply from either of the others was then a retry: 1,900 of
+them in 47 s of `node-faults.yaml`, on a very busy machine. The promise allows none, so the shortcut is gone. Two nodes of three hide most
+of the slowness that it was there for.
+
 ## Where the list of nodes lives
 
 | | For | Against |

@@ -14,18 +14,11 @@ func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
 		if anew {
 			q.prefetch(questions)
 		}
-		unconfirmed := 0
 		for k := range questions {
 			if anew || answers[k].Reason == api.ReasonUnconfirmed {
 				answers[k] = q.check(&questions[k])
 			}
-			if answers[k].Reason == api.ReasonUnconfirmed {
-				unconfirmed++
-			}
 		}
-		// A batch is answered as a whole. If a few checks wait for a slow node, they
-		// are better asked again by themselves than that all the others wait with them.
-		q.hurried = 2*unconfirmed < len(questions)
 	})
 	if !ok {
 		for k := range answers {

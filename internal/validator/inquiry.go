@@ -22,8 +22,6 @@ type inquiry struct {
 	fresh time.Time
 	// polled has the chains whose nodes' replies are awaited.
 	polled []*watch.Watcher
-	// hurried is set by decide if a node is not worth more than its usual round trip.
-	hurried bool
 }
 
 // inquire calls decide until it has been given all that it rests on, or that cannot
@@ -55,7 +53,7 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 	}
 	for round := 0; round < maxRounds && len(q.polled) > 0; round++ {
 		for _, watcher := range q.polled {
-			watcher.Await(ctx, q.fresh, q.hurried)
+			watcher.Await(ctx, q.fresh)
 		}
 		decide(q, false)
 		q.poll()

@@ -223,3 +223,12 @@ func TestSupportIsNotReusedForAnotherStateOrForLong(t *testing.T) {
 		t.Error("it is reused after a rollback")
 	}
 }
+
+func TestANodeThatNeverShowedABlockCannotRollItBack(t *testing.T) {
+	s := newScene(t, 1)
+	next := s.child(s.blocks[1], s.now)
+	// Another validator, with other nodes, reports the block.
+	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: next.Hash, Time: next.Time}}})
+	s.shows(s.blocks[1], 3*dipLasts)
+	s.want(next, 0)
+}

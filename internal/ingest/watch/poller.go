@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -28,9 +27,9 @@ const (
 	bytesPerPoll = 4 << 10
 	burstPolls   = 16
 
-	// basePatience is how long a question waits for a poll, beyond the usual round trips.
-	basePatience    = 25 * time.Millisecond
-	hurriedPatience = time.Millisecond
+	// patience is how long questions wait for a poll, beyond the usual round trips. With less, a
+	// healthy node that is late once would cause a retry whenever its chain has none to spare.
+	patience = 250 * time.Millisecond
 	// maxAncestors bounds one request for headers.
 	maxAncestors = 512
 )
@@ -46,8 +45,8 @@ type poller struct {
 
 	// unanswered is when the oldest poll began that has had no good reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
-	// roundTrip is a moving average in nanoseconds, and quickTrip follows the quickest of late.
-	roundTrip, quickTrip atomic.Int64
+	// roundTrip is a moving average, in nanoseconds.
+	roundTrip atomic.Int64
 }
 
 func newPoller(w *Watcher, node *ethrpc.Node) *poller {
@@ -157,7 +156,7 @@ func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.
 		return reply, err
 	}
 	reply.Tip, reply.TipTime, reply.Answered = head.Block(), head.Time, time.Now()
-	p.noteRoundTrip(int64(reply.Answered.Sub(reply.Asked)))
+	p.roundTrip.Store((7*p.roundTrip.Load() + int64(reply.Answered.Sub(reply.Asked))) / 8)
 
 	if horizon := agreed.Horizon(); head.Number > horizon {
 		if head, err = p.node.HeaderAt(asking, horizon); err != nil {
@@ -208,20 +207,11 @@ func (p *poller) readFinalityOnce(ctx context.Context) {
 	}
 }
 
-func (p *poller) noteRoundTrip(took int64) {
-	p.roundTrip.Store((7*p.roundTrip.Load() + took) / 8)
-	quick := cmp.Or(p.quickTrip.Load(), took)
-	p.quickTrip.Store(min(took, quick+quick/16))
-}
-
 // overdue returns when to stop waiting for a poll that was asked for at some time.
-func (p *poller) overdue(asked time.Time, hurry bool) time.Time {
+func (p *poller) overdue(asked time.Time) time.Time {
 	if unanswered := p.unanswered.Load(); unanswered != nil && unanswered.Before(asked) {
 		asked = *unanswered
 	}
 	// One round trip for a poll that had already begun, and two for slack and our own.
-	if hurry {
-		return asked.Add(p.interval() + hurriedPatience + 3*time.Duration(p.quickTrip.Load()))
-	}
-	return asked.Add(p.interval() + basePatience + 3*time.Duration(p.roundTrip.Load()))
+	return asked.Add(patience + 3*time.Duration(p.roundTrip.Load()))
 }

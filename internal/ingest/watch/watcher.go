@@ -199,9 +199,8 @@ func (w *watched) fresh(since time.Time) bool {
 
 // Await waits briefly until the readings are [Watcher.Fresh]. The caller has asked for a poll
 // since that time. A node that is already overdue is not waited for, so that a silent
-// chain does not hold up the checks batched with one that concerns it. In a hurry,
-// a node is overdue as soon as it is slower than it can be.
-func (w *Watcher) Await(ctx context.Context, since time.Time, hurry bool) {
+// chain does not hold up the checks batched with one that concerns it.
+func (w *Watcher) Await(ctx context.Context, since time.Time) {
 	began := time.Now()
 	for {
 		now, replaced := w.watched.Watch()
@@ -210,7 +209,7 @@ func (w *Watcher) Await(ctx context.Context, since time.Time, hurry bool) {
 		}
 		var overdue time.Time
 		for k, p := range now.pollers {
-			if at := p.overdue(began, hurry); now.Readings[k].Asked.Before(since) && at.After(overdue) {
+			if at := p.overdue(began); now.Readings[k].Asked.Before(since) && at.After(overdue) {
 				overdue = at
 			}
 		}
