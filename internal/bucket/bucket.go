@@ -22,12 +22,8 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 )
 
-const (
-	// idleConnections is enough for every read that a validator may have under way.
-	idleConnections = 4096
-	// maxSinglePutBytes is S3's limit. Below it no upload has parts, which a crash would leave behind.
-	maxSinglePutBytes = 5 << 30
-)
+// maxSinglePutBytes is S3's limit. Below it no upload has parts, which a crash would leave behind.
+const maxSinglePutBytes = 5 << 30
 
 // ErrAbsent means that the store has no such object, or that the object has no such range.
 var ErrAbsent = errors.New("not in the bucket")
@@ -36,6 +32,7 @@ var ErrAbsent = errors.New("not in the bucket")
 type Bucket struct {
 	client       *minio.Core
 	transport    *http.Transport
+	reader       reader
 	name, prefix string
 }
 
@@ -50,7 +47,7 @@ func Open(c *config.Archive) (*Bucket, error) {
 	if b.transport, err = minio.DefaultTransport(secure); err != nil {
 		return nil, err
 	}
-	b.transport.MaxIdleConns, b.transport.MaxIdleConnsPerHost = idleConnections, idleConnections
+	b.reader = newReader(b.transport.TLSClientConfig)
 	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentialsOf(c), Secure: secure, Transport: b.transport, Region: cmp.Or(c.Region, os.Getenv("AWS_REGION")), MaxRetries: 1,
 	})
@@ -65,27 +62,9 @@ func credentialsOf(c *config.Archive) *credentials.Credentials {
 }
 
 // Close closes the connections that are not in use.
-func (b *Bucket) Close() { b.transport.CloseIdleConnections() }
-
-// ReadAt fills data, which must not be empty, from an offset in an object.
-func (b *Bucket) ReadAt(ctx context.Context, name string, data []byte, offset int64) error {
-	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+int64(len(data))-1); err != nil {
-		return err
-	}
-	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
-	if err != nil {
-		if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.InvalidRange {
-			return ErrAbsent
-		}
-		return err
-	}
-	defer body.Close()
-	if 0 <= info.Size && info.Size < int64(len(data)) {
-		return ErrAbsent
-	}
-	_, err = io.ReadFull(body, data)
-	return err
+func (b *Bucket) Close() {
+	b.transport.CloseIdleConnections()
+	b.reader.http.CloseIdleConnections()
 }
 
 // Put writes an object. Readers see the old object or the new one, never a part.

@@ -52,10 +52,12 @@ func serve(path string) error {
 	signal.Notify(asked, syscall.SIGUSR1)
 	go reportMemory(asked)
 	// The clock and the pool of threads belong to the process, and are started once.
-	// The sweeper of idle workers ends by itself, but only after its next nap of 10 s.
+	// The sweepers of idle workers and connections end by themselves, but only after their next nap of 10 s.
 	allowed := []goleak.Option{
 		goleak.IgnoreCurrent(),
 		goleak.IgnoreAnyFunction("github.com/valyala/fasthttp.(*workerPool).Start.func2"),
+		goleak.IgnoreAnyFunction("github.com/valyala/fasthttp.(*Client).mCleaner"),
+		goleak.IgnoreAnyFunction("github.com/valyala/fasthttp.(*HostClient).connsCleaner"),
 		goleak.IgnoreAnyFunction("github.com/valyala/fasthttp.updateServerDate.func1"),
 		goleak.IgnoreAnyFunction("github.com/meridian-network/belay/internal/base/bulk.work"),
 	}
