@@ -62,6 +62,8 @@ const (
 	ReasonNotSeen    Reason = "not-seen"
 	ReasonBelowLevel Reason = "below-level"
 	ReasonHalted     Reason = "halted"
+	// ReasonFetching: an old log is on its way from the archive. Another validator would only begin again.
+	ReasonFetching Reason = "fetching"
 )
 
 // Reasons for Retry that concern one validator.

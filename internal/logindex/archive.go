@@ -18,7 +18,7 @@ import (
 
 const (
 	readTimeout = 2 * time.Second
-	// For checks, and again for digests: the reads under way, and those together with the ones waiting.
+	// For each asker: the reads under way, and those together with the ones waiting.
 	// With a store that takes 30 ms, a block's 5,000 old messages take five round trips.
 	parallelReads, maxReadRequests = 1024, 8192
 	// arrivalPace is how often pages wake those who wait. Thousands may come in a second.
@@ -34,7 +34,8 @@ type ArchiveOptions struct {
 	Rank func(ticket uint64) int
 	// CacheBytes bounds the pages and tables held in memory. The default is 64 MiB.
 	CacheBytes int64
-	// ReadsPerSecond bounds the reads for checks. The default is 5,000. Digests' reads are not counted.
+	// ReadsPerSecond bounds the reads for anonymous checks, and again for those with keys. The default is 5,000.
+	// Digests' reads are not counted.
 	ReadsPerSecond float64
 	// BackfillCores bounds the work of fetching blocks for the archive. The default is 1.
 	BackfillCores float64
@@ -48,9 +49,9 @@ type archive struct {
 
 	tables       *lru.Cache[segmentID, *table]
 	readingTable singleflight.Group
-	// Checks and digests each have their own lane and cache, so that no flood of checks can slow a digest.
-	asked, consumed pageLane
-	arrived         latest.Prompt
+	// Each asker has its own cache too, so that a flood cannot push out a page before another has seen it.
+	lanes   [askers]pageLane
+	arrived latest.Prompt
 	// failing is set if the store did not answer the last read.
 	failing atomic.Bool
 
@@ -66,18 +67,21 @@ type pageLane struct {
 
 // UseArchive has old history kept in a bucket, and read from there. It comes before any other use of the filler.
 func (f *Filler) UseArchive(o ArchiveOptions) {
-	share, cores := int(cmp.Or(o.CacheBytes, 64<<20)/3), cmp.Or(o.BackfillCores, 1)
-	reads := func(name string, p *pace) pageLane {
-		return pageLane{openLane[pageID](name, parallelReads, maxReadRequests, p), lru.NewCache[pageID, *page](share / (sealedPageBytes + cacheEntryBytes))}
-	}
+	cacheBytes, cores := int(cmp.Or(o.CacheBytes, 64<<20)), cmp.Or(o.BackfillCores, 1)
 	a := &archive{
 		ArchiveOptions: o, format: f.index.format,
-		tables:    lru.NewCache[segmentID, *table](share / (tableBytes + cacheEntryBytes)),
-		asked:     reads("asked-page", newPace(cmp.Or(o.ReadsPerSecond, 5000)*float64(readCost)/1e6)),
-		consumed:  reads("consumed-page", newPace(unpaced)),
+		tables:    lru.NewCache[segmentID, *table](cacheBytes / 2 / (tableBytes + cacheEntryBytes)),
 		arrived:   latest.NewPrompt(),
 		writers:   make(chan struct{}, int(math.Ceil(writersPerCore*cores))),
 		writePace: newPace(cores),
+	}
+	pages := max(maxReadRequests, cacheBytes/2/int(askers)/(sealedPageBytes+cacheEntryBytes))
+	for asker := range askers {
+		p := newPace(cmp.Or(o.ReadsPerSecond, 5000) * float64(readCost) / 1e6)
+		if asker == Digest {
+			p = newPace(unpaced)
+		}
+		a.lanes[asker] = pageLane{openLane[pageID](asker.String()+"-page", parallelReads, maxReadRequests, p), lru.NewCache[pageID, *page](pages)}
 	}
 	f.index.archive = a
 	f.spawn(func() {
@@ -96,56 +100,64 @@ func (a *archive) cached(id pageID) *page {
 	if a == nil {
 		return nil
 	}
-	p, ok := a.consumed.cache.Get(id)
-	if !ok {
-		p, _ = a.asked.cache.Get(id)
+	for _, l := range a.lanes {
+		if p, ok := l.cache.Get(id); ok {
+			return p
+		}
 	}
-	return p
+	return nil
 }
 
 // forget drops whatever may be cached of a segment.
 func (a *archive) forget(id segmentID) {
 	if a != nil {
 		a.tables.Remove(id)
-		a.asked.cache.Purge()
-		a.consumed.cache.Purge()
+		for _, l := range a.lanes {
+			l.cache.Purge()
+		}
 	}
 }
 
-// requestPage has a page read. If the archive does not give it, the whole block is fetched as if there were none.
-func (f *Filler) requestPage(c *chainFiller, id pageID, kind laneKind) {
-	a, whole := f.index.archive, blockID{height: id.height}
-	if a.failing.Load() { // do not wait to find out again
-		f.request(whole, kind)
+// requestPage has a page read, and reports whether it can be expected. If the archive
+// does not give it, the whole block is fetched as if there were no archive.
+func (f *Filler) requestPage(c *chainFiller, id pageID, asker Asker) (soon bool) {
+	a := f.index.archive
+	failing, l := a.failing.Load(), a.lanes[asker]
+	if failing { // do not wait to find out again
+		f.request(blockID{height: id.height}, asker)
 	}
-	l := a.asked
-	if kind == consumedLane {
-		l = a.consumed
-	}
-	if !l.admit(id) {
-		return
-	}
-	f.spawn(func() {
-		l.run(f.ctx, id, func() (cost, error) {
-			if a.cached(id) != nil {
-				return 0, nil
-			}
-			began := time.Now()
-			p, spent, err := a.readPage(f.ctx, id)
-			if err != nil {
-				f.request(whole, kind)
+	isNew, underWay := l.admit(id)
+	if isNew {
+		f.spawn(func() {
+			l.run(f.ctx, id, func() (cost, error) {
+				spent, err := a.fetchPage(f.ctx, l, id)
+				if err != nil {
+					f.request(blockID{height: id.height}, asker)
+				}
 				if unusable(err) {
 					a.tables.Remove(id.segment())
 					c.shelf.reportDamage(id.segment().first)
 				}
 				return spent, err
-			}
-			fetchSeconds.WithLabelValues(l.name, "archive").Observe(time.Since(began).Seconds())
-			l.cache.Add(id, p)
-			a.arrived.Send()
-			return spent, nil
+			})
 		})
-	})
+	}
+	return underWay && !failing
+}
+
+// fetchPage sees to it that a page is cached.
+func (a *archive) fetchPage(ctx context.Context, l pageLane, id pageID) (cost, error) {
+	if a.cached(id) != nil {
+		return 0, nil
+	}
+	began := time.Now()
+	p, spent, err := a.readPage(ctx, id)
+	if err == nil {
+		fetchSeconds.WithLabelValues(l.name, "archive").Observe(time.Since(began).Seconds())
+		l.cache.Add(id, p)
+		a.arrived.Send()
+	}
+	return spent, err
 }
 
 // unusable reports whether the store answered, but not with what was written.

@@ -65,22 +65,22 @@ func startReader(t *testing.T, c config.Archive, blocks []sample) node {
 }
 
 // look compares a claim as a check or a digest does.
-func (n node) look(claim message.Claim, forBlock bool) Result {
+func (n node) look(claim message.Claim, asker Asker) Result {
 	hash, _ := n.index.FinalAt(claim.Position)
 	result := n.index.Match(hash, claim)
 	if result == Missing {
-		n.WantFinal(claim.Position, forBlock)
+		n.WantFinal(claim.Position, asker)
 	}
 	return result
 }
 
 // finds looks until each claim has a result, and demands the one wanted.
-func (n node) finds(t *testing.T, want Result, forBlock bool, claims ...message.Claim) {
+func (n node) finds(t *testing.T, want Result, asker Asker, claims ...message.Claim) {
 	t.Helper()
 	left := slices.Clone(claims)
 	eventually.Holds(t, "every claim is decided", func() bool {
 		left = slices.DeleteFunc(left, func(claim message.Claim) bool {
-			got := n.look(claim, forBlock)
+			got := n.look(claim, asker)
 			if got != Missing && got != want {
 				t.Fatalf("block %d, log %d: %v, want %v", claim.BlockNumber, claim.LogIndex, got, want)
 			}
@@ -142,12 +142,12 @@ func TestAnEmptyValidatorAnswersFromTheArchiveAlone(t *testing.T) {
 	t.Parallel()
 	blocks := past()
 	n := startReader(t, archived(t, Options{}, blocks).Archive, blocks)
-	n.finds(t, Matches, false, claimsOf(blocks[:3*segmentHeights])...)
+	n.finds(t, Matches, Public, claimsOf(blocks[:3*segmentHeights])...)
 
 	wrongTime, wrongPlace := blocks[3].claim(40), blocks[3].claim(40)
 	wrongTime.Timestamp++
 	wrongPlace.LogIndex++
-	n.finds(t, Differs, false, wrongTime, wrongPlace, newSample(chainA, 3, 1, 9).claim(0),
+	n.finds(t, Differs, Public, wrongTime, wrongPlace, newSample(chainA, 3, 1, 9).claim(0),
 		blocks[1].claim(0), blocks[2].claim(pageEntries), blocks[3].claim(2*pageEntries+5), blocks[3].claim(1<<32-1))
 	if got := n.index.Match(common.Hash{1}, blocks[3].claim(0)); got != Missing {
 		t.Errorf("the final block was taken for another: %v", got)
@@ -167,14 +167,17 @@ func TestALookupIsOneSmallReadAndWakesThoseWhoWait(t *testing.T) {
 			reads.Add(1)
 		}
 	}), blocks)
+	if !n.WantFinal(blocks[303].claim(40).Position, Public) || n.WantFinal(blocks[770].claim(0).Position, Public) {
+		t.Error("only the archived block's page should be expected soon")
+	}
 	for {
 		changed := n.index.Changed()
-		if n.look(blocks[303].claim(40), false) == Matches {
+		if n.look(blocks[303].claim(40), Public) == Matches {
 			break
 		}
 		<-changed
 	}
-	n.finds(t, Matches, true, blocks[303].claim(41))
+	n.finds(t, Matches, Digest, blocks[303].claim(41))
 	if got := reads.Load(); got != 1 {
 		t.Errorf("%d pages were read", got)
 	}
@@ -200,11 +203,11 @@ func TestABlocksOldMessagesAreFetchedSideBySide(t *testing.T) {
 		case <-r.Context().Done():
 		}
 	}), blocks)
-	n.finds(t, Matches, true, claimsOf(blocks[:3*segmentHeights])...)
+	n.finds(t, Matches, Digest, claimsOf(blocks[:3*segmentHeights])...)
 }
 
 // The store never answers for the segment that the flood asks about.
-func TestAFloodOfForgedOldChecksIsBoundedAndStarvesNoDigest(t *testing.T) {
+func TestAFloodOfForgedOldChecksIsBoundedAndStarvesNobodyElse(t *testing.T) {
 	t.Parallel()
 	blocks := past()
 	n := startReader(t, through(t, archived(t, Options{}, blocks), func(r *http.Request) {
@@ -213,9 +216,9 @@ func TestAFloodOfForgedOldChecksIsBoundedAndStarvesNoDigest(t *testing.T) {
 		}
 	}), blocks)
 	for i := range 100_000 {
-		n.look(blocks[256+i%256].claim(i), false)
+		n.look(blocks[256+i%256].claim(i), Public)
 	}
-	flooded := n.index.archive.asked
+	flooded := n.index.archive.lanes[Public]
 	flooded.mu.Lock()
 	admitted := len(flooded.admitted)
 	flooded.mu.Unlock()
@@ -223,9 +226,10 @@ func TestAFloodOfForgedOldChecksIsBoundedAndStarvesNoDigest(t *testing.T) {
 		t.Errorf("%d requests are waiting", admitted)
 	}
 	// One request must do: if it shared the flood's lane, it would be turned away.
-	claim := blocks[3].claim(0)
-	n.look(claim, true)
-	eventually.Holds(t, "the digest's page arrives", func() bool { return n.index.Match(blocks[3].Hash, claim) == Matches })
+	for asker, s := range map[Asker]sample{Digest: blocks[3], Keyed: blocks[7]} {
+		n.look(s.claim(0), asker)
+		eventually.Holds(t, "the page arrives", func() bool { return n.index.Match(s.Hash, s.claim(0)) == Matches })
+	}
 }
 
 func TestWritersShareTheWorkAndARestartResumesIt(t *testing.T) {
@@ -341,7 +345,7 @@ func TestADamagedSwappedOrDeletedObjectIsWrittenAgain(t *testing.T) {
 	if err := os.Remove(files[3]); err != nil {
 		t.Fatal(err)
 	}
-	n.finds(t, Matches, false, blocks[256].claim(0), blocks[600].claim(0), blocks[900].claim(0))
+	n.finds(t, Matches, Public, blocks[256].claim(0), blocks[600].claim(0), blocks[900].claim(0))
 	eventually.Holds(t, "the objects are as they were", func() bool {
 		return slices.EqualFunc(files, sound, func(file string, want []byte) bool {
 			got, _ := os.ReadFile(file)
@@ -355,8 +359,11 @@ func TestWhileTheStoreIsDownTheChainServesAndNothingIsLost(t *testing.T) {
 	blocks, store := past(), s3test.Start(t)
 	store.Kill()
 	n := startArchiving(t, store.Archive, Options{}, &fakeChain{blocks: blocks}, newSample(chainA, 900, 0, 1), always(0))
-	n.finds(t, Matches, false, blocks[3].claim(0))
+	n.finds(t, Matches, Public, blocks[3].claim(0))
 	eventually.Holds(t, "the failure is reported", func() bool { return n.Progress()[0].ArchiveError != nil })
+	if n.WantFinal(blocks[7].claim(0).Position, Public) {
+		t.Error("a page is expected soon from a dead store")
+	}
 	store.Restart()
 	n.awaitArchive(t)
 	if err := n.Progress()[0].ArchiveError; err != nil || len(store.Objects()) != 3 {
@@ -378,11 +385,11 @@ func TestASecondReadingCorrectsTheArchive(t *testing.T) {
 	writer.Close()
 
 	other := startReader(t, store.Archive, blocks)
-	other.finds(t, Differs, false, wrong.claim(0))
+	other.finds(t, Differs, Public, wrong.claim(0))
 	n := startArchiving(t, store.Archive, Options{}, &fakeChain{blocks: blocks[:segmentHeights]}, head, always(1), other.addr)
 	n.Correct(wrong.Block, wrong.logHashes())
 	sound := contentOf(t, archived(t, Options{}, blocks).Objects()[0])
 	eventually.Holds(t, "the archive and the peer have the right reading", func() bool {
-		return bytes.Equal(contentOf(t, store.Objects()[0]), sound) && other.look(wrong.claim(0), false) == Matches
+		return bytes.Equal(contentOf(t, store.Objects()[0]), sound) && other.look(wrong.claim(0), Public) == Matches
 	})
 }

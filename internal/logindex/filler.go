@@ -37,8 +37,9 @@ type Filler struct {
 	peerTurns sync.Map // a purpose to a channel of tokens
 
 	// The paces are shared by all chains.
-	askedPace, backfillPace *pace
-	diskServings            chan struct{}
+	paces        [askers]*pace
+	backfillPace *pace
+	diskServings chan struct{}
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -51,9 +52,11 @@ type Filler struct {
 // chainFiller is the state of one chain. Each has its own lanes, so that a
 // silent chain node holds up no other chain's blocks.
 type chainFiller struct {
-	id       message.ChainID
-	source   Source
-	lanes    [laneKinds]*lane[blockID]
+	id     message.ChainID
+	source Source
+	// newLane is for blocks that are not final yet.
+	newLane  *lane[blockID]
+	lanes    [askers]*lane[blockID]
 	backfill backfill
 	shelf    shelf
 }
@@ -63,7 +66,7 @@ type chainFiller struct {
 func NewFiller(x *Index, transport *peer.Transport, peers func() []string) *Filler {
 	f := &Filler{
 		index: x, transport: transport, peers: peers,
-		askedPace:    newPace(1),
+		paces:        [...]*pace{Public: newPace(1), Keyed: newPace(1), Digest: newPace(unpaced)},
 		backfillPace: newPace(0.25),
 		diskServings: make(chan struct{}, maxDiskServings),
 		pushing:      map[string]int{},
@@ -96,13 +99,12 @@ func (f *Filler) spawn(task func()) {
 func (f *Filler) AddChain(id message.ChainID, from Source) {
 	c := &chainFiller{
 		id: id, source: from,
-		lanes: [...]*lane[blockID]{
-			newLane:      openLane[blockID]("new", 16, maxLaneRequests, newPace(unpaced)),
-			consumedLane: openLane[blockID]("consumed", 4, maxLaneRequests, newPace(unpaced)),
-			askedLane:    openLane[blockID]("asked", 4, maxLaneRequests, f.askedPace),
-		},
+		newLane:  openLane[blockID]("new", 16, maxLaneRequests, newPace(unpaced)),
 		backfill: backfill{wake: latest.NewPrompt()},
 		shelf:    shelf{wake: latest.NewPrompt(), damaged: map[uint64]bool{}},
+	}
+	for asker := range askers {
+		c.lanes[asker] = openLane[blockID](asker.String(), 4, maxLaneRequests, f.paces[asker])
 	}
 	if _, known := f.chains.LoadOrStore(id, c); known {
 		return
@@ -181,43 +183,42 @@ func (f *Filler) archiving(at height) *chainFiller {
 // held or on its way. [Index.Changed] tells when to look again. A request may be
 // turned away or fail, so repeat it for as long as the block is missing.
 func (f *Filler) Want(chain message.ChainID, number uint64, hash common.Hash) {
-	f.request(blockID{height{chain, number}, hash}, askedLane)
+	f.request(blockID{height{chain, number}, hash}, Public)
 }
 
 // Need is [Filler.Want] for a block that a new block consumes from. No flood of checks can delay it.
 func (f *Filler) Need(chain message.ChainID, number uint64, hash common.Hash) {
-	f.request(blockID{height{chain, number}, hash}, consumedLane)
+	f.request(blockID{height{chain, number}, hash}, Digest)
 }
 
-// WantFinal is [Filler.Want] for a log of a final block, or with forBlock [Filler.Need]. It fetches one
+// WantFinal is [Filler.Want] for a log of a final block. It fetches one
 // page if that is in the archive, and else the block. It ignores a number above the head given to [Filler.SetFinal].
-func (f *Filler) WantFinal(at message.Position, forBlock bool) {
-	id, kind := pageOf(at), askedLane
-	if forBlock {
-		kind = consumedLane
-	}
+//
+// It reports whether a page is on its way from a store that answers. No other validator would then be sooner.
+func (f *Filler) WantFinal(at message.Position, asker Asker) (soon bool) {
+	id := pageOf(at)
 	if c := f.archiving(id.height); c != nil {
-		f.requestPage(c, id, kind)
-	} else {
-		f.request(blockID{height: id.height}, kind)
+		return f.requestPage(c, id, asker)
 	}
+	f.request(blockID{height: id.height}, asker)
+	return false
 }
 
-func (f *Filler) request(id blockID, ifFinal laneKind) {
+func (f *Filler) request(id blockID, ifFinal Asker) {
 	c := f.chain(id.chain)
 	if c == nil {
 		return
 	}
-	ctx, l := f.ctx, c.lanes[newLane]
+	ctx, l := f.ctx, c.newLane
 	if final, ok := c.backfill.finalHead(); ok && id.number <= final.Number {
 		l = c.lanes[ifFinal]
 	} else if id.wantsFinal() {
 		return
 	}
-	if !l.admit(id) {
+	if isNew, _ := l.admit(id); !isNew {
 		return
 	}
-	if l == c.lanes[askedLane] {
+	if l == c.lanes[Public] {
 		ctx = ethrpc.ForClient(ctx)
 	}
 	f.spawn(func() {

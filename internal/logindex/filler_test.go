@@ -164,7 +164,7 @@ func TestWantFinalLearnsTheHash(t *testing.T) {
 	n := startNode(t, t.TempDir(), short, &fakeChain{blocks: blocks[:15]}, holder.addr)
 	n.setFinal(blocks[99])
 	for _, s := range []sample{blocks[20], blocks[10]} { // one from the peer, one from the chain
-		eventually.Holds(t, "the final block arrives", func() bool { n.WantFinal(s.claim(0).Position, false); return n.isFinal(s) })
+		eventually.Holds(t, "the final block arrives", func() bool { n.WantFinal(s.claim(0).Position, Public); return n.isFinal(s) })
 		s.expect(t, n.index, Matches)
 	}
 }
@@ -174,14 +174,14 @@ func TestAFloodForOldBlocksIsBoundedAndStarvesNoNewOne(t *testing.T) {
 	n := startNode(t, t.TempDir(), Options{ExpiryWindow: time.Second}, chain) // the backfill stops after two blocks
 	n.setFinal(chain.blocks[2000])
 	for number := range uint64(100_000) {
-		n.WantFinal(message.Position{ChainID: chainA, BlockNumber: number}, false)
+		n.WantFinal(message.Position{ChainID: chainA, BlockNumber: number}, Public)
 	}
 	n.await(t, chain.blocks[2001])
 	eventually.Holds(t, "the consumed block arrives", func() bool {
-		n.WantFinal(chain.blocks[1995].claim(0).Position, true)
+		n.WantFinal(chain.blocks[1995].claim(0).Position, Digest)
 		return n.isFinal(chain.blocks[1995])
 	})
-	old := n.chain(chainA).lanes[askedLane]
+	old := n.chain(chainA).lanes[Public]
 	old.mu.Lock()
 	defer old.mu.Unlock()
 	if len(old.admitted) != maxLaneRequests {

@@ -16,14 +16,19 @@ const (
 	failurePause = 200 * time.Millisecond
 )
 
-type laneKind int
+// Asker is who waits for a final block. Each has lanes of its own, so that none can hold up another.
+type Asker int
 
+// The askers.
 const (
-	newLane      laneKind = iota // blocks that are not final yet
-	consumedLane                 // final blocks that a new block consumes from
-	askedLane                    // final blocks that only a check, and so anyone, asked about
-	laneKinds
+	Public Asker = iota // a check, from anyone
+	Keyed               // a check from a client that has a key
+	Digest              // a new block that consumes from it
+	askers
 )
+
+// String names the asker's lanes in the metrics.
+func (a Asker) String() string { return [...]string{"asked", "keyed", "consumed"}[a] }
 
 // lane bounds one kind of request, for blocks or for pages.
 type lane[ID comparable] struct {
@@ -32,27 +37,29 @@ type lane[ID comparable] struct {
 	running chan struct{} // a token for each fetch under way
 	pace    *pace
 
-	mu       sync.Mutex
-	admitted map[ID]struct{}
+	mu sync.Mutex
+	// admitted is true for a request until it fails, and false in the pause after that.
+	admitted map[ID]bool
 }
 
 func openLane[ID comparable](name string, parallel, limit int, p *pace) *lane[ID] {
-	return &lane[ID]{name: name, limit: limit, running: make(chan struct{}, parallel), pace: p, admitted: map[ID]struct{}{}}
+	return &lane[ID]{name: name, limit: limit, running: make(chan struct{}, parallel), pace: p, admitted: map[ID]bool{}}
 }
 
-// admit reports whether the request is new and there is room. If so, run must follow.
-func (l *lane[ID]) admit(id ID) bool {
+// admit reports whether the request is new and there is room, in which case run must
+// follow, and whether it is under way, from now or from before.
+func (l *lane[ID]) admit(id ID) (isNew, underWay bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, ok := l.admitted[id]; ok {
-		return false
+	if underWay, ok := l.admitted[id]; ok {
+		return false, underWay
 	}
 	if len(l.admitted) >= l.limit {
 		turnedAwayTotal.WithLabelValues(l.name).Inc()
-		return false
+		return false, false
 	}
-	l.admitted[id] = struct{}{}
-	return true
+	l.admitted[id] = true
+	return true, true
 }
 
 // run does an admitted request's work in its turn.
@@ -66,6 +73,9 @@ func (l *lane[ID]) run(ctx context.Context, id ID, work func() (cost, error)) {
 	l.pace.pay(ctx, spent)
 	<-l.running
 	if err != nil {
+		l.mu.Lock()
+		l.admitted[id] = false
+		l.mu.Unlock()
 		sleep.For(ctx, failurePause)
 	}
 	l.mu.Lock()
@@ -78,7 +88,7 @@ type cost int
 
 const (
 	lookupCost  cost = 5
-	readCost    cost = 100 // of a page or a table, from the archive
+	readCost    cost = 50 // of a page or a table, from the archive
 	failureCost cost = 1000
 )
 

@@ -388,7 +388,7 @@ components:
         notice: { $ref: "#/components/schemas/Quantity" }
         reason:
           enum: [malformed, unknown-chain, expired, before-source, no-such-log, rolled-back, invalid-block,
-                 not-seen, below-level, halted, no-quorum, unconfirmed, not-indexed, overloaded]
+                 not-seen, below-level, halted, fetching, no-quorum, unconfirmed, not-indexed, overloaded]
     Falls:
       type: [array, "null"]
       items:

@@ -32,11 +32,11 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 		doubtOver = time.After(max(minDoubtPause, pausePerDoubted*time.Duration(v.waiting.doubted.Add(doubted))))
 		defer v.waiting.doubted.Add(-doubted)
 	}
-	unindexed := indexesOf(last, func(r api.Reason) bool { return r == api.ReasonNotIndexed })
+	unindexed := indexesOf(last, func(r api.Reason) bool { return r == api.ReasonNotIndexed || r == api.ReasonFetching })
 	sure := indexesOf(last, func(r api.Reason) bool { return !r.Unsure() })
 	look := time.NewTicker(lookPace)
 	defer look.Stop()
-	for candidates := slices.Concat(sure, unindexed); ; {
+	for candidates := slices.Compact(slices.Sorted(slices.Values(slices.Concat(sure, unindexed)))); ; {
 		var indexed <-chan struct{}
 		if f := v.following.Load(); f != nil && len(unindexed) > 0 {
 			indexed = f.logs.Index.Changed()

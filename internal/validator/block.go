@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -127,7 +128,7 @@ func (q *inquiry) explainFinal(chain message.ChainID, b api.Block) (api.BlockRep
 	hash, known := q.Logs.Index.FinalAt(first)
 	switch {
 	case !known:
-		q.Logs.Filler.WantFinal(first, false)
+		q.Logs.Filler.WantFinal(first, logindex.Public)
 		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that old block is being fetched"}
 	case b.Hash != hash && b.Hash != common.Hash{}:
 		return api.BlockReport{ChainID: chain, Block: b, Standing: api.Unknown}, nil

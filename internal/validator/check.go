@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -28,6 +29,9 @@ func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
 }
 
 func (q *inquiry) check(question *rpc.Question) api.Answer {
+	if q.Logs.Asker = logindex.Public; question.Keyed {
+		q.Logs.Asker = logindex.Keyed
+	}
 	return q.Check(verdict.Question{Claims: question.Claims, MinLevel: question.MinLevel, Executing: question.Executing, Posted: question.Posted})
 }
 

@@ -87,14 +87,16 @@ func weight(reason api.Reason) int {
 	switch reason {
 	case "":
 		return 0
-	case api.ReasonNotIndexed:
+	case api.ReasonFetching:
 		return 1
+	case api.ReasonNotIndexed:
+		return 2
 	case api.ReasonHalted:
-		return 3
-	case api.ReasonUnconfirmed:
 		return 4
+	case api.ReasonUnconfirmed:
+		return 5
 	}
-	return 2
+	return 3
 }
 
 func (e *Evidence) checkOne(q *Question, claim message.Claim) api.Answer {
@@ -113,6 +115,8 @@ func (e *Evidence) checkOne(q *Question, claim message.Claim) api.Answer {
 	switch b := finding.Block; {
 	case finding.Outcome == NotSeen, finding.Abandoned && finding.Lost == api.Block{}:
 		return retry(api.ReasonNotSeen)
+	case finding.Fetching:
+		return retry(api.ReasonFetching)
 	case finding.Outcome == NotIndexed:
 		return retry(api.ReasonNotIndexed)
 	case finding.Outcome == Absent:

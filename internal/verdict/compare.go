@@ -58,21 +58,23 @@ type Finding struct {
 	Unbuilt uint64
 	// Abandoned is set if the block is unbuilt because its chain has been abandoned.
 	Abandoned bool
+	// Fetching is set if NotIndexed, but the log is on its way from the archive.
+	Fetching bool
 }
 
 // Logs is a validator's log index, and the means to fill it.
 type Logs struct {
 	Index  *logindex.Index
 	Filler *logindex.Filler
-	// ForBlock is set if a block's digest waits for what is missing, rather than a check.
-	ForBlock bool
+	// Asker is who waits for what is missing.
+	Asker logindex.Asker
 	// Lacks, unless nil, is told of each block whose fingerprints lack a claim's log. It must not block.
 	Lacks func(message.ChainID, api.Block)
 }
 
 // want has a block fetched.
 func (l Logs) want(c safety.Chain, b api.Block) {
-	if l.ForBlock {
+	if l.Asker == logindex.Digest {
 		l.Filler.Need(c.ID(), b.Number, b.Hash)
 	} else {
 		l.Filler.Want(c.ID(), b.Number, b.Hash)
@@ -118,8 +120,7 @@ func (l Logs) compareFinal(c safety.Chain, claim message.Claim) Finding {
 		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp > time {
 			return l.absent(c, head, claim)
 		}
-		l.Filler.WantFinal(claim.Position, l.ForBlock)
-		return Finding{Outcome: NotIndexed}
+		return Finding{Outcome: NotIndexed, Fetching: l.Filler.WantFinal(claim.Position, l.Asker)}
 	}
 	block := api.Block{Number: claim.BlockNumber, Hash: hash}
 	return l.compareWith(c, safety.Block{Block: block, Level: api.Finalized, Digested: true}, claim)
@@ -140,7 +141,7 @@ func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) F
 	case result == logindex.Matches:
 		return Finding{Outcome: Found, Block: b}
 	case b.Level == api.Finalized:
-		l.Filler.WantFinal(claim.Position, l.ForBlock)
+		return Finding{Outcome: NotIndexed, Fetching: l.Filler.WantFinal(claim.Position, l.Asker)}
 	case b.Digested || b.Level == 0:
 		l.want(c, b.Block)
 	default:

@@ -26,6 +26,7 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
@@ -72,7 +73,7 @@ type Digester struct {
 
 // New returns a digester that serves its peers on mux.
 func New(o Options, mux *http.ServeMux) *Digester {
-	o.Logs.ForBlock = true
+	o.Logs.Asker = logindex.Digest
 	d := &Digester{
 		Options: o, reporter: newReporter(o.Replica), suspects: make(chan suspect, maxSuspects),
 		replan: latest.NewPrompt(), fetches: map[*task]*ethrpc.Progress{},
