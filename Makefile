@@ -37,6 +37,10 @@ mutants:
 bin/golangci-lint: tools/go.mod tools/go.sum
 	go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint
 
+# The S3 server that a workload's archive needs. It too is pinned apart.
+bin/versitygw: tools/s3/go.mod tools/s3/go.sum
+	go -C tools/s3 build -o ../../$@ github.com/versity/versitygw/cmd/versitygw
+
 # Every chaos seed that has ever failed, one for every two cores.
 regressions:
 	go test -tags regressions -run SeedsThatOnceFailed -parallel $$((($$(nproc) + 1) / 2)) -timeout 60m ./meridian

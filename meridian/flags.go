@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,6 +27,7 @@ type networkFlags struct {
 func (f *networkFlags) declare(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.Belay, "belay", "", "the validator's program (default: the belay beside meridian, or on PATH)")
+	flags.StringVar(&f.S3Server, "s3-server", "", "the program versitygw, for a workload with an archive (default: the one beside meridian, or on PATH)")
 	flags.IntVar(&f.ValidatorCores, "validator-cores", 0, "hold each validator to this many cores, its own if the machine has enough")
 	flags.StringVar(&f.tuning, "tuning", "", "the validators' tuning, in YAML, such as '{election_timeout: 500ms}'")
 	flags.StringVar(&f.DataDir, "data-dir", "", "keep the validators' data folders here, rather than with their logs")
@@ -41,16 +43,24 @@ func (f *networkFlags) complete(cmd *cobra.Command) (err error) {
 	if f.Meridian, err = os.Executable(); err != nil {
 		return err
 	}
-	if f.Belay == "" {
-		f.Belay = filepath.Join(filepath.Dir(f.Meridian), "belay")
-		if _, err := os.Stat(f.Belay); err != nil {
-			f.Belay = "belay"
-		}
-	}
-	if f.Belay, err = exec.LookPath(f.Belay); err != nil {
+	if f.Belay, err = f.find(f.Belay, "belay"); err != nil {
 		return fmt.Errorf("no validator to run: 'make build' makes one, or give --belay: %w", err)
 	}
+	if f.Workload.Cluster.Archive == nil {
+		return nil
+	}
+	if f.S3Server, err = f.find(f.S3Server, "versitygw"); err != nil {
+		return fmt.Errorf("no S3 server to run: 'make bin/versitygw' makes one, or give --s3-server: %w", err)
+	}
 	return nil
+}
+
+// find returns the program that was given, or else the one with that name beside meridian, or on PATH.
+func (f *networkFlags) find(given, name string) (string, error) {
+	if beside, err := exec.LookPath(filepath.Join(filepath.Dir(f.Meridian), name)); given == "" && err == nil {
+		return beside, nil
+	}
+	return exec.LookPath(cmp.Or(given, name))
 }
 
 // mustIsolate reports whether the command is to be run again, in namespaces of its own.

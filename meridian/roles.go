@@ -14,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/replica"
 	"github.com/meridian-network/belay/meridian/internal/sequencer"
 	"github.com/meridian-network/belay/meridian/internal/settlement"
+	"github.com/meridian-network/belay/meridian/internal/store"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
@@ -172,5 +173,20 @@ func floodCommand() *cobra.Command {
 	cmd.Flags().StringVar(&o.With, "with", workload.FloodChecks, "checks, reads, subscriptions, connections or junk")
 	cmd.Flags().Float64Var(&factor, "factor", 10, "its size, as a multiple of the workload's checks a second")
 	requireFlags(cmd, "target")
+	return cmd
+}
+
+func storeCommand() *cobra.Command {
+	var o store.Options
+	cmd := &cobra.Command{
+		Use: "store", Short: "Run the validators' object store: a real S3 server, behind a delay", Args: cobra.NoArgs,
+		Example: "  meridian store --server bin/versitygw --dir data --listen 127.0.0.1:9000 --delay 30ms",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return store.Run(cmd.Context(), o) },
+	}
+	cmd.Flags().StringVar(&o.Server, "server", "versitygw", "the S3 server's program")
+	cmd.Flags().StringVar(&o.Dir, "dir", "", "the folder for its objects")
+	cmd.Flags().StringVar(&o.Listen, "listen", "", "the host:port to serve on")
+	cmd.Flags().DurationVar(&o.Delay, "delay", 0, "how long each request is held back")
+	requireFlags(cmd, "dir", "listen")
 	return cmd
 }

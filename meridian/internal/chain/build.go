@@ -76,29 +76,45 @@ type Draft struct {
 // Build makes a block on a parent. It changes nothing in the node, and takes none of its locks.
 func (n *Node) Build(ctx context.Context, parent common.Hash, c Contents) (*Draft, error) {
 	c.LogsPerTransaction = n.plan.Workload.Traffic.LogsPerTransaction
-	d := &Draft{
-		Block:  &Block{Block: feed.Block{Block: c.Block, Batches: c.Batches}, Parent: parent, Transactions: c.transactionCount()},
-		Record: &history.Block{Chain: c.Chain, Number: c.Number, Parent: parent, Timestamp: c.Timestamp},
+	d, err := n.draft(ctx, c, true)
+	if err == nil {
+		d.link(parent)
 	}
+	return d, err
+}
+
+// draft does all of the building that needs no parent. A block that is about to be served gets its receipts as JSON too.
+func (n *Node) draft(ctx context.Context, c Contents, served bool) (*Draft, error) {
+	d := &Draft{Block: c.block(), Record: &history.Block{Chain: c.Chain, Number: c.Number, Timestamp: c.Timestamp}}
 	receipts, err := expand(ctx, n.plan, &c, d.Record)
 	if err != nil {
 		return nil, err
 	}
-	header := newHeader(parent, &c, receipts.bloom)
+	header := newHeader(&c, receipts.bloom)
 	var parts sync.WaitGroup
-	parts.Go(func() { d.rawReceipts = receipts.rawJSON() })
+	if served {
+		parts.Go(func() { d.rawReceipts = receipts.rawJSON() })
+	}
 	parts.Go(func() { header.TxHash = n.transactions.root(d.Block) })
 	header.ReceiptHash = trieRoot(len(receipts.encoded), func(i int, _ []byte) []byte { return receipts.encoded[i] })
 	parts.Wait()
-	d.body, d.Block.Hash = &body{Header: header, Contents: c}, header.Hash()
-	d.Record.Hash = d.Block.Hash
+	d.body = &body{Header: header, Contents: c}
 	return d, nil
 }
 
-// newHeader returns a header that lacks only the roots of the transactions and the receipts.
-func newHeader(parent common.Hash, c *Contents, bloom types.Bloom) *types.Header {
+// link gives a draft its parent, and so its hash.
+func (d *Draft) link(parent common.Hash) {
+	d.body.Header.ParentHash = parent
+	d.Block.Parent, d.Block.Hash = parent, d.body.Header.Hash()
+	d.Record.Parent, d.Record.Hash = parent, d.Block.Hash
+}
+
+func (c *Contents) block() *Block {
+	return &Block{Block: feed.Block{Block: c.Block, Batches: c.Batches}, Transactions: c.transactionCount()}
+}
+
+func newHeader(c *Contents, bloom types.Bloom) *types.Header {
 	return &types.Header{
-		ParentHash:       parent,
 		UncleHash:        types.EmptyUncleHash,
 		Root:             types.EmptyRootHash,
 		Bloom:            bloom,

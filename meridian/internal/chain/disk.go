@@ -21,6 +21,7 @@ import (
 // disk is a node's folder. Nothing is synced: it survives kill -9, not the loss of power.
 //
 //	journal        a line of JSON for each block stored, each move of the head, and each distortion
+//	history        the blocks below the anchor: see history.go
 //	bodies/HASH    a line of JSON with the header and the descriptor, then for each consumed message:
 //	               | chain | number | log index (uvarints) | content (8 bytes) |
 //

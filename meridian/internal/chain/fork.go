@@ -57,13 +57,16 @@ func (n *Node) anyBlock(hash common.Hash) *Block {
 	if d, ok := n.madeUp.Load(hash); ok {
 		return d.(*Draft).Block
 	}
-	return n.blocks[hash]
+	return n.stored(hash)
 }
 
 // body returns the body of a stored block or a made-up one, as [disk.readBody] does.
 func (n *Node) body(hash common.Hash, whole bool) (*body, error) {
 	if d, ok := n.madeUp.Load(hash); ok {
 		return d.(*Draft).body, nil
+	}
+	if b, ok := n.historicBlocks[hash]; ok {
+		return n.historicBody(b)
 	}
 	return n.disk.readBody(hash, whole)
 }

@@ -7,6 +7,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -53,7 +54,10 @@ type Node struct {
 	plan *traffic.Plan
 	pace traffic.Pace
 	disk *disk
-	feed feed.Server
+	// history is the file of the blocks below the anchor, once they are made. Neither it nor historicBlocks changes after that.
+	history        *os.File
+	historicBlocks map[common.Hash]*Block
+	feed           feed.Server
 
 	transactions transactions
 	// These hold replies in JSON.
@@ -105,6 +109,9 @@ func Open(dir string, plan *traffic.Plan, pace traffic.Pace) (n *Node, err error
 	if n.transactions, err = newTransactions(new(big.Int).SetBytes(pace.ID[:])); err != nil {
 		return nil, err
 	}
+	if err := n.loadHistory(dir); err != nil {
+		return nil, err
+	}
 	n.disk, err = openDisk(dir, n.replay)
 	return n, err
 }
@@ -134,6 +141,9 @@ func (n *Node) Close() error {
 	defer n.mu.Unlock()
 	n.appearance = nil
 	n.refresher.Stop()
+	if n.history != nil {
+		_ = n.history.Close() // It is only read.
+	}
 	return n.disk.journal.Close()
 }
 
@@ -169,8 +179,11 @@ func (n *Node) at(number uint64) *Block {
 func (n *Node) Find(hash common.Hash) *Block {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return n.blocks[hash]
+	return n.stored(hash)
 }
+
+// stored is [Node.Find] for a caller that holds n.mu.
+func (n *Node) stored(hash common.Hash) *Block { return cmp.Or(n.blocks[hash], n.historicBlocks[hash]) }
 
 // Holds reports whether a block is on the node's branch.
 func (n *Node) Holds(b api.Block) bool {

@@ -164,7 +164,7 @@ func (n *Node) pushHead() error {
 // ancestor returns the block at a number below another, or that block itself if it is no higher. It needs n.mu.
 func (n *Node) ancestor(b *Block, number uint64) *Block {
 	for b.Number > number {
-		b = n.blocks[b.Parent]
+		b = n.stored(b.Parent)
 	}
 	return b
 }

@@ -64,7 +64,7 @@ func newDrawer(plan *traffic.Plan, branch func(int) *feed.Branch, status func() 
 		plan: plan, branch: branch, status: status, forks: forks, random: random,
 		kinds:      traffic.NewWeighted(mix.Real, mix.Forged, mix.Future, mix.RolledBack, mix.Expired, mix.Malformed),
 		levels:     traffic.NewWeighted(level.LocalUnsafe, level.CrossUnsafe, level.CrossSafe, level.Finalized),
-		ages:       traffic.NewWeighted(age.Fresh, age.Minutes, age.Oldest),
+		ages:       traffic.NewWeighted(age.Shares()...),
 		chains:     traffic.NewWeighted(plan.Shares...),
 		sizes:      slices.Sorted(maps.Keys(checks.MessagesPerCheck)),
 		lastFallen: make([]common.Hash, len(plan.Chains)),

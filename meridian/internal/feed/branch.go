@@ -39,7 +39,7 @@ type Branch struct {
 	expirySeconds uint64
 }
 
-// Age is a class of messages. The three are in the order of [workload.MessageAge].
+// Age is a class of messages. The four are in the order of [workload.MessageAge].
 type Age int
 
 // The ages of messages.
@@ -50,6 +50,8 @@ const (
 	Minutes
 	// Oldest is the oldest unexpired.
 	Oldest
+	// Window is all that have not expired.
+	Window
 )
 
 const (
@@ -90,6 +92,8 @@ func (b *Branch) Aged(age Age, timestamp, timeout uint64) []Block {
 	switch age {
 	case Fresh:
 		return usable[max(0, len(usable)-fewBlocks):]
+	case Window:
+		return usable
 	case Minutes:
 		if aged := between(usable, before(timestamp, 600), before(timestamp, 60)); len(aged) > 0 {
 			return aged

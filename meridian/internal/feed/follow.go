@@ -53,6 +53,7 @@ func Follow(ctx context.Context, plan *traffic.Plan, urls []string) []*Follower 
 func FollowChain(ctx context.Context, plan *traffic.Plan, chain int, url string) *Follower {
 	anchor, network := plan.Chains[chain].Anchor, plan.Workload.Network
 	branch := &Branch{Highest: anchor, expirySeconds: uint64(network.ExpiryWindow.Seconds())}
+	branch.Blocks = make([]Block, 0, anchor+anchor/64) // room to grow, as a week's blocks take long to copy
 	for number := uint64(1); number <= anchor; number++ {
 		branch.Blocks = append(branch.Blocks, Block{Block: plan.Historic(chain, number)})
 	}

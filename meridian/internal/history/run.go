@@ -115,6 +115,8 @@ type Floor struct{ At, Took Time }
 type Return struct {
 	Node, Disk        string
 	Started, Answered Time
+	// AnsweredOldest is the same for the oldest unexpired blocks, in a run with an archive.
+	AnsweredOldest Time `json:",omitzero"`
 }
 
 // MaxLag is how long after it was due a piece of load may be submitted, and

@@ -82,6 +82,9 @@ type Report struct {
 	AnsweredShare     AnsweredShare    `json:"answered_share"`
 	// ChecksUnanswered were counted, but given up on. They are timed to the run's end.
 	ChecksUnanswered int64 `json:"checks_unanswered"`
+	// OldCheckMs has those of CheckMs that name a block from over an hour before the start, and RecentCheckMs the others.
+	OldCheckMs    Latency `json:"old_check_ms"`
+	RecentCheckMs Latency `json:"recent_check_ms"`
 	// CheckMsApart has the checks that were due in a "halt", a "flood", a "flap", a "burst" or a "slow_link".
 	CheckMsApart       map[string]Latency `json:"check_ms_apart"`
 	ChecksLeftOut      map[string]int64   `json:"checks_left_out"`

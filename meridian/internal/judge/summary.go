@@ -31,6 +31,9 @@ func (r *Report) Summary(w io.Writer) {
 	line("checks", "%.0f/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms, max %.1f ms; longest gap %.0f ms",
 		r.ChecksPerSecond, r.CheckMs.P50, r.CheckMs.P99, r.CheckMs.P999, r.CheckMs.Max, r.LongestGapMs)
 	line("", "%.1f%% left out; p99 in the worst 10 s %.2f ms", 100*r.ChecksLeftOutShare, r.CheckP99Worst10sMs)
+	if old, recent := r.OldCheckMs, r.RecentCheckMs; old.Count > 0 {
+		line("", "of old messages: p50 %.2f ms, p99 %.2f ms; of the others: p50 %.2f ms, p99 %.2f ms", old.P50, old.P99, recent.P50, recent.P99)
+	}
 	line("waits", "p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms; %.1f%% left out; %.3f%% within 1 s, and %.3f%% in the worst 10 s",
 		r.WaitMs.P50, r.WaitMs.P99, r.WaitMs.P999, 100*r.WaitsLeftOutShare, 100*r.AnsweredShare.All, 100*r.AnsweredShare.Worst10s)
 	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
@@ -56,6 +59,9 @@ func (r *Report) summarizeEvents(line liner) {
 			line("return", "%s at %.0f s, disk %s: not seen to answer for new blocks", back.Node, back.AtS, back.Disk)
 		} else {
 			line("return", "%s at %.0f s, disk %s: %.0f ms; check p99 meanwhile %.2f ms", back.Node, back.AtS, back.Disk, back.Ms, back.CheckMs.P99)
+		}
+		if back.OldestMs != 0 {
+			line("", "%.0f ms for the oldest unexpired messages", back.OldestMs)
 		}
 	}
 }

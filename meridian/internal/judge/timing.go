@@ -38,6 +38,8 @@ type timing struct {
 	waits                 histograms[int]
 	due, answered, prompt map[int]int64
 	unanswered            int64
+	// ages has the counted checks, by ageOf.
+	ages histograms[string]
 	// recorded is what is found of the facts' owedChecks.
 	recorded int64
 	// heard has, for each entry point, whether it got a definite answer in each millisecond.
@@ -46,6 +48,7 @@ type timing struct {
 
 func newTiming() timing {
 	return timing{
+		ages:    histograms[string]{},
 		entries: histograms[slot]{}, sequencers: histograms[slot]{}, waits: histograms[int]{},
 		leftOut: map[string]int64{}, waitsLeftOut: map[string]int64{},
 		due: map[int]int64{}, answered: map[int]int64{}, prompt: map[int]int64{}, heard: map[string][]bool{},
@@ -58,6 +61,7 @@ func (t *timing) add(other timing) {
 	t.waits.add(other.waits)
 	addCounts(t.waitsLeftOut, other.waitsLeftOut)
 	addCounts(t.prompt, other.prompt)
+	t.ages.add(other.ages)
 	addCounts(t.leftOut, other.leftOut)
 	addCounts(t.due, other.due)
 	addCounts(t.answered, other.answered)
@@ -124,8 +128,20 @@ func (t *trial) timeCheck(found *findings, asker string, q *history.Check) {
 	} else if !answered {
 		timing.unanswered++
 	}
+	if class == counted {
+		timing.ages.of(t.ageOf(q)).observe(delay)
+	}
 	t.noteHeard(timing, asker, q, answered)
 	t.timeWait(timing, second, q, got)
+}
+
+// ageOf calls a check old if it names a block from over an hour before the start, and otherwise recent.
+func (t *trial) ageOf(q *history.Check) string {
+	const oldSeconds = 3600
+	if slices.ContainsFunc(q.Messages, func(m history.Message) bool { return m.Timestamp+oldSeconds < uint64(t.run.Start/history.Second) }) {
+		return "old"
+	}
+	return "recent"
 }
 
 // noteHeard overlooks questions that are wrong on their face. A validator could
@@ -253,6 +269,7 @@ func (t *trial) reportTiming(r *Report, timing timing) {
 	whole := window{t.run.Start, t.run.Stop}
 	r.CheckMs, r.ChecksUnanswered, r.ChecksLeftOut = t.during(timing.entries, whole, counted).latency(), timing.unanswered, timing.leftOut
 	r.SequencerCheckMs = t.during(timing.sequencers, whole, counted).latency()
+	r.RecentCheckMs, r.OldCheckMs = timing.ages.of("recent").latency(), timing.ages.of("old").latency()
 	r.CheckMsApart = map[string]Latency{}
 	for _, class := range append([]string{apartHalt}, apartEvents...) {
 		r.CheckMsApart[class] = t.during(timing.entries, whole, class).latency()

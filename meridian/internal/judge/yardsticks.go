@@ -19,6 +19,8 @@ type ReturnReport struct {
 	// Ms runs from the start of its process until it said valid for every chain's newest
 	// block. It is zero if that did not happen within a minute, or before the next kill or the end.
 	Ms float64 `json:"ms"`
+	// OldestMs is the same for one of the oldest unexpired blocks of every chain. It is zero too if there is no archive.
+	OldestMs float64 `json:"oldest_ms,omitzero"`
 	// CheckMs has all entry points' checks, by whole seconds, from its start until 5 s after that.
 	CheckMs Latency `json:"check_ms"`
 }
@@ -39,6 +41,9 @@ func (t *trial) reportReturns(r *Report, timing timing) {
 	r.Returns = []ReturnReport{}
 	for _, back := range t.returns {
 		report := ReturnReport{Node: back.Node, Disk: back.Disk, AtS: seconds(back.Started - t.run.Start)}
+		if back.AnsweredOldest != 0 {
+			report.OldestMs = milliseconds(back.AnsweredOldest - back.Started)
+		}
 		if back.Answered != 0 {
 			report.Ms, report.CheckMs = milliseconds(back.Answered-back.Started), t.timed(timing, window{back.Started, back.Answered + afterReturn})
 		}

@@ -48,6 +48,12 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
 
+	if _, err := node.MakeHistory(ctx, nil); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+
 	ctx, cancel := context.WithCancel(ctx)
 	var following sync.WaitGroup
 	defer following.Wait()

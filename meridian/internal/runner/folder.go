@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/meridian/internal/store"
 )
 
 // What a run's folder holds.
@@ -110,8 +111,9 @@ func (r *run) readSecret() (err error) {
 	return err
 }
 
-// RemoveData frees the disk that a finished run's validators took. Logs and the history stay.
-func RemoveData(o Options) (err error) {
+// RemoveData frees the disk that a finished run's validators and their store took. Logs and the history stay.
+func RemoveData(o Options) error {
+	err := os.RemoveAll(store.Objects(filepath.Join(o.Dir, nodesFolder, string(storeNode))))
 	for _, name := range o.Workload.Validators() {
 		err = errors.Join(err, os.RemoveAll(o.dataFolder(string(name))))
 	}

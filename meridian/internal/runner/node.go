@@ -140,8 +140,16 @@ func (n *node) current() *fault.Process {
 // retire stops the node for good.
 func (n *node) retire() error {
 	n.mu.Lock()
+	n.retired = true
+	n.mu.Unlock()
+	return n.stop()
+}
+
+// stop ends the node's process in good order.
+func (n *node) stop() error {
+	n.mu.Lock()
 	p := n.process
-	n.process, n.retired = nil, true
+	n.process = nil
 	n.mu.Unlock()
 	if p == nil {
 		return nil

@@ -56,7 +56,10 @@ func (r *run) place() error {
 		ip, _, _ := net.SplitHostPort(r.nodes[name].addrs[rpcService]) // It was joined above.
 		r.relays = append(r.relays, net.JoinHostPort(ip, strconv.Itoa(ports[i])))
 	}
-	return r.shareCores()
+	if r.Workload.Cluster.Archive != nil {
+		return r.placeStore(ports[len(r.relays)])
+	}
+	return nil
 }
 
 func (r *run) settle(n *node) (ip string, err error) {
@@ -75,7 +78,7 @@ func (r *run) settle(n *node) (ip string, err error) {
 }
 
 func (r *run) ports() ([]int, error) {
-	count := len(r.voters()) // for the floor's relays
+	count := len(r.voters()) + 1 // for the floor's relays, and the store
 	for _, name := range r.Workload.Nodes() {
 		count += services(name)
 	}
@@ -115,6 +118,9 @@ func (r *run) shareCores() error {
 	}
 	for i, n := range validators {
 		n.program.CPUs = cpus[spare+i*r.ValidatorCores:][:r.ValidatorCores]
+	}
+	if r.store != nil {
+		simulated = append(simulated, r.store)
 	}
 	for _, n := range simulated {
 		n.program.CPUs = cpus[:spare]

@@ -2,6 +2,8 @@ package runner
 
 import (
 	"context"
+	"sort"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -32,17 +34,43 @@ func (r *run) timeReturn(n *node, disk workload.Disk) {
 	r.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(r.running, returnPatience)
 		defer cancel()
-		feeds := feed.Follow(ctx, r.plan, r.urls(r.Workload.ChainNodes()))
-		for record.Answered == 0 && sleep.For(ctx, returnPoll) && n.current() == process {
-			var answer api.Answer
-			check, ok := r.newestOfAll(feeds)
-			if ok && r.call(ctx, n, rpcService, &answer, "belay_check", check) == nil && answer.Verdict == api.Valid {
-				record.Answered = history.Now()
-				r.say("%s answers for new blocks, %d ms after its start", n.name, (record.Answered-record.Started)/history.Millisecond)
+		// firstValid returns when the validator first says valid, or zero.
+		firstValid := func(what string, ask func() (api.Check, bool)) history.Time {
+			for sleep.For(ctx, returnPoll) && n.current() == process {
+				var answer api.Answer
+				if check, ok := ask(); ok && r.call(ctx, n, rpcService, &answer, "belay_check", check) == nil && answer.Verdict == api.Valid {
+					r.say("%s answers for %s, %d ms after its start", n.name, what, (history.Now()-record.Started)/history.Millisecond)
+					return history.Now()
+				}
 			}
+			return 0
 		}
+		var oldest sync.WaitGroup
+		if r.store != nil && r.Workload.Network.History.Span > 0 {
+			check := r.oldestOfAll()
+			oldest.Go(func() {
+				record.AnsweredOldest = firstValid("the oldest messages", func() (api.Check, bool) { return check, true })
+			})
+		}
+		feeds := feed.Follow(ctx, r.plan, r.urls(r.Workload.ChainNodes()))
+		record.Answered = firstValid("new blocks", func() (api.Check, bool) { return r.newestOfAll(feeds) })
+		oldest.Wait()
 		r.record.Write(record)
 	})
+}
+
+// oldestOfAll asks about a message of each chain's oldest unexpired block, or of its anchor if all the history has expired.
+func (r *run) oldestOfAll() api.Check {
+	now := uint64(time.Now().Unix())
+	check := api.Check{MinLevel: api.Finalized, Executing: api.Executing{Timestamp: hexutil.Uint64(now)}}
+	for i, pace := range r.plan.Chains {
+		expired := sort.Search(int(pace.Anchor-1), func(k int) bool {
+			return pace.Timestamp(uint64(k+1))+uint64(r.Workload.Network.ExpiryWindow.Seconds()) >= now
+		})
+		block := r.plan.Historic(i, uint64(expired+1))
+		check.Messages = append(check.Messages, r.plan.Message(block.Message(0)))
+	}
+	return check
 }
 
 // newestOfAll asks about a message of each chain's newest block, unless a chain lacks that block.

@@ -44,6 +44,8 @@ type Options struct {
 	DataDir string
 	// Belay and Meridian are the programs to run.
 	Belay, Meridian string
+	// S3Server is the program versitygw, for a workload with an archive.
+	S3Server string
 	// Progress gets a line for each thing that happens.
 	Progress io.Writer
 
@@ -69,12 +71,15 @@ type run struct {
 	resumed bool
 	// oldBelay says that the validators' program is from before several nodes, block times and keys.
 	oldBelay bool
-	plan     *traffic.Plan
-	record   *history.Writer
-	network  *fault.Network // nil on a machine's own network
+	// preparing is set in the first of two stages, and founded once that has founded the cluster.
+	preparing, founded bool
+	plan               *traffic.Plan
+	record             *history.Writer
+	network            *fault.Network // nil on a machine's own network
 	// witness is a host that no partition touches, for probes of slow links, and for floods.
 	witness *fault.Host
 	nodes   map[workload.Node]*node
+	store   *node // nil unless the workload has an archive
 	// relays are the addresses at which the floor is measured, one for each voter.
 	relays    []string
 	secret    [32]byte
@@ -180,13 +185,19 @@ func startInTime(ctx context.Context, o Options, endless bool) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	warmUp := warmUpFor(o.Workload)
+	warmUp := o.warmUp()
 	for attempt := 1; ; attempt++ {
+		w := *o.Workload
+		o.Workload, w.Network.History.Until = &w, 0
+		if o.needsPreparing() {
+			w.Network.History.Until = time.Now().Unix()
+		}
 		if o.Hosts == nil {
 			o.Start = time.Now().Add(warmUp).Truncate(time.Second)
 		}
-		r := &run{Options: o, endless: endless, network: network, plan: traffic.NewPlan(o.Workload, o.Start), say: narrator(o.Progress, o.Start)}
-		err := r.start(ctx)
+		r := &run{Options: o, endless: endless, network: network}
+		r.startAt(o.Start)
+		err := r.start(ctx, warmUp)
 		if err == nil {
 			return r, nil
 		}
@@ -199,11 +210,13 @@ func startInTime(ctx context.Context, o Options, endless bool) (*run, error) {
 	}
 }
 
-func warmUpFor(w *workload.Workload) time.Duration {
-	past := w.Network.History
-	historicMessages := time.Duration(past.Span.Seconds() * past.MessagesPerSecond)
-	return 6*time.Second + time.Duration(len(w.Nodes()))*50*time.Millisecond +
-		historicMessages*20*time.Microsecond + 50*w.Network.LinkDelay
+func (o *Options) warmUp() time.Duration {
+	w := o.Workload
+	warmUp := 6*time.Second + time.Duration(len(w.Nodes()))*50*time.Millisecond + 50*w.Network.LinkDelay
+	if !o.needsPreparing() {
+		warmUp += historyTime(w)
+	}
+	return warmUp
 }
 
 // playOnce plays the events, and returns when they and the duration are over.

@@ -29,25 +29,39 @@ var errLate = errors.New("not ready in time")
 const resumePatience = time.Minute
 
 // start brings up this machine's nodes, and returns once they are ready.
-func (r *run) start(ctx context.Context) (err error) {
+func (r *run) start(ctx context.Context, warmUp time.Duration) (err error) {
 	if lastAlive, resumed := r.lastPulse(); resumed {
 		return r.resume(ctx, lastAlive)
 	}
 	r.say("starting %s: %d chains, %d validators, %d entry points", r.Workload.Name,
 		r.Workload.Network.Chains, len(r.Workload.Validators()), r.Workload.Cluster.EntryPoints)
-	ctx, cancel := context.WithDeadlineCause(ctx, r.Start, errLate)
-	defer cancel()
 	if err := r.freshFolder(); err != nil {
 		return err
 	}
-	anchors, err := r.launchSimulated(ctx)
+	if err := r.setUp(ctx); err != nil {
+		return err
+	}
+	if r.needsPreparing() {
+		if err := r.makeHistory(ctx, warmUp); err != nil {
+			return err
+		}
+	}
+	if err := r.shareCores(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, r.Start, errLate)
+	defer cancel()
+	anchors, err := r.launchSimulated(ctx, r.Workload.Nodes())
 	if err != nil {
 		return err
 	}
 	if _, err := r.fetchAnchors(ctx, r.Workload.Replicas()); err != nil {
 		return err
 	}
-	if err := r.launchValidators(ctx, anchors, true); err != nil {
+	if r.needsPreparing() { // A validator that saw no new block for long would take the nodes for frozen.
+		sleep.Until(ctx, r.Start.Add(-warmUp))
+	}
+	if err := r.launchValidators(ctx, anchors, !r.founded); err != nil {
 		return err
 	}
 	if err := r.awaitReady(ctx); err != nil {
@@ -69,7 +83,13 @@ func (r *run) resume(ctx context.Context, lastAlive time.Time) error {
 	r.say("taking up the run again, after %v", time.Since(lastAlive).Round(time.Millisecond))
 	ctx, cancel := context.WithTimeout(ctx, resumePatience)
 	defer cancel()
-	anchors, err := r.launchSimulated(ctx)
+	if err := r.setUp(ctx); err != nil {
+		return err
+	}
+	if err := r.shareCores(); err != nil {
+		return err
+	}
+	anchors, err := r.launchSimulated(ctx, r.Workload.Nodes())
 	if err != nil {
 		return err
 	}
@@ -82,22 +102,30 @@ func (r *run) resume(ctx context.Context, lastAlive time.Time) error {
 	return nil
 }
 
-// launchSimulated starts all but the validators, and returns the anchors: the chains', then settlement's.
-func (r *run) launchSimulated(ctx context.Context) (anchors []control.Anchor, err error) {
+// setUp gives every node its place.
+func (r *run) setUp(ctx context.Context) (err error) {
 	if r.record, err = history.Create(r.path(historyFolder), "runner"); err != nil {
-		return nil, err
+		return err
 	}
 	r.cleanups = append(r.cleanups, r.record.Close)
 	r.oldBelay = isOld(ctx, r.Belay)
 	if err := errors.Join(r.readSecret(), r.checkBelayIsNewEnough(), r.place()); err != nil {
-		return nil, err
+		return err
 	}
 	r.cleanups = append(r.cleanups, r.retireAll)
 	for _, n := range r.local(r.Workload.Nodes()) {
 		n.program.Log = filepath.Join(n.dir, "log")
-		if err := os.MkdirAll(n.dir, 0o755); err != nil {
-			return nil, err
-		}
+		err = errors.Join(err, os.MkdirAll(n.dir, 0o755))
+	}
+	return err
+}
+
+// launchSimulated starts the store and those of some nodes that are not validators, and returns the anchors: the chains', then settlement's.
+func (r *run) launchSimulated(ctx context.Context, names []workload.Node) ([]control.Anchor, error) {
+	if err := r.launchStore(); err != nil {
+		return nil, err
+	}
+	for _, n := range r.local(names) {
 		if !n.name.IsValidator() {
 			n.program.Path, n.program.Args = r.Meridian, r.roleArgs(n)
 			if err := n.launch(); err != nil {

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func (r *run) found(ctx context.Context, n *node, file string) error {
 func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 	w := r.Workload
 	c := config.Config{
-		Cluster: fmt.Sprint("meridian-", r.Start.Unix()), Name: string(n.name), DataDir: r.dataFolder(string(n.name)),
+		Cluster: fmt.Sprint("meridian-", cmp.Or(w.Network.History.Until, r.Start.Unix())), Name: string(n.name), DataDir: r.dataFolder(string(n.name)),
 		Listen:        config.Listen{RPC: n.addrs[rpcService], Admin: n.addrs[adminService], Peer: n.addrs[peerService]},
 		JWTSecretFile: r.path(secretFile),
 		InsecurePeers: r.Hosts != nil,
@@ -72,7 +73,7 @@ func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 				Inbox: traffic.BatchInbox,
 			},
 		},
-		Tuning: r.Tuning,
+		Tuning: r.Tuning, Archive: r.archive(),
 	}
 	for i, name := range w.ChainNodes() {
 		c.Network.Chains = append(c.Network.Chains, r.follow(name, anchors[i]))

@@ -53,7 +53,7 @@ func (r *round) draw(ctx context.Context, quota int) (bundles []bundle) {
 		}
 	}
 	sources := traffic.NewWeighted(weights...)
-	ages := traffic.NewWeighted(t.MessageAge.Fresh, t.MessageAge.Minutes, t.MessageAge.Oldest)
+	ages := traffic.NewWeighted(t.MessageAge.Shares()...)
 	for size := min(max(quota/bundlesPerBlock, 1), maxBundle); quota > 0; quota -= size {
 		source := sources.Pick(r.random.Float64())
 		if branches[source] == nil {

@@ -126,7 +126,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.node.Close()) }()
-	if err := s.resume(); err != nil {
+	if err := s.resume(ctx); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := s.node.Appear(workload.Node(name), s.history, o.Restart); err != nil {
@@ -136,9 +138,9 @@ func Run(ctx context.Context, o Options) (err error) {
 }
 
 // resume makes whatever is missing up to the anchor, and takes up where the last process left off.
-func (s *sequencer) resume() (err error) {
-	for head := s.node.Head(); head == nil || head.Number < s.pace.Anchor; head = s.node.Head() {
-		if err := s.extendHistory(head); err != nil {
+func (s *sequencer) resume(ctx context.Context) (err error) {
+	if s.node.At(s.pace.Anchor) == nil {
+		if err := s.makeAnchor(ctx); err != nil {
 			return err
 		}
 	}
@@ -154,13 +156,12 @@ func (s *sequencer) resume() (err error) {
 	return s.move(head, history.Publish)
 }
 
-func (s *sequencer) extendHistory(head *chain.Block) error {
-	// The genesis block has no logs.
-	parent, block := common.Hash{}, traffic.Block{Chain: s.options.Index, Timestamp: s.pace.Timestamp(0), Layers: make([]traffic.Layer, 1)}
-	if head != nil {
-		parent, block = head.Hash, s.plan.Historic(s.options.Index, head.Number+1)
+func (s *sequencer) makeAnchor(ctx context.Context) error {
+	parent, err := s.node.MakeHistory(ctx, s.contents)
+	if err != nil {
+		return err
 	}
-	b, err := s.build(context.Background(), parent, chain.Contents{Block: block})
+	b, err := s.build(ctx, parent, chain.Contents{Block: s.plan.Historic(s.options.Index, s.pace.Anchor)})
 	if err != nil {
 		return err
 	}

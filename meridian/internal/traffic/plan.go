@@ -42,27 +42,35 @@ type Plan struct {
 
 // NewPlan lays out a run that begins at start.
 func NewPlan(w *workload.Workload, start time.Time) *Plan {
+	anchored, settling := start, start
+	if until := w.Network.History.Until; until != 0 {
+		// Settlement then has a block at the very start, as by its old anchor it would look frozen.
+		anchored, settling = time.Unix(until, 0), start.Add(-w.Settlement.BlockTime)
+	}
 	p := &Plan{
 		Workload: w, Start: start,
-		Settlement: Pace{ID: SettlementID, BlockTime: w.Settlement.BlockTime, start: start},
+		Settlement: Pace{ID: SettlementID, BlockTime: w.Settlement.BlockTime, start: settling, anchored: anchored},
 		Shares:     Shares(w.Network.Chains, w.Traffic.ChainSkew),
 		users:      NewZipf(w.Network.Users, w.Traffic.UserSkew),
 	}
 	for i := range w.Network.Chains {
 		blockTime := w.BlockTime(i)
 		anchor := max(1, uint64(w.Network.History.Span/blockTime))
-		p.Chains = append(p.Chains, Pace{ID: ChainID(i), Anchor: anchor, BlockTime: blockTime, start: start})
+		p.Chains = append(p.Chains, Pace{ID: ChainID(i), Index: i, Anchor: anchor, BlockTime: blockTime, start: start, anchored: anchored})
 	}
 	return p
 }
 
 // Pace ties a chain's block numbers to time. The anchor is the block of the run's start.
 type Pace struct {
-	ID        message.ChainID
+	ID message.ChainID
+	// Index says which of the workload's chains it is. It is 0 for settlement.
+	Index     int
 	Anchor    uint64
 	BlockTime time.Duration
 
-	start time.Time
+	// anchored is when the anchor was made. That is the start, or earlier if a long history had to be prepared.
+	start, anchored time.Time
 }
 
 // Due returns when a block is to be published.
@@ -71,7 +79,12 @@ func (p Pace) Due(number uint64) time.Time {
 }
 
 // Timestamp returns a block's timestamp.
-func (p Pace) Timestamp(number uint64) uint64 { return uint64(p.Due(number).Unix()) }
+func (p Pace) Timestamp(number uint64) uint64 {
+	if number <= p.Anchor {
+		p.start = p.anchored
+	}
+	return uint64(p.Due(number).Unix())
+}
 
 // NumberAt returns the last block due by t, or the anchor before the run.
 func (p Pace) NumberAt(t time.Time) uint64 {

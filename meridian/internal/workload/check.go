@@ -140,7 +140,7 @@ func (c *checker) traffic(t Traffic) {
 	atLeast(c, "traffic.sources_per_chain", t.SourcesPerChain, 0)
 	atLeast(c, "traffic.logs_per_transaction", t.LogsPerTransaction, 0)
 	atLeast(c, "traffic.other_logs_per_message", t.OtherLogsPerMessage, 0)
-	c.shares("traffic.message_age", t.MessageAge.Fresh, t.MessageAge.Minutes, t.MessageAge.Oldest)
+	c.shares("traffic.message_age", t.MessageAge.Shares()...)
 	within(c, "traffic.same_timestamp_share", t.SameTimestampShare, 0, 1)
 	for _, chain := range slices.Sorted(maps.Keys(t.AcceptAtOverrides)) {
 		c.chain(fmt.Sprint("traffic.accept_at_overrides.", chain), chain)

@@ -55,6 +55,8 @@ type NodeCounts struct {
 type History struct {
 	Span              time.Duration `yaml:"span"`
 	MessagesPerSecond float64       `yaml:"messages_per_second"`
+	// Until is when the history ends, in Unix seconds, or zero for the run's start. The runner sets it for its nodes.
+	Until int64 `yaml:"until,omitempty"`
 }
 
 // Settlement is the pace of the settlement chain.
@@ -106,7 +108,12 @@ type MessageAge struct {
 	Fresh   float64 `yaml:"fresh"`
 	Minutes float64 `yaml:"minutes"`
 	Oldest  float64 `yaml:"oldest"`
+	// Window is drawn evenly from all that have not expired.
+	Window float64 `yaml:"window,omitempty"`
 }
+
+// Shares returns the shares in the order of the fields.
+func (a MessageAge) Shares() []float64 { return []float64{a.Fresh, a.Minutes, a.Oldest, a.Window} }
 
 // Checks is what the entry points ask. The sequencers' own checks come on top.
 type Checks struct {

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/meridian-network/belay/meridian/internal/runner"
+	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// The history is twice the validators' disk budget, so a part of it is only in the store.
+const archived = `
+name: archived
+seed: 14
+duration: 12s
+network:
+  chains: 2
+  block_time: 1s
+  expiry_window: 2h
+  history: {span: 2h, messages_per_second: 4}
+  nodes: {per_chain: 2}
+settlement: {block_time: 1s, batch_interval: 2s, finality_delay: 2s}
+cluster: {voters: 3, entry_points: 1, archive: {delay: 30ms}}
+traffic: {messages_per_second: 50, message_age: {fresh: 0.5, window: 0.5}}
+checks: {per_second: 50, messages_per_check: {1: 0.9, 8: 0.1}}
+events:
+  - {at: 4s, do: kill, node: follower, for: 2s, disk: empty}
+`
+
+func TestOldHistoryIsCheckedFromARealStore(t *testing.T) {
+	t.Parallel()
+	dir, file := meridiantest.Folder(t), filepath.Join(t.TempDir(), "archived.yaml")
+	if err := os.WriteFile(file, []byte(archived), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	t.Log(succeed(t, "run", file, "--out", dir, "--s3-server", s3test.Program(t), "--tuning", "{index_budget_mb: 2}"))
+	var report struct {
+		Old struct {
+			Count int
+			Max   float64
+		} `json:"old_check_ms"`
+		Returns []struct {
+			OldestMs float64 `json:"oldest_ms"`
+		}
+	}
+	readJSON(t, filepath.Join(dir, runner.ReportJSON), &report)
+	if report.Old.Count == 0 || report.Old.Max < 30 {
+		t.Errorf("no check waited for the store: %+v", report.Old)
+	}
+	if len(report.Returns) != 1 || report.Returns[0].OldestMs == 0 {
+		t.Errorf("the emptied validator did not answer for the oldest messages: %+v", report.Returns)
+	}
+	if left := processesIn(t, dir); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
