@@ -1,5 +1,8 @@
 # Witnesses: what a verdict must have heard
 
+A *witness* was our word for a reading of a chain's head, or of settlement's, that bears a block out. [Several nodes](nodes.md) has since
+replaced it with the rule for when a block stands, and has removed the shortcut for slow witnesses. The part about settlement still holds.
+
 ## The problem
 
 The agreed state says what the chains showed when somebody last reported. A verdict also needs to know that this is still
