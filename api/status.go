@@ -196,8 +196,10 @@ type Backfill struct {
 
 // Member is a validator as another sees it.
 type Member struct {
-	Name    string         `json:"name"`
-	Peer    string         `json:"peer"`
+	Name string `json:"name"`
+	Peer string `json:"peer"`
+	// RPC is the host and port at which it last said that it serves clients and the console.
+	RPC     string         `json:"rpc,omitempty"`
 	Voter   bool           `json:"voter"`
 	Alive   bool           `json:"alive"`
 	Applied hexutil.Uint64 `json:"applied"`

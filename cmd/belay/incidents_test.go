@@ -95,3 +95,15 @@ func TestAnOperatorFindsADeadChainAndAbandonsIt(t *testing.T) {
 	outcome{0, "retired"}.eventuallyOf(t, with("status")...)
 	outcome{0, "902"}.eventuallyOf(t, with("nodes")...)
 }
+
+func TestACycleIsShownAsARing(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	background(t, "serve", "--config", path)
+	hello := chaintest.Emit("hello")
+	fromA, fromB := n.a.genesis.Foresee(1, hello), n.b.genesis.Foresee(1, hello)
+	a, b := n.a.Add(chaintest.Consume(fromB), hello), n.b.Add(chaintest.Consume(fromA), hello)
+	ring := fmt.Sprintf("┌> chain 901 block %v needs a log of │ chain 902 block %v, which needs a log of └─ the first again", a.Block, b.Block)
+	outcome{0, ring}.eventuallyOf(t, "notices", "--config", path)
+}

@@ -93,9 +93,24 @@ func (o *output) notice(notice api.Notice) error {
 		if !notice.Time.IsZero() {
 			o.line("Issued %s.", timeText(notice.Time))
 		}
+		o.ring(notice.Ring)
 		o.falls(notice.Chains)
 		o.line("")
 	})
+}
+
+// ring shows a cycle, in which each block waits for the next, and the last for the first.
+func (o *output) ring(blocks []api.ChainBlock) {
+	for i, b := range blocks {
+		corner, needs := "│ ", ", which needs a log of"
+		if i == 0 {
+			corner, needs = "┌>", " needs a log of"
+		}
+		o.line("  %s %s%s", corner, chainBlockText(b), needs)
+	}
+	if len(blocks) > 0 {
+		o.line("  └─ the first again")
+	}
 }
 
 func (o *output) falls(falls []api.Fall) {

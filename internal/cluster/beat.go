@@ -17,7 +17,8 @@ type beat struct {
 	// Work, in a reply, is what was last given to [Health.SetWork].
 	Work []byte
 	// Overloaded is set while its clients offer it more than it can do.
-	Overloaded bool `rlp:"optional"`
+	Overloaded bool   `rlp:"optional"`
+	RPC        string `rlp:"optional"`
 }
 
 type comparison uint8
@@ -30,7 +31,7 @@ const (
 
 func (p *Health) beat() beat {
 	snapshot := p.Replica.Load()
-	return beat{Index: snapshot.Index, Fingerprint: snapshot.Sum, Working: p.works() && !p.Diverged(), Overloaded: p.standing.Load().overloaded}
+	return beat{RPC: p.RPC, Index: snapshot.Index, Fingerprint: snapshot.Sum, Working: p.works() && !p.Diverged(), Overloaded: p.standing.Load().overloaded}
 }
 
 // compare holds a peer's fingerprint against our own at the same index. Of two

@@ -24,7 +24,9 @@ const (
 
 // HealthOptions say whose view it is.
 type HealthOptions struct {
-	Name    string
+	Name string
+	// RPC is where this validator serves clients, which its peers pass on to people.
+	RPC     string
 	Replica *Replica
 	Members func() []raftlog.Member
 	Mesh    Mesh
@@ -169,6 +171,6 @@ func (p *Health) Describe(member raftlog.Member) api.Member {
 		}
 		heard = l.heard.Load()
 	}
-	described.Alive, described.Applied = heard.alive(), hexutil.Uint64(heard.Index)
+	described.Alive, described.Applied, described.RPC = heard.alive(), hexutil.Uint64(heard.Index), heard.RPC
 	return described
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"net"
 	"net/url"
 	"regexp"
 	"strings"
@@ -11,6 +12,15 @@ import (
 type ListenTLS struct {
 	CertFile string `yaml:"cert_file"`
 	KeyFile  string `yaml:"key_file"`
+}
+
+// PublicAddress returns where others can reach the RPC listener. One that listens on every address is given the peer listener's host.
+func (l Listen) PublicAddress() string {
+	host, port, _ := net.SplitHostPort(l.RPC)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(l.Peer)
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // Limits bound what clients and chains' nodes can make a validator use. Zero means the default.

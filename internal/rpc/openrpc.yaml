@@ -545,6 +545,7 @@ components:
             properties:
               name: { type: string }
               peer: { type: string }
+              rpc: { type: string }
               voter: { type: boolean }
               alive: { type: boolean }
               applied: { $ref: "#/components/schemas/Quantity" }

@@ -83,7 +83,8 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	door.Registry, door.Log = v.metrics.registry, logger
 	server := rpc.New(v, door)
 	v.health.Overloaded = server.Overloaded
-	server.Mount("/", console.Handler())
+	timeline := new(console.Timeline)
+	server.Mount("/", console.Handler(timeline))
 	v.serveOperations(server)
 
 	// Peers are served until the log has closed, so that it can hand over its leadership.
@@ -102,6 +103,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	group.Go(func() error { return v.replica.Follow(running) })
 	group.Go(func() error { return v.follow(running) })
 	group.Go(func() error { return v.haltWhenTripped(running) })
+	group.Go(func() error { timeline.Run(running, v.metrics.registry); return nil })
 	group.Go(func() error { v.keepHistory(running); return nil })
 	group.Go(func() error { v.health.Run(running); return nil })
 	group.Go(func() error { v.confirmer.Run(running); return nil })
@@ -135,7 +137,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	v.tripwire = autohalt.New(cfg.AutoHalt)
 	v.replica = cluster.NewReplica(v.log, logger, v.observe)
 	v.health = cluster.NewHealth(cluster.HealthOptions{
-		Name: cfg.Name, Replica: v.replica, Members: v.log.Members, Mesh: v.mesh, Logger: logger,
+		Name: cfg.Name, RPC: cfg.Listen.PublicAddress(), Replica: v.replica, Members: v.log.Members, Mesh: v.mesh, Logger: logger,
 	})
 	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log, v.mesh)
 	v.history.Store(new(diagnosis.History))

@@ -1,10 +1,10 @@
-// Package console is the page that an operator watches: each chain's blocks by
-// level, each cascade, why a block stands where it does, and the validators'
-// health.
+// Package console is the page that an operator watches: what is wrong, each chain's
+// blocks by level, each cascade, why a block stands where it does, and the health of
+// the nodes and the validators.
 //
-// The page is static, and needs no build step. It only reads, and it learns
-// everything from the public JSON-RPC methods of the validator that served it,
-// so it can show nothing that a client would not be told.
+// The page is static, and needs no build step. It only reads, and it learns everything
+// from the public JSON-RPC methods and metrics of the validator that served it, so it
+// can show nothing that a client would not be told.
 package console
 
 import (
@@ -21,11 +21,12 @@ const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-a
 
 // Handler serves the console at "/" and its files below "/static/". The page
 // posts its JSON-RPC calls to the address that it was loaded from.
-func Handler() http.Handler {
+func Handler(timeline *Timeline) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, files, "static/index.html")
 	})
+	mux.Handle("GET /timeline", timeline)
 	mux.Handle("GET /static/{file}", http.FileServerFS(files))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/diagnosis"
 	"github.com/meridian-network/belay/internal/rpc/console"
 	"github.com/meridian-network/belay/message"
 )
@@ -21,10 +23,11 @@ import (
 // script is a validator that says what the test tells it to, for states that are
 // too large or too brief to stage on a real network.
 type script struct {
-	mu      sync.Mutex
-	status  api.Status
-	notices []api.Notice
-	refusal error
+	mu       sync.Mutex
+	status   api.Status
+	notices  []api.Notice
+	refusal  error
+	timeline console.Timeline
 }
 
 const head = 5000
@@ -36,7 +39,7 @@ func block(number int) *api.Block {
 }
 
 func serve(t *testing.T, chains int) (*script, *httptest.Server) {
-	s := &script{status: api.Status{Settlement: api.SettlementStatus{Head: block(800), Finalized: block(736)}}}
+	s := &script{status: api.Status{Settlement: api.SettlementStatus{ChainID: id(-1), Head: block(800), Finalized: block(736)}}}
 	for chain := range chains {
 		s.status.Chains = append(s.status.Chains, api.ChainStatus{ChainID: id(chain), Heads: api.Heads{
 			LocalUnsafe: block(head), CrossUnsafe: block(head - chain%3), CrossSafe: block(head - 8 - chain%5), Finalized: block(head - 450),
@@ -47,7 +50,7 @@ func serve(t *testing.T, chains int) (*script, *httptest.Server) {
 		t.Fatal(err)
 	}
 	mux.Handle("POST /", methods)
-	mux.Handle("GET /", console.Handler())
+	mux.Handle("GET /", console.Handler(&s.timeline))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return s, server
@@ -56,7 +59,6 @@ func serve(t *testing.T, chains int) (*script, *httptest.Server) {
 func (s *script) change(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.status.Chains = append([]api.ChainStatus(nil), s.status.Chains...) // A reply may still hold the old ones.
 	f()
 }
 
@@ -64,7 +66,7 @@ func (s *script) change(f func()) {
 func (s *script) cascade(via func(chain int) int) {
 	s.change(func() {
 		s.status.Notice++
-		notice := api.Notice{Number: s.status.Notice, Cause: api.CauseRollback, Fault: api.ChainBlock{ChainID: id(0), Block: *block(head - 3)}}
+		notice := api.Notice{Number: s.status.Notice, Time: time.Now(), Cause: api.CauseRollback, Fault: api.ChainBlock{ChainID: id(0), Block: *block(head - 3)}}
 		for chain := range s.status.Chains {
 			status := &s.status.Chains[chain]
 			fall := api.Fall{
@@ -85,13 +87,16 @@ func (s *script) cascade(via func(chain int) int) {
 func (s *script) Status() (api.Status, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.status, s.refusal
+	status := s.status
+	status.Chains = slices.Clone(status.Chains)
+	new(diagnosis.History).Explain(time.Now(), &status)
+	return status, s.refusal
 }
 
 func (s *script) Notices(after hexutil.Uint64) []api.Notice {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.notices[after:]
+	return slices.Clone(s.notices[after:])
 }
 
 func (s *script) Halts() []api.Halt {
@@ -102,7 +107,7 @@ func (s *script) Halts() []api.Halt {
 func (s *script) Node() api.Node {
 	node := api.Node{Name: "validator-0", Cluster: "scripted", Ready: true, Leader: "validator-1"}
 	for i := range 3 {
-		node.Members = append(node.Members, api.Member{Name: fmt.Sprint("validator-", i), Voter: true, Alive: i < 2})
+		node.Members = append(node.Members, api.Member{Name: fmt.Sprint("validator-", i), RPC: fmt.Sprint("v", i, ".example:9650"), Voter: true, Alive: i < 2})
 	}
 	return node
 }
@@ -123,20 +128,37 @@ func TestEveryChainOfALargeNetworkFitsOneScreen(t *testing.T) {
 		}
 		return 0
 	})
-	s.change(func() { s.status.Chains[7].Silent, s.status.Chains[7].Heads.LocalUnsafe = true, nil })
+	s.change(func() {
+		s.status.Chains[7].Problems = []api.Problem{{Kind: api.ProblemSilent, Detail: "no node answers"}}
+		s.status.Chains[7].Heads.LocalUnsafe = nil
+	})
 	p := open(t, server.URL)
 
 	p.until(`all("[data-chain]").length === 120 && all("#cascade .fall").length === 120`)
 	p.screenshot("many-chains")
-	p.until(`all("[data-chain]").every(lane => lane.getBoundingClientRect().bottom <= innerHeight)`)
+	p.until(`all("#cascade .fall").every(fall => fall.getBoundingClientRect().bottom <= innerHeight)`)
+	p.until(`all("#chains")[0].offsetHeight <= innerHeight - 200`)
 	p.until(`all(".lane .run").every(run => run.firstChild.getBoundingClientRect().left >= run.getBoundingClientRect().left - 1)`)
 	p.until(`text("#cascade-title").includes("480 blocks on 120 chains")`)
 
 	p.click("#troubled")
 	p.until(`all("[data-chain]").length === 13 && text("[data-chain='908']").includes("silent")`)
-	p.until(`text("[data-chain='906']").includes("owes rebuild") && all("[data-chain='906'] .fallen").length === 4`)
+	p.until(`text("[data-chain='906']").includes("rebuild owed") && all("[data-chain='906'] .fallen").length === 4`)
 	p.do(chromedp.SendKeys("#filter", "916"))
 	p.until(`all("[data-chain]").length === 1`)
+
+	t.Log("once the incident is over, its cascade makes way for the chains")
+	s.change(func() {
+		for i := range s.status.Chains {
+			s.status.Chains[i] = s.status.Chains[1]
+			s.status.Chains[i].ChainID = id(i)
+		}
+		s.notices[0].Time = time.Now().Add(-7 * time.Minute)
+	})
+	p.do(chromedp.Navigate(server.URL + "?again"))
+	p.until(`all("#cascades.old").length && text("#cascade-title").includes("7 min ago") && all("[data-chain]").length === 120`)
+	p.until(`all("[data-chain]").every(lane => lane.getBoundingClientRect().bottom <= innerHeight)`)
+	p.screenshot("many-chains-calm")
 }
 
 func TestPageSaysWhatItCannotVouchFor(t *testing.T) {
@@ -155,6 +177,7 @@ func TestPageSaysWhatItCannotVouchFor(t *testing.T) {
 
 	s.change(func() { s.refusal = &api.Error{Code: api.CodeRetry, Message: "no quorum"} })
 	p.until(`text(".cut-off").includes("cannot vouch") && document.title.startsWith("CUT OFF") && all("body.stale").length`)
+	p.until(`!text("#members").includes("down") && all(".cut-off a[href='http://v1.example:9650/']").length`)
 	p.screenshot("cut-off")
 	s.change(func() { s.refusal = nil })
 	p.until(`!all(".cut-off, body.stale").length`)

@@ -30,7 +30,7 @@ func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
 	p.until(`text("#notices").includes("Rollback")`)
 	p.click("#notices a[href='#notice/1']")
 	p.until(`text("#cascade").includes("consumed from 902") && !text("#cascade").includes("904")`)
-	p.until(`text("[data-chain='903']").includes("owes rebuild") && all("[data-chain='903'] .fallen").length`)
+	p.until(`text("[data-chain='903']").includes("rebuild owed") && all("[data-chain='903'] .fallen").length`)
 	p.until(`all("[data-chain='902'] .rebuilt").length && !all("[data-chain='904'] :is(.rebuilt, .fallen)").length`)
 	p.click("#cascade .hop:last-child .fall a")
 	p.until(`text("#block .standing") === "invalid" && /chain 903.*chain 902.*chain 901.*Rollback/s.test(text("#block .path"))`)
@@ -55,4 +55,6 @@ func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
 		t.Fatal(err)
 	}
 	p.until(`!all(".halted").length && /Resumed .* by grace/.test(text("#halts"))`)
+	p.until(`all("#timeline .valid")[0]?.getBBox().height > 0 && all("#timeline .notice").length && all("#timeline .halt").length === 1`)
+	p.until(`all("#members a").some(link => link.href === "` + network.Validators[1].RPC + `/")`)
 }

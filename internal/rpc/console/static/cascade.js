@@ -1,6 +1,6 @@
 // The list of notices, and the cascade that is chosen: a notice's, or an imagined one.
 
-import { h, byID, draw, table, cells, levels, decimal, height, count, clock, sum, noticeHref, blockLink, chainBlockLink } from "./view.js";
+import { h, byID, draw, table, cells, levels, decimal, label, height, count, clock, ago, sum, noticeHref, blockLink, chainBlockLink } from "./view.js";
 import { picture, connect, blocksLost, chipsAbove } from "./picture.js";
 
 export const causes = {
@@ -9,7 +9,12 @@ export const causes = {
   "cycle": "Circular support",
   "settlement-conflict": "Conflict with settlement",
   "settlement-reorg": "Settlement reorganized",
+  "abandoned": "Chain abandoned",
 };
+
+// A cascade is news for this long, or while a rebuild is owed for it. Then it turns grey, and makes way.
+const newsMs = 2 * 60_000;
+const narrowBelow = 560; // pixels
 
 export function damage(falls) {
   const fallen = falls.filter((fall) => fall.firstReplaced);
@@ -23,11 +28,11 @@ export function drawNotices(state) {
   const { notices } = state;
   const shown = shownNotice(state);
   draw(byID("notices"), [notices.length, notices.at(-1)?.number, shown?.number], () => notices.length === 0 ? h("span.soft", "None so far.") :
-    table(["No.", "Cause", "Chain", "Reached", "Blocks"], notices.toReversed().map((notice) => {
+    table(["No.", "UTC", "Cause", "At", "Chains", "Blocks"], notices.toReversed().map((notice) => {
       const link = (text) => h("a", { href: noticeHref(notice.number) }, text);
       const falls = notice.chains ?? [];
       return h(`tr.${notice === shown ? "chosen" : ""}`, cells(
-        link(Number(notice.number)), link(causes[notice.cause] ?? notice.cause), decimal(notice.fault.chainID), falls.length, sum(falls, blocksLost)));
+        link(Number(notice.number)), notice.time ? clock(notice.time).slice(0, 8) : "–", link(causes[notice.cause] ?? notice.cause), decimal(notice.fault.chainID), falls.length, sum(falls, blocksLost)));
     })));
 }
 
@@ -35,14 +40,17 @@ export function drawCascade(state) {
   const { status, chosenBlock, inspection } = state;
   const imagined = chosenBlock?.showExposure && inspection?.exposure;
   const notice = shownNotice(state);
+  const news = Boolean(notice) && notice === state.notices.at(-1) &&
+    (Date.now() - new Date(notice.time) < newsMs || status.chains.some((chain) => chain.rebuild?.notice === notice.number));
+  byID("cascades").className = imagined || state.chosenNotice ? "chosen" : news ? "news" : "old";
   if (imagined) {
     const { chainID, block } = inspection.report;
     const cascade = { cause: "Imagined rollback", fault: { chainID, block }, falls: inspection.exposure.chains ?? [] };
     show(cascade, [h("span.tag.warn", "what if"), ` Nothing has fallen. A rollback would undo ${damage(cascade.falls)}. `, followLink()]);
   } else if (notice) {
     const rebuilds = Object.fromEntries(status.chains.filter((chain) => chain.rebuild).map((chain) => [chain.chainID, height(chain.rebuild.rebuildOn)]));
-    const cascade = { cause: causes[notice.cause] ?? notice.cause, fault: notice.fault, falls: notice.chains ?? [], rebuilds, number: notice.number };
-    show(cascade, [h("b", `Notice ${Number(notice.number)}`), notice.seenAt && `, seen at ${clock(notice.seenAt)},`,
+    const cascade = { cause: causes[notice.cause] ?? notice.cause, fault: notice.fault, ring: notice.ring, falls: notice.chains ?? [], rebuilds, number: notice.number };
+    show(cascade, [h("b", `Notice ${Number(notice.number)}`), notice.time && `, at ${clock(notice.time)} (${ago(notice.time)}),`,
       ` undid ${damage(cascade.falls)}. `, state.chosenNotice && followLink()]);
   } else {
     draw(byID("cascade-title"), null, () => []);
@@ -55,21 +63,22 @@ const followLink = () => h("a", { href: "#notice/newest" }, "Follow the newest n
 function show(cascade, title) {
   const box = byID("cascade");
   const open = box.querySelector("details")?.open;
-  draw(byID("cascade-title"), [cascade, title.map(Boolean)], () => title);
+  draw(byID("cascade-title"), [cascade, title.map((part) => part?.textContent ?? part)], () => title);
   const { falls, rebuilds } = cascade;
   const owes = rebuilds && ((fall) => Boolean(fall.rebuildOn) && rebuilds[fall.chainID] <= height(fall.rebuildOn));
+  const stacked = falls.length > chipsAbove || box.clientWidth < narrowBelow;
   const redrawn = draw(box, [cascade, box.clientWidth], () => [
-    falls.length > chipsAbove && h("p.soft", "Each is a chain, ✕ the blocks that it lost, and ← the block to rebuild on, or ↺ while that is still owed."),
-    h("div.scroller", picture(cascade, owes)),
-    h("details", open ? { open } : {}, h("summary", "As a table, with each level's fall"), fallsTable(falls)),
+    h("div.scroller", picture(cascade, owes, stacked)),
+    stacked && h("p.soft", "Each is a chain, and ✕ the blocks that it lost. ↺ marks one that has yet to rebuild."),
+    h("details", open ? { open } : {}, h("summary", "As a table, with each level's fall"), h("div.scroller", fallsTable(falls))),
   ]);
-  if (redrawn) connect(box.querySelector(".picture"));
+  if (redrawn && !stacked) connect(box.querySelector(".picture"));
 }
 
 function fallsTable(falls) {
   const change = (before, after) => (before && after && height(before) !== height(after) ? `${height(before)} → ${height(after)}` : "–");
   return table(["Chain", "Replaced", "Rebuild on", "Consumed from", "Messages", ...levels.slice(1)], falls.map((fall) => h("tr", cells(
-    decimal(fall.chainID),
+    label(fall.chainID),
     fall.firstReplaced ? [blockLink(fall.chainID, fall.firstReplaced), " to ", blockLink(fall.chainID, fall.lastReplaced)] : "–",
     fall.rebuildOn ? blockLink(fall.chainID, fall.rebuildOn) : "–",
     fall.via ? chainBlockLink(fall.via) : "–",

@@ -1,8 +1,8 @@
 // What is wrong with the whole: the banners, the summary, the validators and the halts.
 
-import { h, byID, draw, table, cells, decimal, height, clock } from "./view.js";
+import { h, byID, draw, table, cells, label, height, count, clock } from "./view.js";
 
-const scope = (halt) => (halt.chainID ? `chain ${decimal(halt.chainID)}` : "all chains");
+const scope = (halt) => (halt.chainID ? `chain ${label(halt.chainID)}` : "all chains");
 const act = ({ by, at, reason }) => `${clock(at)}${by ? ` by ${by}` : ""}${reason ? `: ${reason}` : ""}`;
 
 export function drawBanners({ status, trouble, heardAt, node }) {
@@ -10,15 +10,19 @@ export function drawBanners({ status, trouble, heardAt, node }) {
   const alarm = trouble ? "CUT OFF · " : halts.length ? "HALTED · " : "";
   document.title = `${alarm}Belay ${node?.name ?? ""}`;
   document.body.classList.toggle("stale", Boolean(trouble));
-  draw(byID("banners"), [halts, trouble], () => [trouble && cutOffBanner(trouble, heardAt), halts.map(haltBanner)]);
+  draw(byID("banners"), [halts, trouble, consoles(node)], () => [trouble && cutOffBanner(trouble, heardAt, node), halts.map(haltBanner)]);
 }
 
-function cutOffBanner({ reached, message }, heardAt) {
+// consoles lists the other validators that have ever said where they serve.
+const consoles = (node) => (node?.members ?? []).filter(({ name, rpc }) => rpc && name !== node.name).map(({ name, rpc }) => ({ name, rpc }));
+const consoleLink = ({ name, rpc }) => h("a", { href: `${location.protocol}//${rpc}/` }, name);
+
+function cutOffBanner({ reached, message }, heardAt, node) {
   return h("div.banner.cut-off", h("strong", "⚠ CUT OFF"), h("span",
     h("b", reached ? "This validator cannot vouch for anything, and answers retry. " : "This page cannot reach its validator. "),
     `(${message})`, h("br"),
     heardAt && `What is shown below dates from ${clock(heardAt)}, and may be wrong. `,
-    "Open another validator's console."));
+    "Open another validator's console", consoles(node).map((member, i) => [i === 0 ? ": " : ", ", consoleLink(member)]), "."));
 }
 
 function haltBanner(halt) {
@@ -30,18 +34,19 @@ function haltBanner(halt) {
 
 export function drawSummary({ status, node }) {
   const { chains, settlement } = status;
-  const silent = chains.filter((chain) => chain.silent).length;
-  const owed = chains.filter((chain) => chain.rebuild).length;
+  const troubles = status.diagnosis?.length ?? 0;
+  const nodes = [settlement, ...chains].flatMap((chain) => chain.nodes ?? []);
+  const healthy = nodes.filter((node) => node.state === "healthy").length;
   const members = node?.members ?? [];
   const alive = members.filter((member) => member.alive).length;
   const head = (block) => (block ? height(block) : "?");
   const tiles = [
+    ["Diagnosis", troubles ? count(troubles, "trouble") : "✓ all is well", troubles > 0],
     ["Chains", chains.length],
-    ["Silent", silent, silent > 0],
-    ["Rebuilds owed", owed, owed > 0],
+    ["Nodes healthy", `${healthy} of ${nodes.length}`, healthy < nodes.length],
     ["Latest notice", Number(status.notice) || "none"],
-    ["Settlement head / finalized", `${head(settlement.head)} / ${head(settlement.finalized)}${settlement.silent ? " silent" : ""}`, settlement.silent],
-    ["Validators up", `${alive} of ${members.length}`, alive < members.length],
+    ["Settlement / final", `${head(settlement.head)} / ${head(settlement.finalized)}${settlement.silent ? " silent" : ""}`, settlement.silent],
+    ["Validators heard", `${alive} of ${members.length}`, alive < members.length],
   ];
   draw(byID("summary"), tiles, () => tiles.map(([name, value, bad]) =>
     h(`div.vouched.${bad ? "bad" : ""}`, h("dt", name), h("dd", bad ? "⚠ " : "", value))));
@@ -53,12 +58,13 @@ export function drawMembers({ node, trouble }) {
   const members = node.members ?? [];
   const health = (member) => {
     if (trouble && !trouble.reached) return "? unknown";
-    return member.alive ? h("span.good", "✓ up") : h("span.tag.bad", "✕ down");
+    if (member.alive) return h("span.good", "✓ up");
+    return trouble ? "? not heard from here" : h("span.tag.bad", "✕ down"); // One that is cut off cannot tell.
   };
   draw(byID("members"), [node, trouble], () => [
     node.problem && h("p.bad", `⚠ ${node.problem}`),
     table(["Name", "Role", "Health", "Applied"], members.map((member) => h("tr", cells(
-      member.name === node.name ? h("b", { title: "the validator that serves this page" }, member.name) : member.name,
+      member.name === node.name ? h("b", { title: "the validator that serves this page" }, member.name) : member.rpc ? consoleLink(member) : member.name,
       member.name === node.leader ? "leader" : member.voter ? "voter" : "reader",
       health(member),
       Number(member.applied) || "–")))),

@@ -1,7 +1,7 @@
 // One chosen block: where it stands, why, and what its rollback would undo.
 
 import { call, hex } from "./rpc.js";
-import { h, byID, draw, decimal, height, blockHref, exposureHref, chainBlockLink } from "./view.js";
+import { h, byID, draw, label, height, noticeHref, blockLink, blockHref, exposureHref, chainBlockLink } from "./view.js";
 import { causes, damage } from "./cascade.js";
 
 const hashLength = 66;
@@ -31,15 +31,17 @@ export function drawBlock({ inspection }) {
     if (problem) return h("p.bad", `⚠ ${problem}`);
     if (report.status === "unknown") return h("p", "This validator knows no such block. It may be yet to come, or long finalized and pruned.");
     return [
-      h("p", h("b", `Chain ${decimal(report.chainID)}, block ${height(report.block)}`), h("br"), h("code.soft", report.block.hash)),
+      h("p", h("b", `Chain ${label(report.chainID)}, block ${height(report.block)}`), h("br"), h("code.soft", report.block.hash)),
       report.status === "live" ? live(report, exposure) : fallen(report),
+      report.notice && h("p", h("a", { href: noticeHref(report.notice) }, `Notice ${Number(report.notice)}`), " undid it."),
+      report.replaced?.map((other) => h("p", blockLink(report.chainID, other, "Another block of this number"), " has fallen.")),
     ];
   });
 }
 
 function live({ chainID, block, level, settlement, waiting }, exposure) {
   return [
-    h("div.standing", h(`i.block.${level}`), level),
+    level ? h("div.standing", h(`i.block.${level}`), level) : h("p", "It is on its chain's branch, but its level cannot be confirmed just now."),
     settlement && h("p", `It rests on settlement block ${height(settlement)}.`),
     waiting && [h("h3", "Why it is no higher"), wait(waiting, chainID, block)],
     exposure && [h("h3", "Its rollback would undo"), `${damage(exposure.chains ?? [])}. `,
@@ -51,7 +53,7 @@ function wait(waiting, chainID, block) {
   const need = needs[waiting.for] ?? `needs ${waiting.for}`;
   if (waiting.chainID === chainID && height(waiting) === height(block)) return `It ${need}.`;
   return ["It waits for ", h("a", { href: blockHref(waiting.chainID, height(waiting)) },
-    `chain ${decimal(waiting.chainID)}, block ${height(waiting)}`), `, which ${need}.`];
+    `chain ${label(waiting.chainID)}, block ${height(waiting)}`), `, which ${need}.`];
 }
 
 function fallen({ status, cause, path, detail }) {

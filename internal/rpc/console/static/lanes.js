@@ -1,6 +1,7 @@
 // A lane for each chain: its newest blocks, by level, and what is wrong with it.
 
-import { h, byID, draw, levels, decimal, height, count, blockHref } from "./view.js";
+import { h, byID, draw, levels, decimal, label, nameOf, height, count, blockHref } from "./view.js";
+import { kindWords } from "./diagnosis.js";
 
 const denseAbove = 24; // chains
 const elisionSlots = 3; // a "+n" is as wide as this many blocks
@@ -11,6 +12,7 @@ export function drawLanes({ status, notices, inspection }) {
   const chains = status.chains.filter((chain) => wanted(chain, status));
   const dense = chains.length > denseAbove;
   box.classList.toggle("dense", dense);
+  box.classList.toggle("named", chains.some((chain) => chain.name));
   draw(box, chains.map((chain) => chain.chainID), () =>
     chains.length === 0 ? h("span.soft", "No chain matches.") : [titles(), chains.map(laneOf)]);
   if (chains.length === 0) return;
@@ -24,21 +26,21 @@ export function drawLanes({ status, notices, inspection }) {
     const problems = troubles(chain, status);
     laneOf(chain).classList.toggle("troubled", problems.length > 0);
     draw(laneOf(chain), [chain, slots, replaced, chosen, problems], () => [
-      h("span.name", { title: `chain ${decimal(chain.chainID)}` }, decimal(chain.chainID)),
+      h("span.name", { title: `chain ${label(chain.chainID)}` }, decimal(chain.chainID), " ", h("span.soft", nameOf(chain.chainID))),
       h("span.run", fit(spans(chain, replaced), slots).map((span) => blocks(chain, span, replaced, chosen))),
       levels.map((level) => head(chain, level)),
-      h("span.flags", problems.map(({ tone, sign, word, title }, i) =>
+      h("span.flags", problems.slice(0, 2).map(({ tone, sign, word, title }, i) =>
         h(`span.tag.${tone}`, { title }, sign, i === 0 && h("span", ` ${word}`)))),
     ]);
   }
 }
 
 function wanted(chain, status) {
-  return decimal(chain.chainID).includes(byID("filter").value.trim()) &&
+  return label(chain.chainID).toLowerCase().includes(byID("filter").value.trim().toLowerCase()) &&
     (!byID("troubled").checked || troubles(chain, status).length > 0);
 }
 
-const titles = () => h("div.lane.titles", h("span", "Chain ID"), h("span.head", "older ← blocks → newer"), levels.map((level) => h("span.head", level)));
+const titles = () => h("div.lane.titles", h("span", "Chain"), h("span.direction", "older ← blocks → newer"), levels.map((level) => h("span.head", level)));
 
 function laneOf({ chainID }) {
   if (!lanes.has(chainID)) lanes.set(chainID, h("div.lane", { "data-chain": decimal(chainID) }));
@@ -47,16 +49,20 @@ function laneOf({ chainID }) {
 
 const runWidth = (lane) => parseFloat(getComputedStyle(lane).gridTemplateColumns.split(" ")[1]);
 
-function troubles(chain, status) {
-  const { rebuild } = chain;
-  const halted = (status.halts ?? []).some((halt) => halt.chainID === chain.chainID);
-  return [
-    rebuild && { tone: "bad", sign: "↺", word: "owes rebuild", title: `told by notice ${Number(rebuild.notice)} to rebuild on block ${height(rebuild.rebuildOn)}` },
-    chain.silent && { tone: "warn", sign: "∅", word: "silent", title: "silent: this validator has not heard from the chain lately" },
-    !chain.silent && levels.some((level) => !chain.heads[level]) &&
-      { tone: "warn", sign: "?", word: "unconfirmed", title: "unconfirmed: its newer blocks rest on a chain, or on settlement, that has not been heard from lately" },
-    halted && { tone: "bad", sign: "■", word: "halted", title: "halted: no message from or to this chain is valid" },
-  ].filter(Boolean);
+const signs = { "rebuild-owed": "↺", "silent": "∅", "halted": "■", "unconfirmed": "?" };
+
+// troubles lists a chain's own, as the diagnosis has them, and then why else it does not rise.
+function troubles({ chainID, heads, waitsFor, retired }, status) {
+  if (retired) return [{ tone: "soft", sign: "–", word: "retired", title: "Belay no longer follows it" }];
+  const found = (status.diagnosis ?? []).filter((trouble) => trouble.chainID === chainID).map(({ kind, warning, name, text }) =>
+    ({ tone: warning ? "warn" : "bad", sign: signs[kind] ?? "⚠", word: (name ? "node " : "") + kindWords(kind), title: text }));
+  if (waitsFor && waitsFor.chainID !== chainID) {
+    found.push({ tone: "warn", sign: "…", word: `waits for ${decimal(waitsFor.chainID)}`, title: `its blocks wait for chain ${label(waitsFor.chainID)}` });
+  }
+  if (found.length === 0 && levels.some((level) => !heads[level])) {
+    found.push({ tone: "warn", sign: "?", word: "unconfirmed", title: "this validator cannot vouch for its newest blocks" });
+  }
+  return found;
 }
 
 function head({ chainID, heads }, level) {

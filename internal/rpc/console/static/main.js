@@ -1,13 +1,16 @@
 // Polls the validator, keeps what it said, and draws the panels from that.
 
-import { call, hex, Refusal } from "./rpc.js";
-import { byID } from "./view.js";
+import { call, timeline, hex, Refusal } from "./rpc.js";
+import { byID, decimal, learnNames, chainNamed } from "./view.js";
 import { drawBanners, drawSummary, drawMembers, drawHalts } from "./health.js";
+import { drawDiagnosis, drawNodes } from "./diagnosis.js";
+import { drawTimeline } from "./timeline.js";
 import { drawLanes } from "./lanes.js";
 import { drawCascade, drawNotices } from "./cascade.js";
 import { drawBlock, inspect } from "./inspector.js";
 
 const pollMs = 500;
+const timelinePollMs = 5000;
 const noticesKept = 64;
 
 const state = {
@@ -16,8 +19,9 @@ const state = {
   heardAt: null, // when status was last vouched for
   trouble: null, // why it is not now
   halts: [],
-  notices: [], // oldest first; those that came while the page was open have seenAt
-  noticeCursor: null,
+  notices: [], // oldest first
+  points: [], // of the timeline
+  noticeCursor: 0,
   chosenNotice: null, // null follows the newest
   chosenBlock: null, // {chainID, block, showExposure}
   inspection: null,
@@ -26,6 +30,7 @@ const state = {
 async function pollStatus() {
   try {
     state.status = await call("belay_status");
+    learnNames(state.status);
     state.heardAt = Date.now();
     state.trouble = null;
   } catch (error) {
@@ -33,14 +38,18 @@ async function pollStatus() {
   }
 }
 
+// pollNotices shows nothing until it has every page, or an old notice would pass for the newest.
 async function pollNotices() {
   const latest = Number(state.status.notice);
-  if (state.noticeCursor === latest) return;
-  const seenAt = state.noticeCursor === null ? undefined : Date.now();
-  const after = Math.max(state.noticeCursor ?? 0, latest - noticesKept);
-  const notices = (await call("belay_notices", hex(after))) ?? [];
-  state.notices = [...state.notices, ...notices.map((notice) => ({ ...notice, seenAt }))].slice(-noticesKept);
-  state.noticeCursor = after + notices.length;
+  const fresh = [];
+  for (let after = Math.max(state.noticeCursor, latest - noticesKept); after < latest;) {
+    const page = (await call("belay_notices", hex(after))) ?? [];
+    if (page.length === 0) break;
+    fresh.push(...page);
+    after = Number(page.at(-1).number);
+  }
+  state.notices = [...state.notices, ...fresh].slice(-noticesKept);
+  state.noticeCursor = Number(state.notices.at(-1)?.number ?? 0);
 }
 
 async function pollBlock() {
@@ -62,11 +71,16 @@ async function poll() {
   drawAll();
 }
 
+async function pollTimeline() {
+  state.points = await timeline().catch(() => state.points);
+  setTimeout(pollTimeline, timelinePollMs);
+}
+
 function drawAll() {
   drawBanners(state);
   drawMembers(state);
   if (!state.status) return;
-  for (const panel of [drawSummary, drawLanes, drawCascade, drawNotices, drawBlock, drawHalts]) panel(state);
+  for (const panel of [drawSummary, drawDiagnosis, drawLanes, drawCascade, drawTimeline, drawNotices, drawBlock, drawNodes, drawHalts]) panel(state);
 }
 
 async function choose() {
@@ -85,7 +99,8 @@ async function choose() {
 byID("find").addEventListener("submit", (event) => {
   event.preventDefault();
   const { chain, block } = event.target.elements;
-  location.hash = `block/${chain.value}/${block.value}`;
+  const named = chainNamed(chain.value);
+  location.hash = `block/${named ? decimal(named) : chain.value}/${block.value}`;
 });
 byID("filter").addEventListener("input", drawAll);
 byID("troubled").addEventListener("input", drawAll);
@@ -93,3 +108,4 @@ addEventListener("resize", drawAll);
 addEventListener("hashchange", choose);
 choose();
 poll();
+pollTimeline();

@@ -1,8 +1,10 @@
 // A cascade as a picture: its cause, then one column for each hop that it took.
 // The chains that one chain pulled down form a family, with one line to it, so
-// that a source with a hundred consumers is not a hundred lines.
+// that a source with a hundred consumers is not a hundred lines. Among many
+// chains even those lines would merge, so then, and on a phone, each hop is a row with none.
 
-import { h, decimal, height, count, sum, blockHref, blockLink } from "./view.js";
+import { h, svg, decimal, label, nameOf, height, count, sum, blockHref, blockLink } from "./view.js";
+import { ring as drawRing } from "./ring.js";
 
 export const chipsAbove = 16; // chains
 const crossesShown = 5;
@@ -11,22 +13,24 @@ const smallestZoom = 0.75;
 export const blocksLost = (fall) => (fall.firstReplaced ? height(fall.lastReplaced) - height(fall.firstReplaced) + 1 : 0);
 
 // owes(fall) says whether its chain has yet to rewind. An imagined cascade has none.
-export function picture({ cause, fault, falls }, owes) {
-  const node = falls.length > chipsAbove ? chip : card;
-  return h("div.picture",
-    document.createElementNS("http://www.w3.org/2000/svg", "svg"),
-    h("div.hop", h("h3", "Cause"), h("div.cause", { "data-node": "cause" },
-      h("b", cause), h("span", `chain ${decimal(fault.chainID)}`), blockLink(fault.chainID, fault.block, `block ${height(fault.block)}`))),
-    hops(falls, fault).map((families, hop) => column(families, hop, (fall) => node(fall, owes?.(fall)))));
+export function picture({ cause, fault, ring, falls }, owes, stacked) {
+  const node = stacked ? chip : card;
+  return h(`div.picture.${stacked ? "stacked" : ""}`,
+    !stacked && svg("svg", { class: "lines" }),
+    h("div.hop", h("h3", "Cause"), h("div.cause", { "data-node": "cause" }, h("b", cause), ring ? drawRing(ring) :
+      [h("span", `chain ${label(fault.chainID)}`), blockLink(fault.chainID, fault.block, `block ${height(fault.block)}`)])),
+    hops(falls, fault).map((families, hop) => column(families, hop, (fall) => node(fall, owes?.(fall)), stacked)));
 }
 
 // column stacks a few chains, and lets a crowd spread as wide as its size earns.
-function column(families, hop, node) {
+function column(families, hop, node, stacked) {
   const size = sum([...families.values()], (family) => family.length);
-  const element = h(`div.hop.${size > 3 ? "wide" : ""}`, h("h3", hop === 0 ? "Fell first" : `${count(hop, "hop")} away`),
-    [...families].map(([parent, family]) => h("div.family", { "data-parent": parent },
-      parent !== "cause" && h("span.soft", `consumed from ${decimal(parent)}`), family.map(node))));
-  if (size > 3) element.style.flexGrow = size;
+  const wide = size > 3 && !stacked;
+  const element = h(`div.hop.${wide ? "wide" : ""}`,
+    h("h3", hop === 0 ? "Fell first" : `${count(hop, "hop")} away`, stacked && size > 1 && h("b", ` ${count(size, "chain")}`)),
+    h("div.families", [...families].map(([parent, family]) => h("div.family", { "data-parent": parent },
+      parent !== "cause" && h("span.soft", `${stacked ? "" : "consumed "}from ${decimal(parent)}`), family.map(node)))));
+  if (wide) element.style.flexGrow = size;
   return element;
 }
 
@@ -55,16 +59,16 @@ function hops(falls, fault) {
 
 function card(fall, owed) {
   const { chainID, firstReplaced, lastReplaced, rebuildOn } = fall;
-  const name = h("b", `Chain ${decimal(chainID)}`);
-  if (!rebuildOn) return h("div.fall", { "data-node": chainID }, h("div", name), levelFall(fall));
+  const name = h("b", nameOf(chainID) ? label(chainID) : `Chain ${decimal(chainID)}`);
+  if (!firstReplaced && !rebuildOn) return h("div.fall", { "data-node": chainID }, h("div", name), levelFall(fall));
   const progress = owed ? h("span.tag.bad", "↺ owed") : h("span.good", "✓ rewound");
   const lost = blocksLost(fall);
   return h("div.fall", { "data-node": chainID, title: `${count(Number(fall.messagesLost), "consumed message")} lost` },
-    h("div", name, owed !== undefined && progress),
+    h("div", name, rebuildOn && owed !== undefined && progress),
     firstReplaced && h("div",
       h("span.run", Array.from({ length: Math.min(lost, crossesShown) }, () => h("i.block.fallen")), lost > crossesShown && `+${lost - crossesShown}`),
       h("span", blockLink(chainID, firstReplaced), lost > 1 && ["–", blockLink(chainID, lastReplaced)])),
-    h("div", h("span.soft", "rebuild on"), blockLink(chainID, rebuildOn)));
+    rebuildOn ? h("div", h("span.soft", "rebuild on"), blockLink(chainID, rebuildOn)) : h("div.soft", "not told to rebuild"));
 }
 
 function chip(fall, owed) {
@@ -73,8 +77,8 @@ function chip(fall, owed) {
   if (!firstReplaced) return h("span.fall.chip", { "data-node": chainID, title: levelFall(fall) }, name, " ↓");
   return h(`a.fall.chip.${owed ? "owed" : ""}`, {
     "data-node": chainID, href: blockHref(chainID, firstReplaced.hash),
-    title: `${count(blocksLost(fall), "block")} lost; rebuild on ${height(rebuildOn)}${owed ? ", still owed" : ""}`,
-  }, name, h("span.bad", ` ✕${blocksLost(fall)} `), `${owed ? "↺" : "←"}${height(rebuildOn)}`);
+    title: `chain ${label(chainID)} lost ${count(blocksLost(fall), "block")}${rebuildOn ? `; rebuild on ${height(rebuildOn)}` : ""}${owed ? ", still owed" : ""}`,
+  }, name, h("span.bad", ` ✕${blocksLost(fall)}`), owed && " ↺");
 }
 
 function levelFall({ old, new: now }) {
@@ -90,8 +94,8 @@ export function connect(picture) {
   picture.style.zoom = 1;
   picture.style.zoom = Math.max(smallestZoom, frame.clientWidth / frame.scrollWidth);
   const origin = picture.getBoundingClientRect();
-  const svg = picture.querySelector("svg");
-  svg.setAttribute("viewBox", `0 0 ${origin.width} ${origin.height}`);
+  const canvas = picture.querySelector(".lines");
+  canvas.setAttribute("viewBox", `0 0 ${origin.width} ${origin.height}`);
   const lines = [...picture.querySelectorAll("[data-parent]")].map((family) => {
     const source = picture.querySelector(`[data-node="${family.dataset.parent}"]`);
     const from = source.getBoundingClientRect();
@@ -103,7 +107,5 @@ export function connect(picture) {
     const bend = (x1 + x2) / 2;
     return `M${x1} ${y1}C${bend} ${y1} ${bend} ${y2} ${x2} ${y2}m-6 -4l6 4l-6 4`;
   });
-  const path = document.createElementNS(svg.namespaceURI, "path");
-  path.setAttribute("d", lines.join(""));
-  svg.replaceChildren(path);
+  canvas.replaceChildren(svg("path", { d: lines.join("") }));
 }

@@ -17,4 +17,6 @@ export async function call(method, ...params) {
   return reply.result;
 }
 
+export const timeline = async () => (await fetch("timeline", { signal: AbortSignal.timeout(timeoutMs) })).json();
+
 export const hex = (quantity) => "0x" + BigInt(quantity).toString(16);

@@ -13,6 +13,13 @@ export function h(spec, ...children) {
   return element;
 }
 
+export function svg(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...present(children));
+  return element;
+}
+
 const present = (children) => [children].flat(Infinity).filter((child) => child != null && child !== false);
 
 export const byID = (id) => document.getElementById(id);
@@ -38,7 +45,21 @@ export const decimal = (quantity) => BigInt(quantity).toString();
 export const height = (block) => Number(block.number);
 export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
 export const clock = (time) => new Date(time).toISOString().slice(11, 19) + " UTC";
+export function ago(time) {
+  const minutes = Math.floor((Date.now() - new Date(time)) / 60_000);
+  if (minutes < 1) return "just now";
+  return minutes < 120 ? `${minutes} min ago` : `${Math.floor(minutes / 60)} h ago`;
+}
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+
+// The chains' names come with each status.
+let names = new Map();
+export function learnNames({ chains, settlement }) {
+  names = new Map([[settlement.chainID, "settlement"], ...chains.map((chain) => [chain.chainID, chain.name])]);
+}
+export const nameOf = (chainID) => names.get(chainID) ?? "";
+export const label = (chainID) => decimal(chainID) + (nameOf(chainID) && ` (${nameOf(chainID)})`);
+export const chainNamed = (text) => [...names].find(([, name]) => name === text)?.[0];
 
 // What is chosen lives in the address, so that a link shows a colleague the same.
 export const blockHref = (chainID, numberOrHash) => `#block/${decimal(chainID)}/${numberOrHash}`;
@@ -46,4 +67,4 @@ export const exposureHref = (chainID, number) => `#exposure/${decimal(chainID)}/
 export const noticeHref = (number) => `#notice/${Number(number)}`;
 
 export const blockLink = (chainID, block, text = height(block)) => h("a", { href: blockHref(chainID, block.hash) }, text);
-export const chainBlockLink = ({ chainID, block }) => blockLink(chainID, block, `chain ${decimal(chainID)}, block ${height(block)}`);
+export const chainBlockLink = ({ chainID, block }) => blockLink(chainID, block, `chain ${label(chainID)}, block ${height(block)}`);
