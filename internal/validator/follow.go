@@ -68,7 +68,7 @@ func (v *Validator) follow(ctx context.Context) error {
 	f.digester = digest.New(digest.Options{
 		Replica: v.replica, Health: v.health, Transport: v.transport, Logs: f.logs, Settlement: f.settlement, Chains: f.chains, Logger: v.logger,
 	}, v.peerMux)
-	f.logs.Lacks = f.digester.Suspect
+	f.logs.Lacks, f.logs.Coming = f.digester.Suspect, f.digester.Coming
 	workers.Go(func() { f.digester.Run(ctx) })
 	workers.Go(func() {
 		v.replica.KeepCheckpoints(ctx, func() bool { return v.health.Rank(0) == 0 && !v.health.Diverged() })

@@ -70,6 +70,16 @@ type Logs struct {
 	Asker logindex.Asker
 	// Lacks, unless nil, is told of each block whose fingerprints lack a claim's log. It must not block.
 	Lacks func(message.ChainID, api.Block)
+	// Coming, unless nil, reports whether a block's digester is about to share its logs.
+	Coming func(message.ChainID, api.Block) bool
+}
+
+// WantFallen has a block fetched that is no longer live. It may have fallen while
+// it was being digested, and then a fetch would only double the work.
+func (l Logs) WantFallen(c safety.Chain, b api.Block) {
+	if l.Coming == nil || !l.Coming(c.ID(), b) {
+		l.want(c, b)
+	}
 }
 
 // want has a block fetched.
@@ -142,8 +152,10 @@ func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) F
 		return Finding{Outcome: Found, Block: b}
 	case b.Level == api.Finalized:
 		return Finding{Outcome: NotIndexed, Fetching: l.Filler.WantFinal(claim.Position, l.Asker)}
-	case b.Digested || b.Level == 0:
+	case b.Digested:
 		l.want(c, b.Block)
+	case b.Level == 0:
+		l.WantFallen(c, b.Block)
 	default:
 		// Its digester is about to share it. Asking would only double the work.
 		return Finding{Outcome: NotSeen}
@@ -161,7 +173,7 @@ func (l Logs) absent(c safety.Chain, against safety.Block, claim message.Claim) 
 			return finding
 		case logindex.Missing:
 			if claim.BlockNumber > c.Top() {
-				l.want(c, gone)
+				l.WantFallen(c, gone)
 			}
 		case logindex.Differs:
 		}

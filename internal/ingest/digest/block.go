@@ -165,5 +165,8 @@ func (d *Digester) report(ctx context.Context, m *matching, record safety.Record
 		sleep.For(ctx, maxLookPace)
 		return err
 	}
+	if refutation := record.(*safety.Refutation); refutation.Lost != (api.Block{}) {
+		d.gather(ctx, refutation)
+	}
 	return d.reporter.report(ctx, record)
 }

@@ -7,7 +7,8 @@
 //	planner.go, queue.go, work.go   which validator digests which block; passive
 //	block.go, matching.go           one block, from its receipts to its record
 //	rivals.go, restored.go          posted blocks that differ from the published ones; after a restore
-//	reporter.go                     many records in one append
+//	fallen.go                       consumers of a block that has just fallen
+//	reporter.go, gather.go          many records in one append, and in one notice
 //	reread.go, audit.go             second readings, for one can be wrong
 //	digester.go                     the goroutines and the clock
 package digest
@@ -30,6 +31,7 @@ import (
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -61,6 +63,7 @@ type Digester struct {
 	Options
 	reporter *reporter
 	suspects chan suspect
+	fallen   chan finding
 	// beforeNotices has the last state seen before each of the latest notices, oldest first.
 	beforeNotices latest.Value[[]*safety.State]
 	workers       sync.WaitGroup
@@ -68,6 +71,7 @@ type Digester struct {
 
 	mu      sync.Mutex
 	planner planner
+	team    team
 	fetches map[*task]*ethrpc.Progress
 }
 
@@ -76,9 +80,11 @@ func New(o Options, mux *http.ServeMux) *Digester {
 	o.Logs.Asker = logindex.Digest
 	d := &Digester{
 		Options: o, reporter: newReporter(o.Replica), suspects: make(chan suspect, maxSuspects),
-		replan: latest.NewPrompt(), fetches: map[*task]*ethrpc.Progress{},
+		fallen: make(chan finding), replan: latest.NewPrompt(), fetches: map[*task]*ethrpc.Progress{},
 	}
-	mux.HandleFunc("GET "+readingPath+"/{chain}/{hash}/{log}", d.serveReading)
+	mux.HandleFunc("POST "+readingPath+"/{chain}/{hash}/{log}", d.serveReading)
+	mux.HandleFunc("POST "+gatherPath, d.serveFallen)
+	d.Logs.Coming = d.Coming
 	return d
 }
 
@@ -87,6 +93,7 @@ func (d *Digester) Run(ctx context.Context) {
 	defer d.workers.Wait()
 	d.awaitPresent(ctx)
 	d.workers.Go(func() { d.reporter.run(ctx) })
+	d.workers.Go(func() { d.keepGathering(ctx) })
 	d.workers.Go(func() { d.keepIndexed(ctx) })
 	d.workers.Go(func() { d.keepAuditing(ctx) })
 	d.workers.Go(func() { d.keepTryingRivals(ctx) })
@@ -120,6 +127,7 @@ func (d *Digester) plan(ctx context.Context, v view) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	chains := d.Chains()
+	d.team = v.team
 	for i := len(d.planner.queues); i < min(len(chains), len(v.state.Network().Chains)); i++ {
 		d.planner.queues = append(d.planner.queues, newQueue(i))
 		chains[i].Source.OnHead(func(h ethrpc.Header) { d.sight(i, h) })
@@ -157,6 +165,18 @@ func (d *Digester) note(t *task, change func(*queue)) {
 
 func (d *Digester) indexed(c safety.Chain, b api.Block) bool {
 	return d.Logs.Index.Has(c.ID(), b.Number, b.Hash)
+}
+
+// Coming reports whether some validator is fetching a block, and so will share its logs unasked.
+func (d *Digester) Coming(chain message.ChainID, b api.Block) bool {
+	i, _ := d.Replica.Load().IndexOf(chain)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i >= len(d.planner.queues) {
+		return false
+	}
+	t := d.planner.queues[i].byID[idOf(i, b)]
+	return t != nil && t.phase == fetching || d.team.claims(idOf(i, b))
 }
 
 // Problems says what keeps this validator from digesting the blocks of the chain with an index.

@@ -45,15 +45,26 @@ func (m *matching) fellUnder(c safety.Chain, source int, consumed ethrpc.Consume
 			continue
 		}
 		lost := then.At(n).Block
-		fallen := c.Has(lost) && !c.IsLive(lost) || slices.Contains(c.Gone(n), lost)
-		if fallen && m.Logs.Index.Match(lost.Hash, consumed.Claim) == logindex.Matches {
-			m.grounds = grounds{}
-			refutation := m.refutation(consumed, api.ReasonRolledBack)
-			if refutation.Lost = lost; c.Has(lost) {
-				refutation.Reason = api.ReasonInvalidBlock
-			}
-			return refutation
+		if fallen := c.Has(lost) && !c.IsLive(lost) || slices.Contains(c.Gone(n), lost); !fallen {
+			continue
+		}
+		switch m.Logs.Index.Match(lost.Hash, consumed.Claim) {
+		case logindex.Matches:
+			return m.refutationByFall(c, consumed, lost)
+		case logindex.Missing:
+			m.Logs.WantFallen(c, lost)
+		case logindex.Differs:
 		}
 	}
 	return nil
+}
+
+// refutationByFall says that a message matched a block that was live, and has fallen. It needs no second reading.
+func (m *matching) refutationByFall(c safety.Chain, consumed ethrpc.Consumed, lost api.Block) *safety.Refutation {
+	m.grounds = grounds{}
+	refutation := m.refutation(consumed, api.ReasonRolledBack)
+	if refutation.Lost = lost; c.Has(lost) {
+		refutation.Reason = api.ReasonInvalidBlock
+	}
+	return refutation
 }

@@ -54,8 +54,10 @@ type sourceMatch struct {
 	chain     int
 	unmatched []ethrpc.Consumed
 	// link is the highest block matched that was not final. All matches are on its branch.
-	link  api.Block
-	edges []safety.Edge
+	link api.Block
+	// linked is a message that matched it.
+	linked ethrpc.Consumed
+	edges  []safety.Edge
 }
 
 // advance compares what it can, and returns the record that says so. A record is
@@ -65,12 +67,16 @@ func (m *matching) advance(state *safety.State) (record safety.Record, decisive 
 		return refutation, true
 	}
 	// Every source is looked at, for the core refuses a digest with a link below finality.
-	fallen := false
+	var fall *safety.Refutation
 	for k := range m.sources {
-		fallen = !m.sources[k].keepLink(state.Chain(m.sources[k].chain)) || fallen
+		if s, c := &m.sources[k], state.Chain(m.sources[k].chain); !s.keepLink(c) {
+			fall = m.refutationByFall(c, s.linked, s.link)
+		}
 	}
-	if fallen {
-		return m.digest(), true // The core invalidates a block that links to a fallen one.
+	if fall != nil && state.Disputes(fall) {
+		return m.digest(), true // The core takes no refutation then, but invalidates a block that links to a fallen one.
+	} else if fall != nil {
+		return fall, true
 	}
 	m.lack.forget()
 	m.recallNotices()
@@ -171,7 +177,7 @@ func (s *sourceMatch) add(chain uint32, consumed ethrpc.Consumed, from safety.Bl
 		return
 	}
 	if from.Number > s.link.Number {
-		s.link = from.Block
+		s.link, s.linked = from.Block, consumed
 	}
 	if consumed.Timestamp != time || from.Level >= api.CrossUnsafe {
 		return

@@ -43,9 +43,11 @@ func TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile(t *testing.T
 	}
 
 	// Both sources had matched, and nothing could be reported, when one was finalized and the other fell.
+	var fromFallen ethrpc.Consumed
+	fromFallen.ChainID = network.Chains[fallen].ID
 	m := &matching{
 		chain: consumer, header: ethrpc.Header{Number: 1, Hash: block(consumer, 1).Hash, Parent: block(consumer, 0).Hash, Time: 1},
-		sources: []sourceMatch{{chain: fallen, link: block(fallen, 1)}, {chain: final, link: block(final, 1)}},
+		sources: []sourceMatch{{chain: fallen, link: block(fallen, 1), linked: fromFallen}, {chain: final, link: block(final, 1)}},
 	}
 	s1 := block(9, 1)
 	apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: s1.Hash, Batches: []safety.Batch{batch}}}, Finalized: s1})

@@ -41,13 +41,7 @@ func newReporter(replica *cluster.Replica) *reporter {
 
 // report returns nil once the agreed state holds all that a record says.
 func (r *reporter) report(ctx context.Context, record safety.Record) error {
-	done := make(chan error, 1)
-	select {
-	case r.waiting <- finding{record, done}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if err := <-done; err != nil {
+	if err := submit(ctx, r.waiting, record); err != nil {
 		return err
 	}
 	switch _, err := r.replica.Load().Apply(record); {
@@ -60,6 +54,22 @@ func (r *reporter) report(ctx context.Context, record safety.Record) error {
 	}
 }
 
+// submit sends a record on its way, and waits until it has been appended.
+func submit(ctx context.Context, to chan<- finding, record safety.Record) error {
+	done := make(chan error, 1)
+	select {
+	case to <- finding{record, done}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 func (r *reporter) run(ctx context.Context) {
 	var appenders sync.WaitGroup
 	for range appendsAtOnce {
@@ -67,7 +77,7 @@ func (r *reporter) run(ctx context.Context) {
 			for {
 				select {
 				case first := <-r.waiting:
-					r.append(ctx, r.gather(first))
+					r.append(ctx, r.batch(first))
 				case <-ctx.Done():
 					return
 				}
@@ -77,8 +87,8 @@ func (r *reporter) run(ctx context.Context) {
 	appenders.Wait()
 }
 
-// gather returns a finding, and those that are waiting behind it.
-func (r *reporter) gather(first finding) []finding {
+// batch returns a finding, and those that are waiting behind it.
+func (r *reporter) batch(first finding) []finding {
 	batch := []finding{first}
 	for bytes := sizeOf(first.record); len(batch) < maxFindings && bytes < maxFindingsBytes; {
 		select {

@@ -23,8 +23,8 @@ import (
 
 const (
 	// readingPath/CHAIN/HASH/LOG asks a peer for a [reading]. CHAIN is an index.
-	readingPath     = "/digest/reading"
-	maxReadingBytes = 1 << 10
+	readingPath       = "/digest/reading"
+	maxPeerReplyBytes = 1 << 10
 	// A peer has readingTimeout to give a reading. The next is asked too after readingPatience.
 	readingTimeout  = 2 * time.Second
 	readingPatience = 700 * time.Millisecond
@@ -82,21 +82,29 @@ func (d *Digester) peerReading(ctx context.Context, chain int, b api.Block, inde
 	peers, path := d.Health.Peers(), fmt.Sprintf("%s/%d/%s/%d", readingPath, chain, b.Hash.Hex(), index)
 	first := rand.IntN(max(1, len(peers)))
 	return hedge.First(ctx, len(peers), readingPatience, func(ctx context.Context, k int, _ func(time.Duration)) (r reading, err error) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.Transport.URL(peers[(first+k)%len(peers)], path), nil)
-		if err != nil {
-			return r, err
+		reply, err := d.askPeer(ctx, peers[(first+k)%len(peers)], path, nil)
+		if err == nil {
+			err = rlp.DecodeBytes(reply, &r)
 		}
-		response, err := d.Transport.Client.Do(request)
-		if err != nil {
-			return r, err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return r, errors.New(response.Status)
-		}
-		err = rlp.Decode(io.LimitReader(response.Body, maxReadingBytes), &r)
 		return r, err
 	})
+}
+
+// askPeer posts to another validator, and returns its short reply.
+func (d *Digester) askPeer(ctx context.Context, peer, path string, body io.Reader) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.Transport.URL(peer, path), body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := d.Transport.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.New(response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxPeerReplyBytes))
 }
 
 func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {
