@@ -2,16 +2,12 @@ package validator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
-
-// maxRounds bounds how often an inquiry waits for nodes. A second wait is
-// needed only if a head moved during the first.
-const maxRounds = 2
 
 // inquiry gathers the evidence for the questions of one request.
 type inquiry struct {
@@ -20,8 +16,6 @@ type inquiry struct {
 	// fresh is the time since which a reading is as good as any: it is recent enough
 	// for every allowance, and no older than the state.
 	fresh time.Time
-	// polled has the chains whose nodes' replies are awaited.
-	polled []*watch.Watcher
 }
 
 // inquire calls decide until it has been given all that it rests on, or that cannot
@@ -40,7 +34,21 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 	}
 	decide(q, true)
 	q.poll()
-	confirmed, ok := v.confirmed(ctx, q.Arrived)
+	if !v.confirm(ctx, q, q.Arrived, decide) {
+		return false
+	}
+	// Each settlement block takes a moment to be agreed, and until then nothing can be called invalid.
+	if slices.Contains(q.Wanted, verdict.OfSettlement) && q.following.settlement.AwaitNews(ctx, q.State) {
+		again := time.Now()
+		v.confirmer.Demand()
+		return v.confirm(ctx, q, again, decide)
+	}
+	return true
+}
+
+// confirm decides on a state that the quorum has confirmed since a time, and on fresh readings.
+func (v *Validator) confirm(ctx context.Context, q *inquiry, since time.Time, decide func(q *inquiry, anew bool)) bool {
+	confirmed, ok := v.confirmed(ctx, since)
 	if !ok {
 		return false
 	}
@@ -48,13 +56,19 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 		if !q.use(confirmed) {
 			return false
 		}
+		q.Wanted = q.Wanted[:0]
 		decide(q, true)
 		q.poll()
 	}
-	for round := 0; round < maxRounds && len(q.polled) > 0; round++ {
-		for _, watcher := range q.polled {
-			watcher.Await(ctx, q.fresh)
+	// The quickest nodes nearly always suffice. If they did not, the others get their say.
+	for _, all := range []bool{false, true} {
+		if len(q.Wanted) == 0 {
+			break
 		}
+		for _, chain := range q.Wanted {
+			q.following.watcher(chain).Await(ctx, q.fresh, all)
+		}
+		q.Wanted = q.Wanted[:0]
 		decide(q, false)
 		q.poll()
 	}
@@ -92,12 +106,9 @@ func (q *inquiry) use(snapshot *cluster.Snapshot) bool {
 
 // poll asks for the readings that the last decision wanted, unless a new one would say the same.
 func (q *inquiry) poll() {
-	q.polled = q.polled[:0]
 	for _, chain := range q.Wanted {
 		if watcher := q.following.watcher(chain); !watcher.Fresh(q.fresh) {
 			watcher.Poll()
-			q.polled = append(q.polled, watcher)
 		}
 	}
-	q.Wanted = q.Wanted[:0]
 }

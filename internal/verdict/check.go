@@ -43,7 +43,7 @@ func (e *Evidence) want(chain int) {
 }
 
 func (e *Evidence) window(allowance time.Duration) Window {
-	return Window{Since: e.Arrived.Add(-allowance), Now: e.Arrived}
+	return Window{Since: e.Arrived.Add(-allowance), Now: e.Arrived, MayTrail: true}
 }
 
 // Question is a well-formed check.

@@ -54,6 +54,9 @@ type Window struct {
 	Since, Now time.Time
 	// If MovedSince is not zero, its head must also have changed since then.
 	MovedSince time.Time
+	// MayTrail is set where an answer may trail the truth by as much as healthy nodes do. A check
+	// may, and a refutation may not.
+	MayTrail bool
 }
 
 // Lately is the window of the nodes that are heard now.
@@ -123,9 +126,28 @@ func (n *Nodes) Finalized(b Branch, w Window) uint64 {
 // Recorded reports whether an agreed branch holds every block that Agree nodes had at w.Since.
 func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 	head := agreed.At(agreed.Top)
-	return n.Concur(w, func(r *Reading) bool {
+	had := func(r *Reading) bool {
 		return r.Tip == head || r.recorded.value <= agreed.Revision && !r.recorded.at.Before(w.Since)
-	})
+	}
+	if n.Concur(w, had) {
+		return true
+	}
+	// One node gets each block first. Without this, the wait for the next node would be
+	// a retry whenever there is none to spare.
+	justAhead := func(r *Reading) bool { return r.Has(head) && w.Since.Sub(r.ahead.at) < MaxLag }
+	return w.MayTrail && n.Concur(w, func(r *Reading) bool { return had(r) || justAhead(r) }) && n.NewsSince(agreed, w.Now).IsZero()
+}
+
+// NewsSince returns when Agree nodes had shown a block above an agreed branch, or zero if they show none.
+func (n *Nodes) NewsSince(agreed Agreed, now time.Time) (since time.Time) {
+	if shown, any := n.Concurred(agreed, Lately(now)); any && shown.Head().Number > agreed.Top {
+		for _, r := range n.Readings {
+			if r.Has(shown.Head()) {
+				since = later(since, r.ahead.at)
+			}
+		}
+	}
+	return since
 }
 
 // Settlement is what a validator knows of settlement.

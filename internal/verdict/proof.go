@@ -30,7 +30,8 @@ func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, se
 // Settlement outranks the chain, whose nodes may go on showing a block that a batch has
 // displaced. So a log is absent from what is unposted only if settlement has no news either.
 func (f Finding) confirmed(c safety.Chain, nodes *Nodes, settlement Settlement, w Window) bool {
-	onSettlement := Window{Since: w.Since, Now: w.Now}
+	onSettlement := w
+	onSettlement.MovedSince = time.Time{}
 	var shown bool
 	switch {
 	case f.Abandoned:

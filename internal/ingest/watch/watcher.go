@@ -189,22 +189,19 @@ func (w *Watcher) Poll() {
 	}
 }
 
-// Fresh reports whether there is no point in a [Watcher.Poll], given what has been read since a time.
-func (w *Watcher) Fresh(since time.Time) bool { return w.watched.Load().fresh(since) }
-
-func (w *watched) fresh(since time.Time) bool {
-	stale := func(r *verdict.Reading) bool { return r.Asked.Before(since) }
-	return w.Concur(verdict.Window{Since: since, Now: since}, (*verdict.Reading).InStep) || !slices.ContainsFunc(w.Readings, stale)
+// Fresh reports whether every node has been read since a time, so that there is no point in a [Watcher.Poll].
+func (w *Watcher) Fresh(since time.Time) bool {
+	return !slices.ContainsFunc(w.Nodes().Readings, func(r *verdict.Reading) bool { return r.Asked.Before(since) })
 }
 
-// Await waits briefly until the readings are [Watcher.Fresh]. The caller has asked for a poll
-// since that time. A node that is already overdue is not waited for, so that a silent
-// chain does not hold up the checks batched with one that concerns it.
-func (w *Watcher) Await(ctx context.Context, since time.Time) {
+// Await waits briefly for readings since a time. The caller has asked for a poll since then. Unless
+// it wants all, Await returns as soon as enough nodes hold the agreed branch. A node that is already
+// overdue is not waited for, so that a silent chain does not hold up the checks batched with one that concerns it.
+func (w *Watcher) Await(ctx context.Context, since time.Time, all bool) {
 	began := time.Now()
 	for {
 		now, replaced := w.watched.Watch()
-		if now.fresh(since) {
+		if !all && now.Concur(verdict.Window{Since: since, Now: since}, (*verdict.Reading).InStep) {
 			return
 		}
 		var overdue time.Time
@@ -213,12 +210,24 @@ func (w *Watcher) Await(ctx context.Context, since time.Time) {
 				overdue = at
 			}
 		}
+		if !overdue.After(time.Now()) {
+			return
+		}
 		select {
 		case <-replaced:
 		case <-time.After(time.Until(overdue)):
-			return
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// AwaitNews waits briefly if the nodes have just shown blocks that a state lacks, and
+// reports whether the agreed branch has changed since that state.
+func (w *Watcher) AwaitNews(ctx context.Context, state *safety.State) bool {
+	agreed := w.subject.agreed(state)
+	ctx, cancel := context.WithDeadline(ctx, w.Nodes().NewsSince(agreed, time.Now()).Add(patience))
+	defer cancel()
+	_, err := w.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return w.subject.agreed(s.State).Revision != agreed.Revision })
+	return err == nil
 }
