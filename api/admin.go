@@ -6,12 +6,9 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// SeatRequest is the parameter of admin_addVoter, which gives a running reader a seat.
-type SeatRequest struct {
+// VoterRequest is the parameter of admin_addVoter, which makes a voter of a running reader.
+type VoterRequest struct {
 	Name string `json:"name"`
-	// Raft and Etcd are where it is to listen, as host:port. They default to the two ports after its peer port.
-	Raft string `json:"raft,omitempty"`
-	Etcd string `json:"etcd,omitempty"`
 	// Replaces names a voter to remove first.
 	Replaces string `json:"replaces,omitempty"`
 }

@@ -78,7 +78,7 @@ func TestPrometheusWatchesARealCluster(t *testing.T) {
 	network := meridiantest.Up(t, "testdata/network.yaml")
 	p := scrape(t, network)
 	p.await(`count(belay_ready == 1) == 3`)
-	metric := regexp.MustCompile(`\b(belay|etcd|go|process)_\w+`)
+	metric := regexp.MustCompile(`\b(belay|go|process)_\w+`)
 	for _, rule := range alerts(t) {
 		for _, name := range metric.FindAllString(rule.Expr, -1) {
 			p.await(name)

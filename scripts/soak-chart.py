@@ -8,8 +8,8 @@ PANELS = [
     ("go_goroutines", "Goroutines", 1),
     ("process_open_fds", "Open files", 1),
     ("belay_index_disk_bytes", "Log index on disk, MB", 1e6),
-    ("etcd_mvcc_db_total_size_in_bytes", "etcd's database, MB", 1e6),
-    ("log_folder_bytes", "etcd's whole folder, MB", 1e6),
+    ("belay_log_bytes", "the agreed log, MB", 1e6),
+    ("log_folder_bytes", "the log's whole folder, MB", 1e6),
 ]
 COLUMNS, WIDTH, HEIGHT = 3, 280, 150
 LEFT, RIGHT, TOP, BOTTOM = 44, 268, 28, 126

@@ -8,7 +8,7 @@ workload=${1:?usage: soak.sh WORKLOAD DIR} dir=${2:?usage: soak.sh WORKLOAD DIR}
 meridian=${MERIDIAN:-bin/meridian}
 pace_s=15
 metrics=(process_resident_memory_bytes go_memstats_next_gc_bytes go_goroutines process_open_fds
-	etcd_mvcc_db_total_size_in_bytes belay_index_disk_bytes)
+	belay_log_bytes belay_index_disk_bytes)
 
 # sample prints one row, or nothing if the validator is down.
 sample() {

@@ -36,17 +36,17 @@ check() {
 
 if [[ ${1-} == --quick ]]; then
 	optimize=-O1 table=-w24
-	check "two refoundings" holds -DREFOUNDINGS=2 -DWRONG_DISKS=1
-	check "two wrong disks" holds -DREFOUNDINGS=1 -DWRONG_DISKS=2
+	check "two bootstraps" holds -DBOOTSTRAPS=2 -DWRONG_DISKS=1
+	check "two wrong disks" holds -DBOOTSTRAPS=1 -DWRONG_DISKS=2
 else
 	check "the whole rule" holds "$@"
 fi
-check "no distrust" durable -DWITHOUT_DISTRUST -DREFOUNDINGS=0
-check "not all seats" durable -DWITHOUT_ALL_SEATS -DREFOUNDINGS=1
-check "no commit of all" durable -DWITHOUT_COMMIT_ALL -DREFOUNDINGS=1
+check "no distrust" durable -DWITHOUT_DISTRUST -DBOOTSTRAPS=0
+check "not all voters" durable -DWITHOUT_ALL_VOTERS -DBOOTSTRAPS=1
+check "no commit of all" durable -DWITHOUT_COMMIT_ALL -DBOOTSTRAPS=1
 check "no promise" durable -DWITHOUT_PROMISE
-check "no old folder" durable -DWITHOUT_OLD_FOLDER -DREFOUNDINGS=1
-check "no majority gate" replicated -DWITHOUT_MAJORITY_GATE -DREFOUNDINGS=1
+check "no old log" durable -DWITHOUT_OLD_LOG -DBOOTSTRAPS=1
+check "no majority gate" replicated -DWITHOUT_MAJORITY_GATE -DBOOTSTRAPS=1
 
 echo "$((checks - failures)) passed, $failures failed"
 [[ $failures == 0 ]]

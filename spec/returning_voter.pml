@@ -1,45 +1,45 @@
 /*
- * The rule by which a voter comes back (internal/raftlog: seat.go, rejoin.go, refound.go).
+ * The rule by which a voter comes back (internal/raftlog/protocol: rejoin.go, bootstrap.go, writes.go).
  * Run spec/check.sh. Each -DWITHOUT_... takes one guard away, and must break a property.
  *
- * Three seats. Any seat may crash between any two steps, in the middle of rejoining or
- * refounding too, and may come back with an empty disk or an old one. For one
+ * Three voters. Any voter may crash between any two steps, in the middle of a rejoin or
+ * a bootstrap too, and may come back with an empty disk or an old one. For one
  * of them, the old one may be a copy taken at any moment.
  *
  * Properties:
  *   durable     a serving cluster has every acknowledged write that some disk held and kept
  *   replicated  a write is on two disks when it is acknowledged
- *   alone       a cluster is refounded only while no etcd runs
+ *   alone       a cluster is bootstrapped only while no raft member runs
  *
  * Raft itself is taken on trust: a commit is one step that copies the leader's log to a
  * quorum, and an election picks the best log of a quorum. Writes are bits, later ones higher,
  * so a log's set of writes also serves as its last index. Entries that change the members
  * have no bit, so equal logs may outrank each other either way.
- * Left out: changes of the seats, an operator's commands, and liveness.
+ * Left out: changes of the voters, an operator's commands, and liveness.
  */
 
 #ifndef WRITES
 #define WRITES 1
 #endif
-#ifndef REFOUNDINGS
-#define REFOUNDINGS 3
+#ifndef BOOTSTRAPS
+#define BOOTSTRAPS 3
 #endif
 #ifndef WRONG_DISKS
 #define WRONG_DISKS 2
 #endif
 
 #define ALL 7
-#define LEAP 2 /* more terms than a refounder gains by its own election */
-#define seat(i) (1 << (i))
+#define LEAP 2 /* more terms than a bootstrapper gains by its own election */
+#define bit(i) (1 << (i))
 #define has(set, i) (((set) >> (i)) & 1)
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2))
 #define those(test) (test(0) | test(1) << 1 | test(2) << 2)
 #define larger(a, b) ((a) > (b) -> (a) : (b))
 
-mtype = { waiting, learning, promoted, voting };
+mtype = { waiting, learning, stored, promoted, voting };
 
 typedef Disk {
-	byte term;    /* of the last entry of its best voter's log; 0 if there is none */
+	byte term;    /* of the last entry of its log; 0 if there is none */
 	byte writes;  /* in that log */
 	byte known;   /* of those, the ones known to be committed */
 	byte promise
@@ -47,18 +47,18 @@ typedef Disk {
 
 Disk disk[3];
 mtype stage[3] = voting;
-byte serving = ALL; /* the seats that have seen a majority of voters */
+byte serving = ALL; /* the voters that have seen a majority of voters */
 
-/* The running cluster: its leader's log, and the seats whose etcd member is a voter. */
+/* The running cluster: its leader's log, and the voters whose raft member votes. */
 byte term = 1, writes, members = ALL;
 
-/* Refoundings under way: the term, the seats still in the wait that they reported, and those that promised. */
+/* Bootstraps under way: the term, the voters still in the wait that they reported, and those that promised. */
 byte claim[3], still[3], confirmed[3];
 
 /* The environment. */
-Disk copy; /* of seat 0 only, to save states; the seats are alike */
+Disk copy; /* of voter 0 only, to save states; the voters are alike */
 bool copied;
-byte written, refoundings, wrongDisks;
+byte written, bootstraps, wrongDisks;
 
 /* History, for the properties only. */
 byte acknowledged, held[3];
@@ -72,8 +72,8 @@ byte acknowledged, held[3];
 #define best(i, set) (has(set, i) && notBelow(i, 0, set) && notBelow(i, 1, set) && notBelow(i, 2, set))
 #define highest(i) larger(disk[i].term, disk[i].promise)
 
-#ifdef WITHOUT_ALL_SEATS
-#define enough(set) (those(waits) == ALL) /* a seat outside the set is down */
+#ifdef WITHOUT_ALL_VOTERS
+#define enough(set) (those(waits) == ALL) /* a voter outside the set is down */
 #else
 #define enough(set) ((set) == ALL)
 #endif
@@ -102,16 +102,16 @@ inline receive(i, set) {
 }
 
 /* A follower holds an entry before it hears that the entry is committed. */
-inline forget(i) { disk[i].known = (i == me -> disk[i].known : disk[i].known & ~seat(written)) }
+inline forget(i) { disk[i].known = (i == me -> disk[i].known : disk[i].known & ~bit(written)) }
 
 inline replicate(set) { receive(0, set); receive(1, set); receive(2, set) }
 
 inline endWait(i) {
-	still[0] = still[0] & ~seat(i); still[1] = still[1] & ~seat(i); still[2] = still[2] & ~seat(i);
+	still[0] = still[0] & ~bit(i); still[1] = still[1] & ~bit(i); still[2] = still[2] & ~bit(i);
 	claim[i] = 0; still[i] = 0; confirmed[i] = 0
 }
 
-inline crash(i) { stage[i] = waiting; serving = serving & ~seat(i); endWait(i) }
+inline crash(i) { stage[i] = waiting; serving = serving & ~bit(i); endWait(i) }
 
 /* A write that no disk holds any more is beyond every rule, and is no longer asked for. */
 inline wrongDisk(i) {
@@ -123,21 +123,21 @@ inline givePromise(i, to) {
 #ifndef WITHOUT_PROMISE
 	disk[i].promise = claim[to];
 #endif
-	confirmed[to] = confirmed[to] | seat(i);
-	/* It will not go on with a refounding of its own, of a lower term. */
+	confirmed[to] = confirmed[to] | bit(i);
+	/* It will not go on with a bootstrap of its own, of a lower term. */
 	if :: i != to -> claim[i] = 0; still[i] = 0; confirmed[i] = 0 :: else fi
 }
 
 #define mayPromise(i, to) (has(still[to] & ~confirmed[to], i) && claim[to] > larger(disk[i].promise, claim[i]))
 
-/* The steps of seat me that involve a set of seats: each is tried with every set. */
+/* The steps of voter me that involve a set of voters: each is tried with every set. */
 inline withSet(set) {
 	if
-	/* Raft, led by me. */
-	:: has(serving, me) && has(set, me) && (set & ~those(votes)) == 0 && quorum(those(votes)) && written < WRITES ->
-		writes = writes | seat(written);
+	/* Raft, led by me. My own disk need not be among those that take a write. */
+	:: has(serving, me) && (set & ~those(votes)) == 0 && quorum(those(votes)) && written < WRITES ->
+		writes = writes | bit(written);
 		if
-		:: quorum(set) -> acknowledged = acknowledged | seat(written); assert(size(set) >= 2) /* replicated */
+		:: quorum(set) -> acknowledged = acknowledged | bit(written); assert(size(set) >= 2) /* replicated */
 		:: else
 		fi;
 		replicate(set);
@@ -147,28 +147,31 @@ inline withSet(set) {
 		written++
 	:: quorum(set) && best(me, set) -> writes = disk[me].writes; replicate(set)
 
-	/* Rejoining: my old member is removed and a learner added, which is then promoted. */
+	/* Rejoining: my old member is removed and a learner added, which is promoted once it has stored the log. */
 	:: waits(me) && quorum(set) ->
-		endWait(me); replicate(set); members = members & ~seat(me); stage[me] = learning;
-#ifdef WITHOUT_OLD_FOLDER
+		endWait(me); replicate(set); members = members & ~bit(me); stage[me] = learning;
+#ifdef WITHOUT_OLD_LOG
 		disk[me].term = 0; disk[me].writes = 0
 #endif
-	:: stage[me] == learning && quorum(set) -> replicate(set); members = members | seat(me); stage[me] = promoted
+	:: stage[me] == stored && quorum(set) -> replicate(set); members = members | bit(me); stage[me] = promoted
 
-	/* Refounding begins with a report from each seat of the set. */
-	:: claim[me] == 0 && refoundings < REFOUNDINGS && set == (those(waits) & set) && best(me, set) && size(those(hasLog) & set) >= 2 && enough(set) ->
-		refoundings++;
+	/* A bootstrap begins with a report from each voter of the set. */
+	:: claim[me] == 0 && bootstraps < BOOTSTRAPS && set == (those(waits) & set) && best(me, set) && size(those(hasLog) & set) >= 2 && enough(set) ->
+		bootstraps++;
 		claim[me] = larger(highest(0), larger(highest(1), highest(2))) + LEAP;
 		still[me] = set; givePromise(me, me); confirmed[me] = confirmed[me] | (ALL & ~set)
 	fi
 }
 
-proctype Seat(byte me) {
+proctype Voter(byte me) {
 	do
 	:: atomic { withSet(1) } :: atomic { withSet(2) } :: atomic { withSet(3) } :: atomic { withSet(4) }
 	:: atomic { withSet(5) } :: atomic { withSet(6) } :: atomic { withSet(7) }
 
-	/* My own log shows the promotion, and from now on stands in for the old one. */
+	/* I have applied my own admission, and so my new log takes the old one's place. */
+	:: d_step { stage[me] == learning && those(votes) != 0 -> stage[me] = stored; receive(me, ALL) }
+
+	/* I hear of my promotion. */
 	:: d_step { stage[me] == promoted && those(votes) != 0 -> stage[me] = voting; receive(me, ALL) }
 
 	:: d_step { mayPromise(me, 0) -> givePromise(me, 0) }
@@ -182,15 +185,15 @@ proctype Seat(byte me) {
 #else
 		writes = disk[me].writes;
 #endif
-		endWait(me); members = seat(me); stage[me] = voting; receive(me, ALL) }
+		endWait(me); members = bit(me); stage[me] = voting; receive(me, ALL) }
 
 	/* A linearizable read, and then a look at the members. */
-	:: d_step { votes(me) && quorum(those(votes)) && !has(serving, me) && size(members) >= GATE -> serving = serving | seat(me) }
+	:: d_step { votes(me) && quorum(those(votes)) && !has(serving, me) && size(members) >= GATE -> serving = serving | bit(me) }
 
 	:: d_step { has(serving, me) && quorum(those(votes)) -> assert((acknowledged & ~writes) == 0) } /* durable */
 
 #ifdef WITHOUT_DISTRUST
-	/* As etcd would: go on with whatever the folder holds. */
+	/* As raft expects: go on with whatever the folder holds. */
 	:: d_step { waits(me) && has(members, me) && disk[me].term == term -> endWait(me); stage[me] = voting }
 #endif
 
@@ -207,6 +210,6 @@ proctype Seat(byte me) {
 init {
 	atomic {
 		disk[0].term = 1; disk[1].term = 1; disk[2].term = 1;
-		run Seat(0); run Seat(1); run Seat(2)
+		run Voter(0); run Voter(1); run Voter(2)
 	}
 }

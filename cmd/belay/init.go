@@ -114,7 +114,7 @@ func initMemberCommand() *cobra.Command {
 		Example: "  belay init member cluster reader-3 10.0.0.7\n  belay init member cluster validator-3 10.0.0.4 --voter",
 		Args:    cobra.ExactArgs(3),
 	}
-	voter := cmd.Flags().Bool("voter", false, "it is to have a seat in the agreed log")
+	voter := cmd.Flags().Bool("voter", false, "it is to be a voter")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		m := provision.Member{Name: args[1], Host: args[2], Voter: *voter}
 		if _, err := provision.Join(args[0], m); err != nil {
@@ -124,7 +124,7 @@ func initMemberCommand() *cobra.Command {
 		return out.show(nil, func() {
 			out.line("Move the folder to %s, and run:\n  belay serve --config %s", m.Host, path)
 			if m.Voter {
-				out.line("It works as a reader until the cluster gives it a seat:\n  belay members add %s", m.Name)
+				out.line("It works as a reader until the cluster makes it a voter:\n  belay members add %s", m.Name)
 			}
 		})
 	}

@@ -19,9 +19,6 @@ import (
 func TestChangesOfMembersAndARollingRestartKeepEveryPromise(t *testing.T) {
 	network := meridiantest.Run(t, "testdata/members.yaml")
 	at := func(name string, args ...string) []string { return append(args, "--config", network.Config(name)) }
-	seat := func(args ...string) []string {
-		return append(args, "--raft", freeAddress(t, ownHost(0)), "--etcd", freeAddress(t, ownHost(0)))
-	}
 	everyone := []string{"validator-0", "validator-1", "validator-2", "reader-0", "reader-1"}
 	wantVoters := func(want string) {
 		t.Helper()
@@ -47,16 +44,16 @@ func TestChangesOfMembersAndARollingRestartKeepEveryPromise(t *testing.T) {
 	outcome{exitFailed, "start it first"}.of(t, at("validator-0", "members", "add", "stranger")...)
 	outcome{exitFailed, "a voter already"}.of(t, at("validator-0", "members", "add", "validator-1")...)
 	outcome{exitFailed, "stop it first"}.of(t, at("validator-0", "members", "remove", "reader-0")...)
-	outcome{exitFailed, "want host:port"}.of(t, at("validator-0", "members", "replace", "validator-1", "reader-0", "--raft", "here")...)
+	outcome{exitFailed, "is a reader"}.of(t, at("reader-1", "members", "add", "reader-1")...)
 
 	afterARollback()
-	outcome{0, "reader-0 is a voter"}.of(t, at("validator-1", seat("members", "add", "reader-0")...)...)
+	outcome{0, "reader-0 is a voter"}.of(t, at("validator-1", "members", "add", "reader-0")...)
 	wantVoters("reader-0 validator-0 validator-1 validator-2")
 	afterARollback()
 	outcome{0, "validator-0 is removed"}.of(t, at("validator-0", "members", "remove", "validator-0")...)
 	wantVoters("reader-0 validator-1 validator-2")
 	afterARollback()
-	outcome{0, "validator-1 is no longer a voter"}.of(t, at("reader-1", seat("members", "replace", "validator-1", "reader-1")...)...)
+	outcome{0, "validator-1 is no longer a voter"}.of(t, at("reader-0", "members", "replace", "validator-1", "reader-1")...)
 	wantVoters("reader-0 reader-1 validator-2")
 
 	for _, name := range everyone {

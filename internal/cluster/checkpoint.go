@@ -11,21 +11,21 @@ const (
 	// A checkpoint is due once the log has grown by this much, or by twice the checkpoint's
 	// expected size if that is more. So checkpoints are about a third of all writing, at most.
 	checkpointEveryBytes = 1 << 20
-	// entryOverheadBytes is roughly what etcd adds to an entry.
+	// entryOverheadBytes is roughly what the log adds to an entry, in memory.
 	entryOverheadBytes = 128
 
 	checkpointPace = time.Second
 )
 
-// KeepCheckpoints bounds the log until ctx ends. It saves a checkpoint when one is
-// due and mine says that it is this validator's turn.
-func (r *Replica) KeepCheckpoints(ctx context.Context, mine func() bool) {
+// KeepCheckpoints bounds this validator's copy of the log until ctx ends. Validators that
+// rejoin may be given its checkpoint, so it saves none while its state is in doubt.
+func (r *Replica) KeepCheckpoints(ctx context.Context) {
 	ticker := time.NewTicker(checkpointPace)
 	defer ticker.Stop()
 	var last saved
 	for {
 		// The snapshot is a tick old when it is saved. By then the peers have compared
-		// fingerprints, and a replica that has diverged no longer gets a turn.
+		// fingerprints, and a replica that has diverged is distrusted.
 		snapshot, applied := r.Load(), r.appliedBytes.Load()
 		select {
 		case <-ctx.Done():
@@ -33,13 +33,11 @@ func (r *Replica) KeepCheckpoints(ctx context.Context, mine func() bool) {
 		case <-ticker.C:
 		}
 		blocks := snapshot.unfinalizedBlocks()
-		if !last.outgrown(applied, blocks) || !mine() {
+		if !last.outgrown(applied, blocks) || r.distrusted.Load() {
 			continue
 		}
-		// Each piece has a deadline, and the whole has none. Only a finished checkpoint frees
-		// the pieces of abandoned ones, so giving up on a large one would fill the disk.
 		data := snapshot.Checkpoint()
-		if err := r.log.SaveCheckpoint(ctx, snapshot.Index, data); err != nil {
+		if err := r.log.SaveCheckpoint(snapshot.Index, data); err != nil {
 			r.logger.Warn("could not save a checkpoint", "index", snapshot.Index, "error", err)
 		} else {
 			last = saved{appliedBytes: applied, bytes: int64(len(data)), blocks: blocks}

@@ -17,7 +17,6 @@ const idlePace = 200 * time.Millisecond
 // Mesh is a [peer.Mesh], or a test's stand-in.
 type Mesh interface {
 	Handle(peer.Channel, peer.Handler)
-	Connect(addresses map[string]string)
 	Send(to string, c peer.Channel, message []byte)
 }
 

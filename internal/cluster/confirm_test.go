@@ -44,8 +44,6 @@ type simulated struct {
 
 func (v *simulated) Handle(_ peer.Channel, h peer.Handler) { v.handler = h }
 
-func (v *simulated) Connect(map[string]string) {}
-
 func (v *simulated) Send(to string, _ peer.Channel, message []byte) {
 	v.world.mu.Lock()
 	defer v.world.mu.Unlock()

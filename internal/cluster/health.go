@@ -81,16 +81,13 @@ func (p *Health) Run(ctx context.Context) {
 // relink follows the members as they come and go, and sends a beat to each.
 func (p *Health) relink() {
 	var links []*peerLink
-	addresses := map[string]string{}
 	for _, member := range p.Members() {
-		addresses[member.Name] = member.Peer
 		if l := p.link(member.Name); l != nil && l.addr == member.Peer {
 			links = append(links, l)
 		} else if member.Name != p.Name {
 			links = append(links, newPeerLink(p, member))
 		}
 	}
-	p.Mesh.Connect(addresses)
 	slices.SortFunc(links, func(a, b *peerLink) int { return strings.Compare(a.name, b.name) })
 	p.links.Store(&links)
 	message := p.beat().encode()

@@ -65,7 +65,7 @@ func (r *Replica) Apply(entries []raftlog.Entry) {
 	for _, entry := range entries {
 		if entry.Voters != nil {
 			next.Voters, next.VotersSince = entry.Voters, entry.Index+1
-		} else {
+		} else if entry.Data != nil {
 			next.State = r.apply(next.State, entry)
 		}
 		next.Index, next.Sum = entry.Index, next.Fingerprint()

@@ -16,7 +16,7 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// maxVoters allows for the sixth seat while one of five is being replaced.
+// maxVoters allows for a sixth voter while one of five is being replaced.
 const maxVoters = 6
 
 // maxNodes bounds the nodes of one chain. Every validator polls each of them.
@@ -87,21 +87,19 @@ func (p *problems) voters(c *Config) {
 		p.require(!names[voter.Name], field+".name", "%q is given twice", voter.Name)
 		names[voter.Name] = true
 		p.reachable(field+".peer", voter.Peer)
-		p.reachable(field+".raft", voter.Raft)
-		p.reachable(field+".etcd", voter.Etcd)
 	}
-	if seat, ok := c.Seat(); ok {
-		p.require(seat.Peer == c.Listen.Peer, "listen.peer", "it is %s, but the voter %s has %s", c.Listen.Peer, c.Name, seat.Peer)
+	if own, ok := c.OwnVoter(); ok {
+		p.require(own.Peer == c.Listen.Peer, "listen.peer", "it is %s, but the voter %s has %s", c.Listen.Peer, c.Name, own.Peer)
 	}
 }
 
 // peerAddresses lists where the cluster's own traffic goes.
 func (c *Config) peerAddresses() (addresses []string) {
-	if _, seated := c.Seat(); !seated {
+	if _, votes := c.OwnVoter(); !votes {
 		addresses = append(addresses, c.Listen.Peer)
 	}
 	for _, voter := range c.Voters {
-		addresses = append(addresses, voter.Peer, voter.Raft, voter.Etcd)
+		addresses = append(addresses, voter.Peer)
 	}
 	return addresses
 }

@@ -59,16 +59,16 @@ type Listen struct {
 	Origins []string `yaml:"origins,omitempty"`
 }
 
-// Voter is a seat in the agreed log, with its addresses as host:port.
+// Voter is a validator that holds the agreed log, with its address as host:port.
 type Voter struct {
 	Name string `yaml:"name"`
 	Peer string `yaml:"peer"`
-	// Raft carries etcd's replication, and Etcd serves the readers.
-	Raft string `yaml:"raft"`
-	Etcd string `yaml:"etcd"`
+	// Raft and Etcd are ignored. Versions that kept the log in etcd needed them, and their files still load.
+	Raft string `yaml:"raft,omitempty" rlp:"-"`
+	Etcd string `yaml:"etcd,omitempty" rlp:"-"`
 }
 
-// TLS names the PEM files for mutual TLS between validators and for etcd.
+// TLS names the PEM files for mutual TLS between validators.
 type TLS struct {
 	CAFile   string `yaml:"ca_file"`
 	CertFile string `yaml:"cert_file"`

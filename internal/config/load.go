@@ -21,8 +21,6 @@ const (
 	RPCPort = 9650 + iota
 	AdminPort
 	PeerPort
-	RaftPort
-	EtcdPort
 )
 
 // Defaults that commands share with the file.
@@ -116,8 +114,8 @@ func encode(value any, options ...yaml.EncodeOption) ([]byte, error) {
 // Alone reports whether the validator is its own only voter, with no cluster to found or join.
 func (c *Config) Alone() bool { return len(c.Voters) == 0 }
 
-// Seat returns the validator's own entry among the voters, if it has one.
-func (c *Config) Seat() (Voter, bool) {
+// OwnVoter returns the validator's own entry among the voters, if it has one.
+func (c *Config) OwnVoter() (Voter, bool) {
 	for _, voter := range c.Voters {
 		if voter.Name == c.Name {
 			return voter, true
@@ -131,13 +129,13 @@ func (c *Config) fillDefaults() {
 	if c.Alone() {
 		fill(&c.Name, "validator-0")
 	}
-	seat, _ := c.Seat()
+	own, _ := c.OwnVoter()
 	fill(&c.Cluster, DefaultCluster)
 	fill(&c.DataDir, "data")
 	fill(&c.JWTSecretFile, DefaultSecretFile)
 	fill(&c.Listen.RPC, loopback(RPCPort))
 	fill(&c.Listen.Admin, loopback(AdminPort))
-	fill(&c.Listen.Peer, cmp.Or(seat.Peer, loopback(PeerPort)))
+	fill(&c.Listen.Peer, cmp.Or(own.Peer, loopback(PeerPort)))
 	fill(&c.Network.ExpiryWindow, message.DefaultExpiryWindowSeconds*time.Second)
 	fill(&c.Tuning.IndexBudgetMB, 64<<10)
 	fill(&c.Tuning.HeadPollsPerSecond, 500)

@@ -86,7 +86,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		shortest + tls + "insecure_peers: true":                  "contradicts tls",
 		shortest + tls + voters + "  - {name: a}":                `voters[1].name: "a" is given twice`,
 		shortest + tls + voters + "listen: {peer: '10.0.0.9:1'}": "but the voter a has 10.0.0.1:1",
-		shortest + tls + voters + "listen: {rpc: '10.0.0.1:2'}":  "10.0.0.1:2 is used twice",
+		shortest + tls + voters + "listen: {rpc: '10.0.0.1:1'}":  "10.0.0.1:1 is used twice",
 		shortest + "tuning: {block_allowance: -1s}":              "tuning.block_allowance",
 		shortest + "tuning: {election_timeout: 1ms}":             "tuning.election_timeout",
 		shortest + "  expiry_window: 1500ms":                     "want whole seconds",

@@ -3,13 +3,9 @@ package peer
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net"
-	"os"
 	"time"
-
-	"github.com/meridian-network/belay/internal/config"
 )
 
 const (
@@ -21,17 +17,24 @@ const (
 	dialTimeout = 1500 * time.Millisecond
 )
 
-// connect returns a connection to a peer, authenticated if TLS is configured.
-func (t *Transport) connect(ctx context.Context, addr string) (net.Conn, error) {
+// connect returns a connection to a peer, authenticated if TLS is configured. Any member will do if name is empty.
+func (t *Transport) connect(ctx context.Context, name, addr string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
 	dropWhenSilent(conn)
-	if t.tls == nil {
+	if t.credentials == nil {
 		return conn, nil
 	}
-	settings := t.tls.Clone()
+	settings, _ := t.credentials.current()
+	settings = settings.Clone()
+	settings.VerifyConnection = func(state tls.ConnectionState) error {
+		if shown := nameIn(&state); t.refuses(shown) || name != "" && shown != name {
+			return fmt.Errorf("it shows the certificate of %q", shown)
+		}
+		return nil
+	}
 	settings.ServerName, _, _ = net.SplitHostPort(addr) // the dial has accepted its form
 	secured := tls.Client(conn, settings)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -60,27 +63,4 @@ func dropWhenSilent(conn net.Conn) {
 		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2})
 		limitUnacknowledged(tcp, silenceLimit)
 	}
-}
-
-// loadTLS returns settings that serve for both ends of a connection.
-func loadTLS(files *config.TLS) (*tls.Config, error) {
-	own, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("tls.cert_file and tls.key_file: %w", err)
-	}
-	pem, err := os.ReadFile(files.CAFile)
-	if err != nil {
-		return nil, fmt.Errorf("tls.ca_file: %w", err)
-	}
-	authority := x509.NewCertPool()
-	if !authority.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("tls.ca_file: %s holds no PEM certificate", files.CAFile)
-	}
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{own},
-		RootCAs:      authority,
-		ClientCAs:    authority,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-	}, nil
 }

@@ -22,7 +22,10 @@ import (
 const (
 	frameHeaderBytes = 4
 	maxFrameBytes    = 16 << 10
+)
 
+// The kinds of frame.
+const (
 	frameKeepAlive byte = iota
 	framePart
 	frameLast
@@ -32,9 +35,6 @@ const (
 	maxMessageBytes = 16 << 20
 	// Messages for a channel that has this much queued are dropped.
 	maxQueuedBytes = 64 << 20
-
-	// streamTimeout is how long a stream may be silent before it is given up for a new one.
-	streamTimeout = 1500 * time.Millisecond
 )
 
 var errBadFrame = errors.New("malformed frame")
@@ -58,7 +58,10 @@ type queue struct {
 
 func newLink(conn net.Conn, dialer string) *link {
 	l := &link{conn: conn, dialer: dialer, closed: make(chan struct{}), queued: latest.NewPrompt()}
-	l.close = sync.OnceFunc(func() { close(l.closed); _ = conn.Close() })
+	l.close = sync.OnceFunc(func() {
+		close(l.closed)
+		go conn.Close() // TLS may wait seconds to say goodbye
+	})
 	return l
 }
 
@@ -120,7 +123,7 @@ func appendFrame(frames []byte, c Channel, kind byte, payload []byte) []byte {
 
 // read delivers each message that arrives, until the stream fails.
 func (l *link) read(deliver func(Channel, []byte)) error {
-	in := bufio.NewReaderSize(impatientReader{l.conn}, 4*maxFrameBytes)
+	in := bufio.NewReaderSize(l.conn, 4*maxFrameBytes)
 	var header [frameHeaderBytes]byte
 	var partial [channels][]byte
 	for {
@@ -141,14 +144,4 @@ func (l *link) read(deliver func(Channel, []byte)) error {
 			partial[c] = nil
 		}
 	}
-}
-
-// impatientReader fails a read that gets nothing for streamTimeout.
-type impatientReader struct{ net.Conn }
-
-func (r impatientReader) Read(p []byte) (int, error) {
-	if err := r.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
-		return 0, err
-	}
-	return r.Conn.Read(p)
 }

@@ -3,12 +3,16 @@ package peer
 import (
 	"context"
 	"errors"
+	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
@@ -33,6 +37,7 @@ const (
 
 const (
 	meshPath    = "/mesh"
+	warnEvery   = time.Minute
 	redialPause = 50 * time.Millisecond
 )
 
@@ -105,6 +110,18 @@ func (m *Mesh) Connect(addresses map[string]string) {
 	}
 }
 
+// Refuse shuts out the named validators from now on, from the mesh and from all else that the transport carries.
+func (m *Mesh) Refuse(names []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.transport.refused.Store(names)
+	for name, l := range m.links {
+		if slices.Contains(names, name) {
+			l.close()
+		}
+	}
+}
+
 // Close ends every stream, and returns once no handler is running.
 func (m *Mesh) Close() {
 	m.mu.Lock()
@@ -118,28 +135,43 @@ func (m *Mesh) Close() {
 
 func (m *Mesh) keepDialing(ctx context.Context, t target) {
 	path := meshPath + "?" + url.Values{"from": {m.name}, "to": {t.name}}.Encode()
+	var warnedAt time.Time
 	for ok := true; ok; ok = sleep.For(ctx, redialPause) {
 		if l := m.link(t.name); l != nil {
 			sleep.Unless(ctx, time.Hour, l.closed)
 			continue
 		}
 		dialing, cancel := context.WithTimeout(ctx, streamTimeout)
-		conn, err := m.transport.Dial(dialing, t.address, path)
+		conn, err := m.transport.Dial(dialing, t.name, t.address, path)
 		cancel()
 		if err == nil {
 			m.adopt(t.name, m.name, conn)
+		} else if ctx.Err() == nil && time.Since(warnedAt) > warnEvery && !isNetworkFault(err) {
+			warnedAt = time.Now()
+			slog.Warn("cannot connect to a peer", "peer", t.name, "error", err)
 		}
 	}
 }
 
+// isNetworkFault tells a peer that is down, which the heartbeats show, from one that refuses or is refused.
+func isNetworkFault(err error) bool {
+	var errno syscall.Errno
+	var timeout net.Error
+	return errors.As(err, &errno) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &timeout) && timeout.Timeout()
+}
+
 func (m *Mesh) accept(w http.ResponseWriter, r *http.Request) {
-	from := r.URL.Query().Get("from")
-	if r.URL.Query().Get("to") != m.name || from == "" || from == m.name {
+	switch from := r.URL.Query().Get("from"); {
+	case r.URL.Query().Get("to") != m.name || from == "" || from == m.name:
 		http.Error(w, "this is validator "+m.name, http.StatusNotFound)
-		return
-	}
-	if conn, err := Accept(w, r); err == nil {
-		m.adopt(from, from, conn)
+	case r.TLS != nil && nameIn(r.TLS) != from:
+		http.Error(w, "the certificate is not that of "+from, http.StatusUnauthorized)
+	case m.transport.refuses(from):
+		http.Error(w, errRemoved.Error(), http.StatusForbidden)
+	default:
+		if conn, err := Accept(w, r); err == nil {
+			m.adopt(from, from, conn)
+		}
 	}
 }
 
@@ -149,7 +181,7 @@ func (m *Mesh) adopt(name, dialer string, conn net.Conn) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l, old := newLink(conn, dialer), m.links[name]
-	if m.life.Err() != nil || old != nil && old.dialer < dialer {
+	if m.life.Err() != nil || m.transport.refuses(name) || old != nil && old.dialer < dialer {
 		l.close()
 		return
 	}

@@ -12,6 +12,9 @@ import (
 )
 
 const (
+	// streamTimeout is how long a read of a stream waits for its first byte.
+	streamTimeout = 1500 * time.Millisecond
+
 	streamProtocol = "belay-stream"
 	upgradeReply   = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamProtocol + "\r\n\r\n"
 )
@@ -26,7 +29,12 @@ type stream struct {
 	detach func() bool // from the server's context; nil at the dialing end
 }
 
-func (s *stream) Read(p []byte) (int, error) { return s.reader.Read(p) }
+func (s *stream) Read(p []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
+		return 0, err
+	}
+	return s.reader.Read(p)
+}
 
 func (s *stream) Close() error {
 	if s.detach != nil {
@@ -35,11 +43,11 @@ func (s *stream) Close() error {
 	return s.Conn.Close()
 }
 
-// Dial opens a stream to the handler of GET path, which must call [Accept].
-// The context bounds only the opening. The stream has no deadline, but fails
-// within seconds if the peer's machine stops acknowledging or its reader stalls.
-func (t *Transport) Dial(ctx context.Context, addr, path string) (net.Conn, error) {
-	conn, err := t.connect(ctx, addr)
+// Dial opens a stream to a validator's handler of GET path, which must call [Accept].
+// The context bounds only the opening. The stream has no deadline as a whole, but fails
+// within seconds if the peer sends nothing to a read, or takes nothing of a write.
+func (t *Transport) Dial(ctx context.Context, name, addr, path string) (net.Conn, error) {
+	conn, err := t.connect(ctx, name, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +85,8 @@ func (t *Transport) upgrade(w io.Writer, r *bufio.Reader, url string) error {
 		return nil
 	case http.StatusMisdirectedRequest:
 		return ErrOtherCluster
+	case http.StatusForbidden:
+		return errRemoved
 	default:
 		return fmt.Errorf("refused: %s", response.Status)
 	}

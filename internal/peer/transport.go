@@ -1,7 +1,8 @@
-// Package peer carries traffic between the validators of one cluster: HTTP
-// requests, and raw streams that begin as one. With TLS configured, each side
-// must show a certificate from the cluster's authority. Either way a request
-// names its cluster, so that a stray validator of another one is refused.
+// Package peer carries traffic between the validators of one cluster: small messages on
+// one stream between each two (see [Mesh]), and bulk on connections of its own. With TLS
+// configured, each side must show a certificate from the cluster's authority, whose common
+// name is the validator's name. Either way a request names its cluster, so that a stray
+// validator of another one is refused.
 package peer
 
 import (
@@ -14,11 +15,14 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/config"
 )
 
 // ErrOtherCluster means that the peer belongs to another cluster.
 var ErrOtherCluster = errors.New("peer belongs to another cluster")
+
+var errRemoved = errors.New("this validator has been removed from the cluster")
 
 const (
 	clusterHeader = "Belay-Cluster"
@@ -39,20 +43,21 @@ type Transport struct {
 	// unless its context ends it sooner.
 	Client *http.Client
 
-	cluster string
-	tls     *tls.Config // nil without TLS
+	cluster     string
+	credentials *credentials           // nil without TLS
+	refused     latest.Value[[]string] // the names of removed members
 }
 
 // New returns the transport for a cluster. With nil files it is plain TCP.
 func New(cluster string, files *config.TLS) (*Transport, error) {
 	t := &Transport{cluster: cluster}
 	if files != nil {
-		var err error
-		if t.tls, err = loadTLS(files); err != nil {
+		t.credentials = &credentials{files: *files}
+		if err := t.credentials.reload(); err != nil {
 			return nil, err
 		}
 	}
-	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return t.connect(ctx, addr) }
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return t.connect(ctx, "", addr) }
 	t.Client = &http.Client{
 		Timeout: exchangeTimeout,
 		Transport: namedRequests{cluster, &http.Transport{
@@ -68,7 +73,7 @@ func New(cluster string, files *config.TLS) (*Transport, error) {
 
 // URL returns the address of path, which begins with a slash, on the peer at host:port.
 func (t *Transport) URL(addr, path string) string {
-	if t.tls == nil {
+	if t.credentials == nil {
 		return "http://" + addr + path
 	}
 	return "https://" + addr + path
@@ -78,11 +83,14 @@ func (t *Transport) URL(addr, path string) string {
 // listener. Requests' contexts and accepted streams end with ctx.
 func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	listener = netutil.LimitListener(impatientListener{listener}, maxConnections)
-	if t.tls != nil {
-		listener = tls.NewListener(listener, t.tls)
+	if t.credentials != nil {
+		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			settings, _ := t.credentials.current()
+			return settings, nil
+		}})
 	}
 	server := &http.Server{
-		Handler:           t.ownClusterOnly(http.MaxBytesHandler(handler, maxBodyBytes)),
+		Handler:           t.membersOnly(http.MaxBytesHandler(handler, maxBodyBytes)),
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, servingKey{}, ctx) },
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       exchangeTimeout,
@@ -97,10 +105,14 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler ht
 	return nil
 }
 
-func (t *Transport) ownClusterOnly(handler http.Handler) http.Handler {
+func (t *Transport) membersOnly(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(clusterHeader) != t.cluster {
 			http.Error(w, ErrOtherCluster.Error(), http.StatusMisdirectedRequest)
+			return
+		}
+		if r.TLS != nil && t.refuses(nameIn(r.TLS)) {
+			http.Error(w, errRemoved.Error(), http.StatusForbidden)
 			return
 		}
 		handler.ServeHTTP(w, r)

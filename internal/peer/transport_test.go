@@ -25,8 +25,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// credentials returns a certificate for loopback that is its own authority.
-func credentials(t *testing.T) *config.TLS {
+// selfSigned returns a certificate for loopback that is its own authority.
+func selfSigned(t *testing.T) *config.TLS {
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	write := func(kind string, der []byte) string {
@@ -69,7 +69,7 @@ func hello(transport *Transport, addr string) (string, error) {
 }
 
 func TestRequestsAndStreams(t *testing.T) {
-	for name, files := range map[string]*config.TLS{"plain": nil, "tls": credentials(t)} {
+	for name, files := range map[string]*config.TLS{"plain": nil, "tls": selfSigned(t)} {
 		t.Run(name, func(t *testing.T) {
 			transport := must(New("a", files))
 			ctx, stop := context.WithCancel(t.Context())
@@ -78,12 +78,12 @@ func TestRequestsAndStreams(t *testing.T) {
 			if got := must(hello(transport, addr)); got != "hello" {
 				t.Errorf("got %q", got)
 			}
-			if _, err := transport.Dial(ctx, addr, "/hello"); err == nil {
+			if _, err := transport.Dial(ctx, "", addr, "/hello"); err == nil {
 				t.Error("a plain handler gave a stream")
 			}
 
 			opening, opened := context.WithCancel(ctx)
-			conn := must(transport.Dial(opening, addr, "/echo"))
+			conn := must(transport.Dial(opening, "", addr, "/echo"))
 			defer conn.Close()
 			opened()
 			must(io.WriteString(conn, "there"))
@@ -106,25 +106,25 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 	addr, _ := serve(t.Context(), must(New("a", nil)))
 	stranger := must(New("b", nil))
 	_, requestErr := hello(stranger, addr)
-	_, streamErr := stranger.Dial(t.Context(), addr, "/echo")
+	_, streamErr := stranger.Dial(t.Context(), "", addr, "/echo")
 	if !errors.Is(requestErr, ErrOtherCluster) || !errors.Is(streamErr, ErrOtherCluster) {
 		t.Errorf("request: %v; stream: %v", requestErr, streamErr)
 	}
 }
 
 func TestBothEndsNeedCredentials(t *testing.T) {
-	ours, theirs := credentials(t), credentials(t)
+	ours, theirs := selfSigned(t), selfSigned(t)
 	member := must(New("a", ours))
 	addr, _ := serve(t.Context(), member)
 
 	theirs.CAFile = ours.CAFile // the impostor trusts us
 	impostor, anonymous := must(New("a", theirs)), must(New("a", ours))
-	anonymous.tls.Certificates = nil
+	anonymous.credentials.settings.Certificates = nil
 	for name, stranger := range map[string]*Transport{"impostor": impostor, "anonymous": anonymous, "plain": must(New("a", nil))} {
 		if got, _ := hello(stranger, addr); got == "hello" {
 			t.Errorf("%s was answered", name)
 		}
-		if _, err := stranger.Dial(t.Context(), addr, "/echo"); err == nil {
+		if _, err := stranger.Dial(t.Context(), "", addr, "/echo"); err == nil {
 			t.Errorf("%s got a stream", name)
 		}
 	}

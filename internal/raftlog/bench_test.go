@@ -33,9 +33,9 @@ func BenchmarkFailover(b *testing.B) {
 				var failover, back []time.Duration
 				for b.Loop() {
 					l.audit(all...)
-					time.Sleep(raftTimeoutFactor * DefaultElectionTimeout)
+					time.Sleep(10 * DefaultElectionTimeout)
 					name := insist[string](all[0], "leader", "")
-					i := slices.IndexFunc(all, func(p *process) bool { return p.Seat.Name == name })
+					i := slices.IndexFunc(all, func(p *process) bool { return p.Voter.Name == name })
 					client := map[string]*process{"voter": all[(i+1)%3], "reader": all[3]}[through]
 					began := time.Now()
 					all[i].signal(fault)
@@ -88,7 +88,9 @@ func BenchmarkAppendToApply(b *testing.B) {
 			}
 			go func() {
 				for data := make([]byte, checkpointBytes); len(data) > 0 && sleep.For(ctx, time.Millisecond); {
-					_ = nodes[0].SaveCheckpoint(ctx, machines[0].Load(), data)
+					for i, n := range nodes {
+						_ = n.SaveCheckpoint(machines[i].Load(), data)
+					}
 				}
 			}()
 			var samples []time.Duration

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -17,12 +18,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/peer"
 )
 
 // patience only keeps a broken test from hanging.
 const patience = 60 * time.Second
+
+// largeBytes makes a checkpoint that is written and sent in several pieces.
+const largeBytes = 3 << 20
 
 var lastPort atomic.Int32
 
@@ -43,7 +48,7 @@ func freeAddress(t testing.TB) string {
 }
 
 func newVoter(t testing.TB, name string) config.Voter {
-	return config.Voter{Name: name, Peer: freeAddress(t), Raft: freeAddress(t), Etcd: freeAddress(t)}
+	return config.Voter{Name: name, Peer: freeAddress(t)}
 }
 
 func must(t testing.TB, err error) {
@@ -57,6 +62,15 @@ func deadline(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	t.Cleanup(cancel)
 	return ctx
+}
+
+func until(ctx context.Context, pause time.Duration, done func() bool) error {
+	for !done() {
+		if !sleep.For(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func eventually(t testing.TB, what string, done func() bool) {
@@ -73,13 +87,14 @@ func wantError(t testing.TB, err error, text string) {
 	}
 }
 
-// tape is a machine whose state is the list of its records.
+// tape is a machine whose state is the list of its records, each as INDEX:RECORD.
 type tape struct {
-	mu       sync.Mutex
-	index    uint64
-	records  []string
-	voters   []config.Voter
-	restores int
+	mu         sync.Mutex
+	index      uint64
+	records    []string
+	voters     []config.Voter
+	restores   int
+	restoredAt uint64
 }
 
 func (m *tape) Restore(index uint64, checkpoint []byte, voters []config.Voter) error {
@@ -89,7 +104,7 @@ func (m *tape) Restore(index uint64, checkpoint []byte, voters []config.Voter) e
 		return fmt.Errorf("restored to %d after %d", index, m.index)
 	}
 	m.index, m.records, m.voters = index, strings.Fields(string(checkpoint)), voters
-	m.restores++
+	m.restores, m.restoredAt = m.restores+1, index
 	return nil
 }
 
@@ -102,8 +117,8 @@ func (m *tape) Apply(entries []Entry) {
 		}
 		if e.Voters != nil {
 			m.voters = e.Voters
-		} else {
-			m.records = append(m.records, string(e.Data))
+		} else if e.Data != nil {
+			m.records = append(m.records, fmt.Sprintf("%d:%s", e.Index, e.Data))
 		}
 	}
 }
@@ -117,7 +132,7 @@ func (m *tape) at() uint64 {
 func (m *tape) copy() *tape {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &tape{index: m.index, records: slices.Clone(m.records), voters: m.voters, restores: m.restores}
+	return &tape{index: m.index, records: slices.Clone(m.records), voters: m.voters, restores: m.restores, restoredAt: m.restoredAt}
 }
 
 // checkpoint is padded with spaces to at least size.
@@ -126,29 +141,20 @@ func (m *tape) checkpoint(size int) (uint64, []byte) {
 	return now.index, append([]byte(strings.Join(now.records, " ")), bytes.Repeat([]byte{' '}, size)...)
 }
 
-// logLevel shows etcd's warnings if BELAY_TEST_DEBUG is set.
-func logLevel() slog.Level {
-	if os.Getenv("BELAY_TEST_DEBUG") != "" {
-		return slog.LevelDebug
-	}
-	return slog.LevelInfo
-}
-
 // node is a validator within the test's process.
 type node struct {
-	t    testing.TB
-	cfg  Config
-	seat config.Voter
+	t   testing.TB
+	cfg Config
 	*Log
 	tape *tape
 	stop func()
 }
 
-func newNode(t testing.TB, seat config.Voter, voters []config.Voter) *node {
-	n := &node{t: t, seat: seat, stop: func() {}}
+func newNode(t testing.TB, own config.Voter, voters []config.Voter) *node {
+	n := &node{t: t, stop: func() {}}
 	n.cfg = Config{
-		Cluster: "test", Name: seat.Name, Peer: seat.Peer, Voters: voters, Dir: filepath.Join(t.TempDir(), "log"),
-		Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: logLevel()})).With("name", seat.Name),
+		Cluster: "test", Name: own.Name, Peer: own.Peer, Voters: voters, Dir: filepath.Join(t.TempDir(), "log"),
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("name", own.Name),
 	}
 	t.Cleanup(func() { n.stop() })
 	return n
@@ -186,6 +192,7 @@ func serve(cfg Config, m Machine, failed func(error)) (l *Log, stop func(), err 
 	if err != nil {
 		return nil, nil, err
 	}
+	cfg.Mesh = peer.NewMesh(cfg.Transport, cfg.Name, cfg.Mux)
 	if l, err = Open(cfg); err != nil {
 		_ = listener.Close()
 		return nil, nil, err
@@ -194,7 +201,7 @@ func serve(cfg Config, m Machine, failed func(error)) (l *Log, stop func(), err 
 	var workers sync.WaitGroup
 	workers.Go(func() { _ = cfg.Transport.Serve(ctx, listener, cfg.Mux) })
 	workers.Go(func() {
-		if err := l.Follow(ctx, m); l.life.Err() == nil {
+		if err := l.Follow(ctx, m); !errors.Is(err, ErrClosed) && ctx.Err() == nil {
 			failed(err)
 		}
 	})
@@ -202,6 +209,7 @@ func serve(cfg Config, m Machine, failed func(error)) (l *Log, stop func(), err 
 		if err := l.Close(); err != nil {
 			failed(err)
 		}
+		cfg.Mesh.Close()
 		cancel()
 		workers.Wait()
 	}), nil
@@ -259,7 +267,7 @@ func wantRecords(want string, nodes ...*node) {
 		n.t.Helper()
 		var distinct []string
 		for _, record := range n.caughtUp().records {
-			if !slices.Contains(distinct, record) {
+			if _, record, _ = strings.Cut(record, ":"); !slices.Contains(distinct, record) {
 				distinct = append(distinct, record)
 			}
 		}
@@ -272,7 +280,7 @@ func wantRecords(want string, nodes ...*node) {
 func (n *node) saveCheckpoint(size int) {
 	n.t.Helper()
 	index, data := n.caughtUp().checkpoint(size)
-	must(n.t, n.SaveCheckpoint(deadline(n.t), index, data))
+	must(n.t, n.SaveCheckpoint(index, data))
 }
 
 // copyDisk copies a stopped validator's folder.
@@ -300,12 +308,4 @@ func byRole(nodes []*node) (leader *node, rest []*node) {
 		return i >= 0
 	})
 	return leader, rest
-}
-
-// occupy keeps etcd from listening on an address, until released.
-func occupy(t testing.TB, address string) (release func() error) {
-	l, err := net.Listen("tcp", address)
-	must(t, err)
-	t.Cleanup(func() { _ = l.Close() })
-	return l.Close
 }

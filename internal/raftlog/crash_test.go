@@ -4,6 +4,7 @@ package raftlog
 
 import (
 	"context"
+	"os"
 	"testing"
 
 	"github.com/meridian-network/belay/internal/base/crashpoint"
@@ -12,26 +13,22 @@ import (
 func arm(point string) string { return crashpoint.Variable + "=" + point }
 
 func TestCrashWhileSavingACheckpoint(t *testing.T) {
-	for _, point := range []string{"checkpoint-chunk:2", "checkpoint-before-compaction"} {
+	for _, point := range []string{"checkpoint-partly-written:2", "log-drafted:2", "log-replaced:2"} { // the first log is the bootstrap's
 		t.Run(point, func(t *testing.T) {
-			all := newProcesses(t, 1, 2)
-			voter, saver, late := all[0], all[1], all[2]
-			voter.start()
-			saver.start(arm(point))
+			all := newProcesses(t, 1, 1)
+			voter, late := all[0], all[1]
+			voter.start(arm(point))
 			var l ledger
 			l.append(voter, "a")
-			insist[uint64](voter, "checkpoint", chunkBytes)
-			l.append(saver, "b")
-			eventually(t, "the saver crashes", func() bool {
-				_, _ = tell[uint64](context.Background(), saver, "checkpoint", 4*chunkBytes)
-				return saver.crashed()
-			})
-			l.append(voter, "c")
+			_, _ = tell[uint64](context.Background(), voter, "checkpoint", largeBytes)
+			eventually(t, "it crashes", voter.crashed)
+			voter.start()
+			l.append(voter, "b")
 			late.start()
-			l.audit(late)
-			insist[uint64](late, "checkpoint", 0)
-			saver.start()
-			l.audit(saver)
+			l.audit(all...)
+			if files, _ := os.ReadDir(voter.Dir); len(files) != 2 {
+				t.Errorf("the voter keeps %v", files)
+			}
 		})
 	}
 }
@@ -48,7 +45,7 @@ func heldByTwo(t *testing.T) ([]*process, *ledger) {
 
 // The voter that crashes has the only other copy of a write, so it must lose neither log.
 func TestCrashWhileRejoining(t *testing.T) {
-	for _, point := range []string{"rejoin-admitted", "rejoin-caught-up", "rejoin-promoted"} {
+	for _, point := range []string{"log-drafted", "log-replaced"} {
 		t.Run(point, func(t *testing.T) {
 			all, l := heldByTwo(t)
 			kill(all...)
@@ -68,8 +65,8 @@ func TestCrashWhileRejoining(t *testing.T) {
 }
 
 // Any voter may be the one to reach these, so all are armed, and the first to crash is restarted.
-func TestCrashWhileRefounding(t *testing.T) {
-	for _, point := range []string{"refound-promised", "refound-committed", "refound-started", "admit-removed"} {
+func TestCrashWhileBootstrapping(t *testing.T) {
+	for _, point := range []string{"state-written", "log-drafted", "log-replaced"} {
 		for _, founding := range []bool{true, false} {
 			t.Run(point+map[bool]string{true: " at the founding"}[founding], func(t *testing.T) {
 				all, l := newProcesses(t, 3, 0), &ledger{}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -13,13 +14,24 @@ import (
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/internal/raftlog/store"
 )
 
-// DefaultElectionTimeout is how long voters wait for a silent leader, unless configured.
-const DefaultElectionTimeout = 100 * time.Millisecond
+const (
+	// DefaultElectionTimeout is how long voters wait for a silent leader, unless configured.
+	DefaultElectionTimeout = 100 * time.Millisecond
+	// MaxRecordBytes bounds a record. A large one stalls everything behind it, so writers
+	// stay far below this. But one settlement block cannot be split, and must fit.
+	MaxRecordBytes = protocol.MaxRecordBytes
+)
 
-// ErrClosed is returned by a Log that has been closed.
-var ErrClosed = errors.New("the agreed log is closed")
+var (
+	// ErrClosed is returned by a Log that has been closed.
+	ErrClosed = errors.New("the agreed log is closed")
+	// ErrRefused means that the leader would not take a record or a change.
+	ErrRefused = errors.New("refused")
+)
 
 // Config says where a validator keeps its part of the log, and who holds the rest.
 type Config struct {
@@ -28,18 +40,20 @@ type Config struct {
 	Dir string
 	// Peer is the address of this validator's peer listener.
 	Peer string
-	// Voters are the seats at the founding. Later the log itself says who they are,
-	// and these only help to find it. With neither Voters nor Etcd, the validator
-	// is its own only voter, and takes no readers.
+	// Voters are those at the founding. Later the log itself says who they are, and
+	// these only help to find it. With none, the validator is its own only voter.
 	Voters []config.Voter
 	TLS    *config.TLS
 	// ElectionTimeout is how long voters wait for a silent leader.
 	ElectionTimeout time.Duration
-	// BeforeReseat, if set, must succeed before each change of a seat. No other
+	// BeforeVotersChange, if set, must succeed before each change of the voters. No other
 	// change comes between its call and that one, whichever validator makes them.
-	BeforeReseat func(context.Context) error
-	// Mux serves the peer listener. Open registers /seat/ on it.
+	BeforeVotersChange func(context.Context) error
+	// ReaderMay reports whether a reader may append a record. If it is nil, any will do.
+	ReaderMay func(record []byte) bool
+	// Mux serves the peer listener. Open registers /log/ on it, and tells Mesh whom to dial.
 	Mux       *http.ServeMux
+	Mesh      *peer.Mesh
 	Transport *peer.Transport
 	Logger    *slog.Logger
 }
@@ -48,99 +62,133 @@ func (c Config) withDefaults() Config {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if len(c.Voters) == 0 {
-		c.Voters = []config.Voter{{Name: c.Name, Peer: c.Peer, Raft: anyLoopbackPort}}
+		c.Voters = []config.Voter{{Name: c.Name, Peer: c.Peer}}
+	}
+	if c.ReaderMay == nil {
+		c.ReaderMay = func([]byte) bool { return true }
 	}
 	return c
+}
+
+func (c Config) openFolder() (*store.Folder, error) {
+	return store.Open(c.Dir, store.Owner{Cluster: c.Cluster, Name: c.Name}, c.Logger)
+}
+
+// Found marks a voter's folder for the founding of a new cluster, which happens when
+// all of the voters run with marked folders. It refuses a folder that has been used.
+func Found(cfg Config) error {
+	folder, err := cfg.withDefaults().openFolder()
+	if err != nil {
+		return err
+	}
+	if folder.Used() {
+		err = fmt.Errorf("%s has been used already; a cluster is founded only once", cfg.Dir)
+	} else {
+		folder.State.Founding = true
+		err = folder.Claim()
+	}
+	return errors.Join(err, folder.Close())
 }
 
 // Log is one validator's handle on the agreed log. It is safe for concurrent use.
 type Log struct {
 	cfg    Config
-	keys   layout
-	folder *folder
-	seat   *seat // nil with an operator's etcd
+	folder *store.Folder
+	view   latest.Value[protocol.View]
 
-	route  latest.Value[*route] // nil until this validator may trust what it reads
-	stage  latest.Value[string] // why there is no route
-	roster latest.Value[roster]
+	mu       sync.Mutex
+	engine   *protocol.Engine
+	waiters  map[protocol.RequestID]chan<- protocol.Result
+	diskWork chan func() // the engine asks for one thing at a time, so a send never waits
 
 	life    context.Context
-	end     context.CancelFunc
+	end     context.CancelCauseFunc
 	workers sync.WaitGroup
-}
-
-func newLog(cfg Config) *Log {
-	l := &Log{cfg: cfg, keys: layoutOf(cfg.Cluster)}
-	l.life, l.end = context.WithCancel(context.Background())
-	l.stage.Store("starting")
-	return l
 }
 
 // Open returns at once, and joins the cluster in the background, again whenever it must.
 // A folder of another cluster or validator is refused, and left as it was.
 func Open(cfg Config) (*Log, error) {
 	cfg = cfg.withDefaults()
-	dialer, err := newDialer(cfg)
+	folder, err := cfg.openFolder()
 	if err != nil {
 		return nil, err
 	}
-	l := newLog(cfg)
-	if l.folder, err = openFolder(cfg); err != nil {
-		return nil, err
+	if err := folder.Claim(); err != nil {
+		return nil, errors.Join(err, folder.Close())
 	}
-	l.seat = newSeat(l, dialer)
-	l.workers.Go(func() { l.seat.run(l.life) })
-	l.workers.Go(func() { l.keepRoster(l.life) })
+	settings := protocol.Config{
+		Name: cfg.Name, Peer: cfg.Peer, Voters: cfg.Voters, Timeout: cfg.ElectionTimeout, ReaderMay: cfg.ReaderMay,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: cfg.Logger,
+	}
+	l := &Log{
+		cfg: cfg, folder: folder, engine: protocol.New(time.Now(), settings, folder.State),
+		waiters: map[protocol.RequestID]chan<- protocol.Result{}, diskWork: make(chan func(), 1),
+	}
+	l.life, l.end = context.WithCancelCause(context.Background())
+	l.start(settings.TickInterval())
 	return l, nil
 }
 
-// use serves through r until ctx ends, and then closes it.
-func (l *Log) use(ctx context.Context, r *route) {
-	l.route.Store(r)
-	<-ctx.Done()
-	l.route.Store(nil)
-	r.close()
-}
-
-// Leader names etcd's leader, or is empty if none is known.
-func (l *Log) Leader() string {
-	if m := l.member(); m != nil {
-		return m.leader()
+// Append adds a record, and returns its index once it is durable.
+//
+// It is proposed again as soon as the first try may be lost, so it can enter the log
+// more than once, even after Append has returned. After an error it may still enter.
+func (l *Log) Append(ctx context.Context, data []byte) (uint64, error) {
+	if len(data) > MaxRecordBytes {
+		return 0, fmt.Errorf("a record of %d bytes is over the limit of %d", len(data), MaxRecordBytes)
 	}
-	return l.roster.Load().leader
+	return l.request(ctx, func(now time.Time) protocol.RequestID { return l.engine.Append(now, data) })
 }
 
-// member returns the embedded etcd, if one is running.
-func (l *Log) member() *member {
-	if l.seat == nil {
-		return nil
+// Latest returns the index of the last entry, by a linearizable read. It fails only when ctx or the log ends.
+func (l *Log) Latest(ctx context.Context) (uint64, error) { return l.request(ctx, l.engine.Read) }
+
+// SaveCheckpoint lets the state as of index stand for the entries up to there, on this
+// validator. It does nothing if that has a checkpoint as new. The log keeps data.
+func (l *Log) SaveCheckpoint(index uint64, data []byte) error {
+	l.mu.Lock()
+	checkpoint, err := l.engine.PrepareCheckpoint(index, data)
+	l.mu.Unlock()
+	if checkpoint == nil {
+		return err
 	}
-	return l.seat.member.Load()
+	if l.view.Load().Storing {
+		if err := l.folder.Prepare(checkpoint); err != nil {
+			return err
+		}
+	}
+	l.step(func(now time.Time) { l.engine.Compact(now, checkpoint) })
+	return nil
 }
 
-// Serving reports whether this validator has its way to the log: for a voter, that it has finished rejoining.
-func (l *Log) Serving() bool { return l.route.Load() != nil }
+// Leader names the leader, or is empty if none is known.
+func (l *Log) Leader() string { return l.view.Load().Leader }
+
+// Serving reports whether this validator has finished rejoining.
+func (l *Log) Serving() bool { return l.view.Load().Serving && l.life.Err() == nil }
 
 // Problem says, for an operator, why the log is not serving. It is empty when it is.
 // A failover is too short to show here, so no answer may rest on it.
 func (l *Log) Problem() string {
-	heard := l.roster.Load().heard
-	switch {
-	case l.life.Err() != nil:
-		return ErrClosed.Error()
-	case l.route.Load() == nil:
-		return l.stage.Load()
-	case heard.IsZero():
-		return "no quorum has answered yet"
-	case time.Since(heard) > rosterPatience:
-		return fmt.Sprintf("no quorum has answered for %s", time.Since(heard).Round(time.Second))
+	if err := context.Cause(l.life); err != nil {
+		return err.Error()
 	}
-	return ""
+	return l.view.Load().Problem
 }
 
 // Close hands over the leadership, if this validator has it, and stops.
 func (l *Log) Close() error {
-	l.end()
+	var handingOver bool
+	if l.step(func(now time.Time) { handingOver = l.engine.HandOver(now) }); handingOver {
+		// If this fails the others elect a leader, a little later.
+		ctx, cancel := context.WithTimeout(l.life, 5*l.cfg.ElectionTimeout)
+		defer cancel()
+		_, _ = l.view.Await(ctx, func(v protocol.View) bool { return v.Leader != "" && v.Leader != l.cfg.Name })
+	}
+	l.mu.Lock()
+	l.end(ErrClosed)
+	l.mu.Unlock()
 	l.workers.Wait()
-	return l.folder.close()
+	return l.folder.Close()
 }

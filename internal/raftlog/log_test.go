@@ -9,9 +9,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 func newReader(t testing.TB, name string, of []*node) *node {
@@ -22,9 +19,6 @@ func TestEveryValidatorSeesOneOrder(t *testing.T) {
 	nodes := startCluster(t, 3)
 	nodes = append(nodes, newReader(t, "r", nodes))
 	start(nodes[3])
-	if latest, err := nodes[3].Latest(deadline(t)); latest != 0 || err != nil {
-		t.Fatalf("a new log ends at %d, %v", latest, err)
-	}
 	var writers sync.WaitGroup
 	var acknowledged sync.Map
 	for i, n := range nodes {
@@ -44,8 +38,8 @@ func TestEveryValidatorSeesOneOrder(t *testing.T) {
 	for _, n := range nodes {
 		records := n.caughtUp().records
 		for index, record := range acknowledged.Range {
-			if got := records[index.(uint64)-1]; got != record {
-				t.Fatalf("%s has %q at %d, want %q", n.cfg.Name, got, index, record)
+			if !slices.Contains(records, fmt.Sprintf("%d:%s", index, record)) {
+				t.Fatalf("%s does not have %q at %d", n.cfg.Name, record, index)
 			}
 		}
 	}
@@ -72,68 +66,74 @@ func TestLoneValidatorNeedsNoVoters(t *testing.T) {
 	}
 }
 
+func (n *node) logBytes() int64 {
+	info, err := os.Stat(filepath.Join(n.cfg.Dir, "log"))
+	must(n.t, err)
+	return info.Size()
+}
+
 func TestCheckpointReplacesTheEntriesBeforeIt(t *testing.T) {
 	nodes := startCluster(t, 3)
 	nodes[0].append("a", "b")
 	early, earlyData := nodes[0].caughtUp().checkpoint(0)
 	nodes[0].append("c")
-	index, data := nodes[0].caughtUp().checkpoint(20 * chunkBytes)
+	index, data := nodes[0].caughtUp().checkpoint(largeBytes)
 	nodes[0].append("d")
-	var savers sync.WaitGroup
 	for _, n := range nodes {
-		savers.Go(func() {
-			if err := n.SaveCheckpoint(deadline(t), index, data); err != nil {
-				t.Error(err)
-			}
-		})
+		n.caughtUp()
+		must(t, n.SaveCheckpoint(index, data))
+		must(t, n.SaveCheckpoint(early, earlyData))
+		eventually(t, "the checkpoint is on disk", func() bool { return n.logBytes() > largeBytes })
 	}
-	savers.Wait()
-	must(t, nodes[1].SaveCheckpoint(deadline(t), early, earlyData))
-	wantError(t, nodes[1].SaveCheckpoint(deadline(t), index+1000, nil), "beyond the log's end")
+	wantError(t, nodes[1].SaveCheckpoint(index+1000, nil), "beyond the log's end")
 
 	late := newReader(t, "r", nodes)
 	start(late)
 	wantRecords("a b c d", late)
-	h, err := ask(deadline(t), late.Log, late.keys.readHead)
-	if err != nil || h.checkpoint.Index != index {
-		t.Fatalf("the checkpoint is at %d (%v), want %d", h.checkpoint.Index, err, index)
+	if first := late.tape.copy().restoredAt; first != index {
+		t.Fatalf("the reader began at %d, want %d", first, index)
 	}
-	_, err = ask(deadline(t), late.Log, txn(nil, clientv3.OpGet(late.keys.entry, clientv3.WithRev(h.checkpoint.Revision-1))))
-	if !errors.Is(err, rpctypes.ErrCompacted) {
-		t.Fatalf("reading an entry before the checkpoint gives %v", err)
+	for _, n := range nodes {
+		n.saveCheckpoint(0)
+		eventually(t, "the log has shrunk", func() bool { return n.logBytes() < 10_000 })
 	}
+	stop(nodes...)
+	start(nodes...)
+	wantRecords("a b c d", nodes...)
+}
 
-	late.saveCheckpoint(0)
-	resp, err := ask(deadline(t), late.Log, txn(nil, clientv3.OpGet(late.keys.chunks, clientv3.WithPrefix(), clientv3.WithCountOnly())))
-	must(t, err)
-	if count := resp.Responses[0].GetResponseRange().Count; count != 1 {
-		t.Fatalf("%d chunks are kept, want only the last checkpoint's one", count)
+// stalled is a machine that stops in its first Apply, until it is told to go on.
+type stalled struct {
+	tape
+	stopped, goOn chan struct{}
+}
+
+func (s *stalled) Apply(entries []Entry) {
+	s.tape.Apply(entries)
+	select {
+	case s.stopped <- struct{}{}:
+		<-s.goOn
+	case <-s.goOn:
 	}
 }
 
 func TestFollowerLeftBehindACheckpointIsRestored(t *testing.T) {
-	nodes := startCluster(t, 3)
-	reader := newReader(t, "r", nodes)
-	start(reader)
-	nodes[0].append("a")
-	wantRecords("a", reader)
-
-	connected := reader.route.Load()
-	cut := newRoute(patience, connected.endpoints...)
-	reader.route.Store(cut)
-	behind := &tape{}
+	n := startCluster(t, 1)[0]
+	n.append("a")
+	behind := &stalled{stopped: make(chan struct{}), goOn: make(chan struct{})}
 	ctx, cancel := context.WithCancel(deadline(t))
 	followed := make(chan error)
-	go func() { followed <- reader.Follow(ctx, behind) }()
-	eventually(t, "a is applied", func() bool { return behind.copy().index > 0 })
-	cut.close()
-	nodes[0].append("b")
-	nodes[0].saveCheckpoint(0)
-	last := nodes[0].append("c")
-	reader.route.Store(connected)
+	go func() { followed <- n.Follow(ctx, behind) }()
+	<-behind.stopped
+	for range 2 { // the entries since the checkpoint before the last are kept
+		n.append("b")
+		n.saveCheckpoint(0)
+	}
+	last := n.append("c")
+	close(behind.goOn)
 
-	eventually(t, "c is applied", func() bool { return behind.copy().index >= last })
-	if got := behind.copy(); got.restores != 2 || !slices.Equal(slices.Compact(got.records), []string{"a", "b", "c"}) {
+	eventually(t, "c is applied", func() bool { return behind.at() >= last })
+	if got := behind.copy(); got.restores != 2 || !slices.Equal(got.records, n.caughtUp().records) {
 		t.Fatalf("%d restores gave %v", got.restores, got.records)
 	}
 	cancel()
@@ -142,29 +142,19 @@ func TestFollowerLeftBehindACheckpointIsRestored(t *testing.T) {
 	}
 }
 
-// The new member cannot be sent the entries, for the leader has dropped them.
-func TestVoterRejoinsByEtcdSnapshot(t *testing.T) {
+func TestAVoterThatRejoinedByACheckpointCanBootstrap(t *testing.T) {
 	nodes := startCluster(t, 3)
 	stop(nodes[2])
-	var writers sync.WaitGroup
-	for range 50 {
-		writers.Go(func() {
-			for range 3 * entriesInMemory / 2 / 50 {
-				if _, err := nodes[0].Append(deadline(t), []byte("a")); err != nil {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	writers.Wait()
-	nodes[0].saveCheckpoint(chunkBytes)
+	old := copyDisk(t, nodes[2].cfg.Dir)
+	nodes[0].append("a")
+	nodes[0].saveCheckpoint(largeBytes)
+	nodes[1].saveCheckpoint(largeBytes)
 	start(nodes[2])
 	nodes[2].append("b")
-	stop(nodes...)
-	if log := nodes[2].diskLog(); log == nil || log.snapshot.GetIndex() < entriesInMemory {
-		t.Fatalf("the voter's log is %+v, want one that begins with a snapshot", log)
-	}
+	stop(nodes[2], nodes[0], nodes[1])
 	swapDisk(t, nodes[0].cfg.Dir, "")
+	swapDisk(t, nodes[1].cfg.Dir, old)
+	must(t, os.Remove(filepath.Join(nodes[1].cfg.Dir, "state"))) // which names v2
 	start(nodes...)
 	wantRecords("a b", nodes...)
 }
@@ -187,9 +177,8 @@ func TestReadersRegisterAndOutliveEachVoter(t *testing.T) {
 		t.Fatalf("the reader was restored %d times", restores)
 	}
 	stop(reader)
-	must(t, nodes[1].RemoveReader(deadline(t), "r"))
+	must(t, nodes[1].Revoke(deadline(t), "r"))
 	eventually(t, "the reader is forgotten", func() bool { return !registered() })
-	wantError(t, nodes[1].RemoveReader(deadline(t), "r"), "no reader")
 }
 
 func TestFolderOfAnotherIsRefusedUnchanged(t *testing.T) {
@@ -202,7 +191,7 @@ func TestFolderOfAnotherIsRefusedUnchanged(t *testing.T) {
 	stop(n)
 	wantError(t, Found(n.cfg), "used already")
 
-	before, err := os.ReadFile(filepath.Join(n.cfg.Dir, stateFile))
+	before, err := os.ReadFile(filepath.Join(n.cfg.Dir, "state"))
 	must(t, err)
 	otherCluster, otherName := n.cfg, n.cfg
 	otherCluster.Cluster, otherName.Name = "other", "other"
@@ -210,7 +199,7 @@ func TestFolderOfAnotherIsRefusedUnchanged(t *testing.T) {
 		_, err := Open(cfg)
 		wantError(t, err, `belongs to validator "v0" of cluster "test"`)
 	}
-	if after, _ := os.ReadFile(filepath.Join(n.cfg.Dir, stateFile)); !slices.Equal(before, after) {
+	if after, _ := os.ReadFile(filepath.Join(n.cfg.Dir, "state")); !slices.Equal(before, after) {
 		t.Fatal("the folder was changed")
 	}
 }

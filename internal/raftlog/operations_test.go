@@ -48,19 +48,21 @@ func TestGrowFromOneVoterAndShrinkUnderLoad(t *testing.T) {
 	for _, name := range []string{"v1", "v2"} {
 		nodes = append(nodes, newReader(t, name, nodes))
 	}
-	wantError(t, nodes[0].AddVoter(deadline(t), nodes[1].seat), "start it as a reader first")
+	wantError(t, nodes[0].AddVoter(deadline(t), nodes[1].cfg.Name), "start it as a reader first")
 	start(nodes[1:]...)
+	awaitServing(nodes...)
 	finish := keepAppending(nodes[1])
-	must(t, nodes[0].AddVoter(deadline(t), nodes[1].seat))
-	must(t, nodes[2].AddVoter(deadline(t), nodes[2].seat))
+	must(t, nodes[0].AddVoter(deadline(t), nodes[1].cfg.Name))
+	must(t, nodes[1].AddVoter(deadline(t), nodes[2].cfg.Name))
 	wantVoters("v0 v1 v2", nodes...)
-	wantError(t, nodes[0].AddVoter(deadline(t), nodes[2].seat), "a voter already")
+	wantError(t, nodes[0].AddVoter(deadline(t), nodes[2].cfg.Name), "a voter already")
 	nodes[0].saveCheckpoint(0)
 
 	must(t, nodes[0].RemoveVoter(deadline(t), "v0")) // the leader, most likely
 	wantVoters("v1 v2", nodes...)
-	must(t, nodes[0].RemoveVoter(deadline(t), "v2"))
-	wantError(t, nodes[0].RemoveVoter(deadline(t), "v1"), "1 to 7 voters")
+	wantError(t, nodes[0].RemoveVoter(deadline(t), "v2"), "v0 is a reader")
+	must(t, nodes[2].RemoveVoter(deadline(t), "v2"))
+	wantError(t, nodes[1].RemoveVoter(deadline(t), "v1"), "1 to 7 voters")
 	records := finish()
 	wantRecords(records, nodes...)
 
@@ -78,8 +80,8 @@ func TestReplaceADeadVoterUnderLoad(t *testing.T) {
 	stop(nodes[0])
 	awaitServing(fresh)
 	wantError(t, nodes[1].RemoveVoter(deadline(t), "v2"), "too few")
-	wantError(t, nodes[1].ReplaceVoter(deadline(t), "v0", config.Voter{Name: "v3"}), "addresses of its own")
-	must(t, nodes[1].ReplaceVoter(deadline(t), "v0", fresh.seat))
+	wantError(t, nodes[1].ReplaceVoter(deadline(t), "v0", "stranger"), "start it as a reader first")
+	must(t, nodes[1].ReplaceVoter(deadline(t), "v0", fresh.cfg.Name))
 	awaitServing(fresh)
 	stop(nodes[2])
 	records := finish()
@@ -88,8 +90,8 @@ func TestReplaceADeadVoterUnderLoad(t *testing.T) {
 	start(nodes[0], nodes[2]) // v0's disk says that it is a voter
 	wantVoters("v1 v2 v3", nodes[0], nodes[2])
 	wantRecords(records, nodes[0], nodes[2])
-	if nodes[0].member() != nil {
-		t.Fatal("the replaced voter runs etcd")
+	if nodes[0].view.Load().Roster.Named("v0").Votes {
+		t.Fatal("the replaced voter votes")
 	}
 }
 
@@ -98,16 +100,16 @@ func TestCheckpointCarriesTheVotersAsOfItsIndex(t *testing.T) {
 	nodes[0].append("a")
 	index, data := nodes[0].caughtUp().checkpoint(0)
 	must(t, nodes[0].RemoveVoter(deadline(t), "v2"))
-	must(t, nodes[0].SaveCheckpoint(deadline(t), index, data))
-	h, err := ask(deadline(t), nodes[0].Log, nodes[0].keys.readHead)
-	if err != nil || len(h.checkpoint.Voters) != 3 {
-		t.Fatalf("the checkpoint has voters %v (%v)", h.checkpoint.Voters, err)
+	must(t, nodes[0].SaveCheckpoint(index, data))
+	stop(nodes[0])
+	if c := diskLogOf(t, nodes[0].cfg).Checkpoint; c.Index != index || len(c.Roster.Membership.Voters) != 3 {
+		t.Fatalf("the checkpoint is %+v", c)
 	}
 }
 
 func takeBackup(n *node) []byte {
 	n.append("a")
-	n.saveCheckpoint(3 * chunkBytes)
+	n.saveCheckpoint(largeBytes)
 	last := n.append("b")
 	var file bytes.Buffer
 	if index, err := n.Backup(deadline(n.t), &file); err != nil || index < last {
@@ -131,7 +133,7 @@ func TestRestoreGoesBackAndIndexesStillRise(t *testing.T) {
 	wantError(t, restore(nodes[2].cfg, file), "holds a log")
 	swapDisk(t, nodes[2].cfg.Dir, "")
 	eventually(t, "a restore would be refused", func() bool { // a failover hides the cluster for a moment
-		_, err := surveyOffline(deadline(t), nodes[2].cfg, seats{})
+		_, err := survey(deadline(t), nodes[2].cfg, nil)
 		return err != nil && strings.Contains(err.Error(), "the cluster is serving")
 	})
 	stop(nodes...)
@@ -192,13 +194,27 @@ func TestRecoverWithoutTheVotersThatAreGone(t *testing.T) {
 	survivor := nodes[0]
 	survivor.append("a")
 	stop(nodes...)
-	survivor.cfg.Voters = []config.Voter{survivor.seat}
+	survivor.cfg.Voters = []config.Voter{{Name: survivor.cfg.Name, Peer: survivor.cfg.Peer}}
 	_, err := Recover(deadline(t), survivor.cfg, []byte("halt"))
 	must(t, err)
 	start(survivor)
 	wantRecords("a halt", survivor)
 
-	start(nodes[1:]...) // not gone after all, and a majority of the old seats
+	start(nodes[1:]...) // not gone after all, and a majority of the old voters
 	wantRecords("a halt", nodes...)
 	wantVoters("v0", nodes...)
+}
+
+func TestARevokedNameStaysRevokedThroughARestore(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	must(t, n.Revoke(deadline(t), "thief"))
+	file := takeBackup(n)
+	stop(n)
+	swapDisk(t, n.cfg.Dir, "")
+	must(t, Restore(deadline(t), n.cfg, bytes.NewReader(file), []byte("halt")))
+	start(n)
+	wantRecords("a b halt", n)
+	if revoked := n.view.Load().Membership.Revoked; !slices.Equal(revoked, []string{"thief"}) {
+		t.Fatalf("the revoked names are %v", revoked)
+	}
 }

@@ -27,13 +27,13 @@ import (
 const childVariable = "BELAY_TEST_VALIDATOR"
 
 type childSpec struct {
-	Seat   config.Voter
+	Voter  config.Voter
 	Voters []config.Voter
 	Dir    string
 }
 
 func (c childSpec) config() Config {
-	return Config{Cluster: "test", Name: c.Seat.Name, Peer: c.Seat.Peer, Voters: c.Voters, Dir: c.Dir}
+	return Config{Cluster: "test", Name: c.Voter.Name, Peer: c.Voter.Peer, Voters: c.Voters, Dir: c.Dir}
 }
 
 func TestMain(m *testing.M) {
@@ -51,7 +51,7 @@ func runChild(encoded string) {
 		log.Fatal(err)
 	}
 	cfg, machine := spec.config(), &tape{}
-	cfg.Mux, cfg.Logger = http.NewServeMux(), slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel()})).With("name", cfg.Name)
+	cfg.Mux, cfg.Logger = http.NewServeMux(), slog.New(slog.NewTextHandler(os.Stderr, nil)).With("name", cfg.Name)
 	l, _, err := serve(cfg, machine, func(err error) { log.Fatal("FOLLOW FAILED: ", err) })
 	if err != nil {
 		log.Fatal(err)
@@ -75,7 +75,7 @@ func runChild(encoded string) {
 			return 0, err
 		}
 		index, data := machine.checkpoint(size)
-		return index, l.SaveCheckpoint(ctx, index, data)
+		return index, l.SaveCheckpoint(index, data)
 	})
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
@@ -101,7 +101,7 @@ func newProcesses(t testing.TB, voters, readers int) (all []*process) {
 	output, err := os.OpenFile(filepath.Join(t.TempDir(), "output"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(t, err)
 	for _, n := range nodes {
-		all = append(all, &process{childSpec: childSpec{n.seat, n.cfg.Voters, n.cfg.Dir}, t: t, transport: transport, output: output})
+		all = append(all, &process{childSpec: childSpec{config.Voter{Name: n.cfg.Name, Peer: n.cfg.Peer}, n.cfg.Voters, n.cfg.Dir}, t: t, transport: transport, output: output})
 	}
 	t.Cleanup(func() {
 		kill(all...)
@@ -120,7 +120,7 @@ func newProcesses(t testing.TB, voters, readers int) (all []*process) {
 }
 
 func (p *process) note(format string, args ...any) {
-	fmt.Fprintf(p.output, "%s --- %s: %s\n", time.Now().Format(time.TimeOnly+".000"), p.Seat.Name, fmt.Sprintf(format, args...))
+	fmt.Fprintf(p.output, "%s --- %s: %s\n", time.Now().Format(time.TimeOnly+".000"), p.Voter.Name, fmt.Sprintf(format, args...))
 }
 
 func (p *process) start(environment ...string) {
@@ -169,14 +169,45 @@ func kill(all ...*process) {
 }
 
 // tell calls one of runChild's methods.
-func tell[Reply any](ctx context.Context, p *process, method string, argument any) (Reply, error) {
-	return call[Reply](ctx, Config{Transport: p.transport}, p.Seat.Peer, "/test/"+method, argument)
+func tell[Reply any](ctx context.Context, p *process, method string, argument any) (reply Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.transport.URL(p.Voter.Peer, "/test/"+method), bytes.NewReader(encode(argument)))
+	if err != nil {
+		return reply, err
+	}
+	response, err := p.transport.Client.Do(request)
+	if err != nil {
+		return reply, err
+	}
+	defer response.Body.Close()
+	err = json.UnmarshalRead(response.Body, &reply) // an error has no JSON
+	return reply, err
+}
+
+const callLimit = 3 * time.Second
+
+func handle[Argument, Reply any](mux *http.ServeMux, path string, answer func(context.Context, Argument) (Reply, error)) {
+	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		var argument Argument
+		if json.UnmarshalRead(r.Body, &argument) != nil {
+			return
+		}
+		if reply, err := answer(r.Context(), argument); err == nil {
+			_, _ = w.Write(encode(reply))
+		}
+	})
+}
+
+func encode(v any) []byte {
+	data, _ := json.Marshal(v)
+	return data
 }
 
 // insist tells until it is answered.
 func insist[Reply any](p *process, method string, argument any) (reply Reply) {
 	p.t.Helper()
-	eventually(p.t, p.Seat.Name+" answers "+method, func() bool {
+	eventually(p.t, p.Voter.Name+" answers "+method, func() bool {
 		var err error
 		reply, err = tell[Reply](context.Background(), p, method, argument)
 		return err == nil
@@ -218,17 +249,20 @@ func (l *ledger) audit(all ...*process) {
 	for _, p := range all {
 		p.t.Helper()
 		last := l.last()
-		held := strings.Fields(insist[string](p, "records", ""))
+		held := map[string]bool{}
+		for record := range strings.FieldsSeq(insist[string](p, "records", "")) {
+			held[record] = true
+		}
 		l.mu.Lock()
 		var lost []uint64
 		for index, record := range l.records {
-			if index <= last && (index > uint64(len(held)) || held[index-1] != record) {
+			if index <= last && !held[fmt.Sprintf("%d:%s", index, record)] {
 				lost = append(lost, index)
 			}
 		}
 		l.mu.Unlock()
 		if len(lost) > 0 {
-			p.t.Fatalf("%s has lost the writes acknowledged at %v", p.Seat.Name, lost)
+			p.t.Fatalf("%s has lost the writes acknowledged at %v", p.Voter.Name, lost)
 		}
 	}
 }

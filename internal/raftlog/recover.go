@@ -3,10 +3,24 @@ package raftlog
 import (
 	"context"
 	"fmt"
-	"os"
+	"maps"
+	"net/http"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/internal/raftlog/store"
+)
+
+const (
+	statusPath    = "/log/status"
+	surveyTimeout = 3 * time.Second
 )
 
 // Loss says what a recovery from this voter's log may lose.
@@ -30,82 +44,95 @@ func (l Loss) String() string {
 
 // PlanRecovery says what Recover would lose, and changes nothing.
 func PlanRecovery(ctx context.Context, cfg Config) (Loss, error) {
-	return salvage(ctx, cfg.withDefaults(), func(*folder, backup) error { return nil })
+	return salvage(ctx, cfg.withDefaults(), func(*store.Folder, backup) error { return nil })
 }
 
 // Recover goes on from a stopped voter's log after most voters are lost, with record
-// appended and the configured voters as the seats. It refuses if a voter that answers has a
+// appended and the configured voters as the voters. It refuses if a voter that answers has a
 // quorum, or reports a better log. The other voters take the log from this one, as after Restore.
 func Recover(ctx context.Context, cfg Config, record []byte) (Loss, error) {
 	cfg = cfg.withDefaults()
-	return salvage(ctx, cfg, func(f *folder, b backup) error {
-		b.Records = append(b.Records, record)
-		return f.install(ctx, cfg, b)
-	})
+	return salvage(ctx, cfg, func(folder *store.Folder, b backup) error { return b.install(folder, cfg, record) })
 }
 
-func salvage(ctx context.Context, cfg Config, then func(*folder, backup) error) (loss Loss, err error) {
-	f, err := lockFolder(cfg)
+func salvage(ctx context.Context, cfg Config, then func(*store.Folder, backup) error) (loss Loss, err error) {
+	folder, err := cfg.openFolder()
 	if err != nil {
 		return loss, err
 	}
-	defer f.close()
-	log, err := f.bestLog(cfg)
+	defer folder.Close()
+	log, err := folder.Load()
 	if err != nil {
 		return loss, err
 	}
 	if log == nil {
 		return loss, fmt.Errorf("%s holds no usable log; try another voter, or restore a backup", cfg.Dir)
 	}
-	seated := f.state.Load().Seats
-	others, err := surveyOffline(ctx, cfg, seated)
+	voters := log.Roster().Membership.Voters
+	others, err := survey(ctx, cfg, voters)
 	if err != nil {
 		return loss, err
 	}
-	for _, v := range seated.Voters {
-		if theirs := others[v.Name].Log; theirs == nil && v.Name != cfg.Name {
+	for _, v := range voters {
+		switch theirs := others[v.Name].Report; {
+		case v.Name == cfg.Name:
+		case theirs == nil || theirs.Log.Index == 0:
 			loss.Unknown = append(loss.Unknown, v.Name)
-		} else if theirs != nil && theirs.compare(log.last) > 0 {
+		case theirs.Log.Compare(log.Last()) > 0:
 			return loss, fmt.Errorf("%s holds a later log; recover there", v.Name)
 		}
 	}
-	b, err := f.extract(ctx, cfg, *log)
-	if err != nil {
-		return loss, err
-	}
-	loss.Index = b.Index
-	return loss, then(f, b)
+	loss.Index = log.Last().Index
+	return loss, then(folder, backupOf(cfg.Cluster, log))
 }
 
-// surveyOffline makes sure that no cluster is serving, as far as can be seen from here.
-func surveyOffline(ctx context.Context, cfg Config, seated seats) (_ reports, err error) {
-	if cfg.Transport == nil {
-		if cfg.Transport, err = peer.New(cfg.Cluster, cfg.TLS); err != nil {
-			return nil, err
+// survey asks some voters, and the configured ones, for their statuses. It fails if one of them is in a serving cluster.
+func survey(ctx context.Context, cfg Config, voters []config.Voter) (map[string]protocol.Status, error) {
+	transport, err := peer.New(cfg.Cluster, cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
+	defer transport.Client.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	addresses := protocol.View{Membership: protocol.Membership{Voters: voters}}.Addresses(cfg.Voters)
+	statuses := map[string]protocol.Status{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for name, address := range addresses {
+		asking.Go(func() {
+			if status, err := askStatus(ctx, transport, address); err == nil { // silence is an answer too
+				mu.Lock()
+				defer mu.Unlock()
+				statuses[name] = status
+			}
+		})
+	}
+	asking.Wait()
+	for _, name := range slices.Sorted(maps.Keys(statuses)) {
+		if status := statuses[name]; status.Led() {
+			return nil, fmt.Errorf("%s has a quorum, so the cluster is serving", name)
 		}
 	}
-	all := survey(ctx, cfg, seated, false)
-	if r, ok := all.any(report.quorate); ok {
-		return nil, fmt.Errorf("%s has a quorum, so the cluster is serving", r.Name)
-	}
-	return all, nil
+	return statuses, nil
 }
 
-// extract reads a stopped member's log, by running etcd on a copy.
-func (f *folder) extract(ctx context.Context, cfg Config, log diskLog) (backup, error) {
-	copied, err := f.scratch()
+func askStatus(ctx context.Context, transport *peer.Transport, address string) (status protocol.Status, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, transport.URL(address, statusPath), nil)
 	if err != nil {
-		return backup{}, err
+		return status, err
 	}
-	defer os.RemoveAll(copied)
-	if err := os.CopyFS(copied, os.DirFS(log.path)); err != nil {
-		return backup{}, err
-	}
-	log.path = copied
-	m, err := startAlone(ctx, cfg, log, log.term+1, anyLoopbackPort)
+	response, err := transport.Client.Do(request)
 	if err != nil {
-		return backup{}, err
+		return status, err
 	}
-	defer m.stop()
-	return logAt(cfg, m.route).collect(ctx)
+	defer response.Body.Close()
+	err = json.UnmarshalRead(response.Body, &status)
+	return status, err
+}
+
+func (l *Log) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	var status protocol.Status
+	l.step(func(time.Time) { status = l.engine.Status() })
+	_ = json.MarshalWrite(w, status) // to the asker a failure is silence
 }

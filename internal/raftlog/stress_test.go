@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"context"
-	"encoding/binary"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -68,23 +67,23 @@ type stress struct {
 // write appends, reads and saves checkpoints through one validator. Errors are expected; wrong answers are not.
 func (s *stress) write(ctx context.Context, p *process) {
 	for n := 1; sleep.For(ctx, 10*time.Millisecond); n++ {
-		record := fmt.Sprintf("%s.%x", p.Seat.Name, n)
+		record := fmt.Sprintf("%s.%x", p.Voter.Name, n)
 		if index, err := tell[uint64](ctx, p, "append", record); err == nil {
 			s.ledger.add(s.t, index, record)
 		}
-		floor := s.ledger.last()
-		if latest, err := tell[uint64](ctx, p, "latest", ""); err == nil && latest < floor {
-			s.t.Errorf("%s says that the log ends at %d, after %d was acknowledged", p.Seat.Name, latest, floor)
+		acknowledged := s.ledger.last()
+		if latest, err := tell[uint64](ctx, p, "latest", ""); err == nil && latest < acknowledged {
+			s.t.Errorf("%s says that the log ends at %d, after %d was acknowledged", p.Voter.Name, latest, acknowledged)
 		}
 		if n%100 == 0 {
-			_, _ = tell[uint64](ctx, p, "checkpoint", 2*chunkBytes)
+			_, _ = tell[uint64](ctx, p, "checkpoint", 256<<10)
 		}
 	}
 }
 
 func (s *stress) dawdle() { time.Sleep(time.Duration(s.random.IntN(250)) * time.Millisecond) }
 
-// round begins with every seat voting, so each write is on a majority of the disks. It
+// round begins with every voter voting, so each write is on a majority of the disks. It
 // lets one voter fall behind, kills any number, and spoils the disks of a minority.
 func (s *stress) round() {
 	laggard := s.voters[s.random.IntN(len(s.voters))]
@@ -100,7 +99,7 @@ func (s *stress) round() {
 	laggard.signal(syscall.SIGCONT)
 	for _, p := range victims {
 		if diskLogOf(s.t, p.config()) == nil {
-			s.t.Errorf("%s was only killed, but its log counts as damaged", p.Seat.Name)
+			s.t.Errorf("%s was only killed, but its log counts as damaged", p.Voter.Name)
 		}
 	}
 	for _, i := range order[:min(len(order), len(s.voters)/2)] {
@@ -111,7 +110,7 @@ func (s *stress) round() {
 		s.dawdle()
 		p.start()
 	}
-	if s.random.IntN(2) == 0 { // likely in the middle of a rejoin or a refounding
+	if s.random.IntN(2) == 0 { // likely in the middle of a rejoin or a bootstrap
 		s.dawdle()
 		again := s.voters[s.random.IntN(len(s.voters))]
 		kill(again)
@@ -150,7 +149,7 @@ func scribble(t testing.TB, dir string, random *rand.Rand) {
 			return err
 		}
 		for range 1 + random.IntN(20) {
-			data[random.IntN(min(len(data), 200_000))] = byte(random.Uint32()) // the rest of a log file is mostly unused
+			data[random.IntN(min(len(data), 200_000))] = byte(random.Uint32())
 		}
 		return os.WriteFile(path, data, 0o600)
 	}))
@@ -161,35 +160,11 @@ func TestRejoinBesideAPausedVoter(t *testing.T) {
 	launch(all...)
 	var l ledger
 	l.audit(all...)
-	all[0].signal(syscall.SIGSTOP) // the leader, most likely, and the reader's first endpoint
+	all[0].signal(syscall.SIGSTOP) // the leader, most likely
 	l.append(all[5], "a")
 	kill(all[1])
 	all[1].start()
 	l.audit(all[1:]...)
 	all[0].signal(syscall.SIGCONT)
 	l.audit(all...)
-}
-
-// Every key and value is intact, so the log must count; but etcd crashes on such pages.
-func TestRefoundingFromDamagedPageHeaders(t *testing.T) {
-	p := newProcesses(t, 1, 0)[0]
-	p.start()
-	var l ledger
-	l.append(p, "a")
-	insist[uint64](p, "checkpoint", chunkBytes) // compaction writes the database out
-	kill(p)
-	path, _ := diskLogOf(t, p.config()).databases()
-	data, err := os.ReadFile(path)
-	must(t, err)
-	const overflowField = 12 // after the page's ID, flags and count
-	for id, size := 2, os.Getpagesize(); id < len(data)/size; id++ {
-		if page := data[id*size:]; binary.LittleEndian.Uint64(page) == uint64(id) {
-			page[overflowField+1]++
-		}
-	}
-	must(t, os.WriteFile(path, data, 0o600))
-	p.start()
-	l.append(p, "b")
-	insist[uint64](p, "checkpoint", chunkBytes)
-	l.audit(p)
 }

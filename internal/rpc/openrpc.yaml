@@ -186,7 +186,7 @@ methods:
     params: [{ $ref: "#/components/contentDescriptors/keyRequest" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_addVoter
-    summary: Gives a running reader a seat, after taking away that of the voter that it replaces.
+    summary: Makes a voter of a running reader, after removing the voter that it replaces.
     tags: [{ name: admin }]
     paramStructure: by-position
     params:
@@ -197,12 +197,16 @@ methods:
           required: [name]
           properties:
             name: { type: string }
-            raft: { type: string, description: "host:port; by default its peer port + 1" }
-            etcd: { type: string, description: "host:port; by default its peer port + 2" }
             replaces: { type: string }
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_removeMember
-    summary: Takes a voter's seat away, or forgets a reader that has stopped.
+    summary: Makes a reader of a running voter, or shuts out a member that has stopped.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params: [{ name: name, required: true, schema: { type: string } }]
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_revokeMember
+    summary: Shuts out a validator that is no voter, even one that is running. Its name and certificates are refused for good.
     tags: [{ name: admin }]
     paramStructure: by-position
     params: [{ name: name, required: true, schema: { type: string } }]

@@ -70,9 +70,7 @@ func (v *Validator) follow(ctx context.Context) error {
 	}, v.peerMux)
 	f.logs.Lacks, f.logs.Coming = f.digester.Suspect, f.digester.Coming
 	workers.Go(func() { f.digester.Run(ctx) })
-	workers.Go(func() {
-		v.replica.KeepCheckpoints(ctx, func() bool { return v.health.Rank(0) == 0 && !v.health.Diverged() })
-	})
+	workers.Go(func() { v.replica.KeepCheckpoints(ctx) })
 	v.following.Store(f)
 	workers.Go(func() { v.keepRereadingNodes(ctx, f) })
 	workers.Go(func() { v.abandonWhenSilent(ctx, f) })

@@ -1,69 +1,71 @@
 package validator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/config"
 )
 
-// operationTimeout bounds a change of members or chains.
-const operationTimeout = 2 * time.Minute
+const (
+	// operationTimeout bounds a change of members or chains.
+	operationTimeout = 2 * time.Minute
+	// stoppedAfter is the silence after which a former voter is taken to have stopped.
+	stoppedAfter = 3 * time.Second
+)
 
-// addVoter gives a running reader a seat, perhaps in place of another's.
-func (v *Validator) addVoter(ctx context.Context, request api.SeatRequest) error {
-	seat, err := v.seatFor(request)
-	if err != nil {
-		return err
+// addVoter makes a voter of a running reader, perhaps in place of another.
+func (v *Validator) addVoter(ctx context.Context, request api.VoterRequest) error {
+	switch member, found := v.member(request.Name); {
+	case member.Voter:
+		return refused("%s is a voter already", request.Name)
+	case !found || !member.Alive:
+		return refused("no reader named %q is heard; start it first", request.Name)
 	}
-	return v.reseat(ctx, func(ctx context.Context) error {
+	return v.changeMembers(ctx, func(ctx context.Context) error {
 		if request.Replaces != "" {
-			return v.log.ReplaceVoter(ctx, request.Replaces, seat)
+			if err := v.log.ReplaceVoter(ctx, request.Replaces, request.Name); err != nil {
+				return err
+			}
+			return v.revokeIfStopped(ctx, request.Replaces)
 		}
-		return v.log.AddVoter(ctx, seat)
+		return v.log.AddVoter(ctx, request.Name)
 	})
 }
 
-func (v *Validator) seatFor(request api.SeatRequest) (seat config.Voter, err error) {
-	member, found := v.member(request.Name)
-	switch {
-	case member.Voter:
-		return seat, refused("%s is a voter already", request.Name)
-	case !found || !member.Alive:
-		return seat, refused("no reader named %q is heard; start it first", request.Name)
-	}
-	host, portText, _ := net.SplitHostPort(member.Peer)
-	port, _ := strconv.Atoi(portText)
-	beside := func(usual int) string { return net.JoinHostPort(host, strconv.Itoa(port+usual-config.PeerPort)) }
-	seat = config.Voter{
-		Name: member.Name, Peer: member.Peer,
-		Raft: cmp.Or(request.Raft, beside(config.RaftPort)), Etcd: cmp.Or(request.Etcd, beside(config.EtcdPort)),
-	}
-	if err := v.config.CheckSeat(seat); err != nil {
-		return seat, refused("%v", err)
-	}
-	return seat, nil
-}
-
-// removeMember takes a voter's seat away, or forgets a reader that has stopped.
+// removeMember makes a reader of a running voter, and shuts out any member that has stopped.
 func (v *Validator) removeMember(ctx context.Context, name string) error {
 	switch member, found := v.member(name); {
 	case !found:
 		return refused("there is no member named %q", name)
 	case member.Voter:
-		return v.reseat(ctx, func(ctx context.Context) error { return v.log.RemoveVoter(ctx, name) })
+		return v.changeMembers(ctx, func(ctx context.Context) error {
+			if err := v.log.RemoveVoter(ctx, name); err != nil {
+				return err
+			}
+			return v.revokeIfStopped(ctx, name)
+		})
 	case member.Alive:
-		return refused("%s is a running reader; stop it first", name)
+		return refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	return v.log.RemoveReader(ctx, name)
+	return v.revokeMember(ctx, name)
+}
+
+// revokeIfStopped shuts out a former voter, unless it is heard to go on as a reader.
+func (v *Validator) revokeIfStopped(ctx context.Context, name string) error {
+	for began := time.Now(); time.Since(began) < stoppedAfter; time.Sleep(joinPause) {
+		if member, _ := v.member(name); member.Alive {
+			return nil
+		}
+	}
+	return v.log.Revoke(ctx, name)
+}
+
+// revokeMember shuts out a validator that is no voter, whether it is running or has ever joined.
+func (v *Validator) revokeMember(ctx context.Context, name string) error {
+	return v.changeMembers(ctx, func(ctx context.Context) error { return v.log.Revoke(ctx, name) })
 }
 
 func (v *Validator) member(name string) (member api.Member, found bool) {
@@ -74,7 +76,7 @@ func (v *Validator) member(name string) (member api.Member, found bool) {
 	return member, false
 }
 
-func (v *Validator) reseat(ctx context.Context, change func(context.Context) error) error {
+func (v *Validator) changeMembers(ctx context.Context, change func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	if _, err := v.read(ctx); err != nil {
@@ -86,12 +88,12 @@ func (v *Validator) reseat(ctx context.Context, change func(context.Context) err
 	if err := v.confirmVoters(ctx); err != nil {
 		return fmt.Errorf("the change is made, but %w", err)
 	}
-	v.logger.Info("the voters have changed", "voters", len(v.replica.Load().Voters))
+	v.logger.Info("the members have changed", "voters", len(v.replica.Load().Voters))
 	return nil
 }
 
 // confirmVoters confirms a snapshot with the latest list of voters, trying until ctx ends.
-// It runs before and after each change of a seat. Majorities of consecutive lists meet, but
+// It runs before and after each change of the voters. Majorities of consecutive lists meet, but
 // not those of lists further apart, so each list must be known to a majority before the next.
 func (v *Validator) confirmVoters(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(joinPause) {

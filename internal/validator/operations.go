@@ -16,6 +16,7 @@ import (
 func (v *Validator) serveOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_addVoter", command(v.addVoter))
 	server.HandleAdmin("admin_removeMember", command(v.removeMember))
+	server.HandleAdmin("admin_revokeMember", command(v.revokeMember))
 	server.HandleAdmin("admin_addChain", command(v.addChain))
 	v.serveKeys(server)
 	server.MountAdmin("GET /backup", http.HandlerFunc(v.serveBackup))

@@ -129,8 +129,8 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 			return nil, err
 		}
 	}
-	logCfg.Mux, logCfg.Transport, logCfg.Logger = v.peerMux, transport, logger
-	logCfg.BeforeReseat = v.confirmVoters
+	logCfg.Mux, logCfg.Mesh, logCfg.Transport, logCfg.Logger = v.peerMux, v.mesh, transport, logger
+	logCfg.BeforeVotersChange = v.confirmVoters
 	if v.log, err = raftlog.Open(logCfg); err != nil {
 		return nil, err
 	}

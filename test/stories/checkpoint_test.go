@@ -1,63 +1,61 @@
 package stories
 
 import (
-	"context"
 	"log/slog"
-	"net/http"
 	"path/filepath"
-	"sync"
+	"slices"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/internal/raftlog/store"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// checkpoint saves the agreed state, or what change makes of it, as a validator would.
-func (n *network) checkpoint(change func(*safety.State) *safety.State) {
-	cfg := n.configure("intruder").config
-	transport, err := peer.New(cfg.Cluster, nil)
-	must(n.t, err)
+// checkpoint puts a checkpoint in place of the first entries of a stopped voter's log.
+// upTo says how many, and the checkpoint holds what change makes of their state.
+func (v *node) checkpoint(upTo func([]*raftpb.Entry) int, change func(*safety.State) *safety.State) {
 	quiet := slog.New(slog.DiscardHandler)
-	log, err := raftlog.Open(raftlog.Config{
-		Cluster: cfg.Cluster, Name: cfg.Name, Dir: filepath.Join(cfg.DataDir, "log"), Peer: cfg.Listen.Peer, Voters: cfg.Voters,
-		Mux: http.NewServeMux(), Transport: transport, Logger: quiet,
-	})
-	must(n.t, err)
-	defer log.Close()
-	r := cluster.NewReplica(log, quiet, func(_, _ *safety.State) {})
-	var following sync.WaitGroup
-	defer following.Wait()
-	ctx, stop := context.WithTimeout(n.t.Context(), patience)
-	defer stop()
-	following.Go(func() { _ = r.Follow(ctx) })
-	snapshot, err := r.CatchUp(ctx)
-	must(n.t, err)
-	must(n.t, log.SaveCheckpoint(ctx, snapshot.Index, change(snapshot.State).Checkpoint()))
+	folder, err := store.Open(filepath.Join(v.config.DataDir, "log"), store.Owner{Cluster: v.config.Cluster, Name: v.config.Name}, quiet)
+	must(v.t, err)
+	defer folder.Close()
+	log, err := folder.Load()
+	must(v.t, err)
+	first := protocol.Log{Checkpoint: log.Checkpoint, Entries: log.Entries[:upTo(log.Entries)]}
+	replica := cluster.NewReplica(nil, quiet, func(_, _ *safety.State) {})
+	must(v.t, (&raftlog.Cursor{Machine: replica}).Advance(first))
+	checkpoint := &protocol.Checkpoint{Position: first.Last(), Roster: first.Roster(), Data: change(replica.Load().State).Checkpoint()}
+	must(v.t, folder.Write(&protocol.Write{Replace: checkpoint, Entries: log.Entries[len(first.Entries):]}))
 }
 
 func TestADivergedReplicaFallsSilentAndTheOthersGoOn(t *testing.T) {
-	n, voters := threeVoters(t)
+	n := newNetwork(t)
+	diverged := n.found(1)[0].start()
+	others := []*node{n.configure("reader-0").start(), n.configure("reader-1").start()}
 	a1 := n.A.Add(hello)
-	for _, v := range voters {
+	for _, v := range append(others, diverged) {
 		v.says(a1.Message(0), "valid cross-unsafe")
 	}
 
-	// Only a validator that starts from this checkpoint believes in the halt.
-	n.checkpoint(func(state *safety.State) *safety.State {
+	// Only a validator that starts from this checkpoint believes in the halt. The others are past it.
+	diverged.kill()
+	diverged.checkpoint(func(entries []*raftpb.Entry) int {
+		return 1 + slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return protocol.RecordIn(e) != nil })
+	}, func(state *safety.State) *safety.State {
 		halted, err := state.Apply(&safety.Halt{Key: "imagined", ChainID: n.C.ID})
 		must(t, err)
 		return halted
 	})
-	diverged := n.configure("reader")
 	diverged.launch()
 	diverged.logs("has diverged")
 	diverged.says(a1.Message(0), "retry no-quorum")
 
 	_, b1 := n.pair()
-	for _, v := range voters {
+	for _, v := range others {
 		v.says(b1.Message(0), "valid cross-unsafe")
 	}
 	diverged.withholds(a1.Message(0), b1.Message(0))
@@ -79,7 +77,9 @@ func TestFinalityLearnedFromACheckpointCanBeChecked(t *testing.T) {
 	a := grow(n.A, 3)
 	n.S.Finalize(n.S.Add(post(a...)))
 	voter.shows("finalized", a[2])
-	n.checkpoint(func(state *safety.State) *safety.State { return state })
+	voter.kill()
+	voter.checkpoint(func(entries []*raftpb.Entry) int { return len(entries) }, func(state *safety.State) *safety.State { return state })
+	voter.start()
 
 	sleeper.wake()
 	sleeper.says(a[0].Message(0), "valid finalized")

@@ -92,7 +92,12 @@ func (n *network) found(count int) (voters []*node) {
 	}
 	for _, v := range voters {
 		v.config.Voters = n.voters
-		must(n.t, validator.Found(v.config))
+		if other := os.Getenv("BELAY_BIN"); other != "" { // which may keep another kind of folder
+			v.writeConfig()
+			must(n.t, exec.Command(other, "found", "--config", v.configPath).Run())
+		} else {
+			must(n.t, validator.Found(v.config))
+		}
 	}
 	return voters
 }

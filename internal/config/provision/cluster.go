@@ -49,7 +49,7 @@ func Cluster(dir, name string, network config.Network, members []Member, found f
 	places := make([]place, len(members))
 	for i, m := range members {
 		if places[i] = freePlace(m, taken); m.Voter {
-			shared.Voters = append(shared.Voters, places[i].seat())
+			shared.Voters = append(shared.Voters, places[i].voter())
 		}
 	}
 	for _, p := range places {
@@ -65,7 +65,7 @@ func Cluster(dir, name string, network config.Network, members []Member, found f
 }
 
 // Join writes the files of a later member, after those of the newest in dir.
-// A voter's folder is not founded: it must be given its seat by the running cluster.
+// A voter's folder is not founded: the running cluster must make it a voter.
 func Join(dir string, m Member) (*config.Config, error) {
 	others, err := loadMembers(dir)
 	if err != nil {
@@ -80,7 +80,7 @@ func Join(dir string, m Member) (*config.Config, error) {
 	}
 	shared, p := *others[len(others)-1], freePlace(m, taken)
 	if m.Voter {
-		shared.Voters = append(shared.Voters, p.seat())
+		shared.Voters = append(shared.Voters, p.voter())
 	}
 	return writeMember(dir, shared, p)
 }
@@ -133,8 +133,8 @@ func (p place) adminAddress() string {
 	return p.address(config.AdminPort)
 }
 
-func (p place) seat() config.Voter {
-	return config.Voter{Name: p.Name, Peer: p.address(config.PeerPort), Raft: p.address(config.RaftPort), Etcd: p.address(config.EtcdPort)}
+func (p place) voter() config.Voter {
+	return config.Voter{Name: p.Name, Peer: p.address(config.PeerPort)}
 }
 
 func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Config, err error) {

@@ -10,7 +10,7 @@ import (
 // the validator is seen to answer, or else when the promised time to rejoin is up.
 type absence struct {
 	node string
-	// kill is nil for a voter that runs on, but must stop etcd for the cluster to be refounded.
+	// kill is nil for a voter that runs on, but must leave the log for the cluster to be bootstrapped.
 	kill *history.Event
 	// It lasts at least until earliest. The deadline is never while the validator cannot rejoin.
 	earliest, back, deadline moment
@@ -61,12 +61,12 @@ func (t *trial) withKilled(away absences, faults []*history.Event) absences {
 
 // setDeadlines starts the clock of each validator that can rejoin, and resets that of the others.
 func (t *trial) setDeadlines(away absences, e *epoch, at moment) absences {
-	refounding := false
+	bootstrapping := false
 	for _, a := range away {
 		switch {
 		case e.heard(func(v view) bool { return e.connected(a.node, v.node) }):
-		case t.canRefound(e, a.node, away):
-			refounding = refounding || a.deadline == never && !e.hasQuorum()
+		case t.canBootstrap(e, a.node, away):
+			bootstrapping = bootstrapping || a.deadline == never && !e.hasQuorum()
 		default:
 			a.deadline = never
 			continue
@@ -74,15 +74,15 @@ func (t *trial) setDeadlines(away absences, e *epoch, at moment) absences {
 		a.deadline = min(a.deadline, at+rejoinBound)
 	}
 	for _, v := range t.run.Validators {
-		if refounding && v.Voter && !away.has(v.Name) {
+		if bootstrapping && v.Voter && !away.has(v.Name) {
 			away = append(away, &absence{v.Name, nil, at, t.shown.back(v.Name, at), at + rejoinBound})
 		}
 	}
 	return away
 }
 
-// canRefound reports whether a validator reaches all voters, and most of them have a log.
-func (t *trial) canRefound(e *epoch, node string, away absences) bool {
+// canBootstrap reports whether a validator reaches all voters, and most of them have a log.
+func (t *trial) canBootstrap(e *epoch, node string, away absences) bool {
 	voters, logs := 0, 0
 	for _, v := range t.run.Validators {
 		if !v.Voter {

@@ -82,7 +82,7 @@ func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 		addrs := r.nodes[name].addrs
 		c.Voters = append(c.Voters, config.Voter{Name: string(name), Peer: addrs[peerService], Raft: addrs[raftService], Etcd: addrs[etcdService]})
 	}
-	// etcd advises ten round trips.
+	// Ten round trips is the usual advice.
 	if tenTrips := 20 * w.Network.LinkDelay; c.Tuning.ElectionTimeout == 0 && tenTrips > fastElection {
 		c.Tuning.ElectionTimeout = tenTrips
 	}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+)
+
+func addVoterCommand() *cobra.Command {
+	return addingVoter(&cobra.Command{
+		Use:   "add NAME",
+		Short: "Make a voter of a running reader",
+		Long: `Make a voter of a running reader, and wait until it votes.
+
+A reader needs no command: it joins when it starts. Make one change at a time.`,
+		Example: `  belay init member cluster validator-3 10.0.0.4 --voter   # then start it there
+  belay members add validator-3 --config belay.yaml`,
+		Args: cobra.ExactArgs(1),
+	})
+}
+
+func replaceVoterCommand() *cobra.Command {
+	return addingVoter(&cobra.Command{
+		Use:   "replace OLD NEW",
+		Short: "Make a voter of a running reader, in place of another",
+		Long: `Make a voter of a running reader, in place of another. The old voter may be dead.
+
+A voter that has only lost its disk needs no replacing: start it, and it rejoins.`,
+		Example: "  belay members replace validator-1 validator-3 --config belay.yaml",
+		Args:    cobra.ExactArgs(2),
+	})
+}
+
+// addingVoter makes a command whose last argument becomes a voter, in place of any before it.
+func addingVoter(cmd *cobra.Command) *cobra.Command {
+	var request api.VoterRequest
+	return patient(commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
+		if request.Name = args[len(args)-1]; len(args) > 1 {
+			request.Replaces = args[0]
+		}
+		r.progress("Waiting for %s to copy the log and vote...", request.Name)
+		if err := admin.Call(ctx, nil, "admin_addVoter", request); err != nil {
+			return err
+		}
+		return r.show(request, func() {
+			if request.Replaces != "" {
+				r.line("%s is no longer a voter. If it is running, it goes on as a reader; if not, it is refused from now on.", request.Replaces)
+			}
+			r.line("%s is a voter. Bring the voters in each configuration up to date; no restart is needed.", request.Name)
+		})
+	}))
+}
+
+func removeMemberCommand() *cobra.Command {
+	return patient(commanding(&cobra.Command{
+		Use:   "remove NAME",
+		Short: "Make a reader of a running voter, or shut out a member that has stopped",
+		Long: `Make a reader of a running voter, or shut out a member that has stopped.
+
+A voter that is running goes on as a reader. To be rid of it, stop it and remove it again.
+The cluster refuses the name and certificates of a stopped member that is removed, for good.`,
+		Example: "  belay members remove validator-1 --config belay.yaml",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
+		if err := admin.Call(ctx, nil, "admin_removeMember", args[0]); err != nil {
+			return err
+		}
+		return r.show(map[string]string{"removed": args[0]}, func() {
+			r.line("%s is removed. If it is running, it goes on as a reader; if not, it is refused from now on.", args[0])
+		})
+	}))
+}
+
+func revokeMemberCommand() *cobra.Command {
+	return patient(commanding(&cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Shut out a reader at once, even one that is running",
+		Long: `Shut out a reader at once, even one that is running or has never joined.
+
+Use it when a validator's key may have been stolen. Every member closes its connections,
+and refuses that name and its certificates for good. Give its replacement a new name.
+For a voter, run "belay members remove" first.`,
+		Example: "  belay members revoke reader-0 --config belay.yaml",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
+		if err := admin.Call(ctx, nil, "admin_revokeMember", args[0]); err != nil {
+			return err
+		}
+		return r.show(map[string]string{"revoked": args[0]}, func() { r.line("%s is refused from now on.", args[0]) })
+	}))
+}

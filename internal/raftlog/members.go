@@ -1,0 +1,106 @@
+package raftlog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+)
+
+// Member is a validator of the cluster.
+type Member struct {
+	Name, Peer string
+	Voter      bool
+}
+
+// Members lists the voters, and then the readers if this validator has rejoined.
+func (l *Log) Members() (members []Member) {
+	view := l.view.Load()
+	for _, v := range view.Membership.Voters {
+		members = append(members, Member{Name: v.Name, Peer: cmp.Or(view.Roster.Named(v.Name).Peer, v.Peer), Voter: true})
+	}
+	for _, m := range view.Roster.Members {
+		if !view.Membership.HasVoter(m.Name) {
+			members = append(members, Member{Name: m.Name, Peer: m.Peer})
+		}
+	}
+	return members
+}
+
+// AddVoter makes a voter of a validator that is running as a reader, and returns once it votes.
+func (l *Log) AddVoter(ctx context.Context, name string) error {
+	return l.changeVoters(ctx, protocol.AddVoter, name)
+}
+
+// RemoveVoter returns once a voter no longer counts. If it is running, it goes on as a reader.
+func (l *Log) RemoveVoter(ctx context.Context, name string) error {
+	return l.changeVoters(ctx, protocol.RemoveVoter, name)
+}
+
+// ReplaceVoter removes one voter and then adds another, which must be running as a
+// reader. The other way round, a dead voter would leave no slack while the new one joins.
+func (l *Log) ReplaceVoter(ctx context.Context, old, name string) error {
+	view, err := l.currentView(ctx)
+	if err != nil {
+		return err
+	}
+	if view.Roster.Named(name).ID == 0 || view.Membership.HasVoter(name) {
+		return fmt.Errorf("%s is not a reader; start it as a reader first", name)
+	}
+	if err := l.RemoveVoter(ctx, old); err != nil {
+		return err
+	}
+	return l.AddVoter(ctx, name)
+}
+
+// Revoke shuts out a validator that is no voter. From then on every member refuses that name, and its certificates.
+func (l *Log) Revoke(ctx context.Context, name string) error {
+	return l.change(ctx, protocol.Change{Kind: protocol.Revoke, Name: name}, nil)
+}
+
+func (l *Log) changeVoters(ctx context.Context, kind protocol.ChangeKind, name string) error {
+	if err := l.change(ctx, protocol.Change{Kind: kind, Name: name}, l.cfg.BeforeVotersChange); err != nil {
+		return err
+	}
+	_, err := l.awaitView(ctx, func(v protocol.View) bool { return v.Roster.Named(name).Votes == (kind == protocol.AddVoter) })
+	if err != nil {
+		return fmt.Errorf("the change is agreed, but has not yet taken effect: %w", err)
+	}
+	return nil
+}
+
+func (l *Log) change(ctx context.Context, c protocol.Change, before func(context.Context) error) error {
+	view, err := l.currentView(ctx)
+	if err == nil && before != nil {
+		err = before(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	c.Version = view.Roster.Membership.Version
+	_, err = l.request(ctx, func(now time.Time) protocol.RequestID { return l.engine.Change(now, c) })
+	return err
+}
+
+// currentView returns a view with all that was agreed before the call.
+func (l *Log) currentView(ctx context.Context) (protocol.View, error) {
+	index, err := l.Latest(ctx)
+	if err != nil {
+		return protocol.View{}, err
+	}
+	return l.awaitView(ctx, func(v protocol.View) bool { return v.Applied >= index })
+}
+
+func (l *Log) awaitView(ctx context.Context, wanted func(protocol.View) bool) (protocol.View, error) {
+	for {
+		view, replaced := l.view.Watch()
+		if view.Serving && wanted(view) {
+			return view, nil
+		}
+		if err := l.await(ctx, replaced); err != nil {
+			return view, err
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package protocol
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// Config says whose engine it is.
+type Config struct {
+	Name, Peer string
+	// Voters are those of the configuration. The log says who the voters are, and these help to find it.
+	Voters []config.Voter
+	// Timeout is how long voters wait for a silent leader. Every other wait is a multiple of it.
+	Timeout time.Duration
+	// ReaderMay reports whether a reader may append a record.
+	ReaderMay func(record []byte) bool
+	Random    *rand.Rand
+	Logger    *slog.Logger
+}
+
+// TickInterval is how often [Engine.Tick] must be called.
+func (c Config) TickInterval() time.Duration { return c.Timeout / 10 }
+
+// State is what a validator keeps on disk beside its log.
+type State struct {
+	Membership Membership
+	// Promise is the highest term that this voter has let a bootstrap take.
+	Promise uint64
+	// Founding marks a voter of a new cluster. It counts as an empty log, so a restored
+	// copy of it is just another old disk. It is cleared once the cluster serves.
+	Founding bool
+	// Restored is the operator's word that this voter's log may bootstrap the cluster,
+	// though most voters have none. It is cleared likewise.
+	Restored bool
+}
+
+// Effects are what an engine asks of its shell.
+type Effects struct {
+	Messages []Envelope
+	// Write is answered by [Engine.Written]. No other Write or Load is asked for until then.
+	Write *Write
+	// Load asks for the log on disk, and is answered by [Engine.Loaded].
+	Load bool
+	// Fetch is answered by [Engine.Fetched].
+	Fetch   *Fetch
+	Results []Result
+}
+
+// Envelope is a message, and the validator to send it to.
+type Envelope struct {
+	Via string
+	*Message
+}
+
+// Engine is one validator's part in the agreed log. After each call that takes the time, call [Engine.Take].
+type Engine struct {
+	cfg   Config
+	now   time.Time
+	out   Effects
+	stage string // what it is doing or waiting for, in an operator's words
+
+	state State
+	disk  disk
+	// Exactly one of these is set.
+	wait   *wait
+	member *member
+
+	peers    []*peer // sorted by name
+	status   Status  // as last decided
+	news     bool    // something has happened that decide must look at
+	tickedAt time.Time
+	lateness time.Duration // of recent ticks
+	ledAt    time.Time     // when it last knew of a leader
+
+	requests    map[RequestID]*request
+	lastRequest RequestID
+}
+
+// New returns the engine of a validator that has just started, with the state on its disk.
+func New(now time.Time, cfg Config, state State) *Engine {
+	if state.Membership.Version == 0 {
+		state.Membership.Voters = cfg.Voters
+	}
+	e := &Engine{
+		cfg: cfg, now: now, tickedAt: now, state: state, stage: "starting",
+		requests: map[RequestID]*request{}, lastRequest: RequestID(cfg.Random.Uint64() >> 1),
+	}
+	e.beginWait()
+	return e
+}
+
+// Tick lets time pass.
+func (e *Engine) Tick(now time.Time) {
+	e.setTime(now)
+	e.lateness -= e.lateness / 128 // so it halves in about nine timeouts
+	e.tickedAt, e.news = now, true
+	if m := e.member; m != nil && m.leads() {
+		m.raft.Tick() // only the leader: the others' timers are random, and election.go does their work
+	}
+}
+
+// Receive takes a message from the validator at the other end of a stream.
+func (e *Engine) Receive(now time.Time, via string, m *Message) {
+	e.setTime(now)
+	revoked := e.state.Membership.Revoked
+	switch {
+	case m.From == e.cfg.Name || slices.Contains(revoked, via) || slices.Contains(revoked, m.From):
+	case m.From != via && !e.trusts(via):
+	case m.To != e.cfg.Name:
+		if m.From == via && m.Status == nil {
+			e.out.Messages = append(e.out.Messages, Envelope{m.To, m})
+		}
+	case m.Status != nil:
+		e.hear(m.From, m.Status)
+	case e.member != nil && m.Generation == e.member.generation:
+		e.dispatch(m)
+	}
+}
+
+func (e *Engine) dispatch(m *Message) {
+	switch {
+	case m.Join != nil:
+		e.considerJoin(m.From, m.Join)
+	case m.Proposal != nil:
+		e.considerProposal(m.From, m.Proposal)
+	case m.Refusal != nil && e.trusts(m.From):
+		e.finish(Result{ID: m.Refusal.ID, Refused: m.Refusal.Reason})
+	case len(m.Raft) > 0:
+		e.stepRaft(m.From, m.Raft)
+	}
+}
+
+// trusts reports whether a validator is a voter. A reader can only follow the log and propose to it.
+func (e *Engine) trusts(name string) bool {
+	return e.state.Membership.HasVoter(name) || e.member != nil && e.member.roster.Named(name).Votes
+}
+
+// Take returns what is to be done now.
+func (e *Engine) Take() Effects {
+	for e.drainRaft(); e.news; e.drainRaft() {
+		e.news = false
+		e.decide()
+	}
+	e.useDisk()
+	out := e.out
+	e.out = Effects{}
+	return out
+}
+
+// decide looks at all that may have changed.
+func (e *Engine) decide() {
+	if e.member != nil {
+		e.supervise()
+	}
+	if e.wait != nil {
+		e.comeBack()
+	}
+	if e.member != nil {
+		e.askToJoin()
+		e.elect()
+		e.lead()
+		e.resendRequests()
+	}
+	e.sendStatus()
+}
+
+// learn takes a membership that is known to be agreed, if it is newer.
+func (e *Engine) learn(m Membership) {
+	if m.Version > e.state.Membership.Version {
+		e.state.Membership, e.disk.stateChanged, e.news = m, true, true
+	}
+}
+
+func (e *Engine) enter(stage string) {
+	if stage != e.stage {
+		e.stage = stage
+		e.cfg.Logger.Info("agreed log: " + stage)
+	}
+}
+
+// newID never gives 0, nor the IDs that raft keeps for itself.
+func (e *Engine) newID() uint64 { return e.cfg.Random.Uint64()>>1 | 2 }

@@ -1,0 +1,207 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"io"
+	"log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// member is one life of a validator's raft member. Since it never starts again from
+// the disk, raft's term and vote need not be written there, and no election waits for a disk.
+type member struct {
+	id uint64
+	// generation tells apart the clusters that successive bootstraps begin.
+	generation uint64
+	raft       *raft.RawNode
+	storage    *raft.MemoryStorage // all entries since the checkpoint, and some before
+	checkpoint *Checkpoint         // nil until one has been fetched
+
+	state      raft.SoftState
+	term       uint64
+	applied    Position
+	roster     Roster // as of applied
+	rosterAt   uint64 // the index at which the roster was taken
+	admitted   bool   // it has applied a roster with its own ID
+	serving    bool
+	askedAt    time.Time // to be admitted or promoted
+	stuckSince time.Time
+
+	fetching *Fetch
+	fetched  *Checkpoint // while raft considers it
+	writes   writes
+	election election
+
+	// Of a leader, in this term:
+	proposed map[RequestID]bool // and not yet applied
+	changing bool               // a roster is proposed, and not yet applied
+}
+
+func newMember(id, generation uint64, storage *raft.MemoryStorage, applied uint64) *member {
+	node := value(raft.NewRawNode(&raft.Config{
+		ID: id, Storage: storage, Applied: applied,
+		// Only the leader ticks. It steps down after ten timeouts without a quorum.
+		HeartbeatTick: 4, ElectionTick: 100, CheckQuorum: true, StepDownOnRemoval: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		// The window is wide, so that a follower with a slow disk still gets each entry at once.
+		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 8192, MaxInflightBytes: 32 << 20,
+		MaxUncommittedEntriesSize: 64 << 20,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	}))
+	return &member{id: id, generation: generation, raft: node, storage: storage, proposed: map[RequestID]bool{}}
+}
+
+func (m *member) self() Member { return m.roster.withID(m.id) }
+
+func (m *member) leads() bool { return m.state.RaftState == raft.StateLeader }
+
+func (m *member) last() Position {
+	index := value(m.storage.LastIndex())
+	return Position{value(m.storage.Term(index)), index}
+}
+
+// entries returns those after one index and up to another: at least one, and about maxBytes at most.
+func (m *member) entries(after, upTo, maxBytes uint64) []*raftpb.Entry {
+	if after >= upTo {
+		return nil
+	}
+	return value(m.storage.Entries(after+1, upTo+1, maxBytes))
+}
+
+// stepRaft gives raft a message from another validator.
+func (e *Engine) stepRaft(from string, data []byte) {
+	m, message := e.member, new(raftpb.Message)
+	if proto.Unmarshal(data, message) != nil || message.GetTo() != m.id || !e.trusts(from) && !m.readerMaySend(from, message) {
+		return
+	}
+	if message.GetType() != raftpb.MsgReadIndex { // which may have been forwarded
+		e.peer(from).raftID = message.GetFrom()
+	}
+	switch message.GetType() { //nolint:exhaustive // raft takes the rest as they are
+	case raftpb.MsgSnap:
+		// If it has come that far already, its acknowledgement was lost, and raft will send another.
+		if message.GetSnapshot().GetMetadata().GetIndex() > m.applied.Index {
+			e.fetchCheckpoint(from)
+			return
+		}
+	case raftpb.MsgApp:
+		// Raft ignores a whole message that begins among the committed entries, as one does after a new leader's first.
+		if known := int(m.applied.Index) - int(message.GetIndex()); known > 0 && known <= len(message.GetEntries()) {
+			last := message.GetEntries()[known-1]
+			message.Index, message.LogTerm, message.Entries = last.Index, last.Term, message.GetEntries()[known:]
+		}
+	case raftpb.MsgVote:
+		if role, _ := e.role(); role == Orphaned {
+			_ = m.raft.ForgetLeader() // or raft would ignore the candidate
+		}
+	}
+	_ = m.raft.Step(message) // it refuses replies from members that have gone
+}
+
+// readerMaySend lets a reader reply to the leader and ask for a read, in forms that cannot harm raft.
+func (m *member) readerMaySend(from string, message *raftpb.Message) bool {
+	if id := m.roster.Named(from).ID; id == 0 || id != message.GetFrom() || message.GetTerm() > m.term {
+		return false
+	}
+	switch message.GetType() { //nolint:exhaustive // all else is refused
+	case raftpb.MsgAppResp:
+		return max(message.GetIndex(), message.GetRejectHint()) <= m.last().Index
+	case raftpb.MsgHeartbeatResp:
+		return len(message.GetContext()) == 0 || len(message.GetContext()) == 8
+	case raftpb.MsgReadIndex:
+		return len(message.GetEntries()) == 1 && len(message.GetEntries()[0].GetData()) == requestIDBytes
+	}
+	return false
+}
+
+// drainRaft does all that raft has ready.
+func (e *Engine) drainRaft() {
+	for m := e.member; m != nil && m.raft.HasReady(); {
+		ready := m.raft.Ready()
+		if status := m.raft.BasicStatus(); status.SoftState != m.state || status.GetTerm() != m.term {
+			m.state, m.term, m.changing, e.news = status.SoftState, status.GetTerm(), false, true
+			clear(m.proposed)
+		}
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				e.store(message)
+			case raft.LocalApplyThread:
+				e.apply(message)
+			default:
+				e.deliver(message)
+			}
+		}
+		for _, read := range ready.ReadStates {
+			e.finish(Result{ID: RequestID(binary.BigEndian.Uint64(read.RequestCtx)), Index: read.Index})
+		}
+	}
+}
+
+// deliver passes on a message that raft has made, which may be to itself.
+func (e *Engine) deliver(message *raftpb.Message) {
+	m := e.member
+	if message.GetTo() == m.id {
+		_ = m.raft.Step(message) // it refuses its own acknowledgement once it has been removed
+		return
+	}
+	if name := e.nameOf(message.GetTo()); name != "" {
+		e.send(name, Message{Raft: value(proto.Marshal(message))})
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		// It only tells the member to fetch a checkpoint. Raft tells it again until it has.
+		m.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+func (e *Engine) nameOf(id uint64) string {
+	if name := e.member.roster.withID(id).Name; name != "" || id == raft.None {
+		return name
+	}
+	for _, p := range e.peers {
+		if p.raftID == id {
+			return p.name
+		}
+	}
+	return ""
+}
+
+func (e *Engine) apply(message *raftpb.Message) {
+	m := e.member
+	for _, entry := range message.GetEntries() {
+		m.applied = positionOf(entry)
+		if roster, ok := RosterIn(entry); ok {
+			for _, change := range m.roster.changesTo(roster) {
+				m.raft.ApplyConfChange(change)
+			}
+			e.adopt(roster)
+		} else if RecordIn(entry) != nil {
+			id := RequestID(binary.BigEndian.Uint64(entry.GetData()))
+			delete(m.proposed, id)
+			e.finish(Result{ID: id, Index: entry.GetIndex()})
+		}
+	}
+	for _, response := range message.GetResponses() {
+		e.deliver(response)
+	}
+}
+
+// adopt takes the roster as of the last applied entry.
+func (e *Engine) adopt(roster Roster) {
+	m := e.member
+	m.roster, m.rosterAt, m.changing, e.news = roster, m.applied.Index, false, true
+	e.learn(roster.Membership)
+	e.finish(Result{ID: roster.ChangedBy, Index: m.applied.Index})
+	if m.self().ID == 0 {
+		return
+	}
+	m.admitted = true
+	if roster.Membership.HasVoter(e.cfg.Name) && !m.writes.storing {
+		// Its admission was committed after all that its old member acknowledged, so the old log can go.
+		m.writes.storing, m.writes.replace = true, true
+	}
+}

@@ -1,0 +1,109 @@
+package protocol
+
+import "github.com/ethereum/go-ethereum/rlp"
+
+// Message is all that engines say to each other. One of the fields after Generation is set.
+// A message may be lost, repeated or overtaken.
+type Message struct {
+	// From and To are validators' names. A voter may pass a message on between them.
+	From, To string
+	// Generation is the sender's. A message of another, but for a status, is dropped.
+	Generation uint64
+
+	Status   *Status   `rlp:"nil"`
+	Raft     []byte    // a raftpb.Message
+	Join     *Join     `rlp:"nil"`
+	Proposal *Proposal `rlp:"nil"`
+	Refusal  *Refusal  `rlp:"nil"`
+}
+
+// Encode returns the message's form on the wire.
+func (m *Message) Encode() []byte { return value(rlp.EncodeToBytes(m)) }
+
+// DecodeMessage is the reverse of [Message.Encode].
+func DecodeMessage(data []byte) (*Message, error) {
+	m := new(Message)
+	return m, rlp.DecodeBytes(data, m)
+}
+
+// Role is a validator's part in the agreed log at one moment.
+type Role uint8
+
+// The roles.
+const (
+	// Waiting is a validator that runs no raft member.
+	Waiting Role = iota
+	// Orphaned is a member that hears no leader.
+	Orphaned
+	// Following is a member that hears the leader.
+	Following
+	// Leading is the leader, while it and a quorum hear each other.
+	Leading
+)
+
+// Status is the heartbeat: what a validator says of itself several times in each
+// election timeout, and at once when it changes.
+type Status struct {
+	Membership Membership // the latest that it knows of
+	Hears      []string
+	// PatienceMS is how long a silence of this validator should mean that it is lost.
+	PatienceMS uint64
+	Role       Role
+
+	// Unless it is waiting:
+	ID, Generation, Term uint64
+	Votes                bool
+	Leader               string
+	Last                 Position
+	// WriteMicros is how long its disk has lately taken over a write.
+	WriteMicros uint64
+	// YourID is the raft ID that its roster has for the receiver.
+	YourID uint64
+
+	// While a voter waits, once it has read its disk:
+	Report *Report `rlp:"nil"`
+	// Claim asks the receiver to let the sender bootstrap.
+	Claim Claim
+}
+
+// Led reports whether the validator is part of a cluster that has a leader.
+func (s *Status) Led() bool { return s.Role == Following || s.Role == Leading }
+
+// Report is what a waiting voter holds. Its log stays as reported while the wait lasts.
+type Report struct {
+	// Wait is the ID of this stretch of waiting.
+	Wait uint64
+	// Log is the zero Position if it has none.
+	Log Position
+	// Term is the highest that it has seen or promised.
+	Term               uint64
+	Founding, Restored bool
+	// Granted is the claim that it last agreed to in this wait, with the claimant's Wait.
+	Granted Claim
+}
+
+// Claim is the term in which a voter means to bootstrap, and the wait that it concerns.
+type Claim struct{ Term, Wait uint64 }
+
+// Join asks the leader to admit the sender's new raft member, and then to promote it.
+type Join struct {
+	ID   uint64
+	Peer string
+	// Replaces is the sender's old member. Naming it keeps a delayed request from removing a newer one.
+	Replaces uint64
+	// Stored says that the member's disk holds all that it has acknowledged, and so it may vote.
+	Stored bool
+}
+
+// Proposal asks the leader to append a record, or else to make a change.
+type Proposal struct {
+	ID     RequestID
+	Record []byte
+	Change *Change `rlp:"nil"`
+}
+
+// Refusal says why the leader will not take a proposal.
+type Refusal struct {
+	ID     RequestID
+	Reason string
+}

@@ -1,0 +1,163 @@
+package protocol
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// beatsPerTimeout statuses are sent in each timeout. Where a reader is at either
+	// end no election depends on them, and all is readerSlack times slower.
+	beatsPerTimeout = 5
+	readerSlack     = 5
+	// An overloaded validator is given latenessFactor times as long as its ticks
+	// are late, up to maxTimeouts timeouts. So load alone sets off no election.
+	latenessFactor = 8
+	maxTimeouts    = 10
+	// forgetAfter is the silence after which a peer that is no voter is sent no more statuses.
+	forgetAfter = time.Minute
+)
+
+// peer is what is known of another validator.
+type peer struct {
+	name    string
+	status  *Status   // nil until it has spoken, and once its stream has closed
+	heardAt time.Time // when the status came
+	sentAt  time.Time
+	raftID  uint64 // that its last raft message came from
+}
+
+func (e *Engine) peer(name string) *peer {
+	i, found := slices.BinarySearchFunc(e.peers, name, func(p *peer, name string) int { return strings.Compare(p.name, name) })
+	if !found {
+		e.peers = slices.Insert(e.peers, i, &peer{name: name, heardAt: e.now})
+	}
+	return e.peers[i]
+}
+
+// setTime does not count against the peers any time in which this validator did not run.
+func (e *Engine) setTime(now time.Time) {
+	due := e.tickedAt.Add(2 * e.cfg.TickInterval())
+	if now.After(due) {
+		e.lateness = min(max(e.lateness, now.Sub(due)), maxTimeouts*e.cfg.Timeout/latenessFactor)
+	}
+	if slept := now.Sub(e.now) - 2*e.cfg.TickInterval(); slept > 0 {
+		for _, p := range e.peers {
+			p.heardAt = p.heardAt.Add(slept)
+		}
+		if e.member != nil {
+			e.member.stuckSince = time.Time{} // the others may have lacked nothing but its vote
+		}
+	}
+	e.now = now
+}
+
+func (e *Engine) hear(name string, s *Status) {
+	p := e.peer(name)
+	p.status, p.heardAt, e.news = s, e.now, true
+	if e.trusts(name) || e.configured(name) {
+		e.learn(s.Membership)
+	}
+}
+
+func (e *Engine) configured(name string) bool {
+	return Membership{Voters: e.cfg.Voters}.HasVoter(name)
+}
+
+// Closed says that a peer's stream has closed, which shows a dead process sooner than silence.
+func (e *Engine) Closed(now time.Time, name string) {
+	e.setTime(now)
+	e.peer(name).status, e.news = nil, true
+}
+
+// heard returns what a validator is saying now, or nil if it is silent.
+func (e *Engine) heard(name string) *Status {
+	i := slices.IndexFunc(e.peers, func(p *peer) bool { return p.name == name })
+	if i < 0 || e.peers[i].status == nil {
+		return nil
+	}
+	p := e.peers[i]
+	if e.now.Sub(p.heardAt) >= max(time.Duration(p.status.PatienceMS)*time.Millisecond, latenessFactor*e.lateness) {
+		return nil
+	}
+	return p.status
+}
+
+// linked is heard, for a validator that also hears this one.
+func (e *Engine) linked(name string) *Status {
+	if s := e.heard(name); s != nil && slices.Contains(s.Hears, e.cfg.Name) {
+		return s
+	}
+	return nil
+}
+
+func (e *Engine) send(to string, m Message) {
+	m.From, m.To, m.Generation = e.cfg.Name, to, e.member.generation
+	e.out.Messages = append(e.out.Messages, Envelope{e.route(to), &m})
+}
+
+// route goes by way of a voter if the direct link is down. So a validator that is cut off from
+// the leader alone still follows the log, appends to it and rejoins it.
+func (e *Engine) route(to string) (via string) {
+	if e.linked(to) != nil {
+		return to
+	}
+	for _, v := range e.state.Membership.Voters {
+		if s := e.linked(v.Name); s != nil && slices.Contains(s.Hears, to) {
+			return v.Name
+		}
+	}
+	return to
+}
+
+// describe returns the part of the status whose every change is worth a heartbeat at once.
+func (e *Engine) describe() Status {
+	s := Status{Membership: e.state.Membership}
+	for _, p := range e.peers {
+		if e.heard(p.name) != nil {
+			s.Hears = append(s.Hears, p.name)
+		}
+	}
+	if m := e.member; m != nil {
+		s.Role, s.Leader = e.role()
+		s.ID, s.Generation, s.Term, s.Votes = m.id, m.generation, m.term, m.self().Votes
+	} else {
+		s.Report, s.Claim.Term = e.report(), e.wait.claim.term
+	}
+	return s
+}
+
+func (e *Engine) sendStatus() {
+	s := e.describe()
+	changed := !reflect.DeepEqual(s, e.status)
+	e.status = s
+	for _, v := range slices.Concat(e.state.Membership.Voters, e.cfg.Voters) {
+		if v.Name != e.cfg.Name {
+			e.peer(v.Name)
+		}
+	}
+	for _, p := range e.peers {
+		timeout := e.cfg.Timeout
+		if !e.trusts(p.name) || !e.trusts(e.cfg.Name) {
+			timeout *= readerSlack
+		}
+		if changed || e.now.Sub(p.sentAt) >= timeout/beatsPerTimeout-e.cfg.TickInterval()/2 {
+			p.sentAt = e.now
+			e.out.Messages = append(e.out.Messages, Envelope{p.name, &Message{From: e.cfg.Name, To: p.name, Status: e.statusFor(p.name, timeout)}})
+		}
+	}
+	e.peers = slices.DeleteFunc(e.peers, func(p *peer) bool { return e.now.Sub(p.heardAt) > forgetAfter && !e.trusts(p.name) })
+}
+
+func (e *Engine) statusFor(name string, timeout time.Duration) *Status {
+	s := e.status
+	s.PatienceMS = uint64(max(timeout, latenessFactor*e.lateness).Milliseconds())
+	if m := e.member; m != nil {
+		s.Last, s.YourID, s.WriteMicros = m.last(), m.roster.Named(name).ID, uint64(e.writeTime().Microseconds())
+	} else {
+		s.Claim.Wait = e.wait.claim.waits[name]
+	}
+	return &s
+}

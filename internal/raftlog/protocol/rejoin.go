@@ -1,0 +1,150 @@
+package protocol
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// stuckTimeouts is how long running members that are a quorum may fail to elect a leader while a voter waits.
+	stuckTimeouts = 50
+	// maxMembers bounds the roster.
+	maxMembers = 256
+)
+
+// guide returns the status of a voter that has a leader, in a generation if there is such a one.
+func (e *Engine) guide(generation uint64) (best *Status) {
+	rank := func(s *Status) (n int) {
+		if s.Generation == generation {
+			n += 2
+		}
+		if s.Role == Leading {
+			n++
+		}
+		return n
+	}
+	for _, p := range e.peers {
+		if s := e.heard(p.name); s != nil && s.Led() && e.trusts(p.name) && (best == nil || rank(s) > rank(best)) {
+			best = s
+		}
+	}
+	return best
+}
+
+// comeBack ends a wait by the only two ways that are safe whatever the disk holds.
+func (e *Engine) comeBack() {
+	switch guide := e.guide(0); {
+	case guide != nil:
+		// Whatever the old member voted or acknowledged, nobody expects this one to remember it.
+		e.enter("rejoining through " + guide.Leader)
+		e.wait, e.member, e.ledAt = nil, newMember(e.newID(), guide.Generation, raft.NewMemoryStorage(), 0), e.now
+	case e.state.Membership.HasVoter(e.cfg.Name):
+		e.tryBootstrap()
+	default:
+		e.wait.claim = claim{}
+		e.enter("waiting for the voters to have a quorum")
+	}
+}
+
+// askToJoin has the member admitted as a learner and then, if it is a voter's, promoted.
+func (e *Engine) askToJoin() {
+	m := e.member
+	if m.admitted && (m.self().Votes || !m.writes.stored || !m.roster.Membership.HasVoter(e.cfg.Name)) {
+		return
+	}
+	guide := e.guide(m.generation)
+	if guide != nil && guide.Leader != e.cfg.Name && e.now.Sub(m.askedAt) >= e.cfg.TickInterval() {
+		m.askedAt = e.now
+		e.send(guide.Leader, Message{Join: &Join{ID: m.id, Peer: e.cfg.Peer, Replaces: guide.YourID, Stored: m.writes.stored}})
+	}
+}
+
+// considerJoin is the leader's side of askToJoin. A request that comes at a bad moment is repeated.
+func (e *Engine) considerJoin(name string, j *Join) {
+	roster := e.member.roster
+	switch old := roster.Named(name); {
+	case !e.member.mayChangeRoster() || j.ID == raft.None || raft.IsLocalMsgTarget(j.ID):
+	case old.ID == j.ID:
+		if j.Stored && !old.Votes && roster.Membership.HasVoter(name) {
+			old.Votes = true
+			e.member.changeRoster(roster.with(old))
+		}
+	case old.ID == j.Replaces && roster.withID(j.ID).ID == 0 && (old.Name != "" || len(roster.Members) < maxMembers):
+		e.member.changeRoster(roster.with(Member{Name: name, Peer: j.Peer, ID: j.ID}))
+	}
+}
+
+// mayChangeRoster holds for a leader whose roster is the latest. Raft takes one change at a time, and
+// only a leader that has committed an entry of its own term knows that none is left from an earlier one.
+func (m *member) mayChangeRoster() bool { return m.leads() && !m.changing && m.applied.Term == m.term }
+
+func (m *member) changeRoster(next Roster) {
+	m.changing = m.raft.ProposeConfChange(next.confChange()) == nil
+}
+
+// supervise lets the member serve once it may, and stops it when it must.
+func (e *Engine) supervise() {
+	m := e.member
+	role, _ := e.role()
+	guide := e.guide(m.generation)
+	led := role == Leading || guide != nil && guide.Generation == m.generation
+	if led {
+		e.ledAt, m.stuckSince = e.now, time.Time{}
+	}
+	switch {
+	case m.admitted && m.self().ID == 0, !led && guide != nil:
+		e.stop("the cluster has gone on without this member")
+	case !m.admitted && e.now.Sub(e.ledAt) > maxTimeouts*e.cfg.Timeout:
+		e.stop("the leader was lost while rejoining")
+	case !led && e.deadlocked():
+		e.stop("no voter has a quorum, and all must stop for a bootstrap")
+	case !m.serving && m.admitted:
+		e.serveIfReady()
+	}
+}
+
+// stop is always safe. It is put off while the cluster may recover without, for then no voter need wait for all.
+func (e *Engine) stop(reason string) {
+	e.enter("starting over: " + reason)
+	e.beginWait()
+}
+
+// deadlocked reports whether a bootstrap is both possible and needed, given that no voter has a leader.
+func (e *Engine) deadlocked() bool {
+	m, waiting := e.member, false
+	if !e.trusts(e.cfg.Name) {
+		return false
+	}
+	for _, v := range e.state.Membership.Voters {
+		if s := e.heard(v.Name); s != nil {
+			waiting = waiting || s.Role == Waiting
+		} else if v.Name != e.cfg.Name {
+			m.stuckSince = time.Time{}
+			return false
+		}
+	}
+	if m.stuckSince.IsZero() || !waiting {
+		m.stuckSince = e.now
+	}
+	return !m.roster.quorum(e.runs) || e.now.Sub(m.stuckSince) > stuckTimeouts*e.cfg.Timeout
+}
+
+func (e *Engine) serveIfReady() {
+	m := e.member
+	voter := m.roster.Membership.HasVoter(e.cfg.Name)
+	switch {
+	case voter && !m.self().Votes:
+	case m.roster.Bootstrapping:
+		e.enter("waiting for a majority of the voters to rejoin")
+	case !voter:
+		m.serving = true
+		e.enter("serving as a reader")
+	case m.writes.stored:
+		m.serving = true
+		e.enter("serving as a voter")
+		if e.state.Founding || e.state.Restored {
+			e.state.Founding, e.state.Restored, e.disk.stateChanged = false, false, true
+		}
+	}
+}

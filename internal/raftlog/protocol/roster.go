@@ -1,0 +1,140 @@
+package protocol
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// Membership is what the operator has decided about the cluster's validators.
+type Membership struct {
+	// Version rises with every change. It is 0 for voters taken from the configuration.
+	Version uint64
+	Voters  []config.Voter
+	// Revoked names the validators that were removed, and may never come back.
+	Revoked []string
+}
+
+// HasVoter reports whether a validator is meant to vote. It may still be rejoining.
+func (m Membership) HasVoter(name string) bool {
+	return slices.ContainsFunc(m.Voters, func(v config.Voter) bool { return v.Name == name })
+}
+
+// majority reports whether more than half of the voters pass the test.
+func (m Membership) majority(test func(name string) bool) bool {
+	count := 0
+	for _, v := range m.Voters {
+		if test(v.Name) {
+			count++
+		}
+	}
+	return 2*count > len(m.Voters)
+}
+
+// Roster is the membership, and the raft member that stands for each validator now.
+// Each change of it is one entry of the log, which holds the whole new roster.
+type Roster struct {
+	Membership Membership
+	Members    []Member
+	// Bootstrapping is set until a majority of the voters vote. The cluster serves nothing
+	// meanwhile, or it could acknowledge a write that only one disk holds.
+	Bootstrapping bool
+	// ChangedBy is the request that last changed the membership.
+	ChangedBy RequestID
+}
+
+// Member is a validator that has joined the cluster.
+type Member struct {
+	Name, Peer string
+	// ID is its raft ID, which is new each time that it rejoins. It is 0 from a bootstrap until then.
+	ID    uint64
+	Votes bool
+}
+
+// Named returns the zero Member for a validator that is not one.
+func (r Roster) Named(name string) Member {
+	return r.find(func(m Member) bool { return m.Name == name })
+}
+
+func (r Roster) withID(id uint64) Member {
+	return r.find(func(m Member) bool { return m.ID == id && id != 0 })
+}
+
+func (r Roster) find(match func(Member) bool) Member {
+	if i := slices.IndexFunc(r.Members, match); i >= 0 {
+		return r.Members[i]
+	}
+	return Member{}
+}
+
+// formerVoter returns a member that still votes, though it is no longer meant to.
+func (r Roster) formerVoter() Member {
+	return r.find(func(m Member) bool { return m.Votes && !r.Membership.HasVoter(m.Name) })
+}
+
+func (r Roster) without(name string) Roster {
+	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return m.Name == name })
+	return r
+}
+
+// with returns the roster with a validator's member added or replaced.
+func (r Roster) with(m Member) Roster {
+	r = r.without(m.Name)
+	r.Members = append(r.Members, m)
+	r.Bootstrapping = r.Bootstrapping && !r.Membership.majority(func(name string) bool { return r.Named(name).Votes })
+	return r
+}
+
+// quorum reports whether more than half of the voting members pass the test.
+func (r Roster) quorum(test func(Member) bool) bool {
+	margin := 0
+	for _, m := range r.Members {
+		if m.Votes && test(m) {
+			margin++
+		} else if m.Votes {
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// confState is the roster in raft's terms. A member that is catching up counts itself as a
+// learner in the rosters from before it joined, or raft would refuse their checkpoints.
+func (r Roster) confState(self uint64) *raftpb.ConfState {
+	state := new(raftpb.ConfState)
+	for _, m := range r.Members {
+		if m.Votes {
+			state.Voters = append(state.Voters, m.ID)
+		} else if m.ID != 0 {
+			state.Learners = append(state.Learners, m.ID)
+		}
+	}
+	if r.withID(self).ID == 0 {
+		state.Learners = append(state.Learners, self)
+	}
+	return state
+}
+
+// changesTo lists the steps that take raft from one roster to the next. At most one of them
+// changes who votes, except in a bootstrap's entry, which no running member ever had to commit.
+func (r Roster) changesTo(next Roster) (changes []*raftpb.ConfChange) {
+	change := func(kind raftpb.ConfChangeType, id uint64) {
+		changes = append(changes, &raftpb.ConfChange{Type: kind.Enum(), NodeId: &id})
+	}
+	for _, m := range next.Members {
+		switch old := r.withID(m.ID); {
+		case m.Votes && !old.Votes:
+			change(raftpb.ConfChangeAddNode, m.ID)
+		case !m.Votes && (old.Votes || old.ID != m.ID):
+			change(raftpb.ConfChangeAddLearnerNode, m.ID)
+		}
+	}
+	for _, m := range r.Members {
+		if next.withID(m.ID).ID != m.ID {
+			change(raftpb.ConfChangeRemoveNode, m.ID)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,221 @@
+package protocol_test
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+)
+
+// validator is a simulated shell around a real engine.
+type validator struct {
+	*world
+	name      string
+	disk      disk
+	writeTime time.Duration
+	loadError error
+
+	// These are lost in a crash.
+	engine      *protocol.Engine // nil while it is down
+	machine     *machine
+	cursor      raftlog.Cursor
+	writing     *protocol.Write
+	waiters     map[protocol.RequestID]func(protocol.Result)
+	pausedUntil time.Duration
+}
+
+// disk is a value: a copy of it is an old disk.
+type disk struct {
+	state protocol.State
+	log   *protocol.Log
+}
+
+func (d disk) last() protocol.Position {
+	if d.log == nil {
+		return protocol.Position{}
+	}
+	return d.log.Last()
+}
+
+func (d disk) copy() disk {
+	if d.log != nil {
+		d.log = &protocol.Log{Checkpoint: d.log.Checkpoint, Entries: slices.Clone(d.log.Entries)}
+	}
+	return d
+}
+
+func start(validators ...*validator) {
+	for _, v := range validators {
+		v.note("%s starts", v.name)
+		v.engine = protocol.New(epoch.Add(v.now), protocol.Config{
+			Name: v.name, Peer: v.name, Voters: v.voters, Timeout: timeout, Logger: slog.New(tracer{v: v}),
+			Random:    rand.New(rand.NewPCG(v.random.Uint64(), 0)),
+			ReaderMay: func(record []byte) bool { return string(record) != "resume" },
+		}, v.disk.state)
+		v.machine = &machine{validator: v}
+		v.cursor, v.waiters, v.pausedUntil = raftlog.Cursor{Machine: v.machine}, map[protocol.RequestID]func(protocol.Result){}, 0
+		v.later(v.upTo(timeout/10), v.tick)
+	}
+}
+
+func (v *validator) tick(now time.Time) {
+	v.engine.Tick(now)
+	v.later(timeout/10, v.tick)
+}
+
+// kill ends processes, whose streams then close.
+func kill(validators ...*validator) {
+	for _, v := range validators {
+		v.losePower()
+		for _, other := range v.validators {
+			if other != v && v.connected(v.name, other.name) {
+				other.later(v.maxDelay, func(now time.Time) { other.engine.Closed(now, v.name) })
+			}
+		}
+	}
+}
+
+// losePower stops a validator without a word. A write that is under way may be lost, or its second half.
+func (v *validator) losePower() {
+	v.note("%s goes down", v.name)
+	if w := v.writing; w != nil {
+		v.counts["write cut short"]++
+		v.persist([]*protocol.Write{{}, {State: w.State}, w}[v.random.IntN(3)])
+	}
+	v.engine, v.writing = nil, nil
+}
+
+func (v *validator) pause(d time.Duration) { v.pausedUntil = max(v.pausedUntil, v.now+d) }
+
+// later gives the engine an input after a time, unless it has crashed by then.
+func (v *validator) later(d time.Duration, input func(now time.Time)) {
+	if engine := v.engine; engine != nil {
+		v.after(d, func() {
+			if v.engine == engine {
+				v.step(input)
+			}
+		})
+	}
+}
+
+func (v *validator) receive(from string, data []byte) {
+	m, err := protocol.DecodeMessage(data)
+	if err != nil {
+		v.fail("%v", err)
+	}
+	v.step(func(now time.Time) { v.engine.Receive(now, from, m) })
+}
+
+func (v *validator) step(input func(now time.Time)) {
+	if v.engine == nil {
+		return
+	}
+	if v.now < v.pausedUntil {
+		v.later(v.pausedUntil-v.now, input)
+		return
+	}
+	input(epoch.Add(v.now))
+	effects := v.engine.Take()
+	for _, envelope := range effects.Messages {
+		v.send(v.name, envelope)
+	}
+	v.useDisk(effects)
+	if effects.Fetch != nil {
+		v.fetch(effects.Fetch)
+	}
+	v.follow()
+	for _, result := range effects.Results {
+		v.waiters[result.ID](result)
+		delete(v.waiters, result.ID)
+	}
+}
+
+func (v *validator) useDisk(effects protocol.Effects) {
+	if (effects.Write != nil || effects.Load) && v.writing != nil {
+		v.fail("%s uses its disk for two things at once", v.name)
+	}
+	if w := effects.Write; w != nil {
+		v.writing = w
+		v.later(v.writeTime/2+v.upTo(v.writeTime), func(now time.Time) {
+			v.persist(w)
+			v.writing = nil
+			v.engine.Written(now)
+		})
+	}
+	if effects.Load {
+		v.later(v.writeTime, func(now time.Time) { v.engine.Loaded(now, v.disk.copy().log, v.loadError) })
+	}
+}
+
+func (v *validator) persist(w *protocol.Write) {
+	if w.State != nil {
+		v.disk.state = *w.State
+	}
+	if w.Replace != nil {
+		v.disk.log = &protocol.Log{Checkpoint: w.Replace}
+	}
+	if len(w.Entries) > 0 {
+		if err := v.disk.log.Extend(w.Entries); err != nil {
+			v.fail("%s: %v", v.name, err)
+		}
+	}
+	v.noteWritten(v.name, w.Entries)
+}
+
+func (v *validator) fetch(f *protocol.Fetch) {
+	from := v.named(f.From)
+	v.later(v.upTo(3*v.maxDelay), func(time.Time) {
+		var checkpoint *protocol.Checkpoint
+		if from.engine != nil && v.connected(from.name, v.name) && v.connected(v.name, from.name) {
+			checkpoint = from.engine.CheckpointFor(*f)
+			v.counts["checkpoint fetched"]++
+		}
+		v.later(v.upTo(10*v.maxDelay), func(now time.Time) { v.engine.Fetched(now, f, checkpoint) })
+	})
+}
+
+func (v *validator) follow() {
+	update, err := v.engine.After(v.cursor.At)
+	if err == nil {
+		err = v.cursor.Advance(update)
+	}
+	if err != nil {
+		v.fail("%s: %v", v.name, err)
+	}
+}
+
+func (v *validator) saveCheckpoint() {
+	v.step(func(time.Time) {
+		checkpoint, err := v.engine.PrepareCheckpoint(v.machine.index, v.machine.checkpoint())
+		if err != nil {
+			v.fail("%s: %v", v.name, err)
+		}
+		if checkpoint != nil {
+			v.later(v.writeTime, func(now time.Time) { v.engine.Compact(now, checkpoint) })
+		}
+	})
+}
+
+// tracer puts an engine's words in the trace, and counts them.
+type tracer struct {
+	slog.Handler
+	v *validator
+}
+
+func (tracer) Enabled(context.Context, slog.Level) bool { return true }
+
+func (t tracer) Handle(_ context.Context, r slog.Record) error {
+	said := strings.TrimPrefix(r.Message, "agreed log: ")
+	t.v.note("%s: %s", t.v.name, said)
+	for _, path := range []string{"rejoining through", "starting the cluster", "standing for election", "handing the leadership", "gone on without", "all must stop", "lost while rejoining"} {
+		if strings.Contains(said, path) {
+			t.v.counts[path]++
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const (
+	// quorumPatience is how long there may be no leader before that is a problem, and not a failover.
+	quorumPatience = 2 * time.Second
+	maxUpdateBytes = 4 << 20
+)
+
+// View is how the agreed log looks from one validator.
+type View struct {
+	// Serving says that the validator has finished rejoining.
+	Serving bool
+	// Problem says, for an operator, why the log cannot be used. A failover is too short to show here.
+	Problem string
+	Leader  string
+	Term    uint64
+	Applied uint64
+	// Storing says that the validator keeps the log on disk.
+	Storing    bool
+	Membership Membership
+	// Roster is empty until the validator has been admitted. It changes only when RosterAt does.
+	Roster   Roster
+	RosterAt uint64
+}
+
+// View describes the log as it is now.
+func (e *Engine) View() View {
+	v := View{Problem: e.stage, Membership: e.state.Membership}
+	m := e.member
+	if m == nil || !m.admitted {
+		return v
+	}
+	v.Leader, v.Term, v.Storing, v.Roster, v.RosterAt = e.nameOf(m.state.Lead), m.term, m.writes.storing, m.roster, m.rosterAt
+	if v.Serving = m.serving; v.Serving {
+		v.Problem, v.Applied = "", m.applied.Index
+		if silence := e.now.Sub(e.ledAt); silence > quorumPatience {
+			v.Problem = fmt.Sprintf("no quorum has answered for %s", silence.Round(time.Second))
+		}
+	}
+	return v
+}
+
+// Status returns what the validator is telling the others.
+func (e *Engine) Status() Status { return e.status }
+
+// ErrWentBack means that entries already delivered are gone from the log, because no
+// disk that held them survived.
+var ErrWentBack = errors.New("the agreed log has lost entries that this validator applied")
+
+// After returns the committed entries that follow a position, or some of them. If they are gone, or the
+// position is zero, it returns the checkpoint too, and the entries follow that. It is empty unless serving.
+func (e *Engine) After(at Position) (update Log, err error) {
+	m := e.member
+	if m == nil || !m.serving {
+		return update, nil
+	}
+	if at.Index > m.applied.Index {
+		return update, fmt.Errorf("%w: it ends at %d, not %d", ErrWentBack, m.applied.Index, at.Index)
+	}
+	if term, err := m.storage.Term(at.Index); err != nil {
+		update.Checkpoint, at = m.checkpoint, m.checkpoint.Position
+	} else if term != at.Term {
+		return update, fmt.Errorf("%w: entry %d has been replaced", ErrWentBack, at.Index)
+	}
+	update.Entries = m.entries(at.Index, m.applied.Index, maxUpdateBytes)
+	return update, nil
+}
+
+// Committed returns the whole log as far as it is applied, or nil unless serving.
+func (e *Engine) Committed() *Log {
+	m := e.member
+	if m == nil || !m.serving {
+		return nil
+	}
+	return &Log{m.checkpoint, m.entries(m.checkpoint.Index, m.applied.Index, math.MaxUint64)}
+}
+
+// Addresses says where to reach each other validator. The configuration has the last word.
+func (v View) Addresses(configured []config.Voter) map[string]string {
+	addresses := map[string]string{}
+	for _, voter := range v.Membership.Voters {
+		addresses[voter.Name] = voter.Peer
+	}
+	for _, m := range v.Roster.Members {
+		addresses[m.Name] = m.Peer
+	}
+	for _, voter := range configured {
+		addresses[voter.Name] = voter.Peer
+	}
+	for _, name := range v.Membership.Revoked {
+		delete(addresses, name)
+	}
+	delete(addresses, "")
+	return addresses
+}

@@ -1,0 +1,164 @@
+package raftlog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+)
+
+var (
+	writeSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "belay_log_fsync_seconds", Help: "How long this voter's disk takes to write and sync a batch of the agreed log.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+	})
+	logBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "belay_log_bytes", Help: "The size of the agreed log on this voter's disk."})
+	leaders  = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_log_leader_changes_total", Help: "New leaders of the agreed log that this validator has seen, its first included.",
+	})
+)
+
+// start gives the engine the network, the clock and the disk.
+func (l *Log) start(tickInterval time.Duration) {
+	l.step(l.engine.Tick)
+	l.cfg.Mux.HandleFunc("GET "+statusPath, l.serveStatus)
+	l.cfg.Mux.HandleFunc("GET "+checkpointPath, l.serveCheckpoint)
+	l.cfg.Mesh.Handle(peer.Log, peer.Handler{Receive: l.receive})
+	l.cfg.Mesh.Handle(peer.Election, peer.Handler{Receive: l.receive, Closed: func(name string) {
+		l.step(func(now time.Time) { l.engine.Closed(now, name) })
+	}})
+	l.workers.Go(l.runDisk)
+	l.workers.Go(func() {
+		ticker := time.NewTicker(tickInterval)
+		defer ticker.Stop()
+		for ; l.life.Err() == nil; <-ticker.C {
+			l.step(l.engine.Tick)
+		}
+	})
+}
+
+func (l *Log) receive(via string, data []byte) {
+	if m, err := protocol.DecodeMessage(data); err == nil {
+		l.step(func(now time.Time) { l.engine.Receive(now, via, m) })
+	}
+}
+
+// step gives the engine one input, unless the log has ended. Nothing under the lock waits.
+func (l *Log) step(input func(now time.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.life.Err() == nil {
+		input(time.Now())
+		l.carryOut(l.engine.Take())
+	}
+}
+
+func (l *Log) carryOut(effects protocol.Effects) {
+	for _, m := range effects.Messages {
+		channel := peer.Log
+		if m.Status != nil {
+			channel = peer.Election
+		}
+		l.cfg.Mesh.Send(m.Via, channel, m.Encode())
+	}
+	switch {
+	case effects.Write != nil:
+		l.diskWork <- func() { l.write(effects.Write) }
+	case effects.Load:
+		l.diskWork <- func() {
+			log, err := l.folder.Load()
+			l.step(func(now time.Time) { l.engine.Loaded(now, log, err) })
+		}
+	}
+	if effects.Fetch != nil {
+		l.workers.Go(func() { l.fetchCheckpoint(effects.Fetch) })
+	}
+	l.publish(l.engine.View())
+	for _, result := range effects.Results {
+		l.waiters[result.ID] <- result
+		delete(l.waiters, result.ID)
+	}
+}
+
+func (l *Log) publish(v protocol.View) {
+	old := l.view.Load()
+	members := v.RosterAt != old.RosterAt || v.Membership.Version != old.Membership.Version || old.Membership.Voters == nil
+	if members {
+		l.cfg.Mesh.Refuse(v.Membership.Revoked)
+		l.cfg.Mesh.Connect(v.Addresses(l.cfg.Voters))
+	}
+	if v.Leader != "" && (v.Leader != old.Leader || v.Term != old.Term) {
+		leaders.Inc()
+	}
+	if members || v.Applied != old.Applied || v.Serving != old.Serving || v.Problem != old.Problem || v.Leader != old.Leader || v.Term != old.Term {
+		l.view.Store(v)
+	}
+}
+
+func (l *Log) runDisk() {
+	for {
+		select {
+		case work := <-l.diskWork:
+			work()
+		case <-l.life.Done():
+			if len(l.diskWork) == 0 { // a clean stop leaves all on disk
+				return
+			}
+		}
+	}
+}
+
+// write ends the log if a voter's disk fails. A reader only notes who the voters are, and can do without.
+func (l *Log) write(w *protocol.Write) {
+	began := time.Now()
+	switch err := l.folder.Write(w); {
+	case err == nil:
+		writeSeconds.Observe(time.Since(began).Seconds())
+		logBytes.Set(float64(l.folder.LogBytes()))
+	case w.Optional:
+		l.cfg.Logger.Warn("cannot record who the voters are", "error", err)
+	default:
+		l.end(fmt.Errorf("writing the agreed log: %w", err))
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.engine.Written(time.Now())
+	l.carryOut(l.engine.Take())
+}
+
+// request begins a request, and waits for its result.
+func (l *Log) request(ctx context.Context, begin func(now time.Time) protocol.RequestID) (uint64, error) {
+	var id protocol.RequestID
+	results := make(chan protocol.Result, 1)
+	l.step(func(now time.Time) { id = begin(now); l.waiters[id] = results })
+	select {
+	case result := <-results:
+		if result.Refused != "" {
+			return 0, fmt.Errorf("%w: %s", ErrRefused, result.Refused)
+		}
+		return result.Index, nil
+	case <-ctx.Done():
+		l.step(func(time.Time) { l.engine.Cancel(id); delete(l.waiters, id) })
+		return 0, context.Cause(ctx)
+	case <-l.life.Done():
+		return 0, context.Cause(l.life)
+	}
+}
+
+// await returns once the view has been replaced, or with the error that has ended ctx or the log.
+func (l *Log) await(ctx context.Context, replaced <-chan struct{}) error {
+	select {
+	case <-replaced:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-l.life.Done():
+		return context.Cause(l.life)
+	}
+}

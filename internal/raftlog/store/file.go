@@ -1,0 +1,134 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/syndtr/goleveldb/leveldb/journal"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+)
+
+// ErrDamaged is returned for a file that has changed since it was written.
+var ErrDamaged = errors.New("the file is damaged")
+
+// A file is a series of records in LevelDB's log format, which frames and checksums them.
+// Each begins with a stamp:
+//
+//	┌─────────────────────────────────┬───────────────────┬─────────┐
+//	│ the file's random signature (8) │ record number (8) │ payload │
+//	└─────────────────────────────────┴───────────────────┴─────────┘
+//
+// A log's first record is its checkpoint's position and roster, and the second is the checkpoint's
+// data. Each later one is a batch of entries, and is synced before the next is begun.
+const signatureBytes, stampBytes = 8, 16
+
+type writer struct {
+	journal            *journal.Writer
+	signature, records uint64
+}
+
+func newWriter(w io.Writer) *writer {
+	return &writer{journal: journal.NewWriter(w), signature: rand.Uint64()}
+}
+
+func (w *writer) write(payload []byte) error {
+	record, err := w.journal.Next()
+	if err != nil {
+		return err
+	}
+	w.records++
+	_, _ = record.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.signature), w.records))
+	_, _ = record.Write(payload)
+	return w.journal.Flush() // which has the writes' error too
+}
+
+// readRecords returns the payloads up to the first record that is not whole. A loss of power can
+// tear only the last record. So if the stamp of a still later one is anywhere, the file is damaged.
+func readRecords(file []byte) (payloads [][]byte, err error) {
+	var signature []byte
+	for reader := journal.NewReader(bytes.NewReader(file), nil, true, true); ; {
+		var whole []byte
+		record, err := reader.Next()
+		if err == nil {
+			whole, err = io.ReadAll(record)
+		}
+		if err != nil || len(whole) < stampBytes || binary.BigEndian.Uint64(whole[signatureBytes:]) != uint64(len(payloads)+1) {
+			break
+		}
+		signature, payloads = whole[:signatureBytes], append(payloads, whole[stampBytes:])
+	}
+	if len(payloads) == 0 {
+		return nil, ErrDamaged
+	}
+	// Later stamps are looked for by number too, as a tear may leave a signature with noise after it.
+	for rest := file; ; {
+		var found bool
+		if _, rest, found = bytes.Cut(rest, signature); !found || len(rest) < 8 {
+			return payloads, nil
+		}
+		if number := binary.BigEndian.Uint64(rest); number > uint64(len(payloads)+1) && number <= uint64(len(file)/stampBytes) {
+			return nil, fmt.Errorf("%w: in record %d", ErrDamaged, len(payloads)+1)
+		}
+	}
+}
+
+type checkpointHeader struct {
+	Position protocol.Position
+	Roster   protocol.Roster
+}
+
+func (w *writer) writeCheckpoint(c *protocol.Checkpoint) error {
+	header, err := rlp.EncodeToBytes(&checkpointHeader{c.Position, c.Roster})
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.write(header), w.write(c.Data))
+}
+
+func (w *writer) writeEntries(entries []*raftpb.Entry) error {
+	batch, err := proto.Marshal(&raftpb.Message{Entries: entries}) // raft's only type that holds a list of them
+	if err != nil {
+		return err
+	}
+	return w.write(batch)
+}
+
+// Encode writes a log in the form of its file.
+func Encode(to io.Writer, log *protocol.Log) error {
+	w := newWriter(to)
+	return errors.Join(w.writeCheckpoint(log.Checkpoint), w.writeEntries(log.Entries))
+}
+
+// Decode reads a log's file. Any error is an [ErrDamaged].
+func Decode(file []byte) (*protocol.Log, error) {
+	records, err := readRecords(file)
+	if err != nil {
+		return nil, err
+	}
+	var header checkpointHeader
+	if len(records) < 3 || rlp.DecodeBytes(records[0], &header) != nil { // a file is put in place with its first batch
+		return nil, fmt.Errorf("%w: it has no whole checkpoint", ErrDamaged)
+	}
+	log := &protocol.Log{Checkpoint: &protocol.Checkpoint{Position: header.Position, Roster: header.Roster}}
+	if len(records[1]) > 0 {
+		log.Checkpoint.Data = records[1]
+	}
+	for _, record := range records[2:] {
+		var batch raftpb.Message
+		if err = proto.Unmarshal(record, &batch); err == nil {
+			err = log.Extend(batch.GetEntries())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	return log, nil
+}
