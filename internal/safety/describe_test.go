@@ -103,3 +103,25 @@ func describeReport(r api.BlockReport) string {
 	}
 	return text
 }
+
+// describeBlocks lists the blocks that consume anything, much as a script would.
+func (w *world) describeBlocks() (text string) {
+	for _, b := range w.blocks {
+		if b.messages() == 0 {
+			continue
+		}
+		text += fmt.Sprintf("%v on=%v at=%d", b, b.parent, b.time)
+		for _, msg := range b.logs {
+			switch {
+			case msg == nil:
+				text += " emit"
+			case msg.forged:
+				text += fmt.Sprintf(" forged:%v.%d", msg.from, msg.log)
+			default:
+				text += fmt.Sprintf(" %v.%d", msg.from, msg.log)
+			}
+		}
+		text += "\n"
+	}
+	return text
+}

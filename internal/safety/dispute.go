@@ -35,6 +35,22 @@ func (c *chain) disputes(number uint64) bool {
 	return number > c.undisputed() && (c.pending() || c.undisputed() < c.top())
 }
 
+// hasStandIn reports whether a posted block that is not known to be sound, at or below a height, has a
+// sibling in a later batch. That batch is ignored for now, but will count if the block proves invalid.
+func (c *chain) hasStandIn(height uint64) bool {
+	for k := c.batchOf(c.Sound + 1); k < int(c.Taken); k++ {
+		batch := c.batches.Get(k)
+		if batch.First <= c.Sound || batch.First > min(height, batch.After) || len(batch.Hashes) == 0 {
+			continue
+		}
+		first := api.Block{Number: batch.First, Hash: batch.Hashes[0]}
+		if batch.Parent == c.at(first.Number-1).Hash && !c.has(first) && !c.isInvalid(first) {
+			return true
+		}
+	}
+	return false
+}
+
 // Disputed returns the lowest height at which it is open which block is canonical, if there is one.
 // From there up, a log can be called neither valid nor invalid.
 func (v Chain) Disputed() (from uint64, disputed bool) {
@@ -42,9 +58,18 @@ func (v Chain) Disputed() (from uint64, disputed bool) {
 	return from, v.c.disputes(from)
 }
 
-// Displaceable reports whether a batch that is not yet taken might displace the block at a height.
-// A digest waits rather than link to such a block, whose rival may hold the same log.
-func (v Chain) Displaceable(number uint64) bool { return v.c.pending() && number > v.c.Posted }
+// Pending reports whether the chain has posted something that can be neither taken nor ignored yet.
+func (v Chain) Pending() bool { return v.c.pending() }
+
+// Linkable reports whether a block of another chain should link to a block of
+// the branch now. It should wait while that is disputed, for the block that replaces it may hold the
+// same log. But an unproven posted block of its own timestamp may in turn be waiting for it.
+func (v Chain) Linkable(number uint64, sameTime bool) bool {
+	if !v.c.disputes(number) {
+		return true
+	}
+	return (number <= v.c.Posted || !v.c.pending()) && sameTime
+}
 
 // Rival returns the posted block that waits for a [Trial], if there is one.
 func (v Chain) Rival() (rival api.Block, found bool) { return v.c.Rival, v.c.Rival != api.Block{} }

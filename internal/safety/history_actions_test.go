@@ -183,7 +183,7 @@ func (h *history) resolve() {
 		rivals = rivals[:1]
 	}
 	if len(rivals) > 0 {
-		h.send(h.observeTrial(rivals, func(b *block) observation { return h.observeLogs(b, skipNone) }))
+		h.send(h.observeTrial(rivals, false, func(b *block) observation { return h.observeLogs(b, skipNone) }))
 	}
 }
 

@@ -30,16 +30,21 @@ var mustOccur = []string{
 // TestAgreesWithModel holds the core against the model after each step of random histories.
 func TestAgreesWithModel(t *testing.T) {
 	t.Parallel()
+	checkHistories(t, *histories, mustOccur, func(t *rapid.T, counts map[string]int) { runHistory(t, counts) })
+}
+
+// checkHistories checks a property many times, and fails unless that met each of some kinds of event.
+func checkHistories(t *testing.T, times int, mustOccur []string, property func(t *rapid.T, counts map[string]int)) {
 	const rapidChecks = 100 // rapid's default for one call of Check
 	counts := map[string]int{}
-	for n := 0; n < *histories && !t.Failed(); n += rapidChecks {
-		rapid.Check(t, func(t *rapid.T) { runHistory(t, counts) })
+	for n := 0; n < times && !t.Failed(); n += rapidChecks {
+		rapid.Check(t, func(t *rapid.T) { property(t, counts) })
 	}
 	for _, kind := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[kind], kind)
 	}
 	for _, kind := range mustOccur {
-		if counts[kind] == 0 {
+		if counts[kind] == 0 && !t.Failed() {
 			t.Errorf("no history had: %s", kind)
 		}
 	}
@@ -54,11 +59,13 @@ type history struct {
 	settlement, finalized *block
 	sent                  []observation
 	counts                map[string]int
+	backups               []backup
 }
 
-func runHistory(t *rapid.T, counts map[string]int) {
+func runHistory(t *rapid.T, counts map[string]int) *history {
 	h := &history{harness: newHarness(t, rapid.IntRange(2, 4).Draw(t, "chains")), t: t, log: t.Log, counts: counts}
 	h.settlement, h.finalized = h.model.settlement, h.model.finalized
+	h.backups = []backup{{h.state, h.model.clone()}}
 	for _, c := range h.model.chains {
 		h.tips = append(h.tips, c.top)
 	}
@@ -83,6 +90,7 @@ func runHistory(t *rapid.T, counts map[string]int) {
 	for range 12 {
 		rapid.SliceOfN(step, 0, 12).Draw(t, "steps")
 	}
+	h.t = t
 	counts["histories"]++
 	for _, b := range h.blocks[1:] {
 		if b.chain != settlementChain {
@@ -92,6 +100,7 @@ func runHistory(t *rapid.T, counts map[string]int) {
 	if h.restarted != nil {
 		h.restart()
 	}
+	return h
 }
 
 // pick returns a number below n. rapid favours small numbers, which this spreads out; zero stays the simplest.
@@ -209,6 +218,7 @@ func (h *history) ask() {
 
 func (h *history) restartCore() {
 	h.restart()
+	h.backups = append(h.backups, backup{h.state, h.model.clone()})
 	h.count("restart", true)
 }
 

@@ -242,6 +242,10 @@ func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[
 		m.blame(inherited, nil)
 		m.invalidate(b)
 	} else if cycle := m.onCycle(b.time); len(cycle) > 0 {
+		if m.cause != "" {
+			m.of(b).digested = false // A notice has one cause, so the one in hand goes out first.
+			m.announce()
+		}
 		m.blame(api.CauseCycle, nil)
 		m.invalidate(cycle...)
 		m.cycled = slices.Concat(m.cycled, cycle)

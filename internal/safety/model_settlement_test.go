@@ -21,6 +21,8 @@ type taking struct {
 	unread bool
 	// contested is whether a late batch leaves next in question, and early whether one may yet do so.
 	contested, early bool
+	// standIns are the first blocks of the batches that were ignored because a sibling was settled already.
+	standIns []*block
 }
 
 func (t taking) pending() bool { return t.next != nil || t.unread }
@@ -48,6 +50,9 @@ func (m *model) take(chain int, branch *block, through uint64) (t taking) {
 	postings, unread := m.postings(chain, branch)
 	t.head, t.unread = c.top.ancestor(0), unread
 	for k, p := range postings {
+		if first := p.blocks[0]; t.head != first.parent && t.head.extends(first.parent) && !t.head.extends(first) {
+			t.standIns = append(t.standIns, first)
+		}
 		if p.in.number > through || p.blocks[0].parent != t.head {
 			continue
 		}
@@ -119,6 +124,13 @@ func (m *model) undisputed() (heights []uint64) {
 func (m *model) disputes(chain int, number uint64) bool {
 	undisputed := m.undisputed()[chain]
 	return number > undisputed && (undisputed < m.chains[chain].top.number || m.taken(chain).pending())
+}
+
+// hasStandIn reports whether a batch waits to replace a posted block, at or below a height, that is not known to be sound.
+func (m *model) hasStandIn(chain int, height uint64) bool {
+	return slices.ContainsFunc(m.taken(chain).standIns, func(b *block) bool {
+		return !m.of(b).invalid && b.number <= height && b.number > m.sound()[chain].number
+	})
 }
 
 // seeSettlement takes a new head, without the batches of the chains that have a bit in omitted.

@@ -157,7 +157,7 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 			if lost != nil && !m.of(lost).invalid {
 				height = max(height, lost.number)
 			}
-			disputed := !record.Abandoned && m.disputes(source, height) && (source != b.chain || height > b.number)
+			disputed := !record.Abandoned && (m.disputes(source, height) || m.hasStandIn(source, height)) && (source != b.chain || height > b.number)
 			return !m.live(b) || m.complete(b) || lost != nil && m.live(lost) || disputed ||
 				against != nil && (!m.of(against).canonical || against.number < m.final(source))
 		},
@@ -230,19 +230,31 @@ func (h *harness) observePosting(chain int) observation {
 	}
 }
 
+func linksTo(blocks []*block) (links []safety.Link) {
+	for _, b := range blocks {
+		links = append(links, safety.Link{Chain: uint32(b.chain), Block: b.ref()})
+	}
+	return links
+}
+
 // observeTrial digests some rivals, as if they had displaced the published blocks.
-func (h *harness) observeTrial(rivals []*block, observe func(*block) observation) observation {
-	m, record := h.model, new(safety.Trial)
+// For a ring, it adds the digests of the other blocks of their timestamp.
+func (h *harness) observeTrial(rivals []*block, ring bool, observe func(*block) observation) observation {
+	m, record := h.model, &safety.Trial{Rivals: linksTo(rivals)}
 	actual := m.clone()
 	m.overrule(rivals)
 	var digests, refutations []observation
-	for _, b := range rivals {
-		record.Rivals = append(record.Rivals, safety.Link{Chain: uint32(b.chain), Block: b.ref()})
+	others := slices.DeleteFunc(slices.Clone(h.blocks), func(b *block) bool {
+		return !ring || b.time != rivals[0].time || !m.live(b) || m.complete(b) || slices.Contains(rivals, b)
+	})
+	for _, b := range slices.Concat(rivals, others) {
 		switch o := observe(b); found := o.record.(type) {
 		case *safety.Digest:
 			record.Findings.Digests, digests = append(record.Findings.Digests, *found), append(digests, o)
 		case *safety.Refutation:
-			record.Findings.Refutations, refutations = append(record.Findings.Refutations, *found), append(refutations, o)
+			if slices.Contains(rivals, b) {
+				record.Findings.Refutations, refutations = append(record.Findings.Refutations, *found), append(refutations, o)
+			}
 		}
 	}
 	*m = *actual

@@ -67,5 +67,5 @@ func (s *State) Disputes(r *Refutation) bool {
 	if !source.isInvalid(r.Lost) {
 		height = max(height, r.Lost.Number)
 	}
-	return source.disputes(height) && (i != int(r.Chain) || height > r.Block.Number)
+	return (source.disputes(height) || source.hasStandIn(height)) && (i != int(r.Chain) || height > r.Block.Number)
 }

@@ -228,7 +228,7 @@ func (s *script) try(names []string) {
 	for _, name := range names {
 		rivals = append(rivals, s.block(name))
 	}
-	s.send(s.observeTrial(rivals, func(b *block) observation { return s.observeLogs(b, skipNone) }))
+	s.send(s.observeTrial(rivals, len(rivals) > 1, func(b *block) observation { return s.observeLogs(b, skipNone) }))
 }
 
 // announce takes the blocks that a sequencer has dropped, such as A2..A4.

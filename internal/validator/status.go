@@ -88,7 +88,7 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 
 // disputes returns a problem if a chain has posted what can be neither taken nor ignored yet.
 func disputes(c safety.Chain) []api.Problem {
-	if !c.Displaceable(c.Posted() + 1) {
+	if !c.Pending() {
 		return nil
 	}
 	detail := fmt.Sprintf("what it has posted from block %d on has not been checked yet", c.Posted()+1)

@@ -139,7 +139,7 @@ func (m *matching) match(state *safety.State, s *sourceMatch) *safety.Refutation
 			m.beginTurn(c, s.unmatched[k:])
 		}
 		finding := m.Logs.Compare(c, consumed.Claim)
-		if finding.Outcome == verdict.Found && i != m.chain && c.Displaceable(finding.Block.Number) {
+		if finding.Outcome == verdict.Found && i != m.chain && !c.Linkable(finding.Block.Number, consumed.Timestamp == m.header.Time) {
 			left = append(left, consumed)
 			continue
 		}

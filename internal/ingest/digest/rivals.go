@@ -99,7 +99,7 @@ func (t *trial) fetch(ctx context.Context, b safety.Link) bool {
 	return true
 }
 
-// ring returns the rivals that share this one's timestamp, and those with the published blocks of that timestamp which still wait.
+// ring returns the rivals that share this one's timestamp, and those with the other blocks of that timestamp which still wait.
 func (t *trial) ring(ctx context.Context) (rivals, blocks []safety.Link) {
 	state, timestamp := t.Replica.Load().State, t.blocks[t.rival].header.Time
 	inRing := func(b safety.Link) bool {
@@ -117,9 +117,14 @@ func (t *trial) ring(ctx context.Context) (rivals, blocks []safety.Link) {
 		c := supposed.Chain(i)
 		for n := c.Matched() + 1; n <= min(c.Height(api.LocalUnsafe), c.Matched()+maxRingBlocks) && len(blocks) < maxRingBlocks; n++ {
 			b := c.At(n)
-			if link := (safety.Link{Chain: uint32(i), Block: b.Block}); b.Time == timestamp && !b.Complete && !slices.Contains(blocks, link) && inRing(link) {
-				blocks = append(blocks, link)
+			link := safety.Link{Chain: uint32(i), Block: b.Block}
+			if b.Complete || b.Time != 0 && b.Time != timestamp || slices.Contains(blocks, link) {
+				continue
 			}
+			if !inRing(link) {
+				break
+			}
+			blocks = append(blocks, link)
 		}
 	}
 	return rivals, blocks
