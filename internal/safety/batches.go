@@ -82,18 +82,6 @@ func (t *step) take(i int, batch *postedBatch, contests contests) bool {
 	return true
 }
 
-// reviewOwed withdraws an order to rebuild on a settled head that is no longer settled.
-// If the chain is still off the settled branch, its next head earns it a new one.
-func (c *chain) reviewOwed() {
-	switch owed := c.Owed; {
-	case owed == nil || owed.RebuildOn.Number < owed.FirstReplaced.Number: // It is not that kind of order.
-	case c.owesUntold() && c.Posted >= owed.FirstReplaced.Number:
-		c.Owed = &api.Rebuild{FirstReplaced: owed.FirstReplaced, RebuildOn: c.at(c.Posted).Block}
-	case owed.RebuildOn.Number > c.Posted || owed.RebuildOn.Number > c.final() && !c.has(owed.RebuildOn):
-		c.Owed = nil
-	}
-}
-
 // reconsider has those batches taken again whose effect may have changed: one
 // that is paused, and those with blocks that are not corroborated.
 func (c *chain) reconsider() {

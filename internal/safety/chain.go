@@ -40,7 +40,7 @@ type marks struct {
 	Heads [api.Finalized + 1]uint64
 	// Matched is the highest live block up to which every digest is complete.
 	Matched uint64
-	// Posted is the settled head, which is live. It results from the first Taken batches.
+	// Posted is the settled head, which is live. It results from the first Taken batches: all of them, unless Paused.
 	Posted, Taken uint64
 	// Published is the head that the chain last showed.
 	Published api.Block

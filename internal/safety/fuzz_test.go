@@ -34,10 +34,10 @@ func survives(t reporter, state *safety.State, record safety.Record) *safety.Sta
 	if err != nil {
 		return state
 	}
-	witnesses := make([]safety.Observation, len(next.Network().Chains))
-	for i := range witnesses {
+	observed := make([]safety.Observation, len(next.Network().Chains))
+	for i := range observed {
 		c := next.Chain(i)
-		witnesses[i] = safety.Observation{Through: c.Top(), Heard: true}
+		observed[i] = safety.Observation{Through: c.Top(), Heard: true}
 		for n := c.Height(api.Finalized); n <= c.Top(); n++ {
 			next.Exposure(i, n)
 			for _, b := range append(c.Gone(n), c.At(n).Block) {
@@ -45,7 +45,7 @@ func survives(t reporter, state *safety.State, record safety.Record) *safety.Sta
 			}
 		}
 	}
-	next.Vouch(witnesses)
+	next.Vouch(observed)
 	after := next.Checkpoint()
 	if restored, err := safety.Restore(after); err != nil || !bytes.Equal(restored.Checkpoint(), after) {
 		t.Fatalf("the state after %+v cannot be restored: %v", record, err)
@@ -55,7 +55,7 @@ func survives(t reporter, state *safety.State, record safety.Record) *safety.Sta
 
 func FuzzDecodeAndApply(f *testing.F) {
 	s := busyScript(f)
-	for _, o := range append(nonsense(s.harness, 2),
+	for _, o := range append(invalidRecords(s.harness, 2),
 		s.observeHead(s.block("A4")), s.observeLogs(s.block("C4"), skipNone), s.observeLogs(s.block("C3"), skipNone),
 		s.observeSettlement(s.block("S1"), s.block("S1")), s.observeNewChain(s.block("D0"))) {
 		f.Add(safety.Encode(o.record))

@@ -126,7 +126,10 @@ func (h *harness) compareChain(i int, undisputed uint64) {
 	h.same("abandoned and retired", [...]bool{c.Abandoned(), c.Retired()}, [...]bool{m.chains[i].abandoned, m.chains[i].retired})
 	from, disputed := c.Disputed()
 	rival, _ := c.Rival()
-	h.same("the dispute", []any{from, disputed, rival}, []any{undisputed + 1, m.disputes(i, from), m.rival(i).ref()})
+	open := undisputed < m.chains[i].top.number || m.taken(i).pending()
+	if from != undisputed+1 || disputed != open || rival != m.rival(i).ref() {
+		h.t.Fatalf("the core has %q, and should be undisputed up to %d, with the rival %v", describeChain(c), undisputed, m.rival(i))
+	}
 	got, want := c.Owed(), m.chains[i].owed
 	if (got == nil) != (want == nil) || got != nil && (got.FirstReplaced != want.first.ref() || got.RebuildOn != want.on.ref()) {
 		h.t.Fatalf("chain %c: the core has %q, and should have %+v", 'A'+i, describeChain(c), want)
@@ -146,6 +149,10 @@ func (h *harness) compareNotices(notices []api.Notice, latest uint64) {
 		if want.fault != nil {
 			h.same("block at fault", got.Fault, want.fault.place())
 		}
+		for _, member := range got.Ring {
+			h.same("whether a ring's member is on a cycle", slices.Contains(h.model.cycled, h.byName[nameOf(member.Block.Hash)]), true)
+		}
+		h.same("whether a cycle's notice has its ring", len(got.Ring) > 0, want.cause == api.CauseCycle)
 		h.compareFalls(got.Chains, want.falls)
 	}
 }
@@ -208,8 +215,8 @@ func (h *harness) compareExposure(b *block) (falls []api.Fall, ok bool) {
 	return falls, ok
 }
 
-func (h *harness) compareVouch(witnesses []safety.Observation) safety.Cut {
-	cut := h.state.Vouch(witnesses)
-	h.same("vouching", cut, h.model.vouch(h.model.before, witnesses))
+func (h *harness) compareVouch(observed []safety.Observation) safety.Cut {
+	cut := h.state.Vouch(observed)
+	h.same("vouching", cut, h.model.vouch(h.model.before, observed))
 	return cut
 }

@@ -3,8 +3,6 @@ package safety
 import (
 	"fmt"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
-
 	"github.com/meridian-network/belay/api"
 )
 
@@ -27,7 +25,7 @@ func (h *Head) apply(t *step) error {
 	t.follow(int(h.Chain), h)
 	t.settle()
 	if c.Owed != nil && before.Owed != nil && *c.Owed == *before.Owed {
-		c.Owed = before.Owed
+		c.Owed = before.Owed // Marks are compared by pointer.
 	}
 	if c.marks == before && c.at(c.top()) == top && c.gone == gone {
 		return ErrNoNews
@@ -137,59 +135,4 @@ func (c *chain) keepOut(h *Head, from int) {
 			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: announced})
 		}
 	}
-}
-
-// remind finds the first invalid block among the headers from an index on, which are off the
-// branch. The chain still owes the rebuild that a notice told it of, and needs no second one.
-func (c *chain) remind(h *Head, from int) {
-	for k := from; k < len(h.Headers) && c.Owed == nil; k++ {
-		if f := c.fateOf(h.block(k)); f != nil && f.Invalid && f.Notice > 0 {
-			c.Owed = &api.Rebuild{FirstReplaced: h.block(k), RebuildOn: h.block(k - 1), Notice: hexutil.Uint64(f.Notice)}
-		}
-	}
-}
-
-// demandSoundTop tells a chain to rebuild if it has gone back to an invalid block.
-func (t *step) demandSoundTop(c *chain) {
-	if c.top() == c.live() {
-		c.Owed = nil
-		return
-	}
-	first := c.at(c.live() + 1)
-	t.demand(c, api.Rebuild{FirstReplaced: first.Block, RebuildOn: c.at(c.live()).Block}, first.Fate)
-}
-
-// demandSettledBranch tells a chain whose blocks differ from its settled ones to rebuild on those,
-// once the first of those is known to be sound. If it proves invalid instead, the chain was right.
-func (t *step) demandSettledBranch(c *chain, h *Head, differs int) {
-	t.announceSoFar()
-	first := h.block(differs)
-	if first.Number > min(c.Sound, c.Posted) {
-		if c.Owed != nil && c.Owed.FirstReplaced != first && !c.has(c.Owed.FirstReplaced) {
-			c.Owed = nil
-		}
-		c.remind(h, differs)
-		return
-	}
-	conflict := &fate{Cause: api.CauseSettlementConflict, Origin: api.ChainBlock{ChainID: c.id, Block: first}}
-	if t.demand(c, api.Rebuild{FirstReplaced: first, RebuildOn: c.at(c.Posted).Block}, conflict) {
-		conflict.Notice = t.nextNotice()
-	}
-	for k := max(differs, 0); k < len(h.Headers); k++ {
-		if b := h.block(k); !c.has(b) && (c.findGone(b) == nil || conflict.Notice > 0 && !c.isInvalid(b) && !c.reportedGone(b)) {
-			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: conflict})
-		}
-	}
-}
-
-// demand gives a chain a notice of its own, and reports that it did, unless the chain already owes that rebuild.
-func (t *step) demand(c *chain, rebuild api.Rebuild, why *fate) bool {
-	if c.Owed != nil && c.Owed.FirstReplaced == rebuild.FirstReplaced && c.Owed.RebuildOn == rebuild.RebuildOn {
-		return false
-	}
-	// A notice has one entry for each chain, so a rollback's goes out first.
-	t.announceSoFar()
-	t.blame(why.Cause, why.Origin)
-	c.Owed = &rebuild
-	return true
 }

@@ -24,7 +24,7 @@ var mustOccur = []string{
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
 	"reappeared log matched", "partial digest", "late record taken", "stale record", "record with no news",
-	"nonsense", "restart", "chain added", "exposure of other chains", "vouching held back by another chain",
+	"invalid record", "restart", "chain added", "exposure of other chains", "vouching held back by another chain",
 }
 
 // TestAgreesWithModel holds the core against the model after each step of random histories.
@@ -76,7 +76,7 @@ func runHistory(t *rapid.T, counts map[string]int) *history {
 	}{
 		{8, h.grow}, {3, h.ring}, {6, h.catchUp}, {3, h.digestOne}, {2, h.look}, {3, h.obey}, {2, h.rewind}, {2, h.goBack},
 		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {3, h.repeat},
-		{3, h.ask}, {1, h.sendNonsense}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
+		{3, h.ask}, {1, h.sendInvalidRecord}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
 		{5, h.resolve}, {1, h.postRing},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
@@ -204,15 +204,15 @@ func (h *history) ask() {
 	falls, _ := h.compareExposure(h.below(top, 4))
 	h.count("exposure of other chains", len(falls) > 1)
 
-	witnesses := make([]safety.Observation, len(h.tips))
+	observed := make([]safety.Observation, len(h.tips))
 	for i, c := range h.model.chains {
-		witnesses[i] = safety.Observation{Through: c.top.number + 1, Heard: true}
+		observed[i] = safety.Observation{Through: c.top.number + 1, Heard: true}
 		if h.oneIn(3) {
-			witnesses[i] = safety.Observation{Through: h.below(c.top, 4).number, Heard: h.oneIn(2)}
+			observed[i] = safety.Observation{Through: h.below(c.top, 4).number, Heard: h.oneIn(2)}
 		}
 	}
-	for i, height := range h.compareVouch(witnesses) {
-		h.count("vouching held back by another chain", height < min(witnesses[i].Through, h.state.Chain(i).Matched()))
+	for i, height := range h.compareVouch(observed) {
+		h.count("vouching held back by another chain", height < min(observed[i].Through, h.state.Chain(i).Matched()))
 	}
 }
 
@@ -231,13 +231,13 @@ func (h *history) addChain() {
 	}
 }
 
-// sendNonsense spoils a record that would have been news.
-func (h *history) sendNonsense() {
+// sendInvalidRecord spoils a record that would have been news.
+func (h *history) sendInvalidRecord() {
 	tip := h.tips[h.anyChain()]
-	records := nonsense(h.harness, tip.chain)
+	records := invalidRecords(h.harness, tip.chain)
 	spoiled := records[h.pick(len(records))]
 	if err := h.apply(spoiled.record); !errors.Is(err, safety.ErrInvalidRecord) {
 		h.t.Fatalf("%s: the core says %v", spoiled.what, err)
 	}
-	h.count("nonsense", true)
+	h.count("invalid record", true)
 }

@@ -192,16 +192,16 @@ func (m *model) comesAfter(log, wanted match, visited map[match]bool) bool {
 }
 
 // vouch returns each chain's highest block whose whole support is witnessed.
-func (m *model) vouch(now []levels, witnesses []safety.Observation) safety.Cut {
+func (m *model) vouch(now []levels, observed []safety.Observation) safety.Cut {
 	var cut safety.Cut
 	undisputed := m.undisputed()
 	for _, head := range m.supported(func(b *block, stands []bool) bool {
 		unheard := func(msg *consumed) bool {
 			source := now[msg.from.chain][api.LocalUnsafe].ancestor(msg.from.number)
-			return !witnesses[source.chain].Heard || !stands[source.id]
+			return !observed[source.chain].Heard || !stands[source.id]
 		}
 		return now[b.chain][api.Finalized].extends(b) ||
-			b.number <= min(witnesses[b.chain].Through, undisputed[b.chain]) && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)
+			b.number <= min(observed[b.chain].Through, undisputed[b.chain]) && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)
 	}) {
 		cut = append(cut, head.number)
 	}

@@ -285,18 +285,18 @@ func (s *script) exposure(b *block) {
 	}
 }
 
-// vouch takes the chains that are silent. Settlement still witnesses their posted blocks.
+// vouch takes the chains that are silent. Settlement still shows their posted blocks.
 func (s *script) vouch(silent []string) {
-	witnesses := make([]safety.Observation, len(s.model.chains))
-	for i := range witnesses {
+	observed := make([]safety.Observation, len(s.model.chains))
+	for i := range observed {
 		c := s.state.Chain(i)
-		witnesses[i] = safety.Observation{Through: c.Top(), Heard: true}
+		observed[i] = safety.Observation{Through: c.Top(), Heard: true}
 		if slices.Contains(silent, "silent="+letterOf(c.ID())) {
-			witnesses[i] = safety.Observation{Through: c.Posted()}
+			observed[i] = safety.Observation{Through: c.Posted()}
 		}
 	}
 	var names []string
-	for i, height := range s.compareVouch(witnesses) {
+	for i, height := range s.compareVouch(observed) {
 		names = append(names, nameOf(s.state.Chain(i).At(height).Hash))
 	}
 	s.printf("vouches up to %v\n", names)

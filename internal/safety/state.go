@@ -6,6 +6,12 @@
 // block that it, or an ancestor, consumed from on each chain. Every question is
 // then the largest consistent cut under some ceiling; see cut.go.
 //
+//	head.go, rewind.go, abandon.go      what a chain has published, dropped, or will no longer be waited for
+//	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
+//	settlement.go, batches.go           what it has posted
+//	dispute.go, replay.go, backlog.go   posted blocks that cannot simply be taken
+//	cascade.go, rebuild.go, notice.go   what falls, and who is told
+//
 // Chains are named by their index in the agreed [Network].
 package safety
 

@@ -14,8 +14,8 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// nonsense returns records about a chain that make no sense in the harness's present state.
-func nonsense(h *harness, chain int) []observation {
+// invalidRecords returns records about a chain that make no sense in the harness's present state.
+func invalidRecords(h *harness, chain int) []observation {
 	c, index, none := h.state.Chain(chain), uint32(chain), uint32(len(h.model.chains))
 	top, unknown := c.At(c.Top()), api.Block{Number: c.Top() + 1, Hash: common.Hash{0xff}}
 	head, _, revision := h.state.SettlementHeads()
@@ -45,13 +45,13 @@ func nonsense(h *harness, chain int) []observation {
 		{what: "a resume of no halt", record: &safety.Resume{Halt: uint64(len(h.state.Halts()) + 1)}},
 	}
 	if b := h.model.chains[chain].top; h.model.live(b) && !h.model.complete(b) && top.Time != 0 {
-		records = append(records, nonsenseAbout(b, none)...)
+		records = append(records, invalidRecordsAbout(b, none)...)
 	}
 	return records
 }
 
-// nonsenseAbout returns senseless digests and refutations of a block that awaits one.
-func nonsenseAbout(b *block, none uint32) []observation {
+// invalidRecordsAbout returns invalid digests and refutations of a block that awaits one.
+func invalidRecordsAbout(b *block, none uint32) []observation {
 	index, unknown := uint32(b.chain), api.Block{Number: b.number, Hash: common.Hash{0xff}}
 	digest := func(what string, spoil func(*safety.Digest)) observation {
 		d := &safety.Digest{Chain: index, Block: b.ref(), Parent: b.parent.ref().Hash, Time: b.time}
@@ -72,11 +72,11 @@ func nonsenseAbout(b *block, none uint32) []observation {
 	}
 }
 
-func TestNonsenseIsRefusedAndChangesNothing(t *testing.T) {
+func TestAnInvalidRecordIsRefusedAndChangesNothing(t *testing.T) {
 	s := newScript(t, 2)
 	s.run("block A1", "block B1 A1.0", "block A2", "see A1 B1", "post A1", "head A2")
 	state, checkpoint := s.state, s.state.Checkpoint()
-	for _, o := range nonsense(s.harness, 0) {
+	for _, o := range invalidRecords(s.harness, 0) {
 		if next, err := state.Apply(o.record); !errors.Is(err, safety.ErrInvalidRecord) || next != state {
 			t.Errorf("%s: got %v", o.what, err)
 		}
