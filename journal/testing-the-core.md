@@ -35,7 +35,7 @@ A history has 2 to 5 chains and about 50 records. `TestWhatIsFinalIsForgotten` a
 | A head that swapped invalid blocks for others of the same height was dropped as no news, so the branch never came to agree with the chain. | the model | `rollbacks/between-invalid-branches` |
 | A notice left out the messages of a block felled by its own digest or refutation. | the model | `rollbacks/forged-message` |
 | A head that lied about a block's parent left it both on the branch and gone. | `TestSurvivesLies` | `TestSurvivesLies` |
-| An anchor at the last block number, or a chain with settlement's ID, was accepted. | reading | `TestNonsenseIsRefusedAndChangesNothing` |
+| An anchor at the last block number, or a chain with settlement's ID, was accepted. | reading | `TestAnInvalidRecordIsRefusedAndChangesNothing` |
 
 ## Breaking it on purpose
 

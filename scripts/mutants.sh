@@ -21,7 +21,7 @@ mutant() {
 	go test -c -vet=off -overlay "$scratch/overlay.json" -o "$scratch/tests" .
 
 	local model=missed scripts
-	"$scratch/tests" -test.run TestAgreesWithModel -rapid.nofailfile -rapid.shrinktime 0s >/dev/null 2>&1 || model=caught
+	"$scratch/tests" -test.timeout 5m -test.run TestAgreesWithModel -rapid.nofailfile -rapid.shrinktime 0s >/dev/null 2>&1 || model=caught
 	scripts=$("$scratch/tests" -test.run TestScripts 2>&1 | sed -n 's|.*--- FAIL: TestScripts/\(.*/.*\) (.*|\1|p' || true)
 	printf '| %s | %s | %s | %s |\n' "$1" "$model" "$(wc -w <<<"$scripts")" "$(head -1 <<<"$scripts")"
 	[[ $model == caught || -n $scripts ]] || survivors=$((survivors + 1))
@@ -52,7 +52,7 @@ mutant 'A checkpoint forgets gone blocks' checkpoint.go 'range saved.Gone {' 'ra
 mutant 'A cascade misses blocks that are not matched' cut.go 'for n := matched + 1; n <= high; n++ {' 'for n := matched + 1; n < matched; n++ {'
 mutant 'Timestamps must rise' head.go 'header.Time < time' 'header.Time <= time'
 mutant 'An edge always names the block linked' digest.go 'cmp.Or(edge.SourceBlock, linked[edge.Source])' 'linked[edge.Source]'
-mutant 'A circle cannot run through an earlier block' cycle.go 'for block > c.Heads[api.CrossUnsafe] &&' 'for last := block; block == last && block > c.Heads[api.CrossUnsafe] &&'
+mutant 'A circle cannot run through an earlier block' cycle.go 'block--' 'block--; break'
 mutant 'Fallen blocks return with no new one' rewind.go 'gone != nil && gone.Fate.Notice > 0' 'gone != nil && false'
 mutant 'Announced blocks return below the last' rewind.go 'tip.Number <= r.Last.Number' 'tip == named'
 mutant 'An announcement undoes what was built upon' rewind.go ' || c.builtUpon(r)' ''
