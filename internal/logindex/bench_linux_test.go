@@ -1,13 +1,10 @@
 package logindex
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // BenchmarkColdMatch has 8 readers ask for logs drawn evenly from 40 million,
@@ -24,7 +21,7 @@ func BenchmarkColdMatch(b *testing.B) {
 	var latencies []time.Duration
 	for b.Loop() {
 		b.StopTimer()
-		evictPages(b, x)
+		emptyPageCache(b, dir)
 		questions, round := randomQuestions(blocks, roundReads), make([]time.Duration, roundReads)
 		b.StartTimer()
 		var group sync.WaitGroup
@@ -42,21 +39,8 @@ func BenchmarkColdMatch(b *testing.B) {
 		group.Wait()
 		latencies = append(latencies, round...)
 	}
-	slices.Sort(latencies)
-	for unit, quantile := range map[string]float64{"p50-µs": 0.5, "p99-µs": 0.99, "p999-µs": 0.999} {
-		b.ReportMetric(float64(latencies[int(quantile*float64(len(latencies)))].Microseconds()), unit)
-	}
-	b.ReportMetric(float64(len(latencies))/b.Elapsed().Seconds(), "reads/s")
+	reportLatencies(b, latencies)
 	b.ReportMetric(float64(folderBytes(b, dir))/float64(len(blocks)*averageLogs), "bytes/log")
-}
-
-func evictPages(b *testing.B, x *Index) {
-	for _, first := range x.disk.catalog.firsts(chainA) {
-		file := x.disk.segment(segmentID{chainA, first}).pages
-		if err := errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)); err != nil {
-			b.Fatal(err)
-		}
-	}
 }
 
 // BenchmarkColdBlock compares a block's old messages in one goroutine, as a digest does.
@@ -69,7 +53,7 @@ func BenchmarkColdBlock(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				evictPages(b, x)
+				emptyPageCache(b, dir)
 				questions := randomQuestions(blocks, messages)
 				b.StartTimer()
 				for some := range slices.Chunk(questions, turn) {
