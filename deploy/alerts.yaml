@@ -116,6 +116,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is refusing work at its limit of {{ $labels.limit }}."
+      - alert: BelayArchiveFailing
+        expr: increase(belay_archive_failures_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive's store."
+      - alert: BelayArchiveDamaged
+        expr: increase(belay_archive_damaged_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} found an object in the archive damaged or gone."
       - alert: BelayIndexDiskFailing
         expr: increase(belay_index_unwritten_total[10m]) > 0 or increase(belay_index_damaged_total[10m]) > 0
         labels: { severity: ticket }

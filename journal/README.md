@@ -26,6 +26,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
+- [The archive](archive.md): a week of history in an object store, against the validators' own disks.
 
 ## Running it
 

@@ -78,7 +78,7 @@ Single runs, on loopback without TLS. All but the first used throwaway tests.
 
 ## Limits
 
-- The default budget of 64 GiB holds about 9 hours of peak load. Older blocks are fetched from their chain when asked for.
+- The default budget of 64 GiB holds about 9 hours of peak load. Older blocks are read from [the archive](archive.md), or with none fetched from their chain.
 - Pruning is by segment, 256 blocks of one chain.
 - The index gives up its oldest segments to keep 1 GiB of the file system free. A backfill that stopped for lack of
   room starts again only at a restart.

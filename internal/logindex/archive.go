@@ -19,8 +19,8 @@ import (
 const (
 	readTimeout = 2 * time.Second
 	// For each asker: the reads under way, and those together with the ones waiting.
-	// With a store that takes 30 ms, a block's 5,000 old messages take five round trips.
-	parallelReads, maxReadRequests = 1024, 8192
+	// With a store that takes 30 ms, a block's 5,000 old messages take ten round trips.
+	parallelReads, maxReadRequests = 512, 8192
 	// arrivalPace is how often pages wake those who wait. Thousands may come in a second.
 	arrivalPace = 4 * time.Millisecond
 	// cacheEntryBytes is what the cache spends on a page or a table, apart from its bytes.
@@ -49,8 +49,9 @@ type archive struct {
 
 	tables       *lru.Cache[segmentID, *table]
 	readingTable singleflight.Group
+	lanes        [askers]*lane[pageID]
 	// Each asker has its own cache too, so that a flood cannot push out a page before another has seen it.
-	lanes   [askers]pageLane
+	caches  [askers]*lru.Cache[pageID, *page]
 	arrived latest.Prompt
 	// failing is set if the store did not answer the last read.
 	failing atomic.Bool
@@ -58,11 +59,6 @@ type archive struct {
 	// These are shared by all chains.
 	writers   chan struct{} // a token for each segment being written
 	writePace *pace
-}
-
-type pageLane struct {
-	*lane[pageID]
-	cache *lru.Cache[pageID, *page]
 }
 
 // UseArchive has old history kept in a bucket, and read from there. It comes before any other use of the filler.
@@ -81,7 +77,11 @@ func (f *Filler) UseArchive(o ArchiveOptions) {
 		if asker == Digest {
 			p = newPace(unpaced)
 		}
-		a.lanes[asker] = pageLane{openLane[pageID](asker.String()+"-page", parallelReads, maxReadRequests, p), lru.NewCache[pageID, *page](pages)}
+		a.caches[asker] = lru.NewCache[pageID, *page](pages)
+		a.lanes[asker] = &lane[pageID]{
+			filler: f, name: asker.String() + "-page", parallel: parallelReads, limit: maxReadRequests, pace: p,
+			serve: func(id pageID) (cost, error) { return f.fetchPage(id, asker) },
+		}
 	}
 	f.index.archive = a
 	f.spawn(func() {
@@ -100,8 +100,8 @@ func (a *archive) cached(id pageID) *page {
 	if a == nil {
 		return nil
 	}
-	for _, l := range a.lanes {
-		if p, ok := l.cache.Get(id); ok {
+	for _, cache := range a.caches {
+		if p, ok := cache.Get(id); ok {
 			return p
 		}
 	}
@@ -112,52 +112,41 @@ func (a *archive) cached(id pageID) *page {
 func (a *archive) forget(id segmentID) {
 	if a != nil {
 		a.tables.Remove(id)
-		for _, l := range a.lanes {
-			l.cache.Purge()
+		for _, cache := range a.caches {
+			cache.Purge()
 		}
 	}
 }
 
-// requestPage has a page read, and reports whether it can be expected. If the archive
-// does not give it, the whole block is fetched as if there were no archive.
-func (f *Filler) requestPage(c *chainFiller, id pageID, asker Asker) (soon bool) {
+// requestPage has a page read, and reports whether it can be expected.
+func (f *Filler) requestPage(id pageID, asker Asker) (soon bool) {
 	a := f.index.archive
-	failing, l := a.failing.Load(), a.lanes[asker]
+	failing := a.failing.Load()
 	if failing { // do not wait to find out again
 		f.request(blockID{height: id.height}, asker)
 	}
-	isNew, underWay := l.admit(id)
-	if isNew {
-		f.spawn(func() {
-			l.run(f.ctx, id, func() (cost, error) {
-				spent, err := a.fetchPage(f.ctx, l, id)
-				if err != nil {
-					f.request(blockID{height: id.height}, asker)
-				}
-				if unusable(err) {
-					a.tables.Remove(id.segment())
-					c.shelf.reportDamage(id.segment().first)
-				}
-				return spent, err
-			})
-		})
-	}
-	return underWay && !failing
+	return a.lanes[asker].request(id) && !failing
 }
 
-// fetchPage sees to it that a page is cached.
-func (a *archive) fetchPage(ctx context.Context, l pageLane, id pageID) (cost, error) {
+// fetchPage sees to it that a page is cached. If the archive does not give it, the whole block is fetched as if there were no archive.
+func (f *Filler) fetchPage(id pageID, asker Asker) (cost, error) {
+	a, began := f.index.archive, time.Now()
 	if a.cached(id) != nil {
 		return 0, nil
 	}
-	began := time.Now()
-	p, spent, err := a.readPage(ctx, id)
-	if err == nil {
-		fetchSeconds.WithLabelValues(l.name, "archive").Observe(time.Since(began).Seconds())
-		l.cache.Add(id, p)
-		a.arrived.Send()
+	p, spent, err := a.readPage(f.ctx, id)
+	if unusable(err) {
+		a.tables.Remove(id.segment())
+		f.chain(id.chain).shelf.reportDamage(id.segment().first)
 	}
-	return spent, err
+	if err != nil {
+		f.request(blockID{height: id.height}, asker)
+		return spent, err
+	}
+	fetchSeconds.WithLabelValues(a.lanes[asker].name, "archive").Observe(time.Since(began).Seconds())
+	a.caches[asker].Add(id, p)
+	a.arrived.Send()
+	return spent, nil
 }
 
 // unusable reports whether the store answered, but not with what was written.

@@ -295,6 +295,12 @@ func TestWhatHasExpiredIsDeletedOrNeverWritten(t *testing.T) {
 	n.awaitArchive(t)
 	n.setFinal(blocks[1279])
 	holds(768, 1024)
+
+	// No node can say how old this object is.
+	n.Close()
+	overwrite(t, strings.TrimSuffix(store.Objects()[0], "768")+"000", []byte("junk"))
+	n = startArchiving(t, store.Archive, Options{ExpiryWindow: 600 * time.Second}, &fakeChain{}, blocks[1400], always(0))
+	holds(1024)
 }
 
 func TestNoChangeToAnObjectGivesAWrongAnswer(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 const (
 	// A segment's blocks are fetched one after another, so it takes several segments at once to use a core.
 	writersPerCore = 4
+	// A round writes its chain's part of twice as many segments as can be written at once, or minBatch.
+	minBatch = 8
 	// Rounds are at least minRoundPause apart unless they write something, and at most maxRoundPause.
 	minRoundPause, maxRoundPause = time.Second, time.Minute
 	requestTimeout               = 30 * time.Second
@@ -80,7 +82,7 @@ func (w *archiver) round() (busy bool, err error) {
 			return 0 // the others may never read the damaged part
 		}
 		return w.Rank(w.format.recordSeed(w.chain.id) + first/segmentHeights)
-	}, time.Since(w.stalledSince), 2*cap(w.writers))
+	}, time.Since(w.stalledSince), max(minBatch, 2*cap(w.writers)/int(w.chainCount.Load())))
 	return len(due) > 0, cmp.Or(w.writeAll(due, damaged), failure)
 }
 
@@ -107,8 +109,10 @@ func (w *archiver) expire(listed map[uint64]bool) error {
 		id := segmentID{w.chain.id, first}
 		if first >= w.floor {
 			t, err := w.checkedTable(first)
-			if t == nil {
+			if err != nil {
 				return err
+			} else if t == nil {
+				continue // a later segment may show that this one has expired
 			}
 			if w.index.expiry.passed(id.chain, t.oldestTime) {
 				w.floor = first

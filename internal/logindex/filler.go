@@ -30,7 +30,8 @@ type Filler struct {
 	transport *peer.Transport
 	peers     func() []string
 
-	chains sync.Map // message.ChainID to *chainFiller
+	chains     sync.Map // message.ChainID to *chainFiller
+	chainCount atomic.Int64
 	// helpful is the peer that gave a block last. It is asked first, so that a
 	// dead one delays one fetch and not each.
 	helpful   atomic.Pointer[string]
@@ -99,20 +100,32 @@ func (f *Filler) spawn(task func()) {
 func (f *Filler) AddChain(id message.ChainID, from Source) {
 	c := &chainFiller{
 		id: id, source: from,
-		newLane:  openLane[blockID]("new", 16, maxLaneRequests, newPace(unpaced)),
 		backfill: backfill{wake: latest.NewPrompt()},
 		shelf:    shelf{wake: latest.NewPrompt(), damaged: map[uint64]bool{}},
 	}
-	for asker := range askers {
-		c.lanes[asker] = openLane[blockID](asker.String(), 4, maxLaneRequests, f.paces[asker])
+	c.newLane = f.blockLane(f.ctx, c, "new", 16, newPace(unpaced))
+	for asker, ctx := range [...]context.Context{Public: ethrpc.ForClient(f.ctx), Keyed: f.ctx, Digest: f.ctx} {
+		c.lanes[asker] = f.blockLane(ctx, c, Asker(asker).String(), 4, f.paces[asker])
 	}
 	if _, known := f.chains.LoadOrStore(id, c); known {
 		return
 	}
+	f.chainCount.Add(1)
 	f.spawn(func() { f.fillBack(c) })
 	if f.index.archive != nil {
 		f.spawn(func() { f.keepArchive(c) })
 	}
+}
+
+func (f *Filler) blockLane(ctx context.Context, c *chainFiller, name string, parallel int, p *pace) *lane[blockID] {
+	serve := func(id blockID) (cost, error) {
+		spent, err := f.obtain(ctx, c, name, id)
+		if err == nil {
+			f.index.announce()
+		}
+		return spent, err
+	}
+	return &lane[blockID]{filler: f, name: name, parallel: parallel, limit: maxLaneRequests, pace: p, serve: serve}
 }
 
 func (f *Filler) chain(id message.ChainID) *chainFiller {
@@ -197,8 +210,8 @@ func (f *Filler) Need(chain message.ChainID, number uint64, hash common.Hash) {
 // It reports whether a page is on its way from a store that answers. No other validator would then be sooner.
 func (f *Filler) WantFinal(at message.Position, asker Asker) (soon bool) {
 	id := pageOf(at)
-	if c := f.archiving(id.height); c != nil {
-		return f.requestPage(c, id, asker)
+	if f.archiving(id.height) != nil {
+		return f.requestPage(id, asker)
 	}
 	f.request(blockID{height: id.height}, asker)
 	return false
@@ -209,27 +222,11 @@ func (f *Filler) request(id blockID, ifFinal Asker) {
 	if c == nil {
 		return
 	}
-	ctx, l := f.ctx, c.newLane
 	if final, ok := c.backfill.finalHead(); ok && id.number <= final.Number {
-		l = c.lanes[ifFinal]
-	} else if id.wantsFinal() {
-		return
+		c.lanes[ifFinal].request(id)
+	} else if !id.wantsFinal() {
+		c.newLane.request(id)
 	}
-	if isNew, _ := l.admit(id); !isNew {
-		return
-	}
-	if l == c.lanes[Public] {
-		ctx = ethrpc.ForClient(ctx)
-	}
-	f.spawn(func() {
-		l.run(f.ctx, id, func() (cost, error) {
-			spent, err := f.obtain(ctx, c, l.name, id)
-			if err == nil {
-				f.index.announce()
-			}
-			return spent, err
-		})
-	})
 }
 
 // obtain sees to it that a block is held. It wakes nobody, because the backfill

@@ -187,7 +187,7 @@ func TestAFloodForOldBlocksIsBoundedAndStarvesNoNewOne(t *testing.T) {
 	if len(old.admitted) != maxLaneRequests {
 		t.Errorf("%d requests for old blocks are waiting", len(old.admitted))
 	}
-	if asked := chain.logsAsked.Load(); asked > int64(cap(old.running))+4 {
+	if asked := chain.logsAsked.Load(); asked > int64(old.parallel)+4 {
 		t.Errorf("the chain was asked %d times", asked)
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 const (
@@ -31,53 +29,84 @@ const (
 func (a Asker) String() string { return [...]string{"asked", "keyed", "consumed"}[a] }
 
 // lane bounds one kind of request, for blocks or for pages.
+//
+// It serves the oldest and the newest request by turns. In order of arrival, every check
+// that came after a sequencer's thousands would wait for them all.
 type lane[ID comparable] struct {
-	name    string
-	limit   int           // of requests admitted
-	running chan struct{} // a token for each fetch under way
-	pace    *pace
+	filler *Filler
+	name   string
+	// At most parallel requests are being served, and limit are admitted.
+	parallel, limit int
+	pace            *pace
+	serve           func(ID) (cost, error)
 
 	mu sync.Mutex
 	// admitted is true for a request until it fails, and false in the pause after that.
-	admitted map[ID]bool
+	admitted   map[ID]bool
+	waiting    []ID // oldest first
+	workers    int
+	newestNext bool
 }
 
-func openLane[ID comparable](name string, parallel, limit int, p *pace) *lane[ID] {
-	return &lane[ID]{name: name, limit: limit, running: make(chan struct{}, parallel), pace: p, admitted: map[ID]bool{}}
-}
-
-// admit reports whether the request is new and there is room, in which case run must
-// follow, and whether it is under way, from now or from before.
-func (l *lane[ID]) admit(id ID) (isNew, underWay bool) {
+// request has an ID served, unless that is being done or there is no room. It reports whether it is under way.
+func (l *lane[ID]) request(id ID) (underWay bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if underWay, ok := l.admitted[id]; ok {
-		return false, underWay
+		return underWay
 	}
 	if len(l.admitted) >= l.limit {
 		turnedAwayTotal.WithLabelValues(l.name).Inc()
-		return false, false
+		return false
 	}
-	l.admitted[id] = true
-	return true, true
+	if l.admitted == nil {
+		l.admitted = map[ID]bool{}
+	}
+	l.admitted[id], l.waiting = true, append(l.waiting, id)
+	if l.workers < l.parallel {
+		l.workers++
+		l.filler.spawn(l.work)
+	}
+	return true
 }
 
-// run does an admitted request's work in its turn.
-func (l *lane[ID]) run(ctx context.Context, id ID, work func() (cost, error)) {
-	select {
-	case l.running <- struct{}{}:
-	case <-ctx.Done():
-		return
+func (l *lane[ID]) work() {
+	for id, ok := l.next(); ok; id, ok = l.next() {
+		spent, err := l.serve(id)
+		if err != nil {
+			l.pause(id)
+		} else {
+			l.forget(id)
+		}
+		l.pace.pay(l.filler.ctx, spent)
 	}
-	spent, err := work()
-	l.pace.pay(ctx, spent)
-	<-l.running
-	if err != nil {
-		l.mu.Lock()
-		l.admitted[id] = false
-		l.mu.Unlock()
-		sleep.For(ctx, failurePause)
+}
+
+// next takes a waiting request. If there is none, the worker must end.
+func (l *lane[ID]) next() (id ID, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch last := len(l.waiting) - 1; {
+	case last < 0 || l.filler.ctx.Err() != nil:
+		l.workers--
+		return id, false
+	case l.newestNext:
+		id, l.waiting = l.waiting[last], l.waiting[:last]
+	default:
+		id, l.waiting = l.waiting[0], l.waiting[1:]
 	}
+	l.newestNext = !l.newestNext
+	return id, true
+}
+
+func (l *lane[ID]) pause(id ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.admitted[id] = false
+	time.AfterFunc(failurePause, func() { l.forget(id) })
+}
+
+func (l *lane[ID]) forget(id ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.admitted, id)

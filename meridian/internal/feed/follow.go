@@ -63,6 +63,16 @@ func FollowChain(ctx context.Context, plan *traffic.Plan, chain int, url string)
 	return start(ctx, url, branch)
 }
 
+// FollowNew is [Follow] without the history, which takes seconds to derive if it is long.
+func FollowNew(ctx context.Context, plan *traffic.Plan, urls []string) (followers []*Follower) {
+	for i, url := range urls {
+		anchor := plan.Chains[i].Anchor
+		branch := &Branch{Blocks: []Block{{Block: plan.Historic(i, anchor)}}, Highest: anchor, expirySeconds: uint64(plan.Workload.Network.ExpiryWindow.Seconds())}
+		followers = append(followers, start(ctx, url, branch))
+	}
+	return followers
+}
+
 // FollowSettlement follows settlement until ctx ends.
 func FollowSettlement(ctx context.Context, plan *traffic.Plan, url string) *Follower {
 	anchor := Block{Block: traffic.Block{Timestamp: plan.Settlement.Timestamp(0)}}

@@ -52,7 +52,7 @@ func (r *run) timeReturn(n *node, disk workload.Disk) {
 				record.AnsweredOldest = firstValid("the oldest messages", func() (api.Check, bool) { return check, true })
 			})
 		}
-		feeds := feed.Follow(ctx, r.plan, r.urls(r.Workload.ChainNodes()))
+		feeds := feed.FollowNew(ctx, r.plan, r.urls(r.Workload.ChainNodes()))
 		record.Answered = firstValid("new blocks", func() (api.Check, bool) { return r.newestOfAll(feeds) })
 		oldest.Wait()
 		r.record.Write(record)
