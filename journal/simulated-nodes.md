@@ -35,7 +35,7 @@ A fork's blocks follow from its base alone, so liars need not talk to each other
 | For the hottest block of `real-scale.yaml`, with 213,000 transactions | Before | Now |
 |---|---|---|
 | Signing | 39 µs each, so 8 s | Nothing: all carry one signature, which is valid for any transaction and gives each its own sender |
-| The receipts' root | 610 to 630 ms, on one core (`types.DeriveSha`) | 80 ms, on several (`trieRoot`), for the same CPU |
+| The receipts' root | 610 to 630 ms, on one core (`types.DeriveSha`) | 80 ms, on several (`trieRoot`) |
 | The list of hashes | Stored with the block | Made when someone asks for the whole block |
 
 `BenchmarkReceiptRoot` and `BenchmarkSignATransaction` repeat these. The hottest block of `real-peak.yaml` takes 165 to 190 ms to build, and 0.74 s of CPU, of which 56% is Keccak.
