@@ -2,7 +2,13 @@
 name: demo
 seed: 1
 duration: 60s
-network: {chains: 12, block_time: 2s, users: 100000, expiry_window: 168h}
+network:
+  chains: 12
+  block_time: 2s
+  users: 100000
+  expiry_window: 168h
+  nodes: {per_chain: 3, settlement: 3, lag: 30ms}
+  announce_rewinds: true
 settlement: {block_time: 4s, batch_interval: 20s, finality_delay: 20s}
 cluster: {voters: 3, readers: 0, entry_points: 3}
 traffic:
