@@ -97,7 +97,23 @@ func New(urls []string, options Options) (*Client, error) {
 	c.queue.changed = make(chan struct{}, 1)
 	c.closing, c.close = context.WithCancel(context.Background())
 	c.running.Go(c.gather)
+	if options.Key != "" {
+		for _, v := range c.validators {
+			c.running.Go(func() { c.keepInTouch(v) })
+		}
+	}
 	return c, nil
+}
+
+// keepInTouch keeps a connection open to a validator that is seldom asked. A validator reserves
+// room for it, but cannot tell a new connection from those of a flood.
+func (c *Client) keepInTouch(v *validator) {
+	body, _ := encodeRequest("belay_node") // It has nothing that could fail.
+	for pause := time.Second; sleep(c.closing, pause); {
+		if pause = maxIdle / 3; v.call(min(c.options.Timeout, defaultTimeout), body).err != nil {
+			pause = time.Second
+		}
+	}
 }
 
 // Close fails what is waiting, and returns once no callback or hook can run any
@@ -108,7 +124,7 @@ func (c *Client) Close() {
 	c.mu.Unlock()
 	c.running.Wait()
 	for _, v := range c.validators {
-		v.http.CloseIdleConnections()
+		v.pool.close()
 		v.streams.CloseIdleConnections()
 	}
 }

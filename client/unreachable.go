@@ -3,10 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"syscall"
-
-	"github.com/valyala/fasthttp"
 )
 
 // UnreachableError says that no reply came from a validator. It may or may not have had the request.
@@ -23,7 +22,7 @@ func (e *UnreachableError) Error() string {
 		cause = errno
 	} else if failed, ok := errors.AsType[*net.OpError](cause); ok {
 		cause = failed.Err
-	} else if errors.Is(cause, fasthttp.ErrConnectionClosed) {
+	} else if errors.Is(cause, io.EOF) {
 		cause = errors.New("it closed the connection")
 	}
 	return fmt.Sprintf("belay: no answer from the validator at %s: %v", e.Address, cause)

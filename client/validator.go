@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,7 +27,8 @@ const (
 type validator struct {
 	index int
 	url   string
-	http  *fasthttp.HostClient
+	host  string
+	pool  *pool
 	// streams is for what fasthttp cannot do: WebSockets, and a backup.
 	streams *http.Client
 	// token, if set, makes the credentials for a request.
@@ -47,21 +50,12 @@ func newValidator(index int, address string, options Options) (*validator, error
 		return nil, errors.New("its URL is not of the form http://host:port or https://host:port")
 	}
 	secure := parsed.Scheme == "https"
-	dialer := net.Dialer{Timeout: options.Timeout}
-	v := &validator{index: index, url: address, http: &fasthttp.HostClient{
-		Addr:      fasthttp.AddMissingPort(parsed.Host, secure),
-		TLSConfig: options.TLS,
-		// In a flood of connections a new one may wait, so those that are open are kept.
-		MaxIdleConnDuration:      90 * time.Second,
-		IsTLS:                    secure,
-		Dial:                     func(addr string) (net.Conn, error) { return dialer.Dial("tcp", addr) },
-		MaxConns:                 maxConnections,
-		MaxResponseBodySize:      maxResponseBytes,
-		NoDefaultUserAgentHeader: true,
-		// A batch then goes out in one write.
-		WriteBufferSize: 32 << 10,
-		ReadBufferSize:  16 << 10,
-	}}
+	v := &validator{index: index, url: address, host: fasthttp.AddMissingPort(parsed.Host, secure)}
+	dial := new(net.Dialer).DialContext
+	if secure {
+		dial = (&tls.Dialer{Config: options.TLS}).DialContext
+	}
+	v.pool = newPool(func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", v.host) })
 	v.streams = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: options.TLS.Clone()}}
 	if options.Key != "" {
 		v.token = func() (string, error) { return options.Key, nil }
@@ -87,8 +81,8 @@ func (v *validator) post(timeout time.Duration, body []byte, read func(reply []b
 		}
 		request.Header.Set(fasthttp.HeaderAuthorization, "Bearer "+token)
 	}
-	if err := v.http.DoTimeout(request, response, timeout); err != nil {
-		return &UnreachableError{v.http.Addr, err}
+	if err := v.pool.do(request, response, time.Now().Add(timeout)); err != nil {
+		return &UnreachableError{v.host, err}
 	}
 	if status := response.StatusCode(); status != fasthttp.StatusOK {
 		return v.refusal(status, response.Body())
@@ -98,11 +92,11 @@ func (v *validator) post(timeout time.Duration, body []byte, read func(reply []b
 
 func (v *validator) refusal(status int, body []byte) error {
 	if status == fasthttp.StatusUnauthorized {
-		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.http.Addr, body)
+		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.host, body)
 	}
 	var r response
 	if status == fasthttp.StatusServiceUnavailable && json.Unmarshal(body, &r) == nil && r.Error != nil {
 		return r.Error
 	}
-	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.http.Addr, status, body)
+	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.host, status, body)
 }

@@ -127,8 +127,8 @@ func (s *siege) serves() {
 	if must(s, err); !strings.Contains(string(notice), `"number":"0x1"`) {
 		s.Errorf("a sequencer was pushed %s", notice)
 	}
-	for _, path := range []string{"/healthz", "/metrics"} {
-		if status, reply := fetch(s.T, http.MethodGet, s.URL+path, nil, ""); status != http.StatusOK {
+	for _, path := range []string{s.URL + "/healthz", s.URL + "/metrics", s.AdminURL + "/healthz"} {
+		if status, reply := fetch(s.T, http.MethodGet, path, nil, ""); status != http.StatusOK {
 			s.Errorf("%s got %d %.200s", path, status, reply)
 		}
 	}
@@ -157,7 +157,9 @@ func TestFloodsOfWorkWaitForThePublicsTurn(t *testing.T) {
 			const attackers = 16
 			s := newSiege(t, 0.001)
 			s.attack(s.URL, attackers, false, parts...)
-			s.until("every attacker waits", func() bool { return s.Public().Waiting() == attackers })
+			s.until("every attacker waits, and not just for its handshake", func() bool {
+				return s.Public().Waiting() == attackers && (len(parts) == 1 || s.Sessions() == attackers)
+			})
 			s.serves()
 			s.readiness(nil, http.StatusServiceUnavailable)
 			s.readiness(keyed(rpctest.SequencerKey), http.StatusOK)

@@ -127,6 +127,11 @@ func (x *exchange) readBody(body io.Reader) (status int) {
 }
 
 func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
+	conn := r.Context().Value(connKey{}).(*admit.Conn)
+	if isProbe([]byte(r.URL.Path)) && r.ContentLength == 0 {
+		s.serveAdminProbe(w, r, conn)
+		return
+	}
 	transfer := http.NewResponseController(w)
 	name, err := s.authenticate(r)
 	status := http.StatusUnauthorized
@@ -139,7 +144,7 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), status)
 		return
 	}
-	from := caller{admin: name, conn: r.Context().Value(connKey{}).(*admit.Conn)}
+	from := caller{admin: name, conn: conn}
 	from.conn.Serve(nil)
 	switch root := r.URL.Path == "/"; {
 	case root && r.Method == http.MethodPost:

@@ -47,6 +47,7 @@ const (
 	pagePrice  = 100 * time.Microsecond
 	// frameBytePrice is for those of a WebSocket's bytes that may all be empty frames.
 	frameBytePrice = 100 * time.Nanosecond
+	upgradePrice   = 200 * time.Microsecond
 	handshakePrice = time.Millisecond
 	// smallWork is what a request may go on to do, once it has had its turn, without waiting for another.
 	smallWork = 200 * time.Microsecond

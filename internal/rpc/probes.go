@@ -20,22 +20,36 @@ const scrapeShare, scrapeBurst = 20, time.Second
 
 // serveProbe answers /healthz, /readyz and /metrics. They are never refused, and wait behind no request of the public's.
 func (s *Server) serveProbe(request *fasthttp.RequestCtx, from caller) {
-	stranger := from.conn.Stranger()
-	from.conn.Serve(stranger)
-	stranger.Turn(from.conn.Context(), from.conn.Settle()+requestPrice, 0)
-	switch string(request.Path()) {
+	status, body := s.probe(string(request.Path()), from.conn, s.accountOf(from).Class())
+	request.SetStatusCode(status)
+	request.SetContentType(probeType)
+	request.Response.SetBodyRaw(body)
+}
+
+// serveAdminProbe needs no token, as it tells no more. A flood of connections can delay a new one to the public listener.
+func (s *Server) serveAdminProbe(w http.ResponseWriter, r *http.Request, conn *admit.Conn) {
+	status, body := s.probe(r.URL.Path, conn, s.classes.public)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.transferTimeout))
+	w.Header().Set("Content-Type", probeType)
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
+
+var probeType = string(expfmt.NewFormat(expfmt.TypeTextPlain))
+
+func (s *Server) probe(path string, conn *admit.Conn, class *admit.Class) (status int, body []byte) {
+	conn.Serve(conn.Stranger())
+	conn.Stranger().Turn(conn.Context(), conn.Settle()+requestPrice, 0)
+	switch path {
 	case "/healthz":
-		request.SetBodyString("ok\n")
-	case "/readyz":
-		if problem := s.problem(s.accountOf(from).Class()); problem != "" {
-			request.Error(problem+"\n", http.StatusServiceUnavailable)
-		} else {
-			request.SetBodyString("ready\n")
-		}
-	default:
-		request.SetContentType(string(expfmt.NewFormat(expfmt.TypeTextPlain)))
-		request.Response.SetBodyRaw(s.scrape())
+		return http.StatusOK, []byte("ok\n")
+	case "/metrics":
+		return http.StatusOK, s.scrape()
 	}
+	if problem := s.problem(class); problem != "" {
+		return http.StatusServiceUnavailable, []byte(problem + "\n")
+	}
+	return http.StatusOK, []byte("ready\n")
 }
 
 func isProbe(path []byte) bool {

@@ -43,8 +43,10 @@ func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from caller) {
 		return
 	}
 	from.token = bytes.Clone(from.token)
-	from.conn.Serve(s.accountOf(from))
-	from.conn.Stranger().Charge(pagePrice)
+	if from.conn.Serve(s.accountOf(from)); !from.conn.Pay(upgradePrice) {
+		request.SetConnectionClose()
+		return
+	}
 	request.HijackSetNoResponse(true)
 	request.Hijack(func(conn net.Conn) {
 		// fasthttp's wrapper ignores Close, which is how a session ends a stuck write.

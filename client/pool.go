@@ -1,0 +1,142 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// maxIdle is below the time after which a validator closes an idle connection.
+const maxIdle = 90 * time.Second
+
+// pool has the connections to one validator. fasthttp's own makes a request wait for the
+// connection that it began to dial, though an open one may be free a moment later. In a flood of
+// connections, dialling takes seconds, while those that are open with a key are served at once.
+type pool struct {
+	dial func(ctx context.Context) (net.Conn, error)
+	// slots has an element for each connection that is open, or being dialled.
+	slots chan struct{}
+	idle  chan *connection
+
+	closing context.Context
+	stop    context.CancelFunc
+}
+
+type connection struct {
+	net.Conn
+	in  *bufio.Reader
+	out *bufio.Writer
+	// usedAt is zero until it has carried a request.
+	usedAt time.Time
+}
+
+func newPool(dial func(ctx context.Context) (net.Conn, error)) *pool {
+	p := &pool{dial: dial, slots: make(chan struct{}, maxConnections), idle: make(chan *connection, maxConnections)}
+	p.closing, p.stop = context.WithCancel(context.Background())
+	return p
+}
+
+// do makes one exchange. If a connection proves to have been closed while it was idle, it takes another.
+func (p *pool) do(request *fasthttp.Request, response *fasthttp.Response, deadline time.Time) error {
+	for {
+		c, err := p.take(deadline)
+		if err != nil {
+			return err
+		}
+		reused := !c.usedAt.IsZero()
+		if reused && time.Since(c.usedAt) > maxIdle {
+			p.discard(c)
+			continue
+		}
+		if err = c.send(request, deadline); err != nil {
+			if p.discard(c); reused && !errors.Is(err, os.ErrDeadlineExceeded) {
+				continue
+			}
+			return err
+		}
+		if err = response.ReadLimitBody(c.in, maxResponseBytes); err != nil || response.ConnectionClose() {
+			p.discard(c)
+			return err
+		}
+		c.usedAt = time.Now()
+		p.put(c)
+		return nil
+	}
+}
+
+// send returns once the reply has begun.
+func (c *connection) send(request *fasthttp.Request, deadline time.Time) error {
+	err := cmp.Or(c.SetDeadline(deadline), request.Write(c.out), c.out.Flush())
+	if err == nil {
+		_, err = c.in.Peek(1)
+	}
+	return err
+}
+
+// take returns whichever comes first: a connection that another request is done with, or a new one.
+func (p *pool) take(deadline time.Time) (*connection, error) {
+	select {
+	case c := <-p.idle:
+		return c, nil
+	default:
+	}
+	expired, dialled := time.After(time.Until(deadline)), make(chan error, 1)
+	for slots := p.slots; ; {
+		select {
+		case c := <-p.idle:
+			return c, nil
+		case slots <- struct{}{}:
+			slots = nil
+			go func() { dialled <- p.grow(deadline) }()
+		case err := <-dialled:
+			if err != nil {
+				return nil, err
+			}
+			return p.take(deadline) // Another request may have taken it.
+		case <-expired:
+			return nil, os.ErrDeadlineExceeded
+		}
+	}
+}
+
+func (p *pool) grow(deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(p.closing, deadline)
+	defer cancel()
+	conn, err := p.dial(ctx)
+	if err != nil {
+		<-p.slots
+		return err
+	}
+	// A batch then goes out in one write.
+	p.put(&connection{Conn: conn, in: bufio.NewReaderSize(conn, 16<<10), out: bufio.NewWriterSize(conn, 32<<10)})
+	return nil
+}
+
+func (p *pool) discard(c *connection) {
+	_ = c.Close()
+	<-p.slots
+}
+
+func (p *pool) put(c *connection) {
+	if p.idle <- c; p.closing.Err() != nil {
+		p.close()
+	}
+}
+
+// close closes the idle connections now, and the others as they become so.
+func (p *pool) close() {
+	for p.stop(); ; {
+		select {
+		case c := <-p.idle:
+			p.discard(c)
+		default:
+			return
+		}
+	}
+}
