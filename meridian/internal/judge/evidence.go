@@ -75,7 +75,7 @@ func (t *trial) judgeDispute(found *findings, q *history.Check, a *history.Attem
 }
 
 // judgeRetry tests any answer that a validator could surely have given, but for a faulty node that
-// it can do without, or a flapping chain that the answer does not rest on.
+// it can do without, or the flapping of a chain that the log's chain does not depend on.
 func (t *trial) judgeRetry(found *findings, q *history.Check, a *history.Attempt, w window) {
 	lately := window{w.from - agreementLag - t.run.NodeLag, w.to}
 	r, trouble := ruleNoRetry, "a node was faulty, but enough were healthy"
@@ -84,8 +84,10 @@ func (t *trial) judgeRetry(found *findings, q *history.Check, a *history.Attempt
 	} else if !t.nodeTrouble(lately) {
 		return
 	}
-	if t.disturbed.overlap(w) || t.floods.overlap(lately) || !t.maybe.always(lately, func(e *epoch) bool { return e.views[a.Validator].whole }) ||
-		t.inHalt(q, lately) || !t.settledQuestion(q, lately) {
+	// Nodes that are about to count as frozen may themselves be the cause: a validator cannot know
+	// exactly when their heads last changed. So they must stay healthy for a little longer.
+	enough := t.maybe.always(window{lately.from, w.to + healthyLag}, func(e *epoch) bool { return e.views[a.Validator].whole })
+	if !enough || t.disturbed.overlap(w) || t.floods.overlap(lately) || t.inHalt(q, lately) || !t.settledQuestion(q, lately) {
 		return
 	}
 	if !found.holds(r, a.Answer.Verdict != api.Retry) {
@@ -101,6 +103,9 @@ func (t *trial) settledQuestion(q *history.Check, w window) bool {
 	}
 	for _, m := range q.Messages {
 		c := t.chains[m.Chain]
+		if t.unsteady[c.index].overlap(w) {
+			return false
+		}
 		stood := func(b *block) bool { lowest, _ := b.levelRange(w); return lowest >= api.CrossUnsafe }
 		if _, holders := c.holders(m); c.truth(m, max(q.MinLevel, api.CrossUnsafe), w) != api.Valid && (holders != 0 || !slices.ContainsFunc(c.rivals(m.Number), stood)) {
 			return false

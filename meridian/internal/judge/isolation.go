@@ -106,7 +106,7 @@ func (t *trial) judgeFloodedSequencers(found *findings, flood window) Latency {
 // the flapping of a chain that it never depends on, goes on doing so in most of them.
 func (t *trial) judgeSealing(found *findings, e *history.Event) {
 	for _, c := range t.chains {
-		if slices.ContainsFunc(e.Chains, func(flapping int) bool { return c.dependsOn(t.chain(flapping)) }) {
+		if t.dependsOnAny(c, e.Chains) {
 			continue
 		}
 		var before, during []*block
@@ -127,6 +127,21 @@ func (t *trial) judgeSealing(found *findings, e *history.Event) {
 				"nothing stood in its way but %q", label(e))
 		}
 	}
+}
+
+func (t *trial) gatherUnsteady() {
+	t.unsteady = make([]windows, len(t.chains))
+	for _, e := range t.events {
+		for _, c := range t.chains {
+			if e.Do == doFlap && t.dependsOnAny(c, e.Chains) {
+				t.unsteady[c.index] = append(t.unsteady[c.index], window{e.Start, e.End})
+			}
+		}
+	}
+}
+
+func (t *trial) dependsOnAny(c *chain, others []int) bool {
+	return slices.ContainsFunc(others, func(other int) bool { return c.dependsOn(t.chain(other)) })
 }
 
 // dependsOn reports whether c is the other chain, or any of its blocks ever rested on one of the other's.

@@ -61,6 +61,7 @@ var isolationPairs = []pair{
 	}},
 	{"a flapping chain causes a retry for one that does not depend on it", []rule{ruleIndependentCheck}, func(s *story, bad bool) {
 		dependent, bystander := s.grow(chainB, s.grow(chainA).log(0)), s.grow(chainC)
+		s.grow(chainA) // It is the chain that depends on the flapping one, not this block on that.
 		s.at(3).flap(2, func(int) { s.answer(retry, either(bad, bystander, dependent).log(0)) })
 	}},
 	{"or keeps it from sealing messages", []rule{ruleKeepsSealing}, func(s *story, bad bool) {

@@ -53,6 +53,8 @@ type trial struct {
 	surely, maybe steps[*epoch]
 	// disturbed has when something other than a chain's node, a flood or a flap may have slowed a validator.
 	disturbed, floods, flaps windows
+	// unsteady has, for each chain, when it or one that it ever depends on was flapping.
+	unsteady []windows
 	// disputed has the chains against which a posted block ever stood undecided.
 	disputed []*chain
 }
@@ -102,6 +104,7 @@ func prepare(dirs []string) (*trial, error) {
 	t.surely, t.maybe = t.sureEpochs(), t.possibleEpochs()
 	t.gatherDisturbances()
 	t.replayTruth()
+	t.gatherUnsteady()
 	return t, nil
 }
 

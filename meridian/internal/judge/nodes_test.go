@@ -109,6 +109,12 @@ var evidencePairs = []pair{
 		s.at(either(bad, 2.9, 3.1)).view(late, replica1)
 		s.at(4).answer(retry, a.log(0))
 	}},
+	{"nodes that are about to freeze may themselves cause a retry", []rule{ruleNoRetry}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		a := s.grow(chainA)
+		s.kill(sequencerA, 10)
+		s.at(either(bad, 6.9, 7.1)).answer(retry, a.log(0))
+	}},
 	{"a retry just after the leader's death is not a node's doing", []rule{ruleNoRetry}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a := s.grow(chainA)
@@ -426,6 +432,22 @@ var abandonPairs = []pair{
 		s.at(3).abandon(a, b)
 		second := s.at(6).grow(chainA, b.log(0))
 		s.at(either(bad, 16.1, 15.9)).cascade(api.CauseAbandoned, second) // The same cause, but no second abandon.
+	}},
+	{"a block on an invalid one is invalid, even while its chain is abandoned", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
+		source := s.anchors[chainB].log(0)
+		a := s.grow(chainA, either(bad, source, forged(source)))
+		s.cutOff(5, sequencerA)
+		s.at(3).abandon(a)
+		s.report(api.InvalidBlock, s.grow(chainA))
+	}},
+	{"and one that the chain drops meanwhile is rolled back", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
+		s.cutOff(5, sequencerA)
+		s.at(3).abandon(s.grow(chainA))
+		top := s.grow(chainA)
+		if !bad {
+			s.rollBack(top)
+		}
+		s.report(api.RolledBack, top)
 	}},
 	{"a returned chain's blocks rise to finalized, and new consumers stand", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
 		a := s.grow(chainA)

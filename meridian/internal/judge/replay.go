@@ -105,12 +105,18 @@ func (r *replay) schedule(at moment, do func()) {
 }
 
 func (r *replay) publish(head *block, move history.Move) {
+	left := branch(fork(head.chain.published, head), head.chain.published)
 	head.chain.published = head
 	c := &cascade{cause: api.CauseRollback, chain: head.chain, needless: move == history.Obey, flap: move == history.Flap}
 	if move == history.Switch {
 		c.cause = api.CauseSettlementConflict
 	}
 	r.rebranch(head.chain, c)
+	for _, b := range left {
+		if b.level == 0 {
+			r.drop(b, c) // It may have been waiting for its chain to return, and never have been canonical.
+		}
+	}
 }
 
 // rebranch makes canonical the settled blocks, and what stands on top of them. Any others fall in that cascade.
@@ -129,6 +135,8 @@ func (r *replay) rebranch(c *chain, cause *cascade) {
 	for _, b := range branch(fork(tip, c.published), c.published) {
 		if b.appeared = min(b.appeared, r.now); !tip.under(c.published) {
 			r.drop(b, &cascade{cause: api.CauseSettlementConflict, chain: c})
+		} else if b.parent.invalid && !b.invalid {
+			r.condemn(&fall{block: b, because: b.parent.fallBy(never)}, "")
 		}
 	}
 }
