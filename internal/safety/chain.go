@@ -175,6 +175,14 @@ func (c *chain) isInvalid(b api.Block) bool {
 	return f != nil && f.Invalid
 }
 
+// hasFallenBy reports whether a block above the finalized head, and no higher than a number, is gone or invalid.
+func (c *chain) hasFallenBy(number uint64) bool {
+	it := c.gone.Iterator()
+	it.Seek(c.final() + 1)
+	lowest, _, anyGone := it.Next()
+	return anyGone && lowest <= number || c.live() < min(number, c.top())
+}
+
 // remember keeps a block that is not on the branch.
 func (c *chain) remember(b *block) {
 	c.forget(b.Block)

@@ -2,11 +2,14 @@ package safety_test
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -40,10 +43,7 @@ func TestCheckpointOfVersion1IsRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var chains []string
-	for i := range state.Network().Chains {
-		chains = append(chains, describeChain(state.Chain(i)))
-	}
+	chains := describeChains(state)
 	want := []string{
 		"A: A1 finalized, A2 cross-safe, A3' local-unsafe; posted to A3'",
 		"B: B1 finalized, B2 cross-safe, B3 invalid; owes a rebuild on B2 (notice 1)",
@@ -51,6 +51,36 @@ func TestCheckpointOfVersion1IsRead(t *testing.T) {
 	}
 	if !slices.Equal(chains, want) || len(state.HaltsInForce()) != 1 || state.Chain(1).LastNotice() != state.LatestNotice() {
 		t.Errorf("it holds %q, %d halts and %d notices", chains, len(state.HaltsInForce()), state.LatestNotice())
+	}
+}
+
+// The records were written by the version before, and so was the checkpoint, just before the last
+// of them. That one closes a circle, through edges that do not name their source block.
+func TestRecordsOfVersion1GiveTheSameState(t *testing.T) {
+	text, err := os.ReadFile("testdata/records-v1")
+	checkpoint, checkpointErr := os.ReadFile("testdata/checkpoint-v1-with-edges")
+	restored, restoreErr := safety.Restore(checkpoint)
+	if err := errors.Join(err, checkpointErr, restoreErr); err != nil {
+		t.Fatal(err)
+	}
+	lines := strings.Fields(string(text))
+	for state, lines := range map[*safety.State][]string{new(safety.State): lines, restored: lines[len(lines)-1:]} {
+		for _, line := range lines {
+			record, err := safety.Decode(common.Hex2Bytes(line))
+			if err != nil {
+				t.Fatal(err)
+			}
+			state, _ = state.Apply(record) // Two of the halts were refused then too.
+		}
+		want := []string{
+			"A: A1 finalized, A2 cross-safe, A3 invalid; owes a rebuild on A2 (notice 2)",
+			"B: B1 finalized, B2 cross-unsafe, B3 invalid; owes a rebuild on B2 (notice 2)",
+			"C: C1 finalized, C2 invalid; owes a rebuild on C1 (notice 1)",
+			"D: at its anchor",
+		}
+		if got := describeChains(state); !slices.Equal(got, want) || len(state.Halts()) != 1 {
+			t.Errorf("%d records give %q and %d halts", len(lines), got, len(state.Halts()))
+		}
 	}
 }
 

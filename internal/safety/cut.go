@@ -141,22 +141,24 @@ type Observation struct {
 
 // Vouch returns the blocks whose whole support has been observed: every block that
 // they depend on or wait for. An undigested block could depend on anything, so
-// it is left out. So is a disputed one.
+// it is left out. So is a disputed one, and one that may be waiting for a block which has
+// fallen: its refutation takes a while, and it must not be valid meanwhile.
 func (s *State) Vouch(observed []Observation) Cut {
 	floor := s.cutOf((*chain).final)
 	cut := make(Cut, len(s.chains))
 	for i, w := range observed {
 		cut[i] = max(floor[i], min(w.Through, s.chains[i].live(), s.chains[i].undisputed()))
 	}
-	unheard := func(w Wait) bool {
-		return !observed[w.Chain].Heard || cut[w.Chain] < min(w.Number, s.chains[w.Chain].live())
+	inDoubt := func(w Wait) bool {
+		source := &s.chains[w.Chain]
+		return !observed[w.Chain].Heard || cut[w.Chain] < min(w.Number, source.live()) || source.hasFallenBy(w.Number)
 	}
 	for before := (Cut{}); !slices.Equal(cut, before); s.lower(cut, floor) {
 		before = slices.Clone(cut)
 		for i := range s.chains {
 			c := &s.chains[i]
 			for n := c.Matched + 1; n <= cut[i]; n++ {
-				if b := c.at(n); !b.Digested || slices.ContainsFunc(b.Waits, unheard) {
+				if b := c.at(n); !b.Digested || slices.ContainsFunc(b.Waits, inDoubt) {
 					cut[i] = n - 1
 				}
 			}

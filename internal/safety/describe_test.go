@@ -8,6 +8,13 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
+func describeChains(state *safety.State) (lines []string) {
+	for i := range state.Network().Chains {
+		lines = append(lines, describeChain(state.Chain(i)))
+	}
+	return lines
+}
+
 // describeChain gives a chain's highest block at each level that holds any.
 func describeChain(c safety.Chain) string {
 	name := func(number uint64) string { return nameOf(c.At(number).Hash) }

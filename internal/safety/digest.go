@@ -199,7 +199,8 @@ func (d *Digest) addedTo(b block, s *State) block {
 }
 
 // edgesThatMatter returns, in order, the edges that could be on a cycle.
-func (d *Digest) edgesThatMatter(s *State, linked []uint64) (edges []Edge) {
+func (d *Digest) edgesThatMatter(s *State, linked []uint64) []Edge {
+	edges := make([]Edge, 0, len(d.Edges))
 	for _, edge := range d.Edges {
 		edge.SourceBlock = cmp.Or(edge.SourceBlock, linked[edge.Source])
 		if !d.backward(edge) && edge.SourceBlock > s.chains[edge.Source].Heads[api.CrossUnsafe] {
@@ -226,6 +227,9 @@ func compareEdges(x, y Edge) int {
 func merged(old, more []Edge) []Edge {
 	if len(more) == 0 {
 		return old
+	}
+	if len(old) == 0 {
+		return slices.Compact(more)
 	}
 	all := make([]Edge, 0, len(old)+len(more))
 	for len(old) > 0 && len(more) > 0 {

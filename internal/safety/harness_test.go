@@ -95,6 +95,7 @@ func (h *harness) deliver(o observation) ([]api.Notice, error) {
 		if !now[i][api.Finalized].extends(old[api.Finalized]) {
 			h.t.Fatalf("%s: finalized left %v", o.what, old[api.Finalized])
 		}
+		m.chains[i].shown = max(m.chains[i].shown, now[i][api.Finalized].number)
 	}
 	m.before = now
 	notices, _ := h.state.Notices(latest)
@@ -217,6 +218,6 @@ func (h *harness) compareExposure(b *block) (falls []api.Fall, ok bool) {
 
 func (h *harness) compareVouch(observed []safety.Observation) safety.Cut {
 	cut := h.state.Vouch(observed)
-	h.same("vouching", cut, h.model.vouch(h.model.before, observed))
+	h.same("vouching", cut, h.model.vouch(h.model.before, observed, h.blocks))
 	return cut
 }

@@ -226,11 +226,18 @@ func (h *history) postOthers() {
 
 // postRing posts siblings of the chains' heads, which consume from each other.
 func (h *history) postRing() {
+	for _, tip := range h.tips {
+		if h.oneIn(2) {
+			h.show(h.build(tip.chain, tip, tip.time+1))
+		}
+	}
+	h.catchUp()
 	h.settlement = h.build(settlementChain, h.settlement, 0)
-	for _, b := range h.buildRing(func(tip *block) *block { return h.below(tip, 2) }) {
+	for _, b := range h.buildRing(func(tip *block) *block { return tip.ancestor(max(1, tip.number) - 1) }) {
 		h.addBatch(b)
 	}
 	h.showSettlement()
+	h.resolve()
 }
 
 func (h *history) reorganize() {

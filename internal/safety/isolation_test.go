@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -120,5 +121,34 @@ func TestAFlappingChainCausesTwoNoticesAndTouchesNoOther(t *testing.T) {
 	s.same("the latest notice", s.state.LatestNotice(), uint64(3))
 	for i, want := range []uint64{3, 2, 1} {
 		s.same("the last notice of chain "+letterOf(idOf(i)), s.state.Chain(i).LastNotice(), want)
+	}
+}
+
+// BenchmarkTangle is the worst case of the search for cycles. Two chains have many blocks of one timestamp,
+// each consuming from the other's last, and none can rise. It times one more digest.
+func BenchmarkTangle(b *testing.B) {
+	for _, blocks := range []int{200, 2000} {
+		l := newLoad(b, 3, 0)
+		var last safety.Link
+		var before load
+		var digest *safety.Digest
+		for k := range blocks {
+			i := k % 2
+			c := l.state.Chain(i)
+			l.apply(&safety.Head{Chain: uint32(i), Revision: c.Revision(), Base: c.At(c.Top()).Block, Headers: []safety.Header{{Hash: l.newHash(), Time: 1}}})
+			if digest = l.digest(i, nil); k == 0 {
+				digest.Waits = []safety.Wait{{Chain: 2, Number: 1}}
+			} else {
+				digest.Links, digest.Edges = []safety.Link{last}, []safety.Edge{{Source: last.Chain}}
+			}
+			before, last = *l, safety.Link{Chain: uint32(i), Block: digest.Block}
+			l.apply(digest)
+		}
+		b.Run(fmt.Sprint("blocks=", blocks), func(b *testing.B) {
+			for b.Loop() {
+				l := before
+				l.apply(digest)
+			}
+		})
 	}
 }

@@ -201,6 +201,9 @@ func (m *model) switchTo(top *block, cause api.Cause) {
 		m.blame(cause, first)
 	}
 	for b := c.top; b != shared; b = b.parent {
+		if m.live(b) {
+			m.left = append(slices.Clip(m.left), b)
+		}
 		m.of(b).canonical, m.of(b).reported = false, m.of(b).reported || m.live(b)
 	}
 	c.top, c.shown = shared, min(c.shown, shared.number)
@@ -287,7 +290,7 @@ func (m *model) announce() {
 			c.owed = &rebuild{c.owed.first, c.owed.on, true}
 		}
 	}
-	m.before, m.cause, m.abandoning = now, "", nil
+	m.before, m.cause, m.abandoning, m.left = now, "", nil, nil
 }
 
 // falls lists each chain that lost a block or a level, or has a rebuild to be told of.
@@ -295,7 +298,7 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 	for i, old := range m.before {
 		c := m.chains[i]
 		fall := api.Fall{ChainID: idOf(i), Old: old.heads(), New: now[i].heads()}
-		for b := old[api.LocalUnsafe]; !m.live(b); b = b.parent {
+		for b := old[api.LocalUnsafe]; !m.live(b) || slices.Contains(m.left, b); b = b.parent {
 			fall.FirstReplaced, fall.RebuildOn = new(b.ref()), new(b.parent.ref())
 			fall.LastReplaced = new(old[api.LocalUnsafe].ref())
 			if m.of(b).counted {

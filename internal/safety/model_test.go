@@ -21,6 +21,8 @@ type model struct {
 	justHeard *block
 	// cycled has the blocks that the event under way has found on a cycle.
 	cycled []*block
+	// left has the live blocks that have left their branches since the last notice. A batch may have brought them back.
+	left []*block
 
 	// What follows is the notice being gathered, and those that the last event gave.
 	before     []levels
@@ -191,14 +193,18 @@ func (m *model) comesAfter(log, wanted match, visited map[match]bool) bool {
 	return m.comesAfter(match{log.log - 1, b}, wanted, visited)
 }
 
-// vouch returns each chain's highest block whose whole support is witnessed.
-func (m *model) vouch(now []levels, observed []safety.Observation) safety.Cut {
+// vouch returns each chain's highest block whose whole support has been observed.
+func (m *model) vouch(now []levels, observed []safety.Observation, all []*block) safety.Cut {
 	var cut safety.Cut
 	undisputed := m.undisputed()
 	for _, head := range m.supported(func(b *block, stands []bool) bool {
 		unheard := func(msg *consumed) bool {
 			source := now[msg.from.chain][api.LocalUnsafe].ancestor(msg.from.number)
-			return !observed[source.chain].Heard || !stands[source.id]
+			fallen := func(other *block) bool {
+				return other.chain == source.chain && m.of(other).seen && !m.live(other) &&
+					other.number > m.final(other.chain) && other.number <= m.of(b).waits[other.chain]
+			}
+			return !observed[source.chain].Heard || !stands[source.id] || slices.ContainsFunc(all, fallen)
 		}
 		return now[b.chain][api.Finalized].extends(b) ||
 			b.number <= min(observed[b.chain].Through, undisputed[b.chain]) && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)

@@ -30,7 +30,7 @@ func TestTheOrderOfNewsDecidesNothing(t *testing.T) {
 		for i, c := range one.model.chains {
 			a, b := one.model.before[i][api.CrossSafe], other.model.before[i][api.CrossSafe]
 			if a != b && (!a.extends(b) || other.decided()) && (!b.extends(a) || one.decided()) {
-				t.Fatalf("one cluster has\n%sand the other\n%sin a world of\n%s", one.describe(), other.describe(), h.describeBlocks())
+				t.Fatalf("one cluster has %q, and the other %q, in a world of\n%s", describeChains(one.state), describeChains(other.state), h.describeBlocks())
 			}
 			h.count("chain told to rebuild on its batch", c.owed != nil && c.owed.on.number >= c.owed.first.number)
 			h.count("batch skipped", slices.ContainsFunc(h.settlement.batchesOf(i), func(b []*block) bool { return one.model.of(b[0]).invalid }))
@@ -105,13 +105,6 @@ func (l *learner) decided() bool {
 		}
 	}
 	return true
-}
-
-func (l *learner) describe() (text string) {
-	for i := range l.model.chains {
-		text += describeChain(l.state.Chain(i)) + "\n"
-	}
-	return text
 }
 
 func (l *learner) shuffleAndRun(t *rapid.T, steps []func() bool) {

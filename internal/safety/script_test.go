@@ -55,24 +55,17 @@ func newScript(t reporter, chains int) *script {
 // run returns what some commands print, and then each chain that they changed.
 func (s *script) run(lines ...string) string {
 	s.out.Reset()
-	before := s.describeChains()
+	before := describeChains(s.state)
 	for _, line := range lines {
 		s.do(strings.Fields(line))
 	}
-	for _, line := range s.describeChains() {
+	for _, line := range describeChains(s.state) {
 		if !slices.Contains(before, line) {
 			s.printf("%s\n", line)
 		}
 	}
 	s.restart()
 	return s.out.String()
-}
-
-func (s *script) describeChains() (lines []string) {
-	for i := range s.model.chains {
-		lines = append(lines, describeChain(s.state.Chain(i)))
-	}
-	return lines
 }
 
 func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format, args...) }
