@@ -132,3 +132,8 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot write its log index, or read it back."
+      - alert: BelayCertificateExpiring
+        expr: belay_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -180,6 +180,6 @@ func TestInitGivesAClusterThatWorksOverTLS(t *testing.T) {
 	n.settlement.finalize()
 	outcome{0, "valid at finalized"}.eventuallyOf(t, "check", "--config", reader, "901", source.Hash.Hex(), "0")
 	outcome{0, "late-reader reader"}.eventuallyOf(t, "members", "--config", voter)
-	outcome{0, `{"halt":"0x1"}`}.of(t, "halt", "--config", reader, "--reason", "a drill", "--json")
-	outcome{exitAttention, "HALTED"}.eventuallyOf(t, "status", "--config", voter)
+	outcome{0, `{"halt":"0x1"}`}.of(t, "halt", "--config", voter, "--reason", "a drill", "--json")
+	outcome{exitAttention, "HALTED"}.eventuallyOf(t, "status", "--config", reader)
 }

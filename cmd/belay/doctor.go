@@ -140,6 +140,9 @@ func probeSecret(cfg *config.Config) (string, error) {
 	if cfg.Alone() && errors.Is(err, fs.ErrNotExist) {
 		return "it will be created at the first start", nil
 	}
+	if cfg.Reader() && errors.Is(err, fs.ErrNotExist) {
+		return "none, as befits a reader", nil
+	}
 	if err == nil {
 		_, err = client.ReadSecret(cfg.JWTSecretFile)
 	}
@@ -184,9 +187,12 @@ func probeCertificate(cfg *config.Config) (string, error) {
 			return "", err
 		}
 	}
+	if name := own.Leaf.Subject.CommonName; name != cfg.Name {
+		return "", fmt.Errorf("its common name is %q, and peers refuse any but %q", name, cfg.Name)
+	}
 	detail := fmt.Sprintf("for %s, until %s", options.DNSName, own.Leaf.NotAfter.Format(time.DateOnly))
 	if time.Until(own.Leaf.NotAfter) < renewBefore {
-		return "", provision.Warnf("%s", detail)
+		return "", provision.Warnf("%s; run `belay certs renew`", detail)
 	}
 	return detail, nil
 }

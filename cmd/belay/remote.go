@@ -158,7 +158,9 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 			return err
 		}
 		secret, err := client.ReadSecret(cmp.Or(r.setting("jwt-secret"), cfg.JWTSecretFile))
-		if err != nil {
+		if err != nil && cfg.Reader() {
+			return misuse("%s is a reader, and has no admin secret; give this command to a voter", cfg.Name)
+		} else if err != nil {
 			return misuse("%w; give --config or --jwt-secret", err)
 		}
 		trusted, err := r.trust(cfg, "admin")

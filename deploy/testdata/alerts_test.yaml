@@ -95,3 +95,14 @@ tests:
         exp_samples:
           - { labels: '{alertname="BelayNodeDissents", chain="1", node="z"}', value: 1 }
           - { labels: '{alertname="BelayNoNodeToSpare", chain="1"}', value: 1 }
+
+  - name: a's certificate has 29 days left, b's has 31, and c has none
+    interval: 1m
+    input_series:
+      - { series: 'belay_certificate_expiry_timestamp_seconds{instance="a"}', values: 2505600x2 }
+      - { series: 'belay_certificate_expiry_timestamp_seconds{instance="b"}', values: 2678400x2 }
+      - { series: 'belay_certificate_expiry_timestamp_seconds{instance="c"}', values: Inf Inf Inf }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="BelayCertificateExpiring", instance="a"}', value: 1 }]

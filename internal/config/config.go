@@ -14,7 +14,7 @@ type Config struct {
 	Name    string `yaml:"name"`
 	DataDir string `yaml:"data_dir"`
 	Listen  Listen `yaml:"listen"`
-	// JWTSecretFile holds the admin listener's secret: 32 bytes in hex.
+	// JWTSecretFile holds the admin listener's secret: 32 bytes in hex. A reader needs none, and then lets nobody in there.
 	JWTSecretFile string `yaml:"jwt_secret_file"`
 	// Voters hold the agreed log. A validator that is not among them is a reader.
 	// With no Voters, the validator is its own only voter.
@@ -29,7 +29,7 @@ type Config struct {
 	Limits  Limits   `yaml:"limits,omitempty"`
 	// AbandonAfter, unless zero, abandons a chain that no voter has heard for that long, with no operator.
 	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
-	// AutoHalt should be the same on every validator. Any one that has it will halt the cluster.
+	// AutoHalt should be the same on every validator. Any voter that has it will halt the cluster.
 	AutoHalt AutoHalt `yaml:"auto_halt,omitempty"`
 
 	// Path is the file that the configuration was loaded from, if any.

@@ -114,6 +114,12 @@ func encode(value any, options ...yaml.EncodeOption) ([]byte, error) {
 // Alone reports whether the validator is its own only voter, with no cluster to found or join.
 func (c *Config) Alone() bool { return len(c.Voters) == 0 }
 
+// Reader reports whether the file names voters, and this validator is not among them.
+func (c *Config) Reader() bool {
+	_, votes := c.OwnVoter()
+	return !votes && !c.Alone()
+}
+
 // OwnVoter returns the validator's own entry among the voters, if it has one.
 func (c *Config) OwnVoter() (Voter, bool) {
 	for _, voter := range c.Voters {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/internal/config"
@@ -96,5 +98,25 @@ func TestAPeerThatReadsNothingCostsBoundedMemory(t *testing.T) {
 	}
 	if queued := l.queues[Log].bytes; queued > maxQueuedBytes {
 		t.Errorf("%d bytes are queued", queued)
+	}
+}
+
+func TestAMemberCannotAnswerInAnothersName(t *testing.T) {
+	files := selfSigned(t) // whose name is empty
+	other := newMeshed(t, "b", files)
+	if _, err := must(New("a", files)).Dial(t.Context(), "b", other.address, meshPath+"?from=a&to=b"); err == nil || !strings.Contains(err.Error(), "shows the certificate of") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFilesThatDoNotFitTogetherLeaveTheOldCertificateInUse(t *testing.T) {
+	files := selfSigned(t)
+	transport := must(New("a", files))
+	addr, _ := serve(t.Context(), transport)
+	if err := os.Rename(selfSigned(t).KeyFile, files.KeyFile); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := hello(transport, addr); got != "hello" {
+		t.Errorf("got %q, %v", got, err)
 	}
 }

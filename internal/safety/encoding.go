@@ -39,6 +39,20 @@ func Encode(record Record) []byte {
 	return append(append(data, byte(kind)), mustRLP(record)...)
 }
 
+// observations are the kinds of record that say what a chain has done. The others are an operator's.
+var observations = []reflect.Type{
+	reflect.TypeFor[Head](), reflect.TypeFor[Digest](), reflect.TypeFor[Refutation](), reflect.TypeFor[Settlement](),
+	reflect.TypeFor[Rewind](), reflect.TypeFor[Findings](), reflect.TypeFor[Postings](), reflect.TypeFor[Trial](),
+}
+
+// Observes reports whether an encoded record only says what a chain has done. It reads no more than the kind.
+func Observes(data []byte) bool {
+	if len(data) >= datedPrefixBytes && data[0] == datedPrefix {
+		data = data[datedPrefixBytes:]
+	}
+	return len(data) > 0 && int(data[0]) < len(recordKinds) && slices.Contains(observations, recordKinds[data[0]])
+}
+
 // Decode reverses [Encode]. Its error wraps [ErrInvalidRecord].
 func Decode(data []byte) (Record, error) {
 	if len(data) < datedPrefixBytes || data[0] != datedPrefix {

@@ -2,7 +2,9 @@ package validator
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"sync"
 	"time"
@@ -14,7 +16,8 @@ import (
 
 // doorOptions reads what the configuration says of the public and admin listeners.
 func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
-	if options.JWTSecret, err = client.ReadSecret(cfg.JWTSecretFile); err != nil {
+	options.JWTSecret, err = client.ReadSecret(cfg.JWTSecretFile)
+	if err != nil && (!cfg.Reader() || !errors.Is(err, fs.ErrNotExist)) {
 		return options, err
 	}
 	options.Limits = rpc.Limits{MemoryBytes: cfg.Limits.ClientBytes(), PublicCores: cfg.Limits.PublicCores}

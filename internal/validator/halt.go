@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/crashpoint"
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -88,7 +89,9 @@ func (v *Validator) change(ctx context.Context, record safety.Record) (*cluster.
 	} else if err != nil {
 		return nil, refused("%v", err)
 	}
-	if _, err := v.replica.Propose(ctx, record); err != nil {
+	if _, err := v.replica.Propose(ctx, record); errors.Is(err, raftlog.ErrRefused) {
+		return nil, refused("%v", err)
+	} else if err != nil {
 		return nil, errOutcomeUnknown
 	}
 	crashpoint.Reach("mid-halt")

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -51,6 +52,7 @@ var (
 	readyDesc   = desc("belay_ready", "1 if this validator can confirm its state with a quorum.")
 	divergeDesc = desc("belay_diverged", "1 if this validator's state differs from its peers'.")
 	leaderDesc  = desc("belay_leader", "1 if this validator leads the agreed log.")
+	expiryDesc  = desc("belay_certificate_expiry_timestamp_seconds", "When this validator's certificate, or its authority's, expires; +Inf without TLS.")
 	aliveDesc   = desc("belay_member_alive", "1 if this validator hears a member.", "member", "voter")
 	fillDesc    = desc("belay_backfill_ratio", "Part of a chain's history that is indexed; 1 once there is no more to fetch.", "chain")
 	defiantDesc = desc("belay_consumed_while_halted", "Messages in blocks, not yet final, that a chain sealed against a halt in force.", "chain")
@@ -76,6 +78,11 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, p.Share, p.Chain.String())
 	}
 	g.flag(divergeDesc, v.health.Diverged())
+	expiry := math.Inf(1)
+	if at := v.transport.CertificateExpiry(); !at.IsZero() {
+		expiry = float64(at.Unix())
+	}
+	out <- prometheus.MustNewConstMetric(expiryDesc, prometheus.GaugeValue, expiry)
 	survey, following := v.survey()
 	if !following {
 		return

@@ -25,6 +25,7 @@ import (
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/console"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/validator/autohalt"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -130,7 +131,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 		}
 	}
 	logCfg.Mux, logCfg.Mesh, logCfg.Transport, logCfg.Logger = v.peerMux, v.mesh, transport, logger
-	logCfg.BeforeVotersChange = v.confirmVoters
+	logCfg.BeforeVotersChange, logCfg.ReaderMay = v.confirmVoters, safety.Observes
 	if v.log, err = raftlog.Open(logCfg); err != nil {
 		return nil, err
 	}

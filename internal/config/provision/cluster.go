@@ -2,7 +2,7 @@
 // folder is complete, and is copied to its machine. The rest stays with the operator.
 //
 //	DIR/ca.pem, ca-key.pem, jwt.hex
-//	DIR/NAME/belay.yaml, ca.pem, cert.pem, key.pem, jwt.hex
+//	DIR/NAME/belay.yaml, ca.pem, cert.pem, key.pem, and for a voter jwt.hex
 package provision
 
 import (
@@ -153,7 +153,11 @@ func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Co
 		return nil, err
 	}
 	defer removeAfterError(dir, &err)
-	for _, name := range []string{caFile, config.DefaultSecretFile} {
+	shared := []string{caFile}
+	if p.Voter { // with the admin secret, whoever took a reader could give orders to the voters
+		shared = append(shared, config.DefaultSecretFile)
+	}
+	for _, name := range shared {
 		content, err := os.ReadFile(filepath.Join(clusterDir, name))
 		if err == nil {
 			err = create(filepath.Join(dir, name), content)
