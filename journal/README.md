@@ -19,6 +19,8 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [The read path](read-path.md): floors against linearizable reads.
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.
 - [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.
+- [Checks that wait](waiting.md): holding one check without holding up its batch.
+- [Floods](floods.md): why the public waits its turn, and is not refused at once.
 
 ## Following the chains
 

@@ -36,6 +36,8 @@ about 2.4 times faster, but every caller would have to work in batches. That cam
 
 ## Bounds
 
+These were the first version's. [Floods](floods.md) says how they failed, and what replaced them.
+
 fasthttp reads a whole body before the handler runs, so 8,192 connections could have claimed 4 MiB each. Bodies are
 streamed instead, and borrow from one budget as their bytes arrive: announcing a length holds nothing. The first
 16 KiB are free, so that long requests cannot crowd out ordinary ones. Long replies borrow from a second budget until they are written.

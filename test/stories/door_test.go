@@ -159,6 +159,7 @@ func TestAnOPStackClientIsServed(t *testing.T) {
 	check("-321401", a[2].Foresee(0, hello), "unsafe")
 	check("-320600", forged(a[2].Message(0)), "unsafe")
 	check("-320501", s1.Message(0), "unsafe")
+	gives("-320501", "interop_checkAccessList", message.AccessList(a[0].Message(0).Claim()), "unsafe", map[string]string{"chainID": "9020", "timestamp": "0x6553f200"})
 	gives("-32602", "interop_checkAccessList", []common.Hash{{9}}, "unsafe", checkOf(a[0].Message(0), 0).Executing)
 
 	id := func(b *block) string { return fmt.Sprintf(`{"hash":"%s","number":%d`, b.Hash.Hex(), b.Number) }

@@ -1,0 +1,47 @@
+# Floods
+
+Half a megabyte a second of `rpc.discover`, from one anonymous client, starved the voters: 44 elections, a notice after 31 s, and `belay halt` failed.
+The front door had limits on calls, claims, bytes and connections. But none was on CPU time, and each was shared by everyone, so whoever came
+first could take it all.
+
+## The design
+
+Go's scheduler has no priorities, and looks at the network only when a processor is idle, or every 10 ms. So the only way to protect the agreed log
+is to leave processors idle. [`admit`](../internal/rpc/admit) gives each class of client a rate of CPU time, and a request waits for its turn.
+
+- **Prices, not measurements.** Go cannot say how much CPU time a goroutine has used, and a check's wall time is mostly its wait for the quorum. So a
+  request is priced by its bytes, its calls and its result. A governor corrects for wrong prices: while the public has a queue and the process is
+  over 85% busy, the public's rate falls, to a quarter at most.
+- **The connection pays too.** Pings, empty frames, headers that come a byte at a time and TLS handshakes never become requests. So each read of a socket
+  is charged, and waits for a turn once enough has added up.
+- **Memory has no fixed shares.** A client may hold no more than it leaves free. One greedy client gets half, and there is always some for a newcomer.
+- **Connections are closed, not refused.** A key is seen only after its connection has been accepted, so there must always be room for one more.
+
+## What protects the log
+
+`meridian run workloads/flood.yaml --validator-cores 2`, on a quiet 32-core machine with two runs at a time. These are single runs, made while the log
+was still etcd's. Each cell is the p99 of sequencers' checks, in ms. Outside floods it was 13 to 21.
+
+| | Checks | Reads | Connections | Junk | Slowest halt, notice | Extra elections | Checks answered a second in their flood |
+|---|---|---|---|---|---|---|---|
+| Shared limits on counts (before 2e324dc) | 101 | 431 | 18 | never answered | 514 ms, 5.4 s | 3 | 223,000 |
+| Turns, but refuse at once | 60 | 16 | 27 | 49 | 5 ms, 95 ms | 0 | **5,000** |
+| Turns, with no governor | 51 | 24 | 24 | 50 | 8 ms, 81 ms | 0 | 183,000 |
+| Turns (2e324dc) | 40 | 28 | 29 | 31 | 11 ms, 105 ms | 0 | 80,000 |
+
+The second and third rows differ from the last by one constant each: `maxQueueDelay` at 1 ns, and `Yields` off.
+
+**Shedding early was the wrong guess.** A refusal costs two system calls, as an answer does, and a flood sends again as soon as it is refused. Refused at
+once, the flood ran at its full 500,000 checks a second, the refusals used up the public's whole rate, and almost nobody was answered. Kept waiting, it
+slows to what is answered. So a request is refused only after 500 ms. An honest client has asked another validator long before.
+
+**A new connection is the weak point.** In the flood of subscriptions the leader is killed, and its sequencers turn to other validators. Their p99 was 73 and
+152 ms, and in the last row over 1% were never answered. The kernel's queue of connections was full, and fasthttp's client waits for the connection that it
+has begun to dial, even when an open one comes free. The client now has a pool that takes whichever comes first, and keeps one connection open to each validator.
+A new connection for `/metrics` took up to 6.5 s, so the probes are on the admin listener too. Accepting faster would cost about a core, at the 40,000 connections
+a second that the flood can make.
+
+## What the tests found
+
+- Pings were never made to wait. Writing each pong settled what the connection owed, so it never added up to a turn.
+- A request that was refused for want of memory kept its buffers while its refusal waited to be read.
