@@ -88,9 +88,13 @@ func (r *remote) askToAbandon(ctx context.Context, request api.AbandonRequest) e
 	}
 	question := &output{cmd: r.cmd, aside: true}
 	_ = question.show(nil, func() {
-		question.line("Abandoning chain %s undoes these blocks for good, and any more that come to rest on them first:", status.Label(request.ChainID))
-		question.falls(falls)
-		question.line("Blocks that wait for a block that it never published fall too.")
+		if len(falls) == 0 {
+			question.line("Every block of chain %s is posted, so none of them is undone.", status.Label(request.ChainID))
+		} else {
+			question.line("Abandoning chain %s undoes these blocks for good, and any that come to rest on them meanwhile:", status.Label(request.ChainID))
+			question.falls(falls)
+		}
+		question.line("Any block that waits for one that this chain has not published is undone too.")
 	})
 	r.cmd.PrintErrf("To %s it, type yes: ", r.cmd.Name())
 	if !strings.EqualFold(readLine(r.cmd), "yes") {

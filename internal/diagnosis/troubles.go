@@ -84,20 +84,29 @@ var problemAdvice = map[api.ProblemKind]string{
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
 func sourceTroubles(name names, id message.ChainID, source api.Source) (all []api.Trouble) {
 	for _, problem := range source.Problems {
-		advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
-		t := api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: sentence("Belay cannot follow %s: %s", name(id), problem.Detail)}
-		if problem.Kind == api.ProblemSilent && name(id) != "settlement" {
-			advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v --reason TEXT` frees those that wait for it", id)
-		}
-		t.Advice = sentence("%s", advice)
-		all = append(all, t)
+		all = append(all, cannotFollow(name, id, source, problem))
 	}
 	for _, node := range source.Nodes {
-		if node.State != api.NodeHealthy {
+		// A silent chain's own trouble names its nodes, but a liar among them needs its own entry.
+		if node.State == api.NodeDissenting || node.State != api.NodeHealthy && !source.Silent {
 			all = append(all, unwellNode(name, id, source, node))
 		}
 	}
 	return all
+}
+
+func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem) api.Trouble {
+	text := sentence("Belay cannot follow %s: %s", name(id), problem.Detail)
+	advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
+	if problem.Kind == api.ProblemSilent {
+		for _, node := range source.Nodes {
+			text += fmt.Sprintf(" Node %s is %s.", node.Name, node.State)
+		}
+		if name(id) != "settlement" {
+			advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v --reason TEXT` frees those that wait for it", id)
+		}
+	}
+	return api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: text, Advice: sentence("%s", advice)}
 }
 
 func unwellNode(name names, id message.ChainID, source api.Source, node api.NodeStatus) api.Trouble {
