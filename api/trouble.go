@@ -29,10 +29,11 @@ type TroubleKind string
 
 // The other kinds of trouble.
 const (
-	TroubleHalted        TroubleKind = "halted"
-	TroubleRebuildOwed   TroubleKind = "rebuild-owed"
-	TroubleAbandoned     TroubleKind = "abandoned"
-	TroubleValidatorDown TroubleKind = "validator-down"
+	TroubleHalted         TroubleKind = "halted"
+	TroubleRebuildOwed    TroubleKind = "rebuild-owed"
+	TroubleAbandoned      TroubleKind = "abandoned"
+	TroubleValidatorDown  TroubleKind = "validator-down"
+	TroubleArchiveFailing TroubleKind = "archive-failing"
 	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.
 	TroubleStalled TroubleKind = "stalled"
 	// TroubleNotPosting: the chain's next batch is overdue, by the pace that it has kept.

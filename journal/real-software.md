@@ -17,3 +17,13 @@ none: the validator followed real nodes unchanged. The faults were at the edges:
 - `belay init` gave voters on 127.0.0.1, .2 and .3 the same admin address, so only one could have started.
 - `$BELAY_ADMIN` outranked a typed `--config`, so `belay halt` could have halted the wrong cluster. Now it does not.
 - The demo's ports and messages differ on each run, so a README could not show a working check. `meridian up` now writes them to `env`.
+
+## Real nodes that fail
+
+Three tests put stock geth through what the simulator only imitates: `go test ./test/e2e -run 'Killed|Sibling|ThreeReal'`. The first two fail with the build from before
+[several nodes](nodes.md). All three passed four times of four on two cores that also ran a busy loop, on a busy shared machine.
+
+- **After SIGKILL, geth comes back at the block at which it last stopped cleanly.** If it never has, that is genesis, and it then switches to snap sync and refuses
+  new blocks from the Engine API. So the tests restart it cleanly once first. It also ignores blocks that it once had, until it is told that its present head is the head.
+- **The sibling test cannot be sure of its own premise.** Belay spares a block whose rival stood for under 50 ms, and a busy machine may take longer between two calls to geth.
+  So the test times them, and judges five rewinds that took under 50 ms. On those two cores, 10 rewinds of 30 took longer, and were not judged.

@@ -115,7 +115,7 @@ func TestADeadChainComesFirstWithThoseThatWaitForIt(t *testing.T) {
 	w := newWorld(t)
 	chains := w.Status.Chains
 	chains[2].Name, chains[0].Nodes[1].State = "three", api.NodeDissenting
-	w.Members = []api.Member{{Name: "v0", Alive: true}, {Name: "v1"}}
+	w.Self.Members = []api.Member{{Name: "v0", Alive: true}, {Name: "v1"}}
 	w.run(5 * time.Second)
 	chains[2].Problems = []api.Problem{{Kind: api.ProblemSilent, Detail: "no node answers"}}
 	chains[0].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: id(903)}
@@ -128,7 +128,7 @@ func TestADeadChainComesFirstWithThoseThatWaitForIt(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 
-	chains[2].Abandoned, chains[0].WaitsFor, chains[0].Nodes[1].State, w.Members = true, nil, api.NodeHealthy, nil
+	chains[2].Abandoned, chains[0].WaitsFor, chains[0].Nodes[1].State, w.Self.Members = true, nil, api.NodeHealthy, nil
 	chains[1].Heads.CrossUnsafe.Number++
 	w.run(time.Second)
 	w.want("abandoned 903 66 []")
@@ -182,4 +182,11 @@ func TestAHaltOrAWithheldHeadShowsBeforeAnySurvey(t *testing.T) {
 	w.want("halted 0 0 []", "unconfirmed 902 9 []")
 	w.Status.Chains[1].Rebuild = &api.Rebuild{Notice: 4}
 	w.want("halted 0 0 []", "rebuild-owed 902 9 []")
+}
+
+func TestAFailingArchiveIsOneWarning(t *testing.T) {
+	w := newWorld(t)
+	w.Self.History = []api.History{{ChainID: id(901)}, {ChainID: id(902), ArchiveProblem: "403"}, {ChainID: id(903), ArchiveProblem: "403"}}
+	w.run(time.Second)
+	w.want("archive-failing 0 1 []")
 }

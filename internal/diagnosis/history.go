@@ -22,8 +22,9 @@ const stallPatience = 10 * time.Second
 // Survey is what a validator knows at one moment, with or without a quorum.
 type Survey struct {
 	// Status has every agreed head, whether or not the validator could vouch for it.
-	Status  api.Status
-	Members []api.Member
+	Status api.Status
+	// Self is what the validator knows of itself and its peers.
+	Self api.Node
 	// WaitsFor says what keeps the head of the chain with an index from rising at a level, if anything.
 	WaitsFor func(chain int, level api.Level) *api.Wait
 }
@@ -31,7 +32,7 @@ type Survey struct {
 // History is what one status cannot show: how long things have been as they are. It is
 // immutable, and its zero value has seen nothing.
 type History struct {
-	members  []api.Member
+	self     api.Node
 	chains   []progress
 	finality pace
 	// overdue has the troubles that only time shows.
@@ -56,7 +57,7 @@ func keyOf(t api.Trouble) troubleKey { return troubleKey{t.Kind, t.ChainID, t.Na
 
 // Observe returns the history after one more survey.
 func (h *History) Observe(now time.Time, s Survey) *History {
-	next := &History{members: s.Members, chains: make([]progress, len(s.Status.Chains)), since: map[troubleKey]time.Time{}}
+	next := &History{self: s.Self, chains: make([]progress, len(s.Status.Chains)), since: map[troubleKey]time.Time{}}
 	copy(next.chains, h.chains)
 	settlement := s.Status.Settlement
 	next.finality = h.finality.observe(now, settlement.Finalized.Number, settlement.Head.Number > settlement.Finalized.Number)

@@ -35,10 +35,18 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 	if !slices.ContainsFunc(all, func(t api.Trouble) bool { return !t.Warning && t.Kind != api.TroubleHalted }) {
 		all = append(all, unconfirmed(name, status)...)
 	}
-	for _, member := range h.members {
+	for _, member := range h.self.Members {
 		if !member.Alive {
 			all = append(all, validatorDown(member))
 		}
+	}
+	// The chains share one store, so the first failure stands for all.
+	if k := slices.IndexFunc(h.self.History, func(c api.History) bool { return c.ArchiveProblem != "" }); k >= 0 {
+		all = append(all, api.Trouble{
+			Kind: api.TroubleArchiveFailing, Warning: true,
+			Text:   sentence("the archive is failing, so checks of old messages may get retry: %s", h.self.History[k].ArchiveProblem),
+			Advice: "`belay doctor` tests the store.",
+		})
 	}
 	return all
 }

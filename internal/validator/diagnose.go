@@ -43,7 +43,7 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	}
 	f.describeSources(state, &status)
 	v.nameChains(&status)
-	return diagnosis.Survey{Status: status, Members: v.Node().Members, WaitsFor: state.WaitsFor}, true
+	return diagnosis.Survey{Status: status, Self: v.Node(), WaitsFor: state.WaitsFor}, true
 }
 
 // diagnose adds the chains' names to a status, and what is wrong.

@@ -1,0 +1,38 @@
+# Saying what is wrong
+
+**Problem.** With one chain dead and nine held up behind it, `belay status` said `ok` for the nine. It said the same for ten chains that had stopped
+finalizing, and exited 0. The alert for that took an hour. The command, the console and the alert rules each had their own idea of trouble, and none remembered anything.
+
+**The validator makes one diagnosis,** in `internal/diagnosis`, and `belay_status` carries it. The command and the console only print it, and the metrics behind
+the alerts for stalls come from it. Making it in the command was simpler, but a command sees one moment, and so cannot say "since when", or "late". The package is
+passive: it is shown a survey once a second, and its tests play hours in milliseconds.
+
+## When is a batch late?
+
+| Option | Why not |
+|---|---|
+| a fixed limit, which the alert had | An hour suits a chain that posts each half hour. A chain that posts each 10 s has by then held up everyone for 360 batches. |
+| a setting for each chain | One more number to look up for 120 chains, and to keep true. |
+| **three times the longest of the last eight waits, and at least a minute** | Chosen. |
+
+The clock runs only while something waits, so an idle chain is never late. Settlement's finality is judged in the same way. In a simulated network with a batch
+each 10 s, one chain stopped posting. When `status` was asked 75 s later, it named that chain and the eleven that it held up.
+
+An outage would teach the rule that hours are normal, so a wait counts only up to the limit that was in force. Each outage still triples the limit, for the next eight batches.
+A validator that has seen fewer than two waits allows 30 minutes. So one that restarts during a stall takes that long to notice it, and a chain that posts
+hourly is called late twice after each restart.
+
+## What counts as wrong?
+
+Everything, including one node of three that is behind, or a validator that is down. Those are marked as warnings and listed last, but `status` exits 5 for them too.
+The price is that a script sees brief troubles: with 120 chains on a badly overloaded machine, 1 call in 100 caught a head that the validator could not vouch for just then.
+The alerts wait 30 s or more.
+
+## Measuring a block time
+
+A node is frozen after four block times, so a block time that is too short stops a chain, and none at all lets a frozen node be believed. `belay init` takes the
+median of the last 100 gaps, and gives none if a gap, or the time since the head, is over three times that.
+
+That first rule was wrong. Tried on the demo, it found no steady pace for any chain, because each one's first block is dated before its launch. One outage among 100 blocks would have done the same
+to a real chain. Now the oldest gap is ignored, and so is the longest of twenty or more. A chain that makes blocks on demand can still pass for steady if it has been busy
+throughout. `belay doctor` measures again, and warns of a difference.
