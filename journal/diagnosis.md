@@ -33,6 +33,8 @@ The alerts wait 30 s or more.
 A node is frozen after four block times, so a block time that is too short stops a chain, and none at all lets a frozen node be believed. `belay init` takes the
 median of the last 100 gaps, and gives none if a gap, or the time since the head, is over three times that.
 
-That first rule was wrong. Tried on the demo, it found no steady pace for any chain, because each one's first block is dated before its launch. One outage among 100 blocks would have done the same
-to a real chain. Now the oldest gap is ignored, and so is the longest of twenty or more. A chain that makes blocks on demand can still pass for steady if it has been busy
+One outage among those blocks would leave a real chain with none, so the longest of twenty or more gaps is ignored.
+
+A wrong guess: on the demo, `init` found no steady pace for any chain. I blamed a first block dated before the launch, and ignored the oldest gap too. The timestamps
+were in fact even. The chains were seconds old, with fewer than the four blocks that are needed. That rule is gone again, and `init` now says why a chain may get none. A chain that makes blocks on demand can still pass for steady if it has been busy
 throughout. `belay doctor` measures again, and warns of a difference.

@@ -72,7 +72,7 @@ func byChain(chains []*config.Chain, flag string, pairs map[string]string) (map[
 func (o *output) chainSetups(chains []*config.Chain) {
 	o.row("CHAIN", "NODES", "MUST AGREE", "SEQUENCER", "BLOCK TIME", "ANCHOR")
 	for _, c := range chains {
-		sequencer, blockTime := "-", "no steady pace"
+		sequencer, blockTime := "-", "none"
 		if c.Sequencer != "" {
 			sequencer = config.NodeName(c.Sequencer)
 		}
@@ -80,5 +80,9 @@ func (o *output) chainSetups(chains []*config.Chain) {
 			blockTime = c.BlockTime.String()
 		}
 		o.row(api.Label(c.ID, c.Name), len(c.URLs()), c.MustAgree(), sequencer, blockTime, api.Block{Number: c.Anchor.Number, Hash: c.Anchor.Hash})
+	}
+	if slices.ContainsFunc(chains, func(c *config.Chain) bool { return c.BlockTime == 0 }) {
+		o.line("\nWith no block time, a frozen node is believed. A chain gets none if it is too young to measure, or keeps")
+		o.line("no steady pace. If it will keep one, set its block_time in each configuration.")
 	}
 }

@@ -50,9 +50,6 @@ func steadyPace(stamps []uint64, now time.Time) time.Duration {
 	for i := 1; i < len(stamps); i++ {
 		gaps = append(gaps, stamps[i]-stamps[i-1])
 	}
-	if len(gaps) > minGaps {
-		gaps = gaps[1:] // A young chain's first block is often dated long before its launch.
-	}
 	slices.Sort(gaps)
 	if len(gaps) >= gapsPerOutage {
 		gaps = gaps[:len(gaps)-1]

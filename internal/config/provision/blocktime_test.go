@@ -17,7 +17,6 @@ func TestOnlyASteadyChainGetsABlockTime(t *testing.T) {
 		"four blocks a second":            {slices.Repeat([]uint64{0, 0, 0, 1}, 25), 0, time.Second},
 		"a clock that is ahead":           {[]uint64{2, 2, 2}, -5, 2 * time.Second},
 		"one outage":                      {slices.Concat(slices.Repeat([]uint64{2}, 50), []uint64{600, 2, 2}), 0, 2 * time.Second},
-		"just launched":                   {[]uint64{90, 2, 2, 2}, 0, 2 * time.Second},
 		"bursts on demand":                {slices.Repeat([]uint64{1, 1, 1, 1, 30}, 20), 0, 0},
 		"two bursts":                      {slices.Concat(make([]uint64, 50), []uint64{600}, make([]uint64, 50)), 0, 0},
 		"blocks only on demand":           {[]uint64{1, 1, 1, 40, 1, 1}, 0, 0},

@@ -152,7 +152,7 @@ func ProbeBlockTime(ctx context.Context, chain config.Chain) (string, error) {
 	case err != nil:
 		return "", Warnf("it could not be measured: %w", err)
 	case chain.BlockTime == 0 && measured == 0:
-		return "none is set, and the chain keeps no steady pace", nil
+		return "none is set, and the chain is young or keeps no steady pace", nil
 	case chain.BlockTime == 0:
 		return "", Warnf("none is set, so a frozen node would be believed. Set block_time: %v", measured)
 	case measured == 0:
