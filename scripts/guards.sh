@@ -43,6 +43,7 @@ guard 'A diverged validator answers' validator/validator.go ' && !v.health.Diver
 guard 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict .
 guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.recorded(onSettlement)' 'true' internal/verdict .
 guard 'Cross-safe ignores settlement' verdict/check.go $'case api.CrossSafe:\n\t\treturn e.SettlementStands()' $'case api.CrossSafe:\n\t\treturn true' test/stories SilentSettlementStops
+guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(c.Posted(), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
 guard 'A check may execute on an unknown chain' verdict/check.go 'e.State.IndexOf(on); !known' 'e.State.IndexOf(on); false && known' test/stories OnAnUnknownChain
 
 # Refuting a block.

@@ -138,9 +138,9 @@ func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 	return w.MayTrail && n.Concur(w, func(r *Reading) bool { return had(r) || justAhead(r) }) && n.NewsSince(agreed, w.Now).IsZero()
 }
 
-// NewsSince returns when Agree nodes had shown a block above an agreed branch, or zero if they show none.
+// NewsSince returns when Agree nodes had shown a block that an agreed branch lacks, or zero if they show none.
 func (n *Nodes) NewsSince(agreed Agreed, now time.Time) (since time.Time) {
-	if shown, any := n.Concurred(agreed, Lately(now)); any && shown.Head().Number > agreed.Top {
+	if shown, any := n.Concurred(agreed, Lately(now)); any && shown.Head().Number > agreed.Final && !agreed.Has(shown.Head()) {
 		for _, r := range n.Readings {
 			if r.Has(shown.Head()) {
 				since = later(since, r.ahead.at)

@@ -38,12 +38,21 @@ func (f Finding) confirmed(c safety.Chain, nodes *Nodes, settlement Settlement, 
 		shown = c.Retired() || nodes.Silent(Lately(w.Now))
 	case f.Unbuilt > 0:
 		shown = f.unbuilt(c, nodes, w)
-	case f.Block.Level == api.Finalized, f.Block.Number <= c.Posted() && settlement.stands(onSettlement):
+	case f.Block.Level == api.Finalized, f.Block.Number <= f.settled(c) && settlement.stands(onSettlement):
 		return true
 	default:
 		shown = nodes.Stands(f.Block.Block, w)
 	}
 	return shown && (f.Outcome == Found || settlement.recorded(onSettlement))
+}
+
+// settled returns the highest block for which settlement's word is enough. A posted block that turns out
+// invalid is skipped, and the chain's rival then counts. So it proves a log absent only once it is known to be sound.
+func (f Finding) settled(c safety.Chain) uint64 {
+	if f.Outcome == Absent {
+		return min(c.Posted(), c.Height(api.CrossUnsafe))
+	}
+	return c.Posted()
 }
 
 // unbuilt reports whether the nodes show that the fallen block which had a log has
@@ -57,8 +66,8 @@ func (f Finding) unbuilt(c safety.Chain, nodes *Nodes, w Window) bool {
 		if r.Has(f.Lost) && (sequencerLeft || f.Reason == api.ReasonInvalidBlock) {
 			return true
 		}
-		// Nothing that is built on a rival of a posted block is canonical.
+		// Nothing that is built on a rival of a settled block is canonical.
 		rival := r.Branch.rival(agreed)
-		return rewound(r) || rival != api.Block{} && rival.Number <= agreed.Posted
+		return rewound(r) || rival != api.Block{} && rival.Number <= f.settled(c)
 	})
 }

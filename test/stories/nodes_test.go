@@ -185,6 +185,21 @@ func TestABatchThatIsHeardOfLateStillOutranksARollback(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 }
 
+func TestAPostedBlockThatMayBeInvalidProvesNoLogAbsent(t *testing.T) {
+	n, v := alone(t)
+	posted := n.A.Add(consume(n.B.Head().Foresee(0, hello)))
+	n.S.Add(post(posted))
+	v.shows("needs source B1", posted)
+	waitFor(t, "the batch", func() bool { p := v.status().Chains[0].Posted; return p != nil && *p == posted.Block })
+
+	v.endpoints[n.A].Hold(chaintest.Heads)
+	published := n.A.Move(posted.Parent.Child(hello))
+	v.withholds(published.Message(0))
+	n.B.Add(emit("other"))
+	v.endpoints[n.A].Heal()
+	v.says(published.Message(0), "valid cross-unsafe")
+}
+
 func TestOneFaultyNodeOfThreeChangesNothing(t *testing.T) {
 	for name, fault := range map[string]struct {
 		begin func(e *chaintest.Endpoint, head *block)
