@@ -63,10 +63,10 @@ func (v *validator) Check(questions []rpc.Question, answers []api.Answer) {
 	}
 }
 
-func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) []int {
+func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer, pay func(int) bool) []int {
 	v.holding.Add(1)
 	defer v.holding.Add(-1)
-	return v.Backend.Await(ctx, questions, last)
+	return v.Backend.Await(ctx, questions, last, pay)
 }
 
 func (v *validator) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {

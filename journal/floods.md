@@ -45,3 +45,6 @@ a second that the flood can make.
 
 - Pings were never made to wait. Writing each pong settled what the connection owed, so it never added up to a turn.
 - A request that was refused for want of memory kept its buffers while its refusal waited to be read.
+
+Two more came from asking what still cost nothing. A held check was looked at again for every block of the chains that it named, for 30 s, at no
+charge. And every record of the log woke every subscriber, not only a notice.

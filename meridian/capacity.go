@@ -48,6 +48,7 @@ files to 'meridian capacity sum'.`,
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", defaultDir, "the running network's folder")
 	flags.StringVar(&validator, "validator", "validator-0", "the validator to load")
+	flags.StringVar(&o.Key, "key", "", "a key from 'belay keys issue'; without one, only the public's share of the validator is measured")
 	flags.IntVar(&o.Batch, "batch", 1, "checks in a request: 1 is a plain call, as an OP Stack node makes")
 	flags.IntVar(&o.Connections, "connections", 0, "how many to open (default: 1024, or 256 for batches)")
 	flags.Float64Var(&o.From, "from", 0, "the first step's checks a second (default: 30000, or 300000 for batches)")

@@ -30,6 +30,8 @@ type Snapshot struct {
 // Replica follows the agreed log.
 type Replica struct {
 	*latest.Value[*Snapshot]
+	// Notice has the number of the latest notice. Thousands of subscribers wait for that, and no other record should wake them.
+	Notice       latest.Value[uint64]
 	log          *raftlog.Log
 	logger       *slog.Logger
 	observe      func(before, after *safety.State)
@@ -55,7 +57,7 @@ func (r *Replica) Restore(index uint64, checkpoint []byte, voters []config.Voter
 	}
 	sum := state.Fingerprint()
 	r.fingerprints.record(index, sum)
-	r.Store(&Snapshot{State: state, Index: index, Sum: sum, Voters: voters, VotersSince: index + 1, Applied: time.Now()})
+	r.publish(&Snapshot{State: state, Index: index, Sum: sum, Voters: voters, VotersSince: index + 1, Applied: time.Now()})
 	return nil
 }
 
@@ -73,7 +75,13 @@ func (r *Replica) Apply(entries []raftlog.Entry) {
 		r.appliedBytes.Add(int64(len(entry.Data)) + entryOverheadBytes)
 	}
 	next.Applied = time.Now()
-	r.Store(&next)
+	r.publish(&next)
+}
+
+func (r *Replica) publish(snapshot *Snapshot) {
+	if r.Store(snapshot); snapshot.LatestNotice() != r.Notice.Load() {
+		r.Notice.Store(snapshot.LatestNotice())
+	}
 }
 
 func (r *Replica) apply(before *safety.State, entry raftlog.Entry) *safety.State {

@@ -253,6 +253,19 @@ func TestHeldChecksCannotTakeAllOfAClientsMemory(t *testing.T) {
 	s.until("the checks are let go", func() bool { return s.Public().InUse(admit.Held)+s.Public().InUse(admit.Memory) == 0 })
 }
 
+func TestHeldChecksPayForEachLookAtThem(t *testing.T) {
+	s := newSiege(t, 0.01)
+	never := strings.NewReplacer(`"minLevel":"cross-unsafe"`, `"wait":30000,"minLevel":"finalized"`).Replace(checkCall(true))
+	s.attack(s.URL, 1, false, post(batchOf(1000, never)))
+	s.until("the checks are held", func() bool { return s.Public().InUse(admit.Held) > 0 })
+	for block := uint64(1000); s.Public().Waiting() == 0; block++ {
+		if s.backend.Arrive(block); s.Public().InUse(admit.Held) == 0 {
+			t.Fatal("they were looked at for every block, and never had to wait")
+		}
+		runtime.Gosched()
+	}
+}
+
 func TestCallsThatWaitForAQuorumHoldUpNoSequencer(t *testing.T) {
 	s := newSiege(t, 1000)
 	s.attack(s.URL, 16, true, upgrade, bytes.Repeat(frame(batchOf(3, callOf("belay_halts", ""))), 100))

@@ -59,7 +59,10 @@ func (x *exchange) hold(ctx context.Context, arrived time.Time) {
 		}
 		soonest := slices.MinFunc(h.questions, func(a, b Question) int { return int(a.Wait - b.Wait) }).Wait
 		waiting, cancel := context.WithDeadline(ctx, arrived.Add(soonest))
-		if ripe := x.server.backend.Await(waiting, h.questions, h.last); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
+		pay := func(claims int) bool {
+			return x.account.Turn(waiting, lookPrice+time.Duration(claims)*lookClaimPrice, 0)
+		}
+		if ripe := x.server.backend.Await(waiting, h.questions, h.last, pay); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
 			sleep.For(waiting, fruitlessPause)
 		}
 		cancel()

@@ -44,7 +44,9 @@ const (
 	callPrice, resultBytePrice = 60 * time.Microsecond, 15 * time.Nanosecond
 	// A held check pays for each of its messages, each time that it is made again.
 	claimPrice = time.Microsecond
-	pagePrice  = 100 * time.Microsecond
+	// And less for each look at whether that is worth it. One that waits for every chain is looked at for every block.
+	lookPrice, lookClaimPrice = 5 * time.Microsecond, 300 * time.Nanosecond
+	pagePrice                 = 100 * time.Microsecond
 	// frameBytePrice is for those of a WebSocket's bytes that may all be empty frames.
 	frameBytePrice = 100 * time.Nanosecond
 	upgradePrice   = 200 * time.Microsecond

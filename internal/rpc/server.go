@@ -57,8 +57,9 @@ type Backend interface {
 	Check(questions []Question, answers []api.Answer)
 	// Await is given held questions, and the retry that each got last. It blocks until some would
 	// now get another answer, and returns their indexes, or none if ctx ends first. That is only a
-	// hint, and needs no confirmation: they are then put to Check again.
-	Await(ctx context.Context, questions []Question, last []api.Answer) (ripe []int)
+	// hint, and needs no confirmation: they are then put to Check again. Before each look at some of
+	// them it calls pay, which waits for the client's turn, and fails once ctx has ended.
+	Await(ctx context.Context, questions []Question, last []api.Answer, pay func(claims int) bool) (ripe []int)
 	Status(ctx context.Context) (api.Status, error)
 	Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error)
 	// Block is given a number or a hash. The chain may be settlement.

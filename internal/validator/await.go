@@ -24,7 +24,7 @@ const (
 )
 
 // Await returns those of the held questions that are worth checking again, once there are any.
-func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
+func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer, pay func(claims int) bool) (ripe []int) {
 	wake := latest.NewPrompt()
 	defer v.waiting.subscribe(wake, topicsOf(v.replica.Load().State, questions, last))()
 	var doubtOver <-chan time.Time
@@ -40,6 +40,13 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 		var indexed <-chan struct{}
 		if f := v.following.Load(); f != nil && len(unindexed) > 0 {
 			indexed = f.logs.Index.Changed()
+		}
+		claims := 0
+		for _, k := range candidates {
+			claims += len(questions[k].Claims)
+		}
+		if !pay(claims) {
+			return nil
 		}
 		if ripe = v.changed(questions, last, candidates); len(ripe) > 0 {
 			return ripe

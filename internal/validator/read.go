@@ -104,7 +104,7 @@ func (v *Validator) Notices(ctx context.Context, after uint64) ([]api.Notice, er
 // AwaitNotices is Notices, but waits until there is one, and for a quorum.
 func (v *Validator) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
 	for {
-		if _, err := v.replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.LatestNotice() > after }); err != nil {
+		if _, err := v.replica.Notice.Await(ctx, func(latest uint64) bool { return latest > after }); err != nil {
 			return nil, err
 		}
 		if notices, err := v.Notices(ctx, after); len(notices) > 0 || err != nil && !errors.Is(err, errNoQuorum) {

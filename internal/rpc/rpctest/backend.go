@@ -105,9 +105,9 @@ func (b *Backend) Check(questions []rpc.Question, answers []api.Answer) {
 }
 
 // Await implements [rpc.Backend].
-func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
+func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []api.Answer, pay func(int) bool) (ripe []int) {
 	answers := make([]api.Answer, len(questions))
-	for {
+	for pay(len(questions)) {
 		_, changed, _ := b.noticesAfter(math.MaxUint64)
 		b.Check(questions, answers)
 		for k := range answers {
@@ -124,6 +124,7 @@ func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []ap
 			return nil
 		}
 	}
+	return nil
 }
 
 func (b *Backend) decide(q rpc.Question) api.Answer {

@@ -17,9 +17,11 @@ const firstPause = 2 * time.Millisecond
 
 // caller is one HTTP/1.1 connection. It waits for each reply before it sends another request.
 type caller struct {
-	addr   string
-	deck   *deck
-	random *rand.Rand
+	addr string
+	// authorization is a whole line of the header, or empty.
+	authorization string
+	deck          *deck
+	random        *rand.Rand
 
 	conn          net.Conn
 	in            *bufio.Reader
@@ -101,7 +103,7 @@ func (c *caller) compose(cards []*card) {
 
 func (c *caller) exchange() error {
 	c.request = fmt.Appendf(c.request[:0], "POST / HTTP/1.1\r\nHost: %s\r\nUser-Agent: meridian\r\nAccept: application/json\r\n"+
-		"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", c.addr, len(c.body), c.body)
+		"%sContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", c.addr, c.authorization, len(c.body), c.body)
 	if _, err := c.conn.Write(c.request); err != nil {
 		return err
 	}

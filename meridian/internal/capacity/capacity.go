@@ -44,6 +44,8 @@ type Options struct {
 	// Chains and Validator are URLs, as http://host:port.
 	Chains    []string
 	Validator string
+	// Key, if set, is from `belay keys issue`. Without one, the search finds the public's share of the validator.
+	Key string
 	// Batch is the checks in a request. One is a plain interop_checkAccessList call, as an
 	// OP Stack node makes. More are belay_check calls, half of them with access lists.
 	Batch int

@@ -35,6 +35,9 @@ func newGenerator(o Options, feeds []*feed.Follower) *generator {
 	g := &generator{Options: o, deck: newDeck(o.Plan, feeds)}
 	for i := range o.Connections {
 		g.callers = append(g.callers, newCaller(o.Validator, o.Batch, g.deck, rand.New(rand.NewPCG(o.Plan.Workload.Seed, uint64(i)))))
+		if o.Key != "" {
+			g.callers[i].authorization = "Authorization: Bearer " + o.Key + "\r\n"
+		}
 	}
 	return g
 }
