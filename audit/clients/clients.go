@@ -27,7 +27,8 @@ const patience = 20 * time.Second
 type Clients struct {
 	recorder *record.Recorder
 	world    *world.World
-	all      []*client
+	all      []*client // the voters, then the reader
+	voters   []*client // only they take an operator's orders
 	running  sync.WaitGroup
 
 	mu      sync.Mutex
@@ -65,6 +66,7 @@ func New(recorder *record.Recorder, w *world.World, c *cluster.Cluster) (*Client
 		}
 		cs.all = append(cs.all, one)
 	}
+	cs.voters = cs.all[:len(c.Voters)]
 	return cs, nil
 }
 
@@ -92,9 +94,11 @@ func (c *client) every(ctx context.Context, period time.Duration, ask func(conte
 }
 
 // everywhere runs f for every validator at once, and waits.
-func (cs *Clients) everywhere(f func(*client)) {
+func (cs *Clients) everywhere(f func(*client)) { atEach(cs.all, f) }
+
+func atEach(clients []*client, f func(*client)) {
 	var all sync.WaitGroup
-	for _, c := range cs.all {
+	for _, c := range clients {
 		all.Go(func() { f(c) })
 	}
 	all.Wait()

@@ -59,20 +59,22 @@ func (cs *Clients) TryWire(ctx context.Context) {
 		c.exchange(ctx, "a block of an unknown chain", "-320501", c.public, "belay_block", "999", "0x1")
 		c.exchange(ctx, "the exposure of a final block", "-32011", c.public, "belay_exposure", record.FirstChain, hexutil.Uint64(final.Number))
 		c.exchange(ctx, "the API describes itself", "done", c.public, "rpc.discover")
-		c.exchange(ctx, "the admin listener serves the public methods", "null", c.admin, op, list, "finalized", executing)
 	})
-	for _, c := range cs.all {
+	reader := cs.all[len(cs.voters)]
+	reader.exchange(ctx, "a reader does not take the voters' secret", "HTTP 401", reader.admin, "admin_halt", object{"reason": "reader"})
+	for _, c := range cs.voters {
+		c.exchange(ctx, "the admin listener serves the public methods", "null", c.admin, op, list, "finalized", executing)
 		c.exchange(ctx, "the failsafe is set", "done", c.admin, "admin_setFailsafeEnabled", true)
 		halted(true, "-320602")
 		c.exchange(ctx, "the failsafe is cleared", "done", c.admin, "admin_setFailsafeEnabled", false)
 		halted(false, "null")
 	}
 
-	// One chain's halt, asked for at every validator with one key, beside a halt of all.
+	// One chain's halt, asked for at every voter with one key, beside a halt of all.
 	var number hexutil.Uint64
 	first, request := cs.all[0], object{"reason": "one chain", "chainID": record.LastChain, "key": "once"}
 	first.admin.CallContext(ctx, &number, "admin_halt", request) //nolint:errcheck // The number stays 0, which fails the next exchange.
-	cs.everywhere(func(c *client) {
+	atEach(cs.voters, func(c *client) {
 		c.exchange(ctx, "the same key gives the same halt", fmt.Sprintf("%q", number), c.admin, "admin_halt", request)
 	})
 	first.exchange(ctx, "all chains are halted", "done", first.admin, "admin_halt", object{"reason": "all chains"})

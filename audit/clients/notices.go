@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -23,13 +24,16 @@ func (c *client) readNotices(ctx context.Context, after uint64) (last uint64) {
 	return after + uint64(len(page.Notices))
 }
 
+// readNoticesUpTo asks again and again, since a page may be short.
+func (c *client) readNoticesUpTo(ctx context.Context, after, goal uint64) {
+	for last := c.readNotices(ctx, after); after < last && last < goal; {
+		after, last = last, c.readNotices(ctx, last)
+	}
+}
+
 // ReadAllNotices has every validator serve every notice, from the first.
 func (cs *Clients) ReadAllNotices(ctx context.Context) {
-	cs.everywhere(func(c *client) {
-		for after, last := uint64(0), c.readNotices(ctx, 0); last > after; {
-			after, last = last, c.readNotices(ctx, last)
-		}
-	})
+	cs.everywhere(func(c *client) { c.readNoticesUpTo(ctx, 0, math.MaxUint64) })
 }
 
 func (c *client) subscribe(ctx context.Context) {

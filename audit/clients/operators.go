@@ -21,7 +21,7 @@ const (
 	heldPrefix       = "held "
 )
 
-// Operate has several operators halt and resume, each through any validator, until the context ends.
+// Operate has several operators halt and resume, each through any voter, until the context ends.
 func (cs *Clients) Operate(ctx context.Context) {
 	var all sync.WaitGroup
 	for range operators {
@@ -37,10 +37,10 @@ func (cs *Clients) Operate(ctx context.Context) {
 func (cs *Clients) operateOnce(ctx context.Context) {
 	// Most halts cover one chain, and leave the others' checks something to get wrong.
 	halt := record.Halt{ChainID: pick([]record.ChainID{0, 901, 902, 903, 904, 904, 904, 904}), Reason: rand.Text()}
-	if number, ok := pick(cs.all).halt(ctx, halt); ok {
+	if number, ok := pick(cs.voters).halt(ctx, halt); ok {
 		time.Sleep(mathrand.N(200 * time.Millisecond))
-		pick(cs.all).resume(ctx, number)
-		pick(cs.all).resume(ctx, max(1, number-mathrand.N[hexutil.Uint64](3))) // late, or somebody else's
+		pick(cs.voters).resume(ctx, number)
+		pick(cs.voters).resume(ctx, max(1, number-mathrand.N[hexutil.Uint64](3))) // late, or somebody else's
 	}
 	time.Sleep(mathrand.N(3 * time.Second))
 	cs.ResumeAll(ctx)
@@ -48,7 +48,7 @@ func (cs *Clients) operateOnce(ctx context.Context) {
 
 // ResumeAll tries to lift whatever halts some validator last showed, but for those of Hold.
 func (cs *Clients) ResumeAll(ctx context.Context) {
-	c := pick(cs.all)
+	c := pick(cs.voters)
 	cs.mu.Lock()
 	halts := cs.latest[c.validator.Name].Halts
 	cs.mu.Unlock()
@@ -73,7 +73,7 @@ func (cs *Clients) Hold(ctx context.Context, via string) (release func()) {
 		halts := cs.latest[via].Halts
 		cs.mu.Unlock()
 		for _, h := range halts {
-			for tries := 0; strings.HasPrefix(h.Reason, heldPrefix) && tries < 10 && !pick(cs.all).resume(ctx, h.Number); {
+			for tries := 0; strings.HasPrefix(h.Reason, heldPrefix) && tries < 10 && !pick(cs.voters).resume(ctx, h.Number); {
 				tries++
 			}
 		}

@@ -28,7 +28,7 @@ func (c *client) readStatus(ctx context.Context) {
 	}
 	c.mu.Unlock()
 	if s.Notice > before.Notice {
-		c.readNotices(ctx, uint64(before.Notice))
+		c.readNoticesUpTo(ctx, uint64(before.Notice), uint64(s.Notice))
 	}
 	for _, chain := range s.Chains {
 		c.world.Obey(chain.ChainID, chain.Rebuild)
@@ -55,7 +55,7 @@ func (cs *Clients) Agree(since record.Time, fits func(*truth.View) bool, agreed 
 // Leader gives the name of a validator that some validator takes for the leader, if any does.
 func (cs *Clients) Leader(ctx context.Context) string {
 	var node struct{ Leader string }
-	pick(cs.all[:len(cs.all)-1]).read(ctx, &node, "belay_node")
+	pick(cs.voters).read(ctx, &node, "belay_node")
 	return node.Leader
 }
 

@@ -34,7 +34,7 @@ func Start(belay, dir string, voters int, recorder *record.Recorder) (*Cluster, 
 		"--voter", "127.0.0.1" + strings.Repeat(",127.0.0.1", voters-1), "--reader", "127.0.0.1",
 	}
 	for _, id := range record.Chains {
-		args = append(args, "--chain", world.URL(id))
+		args = append(args, "--chain", world.URL(id), "--block-time", fmt.Sprintf("%d=0", id))
 	}
 	if out, err := exec.Command(belay, args...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("belay init: %w\n%s", err, out)
@@ -75,11 +75,7 @@ func (v *Validator) prepare() error {
 	if listen == nil {
 		return fmt.Errorf("%s: no listeners in its configuration", v.Name)
 	}
-	v.RPC, v.Admin, v.private = listen[1], listen[2], listen[3:]
-	seat := regexp.MustCompile(`- name: ` + v.Name + `\s+peer: \S+\s+raft: (\S+)\s+etcd: (\S+)`)
-	if found := seat.FindStringSubmatch(string(config)); found != nil {
-		v.private = append(v.private, found[1:]...)
-	}
+	v.RPC, v.Admin, v.peer = listen[1], listen[2], listen[3]
 	v.namespace, err = newNamespace()
 	return err
 }
@@ -90,10 +86,8 @@ func (c *Cluster) wire(v *Validator) (err error) {
 		err = errors.Join(err, c.relay(v, world.Address(id), world.Address(id), outside))
 	}
 	for _, other := range c.All {
-		for _, address := range other.private {
-			if other != v {
-				err = errors.Join(err, c.relay(v, other.Name, address, other.Dial))
-			}
+		if other != v {
+			err = errors.Join(err, c.relay(v, other.Name, other.peer, other.Dial))
 		}
 	}
 	return err

@@ -22,7 +22,7 @@ type Validator struct {
 	RPC, Admin string // addresses, for Dial
 
 	belay, dir string
-	private    []string // the addresses that its peers use
+	peer       string // the address that the other validators use
 	namespace  namespace
 	recorder   *record.Recorder
 	process    *os.Process

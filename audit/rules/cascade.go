@@ -65,8 +65,7 @@ var cascade = []rule{
 
 	each("cascade: a block that a notice replaced is reported invalid or rolled back", reports, func(e *evidence, r *record.BlockReport) finding {
 		b := e.Blocks[r.Asked]
-		at, undone := e.undoneAt(b, r.Sent)
-		if !undone || e.reached(b, record.LocalUnsafe, at, r.Received) {
+		if !e.undone(b, r.Call) {
 			return irrelevant
 		}
 		if b.Doomed <= r.Sent && b.RolledBack == record.Never && e.lastReplacedBy(b, r.Sent) {

@@ -138,16 +138,27 @@ func (e *evidence) fallen(b *truth.Block, from, to record.Time) bool {
 	})
 }
 
-// undoneAt gives the last time before another that anyone first received a notice replacing b or an ancestor.
-func (e *evidence) undoneAt(b *truth.Block, before record.Time) (at record.Time, undone bool) {
-	for ; b != nil && (b.Doomed != record.Never || b.RolledBack != record.Never || !e.Now().Canonical.Covers(b)); b = b.Below() {
-		for _, n := range e.named[b] {
-			if n.Received < before {
-				at, undone = max(at, n.Received), true
+// undone tells whether anyone had a notice that replaced b or an ancestor
+// before a call was sent, and b had not returned when it was answered.
+func (e *evidence) undone(b *truth.Block, call record.Call) bool {
+	for first := b; first != nil && (first.Doomed != record.Never || first.RolledBack != record.Never || !e.Now().Canonical.Covers(first)); first = first.Below() {
+		for _, n := range e.named[first] {
+			if n.Received < call.Sent && !e.returned(b, n, call.Received) {
+				return true
 			}
 		}
 	}
-	return at, undone
+	return false
+}
+
+// returned tells whether b was sound and canonical again, after a notice and
+// by a time, and was then posted or under a block that the notice did not name.
+func (e *evidence) returned(b *truth.Block, n notice, by record.Time) bool {
+	i := slices.IndexFunc(n.Chains, func(f record.Fall) bool { return f.ChainID == b.Chain })
+	last := e.block(n.Chains[i].LastReplaced)
+	return e.ever(n.Received, by, func(v *truth.View) bool {
+		return v.Level[record.LocalUnsafe].Covers(b) && (v.Settled.Covers(b) || last == nil || !last.Covers(v.Canonical[b.Chain]))
+	})
 }
 
 // before gives, of each validator, the last status that was received before a time.

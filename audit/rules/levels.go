@@ -62,8 +62,7 @@ var order = []rule{
 	each("order: whoever shows a notice's number can serve it", pages, func(e *evidence, p *record.Page) finding {
 		for _, s := range e.before(p.Sent) {
 			if s.Validator == p.Validator && uint64(s.Notice) > p.After && !p.Pushed {
-				want := min(uint64(s.Notice)-p.After, pageSize)
-				return demand(uint64(len(p.Notices)) >= want, "%d notices after %d, having shown %d", len(p.Notices), p.After, s.Notice)
+				return demand(len(p.Notices) > 0, "no notice after %d, having shown %d", p.After, s.Notice)
 			}
 		}
 		return irrelevant
@@ -75,7 +74,7 @@ var order = []rule{
 				return demand(false, "notice %d in place %d after %d", n.Number, i, p.After)
 			}
 		}
-		return demand(len(p.Notices) <= pageSize, "%d notices in a page", len(p.Notices))
+		return fine
 	}, func(_ *evidence, p *record.Page) { p.After++ }),
 
 	each("order: a notice is the same everywhere, and after restarts", pages, func(e *evidence, p *record.Page) finding {
@@ -90,8 +89,6 @@ var order = []rule{
 		p.Notices[0].Fault.Block.Number++
 	}),
 }
-
-const pageSize = 64
 
 func same(a, b record.Notice) bool {
 	return a.Number == b.Number && a.Cause == b.Cause && a.Fault == b.Fault && slices.EqualFunc(a.Chains, b.Chains, func(x, y record.Fall) bool {

@@ -82,8 +82,7 @@ var verdict = []rule{
 
 	neverValid("verdict: never valid once anyone has the notice that undid the log", func(e *evidence, c *record.Check) bool {
 		return e.anyMessage(c, func(b *truth.Block) bool {
-			at, undone := e.undoneAt(b, c.Sent)
-			return b.Published > c.Received || undone && !e.reached(b, record.LocalUnsafe, at, c.Received)
+			return b.Published > c.Received || e.undone(b, c.Call)
 		})
 	}),
 

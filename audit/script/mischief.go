@@ -77,6 +77,7 @@ var mischief = []scene{
 			s.world.SettleOthers(world.Source, 0)
 			s.agree(func(*truth.View) bool { return true })
 			s.world.Reorganize(1)
+			s.comeBack(world.Source)
 			s.calm()
 			s.world.Ignore(world.Source, false)
 		})
@@ -101,7 +102,15 @@ func (s *stage) leaveAndReturn(id record.ChainID) {
 		left := s.world.RollBack(id, 4, world.Different)
 		s.calm()
 		s.world.Return(left)
+		s.comeBack(id)
 	})
+}
+
+// comeBack leaves a chain on blocks that a notice rolled back, which must not
+// return yet. It then builds the new block under which they do.
+func (s *stage) comeBack(id record.ChainID) {
+	s.wait(6)
+	s.world.Extend(id)
 }
 
 // blow strikes the chains in the middle of a fault.

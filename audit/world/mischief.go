@@ -68,6 +68,14 @@ func (w *World) Return(head common.Hash) {
 	w.change(func() { w.leave(w.chains[w.blocks[head].Chain], w.blocks[head]) })
 }
 
+// Extend has a chain build one block that consumes nothing, even while the world is frozen.
+func (w *World) Extend(id record.ChainID) {
+	w.change(func() {
+		w.time++
+		w.chains[id].head = w.seal(w.plain(&w.chains[id].head.Block, w.time))
+	})
+}
+
 // Forgeries are the ways to spoil a message.
 var Forgeries = []func(*record.Message){
 	func(m *record.Message) { m.Payload[31] ^= 1 },
