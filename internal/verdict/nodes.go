@@ -127,7 +127,9 @@ func (n *Nodes) Finalized(b Branch, w Window) uint64 {
 func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 	head := agreed.At(agreed.Top)
 	had := func(r *Reading) bool {
-		return r.Tip == head || r.recorded.value <= agreed.Revision && !r.recorded.at.Before(w.Since)
+		return r.Tip == head || slices.ContainsFunc(r.recorded[:], func(by since[uint64]) bool {
+			return by.value <= agreed.Revision && !by.at.Before(w.Since)
+		})
 	}
 	if n.Concur(w, had) {
 		return true

@@ -51,8 +51,9 @@ type Reading struct {
 	// dips has the heads below its peak that it has come down to, highest first.
 	dips []dip
 
-	// By recorded.at, the node had no block beyond those of revision recorded.value.
-	recorded since[uint64]
+	// At each of these times, the node had no block beyond those of that revision. The
+	// second is the revision before, for a question whose state is a moment older than the reading.
+	recorded [2]since[uint64]
 	// ahead is a head that it showed before that was agreed.
 	ahead since[api.Block]
 }
@@ -148,17 +149,25 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 func (r *Reading) noteRecorded(agreed Agreed) {
 	switch {
 	case r.Tip == agreed.At(agreed.Top):
-		r.recorded, r.ahead = since[uint64]{agreed.Revision, r.Asked}, since[api.Block]{}
+		r.record(agreed.Revision, r.Asked)
+		r.ahead = since[api.Block]{}
 		return
 	case r.ahead.at.IsZero():
 	case agreed.Has(r.ahead.value):
-		r.recorded = since[uint64]{agreed.Revision, r.ahead.at}
+		r.record(agreed.Revision, r.ahead.at)
 	case r.Has(r.ahead.value):
 		return
 	}
 	if r.ahead = (since[api.Block]{}); !agreed.Has(r.Tip) && r.Tip.Number > agreed.Final {
 		r.ahead = since[api.Block]{r.Tip, r.Asked}
 	}
+}
+
+func (r *Reading) record(revision uint64, at time.Time) {
+	if revision != r.recorded[0].value {
+		r.recorded[1] = r.recorded[0]
+	}
+	r.recorded[0] = since[uint64]{revision, at}
 }
 
 // InStep reports whether the node held every live block that was agreed when it was asked.

@@ -232,3 +232,16 @@ func TestANodeThatNeverShowedABlockCannotRollItBack(t *testing.T) {
 	s.shows(s.blocks[1], 3*dipLasts)
 	s.want(next, 0)
 }
+
+func TestAReadingStillServesTheStateBeforeTheLast(t *testing.T) {
+	s := newScene(t, 1)
+	s.shows(s.blocks[1], tick)
+	before, asked := s.agreed(), s.now
+	s.shows(s.child(s.blocks[1], s.now), 3*tick)
+	if !s.nodes.Recorded(before, Window{Since: asked, Now: s.now}) {
+		t.Error("it has forgotten that the node had nothing more then")
+	}
+	if s.nodes.Recorded(before, Window{Since: s.now, Now: s.now, MayTrail: true}) {
+		t.Error("the older state is taken to hold the new block")
+	}
+}
