@@ -7,8 +7,9 @@ import (
 	"github.com/meridian-network/belay/meridian/meridiantest"
 )
 
-// TestChaos has a seed with five voters (3), and two that once failed. regressions_test.go has the rest.
-func TestChaos(t *testing.T) { wantChaosSurvived(t, map[int][]int{1: {1, 3, 4}}) }
+// TestChaos has a seed with five voters (3), two that once failed, and one with faults of nodes (100003).
+// regressions_test.go has the rest.
+func TestChaos(t *testing.T) { wantChaosSurvived(t, map[int][]int{1: {1, 3, 4, 100003}}) }
 
 func wantChaosSurvived(t *testing.T, seedsByRounds map[int][]int) {
 	forEachSeed(t, seedsByRounds, func(t *testing.T, dir string, args []string) {

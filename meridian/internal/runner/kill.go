@@ -88,11 +88,14 @@ func (r *run) harmDisk(n *node, f *firing) (string, error) {
 		return fmt.Sprintf(", and got its disk of %v ago", time.Since(old.taken).Round(time.Second)), old.Restore(data)
 	case workload.DiskDamaged:
 		files, err := fault.Damage(data, rand.New(rand.NewPCG(r.Workload.Seed, uint64(f.At))))
-		if err == nil && files == 0 {
+		if err == nil && files == 0 && n.emptied {
+			return ", and its disk was still empty from an earlier kill", nil
+		} else if err == nil && files == 0 {
 			err = errors.New("its disk held nothing to damage")
 		}
 		return fmt.Sprintf(", and %d of its files were damaged", files), err
 	}
+	n.emptied = true
 	return ", and its disk was emptied", fault.Empty(data)
 }
 

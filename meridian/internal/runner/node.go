@@ -31,8 +31,10 @@ type node struct {
 
 	crashes atomic.Int64
 
-	// disk is held while a validator's data folder is copied or harmed.
-	disk sync.Mutex
+	// disk is held while a validator's data folder is copied or harmed. It guards emptied,
+	// which says that some event has emptied that folder.
+	disk    sync.Mutex
+	emptied bool
 
 	mu sync.Mutex
 	// process is nil unless the node has been launched, and kills is zero.
