@@ -25,6 +25,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 ## Following the chains
 
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
+- [Announcing and abandoning](announcing.md): what it is worth to be told of a rewind, and to stop waiting for a dead chain.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.

@@ -96,4 +96,4 @@ answered. The model could not have found that, as it was written afterwards; an 
 ## The price
 
 A rollback that nobody announces is reported 50 ms after its first rival block, and no longer at the rewind. In `smoke.yaml`, whose
-chains rebuild after 100 ms, the cascade went from 3 ms to 154 ms.
+chains rebuild after 100 ms, the cascade went from 3 ms to 154 ms. [Announcing and abandoning](announcing.md) has more.
