@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
@@ -37,7 +39,6 @@ const (
 
 const (
 	meshPath    = "/mesh"
-	warnEvery   = time.Minute
 	redialPause = 50 * time.Millisecond
 )
 
@@ -135,7 +136,7 @@ func (m *Mesh) Close() {
 
 func (m *Mesh) keepDialing(ctx context.Context, t target) {
 	path := meshPath + "?" + url.Values{"from": {m.name}, "to": {t.name}}.Encode()
-	var warnedAt time.Time
+	warning := rate.Sometimes{Interval: time.Minute}
 	for ok := true; ok; ok = sleep.For(ctx, redialPause) {
 		if l := m.link(t.name); l != nil {
 			sleep.Unless(ctx, time.Hour, l.closed)
@@ -146,9 +147,8 @@ func (m *Mesh) keepDialing(ctx context.Context, t target) {
 		cancel()
 		if err == nil {
 			m.adopt(t.name, m.name, conn)
-		} else if ctx.Err() == nil && time.Since(warnedAt) > warnEvery && !isNetworkFault(err) {
-			warnedAt = time.Now()
-			slog.Warn("cannot connect to a peer", "peer", t.name, "error", err)
+		} else if ctx.Err() == nil && !isNetworkFault(err) {
+			warning.Do(func() { slog.Warn("cannot connect to a peer", "peer", t.name, "error", err) })
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/peer"
@@ -101,6 +103,8 @@ type Log struct {
 	waiters  map[protocol.RequestID]chan<- protocol.Result
 	diskWork chan func() // the engine asks for one thing at a time, so a send never waits
 
+	fetchWarning rate.Sometimes
+
 	life    context.Context
 	end     context.CancelCauseFunc
 	workers sync.WaitGroup
@@ -124,6 +128,7 @@ func Open(cfg Config) (*Log, error) {
 	l := &Log{
 		cfg: cfg, folder: folder, engine: protocol.New(time.Now(), settings, folder.State),
 		waiters: map[protocol.RequestID]chan<- protocol.Result{}, diskWork: make(chan func(), 1),
+		fetchWarning: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	l.life, l.end = context.WithCancelCause(context.Background())
 	l.start(settings.TickInterval())

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -52,7 +53,12 @@ func runChild(encoded string) {
 	}
 	cfg, machine := spec.config(), &tape{}
 	cfg.Mux, cfg.Logger = http.NewServeMux(), slog.New(slog.NewTextHandler(os.Stderr, nil)).With("name", cfg.Name)
-	l, _, err := serve(cfg, machine, func(err error) { log.Fatal("FOLLOW FAILED: ", err) })
+	l, _, err := serve(cfg, machine, func(err error) {
+		if errors.Is(err, syscall.EIO) {
+			log.Fatal("its disk has lost power before it: ", err)
+		}
+		log.Fatal("FOLLOW FAILED: ", err)
+	})
 	if err != nil {
 		log.Fatal(err)
 	}

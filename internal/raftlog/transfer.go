@@ -39,7 +39,7 @@ func (l *Log) fetchCheckpoint(fetch *protocol.Fetch) {
 	if log, err := l.download(fetch); err == nil {
 		checkpoint = log.Checkpoint
 	} else if l.life.Err() == nil {
-		l.cfg.Logger.Warn("cannot fetch a checkpoint yet", "from", fetch.From, "error", err)
+		l.fetchWarning.Do(func() { l.cfg.Logger.Warn("cannot fetch a checkpoint yet", "from", fetch.From, "error", err) })
 	}
 	l.step(func(now time.Time) { l.engine.Fetched(now, fetch, checkpoint) })
 }

@@ -47,8 +47,8 @@ func (e *Engine) setTime(now time.Time) {
 		for _, p := range e.peers {
 			p.heardAt = p.heardAt.Add(slept)
 		}
-		if e.member != nil {
-			e.member.stuckSince = time.Time{} // the others may have lacked nothing but its vote
+		if m := e.member; m != nil && !m.stuckSince.IsZero() {
+			m.stuckSince = m.stuckSince.Add(slept) // the others may have lacked nothing but its vote
 		}
 	}
 	e.now = now
