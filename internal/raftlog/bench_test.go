@@ -80,6 +80,7 @@ func BenchmarkAppendToApply(b *testing.B) {
 			_, followers := byRole(nodes)
 			nodes = append(nodes, newReader(b, "r", nodes))
 			start(nodes[3])
+			nodes[3].caughtUp()
 			ctx, cancel := context.WithCancel(context.Background())
 			defer cancel()
 			machines := make([]arrivals, len(nodes))

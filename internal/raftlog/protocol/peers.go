@@ -143,7 +143,11 @@ func (e *Engine) sendStatus() {
 		if !e.trusts(p.name) || !e.trusts(e.cfg.Name) {
 			timeout *= readerSlack
 		}
-		if changed || e.now.Sub(p.sentAt) >= timeout/beatsPerTimeout-e.cfg.TickInterval()/2 {
+		interval := timeout / beatsPerTimeout
+		if p.status == nil { // its stream may be about to open
+			interval = e.cfg.TickInterval()
+		}
+		if changed || e.now.Sub(p.sentAt) >= interval-e.cfg.TickInterval()/2 {
 			p.sentAt = e.now
 			e.out.Messages = append(e.out.Messages, Envelope{p.name, &Message{From: e.cfg.Name, To: p.name, Status: e.statusFor(p.name, timeout)}})
 		}
