@@ -28,7 +28,7 @@ func run(t testing.TB, name string, args ...string) {
 // startSlow starts a validator whose every sync takes that much longer.
 func (p *process) startSlow(delay time.Duration) {
 	self, wrapper := os.Args[0], filepath.Join(p.t.TempDir(), "slow")
-	const script = "#!/bin/sh\nexec strace -f --seccomp-bpf -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=%d %s\n"
+	const script = "#!/bin/sh\nexec strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=%d %s\n"
 	must(p.t, os.WriteFile(wrapper, fmt.Appendf(nil, script, delay.Microseconds(), self), 0o700))
 	os.Args[0] = wrapper
 	defer func() { os.Args[0] = self }()

@@ -90,6 +90,11 @@ func holdBack(which func(*protocol.Message) bool, w *world) (held *[]*protocol.M
 
 func joins(m *protocol.Message) bool { return m.Join != nil }
 
+func acknowledges(m *protocol.Message) bool {
+	var message raftpb.Message
+	return proto.Unmarshal(m.Raft, &message) == nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+}
+
 // The voter that bootstraps has a quorum of one, until others rejoin.
 func TestABootstrappedVoterServesNothingAlone(t *testing.T) {
 	w, v := serving(t, 3, 1)
@@ -187,8 +192,7 @@ func TestAMemberWhoseAcknowledgementOfACheckpointIsLostStillRejoins(t *testing.T
 	start(v[3])
 	lost := false
 	w.intercept = func(m *protocol.Message) bool {
-		var message raftpb.Message
-		first := !lost && m.From == "r0" && proto.Unmarshal(m.Raft, &message) == nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+		first := !lost && m.From == "r0" && acknowledges(m)
 		lost = lost || first
 		return first
 	}
@@ -273,17 +277,46 @@ func TestALeaderIsElectedOverLinksSlowerThanTheTimeout(t *testing.T) {
 	w.wantAll(rest...)
 }
 
-// Overload builds up: each validator stalls again and again, for longer and longer, up to five timeouts.
+// Overload builds up: some validators stall again and again, for longer and longer, up to five timeouts.
 func TestOverloadSetsOffNoElection(t *testing.T) {
-	w, v := serving(t, 3, 0)
-	for stall := 30 * ms; w.now < time.Minute; stall = min(stall*11/10, 5*timeout) {
-		for _, one := range v {
-			one.pause(stall/2 + w.upTo(stall/2))
+	for _, who := range []string{"all", "the leader", "the followers"} {
+		w, v := serving(t, 3, 0)
+		leader, rest := w.leader()
+		for stall := 50 * ms; w.now < 30*time.Second; stall = min(stall*11/10, 5*timeout) {
+			for _, one := range map[string][]*validator{"all": v, "the leader": {leader}, "the followers": rest}[who] {
+				one.pause(stall/2 + w.upTo(stall/2))
+			}
+			w.run(stall + w.upTo(timeout))
 		}
-		w.run(stall + w.upTo(timeout))
+		if w.wantAll(v...); w.counts["standing for election"] > 0 {
+			w.fail("with %s overloaded, there was an election", who)
+		}
 	}
-	if w.wantAll(v...); w.counts["standing for election"] > 0 {
-		w.fail("there was an election")
+}
+
+func TestNoCheckpointIsGivenToAMemberOfAnEarlierTerm(t *testing.T) {
+	w, v := serving(t, 3, 0)
+	status := v[0].engine.Status()
+	fetch := protocol.Fetch{Generation: status.Generation, Term: status.Term}
+	if v[0].engine.CheckpointFor(fetch) == nil {
+		w.fail("none is given in the same term")
+	}
+	if fetch.Term--; v[0].engine.CheckpointFor(fetch) != nil {
+		w.fail("one is given")
+	}
+}
+
+func TestANewLeaderChangesNoRosterBeforeItHasCommittedAnEntry(t *testing.T) {
+	w, v := serving(t, 3, 1)
+	w.run(time.Second)
+	old, _ := w.leader()
+	holdBack(acknowledges, w)
+	kill(old, v[3])
+	start(v[3])
+	leader, _ := w.leader()
+	w.run(time.Second)
+	if last := leader.disk.log.Entries[len(leader.disk.log.Entries)-1]; last.GetTerm() != leader.engine.Status().Term || len(last.GetData()) > 0 {
+		w.fail("its log ends with %v, and not with its term's empty entry", last)
 	}
 }
 
