@@ -3,20 +3,46 @@
 ## The problem
 Millions of answers must each be held against a truth that moves, by a model that shares nothing with the
 validator. `meridian/internal/judge` was written from [the promises](../docs/promises.md), without reading
-`internal/safety` or `internal/validator`.
+the code that decides: `internal/safety`, `verdict`, `ingest` or `validator`.
 
 ## The model
 Every consumed message is compared with every block that ever stood at the height that it names. The chains' and
 settlement's records are then replayed in order of time, which gives each block its true level at every moment.
 An answer is right if it was right at some moment between its sending and its receipt, widened by the stated
-clock error. The eight promises are split into 24 rules, which `report.json` tallies one by one.
+clock error. The ten promises are split into 39 rules, which `report.json` tallies one by one.
 
 **Where two outcomes are allowed.** If a log vanishes and later reappears, its consumer may stand or fall. Two designs
 were weighed on paper. Keeping a "may have fallen" truth beside a "must have fallen" one fails because the doubt spreads to every
 descendant and consumer, for ever: after one such block, containment is never examined again. So the doubt stays on the one
 block, as an *excuse*. If a notice names that block, it falls, with all that follows; if none does, it stands.
 
+## Several nodes
+
+With one node, a chain was either in reach or not, and a notice could only follow the truth. The promise `nodes` changed both.
+
+**Health comes from what a node showed, not from the workload.** The judge could have worked a node's head out from the events: frozen here,
+9 s behind there. That would copy the simulator into the judge, and be wrong whenever a busy machine delays a replica. So every node records
+each head that it shows. The times in which it was frozen, or over 1 s behind, become faults like any other, and the old machinery
+for "who surely, or maybe, reached whom" needed only to count to `agree`.
+
+**Three outcomes, one mechanism.** A notice may now undo blocks that are still on their chain: it took a rollback back, its sequencer's node
+stayed low for 8 s, or it was abandoned. In each case the judge first decides, from the records alone, whether the notice was allowed. If so it
+*holds* those blocks: they fall, with all that follows, and return once they are posted or `agree` nodes show a new block on top. The old rules then
+need no exceptions. The other design, weighed on paper, kept the truth as published and listed the times in which each rule must look away.
+Every rule would have needed that list, and the held blocks' consumers would have been left out of it.
+
+**An excuse now expires.** A consumer whose source comes back may stand. But nobody can know that it will come back, so after 10 s its chain must have been told.
+
+**A retry has no recorded cause.** "Nothing that the others do causes a retry" is judged by elimination: the answer had been true for 2 s, every source had
+enough healthy nodes, some node was faulty, and no validator had been disturbed lately. A stall of the machine itself would be blamed on the node.
+The rule was left that strict, and it earned it. It found a 25 ms limit on waiting for a poll, and a retry at each settlement block when no node was spare.
+
 ## Readings of the promises
+- While a chain has truly gone back to blocks that a notice undid, their logs are retry, and never invalid. Abandoned logs may be invalid.
+- An announced rollback's clock starts when the announcement is acknowledged. Before any announcement or rival block, it runs only while the sequencer's node shows the rewind.
+- "Until then, the logs that they would displace are retry" gives no time. The judge allows a cascade's 10 s.
+- A check at local-unsafe "rests on" a rollback that makes its block invalid, so it too is never valid after 10 s.
+- A flood may not take the sequencers' p99 over 50 ms. That is demanded only if the same run keeps it outside floods.
 - A block published just after an unseen rollback may be called cross-unsafe until the notice, like those before it.
 - `cascade_ms` has rollbacks and settlement conflicts; forgeries and cycles are in `cascade_invalid_ms`. It is wall time:
   the promise's clock stops in a partition, but the figure does not. A stale valid is timed to its receipt. Only a block
@@ -45,6 +71,9 @@ through a 36 s run with a rollback, withheld batches, two partitions and a halt.
 | serves the previous status | fall-has-notice | 8 |
 | names one block too many | only-fallen-blocks | 2 |
 
+The rules for nodes were also tried on a validator that still believed its first node, with three configured. In `node-faults.yaml` it gave 8 false notices,
+259 levels on one node's word, and 331,352 retries with enough nodes healthy. The validator that followed had none, in 1.6 million tests of those rules.
+
 ## Cost
 Single runs, on a busy machine.
 
@@ -55,6 +84,9 @@ Single runs, on a busy machine.
 | `BenchmarkTruth`: 120 chains, 72 million messages, no checks | | 21 s on 4 cores, 2.7 GB |
 | The same, changed to 12 chains, an hour, 2,000 messages/s | | 2.4 s, 359 MB |
 
+The rules for nodes and `wait_ms` added about a fifth to the judge's CPU: 2.1 s for 1.8 s, on one history of 750,000 checks. `node-faults.yaml`, with
+2.2 million checks and 39 nodes, is judged in 6 s. The table's rows are from before them.
+
 A log is recorded as a 32-bit tag. Checks and polls are streamed, never kept. Judging each machine's checks where they
 lie was dropped: every machine would need all the facts, and copying those to 12 machines is more than copying everything
 to one. Gather the folders on one machine of the run, judge there, and fetch only the report.
@@ -64,8 +96,18 @@ to one. Gather the folders on one machine of the run, judge there, and fetch onl
   files. Such a history is now judged only up to the moment when its facts were read.
 - The rule keeps-up compared heights across branches. A validator 0.4 s into following a settled rival was flagged as 20 s
   behind the longer branch that had lost. The story "a level sticks on a settled rival of a longer branch" pins both sides.
+- A rollback with no notice counted as a cascade of 0 ms, which flattered the median. It is now left out and counted, or timed to the run's end if it needed one.
+- A posted block took a published one's place before anyone knew that it was sound, just as in the validator. Two models written from one
+  wrong sentence agree with each other.
+- Real runs found five more in the rules for nodes, and each now has a story. A lagging replica's view of a flapping chain was taken to be current.
+  Lagging replicas can bring a block back after its chain has left it. The later notices of an abandon's cascade were taken for new abandons.
+  Blocks built while a chain was abandoned could not fall. And retries were blamed on a spare node when the others were about to freeze, or on a flap in a chain that depended on it.
 
 ## What it does not test
+The simulator makes no oversize block, no blocks that share a timestamp, and no posted rival that consumes messages. The last two are judged only in hand-written stories.
+Posted rivals that depend on each other, or on a block that they displace, are not modelled. A validator that runs out of memory makes the run invalid, but is not counted under `isolation`.
+If `agree` nodes lie, the report says so, but still counts the wrong answers. Elections in a flood are not recorded.
+
 That a level never falls is tested against earlier statuses, not earlier check answers or `belay_block` replies.
 The paths and waits in `belay_block`, `belay_exposure`, and a notice's cause and `messagesLost` are not compared with the truth.
 A fallen block may be called either invalid or rolled back. Durability is demanded even if every disk that held a record was lost.

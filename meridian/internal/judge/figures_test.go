@@ -108,6 +108,7 @@ func TestARollbackWithNoNoticeIsNotFast(t *testing.T) {
 		}
 		report := s.at(15).judge()
 		near(t, "max", report.CascadeMs.Max, either(takenBack, 0, 14_000.0))
+		near(t, "least undone", float64(report.BlocksUndoneLeast), either(takenBack, 0, 1.0))
 		if report.CascadeMs.Count != either(takenBack, 0, 1) || report.RollbacksWithoutNotice != either(takenBack, 1, 0) {
 			t.Errorf("taken back %t: %+v, and %d without a notice", takenBack, report.CascadeMs, report.RollbacksWithoutNotice)
 		}

@@ -124,8 +124,8 @@ func (t *trial) countBlocks(r *Report) {
 		if len(b.named) > 0 || undone[b.parent] && len(b.falls) > 0 {
 			undone[b] = true
 		}
-		// A sound block that a chain gave up on a notice's word did not have to go.
-		if len(b.falls) > 0 && !b.falls[0].cascade.needless {
+		// A sound block that a chain gave up on a notice's word did not have to go, nor did one that came back unnoticed.
+		if len(b.falls) > 0 && !b.falls[0].cascade.needless && (undone[b] || b.fallen && !b.falls[0].cascade.flap) {
 			r.BlocksUndoneLeast++
 		}
 		if b.builtOnDoomed {
