@@ -333,7 +333,7 @@ components:
     ChainID: { type: string, pattern: "^(0x[0-9a-fA-F]{1,64}|[0-9]+)$" }
     Hash: { type: string, pattern: "^0x[0-9a-fA-F]{64}$" }
     Level: { enum: [local-unsafe, cross-unsafe, cross-safe, finalized] }
-    Cause: { enum: [rollback, invalid-message, cycle, settlement-conflict, settlement-reorg] }
+    Cause: { enum: [rollback, invalid-message, cycle, settlement-conflict, settlement-reorg, abandoned] }
     Block:
       type: [object, "null"]
       required: [number, hash]
