@@ -137,17 +137,18 @@ func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 	// One node gets each block first. Without this, the wait for the next node would be
 	// a retry whenever there is none to spare.
 	justAhead := func(r *Reading) bool { return r.Has(head) && w.Since.Sub(r.ahead.at) < MaxLag }
-	return w.MayTrail && n.Concur(w, func(r *Reading) bool { return had(r) || justAhead(r) }) && n.NewsSince(agreed, w.Now).IsZero()
+	if !w.MayTrail || !n.Concur(w, func(r *Reading) bool { return had(r) || justAhead(r) }) {
+		return false
+	}
+	shown, any := n.Concurred(agreed, Lately(w.Now))
+	return any && agreed.Has(shown.Head())
 }
 
-// NewsSince returns when Agree nodes had shown a block that an agreed branch lacks, or zero if they show none.
-func (n *Nodes) NewsSince(agreed Agreed, now time.Time) (since time.Time) {
-	if shown, any := n.Concurred(agreed, Lately(now)); any && shown.Head().Number > agreed.Final && !agreed.Has(shown.Head()) {
-		for _, r := range n.Readings {
-			if r.Has(shown.Head()) {
-				since = later(since, r.ahead.at)
-			}
-		}
+// NewsSince returns when a node last began to show blocks that were not agreed, or zero if none
+// shows any. If they are real, other nodes follow within MaxLag.
+func (n *Nodes) NewsSince() (since time.Time) {
+	for _, r := range n.Readings {
+		since = later(since, r.ahead.at)
 	}
 	return since
 }

@@ -222,11 +222,11 @@ func (w *Watcher) Await(ctx context.Context, since time.Time, all bool) {
 	}
 }
 
-// AwaitNews waits briefly if the nodes have just shown blocks that a state lacks, and
+// AwaitNews waits briefly if a node has just shown blocks that a state lacks, and
 // reports whether the agreed branch has changed since that state.
 func (w *Watcher) AwaitNews(ctx context.Context, state *safety.State) bool {
 	agreed := w.subject.agreed(state)
-	ctx, cancel := context.WithDeadline(ctx, w.Nodes().NewsSince(agreed, time.Now()).Add(patience))
+	ctx, cancel := context.WithDeadline(ctx, w.Nodes().NewsSince().Add(verdict.MaxLag))
 	defer cancel()
 	_, err := w.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return w.subject.agreed(s.State).Revision != agreed.Revision })
 	return err == nil
