@@ -14,7 +14,8 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 ## Agreeing and answering
 
-- [The engine of the agreed log](engine.md): a log in one etcd key, and a quick failover.
+- [The agreed log on raft](raft.md): a passive engine in place of an embedded etcd, held against it on the same tests.
+- [The first engine of the agreed log](engine.md): a log in one etcd key, and a quick failover.
 - [A voter that comes back](returning-voter.md): trusting no disk, and the model of that rule.
 - [The read path](read-path.md): floors against linearizable reads.
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.
@@ -33,7 +34,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 ## Running it
 
-- [Operations](operations.md): adding a chain, halting automatically, and changing seats.
+- [Operations](operations.md): adding a chain, halting automatically, and changing voters.
 - [Saying what is wrong](diagnosis.md): one diagnosis for every screen, and limits that are learned.
 - [The console and the report](console.md): legible at 120 chains, and without colour.
 - [Software that we did not write](real-software.md): what go-ethereum and viem turned up.

@@ -1,5 +1,7 @@
 # The engine of the agreed log
 
+*etcd has since been [replaced](raft.md). Its last commit is 7a20970, where the commands below run.*
+
 etcd was chosen at the outset, and no other engine was tried here. What had to be decided was how to keep a log
 in it, and how to lose as little time as possible with its leader.
 

@@ -1,5 +1,7 @@
 # A voter that comes back
 
+*This was written for the embedded etcd, and names its tests as of 7a20970. The rule [is the same on raft](raft.md). A seat is now called a voter, and a refounding a bootstrap.*
+
 **The problem.** Two of three voters hold a write, and stop. One returns with an old disk, beside the third. Stock etcd elects a leader
 and serves without the write: `TestWithoutTheGuardAnOldDiskLosesAnAcknowledgedWrite` shows it. An old disk looks like a normal restart.
 

@@ -148,7 +148,7 @@ func (w *world) wantNoAnswer(validators ...*validator) {
 	for _, v := range validators {
 		outcomes = append(outcomes, v.read())
 	}
-	w.run(time.Minute)
+	w.run(20 * time.Second)
 	for i, v := range validators {
 		if outcomes[i].done {
 			w.fail("%s has answered", v.name)

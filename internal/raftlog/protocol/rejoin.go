@@ -35,7 +35,7 @@ func (e *Engine) guide(generation uint64) (best *Status) {
 // comeBack ends a wait by the only two ways that are safe whatever the disk holds.
 func (e *Engine) comeBack() {
 	switch guide := e.guide(0); {
-	case guide != nil:
+	case guide != nil && guide.Leader != e.cfg.Name: // it may not yet have missed this validator's last life
 		// Whatever the old member voted or acknowledged, nobody expects this one to remember it.
 		e.enter("rejoining through " + guide.Leader)
 		e.wait, e.member, e.ledAt = nil, newMember(e.newID(), guide.Generation, raft.NewMemoryStorage(), 0), e.now

@@ -31,6 +31,7 @@ func heldByTwoAndOneSwapped(t *testing.T) (*world, []*validator) {
 }
 
 func TestWriteHeldByTwoSurvivesAnOldDisk(t *testing.T) {
+	t.Parallel()
 	w, v := heldByTwoAndOneSwapped(t)
 	v[1].awaitProblem("a report from v0")
 	w.wantNoAnswer(v[1:]...)
@@ -39,6 +40,7 @@ func TestWriteHeldByTwoSurvivesAnOldDisk(t *testing.T) {
 }
 
 func TestALogOutOfReachIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
 	w, v := heldByTwoAndOneSwapped(t)
 	v[0].loadError = errors.New("permission denied")
 	start(v[0])
@@ -49,6 +51,7 @@ func TestALogOutOfReachIsNotTakenForLost(t *testing.T) {
 }
 
 func TestFoundingNeedsEveryMark(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 3, 0)
 	w.validators[2].disk = disk{}
 	start(w.validators...)
@@ -57,6 +60,7 @@ func TestFoundingNeedsEveryMark(t *testing.T) {
 }
 
 func TestMostLogsLostIsLeftToTheOperator(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 0)
 	kill(v...)
 	v[0].disk, v[1].disk = disk{}, disk{}
@@ -66,6 +70,7 @@ func TestMostLogsLostIsLeftToTheOperator(t *testing.T) {
 }
 
 func TestRestartBesideADeadVoterWaitsForAll(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 0)
 	w.result(v[0].append("a"))
 	kill(v[0], v[1])
@@ -97,6 +102,7 @@ func acknowledges(m *protocol.Message) bool {
 
 // The voter that bootstraps has a quorum of one, until others rejoin.
 func TestABootstrappedVoterServesNothingAlone(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 1)
 	kill(v[:3]...)
 	holdBack(func(m *protocol.Message) bool { return joins(m) && m.From != "r0" }, w)
@@ -112,6 +118,7 @@ func TestABootstrappedVoterServesNothingAlone(t *testing.T) {
 // One voter bootstraps and gets nowhere. A copy of its disk comes back after another has bootstrapped and served.
 // The terms have a random part, so this is tried with several seeds.
 func TestAnAbandonedBootstrapCannotWinLater(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w := newWorld(t, seed, 3, 0)
 		v := w.validators
@@ -136,6 +143,7 @@ func TestAnAbandonedBootstrapCannotWinLater(t *testing.T) {
 
 // The voter that rejoins has the only copy of a write that will be left, so it must hold it at every moment.
 func TestARejoiningVoterKeepsItsOldLogUntilTheNewOneHoldsAll(t *testing.T) {
+	t.Parallel()
 	for moment := time.Duration(0); moment < 30*ms; moment += ms / 2 {
 		w, v := serving(t, 3, 0)
 		old := v[2].disk.copy()
@@ -153,6 +161,7 @@ func TestARejoiningVoterKeepsItsOldLogUntilTheNewOneHoldsAll(t *testing.T) {
 
 // While two of five voters are rejoining, two others make raft's quorum. Either one's disk is enough.
 func TestWriteHeldByTwoOfFiveSurvivesOnEither(t *testing.T) {
+	t.Parallel()
 	for lost := range 2 {
 		w, v := serving(t, 5, 0)
 		holdBack(func(m *protocol.Message) bool { return joins(m) && m.Join.Stored }, w)
@@ -169,6 +178,7 @@ func TestWriteHeldByTwoOfFiveSurvivesOnEither(t *testing.T) {
 }
 
 func TestADelayedJoinRemovesNobody(t *testing.T) {
+	t.Parallel()
 	w, _ := serving(t, 3, 0)
 	leader, rest := w.leader()
 	delayed := holdBack(joins, w)
@@ -187,6 +197,7 @@ func TestADelayedJoinRemovesNobody(t *testing.T) {
 }
 
 func TestAMemberWhoseAcknowledgementOfACheckpointIsLostStillRejoins(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 1)
 	kill(v[3])
 	start(v[3])
@@ -212,6 +223,7 @@ func (w *world) slowest(validators ...*validator) (worst time.Duration) {
 }
 
 func TestASlowDiskSlowsNobodyAndASlowLeaderHandsOver(t *testing.T) {
+	t.Parallel()
 	const usual = 4*ms + 3*ms/2 // four messages, and a healthy disk at its slowest
 	for _, slowOne := range []string{"follower", "leader"} {
 		w, v := serving(t, 3, 1)
@@ -229,6 +241,7 @@ func TestASlowDiskSlowsNobodyAndASlowLeaderHandsOver(t *testing.T) {
 }
 
 func TestDisksThatAreAllSlowChangeNoLeader(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 0)
 	for _, one := range v {
 		one.writeTime = 300 * ms
@@ -242,6 +255,7 @@ func TestDisksThatAreAllSlowChangeNoLeader(t *testing.T) {
 }
 
 func TestFailover(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct {
 		strike func(leader *validator, rest []*validator)
 		limit  time.Duration
@@ -269,6 +283,7 @@ func TestFailover(t *testing.T) {
 }
 
 func TestALeaderIsElectedOverLinksSlowerThanTheTimeout(t *testing.T) {
+	t.Parallel()
 	w, _ := serving(t, 3, 0)
 	w.maxDelay = 3 * timeout
 	w.run(5 * time.Second)
@@ -279,6 +294,7 @@ func TestALeaderIsElectedOverLinksSlowerThanTheTimeout(t *testing.T) {
 
 // Overload builds up: some validators stall again and again, for longer and longer, up to five timeouts.
 func TestOverloadSetsOffNoElection(t *testing.T) {
+	t.Parallel()
 	for _, who := range []string{"all", "the leader", "the followers"} {
 		w, v := serving(t, 3, 0)
 		leader, rest := w.leader()
@@ -295,6 +311,7 @@ func TestOverloadSetsOffNoElection(t *testing.T) {
 }
 
 func TestNoCheckpointIsGivenToAMemberOfAnEarlierTerm(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 0)
 	status := v[0].engine.Status()
 	fetch := protocol.Fetch{Generation: status.Generation, Term: status.Term}
@@ -307,6 +324,7 @@ func TestNoCheckpointIsGivenToAMemberOfAnEarlierTerm(t *testing.T) {
 }
 
 func TestANewLeaderChangesNoRosterBeforeItHasCommittedAnEntry(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 1)
 	w.run(time.Second)
 	old, _ := w.leader()
@@ -321,6 +339,7 @@ func TestANewLeaderChangesNoRosterBeforeItHasCommittedAnEntry(t *testing.T) {
 }
 
 func TestOneVoterThatHearsNoLeaderSetsOffNoElectionAndStillFollows(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 1)
 	leader, rest := w.leader()
 	w.cutBetween(leader, rest[0])
@@ -335,6 +354,7 @@ func TestOneVoterThatHearsNoLeaderSetsOffNoElectionAndStillFollows(t *testing.T)
 }
 
 func TestAReaderCanOnlyFollowAndPropose(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 1)
 	reader := v[3]
 	for _, o := range []*outcome{reader.append("resume"), reader.change(protocol.RemoveVoter, "v1"), reader.change(protocol.AddVoter, "r0")} {
@@ -385,6 +405,7 @@ func forgeries(reader, leader, target *validator) (all []*protocol.Message) {
 }
 
 func TestARevokedReaderIsShutOutEvenAfterABootstrap(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 1)
 	if refused := w.result(v[0].change(protocol.Revoke, "v1")).Refused; !strings.Contains(refused, "is a voter") {
 		w.fail("revoking a voter gave %q", refused)
@@ -395,4 +416,34 @@ func TestARevokedReaderIsShutOutEvenAfterABootstrap(t *testing.T) {
 	start(v...)
 	w.wantAll(v[:3]...)
 	w.wantNoAnswer(v[3])
+}
+
+// The voter that wakes hears at once that another is waiting, and that none has had a leader for long.
+func TestAPauseIsNotTakenForAFailureToElect(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	holdBack(func(m *protocol.Message) bool { return m.Status == nil }, w) // so that the pause begins in the election
+	kill(v[0])
+	start(v[0])
+	w.run(timeout)
+	v[1].pause(30 * time.Second)
+	w.intercept = nil
+	if w.run(30 * time.Second); w.counts["all must stop"] > 0 {
+		w.fail("a voter has stopped")
+	}
+	if w.wantAll(v...); w.counts["starting the cluster"] > 1 {
+		w.fail("the cluster was bootstrapped again")
+	}
+}
+
+func TestTheLastTwoVotersElectALeaderAsSoonAsTheirPartitionHeals(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	kill(v[2])
+	w.cutBetween(v[0], v[1])
+	w.run(7 * time.Second)
+	clear(w.cut)
+	if took := w.result(v[1].append("a")).took; took > timeout {
+		w.fail("an append took %v", took)
+	}
 }

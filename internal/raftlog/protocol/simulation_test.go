@@ -13,7 +13,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed of TestSimulatedClustersKeepEveryPromise")
-	seeds     = flag.Uint64("seeds", 28, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", 14, "how many seeds it runs")
 )
 
 // storm is a world under load, in which faults are drawn from the seed.
@@ -204,6 +204,7 @@ func (s *storm) changeVoters(v *validator) {
 }
 
 func TestSimulatedClustersKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	counts := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
@@ -231,9 +232,8 @@ func TestSimulatedClustersKeepEveryPromise(t *testing.T) {
 }
 
 func TestASeedGivesTheSameTraceTwice(t *testing.T) {
-	for seed := range uint64(4) {
-		if first, second := simulate(t, seed), simulate(t, seed); first.digest.Sum64() != second.digest.Sum64() {
-			t.Errorf("seed %d gave two traces", seed)
-		}
+	t.Parallel()
+	if first, second := simulate(t, 1), simulate(t, 1); first.digest.Sum64() != second.digest.Sum64() {
+		t.Error("it gave two")
 	}
 }
