@@ -2,11 +2,12 @@ package store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/syndtr/goleveldb/leveldb/journal"
@@ -22,21 +23,24 @@ var ErrDamaged = errors.New("the file is damaged")
 // A file is a series of records in LevelDB's log format, which frames and checksums them.
 // Each begins with a stamp:
 //
-//	┌─────────────────────────────────┬───────────────────┬─────────┐
-//	│ the file's random signature (8) │ record number (8) │ payload │
-//	└─────────────────────────────────┴───────────────────┴─────────┘
+//	┌─────────────────────────────────┬───────────────────┬─────────────────────────┬─────────┐
+//	│ the file's random signature (8) │ record number (8) │ the signature again (8) │ payload │
+//	└─────────────────────────────────┴───────────────────┴─────────────────────────┴─────────┘
 //
 // A log's first record is its checkpoint's position and roster, and the second is the checkpoint's
 // data. Each later one is a batch of entries, and is synced before the next is begun.
-const signatureBytes, stampBytes = 8, 16
+const signatureBytes, stampBytes = 8, 24
 
 type writer struct {
-	journal            *journal.Writer
-	signature, records uint64
+	journal   *journal.Writer
+	signature [signatureBytes]byte
+	records   uint64
 }
 
 func newWriter(w io.Writer) *writer {
-	return &writer{journal: journal.NewWriter(w), signature: rand.Uint64()}
+	fresh := &writer{journal: journal.NewWriter(w)}
+	rand.Read(fresh.signature[:])
+	return fresh
 }
 
 func (w *writer) write(payload []byte) error {
@@ -45,7 +49,7 @@ func (w *writer) write(payload []byte) error {
 		return err
 	}
 	w.records++
-	_, _ = record.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.signature), w.records))
+	_, _ = record.Write(slices.Concat(w.signature[:], binary.BigEndian.AppendUint64(nil, w.records), w.signature[:]))
 	_, _ = record.Write(payload)
 	return w.journal.Flush() // which has the writes' error too
 }
@@ -68,13 +72,13 @@ func readRecords(file []byte) (payloads [][]byte, err error) {
 	if len(payloads) == 0 {
 		return nil, ErrDamaged
 	}
-	// Later stamps are looked for by number too, as a tear may leave a signature with noise after it.
+	// A number counts only between two signatures. A tear, or one of the format's own headers, may cut a stamp in two.
 	for rest := file; ; {
 		var found bool
-		if _, rest, found = bytes.Cut(rest, signature); !found || len(rest) < 8 {
+		if _, rest, found = bytes.Cut(rest, signature); !found || len(rest) < stampBytes-signatureBytes {
 			return payloads, nil
 		}
-		if number := binary.BigEndian.Uint64(rest); number > uint64(len(payloads)+1) && number <= uint64(len(file)/stampBytes) {
+		if bytes.HasPrefix(rest[8:], signature) && binary.BigEndian.Uint64(rest) > uint64(len(payloads)+1) {
 			return nil, fmt.Errorf("%w: in record %d", ErrDamaged, len(payloads)+1)
 		}
 	}

@@ -118,3 +118,15 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// The format puts a header of its own at every 32 KB, which may fall inside a stamp.
+func TestAWholeFileIsNeverTakenForDamaged(t *testing.T) {
+	for size := 32<<10 - 200; size < 32<<10; size++ {
+		var file bytes.Buffer
+		w := newWriter(&file)
+		must(t, errors.Join(w.write(make([]byte, size)), w.write([]byte("next")), w.write(nil)))
+		if records, err := readRecords(file.Bytes()); len(records) != 3 {
+			t.Fatalf("after a record of %d bytes: %d records, %v", size, len(records), err)
+		}
+	}
+}
