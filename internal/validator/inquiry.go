@@ -2,7 +2,6 @@ package validator
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
@@ -38,7 +37,7 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 		return false
 	}
 	// Each settlement block takes a moment to be agreed, and until then nothing can be called invalid.
-	if slices.Contains(q.Wanted, verdict.OfSettlement) && q.following.settlement.AwaitNews(ctx, q.State) {
+	if q.LacksSettlement() && q.following.settlement.AwaitNews(ctx, q.State) {
 		again := time.Now()
 		v.confirmer.Demand()
 		return v.confirm(ctx, q, again, decide)

@@ -149,6 +149,11 @@ func (e *Evidence) confirmed(i int, f Finding, allowance time.Duration) bool {
 	return false
 }
 
+// LacksSettlement reports whether an answer was wanted of settlement, whose nodes do not show just the agreed head.
+func (e *Evidence) LacksSettlement() bool {
+	return slices.Contains(e.Wanted, OfSettlement) && (!e.settlement().stands(e.window(0)) || !e.settlement().recorded(e.window(0)))
+}
+
 // SettlementStands reports whether settlement's agreed head stands, with no allowance.
 func (e *Evidence) SettlementStands() bool {
 	stands := e.settlement().stands(e.window(0))
