@@ -28,7 +28,7 @@ lint: bin/golangci-lint
 	bin/golangci-lint run
 	cd audit && ../bin/golangci-lint run
 
-# Breaks the safety core in twenty ways, and fails unless its tests notice each.
+# Breaks the safety core in many ways, and fails unless its tests notice each.
 mutants:
 	scripts/mutants.sh
 	scripts/guards.sh

@@ -10,7 +10,9 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [The graph's shape](graph-shape.md): why a block keeps its reach, and not its messages or its links.
 - [Cycles](cycles.md): telling a sound ring of blocks from a circular one.
 - [Invalid is for ever](invalid-is-for-ever.md): why a consumer stays down when its log comes back.
-- [Testing the core](testing-the-core.md): a naive model, a million histories, and twenty breakages.
+- [Blocks that come back](returning-blocks.md): announced rewinds, replicas that trail, and chains that flap.
+- [A batch that differs from what was published](disputes.md): trying it first, replaying history, and junk.
+- [Testing the core](testing-the-core.md): a naive model, a million histories, and breaking it on purpose.
 
 ## Agreeing and answering
 

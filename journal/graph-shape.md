@@ -61,3 +61,21 @@ difference from the parent's would shrink it; that has not been done.
 
 At first a block kept its same-timestamp edges until it was final. They are of no use once it is cross-unsafe,
 and dropping them then took the heap from 113 to 76 MB in the second row, and from 149 to 66 MB in the third.
+
+## Many blocks at once
+
+Each new link was passed on to all of a block's descendants. With 20,000 blocks arriving at once, each consuming its parent's log, that was 200 million
+updates, and no cascade or halt got through for 30 s. The benchmarks had missed it because they digest each block before the next arrives.
+
+Now a block takes on its ancestors' reach only once it and they are matched, after which it never changes. Above that a block holds just its own links,
+and a cut scans those. The price is that scan, on a chain that has many blocks waiting. All figures are from a busy shared machine:
+
+| | |
+|---|---|
+| All 20,000 digests (`-bench BurstInTheCore`, 12 chains) | 200 and 215 ms; the slowest record 4 ms |
+| An unrelated cascade, with 10,000 still undigested | 0.3 and 0.4 ms |
+| A halt, likewise | 7 µs |
+| Three real validators (`go test ./test/stories -run xxx -bench Burst`), three runs | worst cascade 153, 150 and 148 ms, of 120; worst halt 36, 20 and 42 ms |
+
+The last row's cascades include the 50 ms for which a rival must stand, and up to 100 ms until the next poll. With this, disputes and shared timestamps, an ordinary
+block at 12 chains went from 16 or 17 µs to 20 or 21, and a cascade from 43 or 46 µs to 52. At 120 chains the difference was within the noise.
