@@ -74,7 +74,7 @@ func (d *Digest) apply(t *step) error {
 	before := c.at(number)
 	after := d.addedTo(*before, t.State)
 	gainedEdges := len(after.Edges) > len(before.Edges)
-	if !gainedEdges && after.Digested == before.Digested && len(after.Waits) == len(before.Waits) && slices.Equal(after.Reach, before.Reach) {
+	if !gainedEdges && after.Digested == before.Digested && slices.Equal(after.Waits, before.Waits) && slices.Equal(after.Reach, before.Reach) {
 		return ErrNoNews
 	}
 	c.update(number, func(b *block) { *b = after })
@@ -181,7 +181,7 @@ func (d *Digest) timeOf(t *step, link Link) (uint64, error) {
 	return b.Time, nil
 }
 
-// addedTo returns a block with the digest's facts added. A source is waited for only if every digest says so.
+// addedTo returns a block with the digest's facts added.
 func (d *Digest) addedTo(b block, s *State) block {
 	linked := make([]uint64, len(s.chains))
 	for _, link := range d.Links {
@@ -190,12 +190,22 @@ func (d *Digest) addedTo(b block, s *State) block {
 	b.Time, b.Logs, b.Messages = d.Time, d.Logs, d.Messages
 	b.Reach, b.Edges = higher(b.Reach, linked), merged(b.Edges, d.edgesThatMatter(s, linked))
 	if !d.More {
-		b.Waits = slices.DeleteFunc(slices.Clone(d.Waits), func(w Wait) bool {
-			return b.Digested && !slices.ContainsFunc(b.Waits, func(old Wait) bool { return old.Chain == w.Chain })
-		})
-		b.Digested = true
+		b.Waits, b.Digested = d.stillAwaited(&b), true
 	}
 	return b
+}
+
+// stillAwaited returns what a block waits for with this digest. That is only what every digest waits for.
+func (d *Digest) stillAwaited(b *block) (waits []Wait) {
+	if !b.Digested {
+		return d.Waits
+	}
+	for _, old := range b.Waits {
+		if k := slices.IndexFunc(d.Waits, func(w Wait) bool { return w.Chain == old.Chain }); k >= 0 {
+			waits = append(waits, Wait{Chain: old.Chain, Number: min(old.Number, d.Waits[k].Number)})
+		}
+	}
+	return waits
 }
 
 // edgesThatMatter returns, in order, the edges that could be on a cycle.

@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -238,6 +239,10 @@ func (m *model) invalidate(blocks ...*block) {
 
 func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[int]uint64) {
 	f := m.of(b)
+	waits = maps.Clone(waits)
+	for source, number := range f.waits {
+		waits[source] = min(waits[source], number)
+	}
 	f.waits = waits
 	f.counted, f.digested, f.compared = true, true, f.compared|compared
 	f.matches = slices.Concat(f.matches, matches)

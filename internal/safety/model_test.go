@@ -67,7 +67,7 @@ type facts struct {
 	matches           []match
 	// compared has a bit for each source whose messages have all been compared.
 	compared uint64
-	// waits has the highest block that the latest digest waited for, by source.
+	// waits has the highest block that every digest has waited for, by source.
 	waits map[int]uint64
 	// For a settlement block, late has a bit for each chain whose batches were
 	// already final when they were recorded, and unread for each whose are missing.

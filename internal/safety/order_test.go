@@ -25,11 +25,11 @@ func TestTheOrderOfNewsDecidesNothing(t *testing.T) {
 			h.finalized = h.below(h.settlement, 4)
 		}
 		one, other := h.learn(t, h.backups[0], false), h.learn(t, h.backups[0], false)
-		h.count("both decided", one.decided() && other.decided())
-		h.count("a dispute was left", !one.decided() || !other.decided())
+		h.count("both decided", decided(one.state) && decided(other.state))
+		h.count("a dispute was left", !decided(one.state) || !decided(other.state))
 		for i, c := range one.model.chains {
 			a, b := one.model.before[i][api.CrossSafe], other.model.before[i][api.CrossSafe]
-			if a != b && (!a.extends(b) || other.decided()) && (!b.extends(a) || one.decided()) {
+			if a != b && (!a.extends(b) || decided(other.state)) && (!b.extends(a) || decided(one.state)) {
 				t.Fatalf("one cluster has %q, and the other %q, in a world of\n%s", describeChains(one.state), describeChains(other.state), h.describeBlocks())
 			}
 			h.count("chain told to rebuild on its batch", c.owed != nil && c.owed.on.number >= c.owed.first.number)
@@ -48,9 +48,11 @@ func TestAReplayFinalizesWhatWasFinalized(t *testing.T) {
 		for i := range h.tips {
 			h.tips[i] = h.build(i, h.model.settled(i), 1000)
 		}
-		replay := h.learn(t, h.backups[h.pick(len(h.backups))], true)
-		// A retired chain shows no head, so what it posted may stay disputed.
-		stuck := !replay.decided() && slices.ContainsFunc(replay.model.chains, func(c modelChain) bool { return c.retired })
+		from := h.backups[h.pick(len(h.backups))]
+		replay := h.learn(t, from, true)
+		// A dispute may stay open if it was open in the backup, or if its chain is retired and so shows no head.
+		retired := slices.ContainsFunc(replay.model.chains, func(c modelChain) bool { return c.retired })
+		stuck := !decided(replay.state) && (retired || !decided(from.state))
 		for i, levels := range h.model.before {
 			final := levels[api.Finalized]
 			invalid := slices.ContainsFunc(final.path(), func(b *block) bool { return replay.model.of(b).invalid })
@@ -98,9 +100,9 @@ func (h *history) learn(t *rapid.T, from backup, restored bool) *learner {
 	return l
 }
 
-func (l *learner) decided() bool {
-	for i := range l.model.chains {
-		if _, disputed := l.state.Chain(i).Disputed(); disputed {
+func decided(state *safety.State) bool {
+	for i := range state.Network().Chains {
+		if _, disputed := state.Chain(i).Disputed(); disputed {
 			return false
 		}
 	}

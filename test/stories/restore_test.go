@@ -84,20 +84,25 @@ func TestAReplayFromABackupFinalizesTheSameBlocks(t *testing.T) {
 			}
 			rebuilt := n.B.Move(b1.Parent.Child(emit("rebuilt")))
 			b2 := n.B.Add(consume(a[0].Message(0)))
-			c1 := n.C.Add(consume(rebuilt.Message(0)))
+			c1 := n.C.Add(consume(a[0].Message(0)))
+			c2 := n.C.Add(consume(rebuilt.Message(0)))
 			v.shows("cross-unsafe", a[0])
-			n.S.Finalize(n.S.Add(post(a...), post(rebuilt, b2), post(c1)))
-			v.shows("finalized", a[0], rebuilt, b2, c1)
+			n.S.Finalize(n.S.Add(post(a...), post(rebuilt, b2), post(c1, c2)))
+			v.shows("finalized", a[0], rebuilt, b2, c2)
 
 			if how.dropped {
 				n.A.Forget(a1)
 				n.B.Forget(b1)
 			}
+			slowly := func(reply string) string { time.Sleep(200 * time.Millisecond); return reply }
 			if how.slow {
-				v.endpoints[n.B].Tamper(chaintest.Calls(b1.Hash.Hex()), func(reply string) string { time.Sleep(200 * time.Millisecond); return reply })
+				v.endpoints[n.B].Tamper(chaintest.Calls(b1.Hash.Hex()), slowly)
+			}
+			if how.orphansInBackup {
+				v.endpoints[n.S].Tamper(chaintest.Receipts, slowly) // C's new blocks come while the orphans are still live.
 			}
 			restore()
-			v.shows("finalized", c1, b2, rebuilt, a[0])
+			v.shows("finalized", c2, b2, rebuilt, a[0])
 			v.owes(n.B, "nothing")
 		})
 	}
