@@ -50,6 +50,7 @@ Forty batches of 4,096 junk hashes: after the tenth, each adds under 100 bytes t
 - I had a chain's head roll back its unposted blocks before the paused batches were looked at again. The model showed a block rolled back that the same head had just confirmed as posted.
 - I thought that a block which the chain both shows and has posted could always refute a message. The order property found a consumer of its replacement, which was already
   posted behind it and counted once it proved invalid (`settlement/consumer-of-a-batch-that-counts-later`).
+- A skipped block has had no notice, so it gets one if its chain goes over to it. I forgot to note that it then had, and a chain could flap to it for ever. One history in about 100,000 showed it.
 
 ## What is left
 
@@ -58,5 +59,7 @@ Some disputes are never decided, and then that chain and its dependents stay at 
 - no node serves the posted block;
 - two rivals each consume from the block that the other would displace, or a posted block depends on a consumer of the very block that it would displace, and that consumer was not matched before the batch came;
 - after a restore, the replaced batch was not yet final, and its receipts are gone.
+
+And a replay goes wrong if settlement dropped a block and later took that same block back, and a block that was cross-safe in the backup fell in between. No trace of that is left to read.
 
 The order property allows such a stall. Its worlds are very disorderly, with posted blocks whose sources never come, and about a fifth of them end with a dispute open.

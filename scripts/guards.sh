@@ -64,4 +64,7 @@ guard 'A node that trails can undo a rollback' verdict/rule.go 'r.mayTrail || ob
 guard 'A chain is called astray without asking settlement' verdict/rule.go 'return s.stands(w) && s.recorded(w)' 'return w.Now == now' test/stories FollowsAReorganization
 guard 'A rollback does not wait for batches being recorded' verdict/rule.go 'return now.Sub(later(rivalSeen, s.Revised)) >= settlementCatchUp' 'return true' test/stories HeardOfLate
 guard "One node's finality is believed" verdict/nodes.go 'min(b.Head().Number, r.Finalized)' 'min(b.Head().Number, max(r.Finalized, n.Readings[len(n.Readings)/2].Finalized))' test/stories OneNodesWord
+
+# After a restore.
+guard 'A restored cluster digests before it has caught up' ingest/digest/digester.go 'd.awaitPresent(ctx)' '' test/stories AReplayFromABackup
 exit "$survivors"

@@ -20,14 +20,15 @@ func (h *Head) apply(t *step) error {
 	if c.retired() {
 		return fmt.Errorf("%w: chain %s is retired", ErrStale, c.id)
 	}
-	before, top, gone := c.marks, c.at(c.top()), c.gone
+	before := *c
 	c.Abandoned = nil
 	t.follow(int(h.Chain), h)
 	t.settle()
 	if c.Owed != nil && before.Owed != nil && *c.Owed == *before.Owed {
 		c.Owed = before.Owed // Marks are compared by pointer.
 	}
-	if c.marks == before && c.at(c.top()) == top && c.gone == gone {
+	sameBlocks := c.at(c.top()) == before.at(before.top()) && c.gone == before.gone
+	if sameBlocks && c.marks == before.marks && len(c.rewinds) == len(before.rewinds) {
 		return ErrNoNews
 	}
 	c.Revision++
@@ -117,7 +118,7 @@ func (t *step) follow(i int, h *Head) {
 
 	switch {
 	case onSettled:
-		t.demandSoundTop(c)
+		t.demandSoundTop(c, shared+1)
 		c.keepOut(h, joining)
 		c.remind(h, joining)
 	case differs < len(h.Headers) && h.Base.Number >= c.final():

@@ -59,12 +59,19 @@ type history struct {
 	settlement, finalized *block
 	sent                  []observation
 	counts                map[string]int
-	backups               []backup
+	// left has the settlement blocks that the cluster has seen dropped.
+	left    []*block
+	backups []backup
 }
 
 func runHistory(t *rapid.T, counts map[string]int) *history {
 	h := &history{harness: newHarness(t, rapid.IntRange(2, 4).Draw(t, "chains")), t: t, log: t.Log, counts: counts}
 	h.settlement, h.finalized = h.model.settlement, h.model.finalized
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the core has %q, in a world of\n%s", describeChains(h.state), h.describeBlocks())
+		}
+	})
 	h.backups = []backup{{h.state, h.model.clone()}}
 	for _, c := range h.model.chains {
 		h.tips = append(h.tips, c.top)
@@ -189,6 +196,7 @@ func (h *history) countSettlement(record safety.Record, before *model, noticed b
 	h.count("rivals tried together", isTrial && len(trial.Rivals) > 1)
 	h.count("rival skipped", isTrial && !noticed)
 	h.count("batch read late", isPosting)
+	h.left = append(h.left, before.settlement.path()[fork(before.settlement, m.settlement).number+1:]...)
 	for i, c := range before.chains {
 		t := before.taken(i)
 		h.count("contested block skipped", t.contested && m.justHeard != nil && m.of(t.next).invalid)

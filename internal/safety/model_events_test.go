@@ -69,6 +69,9 @@ func (m *model) follow(c *modelChain, tip *block) {
 	switch {
 	case tip.extends(settled):
 		m.demand(c, m.firstInvalid(c.top), inherited)
+		for b := c.top; !m.live(b); b = b.parent {
+			m.of(b).reported = true
+		}
 		for b := tip; b != top; b = b.parent {
 			m.of(b).seen = true
 		}

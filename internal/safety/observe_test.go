@@ -104,7 +104,8 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 			compared |= 1 << chain
 		}
 	}
-	forgotten := func(link *block) bool { return m.live(link) && link.number < m.final(link.chain) }
+	// A link that was never seen is one that an earlier trial only supposed.
+	forgotten := func(link *block) bool { return m.live(link) && link.number < m.final(link.chain) || !m.of(link).seen }
 	return observation{
 		what: "digest " + b.name, record: record,
 		stale: func() bool { return !m.live(b) || m.complete(b) || slices.ContainsFunc(links, forgotten) },

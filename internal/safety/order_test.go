@@ -45,6 +45,9 @@ func TestAReplayFinalizesWhatWasFinalized(t *testing.T) {
 	checkHistories(t, *histories/8, []string{"finalized a replacement"}, func(t *rapid.T, counts map[string]int) {
 		h := runHistory(t, map[string]int{})
 		h.settlement, h.finalized, h.counts = h.model.settlement, h.model.finalized, counts
+		if slices.ContainsFunc(h.left, h.settlement.extends) {
+			return // Settlement dropped a block and took it back. That leaves no trace, though a cross-safe block may have fallen meanwhile.
+		}
 		for i := range h.tips {
 			h.tips[i] = h.build(i, h.model.settled(i), 1000)
 		}

@@ -1,6 +1,8 @@
 package safety
 
 import (
+	"cmp"
+
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -9,14 +11,23 @@ import (
 // A chain owes a rebuild for one of two reasons. If it is on an invalid block, it must rebuild on that
 // block's parent. If it is astray, on other blocks than its settled ones, it must rebuild on the settled head.
 
-// demandSoundTop tells a chain to rebuild if it has gone back to an invalid block.
-func (t *step) demandSoundTop(c *chain) {
+// demandSoundTop tells a chain to rebuild if it has gone back to an invalid block. Its blocks from a height up are new to the branch.
+func (t *step) demandSoundTop(c *chain, joined uint64) {
 	if c.top() == c.live() {
 		c.Owed = nil
 		return
 	}
 	first := c.at(c.live() + 1)
 	t.demand(c, api.Rebuild{FirstReplaced: first.Block, RebuildOn: c.at(c.live()).Block}, first.Fate)
+
+	// A posted block that was skipped has had no notice of its own. It must not get one each time it is shown.
+	for n := joined; n <= c.top(); n++ {
+		if f := c.at(n).Fate; f != nil && f.Notice == 0 {
+			told := *f
+			told.Notice = cmp.Or(uint64(c.Owed.Notice), t.nextNotice())
+			c.update(n, func(b *block) { b.Fate = &told })
+		}
+	}
 }
 
 // demandSettledBranch tells a chain whose blocks differ from its settled ones to rebuild on those,
