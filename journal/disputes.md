@@ -17,8 +17,9 @@ A *rival* is a posted block that would displace a live one. It has to be digeste
 | Keep a whole second state, in which every batch has won | Not built. One chain's rival could fall there only because of another's, which then proves invalid. |
 | **Keep nothing, and decide in one record** | A validator digests the rival against `State.Supposing`, an ordinary state in which it has won. The `Trial` record makes the core suppose the same, apply those findings, and keep the result only if the rival came out sound. |
 
-States are immutable and cheap, so the third needs no new structure, and the digester's matching works on it unchanged. Only the first differing block is tried: once
-that is sound the published ones are gone, whatever becomes of the rest. Rivals that consume from each other go in one trial.
+States are immutable and cheap, so the third needs no new structure, and the digester's matching works on it unchanged. Only the first differing block must be sound: then
+the published ones are gone, whatever becomes of the rest. But the chain is told to rebuild on the settled head, so a validator gives the rest 4 s to be decided too.
+I left that out at first, and the audit saw a chain told to rebuild on a forged block. A further notice still corrects that where the 4 s run out, or the batch came first. Rivals that consume from each other go in one trial.
 
 A posted block that displaces nothing still goes on the branch at once. If the chain then publishes another, that is the same conflict heard in the other order, and
 gets the same treatment: nobody is told anything, and no message is refuted by that block, until it is known to be sound.

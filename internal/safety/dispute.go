@@ -138,39 +138,43 @@ func (r *Trial) apply(t *step) error {
 	if err := trial.overrule(r.Rivals); err != nil {
 		return err
 	}
+	supposed := trial.clone()
 	_ = r.Findings.apply(trial) // A finding that is refused proves nothing, which is seen below.
 	trial.settle()
 	trial.promote()
 
 	sound, skipped := len(r.Rivals) > 0, false
 	for _, rival := range r.Rivals {
-		c, supposed := &t.chains[rival.Chain], &trial.chains[rival.Chain]
-		sound = sound && supposed.has(rival.Block) && rival.Block.Number <= supposed.Sound
+		c, tried := &t.chains[rival.Chain], &trial.chains[rival.Chain]
+		sound = sound && tried.has(rival.Block) && rival.Block.Number <= tried.Sound
 		// One of several may only have fallen with another, and be sound once that is skipped.
-		f := supposed.fateOfRival(rival.Block, c.at(rival.Block.Number-1).Block)
-		if f != nil && (len(r.Rivals) == 1 || f.Cause == api.CauseCycle && f.Via == nil) {
-			c.rememberInvalid(rival.Block, *f)
+		b, f := tried.firstInvalidPosted(rival.Block, c.at(rival.Block.Number-1).Block, &supposed.chains[rival.Chain])
+		if f != nil && (len(r.Rivals) == 1 || b == rival.Block && f.Cause == api.CauseCycle && f.Via == nil) {
+			c.rememberInvalid(b, *f)
 			c.reconsider()
 			skipped = true
 		}
 	}
 	switch {
+	case skipped: // If that was a later block, the next trial will tell the chain to rebuild below it.
 	case sound:
 		*t = *trial
-	case !skipped:
+	default:
 		return fmt.Errorf("%w: the findings decide nothing", ErrNoNews)
 	}
 	return nil
 }
 
-// fateOfRival returns nil unless a rival has turned out invalid. So has one whose
-// own parent fell with the blocks that it displaced.
-func (c *chain) fateOfRival(rival, parent api.Block) *fate {
-	switch {
-	case c.isInvalid(rival):
-		return c.fateOf(rival)
-	case c.isInvalid(parent):
-		return new(c.fateOfConsumer(parent))
+// firstInvalidPosted returns the first block, from a rival up to the supposed settled head, that a trial has
+// found invalid. The fate is nil if there is none. A rival is also invalid if its own parent fell with what it displaced.
+func (c *chain) firstInvalidPosted(rival, parent api.Block, supposed *chain) (api.Block, *fate) {
+	if !c.isInvalid(rival) && c.isInvalid(parent) {
+		return rival, new(c.fateOfConsumer(parent))
 	}
-	return nil
+	for n := rival.Number; n <= supposed.Posted; n++ {
+		if b := supposed.at(n).Block; c.isInvalid(b) {
+			return b, c.fateOf(b)
+		}
+	}
+	return api.Block{}, nil
 }

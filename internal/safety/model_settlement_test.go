@@ -241,20 +241,27 @@ func (m *model) overrule(rivals []*block) {
 func (m *model) seeTrial(rivals []*block, findings []observation, chosen func(*block) bool) {
 	before := m.clone()
 	m.overrule(rivals)
+	settled := m.settled(rivals[0].chain)
 	for _, o := range findings {
 		if m.settle(); !o.stale() {
 			o.event()
 		}
 	}
 	m.settle()
-	sound := m.sound()
-	if !slices.ContainsFunc(rivals, func(b *block) bool { return !sound[b.chain].extends(b) }) {
-		return
-	}
-	for _, b := range rivals {
-		if len(rivals) == 1 && (m.of(b).invalid || m.of(b.parent).invalid) || slices.Contains(m.cycled, b) && chosen(b) {
-			before.skip(b)
+	skipped := slices.DeleteFunc(slices.Clone(rivals), func(b *block) bool { return !slices.Contains(m.cycled, b) || !chosen(b) })
+	if b := rivals[0]; len(rivals) == 1 {
+		posted := settled.path()[min(b.number, settled.number+1):]
+		if skipped = nil; m.of(b.parent).invalid {
+			skipped = rivals
+		} else if k := slices.IndexFunc(posted, func(b *block) bool { return m.of(b).invalid }); k >= 0 {
+			skipped = posted[k : k+1]
 		}
 	}
-	*m = *before
+	sound := m.sound()
+	if len(skipped) > 0 || slices.ContainsFunc(rivals, func(b *block) bool { return !sound[b.chain].extends(b) }) {
+		*m = *before
+	}
+	for _, b := range skipped {
+		m.skip(b)
+	}
 }

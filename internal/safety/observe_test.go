@@ -239,21 +239,23 @@ func linksTo(blocks []*block) (links []safety.Link) {
 }
 
 // observeTrial digests some rivals, as if they had displaced the published blocks.
-// For a ring, it adds the digests of the other blocks of their timestamp.
+// For a single one, it adds the blocks posted on top. For a ring, it adds the digests of the other blocks of their timestamp.
 func (h *harness) observeTrial(rivals []*block, ring bool, observe func(*block) observation) observation {
 	m, record := h.model, &safety.Trial{Rivals: linksTo(rivals)}
 	actual := m.clone()
 	m.overrule(rivals)
 	var digests, refutations []observation
+	onTop := func(b *block) bool { return len(rivals) == 1 && b.extends(rivals[0]) }
 	others := slices.DeleteFunc(slices.Clone(h.blocks), func(b *block) bool {
-		return !ring || b.time != rivals[0].time || !m.live(b) || m.complete(b) || slices.Contains(rivals, b)
+		wanted := ring && b.time == rivals[0].time || onTop(b)
+		return !wanted || !m.live(b) || m.complete(b) || slices.Contains(rivals, b)
 	})
 	for _, b := range slices.Concat(rivals, others) {
 		switch o := observe(b); found := o.record.(type) {
 		case *safety.Digest:
 			record.Findings.Digests, digests = append(record.Findings.Digests, *found), append(digests, o)
 		case *safety.Refutation:
-			if slices.Contains(rivals, b) {
+			if slices.Contains(rivals, b) || onTop(b) {
 				record.Findings.Refutations, refutations = append(record.Findings.Refutations, *found), append(refutations, o)
 			}
 		}

@@ -195,6 +195,7 @@ type Postings struct {
 // Trial tries rivals: posted blocks that would displace published ones. Its findings were made
 // against [State.Supposing] those rivals. If they show all to be sound, the published blocks
 // are rolled back. A rival that they show to be invalid is skipped, and displaces nothing.
+// So is a block that is posted on top of it, and then the rival needs another trial.
 type Trial struct {
 	Rivals   []Link
 	Findings Findings

@@ -97,6 +97,15 @@ func TestWhatARivalWouldDisplaceIsRetryUntilItCanBeRead(t *testing.T) {
 	v.disputes(n.A, false)
 }
 
+func TestAChainIsNotToldToRebuildOnAForgedBlockAboveItsRival(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.A.Add(hello), n.B.Add(hello)
+	v.shows("cross-unsafe", a1, b1)
+	rival := a1.Parent.Child(emit("other"))
+	n.S.Add(post(rival, rival.Child(consume(forged(b1.Message(0))))))
+	v.told("settlement-conflict A1: A1'")
+}
+
 func TestAPublishedConsumerOfARivalStands(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)

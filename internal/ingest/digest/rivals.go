@@ -20,6 +20,10 @@ const (
 	// ringReadTimeout keeps a block that no node serves from holding up the others.
 	ringReadTimeout = 2 * time.Second
 	maxTrialPace    = time.Second
+	// The chain will be told to rebuild on its settled head. So a sound rival waits up to
+	// onTopTimeout for the blocks that are posted on top of it, at most maxOnTop, to be decided too.
+	onTopTimeout = 4 * time.Second
+	maxOnTop     = 64
 )
 
 // keepTryingRivals holds a trial for each rival: a posted block that would displace a
@@ -65,8 +69,7 @@ type readBlock struct {
 func (t *trial) hold(ctx context.Context) {
 	for slices.Contains(t.rivals(t.Replica.Load().State), t.rival) {
 		if t.fetch(ctx, t.rival) {
-			alone := []safety.Link{t.rival}
-			if !t.decide(ctx, alone, alone) && time.Since(t.seen) > ringAfter {
+			if !t.decide(ctx, []safety.Link{t.rival}, t.withPostedOnTop(ctx)) && time.Since(t.seen) > ringAfter {
 				if rivals, blocks := t.ring(ctx); len(blocks) > 1 {
 					t.decide(ctx, rivals, blocks)
 				}
@@ -97,6 +100,33 @@ func (t *trial) fetch(ctx context.Context, b safety.Link) bool {
 	}
 	t.blocks[b] = readBlock{header, logs, time.Now()}
 	return true
+}
+
+// withPostedOnTop returns the rival, and as many of the blocks posted on top of it as can be read in time.
+func (t *trial) withPostedOnTop(ctx context.Context) []safety.Link {
+	blocks := []safety.Link{t.rival}
+	supposed, err := t.Replica.Load().Supposing(blocks)
+	if err != nil {
+		return blocks
+	}
+	ctx, cancel := context.WithDeadline(ctx, t.blocks[t.rival].seen.Add(onTopTimeout))
+	defer cancel()
+	c := supposed.Chain(int(t.rival.Chain))
+	for n := t.rival.Block.Number + 1; n <= c.Posted() && len(blocks) <= maxOnTop; n++ {
+		next := safety.Link{Chain: t.rival.Chain, Block: c.At(n).Block}
+		if !t.fetch(ctx, next) {
+			break
+		}
+		blocks = append(blocks, next)
+	}
+	return blocks
+}
+
+// hasty reports whether a trial would tell the chain to rebuild on a block that may soon prove invalid.
+func (t *trial) hasty(after *safety.State) bool {
+	c := after.Chain(int(t.rival.Chain))
+	undecided := c.IsLive(t.rival.Block) && c.Height(api.CrossUnsafe) < min(c.Posted(), t.rival.Block.Number+maxOnTop)
+	return undecided && time.Since(t.blocks[t.rival].seen) < onTopTimeout
 }
 
 // ring returns the rivals that share this one's timestamp, and those with the other blocks of that timestamp which still wait.
@@ -152,7 +182,7 @@ func (t *trial) decide(ctx context.Context, rivals, blocks []safety.Link) bool {
 			record.Findings.Refutations, refuting = append(record.Findings.Refutations, *found), append(refuting, m)
 		}
 	}
-	if _, err := state.Apply(record); err != nil {
+	if after, err := state.Apply(record); err != nil || t.hasty(after) {
 		return false
 	}
 	for _, m := range refuting {
