@@ -6,7 +6,7 @@
 // A [Confirmer] gives a validator a snapshot that it may answer from. A snapshot is
 // confirmed for a question if it holds all that any validator had shown anyone before
 // the question arrived. That takes a request to the quorum, begun after the arrival.
-// Questions that wait together share one request. No clock is compared with another,
+// [Barrier] has the rule. Questions that wait together share one request. No clock is compared with another,
 // so a validator that is cut off, paused or behind can confirm nothing.
 //
 // [Health] sends every other validator a heartbeat several times a second. From the
