@@ -74,7 +74,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	outcome{0, "ok chain 902 at " + config.NodeName(n.b.endpoint.URL) + " the anchor matches"}.of(t, with("doctor")...)
+	outcome{0, "chain 902 at " + config.NodeName(n.b.endpoint.URL) + " the anchor matches"}.of(t, with("doctor")...)
 	background(t, with("serve")...)
 	outcome{0, "validator-0 leader"}.eventuallyOf(t, with("members")...)
 	follower := background(t, with("notices", "--follow", "--json", "--after", "0")...)
