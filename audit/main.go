@@ -24,15 +24,17 @@ func main() {
 	flag.Uint64Var(&o.Seed, "seed", 1, "draws the chains' content, the victims and the blows")
 	flag.IntVar(&o.Voters, "voters", 3, "3 or 5; there is also a reader")
 	flag.BoolVar(&o.Short, "short", false, "a light load and only the brief faults")
-	flag.DurationVar(&o.Duration, "duration", 4*time.Minute, "after every scene has been played, draw more until this has passed")
+	flag.DurationVar(&o.Duration, "duration", 8*time.Minute, "after every scene has been played, draw more until this has passed")
 	flag.StringVar(&o.Only, "only", "", "play only the scenes whose names contain this")
 	meridian := flag.String("meridian", "bin/meridian", "the simulator's program, whose sequencers are watched through a halt")
 	again := flag.String("record", "", "check this saved record, and run nothing")
+	from := flag.Duration("from", 0, "where the timeline of -to begins")
+	to := flag.Duration("to", 0, "with -record, print what happened until this time, and check nothing")
 	flag.Parse()
 
 	var err error
 	if *again != "" {
-		err = checkSaved(*again)
+		err = readSaved(*again, *from, *to)
 	} else {
 		err = run(o, *meridian)
 	}
@@ -42,10 +44,14 @@ func main() {
 	}
 }
 
-func checkSaved(path string) error {
+func readSaved(path string, from, to record.Time) error {
 	r, err := record.Load(path)
 	if err != nil {
 		return err
+	}
+	if to > 0 {
+		rules.Timeline(os.Stdout, r, from, to)
+		return nil
 	}
 	return rules.Check(os.Stdout, r)
 }

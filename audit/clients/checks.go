@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -17,21 +18,24 @@ import (
 	"github.com/meridian-network/belay/audit/world"
 )
 
-const batchSize = 10
+const (
+	batchSize    = 10
+	unknownChain = 9020
+)
 
 type object = map[string]any
 
 func pick[T any](from []T) T { return from[rand.IntN(len(from))] }
 
-// anyBlock favours the blocks whose verdict is changing: the newest, those at the edge of a level, and those just fallen.
-func anyBlock(t *truth.Truth, fallen []*truth.Block) *truth.Block {
+// anyBlock favours the blocks whose verdict is changing: the newest, those at the edge of a level, and those just fallen or made up.
+func anyBlock(t *truth.Truth, decoys []common.Hash) *truth.Block {
 	v, chain := t.Now(), pick(record.Chains)
 	head := pick([]truth.Cut{v.Published, v.Canonical})[chain]
 	switch draw := rand.IntN(10); {
-	case draw < 2 && len(fallen) > 0:
-		return pick(fallen[max(0, len(fallen)-20):])
-	case draw < 3 && len(fallen) > 0:
-		return pick(fallen)
+	case draw < 2 && len(decoys) > 0:
+		return t.Blocks[pick(decoys[max(0, len(decoys)-20):])]
+	case draw < 3 && len(decoys) > 0:
+		return t.Blocks[pick(decoys)]
 	case draw < 4:
 		return head.At(rand.Uint64N(head.Number + 1))
 	case draw < 6:
@@ -46,8 +50,8 @@ func about(b *truth.Block) record.Question {
 	return record.Question{Messages: []record.Message{b.Message(rand.IntN(len(b.Logs)))}, Chain: pick(record.Chains), Time: b.Time}
 }
 
-func anyQuestion(t *truth.Truth, fallen []*truth.Block) record.Question {
-	q := about(anyBlock(t, fallen))
+func anyQuestion(t *truth.Truth, decoys []common.Hash) record.Question {
+	q := about(anyBlock(t, decoys))
 	q.MinLevel = record.Level(max(0, rand.IntN(6)-2))
 	q.OPStack = rand.IntN(4) == 0
 	q.LocalSafe = q.OPStack && q.MinLevel == record.LocalUnsafe && rand.IntN(2) == 0
@@ -66,9 +70,11 @@ func anyQuestion(t *truth.Truth, fallen []*truth.Block) record.Question {
 	case 6: // of a block to come
 		m.Number, m.Time = m.Number+1000, m.Time+10_000
 		q.Time = m.Time
+	case 10:
+		q.Chain = unknownChain
 	case 7, 8, 9:
 		for range 1 + rand.IntN(4) {
-			other := about(anyBlock(t, fallen))
+			other := about(anyBlock(t, decoys))
 			q.Messages, q.Time = append(q.Messages, other.Messages...), max(q.Time, other.Time)
 		}
 	}
@@ -77,26 +83,32 @@ func anyQuestion(t *truth.Truth, fallen []*truth.Block) record.Question {
 
 func (c *client) checkSome(ctx context.Context) {
 	questions := make([]record.Question, batchSize)
-	c.world.Look(func(t *truth.Truth, fallen []*truth.Block) {
+	c.world.Look(func(t *truth.Truth, decoys []common.Hash) {
 		for i := range questions {
-			questions[i] = anyQuestion(t, fallen)
+			questions[i] = anyQuestion(t, decoys)
 		}
 	})
 	// A batch is answered as a whole, so one question's wait would hide the others' haste.
-	c.running.Go(func() { c.check(ctx, questions[:1]) })
-	c.check(ctx, questions[1:])
+	alone := questions[0]
+	if !alone.OPStack {
+		alone.Wait = pick([]time.Duration{0, 0, 0, 300 * time.Millisecond, 4 * time.Second})
+	}
+	c.running.Go(func() { c.check(ctx, alone) })
+	c.check(ctx, questions[1:]...)
 }
 
-func (c *client) check(ctx context.Context, questions []record.Question) {
+func (c *client) check(ctx context.Context, questions ...record.Question) {
+	via := pick([]*rpc.Client{c.public, c.keyed})
 	batch := make([]rpc.BatchElem, len(questions))
 	for i, q := range questions {
 		batch[i] = request(q)
 	}
-	call, err := c.timed(ctx, func(ctx context.Context) error { return c.public.BatchCallContext(ctx, batch) })
+	call, err := c.timed(ctx, func(ctx context.Context) error { return via.BatchCallContext(ctx, batch) })
 	if err != nil {
 		return
 	}
 	for i, q := range questions {
+		q.Keyed = via == c.keyed
 		check := record.Check{Call: call, Question: q}
 		result := *batch[i].Result.(*json.RawMessage)
 		if refusal, ok := errors.AsType[rpc.Error](batch[i].Error); ok {
@@ -117,27 +129,36 @@ func (c *client) check(ctx context.Context, questions []record.Question) {
 func request(q record.Question) rpc.BatchElem {
 	executing := object{"chainID": q.Chain, "timestamp": hexutil.Uint64(q.Time), "timeout": hexutil.Uint64(q.Timeout)}
 	call := rpc.BatchElem{Method: "belay_check", Result: new(json.RawMessage)}
-	switch {
-	case q.OPStack:
+	if q.OPStack {
 		level := [...]string{"unsafe", "cross-unsafe", "safe", "finalized"}[q.MinLevel]
 		if q.LocalSafe {
 			level = "local-safe"
 		}
 		call.Method = pick([]string{"interop_checkAccessList", "supervisor_checkAccessList"})
 		call.Args = []any{accessList(q), level, executing}
-	case q.Malformed || rand.IntN(3) == 0:
-		call.Args = []any{object{"accessList": accessList(q), "minLevel": q.MinLevel.String(), "executing": executing}}
-	default:
-		var messages []object
-		for _, m := range q.Messages {
-			messages = append(messages, object{"payloadHash": m.Payload, "identifier": object{
-				"origin": m.Origin, "blockNumber": hexutil.Uint64(m.Number), "logIndex": hexutil.Uint64(m.Index),
-				"timestamp": hexutil.Uint64(m.Time), "chainID": m.Chain,
-			}})
-		}
-		call.Args = []any{object{"messages": messages, "minLevel": q.MinLevel.String(), "executing": executing}}
+		return call
 	}
+	check := object{"minLevel": q.MinLevel.String(), "executing": executing}
+	if q.Malformed || rand.IntN(3) == 0 {
+		check["accessList"] = accessList(q)
+	} else {
+		check["messages"] = messages(q)
+	}
+	if ms := q.Wait.Milliseconds(); ms > 0 {
+		check["wait"] = pick([]any{ms, hexutil.Uint64(ms)})
+	}
+	call.Args = []any{check}
 	return call
+}
+
+func messages(q record.Question) (all []object) {
+	for _, m := range q.Messages {
+		all = append(all, object{"payloadHash": m.Payload, "identifier": object{
+			"origin": m.Origin, "blockNumber": hexutil.Uint64(m.Number), "logIndex": hexutil.Uint64(m.Index),
+			"timestamp": hexutil.Uint64(m.Time), "chainID": m.Chain,
+		}})
+	}
+	return all
 }
 
 func accessList(q record.Question) (entries []common.Hash) {

@@ -31,6 +31,8 @@ type Clients struct {
 	voters   []*client // only they take an operator's orders
 	running  sync.WaitGroup
 
+	keys map[record.ChainID]string // each sequencer's; set before Run
+
 	mu      sync.Mutex
 	notices map[uint64]bool          // those that somebody has received
 	latest  map[string]record.Status // by validator
@@ -40,11 +42,12 @@ type client struct {
 	*Clients
 	validator     *cluster.Validator
 	public, admin *rpc.Client
+	keyed         *rpc.Client // of the public listener, as the first chain's sequencer
 	stranger      *rpc.Client // of the admin listener, without the secret
 }
 
 // New makes the clients, but asks nothing yet.
-func New(recorder *record.Recorder, w *world.World, c *cluster.Cluster) (*Clients, error) {
+func New(recorder *record.Recorder, w *world.World, c *cluster.Cluster) *Clients {
 	cs := &Clients{recorder: recorder, world: w, notices: map[uint64]bool{}, latest: map[string]record.Status{}}
 	sign := rpc.WithHTTPAuth(func(h http.Header) error {
 		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": time.Now().Unix()}).SignedString(c.Secret[:])
@@ -53,21 +56,21 @@ func New(recorder *record.Recorder, w *world.World, c *cluster.Cluster) (*Client
 	})
 	for _, v := range c.All {
 		one := &client{Clients: cs, validator: v}
-		via := rpc.WithHTTPClient(&http.Client{Transport: &http.Transport{DialContext: one.dial, MaxIdleConnsPerHost: 64}})
-		var err error
-		if one.public, err = rpc.DialOptions(context.Background(), "http://"+v.RPC, via); err != nil {
-			return nil, err
-		}
-		if one.admin, err = rpc.DialOptions(context.Background(), "http://"+v.Admin, via, sign); err != nil {
-			return nil, err
-		}
-		if one.stranger, err = rpc.DialOptions(context.Background(), "http://"+v.Admin, via); err != nil {
-			return nil, err
-		}
+		one.public, one.stranger, one.admin = one.connect(v.RPC), one.connect(v.Admin), one.connect(v.Admin, sign)
 		cs.all = append(cs.all, one)
 	}
 	cs.voters = cs.all[:len(c.Voters)]
-	return cs, nil
+	return cs
+}
+
+// connect gives a client of one of the validator's listeners. It has connections of its own, and opens none yet.
+func (c *client) connect(address string, options ...rpc.ClientOption) *rpc.Client {
+	via := rpc.WithHTTPClient(&http.Client{Transport: &http.Transport{DialContext: c.dial, MaxIdleConnsPerHost: 64}})
+	connected, err := rpc.DialOptions(context.Background(), "http://"+address, append(options, via)...)
+	if err != nil {
+		panic(err) // Only a malformed address fails.
+	}
+	return connected
 }
 
 // Run checks, reads and follows notices until the context ends. The rate is for each validator.
@@ -77,6 +80,7 @@ func (cs *Clients) Run(ctx context.Context, checksPerSecond int) {
 		cs.running.Go(func() { c.every(ctx, 100*time.Millisecond, c.readStatus) })
 		cs.running.Go(func() { c.every(ctx, 50*time.Millisecond, c.readSomething) })
 		cs.running.Go(func() { c.subscribe(ctx) })
+		cs.running.Go(func() { c.watchForStalls(ctx) })
 	}
 	cs.running.Wait()
 }
@@ -93,6 +97,23 @@ func (c *client) every(ctx context.Context, period time.Duration, ask func(conte
 	}
 }
 
+// watchForStalls notes when the validator, or this process, is kept from running. On a busy machine that makes
+// healthy nodes late, and no promise of speed holds. /healthz needs neither a node nor a quorum, so it tells of nothing else.
+func (c *client) watchForStalls(ctx context.Context) {
+	const pause, stall = 30 * time.Millisecond, 180 * time.Millisecond
+	probe := &http.Client{Transport: &http.Transport{DialContext: c.dial}, Timeout: patience}
+	for ctx.Err() == nil {
+		call := record.Call{Validator: c.validator.Name, Sent: c.recorder.Now()}
+		time.Sleep(pause)
+		if reply, err := probe.Head("http://" + c.validator.Admin + "/healthz"); err == nil {
+			reply.Body.Close()
+		}
+		if call.Received = c.recorder.Now(); call.Received-call.Sent > stall {
+			c.recorder.Write(func(r *record.Record) { r.Stalls = append(r.Stalls, call) })
+		}
+	}
+}
+
 // everywhere runs f for every validator at once, and waits.
 func (cs *Clients) everywhere(f func(*client)) { atEach(cs.all, f) }
 
@@ -104,7 +125,11 @@ func atEach(clients []*client, f func(*client)) {
 	all.Wait()
 }
 
+// dial reaches the admin listener by its address, and the public one by any other.
 func (c *client) dial(_ context.Context, _, address string) (net.Conn, error) {
+	if address != c.validator.Admin {
+		address = c.validator.RPC
+	}
 	return c.validator.Dial(address)
 }
 
@@ -117,10 +142,10 @@ func (c *client) timed(ctx context.Context, do func(context.Context) error) (rec
 	return call, err
 }
 
-// read calls a public method, and tells whether there is a result.
+// read calls a public method with a key, so that it works in a flood too, and tells whether there is a result.
 func (c *client) read(ctx context.Context, result any, method string, params ...any) (record.Call, bool) {
 	var raw json.RawMessage
-	call, err := c.timed(ctx, func(ctx context.Context) error { return c.public.CallContext(ctx, &raw, method, params...) })
+	call, err := c.timed(ctx, func(ctx context.Context) error { return c.keyed.CallContext(ctx, &raw, method, params...) })
 	return call, err == nil && c.decode(call, method, raw, result)
 }
 

@@ -60,9 +60,17 @@ func (cs *Clients) TryWire(ctx context.Context) {
 		c.exchange(ctx, "the exposure of a final block", "-32011", c.public, "belay_exposure", record.FirstChain, hexutil.Uint64(final.Number))
 		c.exchange(ctx, "the API describes itself", "done", c.public, "rpc.discover")
 	})
+	cs.everywhere(func(c *client) {
+		c.exchange(ctx, "a check that executes on an unknown chain", "-320501", c.public, op, list, "finalized",
+			object{"chainID": record.ChainID(unknownChain), "timestamp": executing["timestamp"]})
+		c.exchange(ctx, "an unknown key is served as the public", "null", c.connect(c.validator.RPC, bearer("unknown")), op, list, "finalized", executing)
+		c.exchange(ctx, "another site's page is refused", "HTTP 403", c.connect(c.validator.RPC, rpc.WithHeader("Origin", "https://evil.example")), "belay_status")
+		c.exchange(ctx, "another host's name is refused", "HTTP 403", c.connect("evil.example"), "belay_status")
+	})
 	reader := cs.all[len(cs.voters)]
 	reader.exchange(ctx, "a reader does not take the voters' secret", "HTTP 401", reader.admin, "admin_halt", object{"reason": "reader"})
 	for _, c := range cs.voters {
+		c.exchange(ctx, "a chain that is heard cannot be abandoned", "-32011", c.admin, "admin_abandonChain", object{"chainID": record.LastChain, "reason": "heard"})
 		c.exchange(ctx, "the admin listener serves the public methods", "null", c.admin, op, list, "finalized", executing)
 		c.exchange(ctx, "the failsafe is set", "done", c.admin, "admin_setFailsafeEnabled", true)
 		halted(true, "-320602")
@@ -81,6 +89,16 @@ func (cs *Clients) TryWire(ctx context.Context) {
 	halted(true, "-320602")
 	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)
 	halted(false, "-320602") // The chain's halt is left, and covers a check that names no executing chain.
+	first.exchange(ctx, "the chain is resumed", "done", first.admin, "admin_resume", object{"halt": number})
+	halted(false, "null")
+
+	// The key is used again: after its resume, and then for every chain.
+	first.exchange(ctx, "an old key is acknowledged", "done", first.admin, "admin_halt", request)
+	halted(false, "-320602")
+	first.exchange(ctx, "a key of another halt is acknowledged", "done", first.admin, "admin_halt", object{"reason": "all chains", "key": "once"})
+	halted(true, "-320602")
+	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)
+	first.admin.CallContext(ctx, &number, "admin_halt", request) //nolint:errcheck // The wrong halt is resumed, which fails the last exchange.
 	first.exchange(ctx, "the chain is resumed", "done", first.admin, "admin_resume", object{"halt": number})
 	halted(false, "null")
 }

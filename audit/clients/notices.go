@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
@@ -38,7 +39,8 @@ func (cs *Clients) ReadAllNotices(ctx context.Context) {
 
 func (c *client) subscribe(ctx context.Context) {
 	for after := uint64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		socket, err := rpc.DialOptions(ctx, "ws://"+c.validator.RPC, rpc.WithWebsocketDialer(websocket.Dialer{NetDialContext: c.dial}))
+		socket, err := rpc.DialOptions(ctx, "ws://"+c.validator.RPC, bearer(c.keys[record.FirstChain]),
+			rpc.WithWebsocketDialer(websocket.Dialer{NetDialContext: c.dial}))
 		if err == nil {
 			after = c.follow(ctx, socket, after)
 			socket.Close()
@@ -90,11 +92,11 @@ func (c *client) receive(ctx context.Context, page record.Page) {
 
 func (c *client) ambush(ctx context.Context, n record.Notice) {
 	go c.readStatus(ctx)
-	c.world.Look(func(t *truth.Truth, _ []*truth.Block) {
+	c.world.Look(func(t *truth.Truth, _ []common.Hash) {
 		for _, fall := range n.Chains {
 			for _, ref := range []record.Ref{fall.FirstReplaced, fall.LastReplaced, fall.Old[record.CrossSafe]} {
 				if b := t.Blocks[ref.Hash]; b != nil {
-					go c.check(ctx, []record.Question{about(b)})
+					go c.check(ctx, about(b))
 					go c.readBlock(ctx, b.Chain, b.Hash)
 				}
 			}

@@ -16,8 +16,8 @@ import (
 
 const (
 	operators = 3
-	// An operator gives up early, which leaves orders of unknown outcome in the air.
-	operatorPatience = 1500 * time.Millisecond
+	// An operator gives up early, which leaves orders of unknown outcome in the air. No flood may delay a halt that long.
+	operatorPatience = 2 * time.Second
 	heldPrefix       = "held "
 )
 
@@ -57,6 +57,29 @@ func (cs *Clients) ResumeAll(ctx context.Context) {
 			c.resume(ctx, h.Number)
 		}
 	}
+}
+
+// Abandon asks the voters to abandon a chain, until one acknowledges it.
+func (cs *Clients) Abandon(ctx context.Context, chain record.ChainID) error {
+	a := record.Abandon{Chain: chain}
+	var err error
+	a.Call, err = cs.insist(ctx, &a.Notice, "admin_abandonChain", object{"chainID": chain, "reason": "its nodes are dead"})
+	if err == nil {
+		cs.recorder.Write(func(r *record.Record) { r.Abandons = append(r.Abandons, a) })
+	}
+	return err
+}
+
+// insist gives an order to one voter again and again, until it is acknowledged or patience runs out.
+func (cs *Clients) insist(ctx context.Context, result any, method string, request object) (record.Call, error) {
+	c := pick(cs.voters)
+	return c.timed(ctx, func(ctx context.Context) error {
+		for ; ; time.Sleep(100 * time.Millisecond) {
+			if err := c.admin.CallContext(ctx, result, method, request); err == nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	})
 }
 
 // Hold halts all chains through the named validator, and gives the function that resumes.
@@ -108,7 +131,7 @@ func (c *client) order(ctx context.Context, order *record.Order, result any, met
 	}
 	q := about(c.world.Now().Level[record.Finalized][max(order.Halt.ChainID, record.FirstChain)])
 	for _, other := range c.all {
-		go other.check(ctx, []record.Question{q})
+		go other.check(ctx, q)
 		go other.readStatus(ctx)
 		go other.readFailsafe(ctx)
 	}

@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,21 +36,31 @@ func (c *client) readStatus(ctx context.Context) {
 	}
 }
 
-// Agree tells whether every validator, asked since the given time, has shown a truth that fits.
+// Agree tells whether every validator, asked since the calm began, has shown a truth that fits.
 // It notes in agreed those that have.
-func (cs *Clients) Agree(since record.Time, fits func(*truth.View) bool, agreed map[string]bool) bool {
+func (cs *Clients) Agree(calm record.Calm, fits func(*truth.View) bool, agreed map[string]bool) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	cs.world.Look(func(t *truth.Truth, _ []*truth.Block) {
+	cs.world.Look(func(t *truth.Truth, _ []common.Hash) {
 		for name, s := range cs.latest {
 			for _, v := range t.During(s.Sent, s.Received) {
-				if s.Sent >= since && fits(v) && v.Agrees(&s) {
+				if s.Sent >= calm.From && fits(v) && v.Agrees(&s, calm.But) {
 					agreed[name] = true
 				}
 			}
 		}
 	})
 	return len(agreed) == len(cs.all)
+}
+
+// AllShow tells whether every validator's latest status was asked since a time, and fits.
+func (cs *Clients) AllShow(since record.Time, fits func(record.Status) bool) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return !slices.ContainsFunc(cs.all, func(c *client) bool {
+		s := cs.latest[c.validator.Name]
+		return s.Sent < since || !fits(s)
+	})
 }
 
 // Leader gives the name of a validator that some validator takes for the leader, if any does.
@@ -81,8 +92,8 @@ func (c *client) readSomething(ctx context.Context) {
 	default:
 		var hash common.Hash
 		var chain record.ChainID
-		c.world.Look(func(t *truth.Truth, fallen []*truth.Block) {
-			b := anyBlock(t, fallen)
+		c.world.Look(func(t *truth.Truth, decoys []common.Hash) {
+			b := anyBlock(t, decoys)
 			chain, hash = b.Chain, b.Hash
 		})
 		c.readBlock(ctx, chain, hash)

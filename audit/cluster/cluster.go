@@ -29,13 +29,10 @@ type Cluster struct {
 
 // Start founds a cluster in dir, which must not exist, and starts it. The world must be serving.
 func Start(belay, dir string, voters int, recorder *record.Recorder) (*Cluster, error) {
-	args := []string{
-		"init", dir, "--settlement", world.URL(record.Settlement), "--inbox", world.Inbox.Hex(),
+	args := append([]string{
+		"init", dir, "--inbox", world.Inbox.Hex(),
 		"--voter", "127.0.0.1" + strings.Repeat(",127.0.0.1", voters-1), "--reader", "127.0.0.1",
-	}
-	for _, id := range record.Chains {
-		args = append(args, "--chain", world.URL(id), "--block-time", fmt.Sprintf("%d=0", id))
-	}
+	}, nodeFlags()...)
 	if out, err := exec.Command(belay, args...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("belay init: %w\n%s", err, out)
 	}
@@ -65,6 +62,22 @@ func Start(belay, dir string, voters int, recorder *record.Recorder) (*Cluster, 
 	return c, nil
 }
 
+func nodeFlags() (flags []string) {
+	for _, n := range record.AllNodes() {
+		setup, flag := record.Setups[n.Chain], "--chain"
+		if n.Chain == record.Settlement {
+			flag = "--settlement"
+		} else if setup.Marked && n.Index == 0 {
+			flag = "--sequencer"
+		}
+		flags = append(flags, flag, world.URL(n))
+		if n.Index == 0 {
+			flags = append(flags, "--block-time", fmt.Sprintf("%d=%v", n.Chain, setup.BlockTime))
+		}
+	}
+	return flags
+}
+
 // prepare makes the validator's namespace, and reads its addresses from its configuration.
 func (v *Validator) prepare() error {
 	config, err := os.ReadFile(filepath.Join(v.dir, "belay.yaml"))
@@ -82,8 +95,8 @@ func (v *Validator) prepare() error {
 
 func (c *Cluster) wire(v *Validator) (err error) {
 	outside := func(address string) (net.Conn, error) { return net.Dial("tcp", address) }
-	for id := record.Settlement; id <= record.LastChain; id++ {
-		err = errors.Join(err, c.relay(v, world.Address(id), world.Address(id), outside))
+	for _, n := range record.AllNodes() {
+		err = errors.Join(err, c.relay(v, world.Address(n), world.Address(n), outside))
 	}
 	for _, other := range c.All {
 		if other != v {

@@ -73,6 +73,8 @@ type Question struct {
 	MinLevel      Level
 	Chain         ChainID // the executing chain
 	Time, Timeout uint64
+	Wait          Time // how long the validator may hold it
+	Keyed         bool // asked with a sequencer's key
 	Malformed     bool // the access list is cut short
 	OPStack       bool // asked by a checkAccessList method
 	LocalSafe     bool // with the OP Stack's level local-safe
@@ -119,21 +121,29 @@ type Halt struct {
 	Reason  string
 }
 
+// NodeStatus is a node as a validator shows it.
+type NodeStatus struct{ State string }
+
 // ChainStatus is one chain of a Status.
 type ChainStatus struct {
 	ChainID ChainID
 	Heads   map[Level]Ref
 	Rebuild Rebuild
 	Silent  bool
+	Nodes   []NodeStatus
 }
 
 // Status is an answer of belay_status.
 type Status struct {
 	Call
 	Chains     []ChainStatus
-	Settlement struct{ Head, Finalized Ref }
-	Halts      []Halt
-	Notice     hexutil.Uint64
+	Settlement struct {
+		Head, Finalized Ref
+		Silent          bool
+		Nodes           []NodeStatus
+	}
+	Halts  []Halt
+	Notice hexutil.Uint64
 }
 
 // Fall is what a notice or an exposure says of one chain.
@@ -147,6 +157,7 @@ type Fall struct {
 // Notice is a notice on the wire.
 type Notice struct {
 	Number hexutil.Uint64
+	Time   string
 	Cause  string
 	Fault  Place
 	Chains []Fall
@@ -208,6 +219,19 @@ type Order struct {
 	Resume bool
 	Halt   Halt // a halt's Number is known once it is acknowledged
 	Acked  bool
+}
+
+// Announcement is an acknowledged belay_announceRewind, of blocks that the chain had truly dropped.
+type Announcement struct {
+	Call
+	First, Last common.Hash
+}
+
+// Abandon is an admin_abandonChain of a dead chain, asked again until it was acknowledged.
+type Abandon struct {
+	Call
+	Chain  ChainID
+	Notice hexutil.Uint64
 }
 
 // Exchange is a request whose answer the API fixes.

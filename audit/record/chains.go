@@ -75,11 +75,12 @@ func (b *Block) Holds(m Message) bool {
 	return m.Index < uint64(len(b.Logs)) && b.Message(int(m.Index)) == m
 }
 
-// Moment is one atomic change of what the chains' nodes serve.
+// Moment is one atomic change of the chains, or of what their nodes show.
 type Moment struct {
 	At      Time
 	Built   []Block // parents first; not all are published at once
 	Heads   map[ChainID]common.Hash
-	Final   common.Hash // settlement's finalized block
-	Obeying bool        // a chain does as it was told
+	Final   common.Hash          // settlement's finalized block
+	Obeying bool                 // a chain does as it was told
+	Shown   map[Node]common.Hash // the head of each node that is not dead
 }

@@ -17,6 +17,31 @@ type Fault struct {
 	Deaf       []string // validators that could not hear Chain
 	Chain      ChainID
 	Outage     bool // no quorum, or none that could follow Chain
+	Trailing   bool // Chain's nodes were healthy but late, so answers may trail too
+	Abandoned  bool // Chain was abandoned, and not every validator had seen it return
+}
+
+// Nuisance is a time during which something went on that Belay promises to shrug off.
+type Nuisance struct {
+	Begin, End Time
+	Kind       NuisanceKind
+	Refused    int // of a flood's requests
+}
+
+// NuisanceKind says what went on.
+type NuisanceKind string
+
+// The kinds of nuisance.
+const (
+	SpareNodes NuisanceKind = "faulty nodes"    // of each chain, a majority was healthy
+	Neighbour  NuisanceKind = "an unruly chain" // on which the first chain does not depend
+	Flood      NuisanceKind = "a flood"
+)
+
+// Calm is a time from which nothing was broken, until the validators agreed or 20 s passed.
+type Calm struct {
+	From Time
+	But  ChainID // if not zero, this chain was dead and abandoned
 }
 
 // Sealing is what a simulated sequencer published from one block time after a halt's acknowledgement.
@@ -28,25 +53,31 @@ type Sealing struct {
 // Record is all that an audit saw.
 type Record struct {
 	Partial    bool // only chosen scenes were played, so some promises may go unexamined
+	Short      bool // the long scenes were left out
+	Began      time.Time
 	Validators []string
 	Moments    []Moment
 	Faults     []Fault
-	Calms      []Time   // from each, nothing was broken until the validators agreed or 20 s passed
+	Nuisances  []Nuisance
+	Calms      []Calm
+	Stalls     []Call   // when a validator, or the audit itself, was kept from running
 	Exits      []string // validators that ended by themselves
 	Garbled    []string // answers that did not have the documented shape
 	End        Time
 
-	Checks    []Check
-	Statuses  []Status
-	Pages     []Page
-	Reports   []BlockReport
-	Exposures []Exposure
-	Heads     []Head
-	Gates     []Gate
-	Failsafes []Failsafe
-	Orders    []Order
-	Exchanges []Exchange
-	Sealings  []Sealing
+	Checks        []Check
+	Statuses      []Status
+	Pages         []Page
+	Reports       []BlockReport
+	Exposures     []Exposure
+	Heads         []Head
+	Gates         []Gate
+	Failsafes     []Failsafe
+	Orders        []Order
+	Announcements []Announcement
+	Abandons      []Abandon
+	Exchanges     []Exchange
+	Sealings      []Sealing
 }
 
 // Recorder lets many goroutines write one Record.
@@ -57,7 +88,10 @@ type Recorder struct {
 }
 
 // Start starts the clock.
-func Start() *Recorder { return &Recorder{start: time.Now()} }
+func Start() *Recorder {
+	now := time.Now()
+	return &Recorder{start: now, record: Record{Began: now}}
+}
 
 // Now reads the clock.
 func (r *Recorder) Now() Time { return time.Since(r.start) }

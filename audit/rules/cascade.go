@@ -108,6 +108,9 @@ func (e *evidence) shownOwed(b *truth.Block, by record.Time) bool {
 var containment = []rule{
 	each("containment: a notice replaces only blocks that must go, and rewinds no further", notices, func(e *evidence, n *notice) finding {
 		for _, fall := range n.Chains {
+			if first := e.block(fall.FirstReplaced); n.Cause == "abandoned" && fall.ChainID == n.Fault.ChainID && first != nil {
+				fall.RebuildOn = first.Below().Ref() // The abandoned chain is told of no such block.
+			}
 			if f := e.exactRebuild(record.Rebuild{FirstReplaced: fall.FirstReplaced, RebuildOn: fall.RebuildOn}, n.Received); f.wrong != "" {
 				return f
 			}

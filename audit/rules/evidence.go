@@ -14,6 +14,7 @@ import (
 // The promised bounds.
 const (
 	cascadeBound           = 10 * time.Second
+	healthyLag             = time.Second
 	silenceBound           = time.Second
 	settlementSilenceBound = 8 * time.Second
 	rejoinBound            = 15 * time.Second
@@ -35,6 +36,14 @@ type evidence struct {
 type notice struct {
 	record.Call
 	record.Notice
+}
+
+// of gives what the notice says of a chain, which may be nothing.
+func (n notice) of(chain record.ChainID) record.Fall {
+	if i := slices.IndexFunc(n.Chains, func(f record.Fall) bool { return f.ChainID == chain }); i >= 0 {
+		return n.Chains[i]
+	}
+	return record.Fall{}
 }
 
 // claim is a validator's word that a block is at a level.
@@ -126,6 +135,15 @@ func (e *evidence) ever(from, to record.Time, was func(*truth.View) bool) bool {
 	return false
 }
 
+// earliest gives the earliest time whose truth may be the answer to a call. That is when it was
+// sent, unless nodes were trailing: then it is as much earlier as a healthy node may be.
+func (e *evidence) earliest(call record.Call) record.Time {
+	if slices.ContainsFunc(e.Faults, func(f record.Fault) bool { return f.Trailing && f.Begin < call.Received && call.Sent < f.End }) {
+		return call.Sent - healthyLag
+	}
+	return call.Sent
+}
+
 // reached tells whether a block was at a level at some time in a period.
 func (e *evidence) reached(b *truth.Block, level record.Level, from, to record.Time) bool {
 	return e.ever(from, to, func(v *truth.View) bool { return v.Level[level].Covers(b) })
@@ -151,13 +169,13 @@ func (e *evidence) undone(b *truth.Block, call record.Call) bool {
 	return false
 }
 
-// returned tells whether b was sound and canonical again, after a notice and
-// by a time, and was then posted or under a block that the notice did not name.
+// returned tells whether b came back, between a notice that undid it and a time. It must be sound, unless the notice abandoned
+// its chain: that is told only on its return which of its blocks consumed what fell, so they may come back until it is.
 func (e *evidence) returned(b *truth.Block, n notice, by record.Time) bool {
-	i := slices.IndexFunc(n.Chains, func(f record.Fall) bool { return f.ChainID == b.Chain })
-	last := e.block(n.Chains[i].LastReplaced)
+	fall := n.of(b.Chain)
+	abandoned := n.Cause == "abandoned" && fall.RebuildOn.Null()
 	return e.ever(n.Received, by, func(v *truth.View) bool {
-		return v.Level[record.LocalUnsafe].Covers(b) && (v.Settled.Covers(b) || last == nil || !last.Covers(v.Canonical[b.Chain]))
+		return v.Restores(b, e.block(fall.LastReplaced)) && (abandoned || v.Level[record.LocalUnsafe].Covers(b))
 	})
 }
 

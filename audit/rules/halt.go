@@ -117,5 +117,5 @@ var halt = []rule{
 			return demand(s.Consumed == 0 && s.Blocks > 0 && s.ConsumedBefore > 0, "%+v", *s)
 		}, func(_ *evidence, s *record.Sealing) { s.Consumed++ }),
 
-	{"halt: halts, resumes and reads are linearizable", linearizable},
+	{name: "halt: halts, resumes and reads are linearizable", check: linearizable},
 }

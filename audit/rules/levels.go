@@ -15,7 +15,7 @@ var support = []rule{
 		if c.level < record.CrossSafe {
 			return irrelevant
 		}
-		return demand(e.reached(c.block, c.level, c.Sent, c.Received), "%s has %v %v", c.method, c.block, c.level)
+		return demand(e.reached(c.block, c.level, e.earliest(c.Call), c.Received), "%s has %v %v", c.method, c.block, c.level)
 	}, promote),
 
 	each("support: cross-unsafe blocks rest on nothing forged, circular or unpublished", claims, func(e *evidence, c *claim) finding {
@@ -32,9 +32,9 @@ var support = []rule{
 			return irrelevant
 		}
 		on := e.block(r.Settlement)
-		return demand(on != nil && e.ever(r.Sent, r.Received, func(v *truth.View) bool {
+		return demand(on != nil && e.ever(e.earliest(r.Call), r.Received, func(v *truth.View) bool {
 			return v.Published.Covers(on) && (r.Level < record.Finalized || v.Final.Covers(on))
-		}) && e.Consistent(e.Settle(on, r.Sent)).Covers(e.Blocks[r.Asked]), "%v is %v on %v", e.Blocks[r.Asked], r.Level, on)
+		}) && e.Consistent(e.Settle(on, e.earliest(r.Call))).Covers(e.Blocks[r.Asked]), "%v is %v on %v", e.Blocks[r.Asked], r.Level, on)
 	}, func(e *evidence, r *record.BlockReport) { r.Settlement = e.Views[0].Final.Ref() }),
 }
 
@@ -91,7 +91,7 @@ var order = []rule{
 }
 
 func same(a, b record.Notice) bool {
-	return a.Number == b.Number && a.Cause == b.Cause && a.Fault == b.Fault && slices.EqualFunc(a.Chains, b.Chains, func(x, y record.Fall) bool {
+	return a.Number == b.Number && a.Time == b.Time && a.Cause == b.Cause && a.Fault == b.Fault && slices.EqualFunc(a.Chains, b.Chains, func(x, y record.Fall) bool {
 		return x.ChainID == y.ChainID && x.FirstReplaced == y.FirstReplaced && x.LastReplaced == y.LastReplaced &&
 			x.RebuildOn == y.RebuildOn && x.MessagesLost == y.MessagesLost && maps.Equal(x.Old, y.Old) && maps.Equal(x.New, y.New)
 	})

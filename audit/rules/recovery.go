@@ -31,7 +31,7 @@ type service struct {
 }
 
 func served(e *evidence) (all []service) {
-	lastScene := e.Calms[max(0, len(e.Calms)-2)]
+	lastScene := e.Calms[max(0, len(e.Calms)-2)].From
 	for _, name := range e.Validators {
 		numbers := map[uint64]bool{}
 		for _, p := range e.Pages {
@@ -49,19 +49,19 @@ func served(e *evidence) (all []service) {
 // lull is a time without faults, with one validator's statuses from its start.
 type lull struct {
 	validator string
-	from      record.Time
-	statuses  []*record.Status
+	record.Calm
+	statuses []*record.Status
 }
 
 // String places the lull for a reader of findings.
-func (l lull) String() string { return fmt.Sprintf("%s, from %.3f s", l.validator, l.from.Seconds()) }
+func (l lull) String() string { return fmt.Sprintf("%s, from %.3f s", l.validator, l.From.Seconds()) }
 
 func lulls(e *evidence) (all []lull) {
-	for _, from := range e.Calms {
+	for _, calm := range e.Calms {
 		for _, name := range e.Validators {
-			l := lull{validator: name, from: from}
+			l := lull{validator: name, Calm: calm}
 			for _, s := range e.statuses[name] {
-				if from <= s.Sent && s.Received <= from+recoveryBound {
+				if calm.From <= s.Sent && s.Received <= calm.From+recoveryBound {
 					l.statuses = append(l.statuses, s)
 				}
 			}
@@ -74,7 +74,7 @@ func lulls(e *evidence) (all []lull) {
 var recovery = []rule{
 	each("recovery: within 20 s each validator shows the truth at every level", lulls, func(e *evidence, l *lull) finding {
 		return demand(slices.ContainsFunc(l.statuses, func(s *record.Status) bool {
-			return e.ever(s.Sent, s.Received, func(v *truth.View) bool { return v.Agrees(s) })
+			return e.ever(s.Sent, s.Received, func(v *truth.View) bool { return v.Agrees(s, l.But) })
 		}), "none of %d statuses did", len(l.statuses))
 	}, func(e *evidence, l *lull) {
 		stuck := *l.statuses[0]

@@ -21,6 +21,12 @@ const (
 type rule struct {
 	name  string
 	check func(*evidence) tally
+	long  bool // only the long scenes give it anything to examine
+}
+
+func long(r rule) rule {
+	r.long = true
+	return r
 }
 
 type tally struct {
@@ -48,7 +54,7 @@ func demand(ok bool, format string, args ...any) finding {
 
 // each makes a rule that judges entries one at a time. The doctor gets a shallow copy of one that was fine.
 func each[T any](name string, list func(*evidence) []T, judge func(*evidence, *T) finding, doctor func(*evidence, *T)) rule {
-	return rule{name, func(e *evidence) (t tally) {
+	return rule{name: name, check: func(e *evidence) (t tally) {
 		entries, good := list(e), []int(nil)
 		for i := range entries {
 			f := judge(e, &entries[i])
@@ -77,7 +83,8 @@ func Check(out io.Writer, r *record.Record) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nRULE\tEXAMINED\tVIOLATIONS\tDOCTORED, CAUGHT\t")
 	var failures []string
-	all, failed := slices.Concat(support, order, cascade, containment, verdict, halt, durability, recovery, wire), 0
+	all, failed := slices.Concat(support, order, cascade, containment, verdict, halt, durability, recovery, nodes, isolation, waiting, wire), 0
+	all = slices.DeleteFunc(all, func(one rule) bool { return one.long && r.Short })
 	for _, rule := range all {
 		t, before := rule.check(e), len(failures)
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d, %d\t\n", rule.name, t.examined, len(t.violations), t.doctored, t.caught)
@@ -96,8 +103,8 @@ func Check(out io.Writer, r *record.Record) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "\n%.0f s, %d blocks, %d faults, %d notices, %d halts and resumes, %d checks answered\n",
-		r.End.Seconds(), len(e.Blocks), len(r.Faults), len(e.notices), len(r.Orders), len(r.Checks))
+	fmt.Fprintf(out, "\n%.0f s, %d blocks, %d faults, %d notices, %d halts and resumes, %d checks answered, %d stalls\n",
+		r.End.Seconds(), len(e.Blocks), len(r.Faults), len(e.notices), len(r.Orders), len(r.Checks), len(r.Stalls))
 	for _, f := range failures {
 		fmt.Fprintln(out, "FAIL", f)
 	}

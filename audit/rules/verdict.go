@@ -61,6 +61,20 @@ func untimely(_ *evidence, c *record.Check) bool {
 	return slices.ContainsFunc(c.Messages, func(m record.Message) bool { return m.Time > c.Time || expired(c, m) })
 }
 
+// broken tells whether a check is invalid whatever its logs are.
+func broken(e *evidence, c *record.Check) bool {
+	return c.Malformed || !c.Chain.Configured() || untimely(e, c)
+}
+
+// ofAbandoned tells whether a check names an unposted log of a chain that was abandoned.
+// That counts as rolled back until the chain's return has been heard.
+func (e *evidence) ofAbandoned(c *record.Check) bool {
+	return slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
+		return f.Abandoned && f.Begin < c.Received && c.Sent < f.End &&
+			e.anyMessage(c, func(b *truth.Block) bool { return b.Chain == f.Chain && b.Posted > f.Begin })
+	})
+}
+
 func (e *evidence) faultAround(c *record.Check, fits func(record.Fault) bool) bool {
 	return slices.ContainsFunc(e.Faults, func(f record.Fault) bool { return f.Begin < c.Sent && c.Received < f.End && fits(f) })
 }
@@ -69,6 +83,7 @@ var verdict = []rule{
 	neverValid("verdict: never valid for a forged message", forged),
 	neverValid("verdict: never valid outside the message's time, to the second", untimely),
 	neverValid("verdict: never valid for a malformed message", func(_ *evidence, c *record.Check) bool { return c.Malformed }),
+	neverValid("verdict: never valid on an unknown chain", func(_ *evidence, c *record.Check) bool { return !c.Chain.Configured() }),
 
 	each("verdict: never valid above the true level, or below the level asked", checks, func(e *evidence, c *record.Check) finding {
 		if c.Verdict != record.Valid {
@@ -114,7 +129,7 @@ var verdict = []rule{
 	}, func(_ *evidence, c *record.Check) { c.Verdict, c.Level = record.Valid, record.CrossSafe }),
 
 	each("verdict: never invalid for a canonical, unexpired log in a sound block", checks, func(e *evidence, c *record.Check) finding {
-		if c.Malformed || untimely(e, c) || e.ever(c.Sent, c.Received, func(v *truth.View) bool {
+		if broken(e, c) || e.ofAbandoned(c) || e.ever(e.earliest(c.Call), c.Received, func(v *truth.View) bool {
 			return !e.everyMessage(c, v.Level[record.LocalUnsafe].Covers)
 		}) {
 			return irrelevant
@@ -124,10 +139,15 @@ var verdict = []rule{
 
 	each("verdict: a log of a block to come is retry", checks, func(e *evidence, c *record.Check) finding {
 		m := c.Messages[0]
-		if len(c.Messages) > 1 || c.Malformed || untimely(e, c) || !m.Chain.Configured() {
+		if len(c.Messages) > 1 || broken(e, c) || !m.Chain.Configured() || e.ofAbandoned(c) {
 			return irrelevant
 		}
-		if head := e.Now().Published[m.Chain]; m.Time <= head.Time || m.Number <= head.Number {
+		head := e.Now().Published[m.Chain]
+		next := e.anyMessage(c, func(b *truth.Block) bool { // It may share its parent's timestamp.
+			return c.Received < b.Published && b.Published != record.Never &&
+				!e.ever(c.Sent, c.Received, func(v *truth.View) bool { return v.Level[record.LocalUnsafe][b.Chain] != b.Below() })
+		})
+		if !next && (m.Time <= head.Time || m.Number <= head.Number) {
 			return irrelevant
 		}
 		return notInvalid(c)
@@ -163,11 +183,11 @@ var verdict = []rule{
 func (e *evidence) mayClaim(b *truth.Block, c *record.Check) bool {
 	switch {
 	case c.Level >= record.CrossSafe:
-		return e.reached(b, c.Level, c.Sent, c.Received)
+		return e.reached(b, c.Level, e.earliest(c.Call), c.Received)
 	case c.Level == record.CrossUnsafe:
 		return e.supported(b, c.Received)
 	case c.LocalSafe:
-		return e.ever(c.Sent, c.Received, func(v *truth.View) bool { return v.Posted(b) })
+		return e.ever(e.earliest(c.Call), c.Received, func(v *truth.View) bool { return v.Posted(b) })
 	}
 	return b.Published <= c.Received
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -17,6 +18,13 @@ var wire = []rule{
 		b := e.block(n.Fault.Block)
 		return demand(b != nil && b.Chain == n.Fault.ChainID && e.isCause(b, n.Cause, n.Received), "notice %d: %s at %v", n.Number, n.Cause, b)
 	}, func(_ *evidence, n *notice) { n.Cause = "cycle" }),
+
+	each("wire: a notice has a time, in RFC 3339, between its cause and its receipt", notices, func(e *evidence, n *notice) finding {
+		const slack = time.Second // A time may be rounded, and a wall clock is adjusted.
+		stamp, err := time.Parse(time.RFC3339, n.Time)
+		at, b := stamp.Sub(e.Began), e.block(n.Fault.Block)
+		return demand(err == nil && b != nil && b.Published-slack <= at && at <= n.Received+slack, "notice %d has the time %q", n.Number, n.Time)
+	}, func(e *evidence, n *notice) { n.Time = e.Began.Format(time.RFC3339) }),
 
 	each("wire: a notice's range, heads and lost messages add up", notices, func(e *evidence, n *notice) finding {
 		for _, fall := range n.Chains {
@@ -70,7 +78,7 @@ var wire = []rule{
 		}, func(e *evidence, h *record.Head) { h.Block = e.Now().Published[record.FirstChain].Ref() }),
 
 	each("wire: each error code is the documented one for its case", checks, func(e *evidence, c *record.Check) finding {
-		unknown := slices.ContainsFunc(c.Messages, func(m record.Message) bool { return !m.Chain.Configured() })
+		unknown := !c.Chain.Configured() || slices.ContainsFunc(c.Messages, func(m record.Message) bool { return !m.Chain.Configured() })
 		allowed := map[int]bool{
 			0: !c.OPStack || c.Verdict == record.Valid, -321401: true, -320602: c.OPStack,
 			-32602: c.OPStack && c.Malformed, -320501: c.OPStack && unknown, -320600: c.OPStack && !c.Malformed && !unknown,
@@ -108,7 +116,7 @@ func reasonFits(c *record.Check) bool {
 	return slices.ContainsFunc(c.Messages, func(m record.Message) bool {
 		return map[string]bool{
 			"malformed":     c.Malformed,
-			"unknown-chain": !m.Chain.Configured(),
+			"unknown-chain": !m.Chain.Configured() || !c.Chain.Configured(),
 			"expired":       expired(c, m),
 			"before-source": m.Time > c.Time,
 			"no-such-log":   true, "rolled-back": true, "invalid-block": true,
@@ -129,6 +137,8 @@ func (e *evidence) isCause(b *truth.Block, cause string, by record.Time) bool {
 			settled := v.Settled[b.Chain]
 			return settled != nil && !settled.Covers(b) && !b.Covers(settled)
 		})
+	case "abandoned":
+		return b.RolledBack <= by && slices.ContainsFunc(e.Abandons, func(a record.Abandon) bool { return a.Chain == b.Chain && a.Sent < by })
 	case "settlement-reorg":
 		return b.Chain == record.Settlement && b.RolledBack <= by
 	}
@@ -144,12 +154,12 @@ func dependsOn(b, next *truth.Block) bool {
 	return next != b && (b.Covers(next) || slices.ContainsFunc(b.Sources, func(s *truth.Block) bool { return s.Covers(next) }))
 }
 
-// drawsOn tells whether messages of one timestamp lead from source to b, at any distance.
+// drawsOn tells whether messages and parents of one timestamp lead from source to b, at any distance.
 func drawsOn(b, source *truth.Block) bool {
 	reached := []*truth.Block{b}
 	for i := 0; i < len(reached); i++ {
-		for _, s := range reached[i].Sources {
-			if s.Time == b.Time && !slices.Contains(reached, s) {
+		for _, s := range append(slices.Clip(reached[i].Sources), reached[i].Below()) {
+			if s != nil && s.Time == b.Time && !slices.Contains(reached, s) {
 				reached = append(reached, s)
 			}
 		}

@@ -51,11 +51,10 @@ var longFaults = []scene{
 	{"nobody can hear a source, for longer than a cascade may take", func(s *stage) { s.deafen(s.cluster.All, world.Source, 42) }},
 	{"nobody can hear settlement as it reorganizes", func(s *stage) { s.deafen(s.cluster.All, record.Settlement, 8) }},
 	{"nobody can hear settlement as it takes other blocks, which are then consumed", (*stage).settleUnheard},
-	{"a chain's node serves wrong receipts", func(s *stage) {
-		id := s.anyChain()
-		s.world.Lie(id, true)
+	{"all of a chain's nodes serve false receipts", func(s *stage) {
+		s.afflictAll(s.anyChain(), falseReceipts)
 		s.endure(record.Fault{Outage: true}, 8)
-		s.world.Lie(id, false)
+		s.world.Cure()
 	}},
 	{"the leader returns with an empty disk", func(s *stage) { s.crash(s.voters()[:1], empty) }},
 	{"a follower and the reader return with damaged disks", func(s *stage) {
@@ -89,14 +88,14 @@ var longFaults = []scene{
 		}
 		s.note(f)
 	}},
-	{"every validator restarts against a settlement node that is far behind", func(s *stage) {
+	{"every validator restarts against settlement nodes that are far behind", func(s *stage) {
 		f := record.Fault{Begin: s.recorder.Now(), Outage: true}
 		s.cluster.Stop()
-		s.world.Lag(12)
+		s.afflictAll(record.Settlement, world.Ailment{Behind: 12})
 		s.start(s.cluster.All)
 		s.wait(12)
 		s.note(f)
-		s.world.Lag(0)
+		s.world.Cure()
 	}},
 	{"every validator crashes while a chain ignores its notice, until its invalid blocks are in final batches", func(s *stage) {
 		s.world.Ignore(c, true)
@@ -189,11 +188,22 @@ func (s *stage) isolate(side []validator, mute, deaf bool, ticks int) {
 	s.cluster.Heal()
 }
 
+func (s *stage) silence(id record.ChainID, deaf []validator) {
+	for _, v := range deaf {
+		for _, n := range id.Nodes() {
+			s.cluster.Cut(world.Address(n), v.Name)
+		}
+	}
+}
+
+// unheard describes a fault, from now, in which no validator hears a chain.
+func (s *stage) unheard(id record.ChainID) record.Fault {
+	return record.Fault{Begin: s.recorder.Now(), Deaf: names(s.cluster.All), Chain: id, Outage: true}
+}
+
 // deafen holds back a chain's replies. The chain then takes back what the validators last heard from it.
 func (s *stage) deafen(deaf []validator, id record.ChainID, ticks int) {
-	for _, v := range deaf {
-		s.cluster.Cut(world.Address(id), v.Name)
-	}
+	s.silence(id, deaf)
 	if id == record.Settlement {
 		s.world.Reorganize(3)
 	} else {
@@ -207,10 +217,8 @@ func (s *stage) deafen(deaf []validator, id record.ChainID, ticks int) {
 func (s *stage) settleUnheard() {
 	s.world.Shun(world.Source, true) // The other chains survive the conflict.
 	s.wait(12)
-	for _, v := range s.cluster.All {
-		s.cluster.Cut(world.Address(record.Settlement), v.Name)
-	}
-	f := record.Fault{Begin: s.recorder.Now(), Deaf: names(s.cluster.All), Chain: record.Settlement, Outage: true}
+	s.silence(record.Settlement, s.cluster.All)
+	f := s.unheard(record.Settlement)
 	s.world.SettleOthers(world.Source, 0)
 	s.world.Shun(world.Source, false)
 	s.wait(40)

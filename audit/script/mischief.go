@@ -35,6 +35,16 @@ var mischief = []scene{
 			s.calm()
 		}
 	}},
+	{"sound and circular rings through two blocks of one timestamp", func(s *stage) {
+		s.world.LongRing(false, a, b)
+		s.calm()
+		s.world.LongRing(true, b, a)
+	}},
+	{"a message from a block that shares its parent's timestamp, and comes 3 s late", func(s *stage) {
+		arrive := s.world.LateTwin(a, world.Source)
+		s.wait(11)
+		arrive()
+	}},
 	{"random tangles of one timestamp", func(s *stage) {
 		for range 10 {
 			s.world.Tangle(a, b, c)
@@ -70,13 +80,14 @@ var mischief = []scene{
 		s.world.Withhold(world.Source, false)
 	}},
 	{"settlement takes other blocks than were published", func(s *stage) { s.world.SettleOthers(s.anyChain(), 0) }},
+	{"settlement is given a forged block, which must displace nothing", func(s *stage) { s.wait(3); s.world.SettleForgery(s.anyChain(), 0) }},
 	{"settlement takes other blocks, and drops them before the chain has switched", func(s *stage) {
 		s.wait(5)
 		s.still(func() {
 			s.world.Ignore(world.Source, true)
 			s.world.SettleOthers(world.Source, 0)
 			s.agree(func(*truth.View) bool { return true })
-			s.world.Reorganize(1)
+			s.world.Reorganize(world.AllUnfinalized)
 			s.comeBack(world.Source)
 			s.calm()
 			s.world.Ignore(world.Source, false)

@@ -1,5 +1,5 @@
 // Package script is what happens during an audit: first every kind of
-// mischief on the chains, then every kind of fault, each around more mischief.
+// mischief on the chains, then every fault of nodes and validators, each around more mischief.
 // After each scene the validators get 20 s to agree with the truth.
 package script
 
@@ -37,6 +37,7 @@ type stage struct {
 	cluster  *cluster.Cluster
 	clients  *clients.Clients
 	random   *rand.Rand
+	refused  int   // of the present flood's requests
 	err      error // ends the audit after this scene
 }
 
@@ -59,14 +60,15 @@ func Run(o Options) (*record.Record, error) {
 		return nil, err
 	}
 	defer s.cluster.Stop()
-	if s.clients, err = clients.New(s.recorder, s.world, s.cluster); err != nil {
+	go s.world.Run(ctx)
+	s.clients = clients.New(s.recorder, s.world, s.cluster)
+	if err := s.clients.IssueKeys(ctx); err != nil {
 		return nil, err
 	}
 	checksPerSecond := 500
 	if o.Short {
 		checksPerSecond = 150
 	}
-	go s.world.Run(ctx)
 	go s.clients.Run(ctx, checksPerSecond)
 	s.play(scene{"the cluster starts, and blocks finalize", func(s *stage) { s.wait(20) }})
 	s.play(scene{"calls with fixed answers", func(s *stage) { s.clients.TryWire(ctx) }})
@@ -85,18 +87,19 @@ func (s *stage) withOperators(f func()) {
 }
 
 func (s *stage) playAll(o Options) {
-	all := slices.Concat(mischief, briefFaults, longFaults)
+	brief := slices.Concat(mischief, briefDealings, briefNodeFaults, briefFaults)
+	long := slices.Concat(longDealings, longNodeFaults, longFaults)
+	all := slices.Concat(brief, long)
+	s.recorder.Write(func(r *record.Record) { r.Partial, r.Short = o.Only != "", o.Short })
 	if o.Only != "" {
-		s.recorder.Write(func(r *record.Record) { r.Partial = true })
 		s.play(slices.DeleteFunc(all, func(c scene) bool { return !strings.Contains(c.name, o.Only) })...)
 		return
 	}
-	s.play(mischief...)
-	s.play(briefFaults...)
+	s.play(brief...)
 	if o.Short {
 		return
 	}
-	s.play(longFaults...)
+	s.play(long...)
 	for s.err == nil && s.recorder.Now() < o.Duration {
 		s.play(all[s.random.IntN(len(all))])
 	}
@@ -116,16 +119,35 @@ func (s *stage) play(scenes ...scene) {
 // calm waits until every validator agrees with the truth, and no chain owes a rebuild.
 func (s *stage) calm() { s.agree((*truth.View).Quiet) }
 
-func (s *stage) agree(fits func(*truth.View) bool) {
-	const limit = 30 * time.Second // beyond the promise, so that the record shows a miss
-	from, agreed := s.recorder.Now(), map[string]bool{}
-	s.recorder.Write(func(r *record.Record) { r.Calms = append(r.Calms, from) })
-	for s.err == nil && !s.clients.Agree(from, fits, agreed) {
-		if s.recorder.Now() > from+limit {
-			s.must(fmt.Errorf("%v after %.2f s, only these had agreed with the truth: %v", limit, from.Seconds(), agreed))
-		}
-		time.Sleep(20 * time.Millisecond)
+// limit is beyond every promise, so that the record shows a miss.
+const limit = 30 * time.Second
+
+func (s *stage) agree(fits func(*truth.View) bool) { s.agreeBut(0, fits) }
+
+func (s *stage) agreeBut(dead record.ChainID, fits func(*truth.View) bool) {
+	calm, agreed := record.Calm{From: s.recorder.Now(), But: dead}, map[string]bool{}
+	s.recorder.Write(func(r *record.Record) { r.Calms = append(r.Calms, calm) })
+	if !s.poll(func() bool { return s.clients.Agree(calm, fits, agreed) }) {
+		s.must(fmt.Errorf("%v after %.2f s, only these had agreed with the truth: %v", limit, calm.From.Seconds(), agreed))
 	}
+}
+
+// await waits until every validator's status fits.
+func (s *stage) await(what string, fits func(record.Status) bool) {
+	from := s.recorder.Now()
+	if !s.poll(func() bool { return s.clients.AllShow(from, fits) }) {
+		s.must(fmt.Errorf("%v after %.2f s, it is still not so that %s", limit, from.Seconds(), what))
+	}
+}
+
+// poll tells whether the wait ended before the limit.
+func (s *stage) poll(done func() bool) bool {
+	for end := s.recorder.Now() + limit; s.err == nil && !done(); time.Sleep(20 * time.Millisecond) {
+		if s.recorder.Now() > end {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *stage) must(err error) { s.err = errors.Join(s.err, err) }

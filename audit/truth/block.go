@@ -58,6 +58,8 @@ func (b *Block) String() string {
 // link finds the block's sources, and whether its messages are right.
 func (t *Truth) link(b *Block) {
 	for i, log := range b.Logs {
+		start := position{b, uint64(i)}
+		b.Circular = b.Circular || t.comesAfter(start, start, map[position]bool{})
 		if log.Consumes == nil {
 			continue
 		}
@@ -69,8 +71,19 @@ func (t *Truth) link(b *Block) {
 		if source != b && !slices.Contains(b.Sources, source) {
 			b.Sources = append(b.Sources, source)
 		}
-		start := position{b, uint64(i)}
-		b.Circular = b.Circular || t.comesAfter(start, start, map[position]bool{})
+	}
+}
+
+// taint marks the new blocks that could never be sound, whatever happens later.
+func taint(blocks []*Block) {
+	tainted := func(b *Block) bool { return b != nil && b.Tainted }
+	for changed := true; changed; {
+		changed = false
+		for _, b := range blocks {
+			if !b.Tainted && (b.Forged || b.Circular || tainted(b.Below()) || slices.ContainsFunc(b.Sources, tainted)) {
+				b.Tainted, changed = true, true
+			}
+		}
 	}
 }
 
@@ -84,6 +97,8 @@ func (t *Truth) comesAfter(p, goal position, seen map[position]bool) bool {
 	var before []position
 	if p.index > 0 {
 		before = append(before, position{p.block, p.index - 1})
+	} else if parent := p.block.Below(); parent != nil && parent.Time == p.block.Time && len(parent.Logs) > 0 {
+		before = append(before, position{parent, uint64(len(parent.Logs) - 1)})
 	}
 	log := p.block.Logs[p.index]
 	if source := t.Blocks[log.From]; source != nil && source.Time == p.block.Time && source.Holds(*log.Consumes) {
@@ -103,4 +118,10 @@ func (v *View) Posted(b *Block) bool {
 	return v.Settled.Covers(b) || slices.ContainsFunc(v.Published[record.Settlement].line, func(s *Block) bool {
 		return slices.ContainsFunc(s.Batches, func(batch record.Batch) bool { return slices.Contains(batch.Blocks, b.Hash) })
 	})
+}
+
+// Restores tells whether a block that was rolled back, with those up to last, is canonical
+// again in a way that counts: it is posted, or under a block that was not among them.
+func (v *View) Restores(b, last *Block) bool {
+	return v.Settled.Covers(b) || v.Canonical.Covers(b) && (last == nil || !last.Covers(v.Canonical[b.Chain]))
 }

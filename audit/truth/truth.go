@@ -27,6 +27,7 @@ type View struct {
 	Settled   Cut
 	Canonical Cut
 	Level     [4]Cut
+	Shown     map[record.Node]common.Hash // the head of each node that is not dead
 }
 
 // Truth is every block and every view so far.
@@ -61,7 +62,7 @@ func (t *Truth) During(from, to record.Time) []*View {
 // Apply takes the next moment.
 func (t *Truth) Apply(m record.Moment) {
 	t.add(m.Built)
-	v := &View{At: m.At, Published: Cut{}, Final: t.Blocks[m.Final]}
+	v := &View{At: m.At, Published: Cut{}, Final: t.Blocks[m.Final], Shown: m.Shown}
 	for chain, hash := range m.Heads {
 		v.Published[chain] = t.Blocks[hash]
 		t.publish(t.Blocks[hash], m.At)
@@ -101,9 +102,12 @@ func (t *Truth) add(built []record.Block) {
 			t.floor[b.Chain], b.Posted = b, 0
 		}
 	}
+	var added []*Block
 	for _, r := range built {
+		added = append(added, t.Blocks[r.Hash])
 		t.link(t.Blocks[r.Hash])
 	}
+	taint(added)
 }
 
 func (t *Truth) publish(b *Block, at record.Time) {
@@ -131,7 +135,7 @@ func (t *Truth) Settle(head *Block, at record.Time) Cut {
 				continue
 			}
 			for _, hash := range batch.Blocks {
-				if t.Blocks[hash].Doomed <= at {
+				if t.Blocks[hash].Tainted || t.Blocks[hash].Doomed <= at {
 					break
 				}
 				settled[batch.Chain] = t.Blocks[hash]
@@ -154,13 +158,9 @@ func canonical(v *View) Cut {
 // doom makes one pass over the open blocks, and tells whether it learned anything.
 func (t *Truth) doom(v *View) (changed bool) {
 	lost := func(s *Block) bool { return s.Doomed <= v.At || s.Published <= v.At && !v.Canonical.Covers(s) }
-	tainted := func(s *Block) bool { return s.Tainted }
 	for _, b := range t.open {
 		if b.Published > v.At || b.Number == 0 {
 			continue
-		}
-		if !b.Tainted && (b.Forged || b.Circular || b.Below().Tainted || slices.ContainsFunc(b.Sources, tainted)) {
-			b.Tainted, changed = true, true
 		}
 		if b.Doomed > v.At && (b.Tainted || b.Below().Doomed <= v.At || slices.ContainsFunc(b.Sources, lost)) {
 			b.Doomed, changed = v.At, true
@@ -221,11 +221,11 @@ func markRolledBack(before, v *View) {
 	mark(before.Published[record.Settlement], v.Published)
 }
 
-// Agrees tells whether a status is exactly this view, at every level of every chain.
-func (v *View) Agrees(s *record.Status) bool {
+// Agrees tells whether a status is exactly this view, at every level of every chain but one, which may be zero.
+func (v *View) Agrees(s *record.Status, but record.ChainID) bool {
 	for _, c := range s.Chains {
 		for level, cut := range v.Level {
-			if cut[c.ChainID] == nil || c.Heads[record.Level(level)] != cut[c.ChainID].Ref() {
+			if cut[c.ChainID] == nil || c.ChainID != but && c.Heads[record.Level(level)] != cut[c.ChainID].Ref() {
 				return false
 			}
 		}

@@ -1,6 +1,6 @@
 // Package world is the audit's own network: four rollups and a settlement
-// chain, served by standard Ethereum JSON-RPC. Its sequencers obey notices but
-// never ask before they consume, and they misbehave on demand.
+// chain, whose nodes serve standard Ethereum JSON-RPC. Its sequencers obey notices
+// but never ask before they consume. They and the nodes misbehave on demand.
 package world
 
 import (
@@ -20,6 +20,7 @@ const Tick = 300 * time.Millisecond
 
 const (
 	ticksPerSettlement = 3
+	ticksPerHeartbeat  = 16 // of a frozen world, well within the time after which a node counts as frozen
 	finalityBlocks     = 4
 	heldBackBlocks     = 5 // never posted yet, so that there is something to roll back
 	genesisTime        = 1_700_000_000
@@ -31,30 +32,32 @@ const Source = record.FirstChain
 // chain is a sequencer's state.
 type chain struct {
 	head        *draft
-	restUntil   uint64 // builds nothing before this timestamp
+	restUntil   uint64 // builds nothing before this tick
 	rebuilding  bool   // its next block consumes nothing
-	lag         uint64 // of its node, in blocks
 	deaf        bool
 	withholding bool
 	shunned     bool // only its final blocks are consumed from
-	lying       bool
-	subscribers map[chan struct{}]bool
+	detouring   bool // it rewinds by way of a sibling
 }
 
 // World is the chains. Each change is one recorded moment, made under the lock that RPC takes.
 type World struct {
 	recorder *record.Recorder
 
-	mu     sync.RWMutex
-	random *rand.Rand
-	truth  *truth.Truth
-	chains map[record.ChainID]*chain
-	blocks map[common.Hash]*draft
-	built  []*draft // since the last moment
-	final  *draft
-	time   uint64
-	frozen bool
-	fallen []*truth.Block // blocks that a chain left, for clients to ask about
+	mu           sync.RWMutex
+	random       *rand.Rand
+	truth        *truth.Truth
+	chains       map[record.ChainID]*chain
+	nodes        map[record.Node]*node
+	blocks       map[common.Hash]*draft
+	built        []*draft // since the last moment
+	final        *draft
+	time         uint64
+	ticks        uint64
+	frozen       bool
+	frozenAt     uint64 // a tick
+	unfinalizing bool
+	decoys       []common.Hash // blocks that a chain left, or never had, for clients to ask about
 }
 
 // New makes the anchors.
@@ -62,11 +65,15 @@ func New(recorder *record.Recorder, seed uint64) *World {
 	w := &World{
 		recorder: recorder, random: rand.New(rand.NewPCG(seed, 1)), truth: truth.New(),
 		chains: map[record.ChainID]*chain{}, blocks: map[common.Hash]*draft{}, time: genesisTime,
+		nodes: map[record.Node]*node{},
+	}
+	for _, id := range record.AllNodes() {
+		w.nodes[id] = &node{Node: id, subscribers: map[chan struct{}]bool{}}
 	}
 	for id := record.Settlement; id <= record.LastChain; id++ {
 		anchor := &draft{Block: record.Block{Chain: id, Time: w.time}}
 		w.emit(anchor)
-		w.chains[id] = &chain{head: w.seal(anchor), subscribers: map[chan struct{}]bool{}}
+		w.chains[id] = &chain{head: w.seal(anchor)}
 	}
 	w.final = w.chains[record.Settlement].head
 	w.commit(false)
@@ -76,11 +83,7 @@ func New(recorder *record.Recorder, seed uint64) *World {
 // Run builds blocks until the context ends.
 func (w *World) Run(ctx context.Context) {
 	for ticks := time.Tick(Tick); ctx.Err() == nil; <-ticks {
-		w.change(func() {
-			if !w.frozen {
-				w.tick()
-			}
-		})
+		w.change(w.tick)
 	}
 }
 
@@ -92,6 +95,12 @@ func (w *World) change(f func()) {
 }
 
 func (w *World) commit(obeying bool) {
+	w.growForks()
+	w.writeMoment(obeying)
+	w.remindTrailing()
+}
+
+func (w *World) writeMoment(obeying bool) {
 	m := record.Moment{At: w.recorder.Now(), Heads: map[record.ChainID]common.Hash{}, Final: w.final.Hash, Obeying: obeying}
 	for _, d := range w.built {
 		m.Built = append(m.Built, d.Block)
@@ -99,26 +108,43 @@ func (w *World) commit(obeying bool) {
 	w.built = nil
 	for id, c := range w.chains {
 		m.Heads[id] = c.head.Hash
-		for wake := range c.subscribers {
-			select {
-			case wake <- struct{}{}:
-			default:
-			}
-		}
 	}
 	w.truth.Apply(m)
+	m.Shown = w.show(m.At)
 	w.recorder.Write(func(r *record.Record) { r.Moments = append(r.Moments, m) })
 }
 
+// tick builds a block on each chain. About one in four shares its parent's timestamp.
 func (w *World) tick() {
-	w.time++
+	w.ticks++
+	if w.frozen {
+		w.heartbeat()
+		return
+	}
+	w.time += min(1, w.random.Uint64N(4))
 	for _, id := range record.Chains {
-		if c := w.chains[id]; w.time >= c.restUntil {
+		if c := w.chains[id]; w.ticks >= c.restUntil {
 			c.head = w.seal(w.ordinary(c))
 		}
 	}
-	if w.time%ticksPerSettlement == 0 {
+	if w.ticks%ticksPerSettlement == 0 {
 		w.settle()
+	}
+}
+
+// heartbeat keeps nodes from counting as frozen if a slow machine draws out a scene in which the world is.
+func (w *World) heartbeat() {
+	if (w.ticks-w.frozenAt)%ticksPerHeartbeat == 0 {
+		w.extend(record.Settlement)
+		w.extend(Source)
+	}
+}
+
+func (w *World) extend(id record.ChainID) {
+	c := w.chains[id]
+	c.head = w.seal(w.plain(&c.head.Block, c.head.Time+1))
+	if id != record.Settlement {
+		w.time = max(w.time, c.head.Time)
 	}
 }
 
@@ -150,17 +176,27 @@ func (w *World) plain(parent *record.Block, time uint64) *draft {
 	return d
 }
 
-// settle builds a settlement block with each chain's batch, from its settled head.
+// settle builds a settlement block, and finalizes an older one.
 func (w *World) settle() {
-	s, v := w.chains[record.Settlement], w.truth.Now()
+	s := w.chains[record.Settlement]
 	d := child(&s.head.Block, s.head.Time+1)
+	w.postAll(d, heldBackBlocks)
+	if d.Number > w.final.Number+finalityBlocks && !w.unfinalizing {
+		w.final = w.blocks[w.truth.Blocks[s.head.Hash].At(d.Number-finalityBlocks).Hash]
+	}
+	s.head = w.seal(d)
+}
+
+// postAll adds each chain's batch, from its settled head.
+func (w *World) postAll(d *draft, heldBack uint64) {
+	v := w.truth.Now()
 	for _, id := range record.Chains {
 		if w.chains[id].withholding || !v.Published.Covers(v.Settled[id]) {
 			continue
 		}
 		var hashes []common.Hash
 		for _, b := range v.Published[id].Above(v.Settled[id].Number) {
-			if b.Number+heldBackBlocks <= v.Published[id].Number {
+			if b.Number+heldBack <= v.Published[id].Number {
 				hashes = append(hashes, b.Hash)
 			}
 		}
@@ -168,10 +204,6 @@ func (w *World) settle() {
 			d.post(&v.Settled[id].Block, hashes)
 		}
 	}
-	if d.Number > w.final.Number+finalityBlocks {
-		w.final = w.blocks[v.Published[record.Settlement].At(d.Number-finalityBlocks).Hash]
-	}
-	s.head = w.seal(d)
 }
 
 // Obey rewinds a chain as it is told, if the replaced block is still on its branch.
@@ -187,22 +219,40 @@ func (w *World) Obey(id record.ChainID, r record.Rebuild) {
 	}
 	w.leave(c, onto)
 	c.rebuilding = true
+	if c.detouring && onto.Number > 0 {
+		w.detour(onto)
+	}
 	w.commit(true)
 }
 
 // leave moves a head to another branch.
 func (w *World) leave(c *chain, to *draft) {
 	if old := w.truth.Blocks[c.head.Hash]; old != nil {
-		w.fallen = append(w.fallen, old.Above(to.Number)...)
+		for _, b := range old.Above(to.Number) {
+			w.decoy(w.blocks[b.Hash])
+		}
 	}
 	c.head = to
 }
 
-// Look runs f while nothing changes. Fallen has the blocks that chains left, oldest first.
-func (w *World) Look(f func(t *truth.Truth, fallen []*truth.Block)) {
+func (w *World) decoy(d *draft) {
+	if d.Chain != record.Settlement {
+		w.decoys = append(w.decoys, d.Hash)
+	}
+}
+
+// Look runs f while nothing changes. Decoys are the blocks that chains left, have yet to publish, or never had, oldest first.
+func (w *World) Look(f func(t *truth.Truth, decoys []common.Hash)) {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	f(w.truth, w.fallen)
+	f(w.truth, w.decoys)
+}
+
+// Block gives a block that has been built.
+func (w *World) Block(hash common.Hash) *truth.Block {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.truth.Blocks[hash]
 }
 
 // Now gives the present truth.

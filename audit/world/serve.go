@@ -14,29 +14,33 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
 )
 
-// Address is where a chain's node listens. The audit has a network namespace to itself.
-func Address(id record.ChainID) string { return fmt.Sprintf("127.0.0.1:%d", 8000+id) }
+// Address is where a node listens. The audit has a network namespace to itself.
+func Address(n record.Node) string { return fmt.Sprintf("127.0.0.1:%d", 8000+int(n.Chain)+10*n.Index) }
 
 // URL is what validators are told of a node: half of them push heads, and half must be polled.
-func URL(id record.ChainID) string { return [...]string{"ws://", "http://"}[id%2] + Address(id) }
+func URL(n record.Node) string {
+	return [...]string{"ws://", "http://"}[(int(n.Chain)+n.Index)%2] + Address(n)
+}
 
-// Serve starts every chain's node, for as long as the process lives. The last offers no raw receipts.
+// Serve starts every node, for as long as the process lives. The last chain's offers no raw receipts, nor does any third node.
 func (w *World) Serve() error {
-	for id := range w.chains {
+	for id, n := range w.nodes {
 		server := rpc.NewServer()
-		err := server.RegisterName("eth", node{w, id})
-		if id != record.LastChain {
-			err = errors.Join(err, server.RegisterName("debug", debugNode{node{w, id}}))
+		err := server.RegisterName("eth", ethService{w, n})
+		if id.Chain != record.LastChain && id.Index < 2 {
+			err = errors.Join(err, server.RegisterName("debug", debugService{ethService{w, n}}))
 		}
-		listener, listenErr := net.Listen("tcp", Address(id))
+		socket, listenErr := net.Listen("tcp", Address(id))
 		if err := errors.Join(err, listenErr); err != nil {
 			return err
 		}
+		n.listener = &listener{Listener: socket}
 		sockets := server.WebsocketHandler([]string{"*"})
 		go func() {
-			_ = http.Serve(listener, http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			_ = http.Serve(n.listener, http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 				if r.Header.Get("Upgrade") != "" {
 					sockets.ServeHTTP(rw, r)
 					return
@@ -48,36 +52,35 @@ func (w *World) Serve() error {
 	return nil
 }
 
-type node struct {
-	w  *World
-	id record.ChainID
+type ethService struct {
+	w    *World
+	node *node
 }
 
-func (n node) find(which rpc.BlockNumberOrHash) (d *draft, lying bool) {
+func (n ethService) find(which rpc.BlockNumberOrHash) (d *draft, falseReceipts bool) {
 	n.w.mu.RLock()
 	defer n.w.mu.RUnlock()
-	c := n.w.chains[n.id]
-	if hash, ok := which.Hash(); ok {
-		if b := n.w.truth.Blocks[hash]; b == nil || b.Chain != n.id || b.Published == record.Never {
-			return nil, false
-		}
-		return n.w.blocks[hash], c.lying
-	}
+	var b *truth.Block
+	hash, byHash := which.Hash()
 	number, _ := which.Number()
-	head, wanted := c.head.Number-min(c.lag, c.head.Number), uint64(max(0, number))
-	switch {
+	switch t := n.w.truth; {
+	case byHash && n.node.has(t, t.Blocks[hash], n.w.recorder.Now()):
+		b = t.Blocks[hash]
+	case byHash:
 	case number == rpc.LatestBlockNumber:
-		wanted = head
-	case number < 0 && n.id == record.Settlement:
-		wanted = n.w.final.Number - min(c.lag, n.w.final.Number)
+		b = n.node.shown(t)
+	case number < 0:
+		b = n.node.final
+	default:
+		b = n.node.shown(t).At(uint64(number))
 	}
-	if b := n.w.truth.Blocks[c.head.Hash].At(wanted); b != nil && wanted <= head {
-		return n.w.blocks[b.Hash], c.lying
+	if b == nil {
+		return nil, false
 	}
-	return nil, false
+	return n.w.blocks[b.Hash], n.node.FalseReceipts
 }
 
-func (n node) block(which rpc.BlockNumberOrHash) (json.RawMessage, error) {
+func (n ethService) block(which rpc.BlockNumberOrHash) (json.RawMessage, error) {
 	d, _ := n.find(which)
 	if d == nil {
 		return json.RawMessage("null"), nil
@@ -89,17 +92,17 @@ func (n node) block(which rpc.BlockNumberOrHash) (json.RawMessage, error) {
 	return append(header[:len(header)-1], `,"transactions":[],"uncles":[]}`...), nil
 }
 
-func (n node) ChainId() hexutil.Uint64 { return hexutil.Uint64(n.id) }
+func (n ethService) ChainId() hexutil.Uint64 { return hexutil.Uint64(n.node.Chain) }
 
-func (n node) GetBlockByNumber(number rpc.BlockNumber, _ bool) (json.RawMessage, error) {
+func (n ethService) GetBlockByNumber(number rpc.BlockNumber, _ bool) (json.RawMessage, error) {
 	return n.block(rpc.BlockNumberOrHashWithNumber(number))
 }
 
-func (n node) GetBlockByHash(hash common.Hash, _ bool) (json.RawMessage, error) {
+func (n ethService) GetBlockByHash(hash common.Hash, _ bool) (json.RawMessage, error) {
 	return n.block(rpc.BlockNumberOrHashWithHash(hash, false))
 }
 
-func (n node) GetBlockReceipts(which rpc.BlockNumberOrHash) (types.Receipts, error) {
+func (n ethService) GetBlockReceipts(which rpc.BlockNumberOrHash) (types.Receipts, error) {
 	d, lying := n.find(which)
 	switch {
 	case d == nil:
@@ -110,7 +113,7 @@ func (n node) GetBlockReceipts(which rpc.BlockNumberOrHash) (types.Receipts, err
 	return append(types.Receipts{}, d.receipts...), nil
 }
 
-func (n node) NewHeads(ctx context.Context) (*rpc.Subscription, error) {
+func (n ethService) NewHeads(ctx context.Context) (*rpc.Subscription, error) {
 	notifier, ok := rpc.NotifierFromContext(ctx)
 	if !ok {
 		return nil, rpc.ErrNotificationsUnsupported
@@ -118,12 +121,12 @@ func (n node) NewHeads(ctx context.Context) (*rpc.Subscription, error) {
 	subscription, wake := notifier.CreateSubscription(), make(chan struct{}, 1)
 	n.w.mu.Lock()
 	defer n.w.mu.Unlock()
-	n.w.chains[n.id].subscribers[wake] = true
+	n.node.subscribers[wake] = true
 	go n.push(notifier, subscription, wake)
 	return subscription, nil
 }
 
-func (n node) push(notifier *rpc.Notifier, subscription *rpc.Subscription, wake chan struct{}) {
+func (n ethService) push(notifier *rpc.Notifier, subscription *rpc.Subscription, wake chan struct{}) {
 	var last *draft
 	for {
 		select {
@@ -135,16 +138,16 @@ func (n node) push(notifier *rpc.Notifier, subscription *rpc.Subscription, wake 
 		case <-subscription.Err(): //nolint:errcheck // However it ended, it is over.
 			n.w.mu.Lock()
 			defer n.w.mu.Unlock()
-			delete(n.w.chains[n.id].subscribers, wake)
+			delete(n.node.subscribers, wake)
 			return
 		}
 	}
 }
 
-type debugNode struct{ node node }
+type debugService struct{ eth ethService }
 
-func (n debugNode) GetRawReceipts(which rpc.BlockNumberOrHash) ([]hexutil.Bytes, error) {
-	receipts, err := n.node.GetBlockReceipts(which)
+func (n debugService) GetRawReceipts(which rpc.BlockNumberOrHash) ([]hexutil.Bytes, error) {
+	receipts, err := n.eth.GetBlockReceipts(which)
 	raw := make([]hexutil.Bytes, len(receipts))
 	for i := 0; i < len(raw) && err == nil; i++ {
 		raw[i], err = receipts[i].MarshalBinary()

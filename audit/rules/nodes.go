@@ -1,0 +1,87 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
+)
+
+var nodes = []rule{
+	each("nodes: no block is live that only a node made up", claims, func(_ *evidence, c *claim) finding {
+		return demand(c.block != nil && c.block.Published <= c.Received, "%s has %v %v", c.method, c.block, c.level)
+	}, func(e *evidence, c *claim) { c.block = e.anyBlock(madeUp) }),
+
+	neverValid("nodes: never valid for a log that only a node made up", func(e *evidence, c *record.Check) bool {
+		return e.anyMessage(c, madeUp)
+	}),
+
+	neverValid("nodes: never valid for an unposted log that too few nodes showed for 1 s", func(e *evidence, c *record.Check) bool {
+		return e.anyMessage(c, func(b *truth.Block) bool {
+			// Blocks that have fallen are left to other rules, so that this one counts only those in doubt.
+			return b.Posted > c.Received && e.reached(b, record.LocalUnsafe, c.Sent, c.Received) &&
+				e.showing(b, c.Sent-silenceBound, c.Received) < b.Chain.Agree()
+		})
+	}),
+
+	each("nodes: a faulty node of three causes no retry", checks, func(e *evidence, c *record.Check) finding {
+		return e.owedValid(c, record.SpareNodes)
+	}, decline),
+
+	each("nodes: a status calls a chain silent if it is unheard, and not for one node", statuses, func(e *evidence, s *record.Status) (f finding) {
+		for _, chain := range s.Chains {
+			unheard := slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
+				return f.Chain == chain.ChainID && slices.Contains(f.Deaf, s.Validator) && f.Begin+silentBound < s.Sent && s.Received < f.End
+			})
+			if (unheard || e.amid(s.Call, record.SpareNodes) && !e.stalled(s.Call)) && f.wrong == "" {
+				f = demand(chain.Silent == unheard, "silent is %v for %d", chain.Silent, chain.ChainID)
+			}
+		}
+		return f
+	}, func(_ *evidence, s *record.Status) {
+		s.Chains = slices.Clone(s.Chains)
+		for i := range s.Chains {
+			s.Chains[i].Silent = !s.Chains[i].Silent
+		}
+	}),
+
+	neverValid("nodes: never valid for an announced block, until one is built above the last", func(e *evidence, c *record.Check) bool {
+		return e.anyMessage(c, func(b *truth.Block) bool {
+			return slices.ContainsFunc(e.Announcements, func(a record.Announcement) bool {
+				first, last := e.Blocks[a.First], e.Blocks[a.Last]
+				return a.Received < c.Sent && b.Covers(first) && last.Covers(b) &&
+					!e.ever(a.Received, c.Received, func(v *truth.View) bool { return v.Restores(b, last) })
+			})
+		})
+	}),
+
+	each("nodes: an abandon's notice takes every unposted block, and asks no rebuild", func(e *evidence) []record.Abandon { return e.Abandons },
+		abandoned, func(_ *evidence, a *record.Abandon) { a.Notice-- }),
+}
+
+// silentBound is how soon a status must call an unheard chain silent. The documents name no time, so it is generous.
+const silentBound = 3 * time.Second
+
+func madeUp(b *truth.Block) bool { return b.Published == record.Never }
+
+// showing counts the nodes that showed a block at some time in a period.
+func (e *evidence) showing(b *truth.Block, from, to record.Time) (count int) {
+	for _, n := range b.Chain.Nodes() {
+		if e.ever(from, to, func(v *truth.View) bool { head := e.Blocks[v.Shown[n]]; return head != nil && head.Covers(b) }) {
+			count++
+		}
+	}
+	return count
+}
+
+func abandoned(e *evidence, a *record.Abandon) finding {
+	i := slices.IndexFunc(e.notices, func(n notice) bool { return n.Number == a.Notice })
+	if i < 0 || e.notices[i].Cause != "abandoned" {
+		return demand(false, "notice %d is no abandon", a.Notice)
+	}
+	fall, settled := e.notices[i].of(a.Chain), e.During(a.Sent, a.Sent)[0].Settled[a.Chain]
+	first := e.block(fall.FirstReplaced)
+	return demand(first != nil && first.Below() == settled && fall.RebuildOn.Null(),
+		"notice %d replaces from %v and rebuilds on %v, with %v settled", a.Notice, first, e.block(fall.RebuildOn), settled)
+}

@@ -1,0 +1,130 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/audit/record"
+	"github.com/meridian-network/belay/audit/truth"
+)
+
+// The rules in this file forbid retry or delay, which a busy machine causes too. So they judge
+// only logs that had stood for settleTime, and leave out what follows a stall. A flood's 2 s need no such allowance.
+const (
+	settleTime = 2 * time.Second
+	floodBound = 2 * time.Second
+)
+
+func decline(_ *evidence, c *record.Check) { c.Verdict, c.Reason = record.Retry, "unconfirmed" }
+
+// amid tells whether a call lay within a nuisance of that kind.
+func (e *evidence) amid(call record.Call, kind record.NuisanceKind) bool {
+	return slices.ContainsFunc(e.Nuisances, func(n record.Nuisance) bool {
+		return n.Kind == kind && n.Begin < call.Sent && call.Received < n.End
+	})
+}
+
+// stalled tells whether any validator, or the audit, was kept from running during a call or in the second before.
+func (e *evidence) stalled(call record.Call) bool {
+	return slices.ContainsFunc(e.Stalls, func(s record.Call) bool { return s.Sent < call.Received && call.Sent < s.Received+time.Second })
+}
+
+// deserves tells whether valid was the only true answer to a check, from a time until its answer, with no level falling meanwhile.
+func (e *evidence) deserves(c *record.Check, from record.Time) bool {
+	if broken(e, c) || c.LocalSafe {
+		return false
+	}
+	if slices.ContainsFunc(e.halts, func(s span) bool { return s.possibly(c.Call) && s.covers(c) }) {
+		return false
+	}
+	return e.everyMessage(c, func(b *truth.Block) bool {
+		least := c.MinLevel
+		for _, v := range e.During(from, c.Received) {
+			if !v.Level[least].Covers(b) {
+				return false
+			}
+			for least < record.Finalized && v.Level[least+1].Covers(b) {
+				least++
+			}
+		}
+		return true
+	})
+}
+
+// owedValid demands valid of a check that deserved it, amid a nuisance.
+func (e *evidence) owedValid(c *record.Check, kind record.NuisanceKind) finding {
+	if !e.amid(c.Call, kind) || e.stalled(c.Call) || !e.deserves(c, c.Sent-settleTime) {
+		return irrelevant
+	}
+	return demand(c.Verdict == record.Valid, "%s (%s), amid %s: %v", c.Verdict, c.Reason, kind, c.Question)
+}
+
+var waiting = []rule{
+	each("wait: a check gets retry only when its time is up", checks, func(_ *evidence, c *record.Check) finding {
+		if c.Wait == 0 || c.Verdict != record.Retry || c.Reason == "overloaded" {
+			return irrelevant
+		}
+		return demand(c.Received-c.Sent >= c.Wait, "retry (%s), with a wait of %v: %v", c.Reason, c.Wait, c.Question)
+	}, func(_ *evidence, c *record.Check) { c.Received = c.Sent + c.Wait/2 }),
+
+	each("wait: a check is held no longer than it asked, nor long once it is valid", checks, func(e *evidence, c *record.Check) finding {
+		if c.Wait == 0 || !e.amid(c.Call, record.SpareNodes) || e.stalled(c.Call) {
+			return irrelevant
+		}
+		since := c.Received - settleTime
+		overdue := c.Received > c.Sent+c.Wait+time.Second || since > c.Sent && e.deserves(c, since)
+		return demand(!overdue, "%s (%s), with a wait of %v: %v", c.Verdict, c.Reason, c.Wait, c.Question)
+	}, func(_ *evidence, c *record.Check) { c.Received = c.Sent + c.Wait + settleTime }),
+}
+
+var isolation = []rule{
+	each("isolation: a chain that flaps or posts junk causes no retry for another", checks, func(e *evidence, c *record.Check) finding {
+		if slices.ContainsFunc(c.Messages, func(m record.Message) bool { return m.Chain != record.FirstChain }) {
+			return irrelevant
+		}
+		return e.owedValid(c, record.Neighbour)
+	}, decline),
+
+	long(each("isolation: a flood is more than the public is served", floods, func(_ *evidence, n *record.Nuisance) finding {
+		return demand(n.Refused > 0, "no request was turned away, so the flood proves nothing")
+	}, func(_ *evidence, n *record.Nuisance) { n.Refused = 0 })),
+
+	long(each("isolation: a flood delays no halt by 2 s", func(e *evidence) []record.Order { return e.Orders }, func(e *evidence, o *record.Order) finding {
+		if o.Resume || !e.amid(record.Call{Sent: o.Sent, Received: o.Sent}, record.Flood) {
+			return irrelevant
+		}
+		return demand(o.Acked && o.Received-o.Sent < floodBound, "acknowledged: %v", o.Acked)
+	}, func(_ *evidence, o *record.Order) { o.Acked = false })),
+
+	long(each("isolation: a flood delays no rollback's notice by 2 s", rollbacks, func(e *evidence, d *debt) finding {
+		if !e.amid(record.Call{Sent: d.since, Received: d.since}, record.Flood) {
+			return irrelevant
+		}
+		return demand(d.told-d.since < floodBound, "rolled back at %.3f s, and told at %.3f s", d.since.Seconds(), d.told.Seconds())
+	}, func(_ *evidence, d *debt) { d.told = d.since + floodBound })),
+
+	long(each("isolation: a flood causes no retry for a sequencer with its key", checks, func(e *evidence, c *record.Check) finding {
+		if !c.Keyed {
+			return irrelevant
+		}
+		return e.owedValid(c, record.Flood)
+	}, decline)),
+}
+
+func floods(e *evidence) []record.Nuisance {
+	return slices.DeleteFunc(slices.Clone(e.Nuisances), func(n record.Nuisance) bool { return n.Kind != record.Flood })
+}
+
+// rollbacks lists the lowest block of each rollback of the first chain.
+func rollbacks(e *evidence) (all []debt) {
+	for i, v := range e.Views[1:] {
+		var lowest *truth.Block
+		for b := e.Views[i].Canonical[record.FirstChain]; !v.Canonical.Covers(b); b = b.Below() {
+			lowest = b
+		}
+		if lowest != nil {
+			all = append(all, debt{lowest, v.At, e.toldOf(lowest, v.At)})
+		}
+	}
+	return all
+}
