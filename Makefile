@@ -1,4 +1,4 @@
-.PHONY: needs image regressions audit build test lint model bench demo release clean mutants
+.PHONY: needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -49,6 +49,14 @@ regressions:
 audit: build
 	go -C audit build -o ../bin/audit .
 	bin/audit $(AUDIT)
+
+# Four full audits at once, each with another seed, and two with five voters. It needs about 10 cores.
+AUDIT_SEEDS ?= 1 2 3 4
+audit-all: build
+	go -C audit build -o ../bin/audit .
+	mkdir -p runs/audit
+	printf '%s\n' $(AUDIT_SEEDS) | xargs -P 4 -I N sh -c 'bin/audit -seed N -voters $$((5 - N % 2 * 2)) >runs/audit/seed-N.txt 2>&1; \
+		status=$$?; grep -E "^(FAIL|audit:|The evidence)" runs/audit/seed-N.txt | sed "s/^/seed N: /"; exit $$status'
 
 # Model-checks the rule for a voter that comes back. It takes minutes, so `make test` uses smaller bounds.
 model: needs

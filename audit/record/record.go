@@ -17,7 +17,7 @@ type Fault struct {
 	Deaf       []string // validators that could not hear Chain
 	Chain      ChainID
 	Outage     bool // no quorum, or none that could follow Chain
-	Trailing   bool // Chain's nodes were healthy but late, so answers may trail too
+	Lag        Time // how far the nodes that were heard may have trailed the truth, and so may answers
 	Abandoned  bool // Chain was abandoned, and not every validator had seen it return
 }
 

@@ -14,7 +14,6 @@ import (
 // The promised bounds.
 const (
 	cascadeBound           = 10 * time.Second
-	healthyLag             = time.Second
 	silenceBound           = time.Second
 	settlementSilenceBound = 8 * time.Second
 	rejoinBound            = 15 * time.Second
@@ -135,13 +134,15 @@ func (e *evidence) ever(from, to record.Time, was func(*truth.View) bool) bool {
 	return false
 }
 
-// earliest gives the earliest time whose truth may be the answer to a call. That is when it was
-// sent, unless nodes were trailing: then it is as much earlier as a healthy node may be.
+// earliest gives the earliest time whose truth may be the answer to a call: when it was sent, less the nodes' lag.
 func (e *evidence) earliest(call record.Call) record.Time {
-	if slices.ContainsFunc(e.Faults, func(f record.Fault) bool { return f.Trailing && f.Begin < call.Received && call.Sent < f.End }) {
-		return call.Sent - healthyLag
+	var lag record.Time
+	for _, f := range e.Faults {
+		if f.Begin < call.Received && call.Sent < f.End {
+			lag = max(lag, f.Lag)
+		}
 	}
-	return call.Sent
+	return call.Sent - lag
 }
 
 // reached tells whether a block was at a level at some time in a period.

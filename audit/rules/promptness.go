@@ -30,8 +30,14 @@ func (e *evidence) stalled(call record.Call) bool {
 }
 
 // deserves tells whether valid was the only true answer to a check, from a time until its answer, with no level falling meanwhile.
+// A reorganization of settlement puts every level in doubt for a moment, whatever the nodes do, so there must be none.
 func (e *evidence) deserves(c *record.Check, from record.Time) bool {
 	if broken(e, c) || c.LocalSafe {
+		return false
+	}
+	views := e.During(from, c.Received)
+	dropped := func(v *truth.View) bool { return !views[len(views)-1].Published.Covers(v.Published[record.Settlement]) }
+	if slices.ContainsFunc(views, dropped) {
 		return false
 	}
 	if slices.ContainsFunc(e.halts, func(s span) bool { return s.possibly(c.Call) && s.covers(c) }) {
@@ -39,7 +45,7 @@ func (e *evidence) deserves(c *record.Check, from record.Time) bool {
 	}
 	return e.everyMessage(c, func(b *truth.Block) bool {
 		least := c.MinLevel
-		for _, v := range e.During(from, c.Received) {
+		for _, v := range views {
 			if !v.Level[least].Covers(b) {
 				return false
 			}
@@ -67,14 +73,21 @@ var waiting = []rule{
 		return demand(c.Received-c.Sent >= c.Wait, "retry (%s), with a wait of %v: %v", c.Reason, c.Wait, c.Question)
 	}, func(_ *evidence, c *record.Check) { c.Received = c.Sent + c.Wait/2 }),
 
-	each("wait: a check is held no longer than it asked, nor long once it is valid", checks, func(e *evidence, c *record.Check) finding {
-		if c.Wait == 0 || !e.amid(c.Call, record.SpareNodes) || e.stalled(c.Call) {
-			return irrelevant
-		}
+	each("wait: a check is held no longer than it asked, nor long once it is valid", heldInPeace, func(e *evidence, c *record.Check) finding {
 		since := c.Received - settleTime
 		overdue := c.Received > c.Sent+c.Wait+time.Second || since > c.Sent && e.deserves(c, since)
 		return demand(!overdue, "%s (%s), with a wait of %v: %v", c.Verdict, c.Reason, c.Wait, c.Question)
 	}, func(_ *evidence, c *record.Check) { c.Received = c.Sent + c.Wait + settleTime }),
+}
+
+// heldInPeace lists the checks that could wait, while every validator was well and had enough healthy nodes.
+func heldInPeace(e *evidence) (all []record.Check) {
+	for _, c := range e.Checks {
+		if c.Wait > 0 && e.amid(c.Call, record.SpareNodes) && !e.stalled(c.Call) {
+			all = append(all, c)
+		}
+	}
+	return all
 }
 
 var isolation = []rule{

@@ -80,7 +80,7 @@ var longNodeFaults = []scene{
 	{"a chain's only node rewinds, and no rival comes", func(s *stage) { s.stayLow(c) }},
 	{"both replicas freeze, the source rolls back, and the reader restarts", (*stage).freezeReplicas},
 	{"a source's replicas trail while it rolls back, and its new blocks are consumed at once", func(s *stage) {
-		s.trail(world.Source, world.Source.Nodes()[1:], func() {
+		s.trail(world.Source.Nodes()[1:], func() {
 			for range 3 {
 				s.wait(4)
 				s.world.RollBack(world.Source, 3, world.Different)
@@ -89,17 +89,17 @@ var longNodeFaults = []scene{
 		})
 	}},
 	{"a consumer obeys notices while its replicas trail", func(s *stage) {
-		s.trail(a, a.Nodes()[1:], func() { s.rollBackAmid(12) })
+		s.trail(a.Nodes()[1:], func() { s.rollBackAmid(12) })
 	}},
 	{"settlement is heard late as it takes other blocks, which are consumed at once", func(s *stage) {
-		s.trail(record.Settlement, record.Settlement.Nodes(), func() {
+		s.trail(record.Settlement.Nodes(), func() {
 			s.world.SettleOthers(world.Source, 0)
 			s.world.ConsumeLate(b, s.world.Now().Settled[world.Source].Hash)
 		})
 	}},
 	{"settlement is heard late as it reorganizes, and a chain leaves the blocks that it had posted", func(s *stage) {
 		s.wait(9)
-		s.trail(record.Settlement, record.Settlement.Nodes(), func() {
+		s.trail(record.Settlement.Nodes(), func() {
 			s.world.Reorganize(3)
 			s.world.RollBack(s.anyChain(), 30, world.Different)
 		})
@@ -145,6 +145,9 @@ func (s *stage) shrugOff(kind record.NuisanceKind, f func()) {
 	})
 	n := record.Nuisance{Kind: kind, Begin: s.recorder.Now()}
 	f()
+	if kind != record.Flood { // That has ended by now.
+		s.outlastStalls(n.Begin)
+	}
 	n.End, n.Refused, s.refused = s.recorder.Now(), s.refused, 0
 	s.recorder.Write(func(r *record.Record) { r.Nuisances = append(r.Nuisances, n) })
 	if kind == record.SpareNodes {
@@ -152,6 +155,18 @@ func (s *stage) shrugOff(kind record.NuisanceKind, f func()) {
 	}
 	s.world.Cure()
 	s.cluster.Heal()
+}
+
+// outlastStalls draws out a nuisance that stalls have spoilt, so that the rules have some of it to examine.
+func (s *stage) outlastStalls(since record.Time) {
+	const enough = 4 * time.Second
+	s.poll(func() (over bool) {
+		s.recorder.Write(func(r *record.Record) {
+			last := len(r.Stalls) - 1
+			over = last < 0 || r.Stalls[last].Received < max(since, s.recorder.Now()-enough)
+		})
+		return over
+	})
 }
 
 // outage waits while some chain has too few healthy nodes, and then cures them.
@@ -223,8 +238,9 @@ func (s *stage) freezeReplicas() {
 		s.world.Afflict(n, frozen)
 	}
 	s.world.RollBack(world.Source, 5, world.Different)
-	time.Sleep(4 * record.Setups[world.Source].BlockTime)
-	s.wait(1) // for the poll that saw their last blocks
+	stillHeard := 4*record.Setups[world.Source].BlockTime + world.Tick // with time for the poll that saw their last blocks
+	time.Sleep(stillHeard)
+	s.note(record.Fault{Begin: f.Begin, Lag: stillHeard})
 	unheard := s.unheard(world.Source)
 	s.reader().Kill()
 	s.start(s.cluster.All)
@@ -235,8 +251,8 @@ func (s *stage) freezeReplicas() {
 }
 
 // trail plays f while some of a chain's nodes are half a second late.
-func (s *stage) trail(id record.ChainID, nodes []record.Node, f func()) {
-	fault := record.Fault{Begin: s.recorder.Now(), Chain: id, Trailing: true}
+func (s *stage) trail(nodes []record.Node, f func()) {
+	fault := record.Fault{Begin: s.recorder.Now(), Lag: time.Second} // as much as a healthy node may
 	for _, n := range nodes {
 		s.world.Afflict(n, trailing)
 	}

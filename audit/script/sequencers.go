@@ -12,7 +12,7 @@ import (
 
 var briefDealings = []scene{
 	{"a rewind is announced, and the replicas then deliver the old branch's last block", func(s *stage) {
-		s.trail(world.Source, world.Source.Nodes()[1:], func() {
+		s.trail(world.Source.Nodes()[1:], func() {
 			s.wait(3)
 			s.world.Rest(world.Source, true)
 			s.world.Extend(world.Source)
