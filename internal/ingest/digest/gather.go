@@ -72,7 +72,7 @@ func (d *Digester) keepGathering(ctx context.Context) {
 		snapshot, changed := d.Replica.Watch()
 		if len(batch) == 0 {
 			changed, deadline = nil, nil
-		} else if len(batch) >= maxGathered || !moreMayFall(snapshot.State, batch) {
+		} else if len(batch) >= maxGathered || !moreMayFall(snapshot.State, d.beforeNotices.Load(), batch) {
 			deadline = time.After(0)
 		} else if deadline == nil {
 			deadline = time.After(maxGather)
@@ -91,8 +91,17 @@ func (d *Digester) keepGathering(ctx context.Context) {
 }
 
 // moreMayFall reports whether some block with the timestamps of the refuted ones is still undecided.
-func moreMayFall(state *safety.State, batch []finding) bool {
-	chains := len(state.Network().Chains)
+// If the first of those was live before its source fell, only blocks that were too are waited for: the others,
+// such as the source's own replacement, cannot be refuted for a second yet.
+func moreMayFall(state *safety.State, beforeNotices []*safety.State, batch []finding) bool {
+	then, first := state, batch[0].record.(*safety.Refutation)
+	for _, before := range beforeNotices {
+		source, known := before.IndexOf(first.Source)
+		if known && int(first.Chain) < len(before.Network().Chains) && before.Chain(int(first.Chain)).IsLive(first.Block) && before.Chain(source).IsLive(first.Lost) {
+			then = before
+		}
+	}
+	chains := min(len(state.Network().Chains), len(then.Network().Chains))
 	lowest, from, to := map[int]uint64{}, uint64(math.MaxUint64), uint64(0)
 	for _, f := range batch {
 		r := f.record.(*safety.Refutation)
@@ -107,7 +116,7 @@ func moreMayFall(state *safety.State, batch []finding) bool {
 	for i := range chains {
 		c := state.Chain(i)
 		for n := c.Matched() + 1; n <= min(c.Height(api.LocalUnsafe), c.Matched()+gatherSpan) && n != lowest[i]; n++ {
-			if b := c.At(n); !b.Complete && from <= b.Time && b.Time <= to {
+			if b := c.At(n); !b.Complete && from <= b.Time && b.Time <= to && then.Chain(i).IsLive(b.Block) {
 				return true
 			}
 		}
