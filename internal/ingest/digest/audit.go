@@ -17,7 +17,7 @@ import (
 const (
 	// With no suspect, a random block is audited every auditPace.
 	auditPace = 10 * time.Second
-	// After an audit comes a pause auditRest times as long, within these bounds.
+	// After an audit comes a pause auditRest times as long for each validator, within these bounds.
 	auditRest                  = 100
 	minAuditRest, maxAuditRest = 100 * time.Millisecond, time.Minute
 	maxSuspects                = 16
@@ -43,7 +43,7 @@ func (d *Digester) Suspect(chain message.ChainID, b api.Block) {
 	}
 }
 
-// keepAuditing reads a sample of the digested blocks again, in a hundredth of its time.
+// keepAuditing reads a sample of the digested blocks again. All validators together spend a hundredth of one's time on it.
 func (d *Digester) keepAuditing(ctx context.Context) {
 	audited := lru.NewBasicLRU[suspect, struct{}](auditedKept)
 	for random := time.Tick(auditPace); ; {
@@ -66,7 +66,8 @@ func (d *Digester) keepAuditing(ctx context.Context) {
 		if err == nil && d.audit(reading, chain, b) == nil {
 			audited.Add(s, struct{}{})
 		}
-		sleep.For(ctx, min(max(minAuditRest, auditRest*time.Since(began)), maxAuditRest))
+		workers := time.Duration(max(1, len(d.Health.Workers())))
+		sleep.For(ctx, min(max(minAuditRest, auditRest*workers*time.Since(began)), maxAuditRest))
 	}
 }
 
