@@ -72,13 +72,14 @@ func (d *Digester) share(ctx context.Context, t *task, header ethrpc.Header, log
 	d.note(t, func(*queue) { agreed = t.agreed })
 	ctx, cancel := context.WithDeadline(ctx, t.seen.Add(sightingLife))
 	defer cancel()
-	snapshot, err := d.Replica.Await(ctx, func(s *cluster.Snapshot) bool {
+	snapshot, _ := d.Replica.Await(ctx, func(s *cluster.Snapshot) bool {
 		c := s.Chain(t.chain)
-		return agreed || c.Has(t.block) || slices.Contains(c.Gone(t.block.Number), t.block)
+		agreed = agreed || c.Has(t.block) || slices.Contains(c.Gone(t.block.Number), t.block)
+		return agreed || c.Top() >= t.block.Number
 	})
 	c, outcome := snapshot.Chain(t.chain), "first"
 	switch {
-	case err != nil:
+	case !agreed:
 		outcome = "never_agreed"
 	case d.indexed(c, t.block):
 		outcome = "repeated"
@@ -86,7 +87,7 @@ func (d *Digester) share(ctx context.Context, t *task, header ethrpc.Header, log
 		d.Logs.Filler.Share(indexBlock(c, header), logs.Hashes)
 	}
 	logsTotal.WithLabelValues(outcome).Add(float64(len(logs.Hashes)))
-	return err == nil
+	return agreed
 }
 
 func indexBlock(c safety.Chain, h ethrpc.Header) logindex.Block {

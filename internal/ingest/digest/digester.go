@@ -105,7 +105,7 @@ func (d *Digester) Run(ctx context.Context) {
 		d.noteNotices(last, snapshot.State)
 		last = snapshot.State
 		began := time.Now()
-		d.plan(ctx, view{state: snapshot.State, team: heard.team(d.Health.Workers()), indexed: d.indexed, now: began})
+		d.plan(ctx, heard.team(d.Health.Workers()))
 		rest(ctx, time.Since(began))
 		select {
 		case <-ctx.Done():
@@ -123,9 +123,12 @@ func rest(ctx context.Context, worked time.Duration) {
 	}
 }
 
-func (d *Digester) plan(ctx context.Context, v view) {
+func (d *Digester) plan(ctx context.Context, team team) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	// Loaded under the lock, it has the records of every task that has ended.
+	snapshot := d.Replica.Load()
+	v := view{state: snapshot.State, index: snapshot.Index, team: team, indexed: d.indexed, now: time.Now()}
 	chains := d.Chains()
 	d.team = v.team
 	for i := len(d.planner.queues); i < min(len(chains), len(v.state.Network().Chains)); i++ {

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// A block that nobody claims is left this long to each able validator whose turn comes
-	// first. It happens only if validators disagree on who is alive, and so on whose turn it is.
+	// A block is left this long to each validator whose turn comes first, and who has seen it, has
+	// room for it and does not claim it. It happens only if validators disagree on who is alive, and so on whose turn it is.
 	unclaimedPatience = time.Second
+	// maxPlanGap bounds what one plan adds to that. A validator that was itself held up has heard nothing meanwhile.
+	maxPlanGap = 100 * time.Millisecond
 
 	// Fetches at once, of one chain and of all. Those that have stalled count only for their chain.
 	maxChainFetches = 4
@@ -34,7 +36,9 @@ type planner struct {
 
 // view is what a plan is made from.
 type view struct {
+	// state is the agreed state as of index.
 	state *safety.State
+	index uint64
 	team  team
 	// indexed reports whether the log index holds a block.
 	indexed func(safety.Chain, api.Block) bool
@@ -67,18 +71,21 @@ func (p *planner) plan(v view) (start []*task, w work) {
 			start, fetches = append(start, t), fetches+1
 		}
 	}
-	return start, p.work(ours, v.now)
+	return start, p.work(ours, v)
 }
 
 // isOurs reports whether this validator should start on a task as soon as it has room.
 func (q *queue) isOurs(t *task, v view) bool {
-	unclaimed := v.now.Sub(t.looked)
+	gap := min(v.now.Sub(t.looked), maxPlanGap)
 	t.looked = v.now
-	if t.phase != idle || v.now.Before(t.notBefore) || v.team.claims(t.id()) {
+	if t.phase != idle || v.now.Before(t.notBefore) || t.premature && !t.agreed || v.team.claims(t.id()) {
+		t.barrier = 0
 		return false
 	}
-	t.unclaimed += unclaimed
-	all, able := v.team.ahead(t.id(), t.ticket)
+	all, able, excused := v.team.ahead(t)
+	if t.agreed && !excused {
+		t.unclaimed += gap
+	}
 	switch {
 	case t.failures > 0:
 		t.why = whyRetry
@@ -89,13 +96,22 @@ func (q *queue) isOurs(t *task, v view) bool {
 	default:
 		t.why = whyUnclaimed
 	}
-	return t.unclaimed >= time.Duration(able)*unclaimedPatience
+	if t.unclaimed < time.Duration(able)*unclaimedPatience {
+		return false
+	}
+	if t.why == whyTurn && !v.indexed(v.state.Chain(q.chain), t.block) {
+		return true
+	}
+	// Another validator may have finished it, in records that we have yet to apply.
+	t.barrier = cmp.Or(t.barrier, v.team.index())
+	return v.index >= t.barrier
 }
 
 // work says what this validator is doing. ours has the tasks that it means to start.
-func (p *planner) work(ours []*task, now time.Time) (w work) {
+func (p *planner) work(ours []*task, v view) (w work) {
+	w.Index = v.index
 	for _, q := range p.queues {
-		if now.Before(q.unreadableUntil) {
+		if v.now.Before(q.unreadableUntil) {
 			w.Unreadable = append(w.Unreadable, uint32(q.chain))
 		}
 		for _, t := range q.tasks {
@@ -108,8 +124,8 @@ func (p *planner) work(ours []*task, now time.Time) (w work) {
 		}
 	}
 	for _, t := range ours {
-		if t.phase == idle && t.failures == 0 && !now.Before(p.queues[t.chain].unreadableUntil) {
-			w.Claimed = append(w.Claimed, t.id())
+		if t.phase == idle && t.failures == 0 {
+			w.Busy = append(w.Busy, uint32(t.chain))
 		}
 	}
 	return w

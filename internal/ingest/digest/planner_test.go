@@ -22,12 +22,17 @@ type world struct {
 	state      *safety.State
 	now        time.Time
 	validators []*validator
+	index      uint64
+	// past has the state at each heartbeat.
+	past []view
 }
 
 type validator struct {
 	planner
 	said    []byte
 	resting bool
+	// lagBeats is how far behind the log it is.
+	lagBeats int
 	// running has the tasks that it has started, until a test ends them.
 	running []*task
 }
@@ -59,6 +64,7 @@ func (w *world) apply(record safety.Record) {
 	if w.state, err = w.state.Apply(record); err != nil {
 		w.t.Fatal(err)
 	}
+	w.index++
 }
 
 func (w *world) publish(chain, count int) {
@@ -73,6 +79,7 @@ func (w *world) publish(chain, count int) {
 // pass lets time go by, in heartbeats.
 func (w *world) pass(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
+		w.past = append(w.past, view{state: w.state, index: w.index})
 		teams := make([]team, len(w.validators))
 		for i, self := range w.validators {
 			for _, v := range w.validators {
@@ -84,7 +91,9 @@ func (w *world) pass(d time.Duration) {
 			}
 		}
 		for i, v := range w.validators {
-			start, work := v.plan(view{state: w.state, team: teams[i], now: w.now, indexed: func(safety.Chain, api.Block) bool { return false }})
+			seen := w.past[max(0, len(w.past)-1-v.lagBeats)]
+			seen.team, seen.now, seen.indexed = teams[i], w.now, func(safety.Chain, api.Block) bool { return false }
+			start, work := v.plan(seen)
 			v.running, v.said = append(v.running, start...), work.encode()
 		}
 	}
@@ -132,6 +141,40 @@ func TestHoweverSlowTheWorkEachBlockIsDoneOnce(t *testing.T) {
 	w.validators = append(w.validators, newWorld(t, 1, 24).validators...)
 	w.pass(time.Minute)
 	w.wantRunning(72, "after a validator has joined")
+}
+
+func TestNeitherLagNorABacklogMakesMoreWork(t *testing.T) {
+	const chains, blocks = 100, 40 // more than a heartbeat can list
+	w := newWorld(t, 3, chains)
+	w.validators[1].lagBeats, w.validators[2].lagBeats = 100, 300
+	w.pass(time.Millisecond)
+	for chain := range chains {
+		w.publish(chain, blocks)
+	}
+	started, done := map[*task]bool{}, 0
+	for began := w.now; done < chains*blocks; w.pass(250 * time.Millisecond) {
+		if w.now.Sub(began) > time.Minute {
+			t.Fatalf("only %d blocks are done", done)
+		}
+		w.each(func(q *queue, task *task) bool {
+			// As in a validator, a task ends once its own replica has its record. All wait for 20 s first.
+			if !started[task] {
+				started[task] = true
+				q.noteFetched(task)
+			}
+			if w.now.Sub(began) > 20*time.Second && !w.state.Chain(task.chain).At(task.block.Number).Complete {
+				w.apply(&safety.Digest{Chain: uint32(task.chain), Block: task.block, Parent: blockOf(task.chain, task.block.Number-1).Hash, Time: task.time})
+			}
+			if task.digested {
+				q.noteEnd(task, nil, 0, w.now)
+				done++
+			}
+			return task.digested
+		})
+	}
+	if len(started) != chains*blocks {
+		t.Errorf("%d blocks were started %d times", chains*blocks, len(started))
+	}
 }
 
 func TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt(t *testing.T) {

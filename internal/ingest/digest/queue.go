@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,8 +26,8 @@ const (
 	unreadableFor = 5 * time.Second
 	// problemAfter is how long a block may fail before an operator is told.
 	problemAfter = 3 * time.Second
-	// sightingLife is how long a block that one node has shown may take to be agreed.
-	sightingLife = time.Second
+	// sightingLife is how long a block that one node has shown may take to be agreed, unless a rival is first.
+	sightingLife = 30 * time.Second
 )
 
 // queue has one chain's blocks that need work, whoever is to do it.
@@ -80,13 +81,17 @@ type task struct {
 
 	// agreed is false while only a node has shown the block. digested is whether it has a partial digest.
 	agreed, digested bool
-	phase            phase
-	why              string
-	heldClaims       int
+	// agreedBy is an index of the log by which it was agreed. barrier, unless zero, must be reached before it is started.
+	agreedBy, barrier uint64
+	phase             phase
+	why               string
+	heldClaims        int
 	// unclaimed adds up the time for which nobody has claimed it, until looked.
 	unclaimed time.Duration
 	looked    time.Time
 
+	// premature is set if it has failed before it was agreed, and so waits for that.
+	premature bool
 	failures  int
 	notBefore time.Time
 	// trouble is the latest of the errors that have kept it undecided since troubled.
@@ -105,7 +110,7 @@ func (q *queue) follow(v view) {
 		needed := !t.agreed && v.now.Sub(t.seen) < sightingLife && t.block.Number > c.Top()
 		if c.Has(t.block) {
 			b := c.At(t.block.Number)
-			t.agreed, t.digested, needed = true, b.Digested, needsWork(c, b, v)
+			t.agreed, t.agreedBy, t.digested, needed = true, cmp.Or(t.agreedBy, v.index), b.Digested, needsWork(c, b, v)
 		}
 		if !needed && !t.running() {
 			delete(q.byID, t.id())
@@ -123,7 +128,7 @@ func (q *queue) follow(v view) {
 		b := c.At(q.admitted.Number + 1)
 		if q.admitted = b.Block; q.byID[idOf(q.chain, b.Block)] == nil && needsWork(c, b, v) {
 			t := q.add(c, b.Block, b.Time, v.now)
-			if t.agreed, t.digested = true, b.Digested; !b.Digested {
+			if t.agreed, t.agreedBy, t.digested = true, v.index, b.Digested; !b.Digested {
 				undigested++
 			}
 		}
@@ -206,7 +211,7 @@ func (q *queue) noteEnd(t *task, err error, took time.Duration, now time.Time) {
 	case errors.Is(err, ethrpc.ErrOversize):
 		t.phase = oversize
 	case !t.agreed:
-		t.notBefore = now.Add(minRetry) // Only one node has it yet, so a failure says little.
+		t.premature = true // Only one node had it, so the failure says little.
 	default:
 		q.noteUnreadable(t, now)
 		t.notBefore = now.Add(max(min(minRetry<<min(t.failures, 10), maxRetry), min(retryCostFactor*took, maxCostlyRetry)))

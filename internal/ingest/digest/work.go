@@ -2,6 +2,7 @@ package digest
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -22,40 +23,51 @@ func idOf(chain int, b api.Block) blockID {
 
 // work is what a validator tells the others with each heartbeat.
 type work struct {
-	// Claimed has the blocks that it is getting on with, or will as soon as it has room.
-	// Nobody else starts on those, however long they take.
+	// Index is how far it had applied the agreed log. It knows nothing of later blocks, and has dropped those decided by then.
+	Index uint64
+	// Claimed has the blocks that it is getting on with. Nobody else starts on those, however long they take.
 	Claimed []blockID
 	// Passed has the blocks that it has tried, and cannot fetch or cannot decide.
 	Passed []blockID
-	// Unreadable has the chains whose nodes do not serve it at present.
-	Unreadable []uint32
+	// Busy has the chains of which it has more blocks in hand than it lists, running or waiting for room.
+	// Unreadable has those whose nodes do not serve it at present.
+	Busy, Unreadable []uint32
 }
 
-// maxListed keeps each of the three lists within a third of a heartbeat. An ID takes at most 15 bytes.
-// A block that is left out is only done twice, or done late.
-const maxListed = cluster.MaxWorkBytes / 3 / 16
+// Each of the four lists has a quarter of a heartbeat. A block takes at most 15 bytes, and a chain 3.
+const (
+	maxListed       = cluster.MaxWorkBytes / 4 / 16
+	maxListedChains = cluster.MaxWorkBytes / 4 / 4
+)
 
 func (w work) encode() []byte {
-	w.Claimed, w.Passed = w.Claimed[:min(len(w.Claimed), maxListed)], w.Passed[:min(len(w.Passed), maxListed)]
-	w.Unreadable = w.Unreadable[:min(len(w.Unreadable), maxListed)]
+	for _, id := range w.Claimed[min(len(w.Claimed), maxListed):] {
+		w.Busy = append(w.Busy, id.Chain)
+	}
+	slices.Sort(w.Busy)
+	w.Claimed, w.Passed = atMost(maxListed, w.Claimed), atMost(maxListed, w.Passed)
+	w.Busy, w.Unreadable = atMost(maxListedChains, slices.Compact(w.Busy)), atMost(maxListedChains, w.Unreadable)
 	encoded, _ := rlp.EncodeToBytes(&w) // RLP can express all these types.
 	return encoded
 }
+
+func atMost[T any](n int, list []T) []T { return list[:min(n, len(list))] }
 
 // team is the validators that share the work, in the same order on each.
 type team []member
 
 type member struct {
-	self            bool
-	claimed, passed map[blockID]bool
-	unreadable      map[uint32]bool
+	self             bool
+	claimed, passed  map[blockID]bool
+	busy, unreadable map[uint32]bool
+	index            uint64
 }
 
 // newMember reads what a peer has said. What cannot be read says nothing.
 func newMember(encoded []byte) member {
 	var w work
 	_ = rlp.DecodeBytes(encoded, &w)
-	return member{claimed: setOf(w.Claimed), passed: setOf(w.Passed), unreadable: setOf(w.Unreadable)}
+	return member{claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy), unreadable: setOf(w.Unreadable), index: w.Index}
 }
 
 func setOf[T comparable](list []T) map[T]bool {
@@ -76,17 +88,28 @@ func (t team) claims(id blockID) bool {
 	return false
 }
 
-// ahead counts the validators whose turn for a block comes before ours, and those of them that have
+// index returns the furthest that another validator has applied the log.
+func (t team) index() (furthest uint64) {
+	for _, m := range t {
+		furthest = max(furthest, m.index)
+	}
+	return furthest
+}
+
+// ahead counts the validators whose turn for a task comes before ours, and those of them that have
 // not said that they cannot do it. A validator that is not in the team comes after all who are.
-func (t team) ahead(id blockID, ticket uint64) (all, able int) {
+// excused is set if one of the able ones has a reason not to have claimed it yet.
+func (t team) ahead(task *task) (all, able int, excused bool) {
+	id := task.id()
 	for k := range uint64(len(t)) {
-		m := t[(ticket%uint64(len(t))+k)%uint64(len(t))]
+		m := t[(task.ticket%uint64(len(t))+k)%uint64(len(t))]
 		if m.self {
 			break
 		}
 		if all++; !m.passed[id] && !m.unreadable[id.Chain] {
 			able++
+			excused = excused || m.busy[id.Chain] || m.index < task.agreedBy
 		}
 	}
-	return all, able
+	return all, able, excused
 }
