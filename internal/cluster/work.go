@@ -37,3 +37,13 @@ func (p *Health) Workers() []Worker {
 	}
 	return workers
 }
+
+// RestingWork returns what the live peers that take no share last gave to [Health.SetWork]. They finish what they have begun.
+func (p *Health) RestingWork() (resting []Worker) {
+	for _, l := range *p.links.Load() {
+		if heard := l.heard.Load(); heard.alive() && !heard.Working {
+			resting = append(resting, Worker{Peer: l.addr, Work: heard.Work})
+		}
+	}
+	return resting
+}

@@ -99,13 +99,13 @@ func (d *Digester) Run(ctx context.Context) {
 	d.workers.Go(func() { d.keepTryingRivals(ctx) })
 	ticker := time.NewTicker(planPace)
 	defer ticker.Stop()
-	var heard teamCache
+	var working, resting teamCache
 	for last := d.Replica.Load().State; ctx.Err() == nil; {
 		snapshot, changed := d.Replica.Watch()
 		d.noteNotices(last, snapshot.State)
 		last = snapshot.State
 		began := time.Now()
-		d.plan(ctx, heard.team(d.Health.Workers()))
+		d.plan(ctx, working.team(d.Health.Workers()), resting.team(d.Health.RestingWork()))
 		rest(ctx, time.Since(began))
 		select {
 		case <-ctx.Done():
@@ -123,12 +123,12 @@ func rest(ctx context.Context, worked time.Duration) {
 	}
 }
 
-func (d *Digester) plan(ctx context.Context, team team) {
+func (d *Digester) plan(ctx context.Context, working, resting team) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// Loaded under the lock, it has the records of every task that has ended.
 	snapshot := d.Replica.Load()
-	v := view{state: snapshot.State, index: snapshot.Index, team: team, indexed: d.indexed, now: time.Now()}
+	v := view{state: snapshot.State, index: snapshot.Index, team: working, resting: resting, indexed: d.indexed, now: time.Now()}
 	chains := d.Chains()
 	d.team = v.team
 	for i := len(d.planner.queues); i < min(len(chains), len(v.state.Network().Chains)); i++ {

@@ -13,6 +13,8 @@ const (
 	// A block is left this long to each validator whose turn comes first, and who has seen it, has
 	// room for it and does not claim it. It happens only if validators disagree on who is alive, and so on whose turn it is.
 	unclaimedPatience = time.Second
+	// restingPatience is added for a block that a resting validator has begun. It may have fallen too far behind ever to finish.
+	restingPatience = 2 * time.Second
 	// maxPlanGap bounds what one plan adds to that. A validator that was itself held up has heard nothing meanwhile.
 	maxPlanGap = 100 * time.Millisecond
 
@@ -39,7 +41,8 @@ type view struct {
 	// state is the agreed state as of index.
 	state *safety.State
 	index uint64
-	team  team
+	// resting has the other live validators, which take no share at present.
+	team, resting team
 	// indexed reports whether the log index holds a block.
 	indexed func(safety.Chain, api.Block) bool
 	now     time.Time
@@ -96,14 +99,18 @@ func (q *queue) isOurs(t *task, v view) bool {
 	default:
 		t.why = whyUnclaimed
 	}
-	if t.unclaimed < time.Duration(able)*unclaimedPatience {
+	patience := time.Duration(able) * unclaimedPatience
+	if v.resting.claims(t.id()) {
+		patience += restingPatience
+	}
+	if t.unclaimed < patience {
 		return false
 	}
 	if t.why == whyTurn && !v.indexed(v.state.Chain(q.chain), t.block) {
 		return true
 	}
 	// Another validator may have finished it, in records that we have yet to apply.
-	t.barrier = cmp.Or(t.barrier, v.team.index())
+	t.barrier = cmp.Or(t.barrier, max(v.team.index(), v.resting.index()))
 	return v.index >= t.barrier
 }
 

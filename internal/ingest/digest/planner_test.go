@@ -80,19 +80,22 @@ func (w *world) publish(chain, count int) {
 func (w *world) pass(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
 		w.past = append(w.past, view{state: w.state, index: w.index})
-		teams := make([]team, len(w.validators))
+		teams, resting := make([]team, len(w.validators)), make([]team, len(w.validators))
 		for i, self := range w.validators {
 			for _, v := range w.validators {
 				if !v.resting && v == self {
 					teams[i] = append(teams[i], member{self: true})
 				} else if !v.resting {
 					teams[i] = append(teams[i], newMember(v.said))
+				} else if v != self {
+					resting[i] = append(resting[i], newMember(v.said))
 				}
 			}
 		}
 		for i, v := range w.validators {
 			seen := w.past[max(0, len(w.past)-1-v.lagBeats)]
 			seen.team, seen.now, seen.indexed = teams[i], w.now, func(safety.Chain, api.Block) bool { return false }
+			seen.resting = resting[i]
 			start, work := v.plan(seen)
 			v.running, v.said = append(v.running, start...), work.encode()
 		}
@@ -197,7 +200,10 @@ func TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt(t *testing.T) {
 
 func TestTheShareOfAValidatorThatRestsOrCannotReadAChainGoesToOthersAtOnce(t *testing.T) {
 	for name, disable := range map[string]func(*world, *validator){
-		"it rests":   func(_ *world, v *validator) { v.resting = true },
+		"it rests": func(w *world, v *validator) {
+			w.each(func(q *queue, t *task) bool { return q == v.queues[0] && w.digest(q, t) })
+			v.resting = true
+		},
 		"it is dead": func(w *world, _ *validator) { w.validators = w.validators[1:] },
 		"it stalls": func(w *world, v *validator) {
 			for _, t := range v.running {
@@ -217,6 +223,19 @@ func TestTheShareOfAValidatorThatRestsOrCannotReadAChainGoesToOthersAtOnce(t *te
 			w.each(func(q *queue, t *task) bool { return q != first.queues[0] && w.digest(q, t) })
 		}
 	}
+}
+
+func TestAValidatorThatBeginsToRestGetsAWhileToFinish(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	w.publish(0, 2)
+	w.pass(100 * time.Millisecond)
+	for _, v := range w.validators {
+		v.resting = true
+	}
+	w.pass(restingPatience - 200*time.Millisecond)
+	w.wantRunning(2, "just after both began to rest")
+	w.pass(time.Second)
+	w.wantRunning(4, "once neither has finished")
 }
 
 func TestABlockThatNobodyClaimsIsTakenInTheEnd(t *testing.T) {
