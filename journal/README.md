@@ -30,6 +30,9 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
 - [Announcing and abandoning](announcing.md): what it is worth to be told of a rewind, and to stop waiting for a dead chain.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
+- [Stepping in](stepping-in.md): evidence in place of timers, second readings, and one notice for late consumers.
+- [Reading from any node](any-node.md): hedging, and bounds on what nodes and clients can cost.
+- [Moving a block's logs](moving-logs.md): JSON against eth/70 on stock geth, and a transaction for each log.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
 - [The archive](archive.md): a week of history in an object store, against the validators' own disks.

@@ -40,6 +40,8 @@ traffic would do likewise. **In turn** has no such case, and no state.
 
 ## When the next in rank steps in
 
+This timer has since been [replaced by evidence](stepping-in.md).
+
 A dead validator leaves the ranking within 400 ms, so the wait matters only for one that is alive but cut off from a chain. A fixed 700 ms made
 second-ranked validators repeat the work just when there was most of it. With a slow network that fed on itself: one tenfold run (128 kB window, by weight) never
 caught up, and had a check p99 of 38 s. The wait now grows with the backlog, to at most 3 s. That run was not repeated, so the gain at that size is not measured. At peak, on one
