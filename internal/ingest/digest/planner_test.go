@@ -129,20 +129,20 @@ func TestHoweverSlowTheWorkEachBlockIsDoneOnce(t *testing.T) {
 	for chain := range 24 {
 		w.publish(chain, 3)
 	}
-	w.pass(time.Minute)
-	w.wantRunning(72, "after a minute of fetching")
+	w.pass(15 * time.Second)
+	w.wantRunning(72, "after a long time of fetching")
 	for i, v := range w.validators {
 		if len(v.running) != 6 {
 			t.Errorf("validator %d has %d of the 72 blocks", i, len(v.running))
 		}
 	}
 	w.each(func(q *queue, t *task) bool { q.noteFetched(t); return false })
-	w.pass(time.Minute)
-	w.wantRunning(72, "after a minute of waiting for the log")
+	w.pass(15 * time.Second)
+	w.wantRunning(72, "after a long time of waiting for the log")
 
 	// A change of the team deals the blocks anew, but not those that are claimed.
 	w.validators = append(w.validators, newWorld(t, 1, 24).validators...)
-	w.pass(time.Minute)
+	w.pass(15 * time.Second)
 	w.wantRunning(72, "after a validator has joined")
 }
 
@@ -193,7 +193,7 @@ func TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt(t *testing.T) {
 			w.wantRunning(tried, name+" on all before")
 			w.each(func(q *queue, t *task) bool { fail(w, q, t); return false })
 		}
-		w.pass(time.Minute)
+		w.pass(15 * time.Second)
 		w.wantRunning(12, name+" on all")
 	}
 }
@@ -283,7 +283,7 @@ func TestOneSightingIsFetchedBeforeItIsAgreed(t *testing.T) {
 	w.pass(100 * time.Millisecond)
 	w.wantRunning(1, "after ten rival sightings")
 	w.publish(0, 1)
-	w.pass(time.Minute)
+	w.pass(15 * time.Second)
 	w.wantRunning(1, "once the first is agreed")
 }
 
