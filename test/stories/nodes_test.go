@@ -185,6 +185,14 @@ func TestABatchThatIsHeardOfLateStillOutranksARollback(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 }
 
+func TestASettlementBlockThatIsSlowToServeIsReadInTheEnd(t *testing.T) {
+	n, v := alone(t)
+	v.endpoints[n.S].Tamper(chaintest.Receipts, func(reply string) string { time.Sleep(6 * time.Second); return reply })
+	a1 := n.A.Add(hello)
+	n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+}
+
 func TestAPostedBlockThatMayBeInvalidProvesNoLogAbsent(t *testing.T) {
 	n, v := alone(t)
 	posted := n.A.Add(consume(n.B.Head().Foresee(0, hello)))

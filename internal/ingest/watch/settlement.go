@@ -12,7 +12,7 @@ import (
 
 // Settlement returns a watcher of the settlement chain.
 func Settlement(shared *Shared, from *ethrpc.Chain, logger *slog.Logger) *Watcher {
-	w := newWatcher(shared, from, logger, &settlementSubject{source: from, batches: map[common.Hash][]ethrpc.Batch{}})
+	w := newWatcher(shared, from, logger, &settlementSubject{source: from, failures: map[common.Hash]int{}, batches: map[common.Hash][]ethrpc.Batch{}})
 	w.settlement = w
 	return w
 }
@@ -23,6 +23,8 @@ type settlementSubject struct {
 	batches map[common.Hash][]ethrpc.Batch
 	// cachedBlocks counts the posted blocks in batches.
 	cachedBlocks int
+	// failures counts the failed fetches of each block, so that a node gets longer to serve a huge one.
+	failures map[common.Hash]int
 	// lastRead is the chain whose unread batches were read last.
 	lastRead int
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -145,10 +146,15 @@ func (s *settlementSubject) fetch(ctx context.Context, hash common.Hash, inbox c
 	if err != nil {
 		return err
 	}
-	batches, err := s.source.Batches(ctx, header, inbox)
+	batches, err := s.source.Batches(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: s.failures[hash]}), header, inbox)
 	if err != nil {
+		if len(s.failures) > maxRecordSettlementBlocks {
+			clear(s.failures)
+		}
+		s.failures[hash]++
 		return err
 	}
+	delete(s.failures, hash)
 	if s.cachedBlocks > maxCachedBlocks || len(s.batches) > 2*maxRecordSettlementBlocks {
 		clear(s.batches)
 		s.cachedBlocks = 0
