@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -112,7 +113,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	outcome{exitInvalid, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", consumer.Hash.Hex())...)
 	outcome{exitAttention, "owes a rebuild on block 0:"}.eventuallyOf(t, with("status")...)
 	eventually.Succeeds(t, func() error {
-		if !strings.Contains(follower.said.String(), `"cause":"rollback"`) {
+		if !regexp.MustCompile(`"number":"0x1","time":"[^"]+","cause":"rollback"`).MatchString(follower.said.String()) {
 			return fmt.Errorf("notices --follow said %q", follower.said.String())
 		}
 		return nil

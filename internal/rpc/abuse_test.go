@@ -56,7 +56,8 @@ func TestFloodOfForgedChecksLeavesHonestAnswersRight(t *testing.T) {
 		flood.Go(func() {
 			for range 10 {
 				reply := overHTTP(t, door.URL, nil, forged)
-				if strings.Count(reply, "no-such-log") != 200 && !strings.Contains(reply, "-321401") {
+				refusedWhole := !strings.HasPrefix(reply, "[") && strings.Contains(reply, "-321401")
+				if strings.Count(reply, "no-such-log") != 200 && !refusedWhole {
 					t.Errorf("forged checks got %.200s", reply)
 				}
 			}

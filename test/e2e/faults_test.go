@@ -90,6 +90,9 @@ func TestRealNodeRewindsByWayOfASibling(t *testing.T) {
 		}
 		wantNotice(t, n.notice(before+1), api.CauseRollback, fall(n.two, dropped, target))
 		n.reaches(api.CrossUnsafe, innocent.messages[0])
+		if latest := uint64(sure(n.belay.Status(t.Context())).Notice); latest != before+1 {
+			t.Fatalf("one rewind gave %d notices", latest-before)
+		}
 		judged++
 	}
 }

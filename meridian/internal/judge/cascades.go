@@ -42,7 +42,7 @@ func (t *trial) undoneAt(f *fall, level api.Level, w window) moment {
 }
 
 // seemsBack reports whether, between a notice that rolled b back and that moment, agree nodes showed
-// a new block on top of it. Replicas that lag can do so after the chain itself has left them both.
+// the same new block on top of it. Replicas that lag can do so after the chain itself has left them both.
 func (t *trial) seemsBack(b *block, n *notice, by moment) bool {
 	if b.invalid || !n.rolledBack(b) || b.chain.abandon != nil && by < b.chain.abandon.silentUntil {
 		return false
@@ -57,9 +57,15 @@ func (t *trial) seemsBack(b *block, n *notice, by moment) bool {
 				return a.Acked != 0 && a.Sent <= n.issued && a.Chain == b.chain.index && head.under(b.chain.find(&a.Last))
 			})
 	}
-	return count(b.chain.nodes, func(node *node) bool {
-		return !node.views.always(window{from, by}, func(s *sight) bool { return !isNew(s.head) })
-	}) >= b.chain.agree
+	w := window{from, by}
+	concurred := func(top *block) bool {
+		return count(b.chain.nodes, func(node *node) bool { return node.shows(top, w) }) >= b.chain.agree
+	}
+	return slices.ContainsFunc(b.chain.nodes, func(node *node) bool {
+		return !node.views.always(w, func(s *sight) bool {
+			return !isNew(s.head) || !slices.ContainsFunc(branch(b, s.head), func(top *block) bool { return isNew(top) && concurred(top) })
+		})
+	})
 }
 
 // toldAt returns when the fallen block's chain was told to rebuild below it, or

@@ -84,15 +84,22 @@ func (t *trial) judgeRetry(found *findings, q *history.Check, a *history.Attempt
 	} else if !t.nodeTrouble(lately) {
 		return
 	}
-	// Nodes that are about to count as frozen may themselves be the cause: a validator cannot know
-	// exactly when their heads last changed. So they must stay healthy for a little longer.
-	enough := t.maybe.always(window{lately.from, w.to + healthyLag}, func(e *epoch) bool { return e.views[a.Validator].whole })
-	if !enough || t.disturbed.overlap(w) || t.floods.overlap(lately) || t.inHalt(q, lately) || !t.settledQuestion(q, lately) {
+	enough := t.maybe.always(lately, func(e *epoch) bool { return e.views[a.Validator].whole })
+	if !enough || t.aboutToFreeze(a.Validator, w.to) || t.disturbed.overlap(w) || t.floods.overlap(lately) || t.inHalt(q, lately) || !t.settledQuestion(q, lately) {
 		return
 	}
 	if !found.holds(r, a.Answer.Verdict != api.Retry) {
 		found.explain(r, a.Received, t.describe(q, a, 0), "the answer had been definite for over 2 s, and %s", trouble)
 	}
+}
+
+// aboutToFreeze reports whether a node freezes within the next second, and a validator then lacks
+// a source. It may count that node as frozen already, since it dates a head by a timestamp in whole seconds.
+func (t *trial) aboutToFreeze(validator int, at moment) bool {
+	soon := window{at, at + history.Second}
+	return slices.ContainsFunc(t.faults, func(e *history.Event) bool {
+		return e.Do == spellFrozen && soon.holds(e.Start) && !t.maybe.before(e.Start + 1).value.views[validator].whole
+	})
 }
 
 // settledQuestion reports whether the true answer was valid all through w, or invalid because

@@ -115,6 +115,13 @@ var evidencePairs = []pair{
 		s.kill(sequencerA, 10)
 		s.at(either(bad, 6.9, 7.1)).answer(retry, a.log(0))
 	}},
+	{"a node that is about to die may not", []rule{ruleNoRetry}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		a := s.grow(chainA)
+		s.kill(replica0, 10)
+		s.at(either(bad, 3.5, 2.9)).kill(replica1, 1)
+		s.at(3).answer(retry, a.log(0))
+	}},
 	{"a retry just after the leader's death is not a node's doing", []rule{ruleNoRetry}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a := s.grow(chainA)
@@ -320,6 +327,18 @@ var returnPairs = []pair{
 		s.out.Write(&history.Announce{Sent: s.tick(), Acked: s.tick(), First: *a.ref(), Last: *either(bad, top, a).ref()})
 		s.cascade(api.CauseRollback, a)
 		s.at(0.3).view(top, replica0, replica1)
+		s.answer(unsafe, a.log(0))
+	}},
+	{"and only if they show the same one", []rule{ruleNotUndone}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		a := s.grow(chainA)
+		s.stick(replica0, replica1)
+		top, fork := s.grow(chainA), s.build(a)
+		s.out.Write((*history.MadeUp)(&fork.Block))
+		s.rollBack(a)
+		s.at(1.2).cascade(api.CauseRollback, a)
+		s.at(1.3).view(top, replica0)
+		s.view(either(bad, fork, top), replica1)
 		s.answer(unsafe, a.log(0))
 	}},
 	{"or once it is posted", []rule{ruleFallShown}, func(s *story, bad bool) {
