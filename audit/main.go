@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/meridian-network/belay/audit/cluster"
@@ -25,7 +26,10 @@ func main() {
 	flag.IntVar(&o.Voters, "voters", 3, "3 or 5; there is also a reader")
 	flag.BoolVar(&o.Short, "short", false, "a light load and only the brief faults")
 	flag.DurationVar(&o.Duration, "duration", 8*time.Minute, "after every scene has been played, draw more until this has passed")
-	flag.StringVar(&o.Only, "only", "", "play only the scenes whose names contain this")
+	flag.Func("only", "play only the scenes whose names match this `regexp`", func(pattern string) (err error) {
+		o.Only, err = regexp.Compile(pattern)
+		return err
+	})
 	meridian := flag.String("meridian", "bin/meridian", "the simulator's program, whose sequencers are watched through a halt")
 	again := flag.String("record", "", "check this saved record, and run nothing")
 	from := flag.Duration("from", 0, "where the timeline of -to begins")

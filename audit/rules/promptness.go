@@ -91,7 +91,7 @@ func heldInPeace(e *evidence) (all []record.Check) {
 }
 
 var isolation = []rule{
-	each("isolation: a chain that flaps or posts junk causes no retry for another", checks, func(e *evidence, c *record.Check) finding {
+	each("isolation: an unruly chain causes no retry for one that does not depend on it", checks, func(e *evidence, c *record.Check) finding {
 		if slices.ContainsFunc(c.Messages, func(m record.Message) bool { return m.Chain != record.FirstChain }) {
 			return irrelevant
 		}

@@ -142,12 +142,14 @@ var verdict = []rule{
 		if len(c.Messages) > 1 || broken(e, c) || !m.Chain.Configured() || e.ofAbandoned(c) {
 			return irrelevant
 		}
-		head := e.Now().Published[m.Chain]
+		overtaken := e.ever(c.Sent-cascadeBound, c.Received, func(v *truth.View) bool {
+			return m.Time <= v.Published[m.Chain].Time || m.Number <= v.Published[m.Chain].Number
+		})
 		next := e.anyMessage(c, func(b *truth.Block) bool { // It may share its parent's timestamp.
 			return c.Received < b.Published && b.Published != record.Never &&
 				!e.ever(c.Sent, c.Received, func(v *truth.View) bool { return v.Level[record.LocalUnsafe][b.Chain] != b.Below() })
 		})
-		if !next && (m.Time <= head.Time || m.Number <= head.Number) {
+		if overtaken && !next {
 			return irrelevant
 		}
 		return notInvalid(c)

@@ -49,6 +49,7 @@ var longFaults = []scene{
 		s.cluster.Heal()
 	}},
 	{"nobody can hear a source, for longer than a cascade may take", func(s *stage) { s.deafen(s.cluster.All, world.Source, 42) }},
+	{"nobody can hear a source until other blocks than it published are final", (*stage).finalizeUnheard},
 	{"nobody can hear settlement as it reorganizes", func(s *stage) { s.deafen(s.cluster.All, record.Settlement, 8) }},
 	{"nobody can hear settlement as it takes other blocks, which are then consumed", (*stage).settleUnheard},
 	{"all of a chain's nodes serve false receipts", func(s *stage) {
@@ -224,6 +225,19 @@ func (s *stage) settleUnheard() {
 	s.wait(40)
 	s.note(f)
 	s.cluster.Heal()
+}
+
+// finalizeUnheard has validators learn in one step that blocks are displaced, and that their rivals are final.
+func (s *stage) finalizeUnheard() {
+	s.world.Shun(world.Source, true)
+	s.silence(world.Source, s.cluster.All)
+	f := s.unheard(world.Source)
+	s.world.SettleOthers(world.Source, 0)
+	s.wait(18)
+	s.note(f)
+	s.cluster.Heal()
+	s.calm()
+	s.world.Shun(world.Source, false)
 }
 
 // crash kills the victims at once. The first ones return with the disks given, the rest with their own.

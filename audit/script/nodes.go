@@ -1,6 +1,7 @@
 package script
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -113,6 +114,25 @@ func (s *stage) afflict(id record.ChainID, ailments ...world.Ailment) {
 	}
 }
 
+// besideAilingNodes plays a fault of the validators, half of the time while one node of each replicated chain ails too.
+func besideAilingNodes(scenes []scene) (all []scene) {
+	ailments := []world.Ailment{dead, frozen, behind, farBehind, fork, falseReceipts, falseFinality}
+	for _, one := range scenes {
+		all = append(all, scene{one.name, func(s *stage) {
+			if s.random.IntN(2) == 0 {
+				fmt.Println("             and one node of three ails")
+				for _, id := range replicated {
+					s.afflict(id, ailments[s.random.IntN(len(ailments))])
+				}
+			}
+			one.play(s)
+			s.calm()
+			s.world.Cure()
+		}})
+	}
+	return all
+}
+
 // spare has one node of each replicated chain ail, while those chains really roll back.
 func (s *stage) spare(ticks int, ailments ...world.Ailment) {
 	s.shrugOff(record.SpareNodes, func() {
@@ -205,14 +225,21 @@ func (s *stage) afflictAll(id record.ChainID, ailment world.Ailment) {
 	}
 }
 
-// detour has a chain with one node obey by way of a sibling. The block that it rebuilds on has been consumed, and must stand.
+// detour has a chain with one node rewind by way of a sibling: as it obeys, and
+// of its own accord. The block that it builds on has been consumed, and must stand.
 func (s *stage) detour(times int) {
 	s.world.Detour(c, true)
 	defer s.world.Detour(c, false)
-	for range times {
+	for i := range times {
 		s.wait(1)
 		s.world.ConsumeLate(b, s.world.Now().Published[c].Hash)
-		s.world.Ring(true, c)
+		if i%2 == 0 {
+			s.world.Ring(true, c)
+		} else {
+			s.world.Extend(c)
+			s.wait(1)
+			s.world.RollBack(c, 2, world.Lower)
+		}
 		s.calm()
 	}
 }

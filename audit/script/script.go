@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,9 +25,9 @@ type Options struct {
 	Belay, Dir string
 	Seed       uint64
 	Voters     int
-	Only       string        // plays only the scenes whose names contain this
-	Short      bool          // only the brief faults, once each
-	Duration   time.Duration // otherwise every fault at least once, and more until this has passed
+	Only       *regexp.Regexp // if set, plays only the scenes whose names match
+	Short      bool           // only the brief faults, once each
+	Duration   time.Duration  // otherwise every fault at least once, and more until this has passed
 }
 
 type stage struct {
@@ -87,12 +87,12 @@ func (s *stage) withOperators(f func()) {
 }
 
 func (s *stage) playAll(o Options) {
-	brief := slices.Concat(mischief, briefDealings, briefNodeFaults, briefFaults)
-	long := slices.Concat(longDealings, longNodeFaults, longFaults)
+	brief := slices.Concat(mischief, briefDealings, briefNodeFaults, besideAilingNodes(briefFaults))
+	long := slices.Concat(longDealings, longNodeFaults, besideAilingNodes(longFaults))
 	all := slices.Concat(brief, long)
-	s.recorder.Write(func(r *record.Record) { r.Partial, r.Short = o.Only != "", o.Short })
-	if o.Only != "" {
-		s.play(slices.DeleteFunc(all, func(c scene) bool { return !strings.Contains(c.name, o.Only) })...)
+	s.recorder.Write(func(r *record.Record) { r.Partial, r.Short = o.Only != nil, o.Short })
+	if o.Only != nil {
+		s.play(slices.DeleteFunc(all, func(c scene) bool { return !o.Only.MatchString(c.name) })...)
 		return
 	}
 	s.play(brief...)
@@ -125,6 +125,9 @@ const limit = 30 * time.Second
 func (s *stage) agree(fits func(*truth.View) bool) { s.agreeBut(0, fits) }
 
 func (s *stage) agreeBut(dead record.ChainID, fits func(*truth.View) bool) {
+	if s.err != nil {
+		return
+	}
 	calm, agreed := record.Calm{From: s.recorder.Now(), But: dead}, map[string]bool{}
 	s.recorder.Write(func(r *record.Record) { r.Calms = append(r.Calms, calm) })
 	if !s.poll(func() bool { return s.clients.Agree(calm, fits, agreed) }) {

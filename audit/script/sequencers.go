@@ -25,7 +25,13 @@ var briefDealings = []scene{
 		s.still(func() { s.must(s.clients.AnnounceFalsely(s.ctx, world.Source, a)) })
 	}},
 	{"a dead chain is abandoned, and returns on its old branch", func(s *stage) { s.abandon(b, false) }},
-	{"a chain flaps, and posts junk", (*stage).beUnruly},
+	{"a chain flaps, and posts junk", func(s *stage) {
+		s.beUnruly(func() {
+			s.world.Flap(c, 20, 70*time.Millisecond)
+			s.world.SettleJunk(c)
+			s.wait(10)
+		})
+	}},
 }
 
 var longDealings = []scene{
@@ -55,6 +61,17 @@ var longDealings = []scene{
 	{"settlement is given a sound block under a forged one", func(s *stage) { s.wait(3); s.world.SettleForgery(s.anyChain(), 1) }},
 	{"a dead source is abandoned, and its batch lands before it returns", func(s *stage) { s.abandon(world.Source, true) }},
 	{"a dead consumer with three nodes is abandoned, and returns", func(s *stage) { s.abandon(a, false) }},
+	{"a chain publishes 1,000 blocks at once, and then one stamped in milliseconds", func(s *stage) {
+		s.beUnruly(func() {
+			s.world.Rest(c, true)
+			s.world.Burst(c, 1000)
+			s.wait(6)
+			s.world.Misdate(c)
+			s.wait(10)
+			s.world.RollBack(c, 1001, world.Lower)
+			s.world.Rest(c, false)
+		})
+	}},
 	{"the public floods every validator, through halts and rollbacks", (*stage).flood},
 }
 
@@ -116,16 +133,12 @@ func (s *stage) abandon(id record.ChainID, postFirst bool) {
 }
 
 // beUnruly has a chain do its worst. The first chain depends on no other, and must not notice.
-func (s *stage) beUnruly() {
+func (s *stage) beUnruly(f func()) {
 	s.world.Shun(c, true)
 	s.world.Withhold(c, true)
 	s.world.HoldFinality(true)
 	s.wait(2)
-	s.shrugOff(record.Neighbour, func() {
-		s.world.Flap(c, 20, 70*time.Millisecond)
-		s.world.SettleJunk(c)
-		s.wait(10)
-	})
+	s.shrugOff(record.Neighbour, f)
 	s.world.Reorganize(world.AllUnfinalized)
 	s.world.HoldFinality(false)
 	s.world.Withhold(c, false)

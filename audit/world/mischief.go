@@ -33,7 +33,7 @@ func (w *World) Rest(id record.ChainID, on bool) {
 
 const forever = ^uint64(0)
 
-// Detour has a chain obey notices as the OP Stack does, by way of a made-up sibling of the block to rebuild on, or not.
+// Detour has a chain rewind as the OP Stack does, by way of a made-up sibling of the block to build on, or not.
 func (w *World) Detour(id record.ChainID, on bool) { w.change(func() { w.chains[id].detouring = on }) }
 
 // Regrowth is what follows a rollback.
@@ -59,6 +59,7 @@ func (w *World) RollBack(id record.ChainID, depth int, then Regrowth) (left comm
 		left = old.Hash
 		w.leave(c, w.blocks[base.Hash])
 		if then == Lower {
+			w.detour(c)
 			c.restUntil = max(c.restUntil, w.ticks+4)
 			return
 		}
@@ -127,4 +128,22 @@ func (w *World) Flap(id record.ChainID, times int, every time.Duration) {
 		time.Sleep(every)
 		left = w.Return(left)
 	}
+}
+
+// Burst has a chain publish that many blocks at once, each consuming a log of its parent.
+func (w *World) Burst(id record.ChainID, blocks int) {
+	w.change(func() {
+		c := w.chains[id]
+		for range blocks {
+			w.time++
+			d := w.plain(&c.head.Block, w.time)
+			d.consume(c.head.Message(0), c.head.Hash)
+			c.head = w.seal(d)
+		}
+	})
+}
+
+// Misdate has a chain publish a block whose timestamp is in milliseconds. The chain must rest until that is rolled back.
+func (w *World) Misdate(id record.ChainID) {
+	w.change(func() { w.chains[id].head = w.seal(w.plain(&w.chains[id].head.Block, 1000*w.time)) })
 }

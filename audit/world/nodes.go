@@ -125,10 +125,14 @@ func (w *World) remindTrailing() {
 	}
 }
 
-// detour has the sequencer's node show a made-up sibling of a block for a moment, as the OP Stack's rewind does.
+// detour has the sequencer's node show a made-up sibling of its new head for a moment, if that is how the chain rewinds.
 // The node looks at the clock for each request, so a stall of this process cannot stretch that moment.
-func (w *World) detour(onto *draft) {
+func (w *World) detour(c *chain) {
 	const moment = 25 * time.Millisecond
+	onto := c.head
+	if !c.detouring || onto.Number == 0 {
+		return
+	}
 	n := w.nodes[record.Node{Chain: onto.Chain}]
 	n.sibling, n.siblingEnds = w.seal(w.plain(&w.blocks[onto.Parent].Block, onto.Time)), time.Now().Add(moment)
 	w.decoy(n.sibling)

@@ -22,7 +22,8 @@ const (
 	ticksPerSettlement = 3
 	ticksPerHeartbeat  = 16 // of a frozen world, well within the time after which a node counts as frozen
 	finalityBlocks     = 4
-	heldBackBlocks     = 5 // never posted yet, so that there is something to roll back
+	heldBackBlocks     = 5  // never posted yet, so that there is something to roll back
+	maxDecoys          = 20 // of one rewind
 	genesisTime        = 1_700_000_000
 )
 
@@ -219,16 +220,14 @@ func (w *World) Obey(id record.ChainID, r record.Rebuild) {
 	}
 	w.leave(c, onto)
 	c.rebuilding = true
-	if c.detouring && onto.Number > 0 {
-		w.detour(onto)
-	}
+	w.detour(c)
 	w.commit(true)
 }
 
 // leave moves a head to another branch.
 func (w *World) leave(c *chain, to *draft) {
 	if old := w.truth.Blocks[c.head.Hash]; old != nil {
-		for _, b := range old.Above(to.Number) {
+		for _, b := range old.Above(max(to.Number, old.Number-min(old.Number, maxDecoys))) {
 			w.decoy(w.blocks[b.Hash])
 		}
 	}
