@@ -51,7 +51,7 @@ Forty batches of 4,096 junk hashes: after the tenth, each adds under 100 bytes t
 - I had a chain's head roll back its unposted blocks before the paused batches were looked at again. The model showed a block rolled back that the same head had just confirmed as posted.
 - I thought that a block which the chain both shows and has posted could always refute a message. The order property found a consumer of its replacement, which was already
   posted behind it and counted once it proved invalid (`settlement/consumer-of-a-batch-that-counts-later`).
-- A skipped block has had no notice, so it gets one if its chain goes over to it. I forgot to note that it then had, and a chain could flap to it for ever. One history in about 100,000 showed it.
+- A skipped block has had no notice, so it gets one if its chain goes over to it. I forgot to note that it then had, and a chain could flap to it for ever. A long run of the model led to it.
 
 ## What is left
 

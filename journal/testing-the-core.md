@@ -11,19 +11,28 @@ against change and proves nothing. It knows nothing of halts, and it does not ch
 
 ## A million histories
 
-`go test -tags invariants ./internal/safety -run TestAgreesWithModel -v -histories 100000`, ten at once, at commit 95dcb19:
-**no disagreement** in 49,694,758 records, in 200 s. `make test` runs 2,000. They held:
+`go test -tags invariants ./internal/safety -run TestAgreesWithModel -v -histories 200000`, five at once, at commit a288857:
+**no disagreement** in 1,000,000 histories and 50,974,787 records, in 9 minutes on a busy machine. `make test` runs 2,000. They held:
 
 | Notices | | Other events | |
 |---|---|---|---|
-| rollback | 968,450 | a sound ring rose | 568,704 |
-| invalid message | 319,943 | a rolled-back block returned | 142,115 |
-| cycle | 491,804 | a posted block became invalid | 726,717 |
-| settlement conflict | 1,456,942 | finality rose | 1,804,619 |
-| settlement reorganization | 417,609 | a partial digest | 1,029,677 |
-| late consumer | 1,214,750 | a late record was taken | 224,405 |
-| return to an invalid block | 98,661 | a record was stale | 1,679,805 |
-| over three chains or more | 155,696 | a restart | 854,042 |
+| rollback | 1,023,278 | a rival displaced published blocks | 163,262 |
+| invalid message | 310,108 | a trial skipped a block | 138,820 |
+| cycle | 424,868 | rivals were tried together | 23,524 |
+| settlement conflict | 771,031 | a contested block was skipped | 106,766 |
+| settlement reorganization | 391,314 | fallen blocks were kept out | 244,061 |
+| abandoned | 921,175 | an abandoned chain returned | 701,089 |
+| late consumer | 1,048,212 | a cycle ran through two blocks of one chain | 24,375 |
+| return to an invalid block | 34,479 | a record was stale | 2,643,426 |
+| over three chains or more | 182,830 | a restart | 618,655 |
+
+That was the fifth start. The earlier ones each stopped within 200,000 histories: once for a fault in the core, twice where the core was made
+tidier, and four times for a fault in the model. An older model had passed a million histories at 95dcb19, with rising timestamps, and with the
+same wrong rule for batches as the core.
+
+So two properties judge the outcome, whatever the rule. Two clusters that learn of one world in different orders must make the same blocks cross-safe:
+8,271 worlds, of which 1,440 left a dispute open, where one cluster may have fewer. And a replay from any backup must finalize what was finalized: 25,000 histories, less those that
+it sets aside, with 3,619 chains that had finalized a replacement. [Disputes](disputes.md) says what each leaves out.
 
 A history has 2 to 5 chains and about 50 records. `TestWhatIsFinalIsForgotten` and the benchmarks run long ones, without the model.
 
@@ -33,36 +42,66 @@ A history has 2 to 5 chains and about 50 records. `TestWhatIsFinalIsForgotten` a
 |---|---|---|
 | When one head gave two notices, the first showed cross-safe falling on chains where it had not: their batches had been cut short, and not yet taken again. | the model | `rollbacks/then-off-the-settled-branch` |
 | A head that swapped invalid blocks for others of the same height was dropped as no news, so the branch never came to agree with the chain. | the model | `rollbacks/between-invalid-branches` |
-| A notice left out the messages of a block felled by its own digest or refutation. | the model | `rollbacks/forged-message` |
+| A notice left out the messages of a block invalidated by its own digest or refutation. | the model | `rollbacks/forged-message` |
 | A head that lied about a block's parent left it both on the branch and gone. | `TestSurvivesLies` | `TestSurvivesLies` |
+| A head rolled back posted blocks that it had itself just confirmed; another built on invalid blocks that it had just let a batch displace. | the model, and the audits | |
+| A posted block refuted a consumer of its own replacement. | the order property | `settlement/consumer-of-a-batch-that-counts-later` |
+| A chain could flap to a skipped block, with a notice each time. | the model | `settlement/chain-flaps-to-a-skipped-block` |
 | An anchor at the last block number, or a chain with settlement's ID, was accepted. | reading | `TestAnInvalidRecordIsRefusedAndChangesNothing` |
 
 ## Breaking it on purpose
 
-`make mutants`, with the core's own audits off. Each of the twenty is caught:
+`make mutants`, with the core's own audits off. Each of the 47 is caught:
 
 | Breakage | Random histories | Scripts that fail | The first of them |
 |---|---|---|---|
 | The cut makes one pass | caught | 5 | cycles/last-member-closes-the-circle |
 | The cascade goes one hop | caught | 3 | cycles/member-rolls-back |
-| No cycle test | caught | 7 | cycles/each-consumes-before-it-emits |
-| A cycle test on blocks | caught | 5 | cycles/blocks-consume-each-other |
-| A log may consume itself | caught | 2 | cycles/through-a-plain-log |
-| The rebuild point is the invalid block | caught | 32 | cycles/each-consumes-before-it-emits |
-| A notice says to rewind one too far | caught | 20 | operations/exposure |
-| Invalid is not for ever | caught | 1 | rollbacks/back-to-a-branch-it-left |
-| Rolled back is for ever | caught | 3 | rollbacks/back-to-a-branch-it-left |
-| A link is matched by height alone | caught | 1 | rollbacks/read-spans-a-rollback |
-| Links do not pass to descendants | caught | 7 | operations/exposure |
-| A block rises while it waits | caught | 6 | cycles/last-member-closes-the-circle |
+| No cycle test | caught | 10 | cycles/each-consumes-before-it-emits |
+| A cycle test on blocks | caught | 6 | cycles/blocks-consume-each-other |
+| A log may consume itself | caught | 10 | cycles/each-consumes-before-it-emits |
+| The rebuild point is the invalid block | caught | 40 | cycles/each-consumes-before-it-emits |
+| A notice says to rewind one too far | caught | 23 | nodes/announced-blocks-return |
+| Invalid is not for ever | caught | 2 | rollbacks/back-to-a-branch-it-left |
+| Rolled back is for ever | caught | 8 | nodes/abandoned-chain-returns |
+| A link is matched by height alone | missed | 1 | rollbacks/read-spans-a-rollback |
+| Links do not pass to descendants | caught | 8 | cycles/through-two-blocks-of-one-chain |
+| A block rises while it waits | caught | 8 | cycles/last-member-closes-the-circle |
 | A stale head is believed | caught | 1 | rollbacks/slow-validator |
-| A refutation outlives its source | missed | 1 | rollbacks/consumer-of-new-blocks-comes-first |
-| Cross-safe ignores sources | caught | 9 | cycles/one-member-not-posted |
-| Whatever is posted is final | caught | 22 | cycles/one-member-not-posted |
-| Batches are not reconsidered | caught | 2 | settlement/batches-are-reconsidered |
-| Vouching ignores waits | caught | 1 | operations/vouching |
-| A checkpoint forgets gone blocks | caught | 27 | cycles/member-rolls-back |
+| A refutation outlives its source | caught | 1 | rollbacks/consumer-of-new-blocks-comes-first |
+| Cross-safe ignores sources | caught | 10 | cycles/one-member-not-posted |
+| Whatever is posted is final | caught | 31 | cycles/one-member-not-posted |
+| Batches are not reconsidered | caught | 3 | settlement/batches-are-reconsidered |
+| Vouching ignores waits | caught | 2 | operations/vouching |
+| A block that may wait for a fallen one is vouched for | caught | 1 | operations/vouching-while-a-source-has-fallen |
+| A checkpoint forgets gone blocks | caught | 46 | cycles/member-rolls-back |
+| A cascade misses blocks that are not matched | caught | 2 | rollbacks/forged-message |
+| Timestamps must rise | caught | 3 | cycles/own-later-block |
+| An edge always names the block linked | caught | 1 | cycles/sound-over-two-blocks-of-one-chain |
+| A circle cannot run through an earlier block | caught | 1 | cycles/through-two-blocks-of-one-chain |
+| Fallen blocks return with no new one | caught | 5 | nodes/abandoned-chain-returns |
+| Announced blocks return below the last | caught | 2 | nodes/announced-blocks-return |
+| An announcement undoes what was built upon | caught | 1 | nodes/announced-blocks-return |
+| An announcement undoes posted blocks | caught | 1 | nodes/announcement-of-unseen-or-posted-blocks |
+| An abandon spares the blocks that wait | caught | 1 | nodes/abandoned-chain-returns |
+| An abandoned chain is told to rebuild | caught | 3 | nodes/abandoned-chain-returns |
+| A chain that has returned still refutes | caught | 1 | nodes/late-consumer-of-an-abandoned-chain |
+| A retired chain returns | caught | 1 | nodes/retired-chain |
+| A rival need not be sound | caught | 2 | settlement/ring-of-rivals |
+| A trial looks only at the rival | caught | 1 | settlement/invalid-block-on-a-sound-rival |
+| A sound block may rest on a disputed one | caught | 1 | settlement/rival-needs-a-disputed-block |
+| Rivals tried together are skipped together | caught | 0 |  |
+| A chain is told to rebuild on an unproven block | caught | 2 | settlement/invalid-batch-comes-first |
+| A disputed block refutes | caught | 2 | settlement/invalid-batch-comes-first |
+| A block with a stand-in refutes | caught | 1 | settlement/consumer-of-a-batch-that-counts-later |
+| A disputed block is vouched for | caught | 1 | settlement/posted-differs-from-published |
+| An order outlives its settled head | caught | 1 | settlement/reorg-of-blocks-never-published |
+| A replay takes the first batch | caught | 3 | settlement/replay-keeps-what-the-chain-kept |
+| A replay does not wait for the rest | caught | 1 | settlement/replay-waits-for-the-rest |
+| A replay trusts a head from before it | caught | 2 | settlement/replay-keeps-what-the-chain-kept |
+| Batches overtake those not yet read | caught | 1 | settlement/batches-read-later |
+| A halt's key works only once | missed | 1 | operations/key-used-again |
 | A resume lifts the newest halt | missed | 2 | operations/delayed-resume |
 
-The histories differ from run to run. In the one other run they did catch the refutation that outlives its source, so 2,000 of them hold
-that case only now and then, and its script is what guards it.
+The histories differ from run to run. Some cases, such as a link matched by height alone, turn up in 2,000 of them only now and then,
+and the model knows nothing of halts. Scripts guard those.
