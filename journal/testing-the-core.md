@@ -26,8 +26,8 @@ against change and proves nothing. It knows nothing of halts, and it does not ch
 | return to an invalid block | 34,479 | a record was stale | 2,643,426 |
 | over three chains or more | 182,830 | a restart | 618,655 |
 
-That was the fifth start. The earlier ones each stopped within 200,000 histories: once for a fault in the core, twice where the core was made
-tidier, and four times for a fault in the model. An older model had passed a million histories at 95dcb19, with rising timestamps, and with the
+Earlier attempts at that run had stopped on six disagreements. One led to a fault in the core, two to harmless differences for which the core was
+changed, and three to faults in the model. An older model had passed a million histories at 95dcb19, with rising timestamps, and with the
 same wrong rule for batches as the core.
 
 So two properties judge the outcome, whatever the rule. Two clusters that learn of one world in different orders must make the same blocks cross-safe:
