@@ -17,6 +17,9 @@ func (s *Server) Public() *admit.Class { return s.classes.public }
 // Keyed returns the class of the clients with keys.
 func (s *Server) Keyed() *admit.Class { return s.classes.keyed }
 
+// Strangers returns the class of the connections that have made no request, or only probes.
+func (s *Server) Strangers() *admit.Class { return s.classes.strangers }
+
 // Room says how many connections the public may have.
 func (s *Server) Room() int { return s.classes.room }
 

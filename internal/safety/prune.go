@@ -13,6 +13,9 @@ func (t *step) prune() {
 	for i, height := range t.level(api.Finalized) {
 		c := &t.chains[i]
 		if height > c.final() {
+			for n := c.final(); n < height; n++ {
+				t.forgotten = append(t.forgotten, c.name(n))
+			}
 			c.finalize(height)
 		}
 		c.dropSpentBatches()
@@ -51,3 +54,7 @@ func (c *chain) finalize(height uint64) {
 		c.gone = c.gone.Delete(number)
 	}
 }
+
+// Forgotten lists the final blocks that the last record made the core forget. The state before
+// cannot tell them: one record may put posted blocks in the place of published ones, and finalize them.
+func (s *State) Forgotten() []api.ChainBlock { return s.forgotten }

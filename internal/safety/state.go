@@ -54,6 +54,8 @@ type State struct {
 	inForce    []api.Halt // those not resumed
 	notices    noticeLog
 	keys       keyRing
+	// forgotten describes the last step, and is in no checkpoint.
+	forgotten []api.ChainBlock
 }
 
 // step is a State under construction, while one record is applied. It shares
@@ -79,6 +81,7 @@ type step struct {
 // whether a record is worth appending.
 func (s *State) Apply(record Record) (*State, error) {
 	t := s.begin()
+	t.forgotten = nil
 	if dated, ok := record.(*Dated); ok {
 		record, t.unixMilli = dated.Record, dated.UnixMilli
 	}

@@ -134,7 +134,9 @@ func (v *Validator) observe(before, after *safety.State) {
 	if f == nil {
 		return // This is history, replayed at start.
 	}
-	f.markFinal(before, after)
+	for _, final := range after.Forgotten() {
+		f.logs.Index.MarkFinal(final.ChainID, final.Block.Number, final.Block.Hash)
+	}
 	notices, _ := after.Notices(before.LatestNotice())
 	for _, notice := range notices {
 		v.metrics.countNotice(notice)
@@ -143,16 +145,6 @@ func (v *Validator) observe(before, after *safety.State) {
 	}
 	if len(after.Halts()) != len(before.Halts()) || len(after.HaltsInForce()) != len(before.HaltsInForce()) {
 		v.logger.Warn("halts have changed", "in_force", len(after.HaltsInForce()))
-	}
-}
-
-// markFinal tells the log index of the blocks that the core has finalized, and is forgetting.
-func (f *following) markFinal(before, after *safety.State) {
-	for i := range f.chains() {
-		old := before.Chain(i)
-		for n := old.Height(api.Finalized); n < after.Chain(i).Height(api.Finalized); n++ {
-			f.logs.Index.MarkFinal(old.ID(), n, old.At(n).Hash)
-		}
 	}
 }
 

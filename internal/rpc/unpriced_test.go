@@ -1,0 +1,69 @@
+package rpc_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/message"
+)
+
+// These attacks cost the validator far more than their requests and replies are long.
+
+// laborious takes a while over each exposure, and adds up those whiles.
+type laborious struct {
+	rpctest.Backend
+	worked atomic.Int64
+}
+
+func (b *laborious) Exposure(context.Context, message.ChainID, uint64) (api.Exposure, error) {
+	const takes = 10 * time.Millisecond
+	time.Sleep(takes)
+	b.worked.Add(int64(takes))
+	return api.Exposure{}, nil
+}
+
+func TestExposuresTakeNoMoreThanThePublicsCores(t *testing.T) {
+	t.Parallel()
+	const cores, allowedAhead = 0.25, 20 * time.Millisecond
+	backend := new(laborious)
+	door, began := open(t, rpc.New(backend, rpc.Options{Limits: rpc.Limits{PublicCores: cores}})), time.Now()
+	var clients sync.WaitGroup
+	for range 32 {
+		clients.Go(func() { overHTTP(t, door.URL, nil, callOf("belay_exposure", `"901","0x1"`)) })
+	}
+	clients.Wait()
+	worked, allowed := time.Duration(backend.worked.Load()), time.Duration(cores*float64(time.Since(began)))+allowedAhead
+	if worked == 0 || worked > allowed {
+		t.Errorf("they took %v, where %v is allowed", worked, allowed)
+	}
+}
+
+func TestASequencerCannotFillTheAgreedLogWithAnnouncements(t *testing.T) {
+	t.Parallel()
+	const perSecond = 50
+	const block = `{"number":"0x9","hash":"0x0000000000000000000000000000000000000000000000000000000000000009"}`
+	door, began := open(t, rpctest.NewServer(new(rpctest.Backend))), time.Now()
+	reply := overHTTP(t, door.URL, keyed(rpctest.SequencerKey), batchOf(1000, callOf("belay_announceRewind", `"901",`+block+","+block)))
+	taken, allowed := strings.Count(reply, `"result":null`), perSecond*(1+time.Since(began).Seconds())
+	if taken < perSecond || float64(taken) > allowed || taken+strings.Count(reply, "-321401") != 1000 {
+		t.Errorf("%d were taken, where %.0f are allowed, and the rest should get retry: %.200s", taken, allowed, reply)
+	}
+}
+
+// Probes from many addresses can spend all that the strangers have.
+func TestASequencerConnectsThoughStrangersHaveSpentTheirTime(t *testing.T) {
+	t.Parallel()
+	server := rpctest.NewServer(new(rpctest.Backend))
+	door := open(t, server)
+	server.Strangers().Open().Charge(time.Hour)
+	if reply := overHTTP(t, door.URL, keyed(rpctest.SequencerKey), checkCall(true)); reply != validReply {
+		t.Errorf("its check got %s", reply)
+	}
+}
