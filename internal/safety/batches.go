@@ -21,15 +21,20 @@ type postedBatch struct {
 // settle takes every batch that can be taken. That displaces no live block, which only a [Trial] does.
 func (t *step) settle() {
 	for i := range t.chains {
-		c := &t.chains[i]
-		// An invalid block stays on the branch only for as long as the chain itself is on it.
-		if first := max(c.live(), c.Shown) + 1; first <= c.top() {
-			t.rollBack(i, first, api.CauseSettlementConflict)
-			c.Revision++
-		}
-		t.takeBatches(i)
-		c.reviewOwed()
+		t.settleChain(i)
 	}
+}
+
+// settleChain changes no other chain.
+func (t *step) settleChain(i int) {
+	c := &t.chains[i]
+	// An invalid block stays on the branch only for as long as the chain itself is on it.
+	if first := max(c.live(), c.Shown) + 1; first <= c.top() {
+		t.rollBack(i, first, api.CauseSettlementConflict)
+		c.Revision++
+	}
+	t.takeBatches(i)
+	c.reviewOwed()
 }
 
 // takeBatches takes a chain's batches in order, until one must wait. A batch counts

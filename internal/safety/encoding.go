@@ -27,6 +27,7 @@ var recordKinds = []reflect.Type{
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Abandon](),
 	reflect.TypeFor[IssueKey](), reflect.TypeFor[RevokeKey](),
 	reflect.TypeFor[Findings](), reflect.TypeFor[Postings](), reflect.TypeFor[Trial](),
+	reflect.TypeFor[Heads](),
 }
 
 // Encode returns a record's form in the agreed log.
@@ -43,6 +44,7 @@ func Encode(record Record) []byte {
 var observations = []reflect.Type{
 	reflect.TypeFor[Head](), reflect.TypeFor[Digest](), reflect.TypeFor[Refutation](), reflect.TypeFor[Settlement](),
 	reflect.TypeFor[Rewind](), reflect.TypeFor[Findings](), reflect.TypeFor[Postings](), reflect.TypeFor[Trial](),
+	reflect.TypeFor[Heads](),
 }
 
 // Observes reports whether an encoded record only says what a chain has done. It reads no more than the kind.

@@ -134,9 +134,11 @@ func (l liar) record() safety.Record {
 	case 7:
 		return l.trial()
 	case 0, 1:
-		return &safety.Head{Chain: chain, Revision: l.state.Chain(int(chain)).Revision(), Base: b.Block, Headers: several(l, func() safety.Header {
-			b.Time += l.pick(3)
-			return safety.Header{Hash: l.hash(), Time: b.Time}
+		return l.head(chain, b)
+	case 8:
+		return &safety.Heads{Heads: several(l, func() safety.Head {
+			chain := l.chain()
+			return *l.head(chain, l.block(chain))
 		})}
 	case 2:
 		source := l.chain()
@@ -146,6 +148,13 @@ func (l liar) record() safety.Record {
 		return l.settlement()
 	}
 	return l.digest(chain)
+}
+
+func (l liar) head(chain uint32, base safety.Block) *safety.Head {
+	return &safety.Head{Chain: chain, Revision: l.state.Chain(int(chain)).Revision(), Base: base.Block, Headers: several(l, func() safety.Header {
+		base.Time += l.pick(3)
+		return safety.Header{Hash: l.hash(), Time: base.Time}
+	})}
 }
 
 // trial names some rivals, or one twice, and lies about the blocks that would then be live.

@@ -2,10 +2,33 @@ package safety
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/meridian-network/belay/api"
 )
 
+func (r *Heads) apply(t *step) error {
+	if refusals := r.applyEach(t); !slices.Contains(refusals, nil) {
+		return ErrNoNews
+	}
+	return nil
+}
+
+// Refusals says of each head why the core would skip it, or has nil if it would not.
+func (r *Heads) Refusals(s *State) []error { return r.applyEach(s.begin()) }
+
+func (r *Heads) applyEach(t *step) []error {
+	refusals := make([]error, len(r.Heads))
+	for k := range r.Heads {
+		if t.cause != "" {
+			t.announceSoFar() // A notice has one cause.
+		}
+		refusals[k] = r.Heads[k].apply(t)
+	}
+	return refusals
+}
+
+// apply changes nothing if it refuses the head, which [Heads] relies on.
 func (h *Head) apply(t *step) error {
 	c, err := t.chain(h.Chain)
 	if err != nil {
@@ -23,7 +46,7 @@ func (h *Head) apply(t *step) error {
 	before := *c
 	c.Abandoned = nil
 	t.follow(int(h.Chain), h)
-	t.settle()
+	t.settleChain(int(h.Chain))
 	if c.Owed != nil && before.Owed != nil && *c.Owed == *before.Owed {
 		c.Owed = before.Owed // Marks are compared by pointer.
 	}

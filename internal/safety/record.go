@@ -65,6 +65,10 @@ type Head struct {
 	Beyond api.Block `rlp:"optional"`
 }
 
+// Heads carries the heads of many chains in one record, since each record costs time for every chain.
+// Each is applied by itself, and skipped if it is refused.
+type Heads struct{ Heads []Head }
+
 // Header is a child of the block before it.
 type Header struct {
 	Hash common.Hash

@@ -59,7 +59,8 @@ func (v *Validator) follow(ctx context.Context) error {
 
 	logger := v.logger.With("chain", "settlement")
 	f.settlementSource = v.nodeLimits.New(v.config.Network.Settlement.Chain, logger)
-	shared := &watch.Shared{Replica: v.replica, Rank: v.health.Rank, PollsPerSecond: v.config.Tuning.HeadPollsPerSecond}
+	shared := watch.NewShared(v.replica, v.health.Rank, v.config.Tuning.HeadPollsPerSecond)
+	workers.Go(func() { shared.Run(ctx) })
 	f.settlement = watch.Settlement(shared, f.settlementSource, logger)
 	workers.Go(func() { defer f.settlementSource.Close(); f.settlement.Run(ctx) })
 	v.followNewChains(ctx, f, snapshot.State, &workers)

@@ -45,20 +45,40 @@ func (w *Watcher) keepReporting(ctx context.Context) {
 			continue
 		}
 		record, err := w.subject.record(ctx, state, nodes, ruling.Branch)
-		after := w.try(ctx, state, record, err)
-		if after == nil {
-			newsSince = time.Time{}
-			continue
+		head, ordinary := record.(*safety.Head)
+		ordinary = ordinary && (ruling.Fallen == 0 || ruling.Fallen > agreed.Live)
+		// Whoever first sees anything undone reports it. Finding that out by trying a record
+		// takes time for every chain, which is too much to spend on each new block.
+		urgent := false
+		if !ordinary {
+			after := w.try(ctx, state, record, err)
+			if after == nil {
+				newsSince = time.Time{}
+				continue
+			}
+			urgent = after.LatestNotice() != state.LatestNotice()
 		}
 		if newsSince.IsZero() || newsAt != agreed.Revision {
 			newsSince, newsAt = time.Now(), agreed.Revision
 		}
-		// Whoever first sees anything undone reports it.
-		if wait := w.turnWait() - time.Since(newsSince); wait > 0 && after.LatestNotice() == state.LatestNotice() {
+		switch wait := w.turnWait() - time.Since(newsSince); {
+		case wait > 0 && !urgent:
 			again = time.After(wait)
 			continue
+		case !ordinary:
+			err = w.propose(ctx, record)
+		default:
+			result := w.submit(ctx, head)
+			if err = result.failure; !w.takes(ctx, result.refusal) {
+				newsSince = time.Time{}
+				continue
+			}
 		}
-		w.propose(ctx, record)
+		if err != nil {
+			w.logger.Debug("could not report a head", "error", err)
+			sleep.For(ctx, failurePause)
+		}
+		w.tell.Send()
 	}
 }
 
@@ -75,30 +95,33 @@ func (w *Watcher) try(ctx context.Context, state *safety.State, record safety.Re
 			err = errors.New("its record is too large for the agreed log")
 		}
 	}
+	if !w.takes(ctx, err) {
+		return nil
+	}
+	return after
+}
+
+// takes reports whether the core would take a record. It keeps any refusal that is not an everyday one for the operator.
+func (w *Watcher) takes(ctx context.Context, refusal error) bool {
 	switch {
-	case err == nil:
-		w.unrecordable.Store(nil)
-		return after
-	case errors.Is(err, safety.ErrNoNews), errors.Is(err, safety.ErrStale):
+	case refusal == nil, errors.Is(refusal, safety.ErrNoNews), errors.Is(refusal, safety.ErrStale):
 		w.unrecordable.Store(nil)
 	case ctx.Err() == nil:
-		if w.unrecordable.Swap(&err) == nil {
-			w.logger.Warn("cannot report a head", "error", err)
+		if w.unrecordable.Swap(&refusal) == nil {
+			w.logger.Warn("cannot report a head", "error", refusal)
 		}
 		sleep.For(ctx, pollPace)
 	}
-	return nil
+	return refusal == nil
 }
 
-func (w *Watcher) propose(ctx context.Context, record safety.Record) {
+func (s *Shared) propose(ctx context.Context, record safety.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	began := time.Now()
-	if _, err := w.Replica.Propose(ctx, record); err != nil {
-		w.logger.Debug("could not report a head", "error", err)
-		sleep.For(ctx, failurePause)
-	} else {
-		w.appendTime.Store((7*w.appendTime.Load() + int64(time.Since(began))) / 8)
+	_, err := s.Replica.Propose(ctx, record)
+	if err == nil {
+		s.appendTime.Store((7*s.appendTime.Load() + int64(time.Since(began))) / 8)
 	}
-	w.tell.Send()
+	return err
 }

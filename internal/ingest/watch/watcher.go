@@ -31,7 +31,13 @@ type Shared struct {
 	PollsPerSecond int
 
 	// appendTime is a moving average of how long a report takes to be agreed, in nanoseconds.
-	appendTime atomic.Int64
+	appendTime  atomic.Int64
+	submissions chan submission
+}
+
+// NewShared returns what watchers share. They report no new block unless its [Shared.Run] is running.
+func NewShared(replica *cluster.Replica, rank func(ticket uint64) int, pollsPerSecond int) *Shared {
+	return &Shared{Replica: replica, Rank: rank, PollsPerSecond: pollsPerSecond, submissions: make(chan submission)}
 }
 
 // Watcher follows one chain, or settlement, through its nodes.
