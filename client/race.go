@@ -40,6 +40,8 @@ type race[R any] struct {
 	unasked, pending []*validator
 	// awaited is the validator whose silence would make the race ask another.
 	awaited *validator
+	// unpaid is set while the race waits longer, because it could not pay for a hedge.
+	unpaid bool
 	// best is the best showing among the attempts that left something open.
 	best    showing
 	doubts  int
@@ -133,6 +135,10 @@ func (r *race[R]) onSilence() bool {
 		return r.best == unreached
 	case len(r.unasked) > 0:
 		r.client.router.rate(r.awaited, false)
+		if r.unpaid = !r.unpaid && !r.client.router.payForHedge(); r.unpaid {
+			r.timer.Reset(unpaidPatience + 2*r.patience)
+			break
+		}
 		r.ask()
 		r.timer.Reset(r.patience)
 	default:

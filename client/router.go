@@ -13,6 +13,12 @@ const (
 	// minPatience keeps ordinary jitter from doubling the load.
 	minPatience = 5 * time.Millisecond
 	maxPatience = time.Second
+	// A request that repeats another, to a second validator, costs hedgePrice, and each first request earns 1.
+	// Otherwise validators that all slow down together would be sent every check several times, and not recover.
+	hedgePrice   = 10
+	maxHedgeDebt = 32 * hedgePrice
+	// unpaidPatience is how much longer a silent validator is waited for when a hedge cannot be paid for.
+	unpaidPatience = 250 * time.Millisecond
 )
 
 // router decides whom to ask. A validator loses its trust by one failure or one
@@ -24,6 +30,8 @@ type router struct {
 	mu sync.Mutex
 	// turn rotates the trusted, so that they share the load of one that is lost.
 	turn int
+	// hedgeDebt is what hedges and probes have cost, less what has been earned since.
+	hedgeDebt int
 }
 
 // route returns all validators in the order in which to ask them, and how many
@@ -32,6 +40,7 @@ type router struct {
 func (r *router) route(now time.Time) (order []*validator, atOnce int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.hedgeDebt = max(0, r.hedgeDebt-1)
 	order = make([]*validator, 0, len(r.validators))
 	var others, distrusted []*validator
 	for _, v := range r.validators {
@@ -54,14 +63,26 @@ func (r *router) route(now time.Time) (order []*validator, atOnce int) {
 	})
 	order = append(order, distrusted...)
 	for i, v := range order {
-		if i > 0 && !v.probeAt.IsZero() && now.After(v.probeAt) {
-			v.probeAt = now.Add(probeInterval)
+		// Probes leave half of the allowance to hedges.
+		if i > 0 && !v.probeAt.IsZero() && now.After(v.probeAt) && r.hedgeDebt < maxHedgeDebt/2 {
+			v.probeAt, r.hedgeDebt = now.Add(probeInterval), r.hedgeDebt+hedgePrice
 			copy(order[2:], order[1:i])
 			order[1] = v
 			return order, 2
 		}
 	}
 	return order, 1
+}
+
+// payForHedge reports whether a request may be repeated now.
+func (r *router) payForHedge() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hedgeDebt >= maxHedgeDebt {
+		return false
+	}
+	r.hedgeDebt += hedgePrice
+	return true
 }
 
 // rate records whether a validator has just done well.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,8 @@ type Limits struct {
 	// account for each kind of call, so its receipts cannot crowd out its heads.
 	replies                      *budget.Budget
 	clientReads, clientReadBytes int
+	// flows counts the large replies that are arriving, and so share the validator's link.
+	flows atomic.Int64
 }
 
 // NewLimits returns the limits that a configuration asks for.

@@ -16,6 +16,10 @@ const (
 	minMegabytePatience = 25 * time.Millisecond
 	// So it is if a reply grows past four times the largest of late, and this much more.
 	minPlausibleBytes = 32 << 20
+	// A reply shares the link with others once this much of it has come.
+	largeBytes = 256 << 10
+	// maxSharing bounds the allowance for that, or some nodes could drip to cover for another.
+	maxSharing = 8
 )
 
 // flow follows one node's reply as it arrives, and decides when the next node is asked.
@@ -52,15 +56,28 @@ func (f *flow) Read(p []byte) (int, error) {
 	if f.bytes > f.plausibleBytes {
 		f.wait(0)
 	}
-	f.wait(f.credit)
+	// A node is not to blame for the time that other replies take of our link.
+	sharing := time.Duration(min(max(1, f.chain.limits.flows.Load()), maxSharing))
+	f.wait(f.credit * sharing)
 	began := time.Now()
 	n, err := f.body.Read(p)
-	waited := time.Since(began)
+	waited := time.Since(began) / sharing
 	f.wait(receiptsTimeout)
+	if f.bytes < largeBytes && f.bytes+int64(n) >= largeBytes {
+		f.chain.limits.flows.Add(1)
+	}
 	f.bytes, f.waitedForRest = f.bytes+int64(n), f.waitedForRest+waited
-	f.credit = min(f.patience, f.credit-waited+f.perMegabyte*time.Duration(n)>>20)
+	// The next node would have to start again, so the more has come, the longer a pause is worth waiting out.
+	f.credit = min(max(f.patience, min(f.waitedForRest, time.Second)), f.credit-waited+f.perMegabyte*time.Duration(n)>>20)
 	receiptBytesTotal.Add(float64(n))
 	return n, err
+}
+
+// end follows the last Read.
+func (f *flow) end() {
+	if f.bytes >= largeBytes {
+		f.chain.limits.flows.Add(-1)
+	}
 }
 
 // served notes that the reply was good, and so shows what is usual.

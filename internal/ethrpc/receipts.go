@@ -56,6 +56,7 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, maxLo
 			return n.receipts.do(ctx, func(conn *conn) (err error) {
 				conn.tcp.timeout = stallTimeout << min(progressOf(ctx).Failures, maxStallDoublings)
 				flow := c.newFlow(patience, wait)
+				defer flow.end()
 				parts, err = digest(header, newPart, conn.memory.loan, maxLogs, func(to *slicer) error { return conn.receipts(method, header, flow, to) })
 				if err == nil {
 					flow.served()

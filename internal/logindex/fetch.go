@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
@@ -18,6 +20,9 @@ const (
 	// replyPatience, or has not finished after transferPatience more.
 	replyPatience    = 40 * time.Millisecond
 	transferPatience = 500 * time.Millisecond
+	// A block's receipts are a hundred times the size of its fingerprints. If peers are slow because our link is
+	// full, asking the chain as well would keep it full. So that waits until they have all failed, or for peersPatience.
+	peersPatience = time.Second
 )
 
 type fetched struct {
@@ -35,10 +40,19 @@ func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id b
 	defer leavePeers()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	var failures atomic.Int64
+	asking, peersFailed := context.WithCancel(ctx)
+	defer peersFailed()
 	got, err := hedge.First(ctx, len(peers)+1, replyPatience, func(ctx context.Context, k int, wait func(time.Duration)) (got fetched, err error) {
 		if k < len(peers) {
 			got, err = f.fromPeer(ctx, peers[k], id, func() { wait(transferPatience) })
+			if (err != nil || !got.answers(id)) && failures.Add(1) == int64(len(peers)) {
+				peersFailed()
+			}
 		} else {
+			if len(peers) > 0 && !sleep.Unless(ctx, peersPatience, asking.Done()) {
+				return got, ctx.Err()
+			}
 			leavePeers()
 			got, err = f.fromChain(ctx, c, id)
 		}

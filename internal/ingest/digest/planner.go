@@ -21,6 +21,12 @@ const (
 	// Fetches at once, of one chain and of all. Those that have stalled count only for their chain.
 	maxChainFetches = 4
 	maxFetches      = 64
+	// A few large fetches fill a validator's link. More would finish no sooner, and would put their
+	// receipts in the network's queues ahead of polls and checks. A fetch counts only for its first
+	// largeFetchFor, so that a chain with slow nodes or huge blocks cannot keep the others waiting.
+	maxLargeFetches, maxChainLargeFetches = 4, 2
+	largeLogs                             = 2048
+	largeFetchFor                         = 2 * time.Second
 	// maxHeldClaims bounds the messages that one chain's blocks keep in memory while they
 	// wait for their sources. The lowest block may always keep its own.
 	maxHeldClaims = 1 << 18
@@ -52,29 +58,55 @@ type view struct {
 // and with the blocks that have arrived since the last plan, but not with the length of a backlog.
 func (p *planner) plan(v view) (start []*task, w work) {
 	var ours []*task
-	fetches := 0
+	var busy load
 	for _, q := range p.queues {
 		q.follow(v)
 		for _, t := range q.tasks {
 			if t.phase == fetching {
-				fetches++
+				busy.add(t, v.now)
 			}
 			if q.isOurs(t, v) {
 				ours = append(ours, t)
 			}
 		}
 	}
-	// The oldest go first, as later ones wait for them, and of those the largest, as it takes longest.
+	// Each chain's next block goes first, so that no chain waits for another's backlog. Among those the
+	// oldest go first, as later ones wait for them, and then the largest, as it takes longest.
+	depth := func(t *task) int64 { return int64(t.block.Number - v.state.Chain(t.chain).Matched()) }
 	slices.SortStableFunc(ours, func(a, b *task) int {
-		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(b.logs, a.logs))
+		return cmp.Or(cmp.Compare(depth(a), depth(b)), cmp.Compare(a.time, b.time), cmp.Compare(b.logs, a.logs))
 	})
 	for _, t := range ours {
-		if q := p.queues[t.chain]; fetches < maxFetches && q.fetches < maxChainFetches && (!t.digested || !q.crowds(t, v.state)) {
-			q.begin(t)
-			start, fetches = append(start, t), fetches+1
+		if q := p.queues[t.chain]; busy.hasRoom(t) && q.fetches < maxChainFetches && (!t.digested || !q.crowds(t, v.state)) {
+			q.begin(t, v.now)
+			busy.add(t, v.now)
+			start = append(start, t)
 		}
 	}
 	return start, p.work(ours, v)
+}
+
+// load counts the fetches under way.
+type load struct {
+	all int
+	// large has the chain of each large one.
+	large []int
+}
+
+func (l *load) add(t *task, now time.Time) {
+	if l.all++; t.logs >= largeLogs && now.Sub(t.began) < largeFetchFor {
+		l.large = append(l.large, t.chain)
+	}
+}
+
+func (l *load) hasRoom(t *task) bool {
+	own := 0
+	for _, chain := range l.large {
+		if chain == t.chain {
+			own++
+		}
+	}
+	return l.all < maxFetches && (t.logs < largeLogs || len(l.large) < maxLargeFetches && own < maxChainLargeFetches)
 }
 
 // isOurs reports whether this validator should start on a task as soon as it has room.

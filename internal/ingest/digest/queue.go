@@ -86,6 +86,7 @@ type task struct {
 	phase             phase
 	why               string
 	heldClaims        int
+	began             time.Time
 	// unclaimed adds up the time for which nobody has claimed it, until looked.
 	unclaimed time.Duration
 	looked    time.Time
@@ -178,7 +179,10 @@ func (q *queue) enter(t *task, next phase, heldClaims int) {
 	t.phase, t.heldClaims = next, heldClaims
 }
 
-func (q *queue) begin(t *task) { q.enter(t, fetching, 0) }
+func (q *queue) begin(t *task, now time.Time) {
+	t.began = now
+	q.enter(t, fetching, 0)
+}
 
 // noteProgress says whether a fetch has stalled, or is getting on again.
 func (q *queue) noteProgress(t *task, overdue bool, now time.Time) {

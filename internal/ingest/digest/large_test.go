@@ -1,0 +1,50 @@
+package digest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// heavyWorld has one validator, and chains whose last block was large.
+func heavyWorld(t *testing.T, chains int) *world {
+	w := newWorld(t, 1, chains)
+	for chain := range chains {
+		w.publish(chain, 1)
+		w.apply(&safety.Digest{Chain: uint32(chain), Block: blockOf(chain, 1), Parent: blockOf(chain, 0).Hash, Time: 1, Logs: largeLogs})
+	}
+	return w
+}
+
+func TestLargeBlocksAreFetchedAFewAtATime(t *testing.T) {
+	w := heavyWorld(t, 12)
+	for chain := range 12 {
+		w.publish(chain, 5)
+	}
+	w.pass(largeFetchFor / 2)
+	w.wantRunning(maxLargeFetches, "after a cascade")
+	w.pass(largeFetchFor)
+	w.wantRunning(2*maxLargeFetches, "once the first have proved slow")
+}
+
+func TestNoChainWaitsForTheBacklogOfOthers(t *testing.T) {
+	w := heavyWorld(t, 3)
+	w.publish(2, 50)
+	for w.state.Chain(2).Matched() < w.state.Chain(2).Top() {
+		w.pass(time.Millisecond)
+		w.each(w.digest)
+	}
+	w.publish(0, 40)
+	w.pass(time.Millisecond)
+	w.wantRunning(maxChainLargeFetches, "with one chain behind")
+	w.publish(1, 40)
+	w.pass(time.Millisecond)
+	w.publish(2, 1)
+	w.each(w.digest)
+	w.pass(time.Millisecond)
+	started := false
+	if w.each(func(_ *queue, t *task) bool { started = started || t.chain == 2; return false }); !started {
+		t.Error("the newest block waits for older ones of other chains")
+	}
+}
