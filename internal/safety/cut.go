@@ -144,11 +144,7 @@ type Observation struct {
 // it is left out. So is a disputed one, and one that may be waiting for a block which has
 // fallen: its refutation takes a while, and it must not be valid meanwhile.
 func (s *State) Vouch(observed []Observation) Cut {
-	floor := s.cutOf((*chain).final)
-	cut := make(Cut, len(s.chains))
-	for i, w := range observed {
-		cut[i] = max(floor[i], min(w.Through, s.chains[i].live(), s.chains[i].undisputed()))
-	}
+	floor, cut := s.VouchCrossUnsafe(observed), s.observedCeiling(observed)
 	inDoubt := func(w Wait) bool {
 		source := &s.chains[w.Chain]
 		return !observed[w.Chain].Heard || cut[w.Chain] < min(w.Number, source.live()) || source.hasFallenBy(w.Number)
@@ -163,6 +159,34 @@ func (s *State) Vouch(observed []Observation) Cut {
 				}
 			}
 		}
+	}
+	return cut
+}
+
+// VouchCrossUnsafe returns the cross-unsafe part of what [State.Vouch] does. That is nearly
+// always every cross-unsafe block, and then it needs no look at any block's reach.
+func (s *State) VouchCrossUnsafe(observed []Observation) Cut {
+	cut, whole, aboveSafe := s.observedCeiling(observed), true, true
+	for i := range s.chains {
+		heads := &s.chains[i].Heads
+		whole, aboveSafe = whole && cut[i] >= heads[api.CrossUnsafe], aboveSafe && cut[i] >= heads[api.CrossSafe]
+		cut[i] = min(cut[i], heads[api.CrossUnsafe])
+	}
+	switch {
+	case whole:
+	case aboveSafe:
+		s.lower(cut, s.cutOf(func(c *chain) uint64 { return c.Heads[api.CrossSafe] }))
+	default:
+		s.lower(cut, s.cutOf((*chain).final))
+	}
+	return cut
+}
+
+func (s *State) observedCeiling(observed []Observation) Cut {
+	cut := make(Cut, len(s.chains))
+	for i, w := range observed {
+		c := &s.chains[i]
+		cut[i] = max(c.final(), min(w.Through, c.live(), c.undisputed()))
 	}
 	return cut
 }

@@ -219,5 +219,8 @@ func (h *harness) compareExposure(b *block) (falls []api.Fall, ok bool) {
 func (h *harness) compareVouch(observed []safety.Observation) safety.Cut {
 	cut := h.state.Vouch(observed)
 	h.same("vouching", cut, h.model.vouch(h.model.before, observed, h.blocks))
+	for i, height := range h.state.VouchCrossUnsafe(observed) {
+		h.same("vouching for cross-unsafe blocks", height, min(cut[i], h.state.Chain(i).Height(api.CrossUnsafe)))
+	}
 	return cut
 }

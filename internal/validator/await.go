@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -20,13 +21,17 @@ const (
 	minDoubtPause   = 10 * time.Millisecond
 	pausePerDoubted = 20 * time.Microsecond
 	// lookPace is how often any held check is looked at, in case what it waits for moved none of its chains' heads.
-	lookPace = 250 * time.Millisecond
+	// Those that only wait for a level, which can take minutes, are looked at less often.
+	lookPace, levelLookPace = 250 * time.Millisecond, time.Second
+	// glancesPerLook is how many claims [unblocked] gets through in the time that one takes to check.
+	glancesPerLook = 8
 )
 
 // Await returns those of the held questions that are worth checking again, once there are any.
 func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer, pay func(claims int) bool) (ripe []int) {
 	wake := latest.NewPrompt()
 	defer v.waiting.subscribe(wake, topicsOf(v.replica.Load().State, questions, last))()
+	state := v.replica.Load().State
 	var doubtOver <-chan time.Time
 	if doubted := int64(len(indexesOf(last, api.Reason.Unsure))); doubted > 0 {
 		doubtOver = time.After(max(minDoubtPause, pausePerDoubted*time.Duration(v.waiting.doubted.Add(doubted))))
@@ -34,9 +39,17 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 	}
 	unindexed := indexesOf(last, func(r api.Reason) bool { return r == api.ReasonNotIndexed || r == api.ReasonFetching })
 	sure := indexesOf(last, func(r api.Reason) bool { return !r.Unsure() })
-	look := time.NewTicker(lookPace)
+	all := 0
+	for k := range questions {
+		all += len(questions[k].Claims)
+	}
+	pace := levelLookPace
+	if slices.ContainsFunc(last, func(a api.Answer) bool { return a.Reason != api.ReasonBelowLevel }) {
+		pace = lookPace
+	}
+	look := time.NewTicker(pace)
 	defer look.Stop()
-	for candidates := slices.Compact(slices.Sorted(slices.Values(slices.Concat(sure, unindexed)))); ; {
+	for candidates := slices.Compact(slices.Sorted(slices.Values(slices.Concat(unblocked(state, questions, last, sure), unindexed)))); ; {
 		var indexed <-chan struct{}
 		if f := v.following.Load(); f != nil && len(unindexed) > 0 {
 			indexed = f.logs.Index.Changed()
@@ -45,7 +58,7 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 		for _, k := range candidates {
 			claims += len(questions[k].Claims)
 		}
-		if !pay(claims) {
+		if !pay(claims + all/glancesPerLook) {
 			return nil
 		}
 		if ripe = v.changed(questions, last, candidates); len(ripe) > 0 {
@@ -53,7 +66,10 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 		}
 		select {
 		case <-wake:
-			candidates = sure
+			before := state
+			if state, candidates = v.replica.Load().State, sure; state.LatestNotice() == before.LatestNotice() {
+				candidates = unblocked(state, questions, last, sure)
+			}
 		case <-look.C:
 			candidates = sure
 		case <-indexed:
@@ -64,6 +80,33 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 			return nil
 		}
 	}
+}
+
+// awaitedLevel returns the level that every block of a held check must reach before it can be valid, or its
+// messages all be known. It is zero if the check waits for something else.
+func awaitedLevel(question *rpc.Question, last api.Answer) api.Level {
+	switch last.Reason {
+	case api.ReasonBelowLevel:
+		return question.MinLevel
+	case api.ReasonNotSeen:
+		return min(question.MinLevel, api.CrossUnsafe)
+	}
+	return 0
+}
+
+// unblocked leaves out the candidates with a block that is still below its awaited level. Those
+// can turn invalid meanwhile, but nearly always by a notice, after which all are looked at.
+func unblocked(state *safety.State, questions []rpc.Question, last []api.Answer, candidates []int) (left []int) {
+	for _, k := range candidates {
+		level := awaitedLevel(&questions[k], last[k])
+		if level == 0 || !slices.ContainsFunc(questions[k].Claims, func(claim message.Claim) bool {
+			i, known := state.IndexOf(claim.ChainID)
+			return known && claim.BlockNumber > state.Chain(i).Height(level)
+		}) {
+			left = append(left, k)
+		}
+	}
+	return left
 }
 
 func indexesOf(answers []api.Answer, picks func(api.Reason) bool) (indexes []int) {
@@ -77,11 +120,13 @@ func indexesOf(answers []api.Answer, picks func(api.Reason) bool) (indexes []int
 
 // changed returns those of some questions that would get another answer now. It asks no quorum and no node.
 func (v *Validator) changed(questions []rpc.Question, last []api.Answer, candidates []int) (changed []int) {
+	if len(candidates) == 0 {
+		return nil
+	}
 	q := v.newInquiry()
 	if q == nil || !q.use(v.replica.Load()) {
 		return nil
 	}
-	defer v.keepSupport(q, q.Support)
 	for _, k := range candidates {
 		if q.check(&questions[k]).Reason != last[k].Reason {
 			changed = append(changed, k)
@@ -96,15 +141,16 @@ type topic struct {
 	level api.Level
 }
 
-func topicsOf(state *safety.State, questions []rpc.Question, last []api.Answer) (topics []topic) {
+func topicsOf(state *safety.State, questions []rpc.Question, last []api.Answer) map[topic]struct{} {
+	topics := map[topic]struct{}{}
 	for k := range questions {
-		level := questions[k].MinLevel
-		if last[k].Reason != api.ReasonBelowLevel || questions[k].Posted {
+		level := awaitedLevel(&questions[k], last[k])
+		if level == 0 || questions[k].Posted {
 			level = api.LocalUnsafe
 		}
 		for _, claim := range questions[k].Claims {
-			if i, known := state.IndexOf(claim.ChainID); known && !slices.Contains(topics, topic{i, level}) {
-				topics = append(topics, topic{i, level})
+			if i, known := state.IndexOf(claim.ChainID); known {
+				topics[topic{i, level}] = struct{}{}
 			}
 		}
 	}
@@ -120,13 +166,13 @@ type waiting struct {
 	doubted atomic.Int64
 }
 
-func (w *waiting) subscribe(wake latest.Prompt, topics []topic) (unsubscribe func()) {
+func (w *waiting) subscribe(wake latest.Prompt, topics map[topic]struct{}) (unsubscribe func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.waiters == nil {
 		w.waiters = map[topic]map[latest.Prompt]struct{}{}
 	}
-	for _, t := range topics {
+	for t := range topics {
 		if w.waiters[t] == nil {
 			w.waiters[t] = map[latest.Prompt]struct{}{}
 		}
@@ -135,7 +181,7 @@ func (w *waiting) subscribe(wake latest.Prompt, topics []topic) (unsubscribe fun
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		for _, t := range topics {
+		for t := range topics {
 			delete(w.waiters[t], wake)
 		}
 	}

@@ -26,7 +26,6 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 	if q == nil {
 		return false
 	}
-	defer v.keepSupport(q, q.Support)
 	v.confirmer.Demand()
 	if !q.use(v.replica.Load()) {
 		return false
@@ -82,17 +81,10 @@ func (v *Validator) newInquiry() *inquiry {
 	}
 	q := &inquiry{following: f}
 	q.Evidence = verdict.Evidence{
-		Logs: f.logs, Readings: f, Arrived: time.Now(), Support: v.lastSupport.Load(),
+		Logs: f.logs, Readings: f, Arrived: time.Now(), Supports: &v.supports,
 		BlockAllowance: v.config.Tuning.BlockAllowance, SupportAllowance: v.config.Tuning.SupportAllowance,
 	}
 	return q
-}
-
-// keepSupport saves later inquiries the work, if this one had to replace the support that it was given.
-func (v *Validator) keepSupport(q *inquiry, given *verdict.Support) {
-	if q.Support != given {
-		v.lastSupport.Store(q.Support)
-	}
 }
 
 // use reports whether every chain of a snapshot is being followed.

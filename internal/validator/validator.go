@@ -46,9 +46,9 @@ type Validator struct {
 	nodeLimits *ethrpc.Limits
 	tripwire   *autohalt.Tripwire
 	// following is nil until the validator has caught up with the log, and knows the network.
-	following   atomic.Pointer[following]
-	lastSupport atomic.Pointer[verdict.Support]
-	waiting     waiting
+	following atomic.Pointer[following]
+	supports  verdict.Supports
+	waiting   waiting
 }
 
 // Found marks a voter's data folder as a founder of a new cluster.

@@ -25,16 +25,19 @@ type Evidence struct {
 	Arrived  time.Time
 	// The allowances are those of the table in the package's comment.
 	BlockAllowance, SupportAllowance time.Duration
-	// Support may be given from an earlier request. It is replaced if it will not do.
-	Support *Support
+	// Supports is shared with other requests.
+	Supports    *Supports
+	lastSupport *Support
 
 	// Wanted collects the chains of which a new reading might turn a retry into an answer.
 	Wanted []int
 }
 
-func (e *Evidence) settlement() Settlement {
-	return Settlement{Nodes: e.Readings.Nodes(OfSettlement), Agreed: AgreedSettlement(e.State)}
+func settlementOf(state *safety.State, readings Readings) Settlement {
+	return Settlement{Nodes: readings.Nodes(OfSettlement), Agreed: AgreedSettlement(state)}
 }
+
+func (e *Evidence) settlement() Settlement { return settlementOf(e.State, e.Readings) }
 
 func (e *Evidence) want(chain int) {
 	if !slices.Contains(e.Wanted, chain) {
@@ -68,18 +71,30 @@ func (e *Evidence) Check(q Question) api.Answer {
 		}
 	}
 	answer := api.Answer{Verdict: api.Valid, Level: api.Finalized, Notice: hexutil.Uint64(e.State.LatestNotice())}
+	wanted, unvouched := len(e.Wanted), false
 	for _, claim := range q.Claims {
 		switch one := e.checkOne(&q, claim); {
 		case one.Verdict == api.Invalid:
 			return one
+		case one == foundUnvouched:
+			unvouched = true
 		case one.Verdict == api.Retry && weight(one.Reason) > weight(answer.Reason):
 			answer = one
 		case one.Verdict == api.Valid && answer.Verdict == api.Valid:
 			answer.Level = min(answer.Level, one.Level)
 		}
 	}
+	switch {
+	case unvouched && answer.Verdict == api.Valid:
+		return retry(api.ReasonUnconfirmed)
+	case answer.Reason != api.ReasonUnconfirmed:
+		e.Wanted = e.Wanted[:wanted] // It is retry whatever the nodes say of the logs that were found.
+	}
 	return answer
 }
+
+// foundUnvouched is what checkOne gives for a log that would be valid if the nodes bore it out. It is no answer.
+var foundUnvouched = api.Answer{Verdict: api.Retry}
 
 // weight orders the reasons for retry, when several messages have one. Unconfirmed
 // weighs most, as it is the one that a new reading may change.
@@ -132,6 +147,8 @@ func (e *Evidence) checkOne(q *Question, claim message.Claim) api.Answer {
 		return retry(api.ReasonNotSeen)
 	case e.Vouches(i, b) && (!q.Posted || b.Level == api.Finalized || e.SettlementStands()):
 		return api.Answer{Verdict: api.Valid, Level: b.Level}
+	default:
+		return foundUnvouched
 	}
 	return retry(api.ReasonUnconfirmed)
 }
@@ -171,7 +188,7 @@ func (e *Evidence) Vouches(i int, b safety.Block) bool {
 	case api.CrossSafe:
 		return e.SettlementStands()
 	}
-	return e.confirmed(i, Finding{Block: b}, e.BlockAllowance) && b.Number <= e.support().stands[i]
+	return e.confirmed(i, Finding{Block: b}, e.BlockAllowance) && e.support().covers(i, b)
 }
 
 // Heads returns a chain's head at each level, or nil where the validator cannot vouch for it.

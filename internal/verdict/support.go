@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -18,7 +19,8 @@ type Support struct {
 	state *safety.State
 	at    time.Time
 	// stands has those blocks. One that is in doubt takes its dependents out at once, before any notice.
-	stands safety.Cut
+	// crossUnsafe has the cross-unsafe ones among them, which most checks ask about, and which are quicker to find.
+	stands, crossUnsafe func() safety.Cut
 	// digested has those that it would have if every block stood.
 	digested func() safety.Cut
 }
@@ -28,25 +30,60 @@ func (s *Support) Serves(state *safety.State, arrived time.Time) bool {
 	return s != nil && s.state == state && arrived.Sub(s.at) < supportLife
 }
 
-// support returns the support of all blocks, and works it out if the last will not do.
-func (e *Evidence) support() *Support {
-	if e.Support.Serves(e.State, e.Arrived) {
-		return e.Support
+// covers reports whether all that a live block of chain i depends on stands.
+func (s *Support) covers(i int, b safety.Block) bool {
+	if b.Level >= api.CrossUnsafe {
+		return b.Number <= s.crossUnsafe()[i]
 	}
-	w := Window{Since: e.Arrived.Add(supportLife - e.SupportAllowance), Now: e.Arrived.Add(supportLife)}
-	observed := make([]safety.Observation, len(e.State.Network().Chains))
-	// Otherwise a batch may have displaced any block, and its chain need not show it.
-	if settlement := e.settlement(); settlement.recorded(w) {
-		posted := settlement.stands(w)
-		for i := range observed {
-			observed[i] = observe(e.State.Chain(i), e.Readings.Nodes(i), posted, w)
+	return b.Number <= s.stands()[i]
+}
+
+// Supports lets requests share the work on a [Support]. It has room for a few, as requests
+// that are under way together have different states. The zero Supports is ready for use.
+type Supports struct {
+	recent [8]atomic.Pointer[Support]
+	added  atomic.Uint32
+}
+
+func (s *Supports) find(state *safety.State, arrived time.Time) *Support {
+	for k := range s.recent {
+		if support := s.recent[k].Load(); support.Serves(state, arrived) {
+			return support
 		}
 	}
-	state := e.State
-	e.Support = &Support{state, e.Arrived, state.Vouch(observed), sync.OnceValue(func() safety.Cut {
-		return state.Vouch(allObserved(state))
-	})}
-	return e.Support
+	return nil
+}
+
+// support returns the support of all blocks. It is worked out when first needed, by whichever request needs it.
+func (e *Evidence) support() *Support {
+	if !e.lastSupport.Serves(e.State, e.Arrived) {
+		if e.lastSupport = e.Supports.find(e.State, e.Arrived); e.lastSupport == nil {
+			e.lastSupport = newSupport(e.State, e.Readings, e.Arrived, e.SupportAllowance)
+			e.Supports.recent[e.Supports.added.Add(1)%uint32(len(e.Supports.recent))].Store(e.lastSupport)
+		}
+	}
+	return e.lastSupport
+}
+
+func newSupport(state *safety.State, readings Readings, at time.Time, allowance time.Duration) *Support {
+	observed := sync.OnceValue(func() []safety.Observation {
+		w := Window{Since: at.Add(supportLife - allowance), Now: at.Add(supportLife)}
+		observed := make([]safety.Observation, len(state.Network().Chains))
+		// Otherwise a batch may have displaced any block, and its chain need not show it.
+		if settlement := settlementOf(state, readings); settlement.recorded(w) {
+			posted := settlement.stands(w)
+			for i := range observed {
+				observed[i] = observe(state.Chain(i), readings.Nodes(i), posted, w)
+			}
+		}
+		return observed
+	})
+	return &Support{
+		state: state, at: at,
+		stands:      sync.OnceValue(func() safety.Cut { return state.Vouch(observed()) }),
+		crossUnsafe: sync.OnceValue(func() safety.Cut { return state.VouchCrossUnsafe(observed()) }),
+		digested:    sync.OnceValue(func() safety.Cut { return state.Vouch(allObserved(state)) }),
+	}
 }
 
 func observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety.Observation) {
