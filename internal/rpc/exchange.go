@@ -278,8 +278,13 @@ func (x *exchange) addCheck(id []byte, dialect dialect, q Question, firstClaim i
 	x.calls = append(x.calls, c)
 }
 
+// keyed reports whether the caller has a key, or has passed the admin listener's guard.
+func (x *exchange) keyed() bool {
+	return x.account == nil || x.account.Class() == x.server.classes.keyed
+}
+
 func (x *exchange) check(questions []Question, answers []api.Answer) {
-	keyed := x.account == nil || x.account.Class() == x.server.classes.keyed
+	keyed := x.keyed()
 	for i := range answers {
 		answers[i], questions[i].Keyed = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}, keyed
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	// MaxNotices is the most notices in one reply.
 	MaxNotices = 64
-	// maxPageFalls ends a reply sooner, where notices are large.
+	// maxPageFalls ends a reply to the public sooner, where notices are large.
 	maxPageFalls = 256
 	// maxHaltText bounds what a halt or a resume puts in the agreed log.
 	maxHaltText = 2048
@@ -59,7 +59,7 @@ func (s *Server) handleBelay() {
 	s.Handle("belay_notices", s.listNotices)
 	s.handleSubscriptions()
 	s.Handle("belay_halts", WithoutParams(s.halts))
-	s.Handle("belay_node", WithoutParams(func(context.Context) (api.Node, error) { return s.backend.Node(), nil }))
+	s.Handle("belay_node", WithoutParams(s.node))
 	s.Handle("rpc.discover", WithoutParams(discover))
 	s.Handle("belay_announceRewind", s.announceRewind)
 	s.HandleAdmin("admin_abandonChain", WithParam(s.abandon))
@@ -98,8 +98,8 @@ func (s *Server) listNotices(ctx context.Context, params Params) (any, error) {
 		return nil, err
 	}
 	notices, err := s.backend.Notices(ctx, uint64(after))
-	page := []api.Notice{}
-	for falls := 0; len(page) < min(len(notices), MaxNotices) && falls < maxPageFalls; {
+	page, keyed := []api.Notice{}, exchangeOf(ctx).keyed()
+	for falls := 0; len(page) < min(len(notices), MaxNotices) && (keyed || falls < maxPageFalls); {
 		falls += len(notices[len(page)].Chains)
 		page = append(page, notices[len(page)])
 	}

@@ -98,16 +98,17 @@ type Options struct {
 
 // Server serves a [Backend]. Methods and handlers are added before [Server.Serve].
 type Server struct {
-	backend Backend
-	secret  [32]byte
-	log     *slog.Logger
-	sites   Sites
-	tls     *tls.Config
-	classes classes
-	scraper scraper
-	metrics *metrics
-	methods map[string]method
-	notices noticeCache
+	backend   Backend
+	secret    [32]byte
+	log       *slog.Logger
+	sites     Sites
+	tls       *tls.Config
+	classes   classes
+	scraper   scraper
+	metrics   *metrics
+	methods   map[string]method
+	notices   noticeCache
+	heartbeat atomic.Pointer[heartbeat]
 	// publicPages and adminPages serve whatever is not JSON-RPC.
 	publicPages, adminPages *http.ServeMux
 
