@@ -14,6 +14,9 @@ const (
 	// entryOverheadBytes is roughly what the log adds to an entry, in memory.
 	entryOverheadBytes = 128
 
+	// One is also due after this many entries times chains, which take a validator that rejoins some seconds to apply.
+	checkpointEveryWork = 4 << 20
+
 	checkpointPace = time.Second
 )
 
@@ -33,20 +36,24 @@ func (r *Replica) KeepCheckpoints(ctx context.Context) {
 		case <-ticker.C:
 		}
 		blocks := snapshot.unfinalizedBlocks()
-		if !last.outgrown(applied, blocks) || r.distrusted.Load() {
+		work := (snapshot.Index - last.index) * uint64(len(snapshot.Network().Chains))
+		if !last.outgrown(applied, blocks) && work < checkpointEveryWork || r.distrusted.Load() {
 			continue
 		}
 		data := snapshot.Checkpoint()
 		if err := r.log.SaveCheckpoint(snapshot.Index, data); err != nil {
 			r.logger.Warn("could not save a checkpoint", "index", snapshot.Index, "error", err)
 		} else {
-			last = saved{appliedBytes: applied, bytes: int64(len(data)), blocks: blocks}
+			last = saved{index: snapshot.Index, appliedBytes: applied, bytes: int64(len(data)), blocks: blocks}
 		}
 	}
 }
 
 // saved describes the last checkpoint that this validator saved.
-type saved struct{ appliedBytes, bytes, blocks int64 }
+type saved struct {
+	index                       uint64
+	appliedBytes, bytes, blocks int64
+}
 
 // outgrown reports whether another checkpoint is due. A checkpoint is mostly blocks that are
 // not final, so when finality returns after a stall, a small one soon replaces the large one.

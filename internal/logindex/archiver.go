@@ -82,7 +82,7 @@ func (w *archiver) round() (busy bool, err error) {
 			return 0 // the others may never read the damaged part
 		}
 		return w.Rank(w.format.recordSeed(w.chain.id) + first/segmentHeights)
-	}, time.Since(w.stalledSince), max(minBatch, 2*cap(w.writers)/int(w.chainCount.Load())))
+	}, time.Since(w.stalledSince), max(minBatch, 2*cap(w.writers)/int(w.index.disk.chains.Load())))
 	return len(due) > 0, cmp.Or(w.writeAll(due, damaged), failure)
 }
 

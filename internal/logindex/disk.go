@@ -31,7 +31,11 @@ type disk struct {
 	openCount atomic.Int64
 	crowded   func() // asks the writer for a sweep
 	reads     atomic.Int64
+	chains    atomic.Int64
 }
+
+// openLimit leaves room for each chain's newest segment, or every new block would have to open one.
+func (d *disk) openLimit() int64 { return openSegmentsLimit + d.chains.Load() }
 
 func newDisk(dir string, f format, crowded func()) *disk {
 	return &disk{root: filepath.Join(dir, formatPrefix+f.name), format: f, crowded: crowded}
@@ -46,7 +50,7 @@ func (d *disk) segment(id segmentID) *segment {
 	held, ok := d.open.Load(id)
 	if !ok {
 		held, ok = d.open.LoadOrStore(id, &segment{id: id, path: d.path(id), format: d.format})
-		if !ok && d.openCount.Add(1) > openSegmentsLimit {
+		if !ok && d.openCount.Add(1) > d.openLimit() {
 			d.crowded()
 		}
 	}
@@ -66,7 +70,7 @@ func (d *disk) existing(id segmentID) *segment {
 	if held, ok := d.open.Load(id); ok {
 		return held.(*segment).use()
 	}
-	if !d.catalog.mayHold(id) || d.openCount.Load() >= 2*openSegmentsLimit {
+	if !d.catalog.mayHold(id) || d.openCount.Load() >= 2*d.openLimit() {
 		return nil
 	}
 	return d.segment(id)
@@ -140,12 +144,12 @@ func (d *disk) write(p *packed) error {
 
 // sweep closes segments that were not used lately, down to the limit.
 func (d *disk) sweep() {
-	for pass := 0; pass < 2 && d.openCount.Load() > openSegmentsLimit; pass++ {
+	for pass := 0; pass < 2 && d.openCount.Load() > d.openLimit(); pass++ {
 		d.open.Range(func(_, held any) bool {
 			if s := held.(*segment); !s.used.Swap(false) {
 				d.release(s)
 			}
-			return d.openCount.Load() > openSegmentsLimit*7/8
+			return d.openCount.Load() > d.openLimit()*7/8
 		})
 	}
 }

@@ -30,8 +30,7 @@ type Filler struct {
 	transport *peer.Transport
 	peers     func() []string
 
-	chains     sync.Map // message.ChainID to *chainFiller
-	chainCount atomic.Int64
+	chains sync.Map // message.ChainID to *chainFiller
 	// helpful is the peer that gave a block last. It is asked first, so that a
 	// dead one delays one fetch and not each.
 	helpful   atomic.Pointer[string]
@@ -110,7 +109,7 @@ func (f *Filler) AddChain(id message.ChainID, from Source) {
 	if _, known := f.chains.LoadOrStore(id, c); known {
 		return
 	}
-	f.chainCount.Add(1)
+	f.index.disk.chains.Add(1)
 	f.spawn(func() { f.fillBack(c) })
 	if f.index.archive != nil {
 		f.spawn(func() { f.keepArchive(c) })

@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// A record has at most this many settlement blocks, and this many posted blocks.
+	// A record has at most this many settlement blocks, and this many posted blocks: of all chains, and of one.
+	// Even with a batch for each block, that fits in the agreed log.
 	maxRecordSettlementBlocks = 256
-	maxRecordPostedBlocks     = 16384
+	maxRecordPostedBlocks     = 32768
+	maxChainPostedBlocks      = 16384
 	// maxCachedBlocks bounds the cache of batches, to about 16 MB of hashes.
 	maxCachedBlocks = 1 << 19
 	// unreadTimeout keeps one chain's old batches from delaying settlement's new blocks for long.
@@ -71,7 +73,7 @@ func fit(hash common.Hash, batches []safety.Batch) safety.SettlementBlock {
 	}
 	mostFirst := func(a, b uint32) int { return cmp.Or(cmp.Compare(posted[b], posted[a]), cmp.Compare(a, b)) }
 	for _, chain := range slices.SortedFunc(maps.Keys(posted), mostFirst) {
-		if total > maxRecordPostedBlocks {
+		if total > maxRecordPostedBlocks || posted[chain] > maxChainPostedBlocks {
 			block.Omitted, total = append(block.Omitted, chain), total-posted[chain]
 		}
 	}
@@ -108,7 +110,7 @@ func (s *settlementSubject) postings(ctx context.Context, state *safety.State) (
 	batches = slices.DeleteFunc(batches, func(b safety.Batch) bool { return int(b.Chain) != chain })
 	record, posted := &safety.Postings{Chain: uint32(chain), In: in, Skipped: skip}, 0
 	for _, batch := range batches[min(skip, uint64(len(batches))):] {
-		if posted += len(batch.Hashes); posted > maxRecordPostedBlocks {
+		if posted += len(batch.Hashes); posted > maxChainPostedBlocks {
 			record.More = true
 			break
 		}
@@ -129,7 +131,7 @@ func (s *settlementSubject) batchesIn(ctx context.Context, state *safety.State, 
 			continue
 		}
 		first, parent := whole.First, whole.Parent
-		for hashes := range slices.Chunk(whole.Hashes, maxRecordPostedBlocks) {
+		for hashes := range slices.Chunk(whole.Hashes, maxChainPostedBlocks) {
 			batches = append(batches, safety.Batch{Chain: uint32(index), First: first, Parent: parent, Hashes: hashes})
 			first, parent = first+uint64(len(hashes)), hashes[len(hashes)-1]
 		}
