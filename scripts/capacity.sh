@@ -5,7 +5,7 @@
 #   scripts/capacity.sh runs/capacity
 set -euo pipefail
 
-dir=${1:?usage: capacity.sh DIR} meridian=${MERIDIAN:-bin/meridian}
+dir=${1:?usage: capacity.sh DIR} meridian=${MERIDIAN:-bin/meridian} belay=${BELAY:-bin/belay}
 rm -f "$dir/endpoints.json"
 "$meridian" run workloads/capacity.yaml --out "$dir" --validator-cores 4 &
 run=$!
@@ -15,8 +15,11 @@ until [[ -f $dir/endpoints.json ]]; do
 	sleep 0.2
 done
 
+# Without a key, only the public's share of the validator would be measured.
+key=$("$belay" keys issue capacity --config "$dir/nodes/validator-0/belay.yaml")
+
 # The runner gives the validator the machine's last four cores.
-load() { taskset -c "0-$(($(nproc) - 5))" "$meridian" capacity --dir "$dir" "$@"; }
+load() { taskset -c "0-$(($(nproc) - 5))" "$meridian" capacity --dir "$dir" --key "$key" "$@"; }
 load --out "$dir/single.json"
 load --batch 100 --out "$dir/batch.json"
 wait "$run"
