@@ -63,7 +63,10 @@ func (t *trial) gatherDisturbances() {
 // An epoch is a stretch of time in which nobody's reach changed.
 type epoch struct {
 	faults []*history.Event
-	views  []view // one for each validator
+	// ofNode has those that are of one node, by its name, and partitions the rest.
+	ofNode     map[string][]*history.Event
+	partitions []*history.Event
+	views      []view // one for each validator
 	// nodeTrouble says that some node is not healthy for some validator that is up.
 	nodeTrouble bool
 }
@@ -88,14 +91,16 @@ func (e *epoch) connected(a, b string) bool {
 	side := func(sides [][]string, node string) int {
 		return slices.IndexFunc(sides, func(side []string) bool { return slices.Contains(side, node) })
 	}
-	for _, fault := range e.faults {
-		i, j := side(fault.Sides, a), side(fault.Sides, b)
-		if (fault.Do == doKill || fault.Do == doPause) && (fault.Node == a || fault.Node == b) ||
-			fault.Do == doPartition && i >= 0 && j >= 0 && i != j {
+	for _, fault := range e.partitions {
+		if i, j := side(fault.Sides, a), side(fault.Sides, b); i >= 0 && j >= 0 && i != j {
 			return false
 		}
 	}
-	return true
+	return !e.ails(a, doKill, doPause) && !e.ails(b, doKill, doPause)
+}
+
+func (e *epoch) ails(node string, dos ...string) bool {
+	return slices.ContainsFunc(e.ofNode[node], func(f *history.Event) bool { return slices.Contains(dos, f.Do) })
 }
 
 // heard reports whether any validator with a quorum passes the test.
@@ -123,15 +128,12 @@ func (e *epoch) reachesDeciders(c *chain) bool {
 
 // look works out which nodes a validator hears, and which of them are healthy.
 func (e *epoch) look(v *view, sources []*chain) {
-	ails := func(n *node, dos ...string) bool {
-		return slices.ContainsFunc(e.faults, func(f *history.Event) bool { return f.Node == n.name && slices.Contains(dos, f.Do) })
-	}
 	for _, c := range sources {
 		var heard, healthy int
 		for _, n := range c.nodes {
-			if !e.connected(v.node, n.name) || ails(n, spellFrozen) {
+			if !e.connected(v.node, n.name) || e.ails(n.name, spellFrozen) {
 				v.unheard[n] = true
-			} else if heard++; !ails(n, spellBehind, doLie) {
+			} else if heard++; !e.ails(n.name, spellBehind, doLie) {
 				healthy++
 			}
 		}
@@ -142,10 +144,23 @@ func (e *epoch) look(v *view, sources []*chain) {
 
 // newEpoch works out everyone's reach. A validator that is away counts as down.
 func (t *trial) newEpoch(faults []*history.Event, away func(node string) bool) *epoch {
-	e := &epoch{faults: faults}
+	e := &epoch{faults: faults, ofNode: map[string][]*history.Event{}}
+	for _, f := range faults {
+		if f.Do == doPartition {
+			e.partitions = append(e.partitions, f)
+		} else {
+			e.ofNode[f.Node] = append(e.ofNode[f.Node], f)
+		}
+	}
 	for _, validator := range t.run.Validators {
 		v := view{node: validator.Name, voter: validator.Voter, unheard: map[*node]bool{}}
-		e.look(&v, t.sources())
+		// With no partition, all validators that are up see the same.
+		up := func(v view) bool { return len(e.partitions) == 0 && e.connected(v.node, v.node) }
+		if k := slices.IndexFunc(e.views, up); k >= 0 && up(v) {
+			v.hears, v.reaches, v.unheard = e.views[k].hears, e.views[k].reaches, e.views[k].unheard
+		} else {
+			e.look(&v, t.sources())
+		}
 		v.quorum = !away(v.node) && t.hasQuorum(validator, func(a, b string) bool { return !away(b) && e.connected(a, b) })
 		if !validator.Voter {
 			// Voters come first. A reader does not join two of them that are cut off from each other.
