@@ -193,6 +193,25 @@ func TestASettlementBlockThatIsSlowToServeIsReadInTheEnd(t *testing.T) {
 	v.shows("cross-safe", a1)
 }
 
+func TestRivalsThatAreFinalizedAsTheyDisplaceBlocksAreTheOnesRemembered(t *testing.T) {
+	for name, published := range map[string]int{"fewer than the rivals": 1, "more": 5} {
+		t.Run(name, func(t *testing.T) {
+			n, v := alone(t)
+			a := grow(n.A, published)
+			v.shows("cross-unsafe", a[published-1])
+			v.endpoints[n.A].Hold(chaintest.Heads)
+			first := a[0].Parent.Child(emit("other"))
+			second := first.Child(emit("other"))
+			third := second.Child(emit("other"))
+			n.S.Finalize(n.S.Add(post(first, second, third)))
+
+			v.says(third.Message(0), "valid finalized")
+			v.says(first.Message(0), "valid finalized")
+			v.says(a[0].Message(0), "invalid rolled-back")
+		})
+	}
+}
+
 func TestAPostedBlockThatMayBeInvalidProvesNoLogAbsent(t *testing.T) {
 	n, v := alone(t)
 	posted := n.A.Add(consume(n.B.Head().Foresee(0, hello)))
