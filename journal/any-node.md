@@ -26,6 +26,9 @@ So nobody waits, and a node may hold no more than is left free, as in a switch's
 
 The first version had a hole, which the test found by growing the heap to 12 GB: the JSON decoder ignores an error that comes with bytes, so it read on after the budget had said no.
 
+A receipt must be held whole, since its hash begins with its length. One with 450,000 logs was held three times over, refused, and fetched again for ever. As JSON it is now held once, and fits.
+As raw hex it takes four times its length, and does not. A reply that could never fit makes its block oversize, though it may have fewer logs than the limit.
+
 Messages that wait for their sources are outside this budget. They are bounded for each chain, at 27 MB and the blocks being worked on.
 
 ## Clients

@@ -31,8 +31,8 @@ var (
 	ErrNotFound = errors.New("block not found")
 	// ErrBadReply is wrapped when a reply cannot be parsed, or fails verification.
 	ErrBadReply = errors.New("bad reply")
-	// ErrOversize is wrapped when enough nodes to agree say that a block has more logs than the limit.
-	ErrOversize = errors.New("the block has more logs than tuning.max_block_logs")
+	// ErrOversize is wrapped when enough nodes to agree give a block more logs than the limit, or more than memory can ever hold.
+	ErrOversize = errors.New("the block is too large for tuning.max_block_logs or limits.memory_mb")
 
 	// errFalse marks a whole and well-formed reply that the block's hash contradicts.
 	errFalse = fmt.Errorf("%w, with false data", ErrBadReply)

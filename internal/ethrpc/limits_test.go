@@ -119,3 +119,17 @@ func TestABlockIsOversizeOnlyIfEnoughNodesSaySo(t *testing.T) {
 		}
 	}
 }
+
+func TestALongReceiptIsHeldOnceAndOneThatCanNeverFitIsOversize(t *testing.T) {
+	n := newNode(t, rawReceipts.name)
+	c := NewLimits(config.Tuning{}, 16<<20).New(follow(t, "http", n).Nodes().Config, follow(t, "http", n).logger)
+	defer c.Close()
+	for _, shape := range [][2]int{{1, 12_000}, {3, 4_000}} { // 3.4 MB as the trie holds them, of the 7 that one reply may have
+		receipts, want := traffic(shape[0], shape[1])
+		wantLogs(t, c, n.add(receipts...), want)
+	}
+	receipts, _ := traffic(1, 30_000)
+	if _, err := c.Logs(t.Context(), n.add(receipts...)); !errors.Is(err, ErrOversize) {
+		t.Errorf("got %v", err)
+	}
+}

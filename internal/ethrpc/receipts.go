@@ -64,7 +64,7 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, maxLo
 				return err
 			})
 		})
-		if errors.Is(err, errTooManyLogs) && oversize.Add(1) >= int64(c.Nodes().Config.MustAgree()) {
+		if (errors.Is(err, errTooManyLogs) || errors.Is(err, budget.ErrTooLarge)) && oversize.Add(1) >= int64(c.Nodes().Config.MustAgree()) {
 			cancel()
 			err = ErrOversize
 		}

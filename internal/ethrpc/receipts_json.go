@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -79,7 +80,16 @@ func (s receiptList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err := json.UnmarshalDecode(decoder, &receipt); err != nil {
 			return err
 		}
-		return receipt.encode(s.logs, s.to)
+		before, after, err := receipt.around(len(s.logs))
+		switch {
+		case err != nil:
+			return err
+		case len(s.logs) <= maxPooledBytes:
+			return cmp.Or(s.to.write(before), s.to.write(s.logs), s.to.write(after), s.to.endReceipt())
+		}
+		whole := append(slices.Insert(s.logs, 0, before...), after...)
+		s.logs = nil
+		return cmp.Or(s.pay(0), s.to.adopt(whole))
 	})
 }
 
@@ -132,29 +142,29 @@ type jsonReceipt struct {
 	DepositVersion *hexutil.Uint64 `json:"depositReceiptVersion"`
 }
 
-// encode passes the receipt on as the trie holds it. go-ethereum's own encoder
-// gives nothing for a transaction type that it doesn't know.
-func (r *jsonReceipt) encode(logs []byte, to *slicer) error {
+// around returns what comes before and after the logs, in the receipt as the trie holds it.
+// go-ethereum's own encoder gives nothing for a transaction type that it doesn't know.
+func (r *jsonReceipt) around(logsBytes int) (before, after []byte, err error) {
 	const maxType = 0x7f
 	if r.Type > maxType {
-		return fmt.Errorf("transaction type %v", r.Type)
+		return nil, nil, fmt.Errorf("transaction type %v", r.Type)
 	}
-	var head, before, after []byte
+	var head []byte
 	if len(r.PostState) > 0 {
 		before = appendRLPString(before, r.PostState)
 	} else {
 		before = rlp.AppendUint64(before, uint64(r.Status))
 	}
 	before = appendRLPString(rlp.AppendUint64(before, uint64(r.CumulativeGasUsed)), r.Bloom)
-	before = appendRLPHead(before, rlpList, len(logs))
+	before = appendRLPHead(before, rlpList, logsBytes)
 	if r.DepositVersion != nil {
 		after = rlp.AppendUint64(rlp.AppendUint64(after, uint64(r.DepositNonce)), uint64(*r.DepositVersion))
 	}
 	if r.Type != 0 {
 		head = []byte{byte(r.Type)}
 	}
-	head = appendRLPHead(head, rlpList, len(before)+len(logs)+len(after))
-	return cmp.Or(to.write(head), to.write(before), to.write(logs), to.write(after), to.endReceipt())
+	head = appendRLPHead(head, rlpList, len(before)+logsBytes+len(after))
+	return append(head, before...), after, nil
 }
 
 // appendRLPString encodes a string of more than one byte.

@@ -96,6 +96,20 @@ func (s *slicer) write(text []byte) error {
 	return s.fail(nil)
 }
 
+// adopt takes a whole long receipt, and keeps its buffer rather than copy it.
+func (s *slicer) adopt(receipt []byte) error {
+	if s.filling().text.Len() > 0 {
+		s.dispatch()
+		s.open()
+	}
+	if err := s.memory.Grow(int64(cap(receipt))); err != nil {
+		return s.fail(err)
+	}
+	current := s.filling()
+	current.text, current.borrowedBytes = bytes.NewBuffer(receipt), int64(cap(receipt))
+	return s.endReceipt()
+}
+
 func (s *slicer) endReceipt() error {
 	current := s.filling()
 	n := current.text.Len() - current.wholeBytes()

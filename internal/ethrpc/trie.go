@@ -27,7 +27,7 @@ type leaves struct {
 }
 
 func (l leaves) bytes() int64 {
-	return int64(len(l.hashes)*common.HashLength + len(l.first) + len(l.last))
+	return int64(len(l.hashes)*common.HashLength + max(cap(l.first), cap(l.last)))
 }
 
 // maxBatchedBytes bounds a receipt that is hashed beside others. A longer one would leave the other lanes idle.
@@ -49,12 +49,20 @@ func hashLeaves(receipts [][]byte, first, last bool) leaves {
 	}
 	batch.Sum(l.hashes[batched:])
 	if first && len(receipts) > 0 {
-		l.first = bytes.Clone(receipts[0])
+		l.first = keep(receipts[0])
 	}
 	if last && len(receipts) > 0 {
-		l.last = bytes.Clone(receipts[len(receipts)-1])
+		l.last = keep(receipts[len(receipts)-1])
 	}
 	return l
+}
+
+// keep returns a receipt that outlasts its slice. A long one's buffer is never reused, so it needs no copy.
+func keep(receipt []byte) []byte {
+	if len(receipt) > 2*maxPooledBytes {
+		return receipt
+	}
+	return bytes.Clone(receipt)
 }
 
 // receiptRoot returns the root of the Merkle Patricia trie that maps rlp(i) to

@@ -64,10 +64,7 @@ func BenchmarkBurst(b *testing.B) {
 // BenchmarkEdges has a block with 450,000 edges rise. Its digest is larger than a record may be.
 func BenchmarkEdges(b *testing.B) {
 	for b.Loop() {
-		n := newNetwork(b)
-		v := n.configure("validator-0")
-		v.config.Limits.MemoryMB = 8192 // These chains put all of a block's logs in one receipt.
-		v.start()
+		n, v := alone(b)
 		_, b1 := n.ring(450_000, false)
 		v.shows("cross-unsafe", b1)
 		v.kill()

@@ -9,11 +9,17 @@ package budget
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 )
 
-// ErrSpent means that a party has used up its share.
-var ErrSpent = errors.New("its share of the memory is used up")
+var (
+	// ErrSpent means that a party has used up its share.
+	ErrSpent = errors.New("its share of the memory is used up")
+	// ErrTooLarge wraps it, and means that a loan would be refused however much were free. One
+	// loan may have seven sixteenths, which leaves others a little to hold while it gets that far.
+	ErrTooLarge = fmt.Errorf("%w, by one piece of work alone", ErrSpent)
+)
 
 // Budget is an amount of memory. It is safe for concurrent use, as are its accounts and loans.
 type Budget struct {
@@ -54,6 +60,9 @@ func (l *Loan) Grow(bytes int64) error {
 	b := l.account.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if l.heldBytes+bytes > b.limitBytes/16*7 {
+		return ErrTooLarge
+	}
 	if bytes > 0 && l.account.heldBytes+bytes > b.limitBytes-b.heldBytes-bytes {
 		return ErrSpent
 	}

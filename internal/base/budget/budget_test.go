@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"errors"
 	"slices"
 	"testing"
 )
@@ -27,7 +28,10 @@ func TestGreedyPartiesLeaveRoomForTheNext(t *testing.T) {
 	for _, loan := range loans {
 		loan.Repay()
 	}
-	if err := loans[7].Grow(512); err != nil || b.HeldBytes() != 512 {
-		t.Errorf("after all was repaid and half borrowed, %d are held: %v", b.HeldBytes(), err)
+	if err := loans[7].Grow(448); err != nil || b.HeldBytes() != 448 {
+		t.Errorf("after all was repaid and the largest loan taken, %d are held: %v", b.HeldBytes(), err)
+	}
+	if err := loans[7].Grow(1); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a byte more gives %v", err)
 	}
 }
