@@ -23,7 +23,7 @@ network:
   nodes: {per_chain: 2}
 settlement: {block_time: 1s, batch_interval: 2s, finality_delay: 2s}
 cluster: {voters: 3, entry_points: 1, archive: {delay: 30ms}}
-traffic: {messages_per_second: 50, message_age: {fresh: 0.5, window: 0.5}}
+traffic: {messages_per_second: 50, message_age: {window: 1}, same_timestamp_share: 0}
 checks: {per_second: 50, messages_per_check: {1: 0.9, 8: 0.1}}
 events:
   - {at: 4s, do: kill, node: follower, for: 2s, disk: empty}
@@ -41,13 +41,17 @@ func TestOldHistoryIsCheckedFromARealStore(t *testing.T) {
 			Count int
 			Max   float64
 		} `json:"old_check_ms"`
-		Returns []struct {
+		Consumed float64 `json:"messages_per_second"`
+		Returns  []struct {
 			OldestMs float64 `json:"oldest_ms"`
 		}
 	}
 	readJSON(t, filepath.Join(dir, runner.ReportJSON), &report)
 	if report.Old.Count == 0 || report.Old.Max < 30 {
 		t.Errorf("no check waited for the store: %+v", report.Old)
+	}
+	if report.Consumed == 0 {
+		t.Error("no block consumed an old message")
 	}
 	if len(report.Returns) != 1 || report.Returns[0].OldestMs == 0 {
 		t.Errorf("the emptied validator did not answer for the oldest messages: %+v", report.Returns)

@@ -19,7 +19,7 @@ type Archive struct {
 	CredentialsFile string `yaml:"credentials_file,omitempty"`
 	// CacheMB bounds what a validator keeps of the archive in memory.
 	CacheMB int64 `yaml:"cache_mb,omitempty"`
-	// ReadsPerSecond bounds the reads for anonymous checks, and so the bill that a flood can run up. Clients with keys get as many again.
+	// ReadsPerSecond bounds the reads for anonymous checks, and so the bill that a flood can run up. Entry points with keys get as many again, and so do sequencers.
 	ReadsPerSecond float64 `yaml:"reads_per_second,omitempty"`
 	// BackfillCores bounds the processor time that a validator spends on filling the archive.
 	BackfillCores float64 `yaml:"backfill_cores,omitempty"`

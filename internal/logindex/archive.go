@@ -34,7 +34,7 @@ type ArchiveOptions struct {
 	Rank func(ticket uint64) int
 	// CacheBytes bounds the pages and tables held in memory. The default is 64 MiB.
 	CacheBytes int64
-	// ReadsPerSecond bounds the reads for anonymous checks, and again for those with keys. The default is 5,000.
+	// ReadsPerSecond bounds the reads for each kind of check: anonymous, entry points' and sequencers'. The default is 5,000.
 	// Digests' reads are not counted.
 	ReadsPerSecond float64
 	// BackfillCores bounds the work of fetching blocks for the archive. The default is 1.

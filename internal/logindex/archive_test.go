@@ -226,7 +226,7 @@ func TestAFloodOfForgedOldChecksIsBoundedAndStarvesNobodyElse(t *testing.T) {
 		t.Errorf("%d requests are waiting", admitted)
 	}
 	// One request must do: if it shared the flood's lane, it would be turned away.
-	for asker, s := range map[Asker]sample{Digest: blocks[3], Keyed: blocks[7]} {
+	for asker, s := range map[Asker]sample{Digest: blocks[3], Keyed: blocks[7], Sequencer: blocks[11]} {
 		n.look(s.claim(0), asker)
 		eventually.Holds(t, "the page arrives", func() bool { return n.index.Match(s.Hash, s.claim(0)) == Matches })
 	}

@@ -66,7 +66,7 @@ type chainFiller struct {
 func NewFiller(x *Index, transport *peer.Transport, peers func() []string) *Filler {
 	f := &Filler{
 		index: x, transport: transport, peers: peers,
-		paces:        [...]*pace{Public: newPace(1), Keyed: newPace(1), Digest: newPace(unpaced)},
+		paces:        [...]*pace{Public: newPace(1), Keyed: newPace(1), Sequencer: newPace(1), Digest: newPace(unpaced)},
 		backfillPace: newPace(0.25),
 		diskServings: make(chan struct{}, maxDiskServings),
 		pushing:      map[string]int{},
@@ -103,7 +103,7 @@ func (f *Filler) AddChain(id message.ChainID, from Source) {
 		shelf:    shelf{wake: latest.NewPrompt(), damaged: map[uint64]bool{}},
 	}
 	c.newLane = f.blockLane(f.ctx, c, "new", 16, newPace(unpaced))
-	for asker, ctx := range [...]context.Context{Public: ethrpc.ForClient(f.ctx), Keyed: f.ctx, Digest: f.ctx} {
+	for asker, ctx := range [...]context.Context{Public: ethrpc.ForClient(f.ctx), Keyed: f.ctx, Sequencer: f.ctx, Digest: f.ctx} {
 		c.lanes[asker] = f.blockLane(ctx, c, Asker(asker).String(), 4, f.paces[asker])
 	}
 	if _, known := f.chains.LoadOrStore(id, c); known {

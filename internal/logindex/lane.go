@@ -19,19 +19,20 @@ type Asker int
 
 // The askers.
 const (
-	Public Asker = iota // a check, from anyone
-	Keyed               // a check from a client that has a key
-	Digest              // a new block that consumes from it
+	Public    Asker = iota // a check, from anyone
+	Keyed                  // a check with an entry point's key
+	Sequencer              // a check with a sequencer's key, which comes with thousands of others
+	Digest                 // a new block that consumes from it
 	askers
 )
 
 // String names the asker's lanes in the metrics.
-func (a Asker) String() string { return [...]string{"asked", "keyed", "consumed"}[a] }
+func (a Asker) String() string { return [...]string{"asked", "keyed", "sequencer", "consumed"}[a] }
 
 // lane bounds one kind of request, for blocks or for pages.
 //
 // It serves the oldest and the newest request by turns. In order of arrival, every check
-// that came after a sequencer's thousands would wait for them all.
+// that came after a burst would wait for them all.
 type lane[ID comparable] struct {
 	filler *Filler
 	name   string

@@ -285,8 +285,13 @@ func (x *exchange) keyed() bool {
 
 func (x *exchange) check(questions []Question, answers []api.Answer) {
 	keyed := x.keyed()
+	var key api.Key
+	if keyed && len(x.caller.token) > 0 {
+		key, _ = x.server.backend.Key(x.caller.token)
+	}
 	for i := range answers {
-		answers[i], questions[i].Keyed = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}, keyed
+		answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}
+		questions[i].Keyed, questions[i].Sequencer = keyed, key.ChainID != api.Key{}.ChainID
 	}
 	if !x.refused {
 		x.server.backend.Check(questions, answers)

@@ -41,6 +41,8 @@ type Question struct {
 	Wait time.Duration
 	// Keyed is set if the client has a key, and so a claim to capacity that the public cannot take.
 	Keyed bool
+	// Sequencer is set if that key is a chain's.
+	Sequencer bool
 }
 
 // Header is what the OP Stack's methods tell of a block, beside its number and hash.

@@ -29,8 +29,13 @@ func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
 }
 
 func (q *inquiry) check(question *rpc.Question) api.Answer {
-	if q.Logs.Asker = logindex.Public; question.Keyed {
+	switch {
+	case question.Sequencer:
+		q.Logs.Asker = logindex.Sequencer
+	case question.Keyed:
 		q.Logs.Asker = logindex.Keyed
+	default:
+		q.Logs.Asker = logindex.Public
 	}
 	return q.Check(verdict.Question{Claims: question.Claims, MinLevel: question.MinLevel, Executing: question.Executing, Posted: question.Posted})
 }

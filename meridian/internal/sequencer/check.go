@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -24,7 +25,7 @@ func (r *round) check(ctx context.Context) {
 	asked, replies := 0, make(chan reply, len(r.bundles))
 	r.drop(func(b bundle) bool {
 		if len(b.checked) > 0 {
-			r.question(b).Submit(r.belay, r.history, func(answer api.Answer) { replies <- reply{b, answer} })
+			r.submitCheck(ctx, b, func(answer api.Answer) { replies <- reply{b, answer} })
 			asked++
 		}
 		return len(b.checked) > 0
@@ -46,6 +47,22 @@ func (r *round) check(ctx context.Context) {
 		}
 	}
 	r.unanswered.Store(false)
+}
+
+// submitCheck asks about a bundle. A sequencer waits for no block to rise, but it does wait for an old log to come from the archive.
+func (r *round) submitCheck(ctx context.Context, b bundle, done func(api.Answer)) {
+	q := r.question(b)
+	q.Submit(r.belay, r.history, func(answer api.Answer) {
+		if answer.Reason != api.ReasonFetching || ctx.Err() != nil {
+			done(answer)
+			return
+		}
+		again := &question.Question{Check: q.Check, Record: q.Record}
+		deadline, _ := ctx.Deadline()
+		again.Check.WaitMS = hexutil.Uint64(max(0, time.Until(deadline).Milliseconds()))
+		again.Record.Due, again.Record.Done, again.Record.Attempts = history.Now(), 0, nil
+		again.Submit(r.belay, r.history, done)
+	})
 }
 
 // question returns a bundle's check, by access list as a transaction declares it.
