@@ -5,7 +5,64 @@ check made a chain's node serve a whole block's receipts, so the target's histor
 
 **Decision.** Each segment of 256 final blocks is written once to an S3-compatible store, and a lookup reads one page of it by range.
 
-RESULTS
+## At peak, on a week of history
+
+[`workloads/archive.yaml`](../workloads/archive.yaml) has the commands. It is peak's load on 3.6 million blocks with 502 million logs: 9 GB in versitygw, behind 30 ms, and
+800 MB of disk for each of three validators of 4 cores. A fifth of the messages are drawn evenly from the whole history. Each column is **one run**, on a quiet machine of
+32 virtual cores (AMD EPYC) that also ran the chains and the store. All were valid, with no violation.
+
+| | A week | 6 hours | 6 hours, in order of arrival | 6 hours, no old messages |
+|---|---|---|---|---|
+| Commit | `cbdb6d5` | `cbdb6d5` | `03a352a` | `cbdb6d5` |
+| Old checks, p50 / p99, ms | 36 / **559** | 36 / 463 | 35 / 463 | |
+| Other checks, p50 / p99, ms | 1.6 / **25** | 1.4 / 33 | 1.4 / 35 | 1.0 / **6.8** |
+| Freshness, p50 / p99, ms | 387 / 761 | 383 / 533 | 364 / 1,064 | 262 / 342 |
+| Messages consumed a second | 31,250 | 31,042 | 30,920 | 39,111 |
+| The busiest validator: cores, MB | 3.1, 694 | 2.9, 488 | 2.9, 533 | 2.3, 523 |
+| From an empty disk to valid for the oldest messages, ms | **366** | 235 | 218 | 262 |
+| Making the history, and archiving it, s | 208, 325 | 9, 26 | 9, 29 | 8, 27 |
+
+**The targets for latency were missed.** Old checks should have had a p99 of 100 ms, and the others should have been no slower than without them. The empty validator
+met its 5 s. With 28 times the history, memory was 206 MB higher. The bounded caches explain part of that, and the rest was not looked into. With 6 hours, a sixth of the
+old messages are under an hour old, and count among the other checks.
+
+Two things were wrong in those runs:
+
+- **No block consumed an old message**, which is the fifth missing from the messages. Simulated sequencers checked them, got `fetching`, and dropped them. The run still counted as valid, as the load was
+  offered. So digests read nothing from the store, and these figures flatter it. Sequencers now wait.
+- **Sequencers and entry points shared a lane.** The p99 of all checks was 50 to 130 ms in the seconds between blocks, and 200 to 660 ms in those in which sequencers asked about thousands of old messages at once.
+  A read itself took 42 ms on average. Serving a lane's newest and oldest requests by turns, 512 at once rather than 1,024, was meant to let small checks past. It did not change the
+  p99, though it cut the worst from 1,189 to 775 ms, and the requests turned away from 20,000 to 350. Sequencers now have a lane of their own.
+
+Those two changes have been run only at small scale, so their effect at peak is not known.
+
+## Against the validators' own disks
+
+The other way is to spread the week over the validators' disks, and ask a peer for what another holds. That was not built. `BenchmarkAWeekOnDisk` measures its two
+halves with the code that exists, on the same 500 million logs: a read of one's own disk, and a fetch of the block from a peer's disk on loopback. It is one run, on 6 cores of a busy shared machine,
+begun with an empty page cache. The host may have cached the files.
+
+| Measured | The archive | Own disk | A peer's disk |
+|---|---|---|---|
+| A lookup, p50 / p99, ms | 36 / 559, as a whole check under peak load | 0.5 / 6.2 | 1.1 / 5.4 |
+| Bytes a log, in blocks of 138 logs | 18.0 | 17.8 | 17.8 |
+
+| Computed for a week | Peak: archive | Peak: spread over 3 | Tenfold: archive | Tenfold: spread over 12 |
+|---|---|---|---|---|
+| Bytes | 1.3 TB | 2.4 TB, in two copies | 13 TB | 24 TB, in two copies |
+| On each validator | its budget | 0.8 TB | its budget | 2 TB |
+| Storage | $7 | $44 | $69 | $435 |
+| Writes | $0.07 | | $0.70 | |
+| Reads, if 1% of messages are old | $330 | | $3,300 | |
+| Reads, if a fifth are | $6,600 | | $66,000 | |
+| Replacing a validator | nothing to copy | 0.8 TB: 2 hours at 1 Gbit/s | nothing to copy | 2 TB: 4 hours |
+
+The prices are Amazon's list prices as remembered, not looked up: $0.023 a GB-month in S3, $0.40 a million reads, $5 a million writes, and $0.08 a GB-month for a gp3 volume, before any extra IOPS.
+Peak's checks name 56,000 messages a second, and each of its 40,000 consumed messages is looked up twice. No read is taken to hit a cache.
+
+**Disks win on latency, and on cost once more than about 150 old lookups a second reach the store** (1,500 at tenfold). The archive wins on what an operator must do: a validator holds nothing that matters, is replaced in
+under a second, and its disk does not grow with the traffic. So it suits traffic in which old messages are rare, or a store that does not charge by the request. Where they are common, give the disks a
+budget that covers them. The archive is optional for that reason.
 
 ## Smaller decisions
 
