@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 type board struct {
 	last    hexutil.Uint64
 	inForce []record.Halt
+	served  map[string]int // for inTurn; it follows from the steps taken, so Equal ignores it
 }
 
 // step is an operation with its outcome: it tells whether that outcome fits a board, and gives the next.
@@ -32,7 +34,7 @@ var model = porcupine.Model{
 // haltStep demands numbers without gaps, but for those that the failsafe took before the first order.
 func haltStep(h record.Halt) step {
 	return func(b board) (bool, board) {
-		return b.last == 0 || h.Number == b.last+1, board{h.Number, append(slices.Clip(b.inForce), h)}
+		return b.last == 0 || h.Number == b.last+1, board{h.Number, append(slices.Clip(b.inForce), h), b.served}
 	}
 }
 
@@ -79,10 +81,8 @@ func (e *evidence) history(statuses []record.Status) (ops []porcupine.Operation)
 	for _, f := range e.Failsafes {
 		reads = append(reads, read{f.Call, fmt.Sprint(f.Enabled), failsafeStep(f.Enabled)})
 	}
-	for _, r := range narrowest(reads) {
-		if r.Sent > start {
-			add(r.Sent, r.Received, r.step)
-		}
+	for _, r := range inTurn(narrowest(slices.DeleteFunc(reads, func(r read) bool { return r.Sent <= start }))) {
+		add(r.Sent, r.Received, r.step)
 	}
 	return ops
 }
@@ -104,6 +104,29 @@ func narrowest(reads []read) (kept []read) {
 		}
 	}
 	return kept
+}
+
+// inTurn makes reads with one result take effect in their order, which spares the search their every subset. It loses
+// no history: after narrowest, the later of two both began and ended later, so two that took effect out of turn could swap.
+func inTurn(reads []read) []read {
+	total := map[string]int{}
+	for i, r := range reads {
+		turn := total[r.result]
+		total[r.result]++
+		reads[i].step = func(b board) (bool, board) {
+			if fits, _ := r.step(b); !fits || b.served[r.result] != turn {
+				return false, b
+			}
+			served := map[string]int{}
+			maps.Copy(served, b.served)
+			if served[r.result]++; turn+1 == total[r.result] {
+				delete(served, r.result)
+			}
+			b.served = served
+			return true, b
+		}
+	}
+	return reads
 }
 
 func linearizable(e *evidence) (t tally) {
