@@ -73,8 +73,8 @@ func (cs *Clients) Leader(ctx context.Context) string {
 func (c *client) readSomething(ctx context.Context) {
 	switch rand.IntN(8) {
 	case 0:
-		var g record.Gate
-		if call, ok := c.read(ctx, &g, "belay_gate", pick(record.Chains)); ok {
+		g := record.Gate{Source: pick(record.Chains)}
+		if call, ok := c.read(ctx, &g, "belay_gate", pick(record.Chains), []record.ChainID{g.Source}); ok {
 			g.Call = call
 			c.recorder.Write(func(r *record.Record) { r.Gates = append(r.Gates, g) })
 		}

@@ -78,10 +78,14 @@ func nodeFlags() (flags []string) {
 	return flags
 }
 
-// prepare makes the validator's namespace, and reads its addresses from its configuration.
+// prepare makes the validator's namespace, lowers its limit on a block's logs, and reads its addresses.
 func (v *Validator) prepare() error {
 	config, err := os.ReadFile(filepath.Join(v.dir, "belay.yaml"))
 	if err != nil {
+		return err
+	}
+	config = fmt.Appendf(config, "tuning:\n  max_block_logs: %d\n", record.MaxBlockLogs)
+	if err := os.WriteFile(filepath.Join(v.dir, "belay.yaml"), config, 0o600); err != nil {
 		return err
 	}
 	listen := regexp.MustCompile(`listen:\s+rpc: (\S+)\s+admin: (\S+)\s+peer: (\S+)`).FindStringSubmatch(string(config))

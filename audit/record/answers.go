@@ -202,8 +202,9 @@ type Head struct {
 // Gate is an answer of belay_gate, on which a sequencer seals.
 type Gate struct {
 	Call
-	Notice hexutil.Uint64
-	Halts  []Halt
+	Source                ChainID `json:"-"` // the one that was asked about
+	Notice, SourcesNotice hexutil.Uint64
+	Halts                 []Halt
 }
 
 // Failsafe is an answer of admin_getFailsafeEnabled.

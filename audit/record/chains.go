@@ -24,6 +24,7 @@ const (
 	Settlement   ChainID = 900
 	FirstChain   ChainID = 901
 	LastChain    ChainID = 904
+	MaxBlockLogs         = 1000          // as the validators are configured
 	ExpiryWindow         = 7 * 24 * 3600 // seconds; Belay's default
 )
 

@@ -242,5 +242,6 @@ func checks(e *evidence) []record.Check        { return e.Checks }
 func statuses(e *evidence) []record.Status     { return e.Statuses }
 func pages(e *evidence) []record.Page          { return e.Pages }
 func reports(e *evidence) []record.BlockReport { return e.Reports }
+func gates(e *evidence) []record.Gate          { return e.Gates }
 func notices(e *evidence) []notice             { return e.notices }
 func claims(e *evidence) []claim               { return e.claims }

@@ -104,7 +104,7 @@ var halt = []rule{
 		return demand(slices.ContainsFunc(e.halts, func(s span) bool { return s.possibly(c.Call) && s.covers(c) }), "halted: %v", c.Question)
 	}, func(_ *evidence, c *record.Check) { c.Chain, c.Messages = 0, nil }),
 
-	each("halt: a sequencer's gate shows every halt, and the latest notice", func(e *evidence) []record.Gate { return e.Gates },
+	each("halt: a sequencer's gate shows every halt, and the latest notice", gates,
 		func(e *evidence, g *record.Gate) finding {
 			if known := e.noticeKnown(g.Sent); uint64(g.Notice) < known {
 				return demand(false, "notice %d, after %d was known", g.Notice, known)

@@ -98,6 +98,13 @@ var isolation = []rule{
 		return e.owedValid(c, record.Neighbour)
 	}, decline),
 
+	long(each("isolation: a block over the size limit stays local-unsafe", claims, func(_ *evidence, c *claim) finding {
+		if c.block == nil || len(c.block.Logs) <= record.MaxBlockLogs {
+			return irrelevant
+		}
+		return demand(c.level == record.LocalUnsafe, "%s has %v %v", c.method, c.block, c.level)
+	}, promote)),
+
 	long(each("isolation: a flood is more than the public is served", floods, func(_ *evidence, n *record.Nuisance) finding {
 		return demand(n.Refused > 0, "no request was turned away, so the flood proves nothing")
 	}, func(_ *evidence, n *record.Nuisance) { n.Refused = 0 })),

@@ -65,6 +65,16 @@ var wire = []rule{
 	each("wire: an exposure is exactly what a rollback would undo", func(e *evidence) []record.Exposure { return e.Exposures },
 		exposed, func(_ *evidence, x *record.Exposure) { x.Chains = x.Chains[1:] }),
 
+	each("wire: a gate names the latest notice that touches a block's source", gates, func(e *evidence, g *record.Gate) finding {
+		var latest hexutil.Uint64
+		for _, n := range e.notices {
+			if n.Number <= g.Notice && n.of(g.Source).ChainID == g.Source {
+				latest = n.Number
+			}
+		}
+		return demand(g.SourcesNotice == latest, "%d for chain %d at notice %d, not %d", g.SourcesNotice, g.Source, g.Notice, latest)
+	}, func(_ *evidence, g *record.Gate) { g.SourcesNotice = g.Notice }),
+
 	each("wire: supervisor methods name true posted and settlement heads", func(e *evidence) []record.Head { return e.Heads },
 		func(e *evidence, h *record.Head) finding {
 			b := e.block(h.Block)

@@ -72,6 +72,13 @@ var longDealings = []scene{
 			s.world.Rest(c, false)
 		})
 	}},
+	{"a chain publishes a block over the size limit, and builds on it", func(s *stage) {
+		s.beUnruly(func() {
+			s.world.Bloat(c)
+			s.wait(12)
+			s.world.RollBack(c, 1000, world.Lower)
+		})
+	}},
 	{"the public floods every validator, through halts and rollbacks", (*stage).flood},
 }
 

@@ -147,3 +147,14 @@ func (w *World) Burst(id record.ChainID, blocks int) {
 func (w *World) Misdate(id record.ChainID) {
 	w.change(func() { w.chains[id].head = w.seal(w.plain(&w.chains[id].head.Block, 1000*w.time)) })
 }
+
+// Bloat has a chain publish a block with more logs than the validators take.
+func (w *World) Bloat(id record.ChainID) {
+	w.change(func() {
+		d := child(&w.chains[id].head.Block, w.time)
+		for range record.MaxBlockLogs + 1 {
+			w.emit(d)
+		}
+		w.chains[id].head = w.seal(d)
+	})
+}
