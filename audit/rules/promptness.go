@@ -99,7 +99,9 @@ var isolation = []rule{
 	}, decline),
 
 	long(each("isolation: a block over the size limit stays local-unsafe", claims, func(_ *evidence, c *claim) finding {
-		if c.block == nil || len(c.block.Logs) <= record.MaxBlockLogs {
+		const searched = 20 // blocks, which is more than are ever built on one
+		oversize := func(b *truth.Block) bool { return len(b.Logs) > record.MaxBlockLogs }
+		if c.block == nil || !slices.ContainsFunc(c.block.Above(c.block.Number-min(c.block.Number, searched)), oversize) {
 			return irrelevant
 		}
 		return demand(c.level == record.LocalUnsafe, "%s has %v %v", c.method, c.block, c.level)

@@ -26,6 +26,7 @@ var briefFaults = []scene{
 	{"the leader is cut off", func(s *stage) { s.isolate(s.voters()[:1], true, true, 6) }},
 	{"a follower cannot hear a chain", func(s *stage) { s.deafen(s.voters()[1:2], world.Source, 7) }},
 	{"the leader cannot hear settlement", func(s *stage) { s.deafen(s.voters()[:1], record.Settlement, 8) }},
+	{"nobody can hear a source until other blocks than it published are final", (*stage).finalizeUnheard},
 	{"the leader returns with an old disk", func(s *stage) { s.crash(s.voters()[:1], old) }},
 	{"every validator crashes during a halt", func(s *stage) {
 		release := s.clients.Hold(s.ctx, s.voters()[0].Name)
@@ -49,7 +50,6 @@ var longFaults = []scene{
 		s.cluster.Heal()
 	}},
 	{"nobody can hear a source, for longer than a cascade may take", func(s *stage) { s.deafen(s.cluster.All, world.Source, 42) }},
-	{"nobody can hear a source until other blocks than it published are final", (*stage).finalizeUnheard},
 	{"nobody can hear settlement as it reorganizes", func(s *stage) { s.deafen(s.cluster.All, record.Settlement, 8) }},
 	{"nobody can hear settlement as it takes other blocks, which are then consumed", (*stage).settleUnheard},
 	{"all of a chain's nodes serve false receipts", func(s *stage) {
