@@ -51,5 +51,6 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [The entry points' load](entry-load.md): waking on time, and retrying without a storm.
 - [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
 - [The judge](judge.md): a second model of the truth, and whether it catches anything.
+- [Auditing several nodes](audit.md): one world with every arrangement, and forbidding a retry on a busy machine.
 - [Capacity, return and history](capacity.md): finding a validator's limit, and what set it.
 - [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
