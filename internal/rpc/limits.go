@@ -86,6 +86,8 @@ type classes struct {
 	keys sync.Map
 	// encoding has a lock for each class, held while a result is encoded. Its size is unknown until then.
 	encoding map[*admit.Class]*sync.Mutex
+	// metering has one place for each class, taken while work of unknown cost is done and paid for.
+	metering map[*admit.Class]chan struct{}
 }
 
 func (c *classes) init(limits Limits, registry prometheus.Registerer) {
@@ -103,6 +105,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	c.strangers = admit.NewClass("strangers", admit.Size{Cores: admit.Cores / 8}, registry)
 	c.adminStrangers = admit.NewClass("admin-strangers", admit.Size{Cores: admit.Cores / 16}, registry)
 	c.encoding = map[*admit.Class]*sync.Mutex{c.public: {}, c.keyed: {}}
+	c.metering = map[*admit.Class]chan struct{}{c.public: make(chan struct{}, 1), c.keyed: make(chan struct{}, 1)}
 }
 
 // caller says where a request came from.
@@ -155,6 +158,28 @@ func (x *exchange) pay(ctx context.Context, price time.Duration) bool {
 	}
 	x.account.Charge(price)
 	return true
+}
+
+// Metered does a call's work whose cost no price can foretell, and charges its client the time that it took.
+// A class does one such piece at a time, and the next begins only once the last is paid for. It fails,
+// with the work undone, if ctx ends first.
+func Metered(ctx context.Context, work func()) error {
+	x, inCall := ctx.Value(exchangeKey{}).(*exchange)
+	if !inCall || x.account == nil {
+		work()
+		return nil
+	}
+	place := x.server.classes.metering[x.account.Class()]
+	select {
+	case place <- struct{}{}:
+		defer func() { <-place }()
+	case <-ctx.Done():
+		return errOverloaded
+	}
+	began := time.Now()
+	work()
+	x.account.Turn(context.WithoutCancel(ctx), time.Since(began), 0) // Hanging up must not save a client from paying.
+	return nil
 }
 
 // cover borrows the memory that the exchange holds, and some that it is about to.

@@ -89,7 +89,11 @@ func (s *Server) exposure(ctx context.Context, params Params) (any, error) {
 	if err := params.Decode(2, &chain, &number); err != nil {
 		return nil, err
 	}
-	return s.backend.Exposure(ctx, chain, uint64(number))
+	// It visits every block that would fall, however short its answer.
+	var exposure api.Exposure
+	var err error
+	refused := Metered(ctx, func() { exposure, err = s.backend.Exposure(ctx, chain, uint64(number)) })
+	return exposure, cmp.Or(refused, err)
 }
 
 func (s *Server) listNotices(ctx context.Context, params Params) (any, error) {

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"golang.org/x/time/rate"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
@@ -53,7 +55,21 @@ func (s *Server) announceRewind(ctx context.Context, params Params) (any, error)
 	if err := s.requireSequencer(ctx, chain); err != nil {
 		return nil, err
 	}
+	if !s.announcementsOf(chain).Allow() {
+		return nil, errTooManyAnnouncements
+	}
 	return nil, s.backend.AnnounceRewind(ctx, chain, first, last)
+}
+
+// announcementsPerSecond is each chain's ration. Every announcement is a record in the agreed log, even
+// one of blocks that nobody has seen, and so it costs all validators, and not just the one that is paid.
+const announcementsPerSecond = 50
+
+var errTooManyAnnouncements = &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("a chain may announce %d rewinds a second", announcementsPerSecond)}
+
+func (s *Server) announcementsOf(chain message.ChainID) *rate.Limiter {
+	ration, _ := s.announcements.LoadOrStore(chain, rate.NewLimiter(announcementsPerSecond, announcementsPerSecond))
+	return ration.(*rate.Limiter)
 }
 
 // requireSequencer fails unless the caller has the chain's key.

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -111,6 +112,8 @@ type Server struct {
 	methods   map[string]method
 	notices   noticeCache
 	heartbeat atomic.Pointer[heartbeat]
+	// announcements has a ration for each chain whose sequencer has announced a rewind.
+	announcements sync.Map
 	// publicPages and adminPages serve whatever is not JSON-RPC.
 	publicPages, adminPages *http.ServeMux
 

@@ -20,7 +20,8 @@ const (
 
 // Gate says how a listener admits connections.
 type Gate struct {
-	// Strangers pay for accepting, and for all that a connection does before it has shown whose it is.
+	// Strangers pay for all that a connection does before it has shown whose it is. Accepting may take
+	// as much again. It is not in their class, where a thousand addresses would leave it a thousandth.
 	Strangers *Class
 	// Public, if set, has an account for each address, too.
 	Public *Class
@@ -53,7 +54,8 @@ type origin struct {
 
 // Listen wraps a listener. When ctx ends, so do the contexts of its connections.
 func Listen(ctx context.Context, inner net.Listener, gate Gate) *Listener {
-	return &Listener{Listener: inner, ctx: ctx, gate: gate, account: gate.Strangers.Open(), origins: map[netip.Addr]*origin{}}
+	accepting := NewClass("accepting", Size{Cores: gate.Strangers.queue.cores}, nil)
+	return &Listener{Listener: inner, ctx: ctx, gate: gate, account: accepting.Open(), origins: map[netip.Addr]*origin{}}
 }
 
 // Accept implements [net.Listener]. It waits out a shortage of file descriptors, which fasthttp would take for the end.
