@@ -17,11 +17,11 @@ type Archive struct {
 	// CredentialsFile has the format of ~/.aws/credentials. Without it, credentials come
 	// from the environment, from that file, or from the machine's role, in that order.
 	CredentialsFile string `yaml:"credentials_file,omitempty"`
-	// CacheMB bounds what a validator keeps of the archive in memory.
+	// CacheMB bounds what a validator keeps of the archive in memory. The default is 64.
 	CacheMB int64 `yaml:"cache_mb,omitempty"`
-	// ReadsPerSecond bounds the reads for anonymous checks, and so the bill that a flood can run up. Entry points with keys get as many again, and so do sequencers.
+	// ReadsPerSecond bounds the reads for anonymous checks, and so the bill that a flood can run up. Entry points with keys get as many again, and so do sequencers. The default is 5,000.
 	ReadsPerSecond float64 `yaml:"reads_per_second,omitempty"`
-	// BackfillCores bounds the processor time that a validator spends on filling the archive.
+	// BackfillCores bounds the processor time that a validator spends on filling the archive. The default is 1.
 	BackfillCores float64 `yaml:"backfill_cores,omitempty"`
 }
 

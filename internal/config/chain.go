@@ -11,8 +11,9 @@ import (
 )
 
 // Chain is a chain to follow, and the nodes through which to follow it. A running
-// validator picks up changes to all but ID and Anchor.
+// validator picks up changes to all but its ID and its anchor.
 type Chain struct {
+	// ID is the chain's ID, as eth_chainId gives it.
 	ID message.ChainID `yaml:"id"`
 	// Name is what people call the chain. The commands and the console show it beside the ID.
 	Name string `yaml:"name,omitempty"`

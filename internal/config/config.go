@@ -8,10 +8,14 @@ import (
 )
 
 // Config is one validator's configuration. Relative paths are relative to the file.
+//
+// The comments on these types and their fields become docs/configuration.md.
 type Config struct {
 	// Cluster names the cluster. A data folder belongs to one cluster for life.
 	Cluster string `yaml:"cluster"`
-	Name    string `yaml:"name"`
+	// Name is this validator's name. It is a voter if that name is among the voters. The default holds only if none are given.
+	Name string `yaml:"name"`
+	// DataDir is the folder for the agreed log, the checkpoints and the log index.
 	DataDir string `yaml:"data_dir"`
 	Listen  Listen `yaml:"listen"`
 	// JWTSecretFile holds the admin listener's secret: 32 bytes in hex. A reader needs none, and then lets nobody in there.
@@ -20,7 +24,8 @@ type Config struct {
 	// With no Voters, the validator is its own only voter.
 	Voters []Voter `yaml:"voters,omitempty"`
 	// TLS is required unless every peer address is on loopback, or InsecurePeers is set.
-	TLS           *TLS    `yaml:"tls,omitempty"`
+	TLS *TLS `yaml:"tls,omitempty"`
+	// InsecurePeers lets validators talk without TLS. Whoever can reach a peer port can then rewrite the agreed log.
 	InsecurePeers bool    `yaml:"insecure_peers,omitempty"`
 	Network       Network `yaml:"network"`
 	Tuning        Tuning  `yaml:"tuning,omitempty"`
@@ -47,9 +52,12 @@ type AutoHalt struct {
 
 // Listen gives addresses as host:port. Others reach this validator at Peer, so it names a real host.
 type Listen struct {
-	RPC   string `yaml:"rpc"`
+	// RPC serves JSON-RPC, the console and the metrics.
+	RPC string `yaml:"rpc"`
+	// Admin serves the operator's methods, to those who have the secret. Keep it on loopback, or use HTTPS.
 	Admin string `yaml:"admin"`
-	Peer  string `yaml:"peer"`
+	// Peer serves the other validators. A voter's default is its own entry among the voters.
+	Peer string `yaml:"peer"`
 	// TLS makes the RPC and Admin listeners serve HTTPS.
 	TLS *ListenTLS `yaml:"tls,omitempty"`
 	// Hosts are the names by which clients call those two, beside localhost, any IP address,
@@ -61,7 +69,9 @@ type Listen struct {
 
 // Voter is a validator that holds the agreed log, with its address as host:port.
 type Voter struct {
+	// Name is the name in that voter's own file.
 	Name string `yaml:"name"`
+	// Peer is that voter's listen.peer.
 	Peer string `yaml:"peer"`
 	// Raft and Etcd are ignored. Versions that kept the log in etcd needed them, and their files still load.
 	Raft string `yaml:"raft,omitempty" rlp:"-"`
@@ -70,13 +80,16 @@ type Voter struct {
 
 // TLS names the PEM files for mutual TLS between validators.
 type TLS struct {
-	CAFile   string `yaml:"ca_file"`
+	// CAFile holds the cluster's authority, which signs every member's certificate.
+	CAFile string `yaml:"ca_file"`
+	// CertFile and KeyFile hold this validator's certificate and its private key. They are read again when they change.
 	CertFile string `yaml:"cert_file"`
 	KeyFile  string `yaml:"key_file"`
 }
 
 // Network is what the cluster follows. Apart from URLs, it must be the same on every validator.
 type Network struct {
+	// ExpiryWindow is how long after its block a message may be consumed.
 	ExpiryWindow time.Duration `yaml:"expiry_window,omitempty"`
 	Settlement   Settlement    `yaml:"settlement"`
 	Chains       []Chain       `yaml:"chains"`
@@ -85,11 +98,13 @@ type Network struct {
 // Settlement is the chain on which batches are posted.
 type Settlement struct {
 	Chain `yaml:",inline"`
+	// Inbox is the contract whose BatchPosted logs Belay believes.
 	Inbox common.Address `yaml:"inbox"`
 }
 
 // Anchor is a block declared final, from which a chain is followed.
 type Anchor struct {
+	// Number, Hash and Timestamp are the block's own. `belay init` finds them.
 	Number    uint64      `yaml:"number"`
 	Hash      common.Hash `yaml:"hash"`
 	Timestamp uint64      `yaml:"timestamp"`
@@ -97,13 +112,13 @@ type Anchor struct {
 
 // Tuning holds what most operators leave alone. Zero means the default.
 type Tuning struct {
-	// ElectionTimeout is how long voters wait for a silent leader.
+	// ElectionTimeout is how long voters wait for a silent leader. The default is 100ms.
 	ElectionTimeout time.Duration `yaml:"election_timeout,omitempty"`
 	// IndexBudgetMB bounds the log index on disk.
 	IndexBudgetMB int64 `yaml:"index_budget_mb,omitempty"`
-	// MaxBlockLogs is the most logs that a block may have. A larger one stays local-unsafe, and raises an alert.
+	// MaxBlockLogs is the most logs that a block may have. A larger one stays local-unsafe, and raises an alert. The default is a million.
 	MaxBlockLogs int64 `yaml:"max_block_logs,omitempty"`
-	// ClientReadsPerSecond and ClientReadMBPerSecond bound what each node is asked on behalf of clients.
+	// ClientReadsPerSecond and ClientReadMBPerSecond bound what each node is asked on behalf of clients. The defaults are 20 and 8.
 	ClientReadsPerSecond  int64 `yaml:"client_reads_per_second,omitempty"`
 	ClientReadMBPerSecond int64 `yaml:"client_read_mb_per_second,omitempty"`
 	// HeadPollsPerSecond bounds the requests for each node's head, however many checks want a fresh one.
@@ -111,7 +126,7 @@ type Tuning struct {
 	// BlockAllowance is how long ago the nodes may last have shown a checked block. Raising it
 	// lets a rolled-back log stay valid that much longer on a validator that cannot hear its chain.
 	BlockAllowance time.Duration `yaml:"block_allowance,omitempty"`
-	// SupportAllowance is the same for the blocks that it depends on. Above 9s,
+	// SupportAllowance is the same for the blocks that a checked block depends on. Above 9s,
 	// the promise that no stale check is valid after 10s no longer holds.
 	SupportAllowance time.Duration `yaml:"support_allowance,omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 
 // ListenTLS names the PEM files with which the public and admin listeners serve HTTPS. They are read again when they change.
 type ListenTLS struct {
+	// CertFile and KeyFile hold the certificate, followed by any intermediates, and its private key.
 	CertFile string `yaml:"cert_file"`
 	KeyFile  string `yaml:"key_file"`
 }
@@ -23,7 +24,7 @@ func (l Listen) PublicAddress() string {
 	return net.JoinHostPort(host, port)
 }
 
-// Limits bound what clients and chains' nodes can make a validator use. Zero means the default.
+// Limits bounds what clients and chains' nodes can make a validator use. Zero means the default.
 type Limits struct {
 	// MemoryMB bounds all that is held for connections, requests, replies and nodes' answers. Nodes get
 	// 40% of it, clients with keys 30%, and the public 30%. The default is 1280.
