@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 )
 
@@ -56,6 +58,32 @@ func (c *chain) hasStandIn(height uint64) bool {
 func (v Chain) Disputed() (from uint64, disputed bool) {
 	from = v.c.undisputed() + 1
 	return from, v.c.disputes(from)
+}
+
+// MaxContenders bounds what one refutation has to compare.
+const MaxContenders = 16
+
+// Contenders returns the hashes of all the posted blocks that might take the place of one that has a rival,
+// or none if that is not known. A log that they all lack is absent however the dispute ends. Without
+// this, two rivals that each forge a message from the other's height would wait for each other for ever.
+func (v Chain) Contenders(b api.Block) []common.Hash { return v.c.contenders(b) }
+
+func (c *chain) contenders(b api.Block) (hashes []common.Hash) {
+	if c.Rival == (api.Block{}) || c.Rival.Number != b.Number || c.unread.Len() > 0 || c.undisputed()+1 != b.Number {
+		return nil
+	}
+	for k := int(c.Taken) - 1; k < c.batches.Len(); k++ {
+		batch := c.batches.Get(k)
+		if place := b.Number - batch.First; b.Number >= batch.First && place < uint64(len(batch.Hashes)) {
+			if hash := batch.Hashes[place]; hash != b.Hash && !slices.Contains(hashes, hash) {
+				hashes = append(hashes, hash)
+			}
+		}
+		if len(hashes) > MaxContenders {
+			return nil
+		}
+	}
+	return hashes
 }
 
 // Pending reports whether the chain has posted something that can be neither taken nor ignored yet.

@@ -161,6 +161,8 @@ type Refutation struct {
 	// Abandoned says that the proof is the source's having been abandoned, with Against as its
 	// top block. It no longer holds once the source has returned, or posted more.
 	Abandoned bool `rlp:"optional"`
+	// Contenders are posted blocks that might take Against's place, and lack the log too. See [Chain.Contenders].
+	Contenders []common.Hash `rlp:"optional"`
 }
 
 // Settlement reports settlement's head: the last of Blocks, or else Base.

@@ -2,6 +2,9 @@ package safety
 
 import (
 	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -67,5 +70,7 @@ func (s *State) Disputes(r *Refutation) bool {
 	if !source.isInvalid(r.Lost) {
 		height = max(height, r.Lost.Number)
 	}
-	return (source.disputes(height) || source.hasStandIn(height)) && (i != int(r.Chain) || height > r.Block.Number)
+	contenders := source.contenders(r.Against)
+	allLack := r.Lost == api.Block{} && len(contenders) > 0 && !slices.ContainsFunc(contenders, func(h common.Hash) bool { return !slices.Contains(r.Contenders, h) })
+	return (source.disputes(height) && !allLack || source.hasStandIn(height)) && (i != int(r.Chain) || height > r.Block.Number)
 }

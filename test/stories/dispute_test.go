@@ -55,7 +55,34 @@ func TestAForgedRivalDisplacesNothing(t *testing.T) {
 	v.told()
 }
 
-// The same, but Belay hears of the batch before it hears of the block that B published.
+// No node shows the rival, so none can confirm that it lacks the log. It once stayed disputed for ever.
+func TestARivalThatForgesItsOwnLogDisplacesNothing(t *testing.T) {
+	n, v := alone(t)
+	good := n.B.Add(emit("good"))
+	v.shows("cross-unsafe", good)
+
+	rival := good.Parent.Child(consume(forged(good.Message(0))))
+	n.S.Add(post(rival))
+	v.shows("invalid", rival)
+	v.says(good.Message(0), "valid cross-unsafe")
+	v.told()
+}
+
+// Each rival is refuted by a block that the other disputes. They once waited for each other for ever.
+func TestTwoRivalsThatForgeFromEachOthersHeightDisplaceNothing(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.A.Add(hello), n.B.Add(emit("good"))
+	v.shows("cross-unsafe", a1, b1)
+
+	rivalOfA, rivalOfB := a1.Parent.Child(consume(forged(b1.Message(0)))), b1.Parent.Child(consume(forged(a1.Message(0))))
+	n.S.Add(post(rivalOfA), post(rivalOfB))
+	v.shows("invalid", rivalOfA, rivalOfB)
+	v.says(a1.Message(0), "valid cross-unsafe")
+	v.says(b1.Message(0), "valid cross-unsafe")
+	v.told()
+}
+
+// As with a forged rival, but Belay hears of the batch before it hears of the block that B published.
 func TestAForgedBatchThatComesFirstDisplacesNothing(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)

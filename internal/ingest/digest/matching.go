@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -43,6 +46,8 @@ type grounds struct {
 	// compared, unless zero, is the block of chain source whose fingerprints lack the log.
 	source   int
 	compared api.Block
+	// contenders, up to the first that is zero, have the same number and lack it too.
+	contenders [safety.MaxContenders]common.Hash
 }
 
 func (d *Digester) newMatching(chain int, header ethrpc.Header, logs *ethrpc.Logs, seen time.Time) *matching {
@@ -150,6 +155,7 @@ func (m *matching) match(state *safety.State, s *sourceMatch) *safety.Refutation
 		refutation := m.fellUnder(c, i, consumed)
 		if refutation == nil && finding.Outcome == verdict.Absent && m.refutes(state, i, finding) {
 			refutation = m.refutationBy(consumed, i, finding)
+			m.compareContenders(c, refutation)
 		}
 		if refutation != nil && !state.Disputes(refutation) {
 			s.unmatched = append(left, s.unmatched[k:]...)
@@ -190,6 +196,10 @@ func (s *sourceMatch) add(chain uint32, consumed ethrpc.Consumed, from safety.Bl
 
 // refutes reports whether an absence is proof yet.
 func (m *matching) refutes(state *safety.State, i int, finding verdict.Finding) bool {
+	// A block's hash fixes its own logs and its ancestors', so no node need confirm them. For a rival, none would.
+	if i == m.chain && finding.Block.Number <= m.header.Number && finding.Unbuilt == 0 {
+		return true
+	}
 	chains := m.Chains()
 	return i < len(chains) && finding.Refutes(state.Chain(i), chains[i].Watcher.Nodes(), m.Settlement.Settlement(state), m.seen, time.Now())
 }
@@ -219,6 +229,23 @@ func (m *matching) refutationBy(consumed ethrpc.Consumed, source int, finding ve
 		refutation.Against = finding.Block.Block
 	}
 	return refutation
+}
+
+// compareContenders adds to a refutation the blocks that might replace the one compared, and lack the log too.
+func (m *matching) compareContenders(c safety.Chain, r *safety.Refutation) {
+	claim := m.grounds.consumed.Claim
+	if r.Against.Number != claim.BlockNumber {
+		return
+	}
+	for _, hash := range c.Contenders(r.Against) {
+		switch m.Logs.Index.Match(hash, claim) {
+		case logindex.Differs:
+			m.grounds.contenders[len(r.Contenders)], r.Contenders = hash, append(r.Contenders, hash)
+		case logindex.Missing:
+			m.Logs.WantFallen(c, api.Block{Number: claim.BlockNumber, Hash: hash})
+		case logindex.Matches:
+		}
+	}
 }
 
 func (m *matching) digest() *safety.Digest {

@@ -141,7 +141,7 @@ func (d *Digester) reread(ctx context.Context, chain int, b api.Block, index uin
 	if err == nil {
 		readings = append(readings, r)
 	}
-	for r := range theirs {
+	if r, came := <-theirs; came {
 		readings = append(readings, r)
 	}
 	if len(readings) == 0 {
@@ -169,6 +169,11 @@ func (m *matching) confirm(ctx context.Context) error {
 	}
 	if g.compared != (api.Block{}) {
 		if err := m.confirmAbsence(ctx, g.source, g.compared, g.consumed.Claim); err != nil {
+			return err
+		}
+	}
+	for k := 0; k < len(g.contenders) && g.contenders[k] != (common.Hash{}); k++ {
+		if err := m.confirmAbsence(ctx, g.source, api.Block{Number: g.consumed.BlockNumber, Hash: g.contenders[k]}, g.consumed.Claim); err != nil {
 			return err
 		}
 	}
