@@ -147,7 +147,8 @@ func (s *State) Vouch(observed []Observation) Cut {
 	floor, cut := s.VouchCrossUnsafe(observed), s.observedCeiling(observed)
 	inDoubt := func(w Wait) bool {
 		source := &s.chains[w.Chain]
-		return !observed[w.Chain].Heard || cut[w.Chain] < min(w.Number, source.live()) || source.hasFallenBy(w.Number)
+		// If the block that it waits for has come, that may well lack the log, and have replaced one that Belay never saw.
+		return !observed[w.Chain].Heard || w.Number <= source.live() || cut[w.Chain] < source.live() || source.hasFallenBy(w.Number)
 	}
 	for before := (Cut{}); !slices.Equal(cut, before); s.lower(cut, floor) {
 		before = slices.Clone(cut)

@@ -199,12 +199,13 @@ func (m *model) vouch(now []levels, observed []safety.Observation, all []*block)
 	undisputed := m.undisputed()
 	for _, head := range m.supported(func(b *block, stands []bool) bool {
 		unheard := func(msg *consumed) bool {
-			source := now[msg.from.chain][api.LocalUnsafe].ancestor(msg.from.number)
+			source := now[msg.from.chain][api.LocalUnsafe]
 			fallen := func(other *block) bool {
 				return other.chain == source.chain && m.of(other).seen && !m.live(other) &&
 					other.number > m.final(other.chain) && other.number <= m.of(b).waits[other.chain]
 			}
-			return !observed[source.chain].Heard || !stands[source.id] || slices.ContainsFunc(all, fallen)
+			arrived := m.of(b).waits[source.chain] <= source.number
+			return !observed[source.chain].Heard || arrived || !stands[source.id] || slices.ContainsFunc(all, fallen)
 		}
 		return now[b.chain][api.Finalized].extends(b) ||
 			b.number <= min(observed[b.chain].Through, undisputed[b.chain]) && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)
