@@ -187,6 +187,7 @@ func (s *State) Fingerprint() uint64 {
 	}
 	short := func(b api.Block) uint64 { return b.Number ^ binary.BigEndian.Uint64(b.Hash[:]) }
 	add(s.notices.latest(), uint64(len(s.halts)), s.settlement.revision, short(s.settlement.head()), short(s.settlement.finalized()))
+	add(uint64(len(s.keys.all)))
 	for _, halt := range s.inForce {
 		add(uint64(halt.Number))
 	}

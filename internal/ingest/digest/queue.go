@@ -209,6 +209,10 @@ func (q *queue) noteFetched(t *task) {
 
 // noteEnd says that a task has stopped running, after a time. If it failed, it may be tried again.
 func (q *queue) noteEnd(t *task, err error, took time.Duration, now time.Time) {
+	cost := took
+	if t.phase == stalled {
+		cost = 0 // It only waited. A long pause after that would delay the cascade once the nodes are back.
+	}
 	q.enter(t, idle, 0)
 	switch {
 	case err == nil:
@@ -218,7 +222,7 @@ func (q *queue) noteEnd(t *task, err error, took time.Duration, now time.Time) {
 		t.premature = true // Only one node had it, so the failure says little.
 	default:
 		q.noteUnreadable(t, now)
-		t.notBefore = now.Add(max(min(minRetry<<min(t.failures, 10), maxRetry), min(retryCostFactor*took, maxCostlyRetry)))
+		t.notBefore = now.Add(max(min(minRetry<<min(t.failures, 10), maxRetry), min(retryCostFactor*cost, maxCostlyRetry)))
 		t.failures++
 		t.noteTrouble(err, now.Add(-took))
 	}
