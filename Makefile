@@ -1,4 +1,4 @@
-.PHONY: needs image regressions audit audit-all build test lint model bench demo release clean mutants
+.PHONY: simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -32,6 +32,12 @@ lint: bin/golangci-lint
 mutants:
 	scripts/mutants.sh
 	scripts/guards.sh
+
+# Whole clusters from a seed, in simulated time. SEED=7 replays one, with its trace; SEED=0 SEEDS=100000 runs many.
+SEEDS ?= $(if $(SEED),1,1000)
+simulate:
+	go run ./test/simulation/build -o bin/simulate
+	bin/simulate -seed $(or $(SEED),0) -seeds $(SEEDS) $(SIMULATE)
 
 # The linter is pinned in a module of its own, so that Belay's users do not inherit its dependencies.
 bin/golangci-lint: tools/go.mod tools/go.sum

@@ -1,0 +1,81 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// nodes takes the place of JSON-RPC, and of checking each reply against its hash. A false one is an ErrBadReply.
+type nodes interface {
+	AskHeader(ctx context.Context, url, key string) (Header, error)
+	AskReceipts(ctx context.Context, url string, block common.Hash) (*Logs, []Batch, error)
+	Subscribe(url string, pushed func())
+}
+
+func (n *Node) header(ctx context.Context, key string) (Header, error) {
+	return sched.Host[nodes]().AskHeader(ctx, n.heads.url, key)
+}
+
+func (n *Node) headerAt(ctx context.Context, number uint64) (Header, error) {
+	return n.header(ctx, hexutil.EncodeUint64(number))
+}
+
+func (n *Node) Head(ctx context.Context) (Header, error) {
+	header, err := n.header(ctx, "latest")
+	if last := n.lastHead.Load(); err == nil && (last == nil || last.header != header) {
+		n.lastHead.Store(&decodedHead{header: header})
+		n.chain.headers.Add(header.Hash, header)
+		if tell := n.chain.onHead.Load(); tell != nil {
+			(*tell)(header)
+		}
+	}
+	return header, err
+}
+
+func (n *Node) Prompts(context.Context) <-chan struct{} {
+	prompts := latest.NewPrompt()
+	sched.Host[nodes]().Subscribe(n.heads.url, prompts.Send)
+	return prompts
+}
+
+func (n *Node) guessBelow(context.Context, uint64, int) []Header { return nil }
+
+func (c *Chain) FinalHeader(ctx context.Context, number uint64, final api.Block) (Header, error) {
+	header, err := c.Header(ctx, final.Hash)
+	for err == nil && header.Number > number {
+		header, err = c.Header(ctx, header.Parent)
+	}
+	return header, err
+}
+
+type simulatedReceipts struct {
+	logs    *Logs
+	batches []Batch
+}
+
+func (c *Chain) simulatedReceipts(ctx context.Context, header Header) (simulatedReceipts, error) {
+	return fromAny(ctx, c, header.Number, minReceiptsPatience, func(ctx context.Context, n *Node, _ func(time.Duration)) (r simulatedReceipts, err error) {
+		if r.logs, r.batches, err = sched.Host[nodes]().AskReceipts(ctx, n.heads.url, header.Hash); errors.Is(err, ErrBadReply) {
+			err = errFalse
+		}
+		return r, err
+	})
+}
+
+func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
+	r, err := c.simulatedReceipts(ctx, header)
+	return r.logs, err
+}
+
+func (c *Chain) Batches(ctx context.Context, header Header, _ common.Address) ([]Batch, error) {
+	r, err := c.simulatedReceipts(ctx, header)
+	return r.batches, err
+}

@@ -1,0 +1,232 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// storm is the faults of one run. None goes beyond what the promises allow.
+type storm struct {
+	over bool
+	// clusterTroubledUntil is when the last fault ends that may deny a quorum, or slow it.
+	clusterTroubledUntil time.Duration
+	// endsAt is when the last fault of any kind ends.
+	endsAt time.Duration
+}
+
+// A fault reports whether it could take place.
+type fault struct {
+	name  string
+	begin func(*world) bool
+}
+
+var (
+	clusterFaults = []fault{
+		{"crash", (*world).crash}, {"crash of all voters", (*world).crashAll}, {"old disk", (*world).oldDisk}, {"empty disk", (*world).emptyDisk},
+		{"pause", (*world).pause}, {"stalled clock", (*world).stallClock}, {"slow disk", (*world).slowDisk}, {"busy processor", (*world).busyProcessor},
+		{"partition", (*world).partition}, {"isolation", (*world).isolate}, {"slow link", (*world).slowLink},
+		{"messages lost, repeated and late", (*world).badWeather}, {"diverged state", (*world).spoilState},
+	}
+	nodeFaults = []fault{
+		{"validators cut off from a chain", (*world).cutFromChain}, {"node dies", (*world).nodeDies}, {"node restarts behind", (*world).nodeRestartsBehind},
+		{"nodes freeze", (*world).nodesFreeze}, {"node lags", (*world).nodeLags}, {"node serves a made-up branch", (*world).nodeForks},
+		{"node serves false receipts", (*world).nodeFalsifiesReceipts}, {"node lies about finality", (*world).nodeFalsifiesFinality},
+	}
+	chainFaults = []fault{
+		{"rollback", (*world).silentRollback}, {"announced rollback", (*world).announcedRollback}, {"forged message", (*world).forgery},
+		{"circular support", (*world).circle}, {"sound ring", (*world).ring}, {"chain ignores notices", (*world).ignoreNotices},
+		{"sound rival batch", (*world).soundRival}, {"invalid rival batch", (*world).invalidRival},
+		{"settlement reorganizes", (*world).reorganize}, {"settlement reorganizes, and a chain follows", (*world).reorganizeAndFollow},
+		{"halt", (*world).halt},
+	}
+)
+
+// beginStorm gives each seed its own mix of faults, and its own pace, so that the rare ones are not always drowned out.
+func (w *world) beginStorm() {
+	for _, kind := range [][]fault{clusterFaults, nodeFaults, chainFaults} {
+		mix := slices.DeleteFunc(slices.Clone(kind), func(fault) bool { return w.oneIn(2) })
+		pace := pick(w, 700*ms, 2*time.Second, 5*time.Second, 25*time.Second)
+		w.every(pace, func() {
+			if len(mix) > 0 && now() < stormLasts {
+				if f := pick(w, mix...); f.begin(w) {
+					w.count("fault: " + f.name)
+				}
+			}
+		})
+	}
+	w.every(10*time.Second, func() { m := w.anyMachine(); m.oldDisks = append(m.oldDisks, m.disk.copy()) })
+	sched.At(stormLasts, w.endStorm)
+}
+
+// lasting draws how long a fault lasts, and has it undone then. All are over soon after the storm.
+func (w *world) lasting(longest time.Duration, undo func()) time.Duration {
+	d := min(w.between(longest/10, longest), stormLasts+time.Second-now())
+	w.storm.endsAt = max(w.storm.endsAt, now()+d)
+	sched.At(d, undo)
+	return d
+}
+
+// troubling is lasting, for a fault of the cluster itself.
+func (w *world) troubling(longest time.Duration, undo func()) time.Duration {
+	d := w.lasting(longest, undo)
+	w.storm.clusterTroubledUntil = max(w.storm.clusterTroubledUntil, now()+d)
+	return d
+}
+
+func (w *world) anyMachine() *machine { return pick(w, w.machines...) }
+
+func (w *world) crash() bool { return w.anyMachine().crash() }
+
+func (m *machine) crash() bool {
+	if m.process == nil {
+		return false
+	}
+	if m.stop(); m.oneIn(2) {
+		m.closeStreams()
+	}
+	m.troubling(pick(m.world, 20*ms, 300*ms, 4*time.Second), m.start)
+	return true
+}
+
+func (w *world) crashAll() bool {
+	for _, m := range w.machines[:len(w.voters)] {
+		m.crash()
+	}
+	return true
+}
+
+func (w *world) oldDisk() bool {
+	m := w.anyMachine()
+	return m.swapDisk(pick(w, m.oldDisks...).copy())
+}
+
+func (w *world) emptyDisk() bool { return w.anyMachine().swapDisk(disk{}) }
+
+// swapDisk crashes a validator, and gives it another disk unless that would break the premise of durability:
+// another voter's disk must hold its records and its promise, and most voters must still have a log.
+func (m *machine) swapDisk(wrong disk) bool {
+	m.crash()
+	logs, recordsKept, promiseKept := 0, false, false
+	for _, other := range m.machines[:len(m.voters)] {
+		d := wrong
+		if other != m {
+			d = other.disk
+			recordsKept = recordsKept || d.last().Compare(m.disk.lastRecord()) >= 0
+			promiseKept = promiseKept || max(d.state.Promise, d.last().Term) >= m.disk.state.Promise
+		}
+		if d.log != nil {
+			logs++
+		}
+	}
+	if !recordsKept || !promiseKept || 2*logs <= len(m.voters) {
+		return false
+	}
+	m.note("%s gets a disk whose log ends at %v, in place of %v", m.name, wrong.last(), m.disk.last())
+	m.disk = wrong
+	return true
+}
+
+func (d disk) lastRecord() (at protocol.Position) {
+	if d.log == nil {
+		return at
+	}
+	at = d.log.Checkpoint.Position
+	for _, e := range d.log.Entries {
+		if protocol.RecordIn(e) != nil {
+			at = protocol.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		}
+	}
+	return at
+}
+
+func (w *world) pause() bool { return w.anyMachine().pause(false) }
+
+func (w *world) stallClock() bool { return w.anyMachine().pause(true) }
+
+func (m *machine) pause(stallClock bool) bool {
+	if m.process == nil || m.process.Paused() {
+		return false
+	}
+	d := m.troubling(pick(m.world, 300*ms, 3*time.Second, 12*time.Second), func() {})
+	m.note("%s is paused for %v; its clock stalls: %t", m.name, d, stallClock)
+	m.process.Pause(d, stallClock)
+	return true
+}
+
+func (w *world) slowDisk() bool {
+	m := w.anyMachine()
+	m.writeTime = w.between(10*ms, 500*ms)
+	w.note("%s writes in %v for %v", m.name, m.writeTime, w.troubling(4*time.Second, func() { m.writeTime = ms }))
+	return true
+}
+
+// busyProcessor has a validator's goroutines overtake each other.
+func (w *world) busyProcessor() bool {
+	m := w.anyMachine()
+	if p := m.process; p != nil {
+		p.Lateness = pick(w, ms, 20*ms, 200*ms)
+		w.note("%s's goroutines wake up to %v late for %v", m.name, p.Lateness, w.troubling(8*time.Second, func() { p.Lateness = 0 }))
+	}
+	return m.process != nil
+}
+
+func (w *world) slowLink() bool {
+	m := w.anyMachine()
+	m.linkDelay = pick(w, 10*ms, 60*ms, 200*ms)
+	w.note("%s's links take %v longer for %v", m.name, m.linkDelay, w.troubling(10*time.Second, func() { m.linkDelay = 0 }))
+	return true
+}
+
+func (w *world) badWeather() bool {
+	w.weather = weather{maxDelay: pick(w, ms, 5*ms, 40*ms), lost: pick(w, 0.001, 0.02, 0.2), repeated: 0.02}
+	w.note("messages have %+v for %v", w.weather, w.troubling(8*time.Second, func() { w.weather = calm }))
+	return true
+}
+
+// partition cuts some of a validator's links, one way or both.
+func (w *world) partition() bool {
+	m := w.anyMachine()
+	for _, other := range w.machines {
+		out, in := [2]*machine{m, other}, [2]*machine{other, m}
+		for _, link := range pick(w, [][][2]*machine{{out, in}, {out, in}, {out}, {in}, nil}...) {
+			if from, to := link[0], link[1]; from != to {
+				from.cutTo[to]++
+				w.note("%s cannot reach %s for %v", from.name, to.name, w.troubling(5*time.Second, func() { from.cutTo[to]-- }))
+			}
+		}
+	}
+	return len(w.machines) > 1
+}
+
+func (w *world) isolate() bool {
+	m := w.anyMachine()
+	if m.isolatedSince != never || m.voter && len(w.voters) == 1 {
+		return false
+	}
+	cut := func(change int, since time.Duration) {
+		for _, other := range w.machines {
+			m.cutTo[other] += change
+			other.cutTo[m] += change
+		}
+		m.isolatedSince = since
+	}
+	cut(+1, now())
+	w.note("%s is cut off from the others for %v", m.name, w.troubling(10*time.Second, func() { cut(-1, never) }))
+	return true
+}
+
+// spoilState spoils one validator's state while all is calm, and has it restarted later, as its operator is told to.
+func (w *world) spoilState() bool {
+	m := w.anyMachine()
+	if len(w.voters) < 3 || now() < w.storm.clusterTroubledUntil+2*time.Second || now() < 3*time.Second {
+		return false
+	}
+	m.process.After(0, m.diverge)
+	m.divergedAt, w.judge.calmUntilDivergence = now(), w.storm.clusterTroubledUntil
+	w.note("%s's state is spoiled", m.name)
+	w.lasting(6*time.Second, func() { m.crash() })
+	return true
+}

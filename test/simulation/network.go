@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"time"
+
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// stallTimeout is when a connection that carries nothing is given up.
+const stallTimeout = 5 * time.Second
+
+var (
+	errRefused = errors.New("connection refused")
+	errStalled = errors.New("the connection has stalled")
+)
+
+// weather is the state of all links. Between validators it is worse than any stream's: messages are repeated and overtaken.
+type weather struct {
+	maxDelay       time.Duration
+	lost, repeated float64
+}
+
+var calm = weather{maxDelay: ms}
+
+func (m *machine) delay() time.Duration {
+	return m.between(m.weather.maxDelay/10, m.weather.maxDelay) + m.linkDelay
+}
+
+func (m *machine) reaches(other *machine) bool { return m.cutTo[other] == 0 }
+
+func (m *machine) Listen(requests http.Handler, messages func(peer.Channel) *peer.Handler) {
+	m.requests, m.messages = requests, messages
+}
+
+func (m *machine) Send(name string, c peer.Channel, message []byte) {
+	to := m.named(name)
+	if !sched.Alive() || to.process == nil || !m.reaches(to) || m.random.Float64() < m.weather.lost {
+		return
+	}
+	deliver := func() {
+		if handler := to.handler(c); handler != nil {
+			handler.Receive(m.name, message)
+		}
+	}
+	if to.process.After(m.delay()+to.linkDelay, deliver); m.random.Float64() < m.weather.repeated {
+		to.process.After(m.between(0, 3*time.Second), deliver)
+	}
+}
+
+func (m *machine) handler(c peer.Channel) *peer.Handler {
+	if m.messages == nil {
+		return nil
+	}
+	return m.messages(c)
+}
+
+// closeStreams tells the others that a process has ended.
+func (m *machine) closeStreams() {
+	for _, other := range m.machines {
+		if other == m || other.process == nil || !m.reaches(other) {
+			continue
+		}
+		other.process.After(m.delay(), func() {
+			for _, c := range []peer.Channel{peer.Election, peer.Health} {
+				if handler := other.handler(c); handler != nil {
+					handler.Closed(m.name)
+				}
+			}
+		})
+	}
+}
+
+// RoundTrip carries a request to another validator.
+func (m *machine) RoundTrip(request *http.Request) (*http.Response, error) {
+	to, response := m.named(request.URL.Host), httptest.NewRecorder()
+	if request = request.WithContext(request.Context()); request.Body == nil {
+		request.Body = http.NoBody
+	}
+	var refused error
+	err := m.exchange(request.Context(), func() bool { return m.reaches(to) && to.reaches(m) }, func(reply func()) {
+		if to.requests == nil {
+			refused = errRefused
+			reply()
+			return
+		}
+		to.process.Go(func() {
+			to.requests.ServeHTTP(response, request.WithContext(context.Background()))
+			reply()
+		})
+	})
+	if err = errors.Join(err, refused); err != nil {
+		return nil, err
+	}
+	return response.Result(), nil
+}
+
+// exchange waits while a request goes out, is served, and its reply comes back. Either may be lost.
+func (m *machine) exchange(ctx context.Context, connected func() bool, serve func(reply func())) error {
+	if !sched.Alive() || ctx.Err() != nil {
+		return context.Canceled
+	}
+	process, replied := m.process, make(chan struct{})
+	passes := func() bool { return connected() && m.random.Float64() >= m.weather.lost/10 }
+	if passes() {
+		sched.At(m.delay(), func() {
+			serve(func() {
+				if passes() {
+					process.After(m.delay(), func() { sched.Close(replied) })
+				}
+			})
+		})
+	}
+	stalled := sched.NewTimer(stallTimeout)
+	defer stalled.Stop()
+	switch sched.Select(false, sched.From(replied), sched.From(ctx.Done()), sched.From(stalled.C)) {
+	case 0:
+		return nil
+	case 1:
+		return ctx.Err()
+	}
+	return errStalled
+}

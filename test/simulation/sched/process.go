@@ -1,0 +1,161 @@
+package sched
+
+import (
+	"fmt"
+	"iter"
+	"runtime/debug"
+	"slices"
+	"time"
+)
+
+// Process is one run of a program: goroutines that share a clock, and are paused and killed together.
+type Process struct {
+	// Host is the simulated machine, with its network and disk.
+	Host any
+	// Panicked is told of a panic in one of its goroutines.
+	Panicked func(report string)
+	// Lateness, unless zero, is the longest that a goroutine may have to wait for a processor.
+	Lateness time.Duration
+
+	tasks       []*task
+	dead        bool
+	pausedUntil time.Duration
+	// stalled is how far its clock is behind.
+	stalled time.Duration
+}
+
+// Host returns the running process's host.
+func Host[T any]() T { return current.Host.(T) }
+
+// Alive reports whether the running process is. One that has been killed still runs its deferred calls, and those must have no effect.
+func Alive() bool { return !current.dead }
+
+// After calls f in the process after a time, or when it next wakes, unless it has been killed. f must not wait.
+func (p *Process) After(d time.Duration, f func()) { schedule(&event{process: p, do: f}, d) }
+
+func (p *Process) call(e *event) {
+	switch {
+	case p != nil && p.dead:
+	case p != nil && p.Paused():
+		schedule(e, p.pausedUntil-elapsed)
+	default:
+		current = p
+		e.do()
+	}
+}
+
+// Pause stops the process for a time. Its clock may stand still too, as that of a suspended virtual machine does.
+func (p *Process) Pause(d time.Duration, stallClock bool) {
+	if p.Paused() {
+		return
+	}
+	if p.pausedUntil = elapsed + d; stallClock {
+		p.stalled += d
+	}
+}
+
+// Paused reports whether the process is paused.
+func (p *Process) Paused() bool { return elapsed < p.pausedUntil }
+
+// Stalled returns for how long its clock has stood still.
+func (p *Process) Stalled() time.Duration { return p.stalled }
+
+// Kill ends the process. Only a callback outside any process may call it.
+func (p *Process) Kill() {
+	p.dead = true
+	for len(p.tasks) > 0 {
+		t := p.tasks[0]
+		t.stopWaiting()
+		t.resume()
+	}
+	ready = slices.DeleteFunc(ready, func(t *task) bool { return t.process == p })
+	current = nil
+}
+
+// task is a goroutine.
+type task struct {
+	process *Process
+	do      func()
+	*coroutine
+	// cases are what it waits for, and chosen is the one that has happened.
+	cases  []Case
+	chosen int
+}
+
+// Go is the go statement.
+func Go(f func()) { current.Go(f) }
+
+// Go starts a goroutine in the process.
+func (p *Process) Go(f func()) {
+	if !p.dead {
+		t := &task{process: p, do: f}
+		p.tasks = append(p.tasks, t)
+		t.wake()
+	}
+}
+
+func (t *task) wake() {
+	if p := t.process; p.Lateness > 0 && random.IntN(4) == 0 {
+		p.After(N(p.Lateness), t.resume)
+	} else {
+		ready = append(ready, t)
+	}
+}
+
+func (t *task) run() {
+	if t.process.Paused() {
+		t.process.After(0, func() { ready = append(ready, t) })
+	} else {
+		t.resume()
+	}
+}
+
+func (t *task) resume() {
+	if t.coroutine == nil {
+		t.coroutine = takeCoroutine()
+	}
+	current, running = t.process, t
+	t.next()
+	running = nil
+}
+
+// killed is the panic that unwinds a goroutine of a dead process.
+type killed struct{}
+
+func (t *task) live() {
+	p := t.process
+	defer func() {
+		k := slices.Index(p.tasks, t)
+		p.tasks = slices.Delete(p.tasks, k, k+1)
+		if cause := recover(); cause != nil && !p.dead {
+			p.Panicked(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
+		}
+	}()
+	if !p.dead {
+		t.do()
+	}
+}
+
+// coroutine runs one task after another, which spares each the growing of a stack.
+type coroutine struct {
+	next  func() (struct{}, bool)
+	yield func(struct{}) bool
+}
+
+var idle []*coroutine
+
+func takeCoroutine() *coroutine {
+	if last := len(idle) - 1; last >= 0 {
+		c := idle[last]
+		idle = idle[:last]
+		return c
+	}
+	c := new(coroutine)
+	c.next, _ = iter.Pull(func(yield func(struct{}) bool) {
+		for c.yield = yield; ; yield(struct{}{}) {
+			running.live()
+			idle = append(idle, c)
+		}
+	})
+	return c
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The simulation is a program of its own, for it needs the overlay. It has one thread, and so no use for the race detector.
+func TestSimulation(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "simulate")
+	build := exec.Command("go", "run", "./test/simulation/build", "-o", program)
+	build.Dir = "../.."
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	run := func(t *testing.T, args ...string) []byte {
+		output, err := exec.Command(program, args...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v\n%s", err, output[max(0, len(output)-8<<10):])
+		}
+		return output
+	}
+
+	t.Run("clusters keep every promise", func(t *testing.T) {
+		report := string(run(t, "-seeds", "200", "-cores", fmt.Sprint(min(8, runtime.NumCPU()))))
+		t.Log("\n" + report)
+		wanted := []string{
+			"answer: valid, finalized", "answer: invalid, rolled-back", "answer: retry, no-quorum", "notice: cycle", "notice: settlement-conflict",
+			"path: a halt is acknowledged", "path: a checkpoint is written", "path: all must stop", "fault: write cut short",
+		}
+		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults) {
+			wanted = append(wanted, "fault: "+f.name)
+		}
+		for _, what := range wanted {
+			if !regexp.MustCompile(`\d\d  ` + regexp.QuoteMeta(what) + "\n").MatchString(report) {
+				t.Errorf("%q happened fewer than ten times, which shows too little", what)
+			}
+		}
+	})
+
+	t.Run("a seed gives the same trace twice", func(t *testing.T) {
+		for seed := range 8 {
+			first, second := run(t, "-v", "-seed", fmt.Sprint(seed)), run(t, "-v", "-seed", fmt.Sprint(seed))
+			if !bytes.Equal(first, second) || !strings.Contains(string(first), "the end, after") {
+				t.Errorf("seed %d gave two traces", seed)
+			}
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+const (
+	ms = time.Millisecond
+	// Faults are drawn for stormLasts. The run then goes on until the cluster has recovered, and for runLasts at least.
+	stormLasts = 50 * time.Second
+	runLasts   = 60 * time.Second
+	never      = time.Duration(1 << 62)
+)
+
+// world is one simulation. All that happens in it follows from its seed.
+type world struct {
+	seed   uint64
+	random *rand.Rand
+	trace  io.Writer // nil for none
+	result *result
+
+	truth
+	machines []*machine
+	voters   []config.Voter
+	weather  weather
+	storm    storm
+	judge    judge
+}
+
+// now is the true time.
+func now() time.Duration { return sched.Elapsed() }
+
+func simulate(seed uint64, trace io.Writer) *result {
+	w := &world{seed: seed, random: sched.Begin(seed), trace: trace, result: newResult(), weather: calm}
+	w.foundChains()
+	w.foundCluster()
+	w.beginStorm()
+	w.every(60*ms, w.askSomething)
+	w.every(250*ms, w.judgeCascades)
+	sched.Run()
+	w.note("the end, after %d events", sched.Events())
+	if w.result.Seeds, w.result.Simulated = 1, now(); len(w.result.Violations) > 0 && trace != nil {
+		w.showStatuses()
+	}
+	for _, m := range w.machines {
+		if m.process != nil {
+			m.process.Kill()
+		}
+	}
+	return w.result
+}
+
+func (w *world) note(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%8.4f %s\n", now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) count(what string) { w.result.Counts[what]++ }
+
+// violate ends the run, because a promise is broken.
+func (w *world) violate(promise, format string, args ...any) {
+	if w.result.Violations[w.seed] == "" {
+		w.result.Violations[w.seed] = fmt.Sprintf("%s at %.4f: %s", promise, now().Seconds(), fmt.Sprintf(format, args...))
+		sched.Stop()
+	}
+}
+
+// every calls f again and again, about that often.
+func (w *world) every(pace time.Duration, f func()) {
+	sched.At(w.between(pace/2, 3*pace/2), func() { f(); w.every(pace, f) })
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
+
+func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
