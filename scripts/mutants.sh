@@ -67,7 +67,7 @@ mutant 'A trial looks only at the rival' dispute.go 'n <= supposed.Posted;' 'n <
 mutant 'A sound block may rest on a disputed one' dispute.go 'c.pending() && c.Posted < c.Heads[api.CrossUnsafe]' 'false'
 mutant 'Rivals tried together are skipped together' dispute.go 'len(r.Rivals) == 1 ||' 'true ||'
 mutant 'A chain is told to rebuild on an unproven block' rebuild.go 'min(c.Sound, c.Posted)' 'c.Posted'
-mutant 'A disputed block refutes' refutation.go 'source.disputes(height) || ' ''
+mutant 'A disputed block refutes' refutation.go 'source.disputes(height) && !allLack' 'false && allLack'
 mutant 'A block with a stand-in refutes' refutation.go ' || source.hasStandIn(height)' ''
 mutant 'A disputed block is vouched for' cut.go ', s.chains[i].undisputed()' ''
 mutant 'An order outlives its settled head' batches.go 'c.reviewOwed()' ''

@@ -46,3 +46,11 @@ func TestARevokedKeyStaysRevoked(t *testing.T) {
 		t.Errorf("the keys are %+v", restored.Keys())
 	}
 }
+
+func TestAKeyChangesTheFingerprint(t *testing.T) {
+	before, _ := new(safety.State).Apply(&safety.Network{Chains: []safety.ChainSpec{{ID: message.ChainIDFromUint64(901)}}})
+	after, err := before.Apply(&safety.IssueKey{Name: "entry", Hash: common.Hash{1}})
+	if err != nil || after.Fingerprint() == before.Fingerprint() {
+		t.Errorf("a validator with a key that the others lack would go unnoticed (%v)", err)
+	}
+}

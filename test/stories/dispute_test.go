@@ -209,3 +209,16 @@ func TestJunkThatExtendsItsChainStopsNoOther(t *testing.T) {
 	v.shows("finalized", a1, b1)
 	v.disputes(n.A, true)
 }
+
+// Belay never saw the block that B consumed from, and cannot read B again to refute it. C's block was once valid all that time.
+func TestNothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome(t *testing.T) {
+	n, v := alone(t)
+	unseen := n.A.Head().Child(hello)
+	b1 := n.B.Add(consume(unseen.Message(0)))
+	c1 := n.C.Add(consume(b1.Message(0)))
+	v.says(c1.Message(0), "valid local-unsafe")
+
+	v.endpoints[n.B].Hold(chaintest.Receipts)
+	v.shows("cross-unsafe", n.A.Add(emit("another")))
+	v.withholds(c1.Message(0))
+}
