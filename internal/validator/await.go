@@ -34,8 +34,8 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 	state := v.replica.Load().State
 	var doubtOver <-chan time.Time
 	if doubted := int64(len(indexesOf(last, api.Reason.Unsure))); doubted > 0 {
-		doubtOver = time.After(max(minDoubtPause, pausePerDoubted*time.Duration(v.waiting.doubted.Add(doubted))))
-		defer v.waiting.doubted.Add(-doubted)
+		doubtOver = time.After(v.waiting.doubt(questions[0].Keyed, doubted))
+		defer v.waiting.doubt(questions[0].Keyed, -doubted)
 	}
 	unindexed := indexesOf(last, func(r api.Reason) bool { return r == api.ReasonNotIndexed || r == api.ReasonFetching })
 	sure := indexesOf(last, func(r api.Reason) bool { return !r.Unsure() })
@@ -162,8 +162,18 @@ func topicsOf(state *safety.State, questions []rpc.Question, last []api.Answer) 
 type waiting struct {
 	mu      sync.Mutex
 	waiters map[topic]map[latest.Prompt]struct{}
-	// doubted counts the held checks that this validator is unsure of.
-	doubted atomic.Int64
+	// These count the held checks that this validator is unsure of. Those with a key
+	// are counted apart, so that the public cannot lengthen their pause.
+	doubtedKeyed, doubtedPublic atomic.Int64
+}
+
+// doubt adds to the count of held checks in doubt, and returns the pause after which they are made again.
+func (w *waiting) doubt(keyed bool, checks int64) time.Duration {
+	doubted := &w.doubtedPublic
+	if keyed {
+		doubted = &w.doubtedKeyed
+	}
+	return max(minDoubtPause, pausePerDoubted*time.Duration(doubted.Add(checks)))
 }
 
 func (w *waiting) subscribe(wake latest.Prompt, topics map[topic]struct{}) (unsubscribe func()) {

@@ -15,7 +15,7 @@ type queue struct {
 	cores float64
 	// paidUntil is when the class will have earned all that it has spent. A turn is due unless that is in the future.
 	paidUntil time.Time
-	// level is what the lane that was served last had spent. A lane that was idle starts from there, so it cannot save up.
+	// level is about what the lane that was served last had spent. A lane that was idle starts from there, so it cannot save up.
 	level time.Duration
 	// active has the lanes in which turns wait, and waiting counts those turns.
 	active  laneHeap
@@ -35,6 +35,8 @@ type turn struct {
 	since   time.Time
 	granted chan struct{}
 	lane    *lane
+	// first is set if its lane was idle, and started from the queue's level.
+	first bool
 	// place is nil once the turn has been granted.
 	place *list.Element
 }
@@ -49,7 +51,7 @@ func (q *queue) join(l *lane, price time.Duration, now time.Time) *turn {
 		q.charge(l, price, now)
 		return nil
 	}
-	t := &turn{price: price, since: now, granted: make(chan struct{}), lane: l}
+	t := &turn{price: price, since: now, granted: make(chan struct{}), lane: l, first: l.turns.Len() == 0 && l.spent == q.level}
 	if t.place = l.turns.PushBack(t); l.turns.Len() == 1 {
 		heap.Push(&q.active, l)
 	}
@@ -65,7 +67,10 @@ func (q *queue) next(now time.Time) *turn {
 	l := q.active[0]
 	t := l.turns.Front().Value.(*turn)
 	q.leave(t)
-	q.level = max(q.level, l.spent)
+	if q.level = max(q.level, l.spent); t.first {
+		// Or a stream of new addresses would hold the level still, and always go before those who wait.
+		q.level += t.price / time.Duration(len(q.active)+1)
+	}
 	q.charge(l, t.price, now)
 	return t
 }
