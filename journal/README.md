@@ -24,6 +24,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.
 - [Checks that wait](waiting.md): holding one check without holding up its batch.
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
+- [A second round of attacks](second-attacks.md): what a stranger to the defences got past them, and what still does.
 
 ## Following the chains
 
