@@ -13,7 +13,8 @@ build:
 demo: build
 	bin/meridian up
 
-test: needs lint examples/viem/node_modules contracts/node_modules
+test: needs lint examples/viem/node_modules contracts/node_modules clients/typescript/dist
+	npm test --prefix clients/typescript
 	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
 	go -C tools/image test ./...
 	spec/check.sh --quick
@@ -70,6 +71,9 @@ model: needs
 
 %/node_modules: %/package-lock.json | needs
 	npm ci --prefix $(@D) --no-audit --no-fund
+
+clients/typescript/dist: clients/typescript/node_modules FORCE
+	npm run build --prefix $(@D)
 
 # The micro-benchmarks, then peak, one validator's capacity, and its return. They need about 24 cores.
 bench: build

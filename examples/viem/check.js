@@ -1,50 +1,40 @@
-// Checks a transaction's first log with viem, and checks it again after each notice.
+// Checks a transaction's first log with viem, and asks whether its chain could seal a block that consumes it.
+// It asks both again after each notice. `make clients/typescript/dist` builds the client that it imports.
 //
-//   node check.js ws://VALIDATOR:9650 http://CHAIN:8545 TRANSACTION_HASH
-import { concat, createClient, createPublicClient, http, keccak256, toHex, webSocket } from 'viem'
+//   BELAY_KEY=... node check.js http://VALIDATOR:9650,http://ANOTHER:9650 http://CHAIN:8545 TRANSACTION_HASH
+import { createPublicClient, http } from 'viem'
+import { belayActions, toMessage } from '../../clients/typescript/dist/src/index.js'
 
-const [belayURL, chainURL, hash] = process.argv.slice(2)
-const belay = createClient({ transport: webSocket(belayURL) })
-const chain = createPublicClient({ transport: http(chainURL) })
+const [belayURLs, chainURL, hash] = process.argv.slice(2)
+const client = createPublicClient({ transport: http(chainURL) }).extend(belayActions(belayURLs.split(','), { key: process.env.BELAY_KEY }))
 
-const [log] = (await chain.getTransactionReceipt({ hash })).logs
-const { timestamp } = await chain.getBlock({ blockHash: log.blockHash })
-const message = {
-  identifier: {
-    origin: log.address,
-    blockNumber: toHex(log.blockNumber),
-    logIndex: toHex(log.logIndex),
-    timestamp: toHex(timestamp),
-    chainID: toHex(await chain.getChainId()),
-  },
-  payloadHash: keccak256(concat([...log.topics, log.data])),
+const chainID = BigInt(await client.getChainId())
+const [log] = (await client.getTransactionReceipt({ hash })).logs
+const { timestamp } = await client.getBlock({ blockHash: log.blockHash })
+const messages = [toMessage(log, { chainID, timestamp })]
+
+async function check() {
+  const executing = { chainID, timestamp: timestamp + 1n }
+  const answer = await client.check({ messages, minLevel: 'cross-unsafe', executing, waitMs: 30_000 })
+  console.log(answer.verdict, answer.level ?? answer.reason ?? answer.error.message)
+  return answer
 }
 
-// Retry claims nothing, so ask again.
-async function check() {
-  const executing = { timestamp: toHex(timestamp + 1n) }
-  for (let attempt = 1; ; attempt++) {
-    const answer = await belay.request({ method: 'belay_check', params: [{ messages: [message], minLevel: 'cross-unsafe', executing }] })
-    if (answer.verdict !== 'retry' || attempt === 100) {
-      console.log(answer.verdict, answer.level ?? answer.reason)
-      return answer
-    }
-    await new Promise((resolve) => setTimeout(resolve, 100))
-  }
+async function beforeSeal(notice) {
+  const onBranch = async (block) => (await client.getBlock({ blockNumber: block.number })).hash === block.hash
+  const decision = await client.beforeSeal({ chainID, sources: [chainID], notice, onBranch, timeoutMs: 10_000 })
+  console.log('a sequencer would', decision.action)
 }
 
 const answer = await check()
 if (answer.verdict !== 'valid') process.exit(1)
+await beforeSeal(answer.notice)
 
-// After a reconnection viem subscribes again from the first cursor, so notices may repeat.
-let latest = BigInt(answer.notice)
-await belay.transport.subscribe({
-  params: ['notices', answer.notice],
-  async onData({ result: notice }) {
-    if (BigInt(notice.number) <= latest) return
-    latest = BigInt(notice.number)
-    console.log(`notice ${latest}: ${notice.cause} touches chains`, notice.chains.map((fall) => BigInt(fall.chainID)).join(' '))
+await client.followNotices({
+  after: answer.notice,
+  async onNotice({ number, cause, chains }) {
+    console.log(`notice ${number}: ${cause} touches chains`, chains.map((fall) => fall.chainID).join(' '))
     await check()
+    await beforeSeal(answer.notice)
   },
-  onError: (error) => console.error(error.message),
 })

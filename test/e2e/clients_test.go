@@ -20,20 +20,22 @@ func TestRealClients(t *testing.T) {
 	h := n.relay("hello")
 	m := h.relayed.messages[1]
 
-	viem := start(t, exec.Command("node", moduleRoot+"/examples/viem/check.js", "ws://"+n.validator(0), n.two.httpURL(), h.relayed.transactions[0].Hex()))
+	// Nothing listens at the first address, so the TypeScript client must turn to the others.
+	validators := fmt.Sprintf("http://%s,http://%s,http://%s", n.validator(98), n.validator(0), n.validator(1))
+	viem := start(t, exec.Command("node", moduleRoot+"/examples/viem/check.js", validators, n.two.httpURL(), h.relayed.transactions[0].Hex()))
 	overHTTP, overWebSocket := sure(rpc.Dial("http://"+n.validator(1))), sure(rpc.Dial("ws://"+n.validator(2)))
 	defer overWebSocket.Close()
 	notices := make(chan api.Notice, 1)
 	subscription := sure(overWebSocket.Subscribe(t.Context(), "belay", notices, "notices", "0x0"))
 	defer subscription.Unsubscribe()
 
-	viem.says(t, "valid cross-unsafe")
+	viem.says(t, "valid cross-unsafe a sequencer would seal")
 	n.wantVerdict(overHTTP, m, api.Valid, 0)
 	n.wantVerdict(overWebSocket, m, api.Valid, 0)
 
 	n.one.rewind(n.one.genesis)
 
-	viem.says(t, "valid cross-unsafe notice 1: rollback touches chains 901 902 903 invalid invalid-block")
+	viem.says(t, "notice 1: rollback touches chains 901 902 903 invalid invalid-block a sequencer would rebuild")
 	select {
 	case notice := <-notices:
 		wantNotice(t, notice, api.CauseRollback, fall(n.one, h.sent, block{Block: n.one.genesis}),

@@ -1,0 +1,149 @@
+// Failover. Any validator's answer is as good as another's, so the first definite one wins.
+import { RpcRequestError } from 'viem'
+import { codeOf, definite, encodeRequest } from './wire.js'
+
+export type Options = {
+  /** A sequencer's or a gateway's key, from `belay keys issue`. */
+  key?: string
+  /** The index of the validator to ask first, modulo their number. Give each process its own. */
+  preferred?: number
+  /** How long one request waits for one validator. The default is 2 s. Others are asked long before it passes. */
+  timeoutMs?: number
+}
+
+type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number }
+
+/** What one validator made of a request: a result or an error. */
+export type Reply = { from: Validator; result?: any; error?: Error }
+
+const minHedgeMs = 20
+const maxHedgeMs = 1000
+/** After one failure or one slow reply, a validator is asked last for this long. */
+const distrustMs = 1000
+/** What three validators cannot say, twelve seldom can, and asking all would multiply the load. */
+const maxDoubts = 3
+// A hedge costs hedgePrice, and each request earns 1. A hedge that cannot be paid for waits unpaidMs longer.
+// Otherwise validators that all slow down together would be sent every request several times.
+const hedgePrice = 10
+const maxHedgeDebt = 32 * hedgePrice
+const unpaidMs = 250
+
+const doubts = ['unconfirmed', 'not-indexed']
+const unfitness = ['no-quorum', 'overloaded']
+
+/** Reports whether another validator might do better. */
+export function unsure({ result, error }: Reply): boolean {
+  return error ? !definite(error) : doubts.includes(result?.reason) || unfitness.includes(result?.reason)
+}
+
+/** Ranks unsure replies: a validator's reason says more than its refusal, and that more than a broken connection. */
+function worth(reply?: Reply): number {
+  return !reply ? -1 : !reply.error ? 2 : codeOf(reply.error) === undefined ? 0 : 1
+}
+
+export class Cluster {
+  /** The preferred one comes first. */
+  readonly validators: Validator[]
+  readonly headers: Record<string, string>
+  readonly timeoutMs: number
+  #usualMs = 0
+  #hedgeDebt = 0
+
+  constructor(urls: string[], { key, preferred = 0, timeoutMs = 2000 }: Options = {}) {
+    if (urls.length === 0 || !urls.every((url) => /^https?:\/\/./.test(url))) {
+      throw new Error('belay: give each validator as http://host:port or https://host:port')
+    }
+    this.validators = urls.map((_, i) => ({ url: urls.at((preferred + i) % urls.length)!, distrustedUntilMs: 0, lastTookMs: 100 }))
+    this.headers = key ? { Authorization: `Bearer ${key}` } : {}
+    this.timeoutMs = timeoutMs
+  }
+
+  /** Returns a method's result, or throws. The method must be safe to repeat. */
+  async call(method: string, params: unknown = []): Promise<unknown> {
+    const { result, error } = await this.race(method, params)
+    if (error) throw error
+    return result
+  }
+
+  /** Asks one validator after another, without giving up on the earlier ones, until one is sure or all have had their turn. */
+  async race(method: string, params: unknown): Promise<Reply> {
+    const body = encodeRequest(method, params)
+    const distrusted = (v: Validator) => Number(v.distrustedUntilMs > performance.now())
+    const unasked = [...this.validators].sort((a, b) => distrusted(a) - distrusted(b))
+    const pending = new Map<Validator, Promise<Reply>>()
+    let best: Reply | undefined
+    let doubted = 0
+    this.#hedgeDebt = Math.max(0, this.#hedgeDebt - 1)
+    while (unasked.length > 0 || pending.size > 0) {
+      const next = unasked.shift()
+      if (next) pending.set(next, this.#timed(next, body))
+      const reply = await within(this.#silenceMs(unasked, [...pending.keys()], best), Promise.race(pending.values()))
+      if (!reply) {
+        for (const silent of pending.keys()) distrust(silent)
+        if (unasked.length === 0 && worth(best) > 0) break
+        this.#hedgeDebt = Math.min(this.#hedgeDebt + hedgePrice, maxHedgeDebt + hedgePrice)
+        continue
+      }
+      if (!unsure(reply)) return reply
+      pending.delete(reply.from)
+      if (worth(reply) > worth(best)) best = reply
+      if (doubts.includes(reply.result?.reason) && ++doubted === maxDoubts) unasked.length = 0
+    }
+    return best!
+  }
+
+  /** Says how long a race waits for its next reply, before it asks another validator or gives up on the stragglers. */
+  #silenceMs(unasked: Validator[], pending: Validator[], best?: Reply): number {
+    const hedgeMs = this.#hedgeMs()
+    if (unasked.length > 0) return hedgeMs + (this.#hedgeDebt < maxHedgeDebt ? 0 : unpaidMs)
+    if (worth(best) > 0) return hedgeMs + 2 * Math.max(...pending.map((v) => v.lastTookMs))
+    return this.timeoutMs
+  }
+
+  #hedgeMs(): number {
+    return Math.min(Math.max(3 * this.#usualMs, minHedgeMs), maxHedgeMs)
+  }
+
+  /** Is `ask`, and learns how long a reply should take. One stall must not leave the client patient for long. */
+  async #timed(validator: Validator, body: string): Promise<Reply> {
+    const began = performance.now()
+    const reply = await this.ask(validator, body, this.timeoutMs)
+    if (worth(reply) > 0) {
+      validator.lastTookMs = performance.now() - began
+      this.#usualMs += (Math.min(validator.lastTookMs, 2 * this.#hedgeMs()) - this.#usualMs) / 8
+    }
+    return reply
+  }
+
+  /** Puts a request to one validator. It never throws. */
+  async ask(from: Validator, body: string, timeoutMs: number): Promise<Reply> {
+    const reply = await this.#post(from.url, body, timeoutMs).then(
+      (result): Reply => ({ from, result }),
+      (error): Reply => ({ from, error }),
+    )
+    // A doubt concerns one chain or block, and says little about the validator.
+    if (unsure(reply) && !doubts.includes(reply.result?.reason)) distrust(from)
+    return reply
+  }
+
+  async #post(url: string, body: string, timeoutMs: number): Promise<unknown> {
+    const headers = { 'Content-Type': 'application/json', ...this.headers }
+    const response = await fetch(url, { method: 'POST', headers, body, signal: AbortSignal.timeout(Math.ceil(timeoutMs)) })
+    const { result, error } = (await response.json().catch(() => null)) ?? {}
+    // An overloaded validator sends its error with status 503.
+    if (error && (response.ok || response.status === 503)) throw new RpcRequestError({ body: JSON.parse(body), error, url })
+    if (!response.ok || result === undefined) throw new Error(`belay: ${new URL(url).host} gave HTTP ${response.status} and no result`)
+    return result
+  }
+}
+
+function distrust(validator: Validator) {
+  validator.distrustedUntilMs = performance.now() + distrustMs
+}
+
+/** Gives a promise's value, or undefined if that takes too long. */
+export function within<T>(ms: number, promise: Promise<T>): Promise<T | undefined> {
+  let timer: NodeJS.Timeout
+  const late = new Promise<undefined>((resolve) => (timer = setTimeout(() => resolve(undefined), ms)))
+  return Promise.race([promise, late]).finally(() => clearTimeout(timer))
+}

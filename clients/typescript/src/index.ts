@@ -1,0 +1,52 @@
+// A viem client for a cluster of Belay's validators. It fails closed: where it has no answer,
+// it gives the verdict retry, and tells a sequencer to leave messages out.
+import { createClient, createTransport, type EIP1193RequestFn, type Transport } from 'viem'
+import { check } from './check.js'
+import { Cluster, type Options } from './cluster.js'
+import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
+import { announceRewind, beforeSeal, type Draft, gate, type Rewind } from './seal.js'
+import { type Check, decode, type Notice } from './wire.js'
+
+export { toMessage } from './wire.js'
+export type { Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
+export type { Decision, Draft, Rewind } from './seal.js'
+export type { FollowNotices, FollowRebuilds, Options }
+
+/** Belay's actions, for `extend` on any viem client. They go to the validators at `urls`, and not through that client's transport. */
+export function belayActions(urls: string[], options?: Options) {
+  const cluster = new Cluster(urls, options)
+  return () => actions(cluster)
+}
+
+/** A viem client with Belay's actions. Its `request` calls any other method of the API, with the same failover. */
+export function createBelayClient(urls: string[], options?: Options) {
+  const cluster = new Cluster(urls, options)
+  const request = (({ method, params }) => cluster.call(method, params)) as EIP1193RequestFn
+  const transport: Transport = () => createTransport({ key: 'belay', name: 'Belay', type: 'belay', request, retryCount: 0 })
+  return createClient({ transport }).extend(() => actions(cluster))
+}
+
+function actions(cluster: Cluster) {
+  return {
+    /** Asks whether messages may be included. It throws only if a validator refuses the request's shape. */
+    check: (question: Check) => check(cluster, question),
+    /** The one call that a sequencer makes before it seals a block. It never throws. */
+    beforeSeal: (draft: Draft) => beforeSeal(cluster, draft),
+    /** Returns what `beforeSeal` interprets. */
+    getGate: ({ chainID, sources }: { chainID: bigint; sources?: bigint[] }) => gate(cluster, chainID, sources),
+    /** Tells Belay that the sequencer has dropped some blocks. It needs that chain's key. */
+    announceRewind: (rewind: Rewind) => announceRewind(cluster, rewind),
+    /** Returns the next few notices after a number. There are more until it returns none. */
+    getNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_notices', [after])),
+    /**
+     * Calls `onNotice` with every notice after a number: in order, once each, and one at a time, whichever validators
+     * come and go. It returns when the signal aborts. It throws if the handler does, or if the cursor is too old.
+     */
+    followNotices: (following: FollowNotices) => followNotices(cluster, following),
+    /**
+     * Calls `onRebuild` with each rebuild that a chain is told to do, starting with any that it owes now. It needs no cursor.
+     * One that was obeyed may come again, so rewind only if `firstReplaced` is still on the branch.
+     */
+    followRebuilds: (following: FollowRebuilds) => followRebuilds(cluster, following),
+  }
+}

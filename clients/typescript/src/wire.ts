@@ -1,0 +1,86 @@
+// Belay's types, as docs/api.md describes them. Every quantity is a bigint here, and 0x-hex on the wire.
+import { type Address, concat, type Hash, type Hex, keccak256, RpcRequestError, toHex } from 'viem'
+
+export type Level = 'local-unsafe' | 'cross-unsafe' | 'cross-safe' | 'finalized'
+export type Block = { number: bigint; hash: Hash }
+export type ChainBlock = { chainID: bigint; block: Block }
+
+export type Message = {
+  identifier: { origin: Address; blockNumber: bigint; logIndex: bigint; timestamp: bigint; chainID: bigint }
+  payloadHash: Hash
+}
+
+export type Check = ({ messages: Message[] } | { accessList: Hash[] }) & {
+  minLevel: Level
+  /** Where and when the messages would be consumed, and for how many more seconds they must stay unexpired. */
+  executing: { chainID?: bigint; timestamp: bigint; timeout?: bigint }
+  /** How long to wait for valid or invalid, before saying retry. */
+  waitMs?: number
+}
+
+/** A retry has an error in place of a reason if no validator answered. */
+export type Answer =
+  | { verdict: 'valid'; level: Level; notice: bigint }
+  | { verdict: 'invalid'; reason: string }
+  | { verdict: 'retry'; reason?: string; error?: Error }
+
+export type Rebuild = { firstReplaced: Block; rebuildOn: Block; notice: bigint }
+/** A halt with no chain covers them all. */
+export type Halt = { number: bigint; chainID?: bigint; by: string; at: string; reason: string }
+export type Gate = { notice: bigint; sourcesNotice: bigint; halts: Halt[]; rebuild: Rebuild | null }
+
+/** What a notice does to one chain. The blocks are null if only a level fell. */
+export type Fall = {
+  chainID: bigint
+  firstReplaced: Block | null
+  lastReplaced: Block | null
+  rebuildOn: Block | null
+  via?: ChainBlock
+  messagesLost: bigint
+  old: Record<Level, Block | null>
+  new: Record<Level, Block | null>
+}
+
+export type Notice = {
+  number: bigint
+  time?: string
+  cause: 'rollback' | 'invalid-message' | 'cycle' | 'settlement-conflict' | 'settlement-reorg' | 'abandoned'
+  fault: ChainBlock
+  ring?: ChainBlock[]
+  chains: Fall[] | null
+}
+
+/** Names a log, as viem gives it, as a message. The timestamp is its block's. */
+export function toMessage(
+  log: { address: Address; blockNumber: bigint; logIndex: number; topics: Hex[]; data: Hex },
+  { chainID, timestamp }: { chainID: bigint; timestamp: bigint },
+): Message {
+  return {
+    identifier: { origin: log.address, blockNumber: log.blockNumber, logIndex: BigInt(log.logIndex), timestamp, chainID },
+    payloadHash: keccak256(concat([...log.topics, log.data])),
+  }
+}
+
+export function encodeRequest(method: string, params: unknown): string {
+  return JSON.stringify({ jsonrpc: '2.0', id: 0, method, params }, (_, value) => (typeof value === 'bigint' ? toHex(value) : value))
+}
+
+const quantities = new Set(['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost'])
+
+/** Turns a result into one of the types above. */
+export function decode<T>(result: unknown): T {
+  return JSON.parse(JSON.stringify(result), (key, value) => (quantities.has(key) ? BigInt(value) : value))
+}
+
+export const codes = { retry: -321401, internal: -32603, cursorTooOld: -32010 }
+
+/** Returns the code with which a validator refused a request, if that is what the error is. */
+export function codeOf(error: unknown): number | undefined {
+  return error instanceof RpcRequestError ? error.code : undefined
+}
+
+/** Reports whether every validator would give the same error. */
+export function definite(error: unknown): boolean {
+  const code = codeOf(error)
+  return code !== undefined && code !== codes.retry && code !== codes.internal
+}

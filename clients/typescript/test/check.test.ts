@@ -1,0 +1,68 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { createPublicClient, custom } from 'viem'
+import { belayActions, type Check, createBelayClient } from '../src/index.js'
+import { cluster, hash, refuses, says, type Script, silent } from './validator.js'
+
+const question: Check = { accessList: [hash(1)], minLevel: 'cross-unsafe', executing: { timestamp: 1n } }
+const valid = { verdict: 'valid', level: 'cross-safe', notice: '0x2' }
+const retry = (reason: string) => ({ verdict: 'retry', reason })
+// A client that waited for one of these would outlast its test.
+const forever = 600_000
+const bounded = { timeout: 60_000 }
+
+const ailments: Record<string, Script> = {
+  'is silent': silent,
+  'has no quorum': says(retry('no-quorum')),
+  'is unsure': says(retry('unconfirmed')),
+  'is overloaded': refuses(-321401, 503),
+  'is behind a broken proxy': () => ({ status: 502 }),
+}
+for (const [ailment, script] of Object.entries(ailments)) {
+  test(`a check goes on past a dead validator, and one that ${ailment}`, bounded, async (t) => {
+    const { urls, validators } = await cluster(t, silent, script, says(valid))
+    validators[0].stop()
+    // An unsure validator's answer stands once the others have had a while, so a starved machine needs the wait.
+    const answer = await createBelayClient(urls, { timeoutMs: forever }).check({ ...question, waitMs: forever })
+    assert.deepEqual(answer, { ...valid, notice: 2n })
+    assert.ok(validators[2].asked.some(({ params }) => params[0].wait === undefined))
+  })
+}
+
+test('a silent validator does not hold up a retry', bounded, async (t) => {
+  const { urls } = await cluster(t, says(retry('unconfirmed')), silent)
+  assert.deepEqual(await createBelayClient(urls, { timeoutMs: forever }).check(question), retry('unconfirmed'))
+})
+
+test('with no answer, or no verdict in it, a check is retry', async (t) => {
+  for (const script of [silent, refuses(-321401), says({}), says(null)]) {
+    const answer = await createBelayClient((await cluster(t, script, script)).urls, { timeoutMs: 100 }).check(question)
+    assert.ok(answer.verdict === 'retry' && answer.error instanceof Error)
+  }
+})
+
+test('a check that waits is held by a validator, and by another if that one stops', bounded, async (t) => {
+  let stopped = false
+  const stops: Script = ({ params }) => ((stopped ||= 'wait' in params[0]) ? undefined : { result: retry('not-seen') })
+  const holds: Script = ({ params }) => (stopped ? { result: params[0].wait > 0 ? valid : retry('not-seen') } : undefined)
+  const { urls, validators } = await cluster(t, stops, holds)
+  const answer = await createBelayClient(urls, { timeoutMs: forever }).check({ ...question, waitMs: forever })
+  assert.equal(answer.verdict, 'valid')
+  assert.deepEqual(validators[0].asked.slice(0, 2).map(({ params }) => params[0].wait), [undefined, 500])
+})
+
+test('a check that nobody will hold still waits, and does not spin', async (t) => {
+  const { urls, validators } = await cluster(t, says(retry('not-seen')))
+  const began = performance.now()
+  assert.deepEqual(await createBelayClient(urls, { timeoutMs: forever }).check({ ...question, waitMs: 300 }), retry('not-seen'))
+  assert.ok(performance.now() - began >= 300)
+  assert.ok(validators[0].asked.length <= 10)
+})
+
+test('the actions extend any viem client, and send the key', async (t) => {
+  const { urls, validators } = await cluster(t, says(valid))
+  const chain = createPublicClient({ transport: custom({ request: async () => '0x385' }) }).extend(belayActions(urls, { key: 'k', timeoutMs: forever }))
+  assert.equal(await chain.getChainId(), 901)
+  assert.equal((await chain.check(question)).verdict, 'valid')
+  assert.equal(validators[0].asked[0].authorization, 'Bearer k')
+})

@@ -1,0 +1,76 @@
+import assert from 'node:assert/strict'
+import { test, type TestContext } from 'node:test'
+import { setImmediate as yieldToOthers } from 'node:timers/promises'
+import { toHex } from 'viem'
+import { createBelayClient, type Rebuild } from '../src/index.js'
+import { block, cluster, refuses, says, type Script, wireBlock } from './validator.js'
+
+const bounded = { timeout: 60_000 }
+const range = (last: number) => Array.from({ length: last }, (_, i) => i + 1)
+
+/** A validator that pushes those of its notices that come after the cursor. */
+function pushes(numbers: number[], chains: (n: number) => object[] = () => []): Script {
+  return ({ method, params }, socket) => {
+    if (method === 'belay_node') return { result: { ready: true } }
+    for (const n of numbers.filter((n) => n > Number(params[1]))) {
+      socket!.send(JSON.stringify({ method: 'belay_subscription', params: { result: { number: toHex(n), chains: chains(n) } } }))
+    }
+  }
+}
+
+/** Follows a cluster as far as a notice, and demands each one once, in order, and one at a time. */
+async function wantNotices(t: TestContext, last: number, ...scripts: Script[]) {
+  const { urls, validators } = await cluster(t, ...scripts)
+  const [stop, got] = [new AbortController(), [] as number[]]
+  let busy = false
+  await createBelayClient(urls, { key: 'k' }).followNotices({
+    after: 0n,
+    signal: stop.signal,
+    async onNotice({ number }) {
+      assert.ok(!busy)
+      busy = true
+      await yieldToOthers()
+      busy = false
+      if (got.push(Number(number)) === last) stop.abort()
+    },
+  })
+  assert.deepEqual(got, range(last))
+  return validators
+}
+
+test('three validators give each notice once, even when the handler falls far behind', bounded, async (t) => {
+  await wantNotices(t, 600, pushes(range(600)), pushes(range(600)), pushes(range(600)))
+})
+
+test('after a gap the client subscribes again, from its cursor and with its key', bounded, async (t) => {
+  const [v] = await wantNotices(t, 3, (request, socket) => pushes(request.params[1] === '0x0' ? [1, 3] : [1, 2, 3])(request, socket))
+  assert.deepEqual(v.asked.at(-1), { method: 'belay_subscribe', params: ['notices', '0x1'], authorization: 'Bearer k' })
+})
+
+test('validators that answer but have no quorum are left for another', bounded, async (t) => {
+  const cutOff = says({ ready: false })
+  await wantNotices(t, 2, cutOff, cutOff, cutOff, pushes([1, 2]))
+})
+
+test('following ends with the error if the cursor is too old, or the handler throws', bounded, async (t) => {
+  const follow = async (script: Script) =>
+    createBelayClient((await cluster(t, script)).urls).followNotices({ after: 0n, onNotice: () => Promise.reject(new Error('mine')) })
+  await assert.rejects(follow(refuses(-32010)), { code: -32010 })
+  await assert.rejects(follow(pushes([1])), { message: 'mine' })
+})
+
+test('rebuilds start with what is owed, and go back to the gate when notices were missed', bounded, async (t) => {
+  const rebuild = (n: number) => ({ firstReplaced: wireBlock(n), rebuildOn: wireBlock(n - 1) })
+  const gates = [1, 5].map((n) => ({ notice: toHex(n), rebuild: { ...rebuild(n), notice: toHex(n) } }))
+  // Notice 6 abandons the chain, which asks for no rebuild.
+  const later = pushes([6, 7], (n) => [{ chainID: '0x1', ...rebuild(n), ...(n === 6 && { rebuildOn: null }) }])
+  const { urls, validators } = await cluster(t, (request, socket) => {
+    if (request.method === 'belay_gate') return { result: gates.shift() }
+    return (request.params[1] === '0x1' ? refuses(-32010) : later)(request, socket)
+  })
+  const [stop, got] = [new AbortController(), [] as Rebuild[]]
+  const onRebuild = (owed: Rebuild) => got.push(owed) === 3 && stop.abort()
+  await createBelayClient(urls, { timeoutMs: 60_000 }).followRebuilds({ chainID: 1n, signal: stop.signal, onRebuild })
+  assert.deepEqual(got, [1, 5, 7].map((n) => ({ firstReplaced: block(n), rebuildOn: block(n - 1), notice: BigInt(n) })))
+  assert.deepEqual(validators[0].asked.at(-1)!.params, ['notices', '0x5', '0x1'])
+})
