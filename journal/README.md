@@ -22,6 +22,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [The read path](read-path.md): floors against linearizable reads.
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.
 - [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.
+- [The TypeScript client](typescript-client.md): why not viem's own transports, and where it is simpler than the Go client.
 - [Checks that wait](waiting.md): holding one check without holding up its batch.
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
 - [A second round of attacks](second-attacks.md): what a stranger to the defences got past them, and what still does.
