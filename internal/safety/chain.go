@@ -24,7 +24,8 @@ type chain struct {
 	// settled ones, then what the chain has published on them.
 	branch *immutable.List[*block]
 	// gone holds, by number, the blocks that have left the branch.
-	gone *immutable.SortedMap[uint64, []*block]
+	gone      *immutable.SortedMap[uint64, []*block]
+	goneCount int
 	// batches holds what has been posted above the finalized head, in settlement's order.
 	batches *immutable.List[*postedBatch]
 	// unread holds the settlement blocks whose batches of this chain are still to be recorded. They follow all in batches.
@@ -187,7 +188,7 @@ func (c *chain) hasFallenBy(number uint64) bool {
 func (c *chain) remember(b *block) {
 	c.forget(b.Block)
 	siblings, _ := c.gone.Get(b.Number)
-	c.gone = c.gone.Set(b.Number, append(slices.Clip(siblings[max(0, len(siblings)+1-siblingsKept):]), b))
+	c.setGone(b.Number, append(slices.Clip(siblings[max(0, len(siblings)+1-siblingsKept):]), b))
 }
 
 // rememberInvalid makes a block that is not on the branch invalid. It takes no notice, as nothing rests on the block.
@@ -206,11 +207,15 @@ func (c *chain) forget(b api.Block) {
 		return
 	}
 	siblings, _ := c.gone.Get(b.Number)
-	siblings = slices.DeleteFunc(slices.Clone(siblings), func(s *block) bool { return s.Hash == b.Hash })
-	if len(siblings) == 0 {
-		c.gone = c.gone.Delete(b.Number)
+	c.setGone(b.Number, slices.DeleteFunc(slices.Clone(siblings), func(s *block) bool { return s.Hash == b.Hash }))
+}
+
+func (c *chain) setGone(number uint64, siblings []*block) {
+	old, _ := c.gone.Get(number)
+	if c.goneCount += len(siblings) - len(old); len(siblings) == 0 {
+		c.gone = c.gone.Delete(number)
 	} else {
-		c.gone = c.gone.Set(b.Number, siblings)
+		c.gone = c.gone.Set(number, siblings)
 	}
 }
 

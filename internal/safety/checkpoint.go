@@ -164,7 +164,7 @@ func (saved savedChain) restore(spec ChainSpec) chain {
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
 	c.rewinds, c.unread = saved.Rewinds, immutable.NewList(saved.Unread...)
 	for _, siblings := range saved.Gone {
-		c.gone = c.gone.Set(siblings[0].Number, siblings)
+		c.setGone(siblings[0].Number, siblings)
 	}
 	return c
 }

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -45,17 +46,42 @@ func (h *Head) apply(t *step) error {
 	}
 	before := *c
 	c.Abandoned = nil
-	t.follow(int(h.Chain), h)
+	fitting := h.fitting(c)
+	t.follow(int(h.Chain), fitting)
 	t.settleChain(int(h.Chain))
 	if c.Owed != nil && before.Owed != nil && *c.Owed == *before.Owed {
 		c.Owed = before.Owed // Marks are compared by pointer.
 	}
 	sameBlocks := c.at(c.top()) == before.at(before.top()) && c.gone == before.gone
 	if sameBlocks && c.marks == before.marks && len(c.rewinds) == len(before.rewinds) {
+		if fitting != h {
+			return fmt.Errorf("%w: chain %s has %d blocks that are unposted or rolled back, and may have no more", ErrInvalidRecord, c.id, maxUnpostedBlocks)
+		}
 		return ErrNoNews
 	}
 	c.Revision++
 	return nil
+}
+
+// maxUnpostedBlocks bounds what a chain can make the core remember without paying settlement for
+// it: its unposted blocks, and those that it has rolled back. It is 18 hours of four blocks a second.
+const maxUnpostedBlocks = 1 << 18
+
+// fitting returns the head, less any new blocks for which the chain has no room. It still rolls back
+// what they replace. Posted blocks need no room, so the chain goes on, and finality makes room again.
+func (h *Head) fitting(c *chain) *Head {
+	differs, shared := h.leaves(c)
+	room := max(0, maxUnpostedBlocks-int(c.top()-c.Posted)-c.goneCount)
+	if shared < c.Posted {
+		room = max(room, 1) // A chain that has left its settled blocks must be told so.
+	}
+	count := max(differs, 0) + room
+	if count >= len(h.Headers) {
+		return h
+	}
+	part := *h
+	part.Headers, part.Beyond = h.Headers[:count], cmp.Or(h.Beyond, h.block(len(h.Headers)-1))
+	return &part
 }
 
 func (h *Head) validate(c *chain) error {

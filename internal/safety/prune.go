@@ -51,7 +51,7 @@ func (c *chain) finalize(height uint64) {
 		if number > height || height-number <= goneBlocksKept {
 			break
 		}
-		c.gone = c.gone.Delete(number)
+		c.setGone(number, nil)
 	}
 }
 
