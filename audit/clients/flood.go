@@ -71,11 +71,11 @@ func (c *client) turnedAway(ctx context.Context, via *http.Client, body []byte) 
 	post.Header.Set("Content-Type", "application/json")
 	reply, err := via.Do(post)
 	if err != nil {
-		return false
+		return ctx.Err() == nil // It hung up.
 	}
 	defer reply.Body.Close()
-	_, _ = io.Copy(io.Discard, reply.Body) // The validator may hang up on a flood.
-	return reply.StatusCode == http.StatusServiceUnavailable
+	text, _ := io.ReadAll(reply.Body) // The validator may hang up on a flood.
+	return reply.StatusCode == http.StatusServiceUnavailable || bytes.Contains(text, []byte(`"reason":"overloaded"`))
 }
 
 // hoard opens connections, begins a request on each, and never finishes it.

@@ -40,7 +40,8 @@ func (e *evidence) deserves(c *record.Check, from record.Time) bool {
 	if slices.ContainsFunc(views, dropped) {
 		return false
 	}
-	if slices.ContainsFunc(e.halts, func(s span) bool { return s.possibly(c.Call) && s.covers(c) }) {
+	// A halt that nobody ever saw did not happen. If it counted, one failed order would excuse every later retry.
+	if slices.ContainsFunc(e.halts, func(s span) bool { return s.known != record.Never && s.possibly(c.Call) && s.covers(c) }) {
 		return false
 	}
 	return e.everyMessage(c, func(b *truth.Block) bool {
