@@ -29,6 +29,8 @@ Each of these rules or scenes failed a run in which Belay was right.
 - **A retry beside a faulty node is that node's doing.** A real reorganization of settlement, in the same scene, gave retries for a moment. The rule now leaves out the 2 s after one.
 - **Frozen nodes cause no wrong answer.** Until they count as frozen they are heard, and an answer may trail with them. For those 8 s, 117 checks of the new branch's logs were called invalid.
 - **An invalid block is never live after its notice.** An abandoned chain's blocks are only rolled back. They return with the chain, and fall again a moment later.
+- **A halt that got no answer may be in force for ever.** That is so, but one such order then excused every later retry, until a rule examined nothing and failed.
+  Without that excuse, retries showed that had another cause: a validator that had lost its disk fetches old logs only when asked.
 - **A dead replica learns nothing.** The audit's own did, and came back with a block that made the old branch return.
 - **Porcupine is quick enough.** One short run gave up after 2 minutes: it tried every subset of overlapping reads. Reads with equal
   results are now taken in their order, which loses no history, and that record takes under 2 s.

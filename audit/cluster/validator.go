@@ -47,7 +47,9 @@ func (v *Validator) Start() error {
 		return err
 	}
 	defer log.Close()
-	fmt.Fprintf(log, "--- started at %.3f s\n", v.recorder.Now().Seconds())
+	start := record.Call{Validator: v.Name, Sent: v.recorder.Now()}
+	v.recorder.Write(func(r *record.Record) { r.Starts = append(r.Starts, start) })
+	fmt.Fprintf(log, "--- started at %.3f s\n", start.Sent.Seconds())
 	serve := exec.Command(v.belay, "serve", "--config", filepath.Join(v.dir, "belay.yaml"))
 	serve.Stdout, serve.Stderr = log, log
 	// In our own session, a paused validator would be sent SIGHUP if the shell that started us ended.

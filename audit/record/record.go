@@ -60,6 +60,7 @@ type Record struct {
 	Faults     []Fault
 	Nuisances  []Nuisance
 	Calms      []Calm
+	Starts     []Call   // when each validator was started
 	Stalls     []Call   // when a validator, or the audit itself, was kept from running
 	Exits      []string // validators that ended by themselves
 	Garbled    []string // answers that did not have the documented shape

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/audit/record"
@@ -58,9 +59,19 @@ func (e *evidence) deserves(c *record.Check, from record.Time) bool {
 	})
 }
 
+// refetches tells whether a check got retry for a log from before the validator's last restart. It
+// may have lost that in the crash or with its disk, and then fetches it when asked, whatever the nodes do.
+func (e *evidence) refetches(c *record.Check) bool {
+	restarts := e.Starts[min(len(e.Starts), len(e.Validators)):]
+	return strings.HasSuffix(c.Reason, "not-indexed") && slices.ContainsFunc(restarts, func(restart record.Call) bool {
+		return restart.Validator == c.Validator && restart.Sent < c.Sent &&
+			e.anyMessage(c, func(b *truth.Block) bool { return b.Published < restart.Sent+rejoinBound })
+	})
+}
+
 // owedValid demands valid of a check that deserved it, amid a nuisance.
 func (e *evidence) owedValid(c *record.Check, kind record.NuisanceKind) finding {
-	if !e.amid(c.Call, kind) || e.stalled(c.Call) || !e.deserves(c, c.Sent-settleTime) {
+	if !e.amid(c.Call, kind) || e.stalled(c.Call) || e.refetches(c) || !e.deserves(c, c.Sent-settleTime) {
 		return irrelevant
 	}
 	return demand(c.Verdict == record.Valid, "%s (%s), amid %s: %v", c.Verdict, c.Reason, kind, c.Question)

@@ -145,7 +145,7 @@ var verdict = []rule{
 		overtaken := e.ever(c.Sent-cascadeBound, c.Received, func(v *truth.View) bool {
 			return m.Time <= v.Published[m.Chain].Time || m.Number <= v.Published[m.Chain].Number
 		})
-		published := !forged(e, c) // It has come, and gone again.
+		published := !forged(e, c)                          // It has come, and gone again.
 		next := e.anyMessage(c, func(b *truth.Block) bool { // It may share its parent's timestamp.
 			return c.Received < b.Published && b.Published != record.Never &&
 				!e.ever(c.Sent, c.Received, func(v *truth.View) bool { return v.Level[record.LocalUnsafe][b.Chain] != b.Below() })
