@@ -107,6 +107,7 @@ func (w *world) halt() bool {
 		w.count("path: a halt is acknowledged")
 		w.judge.noteHalt(number)
 		w.askAll(w.chains[0].head.at(0))
+		w.aftershock()
 		sched.At(w.between(100*ms, time.Second), func() { w.resume(number) })
 	})
 	return true

@@ -10,7 +10,7 @@ import (
 
 // storm is the faults of one run. None goes beyond what the promises allow.
 type storm struct {
-	over bool
+	over, aftershocks bool
 	// clusterTroubledUntil is when the last fault ends that may deny a quorum, or slow it.
 	clusterTroubledUntil time.Duration
 	// endsAt is when the last fault of any kind ends.
@@ -57,8 +57,18 @@ func (w *world) beginStorm() {
 			}
 		})
 	}
+	w.storm.aftershocks = w.oneIn(6)
 	w.every(10*time.Second, func() { m := w.anyMachine(); m.oldDisks = append(m.oldDisks, m.disk.copy()) })
 	sched.At(stormLasts, w.endStorm)
+}
+
+// aftershock may crash a voter just after something was shown that the others must not forget, while another is slow to learn of it.
+func (w *world) aftershock() {
+	if w.storm.aftershocks && now() < stormLasts && w.oneIn(2) {
+		w.count("fault: crash just after a halt or a notice")
+		w.busyProcessor()
+		sched.At(0, func() { w.anyVoter().crashFor(20 * ms) })
+	}
 }
 
 // lasting draws how long a fault lasts, and has it undone then. All are over soon after the storm.
@@ -80,14 +90,16 @@ func (w *world) anyMachine() *machine { return pick(w, w.machines...) }
 
 func (w *world) crash() bool { return w.anyMachine().crash() }
 
-func (m *machine) crash() bool {
+func (m *machine) crash() bool { return m.crashFor(pick(m.world, 20*ms, 300*ms, 4*time.Second)) }
+
+func (m *machine) crashFor(longest time.Duration) bool {
 	if m.process == nil {
 		return false
 	}
 	if m.stop(); m.oneIn(2) {
 		m.closeStreams()
 	}
-	m.troubling(pick(m.world, 20*ms, 300*ms, 4*time.Second), m.start)
+	m.troubling(longest, m.start)
 	return true
 }
 
@@ -221,7 +233,8 @@ func (w *world) isolate() bool {
 // spoilState spoils one validator's state while all is calm, and has it restarted later, as its operator is told to.
 func (w *world) spoilState() bool {
 	m := w.anyMachine()
-	if len(w.voters) < 3 || now() < w.storm.clusterTroubledUntil+2*time.Second || now() < 3*time.Second {
+	spoiled := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.divergedAt > 0 })
+	if spoiled || len(w.voters) < 3 || now() < w.storm.clusterTroubledUntil+2*time.Second || now() < 3*time.Second {
 		return false
 	}
 	m.process.After(0, m.diverge)

@@ -162,6 +162,7 @@ func (m *machine) judgeNotices(after uint64, notices []api.Notice) {
 func (w *world) judgeNewNotice(notice api.Notice) {
 	w.count("notice: " + string(notice.Cause))
 	w.note("notice %d: %s of %v", notice.Number, notice.Cause, w.byHash[notice.Fault.Block.Hash])
+	w.aftershock()
 	w.followTrailingNotice(notice)
 	for _, fall := range notice.Chains {
 		if fall.FirstReplaced == nil {

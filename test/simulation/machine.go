@@ -195,6 +195,11 @@ func (t tracer) Handle(_ context.Context, r slog.Record) error {
 	if !sched.Alive() || r.Message == "cannot fetch a checkpoint yet" {
 		return nil
 	}
+	if strings.Contains(r.Message, "serving as a voter") {
+		for range 3 {
+			sched.At(t.m.between(0, ms), func() { t.m.askAll(t.m.chains[0].head.at(0)) })
+		}
+	}
 	for _, path := range rarePaths {
 		if strings.Contains(r.Message, path) {
 			t.m.count("path: " + path)
