@@ -19,6 +19,8 @@ type beat struct {
 	// Overloaded is set while its clients offer it more than it can do.
 	Overloaded bool   `rlp:"optional"`
 	RPC        string `rlp:"optional"`
+	// Life is random for each run of the asker's process, and a reply repeats it.
+	Life uint64 `rlp:"optional"`
 }
 
 type comparison uint8
@@ -31,7 +33,7 @@ const (
 
 func (p *Health) beat() beat {
 	snapshot := p.Replica.Load()
-	return beat{RPC: p.RPC, Index: snapshot.Index, Fingerprint: snapshot.Sum, Working: p.works() && !p.Diverged(), Overloaded: p.standing.Load().overloaded}
+	return beat{Life: p.life, RPC: p.RPC, Index: snapshot.Index, Fingerprint: snapshot.Sum, Working: p.works() && !p.Diverged(), Overloaded: p.standing.Load().overloaded}
 }
 
 // compare holds a peer's fingerprint against our own at the same index. Of two
@@ -59,7 +61,7 @@ func (p *Health) receive(from string, message []byte) {
 	}
 	if !theirs.Reply {
 		reply := p.beat()
-		reply.Reply, reply.Comparison = true, p.compare(theirs)
+		reply.Reply, reply.Comparison, reply.Life = true, p.compare(theirs), theirs.Life
 		reply.Work = p.work.Load()
 		p.Mesh.Send(from, peer.Health, reply.encode())
 	} else if l := p.link(from); l != nil {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -38,6 +39,7 @@ type HealthOptions struct {
 // Health is one validator's view of the others.
 type Health struct {
 	HealthOptions
+	life     uint64
 	links    atomic.Pointer[[]*peerLink] // sorted by name
 	working  atomic.Bool
 	outvoted atomic.Bool
@@ -56,7 +58,7 @@ type standing struct {
 
 // NewHealth returns a view with no peers yet, which answers their beats.
 func NewHealth(o HealthOptions) *Health {
-	p := &Health{HealthOptions: o}
+	p := &Health{HealthOptions: o, life: rand.Uint64()}
 	p.links.Store(new([]*peerLink))
 	p.standing.Store(&standing{workers: 1})
 	o.Mesh.Handle(peer.Health, peer.Handler{Receive: p.receive, Closed: p.closed})

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"testing"
@@ -23,6 +24,7 @@ func (p *Health) hear(replies map[string]beat) {
 	var links []*peerLink
 	for name, reply := range replies {
 		l := newPeerLink(p, raftlog.Member{Name: name, Peer: name})
+		reply.Life = cmp.Or(reply.Life, p.life)
 		l.receive(reply)
 		links = append(links, l)
 	}
@@ -89,6 +91,15 @@ func TestATieIsDivergenceWhileItLastsAndBeingOutvotedIsForGood(t *testing.T) {
 		}
 		if _, err := p.Replica.Propose(t.Context(), &safety.Refutation{}); err == nil {
 			t.Error("a diverged replica may propose")
+		}
+	})
+}
+
+func TestARestartedValidatorIsNotOutvotedByRepliesToItsEarlierRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		late, p := beat{Life: newHealth("a").life, Comparison: different}, newHealth("a")
+		if p.hear(map[string]beat{"b": late, "c": late}); p.Diverged() {
+			t.Error("it takes itself for diverged")
 		}
 	})
 }

@@ -49,7 +49,8 @@ func (p *Health) closed(name string) {
 
 func (l *peerLink) receive(reply beat) {
 	now := &heard{beat: reply, at: time.Now(), comparison: l.health.compare(reply)}
-	if now.comparison == unknown {
+	// A late reply may be about the state that this validator had before a restart.
+	if now.comparison == unknown && reply.Life == l.health.life {
 		now.comparison = reply.Comparison
 	}
 	l.heard.Store(now)
