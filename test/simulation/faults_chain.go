@@ -131,6 +131,7 @@ func (w *world) reorganize() bool {
 	}
 	w.note("settlement reorganizes from %v to %v", s.head, to)
 	s.head.at(to.Number + 1).fall(true)
+	w.reorganized = now()
 	// The new blocks have no batches, so what was posted in the old ones is not at once posted again.
 	for b := to; b.Number < s.head.Number; {
 		if b = w.newBlock(s, b); b.Number == s.head.Number {

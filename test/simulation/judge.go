@@ -163,7 +163,12 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 	w.count("notice: " + string(notice.Cause))
 	w.note("notice %d: %s of %v", notice.Number, notice.Cause, w.byHash[notice.Fault.Block.Hash])
 	w.aftershock()
-	w.followTrailingNotice(notice)
+	if w.onlyTrails(notice) {
+		// Blocks may now return that the truth has down as fallen for ever, so it can judge no more.
+		w.count("cut short: a notice trails the truth, as it may")
+		w.end()
+		return
+	}
 	for _, fall := range notice.Chains {
 		if fall.FirstReplaced == nil {
 			continue
@@ -184,14 +189,17 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 	}
 }
 
-// followTrailingNotice makes a notice true that may trail the truth. Belay knew a new block only from a
-// batch, settlement has dropped that, and the chain's nodes have yet to show the block. The chain obeys at once.
-func (w *world) followTrailingNotice(notice api.Notice) {
-	b := w.byHash[notice.Fault.Block.Hash]
-	if c := b.chain; notice.Cause == api.CauseRollback && !b.fallen() && b.everPosted && !c.settled.holds(b) && now() < b.born+c.trail(now()) {
-		w.count("path: a notice trails nodes that have yet to show a block")
-		w.rewind(c, b.parent)
+// onlyTrails reports whether a notice replaces a sound block, but was true of what the nodes showed when it was made, as is allowed.
+// Either settlement's nodes still showed a batch that it had dropped, or the chain's had yet to show a block known only from such a batch.
+func (w *world) onlyTrails(notice api.Notice) bool {
+	b, made := w.byHash[notice.Fault.Block.Hash], notice.Time.Sub(sched.Epoch)
+	switch {
+	case b.fallen() || b.madeUp || w.reorganized == 0:
+		return false
+	case notice.Cause == api.CauseSettlementConflict:
+		return made < w.reorganized+w.settlement.trail(made)
 	}
+	return notice.Cause == api.CauseRollback && b.everPosted && b.born < w.reorganized && made < b.born+b.chain.trail(made)
 }
 
 // judgeCascades holds that each chain is told of its doomed blocks in time. It counts only an unbroken

@@ -38,7 +38,7 @@ func (w *world) endStorm() {
 			m.client(func(m *machine) { lacking[m] = m.compareWithTruth() })
 		}
 		if recovered {
-			sched.Stop()
+			w.end()
 		}
 	})
 }

@@ -20,6 +20,8 @@ type truth struct {
 	settlement *chain
 	blocks     []*block // of the chains, oldest first
 	byHash     map[common.Hash]*block
+	// reorganized is when settlement last did so, or zero.
+	reorganized time.Duration
 }
 
 type block struct {

@@ -24,6 +24,7 @@ type world struct {
 	random *rand.Rand
 	trace  io.Writer // nil for none
 	result *result
+	ended  bool
 
 	truth
 	machines []*machine
@@ -66,8 +67,15 @@ func (w *world) count(what string) { w.result.Counts[what]++ }
 
 // violate ends the run, because a promise is broken.
 func (w *world) violate(promise, format string, args ...any) {
-	if w.result.Violations[w.seed] == "" {
+	if !w.ended {
 		w.result.Violations[w.seed] = fmt.Sprintf("%s at %.4f: %s", promise, now().Seconds(), fmt.Sprintf(format, args...))
+		w.end()
+	}
+}
+
+func (w *world) end() {
+	if !w.ended {
+		w.ended = true
 		sched.Stop()
 	}
 }
