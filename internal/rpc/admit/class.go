@@ -124,6 +124,10 @@ func (c *Class) dispatch() {
 	if c.governor != nil && c.governor.due(now) {
 		c.queue.cores = c.governor.observe(now, processTime())
 	}
+	if c.governor != nil {
+		// A late tick means that the process is busy, which is no time to catch up.
+		c.queue.forfeit(now, 2*tick)
+	}
 	for t := c.queue.next(now); t != nil; t = c.queue.next(now) {
 		if close(t.granted); now.Sub(t.since) > longWait {
 			c.strainedAt = now

@@ -89,10 +89,16 @@ func (q *queue) leave(t *turn) bool {
 }
 
 func (q *queue) charge(l *lane, price time.Duration, now time.Time) {
-	q.paidUntil = now.Add(max(q.behind(now), -burst) + time.Duration(float64(price)/q.cores))
+	q.forfeit(now, burst)
+	q.paidUntil = q.paidUntil.Add(time.Duration(float64(price) / q.cores))
 	if l.spent += price; l.turns.Len() > 0 {
 		heap.Fix(&q.active, l.index)
 	}
+}
+
+// forfeit gives up the time that has gone unused, beyond some.
+func (q *queue) forfeit(now time.Time, beyond time.Duration) {
+	q.paidUntil = now.Add(max(q.behind(now), -beyond))
 }
 
 // behind says how long it is until the next turn is due.
