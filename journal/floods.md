@@ -41,6 +41,37 @@ has begun to dial, even when an open one comes free. The client now has a pool t
 A new connection for `/metrics` took up to 6.5 s, so the probes are on the admin listener too. Accepting faster would cost about a core, at the 40,000 connections
 a second that the flood can make.
 
+**Giving way faster made no clear difference.** Sequencers check in one burst each block, so their p99 is the worst of about ten bursts, and is noisy. In
+a 22 s flood of checks it was 51 and 40 ms with the design above; 20 ms if the public may not catch up after a late tick; 62 ms if it also pauses while
+goroutines wait to run; 42 ms if it pauses during a burst of keyed work instead; and 92 ms with both pauses. Only the first change, which is three lines, was kept.
+The pauses were rough trials, and are not in the history.
+
+## Where it stands
+
+Four runs of `flood.yaml`, on raft, were valid with no violation. The only election was for the killed leader, and the busiest validator took 665 to 694 MB.
+Halts took 3 to 5 ms, and notices 54 to 127 ms from the first rival block.
+
+| Flood | Sequencers' p99 in each run, ms | Entry points' | Slowest `/metrics` on a new connection to the public port |
+|---|---|---|---|
+| Checks | 38, 43, 23, 46 | 22 to 117 | 24 ms |
+| Reads | 19, 15, 13, 12 | 8 to 11 | 14 ms |
+| Subscriptions, with the leader killed | 49, **436**, 29, **477** | 26 to 36 | 0.9 s |
+| Connections | 35, 19, 27, 16 | 7 to 8 | **over 5 s** |
+| Junk | 42, 39, 38, 36 | 8 to 9 | 17 ms |
+
+**The aim of 50 ms was missed in two runs, where the leader is killed inside a flood.** The judge allows for the kill. The cause has not been found. The floods
+are closed loops, which slow down when they are kept waiting: that of checks reached 81,000 to 88,000 a second, of the 500,000 that it tried for.
+
+`meridian capacity --rates` offered one such validator, with no key, about ten times what it can answer with a p99 of 50 ms. The load falls due at random, but goes
+over a fixed number of connections.
+
+| Checks a second | Capacity | Offered | Answered, in three steps of 7 s | p99 at half of capacity, from 1 s after |
+|---|---|---|---|---|
+| Single calls | about 25,000 | 240,000 | 23,000 to 26,000 | 4.5 ms |
+| Batches of 100 | about 220,000 | 2,000,000 | 217,000 to 219,000 | 7.8 ms |
+
+That capacity is the public's share, and not the machine's: the validator used 1.5 to 1.7 of its 2 cores, of which about 1 is for following the chains.
+
 ## What the tests found
 
 - Pings were never made to wait. Writing each pong settled what the connection owed, so it never added up to a turn.
