@@ -37,6 +37,20 @@ func (c *Client) BlockByHash(ctx context.Context, chain message.ChainID, hash co
 	return read[api.BlockReport](ctx, c, "belay_block", chain, hash)
 }
 
+// Transaction reports on the messages that a transaction sent or consumed, even if it has been undone.
+// It leaves out the first skip of them: give 0, and then the report's Next for as long as that is set.
+func (c *Client) Transaction(ctx context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
+	return read[api.TransactionReport](ctx, c, "belay_transaction", chain, hash, hexutil.Uint64(skip))
+}
+
+// Undone lists some of the transactions that a notice undid. Give no cursor, and then the page's Next for as long as that is set.
+func (c *Client) Undone(ctx context.Context, notice uint64, cursor *api.UndoneCursor) (api.UndonePage, error) {
+	if cursor == nil {
+		return read[api.UndonePage](ctx, c, "belay_undone", hexutil.Uint64(notice))
+	}
+	return read[api.UndonePage](ctx, c, "belay_undone", hexutil.Uint64(notice), cursor)
+}
+
 // Exposure says what a rollback of a block would undo.
 func (c *Client) Exposure(ctx context.Context, chain message.ChainID, number uint64) (api.Exposure, error) {
 	return read[api.Exposure](ctx, c, "belay_exposure", chain, hexutil.Uint64(number))

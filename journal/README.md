@@ -44,6 +44,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Operations](operations.md): adding a chain, halting automatically, and changing voters.
 - [Saying what is wrong](diagnosis.md): one diagnosis for every screen, and limits that are learned.
 - [The console and the report](console.md): legible at 120 chains, and without colour.
+- [Following a transaction](transactions.md): finding one that was undone, with no index.
 - [Software that we did not write](real-software.md): what go-ethereum and viem turned up.
 
 ## The simulator

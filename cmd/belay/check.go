@@ -19,11 +19,10 @@ import (
 const maxInputBytes = 16 << 20
 
 type checkFlags struct {
-	level     api.Level
-	on        chainFlag
-	at        uint64
-	keepFor   time.Duration
-	chainNode string
+	level   api.Level
+	on      chainFlag
+	at      uint64
+	keepFor time.Duration
 }
 
 func checkCommand() *cobra.Command {
@@ -33,8 +32,7 @@ func checkCommand() *cobra.Command {
 		Short: "Ask whether messages may be included, and how safe they are",
 		Long: `Ask whether messages may be included, and how safe they are. Give one of:
 
-  a chain, a transaction's hash, and the log's index in its block; the chain's
-    node is asked for the log, at --chain-rpc or as in --config
+  a chain, a transaction's hash, and the log's index in its block
   a message or an array of them in JSON, or - to read that from standard input
   the entries of an access list
 
@@ -49,7 +47,6 @@ It exits 0 for valid, 3 for invalid, and 4 for retry.`,
 	flags.Var(&f.on, "on", "the chain that would consume them")
 	flags.Uint64Var(&f.at, "at", 0, "the `TIMESTAMP` at which they would be consumed (default: now)")
 	flags.DurationVar(&f.keepFor, "unexpired-for", 0, "how long after that they must stay unexpired")
-	flags.StringVar(&f.chainNode, "chain-rpc", "", "the `URL` of a node that has the transaction")
 	var levels []string
 	for _, level := range api.Levels {
 		levels = append(levels, level.String())
@@ -59,7 +56,7 @@ It exits 0 for valid, 3 for invalid, and 4 for retry.`,
 }
 
 func (f *checkFlags) run(ctx context.Context, c *client.Client, r *remote, args []string) error {
-	check, err := f.subject(ctx, r, args)
+	check, err := subject(ctx, c, r, args)
 	if err != nil {
 		return err
 	}
@@ -86,11 +83,11 @@ func (f *checkFlags) run(ctx context.Context, c *client.Client, r *remote, args 
 }
 
 // subject returns a check with only its messages or access list.
-func (f *checkFlags) subject(ctx context.Context, r *remote, args []string) (check api.Check, err error) {
+func subject(ctx context.Context, c *client.Client, r *remote, args []string) (check api.Check, err error) {
 	switch {
 	case len(args) == 3 && !common.IsHexHash(args[2]):
 		check.Messages = make([]message.Message, 1)
-		check.Messages[0], err = f.locate(ctx, r, args[0], args[1], args[2])
+		check.Messages[0], err = locate(ctx, c, args[0], args[1], args[2])
 	case len(args) == 1 && !common.IsHexHash(args[0]):
 		check.Messages, err = parseMessages(args[0], r.cmd.InOrStdin())
 	default:

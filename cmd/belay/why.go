@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -29,16 +30,21 @@ It exits 3 for a block that is invalid or rolled back, and 4 for one not known.`
 		if err != nil {
 			return err
 		}
-		outcome := map[api.Standing]exit{api.InvalidBlock: exitInvalid, api.RolledBack: exitInvalid, api.Unknown: exitRetry}
-		return r.showThen(outcome[report.Standing], report, func() { r.blockReport(report, args[1]) })
+		return r.showThen(outcomes[report.Standing], report, func() { r.blockReport(report, args[1]) })
 	})
 }
+
+var outcomes = map[api.Standing]exit{api.InvalidBlock: exitInvalid, api.RolledBack: exitInvalid, api.Unknown: exitRetry}
 
 var needs = map[api.Need]string{
 	api.NeedReceipts: "whose receipts have not been checked yet",
 	api.NeedSource:   "whose messages, or the blocks that they name, have not been seen yet",
 	api.NeedPosting:  "which has not been posted on settlement",
 	api.NeedFinality: "whose batch is not final on settlement",
+}
+
+func waitText(wait api.Wait) string {
+	return fmt.Sprintf("It waits for chain %v block %d, %s.", wait.ChainID, wait.Number, needs[wait.For])
 }
 
 func (o *output) blockReport(report api.BlockReport, asked string) {
@@ -62,7 +68,7 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 		o.line("That rests on settlement block %v.", report.Settlement)
 	}
 	if wait := report.Waiting; wait != nil {
-		o.line("It waits for chain %v block %d, %s.", wait.ChainID, wait.Number, needs[wait.For])
+		o.line("%s", waitText(*wait))
 	}
 	for i := 1; i < len(report.Path); i++ {
 		o.line("  it depends on %s", chainBlockText(report.Path[i]))

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
 
 	"github.com/meridian-network/belay/internal/base/budget"
@@ -24,11 +25,16 @@ type Limits struct {
 	clientReads, clientReadBytes int
 	// flows counts the large replies that are arriving, and so share the validator's link.
 	flows atomic.Int64
+	// lists and receipts remember what clients have lately asked about transactions.
+	lists    *hashLists
+	receipts *lru.Cache[receiptKey, Receipt]
 }
 
 // NewLimits returns the limits that a configuration asks for.
 func NewLimits(t config.Tuning, replyBytes int64) *Limits {
 	return &Limits{
+		lists:           newHashLists(),
+		receipts:        lru.NewCache[receiptKey, Receipt](cachedReceipts),
 		maxBlockLogs:    cmp.Or(t.MaxBlockLogs, 1_000_000),
 		replies:         budget.New(replyBytes),
 		clientReads:     int(cmp.Or(t.ClientReadsPerSecond, 20)),
@@ -52,6 +58,13 @@ type forClientKey struct{}
 // Each node gets only a set rate of those. Other reads are neither counted nor held up.
 func ForClient(ctx context.Context) context.Context {
 	return context.WithValue(ctx, forClientKey{}, true)
+}
+
+type tallyKey struct{}
+
+// Tallied is [ForClient], and adds the length of every reply to bytes, so that the client can be charged.
+func Tallied(ctx context.Context, bytes *atomic.Int64) context.Context {
+	return context.WithValue(ForClient(ctx), tallyKey{}, bytes)
 }
 
 // ration is what one node may still be asked on behalf of clients. The size of a reply is

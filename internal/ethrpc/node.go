@@ -16,9 +16,11 @@ type Node struct {
 	close context.CancelFunc
 
 	heads, headers, receipts *pool
-	lastHead                 atomic.Pointer[decodedHead]
-	lacksRawReceipts         atomic.Bool
-	headerMethods            headerMethods
+	// lookups is for clients' questions about transactions, which must not take the others' connections.
+	lookups          *pool
+	lastHead         atomic.Pointer[decodedHead]
+	lacksRawReceipts atomic.Bool
+	headerMethods    headerMethods
 	conduct
 }
 
@@ -28,6 +30,7 @@ func (c *Chain) newNode(id message.ChainID, url string) *Node {
 	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods}
 	ration, memory := c.limits.newRation(), c.limits.replies
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
+	n.lookups = newPool(n.life, d, ration, memory)
 	d.tryWebSocket = true
 	n.heads = newPool(n.life, d, ration, memory)
 	return n

@@ -12,6 +12,8 @@ type rawLog struct {
 	address common.Address
 	topics  []common.Hash
 	data    []byte
+	// transaction is the index of its receipt in the block.
+	transaction int
 }
 
 // maxTopics is the most that the EVM can give a log.

@@ -35,6 +35,8 @@ type slicer struct {
 	// slices ends with the one being filled.
 	slices  []*slice
 	working sync.WaitGroup
+	// receipts counts those that have ended.
+	receipts int
 
 	memory   *budget.Loan
 	logsLeft atomic.Int64
@@ -45,6 +47,8 @@ type slicer struct {
 type slice struct {
 	text *bytes.Buffer
 	ends []int // of each receipt in text
+	// before counts the receipts of earlier slices.
+	before int
 	// borrowedBytes pays for text, if that is unusually long.
 	borrowedBytes int64
 	// first and last say whether it holds the block's first or last receipt.
@@ -64,7 +68,7 @@ func (s *slicer) filling() *slice { return s.slices[len(s.slices)-1] }
 func (s *slicer) open() {
 	buffer := sliceBuffers.Get().(*bytes.Buffer)
 	buffer.Reset()
-	s.slices = append(s.slices, &slice{text: buffer, first: len(s.slices) == 0})
+	s.slices = append(s.slices, &slice{text: buffer, before: s.receipts, first: len(s.slices) == 0})
 }
 
 // fail keeps the first error that it is given, and returns that, if there is one.
@@ -117,6 +121,7 @@ func (s *slicer) endReceipt() error {
 		return fmt.Errorf("%w: a receipt of length %d", ErrBadReply, n)
 	}
 	current.ends = append(current.ends, current.text.Len())
+	s.receipts++
 	return nil
 }
 
@@ -180,6 +185,7 @@ func (s *slice) digest(into part, inHex bool) (logs int64, err error) {
 			}
 			receipts[i] = unhex(digits)
 		}
+		log.transaction = s.before + i
 		if err := log.each(receipts[i], visit); err != nil {
 			return logs, err
 		}

@@ -88,6 +88,8 @@ type classes struct {
 	encoding map[*admit.Class]*sync.Mutex
 	// metering has one place for each class, taken while work of unknown cost is done and paid for.
 	metering map[*admit.Class]chan struct{}
+	// lookups has a few more, for work that waits for the chains' nodes.
+	lookups map[*admit.Class]chan struct{}
 }
 
 func (c *classes) init(limits Limits, registry prometheus.Registerer) {
@@ -106,6 +108,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	c.adminStrangers = admit.NewClass("admin-strangers", admit.Size{Cores: admit.Cores / 16}, registry)
 	c.encoding = map[*admit.Class]*sync.Mutex{c.public: {}, c.keyed: {}}
 	c.metering = map[*admit.Class]chan struct{}{c.public: make(chan struct{}, 1), c.keyed: make(chan struct{}, 1)}
+	c.lookups = map[*admit.Class]chan struct{}{c.public: make(chan struct{}, maxLookups), c.keyed: make(chan struct{}, maxLookups)}
 }
 
 // caller says where a request came from.
@@ -169,16 +172,22 @@ func Metered(ctx context.Context, work func()) error {
 		work()
 		return nil
 	}
-	place := x.server.classes.metering[x.account.Class()]
+	return x.inPlace(ctx, x.server.classes.metering[x.account.Class()], func() time.Duration {
+		began := time.Now()
+		work()
+		return time.Since(began)
+	})
+}
+
+// inPlace waits for one of a few places, and keeps it until the work is done and paid for.
+func (x *exchange) inPlace(ctx context.Context, place chan struct{}, work func() (price time.Duration)) error {
 	select {
 	case place <- struct{}{}:
 		defer func() { <-place }()
 	case <-ctx.Done():
 		return errOverloaded
 	}
-	began := time.Now()
-	work()
-	x.account.Turn(context.WithoutCancel(ctx), time.Since(began), 0) // Hanging up must not save a client from paying.
+	x.account.Turn(context.WithoutCancel(ctx), work(), 0) // Hanging up must not save a client from paying.
 	return nil
 }
 

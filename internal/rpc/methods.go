@@ -55,6 +55,8 @@ func (s *Server) handleBelay() {
 	s.Handle("belay_status", WithoutParams(s.backend.Status))
 	s.Handle("belay_gate", s.gate)
 	s.Handle("belay_block", s.block)
+	s.Handle("belay_transaction", s.transaction)
+	s.Handle("belay_undone", s.undone)
 	s.Handle("belay_exposure", s.exposure)
 	s.Handle("belay_notices", s.listNotices)
 	s.handleSubscriptions()

@@ -52,6 +52,21 @@ methods:
         required: true
         schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/Hash" }] }
     result: { name: report, schema: { $ref: "#/components/schemas/BlockReport" } }
+  - name: belay_transaction
+    summary: The messages that a transaction sent or consumed, up to 100, each with its level or the notice that undid it.
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+      - { name: hash, required: true, schema: { $ref: "#/components/schemas/Hash" } }
+      - { name: skip, description: How many messages to leave out., schema: { $ref: "#/components/schemas/Quantity" } }
+    result: { name: report, schema: { $ref: "#/components/schemas/TransactionReport" } }
+  - name: belay_undone
+    summary: A page of the transactions that a notice undid, for as long as the nodes serve its blocks.
+    paramStructure: by-position
+    params:
+      - { name: notice, required: true, schema: { $ref: "#/components/schemas/Quantity" } }
+      - { name: cursor, description: The last page's next., schema: { $ref: "#/components/schemas/UndoneCursor" } }
+    result: { name: page, schema: { $ref: "#/components/schemas/UndonePage" } }
   - name: belay_exposure
     summary: What a rollback of a block would undo. It changes nothing.
     paramStructure: by-position
@@ -511,22 +526,74 @@ components:
               text: { type: string }
               holdsUp: { type: array, items: { $ref: "#/components/schemas/ChainID" } }
               advice: { type: string }
+    Waiting:
+      type: object
+      properties:
+        for: { enum: [receipts, source, posting, finality] }
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        number: { $ref: "#/components/schemas/Quantity" }
+    Standing: { enum: [live, rolled-back, invalid, unknown] }
+    TransactionReport:
+      type: object
+      properties:
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        hash: { $ref: "#/components/schemas/Hash" }
+        status: { $ref: "#/components/schemas/Standing" }
+        block: { $ref: "#/components/schemas/BlockReport" }
+        logs: { $ref: "#/components/schemas/Quantity" }
+        messages:
+          type: array
+          items:
+            type: object
+            properties:
+              logIndex: { $ref: "#/components/schemas/Quantity" }
+              role: { enum: [sent, consumed] }
+              message: { $ref: "#/components/schemas/Message" }
+              status: { $ref: "#/components/schemas/Standing" }
+              level: { $ref: "#/components/schemas/Level" }
+              waiting: { $ref: "#/components/schemas/Waiting" }
+              notice: { $ref: "#/components/schemas/Quantity" }
+              reason: { type: string, description: What a check gives for a consumed message that is not valid. }
+              accessList: { type: array, items: { $ref: "#/components/schemas/Hash" } }
+        next: { $ref: "#/components/schemas/Quantity" }
+        unsearched: { $ref: "#/components/schemas/Quantity" }
+    UndoneCursor:
+      type: object
+      properties:
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        block: { $ref: "#/components/schemas/Block" }
+        skip: { $ref: "#/components/schemas/Quantity" }
+    UndonePage:
+      type: object
+      properties:
+        forgery:
+          type: object
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            block: { $ref: "#/components/schemas/Block" }
+            transaction: { $ref: "#/components/schemas/Hash" }
+            logIndex: { $ref: "#/components/schemas/Quantity" }
+        blocks:
+          type: array
+          items:
+            type: object
+            properties:
+              chainID: { $ref: "#/components/schemas/ChainID" }
+              block: { $ref: "#/components/schemas/Block" }
+              transactions: { type: array, items: { $ref: "#/components/schemas/Hash" } }
+              unavailable: { $ref: "#/components/schemas/Quantity" }
+        next: { $ref: "#/components/schemas/UndoneCursor" }
     BlockReport:
       type: object
       properties:
         chainID: { $ref: "#/components/schemas/ChainID" }
         block: { $ref: "#/components/schemas/Block" }
-        status: { enum: [live, rolled-back, invalid, unknown] }
+        status: { $ref: "#/components/schemas/Standing" }
         level: { $ref: "#/components/schemas/Level" }
         parentHash: { $ref: "#/components/schemas/Hash" }
         timestamp: { $ref: "#/components/schemas/Quantity" }
         settlement: { $ref: "#/components/schemas/Block" }
-        waiting:
-          type: object
-          properties:
-            for: { enum: [receipts, source, posting, finality] }
-            chainID: { $ref: "#/components/schemas/ChainID" }
-            number: { $ref: "#/components/schemas/Quantity" }
+        waiting: { $ref: "#/components/schemas/Waiting" }
         cause: { $ref: "#/components/schemas/Cause" }
         path: { type: array, items: { $ref: "#/components/schemas/ChainBlock" } }
         detail: { type: string }

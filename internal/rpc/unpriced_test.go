@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
@@ -31,18 +33,32 @@ func (b *laborious) Exposure(context.Context, message.ChainID, uint64) (api.Expo
 
 func TestExposuresTakeNoMoreThanThePublicsCores(t *testing.T) {
 	t.Parallel()
+	takeNoMoreThanThePublicsCores(t, callOf("belay_exposure", `"901","0x1"`))
+}
+
+func TestLookupsTakeNoMoreThanThePublicsCores(t *testing.T) {
+	t.Parallel()
+	takeNoMoreThanThePublicsCores(t, callOf("belay_transaction", `"901","`+common.Hash{}.Hex()+`"`))
+}
+
+func takeNoMoreThanThePublicsCores(t *testing.T, call string) {
 	const cores, allowedAhead = 0.25, 20 * time.Millisecond
 	backend := new(laborious)
 	door, began := open(t, rpc.New(backend, rpc.Options{Limits: rpc.Limits{PublicCores: cores}})), time.Now()
 	var clients sync.WaitGroup
 	for range 32 {
-		clients.Go(func() { overHTTP(t, door.URL, nil, callOf("belay_exposure", `"901","0x1"`)) })
+		clients.Go(func() { overHTTP(t, door.URL, nil, call) })
 	}
 	clients.Wait()
 	worked, allowed := time.Duration(backend.worked.Load()), time.Duration(cores*float64(time.Since(began)))+allowedAhead
 	if worked == 0 || worked > allowed {
 		t.Errorf("they took %v, where %v is allowed", worked, allowed)
 	}
+}
+
+// Transaction reads a megabyte of receipts, in no time.
+func (b *laborious) Transaction(ctx context.Context, _ message.ChainID, _ common.Hash, _ uint64) (api.TransactionReport, error) {
+	return api.TransactionReport{}, rpc.Lookup(ctx, func() int64 { b.worked.Add(int64(10 * time.Millisecond)); return 1e6 })
 }
 
 func TestASequencerCannotFillTheAgreedLogWithAnnouncements(t *testing.T) {

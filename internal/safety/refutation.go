@@ -24,7 +24,7 @@ func (r *Refutation) apply(t *step) error {
 	if err != nil {
 		return err
 	}
-	f.Detail = fmt.Sprintf("log %d consumes a message of chain %s: %.32s", r.Log, r.Source, r.Reason)
+	f.Detail = fmt.Sprintf(refutedLog+" a message of chain %s: %.32s", r.Log, r.Source, r.Reason)
 	c.update(r.Block.Number, func(b *block) { b.Messages = max(b.Messages, r.Messages) })
 	t.invalidate(map[int]uint64{int(r.Chain): r.Block.Number}, f)
 	return nil

@@ -122,6 +122,7 @@ func (c *Chain) build(parent *Block, time uint64, logs []Log) *Block {
 	b.name = fmt.Sprintf("%s%d%s", c.Name, b.Number, strings.Repeat("'", len(c.byNumber[b.Number])))
 	b.header.Number, b.header.Extra = new(big.Int).SetUint64(b.Number), []byte(b.name)
 	b.Hash = b.header.Hash()
+	b.receipt.TxHash, b.receipt.BlockHash = b.Hash, b.Hash
 	for _, log := range b.receipt.Logs {
 		log.BlockHash = b.Hash
 	}

@@ -2,7 +2,9 @@ package chaintest
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -46,24 +48,29 @@ func (e eth) GetBlockByNumber(number rpc.BlockNumber, _ bool) (any, error) {
 
 // GetBlockByHash serves eth_getBlockByHash.
 func (e eth) GetBlockByHash(hash common.Hash, _ bool) any {
-	if b := e.find(hash); b != nil {
-		return b.header
+	b := e.find(hash)
+	if b == nil {
+		return nil
 	}
-	return nil
+	header, _ := b.header.MarshalJSON()
+	return json.RawMessage(fmt.Sprintf(`%s,"transactions":["%v"]}`, header[:len(header)-1], b.Hash))
 }
 
 // GetBlockReceipts serves eth_getBlockReceipts.
 func (e eth) GetBlockReceipts(hash common.Hash) []*types.Receipt {
-	if receipt := e.GetTransactionReceipt(hash); receipt != nil {
-		return []*types.Receipt{receipt}
+	if b := e.find(hash); b != nil {
+		return []*types.Receipt{b.receipt}
 	}
 	return nil
 }
 
 // GetTransactionReceipt serves eth_getTransactionReceipt. A block has one transaction, with the block's hash.
-func (e eth) GetTransactionReceipt(hash common.Hash) *types.Receipt {
-	if b := e.find(hash); b != nil {
-		return b.receipt
+// As on a real node, it is found only while the block is on the branch.
+func (e eth) GetTransactionReceipt(hash common.Hash) any {
+	for b := cmp.Or(e.stuckAt.Load(), e.chain.Load().Head()); b != nil; b = b.Parent {
+		if b.Hash == hash {
+			return b.receipt
+		}
 	}
 	return nil
 }

@@ -201,6 +201,33 @@ func (b *Backend) Block(_ context.Context, chain message.ChainID, number *uint64
 	}, nil
 }
 
+// Transaction implements [rpc.Backend]. Every transaction consumed a message that was rolled back, and sent one.
+func (b *Backend) Transaction(_ context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
+	var m message.Message
+	m.Identifier.Position = message.Position{ChainID: chain, BlockNumber: 7, Timestamp: 14, LogIndex: 1}
+	waiting := &api.Wait{For: api.NeedPosting, ChainID: chain, Number: 7}
+	messages := []api.MessageReport{
+		{Role: api.Consumed, Message: &m, Standing: api.RolledBack, Reason: api.ReasonRolledBack, Notice: 2},
+		{LogIndex: 1, Role: api.Sent, Message: &m, Standing: api.Live, Level: api.CrossUnsafe, Waiting: waiting, AccessList: message.AccessList(m.Claim())},
+	}
+	block := api.BlockReport{ChainID: chain, Block: *Block(7), Standing: api.Live, Level: api.CrossUnsafe, Waiting: waiting}
+	return api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Live, Block: &block, Logs: 2, Messages: messages[min(skip, 2):]}, nil
+}
+
+// Undone implements [rpc.Backend]. Every notice has two pages.
+func (b *Backend) Undone(_ context.Context, _ uint64, cursor *api.UndoneCursor) (api.UndonePage, error) {
+	if cursor != nil {
+		return api.UndonePage{Blocks: []api.UndoneBlock{{ChainBlock: cursor.ChainBlock, Transactions: []common.Hash{}, Unavailable: 1}}}, nil
+	}
+	chain, hash := message.ChainIDFromUint64(901), common.Hash{0x7a}
+	last := api.ChainBlock{ChainID: chain, Block: *Block(7)}
+	return api.UndonePage{
+		Forgery: &api.Forgery{ChainBlock: last, Transaction: hash},
+		Blocks:  []api.UndoneBlock{{ChainBlock: last, Transactions: []common.Hash{hash}}},
+		Next:    &api.UndoneCursor{ChainBlock: api.ChainBlock{ChainID: chain, Block: *Block(6)}},
+	}, nil
+}
+
 // Exposure implements [rpc.Backend].
 func (b *Backend) Exposure(_ context.Context, chain message.ChainID, number uint64) (api.Exposure, error) {
 	return api.Exposure{Chains: []api.Fall{{ChainID: chain, RebuildOn: Block(number - 1)}}}, nil

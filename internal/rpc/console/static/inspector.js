@@ -49,7 +49,7 @@ function live({ chainID, block, level, settlement, waiting }, exposure) {
   ];
 }
 
-function wait(waiting, chainID, block) {
+export function wait(waiting, chainID, block) {
   const need = needs[waiting.for] ?? `needs ${waiting.for}`;
   if (waiting.chainID === chainID && height(waiting) === height(block)) return `It ${need}.`;
   return ["It waits for ", h("a", { href: blockHref(waiting.chainID, height(waiting)) },

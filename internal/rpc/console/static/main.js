@@ -8,9 +8,11 @@ import { drawTimeline } from "./timeline.js";
 import { drawLanes } from "./lanes.js";
 import { drawCascade, drawNotices } from "./cascade.js";
 import { drawBlock, inspect } from "./inspector.js";
+import { drawTransaction, search } from "./transaction.js";
 
 const pollMs = 500;
 const timelinePollMs = 5000;
+const transactionPollMs = 2000;
 const noticesKept = 64;
 
 const state = {
@@ -25,6 +27,7 @@ const state = {
   chosenNotice: null, // null follows the newest
   chosenBlock: null, // {chainID, block, showExposure}
   inspection: null,
+  quest: null, // for a transaction: {hash, chains, found}
 };
 
 async function pollStatus() {
@@ -76,11 +79,27 @@ async function pollTimeline() {
   setTimeout(pollTimeline, timelinePollMs);
 }
 
+// follow repeats a search until another replaces it, or nothing more can change.
+async function follow(quest) {
+  if (state.status) await search(quest, state.status);
+  if (quest.dropped) return;
+  drawAll();
+  const over = quest.chains?.length === 0 || quest.found?.report?.block.level === "finalized";
+  if (!over) setTimeout(follow, state.status ? transactionPollMs : pollMs, quest);
+}
+
+function seek(hash) {
+  if (state.quest) state.quest.dropped = true;
+  state.quest = { hash };
+  byID("follow").elements.hash.value = hash;
+  follow(state.quest);
+}
+
 function drawAll() {
   drawBanners(state);
   drawMembers(state);
   if (!state.status) return;
-  for (const panel of [drawSummary, drawDiagnosis, drawLanes, drawCascade, drawTimeline, drawNotices, drawBlock, drawNodes, drawHalts]) panel(state);
+  for (const panel of [drawSummary, drawDiagnosis, drawLanes, drawCascade, drawTimeline, drawNotices, drawTransaction, drawBlock, drawNodes, drawHalts]) panel(state);
 }
 
 async function choose() {
@@ -91,9 +110,11 @@ async function choose() {
   } else if (kind === "block" || kind === "exposure") {
     state.chosenBlock = { chainID: rest[0], block: rest[1], showExposure: kind === "exposure" };
     await pollBlock();
+  } else if (kind === "tx") {
+    seek(rest[0]);
   }
   drawAll();
-  if (kind) byID(kind === "block" ? "inspector" : "cascades").scrollIntoView({ block: "nearest" });
+  if (kind) byID({ block: "inspector", tx: "transaction" }[kind] ?? "cascades").scrollIntoView({ block: "nearest" });
 }
 
 byID("find").addEventListener("submit", (event) => {
@@ -101,6 +122,12 @@ byID("find").addEventListener("submit", (event) => {
   const { chain, block } = event.target.elements;
   const named = chainNamed(chain.value);
   location.hash = `block/${named ? decimal(named) : chain.value}/${block.value}`;
+});
+byID("follow").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const address = `#tx/${event.target.elements.hash.value.trim()}`;
+  if (location.hash === address) choose();
+  else location.hash = address;
 });
 byID("filter").addEventListener("input", drawAll);
 byID("troubled").addEventListener("input", drawAll);

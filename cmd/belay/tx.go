@@ -1,0 +1,182 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/message"
+)
+
+// rationPause lets the nodes' ration of lookups grow again.
+const rationPause = 500 * time.Millisecond
+
+func txCommand() *cobra.Command {
+	return asking(&cobra.Command{
+		Use:   "tx [CHAIN] HASH",
+		Short: "Follow a transaction: its messages, and whether it was undone",
+		Long: `Show each message that a transaction sent or consumed, with its level and what it
+waits for, or the notice that undid it. A sent message comes with the access list
+that a relayer needs. With no chain, every chain is searched.
+
+It exits 3 for a transaction that was undone, and 4 for one not found.`,
+		Example: "  belay tx 0x5c50…\n  belay tx 901 0x5c50… --json",
+		Args:    cobra.RangeArgs(1, 2),
+	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
+		hash, err := parseTransaction(args[len(args)-1])
+		if err != nil {
+			return err
+		}
+		chains, err := chainsToSearch(ctx, c, args[:len(args)-1])
+		if err != nil {
+			return err
+		}
+		report, err := searchChains(ctx, c, chains, hash)
+		for err == nil && report.Next != 0 {
+			report, err = withNextPage(ctx, c, report)
+		}
+		if err != nil {
+			return err
+		}
+		return r.showThen(outcomes[report.Standing], report, func() { r.transaction(report) })
+	})
+}
+
+func parseTransaction(text string) (common.Hash, error) {
+	if !common.IsHexHash(text) {
+		return common.Hash{}, misuse("%q is not a transaction's hash", text)
+	}
+	return common.HexToHash(text), nil
+}
+
+// chainsToSearch returns the chain that is named, or else all.
+func chainsToSearch(ctx context.Context, c *client.Client, named []string) (chains []message.ChainID, err error) {
+	if len(named) > 0 {
+		chain, err := parseChain(named[0])
+		return []message.ChainID{chain}, err
+	}
+	status, err := c.Status(ctx)
+	for _, chain := range status.Chains {
+		chains = append(chains, chain.ChainID)
+	}
+	return chains, err
+}
+
+// searchChains asks about each chain in turn. It comes back to those that
+// said retry only after the rest, so that one dead chain hides no other's transaction.
+func searchChains(ctx context.Context, c *client.Client, chains []message.ChainID, hash common.Hash) (api.TransactionReport, error) {
+	missing := api.TransactionReport{Hash: hash, Standing: api.Unknown, Messages: []api.MessageReport{}}
+	if len(chains) == 1 {
+		missing.ChainID = chains[0]
+	}
+	return insist(ctx, func() (api.TransactionReport, error) {
+		var again []message.ChainID
+		var why error
+		for _, chain := range chains {
+			switch report, err := c.Transaction(ctx, chain, hash, 0); {
+			case err != nil:
+				again, why = append(again, chain), cmp.Or(why, err)
+			case report.Block != nil:
+				return report, nil
+			default:
+				missing.Unsearched += report.Unsearched
+			}
+		}
+		chains = again
+		return missing, why
+	})
+}
+
+// insist repeats a lookup for as long as it gets retry, and there is time.
+func insist[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+	for {
+		result, err := ask()
+		if !isRetry(err) {
+			return result, err
+		}
+		if sleep.For(ctx, rationPause); ctx.Err() != nil {
+			return result, err
+		}
+	}
+}
+
+func withNextPage(ctx context.Context, c *client.Client, report api.TransactionReport) (api.TransactionReport, error) {
+	page, err := insist(ctx, func() (api.TransactionReport, error) {
+		return c.Transaction(ctx, report.ChainID, report.Hash, uint64(report.Next))
+	})
+	if err == nil && (page.Block == nil || page.Block.Block != report.Block.Block || page.Standing != report.Standing) {
+		err = errors.New("the transaction's block changed while its messages were being read; ask again")
+	}
+	page.Messages = append(report.Messages, page.Messages...) //nolint:gocritic // The earlier page is done with.
+	return page, err
+}
+
+func (o *output) transaction(report api.TransactionReport) {
+	switch report.Standing {
+	case api.Live:
+		o.line("The transaction stands. It is in this block:")
+	case api.RolledBack, api.InvalidBlock:
+		o.line("The transaction was UNDONE, with this block:")
+	default:
+		o.unknownTransaction(report)
+		return
+	}
+	o.blockReport(*report.Block, "")
+	if len(report.Messages) == 0 {
+		o.line("It neither sent nor consumed a message.")
+	}
+	for _, m := range report.Messages {
+		o.message(m)
+	}
+}
+
+func (o *output) unknownTransaction(report api.TransactionReport) {
+	if report.Block != nil {
+		o.line("The nodes of chain %v have the transaction in block %v, which Belay has not seen yet.", report.ChainID, report.Block.Block)
+		return
+	}
+	o.line("The transaction was not found. It may be pending, or older than the nodes' index of transactions.")
+	if report.Unsearched > 0 {
+		o.line("It may also have been undone: %d of the undone blocks could not be searched.", report.Unsearched)
+	}
+}
+
+func (o *output) message(m api.MessageReport) {
+	what := "a message"
+	if m.Role == api.Consumed && m.Message != nil {
+		from := m.Message.Identifier
+		what = fmt.Sprintf("log %d of chain %v block %d", from.LogIndex, from.ChainID, from.BlockNumber)
+	}
+	o.line("\nLog %d %s %s: %s.", m.LogIndex, m.Role, what, messageState(m))
+	if m.Waiting != nil {
+		o.line("  %s", waitText(*m.Waiting))
+	}
+	if len(m.AccessList) > 0 {
+		o.line("  To relay it, declare this access list for %v:", message.Inbox)
+	}
+	for _, entry := range m.AccessList {
+		o.line("    %v", entry)
+	}
+}
+
+func messageState(m api.MessageReport) string {
+	switch {
+	case m.Notice != 0:
+		return fmt.Sprintf("undone by notice %d", m.Notice)
+	case m.Level != 0:
+		return m.Level.String()
+	case m.Reason != "":
+		return fmt.Sprintf("%s (%s)", m.Standing, m.Reason)
+	case m.Standing == api.Live:
+		return "its level cannot be confirmed just now"
+	}
+	return string(m.Standing)
+}

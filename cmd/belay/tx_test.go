@@ -1,0 +1,26 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+func TestTxFollowsALongTransactionPastADeadChain(t *testing.T) {
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args ...string) []string { return append(args, "--config", path) }
+	background(t, with("serve")...)
+	long := n.b.Add(slices.Repeat([]chaintest.Log{chaintest.Emit("hello")}, 250)...)
+	hash := long.Hash.Hex()
+	outcome{0, "Log 249 sent a message: cross-unsafe"}.eventuallyOf(t, with("tx", hash)...)
+	outcome{0, message.AccessList(long.Message(249).Claim())[1].Hex()}.eventuallyOf(t, with("tx", "902", hash, "--json")...)
+	outcome{0, "valid at cross-unsafe"}.eventuallyOf(t, with("check", "902", hash, "249")...)
+	outcome{exitRetry, "was not found"}.eventuallyOf(t, with("tx", "901", hash)...)
+	outcome{exitUsage, "not a transaction's hash"}.of(t, with("tx", "901")...)
+
+	n.a.endpoint.Hold(chaintest.Everything)
+	outcome{0, "The transaction stands"}.eventuallyOf(t, with("tx", hash)...)
+}

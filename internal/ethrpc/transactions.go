@@ -1,0 +1,155 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+)
+
+// BlockOf returns the hash of the block that holds a transaction, on the branch that enough
+// nodes to agree show. Its error wraps [ErrNotFound] if as many know no such transaction.
+func (c *Chain) BlockOf(ctx context.Context, transaction common.Hash) (common.Hash, error) {
+	block, err := c.agreedHashes(ctx, func(conn *conn) ([]common.Hash, error) {
+		var receipt struct {
+			Block common.Hash `json:"blockHash"`
+		}
+		err := conn.call(&receipt, "eth_getTransactionReceipt", `["`+transaction.Hex()+`"]`)
+		return []common.Hash{receipt.Block}, err
+	})
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return block[0], nil
+}
+
+// Transactions returns the hashes of a block's transactions, which the caller must not change.
+// Its error wraps [ErrNotFound] if too few nodes still serve the block.
+//
+// Enough nodes to agree must give the same list. To check it against the header instead would
+// take every transaction's body, and an encoder for each chain's own types of transaction.
+func (c *Chain) Transactions(ctx context.Context, block common.Hash) ([]common.Hash, error) {
+	list, known := c.limits.lists.get(block)
+	if known {
+		return list.hashes, list.err
+	}
+	list.hashes, list.err = c.agreedHashes(ctx, func(conn *conn) ([]common.Hash, error) {
+		var body struct {
+			Hash         common.Hash   `json:"hash"`
+			Transactions []common.Hash `json:"transactions"`
+		}
+		if err := conn.call(&body, "eth_getBlockByHash", `["`+block.Hex()+`",false]`); err != nil {
+			return nil, err
+		}
+		if body.Hash != block {
+			return nil, fmt.Errorf("%w: asked for %v, got %v", ErrBadReply, block, body.Hash)
+		}
+		return body.Transactions, nil
+	})
+	if errors.Is(list.err, errSplit) {
+		list.err = ErrNotFound
+	}
+	if list.err == nil || errors.Is(list.err, ErrNotFound) {
+		c.limits.lists.add(block, list)
+	}
+	return list.hashes, list.err
+}
+
+var errSplit = fmt.Errorf("%w: all have answered", ErrNoAgreement)
+
+// hashList is an answer: some hashes, or [ErrNotFound].
+type hashList struct {
+	hashes []common.Hash
+	err    error
+	at     time.Time
+}
+
+// agreedHashes asks every node, and returns the first answer that enough of them give.
+func (c *Chain) agreedHashes(ctx context.Context, read func(*conn) ([]common.Hash, error)) ([]common.Hash, error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	set := c.Nodes()
+	replies := make(chan hashList, len(set.Nodes))
+	for _, n := range set.Nodes {
+		asking.Go(func() {
+			var reply hashList
+			reply.err = n.lookups.do(ctx, func(conn *conn) (err error) { reply.hashes, err = read(conn); return err })
+			replies <- reply
+		})
+	}
+	var answers []hashList
+	var failures []error
+	for range set.Nodes {
+		reply := <-replies
+		if errors.Is(reply.err, ErrNotFound) {
+			reply = hashList{err: ErrNotFound}
+		} else if reply.err != nil {
+			failures = append(failures, reply.err)
+			continue
+		}
+		if answers = append(answers, reply); reply.countIn(answers) == set.Config.MustAgree() {
+			return reply.hashes, reply.err
+		}
+	}
+	if len(failures) == 0 {
+		return nil, errSplit
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (l hashList) countIn(answers []hashList) (same int) {
+	for _, other := range answers {
+		if errors.Is(other.err, l.err) && slices.Equal(other.hashes, l.hashes) {
+			same++
+		}
+	}
+	return same
+}
+
+const (
+	// ListedTransactions is how many transactions' hashes are remembered, for all chains: 32 MB.
+	ListedTransactions = 1 << 20
+	listedBlocks       = 8192
+	// absenceLife is how long a block that was not served is not asked for again.
+	absenceLife = time.Minute
+)
+
+// hashLists remembers blocks' transactions, so that a search which the
+// ration has cut short gets further each time that it is repeated.
+type hashLists struct {
+	mu      sync.Mutex
+	byBlock lru.BasicLRU[common.Hash, hashList]
+	hashes  int
+}
+
+func newHashLists() *hashLists {
+	return &hashLists{byBlock: lru.NewBasicLRU[common.Hash, hashList](listedBlocks)}
+}
+
+func (l *hashLists) get(block common.Hash) (hashList, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	list, known := l.byBlock.Get(block)
+	return list, known && (list.err == nil || time.Since(list.at) < absenceLife)
+}
+
+func (l *hashLists) add(block common.Hash, list hashList) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old, _ := l.byBlock.Peek(block)
+	l.byBlock.Remove(block)
+	l.hashes += len(list.hashes) - len(old.hashes)
+	for l.byBlock.Len() > 0 && (l.hashes > ListedTransactions || l.byBlock.Len() == listedBlocks) {
+		_, old, _ = l.byBlock.RemoveOldest()
+		l.hashes -= len(old.hashes)
+	}
+	list.at = time.Now()
+	l.byBlock.Add(block, list)
+}

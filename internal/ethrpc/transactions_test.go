@@ -1,0 +1,96 @@
+package ethrpc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
+)
+
+// lists makes a node give these transactions for every block.
+func (n *node) lists(hashes ...common.Hash) {
+	n.with(func() {
+		n.tamper = func(_ string, reply []byte) []byte {
+			return bytes.Replace(reply, []byte(`"parentHash"`), fmt.Appendf(nil, `"transactions":%s,"parentHash"`, mustJSON(hashes)), 1)
+		}
+	})
+}
+
+func TestReceiptPicksOneTransactionFromABlockOfManySlices(t *testing.T) {
+	const transactions, logsEach = 40, MaxReceiptLogs + 20
+	receipts, want := traffic(transactions, logsEach)
+	// A transaction without logs must still be counted.
+	receipts = slices.Insert(receipts, 0, testReceipt{})
+	hashes := make([]common.Hash, len(receipts))
+	for k := range hashes {
+		hashes[k][0] = byte(k)
+	}
+	for _, lacks := range []string{"", "debug_getRawReceipts"} {
+		n := newNode(t, lacks)
+		header := n.add(receipts...)
+		n.lists(hashes...)
+		c := follow(t, "http", n)
+		for _, ask := range []struct{ transaction, skip, logs int }{{1, 0, MaxReceiptLogs}, {23, MaxReceiptLogs, 20}, {transactions, 7, MaxReceiptLogs}} {
+			got, err := c.Receipt(t.Context(), header, ask.transaction, uint64(ask.skip))
+			if err != nil || got.Count != logsEach || len(got.Logs) != ask.logs {
+				t.Fatalf("%+v: got %d of %d logs, and %v", ask, len(got.Logs), got.Count, err)
+			}
+			for k, log := range got.Logs {
+				index := (ask.transaction-1)*logsEach + ask.skip + k
+				at := message.Position{ChainID: testChainID, BlockNumber: header.Number, Timestamp: header.Time, LogIndex: uint32(index)}
+				claim := message.Claim{Position: at, Checksum: at.Checksum(want.Hashes[index])}
+				if index%3 == 0 {
+					claim = want.Consumed[index/3].Claim
+				}
+				if int(log.Index) != index || log.Consumes != (index%3 == 0) || log.Message.Claim() != claim {
+					t.Fatalf("%+v: log %d is %+v", ask, index, log)
+				}
+			}
+			if hash, err := c.Emitter(t.Context(), header, got.Logs[0].Index); hash != hashes[ask.transaction] {
+				t.Errorf("%+v: the emitter is %v, and %v", ask, hash, err)
+			}
+		}
+	}
+}
+
+func TestOneNodesListOfTransactionsIsNotBelieved(t *testing.T) {
+	nodes, headers, _ := twins(t, 3, 2)
+	c, truth := follow(t, "http", nodes[0], nodes[1:]...), []common.Hash{{1}, {2}}
+	nodes[0].lists(truth[1], truth[0])
+	nodes[1].lists(truth...)
+	nodes[2].lists(truth...)
+	if got, err := c.Transactions(t.Context(), headers[0].Hash); !slices.Equal(got, truth) {
+		t.Errorf("with two honest nodes: got %v and %v", got, err)
+	}
+	nodes[2].with(func() { delete(nodes[2].blocks, headers[1].Hash) })
+	if got, err := c.Transactions(t.Context(), headers[1].Hash); !errors.Is(err, ErrNotFound) {
+		t.Errorf("with one honest node: got %v and %v", got, err)
+	}
+}
+
+func TestListsOfTransactionsAreRationedTalliedAndRemembered(t *testing.T) {
+	n := newNode(t)
+	n.lists(common.Hash{1})
+	c := limited(t, follow(t, "http", n), config.Tuning{ClientReadsPerSecond: 1})
+	var tally atomic.Int64
+	ctx, first := Tallied(t.Context(), &tally), n.add()
+	_, err := c.Transactions(ctx, first.Hash)
+	if err != nil || tally.Load() < minReceiptBytes {
+		t.Fatalf("got %v, and tallied %d bytes", err, tally.Load())
+	}
+	for range 100 {
+		if _, err = c.Transactions(ctx, n.add().Hash); err != nil {
+			break
+		}
+	}
+	if _, again := c.Transactions(ctx, first.Hash); !errors.Is(err, ErrRationed) || again != nil {
+		t.Errorf("new blocks got %v, and the first again %v", err, again)
+	}
+}

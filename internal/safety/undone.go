@@ -1,0 +1,47 @@
+package safety
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// Undone returns the blocks that are rolled back or invalid, and are still remembered: those of
+// the latest notice first, and of those the highest. It scans, so it is not for checks.
+func (v Chain) Undone() []api.Block {
+	type undone struct {
+		api.Block
+		notice uint64
+	}
+	var all []undone
+	for n := v.Height(api.LocalUnsafe) + 1; n <= v.Top(); n++ {
+		all = append(all, undone{v.At(n).Block, v.UndoneBy(v.At(n).Block)})
+	}
+	for it := v.c.gone.Iterator(); !it.Done(); {
+		_, siblings, _ := it.Next()
+		for _, b := range siblings {
+			all = append(all, undone{b.Block, v.UndoneBy(b.Block)})
+		}
+	}
+	slices.SortFunc(all, func(a, b undone) int { return cmp.Or(cmp.Compare(b.notice, a.notice), cmp.Compare(b.Number, a.Number)) })
+	blocks := make([]api.Block, len(all))
+	for k, b := range all {
+		blocks[k] = b.Block
+	}
+	return blocks
+}
+
+// refutedLog begins the detail of a refuted block's fate, which alone keeps the log's index.
+const refutedLog = "log %d consumes"
+
+// RefutedLog returns the log whose message made a block invalid, if that is why it is, and it is still remembered.
+func (v Chain) RefutedLog(b api.Block) (log uint32, refuted bool) {
+	f := v.c.fateOf(b)
+	if f == nil {
+		return 0, false
+	}
+	_, err := fmt.Sscanf(f.Detail, refutedLog, &log)
+	return log, err == nil
+}

@@ -1,0 +1,219 @@
+package validator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	// lookupTimeout bounds the reads of one question about transactions.
+	lookupTimeout = 4 * time.Second
+	// A lookup that has begun waits for the ration for up to rationPatience, which is well within a client's timeout.
+	rationPause, rationPatience = 100 * time.Millisecond, time.Second
+	// A search of undone blocks ends at either bound. What it has read then fits in
+	// the cache, so a search that is cut short goes on from there when it is repeated.
+	maxSearchedBlocks       = 128
+	maxSearchedTransactions = ethrpc.ListedTransactions / 2
+)
+
+// lookUpFor runs a client's reads within the nodes' ration, and charges it for them.
+// They outlast a client that gives up, whose next try then finds them cached.
+func lookUpFor(ctx context.Context, read func(context.Context) error) (err error) {
+	overloaded := rpc.Lookup(ctx, func() int64 {
+		var bytes atomic.Int64
+		ctx, cancel := context.WithTimeout(ethrpc.Tallied(context.WithoutCancel(ctx), &bytes), lookupTimeout)
+		defer cancel()
+		err = read(ctx)
+		return bytes.Load()
+	})
+	return cmp.Or(overloaded, err)
+}
+
+// lookupError tells a client why a read failed. It leaves out the error's text, which names nodes.
+func lookupError(chain message.ChainID, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ethrpc.ErrOversize):
+		return refused("that block of chain %s is too large to read", chain)
+	case errors.Is(err, ethrpc.ErrRationed):
+		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("the nodes of chain %s have had their ration of lookups; ask again in a second", chain)}
+	}
+	return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("too few nodes of chain %s gave the same answer", chain)}
+}
+
+// nodesOf returns the reader of a chain that a snapshot knows.
+func (v *Validator) nodesOf(i int) (*ethrpc.Chain, error) {
+	if chains := v.following.Load().chains(); i < len(chains) {
+		return chains[i].Source, nil
+	}
+	return nil, errNoQuorum
+}
+
+// Transaction reports on the messages that a transaction sent or consumed, less the first skip.
+// Nothing is indexed by transaction, so the chain's nodes are asked where it is.
+func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
+	report := api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Unknown, Messages: []api.MessageReport{}}
+	snapshot, i, err := v.readChain(ctx, chain)
+	if err != nil {
+		return report, err
+	}
+	nodes, err := v.nodesOf(i)
+	if err != nil {
+		return report, err
+	}
+	var undone []api.Block
+	if err := rpc.Metered(ctx, func() { undone = snapshot.Chain(i).Undone() }); err != nil {
+		return report, err
+	}
+	var found located
+	if err := lookUpFor(ctx, func(ctx context.Context) (err error) {
+		found, err = findTransaction(ctx, nodes, hash, skip, undone)
+		return lookupError(chain, err)
+	}); err != nil {
+		return report, err
+	}
+	if found.header.Hash == (common.Hash{}) {
+		report.Unsearched = hexutil.Uint64(found.unsearched)
+		return report, nil
+	}
+	var overloaded error
+	if !v.inquire(ctx, func(q *inquiry, _ bool) {
+		overloaded = rpc.Metered(ctx, func() { err = q.explainTransaction(i, found, &report) })
+	}) {
+		return report, errNoQuorum
+	}
+	report.Logs = hexutil.Uint64(found.receipt.Count)
+	if next := skip + uint64(len(found.receipt.Logs)); next < found.receipt.Count {
+		report.Next = hexutil.Uint64(next)
+	}
+	return report, cmp.Or(overloaded, err)
+}
+
+// located is a transaction in its block. The header is zero if it was not found.
+type located struct {
+	header     ethrpc.Header
+	receipt    ethrpc.Receipt
+	unsearched int
+}
+
+// findTransaction looks on the nodes' branch, and then in the blocks that have left it. A node finds
+// a transaction by its hash only on its branch, but for a while it still serves the others by theirs.
+func findTransaction(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, skip uint64, undone []api.Block) (located, error) {
+	block, err := nodes.BlockOf(ctx, hash)
+	if err != nil && !errors.Is(err, ethrpc.ErrNotFound) {
+		return located{}, err
+	}
+	// Unless the later reads wait for the ration, an eager client spends all of it on that first one.
+	for waited := time.Duration(0); ; waited += rationPause {
+		found, err := readTransaction(ctx, nodes, hash, skip, block, undone)
+		if !errors.Is(err, ethrpc.ErrRationed) || waited >= rationPatience || !sleep.For(ctx, rationPause) {
+			return found, err
+		}
+	}
+}
+
+// readTransaction reads a transaction's receipt from its block or, if that is zero, from whichever undone block has it.
+func readTransaction(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, skip uint64, block common.Hash, undone []api.Block) (found located, err error) {
+	if block == (common.Hash{}) {
+		if block, found.unsearched, err = searchBlocks(ctx, nodes, hash, undone); block == (common.Hash{}) {
+			return found, err
+		}
+	}
+	hashes, err := nodes.Transactions(ctx, block)
+	index := slices.Index(hashes, hash)
+	if index < 0 {
+		return found, errors.Join(err, ethrpc.ErrBadReply)
+	}
+	if found.header, err = nodes.Header(ctx, block); err == nil {
+		found.receipt, err = nodes.Receipt(ctx, found.header, index, skip)
+	}
+	return found, err
+}
+
+// searchBlocks returns the first block that holds a transaction, or else how many blocks it could not look in.
+func searchBlocks(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, blocks []api.Block) (block common.Hash, unsearched int, err error) {
+	unsearched = len(blocks)
+	for k, transactions := 0, 0; k < min(len(blocks), maxSearchedBlocks) && transactions < maxSearchedTransactions; k++ {
+		switch hashes, err := nodes.Transactions(ctx, blocks[k].Hash); {
+		case errors.Is(err, ethrpc.ErrNotFound):
+		case err != nil:
+			return common.Hash{}, 0, err
+		case slices.Contains(hashes, hash):
+			return blocks[k].Hash, 0, nil
+		default:
+			transactions += len(hashes)
+			unsearched--
+		}
+	}
+	return common.Hash{}, unsearched, nil
+}
+
+// explainTransaction says where a transaction's block and messages stand, all in one state.
+func (q *inquiry) explainTransaction(i int, found located, report *api.TransactionReport) error {
+	block, err := q.explain(i, found.header.Block())
+	if err != nil {
+		return err
+	}
+	addFalls(&block, q.State.Chain(i))
+	block.ParentHash, block.Timestamp = found.header.Parent, hexutil.Uint64(found.header.Time)
+	report.Block, report.Standing, report.Messages = &block, block.Standing, report.Messages[:0]
+	for _, log := range found.receipt.Logs {
+		var m api.MessageReport
+		switch {
+		case log.Malformed:
+			m = api.MessageReport{Role: api.Consumed, Standing: api.InvalidBlock, Reason: api.ReasonMalformed}
+		case log.Consumes:
+			m = q.explainConsumed(log.Message, &block)
+		default:
+			m = explainSent(log.Message, &block)
+		}
+		m.LogIndex = hexutil.Uint64(log.Index)
+		report.Messages = append(report.Messages, m)
+	}
+	return nil
+}
+
+func explainSent(m message.Message, in *api.BlockReport) api.MessageReport {
+	report := api.MessageReport{Role: api.Sent, Message: &m, Standing: in.Standing, Level: in.Level, Waiting: in.Waiting, Notice: in.Notice}
+	if in.Standing == api.Live {
+		report.AccessList = message.AccessList(m.Claim())
+	}
+	return report
+}
+
+// explainConsumed checks a message as of the block that consumed it, and adds what is known of its source.
+func (q *inquiry) explainConsumed(m message.Message, by *api.BlockReport) api.MessageReport {
+	claim := m.Claim()
+	answer := q.check(&rpc.Question{Claims: []message.Claim{claim}, MinLevel: api.LocalUnsafe, Executing: api.Executing{ChainID: by.ChainID, Timestamp: by.Timestamp}})
+	report := api.MessageReport{Role: api.Consumed, Message: &m, Standing: api.Unknown, Level: answer.Level, Reason: answer.Reason}
+	i, _ := q.State.IndexOf(claim.ChainID)
+	switch source := q.State.Chain(i); {
+	case answer.Verdict == api.Valid:
+		if report.Standing = api.Live; answer.Level < api.Finalized {
+			report.Waiting = q.State.Explain(i, source.At(claim.BlockNumber).Block).Waiting
+		}
+	case answer.Reason == api.ReasonRolledBack, answer.Reason == api.ReasonInvalidBlock:
+		if report.Standing = api.InvalidBlock; answer.Reason == api.ReasonRolledBack {
+			report.Standing = api.RolledBack
+		}
+		report.Notice = hexutil.Uint64(source.UndoneBy(q.Logs.Compare(source, claim).Lost))
+	case answer.Verdict == api.Invalid:
+		report.Standing = api.InvalidBlock
+	}
+	return report
+}

@@ -1,0 +1,127 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ethrpc"
+)
+
+// The bounds of a page of undone transactions.
+const (
+	maxPageBlocks       = 8
+	maxPageTransactions = 1000
+)
+
+// Undone lists a page of the transactions that a notice undid. It follows parent links down from
+// each chain's last replaced block, so it needs only the notice, and nodes that still serve the blocks.
+func (v *Validator) Undone(ctx context.Context, number uint64, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return page, err
+	}
+	notices, kept := snapshot.Notices(number - 1)
+	if number == 0 || !kept || len(notices) == 0 {
+		return page, refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
+	}
+	err = lookUpFor(ctx, func(ctx context.Context) (err error) {
+		page, err = v.undonePage(ctx, snapshot, notices[0], cursor)
+		return err
+	})
+	return page, err
+}
+
+// undonePage ends a page early, rather than fail, if a read fails after the first block.
+func (v *Validator) undonePage(ctx context.Context, snapshot *cluster.Snapshot, notice api.Notice, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
+	falls := slices.DeleteFunc(slices.Clone(notice.Chains), func(f api.Fall) bool { return f.FirstReplaced == nil })
+	if cursor == nil {
+		cursor = firstOf(falls)
+		if page.Forgery, err = v.forgeryOf(ctx, snapshot, notice); err != nil {
+			return page, lookupError(notice.Fault.ChainID, err)
+		}
+	}
+	page.Blocks, page.Next = []api.UndoneBlock{}, cursor
+	for room := maxPageTransactions; page.Next != nil && room > 0 && len(page.Blocks) < maxPageBlocks; {
+		block, next, err := v.listUndone(ctx, snapshot, falls, *page.Next, room)
+		if err != nil && len(page.Blocks) == 0 {
+			return page, err
+		} else if err != nil {
+			break
+		}
+		page.Blocks, page.Next, room = append(page.Blocks, block), next, room-len(block.Transactions)
+	}
+	return page, nil
+}
+
+func firstOf(falls []api.Fall) *api.UndoneCursor {
+	if len(falls) == 0 {
+		return nil
+	}
+	return &api.UndoneCursor{ChainBlock: api.ChainBlock{ChainID: falls[0].ChainID, Block: *falls[0].LastReplaced}}
+}
+
+// listUndone lists up to room transactions of the block at a cursor, and returns the cursor that follows them.
+func (v *Validator) listUndone(ctx context.Context, snapshot *cluster.Snapshot, falls []api.Fall, at api.UndoneCursor, room int) (api.UndoneBlock, *api.UndoneCursor, error) {
+	listed := api.UndoneBlock{ChainBlock: at.ChainBlock, Transactions: []common.Hash{}}
+	k := slices.IndexFunc(falls, func(f api.Fall) bool {
+		return f.ChainID == at.ChainID && f.FirstReplaced.Number <= at.Block.Number && at.Block.Number <= f.LastReplaced.Number
+	})
+	if k < 0 {
+		return listed, nil, refused("the cursor is not of that notice")
+	}
+	i, _ := snapshot.IndexOf(at.ChainID)
+	nodes, err := v.nodesOf(i)
+	if err != nil {
+		return listed, nil, err
+	}
+	var header ethrpc.Header
+	hashes, err := nodes.Transactions(ctx, at.Block.Hash)
+	if err == nil {
+		header, err = nodes.Header(ctx, at.Block.Hash)
+	} else if errors.Is(err, ethrpc.ErrNotFound) {
+		listed.Unavailable = hexutil.Uint64(at.Block.Number - falls[k].FirstReplaced.Number + 1)
+		return listed, firstOf(falls[k+1:]), nil
+	}
+	if err != nil {
+		return listed, nil, lookupError(at.ChainID, err)
+	}
+	rest := hashes[min(uint64(at.Skip), uint64(len(hashes))):]
+	listed.Transactions = append(listed.Transactions, rest[:min(room, len(rest))]...)
+	switch {
+	case len(rest) > room:
+		at.Skip += hexutil.Uint64(room)
+	case at.Block.Number > falls[k].FirstReplaced.Number:
+		at.Block, at.Skip = api.Block{Number: at.Block.Number - 1, Hash: header.Parent}, 0
+	default:
+		return listed, firstOf(falls[k+1:]), nil
+	}
+	return listed, &at, nil
+}
+
+// forgeryOf returns the transaction whose wrong message caused a notice, or nil if there is none to be had.
+func (v *Validator) forgeryOf(ctx context.Context, snapshot *cluster.Snapshot, notice api.Notice) (*api.Forgery, error) {
+	if notice.Cause != api.CauseInvalidMessage {
+		return nil, nil
+	}
+	i, _ := snapshot.IndexOf(notice.Fault.ChainID)
+	log, refuted := snapshot.Chain(i).RefutedLog(notice.Fault.Block)
+	nodes, err := v.nodesOf(i)
+	if !refuted || err != nil {
+		return nil, err
+	}
+	if _, err := nodes.Transactions(ctx, notice.Fault.Block.Hash); errors.Is(err, ethrpc.ErrNotFound) {
+		return nil, nil
+	}
+	header, err := nodes.Header(ctx, notice.Fault.Block.Hash)
+	if err != nil {
+		return nil, err
+	}
+	hash, err := nodes.Emitter(ctx, header, log)
+	return &api.Forgery{ChainBlock: notice.Fault, Transaction: hash, LogIndex: hexutil.Uint64(log)}, err
+}

@@ -1,0 +1,146 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// followsTransaction waits until the report of a block's one transaction reads as wanted.
+func (v *node) followsTransaction(b *block, want string) {
+	v.t.Helper()
+	eventually(v.t, "the transaction of "+b.String(), want, func() string {
+		report, err := v.client.Transaction(v.t.Context(), b.Chain.ID, b.Hash, 0)
+		if err != nil {
+			return err.Error()
+		}
+		text := string(report.Standing)
+		if report.Unsearched > 0 {
+			text += fmt.Sprintf(", %d unsearched", report.Unsearched)
+		}
+		for _, m := range report.Messages {
+			text += fmt.Sprintf("; %s %s", m.Role, m.Standing)
+			if m.Level != 0 {
+				text += " " + m.Level.String()
+			}
+			if m.Waiting != nil {
+				text += " until " + string(m.Waiting.For)
+			}
+			if m.Notice != 0 {
+				text += fmt.Sprintf(" by %d", m.Notice)
+			}
+			if m.AccessList != nil {
+				text += " to relay"
+			}
+		}
+		return text
+	})
+}
+
+// undid checks that a notice's pages name these blocks' transactions, and returns the forgery.
+func (v *node) undid(notice uint64, want string) (forgery *api.Forgery) {
+	v.t.Helper()
+	var names []string
+	var cursor *api.UndoneCursor
+	for more := true; more; more = cursor != nil {
+		var page api.UndonePage
+		waitFor(v.t, "a page", func() bool {
+			var err error
+			page, err = v.client.Undone(v.t.Context(), notice, cursor)
+			return err == nil
+		})
+		if cursor == nil {
+			forgery = page.Forgery
+		}
+		for _, b := range page.Blocks {
+			if b.Unavailable > 0 {
+				names = append(names, fmt.Sprintf("(%d unavailable)", b.Unavailable))
+			}
+			for _, hash := range b.Transactions {
+				names = append(names, v.chain(b.ChainID).NameOf(api.Block{Number: b.Block.Number, Hash: hash}))
+			}
+		}
+		cursor = page.Next
+	}
+	if got := strings.Join(names, " "); got != want {
+		v.t.Fatalf("notice %d undid %s, and not %s", notice, got, want)
+	}
+	return forgery
+}
+
+func TestATransactionIsFollowedUntilItIsUndone(t *testing.T) {
+	n, v := alone(t)
+	source := n.A.Add(hello)
+	relay := n.B.Add(consume(source.Message(0)), hello)
+	v.followsTransaction(relay, "live; consumed live cross-unsafe until posting; sent live cross-unsafe until posting to relay")
+	v.followsTransaction(n.C.Head().Child(hello), "unknown")
+
+	replace(source)
+	v.followsTransaction(source, "rolled-back; sent rolled-back by 1")
+	const undone = "invalid; consumed rolled-back by 1; sent invalid by 1"
+	v.followsTransaction(relay, undone)
+	// The chain has rewound, and has built nothing yet. So the invalid block is still the agreed branch's.
+	n.B.Move(relay.Parent)
+	v.followsTransaction(relay, undone)
+	if forgery := v.undid(1, "A1 B1"); forgery != nil {
+		t.Errorf("a rollback has the forgery %+v", forgery)
+	}
+}
+
+func TestATransactionHasNoLevelThatItsBlockLacks(t *testing.T) {
+	n, v := alone(t)
+	_, consumer := n.pair()
+	v.followsTransaction(consumer, "live; consumed live cross-unsafe until posting")
+	sender := n.B.Add(hello)
+	v.followsTransaction(sender, "live; sent live cross-unsafe until posting to relay")
+	v.endpoints[n.B].Hold(chaintest.Heads)
+	v.followsTransaction(sender, "live; sent live until posting to relay")
+}
+
+func TestASearchOutlastsTheRationAndSaysWhatItCouldNotRead(t *testing.T) {
+	n, v := alone(t)
+	blocks := grow(n.A, 45)
+	v.shows("cross-unsafe", blocks...)
+	replace(blocks[0])
+	v.told("rollback A1: A0")
+	n.A.Forget(blocks[1])
+	v.followsTransaction(blocks[0], "rolled-back; sent rolled-back by 1")
+	v.followsTransaction(blocks[1], "unknown, 1 unsearched")
+	var want []string
+	for _, b := range slices.Backward(blocks[2:]) {
+		want = append(want, b.String())
+	}
+	v.undid(1, strings.Join(want, " ")+" (2 unavailable)")
+}
+
+func TestANoticeNamesTheTransactionThatHeldAForgery(t *testing.T) {
+	n, v := alone(t)
+	source := n.A.Add(hello)
+	forger := n.B.Add(hello, consume(source.Message(0)), consume(forged(source.Message(0))))
+	v.followsTransaction(forger, "invalid; sent invalid by 1; consumed live cross-unsafe until posting; consumed invalid")
+	if f := v.undid(1, "B1"); f == nil || f.Transaction != forger.Hash || f.LogIndex != 2 {
+		t.Errorf("the forgery is %+v", f)
+	}
+	_, err := v.client.Undone(t.Context(), 2, nil)
+	wantCode(t, err, api.CodeRefused)
+}
+
+func TestALargeUndoneBlockGoesOnInTheNextPage(t *testing.T) {
+	const transactions = 2500
+	n, v := alone(t)
+	b := n.A.Add(hello)
+	v.shows("cross-unsafe", b)
+	replace(b)
+	v.told("rollback A1: A0")
+	v.endpoints[n.A].Tamper(chaintest.Calls(b.Hash.Hex()), func(reply string) string {
+		return strings.Replace(reply, `"transactions":[`, `"transactions":[`+strings.Repeat(`"`+b.Hash.Hex()+`",`, transactions-1), 1)
+	})
+	if page, err := v.client.Undone(t.Context(), 1, nil); err == nil && len(page.Blocks[0].Transactions) != 1000 {
+		t.Errorf("a page has %d transactions", len(page.Blocks[0].Transactions))
+	}
+	v.undid(1, strings.TrimSpace(strings.Repeat("A1 ", transactions)))
+}
