@@ -52,6 +52,7 @@ guard 'A refutation believes nodes that have just frozen' verdict/proof.go 'w.Mo
 
 # The rule for nodes.
 guard 'A stale reading is reported' verdict/rule.go 'r.Revision != revision' 'r.Revision > revision' internal/verdict .
+guard 'Clients can drive polls at any rate' ingest/watch/poller.go 'time.Sleep(time.Until(allowed))' '' test/stories FasterThanItsRate
 guard 'One node is enough' verdict/nodes.go 'return count >= n.Agree' 'return count >= 1' internal/verdict .
 guard 'The highest node decides the head' verdict/nodes.go 'heights[len(heights)-n.Agree]' 'heights[len(heights)-1]' internal/verdict .
 guard 'A frozen node is heard' verdict/nodes.go ' && !n.frozen(r, w.Now)' '' internal/verdict .

@@ -420,3 +420,29 @@ func TestACheckOnAnUnknownChainIsNeverValid(t *testing.T) {
 	check.Executing.ChainID = chaintest.New("D", 9020, genesisTime).ID
 	v.answers(check, "invalid unknown-chain")
 }
+
+func TestNoNumberOfChecksPollsANodeFasterThanItsRate(t *testing.T) {
+	const rate, burst, checks = 10, 20, 200
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.HeadPollsPerSecond = rate
+	a1 := n.A.Add(hello)
+	v.start().says(forged(a1.Message(0)), "invalid no-such-log")
+
+	// Each of these wants a reading of A and of settlement that is newer than itself.
+	began, before := time.Now(), map[*chain]int64{n.A: v.endpoints[n.A].Polls(), n.S: v.endpoints[n.S].Polls()}
+	var clients sync.WaitGroup
+	for range 4 {
+		clients.Go(func() {
+			for range checks / 4 {
+				v.ask(checkOf(forged(a1.Message(0)), api.LocalUnsafe))
+			}
+		})
+	}
+	clients.Wait()
+	for c, polls := range before {
+		if polls = v.endpoints[c].Polls() - polls; polls > burst+int64(rate*time.Since(began).Seconds()) {
+			t.Errorf("%s was polled %d times in %v", c.Name, polls, time.Since(began))
+		}
+	}
+}
