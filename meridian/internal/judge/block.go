@@ -167,7 +167,13 @@ type chain struct {
 	final                   uint64   // the highest finalized block
 	dispute                 *block
 	abandon                 *cascade // the last
+	// atLevel counts its blocks at each level above zero, and recorded is how it stood when its levels
+	// were last recorded, or zero if one has changed since. They spare each step a look at every chain's blocks.
+	atLevel  [api.Finalized + 1]int
+	recorded outline
 }
+
+type outline struct{ tip, published, dispute *block }
 
 // rivals returns every block that the chain built at a height.
 func (c *chain) rivals(number uint64) []*block {

@@ -85,7 +85,8 @@ func (r *replay) fell(f *fall) {
 		f.at = max(f.at, b.fallBy(never).at)
 	}
 	f.cascade.falls = append(f.cascade.falls, f)
-	b.falls, b.fallen, b.level, b.open, b.vouched = append(b.falls, f), true, 0, nil, false
+	b.falls, b.fallen, b.open, b.vouched = append(b.falls, f), true, nil, false
+	b.setLevel(0)
 	b.levels.set(r.now, 0)
 	r.shaken = min(r.shaken, b.timestamp)
 	r.unsettled = true
@@ -99,7 +100,8 @@ func (r *replay) doubt() {
 	for _, c := range r.chains {
 		for _, b := range c.unfinalized() {
 			if b.level > 0 && b.timestamp >= r.shaken {
-				b.level, b.open = api.LocalUnsafe, slices.Clone(b.needs)
+				b.open = slices.Clone(b.needs)
+				b.setLevel(api.LocalUnsafe)
 			}
 		}
 	}

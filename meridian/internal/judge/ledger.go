@@ -79,7 +79,7 @@ func (r *replay) settle() {
 	for _, c := range r.chains {
 		r.rebranch(c, &cascade{cause: api.CauseSettlementConflict, chain: c})
 		for _, b := range c.unfinalized() {
-			b.level = min(b.level, api.CrossUnsafe)
+			b.setLevel(min(b.level, api.CrossUnsafe))
 		}
 	}
 }

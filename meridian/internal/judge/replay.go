@@ -60,7 +60,8 @@ func (c *chain) start() {
 	c.canonical = make([]*block, c.anchor.number-c.base+1)
 	for b := c.anchor; b != nil; b = b.parent {
 		c.canonical[b.number-c.base] = b
-		b.appeared, b.posted, b.concurred, b.level = 0, 0, 0, api.Finalized
+		b.appeared, b.posted, b.concurred = 0, 0, 0
+		b.setLevel(api.Finalized)
 		b.levels[0].value = api.Finalized
 	}
 	c.published, c.settled, c.settledFinally, c.final = c.anchor, c.anchor, c.anchor, c.anchor.number
@@ -162,7 +163,8 @@ func (r *replay) join(b *block) {
 		if b.fallen {
 			b.fallBy(never).over = r.now
 		}
-		b.fallen, b.level, b.open = false, api.LocalUnsafe, slices.Clone(b.needs)
+		b.fallen, b.open = false, slices.Clone(b.needs)
+		b.setLevel(api.LocalUnsafe)
 	}
 }
 
@@ -205,6 +207,11 @@ func (r *replay) fall() (resettled bool) {
 
 // record notes the levels that the chain's blocks now have.
 func (c *chain) record(now moment) {
+	stands := outline{c.tip(), c.published, c.dispute}
+	if stands == c.recorded {
+		return
+	}
+	c.recorded = stands
 	var heads [api.Finalized + 1]*block
 	for level := range heads {
 		heads[level] = c.canonical[c.final-c.base]

@@ -7,10 +7,21 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
+// setLevel is the only way in which a block's level changes.
+func (b *block) setLevel(level api.Level) {
+	c := b.chain
+	c.atLevel[b.level]--
+	c.atLevel[level]++
+	b.level, c.recorded = level, outline{}
+}
+
 // at yields the canonical blocks that now have exactly that level, parents first.
 func (r *replay) at(level api.Level) iter.Seq[*block] {
 	return func(yield func(*block) bool) {
 		for _, c := range r.chains {
+			if c.atLevel[level] == 0 {
+				continue
+			}
 			for _, b := range c.unfinalized() {
 				if b.level == level && !yield(b) {
 					return
@@ -28,14 +39,16 @@ func (r *replay) raise(level api.Level) {
 		if level == api.CrossUnsafe ||
 			level == api.CrossSafe && b.number <= b.chain.settled.number ||
 			level == api.Finalized && b.number <= b.chain.settledFinally.number && !b.willFall(r.now) {
-			b.level, lifted = level, append(lifted, b)
+			b.setLevel(level)
+			lifted = append(lifted, b)
 		}
 	}
 	for moved := true; moved; {
 		moved = false
 		for _, b := range lifted {
 			if b.level == level && !b.isSupportedAt(level) {
-				b.level, moved = level-1, true
+				b.setLevel(level - 1)
+				moved = true
 			}
 		}
 	}
