@@ -32,7 +32,7 @@ const (
 	// once, and polls and checks wait behind them or are dropped. A near endpoint fills
 	// a fast link with far less. A distant one needs its large window.
 	nearRoundTrip   = 2 * time.Millisecond
-	nearWindowBytes = 256 << 10
+	nearWindowBytes = 512 << 10
 )
 
 var errNoWebSocket = errors.New("no WebSocket on offer")
