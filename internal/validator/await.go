@@ -21,8 +21,7 @@ const (
 	minDoubtPause   = 10 * time.Millisecond
 	pausePerDoubted = 20 * time.Microsecond
 	// lookPace is how often any held check is looked at, in case what it waits for moved none of its chains' heads.
-	// Those that only wait for a level, which can take minutes, are looked at less often.
-	lookPace, levelLookPace = 250 * time.Millisecond, time.Second
+	lookPace = 500 * time.Millisecond
 	// glancesPerLook is how many claims [unblocked] gets through in the time that one takes to check.
 	glancesPerLook = 8
 )
@@ -43,11 +42,7 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 	for k := range questions {
 		all += len(questions[k].Claims)
 	}
-	pace := levelLookPace
-	if slices.ContainsFunc(last, func(a api.Answer) bool { return a.Reason != api.ReasonBelowLevel }) {
-		pace = lookPace
-	}
-	look := time.NewTicker(pace)
+	look := time.NewTicker(lookPace)
 	defer look.Stop()
 	for candidates := slices.Compact(slices.Sorted(slices.Values(slices.Concat(unblocked(state, questions, last, sure), unindexed)))); ; {
 		var indexed <-chan struct{}
