@@ -64,6 +64,7 @@ func (s *Server) handleBelay() {
 	s.Handle("belay_node", WithoutParams(s.node))
 	s.Handle("rpc.discover", WithoutParams(discover))
 	s.Handle("belay_announceRewind", s.announceRewind)
+	s.Handle("belay_declareLinks", s.declareLinks)
 	s.HandleAdmin("admin_abandonChain", WithParam(s.abandon))
 	s.HandleAdmin("admin_halt", WithParam(s.halt))
 	s.HandleAdmin("admin_resume", WithParam(s.resume))

@@ -39,6 +39,21 @@ methods:
       - { name: last, required: true, schema: { $ref: "#/components/schemas/Block" } }
     result: { $ref: "#/components/contentDescriptors/nothing" }
     errors: [{ code: -32012, message: the caller lacks the chain's key }]
+  - name: belay_declareLinks
+    summary: A sequencer names the blocks that its new block consumes from. It needs that chain's key as a bearer token, and is only a hint.
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+      - name: declaration
+        required: true
+        schema:
+          type: object
+          properties:
+            block: { $ref: "#/components/schemas/Block" }
+            messages: { $ref: "#/components/schemas/Quantity" }
+            links: { type: array, items: { $ref: "#/components/schemas/ChainBlock" } }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+    errors: [{ code: -32012, message: the caller lacks the chain's key }]
   - name: belay_status
     summary: Each chain's head at each level. A head that cannot be vouched for is null.
     params: []

@@ -72,6 +72,30 @@ func (s *Server) announcementsOf(chain message.ChainID) *rate.Limiter {
 	return ration.(*rate.Limiter)
 }
 
+// maxDeclarationBytes has room for a link to each of maxSources chains.
+const maxDeclarationBytes = maxSources * 200
+
+// declareLinks takes (chainID, declaration), from that chain's sequencer alone.
+func (s *Server) declareLinks(ctx context.Context, params Params) (any, error) {
+	var chain message.ChainID
+	var text json.RawMessage
+	if err := params.Decode(2, &chain, &text); err != nil {
+		return nil, err
+	}
+	if err := s.requireSequencer(ctx, chain); err != nil {
+		return nil, err
+	}
+	var declared api.Declaration
+	if len(text) > maxDeclarationBytes || bytes.Count(text, []byte(",")) > 4*maxSources {
+		return nil, malformed("there may be %d links at most", maxSources)
+	}
+	if err := json.Unmarshal(text, &declared); err != nil {
+		return nil, malformed("the declaration: %v", err)
+	}
+	s.backend.DeclareLinks(chain, declared)
+	return nil, nil
+}
+
 // requireSequencer fails unless the caller has the chain's key.
 func (s *Server) requireSequencer(ctx context.Context, chain message.ChainID) error {
 	if token := exchangeOf(ctx).caller.token; len(token) > 0 {

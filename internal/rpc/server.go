@@ -85,6 +85,8 @@ type Backend interface {
 	Abandon(ctx context.Context, request api.AbandonRequest) (uint64, error)
 	// AnnounceRewind is called only for a caller with the chain's key.
 	AnnounceRewind(ctx context.Context, chain message.ChainID, first, last api.Block) error
+	// DeclareLinks is too. It does not wait.
+	DeclareLinks(chain message.ChainID, declared api.Declaration)
 	// Key says whose a bearer token is. It is quick, and may trail the agreed log.
 	Key(token []byte) (key api.Key, inForce bool)
 	Node() api.Node

@@ -89,6 +89,8 @@ type block struct {
 	// Fate is set on a block that is gone, and on the first invalid block of a branch.
 	Fate *fate  `rlp:"nil"`
 	Logs uint64 `rlp:"optional"`
+	// Declared is set if Reach has links that rest on the word of the block's sequencer.
+	Declared bool `rlp:"optional"`
 }
 
 // fate says why a block is no longer live.

@@ -187,7 +187,12 @@ func (d *Digest) addedTo(b block, s *State) block {
 	for _, link := range d.Links {
 		linked[link.Chain] = max(linked[link.Chain], link.Block.Number)
 	}
-	b.Time, b.Logs, b.Messages = d.Time, d.Logs, d.Messages
+	if !d.Declared || !b.Digested {
+		b.Time, b.Logs, b.Messages = d.Time, d.Logs, d.Messages
+	}
+	if b.Declared = b.Declared || d.Declared; b.Declared && !d.More && len(d.Waits) == 0 {
+		b.Reach, b.Declared = nil, false // This digest has all the links that there really are.
+	}
 	b.Reach, b.Edges = higher(b.Reach, linked), merged(b.Edges, d.edgesThatMatter(s, linked))
 	if !d.More {
 		b.Waits, b.Digested = d.stillAwaited(&b), true

@@ -112,6 +112,8 @@ type Digest struct {
 	Logs uint64 `rlp:"optional"`
 	// More marks a piece that only brings links and edges, ahead of the rest; see [Digest.Pieces].
 	More bool `rlp:"optional"`
+	// Declared marks a piece that comes from a [Declaration].
+	Declared bool `rlp:"optional"`
 }
 
 // Findings carries many digests and refutations in one record. Each is applied by itself,

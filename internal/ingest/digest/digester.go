@@ -7,6 +7,7 @@
 //	planner.go, queue.go, work.go   which validator digests which block; passive
 //	block.go, matching.go           one block, from its receipts to its record
 //	rivals.go, restored.go          posted blocks that differ from the published ones; after a restore
+//	declared.go                     what a sequencer says that its block consumes, ahead of the digest
 //	fallen.go                       consumers of a block that has just fallen
 //	reporter.go, gather.go          many records in one append, and in one notice
 //	reread.go, audit.go             second readings, for one can be wrong
@@ -65,14 +66,17 @@ type Digester struct {
 	suspects chan suspect
 	fallen   chan finding
 	// beforeNotices has the last state seen before each of the latest notices, oldest first.
-	beforeNotices latest.Value[[]*safety.State]
-	workers       sync.WaitGroup
-	replan        latest.Prompt
+	beforeNotices     latest.Value[[]*safety.State]
+	workers           sync.WaitGroup
+	replan, redeclare latest.Prompt
 
 	mu      sync.Mutex
 	planner planner
 	team    team
 	fetches map[*task]*ethrpc.Progress
+	// declared has the declarations that have just come, and declaring counts each chain's that are in hand.
+	declared  []declaration
+	declaring map[uint32]int
 }
 
 // New returns a digester that serves its peers on mux.
@@ -81,6 +85,7 @@ func New(o Options, mux *http.ServeMux) *Digester {
 	d := &Digester{
 		Options: o, reporter: newReporter(o.Replica), suspects: make(chan suspect, maxSuspects),
 		fallen: make(chan finding), replan: latest.NewPrompt(), fetches: map[*task]*ethrpc.Progress{},
+		redeclare: latest.NewPrompt(), declaring: map[uint32]int{},
 	}
 	mux.HandleFunc("POST "+readingPath+"/{chain}/{hash}/{log}", d.serveReading)
 	mux.HandleFunc("POST "+gatherPath, d.serveFallen)
@@ -94,6 +99,7 @@ func (d *Digester) Run(ctx context.Context) {
 	d.awaitPresent(ctx)
 	d.workers.Go(func() { d.reporter.run(ctx) })
 	d.workers.Go(func() { d.keepGathering(ctx) })
+	d.workers.Go(func() { d.keepDeclaring(ctx) })
 	d.workers.Go(func() { d.keepIndexed(ctx) })
 	d.workers.Go(func() { d.keepAuditing(ctx) })
 	d.workers.Go(func() { d.keepTryingRivals(ctx) })

@@ -305,6 +305,9 @@ func (b *Backend) Abandon(ctx context.Context, request api.AbandonRequest) (uint
 	return uint64(gate.Notice), err
 }
 
+// DeclareLinks implements [rpc.Backend].
+func (b *Backend) DeclareLinks(message.ChainID, api.Declaration) {}
+
 // AnnounceRewind implements [rpc.Backend].
 func (b *Backend) AnnounceRewind(_ context.Context, chain message.ChainID, first, last api.Block) error {
 	b.Publish(api.Fall{ChainID: chain, FirstReplaced: &first, LastReplaced: &last})

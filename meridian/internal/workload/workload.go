@@ -39,7 +39,7 @@ type Network struct {
 	// LinkDelay is one way, between all processes.
 	LinkDelay time.Duration `yaml:"link_delay"`
 	Nodes     NodeCounts    `yaml:"nodes"`
-	// AnnounceRewinds has sequencers tell Belay of the blocks that they drop.
+	// AnnounceRewinds has sequencers tell Belay of the blocks that they drop, and of what each new block consumes from.
 	AnnounceRewinds bool `yaml:"announce_rewinds"`
 }
 

@@ -1,0 +1,72 @@
+package safety_test
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// declare returns the declaration that one block consumes from some others.
+func (s *script) declare(name string, sources ...string) *safety.Declaration {
+	d := &safety.Declaration{Chain: uint32(s.block(name).chain), Block: s.block(name).ref(), Messages: 1}
+	for _, source := range sources {
+		d.Links = append(d.Links, safety.Link{Chain: uint32(s.block(source).chain), Block: s.block(source).ref()})
+	}
+	return d
+}
+
+func mustApply(t *testing.T, state *safety.State, records ...safety.Record) *safety.State {
+	t.Helper()
+	for _, record := range records {
+		record, err := safety.Decode(safety.Encode(record))
+		if err == nil {
+			state, err = state.Apply(record)
+		}
+		if err == nil {
+			state, err = safety.Restore(state.Checkpoint())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return state
+}
+
+// B1 consumes from A1 alone, and its sequencer says that it consumes from C1 as well.
+func TestAFalseDeclarationHarmsOnlyItsOwnBlockAndOnlyUntilItsDigest(t *testing.T) {
+	s := newScript(t, 3)
+	s.run("block B1 A1.0", "see A1 C1", "head B1")
+	declaration, _ := s.declare("B1", "A1", "C1").Digest(s.state)
+	declared, digest := mustApply(t, s.state, declaration), s.observeLogs(s.block("B1"), skipNone).record
+	if again, _ := s.declare("B1", "A1").Digest(declared); again != nil || declared.Chain(1).At(1).Digested || declared.Chain(1).Height(api.CrossUnsafe) != 0 {
+		t.Errorf("a declared block counts as digested, or can be declared again: %v", again)
+	}
+	rollback := s.observeHead(s.block("C1'")).record
+	notices, _ := mustApply(t, declared, rollback).Notices(0)
+	if len(notices) != 1 || len(notices[0].Chains) != 2 || notices[0].Chains[0].ChainID != idOf(1) || notices[0].Chains[0].MessagesLost != 1 {
+		t.Errorf("before the digest: %s", describeNotices(notices))
+	}
+	s.same("after the digest", describeChain(mustApply(t, declared, digest, rollback).Chain(1)), "B: B1 cross-unsafe")
+}
+
+func TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest(t *testing.T) {
+	s := newScript(t, 3)
+	s.run("see A1", "head A1' B1")
+	for _, c := range []struct {
+		declaration *safety.Declaration
+		links       int
+		early       bool
+	}{
+		{s.declare("B1", "A1'"), 1, false},
+		{s.declare("B1", "A1"), 0, false},
+		{s.declare("B1", "A1'", "C1"), 1, true},
+		{s.declare("B2", "A1'"), 0, true},
+		{s.declare("A1", "B1"), 0, false},
+	} {
+		digest, early := c.declaration.Digest(s.state)
+		if early != c.early || (digest == nil) != (c.links == 0) || digest != nil && len(digest.Links) != c.links {
+			t.Errorf("%+v gives %+v, and early is %v", c.declaration, digest, early)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package sequencer
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/sleep"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
+)
+
+const (
+	// A source of the block's own timestamp is published at the same moment, and its hash is needed.
+	// A sequencer looks for it at sourcePace, and leaves it out after sourcePatience.
+	sourcePace     = 2 * time.Millisecond
+	sourcePatience = 200 * time.Millisecond
+)
+
+// declare tells Belay, in the background, which blocks the published block consumes from.
+func (r *round) declare(ctx context.Context, published api.Block) {
+	if !r.plan.Workload.Network.AnnounceRewinds {
+		return
+	}
+	declaration, highest := api.Declaration{Block: published}, map[int]traffic.Log{}
+	for _, b := range r.bundles {
+		declaration.Messages += hexutil.Uint64(len(b.logs))
+		for _, log := range b.logs {
+			if (b.kind == ordinary || b.kind == sameTimestamp) && log.Chain != r.options.Index && log.Number >= highest[log.Chain].Number {
+				highest[log.Chain] = log
+			}
+		}
+	}
+	r.submitting.Go(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sourcePatience+r.patience())
+		defer cancel()
+		if declaration.Links = r.links(ctx, highest); len(declaration.Links) == 0 {
+			return
+		}
+		if err := r.belay.DeclareLinks(ctx, r.pace.ID, declaration); err != nil {
+			slog.Debug("links were not declared", "block", published, "err", err)
+		}
+	})
+}
+
+// links names the blocks that hold some logs, one of each chain, as far as the chains' feeds show them.
+func (s *sequencer) links(ctx context.Context, logs map[int]traffic.Log) (links []api.ChainBlock) {
+	for began := time.Now(); ; {
+		maps.DeleteFunc(logs, func(source int, log traffic.Log) bool {
+			branch := s.sources[source].Branch()
+			if b := branch.At(log.Number); b != nil && b.Hash != (common.Hash{}) && int(log.Index) < b.Logs && b.Log(int(log.Index)) == log {
+				links = append(links, api.ChainBlock{ChainID: s.plan.Chains[source].ID, Block: api.Block{Number: b.Number, Hash: b.Hash}})
+			}
+			return log.Number <= branch.Highest
+		})
+		if len(logs) == 0 || time.Since(began) > sourcePatience || !sleep.For(ctx, sourcePace) {
+			return links
+		}
+	}
+}
