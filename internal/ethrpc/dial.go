@@ -31,8 +31,10 @@ const (
 	// Left alone, TCP puts megabytes of each block's receipts into the network's queues at
 	// once, and polls and checks wait behind them or are dropped. A near endpoint fills
 	// a fast link with far less. A distant one needs its large window.
+	// A long reply that has the link to itself, as the busiest chain's soon does, may have loneWindowBytes.
 	nearRoundTrip   = 2 * time.Millisecond
-	nearWindowBytes = 512 << 10
+	nearWindowBytes = 256 << 10
+	loneWindowBytes = 1 << 20
 )
 
 var errNoWebSocket = errors.New("no WebSocket on offer")
@@ -94,10 +96,15 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 	if time.Since(asked) < nearRoundTrip {
 		d.near.Store(true)
 	}
-	if tcp, ok := c.tcp.Conn.(*net.TCPConn); ok && d.near.Load() {
-		_ = tcp.SetReadBuffer(nearWindowBytes) // Without it, only the tail is longer.
-	}
+	d.setWindow(c, nearWindowBytes)
 	return c, nil
+}
+
+// setWindow bounds what a near endpoint may have on its way.
+func (d dialer) setWindow(c *conn, bytes int) {
+	if tcp, ok := c.tcp.Conn.(*net.TCPConn); ok && d.near.Load() {
+		_ = tcp.SetReadBuffer(bytes) // Without it, only the tail is longer.
+	}
 }
 
 // protocol prepares a new connection for calls.

@@ -18,6 +18,8 @@ const (
 	minPlausibleBytes = 32 << 20
 	// A reply shares the link with others once this much of it has come.
 	largeBytes = 256 << 10
+	// By longBytes, those that were asked for at the same time have begun to come too.
+	longBytes = 4 << 20
 	// maxSharing bounds the allowance for that, or some nodes could drip to cover for another.
 	maxSharing = 8
 )
@@ -28,6 +30,9 @@ const (
 type flow struct {
 	chain *Chain
 	wait  func(time.Duration)
+	// The window only grows during a reply, as shrinking it would drop what is on its way.
+	setWindow   func(bytes int)
+	windowBytes int
 	// credit is how much longer the node may keep us waiting. Bytes earn more, up to patience.
 	// A node that drips its reply runs ever deeper into debt.
 	credit, patience, perMegabyte time.Duration
@@ -39,8 +44,10 @@ type flow struct {
 	bytes                    int64
 }
 
-func (c *Chain) newFlow(patience time.Duration, wait func(time.Duration)) *flow {
+func (c *Chain) newFlow(patience time.Duration, wait func(time.Duration), setWindow func(bytes int)) *flow {
+	setWindow(nearWindowBytes)
 	return &flow{
+		setWindow: setWindow, windowBytes: nearWindowBytes,
 		chain: c, wait: wait, credit: patience, patience: patience, asked: time.Now(),
 		perMegabyte: c.megabyteTime.patience(minMegabytePatience), plausibleBytes: minPlausibleBytes + 4*c.receiptsBytes.Load(),
 	}
@@ -58,6 +65,10 @@ func (f *flow) Read(p []byte) (int, error) {
 	}
 	// A node is not to blame for the time that other replies take of our link.
 	sharing := time.Duration(min(max(1, f.chain.limits.flows.Load()), maxSharing))
+	if share := loneWindowBytes / int(sharing); share > f.windowBytes && f.bytes >= longBytes {
+		f.windowBytes = share
+		f.setWindow(share)
+	}
 	f.wait(f.credit * sharing)
 	began := time.Now()
 	n, err := f.body.Read(p)

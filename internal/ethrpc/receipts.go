@@ -55,7 +55,7 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, maxLo
 		err = n.byEitherMethod(wait, &servedAsJSON, func(method receiptsMethod) error {
 			return n.receipts.do(ctx, func(conn *conn) (err error) {
 				conn.tcp.timeout = stallTimeout << min(progressOf(ctx).Failures, maxStallDoublings)
-				flow := c.newFlow(patience, wait)
+				flow := c.newFlow(patience, wait, func(bytes int) { n.receipts.setWindow(conn, bytes) })
 				defer flow.end()
 				parts, err = digest(header, newPart, conn.memory.loan, maxLogs, func(to *slicer) error { return conn.receipts(method, header, flow, to) })
 				if err == nil {
