@@ -43,7 +43,7 @@ The first column lacks other changes too, such as faster hashing, so only its ca
 
 I expected gathering to cost nothing, since a cascade ends with its slowest block anyway. It lengthened the worst. It was also waiting for blocks published after the rollback, such as the
 source's replacement, and now leaves those out. Two runs since, on a shared machine and with few checks, had worst cascades of 153 and 22 ms, but up to 4 and 3 notices. My guess
-is that a digest already on its way makes a notice of its own. So **two notices is usual, and not a bound**. A cascade still waits for the largest consumer's receipts; only links declared at sealing would end that.
+is that a digest already on its way makes a notice of its own. So **two notices is usual, and not a bound**. A cascade still waits for the largest consumer's receipts; only links declared at sealing end that, and [they now can be](declared-links.md).
 
 ## Second readings
 

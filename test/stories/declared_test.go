@@ -22,7 +22,7 @@ func TestADeclaredConsumerFallsThoughItsReceiptsNeverCome(t *testing.T) {
 		return len(exposure.Chains) == 2
 	})
 	v.says(a1.Message(0), "valid cross-unsafe")
-	v.keeps("local-unsafe", b1)
+	v.keeps("needs receipts B1", b1)
 
 	replace(a1)
 	v.told("rollback A1: A0 B0")
