@@ -185,7 +185,7 @@ func (d *Digester) Coming(chain message.ChainID, b api.Block) bool {
 		return false
 	}
 	t := d.planner.queues[i].byID[idOf(i, b)]
-	return t != nil && t.phase == fetching || d.team.claims(idOf(i, b))
+	return t != nil && (t.phase == fetching || t.promised(time.Now())) || d.team.claims(idOf(i, b))
 }
 
 // Problems says what keeps this validator from digesting the blocks of the chain with an index.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -46,5 +47,23 @@ func TestNoChainWaitsForTheBacklogOfOthers(t *testing.T) {
 	started := false
 	if w.each(func(_ *queue, t *task) bool { started = started || t.chain == 2; return false }); !started {
 		t.Error("the newest block waits for older ones of other chains")
+	}
+}
+
+func TestALargeBlockThatIsRolledBackInTheQueueIsStillRead(t *testing.T) {
+	const chains = maxLargeFetches + 1
+	w := heavyWorld(t, chains)
+	for chain := range chains {
+		w.publish(chain, 1)
+	}
+	w.pass(time.Millisecond)
+	w.apply(&safety.Rewind{Chain: chains - 1, First: blockOf(chains-1, 2), Last: blockOf(chains-1, 2)})
+	w.each(w.digest)
+	w.pass(time.Millisecond)
+	w.wantRunning(1, "once there is room")
+	w.each(func(q *queue, t *task) bool { q.noteEnd(t, ethrpc.ErrNotFound, 0, w.now); return true })
+	w.pass(time.Second)
+	if w.wantRunning(0, "after its nodes have dropped it"); w.now.Before(w.validators[0].queues[chains-1].unreadableUntil) {
+		t.Error("the chain counts as unreadable")
 	}
 }

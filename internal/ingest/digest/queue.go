@@ -28,6 +28,9 @@ const (
 	problemAfter = 3 * time.Second
 	// sightingLife is how long a block that one node has shown may take to be agreed, unless a rival is first.
 	sightingLife = 30 * time.Second
+	// largeLife is how long a large block stays its digester's to read, even if it is rolled back first. Checks
+	// still ask about its logs, and each validator would otherwise fetch its receipts for itself.
+	largeLife = 5 * time.Second
 )
 
 // queue has one chain's blocks that need work, whoever is to do it.
@@ -102,6 +105,11 @@ type task struct {
 
 func (t *task) id() blockID { return idOf(t.chain, t.block) }
 
+// promised reports whether some validator will read the block, whatever becomes of it.
+func (t *task) promised(now time.Time) bool {
+	return t.logs >= largeLogs && now.Sub(t.seen) < largeLife && t.failures == 0 && !t.premature
+}
+
 func (t *task) running() bool { return t.phase != idle && t.phase != oversize }
 
 // follow drops the tasks that need no more work, and takes in new ones.
@@ -112,6 +120,9 @@ func (q *queue) follow(v view) {
 		if c.Has(t.block) {
 			b := c.At(t.block.Number)
 			t.agreed, t.agreedBy, t.digested, needed = true, cmp.Or(t.agreedBy, v.index), b.Digested, needsWork(c, b, v)
+		} else if t.agreedBy > 0 && t.promised(v.now) && !v.indexed(c, t.block) {
+			t.agreed = false // Its nodes may have dropped it, so a failure says nothing of them.
+			return false
 		}
 		if !needed && !t.running() {
 			delete(q.byID, t.id())
