@@ -21,6 +21,10 @@ transactions, and there were two ways to trust that. Only the second was built, 
 `belay_exposure` does, would let one silent node stop the public's other metered calls, which go one at a time. Lookups have four places of their own
 in each class, and are charged 1 ms and 10 ns for each byte read. Those prices are estimates, and were not measured.
 
+**How long.** With blocks of 32,000 transactions, three simulated nodes and one validator on a busy shared machine, six first lookups took 371 to 721 ms.
+Five repeats took 116 to 191 ms, and the sixth got retry. Such a block's receipts spend a node's ration for several seconds, so a chain that busy allows under one
+new lookup a second on each validator. That ration also serves checks without a key, of old messages that must be fetched. Digesting and keyed checks do not draw on it.
+
 **A wrong guess.** A search of many blocks outruns the ration of 20 reads a second. Remembering each list seemed enough, since every retry would get further.
 But each retry begins by asking where the transaction is. A client that retried eagerly spent the whole ration on that, and a search of 45 blocks had not
 ended after 60 s. Now a lookup that has begun waits up to a second for its later reads, and that test takes under 2 s.
