@@ -23,6 +23,9 @@ const (
 	// A block's receipts are a hundred times the size of its fingerprints. If peers are slow because our link is
 	// full, asking the chain as well would keep it full. So that waits until they have all failed, or for peersPatience.
 	peersPatience = time.Second
+	// A validator that wakes from a pause has missed many blocks, and for a moment takes all its peers
+	// for dead. So when it finds none, it looks again at peersPace for up to lostPeersPatience.
+	peersPace, lostPeersPatience = 20 * time.Millisecond, 300 * time.Millisecond
 )
 
 type fetched struct {
@@ -85,6 +88,10 @@ func (f *Filler) awaitPeers(purpose string) (leave func()) {
 
 func (f *Filler) peersToAsk() []string {
 	peers := f.peers()
+	for began := time.Now(); len(peers) == 0 && f.hadPeers.Load() && time.Since(began) < lostPeersPatience && sleep.For(f.ctx, peersPace); {
+		peers = f.peers()
+	}
+	f.hadPeers.Store(len(peers) > 0)
 	if helpful := f.helpful.Load(); helpful != nil {
 		if i := slices.Index(peers, *helpful); i > 0 {
 			return slices.Concat(peers[i:], peers[:i])

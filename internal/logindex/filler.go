@@ -31,6 +31,8 @@ type Filler struct {
 	peers     func() []string
 
 	chains sync.Map // message.ChainID to *chainFiller
+	// hadPeers is whether any peer was alive when a block was last fetched or shared.
+	hadPeers atomic.Bool
 	// helpful is the peer that gave a block last. It is asked first, so that a
 	// dead one delays one fetch and not each.
 	helpful   atomic.Pointer[string]
@@ -138,6 +140,7 @@ func (f *Filler) chain(id message.ChainID) *chainFiller {
 func (f *Filler) Share(b Block, logHashes []common.Hash) {
 	p := f.index.put(b, logHashes)
 	for _, addr := range f.peers() {
+		f.hadPeers.Store(true)
 		f.push(addr, p)
 	}
 }
