@@ -34,7 +34,12 @@ Two things were wrong in those runs:
   A read itself took 42 ms on average. Serving a lane's newest and oldest requests by turns, 512 at once rather than 1,024, was meant to let small checks past. It did not change the
   p99, though it cut the worst from 1,189 to 775 ms, and the requests turned away from 20,000 to 350. Sequencers now have a lane of their own.
 
-Those two changes have been run only at small scale, so their effect at peak is not known.
+**With both changed, the one run that followed was worse** (`09b699d`, 6 hours; valid, with no violation). Old checks had a p50 of 84 ms and a p99 of 4,844 ms, and the others 12 and 938 ms.
+The p99 of all checks was over 2 s from the 2nd second to the 19th, and 50 to 900 ms from the 22nd on. The busiest validator used 3.5 of its 4 cores, and blocks consumed 31,339 messages a second, so a fifth were still lost.
+The host was busier too: the machine's cores waited 327 s for it, against 6 to 72 s before. The cause was not found, and the week was not run again.
+
+So **three validators of 4 cores are not shown to carry peak load with a fifth of its messages old.** To look at first: a held check and a waiting digest compare all their
+messages again whenever any page arrives, up to 250 times a second, and the `fetching` of a sequencer's bundle costs a second request.
 
 ## Against the validators' own disks
 
