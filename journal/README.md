@@ -57,3 +57,4 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Auditing several nodes](audit.md): one world with every arrangement, and forbidding a retry on a busy machine.
 - [Capacity, return and history](capacity.md): finding a validator's limit, and what set it.
 - [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
+- [Simulating whole clusters](simulation.md): the real validator under a seeded scheduler, and what still has a stand-in.
