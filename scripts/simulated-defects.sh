@@ -51,5 +51,5 @@ defect 'A node that restarts behind shows a rollback' verdict/rule.go 'd.lasted 
 defect 'A frozen node is heard' verdict/nodes.go ' && !n.frozen(r, w.Now)' ''
 defect 'A batch overrules before it is known to be sound' safety/batches.go 'case b.Number <= c.live():' 'case false:'
 defect 'A chain is called astray without asking settlement' verdict/rule.go 'return s.stands(w) && s.recorded(w)' 'return w.Now == now'
-defect 'Only the first two validators look at a block' ingest/digest/planner.go 'return t.unclaimed >=' 'return all < 2 && t.unclaimed >='
+defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed < patience {' 'if t.unclaimed < patience || all >= 2 {'
 exit "$survivors"
