@@ -40,13 +40,19 @@ type poller struct {
 	node    *ethrpc.Node
 	prompt  latest.Prompt
 	// finalized is the block that a settlement node last tagged as final.
-	finalized    atomic.Pointer[ethrpc.Header]
+	finalized    atomic.Pointer[finalTag]
 	readFinality latest.Prompt
 
 	// unanswered is when the oldest poll began that has had no good reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
 	// roundTrip is a moving average, in nanoseconds.
 	roundTrip atomic.Int64
+}
+
+// finalTag is a block that a node has called final, and when it was asked.
+type finalTag struct {
+	ethrpc.Header
+	asked time.Time
 }
 
 func newPoller(w *Watcher, node *ethrpc.Node) *poller {
@@ -146,7 +152,7 @@ func (p *poller) poll(ctx context.Context) (*verdict.Reading, error) {
 }
 
 func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.Agreed) (reply verdict.Reply, err error) {
-	final := p.finalized.Load()
+	final := p.freshTag(time.Now())
 	reply.Asked = time.Now()
 	p.unanswered.CompareAndSwap(nil, new(reply.Asked))
 	asking, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -200,11 +206,21 @@ func (p *poller) keepReadingFinality(ctx context.Context) {
 
 func (p *poller) readFinalityOnce(ctx context.Context) {
 	// A node with no finalized block yet answers with an error.
+	asked := time.Now()
 	if final, err := p.node.Finalized(ctx); err == nil {
-		if last := p.finalized.Swap(&final); last == nil || *last != final {
+		if last := p.finalized.Swap(&finalTag{final, asked}); last == nil || last.Header != final {
 			p.prompt.Send()
 		}
 	}
+}
+
+// freshTag returns nil once the next tag is overdue. Otherwise what one node
+// said long ago, and has taken back, could add up with what another says now.
+func (p *poller) freshTag(now time.Time) *finalTag {
+	if tag := p.finalized.Load(); tag != nil && now.Sub(tag.asked) < finalityPace+patience+3*time.Duration(p.roundTrip.Load()) {
+		return tag
+	}
+	return nil
 }
 
 // overdue returns when to stop waiting for a poll that was asked for at some time.
