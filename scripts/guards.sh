@@ -61,6 +61,7 @@ guard 'A lower head is a rollback at once' verdict/rule.go 'd.lasted >= dipLasts
 guard 'A head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
 guard 'A node that never showed a block can roll it back' verdict/reading.go ' || !r.peak.Has(agreed.At(tip+1))' '' internal/verdict .
 guard 'A rival need not last' verdict/rule.go 'r.Asked.Sub(r.rival.at) < r.rivalMustLast(agreed)' 'false' internal/verdict .
+guard 'A node that has just frozen can undo a rollback' verdict/rule.go 'r.mayTrail && n.movesOften()' 'false' internal/verdict .
 guard 'A node that trails can undo a rollback' verdict/rule.go 'r.mayTrail || obeying' 'obeying' internal/verdict .
 guard 'A chain is called astray without asking settlement' verdict/rule.go 'return s.stands(w) && s.recorded(w)' 'return w.Now == now' test/stories FollowsAReorganization
 guard 'A rollback does not wait for batches being recorded' verdict/rule.go 'return now.Sub(later(rivalSeen, s.Revised)) >= settlementCatchUp' 'return true' test/stories HeardOfLate

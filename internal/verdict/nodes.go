@@ -66,6 +66,10 @@ func (n *Nodes) frozen(r *Reading, now time.Time) bool {
 	return n.BlockTime > 0 && now.Sub(r.moved) >= max(frozenAfterBlocks*n.BlockTime, MaxLag)
 }
 
+// movesOften reports whether a notice can wait for the chain's next block, as a sign that its
+// nodes are not frozen, and still come within the 10 s that are promised.
+func (n *Nodes) movesOften() bool { return n.BlockTime > 0 && n.BlockTime <= 4*time.Second }
+
 func (n *Nodes) heard(r *Reading, w Window) bool {
 	return !r.Asked.IsZero() && !r.Asked.Before(w.Since) && !r.moved.Before(w.MovedSince) && !n.frozen(r, w.Now)
 }

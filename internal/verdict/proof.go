@@ -7,10 +7,6 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// maxBlockTimeToAwait is the slowest pace at which a refutation can wait for a chain's
-// next block, and still come within the 10 s that are promised.
-const maxBlockTimeToAwait = 4 * time.Second
-
 // Refutes reports whether an absence proves that a block, first seen at some time, is invalid.
 //
 // That is for ever, so it takes more than a check does. The block may have drawn on source blocks
@@ -19,7 +15,7 @@ const maxBlockTimeToAwait = 4 * time.Second
 // known to have been rolled back, they must also show by a new block that they still follow their chain.
 func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, seen, now time.Time) bool {
 	w := Window{Since: seen.Add(MaxLag), Now: now}
-	if f.Lost == (api.Block{}) && nodes.BlockTime > 0 && nodes.BlockTime <= maxBlockTimeToAwait {
+	if f.Lost == (api.Block{}) && nodes.movesOften() {
 		w.MovedSince = w.Since
 	}
 	return f.Outcome == Absent && f.confirmed(c, nodes, settlement, w)

@@ -104,6 +104,10 @@ func (n *Nodes) ruleOnRival(shown Branch, rival api.Block, agreed Agreed, settle
 		if r.rival.value != rival || r.Asked.Sub(r.rival.at) < r.rivalMustLast(agreed) {
 			return false
 		}
+		// A node that froze a moment ago goes on showing what its chain has left, for longer than one that trails.
+		if r.mayTrail && n.movesOften() && r.moved.Before(r.rival.at.Add(MaxLag)) {
+			return false
+		}
 		if seen.IsZero() || r.rival.at.Before(seen) {
 			seen = r.rival.at
 		}

@@ -245,3 +245,18 @@ func TestAReadingStillServesTheStateBeforeTheLast(t *testing.T) {
 		t.Error("the older state is taken to hold the new block")
 	}
 }
+
+func TestANodeThatHasJustFrozenOnALeftBranchDoesNotUndoTheNewOne(t *testing.T) {
+	s := newScene(t, 2)
+	s.nodes.BlockTime = modelBlockTime
+	s.shows(s.blocks[2], tick)
+	rival := s.child(s.blocks[1], s.now)
+	// The core learns of the new branch by another way, such as a batch that settlement then drops.
+	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: rival.Hash, Time: rival.Time}}})
+	s.shows(s.blocks[2], 3*modelBlockTime)
+	s.want(rival, 1)
+
+	back := s.child(s.blocks[2], s.now)
+	s.shows(back, tick)
+	s.want(back, 2)
+}
