@@ -40,7 +40,9 @@ These details each came from a counter-example.
 **A rival lasts 50 ms, or 1 s where it has an innocent explanation.** If a validator's nodes held the rival while it was the agreed
 block, they may only be trailing a rollback that another validator has reported. With 50 ms they would undo it, and the new branch's
 consumers would fall. Where the chain has a steady pace they must also show a new block, as they may have frozen a moment ago: the
-simulation's seed 275 found that, after a batch had displaced their branch and settlement had then dropped the batch. A lone sibling of the block that the chain was told to rebuild on also gets 1 s, as a busy node can take longer than 50 ms to leave it.
+simulation's seed 275 found that, after a batch had displaced their branch and settlement had then dropped the batch. Both waits also apply to a node
+that has never shown the block which its rival displaces. It may be only now passing a block that the chain has dropped, and one liar would
+make a majority with it. A lone sibling of the block that the chain was told to rebuild on also gets 1 s, as a busy node can take longer than 50 ms to leave it.
 
 **A head's age is taken from its timestamp when nothing better is known.** A validator that restarts has not watched the node. We
 considered three other sources. Waiting for the head to move costs up to a block time after every restart, which is 12 s on settlement.

@@ -73,6 +73,11 @@ func (a Agreed) Has(b api.Block) bool {
 	return b.Number >= a.Final && b.Number <= a.Top && a.At(b.Number) == b
 }
 
+// isNew reports whether a block is above a chain's branch, and is not one that has fallen.
+func (a Agreed) isNew(b api.Block) bool {
+	return b.Number > a.Top && !slices.Contains(a.chain.Gone(b.Number), b)
+}
+
 func (a Agreed) upTo(number uint64) Branch {
 	b := Branch{first: a.Final}
 	for n := a.Final; n <= number; n++ {

@@ -58,6 +58,9 @@ func (f Finding) unbuilt(c safety.Chain, nodes *Nodes, w Window) bool {
 	rewound := func(r *Reading) bool { return r.Tip.Number < f.Unbuilt && r.Has(agreed.At(agreed.Live)) }
 	// Replicas keep a branch that the sequencer has left until it builds another.
 	sequencerLeft := nodes.Sequencer && nodes.heard(nodes.Readings[0], w) && rewound(nodes.Readings[0])
+	if shown, any := nodes.Concurred(agreed, Lately(w.Now)); any && agreed.isNew(shown.Head()) {
+		sequencerLeft = false // They have outvoted it, and the agreed log has yet to hear.
+	}
 	return nodes.Concur(w, func(r *Reading) bool {
 		if r.Has(f.Lost) && (sequencerLeft || f.Reason == api.ReasonInvalidBlock) {
 			return true

@@ -37,8 +37,10 @@ type Reading struct {
 
 	// rival is the node's first block that differs from an agreed one, or zero.
 	rival since[api.Block]
-	// mayTrail is set if the node may only have yet to follow its chain away from rival:
-	// it held that block while it was agreed, or it was not being watched.
+	// opposed is the agreed block of rival's height, and held the highest agreed block that the node has ever shown.
+	opposed, held api.Block
+	// mayTrail is set if the node may only have yet to follow its chain away from rival: it
+	// has never shown opposed, or it held rival while that was agreed, or it was not being watched.
 	mayTrail bool
 
 	// lacks is an agreed block that the node has not reached, or 0.
@@ -86,9 +88,7 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	if reply.Tip != r.Tip {
 		next.moved = r.whenMoved(reply, agreed)
 	}
-	if next.rival = r.rival.then(reply.rival(agreed), reply.Answered); next.rival != r.rival {
-		next.mayTrail = r.Asked.IsZero() || r.Has(next.rival.value) && r.shared >= next.rival.value.Number
-	}
+	next.noteRival(r, agreed)
 	switch {
 	case next.shared >= agreed.Live:
 		next.lacks = since[uint64]{}
@@ -102,6 +102,22 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	next.dips = next.timeDips(r, agreed)
 	next.noteRecorded(agreed)
 	return &next
+}
+
+// noteRival times a rival anew whenever it, or the block that it would displace, is another.
+func (r *Reading) noteRival(last *Reading, agreed Agreed) {
+	if number, any := last.peak.shares(agreed.Final, agreed.Top, agreed.At); any && (number > r.held.Number || !agreed.Has(r.held)) {
+		r.held = agreed.At(number)
+	}
+	rival := r.Branch.rival(agreed)
+	if r.opposed = (api.Block{}); rival != (api.Block{}) {
+		r.opposed = agreed.At(rival.Number)
+	}
+	if rival != last.rival.value || r.opposed != last.opposed {
+		left := agreed.Has(r.held) && r.held.Number >= rival.Number
+		r.rival = since[api.Block]{rival, r.Answered}
+		r.mayTrail = !left || last.Asked.IsZero() || last.Has(rival) && last.shared >= rival.Number
+	}
 }
 
 // whenMoved dates a change of head. It came after the last request, but that may be long

@@ -67,15 +67,17 @@ func (n *Nodes) Rule(agreed Agreed, settlement Settlement, now time.Time) Ruling
 	n = n.at(agreed.Revision)
 	w := Lately(now)
 	shown, any := n.Concurred(agreed, w)
+	to, dipped := n.dipped(agreed, w)
 	if any {
 		if rival := shown.rival(agreed); rival != (api.Block{}) {
 			return n.ruleOnRival(shown, rival, agreed, settlement, w)
 		}
-		if shown.Head().Number > agreed.Top {
+		// Replicas keep blocks that have fallen, and those must not hide a further rewind.
+		if shown.Head().Number > agreed.Top && (!dipped || agreed.isNew(shown.Head())) {
 			return Ruling{Branch: shown, Report: true}
 		}
 	}
-	if to, dipped := n.dipped(w); dipped {
+	if dipped {
 		return Ruling{Branch: agreed.upTo(to), Report: true, Fallen: to + 1}
 	}
 	// Nothing is new, though the core may not know that the chain has reached its settled head.
@@ -157,7 +159,7 @@ func (s Settlement) allowsFall(posted bool, rivalSeen, now time.Time) bool {
 
 // dipped returns the lowest block that the sequencer's node, or with none marked Agree nodes,
 // has long stayed at or below. Such a node looks frozen by then, and still counts.
-func (n *Nodes) dipped(w Window) (to uint64, dipped bool) {
+func (n *Nodes) dipped(agreed Agreed, w Window) (to uint64, dipped bool) {
 	deciding, needed := n.Readings, n.Agree
 	if n.Sequencer {
 		deciding, needed = n.Readings[:1], 1
@@ -165,7 +167,8 @@ func (n *Nodes) dipped(w Window) (to uint64, dipped bool) {
 	var heights []uint64
 	for _, r := range deciding {
 		for _, d := range slices.Backward(r.dips) {
-			if d.lasted >= dipLasts && !r.Asked.Before(w.Since) {
+			// Blocks are posted with no change of revision, so the reading may not know of it.
+			if d.lasted >= dipLasts && !r.Asked.Before(w.Since) && r.Tip.Number >= agreed.Posted {
 				heights = append(heights, d.to)
 				break
 			}

@@ -1,0 +1,117 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// newSceneOfThree has three nodes, of which two must agree. The first is the sequencer's.
+func newSceneOfThree(t *testing.T, length int) *scene {
+	s := newScene(t, length)
+	s.nodes = Nodes{Agree: 2, Sequencer: true, Readings: []*Reading{{}, {}, {}}}
+	s.eachShows(tick, s.blocks[length], s.blocks[length], s.blocks[length])
+	return s
+}
+
+// eachShows is shows, with a head for each node.
+func (s *scene) eachShows(span time.Duration, heads ...*treeBlock) {
+	for end := s.now.Add(span); s.now.Before(end); {
+		s.poll(heads...)
+		if ruling := s.rule(); ruling.Report {
+			s.state, _ = s.state.Apply(s.nodes.Head(0, s.agreed(), ruling.Branch))
+		}
+	}
+}
+
+func (s *scene) poll(heads ...*treeBlock) {
+	s.now = s.now.Add(tick)
+	for k, head := range heads {
+		s.nodes.Readings[k] = read(s.nodes.Readings[k], head, s.agreed(), s.now)
+	}
+}
+
+func TestALiarAndATrailingNodeCannotBringBackADroppedBlock(t *testing.T) {
+	for name, agreedFirst := range map[string]bool{"it had been agreed": true, "it had not": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSceneOfThree(t, 1)
+			parent, notices := s.blocks[1], uint64(0)
+			dropped, rebuilt := s.child(parent, s.now), s.child(parent, s.now)
+			if agreedFirst {
+				s.eachShows(tick, dropped, parent, dropped)
+				notices++
+			}
+			s.eachShows(2*RivalLasts, rebuilt, parent, rebuilt)
+			s.want(rebuilt, notices)
+
+			// The second node is healthy, and only now gets to the dropped block. The third lies.
+			s.eachShows(MaxLag-3*RivalLasts, rebuilt, dropped, dropped)
+			s.want(rebuilt, notices)
+		})
+	}
+}
+
+func TestANodeThatTrailsTwoRollbacksCannotUndoTheSecond(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	dropped, rebuilt := s.child(s.blocks[1], s.now), s.child(s.blocks[1], s.now)
+	s.eachShows(2*RivalLasts, rebuilt, dropped, rebuilt)
+	s.want(rebuilt, 1)
+	s.eachShows(MaxLag-3*RivalLasts, rebuilt, dropped, dropped)
+	s.want(rebuilt, 1)
+}
+
+func TestASecondRewindIsReportedWhileReplicasKeepWhatTheFirstDropped(t *testing.T) {
+	s := newSceneOfThree(t, 9)
+	s.eachShows(dipLasts+2*tick, s.blocks[5], s.blocks[9], s.blocks[9])
+	s.want(s.blocks[5], 1)
+	s.eachShows(dipLasts+2*tick, s.blocks[3], s.blocks[9], s.blocks[9])
+	s.want(s.blocks[3], 2)
+}
+
+func TestALowHeadShowsNoRollbackOnceSettlementHasPassedIt(t *testing.T) {
+	for name, final := range map[string]bool{"posted": false, "finalized": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, 3)
+			for _, b := range s.blocks[1:] {
+				s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
+			}
+			// Nothing can be reported for a while, and then settlement's news is first.
+			for range 2 * dipLasts / tick {
+				s.poll(s.blocks[1])
+			}
+			batch := safety.Batch{First: 1, Parent: s.blocks[0].Hash, Hashes: []common.Hash{s.blocks[1].Hash, s.blocks[2].Hash}}
+			record := &safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 2}, Batches: []safety.Batch{batch}}}}
+			if record.Base, _, _ = s.state.SettlementHeads(); final {
+				record.Finalized.Number, record.Finalized.Hash = 1, record.Blocks[0].Hash
+			}
+			if s.apply(record); s.agreed().Posted != 2 || final && s.agreed().Final != 2 {
+				t.Fatalf("the batch has not been taken: %+v", s.agreed())
+			}
+			if ruling := s.rule(); ruling.Report {
+				s.apply(s.nodes.Head(0, s.agreed(), ruling.Branch))
+			}
+			s.want(s.blocks[3], 0)
+		})
+	}
+}
+
+func TestTheSequencersNodeAloneCannotDenyBlocksThatHaveReturned(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	s.eachShows(dipLasts+2*tick, s.blocks[1], s.blocks[3], s.blocks[3])
+	s.want(s.blocks[1], 1)
+	absent := func() bool {
+		c := s.state.Chain(0)
+		lost := Finding{Outcome: Absent, Block: c.At(1), Lost: s.blocks[2].Block(), Unbuilt: 2}
+		return lost.confirmed(c, &s.nodes, quietSettlement(s.state, s.now), Window{Since: s.now, Now: s.now})
+	}
+	if s.poll(s.blocks[1], s.blocks[3], s.blocks[3]); !absent() {
+		t.Error("replicas that merely keep a fallen block leave its log in doubt")
+	}
+	next := s.child(s.blocks[3], s.now)
+	if s.poll(s.blocks[1], next, next); absent() {
+		t.Error("its log is absent, though enough nodes show a new block on top")
+	}
+}
