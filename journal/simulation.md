@@ -13,7 +13,7 @@ failure could not be replayed. Yet half of the guards that matter are in that co
 | Make the rest passive too, and write a second shell for the simulation | It is how raft and TigerBeetle do it. | About 2,500 lines become state machines. "Fetch, wait for agreement, compare, read again, report" is clearer as it stands. And the real shell, with whatever is left in it, is still not simulated. |
 | `testing/synctest` | It is in the standard library. | It does not replay: `select` and equal timers are random. It has one clock, and cannot pause or kill some goroutines. |
 | Pass a clock and a scheduler to everything | It needs no tool. | Every `select` becomes a call through an interface, on the path of a check too. |
-| **Rewrite the source as it is compiled** | The product does not change and pays nothing. Its goroutines are simulated too. | A tool of 350 lines, and some Go that the product may not use. |
+| **Rewrite the source as it is compiled** | The product does not change and pays nothing. Its goroutines are simulated too. | A tool of 310 lines, and some Go that the product may not use. |
 
 Only the last was built, so the others have no numbers. [gosim](https://github.com/jellevandenhooff/gosim) has the same idea, and applies it to
 the whole standard library. Here 15 packages are rewritten, by syntax alone.
