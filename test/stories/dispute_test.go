@@ -222,3 +222,20 @@ func TestNothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome(t *test
 	v.shows("cross-unsafe", n.A.Add(emit("another")))
 	v.withholds(c1.Message(0))
 }
+
+// Settlement may have dropped the batch since it was last heard.
+func TestARivalDisplacesNothingWhileSettlementIsUnheard(t *testing.T) {
+	n, v := alone(t)
+	good := n.B.Add(emit("good"))
+	v.shows("cross-unsafe", good)
+	v.endpoints[n.B].Hold(chaintest.Receipts)
+	dropped := n.S.Add(post(good.Parent.Child(emit("rival"))))
+	v.disputes(n.B, true)
+
+	v.endpoints[n.S].Hold(chaintest.Everything)
+	n.S.Move(dropped.Parent.Child())
+	v.endpoints[n.B].Heal()
+	v.withholds(good.Message(0))
+	v.endpoints[n.S].Heal()
+	v.says(good.Message(0), "valid cross-unsafe")
+}

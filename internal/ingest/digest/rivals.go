@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const (
@@ -191,10 +192,23 @@ func (t *trial) decide(ctx context.Context, rivals, blocks []safety.Link) bool {
 			return true
 		}
 	}
+	if !t.stillPosted(ctx) {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
 	if _, err := t.Replica.Propose(ctx, record); err != nil {
 		t.Logger.Debug("could not report a trial", "error", err)
 	}
 	return true
+}
+
+// stillPosted reports whether settlement's agreed head stands now. The rival's batch may have been
+// recorded long ago, and have been dropped while settlement was not heard. What it displaces falls for ever.
+func (t *trial) stillPosted(ctx context.Context) bool {
+	asked := time.Now()
+	t.Settlement.Poll()
+	t.Settlement.Await(ctx, asked, false)
+	head, _, _ := t.Replica.Load().SettlementHeads()
+	return t.Settlement.Nodes().Stands(head, verdict.Window{Since: asked, Now: time.Now()})
 }
