@@ -189,17 +189,11 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 	}
 }
 
-// onlyTrails reports whether a notice replaces a sound block, but was true of what the nodes showed when it was made, as is allowed.
-// Either settlement's nodes still showed a batch that it had dropped, or the chain's had yet to show a block known only from such a batch.
+// onlyTrails reports whether a notice replaces a sound block, but was true a moment ago, as is allowed:
+// settlement's nodes still showed a batch that it had dropped.
 func (w *world) onlyTrails(notice api.Notice) bool {
 	b, made := w.byHash[notice.Fault.Block.Hash], notice.Time.Sub(sched.Epoch)
-	switch {
-	case b.fallen() || b.madeUp || w.reorganized == 0:
-		return false
-	case notice.Cause == api.CauseSettlementConflict:
-		return made < w.reorganized+w.settlement.trail(made)
-	}
-	return notice.Cause == api.CauseRollback && b.everPosted && b.born < w.reorganized && made < b.born+b.chain.trail(made)
+	return notice.Cause == api.CauseSettlementConflict && !b.fallen() && !b.madeUp && w.reorganized != 0 && made < w.reorganized+w.settlement.trail(made)
 }
 
 // judgeCascades holds that each chain is told of its doomed blocks in time. It counts only an unbroken
