@@ -47,5 +47,5 @@ Besides the doctored records, the audit itself was sabotaged, once each:
 | A check asks for half of the wait that is recorded | retry only when its time is up |
 | `tuning.block_allowance` of 5 s, with a liar beside a dead node | Nothing. Belay doubts such blocks at once, without that allowance, so only a doctored record has failed the rule of 1 s. |
 
-It found [three defects](../audit/README.md#findings) in Belay. The worst, which ended every validator, came from an old scene that only the full audit played.
+[The findings](../audit/README.md#findings) list what it then found in Belay. The worst, which ended every validator, came from an old scene that only the full audit played.
 A brief scene of that kind is now in the short one.
