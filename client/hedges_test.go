@@ -22,3 +22,16 @@ func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
 		t.Errorf("%d requests were repeated %d times", requests, repeats)
 	}
 }
+
+func TestADeadValidatorDoesNotTakeAllTheProbes(t *testing.T) {
+	good, dead, stumbled := new(validator), new(validator), new(validator)
+	r := router{validators: []*validator{good, dead, stumbled}, hedgeDebt: maxHedgeDebt / 2}
+	r.rate(dead, false)
+	r.rate(stumbled, false)
+	for n := range 3 * hedgePrice {
+		if order, atOnce := r.route(time.Now().Add(time.Duration(n+1) * time.Second)); atOnce == 2 && order[1] == stumbled {
+			return
+		}
+	}
+	t.Error("the validator that stumbled got no second chance")
+}

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// probeInterval is how often a distrusted validator is given another chance.
-	probeInterval = 100 * time.Millisecond
+	// probeInterval is how often a distrusted validator is given another chance. The first
+	// comes sooner, as most have only stumbled.
+	probeInterval, firstProbeAfter = 100 * time.Millisecond, 5 * time.Millisecond
 	// minPatience keeps ordinary jitter from doubling the load.
 	minPatience = 5 * time.Millisecond
 	maxPatience = time.Second
@@ -62,16 +63,22 @@ func (r *router) route(now time.Time) (order []*validator, atOnce int) {
 		return cmp.Compare(a.outstanding.Load(), b.outstanding.Load())
 	})
 	order = append(order, distrusted...)
+	// The probe that has been due for longest goes first, or a dead validator could take them all.
+	due := 0
 	for i, v := range order {
-		// Probes leave half of the allowance to hedges.
-		if i > 0 && !v.probeAt.IsZero() && now.After(v.probeAt) && r.hedgeDebt < maxHedgeDebt/2 {
-			v.probeAt, r.hedgeDebt = now.Add(probeInterval), r.hedgeDebt+hedgePrice
-			copy(order[2:], order[1:i])
-			order[1] = v
-			return order, 2
+		if i > 0 && !v.probeAt.IsZero() && now.After(v.probeAt) && (due == 0 || v.probeAt.Before(order[due].probeAt)) {
+			due = i
 		}
 	}
-	return order, 1
+	// Probes leave half of the allowance to hedges.
+	if due == 0 || r.hedgeDebt >= maxHedgeDebt/2 {
+		return order, 1
+	}
+	v := order[due]
+	v.probeAt, r.hedgeDebt = now.Add(probeInterval), r.hedgeDebt+hedgePrice
+	copy(order[2:], order[1:due])
+	order[1] = v
+	return order, 2
 }
 
 // payForHedge reports whether a request may be repeated now.
@@ -92,7 +99,7 @@ func (r *router) rate(v *validator, good bool) {
 	if good {
 		v.probeAt = time.Time{}
 	} else if v.probeAt.IsZero() {
-		v.probeAt = time.Now().Add(probeInterval)
+		v.probeAt = time.Now().Add(firstProbeAfter)
 	}
 }
 
