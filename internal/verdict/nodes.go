@@ -130,18 +130,17 @@ func (n *Nodes) Finalized(b Branch, w Window) uint64 {
 // Recorded reports whether an agreed branch holds every block that Agree nodes had at w.Since.
 func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 	head := agreed.At(agreed.Top)
-	had := func(r *Reading) bool {
+	hadNoMore := func(r *Reading, at time.Time) bool {
 		return r.Tip == head || slices.ContainsFunc(r.recorded[:], func(by since[uint64]) bool {
-			return by.value <= agreed.Revision && !by.at.Before(w.Since)
+			return by.value <= agreed.Revision && !by.at.Before(at)
 		})
 	}
-	if n.Concur(w, had) {
+	if n.Concur(w, func(r *Reading) bool { return hadNoMore(r, w.Since) }) {
 		return true
 	}
-	// One node gets each block first. Without this, the wait for the next node would be
-	// a retry whenever there is none to spare.
-	justAhead := func(r *Reading) bool { return r.Has(head) && w.Since.Sub(r.ahead.at) < MaxLag }
-	if !w.MayTrail || !n.Concur(w, func(r *Reading) bool { return had(r) || justAhead(r) }) {
+	// One node gets each block first. Without this, the wait for the next node would be a retry whenever
+	// there is none to spare. The node must have been seen to move on: at first sight it could be any way ahead.
+	if !w.MayTrail || !n.Concur(w, func(r *Reading) bool { return r.Has(head) && hadNoMore(r, w.Since.Add(-MaxLag)) }) {
 		return false
 	}
 	shown, any := n.Concurred(agreed, Lately(w.Now))

@@ -98,8 +98,9 @@ func (n *Nodes) at(revision uint64) *Nodes {
 
 func (n *Nodes) ruleOnRival(shown Branch, rival api.Block, agreed Agreed, settlement Settlement, w Window) Ruling {
 	fallen := Ruling{Branch: shown, Report: true, Fallen: rival.Number}
-	if rival.Number > agreed.Live || agreed.Owed != nil && agreed.Owed.FirstReplaced == rival {
-		return fallen // It replaces only invalid blocks, or the chain has been told already. No notice can follow.
+	told := agreed.Owed != nil && agreed.Owed.FirstReplaced == rival && agreed.Live == agreed.Posted
+	if rival.Number > agreed.Live || told {
+		return fallen // It replaces only invalid blocks, or only posted ones and the chain has been told so. No notice can follow.
 	}
 	var seen time.Time
 	lasted := n.Concur(w, func(r *Reading) bool {

@@ -260,3 +260,19 @@ func TestANodeThatHasJustFrozenOnALeftBranchDoesNotUndoTheNewOne(t *testing.T) {
 	s.shows(back, tick)
 	s.want(back, 2)
 }
+
+func TestANodeThatIsAheadCountsAsRecordedOnlyIfItWasSeenToMoveOn(t *testing.T) {
+	s := newScene(t, 1)
+	head, ahead := s.blocks[1], s.child(s.blocks[1], s.now)
+	recorded := func(before *Reading) bool {
+		now := s.now.Add(tick)
+		nodes := Nodes{Agree: 2, Readings: []*Reading{read(new(Reading), head, s.agreed(), now), read(before, ahead, s.agreed(), now), {}}}
+		return nodes.Recorded(s.agreed(), Window{Since: now, Now: now, MayTrail: true})
+	}
+	if recorded(new(Reading)) {
+		t.Error("a node counts that may have been ahead for long")
+	}
+	if !recorded(read(new(Reading), head, s.agreed(), s.now)) {
+		t.Error("a node does not count that got its block a moment ago")
+	}
+}
