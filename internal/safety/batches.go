@@ -49,7 +49,9 @@ func (t *step) takeBatches(i int) {
 		batch := *c.batches.Get(int(c.Taken))
 		if batch.First == c.Posted+1 && batch.Parent == c.at(c.Posted).Hash {
 			for k := 0; k < len(batch.Hashes) && t.take(i, &batch, contests); k++ {
-				c.Posted++
+				if c.Posted++; c.at(c.Posted).Declared {
+					c.update(c.Posted, (*block).dropDeclaredLinks)
+				}
 			}
 		}
 		batch.After = c.Posted

@@ -89,8 +89,9 @@ type block struct {
 	// Fate is set on a block that is gone, and on the first invalid block of a branch.
 	Fate *fate  `rlp:"nil"`
 	Logs uint64 `rlp:"optional"`
-	// Declared is set if Reach has links that rest on the word of the block's sequencer.
-	Declared bool `rlp:"optional"`
+	// Declared is set while Reach has links that rest on the word of the block's sequencer. Proven is Reach without those.
+	Declared bool     `rlp:"optional"`
+	Proven   []uint64 `rlp:"optional"`
 }
 
 // fate says why a block is no longer live.

@@ -7,6 +7,7 @@ import "github.com/meridian-network/belay/api"
 //
 // It is taken on trust, since a link can only make the block fall or wait, and the sequencer could roll
 // its own block back anyway. The block rises only on its digest, which then replaces the declared links.
+// They also lapse when the block is posted, for then it is no longer the sequencer's to roll back.
 type Declaration struct {
 	Chain    uint32
 	Block    api.Block
@@ -43,5 +44,7 @@ func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 		Links: links, More: true, Declared: true,
 	}, early
 }
+
+func (b *block) dropDeclaredLinks() { b.Reach, b.Proven, b.Declared = b.Proven, nil, false }
 
 func (c *chain) mayYetGet(b api.Block) bool { return b.Number > c.final() && c.fateOf(b) == nil }

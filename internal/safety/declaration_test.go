@@ -70,3 +70,35 @@ func TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest(t *testing.
 		}
 	}
 }
+
+// Each of two digests waits for what the other has compared, so together they are complete.
+func TestDigestsThatAddUpReplaceTheDeclaredLinks(t *testing.T) {
+	s := newScript(t, 4)
+	s.run("block B1 A1.0 D1.0", "see A1 C1 D1", "head B1")
+	declaration, _ := s.declare("B1", "C1").Digest(s.state)
+	half := func(compared, awaited string) *safety.Digest {
+		d := *s.observeLogs(s.block("B1"), skipNone).record.(*safety.Digest)
+		d.Links, d.Edges, d.Waits = s.declare("B1", compared).Links, nil, []safety.Wait{{Chain: uint32(s.block(awaited).chain), Number: 1}}
+		return &d
+	}
+	complete := mustApply(t, s.state, declaration, half("A1", "D1"), half("D1", "A1"))
+	for rival, live := range map[string]uint64{"C1'": 1, "A1'": 0, "D1'": 0} {
+		if got := mustApply(t, complete, s.observeHead(s.block(rival)).record).Chain(1).Height(api.LocalUnsafe); got != live {
+			t.Errorf("after %s, chain B is live up to %d, want %d", rival, got, live)
+		}
+	}
+}
+
+// A sequencer cannot roll a posted block back, so neither may its word bring one down.
+func TestAPostedBlockDoesNotFallByADeclaration(t *testing.T) {
+	s := newScript(t, 3)
+	s.run("block B1 A1.0", "see A1 C1", "head B1", "hold batch post B1")
+	declaration, _ := s.declare("B1", "C1").Digest(s.state)
+	batch, rollback := s.held["batch"].record, s.observeHead(s.block("C1'")).record
+	postedFirst, _ := mustApply(t, s.state, batch).Apply(declaration)
+	for order, state := range map[string]*safety.State{"declared first": mustApply(t, s.state, declaration, batch), "posted first": postedFirst} {
+		if b := mustApply(t, state, rollback).Chain(1); b.Height(api.LocalUnsafe) != 1 || b.Posted() != 1 {
+			t.Errorf("%s: %s", order, describeChain(b))
+		}
+	}
+}

@@ -60,6 +60,9 @@ func (d *Digest) apply(t *step) error {
 		return err
 	}
 	i, number := int(d.Chain), d.Block.Number
+	if d.Declared && number <= c.Posted {
+		return fmt.Errorf("%w: block %v has been posted", ErrStale, d.Block)
+	}
 
 	// The block matched a source that was live then and has fallen since. Had this
 	// record come first, the block would have fallen with it.
@@ -74,7 +77,8 @@ func (d *Digest) apply(t *step) error {
 	before := c.at(number)
 	after := d.addedTo(*before, t.State)
 	gainedEdges := len(after.Edges) > len(before.Edges)
-	if !gainedEdges && after.Digested == before.Digested && slices.Equal(after.Waits, before.Waits) && slices.Equal(after.Reach, before.Reach) {
+	sameLinks := slices.Equal(after.Reach, before.Reach) && slices.Equal(after.Proven, before.Proven)
+	if !gainedEdges && after.Digested == before.Digested && slices.Equal(after.Waits, before.Waits) && sameLinks {
 		return ErrNoNews
 	}
 	c.update(number, func(b *block) { *b = after })
@@ -190,12 +194,18 @@ func (d *Digest) addedTo(b block, s *State) block {
 	if !d.Declared || !b.Digested {
 		b.Time, b.Logs, b.Messages = d.Time, d.Logs, d.Messages
 	}
-	if b.Declared = b.Declared || d.Declared; b.Declared && !d.More && len(d.Waits) == 0 {
-		b.Reach, b.Declared = nil, false // This digest has all the links that there really are.
+	switch {
+	case d.Declared && !b.Declared:
+		b.Declared, b.Proven = true, higher(nil, b.Reach) // Never empty but not nil, which a checkpoint would tell apart.
+	case b.Declared && !d.Declared:
+		b.Proven = higher(b.Proven, linked)
 	}
 	b.Reach, b.Edges = higher(b.Reach, linked), merged(b.Edges, d.edgesThatMatter(s, linked))
 	if !d.More {
 		b.Waits, b.Digested = d.stillAwaited(&b), true
+	}
+	if b.Declared && b.complete() {
+		b.dropDeclaredLinks()
 	}
 	return b
 }
