@@ -1,7 +1,7 @@
 # Bursts of receipts, and 1,200 chains
 
 After a rollback five blocks deep, every chain publishes five blocks at once. With a transaction for each log that is about 1 GB of receipts at peak, and 10 GB at ten times that.
-This is what broke on [machines whose links carry 70 to 230 MB/s a stream](../docs/performance.md#the-machines), in the order in which it was found. Each figure is from one run, with a profile or the
+This is what broke on [machines whose links carry 60 to 230 MB/s a stream](../docs/performance.md#the-machines), in the order in which it was found. Each figure is from one run, with a profile or the
 validators' counters, and most steps changed several things at once.
 
 ## A full link made more work
@@ -16,8 +16,9 @@ added load to a link that was slow because it was full:
 | A client asked one more validator at each silence, up to all twelve. | By the code, up to twelve times the checks. | One request in ten may be repeated. Beyond that, it waits 250 ms more. |
 | The index asked the chain 40 ms after each peer. | Receipts are a hundred times the size of fingerprints. | The chain is asked once the peers have failed, or after 1 s. |
 
-I thought that the last of those explained why blocks stalled for 3 s when a paused validator woke. It came back in two runs of the next seven. A counter showed 47 blocks fetched from the chains,
+I thought that the last of those explained why blocks stalled for 3 s when a paused validator woke. It came back in two runs of the next nine. A counter showed 47 blocks fetched from the chains,
 so my second guess was that a validator which has just woken has heard no heartbeat, and takes all its peers for dead. It now looks again for 300 ms (2a1489b).
+I did not prove that, and ran only three more pauses.
 
 ## The receive window
 

@@ -9,7 +9,7 @@ that tells Belay nothing must still be told. These are the worst cascades of sin
 | | Waiting for the digest | With declared links (d63061a) |
 |---|---|---|
 | `real-peak.yaml`, healthy | 410, 473, 581, 622, 701, 722, 763 ms; 2 notices | **19 to 46 ms; 1 notice** |
-| `real-scale.yaml`, healthy | 2,972 and 4,002 ms; up to 7 notices | **72 and 102 ms; 1 notice** |
+| `real-scale.yaml`, healthy | 2,972 and 4,002 ms; up to 7 notices | **72 to 102 ms; 1 notice** |
 | `many-chains.yaml` | 1,484 ms; 14 notices | 1,987 ms; 23 notices |
 
 The builds in the first column also differ in [how they fetch](bursts.md). At 1,200 chains it did not help. There the shallow rollback comes 200 ms after 1,200 blocks and a settlement
