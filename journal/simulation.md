@@ -54,7 +54,7 @@ It keeps whole blocks and single messages, and is small because no log is emitte
 neither of those is simulated, nor are abandons, added chains, changes of voters, or blocks that share a timestamp on one chain. It judges wrong
 answers, notices, halts, the time of a cascade and recovery, but not whether a retry was needed. Meridian covers these.
 
-A notice may trail the truth by the nodes' lag. When settlement drops a batch within that time, a notice can rightly replace a sound block, and
+A notice may trail the truth by the nodes' lag. While settlement's nodes still show a batch that it has dropped, a notice can rightly replace a sound block, and
 fallen blocks can return. The model cannot follow that. It stops the run, and counts it as cut short.
 
 ## Wrong guesses
@@ -62,5 +62,7 @@ fallen blocks can return. The model cannot follow that. It stops the run, and co
 - The first fault that spoiled a validator's state added a key, and nobody noticed: the fingerprint left keys out. That was a bug in Belay.
 - The fault could then spoil two validators in the same way. They outvoted the third, rightly. It now spoils one at a time.
 - Until that was mended, one defect of `scripts/simulated-defects.sh` seemed to be found, and was not. Read what the table says was broken.
+- The judge at first excused, as trailing, a rollback of blocks that Belay knew only from a dropped batch. A second reader refused that: the chain had
+  never dropped them. It was a bug in Belay.
 
 [Testing](../docs/testing.md) has the results, and the bugs that it found.
