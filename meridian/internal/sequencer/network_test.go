@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -107,10 +109,10 @@ func listen(t *testing.T) net.Listener {
 	return listener
 }
 
-func freeAddress(t *testing.T) string {
-	listener := listen(t)
-	defer listener.Close()
-	return listener.Addr().String()
+// freeAddress is on a loopback host of its own. A port that was merely free a moment ago may be
+// handed to another node, whose blocks a follower would then take for this one's.
+func freeAddress() string {
+	return fmt.Sprintf("127.%d.%d.%d:19660", 128+rand.N(127), rand.N(256), 1+rand.N(254))
 }
 
 func startNetwork(t *testing.T, events string, changes ...func(*workload.Workload)) *network {
@@ -125,11 +127,11 @@ events: [` + events + `]`)))
 		change(w)
 	}
 	n := &network{t: t, dir: t.TempDir(), belay: new(scriptedBelay)}
-	public, admin, settlementAddress := listen(t), listen(t), freeAddress(t)
+	public, admin, settlementAddress := listen(t), listen(t), freeAddress()
 	n.belayURL = "http://" + public.Addr().String()
 	n.Network = control.Network{
 		Plan:   traffic.NewPlan(w, time.Now()),
-		Chains: []string{"http://" + freeAddress(t), "http://" + freeAddress(t)}, Settlement: "http://" + settlementAddress,
+		Chains: []string{"http://" + freeAddress(), "http://" + freeAddress()}, Settlement: "http://" + settlementAddress,
 	}
 	n.spawn(func(ctx context.Context) error { return rpc.New(n.belay, rpc.Options{}).Serve(ctx, public, admin) })
 	n.spawn(func(ctx context.Context) error {
