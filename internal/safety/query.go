@@ -80,6 +80,9 @@ func (v Chain) Owed() *api.Rebuild { return v.c.Owed }
 // LastNotice returns the number of the latest notice that lists the chain, or 0.
 func (v Chain) LastNotice() uint64 { return v.c.LastNotice }
 
+// Shown returns the highest block of the branch that the chain's nodes are known to have shown.
+func (v Chain) Shown() uint64 { return v.c.Shown }
+
 // SequencerShown returns the highest block of the branch that the sequencer's own node is known to have shown.
 func (v Chain) SequencerShown() uint64 { return v.c.SequencerShown }
 

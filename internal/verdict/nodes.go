@@ -22,12 +22,13 @@ type Nodes struct {
 // Resume gives the nodes their first readings, at a validator's start. It has forgotten what
 // each node had shown, which it needs to tell a node that has come down from one that never got
 // as far. The agreed branch remembers that for the nodes without which no block is agreed.
+// Blocks that are known only from a batch do not count: no node need ever have had them.
 func (n *Nodes) Resume(agreed Agreed) {
 	for k := range n.Readings {
 		switch n.Readings[k] = new(Reading); {
 		case agreed.settlement != nil:
 		case n.Agree == len(n.Readings):
-			n.Readings[k].peak = agreed.upTo(agreed.Top)
+			n.Readings[k].peak = agreed.upTo(agreed.chain.Shown())
 		case n.Sequencer && k == 0:
 			n.Readings[k].peak = agreed.upTo(min(agreed.chain.SequencerShown(), agreed.Top))
 		}

@@ -144,6 +144,27 @@ func TestANodeBelowTheSettledHeadNeverShowsARollback(t *testing.T) {
 	s.want(s.blocks[3], 0)
 }
 
+func TestARestartDoesNotCreditANodeWithBlocksOfADroppedBatch(t *testing.T) {
+	s := newScene(t, 2)
+	unseen := s.child(s.blocks[2], s.now)
+	batch := safety.Batch{First: 1, Parent: s.blocks[0].Hash, Hashes: []common.Hash{s.blocks[1].Hash, s.blocks[2].Hash, unseen.Hash}}
+	base, _, _ := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Base: base, Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 2}, Batches: []safety.Batch{batch}}}})
+	_, _, revision := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Revision: revision, Base: base, Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 3}}}})
+	s.want(unseen, 1)
+
+	// The node froze before it had the batch's last block.
+	s.nodes.Resume(s.agreed())
+	s.shows(s.blocks[2], 2*dipLasts)
+	s.want(unseen, 1)
+
+	// A block that it had shown is still missed.
+	s.nodes.Resume(s.agreed())
+	s.shows(s.blocks[1], 2*dipLasts)
+	s.want(s.blocks[1], 2)
+}
+
 func TestAFallenBranchLongerThanOneRecordReturnsUnderANewBlock(t *testing.T) {
 	const length = 2*maxNewBlocks + 10
 	s := newScene(t, length)
