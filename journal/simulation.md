@@ -64,5 +64,8 @@ fallen blocks can return. The model cannot follow that. It stops the run, and co
 - Until that was mended, one defect of `scripts/simulated-defects.sh` seemed to be found, and was not. Read what the table says was broken.
 - The judge at first excused, as trailing, a rollback of blocks that Belay knew only from a dropped batch. A second reader refused that: the chain had
   never dropped them. It was a bug in Belay.
+- 4,500 seeds with one failure seemed to say that one bug was left. 100,000 gave 27 failures, of at least six kinds. Seven were false rollbacks
+  from a limit that we had written down as harmless: a starting validator assumed that a lone node had shown every agreed block, and a batch can
+  bring blocks that no node has shown. The rule's own model missed it because it has no batches.
 
 [Testing](../docs/testing.md) has the results, and the bugs that it found.
