@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/latest"
@@ -15,8 +16,17 @@ import (
 // Head returns the node's latest block. The request is sent after the
 // call begins, and is never shared with another call.
 func (n *Node) Head(ctx context.Context) (Header, error) {
-	return ask(ctx, n.heads, n.readHead)
+	var asked atomic.Bool
+	return ask(ctx, n.heads, func(conn *conn) (Header, error) {
+		if asked.Swap(true) {
+			n.repeatedHeads.Add(1)
+		}
+		return n.readHead(conn)
+	})
 }
+
+// TakeRepeatedHeads returns how often [Node.Head] has had to ask again, since the last call.
+func (n *Node) TakeRepeatedHeads() int { return int(n.repeatedHeads.Swap(0)) }
 
 // HeadBytes returns the size of the node's last reply to [Node.Head].
 func (n *Node) HeadBytes() int {

@@ -19,6 +19,7 @@ type Node struct {
 	// lookups is for clients' questions about transactions, which must not take the others' connections.
 	lookups          *pool
 	lastHead         atomic.Pointer[decodedHead]
+	repeatedHeads    atomic.Int64
 	lacksRawReceipts atomic.Bool
 	headerMethods    headerMethods
 	conduct

@@ -106,6 +106,8 @@ func (p *poller) run(ctx context.Context) {
 
 // awaitTurn keeps polls within their rate. It is given, and returns, when the next is allowed.
 func (p *poller) awaitTurn(allowed time.Time) time.Time {
+	// A poll that was slow to be answered was sent twice, and both count.
+	allowed = allowed.Add(p.interval() * time.Duration(p.node.TakeRepeatedHeads()))
 	time.Sleep(time.Until(allowed))
 	if saved := time.Now().Add(-burstPolls * p.interval()); allowed.Before(saved) {
 		allowed = saved
