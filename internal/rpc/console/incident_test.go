@@ -17,6 +17,7 @@ import (
 
 // record gives a timeline 70 minutes of 100 checks a second. In the last ten, most are slow retries.
 func record(timeline *console.Timeline) {
+	now := time.Now()
 	registry := prometheus.NewRegistry()
 	checks := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{Name: "belay_checks_total"}, []string{"verdict", "reason"})
 	seconds := promauto.With(registry).NewHistogram(prometheus.HistogramOpts{Name: "belay_check_duration_seconds", Buckets: []float64{.005, .05, 1}})
@@ -31,7 +32,7 @@ func record(timeline *console.Timeline) {
 		for i := range 100 {
 			seconds.Observe(map[bool]float64{true: .03, false: .001}[i < slow])
 		}
-		timeline.Sample(time.Now().Add(-left), registry)
+		timeline.Sample(now.Add(-left), registry)
 	}
 }
 
