@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/message"
@@ -27,6 +28,8 @@ type ChainRequest struct {
 	Anchor          Block          `json:"anchor"`
 	AnchorTimestamp hexutil.Uint64 `json:"anchorTimestamp"`
 	SettledBy       hexutil.Uint64 `json:"settledBy"`
+	// Voided lists blocks that the chain has posted since its anchor, and has left. They are skipped.
+	Voided []common.Hash `json:"voided,omitempty"`
 }
 
 // AbandonRequest is the parameter of admin_abandonChain, which gives the number of the notice.
@@ -36,4 +39,32 @@ type AbandonRequest struct {
 	By      string          `json:"by,omitempty"`
 	// Retire abandons the chain for good: Belay stops following it, even if it returns.
 	Retire bool `json:"retire,omitempty"`
+	// Force abandons a chain even though it is heard, until admin_readmitChain.
+	Force bool `json:"force,omitempty"`
+	// DryRun changes nothing. The result is then an [Exposure]: what would be undone.
+	DryRun bool `json:"dryRun,omitempty"`
+}
+
+// ReadmitRequest is the parameter of admin_readmitChain, which ends a forced abandon.
+type ReadmitRequest struct {
+	ChainID message.ChainID `json:"chainID"`
+	Reason  string          `json:"reason,omitempty"`
+	By      string          `json:"by,omitempty"`
+}
+
+// VoidRequest is the parameter of admin_voidBlock, which makes a block that is not
+// finalized invalid, posted or not, and gives the number of the notice.
+type VoidRequest struct {
+	ChainID message.ChainID `json:"chainID"`
+	Hash    common.Hash     `json:"hash"`
+	Reason  string          `json:"reason"`
+	By      string          `json:"by,omitempty"`
+	// DryRun is as in an [AbandonRequest].
+	DryRun bool `json:"dryRun,omitempty"`
+}
+
+// ConfirmRequest is the optional parameter of admin_confirmChains, which ends the wait after a restore.
+type ConfirmRequest struct {
+	Reason string `json:"reason,omitempty"`
+	By     string `json:"by,omitempty"`
 }

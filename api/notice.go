@@ -19,6 +19,7 @@ const (
 	CauseSettlementConflict Cause = "settlement-conflict"
 	CauseSettlementReorg    Cause = "settlement-reorg"
 	CauseAbandoned          Cause = "abandoned"
+	CauseVoided             Cause = "voided"
 )
 
 // ChainBlock names a block and its chain, which may be settlement.
@@ -35,7 +36,7 @@ type Notice struct {
 	Time  time.Time `json:"time,omitzero"`
 	Cause Cause     `json:"cause"`
 	// Fault is the first block rolled back, the block with the wrong message, a block on the cycle,
-	// or the first settlement block replaced. If an abandoned chain lost no block, it is that chain's head.
+	// the voided block, or the first settlement block replaced. If an abandoned chain lost no block, it is that chain's head.
 	Fault ChainBlock `json:"fault"`
 	// Ring is set for a cycle: one block of each chain on it. Each needs a log of the next chain's
 	// block, or of a later one there, and the last needs one of the first.

@@ -17,6 +17,8 @@ type Status struct {
 	Halt   *Halt          `json:"halt"`
 	Halts  []Halt         `json:"halts"`
 	Notice hexutil.Uint64 `json:"notice"`
+	// AwaitsConfirmation is set from a restore or a recovery until admin_confirmChains. No heads are shown meanwhile.
+	AwaitsConfirmation bool `json:"awaitsConfirmation,omitempty"`
 	// Diagnosis lists all that is wrong, gravest first. It is empty only if all is well.
 	Diagnosis []Trouble `json:"diagnosis,omitempty"`
 }
@@ -55,6 +57,8 @@ type ChainStatus struct {
 	// Abandoned is set from an abandon until the chain returns, and Retired for good.
 	Abandoned bool `json:"abandoned,omitempty"`
 	Retired   bool `json:"retired,omitempty"`
+	// Forced is set if the abandon lasts until admin_readmitChain, whether or not the chain is heard.
+	Forced bool `json:"forced,omitempty"`
 	// WaitsFor is set if the chain's blocks are kept from a level by a chain in trouble, which may be settlement.
 	WaitsFor *Wait `json:"waitsFor,omitempty"`
 }

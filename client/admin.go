@@ -85,12 +85,43 @@ func (a *Admin) Resume(ctx context.Context, request api.ResumeRequest) error {
 	return a.client.insist(ctx, nil, "admin_resume", request)
 }
 
-// AbandonChain counts a silent chain's unposted blocks as rolled back, and returns the
-// number of the notice. It asks the first validator, once.
+// AbandonChain counts the unposted blocks of a silent chain, or with Force of any, as rolled back, and
+// returns the number of the notice. It asks the first validator, once.
 func (a *Admin) AbandonChain(ctx context.Context, request api.AbandonRequest) (uint64, error) {
 	var notice hexutil.Uint64
 	err := a.Call(ctx, &notice, "admin_abandonChain", request)
 	return uint64(notice), err
+}
+
+// PreviewAbandon returns what [Admin.AbandonChain] would undo, or its refusal. It changes nothing.
+func (a *Admin) PreviewAbandon(ctx context.Context, request api.AbandonRequest) (api.Exposure, error) {
+	request.DryRun = true
+	return read[api.Exposure](ctx, a.client, "admin_abandonChain", request)
+}
+
+// ReadmitChain ends a forced abandon. It asks the first validator, once.
+func (a *Admin) ReadmitChain(ctx context.Context, request api.ReadmitRequest) error {
+	return a.Call(ctx, nil, "admin_readmitChain", request)
+}
+
+// VoidBlock makes a block that is not finalized invalid, and returns the number of the
+// notice. It asks the first validator, once.
+func (a *Admin) VoidBlock(ctx context.Context, request api.VoidRequest) (uint64, error) {
+	var notice hexutil.Uint64
+	err := a.Call(ctx, &notice, "admin_voidBlock", request)
+	return uint64(notice), err
+}
+
+// PreviewVoid returns what [Admin.VoidBlock] would undo, or its refusal. It changes nothing.
+func (a *Admin) PreviewVoid(ctx context.Context, request api.VoidRequest) (api.Exposure, error) {
+	request.DryRun = true
+	return read[api.Exposure](ctx, a.client, "admin_voidBlock", request)
+}
+
+// ConfirmChains tells a restored cluster that it has all its chains, and may decide
+// again. It asks the first validator, once.
+func (a *Admin) ConfirmChains(ctx context.Context, request api.ConfirmRequest) error {
+	return a.Call(ctx, nil, "admin_confirmChains", request)
 }
 
 // IssueKey makes a key, which holds on every validator. It asks the first validator, once.

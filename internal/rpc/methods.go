@@ -65,7 +65,7 @@ func (s *Server) handleBelay() {
 	s.Handle("rpc.discover", WithoutParams(discover))
 	s.Handle("belay_announceRewind", s.announceRewind)
 	s.Handle("belay_declareLinks", s.declareLinks)
-	s.HandleAdmin("admin_abandonChain", WithParam(s.abandon))
+	s.handleDecrees()
 	s.HandleAdmin("admin_halt", WithParam(s.halt))
 	s.HandleAdmin("admin_resume", WithParam(s.resume))
 }
@@ -138,16 +138,4 @@ func (s *Server) resume(ctx context.Context, request api.ResumeRequest) (any, er
 	}
 	request.By = cmp.Or(request.By, exchangeOf(ctx).caller.admin)
 	return nil, s.backend.Resume(ctx, request)
-}
-
-func (s *Server) abandon(ctx context.Context, request api.AbandonRequest) (hexutil.Uint64, error) {
-	switch {
-	case request.ChainID == message.ChainID{}:
-		return 0, malformed("an abandon must name its chain")
-	case len(request.Reason)+len(request.By) > maxHaltText:
-		return 0, errHaltText
-	}
-	request.By = cmp.Or(request.By, exchangeOf(ctx).caller.admin)
-	number, err := s.backend.Abandon(ctx, request)
-	return hexutil.Uint64(number), err
 }

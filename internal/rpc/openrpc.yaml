@@ -88,9 +88,7 @@ methods:
     params:
       - $ref: "#/components/contentDescriptors/chainID"
       - { name: number, required: true, schema: { $ref: "#/components/schemas/Quantity" } }
-    result:
-      name: exposure
-      schema: { type: object, properties: { chains: { $ref: "#/components/schemas/Falls" } } }
+    result: { name: exposure, schema: { $ref: "#/components/schemas/Exposure" } }
   - name: belay_notices
     summary: Up to 64 notices after a cursor. Ask again until there are none.
     paramStructure: by-position
@@ -180,7 +178,55 @@ methods:
             reason: { type: string }
             by: { type: string }
             retire: { type: boolean, description: stop following the chain for good }
-    result: { name: notice, schema: { $ref: "#/components/schemas/Quantity" } }
+            force: { type: boolean, description: "abandon it even though it is heard, until it is readmitted" }
+            dryRun: &dryRun { type: boolean, description: "change nothing, and return what would be undone" }
+    result: &noticeOrExposure
+      name: notice
+      schema: { oneOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/Exposure" }] }
+  - name: admin_readmitChain
+    summary: Ends a forced abandon.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [chainID]
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            reason: { type: string }
+            by: { type: string }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_voidBlock
+    summary: Makes a block that is not finalized invalid, posted or not, and returns the number of the notice.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [chainID, hash]
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            hash: { $ref: "#/components/schemas/Hash" }
+            reason: { type: string }
+            by: { type: string }
+            dryRun: *dryRun
+    result: *noticeOrExposure
+  - name: admin_confirmChains
+    summary: Tells a restored or recovered cluster that it has all its chains, and may decide again.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        schema:
+          type: object
+          properties:
+            reason: { type: string }
+            by: { type: string }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_issueKey
     summary: Makes a key for a chain's sequencer or, with no chainID, for an entry point. It is shown only this once.
     tags: [{ name: admin }]
@@ -261,6 +307,7 @@ methods:
             anchor: { $ref: "#/components/schemas/Block" }
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }
+            voided: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: posted blocks that the chain has left }
     result: { $ref: "#/components/contentDescriptors/nothing" }
 
   - name: interop_checkAccessList
@@ -363,7 +410,7 @@ components:
     ChainID: { type: string, pattern: "^(0x[0-9a-fA-F]{1,64}|[0-9]+)$" }
     Hash: { type: string, pattern: "^0x[0-9a-fA-F]{64}$" }
     Level: { enum: [local-unsafe, cross-unsafe, cross-safe, finalized] }
-    Cause: { enum: [rollback, invalid-message, cycle, settlement-conflict, settlement-reorg, abandoned] }
+    Cause: { enum: [rollback, invalid-message, cycle, settlement-conflict, settlement-reorg, abandoned, voided] }
     Block:
       type: [object, "null"]
       required: [number, hash]
@@ -423,6 +470,7 @@ components:
         reason:
           enum: [malformed, unknown-chain, expired, before-source, no-such-log, rolled-back, invalid-block,
                  not-seen, below-level, halted, fetching, no-quorum, unconfirmed, not-indexed, overloaded]
+    Exposure: { type: object, properties: { chains: { $ref: "#/components/schemas/Falls" } } }
     Falls:
       type: [array, "null"]
       items:
@@ -507,6 +555,7 @@ components:
               problems: { $ref: "#/components/schemas/Problems" }
               abandoned: { type: boolean }
               retired: { type: boolean }
+              forced: { type: boolean, description: The abandon lasts until the chain is readmitted. }
               waitsFor:
                 description: The chain in trouble that holds this one back.
                 type: object
@@ -527,6 +576,7 @@ components:
         halt: { $ref: "#/components/schemas/Halt" }
         halts: { $ref: "#/components/schemas/Halts" }
         notice: { $ref: "#/components/schemas/Quantity" }
+        awaitsConfirmation: { type: boolean, description: "The cluster was restored, and waits for admin_confirmChains." }
         diagnosis:
           description: All that is wrong, gravest first. It is left out only if all is well.
           type: array

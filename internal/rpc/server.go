@@ -83,6 +83,13 @@ type Backend interface {
 	Resume(ctx context.Context, request api.ResumeRequest) error
 	// Abandon returns the number of its notice.
 	Abandon(ctx context.Context, request api.AbandonRequest) (uint64, error)
+	// PreviewAbandon returns what Abandon would undo, or its refusal.
+	PreviewAbandon(ctx context.Context, request api.AbandonRequest) (api.Exposure, error)
+	Readmit(ctx context.Context, request api.ReadmitRequest) error
+	// Void and PreviewVoid are like Abandon and PreviewAbandon.
+	Void(ctx context.Context, request api.VoidRequest) (uint64, error)
+	PreviewVoid(ctx context.Context, request api.VoidRequest) (api.Exposure, error)
+	ConfirmChains(ctx context.Context, request api.ConfirmRequest) error
 	// AnnounceRewind is called only for a caller with the chain's key.
 	AnnounceRewind(ctx context.Context, chain message.ChainID, first, last api.Block) error
 	// DeclareLinks is too. It does not wait.

@@ -44,7 +44,7 @@ export type Fall = {
 export type Notice = {
   number: bigint
   time?: string
-  cause: 'rollback' | 'invalid-message' | 'cycle' | 'settlement-conflict' | 'settlement-reorg' | 'abandoned'
+  cause: 'rollback' | 'invalid-message' | 'cycle' | 'settlement-conflict' | 'settlement-reorg' | 'abandoned' | 'voided'
   fault: ChainBlock
   ring?: ChainBlock[]
   chains: Fall[] | null

@@ -305,6 +305,27 @@ func (b *Backend) Abandon(ctx context.Context, request api.AbandonRequest) (uint
 	return uint64(gate.Notice), err
 }
 
+// PreviewAbandon implements [rpc.Backend].
+func (b *Backend) PreviewAbandon(_ context.Context, request api.AbandonRequest) (api.Exposure, error) {
+	return api.Exposure{Chains: []api.Fall{{ChainID: request.ChainID}}}, nil
+}
+
+// Readmit implements [rpc.Backend].
+func (b *Backend) Readmit(context.Context, api.ReadmitRequest) error { return nil }
+
+// Void implements [rpc.Backend].
+func (b *Backend) Void(ctx context.Context, request api.VoidRequest) (uint64, error) {
+	return b.Abandon(ctx, api.AbandonRequest{ChainID: request.ChainID})
+}
+
+// PreviewVoid implements [rpc.Backend].
+func (b *Backend) PreviewVoid(_ context.Context, request api.VoidRequest) (api.Exposure, error) {
+	return api.Exposure{Chains: []api.Fall{{ChainID: request.ChainID, FirstReplaced: &api.Block{Hash: request.Hash}}}}, nil
+}
+
+// ConfirmChains implements [rpc.Backend].
+func (b *Backend) ConfirmChains(context.Context, api.ConfirmRequest) error { return nil }
+
 // DeclareLinks implements [rpc.Backend].
 func (b *Backend) DeclareLinks(message.ChainID, api.Declaration) {}
 

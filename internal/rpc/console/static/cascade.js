@@ -10,6 +10,7 @@ export const causes = {
   "settlement-conflict": "Conflict with settlement",
   "settlement-reorg": "Settlement reorganized",
   "abandoned": "Chain abandoned",
+  "voided": "Block voided",
 };
 
 // A cascade is news for this long, or while a rebuild is owed for it. Then it turns grey, and makes way.
