@@ -35,8 +35,9 @@ type savedState struct {
 	SettlementRevision uint64
 	Halts              []byte // JSON, as RLP has no times
 	Notices            []savedNotice
-	Keys               []key `rlp:"optional"`
-	SettlementBehind   bool  `rlp:"optional"`
+	Keys               []key         `rlp:"optional"`
+	SettlementBehind   bool          `rlp:"optional"`
+	Archive            []savedDigest `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -76,7 +77,7 @@ func (s *State) Checkpoint() []byte {
 		panic(err) // Act.wire keeps every time within what JSON can write.
 	}
 	saved := savedState{
-		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...),
+		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...), Archive: s.archive.save(),
 		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementBehind: s.settlement.behind,
 	}
 	for i := range s.chains {
@@ -115,7 +116,7 @@ func Restore(checkpoint []byte) (*State, error) {
 	}
 	s.setNetwork(saved.Network)
 	s.setHalts(halts)
-	s.keys = newKeyRing(saved.Keys)
+	s.keys, s.archive = newKeyRing(saved.Keys), restoreArchive(saved.Archive)
 	s.settlement = settlement{blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, behind: saved.SettlementBehind}
 	for i, c := range saved.Chains {
 		s.chains = append(s.chains, c.restore(saved.Network.Chains[i]))
@@ -187,7 +188,7 @@ func (s *State) Fingerprint() uint64 {
 	}
 	short := func(b api.Block) uint64 { return b.Number ^ binary.BigEndian.Uint64(b.Hash[:]) }
 	add(s.notices.latest(), uint64(len(s.halts)), s.settlement.revision, short(s.settlement.head()), short(s.settlement.finalized()))
-	add(uint64(len(s.keys.all)))
+	add(uint64(len(s.keys.all)), uint64(s.archive.digests().Len()))
 	for _, halt := range s.inForce {
 		add(uint64(halt.Number))
 	}

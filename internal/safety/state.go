@@ -54,6 +54,7 @@ type State struct {
 	inForce    []api.Halt // those not resumed
 	notices    noticeLog
 	keys       keyRing
+	archive    archive
 	// forgotten describes the last step, and is in no checkpoint.
 	forgotten []api.ChainBlock
 }
