@@ -48,12 +48,12 @@ func (v *validator) asked() []int {
 	return v.batches
 }
 
-func (v *validator) Check(questions []rpc.Question, answers []api.Answer) {
+func (v *validator) Check(ctx context.Context, questions []rpc.Question, answers []api.Answer) {
 	v.mu.Lock()
 	v.batches = append(v.batches, len(questions))
 	v.mu.Unlock()
 	v.wait()
-	v.Backend.Check(questions, answers)
+	v.Backend.Check(ctx, questions, answers)
 	for i, q := range questions {
 		if v.cutOff.Load() {
 			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNoQuorum}

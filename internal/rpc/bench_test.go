@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 // agreeable costs nothing, so that only the front door is measured.
 type agreeable struct{ rpctest.Backend }
 
-func (*agreeable) Check(_ []rpc.Question, answers []api.Answer) {
+func (*agreeable) Check(_ context.Context, _ []rpc.Question, answers []api.Answer) {
 	for i := range answers {
 		answers[i] = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}
 	}

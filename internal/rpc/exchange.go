@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -189,7 +190,7 @@ func (x *exchange) answer(ctx context.Context) bool {
 	}
 	if len(x.questions) > 0 {
 		x.answers = slices.Grow(x.answers[:0], len(x.questions))[:len(x.questions)]
-		x.check(x.questions, x.answers)
+		x.check(ctx, x.questions, x.answers)
 		x.server.metrics.checkSeconds.Observe(time.Since(began).Seconds())
 		x.hold(ctx, began)
 	}
@@ -283,18 +284,20 @@ func (x *exchange) keyed() bool {
 	return x.account == nil || x.account.Class() == x.server.classes.keyed
 }
 
-func (x *exchange) check(questions []Question, answers []api.Answer) {
+func (x *exchange) check(ctx context.Context, questions []Question, answers []api.Answer) {
 	keyed := x.keyed()
 	var key api.Key
+	var account common.Hash
 	if keyed && len(x.caller.token) > 0 {
 		key, _ = x.server.backend.Key(x.caller.token)
+		account = sha256.Sum256(x.caller.token)
 	}
 	for i := range answers {
 		answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}
-		questions[i].Keyed, questions[i].Sequencer = keyed, key.ChainID != api.Key{}.ChainID
+		questions[i].Keyed, questions[i].Sequencer, questions[i].Account = keyed, key.ChainID != api.Key{}.ChainID, account
 	}
 	if !x.refused {
-		x.server.backend.Check(questions, answers)
+		x.server.backend.Check(ctx, questions, answers)
 	}
 }
 

@@ -88,7 +88,7 @@ func (x *exchange) checkAgain(ctx context.Context, h *held, ripe []int) (release
 		price += time.Duration(len(questions[n].Claims)) * claimPrice
 	}
 	x.refused = !x.turn(ctx, price)
-	x.check(questions, answers)
+	x.check(ctx, questions, answers)
 	for n, k := range ripe {
 		// The client of a stream knows other validators, and would rather ask them.
 		doubted := x.streams() && answers[n].Reason.Unsure() && !h.last[k].Reason.Unsure()

@@ -44,6 +44,8 @@ type Question struct {
 	Keyed bool
 	// Sequencer is set if that key is a chain's.
 	Sequencer bool
+	// Account is the hash of the client's key, and zero if it has none.
+	Account common.Hash
 }
 
 // Header is what the OP Stack's methods tell of a block, beside its number and hash.
@@ -57,7 +59,7 @@ type Header struct {
 type Backend interface {
 	// Check fills in the answer to each question of one request. It never fails,
 	// bounds its own wait, and keeps neither slice nor any claims.
-	Check(questions []Question, answers []api.Answer)
+	Check(ctx context.Context, questions []Question, answers []api.Answer)
 	// Await is given held questions, and the retry that each got last. It blocks until some would
 	// now get another answer, and returns their indexes, or none if ctx ends first. That is only a
 	// hint, and needs no confirmation: they are then put to Check again. Before each look at some of

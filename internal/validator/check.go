@@ -10,8 +10,8 @@ import (
 )
 
 // Check answers the checks of one request.
-func (v *Validator) Check(questions []rpc.Question, answers []api.Answer) {
-	ok := v.inquire(context.Background(), func(q *inquiry, anew bool) {
+func (v *Validator) Check(ctx context.Context, questions []rpc.Question, answers []api.Answer) {
+	ok := v.inquire(context.WithoutCancel(ctx), func(q *inquiry, anew bool) {
 		if anew {
 			q.prefetch(questions)
 		}

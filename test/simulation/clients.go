@@ -65,7 +65,7 @@ func (m *machine) check(b *block) {
 		q.sent, q.sentByOwnClock, q.known = now(), m.clock(), m.judge.knowledge(b)
 		executing := api.Executing{ChainID: m.chains[0].id, Timestamp: hexutil.Uint64(b.Time + 1)}
 		answers := make([]api.Answer, 1)
-		m.validator.Check([]rpc.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}, answers)
+		m.validator.Check(context.Background(), []rpc.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}, answers)
 		m.judgeAnswer(q, answers[0])
 	})
 }

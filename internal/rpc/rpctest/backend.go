@@ -93,7 +93,7 @@ func (b *Backend) Owe(rebuild *api.Rebuild) {
 }
 
 // Check implements [rpc.Backend].
-func (b *Backend) Check(questions []rpc.Question, answers []api.Answer) {
+func (b *Backend) Check(_ context.Context, questions []rpc.Question, answers []api.Answer) {
 	gate, _ := b.Gate(context.Background(), Chain)
 	for i, q := range questions {
 		if answers[i] = b.decide(q); len(gate.Halts) > 0 {
@@ -109,7 +109,7 @@ func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []ap
 	answers := make([]api.Answer, len(questions))
 	for pay(len(questions)) {
 		_, changed, _ := b.noticesAfter(math.MaxUint64)
-		b.Check(questions, answers)
+		b.Check(ctx, questions, answers)
 		for k := range answers {
 			if answers[k] != last[k] {
 				ripe = append(ripe, k)

@@ -57,7 +57,7 @@ func (b *scriptedBelay) tell(chain int, replaced, rebuildOn api.Block) {
 	})
 }
 
-func (b *scriptedBelay) Check(_ []rpc.Question, answers []api.Answer) {
+func (b *scriptedBelay) Check(_ context.Context, _ []rpc.Question, answers []api.Answer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range answers {
