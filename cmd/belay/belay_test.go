@@ -75,7 +75,8 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	outcome{0, "chain 902 at " + config.NodeName(n.b.endpoint.URL) + " the anchor matches"}.of(t, with("doctor")...)
+	// A poll that the machine delays earns a warning, so doctor may be run again.
+	outcome{0, "ok chain 902 at " + config.NodeName(n.b.endpoint.URL) + " the anchor matches"}.eventuallyOf(t, with("doctor")...)
 	background(t, with("serve")...)
 	outcome{0, "validator-0 leader"}.eventuallyOf(t, with("members")...)
 	follower := background(t, with("notices", "--follow", "--json", "--after", "0")...)
@@ -120,14 +121,28 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	})
 }
 
-func TestAWrongChainIsRefused(t *testing.T) {
+func TestAWrongChainIsNamedAndStopsNoOther(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	cfg := load(t, path)
 	cfg.Network.Chains[0].Nodes = []string{n.b.endpoint.URL}
 	save(t, path, cfg)
 	outcome{exitAttention, "serves chain 902, not 901"}.of(t, "doctor", "--config", path)
-	outcome{exitFailed, "serves chain 902, not 901"}.of(t, "serve", "--config", path)
+	validator := background(t, "serve", "--config", path)
+	n.b.Add()
+	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "902", "1", "--config", path)
+	outcome{exitAttention, "SILENT: Belay cannot follow chain 901"}.eventuallyOf(t, "status", "--config", path)
+	eventually.Succeeds(t, func() error {
+		return expect(strings.Contains(validator.said.String(), "serves chain 902, not 901"), "it said %s", validator.said.String())
+	})
+}
+
+func TestARefusedStartLeavesNoFiles(t *testing.T) {
+	path := newNetwork(t).shortFile(t)
+	cfg := load(t, path)
+	cfg.Listen.Admin = "192.0.2.1:9651" // No machine has this address.
+	save(t, path, cfg)
+	outcome{exitFailed, "listening:"}.of(t, "serve", "--config", path)
 	if !absent(cfg.DataDir) || !absent(cfg.JWTSecretFile) {
 		t.Error("a refused start left files")
 	}

@@ -148,7 +148,6 @@ func (d drill) refusals(t *testing.T) {
 			chain := config.Chain{ID: message.ChainIDFromUint64(7), Nodes: []string{other.endpoint.URL}, Anchor: config.Anchor{Hash: other.genesis.Hash, Timestamp: genesisTime}}
 			cfg.Network.Chains = append(slices.Clone(cfg.Network.Chains), chain)
 		},
-		"serves chain":                     func(cfg *config.Config) { cfg.Network.Chains[0].Nodes = cfg.Network.Chains[1].Nodes },
 		`of cluster "drill", not to`:       func(cfg *config.Config) { cfg.Cluster = "another" },
 		`belongs to validator "reader" of`: func(cfg *config.Config) { cfg.Name = "another" },
 	} {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -24,28 +26,63 @@ type Batch struct {
 	Hashes []common.Hash
 }
 
+// A chain can post any number of hashes, and none need be real. So only the first maxBatchHashes of a batch
+// count, and only the first maxChainHashes of a chain in one settlement block. It must post the rest again.
+// Every validator must cut alike, so these are not settings. The first alone would cost 67 million gas.
+const (
+	maxBatchHashes = 1 << 18
+	maxChainHashes = 1 << 20
+	// A batch itself takes as much memory as so many hashes.
+	batchOverheadHashes = 3
+)
+
 // Batches returns the batches that the inbox emitted in a settlement block, in
 // order. A log that cannot be decoded is not a batch.
 func (c *Chain) Batches(ctx context.Context, header Header, inbox common.Address) ([]Batch, error) {
-	parts, err := fromReceipts(ctx, c, header, math.MaxInt64, func() *batchesPart { return &batchesPart{inbox: inbox} })
-	var batches []Batch
-	for _, part := range parts {
-		batches = append(batches, part.batches...)
+	newPart := func() *batchesPart { return &batchesPart{inbox: inbox, counted: map[message.ChainID]int{}} }
+	parts, err := fromReceipts(ctx, c, header, math.MaxInt64, newPart)
+	if errors.Is(err, ErrOversize) || errors.Is(err, budget.ErrSpent) {
+		// Every chain waits for this block, whichever one made it so large.
+		parts, err = fromSpool(ctx, c, header, newPart)
 	}
-	return batches, err
+	all := newPart()
+	for _, part := range parts {
+		for _, batch := range part.batches {
+			batch.Hashes = batch.Hashes[:min(len(batch.Hashes), all.room(batch.ChainID))]
+			all.keep(batch)
+		}
+	}
+	return all.batches, err
 }
 
 type batchesPart struct {
 	inbox   common.Address
 	batches []Batch
+	counted map[message.ChainID]int
 }
 
 func (p *batchesPart) add(log *rawLog) {
 	if log.address != p.inbox {
 		return
 	}
-	if batch, ok := parseBatch(log.topics, log.data); ok {
+	if batch, hashes, ok := parseBatch(log.topics, log.data); ok {
+		batch.Hashes = make([]common.Hash, min(len(hashes)/common.HashLength, p.room(batch.ChainID)))
+		for i := range batch.Hashes {
+			batch.Hashes[i] = common.Hash(hashes[i*common.HashLength:])
+		}
+		p.keep(batch)
+	}
+}
+
+// room returns how many hashes of a chain's next batch count.
+func (p *batchesPart) room(chain message.ChainID) int {
+	return min(maxBatchHashes, max(0, maxChainHashes-p.counted[chain]))
+}
+
+func (p *batchesPart) keep(batch Batch) {
+	if len(batch.Hashes) > 0 {
 		p.batches = append(p.batches, batch)
+		p.counted[batch.ChainID] += batchOverheadHashes + len(batch.Hashes)
 	}
 }
 
@@ -56,25 +93,21 @@ func (p *batchesPart) finish() (bytes int64) {
 	return bytes
 }
 
-// parseBatch decodes the event, whose data is these 32-byte words:
+// parseBatch decodes the event, but for its hashes. Its data is these 32-byte words:
 //
 //	firstNumber | parentHash | 0x60 | count | count hashes
-func parseBatch(topics []common.Hash, data []byte) (Batch, bool) {
+func parseBatch(topics []common.Hash, data []byte) (batch Batch, hashes []byte, ok bool) {
 	const word, fixedBytes = 32, 4 * 32
 	if len(topics) != 2 || topics[0] != batchPosted || len(data) < fixedBytes || len(data)%word != 0 {
-		return Batch{}, false
+		return Batch{}, nil, false
 	}
 	first, firstFits := wordAsUint64(data)
 	offset, offsetFits := wordAsUint64(data[2*word:])
 	count, countFits := wordAsUint64(data[3*word:])
 	if !firstFits || !offsetFits || !countFits || offset != 3*word || count != uint64(len(data)-fixedBytes)/word {
-		return Batch{}, false
+		return Batch{}, nil, false
 	}
-	batch := Batch{message.ChainID(topics[1]), first, common.Hash(data[word:]), make([]common.Hash, count)}
-	for i := range batch.Hashes {
-		batch.Hashes[i] = common.Hash(data[fixedBytes+i*word:])
-	}
-	return batch, true
+	return Batch{ChainID: message.ChainID(topics[1]), First: first, Parent: common.Hash(data[word:])}, data[fixedBytes:], true
 }
 
 func wordAsUint64(word []byte) (n uint64, fits bool) {

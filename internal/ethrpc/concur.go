@@ -35,6 +35,11 @@ func (c *Chain) FinalHeader(ctx context.Context, number uint64, final api.Block)
 	})
 }
 
+// AgreedAt returns the header that enough nodes to agree show at a number.
+func (c *Chain) AgreedAt(ctx context.Context, number uint64) (Header, error) {
+	return c.Nodes().concur(ctx, func(ctx context.Context, n *Node) (Header, error) { return n.headerAt(ctx, number) })
+}
+
 // Concurred returns the highest block that enough nodes to agree have reached, by a tag
 // such as [Node.Head] or [Node.Finalized]. It asks every node, and waits for the
 // slowest, so it suits a command and not a running validator.

@@ -30,7 +30,7 @@ func (c *Chain) Postings(ctx context.Context, header Header) (map[Posting]bool, 
 type postingsPart map[Posting]bool
 
 func (p postingsPart) add(log *rawLog) {
-	if batch, ok := parseBatch(log.topics, log.data); ok {
+	if batch, _, ok := parseBatch(log.topics, log.data); ok {
 		p[Posting{log.address, batch.ChainID}] = true
 	}
 }

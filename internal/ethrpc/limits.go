@@ -8,16 +8,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
 
 	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
 )
 
 // Limits bound what nodes can cost a validator, and what its clients can cost the nodes.
 // All of a validator's chains share one Limits.
 type Limits struct {
+	// SpoolDir is the folder for a reply that is too large for memory. The default is the system's temporary one.
+	SpoolDir string
+
 	maxBlockLogs int64
 	// replies is the memory for replies that are being read. Each node has an
 	// account for each kind of call, so its receipts cannot crowd out its heads.
@@ -29,6 +34,15 @@ type Limits struct {
 	lists    *hashLists
 	receipts *lru.Cache[receiptKey, Receipt]
 }
+
+// blockKey names a block in the caches that all chains share. A hash alone
+// will not do, as a node can serve another chain's block as its own, or deny it.
+type blockKey struct {
+	chain message.ChainID
+	hash  common.Hash
+}
+
+func (c *Chain) keyOf(block common.Hash) blockKey { return blockKey{c.Nodes().Config.ID, block} }
 
 // NewLimits returns the limits that a configuration asks for.
 func NewLimits(t config.Tuning, replyBytes int64) *Limits {

@@ -33,7 +33,7 @@ type ReceiptLog struct {
 }
 
 type receiptKey struct {
-	block       common.Hash
+	blockKey
 	transaction int
 	skip        uint64
 }
@@ -41,7 +41,7 @@ type receiptKey struct {
 // Receipt returns the logs of a block's transaction, less the first skip. It reads all the block's
 // receipts, since only all of them can be verified against the header. The caller must not change the result.
 func (c *Chain) Receipt(ctx context.Context, header Header, transaction int, skip uint64) (Receipt, error) {
-	key := receiptKey{header.Hash, transaction, skip}
+	key := receiptKey{c.keyOf(header.Hash), transaction, skip}
 	receipt, known := c.limits.receipts.Get(key)
 	if known {
 		return receipt, nil
@@ -50,7 +50,7 @@ func (c *Chain) Receipt(ctx context.Context, header Header, transaction int, ski
 	if err != nil {
 		return Receipt{}, err
 	}
-	position, before := message.Position{ChainID: c.Nodes().Config.ID, BlockNumber: header.Number, Timestamp: header.Time}, 0
+	position, before := message.Position{ChainID: key.chain, BlockNumber: header.Number, Timestamp: header.Time}, 0
 	for _, part := range parts {
 		for _, log := range part.Logs {
 			if log.Index += uint32(before); !log.Consumes {

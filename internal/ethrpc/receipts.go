@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/meridian-network/belay/internal/base/budget"
 )
@@ -26,11 +27,13 @@ type receiptsMethod struct {
 	name string
 	// read passes each receipt on as it arrives. It returns what is left of the reply, if that must still be checked.
 	read func(reply io.Reader, to *slicer) (envelope []byte, err error)
+	// next decodes the next receipt of a reply that is in a [spool].
+	next func(*spool, *jsontext.Decoder) ([]byte, error)
 }
 
 var (
-	rawReceipts  = receiptsMethod{"debug_getRawReceipts", readRawReceipts}
-	jsonReceipts = receiptsMethod{"eth_getBlockReceipts", readJSONReceipts}
+	rawReceipts  = receiptsMethod{"debug_getRawReceipts", readRawReceipts, (*spool).nextRaw}
+	jsonReceipts = receiptsMethod{"eth_getBlockReceipts", readJSONReceipts, (*spool).nextJSON}
 )
 
 // part is what is made of a run of a block's logs.
@@ -46,19 +49,35 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, maxLo
 	if header.ReceiptRoot == types.EmptyReceiptsHash {
 		return nil, nil
 	}
+	return fromReply(ctx, c, header, func(method receiptsMethod, conn *conn, f *flow) ([]Part, error) {
+		return digest(header, newPart, conn.memory.loan, maxLogs, func(to *slicer) error {
+			var envelope []byte
+			err := conn.receipts(method, header, f, func(reply io.Reader) (err error) {
+				envelope, err = method.read(reply, to)
+				return err
+			})
+			if err != nil || envelope == nil {
+				return err
+			}
+			return conn.decode(envelope, new([0]string))
+		})
+	})
+}
+
+// fromReply asks one node after another for a block's receipts, until fetch accepts what one of them sends.
+func fromReply[T any](ctx context.Context, c *Chain, header Header, fetch func(receiptsMethod, *conn, *flow) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
 	defer cancel()
 	var oversize atomic.Int64
 	var servedAsJSON atomic.Bool
 	patience := c.receiptsTime.patience(minReceiptsPatience)
-	parts, err := fromAny(ctx, c, header.Number, patience, func(ctx context.Context, n *Node, wait func(time.Duration)) (parts []Part, err error) {
+	return fromAny(ctx, c, header.Number, patience, func(ctx context.Context, n *Node, wait func(time.Duration)) (result T, err error) {
 		err = n.byEitherMethod(wait, &servedAsJSON, func(method receiptsMethod) error {
 			return n.receipts.do(ctx, func(conn *conn) (err error) {
 				conn.tcp.timeout = stallTimeout << min(progressOf(ctx).Failures, maxStallDoublings)
 				flow := c.newFlow(patience, wait, func(bytes int) { n.receipts.setWindow(conn, bytes) })
 				defer flow.end()
-				parts, err = digest(header, newPart, conn.memory.loan, maxLogs, func(to *slicer) error { return conn.receipts(method, header, flow, to) })
-				if err == nil {
+				if result, err = fetch(method, conn, flow); err == nil {
 					flow.served()
 				}
 				return err
@@ -68,21 +87,13 @@ func fromReceipts[Part part](ctx context.Context, c *Chain, header Header, maxLo
 			cancel()
 			err = ErrOversize
 		}
-		return parts, err
+		return result, err
 	})
-	return parts, err
 }
 
-func (c *conn) receipts(method receiptsMethod, header Header, f *flow, to *slicer) error {
-	var envelope []byte
-	err := c.exchange(c.compose(method.name, `["`+header.Hash.Hex()+`"]`), f.chain.limits.maxReceiptsBytes(), func(body io.Reader) (err error) {
-		envelope, err = method.read(f.of(body), to)
-		return err
-	})
-	if err != nil || envelope == nil {
-		return err
-	}
-	return c.decode(envelope, new([0]string))
+func (c *conn) receipts(method receiptsMethod, header Header, f *flow, read func(reply io.Reader) error) error {
+	request := c.compose(method.name, `["`+header.Hash.Hex()+`"]`)
+	return c.exchange(request, f.chain.limits.maxReceiptsBytes(), func(body io.Reader) error { return read(f.of(body)) })
 }
 
 // byEitherMethod tries raw receipts, then JSON. A mismatch is reason enough to go on, since
@@ -130,11 +141,21 @@ func digest[Part part](header Header, newPart func() Part, memory *budget.Loan, 
 		return nil, fetchErr
 	case err != nil:
 		return nil, err
-	case receiptRoot(leaves) == header.ReceiptRoot:
-		return parts, nil
-	case len(leaves.hashes) == 0:
-		// geth says this of a block that it does not have.
-		return nil, fmt.Errorf("%w: no receipts for %v", ErrBadReply, header.Block())
 	}
-	return nil, fmt.Errorf("%w: the receipts of %v don't match its root", errFalse, header.Block())
+	if err := verify(header, leaves); err != nil {
+		return nil, err
+	}
+	return parts, nil
+}
+
+// verify checks that receipts are a block's.
+func verify(header Header, receipts leaves) error {
+	switch {
+	case receiptRoot(receipts) == header.ReceiptRoot:
+		return nil
+	case len(receipts.hashes) == 0:
+		// geth says this of a block that it does not have.
+		return fmt.Errorf("%w: no receipts for %v", ErrBadReply, header.Block())
+	}
+	return fmt.Errorf("%w: the receipts of %v don't match its root", errFalse, header.Block())
 }

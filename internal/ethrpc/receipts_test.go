@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -176,7 +177,11 @@ func FuzzBatch(f *testing.F) {
 	seed := batchLog(common.Address{}, Batch{testChainID, 7, common.Hash{6}, []common.Hash{{7}}})
 	f.Add(seed.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if batch, ok := parseBatch(seed.Topics, data); ok && !bytes.Equal(batchLog(common.Address{}, batch).Data, data) {
+		batch, hashes, ok := parseBatch(seed.Topics, data)
+		for hash := range slices.Chunk(hashes, common.HashLength) {
+			batch.Hashes = append(batch.Hashes, common.Hash(hash))
+		}
+		if ok && !bytes.Equal(batchLog(common.Address{}, batch).Data, data) {
 			t.Fatalf("decoded as %v", batch)
 		}
 	})

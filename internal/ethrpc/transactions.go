@@ -34,7 +34,8 @@ func (c *Chain) BlockOf(ctx context.Context, transaction common.Hash) (common.Ha
 // Enough nodes to agree must give the same list. To check it against the header instead would
 // take every transaction's body, and an encoder for each chain's own types of transaction.
 func (c *Chain) Transactions(ctx context.Context, block common.Hash) ([]common.Hash, error) {
-	list, known := c.limits.lists.get(block)
+	key := c.keyOf(block)
+	list, known := c.limits.lists.get(key)
 	if known {
 		return list.hashes, list.err
 	}
@@ -55,7 +56,7 @@ func (c *Chain) Transactions(ctx context.Context, block common.Hash) ([]common.H
 		list.err = ErrNotFound
 	}
 	if list.err == nil || errors.Is(list.err, ErrNotFound) {
-		c.limits.lists.add(block, list)
+		c.limits.lists.add(key, list)
 	}
 	return list.hashes, list.err
 }
@@ -125,22 +126,22 @@ const (
 // ration has cut short gets further each time that it is repeated.
 type hashLists struct {
 	mu      sync.Mutex
-	byBlock lru.BasicLRU[common.Hash, hashList]
+	byBlock lru.BasicLRU[blockKey, hashList]
 	hashes  int
 }
 
 func newHashLists() *hashLists {
-	return &hashLists{byBlock: lru.NewBasicLRU[common.Hash, hashList](listedBlocks)}
+	return &hashLists{byBlock: lru.NewBasicLRU[blockKey, hashList](listedBlocks)}
 }
 
-func (l *hashLists) get(block common.Hash) (hashList, bool) {
+func (l *hashLists) get(block blockKey) (hashList, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	list, known := l.byBlock.Get(block)
 	return list, known && (list.err == nil || time.Since(list.at) < absenceLife)
 }
 
-func (l *hashLists) add(block common.Hash, list hashList) {
+func (l *hashLists) add(block blockKey, list hashList) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old, _ := l.byBlock.Peek(block)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -92,5 +93,20 @@ func TestListsOfTransactionsAreRationedTalliedAndRemembered(t *testing.T) {
 	}
 	if _, again := c.Transactions(ctx, first.Hash); !errors.Is(err, ErrRationed) || again != nil {
 		t.Errorf("new blocks got %v, and the first again %v", err, again)
+	}
+}
+
+func TestOneChainsNodeChangesNoListOfAnothers(t *testing.T) {
+	honest, liar, limits := newNode(t), newNode(t), NewLimits(config.Tuning{}, 1<<20)
+	liar.chainID = message.ChainIDFromUint64(7)
+	ask := func(n *node, lists common.Hash) []common.Hash {
+		n.lists(lists)
+		c := limits.New(config.Chain{ID: n.chainID, RPC: n.server.URL}, slog.New(slog.DiscardHandler))
+		defer c.Close()
+		got, _ := c.Transactions(t.Context(), honest.branch[0].want().Hash)
+		return got
+	}
+	if lie, truth := ask(liar, common.Hash{1}), ask(honest, common.Hash{2}); !slices.Equal(append(lie, truth...), []common.Hash{{1}, {2}}) {
+		t.Errorf("the liar's chain lists %v, and the other %v", lie, truth)
 	}
 }

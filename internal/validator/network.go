@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
@@ -19,29 +18,24 @@ import (
 )
 
 const (
-	// verifyTimeout bounds the look at each endpoint at start. One that is silent
-	// then is verified whenever it is connected to.
-	verifyTimeout = 500 * time.Millisecond
-	joinTimeout   = 5 * time.Second
-	joinPause     = 50 * time.Millisecond
+	joinTimeout = 5 * time.Second
+	joinPause   = 50 * time.Millisecond
 )
 
-// verifyEndpoints fails if an endpoint serves another chain than the configuration says.
-func verifyEndpoints(ctx context.Context, network config.Network, logger *slog.Logger) error {
-	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
-	defer cancel()
-	var group errgroup.Group
-	for _, chain := range append(slices.Clone(network.Chains), network.Settlement.Chain) {
-		group.Go(func() error {
-			endpoint := ethrpc.New(chain, logger)
-			defer endpoint.Close()
-			if err := endpoint.Verify(ctx); errors.Is(err, ethrpc.ErrWrongChain) {
-				return fmt.Errorf("chain %s: %w", chain.ID, err)
+// warnOfWrongChains logs each chain whose nodes serve another than the configuration says. That
+// must not stop the validator: any chain could then keep all the others from being served.
+func warnOfWrongChains(ctx context.Context, network config.Network, logger *slog.Logger) {
+	var asking sync.WaitGroup
+	for _, chain := range network.All() {
+		asking.Go(func() {
+			nodes := ethrpc.New(*chain, logger)
+			defer nodes.Close()
+			if err := nodes.Verify(ctx); errors.Is(err, ethrpc.ErrWrongChain) {
+				logger.Error("a chain's nodes contradict the configuration; run belay doctor", "chain", chain.ID.String(), "error", err)
 			}
-			return nil
 		})
 	}
-	return group.Wait()
+	asking.Wait()
 }
 
 // join catches up with the log, and founds the network if nobody has. It fails if the

@@ -67,9 +67,6 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := verifyEndpoints(ctx, cfg.Network, logger); err != nil {
-		return err
-	}
 	listeners, err := listen(cfg.Listen.RPC, cfg.Listen.Admin, cfg.Listen.Peer)
 	if err != nil {
 		return err
@@ -105,6 +102,7 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	group.Go(func() error { return v.follow(running) })
 	group.Go(func() error { return v.haltWhenTripped(running) })
 	group.Go(func() error { timeline.Run(running, v.metrics.registry); return nil })
+	group.Go(func() error { warnOfWrongChains(running, cfg.Network, logger); return nil })
 	group.Go(func() error { v.keepHistory(running); return nil })
 	group.Go(func() error { v.health.Run(running); return nil })
 	group.Go(func() error { v.confirmer.Run(running); return nil })
@@ -121,6 +119,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 		return nil, err
 	}
 	v := &Validator{config: cfg, logger: logger, transport: transport, peerMux: http.NewServeMux(), nodeLimits: ethrpc.NewLimits(cfg.Tuning, cfg.Limits.NodeBytes())}
+	v.nodeLimits.SpoolDir = cfg.DataDir
 	v.mesh = peer.NewMesh(transport, cfg.Name, v.peerMux)
 	logCfg := logConfig(cfg)
 	if _, err := os.Stat(logCfg.Dir); cfg.Alone() && errors.Is(err, os.ErrNotExist) {

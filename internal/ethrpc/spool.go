@@ -1,0 +1,160 @@
+package ethrpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/meridian-network/belay/internal/base/budget"
+)
+
+// spooledReceiptBytes is the memory that each receipt of a spool takes: a slice and a hash, in lists that grow.
+const spooledReceiptBytes = 128
+
+// spool holds a reply that is too large for memory. A receipt can be hashed only once its length is known, and
+// JSON does not give that in advance, so it must be kept whole somewhere. Here that is a mapped file, whose pages the kernel can evict.
+type spool struct {
+	reply []byte
+	// encoded has the receipts of a JSON reply in RLP, which is always shorter. It is in the file too.
+	encoded []byte
+}
+
+// fromSpool is [fromReceipts] for a block of any size. It is slower, and gives one part.
+func fromSpool[Part part](ctx context.Context, c *Chain, header Header, newPart func() Part) ([]Part, error) {
+	return fromReply(ctx, c, header, func(method receiptsMethod, conn *conn, f *flow) (parts []Part, err error) {
+		err = conn.receipts(method, header, f, func(reply io.Reader) error {
+			return withSpool(c.limits.SpoolDir, reply, method.name == jsonReceipts.name, func(s *spool) error {
+				parts = []Part{newPart()}
+				return s.digest(header, method, conn.memory.loan, parts[0])
+			})
+		})
+		return parts, err
+	})
+}
+
+// withSpool copies a reply to a file that nothing else can see. Nothing in the spool may outlast use.
+func withSpool(dir string, reply io.Reader, needsEncoding bool, use func(*spool) error) error {
+	file, err := os.CreateTemp(dir, ".receipts")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	length, err := io.Copy(file, reply)
+	room := int64(0)
+	if err == nil && needsEncoding {
+		// The room is written now. In a sparse file, a full disk would kill the process at some later write.
+		room, err = io.Copy(file, io.NewSectionReader(file, 0, length))
+	}
+	if err != nil {
+		return err
+	}
+	mapped, err := syscall.Mmap(int(file.Fd()), 0, int(length+room), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(&spool{reply: mapped[:length:length], encoded: mapped[length:length]}), syscall.Munmap(mapped))
+}
+
+// digest gives a part every log, if the receipts match the header.
+func (s *spool) digest(header Header, method receiptsMethod, memory *budget.Loan, into part) error {
+	var receipts [][]byte
+	reply := struct {
+		Result elements `json:"result"`
+		Error  *refusal `json:"error"`
+	}{Result: func(decoder *jsontext.Decoder) error {
+		receipt, err := method.next(s, decoder)
+		if err == nil && len(receipt) < minReceiptBytes {
+			err = fmt.Errorf("a receipt of length %d", len(receipt))
+		}
+		receipts = append(receipts, receipt)
+		return cmp.Or(err, memory.Grow(spooledReceiptBytes))
+	}}
+	if err := json.Unmarshal(s.reply, &reply, frugal); err != nil {
+		return fmt.Errorf("%w: %.200s", ErrBadReply, err.Error()) // The error itself may point into the file.
+	} else if reply.Error != nil {
+		return reply.Error
+	}
+	if err := verify(header, hashLeaves(receipts, true, true)); err != nil {
+		return err
+	}
+	var log rawLog
+	for i, receipt := range receipts {
+		log.transaction = i
+		if err := log.each(receipt, func() { into.add(&log) }); err != nil {
+			return fmt.Errorf("%w: a receipt: %w", ErrBadReply, err)
+		}
+	}
+	return memory.Grow(into.finish())
+}
+
+func (*spool) nextRaw(decoder *jsontext.Decoder) ([]byte, error) {
+	var receipt hexInPlace
+	err := receipt.UnmarshalJSONFrom(decoder)
+	return receipt, err
+}
+
+func (s *spool) nextJSON(decoder *jsontext.Decoder) ([]byte, error) {
+	start := len(s.encoded)
+	receipt := struct {
+		jsonReceipt
+		Logs elements `json:"logs"`
+	}{Logs: s.encodeLog}
+	if err := json.UnmarshalDecode(decoder, &receipt); err != nil {
+		return nil, err
+	}
+	before, after, err := receipt.around(len(s.encoded) - start)
+	s.encoded = append(slices.Insert(s.encoded, start, before...), after...)
+	return s.encoded[start:], err
+}
+
+func (s *spool) encodeLog(decoder *jsontext.Decoder) error {
+	var log struct {
+		Address *common.Address `json:"address"`
+		Topics  topicList       `json:"topics"`
+		Data    hexInPlace      `json:"data"`
+	}
+	if err := json.UnmarshalDecode(decoder, &log); err != nil || log.Address == nil {
+		return cmp.Or(err, errLogShape)
+	}
+	topics, err := rlp.EncodeToBytes(log.Topics)
+	fields := append(appendRLPString(nil, log.Address[:]), topics...)
+	if standsForItself := len(log.Data) == 1 && log.Data[0] < rlpString; !standsForItself {
+		fields = appendRLPHead(fields, rlpString, len(log.Data))
+	}
+	s.encoded = append(append(appendRLPHead(s.encoded, rlpList, len(fields)+len(log.Data)), fields...), log.Data...)
+	return err
+}
+
+// elements is an array, of which the function decodes each element.
+type elements func(*jsontext.Decoder) error
+
+func (decode elements) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return eachElement(decoder, nil, func() error { return decode(decoder) })
+}
+
+// hexInPlace is bytes that overwrite their own text, and so take no memory.
+type hexInPlace []byte
+
+func (h *hexInPlace) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	text, err := decoder.ReadValue()
+	digits, prefixed := bytes.CutPrefix(text, []byte(`"0x`))
+	if err != nil || !prefixed {
+		return cmp.Or(err, errors.New("it is not in hex"))
+	}
+	*h = unhex(digits[:len(digits)-1])
+	return nil
+}
