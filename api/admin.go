@@ -24,7 +24,8 @@ type ChainRequest struct {
 	Sequencer   string         `json:"sequencer,omitempty"`
 	Agree       hexutil.Uint64 `json:"agree,omitempty"`
 	BlockTimeMS hexutil.Uint64 `json:"blockTimeMS,omitempty"`
-	// Anchor is the chain's last block posted up to settlement block SettledBy, which is final.
+	// Anchor is a final block, earlier than admin_finalizedTime. All that is above
+	// it was posted after settlement block SettledBy, which is final too.
 	Anchor          Block          `json:"anchor"`
 	AnchorTimestamp hexutil.Uint64 `json:"anchorTimestamp"`
 	SettledBy       hexutil.Uint64 `json:"settledBy"`

@@ -148,19 +148,22 @@ func TestARefusedStartLeavesNoFiles(t *testing.T) {
 	}
 }
 
-func TestInitAnchorsEachChainAtItsLastFinalizedBatch(t *testing.T) {
+func TestInitAnchorsEveryChainBeforeTheEarliestLastFinalBlock(t *testing.T) {
 	n := newNetwork(t)
-	first, second := n.a.Add(), n.a.Add()
-	n.settlement.post(first, second, n.a.Add())
-	n.a.rewind(2) // the third was invalid
+	n.settlement.Add()
+	first, second, third := n.a.Add(), n.a.Add(), n.a.Add()
+	n.settlement.post(first)
+	b1 := n.b.Add()
+	n.settlement.post(b1, n.b.Add(), n.b.Add(), n.b.Add(), n.b.Add())
+	n.settlement.post(second, third, n.a.Add())
+	n.a.rewind(3) // the fourth was invalid
 	n.settlement.Add()
 	n.settlement.finalize()
-	n.settlement.post(n.a.Add())
 	dir := filepath.Join(t.TempDir(), "cluster")
 	outcome{0, "is ready"}.of(t, n.initArgs(dir)...)
 	got := load(t, provision.ConfigPath(dir, "validator-0")).Network
 	if want := (config.Anchor{Number: 2, Hash: second.Hash, Timestamp: second.Time}); got.Chains[0].Anchor != want ||
-		got.Chains[1].Anchor.Hash != n.b.genesis.Hash || got.Settlement.Anchor.Number != 2 || got.Settlement.Inbox == (common.Address{}) {
+		got.Chains[1].Anchor.Number != 2 || got.Settlement.Anchor.Number != 2 || got.Settlement.Inbox == (common.Address{}) {
 		t.Errorf("got %+v", got)
 	}
 	outcome{exitFailed, "file exists"}.of(t, n.initArgs(dir)...)

@@ -22,7 +22,8 @@ func addChainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add URL... --config FILE",
 		Short: "Make a running cluster follow one more chain",
-		Long: `Make a running cluster follow one more chain, from its last finalized batch. Give the URL of each of its nodes.
+		Long: `Make a running cluster follow one more chain, from a final block that is earlier than every
+chain's finalized head. Give the URL of each of its nodes.
 
 The chain is also written into FILE. Every other validator uses these same nodes
 until its own file names the chain. The URLs are kept in the agreed log, and so in backups.
@@ -35,7 +36,7 @@ invalid, and so are the blocks that consume them.`,
 	var settings chainSettings
 	settings.addFlags(cmd)
 	return patient(commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, urls []string) error {
-		network, err := settings.discoverChain(ctx, r, urls)
+		network, err := settings.discoverChain(ctx, admin, r, urls)
 		if err != nil {
 			return err
 		}
@@ -53,7 +54,7 @@ invalid, and so are the blocks that consume them.`,
 }
 
 // discoverChain returns a network of only the new chain, with settlement anchored at the block that fixes the chain's anchor.
-func (s *chainSettings) discoverChain(ctx context.Context, r *remote, urls []string) (*config.Network, error) {
+func (s *chainSettings) discoverChain(ctx context.Context, admin *client.Admin, r *remote, urls []string) (*config.Network, error) {
 	if *r.configPath == "" {
 		return nil, misuse("give --config, which says where settlement is")
 	}
@@ -69,7 +70,11 @@ func (s *chainSettings) discoverChain(ctx context.Context, r *remote, urls []str
 	if err := s.apply(ctx, network.All()[1:], r.logger()); err != nil {
 		return nil, err
 	}
-	return network, provision.FindAnchors(ctx, network, r.logger())
+	var finalizedTime hexutil.Uint64
+	if err := admin.Call(ctx, &finalizedTime, "admin_finalizedTime"); err != nil {
+		return nil, err
+	}
+	return network, provision.FindAnchors(ctx, network, uint64(finalizedTime), r.logger())
 }
 
 // chainAdded writes a chain that the cluster now follows into the configuration, and shows it.

@@ -103,7 +103,7 @@ func (f initFlags) discover(ctx context.Context, logger *slog.Logger) (network c
 	if err := f.apply(ctx, network.All(), logger); err != nil {
 		return network, err
 	}
-	err = provision.FindAnchors(ctx, &network, logger)
+	err = provision.FindAnchors(ctx, &network, provision.AnyTime, logger)
 	return network, err
 }
 

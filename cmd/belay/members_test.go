@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
@@ -122,8 +123,11 @@ func TestAnAddedChainKeepsTheBatchesThatItHadPosted(t *testing.T) {
 	n, late := newNetwork(t), newChain(t, 903)
 	c := newCluster(t, load(t, n.shortFile(t)).Network, 3)
 	c.start(c.voters...)
-	n.settlement.post(late.Add())
+	// The late chain's third block is final too, but may have consumed from what the others have yet to finalize.
+	n.settlement.Add(chaintest.Post(late.Add(), late.Add(), late.Add()), chaintest.Post(n.a.Add(), n.a.Add()), chaintest.Post(n.b.Add(), n.b.Add()))
 	n.settlement.finalize()
+	outcome{0, "is finalized"}.eventuallyOf(t, c.at("v0", "why", "901", "2")...)
+	outcome{0, "is finalized"}.eventuallyOf(t, c.at("v0", "why", "902", "2")...)
 	n.settlement.post(late.Add())
 	c.awaitStatus("v0", func(s api.Status) bool { return s.Settlement.Head != nil && s.Settlement.Head.Number == 2 })
 
@@ -135,12 +139,13 @@ func TestAnAddedChainKeepsTheBatchesThatItHadPosted(t *testing.T) {
 	c.kill("v1")
 	c.start("v1") // Its configuration does not name the chain.
 	for _, name := range c.voters {
-		outcome{0, "is cross-safe"}.eventuallyOf(t, c.at(name, "why", "901", "3")...)
+		outcome{0, "is cross-safe"}.eventuallyOf(t, c.at(name, "why", "901", "5")...)
 	}
 
 	n.settlement.rewind(1) // This drops the batch that came with the chain.
 	n.settlement.Add()
-	outcome{0, "is cross-unsafe"}.eventuallyOf(t, c.at("v2", "why", "903", "2")...)
+	outcome{0, "is cross-unsafe"}.eventuallyOf(t, c.at("v2", "why", "903", "4")...)
+	outcome{0, "is finalized"}.eventuallyOf(t, c.at("v2", "why", "903", "3")...)
 }
 
 func expect(holds bool, format string, args ...any) error {

@@ -61,13 +61,17 @@ func TestInitTakesNoAnchorOnOneNodesWord(t *testing.T) {
 	n := newNetwork(t)
 	posted := n.a.Add()
 	n.settlement.post(posted)
-	n.settlement.finalize()
+	n.settlement.post(n.b.Add())
 	final := n.settlement.Head()
+	n.settlement.Add(chaintest.Post(n.a.Add()), chaintest.Post(n.b.Add()))
+	n.settlement.finalize()
 	honest := []string{"--settlement", n.settlement.Serve(t).URL + "," + n.settlement.Serve(t).URL}
 
 	// The first node given has a settlement of its own, which has finalized more.
 	madeUp := chaintest.New("made up/", 900, genesisTime)
-	madeUp.Add()
+	for range 3 {
+		madeUp.Add()
+	}
 	madeUp.Finalize(madeUp.Add())
 	n.settlement.endpoint.Restart(madeUp)
 	if got := n.initNetwork(t, honest...); got.Settlement.Anchor.Hash != final.Hash || got.Chains[0].Anchor.Hash != posted.Hash {

@@ -287,8 +287,13 @@ methods:
     paramStructure: by-position
     params: [{ name: name, required: true, schema: { type: string } }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_finalizedTime
+    summary: The earliest timestamp among the chains' finalized heads.
+    tags: [{ name: admin }]
+    params: []
+    result: { name: timestamp, schema: { $ref: "#/components/schemas/Quantity" } }
   - name: admin_addChain
-    summary: Follows one more chain. Its anchor is its last block posted up to the final settlement block settledBy.
+    summary: Follows one more chain. Its anchor must be earlier than admin_finalizedTime, and all above it posted after the final settlement block settledBy.
     tags: [{ name: admin }]
     paramStructure: by-position
     params:

@@ -47,6 +47,7 @@ func (c *chain) receive(batches []Batch, from unreadBlock) {
 		tally = c.batches.Get(c.batches.Len() - 1).Tally
 	}
 	for _, batch := range batches {
+		batch = batch.above(c.anchor)
 		if tally += uint64(len(batch.Hashes)); len(batch.Hashes) > 0 {
 			c.batches = c.batches.Append(&postedBatch{Batch: batch, In: from.In, Late: from.Late, Tally: tally})
 		}
@@ -54,6 +55,14 @@ func (c *chain) receive(batches []Batch, from unreadBlock) {
 	if from.Late {
 		c.Corroborated = c.Heads[api.CrossSafe]
 	}
+}
+
+// above returns the rest of a batch that posts the anchor. Anchors are chosen by time, so one may lie inside a batch.
+func (b Batch) above(anchor api.Block) Batch {
+	if k := anchor.Number - b.First; b.First <= anchor.Number && k < uint64(len(b.Hashes)) && b.Hashes[k] == anchor.Hash {
+		b.First, b.Parent, b.Hashes = anchor.Number+1, anchor.Hash, b.Hashes[k+1:]
+	}
+	return b
 }
 
 func (c *chain) hasRoom() bool {

@@ -19,7 +19,8 @@ const siblingsKept = 1024
 //	    ■──────────■─────────────■────────────■───────────■ ─ ─ ─ ─ ─ ─ ✗
 //	    └───────────────────────── live ──────────────────┘└─ invalid ─┘
 type chain struct {
-	id message.ChainID
+	id     message.ChainID
+	anchor api.Block
 	// branch holds the canonical blocks, from the finalized head to the top: the
 	// settled ones, then what the chain has published on them.
 	branch *immutable.List[*block]
@@ -111,6 +112,7 @@ func newChain(spec ChainSpec) chain {
 	n := spec.Anchor.Number
 	return chain{
 		id:      spec.ID,
+		anchor:  spec.Anchor,
 		branch:  immutable.NewList(&block{Block: spec.Anchor, Time: spec.AnchorTime, Digested: true}),
 		gone:    immutable.NewSortedMap[uint64, []*block](nil),
 		batches: immutable.NewList[*postedBatch](),

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
@@ -44,6 +46,22 @@ func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) erro
 			return err
 		}
 	}
+}
+
+// finalizedTime returns the earliest timestamp among the chains' finalized heads. A new chain's history is
+// trusted, and before that time it can have consumed only what is finalized. A retired chain holds nothing back.
+func (v *Validator) finalizedTime(ctx context.Context) (hexutil.Uint64, error) {
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return 0, err
+	}
+	earliest := uint64(math.MaxUint64)
+	for i := range snapshot.Network().Chains {
+		if c := snapshot.Chain(i); !c.Retired() {
+			earliest = min(earliest, c.At(c.Height(api.Finalized)).Time)
+		}
+	}
+	return hexutil.Uint64(earliest), nil
 }
 
 // verifyChain makes sure that the request's nodes serve that chain, with that anchor.

@@ -129,7 +129,7 @@ func findInbox(ctx context.Context, network *config.Network) (found common.Addre
 		return found, 0, err
 	}
 	began := time.Now()
-	err = walkBack(ctx, settlement, head, maxSearchBlocks, func(header ethrpc.Header) (bool, error) {
+	err = walkBack(ctx, settlement, head, searchBlocks, func(header ethrpc.Header) (bool, error) {
 		postings, err := settlement.Postings(ctx, header)
 		if err != nil {
 			return true, err

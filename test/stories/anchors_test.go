@@ -1,0 +1,43 @@
+package stories
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/config/provision"
+)
+
+// anchored configures a validator as `belay init` would.
+func (n *network) anchored() *node {
+	v := n.configure("validator-0")
+	must(n.t, provision.FindAnchors(n.t.Context(), &v.config.Network, provision.AnyTime, slog.New(slog.DiscardHandler)))
+	return v
+}
+
+// The network is running when the cluster is set up. B's last batch is final, and A has yet to post its source.
+func TestInitAnchorsNoBlockWhoseSourceIsUnposted(t *testing.T) {
+	n := newNetwork(t)
+	n.S.Add(post(grow(n.A, 3)...), post(grow(n.B, 3)...), post(grow(n.C, 6)...))
+	a4, b4 := n.pair()
+	n.S.Finalize(n.S.Add(post(b4, n.B.Add())))
+	v := n.anchored().start()
+	v.shows("finalized", a4.Parent, b4.Parent, n.C.Head()) // Each anchor lies inside a batch.
+	v.keeps("cross-unsafe", a4, b4)
+
+	replace(a4)
+	v.shows("invalid", b4)
+	v.told("rollback A4: A3 B3")
+}
+
+// A's and B's batchers began late, so their first blocks are never posted. C has posted nothing.
+func TestInitAnchorsNoChainBelowItsFirstBatch(t *testing.T) {
+	n := newNetwork(t)
+	a, b, c := grow(n.A, 5), grow(n.B, 5), grow(n.C, 2)
+	n.C.Finalize(c[0])
+	n.S.Finalize(n.S.Add(post(a[3:]...)))
+	n.S.Add(post(b[4]))
+	v := n.anchored().start()
+	n.S.Finalize(n.S.Add(post(c[1])))
+	v.shows("finalized", a[4], b[4], c[1])
+	v.told()
+}
