@@ -1,9 +1,15 @@
 package bucket
 
 import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/valyala/fasthttp"
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/s3test"
@@ -36,4 +42,30 @@ func TestProbeSaysWhatIsWrongAndLeavesNothing(t *testing.T) {
 	probe(store.Archive, "signature")
 	store.Kill()
 	probe(store.Archive, "connection refused")
+}
+
+func TestAReplyFarLongerThanItsRangeIsRefused(t *testing.T) {
+	much := make([]byte, 64<<10)
+	for name, reply := range map[string]http.HandlerFunc{
+		"with a length": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", strconv.Itoa(len(much)))
+			_, _ = w.Write(much)
+		},
+		"in chunks": func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(much) },
+		"as an error": func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, string(much), http.StatusInternalServerError)
+		},
+	} {
+		front, c := httptest.NewServer(reply), s3test.Start(t).Archive
+		c.Endpoint = front.URL
+		b, err := Open(&c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := b.ReadAt(t.Context(), "object", make([]byte, 600), 0); !errors.Is(err, fasthttp.ErrBodyTooLarge) {
+			t.Errorf("%s: the read gave %.80v", name, err)
+		}
+		b.Close()
+		front.Close()
+	}
 }

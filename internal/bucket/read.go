@@ -15,8 +15,8 @@ import (
 const (
 	// readConnections is enough for every read that a validator may have under way.
 	readConnections = 4096
-	// maxReadBytes bounds a reply, whatever the store makes of the range.
-	maxReadBytes = 64 << 20
+	// maxReadBytes bounds a reply, whatever the store makes of the range. So all reads together hold at most 32 MB.
+	maxReadBytes = 8 << 10
 	// A signed URL is used for signatureUse. It lives longer, to allow for as wrong a clock as S3 does elsewhere.
 	signatureUse, signatureLife = time.Minute, 15 * time.Minute
 	signaturesKept              = 1 << 14
@@ -47,7 +47,7 @@ func newReader(security *tls.Config) reader {
 	}
 }
 
-// ReadAt fills data, which must not be empty, from an offset in an object. Once it has
+// ReadAt fills data, which must have from 1 byte to 8 kB, from an offset in an object. Once it has
 // sent its request it heeds ctx's deadline, but not its being canceled.
 func (b *Bucket) ReadAt(ctx context.Context, name string, data []byte, offset int64) error {
 	url, err := b.sign(ctx, name)

@@ -8,12 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/bucket"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -24,12 +26,23 @@ const (
 	// arrivalPace is how often pages wake those who wait. Thousands may come in a second.
 	arrivalPace = 4 * time.Millisecond
 	// cacheEntryBytes is what the cache spends on a page or a table, apart from its bytes.
-	cacheEntryBytes = 300
+	cacheEntryBytes = 400
 )
+
+// Digests are what the agreed log says of the archive: the digest of each object, which goes by its
+// chain and its first block. An object is believed only if it has that digest. Zero stands for none.
+type Digests interface {
+	Of(chain message.ChainID, first uint64) common.Hash
+	// Objects lists those of a chain that have a digest.
+	Objects(chain message.ChainID) (firsts []uint64)
+	// Replace returns nil once the new digest is agreed. It is refused if the old one has changed meanwhile.
+	Replace(ctx context.Context, chain message.ChainID, first uint64, old, with common.Hash) error
+}
 
 // ArchiveOptions configure the archive. Zero means the default.
 type ArchiveOptions struct {
-	Bucket *bucket.Bucket
+	Bucket  *bucket.Bucket
+	Digests Digests
 	// Rank gives this validator's place, from 0, in the queue of live validators for a ticket.
 	Rank func(ticket uint64) int
 	// CacheBytes bounds the pages and tables held in memory. The default is 64 MiB.
@@ -47,7 +60,7 @@ type archive struct {
 	ArchiveOptions
 	format format
 
-	tables       *lru.Cache[segmentID, *table]
+	tables       *lru.Cache[common.Hash, *table] // by digest
 	readingTable singleflight.Group
 	lanes        [askers]*lane[pageID]
 	// Each asker has its own cache too, so that a flood cannot push out a page before another has seen it.
@@ -66,12 +79,12 @@ func (f *Filler) UseArchive(o ArchiveOptions) {
 	cacheBytes, cores := int(cmp.Or(o.CacheBytes, 64<<20)), cmp.Or(o.BackfillCores, 1)
 	a := &archive{
 		ArchiveOptions: o, format: f.index.format,
-		tables:    lru.NewCache[segmentID, *table](cacheBytes / 2 / (tableBytes + cacheEntryBytes)),
+		tables:    lru.NewCache[common.Hash, *table](cacheBytes / 2 / (tableBytes + cacheEntryBytes)),
 		arrived:   latest.NewPrompt(),
 		writers:   make(chan struct{}, int(math.Ceil(writersPerCore*cores))),
 		writePace: newPace(cores),
 	}
-	pages := max(maxReadRequests, cacheBytes/2/int(askers)/(sealedPageBytes+cacheEntryBytes))
+	pages := max(maxReadRequests, cacheBytes/2/int(askers)/(pageBytes+cacheEntryBytes))
 	for asker := range askers {
 		p := newPace(cmp.Or(o.ReadsPerSecond, 5000) * float64(readCost) / 1e6)
 		if asker == Digest {
@@ -95,28 +108,23 @@ func (f *Filler) UseArchive(o ArchiveOptions) {
 	})
 }
 
-// cached returns nil if the page has not been read lately, or there is no archive.
+// cached returns nil if the page has not been read lately, or its object has been corrected since, or there is no archive.
 func (a *archive) cached(id pageID) *page {
 	if a == nil {
 		return nil
 	}
 	for _, cache := range a.caches {
-		if p, ok := cache.Get(id); ok {
+		if p, ok := cache.Get(id); ok && p.digest == a.digest(id.segment()) {
 			return p
 		}
 	}
 	return nil
 }
 
-// forget drops whatever may be cached of a segment.
-func (a *archive) forget(id segmentID) {
-	if a != nil {
-		a.tables.Remove(id)
-		for _, cache := range a.caches {
-			cache.Purge()
-		}
-	}
-}
+func (a *archive) digest(id segmentID) common.Hash { return a.Digests.Of(id.chain, id.first) }
+
+// vouchedFor reports whether the agreed log has a digest for a segment's object.
+func (a *archive) vouchedFor(id segmentID) bool { return a.digest(id) != common.Hash{} }
 
 // requestPage has a page read, and reports whether it can be expected.
 func (f *Filler) requestPage(id pageID, asker Asker) (soon bool) {
@@ -136,7 +144,6 @@ func (f *Filler) fetchPage(id pageID, asker Asker) (cost, error) {
 	}
 	p, spent, err := a.readPage(f.ctx, id)
 	if unusable(err) {
-		a.tables.Remove(id.segment())
 		f.chain(id.chain).shelf.reportDamage(id.segment().first)
 	}
 	if err != nil {
@@ -152,38 +159,42 @@ func (f *Filler) fetchPage(id pageID, asker Asker) (cost, error) {
 // unusable reports whether the store answered, but not with what was written.
 func unusable(err error) bool { return errors.Is(err, bucket.ErrAbsent) || errors.Is(err, errDamaged) }
 
-// readPage gives the last page of the block in place of one beyond it, since that proves where the logs end.
 func (a *archive) readPage(ctx context.Context, id pageID) (_ *page, spent cost, err error) {
-	t, ok := a.tables.Get(id.segment())
-	if !ok {
+	if !a.tables.Contains(a.digest(id.segment())) {
 		spent += readCost
-		if t, err = a.table(ctx, id.segment()); err != nil {
-			return nil, spent, err
-		}
 	}
-	offset, logs := t.locate(id.number)
-	id.page = min(id.page, uint32(sealedPages(logs)-1))
-	skipped := int64(id.page) * sealedPageBytes
-	sealed, err := a.read(ctx, id.segment(), offset+skipped, min(sealedPageBytes, sealedBytes(logs)-skipped))
+	t, err := a.table(ctx, id.segment())
+	if err != nil {
+		return nil, spent, err
+	}
+	leaf, err := a.readLeaf(ctx, t, id)
 	if err != nil {
 		return nil, spent + readCost, err
 	}
-	p, err := a.format.sealer().openPage(id, logs, sealed)
+	p, err := t.openPage(id, leaf)
 	return p, spent + readCost, err
 }
 
+// readLeaf returns the leaf with a page, unverified.
+func (a *archive) readLeaf(ctx context.Context, t *table, id pageID) ([]byte, error) {
+	offset, sizeBytes := t.locate(id)
+	return a.read(ctx, id.segment(), offset, sizeBytes)
+}
+
+// table returns the table whose digest is agreed for a segment.
 func (a *archive) table(ctx context.Context, id segmentID) (*table, error) {
-	found, err, _ := a.readingTable.Do(a.format.objectName(id), func() (any, error) {
-		if t, ok := a.tables.Get(id); ok {
-			return t, nil
-		}
-		sealed, err := a.read(ctx, id, 0, tableBytes)
+	digest := a.digest(id)
+	if t, ok := a.tables.Get(digest); ok {
+		return t, nil
+	}
+	found, err, _ := a.readingTable.Do(a.format.objectName(id)+string(digest[:]), func() (any, error) {
+		data, err := a.read(ctx, id, 0, tableBytes)
 		if err != nil {
 			return nil, err
 		}
-		t, err := a.format.sealer().openTable(id, sealed)
+		t, err := openTable(digest, data)
 		if err == nil {
-			a.tables.Add(id, t)
+			a.tables.Add(digest, t)
 		}
 		return t, err
 	})
@@ -192,16 +203,13 @@ func (a *archive) table(ctx context.Context, id segmentID) (*table, error) {
 }
 
 func (a *archive) read(ctx context.Context, id segmentID, offset, sizeBytes int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout+transferTime(sizeBytes))
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	data := make([]byte, sizeBytes)
 	err := a.Bucket.ReadAt(ctx, a.format.objectName(id), data, offset)
 	a.failing.Store(count("read", err))
 	return data, err
 }
-
-// transferTime is how long a store may take to move that much: it is given 1 MB a second.
-func transferTime(sizeBytes int64) time.Duration { return time.Duration(sizeBytes) * time.Microsecond }
 
 // count adds a request to the metrics, and reports whether the store failed to answer it.
 func count(operation string, err error) (failed bool) {

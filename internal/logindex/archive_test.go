@@ -40,7 +40,7 @@ func startArchiving(t *testing.T, c config.Archive, o Options, chain *fakeChain,
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := startNodeWith(t, t.TempDir(), o, chain, func(f *Filler) { f.UseArchive(ArchiveOptions{Bucket: b, Rank: rank}) }, peers...)
+	n := startNodeWith(t, t.TempDir(), o, chain, func(f *Filler) { f.UseArchive(ArchiveOptions{Bucket: b, Digests: digestsOf(c), Rank: rank}) }, peers...)
 	n.setFinal(head)
 	return n
 }
@@ -285,8 +285,8 @@ func TestWhatHasExpiredIsDeletedOrNeverWritten(t *testing.T) {
 	n := startArchiving(t, store.Archive, Options{ExpiryWindow: 600 * time.Second}, &fakeChain{blocks: blocks}, blocks[811], always(0))
 	holds := func(want ...uint64) {
 		t.Helper()
-		eventually.Holds(t, "the bucket has just the window", func() bool {
-			return slices.EqualFunc(store.Objects(), want, func(file string, first uint64) bool {
+		eventually.Holds(t, "the bucket and the agreed log have just the window", func() bool {
+			return slices.Equal(digestsOf(store.Archive).Objects(chainA), want) && slices.EqualFunc(store.Objects(), want, func(file string, first uint64) bool {
 				return strings.HasSuffix(file, n.index.format.objectName(segmentID{chainA, first}))
 			})
 		})
@@ -306,31 +306,39 @@ func TestWhatHasExpiredIsDeletedOrNeverWritten(t *testing.T) {
 func TestNoChangeToAnObjectGivesAWrongAnswer(t *testing.T) {
 	t.Parallel()
 	blocks := past()
+	blocks[255].logs, blocks[511].logs = 2*leafEntries+5, 2*leafEntries+5
 	store := archived(t, Options{}, blocks)
 	file, other := store.Objects()[0], contentOf(t, store.Objects()[1])
 	sound, stranger := contentOf(t, file), contentOf(t, archived(t, Options{Key: [32]byte{1}}, blocks).Objects()[0])
 	a := startReader(t, store.Archive, blocks).index.archive
-	// The highest block comes first, and has three pages.
-	refuses := func(what string, content []byte) {
-		t.Helper()
+	// The highest block comes first, and has three leaves.
+	read := func(content []byte) error {
 		overwrite(t, file, content)
 		a.tables.Purge()
-		if _, _, err := a.readPage(t.Context(), pageOf(blocks[255].claim(0).Position)); !unusable(err) {
+		_, _, err := a.readPage(t.Context(), pageOf(blocks[255].claim(0).Position))
+		return err
+	}
+	refuses := func(what string, content []byte) {
+		t.Helper()
+		if err := read(content); !unusable(err) {
 			t.Fatalf("%s: the read gave %v", what, err)
 		}
 	}
-	for at := range tableBytes + sealedPageBytes {
-		refuses("a flipped bit", flip(sound, at))
+	_, leafBytes := locateLeaf(uint32(blocks[255].logs), 0)
+	end := tableBytes + int(leafBytes)
+	if err := read(sound[:end]); err != nil {
+		t.Fatalf("the table and the leaf alone: %v", err)
 	}
-	withPage := func(page []byte) []byte {
-		return slices.Concat(sound[:tableBytes], page[:sealedPageBytes], sound[tableBytes+sealedPageBytes:])
+	for at := range end {
+		refuses("a flipped bit", flip(sound[:end], at))
 	}
+	withLeaf := func(leaf []byte) []byte { return slices.Concat(sound[:tableBytes], leaf[:leafBytes], sound[end:]) }
 	refuses("another segment", other)
 	refuses("another cluster's", stranger)
-	refuses("another segment's page", withPage(other[tableBytes:]))
-	refuses("the block's next page", withPage(sound[tableBytes+sealedPageBytes:]))
-	refuses("cut in the page", sound[:tableBytes+10])
-	refuses("cut before the page", sound[:tableBytes])
+	refuses("another segment's leaf", withLeaf(other[tableBytes:]))
+	refuses("the block's next leaf", withLeaf(sound[end:]))
+	refuses("cut in the leaf", sound[:tableBytes+10])
+	refuses("cut before the leaf", sound[:tableBytes])
 	refuses("empty", nil)
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
@@ -26,8 +28,8 @@ const (
 )
 
 // archiver keeps one chain's segments in the bucket. Each round lists the bucket, deletes
-// what has expired, and writes some of what is missing or damaged. The listing is the only
-// record of progress, so a restart resumes where any validator left off.
+// what has expired, and writes some of what is missing or damaged. A segment is held if it is listed and
+// its digest is agreed. There is no other record of progress, so a restart resumes where any validator left off.
 type archiver struct {
 	*Filler
 	*archive
@@ -70,7 +72,7 @@ func (w *archiver) round() (busy bool, err error) {
 	w.chain.shelf.relist(listed, w.floor)
 	failure := errors.Join(w.audit(), w.expire(listed))
 	damaged := w.chain.shelf.relist(listed, w.floor)
-	maps.DeleteFunc(listed, func(first uint64, _ bool) bool { return damaged[first] })
+	maps.DeleteFunc(listed, func(first uint64, _ bool) bool { return damaged[first] || !w.vouchedFor(segmentID{w.chain.id, first}) })
 	w.held = listed
 	if missing := w.missing(); missing < w.wasMissing || w.wasMissing == 0 {
 		w.stalledSince = time.Now()
@@ -103,34 +105,58 @@ func (w *archiver) list() (listed map[uint64]bool, err error) {
 	return listed, nil
 }
 
-// expire deletes the segments that have expired, from the bucket and from listed, and raises the floor.
+// expire raises the floor, and deletes what is below it: from the bucket, from listed and from the agreed log.
 func (w *archiver) expire(listed map[uint64]bool) error {
-	for _, first := range slices.Sorted(maps.Keys(listed)) {
-		id := segmentID{w.chain.id, first}
+	if err := w.raiseFloor(listed); err != nil {
+		return err
+	}
+	known := slices.Concat(slices.Collect(maps.Keys(listed)), w.Digests.Objects(w.chain.id))
+	slices.Sort(known)
+	for _, first := range slices.Compact(known) {
 		if first >= w.floor {
-			t, err := w.checkedTable(first)
-			if err != nil {
-				return err
-			} else if t == nil {
-				continue // a later segment may show that this one has expired
-			}
-			if w.index.expiry.passed(id.chain, t.oldestTime) {
-				w.floor = first
-			}
-			if !w.index.expiry.passed(id.chain, t.newestTime) {
-				return nil
-			}
-			w.floor = first + segmentHeights
+			break
 		}
-		ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
-		err := w.Bucket.Delete(ctx, w.format.objectName(id))
-		cancel()
-		if count("delete", err) {
+		if err := w.remove(segmentID{w.chain.id, first}); err != nil {
 			return fmt.Errorf("deleting segment %d: %w", first, err)
 		}
 		delete(listed, first)
 	}
 	return nil
+}
+
+// raiseFloor goes by the times in the oldest sound tables.
+func (w *archiver) raiseFloor(listed map[uint64]bool) error {
+	if w.index.expiry.passedWholly(w.chain.id) {
+		w.floor = w.end
+	}
+	for _, first := range w.Digests.Objects(w.chain.id) {
+		if first < w.floor || !listed[first] {
+			continue
+		}
+		t, err := w.checkedTable(first)
+		if err != nil {
+			return err
+		} else if t == nil {
+			continue // a later segment may show that this one has expired
+		}
+		if w.index.expiry.passed(w.chain.id, t.oldestTime) {
+			w.floor = first
+		}
+		if !w.index.expiry.passed(w.chain.id, t.newestTime) {
+			return nil
+		}
+		w.floor = first + segmentHeights
+	}
+	return nil
+}
+
+func (w *archiver) remove(id segmentID) error {
+	ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
+	defer cancel()
+	if err := w.Bucket.Delete(ctx, w.format.objectName(id)); count("delete", err) {
+		return err
+	}
+	return w.Digests.Replace(ctx, id.chain, id.first, w.digest(id), common.Hash{})
 }
 
 // checkedTable returns a listed segment's table. If that is damaged, it reports so and returns neither a table nor an error.
@@ -154,7 +180,7 @@ func (w *archiver) audit() (failure error) {
 			failure = err
 		case !same:
 			w.chain.shelf.reportDamage(p.id().segment().first)
-			if !p.corrects { // the peers have not been told, and may have cached the wrong pages
+			if !p.corrects { // the peers have not been told, and may have the wrong reading on their disks
 				w.correctEverywhere(p)
 			}
 		}
@@ -162,16 +188,24 @@ func (w *archiver) audit() (failure error) {
 	return failure
 }
 
-// archived reports whether the archive has exactly that reading of a block.
+// archived reports whether the archive has exactly that reading of a block. The first leaf
+// is enough to tell, as its path in the block depends on all the others.
 func (w *archiver) archived(p *packed) (bool, error) {
-	id := p.id().segment()
-	t, err := w.table(w.ctx, id)
+	id := pageID{height: p.id().height}
+	t, err := w.table(w.ctx, id.segment())
 	if err != nil {
 		return false, err
 	}
-	offset, logs := t.locate(p.Number)
-	stored, err := w.read(w.ctx, id, offset, sealedBytes(logs))
-	return bytes.Equal(stored, w.format.sealer().sealBlock(p)), err
+	leaf, err := w.readLeaf(w.ctx, t, id)
+	if err != nil {
+		return false, err
+	}
+	stored, err := t.openPage(id, leaf)
+	if err != nil {
+		return false, err
+	}
+	right, _ := encodeLeaves(p)
+	return stored.logs == p.logs && bytes.HasPrefix(right, leaf[:len(leaf)-outerPathBytes]), nil
 }
 
 // writeAll writes segments side by side, and returns the first failure.

@@ -59,6 +59,14 @@ func (f *Filler) SetFinal(chain message.ChainID, final api.Block, time uint64) {
 	}
 }
 
+// Retire says that a chain's finalized head will never rise again, so that its blocks expire as
+// the other chains go on. It comes after [Filler.SetFinal] has been called for every chain.
+func (f *Filler) Retire(chain message.ChainID) {
+	if c := f.chain(chain); c != nil && f.index.expiry.retire(chain) {
+		c.shelf.wake.Send()
+	}
+}
+
 // FilledBack reports whether a chain's final blocks are held for a span back from the
 // finalized head, or else all those above a number, or all that are worth keeping.
 func (f *Filler) FilledBack(chain message.ChainID, span time.Duration, above uint64) bool {

@@ -1,6 +1,7 @@
 package logindex
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -12,11 +13,15 @@ import (
 // It needs two clocks to agree: the chain's finalized head, and the machine's. A chain may
 // stamp a block with any time, even one that it goes on to finalize, while the other chains
 // still consume its old messages. And the machine's clock may jump.
+//
+// A retired chain's head never moves again. It goes by the lowest finalized head of the other
+// chains: it has no nodes from which to fetch anything again, and one of those might still need it.
 type expiry struct {
 	windowSeconds uint64
 
 	mu         sync.Mutex
 	finalTimes map[message.ChainID]uint64
+	retired    map[message.ChainID]bool
 }
 
 func (e *expiry) setFinal(chain message.ChainID, timestamp uint64) {
@@ -28,11 +33,49 @@ func (e *expiry) setFinal(chain message.ChainID, timestamp uint64) {
 	e.finalTimes[chain] = timestamp
 }
 
+// retire reports whether that is news.
+func (e *expiry) retire(chain message.ChainID) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.retired == nil {
+		e.retired = map[message.ChainID]bool{}
+	}
+	was := e.retired[chain]
+	e.retired[chain] = true
+	return !was
+}
+
 // now returns the time on a chain, or zero until its finalized head is known.
 func (e *expiry) now(chain message.ChainID) uint64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return min(e.finalTimes[chain], uint64(time.Now().Unix()))
+	final := e.finalTimes[chain]
+	if e.retired[chain] {
+		final = max(final, e.lowestInService())
+	}
+	return min(final, uint64(time.Now().Unix()))
+}
+
+// lowestInService returns the earliest finalized head's time among the chains that are not retired, or zero.
+func (e *expiry) lowestInService() uint64 {
+	var times []uint64
+	for chain, final := range e.finalTimes {
+		if !e.retired[chain] {
+			times = append(times, final)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	return slices.Min(times)
+}
+
+// passedWholly reports whether even a chain's finalized head has expired, as only a retired one's can.
+func (e *expiry) passedWholly(chain message.ChainID) bool {
+	e.mu.Lock()
+	final, retired := e.finalTimes[chain], e.retired[chain]
+	e.mu.Unlock()
+	return retired && e.passed(chain, final)
 }
 
 // passed reports whether a chain's blocks with that timestamp have expired.

@@ -212,7 +212,7 @@ func (f *Filler) Need(chain message.ChainID, number uint64, hash common.Hash) {
 // It reports whether a page is on its way from a store that answers. No other validator would then be sooner.
 func (f *Filler) WantFinal(at message.Position, asker Asker) (soon bool) {
 	id := pageOf(at)
-	if f.archiving(id.height) != nil {
+	if f.archiving(id.height) != nil && f.index.archive.vouchedFor(id.segment()) {
 		return f.requestPage(id, asker)
 	}
 	f.request(blockID{height: id.height}, asker)

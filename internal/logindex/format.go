@@ -94,17 +94,14 @@ type format struct {
 	// salt seeds the sums. They guard against accidents and may give it away.
 	salt   uint64
 	secret [16]byte // keys the fingerprints
-	// sealKey authenticates the archive's objects.
-	sealKey [32]byte
 }
 
 func newFormat(key [32]byte) format {
 	derived := sha256.Sum256(append(key[:], formatName...))
 	return format{
-		name:    hex.EncodeToString(derived[:8]),
-		salt:    binary.BigEndian.Uint64(derived[8:]),
-		secret:  [16]byte(derived[16:]),
-		sealKey: sha256.Sum256(append(key[:], formatName+": the archive"...)),
+		name:   hex.EncodeToString(derived[:8]),
+		salt:   binary.BigEndian.Uint64(derived[8:]),
+		secret: [16]byte(derived[16:]),
 	}
 }
 

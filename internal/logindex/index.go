@@ -143,7 +143,6 @@ func (x *Index) put(b Block, logHashes []common.Hash) *packed {
 // replace puts a correction in place of the wrong reading of its block, in memory and on disk.
 func (x *Index) replace(p *packed) {
 	x.disk.erase(p.id()) // now, since the writer may lose p if the disk is slow
-	x.archive.forget(p.id().segment())
 	x.add(p)
 }
 

@@ -157,4 +157,5 @@ func (f *following) setFinal(state *safety.State) {
 		final := c.At(c.Height(api.Finalized))
 		f.logs.Filler.SetFinal(c.ID(), final.Block, final.Time)
 	}
+	f.noteRetired(state)
 }

@@ -1,13 +1,19 @@
 package validator
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/bucket"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
 )
 
 // useArchive gives the log index the archive, if one is configured. The store need not be up.
@@ -21,17 +27,58 @@ func (v *Validator) useArchive(filler *logindex.Filler) error {
 		return fmt.Errorf("opening the archive: %w", err)
 	}
 	filler.UseArchive(logindex.ArchiveOptions{
-		Bucket: b, Rank: v.health.Rank, CacheBytes: c.CacheMB << 20, ReadsPerSecond: c.ReadsPerSecond, BackfillCores: c.BackfillCores,
+		Bucket: b, Digests: agreedDigests{v.replica}, Rank: v.health.Rank,
+		CacheBytes: c.CacheMB << 20, ReadsPerSecond: c.ReadsPerSecond, BackfillCores: c.BackfillCores,
 	})
 	return nil
 }
+
+// agreedDigests implements [logindex.Digests]. It needs no confirmed state, as final blocks never change.
+type agreedDigests struct{ replica *cluster.Replica }
+
+func (d agreedDigests) Of(chain message.ChainID, first uint64) common.Hash {
+	return d.replica.Load().ArchivedDigest(chain, first)
+}
+
+func (d agreedDigests) Objects(chain message.ChainID) []uint64 {
+	return d.replica.Load().ArchivedObjects(chain)
+}
+
+func (d agreedDigests) Replace(ctx context.Context, chain message.ChainID, first uint64, old, with common.Hash) error {
+	snapshot := d.replica.Load()
+	if snapshot.ArchivedDigest(chain, first) == with {
+		return nil
+	}
+	i, _ := snapshot.IndexOf(chain)
+	record := &safety.Archived{Chain: uint32(i), First: first, Digest: with, Replaces: old}
+	if _, err := snapshot.Apply(record); err != nil {
+		return err
+	}
+	snapshot, err := d.replica.Propose(ctx, record)
+	if err == nil && snapshot.ArchivedDigest(chain, first) != with {
+		return errors.New("another validator's came first")
+	}
+	return err
+}
+
+// noteRetired lets the history of retired chains expire.
+func (f *following) noteRetired(state *safety.State) {
+	for i := range state.Network().Chains {
+		if c := state.Chain(i); c.Retired() {
+			f.logs.Filler.Retire(c.ID())
+		}
+	}
+}
+
+// archiveProblem is all that belay_node says of a failure. Anyone may call that, and the error names the store.
+const archiveProblem = "the validator's log has the error"
 
 // describeHistory says how far back each chain is checkable, and which are still being filled.
 func (v *Validator) describeHistory(node *api.Node) {
 	for _, p := range v.backfill() {
 		history := api.History{ChainID: p.Chain, Since: hexutil.Uint64(p.Since), Share: p.Share}
 		if p.ArchiveError != nil {
-			history.ArchiveProblem = p.ArchiveError.Error()
+			history.ArchiveProblem = archiveProblem
 		}
 		node.History = append(node.History, history)
 		if !p.Done {

@@ -1,0 +1,159 @@
+package logindex
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// fakeDigests stands in for the agreed log of a cluster with one chain.
+type fakeDigests struct {
+	mu       sync.Mutex
+	digests  map[uint64]common.Hash
+	noQuorum bool
+}
+
+var clusters sync.Map
+
+// digestsOf returns the agreed log of the validators that use a store.
+func digestsOf(c config.Archive) *fakeDigests {
+	d, _ := clusters.LoadOrStore(c.CredentialsFile, &fakeDigests{digests: map[uint64]common.Hash{}})
+	return d.(*fakeDigests)
+}
+
+func (d *fakeDigests) Of(_ message.ChainID, first uint64) common.Hash {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.digests[first]
+}
+
+func (d *fakeDigests) Objects(message.ChainID) []uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Sorted(maps.Keys(d.digests))
+}
+
+func (d *fakeDigests) Replace(_ context.Context, _ message.ChainID, first uint64, old, with common.Hash) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if held := d.digests[first]; d.noQuorum || held != old && held != with {
+		return errors.New("not agreed")
+	}
+	if d.digests[first] = with; with == (common.Hash{}) {
+		delete(d.digests, first)
+	}
+	return nil
+}
+
+// forkOf returns other blocks at the same heights.
+func forkOf(blocks []sample) (fork []sample) {
+	for i, s := range blocks {
+		fork = append(fork, newSample(s.Chain, s.Number, 1, s.logs))
+		if i > 0 {
+			fork[i].Parent = fork[i-1].Hash
+		}
+	}
+	return fork
+}
+
+func TestAnObjectMadeWithTheClustersKeyIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, segmentHeights, 1)
+	fork, store := forkOf(blocks), archived(t, Options{}, blocks)
+	file := store.Objects()[0]
+	sound := contentOf(t, file)
+	overwrite(t, file, contentOf(t, archived(t, Options{}, fork).Objects()[0]))
+
+	// The backfill begins at a head that the chain lacks.
+	n := startArchiving(t, store.Archive, Options{}, &fakeChain{blocks: blocks}, newSample(chainA, segmentHeights, 0, 1), always(1))
+	n.finds(t, Differs, Public, fork[100].claim(0))
+	n.finds(t, Matches, Public, blocks[101].claim(0))
+	eventually.Holds(t, "the object is as it was", func() bool { return bytes.Equal(contentOf(t, file), sound) })
+}
+
+func TestEveryLogOfLargeBlocksIsFoundAndNoneBeyond(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, segmentHeights+1, 0)
+	sizes := []int{leafEntries - 1, leafEntries, leafEntries + 1, 4 * leafEntries, 4*leafEntries + 1}
+	for i, logs := range sizes {
+		blocks[i].logs = logs
+	}
+	n := startReader(t, archived(t, Options{}, blocks).Archive, blocks)
+	n.finds(t, Matches, Public, claimsOf(blocks[:len(sizes)])...)
+	for i, logs := range sizes {
+		n.finds(t, Differs, Public, blocks[i].claim(logs), blocks[i].claim(logs+leafEntries))
+	}
+}
+
+func TestAPageIsNoLongerBelievedOnceItsDigestIsReplaced(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, segmentHeights+1, 1)
+	store := archived(t, Options{}, blocks)
+	n, digests, claim := startReader(t, store.Archive, blocks), digestsOf(store.Archive), blocks[3].claim(0)
+	n.finds(t, Matches, Public, claim)
+	if err := digests.Replace(t.Context(), chainA, 0, digests.Of(chainA, 0), common.Hash{1}); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := n.index.archive.readPage(t.Context(), pageOf(claim.Position)); !unusable(err) || n.look(claim, Public) != Missing {
+		t.Errorf("the cached page or the cached table is still believed (%v)", err)
+	}
+}
+
+func TestASecondReadingIsComparedWithEveryLeaf(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, segmentHeights+1, 0)
+	blocks[3].logs = 3 * leafEntries
+	n := startReader(t, archived(t, Options{}, blocks).Archive, blocks)
+	w := &archiver{Filler: n.Filler, archive: n.index.archive}
+	right, other := blocks[3].logHashes(), blocks[3].logHashes()
+	other[len(other)-1][0] ^= 1
+	for i, reading := range [][]common.Hash{right, other, right[:len(right)-1], nil} {
+		if same, err := w.archived(n.index.format.pack(blocks[3].Block, reading)); err != nil || same != (i == 0) {
+			t.Errorf("reading %d: %v, %v", i, same, err)
+		}
+	}
+}
+
+func TestNothingIsWrittenWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	blocks, store := run(chainA, 0, segmentHeights, 1), s3test.Start(t)
+	digestsOf(store.Archive).noQuorum = true
+	n := startArchiving(t, store.Archive, Options{}, &fakeChain{blocks: blocks}, blocks[255], always(0))
+	eventually.Holds(t, "the failure is reported", func() bool { return n.Progress()[0].ArchiveError != nil })
+	if objects := store.Objects(); len(objects) > 0 {
+		t.Errorf("the bucket has %v", objects)
+	}
+}
+
+func TestARetiredChainsObjectsExpireAsTheOtherChainsGoOn(t *testing.T) {
+	t.Parallel()
+	const window = 1000
+	blocks, o := run(chainA, 0, 2*segmentHeights+1, 1), Options{ExpiryWindow: window * time.Second}
+	head, store := blocks[len(blocks)-1], archived(t, o, blocks)
+	holds := func(slowest uint64, want ...uint64) {
+		t.Helper()
+		n := startArchiving(t, store.Archive, o, &fakeChain{}, head, always(0))
+		defer n.Close()
+		n.index.expiry.setFinal(chainB, slowest)
+		n.index.expiry.setFinal(message.ChainIDFromUint64(7), head.Time+2*window)
+		n.Retire(chainA)
+		eventually.Holds(t, "just the window is left", func() bool {
+			return len(store.Objects()) == len(want) && slices.Equal(digestsOf(store.Archive).Objects(chainA), want) && n.Progress()[0].Done
+		})
+	}
+	holds(blocks[300].Time+window, 256)
+	holds(head.Time + window + 1)
+	holds(head.Time + window + 1) // After a restart nothing is left to show that all has expired.
+}
