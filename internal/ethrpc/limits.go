@@ -71,8 +71,24 @@ type forClientKey struct{}
 // ForClient marks the reads made with a context as caused by a client, and so by anyone.
 // Each node gets only a set rate of those. Other reads are neither counted nor held up.
 func ForClient(ctx context.Context) context.Context {
-	return context.WithValue(ctx, forClientKey{}, true)
+	return context.WithValue(ctx, forClientKey{}, anyone)
 }
+
+// ForKeys is [ForClient] for the checks that come with a key. They share a second ration, which strangers cannot spend.
+func ForKeys(ctx context.Context) context.Context {
+	return context.WithValue(ctx, forClientKey{}, withKeys)
+}
+
+// clients are those who share a ration.
+type clients int
+
+const (
+	anyone clients = iota
+	withKeys
+)
+
+// rations are a node's, by their clients.
+type rations [2]*ration
 
 type tallyKey struct{}
 

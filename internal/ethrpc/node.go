@@ -29,7 +29,7 @@ func (c *Chain) newNode(id message.ChainID, url string) *Node {
 	n := &Node{chain: c}
 	n.life, n.close = context.WithCancel(c.life)
 	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods}
-	ration, memory := c.limits.newRation(), c.limits.replies
+	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.limits.replies
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	n.lookups = newPool(n.life, d, ration, memory)
 	d.tryWebSocket = true

@@ -29,14 +29,14 @@ type pool struct {
 	idle  chan *conn
 	dials chan struct{}
 
-	ration *ration
-	memory *budget.Account
+	rations rations
+	memory  *budget.Account
 	// unanswered is when the oldest call began that has had no reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
 }
 
-func newPool(life context.Context, d dialer, r *ration, memory *budget.Budget) *pool {
-	return &pool{dialer: d, life: life, idle: make(chan *conn, maxIdle), dials: make(chan struct{}, maxDials), ration: r, memory: memory.Open()}
+func newPool(life context.Context, d dialer, r rations, memory *budget.Budget) *pool {
+	return &pool{dialer: d, life: life, idle: make(chan *conn, maxIdle), dials: make(chan struct{}, maxDials), rations: r, memory: memory.Open()}
 }
 
 // silence is how long the node has left this pool's calls unanswered.
@@ -49,10 +49,10 @@ func (p *pool) silence() time.Duration {
 
 // rationFor returns the ration that a read draws on, or nil.
 func (p *pool) rationFor(ctx context.Context) *ration {
-	if ctx.Value(forClientKey{}) == nil {
-		return nil
+	if whose, rationed := ctx.Value(forClientKey{}).(clients); rationed {
+		return p.rations[whose]
 	}
-	return p.ration
+	return nil
 }
 
 // do runs calls on a connection of their own. If that had been idle and turns

@@ -20,7 +20,7 @@ import (
 
 const (
 	readTimeout = 2 * time.Second
-	// For each asker: the reads under way, and those together with the ones waiting.
+	// For one account: the reads under way, and those together with the ones waiting.
 	// With a store that takes 30 ms, a block's 5,000 old messages take ten round trips.
 	parallelReads, maxReadRequests = 512, 8192
 	// arrivalPace is how often pages wake those who wait. Thousands may come in a second.
@@ -47,8 +47,8 @@ type ArchiveOptions struct {
 	Rank func(ticket uint64) int
 	// CacheBytes bounds the pages and tables held in memory. The default is 64 MiB.
 	CacheBytes int64
-	// ReadsPerSecond bounds the reads for each kind of check: anonymous, entry points' and sequencers'. The default is 5,000.
-	// Digests' reads are not counted.
+	// ReadsPerSecond bounds the reads for anonymous checks. The default is 5,000.
+	// Those with keys share twice as many, and digests' reads are not counted.
 	ReadsPerSecond float64
 	// BackfillCores bounds the work of fetching blocks for the archive. The default is 1.
 	BackfillCores float64
@@ -62,9 +62,9 @@ type archive struct {
 
 	tables       *lru.Cache[common.Hash, *table] // by digest
 	readingTable singleflight.Group
-	lanes        [askers]*lane[pageID]
-	// Each asker has its own cache too, so that a flood cannot push out a page before another has seen it.
-	caches  [askers]*lru.Cache[pageID, *page]
+	lanes        [classes]*lane[pageID]
+	// Each class has its own cache too, so that a flood cannot push out a page before another has seen it.
+	caches  [classes]*lru.Cache[pageID, *page]
 	arrived latest.Prompt
 	// failing is set if the store did not answer the last read.
 	failing atomic.Bool
@@ -84,16 +84,13 @@ func (f *Filler) UseArchive(o ArchiveOptions) {
 		writers:   make(chan struct{}, int(math.Ceil(writersPerCore*cores))),
 		writePace: newPace(cores),
 	}
-	pages := max(maxReadRequests, cacheBytes/2/int(askers)/(pageBytes+cacheEntryBytes))
-	for asker := range askers {
-		p := newPace(cmp.Or(o.ReadsPerSecond, 5000) * float64(readCost) / 1e6)
-		if asker == Digest {
-			p = newPace(unpaced)
-		}
-		a.caches[asker] = lru.NewCache[pageID, *page](pages)
-		a.lanes[asker] = &lane[pageID]{
-			filler: f, name: asker.String() + "-page", parallel: parallelReads, limit: maxReadRequests, pace: p,
-			serve: func(id pageID) (cost, error) { return f.fetchPage(id, asker) },
+	pages := max(maxReadRequests, cacheBytes/2/int(classes)/(pageBytes+cacheEntryBytes))
+	share := cmp.Or(o.ReadsPerSecond, 5000) * float64(readCost) / 1e6
+	for c, cores := range [classes]float64{public: share, keyed: 2 * share, digests: unpaced} {
+		a.caches[c] = lru.NewCache[pageID, *page](pages)
+		a.lanes[c] = &lane[pageID]{
+			filler: f, name: class(c).String() + "-page", parallel: parallelReads, limit: maxReadRequests, pace: newPace(cores),
+			serve: func(id pageID, account common.Hash) (cost, error) { return f.fetchPage(id, Asker{class(c), account}) },
 		}
 	}
 	f.index.archive = a
@@ -133,7 +130,7 @@ func (f *Filler) requestPage(id pageID, asker Asker) (soon bool) {
 	if failing { // do not wait to find out again
 		f.request(blockID{height: id.height}, asker)
 	}
-	return a.lanes[asker].request(id) && !failing
+	return a.lanes[asker.class].request(id, asker.account) && !failing
 }
 
 // fetchPage sees to it that a page is cached. If the archive does not give it, the whole block is fetched as if there were no archive.
@@ -150,8 +147,8 @@ func (f *Filler) fetchPage(id pageID, asker Asker) (cost, error) {
 		f.request(blockID{height: id.height}, asker)
 		return spent, err
 	}
-	fetchSeconds.WithLabelValues(a.lanes[asker].name, "archive").Observe(time.Since(began).Seconds())
-	a.caches[asker].Add(id, p)
+	fetchSeconds.WithLabelValues(a.lanes[asker.class].name, "archive").Observe(time.Since(began).Seconds())
+	a.caches[asker.class].Add(id, p)
 	a.arrived.Send()
 	return spent, nil
 }

@@ -218,15 +218,15 @@ func TestAFloodOfForgedOldChecksIsBoundedAndStarvesNobodyElse(t *testing.T) {
 	for i := range 100_000 {
 		n.look(blocks[256+i%256].claim(i), Public)
 	}
-	flooded := n.index.archive.lanes[Public]
+	flooded := n.index.archive.lanes[public]
 	flooded.mu.Lock()
-	admitted := len(flooded.admitted)
+	admitted := flooded.admitted
 	flooded.mu.Unlock()
 	if admitted > maxReadRequests || admitted < parallelReads {
 		t.Errorf("%d requests are waiting", admitted)
 	}
 	// One request must do: if it shared the flood's lane, it would be turned away.
-	for asker, s := range map[Asker]sample{Digest: blocks[3], Keyed: blocks[7], Sequencer: blocks[11]} {
+	for asker, s := range map[Asker]sample{Digest: blocks[3], Keyed(common.Hash{1}): blocks[7], Keyed(common.Hash{2}): blocks[11]} {
 		n.look(s.claim(0), asker)
 		eventually.Holds(t, "the page arrives", func() bool { return n.index.Match(s.Hash, s.claim(0)) == Matches })
 	}
@@ -406,4 +406,27 @@ func TestASecondReadingCorrectsTheArchive(t *testing.T) {
 	eventually.Holds(t, "the archive and the peer have the right reading", func() bool {
 		return bytes.Equal(contentOf(t, store.Objects()[0]), sound) && other.look(wrong.claim(0), Public) == Matches
 	})
+}
+
+// No read of the segment that the flood asks about ever ends. The flood asks for the honest key's page too.
+func TestOneKeyCannotTakeAnothersReadsOfTheArchive(t *testing.T) {
+	t.Parallel()
+	blocks, stuck := past(), make(chan struct{})
+	n := startReader(t, archived(t, Options{}, blocks).Archive, blocks)
+	defer close(stuck)
+	flooded := n.index.archive.lanes[keyed]
+	serve := flooded.serve
+	flooded.serve = func(id pageID, account common.Hash) (cost, error) {
+		if id.number >= 256 {
+			<-stuck
+		}
+		return serve(id, account)
+	}
+	for i := range 100_000 {
+		if n.look(blocks[256+i%256].claim(i), Keyed(common.Hash{1})); i == 2000 {
+			n.look(blocks[3].claim(0), Keyed(common.Hash{1}))
+		}
+	}
+	n.look(blocks[3].claim(0), Keyed(common.Hash{2}))
+	eventually.Holds(t, "the page arrives", func() bool { return n.index.Match(blocks[3].Hash, blocks[3].claim(0)) == Matches })
 }

@@ -2,6 +2,7 @@ package logindex
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ const (
 	// A validator that wakes from a pause has missed many blocks, and for a moment takes all its peers
 	// for dead. So when it finds none, it looks again at peersPace for up to lostPeersPatience.
 	peersPace, lostPeersPatience = 20 * time.Millisecond, 300 * time.Millisecond
+	// rationPause is long enough for every node's default ration to allow another read, since a header needs several to agree.
+	rationPause = 200 * time.Millisecond
 )
 
 type fetched struct {
@@ -57,7 +60,7 @@ func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id b
 				return got, ctx.Err()
 			}
 			leavePeers()
-			got, err = f.fromChain(ctx, c, id)
+			got, err = f.fromChain(ctx, c, purpose, id)
 		}
 		if err == nil && !got.answers(id) {
 			err = errOtherBlock
@@ -109,18 +112,39 @@ func (f *Filler) fromPeer(ctx context.Context, addr string, id blockID, replying
 	return fetched{packed: p, from: "peer", cost: peerCost(p.logs)}, nil
 }
 
-func (f *Filler) fromChain(ctx context.Context, c *chainFiller, id blockID) (fetched, error) {
-	header, err := c.header(ctx, id)
+func (f *Filler) fromChain(ctx context.Context, c *chainFiller, purpose string, id blockID) (fetched, error) {
+	header, err := withinRation(ctx, c, purpose, func() (ethrpc.Header, error) { return c.header(ctx, id) })
 	if err != nil {
 		return fetched{}, err
 	}
-	logs, err := c.source.Logs(ctx, header)
+	logs, err := withinRation(ctx, c, purpose, func() (*ethrpc.Logs, error) { return c.source.Logs(ctx, header) })
 	if err != nil {
 		return fetched{}, err
 	}
 	b := Block{Chain: c.id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}
 	p := f.index.format.pack(b, logs.Hashes)
 	return fetched{packed: p, from: "chain", cost: chainCost(p.logs)}, nil
+}
+
+// withinRation makes a read. If the nodes have had their ration, it joins a queue whose head tries until there
+// is more. Were it to fail instead, the ration would go to whichever account asks most often.
+func withinRation[T any](ctx context.Context, c *chainFiller, purpose string, read func() (T, error)) (result T, err error) {
+	if result, err = read(); !errors.Is(err, ethrpc.ErrRationed) {
+		return result, err
+	}
+	stored, _ := c.rationTurns.LoadOrStore(purpose, make(chan struct{}, 1))
+	turn := stored.(chan struct{})
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return result, err
+	}
+	for {
+		if result, err = read(); !errors.Is(err, ethrpc.ErrRationed) || !sleep.For(ctx, rationPause) {
+			return result, err
+		}
+	}
 }
 
 func (c *chainFiller) header(ctx context.Context, id blockID) (ethrpc.Header, error) {

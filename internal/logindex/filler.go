@@ -39,7 +39,7 @@ type Filler struct {
 	peerTurns sync.Map // a purpose to a channel of tokens
 
 	// The paces are shared by all chains.
-	paces        [askers]*pace
+	paces        [classes]*pace
 	backfillPace *pace
 	diskServings chan struct{}
 
@@ -57,10 +57,11 @@ type chainFiller struct {
 	id     message.ChainID
 	source Source
 	// newLane is for blocks that are not final yet.
-	newLane  *lane[blockID]
-	lanes    [askers]*lane[blockID]
-	backfill backfill
-	shelf    shelf
+	newLane     *lane[blockID]
+	lanes       [classes]*lane[blockID]
+	backfill    backfill
+	shelf       shelf
+	rationTurns sync.Map // a purpose to a channel with one token
 }
 
 // NewFiller returns a running filler. peers lists the other live validators'
@@ -68,7 +69,7 @@ type chainFiller struct {
 func NewFiller(x *Index, transport *peer.Transport, peers func() []string) *Filler {
 	f := &Filler{
 		index: x, transport: transport, peers: peers,
-		paces:        [...]*pace{Public: newPace(1), Keyed: newPace(1), Sequencer: newPace(1), Digest: newPace(unpaced)},
+		paces:        [...]*pace{public: newPace(1), keyed: newPace(1), digests: newPace(unpaced)},
 		backfillPace: newPace(0.25),
 		diskServings: make(chan struct{}, maxDiskServings),
 		pushing:      map[string]int{},
@@ -105,8 +106,8 @@ func (f *Filler) AddChain(id message.ChainID, from Source) {
 		shelf:    shelf{wake: latest.NewPrompt(), damaged: map[uint64]bool{}},
 	}
 	c.newLane = f.blockLane(f.ctx, c, "new", 16, newPace(unpaced))
-	for asker, ctx := range [...]context.Context{Public: ethrpc.ForClient(f.ctx), Keyed: f.ctx, Sequencer: f.ctx, Digest: f.ctx} {
-		c.lanes[asker] = f.blockLane(ctx, c, Asker(asker).String(), 4, f.paces[asker])
+	for k, ctx := range [...]context.Context{public: ethrpc.ForClient(f.ctx), keyed: ethrpc.ForKeys(f.ctx), digests: f.ctx} {
+		c.lanes[k] = f.blockLane(ctx, c, class(k).String(), 4, f.paces[k])
 	}
 	if _, known := f.chains.LoadOrStore(id, c); known {
 		return
@@ -119,7 +120,7 @@ func (f *Filler) AddChain(id message.ChainID, from Source) {
 }
 
 func (f *Filler) blockLane(ctx context.Context, c *chainFiller, name string, parallel int, p *pace) *lane[blockID] {
-	serve := func(id blockID) (cost, error) {
+	serve := func(id blockID, _ common.Hash) (cost, error) {
 		spent, err := f.obtain(ctx, c, name, id)
 		if err == nil {
 			f.index.announce()
@@ -225,9 +226,9 @@ func (f *Filler) request(id blockID, ifFinal Asker) {
 		return
 	}
 	if final, ok := c.backfill.finalHead(); ok && id.number <= final.Number {
-		c.lanes[ifFinal].request(id)
+		c.lanes[ifFinal.class].request(id, ifFinal.account)
 	} else if !id.wantsFinal() {
-		c.newLane.request(id)
+		c.newLane.request(id, common.Hash{})
 	}
 }
 

@@ -181,11 +181,11 @@ func TestAFloodForOldBlocksIsBoundedAndStarvesNoNewOne(t *testing.T) {
 		n.WantFinal(chain.blocks[1995].claim(0).Position, Digest)
 		return n.isFinal(chain.blocks[1995])
 	})
-	old := n.chain(chainA).lanes[Public]
+	old := n.chain(chainA).lanes[public]
 	old.mu.Lock()
 	defer old.mu.Unlock()
-	if len(old.admitted) != maxLaneRequests {
-		t.Errorf("%d requests for old blocks are waiting", len(old.admitted))
+	if old.admitted != maxLaneRequests {
+		t.Errorf("%d requests for old blocks are waiting", old.admitted)
 	}
 	if asked := chain.logsAsked.Load(); asked > int64(old.parallel)+4 {
 		t.Errorf("the chain was asked %d times", asked)

@@ -2,9 +2,11 @@ package logindex
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/time/rate"
 )
 
@@ -14,103 +16,154 @@ const (
 	failurePause = 200 * time.Millisecond
 )
 
-// Asker is who waits for a final block. Each has lanes of its own, so that none can hold up another.
-type Asker int
+// Asker is who waits for a final block.
+type Asker struct {
+	class class
+	// account tells keys apart. The other classes have one account each.
+	account common.Hash
+}
 
-// The askers.
+// Public is the asker of a check that has no key, and Digest of a new block that consumes from the final one.
+var Public, Digest = Asker{class: public}, Asker{class: digests}
+
+// Keyed returns the asker of the checks that come with a key, given its hash.
+func Keyed(account common.Hash) Asker { return Asker{keyed, account} }
+
+// class is a kind of asker. Each has lanes of its own, so that none can hold up another.
+type class int
+
 const (
-	Public    Asker = iota // a check, from anyone
-	Keyed                  // a check with an entry point's key
-	Sequencer              // a check with a sequencer's key, which comes with thousands of others
-	Digest                 // a new block that consumes from it
-	askers
+	public class = iota
+	keyed
+	digests
+	classes
 )
 
-// String names the asker's lanes in the metrics.
-func (a Asker) String() string { return [...]string{"asked", "keyed", "sequencer", "consumed"}[a] }
+// String names the class's lanes in the metrics.
+func (c class) String() string { return [...]string{"asked", "keyed", "consumed"}[c] }
 
-// lane bounds one kind of request, for blocks or for pages.
+// lane bounds one kind of request, for blocks or for pages, and shares it among accounts.
 //
-// It serves the oldest and the newest request by turns. In order of arrival, every check
-// that came after a burst would wait for them all.
+// No account may take more room than it leaves free, whether among the requests that are admitted or those
+// being served, and the accounts take turns. So one that floods the lane delays only itself.
 type lane[ID comparable] struct {
 	filler *Filler
 	name   string
-	// At most parallel requests are being served, and limit are admitted.
+	// One account alone has at most parallel requests being served, and limit admitted. All together have twice that.
 	parallel, limit int
 	pace            *pace
-	serve           func(ID) (cost, error)
+	serve           func(id ID, account common.Hash) (cost, error)
 
 	mu sync.Mutex
-	// admitted is true for a request until it fails, and false in the pause after that.
+	// queues has the accounts that are not idle, and turns those with a request that waits, the next first.
+	queues            map[common.Hash]*requests[ID]
+	turns             []*requests[ID]
+	admitted, serving int
+}
+
+// requests are those of one account. Another's request for the same ID is kept apart, or it would wait behind these.
+type requests[ID comparable] struct {
+	account common.Hash
+	// admitted is true for a request that is under way, and false in the pause after a failure.
 	admitted   map[ID]bool
 	waiting    []ID // oldest first
-	workers    int
+	serving    int
 	newestNext bool
 }
 
+// next takes the oldest and the newest request by turns. In order of
+// arrival, every check that came after a burst would wait for them all.
+func (q *requests[ID]) next() (id ID) {
+	if last := len(q.waiting) - 1; q.newestNext {
+		id, q.waiting = q.waiting[last], q.waiting[:last]
+	} else {
+		id, q.waiting = q.waiting[0], q.waiting[1:]
+	}
+	q.newestNext = !q.newestNext
+	return id
+}
+
 // request has an ID served, unless that is being done or there is no room. It reports whether it is under way.
-func (l *lane[ID]) request(id ID) (underWay bool) {
+func (l *lane[ID]) request(id ID, account common.Hash) (underWay bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if underWay, ok := l.admitted[id]; ok {
+	q := l.queues[account]
+	if q == nil {
+		q = &requests[ID]{account: account, admitted: map[ID]bool{}}
+	}
+	if underWay, ok := q.admitted[id]; ok {
 		return underWay
 	}
-	if len(l.admitted) >= l.limit {
+	if len(q.admitted) >= 2*l.limit-l.admitted {
 		turnedAwayTotal.WithLabelValues(l.name).Inc()
 		return false
 	}
-	if l.admitted == nil {
-		l.admitted = map[ID]bool{}
+	if l.queues == nil {
+		l.queues = map[common.Hash]*requests[ID]{}
 	}
-	l.admitted[id], l.waiting = true, append(l.waiting, id)
-	if l.workers < l.parallel {
-		l.workers++
-		l.filler.spawn(l.work)
+	if len(q.waiting) == 0 {
+		l.turns = append(l.turns, q)
 	}
+	l.queues[account], q.admitted[id], q.waiting = q, true, append(q.waiting, id)
+	l.admitted++
+	l.dispatch()
 	return true
 }
 
-func (l *lane[ID]) work() {
-	for id, ok := l.next(); ok; id, ok = l.next() {
-		spent, err := l.serve(id)
-		if err != nil {
-			l.pause(id)
-		} else {
-			l.forget(id)
+// dispatch begins to serve as many requests as there is room for. The caller holds the lock.
+func (l *lane[ID]) dispatch() {
+	for {
+		i := slices.IndexFunc(l.turns, func(q *requests[ID]) bool { return q.serving < 2*l.parallel-l.serving })
+		if i < 0 {
+			return
 		}
-		l.pace.pay(l.filler.ctx, spent)
+		q := l.turns[i]
+		id := q.next()
+		if l.turns = slices.Delete(l.turns, i, i+1); len(q.waiting) > 0 {
+			l.turns = append(l.turns, q)
+		}
+		q.serving++
+		l.serving++
+		l.filler.spawn(func() { l.work(q, id) })
 	}
 }
 
-// next takes a waiting request. If there is none, the worker must end.
-func (l *lane[ID]) next() (id ID, ok bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch last := len(l.waiting) - 1; {
-	case last < 0 || l.filler.ctx.Err() != nil:
-		l.workers--
-		return id, false
-	case l.newestNext:
-		id, l.waiting = l.waiting[last], l.waiting[:last]
-	default:
-		id, l.waiting = l.waiting[0], l.waiting[1:]
+// work serves one request, and keeps its place until that has been paid for.
+func (l *lane[ID]) work(q *requests[ID], id ID) {
+	spent, err := l.serve(id, q.account)
+	if err != nil {
+		l.pause(q, id)
+	} else {
+		l.forget(q, id)
 	}
-	l.newestNext = !l.newestNext
-	return id, true
-}
-
-func (l *lane[ID]) pause(id ID) {
+	l.pace.pay(l.filler.ctx, spent)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.admitted[id] = false
-	time.AfterFunc(failurePause, func() { l.forget(id) })
+	q.serving--
+	l.serving--
+	l.dropIfIdle(q)
+	l.dispatch()
 }
 
-func (l *lane[ID]) forget(id ID) {
+func (l *lane[ID]) pause(q *requests[ID], id ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.admitted, id)
+	q.admitted[id] = false
+	time.AfterFunc(failurePause, func() { l.forget(q, id) })
+}
+
+func (l *lane[ID]) forget(q *requests[ID], id ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(q.admitted, id)
+	l.admitted--
+	l.dropIfIdle(q)
+}
+
+func (l *lane[ID]) dropIfIdle(q *requests[ID]) {
+	if len(q.admitted) == 0 && q.serving == 0 {
+		delete(l.queues, q.account)
+	}
 }
 
 // cost is an estimate of the processor time that some work took, in microseconds.

@@ -29,13 +29,8 @@ func (v *Validator) Check(ctx context.Context, questions []rpc.Question, answers
 }
 
 func (q *inquiry) check(question *rpc.Question) api.Answer {
-	switch {
-	case question.Sequencer:
-		q.Logs.Asker = logindex.Sequencer
-	case question.Keyed:
-		q.Logs.Asker = logindex.Keyed
-	default:
-		q.Logs.Asker = logindex.Public
+	if q.Logs.Asker = logindex.Public; question.Keyed {
+		q.Logs.Asker = logindex.Keyed(question.Account)
 	}
 	return q.Check(verdict.Question{Claims: question.Claims, MinLevel: question.MinLevel, Executing: question.Executing, Posted: question.Posted})
 }

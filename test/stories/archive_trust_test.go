@@ -1,0 +1,164 @@
+package stories
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// copyOf starts a lone validator of this network from a backup of v, and with v's bucket, as a drill would.
+func (n *network) copyOf(v *node) *node {
+	backup, err := os.Create(filepath.Join(n.t.TempDir(), "backup"))
+	must(n.t, err)
+	must(n.t, errors.Join(v.admin.Backup(n.t.Context(), backup), backup.Close()))
+	drill := n.configure(v.config.Name)
+	drill.config.Archive = v.config.Archive
+	drill.writeConfig()
+	restore := exec.Command(cmp.Or(os.Getenv("BELAY_BIN"), os.Args[0]), "restore", backup.Name(), "--config", drill.configPath)
+	restore.Env = []string{restoreVariable + "=1"}
+	if said, err := restore.CombinedOutput(); err != nil {
+		n.t.Fatalf("%v: %s", err, said)
+	}
+	if drill.start().status().AwaitsConfirmation {
+		must(n.t, drill.admin.ConfirmChains(n.t.Context(), api.ConfirmRequest{}))
+	}
+	return drill
+}
+
+// finalize publishes blocks of A with one log each, and settles them for good.
+func (n *network) finalize(count int, log chaintest.Log) (blocks []*block) {
+	for range count {
+		blocks = append(blocks, n.A.Add(log))
+	}
+	n.S.Finalize(n.S.Add(post(blocks...)))
+	return blocks
+}
+
+// archivingAlone begins a story with one validator, which has a bucket.
+func archivingAlone(t *testing.T) (*network, *node, *s3test.Server) {
+	n, store := newNetwork(t), s3test.Start(t)
+	v := n.configure("validator-0")
+	v.config.Archive = &store.Archive
+	v.start().status()
+	return n, v, store
+}
+
+// Nobody means harm: a copy that was restored from a backup, and so has the cluster's secret, follows
+// a fork of the chains and writes to the same bucket. It does so before the real cluster, and again after it.
+func TestObjectsFromARestoredCopyOfTheClusterProveNothing(t *testing.T) {
+	n, v, store := archivingAlone(t)
+	fork := newNetwork(struct{ testing.TB }{t})
+	drill := fork.copyOf(v)
+	madeUp := fork.finalize(600, emit("mint a million"))
+	waitFor(t, "the copy's objects", func() bool { return len(store.Objects()) == 2 })
+	drill.stop()
+	theirs := map[string][]byte{}
+	for _, file := range store.Objects() {
+		content, err := os.ReadFile(file)
+		must(t, err)
+		theirs[file] = content
+	}
+
+	past := n.finalize(600, hello)
+	v.shows("finalized", past[599])
+	v.hasFilled()
+	v.stop()
+	for file, content := range theirs {
+		must(t, os.WriteFile(file, content, 0o600))
+	}
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index"))) // as the disk's budget would in time
+	v.endpoints[n.A].Hold(chaintest.Calls(past[550].Hash.Hex()))    // so that the past is not simply read back at once
+	v.start()
+
+	definite := func(b *block) (got string) {
+		waitFor(t, "a definite answer", func() bool {
+			got = v.ask(checkOf(b.Message(0), api.Finalized))
+			return !strings.HasPrefix(got, "retry")
+		})
+		return got
+	}
+	if got := definite(past[300]); got != "valid finalized" {
+		t.Errorf("a real message is %s", got)
+	}
+	if got := definite(madeUp[100]); got != "invalid no-such-log" {
+		t.Errorf("a log that the chain never had is %s", got)
+	}
+	consumer := n.B.Add(consume(madeUp[101].Message(0)))
+	n.S.Finalize(n.S.Add(post(consumer)))
+	v.shows("invalid", consumer)
+}
+
+func TestAStrangerIsNotToldWhereTheStoreIs(t *testing.T) {
+	n, v, store := archivingAlone(t)
+	store.Kill()
+	n.finalize(300, hello)
+	var problem string
+	waitFor(t, "the archive to fail", func() bool {
+		node, err := v.client.Node(t.Context())
+		if err == nil && len(node.History) > 0 {
+			problem = node.History[0].ArchiveProblem
+		}
+		return problem != ""
+	})
+	if strings.Contains(problem, "127.0.0.") {
+		t.Errorf("belay_node says: %s", problem)
+	}
+}
+
+func TestARetiredChainsObjectsExpire(t *testing.T) {
+	n, v, store := archivingAlone(t)
+	v.shows("finalized", n.finalize(300, hello)[299])
+	waitFor(t, "the object", func() bool { return len(store.Objects()) == 1 })
+	later := n.A.Head().Time + 2*expiryWindow
+	b, c := n.B.Move(n.B.Head().ChildAt(later)), n.C.Move(n.C.Head().ChildAt(later))
+	n.S.Finalize(n.S.Add(post(b), post(c)))
+	v.shows("finalized", b, c)
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	waitFor(t, "the chain to be retired", func() bool {
+		_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "for good", Retire: true})
+		return err == nil
+	})
+	waitFor(t, "the object to expire", func() bool { return len(store.Objects()) == 0 })
+}
+
+// The blocks have expired, so no validator holds them. But whoever asks chooses the executing time.
+func TestChecksWithAKeyReachANodeAtASetRate(t *testing.T) {
+	const perSecond = 20 // the default, of which a second's worth may come at once
+	n := newNetwork(t)
+	past := grow(n.A, 50)
+	n.A.Move(n.A.Head().ChildAt(n.A.Head().Time + 3*expiryWindow))
+	n.A.Add()
+	v := n.configure("validator-0")
+	v.start().status()
+	key, err := v.admin.IssueKey(t.Context(), api.KeyRequest{Name: "entry"})
+	must(t, err)
+	entry, err := client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Key: key.Key, Timeout: patience})
+	must(t, err)
+	defer entry.Close()
+	waitFor(t, "the history", func() bool { node, err := v.client.Node(t.Context()); return err == nil && len(node.Backfill) == 0 })
+
+	count(v.endpoints[n.A], chaintest.Receipts)
+	began, check := time.Now(), checkOf(past[0].Message(0), api.Finalized)
+	for _, b := range past[1:20] {
+		check.Messages = append(check.Messages, b.Message(0))
+	}
+	waitFor(t, "the check to be valid", func() bool {
+		answer, _ := entry.Check(t.Context(), check)
+		return answer.Verdict == api.Valid
+	})
+	// A block takes three requests for its header, and one for its receipts.
+	if asked, allowed := 4*v.endpoints[n.A].Faulted(), perSecond*(1+time.Since(began).Seconds()); asked == 0 || float64(asked) > allowed+2 {
+		t.Errorf("the node was asked %d times, where %.0f are allowed", asked, allowed)
+	}
+}
