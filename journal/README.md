@@ -39,7 +39,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Moving a block's logs](moving-logs.md): JSON against eth/70 on stock geth, and a transaction for each log.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
-- [The archive](archive.md): a week of history in an object store, against the validators' own disks.
+- [The archive](archive.md): a week of history in an object store, against the validators' own disks; what vouches for a page; who gets the reads.
 
 ## Running it
 

@@ -5,7 +5,50 @@ check made a chain's node serve a whole block's receipts, so the target's histor
 
 **Decision.** Each segment of 256 final blocks is written once to an S3-compatible store, and a lookup reads one page of it by range.
 
+## What vouches for a page
+
+At first each page had an HMAC under the cluster's secret. That secret is in every backup, and cannot be changed. An independent audit restored a backup as a drill,
+let the copy follow a fork, and left the same bucket in its file. The real cluster then called a real message invalid, and finalized a block that consumed a forgery.
+The wrong guess was that whoever has the secret is the cluster.
+
+Now no secret vouches for anything. The agreed log has one SHA-256 for each object: that of its table. The table has a Merkle root, and each piece that is read carries its path.
+Only the last row below was built. The others are computed, for a busy chain's blocks of 20,000 logs, where a fingerprint takes 16 bytes.
+
+| Design | Bytes a log | Reads for a lookup | Why not |
+|---|---|---|---|
+| An HMAC on each page of 32 logs, as before | 17.8 | 1 | It is forged with a backup. |
+| A table with every page's hash | 18.3 | 1, after the table | The table is 5 MB, so the first read is slow, and a week's do not fit in memory. |
+| A hash for each block in the table, and its pages' hashes beside the block | 18.3 | 2 | A second round trip, and a week's tables of 120 chains take 1.3 GB. |
+| A signature on each page, by a key that is made for one object and dropped | 19.3 | 1 | Two writers give different objects, so every repair needs a new record and can race. |
+| A Merkle path on each page of 32 logs | 35.3 | 1 | Twice the storage. |
+| **A Merkle path on each leaf of 256 logs** | **18.1** | **1, of 4.6 kB** | |
+
+A validator still caches only the 32 logs that it was asked about. An empty block now takes 296 bytes, not 56.
+
+**The state** grows by one digest for each 256 blocks. A week of 120 chains at 2 s is 142,000 of them: 5.5 MB of each checkpoint, which took 54 ms to encode on a busy machine
+(`go test ./internal/safety -run '^$' -bench AWeekOfArchived`). Each is forgotten when its object is deleted. One root for each chain would be smaller, but its tree would be one more thing to store and repair.
+
+**The digest is agreed before the object is written.** So a validator without a quorum writes nothing, and a misreading that is corrected is disbelieved at once, by every validator, with no message
+to tell them to drop their caches. A record names the digest that it replaces, so a delayed one cannot undo a correction.
+
+## Who gets the reads
+
+Checks with a key were not rationed at the nodes, and all sequencers waited in one queue for the store. Now a lane has a queue for each key. The keys take turns, and none may hold more of the lane
+than it leaves free. That replaced the separate lanes for entry points and for sequencers. Each figure is one run, with three validators of one core each, on a busy shared machine.
+
+| | At `aadf8e7` | Now |
+|---|---|---|
+| Requests a second to a node, from 82 kB/s of an entry point's forged checks | 469 | 26 |
+| A sequencer's check of 40 old messages, beside 3 MB/s of forgeries with another's key | over 5 s, five times of five | 18 to 45 ms |
+
+**Keys have a ration of their own at each node.** With one ration for all, a stranger who asks about unknown hashes would take it from the sequencers. So a node may be asked twice the setting.
+A read that finds the ration spent waits in a queue. If it failed instead, the ration would go to whoever asks most often.
+
+The price: without an archive, all keys together get about five old blocks a second from a node, where they had over a hundred.
+
 ## At peak, on a week of history
+
+These runs were made with the HMACs, and with a lane for each kind of client. They have not been repeated.
 
 [`workloads/archive.yaml`](../workloads/archive.yaml) has the commands. It is peak's load on 3.6 million blocks with 502 million logs: 9 GB in versitygw, behind 30 ms, and
 800 MB of disk for each of three validators of 4 cores. A fifth of the messages are drawn evenly from the whole history. Each column is **one run**, on a quiet machine of
@@ -72,14 +115,10 @@ budget that covers them. The archive is optional for that reason.
 ## Smaller decisions
 
 **The object is not the disk's two files.** That was the first plan, for one format. But the disk's records are 101 bytes a block: 26 kB for each segment, and
-366 MB for a week at peak. Either they are all kept, and memory grows with the history, or nearly every lookup first reads 26 kB. So each page
-repeats its block's hash and time, and the table is only a count of logs for each block: 1 kB a segment, 15 MB a week. The pages have the same 32 entries as on disk, and the
-price is 9% more bytes. This was computed, not built both ways.
+366 MB for a week at peak. Either they are all kept, and memory grows with the history, or nearly every lookup first reads 26 kB. So each leaf
+repeats its block's hash and time, and the table is little more than a count of logs for each block: 1 kB a segment, 15 MB a week. This was computed, not built both ways.
 
-**A tag, not a sum.** The disk's sums guard against accidents. Fingerprints are keyed, so a stranger could never make a forgery match, but with a
-plain sum he could make a real log differ, and that is for ever. Each page and table has an HMAC of its bytes and its place.
-
-**The listing is the only record of progress.** There is no manifest, lease or lock. The same blocks give the same bytes, so two writers do no harm, and a restart lists
+**The listing and the agreed digests are the only record of progress.** There is no lease or lock. The same blocks give the same bytes, so two writers do no harm, and a restart lists
 the bucket and goes on. Validators are ranked for each segment, and the next steps in only once the number of missing segments has stood still for 15 s.
 
 **The S3 library signs, and does not send.** `go test ./internal/bucket -run '^$' -bench . -cpu 2`, alternately, on a busy shared machine:
@@ -96,14 +135,16 @@ The guess was that `net/http` was the cost. It was the signing.
 
 **Expiry needs two clocks.** It went by a chain's highest block, so one block stamped in milliseconds wiped the index. Going by the finalized head is not
 enough, as a chain can finalize such a block while others still consume its old messages. Now the machine's clock must agree too.
+A retired chain's head stands still, so it goes by the lowest finalized head of the others. The highest would free the room sooner, but a retired chain has no nodes from which to undo a mistake.
 
 ## Limits
 
 - A damaged page is found only when it is read. Nothing scrubs the bucket.
-- Whoever can write to the bucket can put back an object's earlier version. That matters only if a validator once archived a wrong reading and it was then corrected. A check of that
-  log would be wrong until it is read again; no block would fall, as a refutation needs a second reading.
+- Whoever can write to the bucket can overwrite or delete objects. Old checks are then slow, and get retry for as long as no node has the blocks.
+- Fingerprints are still keyed with the secret that is in every backup. With it, two logs with one fingerprint take about 2⁶⁴ steps to find.
+- An object that is newer than the backup from which a cluster was restored has no digest there, and is written again.
 - A validator that misreads a block, and is never doubted or audited, archives its misreading.
 - All chains' digests share one lane. A block with a million old messages slows the others' old messages, though not their fresh ones.
-- The cache is in memory only, so a restart begins with two reads for each segment. The listing takes some tens of bytes a segment, and that alone grows with the history.
+- The cache is in memory only, so a restart begins with two reads for each segment. The listing and the digests take about a hundred bytes a segment, and they alone grow with the history.
 - A segment is assembled in a temporary file, outside the disk's budget: up to 350 MB at peak, and four at once.
 - No cloud's store was tried, only versitygw behind a fixed delay. A real one has a tail, and limits the rate for each prefix. Reads are not hedged.

@@ -39,6 +39,17 @@ guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error)
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)' test/stories CutOffFromTheQuorum
 guard 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' '' test/stories ADivergedReplica
 
+# The archive, and old blocks.
+guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) != digest' 'false' internal/logindex ClustersKey
+guard 'Archive: any leaf is believed' logindex/object.go 'leaf[pathStart:]) != t.root' 'leaf[pathStart:]) == (common.Hash{})' internal/logindex NoChangeToAnObject
+guard 'Archive: a corrected page stays cached' logindex/archive.go ' && p.digest == a.digest(id.segment())' '' internal/logindex NoLongerBelieved
+guard 'Archive: a reply may be huge' bucket/read.go '8 << 10' '64 << 20' internal/bucket FarLonger
+guard 'Archive: all keys are one account' logindex/lane.go 'Asker{keyed, account}' 'Asker{class: keyed}' internal/logindex OneKeyCannot
+guard 'Archive: accounts take no turns' logindex/lane.go $'\t\t\tl.turns = append(l.turns, q)\n\t\t}\n\t\tq.serving++' \
+	$'\t\t\tl.turns = slices.Insert(l.turns, 0, q)\n\t\t}\n\t\tq.serving++' internal/logindex AccountsTakeTurns
+guard 'Archive: a rationed read fails at once' logindex/fetch.go 'err = read(); !errors.Is(err, ethrpc.ErrRationed) {' 'err = read(); true {' internal/logindex AsksMoreOften
+guard 'Archive: keys share the ration of strangers' ethrpc/limits.go 'forClientKey{}, withKeys' 'forClientKey{}, anyone' internal/ethrpc StrangersCannotSpend
+
 # Deciding a check.
 guard 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict .
 guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.recorded(onSettlement)' 'true' internal/verdict .

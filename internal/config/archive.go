@@ -19,7 +19,7 @@ type Archive struct {
 	CredentialsFile string `yaml:"credentials_file,omitempty"`
 	// CacheMB bounds what a validator keeps of the archive in memory. The default is 64.
 	CacheMB int64 `yaml:"cache_mb,omitempty"`
-	// ReadsPerSecond bounds the reads for anonymous checks, and so the bill that a flood can run up. Entry points with keys get as many again, and so do sequencers. The default is 5,000.
+	// ReadsPerSecond bounds the reads for anonymous checks, and so the bill that a flood can run up. Checks with keys share twice as many. The default is 5,000.
 	ReadsPerSecond float64 `yaml:"reads_per_second,omitempty"`
 	// BackfillCores bounds the processor time that a validator spends on filling the archive. The default is 1.
 	BackfillCores float64 `yaml:"backfill_cores,omitempty"`

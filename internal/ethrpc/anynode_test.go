@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -195,6 +196,18 @@ func TestNoErrorShowsAPassword(t *testing.T) {
 		err := errors.Join(headErr, logsErr, c.Verify(t.Context()), errors.New(c.Nodes().Nodes[0].Name()))
 		if c.Close(); headErr == nil || logsErr == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s gives %v", url, err)
+		}
+	}
+}
+
+func TestStrangersCannotSpendTheRationOfKeys(t *testing.T) {
+	n := newNode(t)
+	receipts, _ := traffic(5000, 1) // 5 MB, which takes seconds to pay for
+	header := n.add(receipts...)
+	c := limited(t, follow(t, "http", n), config.Tuning{ClientReadMBPerSecond: 1})
+	for _, mark := range []func(context.Context) context.Context{ForClient, ForKeys} {
+		if _, err := c.Logs(mark(t.Context()), header); err != nil {
+			t.Errorf("the first read on a ration: %v", err)
 		}
 	}
 }
