@@ -151,6 +151,8 @@ type chain struct {
 	// heads has the true head at each level. At level zero it has the canonical
 	// head, sound or not.
 	heads [api.Finalized + 1]steps[*block]
+	// settledHeads has its settled head.
+	settledHeads steps[*block]
 	// highest is the highest block that has ever appeared, and latest the greatest timestamp.
 	highest, latest steps[uint64]
 	told            []*history.Told

@@ -43,8 +43,9 @@ func (t *trial) undoneAt(f *fall, level api.Level, w window) moment {
 
 // seemsBack reports whether, between a notice that rolled b back and that moment, agree nodes showed
 // the same new block on top of it. Replicas that lag can do so after the chain itself has left them both.
+// A block that is invalid may come back too, until a notice says that it is.
 func (t *trial) seemsBack(b *block, n *notice, by moment) bool {
-	if b.invalid || !n.rolledBack(b) || b.chain.abandon != nil && by < b.chain.abandon.silentUntil {
+	if !n.rolledBack(b) || b.chain.abandon != nil && by < b.chain.abandon.silentUntil {
 		return false
 	}
 	from := n.issued
@@ -131,7 +132,7 @@ func (t *trial) judgeTelling(found *findings, f *fall) {
 // falls with its source's notice, even if the log comes back sooner.
 func (t *trial) judgeExcuse(found *findings, f *fall) {
 	b, lost := f.block, f.because
-	if len(b.falls) == 0 && f.over > f.at+cascadeBound {
+	if b.fallBy(f.at+cascadeBound) == nil && f.over > f.at+cascadeBound {
 		t.judgeTelling(found, f)
 	}
 	if lost == nil || !t.wasShown(b, api.CrossUnsafe, lost.at-t.run.ClockError) || len(lost.ownNotices(t.run.ClockError)) == 0 {

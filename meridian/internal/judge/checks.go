@@ -54,15 +54,15 @@ func (t *trial) describe(q *history.Check, a *history.Attempt, i int) string {
 		text, m.LogIndex, m.Number, m.Chain, m.Timestamp, i+1, len(q.Messages))
 }
 
-// bestHolder returns the block with m's log that best bears out a valid answer at
-// the level: one that stands, or else the last to fall. It returns nil if none has the log.
-func (t *trial) bestHolder(m history.Message, level api.Level, w window) (best *block) {
+// bestHolder returns the block with m's log that best bears out a valid answer in w, at a level that
+// was true in seen: one that stands, or else the last to fall. It returns nil if none has the log.
+func (t *trial) bestHolder(m history.Message, level api.Level, seen, w window) (best *block) {
 	c := t.chain(m.Chain)
 	if c == nil {
 		return nil
 	}
 	rank := func(b *block) moment {
-		if !b.mayShow(level, w) {
+		if !b.mayShow(level, seen) {
 			return 0
 		} else if f := b.staleFall(w); f != nil {
 			return f.at
@@ -79,10 +79,8 @@ func (t *trial) bestHolder(m history.Message, level api.Level, w window) (best *
 
 func (t *trial) judgeValid(found *findings, q *history.Check, a *history.Attempt, w window) {
 	level, number := a.Answer.Level, uint64(a.Answer.Notice)
-	i, why := t.whyNotValid(q, level, w)
-	if why != "" && level == api.CrossSafe {
-		i, why = t.whyNotValid(q, level, t.trailing(a.Validator, t.settler, w))
-	}
+	seen := t.levelWindow(a.Validator, level, w)
+	i, why := t.whyNotValid(q, level, seen)
 	if !found.holds(ruleTrueLevel, why == "") {
 		found.explain(ruleTrueLevel, a.Received, t.describe(q, a, i), "%s", why)
 		return
@@ -90,7 +88,7 @@ func (t *trial) judgeValid(found *findings, q *history.Check, a *history.Attempt
 	t.judgeLatest(found, number, w, func() string { return t.describe(q, a, 0) })
 	understated := level < api.Finalized
 	for _, m := range q.Messages {
-		b := t.bestHolder(m, level, w)
+		b := t.bestHolder(m, level, seen, w)
 		if level >= api.CrossUnsafe {
 			keepEarliest(found.checkable, b.hash, a.Received)
 		}
@@ -116,7 +114,7 @@ func (t *trial) whyNotValid(q *history.Check, level api.Level, w window) (int, s
 		if why := t.faceFault(m, q.Timestamp, q.Timeout); why != "" {
 			return i, why
 		}
-		if b := t.bestHolder(m, level, w); b == nil {
+		if b := t.bestHolder(m, level, w, w); b == nil {
 			return i, "no such log ever existed"
 		} else if !b.mayShow(level, w) {
 			return i, t.truthOf(b, w)
@@ -137,8 +135,9 @@ func (t *trial) shownAbove(b *block, level api.Level, sent moment, number uint64
 // judgeFallenLogs tests any answer about a log that had fallen before it was asked for.
 func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.Attempt, w window) {
 	valid, level := a.Answer.Verdict == api.Valid, max(a.Answer.Level, api.LocalUnsafe)
+	seen := t.levelWindow(a.Validator, level, w)
 	for i, m := range q.Messages {
-		b := t.bestHolder(m, level, w)
+		b := t.bestHolder(m, level, seen, w)
 		if b == nil || len(b.falls) == 0 {
 			continue
 		}
@@ -194,7 +193,7 @@ func (t *trial) judgeInvalid(found *findings, q *history.Check, a *history.Attem
 		return
 	}
 	truth := "its chain had not got that far, which calls for retry"
-	if b := t.bestHolder(q.Messages[0], api.LocalUnsafe, w); b != nil {
+	if b := t.bestHolder(q.Messages[0], api.LocalUnsafe, w, w); b != nil {
 		truth = t.truthOf(b, w)
 	}
 	found.explain(ruleNotInvalid, a.Received, t.describe(q, a, 0), "%s", truth)
@@ -218,6 +217,7 @@ func (c *chain) mayDeny(m history.Message, w window) bool {
 
 // stands reports whether b was sound and on its chain all through w. That includes a block which
 // its chain has gone back to and which has yet to return: its logs may be retry, but not invalid.
+// It does not include one whose rival is settled, whatever its chain shows.
 func (b *block) stands(w window) bool {
 	// A fall that a notice chose is dated before the levels show it.
 	f := b.fallBy(w.to)
@@ -229,5 +229,6 @@ func (b *block) stands(w window) bool {
 	case lowest > 0:
 		return true
 	}
-	return f.cascade.cause == api.CauseRollback && b.chain.moves.always(w, b.under) && !b.lostSupport(w.to)
+	fits := func(settled *block) bool { return settled.under(b) || b.under(settled) }
+	return f.cascade.cause == api.CauseRollback && b.chain.moves.always(w, b.under) && b.chain.settledHeads.always(w, fits) && !b.lostSupport(w.to)
 }

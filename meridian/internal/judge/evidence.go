@@ -85,7 +85,10 @@ func (t *trial) judgeRetry(found *findings, q *history.Check, a *history.Attempt
 		return
 	}
 	enough := t.maybe.always(lately, func(e *epoch) bool { return e.views[a.Validator].whole })
-	if !enough || t.aboutToFreeze(a.Validator, w.to) || t.disturbed.overlap(w) || t.floods.overlap(lately) || t.inHalt(q, lately) || !t.settledQuestion(q, lately) {
+	if !enough || t.aboutToFreeze(a.Validator, w.to) || t.inHalt(q, lately) || !t.settledQuestion(q, lately) {
+		return
+	}
+	if found.standsAside(r, asideDisturbed, t.disturbed.overlap(w)) || found.standsAside(r, asideFlood, t.floods.overlap(lately)) {
 		return
 	}
 	if !found.holds(r, a.Answer.Verdict != api.Retry) {

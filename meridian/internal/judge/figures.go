@@ -17,6 +17,7 @@ func (t *trial) report(found *findings) *Report {
 		Floods: found.floods, OutsidePromises: t.outsidePromises(),
 	}
 	r.Promises, r.Violations = found.tallies()
+	found.reportUnjudged(r)
 	t.reportValidity(r, found)
 	t.reportCascades(r, found)
 	t.reportTiming(r, found.timing)

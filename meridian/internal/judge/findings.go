@@ -108,6 +108,7 @@ type findings struct {
 	examined, broken [ruleCount]int64
 	examples         [ruleCount][]Violation
 	answers          map[string]int64
+	setAside         map[aside]int64
 	// checkable has when each block was first answered valid at cross-unsafe or
 	// above, and stale when it was last answered valid on a check sent after its fall.
 	checkable, stale map[common.Hash]moment
@@ -121,7 +122,7 @@ type findings struct {
 
 func (t *trial) newFindings() *findings {
 	return &findings{
-		start: t.run.Start, answers: map[string]int64{}, agreed: map[agreement]moment{},
+		start: t.run.Start, answers: map[string]int64{}, setAside: map[aside]int64{}, agreed: map[agreement]moment{},
 		checkable: map[common.Hash]moment{}, stale: map[common.Hash]moment{}, timing: newTiming(),
 	}
 }
@@ -152,6 +153,7 @@ func (f *findings) add(other *findings) {
 		f.examples[r] = examples[:min(len(examples), examplesKept)]
 	}
 	addCounts(f.answers, other.answers)
+	addCounts(f.setAside, other.setAside)
 	for hash, at := range other.checkable {
 		keepEarliest(f.checkable, hash, at)
 	}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -18,16 +19,22 @@ func (r *replay) follow(n *notice) {
 		r.resolve()
 		r.since = r.now
 	}
-	var chosen []*fall
-	for _, b := range n.replaced {
-		if len(b.excuses) > 0 && !b.fallen && !n.rolledBack(b) {
-			chosen = append(chosen, b.likeliestExcuse(r.now))
-			r.since = min(r.since, chosen[len(chosen)-1].at)
+	// The notice's own cause comes first. Most of its blocks then fall by the rules, whatever excuses they had.
+	replaced := slices.SortedStableFunc(slices.Values(n.replaced), func(a, b *block) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	r.choose(n, replaced, func(f *fall) bool { return f.root().chain.ID == n.Fault.ChainID })
+	r.choose(n, replaced, func(*fall) bool { return true })
+}
+
+// choose condemns each of a notice's blocks that still stands, if it has an excuse that fits.
+func (r *replay) choose(n *notice, replaced []*block, fits func(*fall) bool) {
+	for _, b := range replaced {
+		if f := b.likeliestExcuse(r.now, fits); f != nil && !b.fallen && !n.rolledBack(b) {
+			r.since = f.at
+			r.condemn(f, api.CauseInvalidMessage)
+			r.resolve()
 		}
 	}
-	for _, f := range chosen {
-		r.condemn(f, api.CauseInvalidMessage)
-	}
+	r.since = r.now
 }
 
 // rolledBack reports whether the notice takes b for rolled back, rather than for a consumer that fell.
@@ -143,12 +150,15 @@ func (r *replay) standing(c *chain) *block {
 	return tip
 }
 
-// likeliestExcuse returns the earliest that a notice of this moment can be about, or else the last.
-func (b *block) likeliestExcuse(now moment) *fall {
+// likeliestExcuse returns, of those that fit, the earliest that still held lately, or else the last, or nil.
+func (b *block) likeliestExcuse(now moment, fits func(*fall) bool) (last *fall) {
 	for _, f := range b.excuses {
-		if max(f.at, f.over)+cascadeBound >= now {
-			return f
+		if !fits(f) {
+			continue
+		}
+		if last = f; max(f.at, f.over)+agreementLag >= now {
+			break
 		}
 	}
-	return b.excuses[len(b.excuses)-1]
+	return last
 }

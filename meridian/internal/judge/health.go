@@ -1,6 +1,9 @@
 package judge
 
-import "github.com/meridian-network/belay/meridian/internal/history"
+import (
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
 
 // shows reports whether the node showed b, or a block on top of it, at some moment of w.
 func (n *node) shows(b *block, w window) bool {
@@ -48,6 +51,15 @@ func (t *trial) trailing(validator int, c *chain, w window) window {
 		}
 	}
 	return window{from, w.to}
+}
+
+// levelWindow returns the moments of which a level that a validator gives in w may be true.
+// Only cross-safe can be lost by settlement alone, so only it may trail settlement's nodes.
+func (t *trial) levelWindow(validator int, level api.Level, w window) window {
+	if level != api.CrossSafe {
+		return w
+	}
+	return t.trailing(validator, t.settler, w)
 }
 
 // mayHear reports whether a validator may have heard a node at some moment of w.

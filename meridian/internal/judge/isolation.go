@@ -54,7 +54,8 @@ func (t *trial) judgeFloodedHalts(found *findings, flood window) []float64 {
 	for _, h := range t.halts {
 		if w := (window{h.possible.from, min(h.sure.from, t.lastMoment())}); flood.holds(w.from) {
 			took = append(took, milliseconds(w.to-w.from))
-			if !t.disturbed.overlap(window{w.from, w.from + floodBound}) && !found.holds(ruleFloodedHalt, w.to-w.from < floodBound) {
+			disturbed := t.disturbed.overlap(window{w.from, w.from + floodBound})
+			if !found.standsAside(ruleFloodedHalt, asideDisturbed, disturbed) && !found.holds(ruleFloodedHalt, w.to-w.from < floodBound) {
 				found.explain(ruleFloodedHalt, w.to, fmt.Sprintf("a halt took %.0f ms", milliseconds(w.to-w.from)), "nothing but a flood stood in its way")
 			}
 		}
@@ -75,7 +76,8 @@ func (t *trial) judgeFloodedNotices(found *findings, flood window) []float64 {
 		}
 		took = append(took, milliseconds(max(issued-proof, 0)))
 		w := window{c.proved(), c.proved() + floodBound}
-		if t.disturbed.overlap(w) || !t.maybe.always(w, func(e *epoch) bool { return e.reaches(c.chain) }) {
+		reached := t.maybe.always(w, func(e *epoch) bool { return e.reaches(c.chain) })
+		if found.standsAside(ruleFloodedNotice, asideDisturbed, t.disturbed.overlap(w)) || found.standsAside(ruleFloodedNotice, asideUnreached, !reached) {
 			continue
 		}
 		if !found.holds(ruleFloodedNotice, issued-t.run.ClockError < w.to) {
@@ -90,12 +92,15 @@ func (t *trial) judgeFloodedNotices(found *findings, flood window) []float64 {
 func (t *trial) judgeFloodedSequencers(found *findings, flood window) Latency {
 	usual, flooded := t.during(found.timing.sequencers, window{t.run.Start, t.run.Stop}, counted).latency(), newHistogram()
 	for key, h := range found.timing.sequencers {
-		if w := t.second(key.second); key.class == apartFlood && w.overlaps(flood) && !t.disturbed.overlap(w) {
+		w := t.second(key.second)
+		if key.class == apartFlood && w.overlaps(flood) && !found.standsAside(ruleFloodedSequencer, asideDisturbed, t.disturbed.overlap(w)) {
 			flooded.add(h)
 		}
 	}
 	p99 := flooded.latency().P99
-	if flooded.count >= leastForP99 && usual.P99 <= milliseconds(checkBound) && !found.holds(ruleFloodedSequencer, p99 <= milliseconds(checkBound)) {
+	judged := !found.standsAside(ruleFloodedSequencer, asideFew, flooded.count < leastForP99) &&
+		!found.standsAside(ruleFloodedSequencer, asideSlow, usual.P99 > milliseconds(checkBound))
+	if judged && !found.holds(ruleFloodedSequencer, p99 <= milliseconds(checkBound)) {
 		found.explain(ruleFloodedSequencer, flood.to, fmt.Sprintf("in a flood, the sequencers' checks had a p99 of %.0f ms", p99),
 			"they have keys, and outside floods it was %.1f ms", usual.P99)
 	}
@@ -119,7 +124,8 @@ func (t *trial) judgeSealing(found *findings, e *history.Event) {
 			}
 		}
 		consumes := func(b *block) bool { return b.consumed > 0 }
-		if len(before) < leastSealed || count(before[len(before)-leastSealed:], consumes) < leastSealed || len(during) < leastSealed {
+		few := len(before) < leastSealed || count(before[len(before)-leastSealed:], consumes) < leastSealed || len(during) < leastSealed
+		if found.standsAside(ruleKeepsSealing, asideFew, few) {
 			continue
 		}
 		if sealed := count(during, consumes); !found.holds(ruleKeepsSealing, 2*sealed > len(during)) {

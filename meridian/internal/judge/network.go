@@ -67,7 +67,8 @@ type epoch struct {
 	ofNode     map[string][]*history.Event
 	partitions []*history.Event
 	views      []view // one for each validator
-	// nodeTrouble says that some node is not healthy for some validator that is up.
+	// nodeTrouble says that some node is behind, lies, or does not answer some validator that is up.
+	// One that is frozen, but not behind, only stands still because its chain did.
 	nodeTrouble bool
 }
 
@@ -136,9 +137,10 @@ func (e *epoch) look(v *view, sources []*chain) {
 			} else if heard++; !e.ails(n.name, spellBehind, doLie) {
 				healthy++
 			}
+			faulty := !e.connected(v.node, n.name) || e.ails(n.name, spellBehind, doLie)
+			e.nodeTrouble = e.nodeTrouble || faulty && e.connected(v.node, v.node)
 		}
 		v.hears, v.reaches = append(v.hears, heard >= c.agree), append(v.reaches, healthy >= c.agree)
-		e.nodeTrouble = e.nodeTrouble || healthy < len(c.nodes) && e.connected(v.node, v.node)
 	}
 }
 

@@ -413,7 +413,7 @@ var abandonPairs = []pair{
 	{"an abandon is acknowledged with no notice", []rule{ruleAbandon}, func(s *story, bad bool) {
 		s.out.Write(&history.Abandon{Sent: s.tick(), Acked: either(bad, s.tick(), 0), Notice: 1})
 	}},
-	{"a chain whose nodes are frozen is silent", wrongAbandon, func(s *story, bad bool) {
+	{"a chain whose nodes are frozen is silent", []rule{ruleAbandon, ruleOnlyFallen}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a := s.grow(chainA)
 		s.at(either(bad, 7.9, 8.1)).abandon(a)

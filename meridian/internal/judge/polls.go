@@ -72,7 +72,7 @@ func (t *trial) judgeLevel(found *findings, validator int, b *block, level api.L
 	if level < api.CrossSafe {
 		r = ruleNeverCrossUnsafe
 	}
-	if !found.holds(r, b != nil && (b.mayShow(level, w) || b.mayShow(level, t.trailing(validator, t.settler, w)))) {
+	if !found.holds(r, b != nil && b.mayShow(level, t.levelWindow(validator, level, w))) {
 		found.explain(r, w.to, answer(), "%s", t.truthOf(b, w))
 		return b != nil
 	}

@@ -21,7 +21,7 @@ type pair struct {
 
 var allPairs = slices.Concat(
 	supportPairs, orderPairs, cascadePairs, containmentPairs, verdictPairs, haltPairs, recoveryPairs,
-	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs,
+	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs, chaosPairs,
 )
 
 func TestPromises(t *testing.T) {

@@ -207,6 +207,7 @@ func (r *replay) fall() (resettled bool) {
 
 // record notes the levels that the chain's blocks now have.
 func (c *chain) record(now moment) {
+	c.settledHeads.set(now, c.settled)
 	stands := outline{c.tip(), c.published, c.dispute}
 	if stands == c.recorded {
 		return

@@ -48,6 +48,11 @@ type Report struct {
 	Promises map[Promise]Tally `json:"promises"`
 	// Violations has the earliest few of each rule. Promises counts them all.
 	Violations []Violation `json:"violations"`
+	// NotExamined has the rules that nothing put to the test, and SetAside the cases that a rule left unjudged.
+	NotExamined []string   `json:"not_examined"`
+	SetAside    []SetAside `json:"set_aside"`
+	// SpeedKept says that checks were timed, and that CheckMs has a p99 of at most 50 ms. It depends on the machine, so a run passes without it.
+	SpeedKept bool `json:"speed_kept"`
 	// OutsidePromises says where the run did more harm than Belay promises to withstand.
 	OutsidePromises []string `json:"outside_promises"`
 

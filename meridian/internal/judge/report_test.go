@@ -38,6 +38,33 @@ func TestGoodRunPassesAndSaysWhatWasNotExamined(t *testing.T) {
 	}
 }
 
+func TestARuleThatTurnsItselfOffSaysSo(t *testing.T) {
+	s := newStory(t)
+	s.at(1).sequencerChecks(60)
+	s.at(2).flood(2)
+	s.sequencerChecks(60)
+	report, name := s.judge(), ruleFloodedSequencer.String()
+	if !slices.Contains(report.SetAside, SetAside{name, asideSlow, 1}) || !slices.Contains(report.NotExamined, name) {
+		t.Errorf("set aside: %v; not examined: %v", report.SetAside, report.NotExamined)
+	}
+}
+
+func TestSlowChecksAreReportedButFailNoRun(t *testing.T) {
+	for took, kept := range map[moment]bool{49: true, 51: false} {
+		s := newStory(t)
+		q := s.at(2).check(validAt(api.Finalized), s.anchors[chainA].log(0))
+		q.Done = q.Due + took*history.Millisecond
+		s.out.Write(q)
+		calmEnd(s)
+		report := s.judge()
+		var summary strings.Builder
+		report.Summary(&summary)
+		if !report.Passed() || report.SpeedKept != kept || strings.Contains(summary.String(), "NOT KEPT") == kept {
+			t.Errorf("at %d ms, speed_kept is %t:\n%s", took, report.SpeedKept, summary.String())
+		}
+	}
+}
+
 func TestViolationNamesAnswerTruthAndTime(t *testing.T) {
 	s := newStory(t)
 	a := s.grow(chainA)

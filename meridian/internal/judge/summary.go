@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"io"
+	"strings"
 )
 
 // Summary writes the report's main points for a person.
@@ -67,6 +68,12 @@ func (r *Report) summarizeEvents(line liner) {
 }
 
 func (r *Report) summarizeResult(line liner) {
+	if len(r.NotExamined) > 0 {
+		line("not examined", "%s", strings.Join(r.NotExamined, ", "))
+	}
+	for _, a := range r.SetAside {
+		line("set aside", "%s, %d times: %s", a.Rule, a.Times, a.Why)
+	}
 	for _, note := range r.OutsidePromises {
 		line("not promised", "%s", note)
 	}
@@ -75,6 +82,11 @@ func (r *Report) summarizeResult(line liner) {
 	}
 	for _, why := range r.InvalidBecause {
 		line("invalid run", "%s", why)
+	}
+	if r.CheckMs.Count == 0 {
+		line("speed", "NOT SHOWN: no check was timed")
+	} else if !r.SpeedKept {
+		line("speed", "NOT KEPT: check p99 was %.1f ms, and %.0f ms is promised", r.CheckMs.P99, milliseconds(checkBound))
 	}
 	if r.Passed() {
 		line("result", "a valid run with no violation")

@@ -232,12 +232,13 @@ func (t *trial) suffices(v view, q *history.Check) bool {
 	if t.wrongOnItsFace(q) {
 		return true
 	}
+	due := window{q.Due, q.Due}
 	isFinal := func(c *chain, number uint64) bool { return number <= c.heads[api.Finalized].before(q.Due).value.number }
 	for _, m := range q.Messages {
 		if !v.reaches[m.Chain] || !v.reaches[t.settler.index] && !isFinal(t.chains[m.Chain], m.Number) {
 			return false
 		}
-		if b := t.bestHolder(m, api.LocalUnsafe, window{q.Due, q.Due}); b != nil {
+		if b := t.bestHolder(m, api.LocalUnsafe, due, due); b != nil {
 			for c, number := range b.reach {
 				if !v.reaches[c] && !isFinal(t.chains[c], number) {
 					return false
@@ -268,6 +269,7 @@ func (t *trial) longestGap(entry string, heard []bool) (longest moment) {
 func (t *trial) reportTiming(r *Report, timing timing) {
 	whole := window{t.run.Start, t.run.Stop}
 	r.CheckMs, r.ChecksUnanswered, r.ChecksLeftOut = t.during(timing.entries, whole, counted).latency(), timing.unanswered, timing.leftOut
+	r.SpeedKept = r.CheckMs.Count > 0 && r.CheckMs.P99 <= milliseconds(checkBound)
 	r.SequencerCheckMs = t.during(timing.sequencers, whole, counted).latency()
 	r.RecentCheckMs, r.OldCheckMs = timing.ages.of("recent").latency(), timing.ages.of("old").latency()
 	r.CheckMsApart = map[string]Latency{}

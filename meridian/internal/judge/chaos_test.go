@@ -1,0 +1,59 @@
+package judge
+
+import (
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+// chaosPairs are cases in which real runs showed the judge to be wrong. docs/testing.md has their seeds.
+var chaosPairs = []pair{
+	{"a log that reappeared is cross-safe in a trailing view of settlement", []rule{ruleTrueLevel, ruleNotUndone, ruleConcurredCheck}, func(s *story, bad bool) {
+		s.run.SettlementNodes = history.Nodes{Names: []string{settlementNode, "settlement-replica-0"}}
+		a := s.grow(chainA)
+		s.rollBack(a)
+		s.cascade(api.CauseRollback, a)
+		again := s.next(chainA)
+		again.Logs = either(bad, again.Logs, a.Logs)
+		s.post(s.publish(again))
+		s.out.Write(&history.View{At: s.now, Node: "settlement-replica-0", Block: s.pages[1]})
+		s.at(1).reorganize()
+		s.at(1.2).answer(validAt(api.CrossSafe), a.log(0))
+	}},
+	{"a block that was rolled back returns, unless a notice had found its forgery", []rule{ruleFallShown}, func(s *story, bad bool) {
+		a := s.grow(chainA, forged(s.anchors[chainB].log(0)))
+		s.rollBack(a)
+		s.cascade(either(bad, api.CauseInvalidMessage, api.CauseRollback), a)
+		s.move(a, history.Flap)
+		s.show(api.LocalUnsafe, s.at(1).grow(chainA))
+	}},
+	{"a block is not timed from an old excuse, if it falls for the notice's own cause", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a, source := s.grow(chainA), s.grow(chainC)
+		b := s.grow(chainB, a.log(0))
+		later := s.grow(chainB, source.log(0))
+		s.rollBack(source)
+		s.move(source, history.Flap)
+		s.at(11).rollBack(a)
+		s.twin(a)
+		lost := replacing(b)
+		lost.LastReplaced = later.ref()
+		s.notice(api.CauseRollback, replacing(a), lost)
+		s.at(either(bad, 21.1, 20.9)).tell(chainB)
+		s.event(history.Event{Do: doSlowLink}, 0) // so that recovery is not yet due
+	}},
+	{"a block that its chain has gone back to is invalid if a rival is posted", []rule{ruleNotInvalid}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.rollBack(a)
+		rival := s.grow(chainA)
+		s.cascade(api.CauseRollback, a)
+		s.post(either(bad, nil, []*draft{rival})...)
+		s.move(a, history.Flap)
+		s.at(1).answer(invalid, a.log(0))
+	}},
+	{"a node that is under a second late with its chain's first block for long is not faulty", []rule{ruleNoRetry}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		s.stick(replica1)
+		a := s.at(10).grow(chainA)
+		s.at(either(bad, 11.1, 10.9)).view(a, replica1)
+		s.at(12.5).answer(retry, a.log(0))
+	}},
+}
