@@ -114,7 +114,8 @@ func (c *checker) ring(field string, chains []int) {
 }
 
 func (c *checker) node(field string, n Node) {
-	exists := n == Leader || n == Follower && c.w.Cluster.Voters > 1 || slices.Contains(c.w.Nodes(), n)
+	exists := n == Leader || n == Follower && c.w.Cluster.Voters > 1 || slices.Contains(c.w.Nodes(), n) ||
+		slices.Contains(RoleAgent.first(c.w.Network.Chains), n)
 	c.require(exists, field, "this network has no node %q", n)
 }
 

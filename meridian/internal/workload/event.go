@@ -181,10 +181,13 @@ func list[T any](items []T) string {
 }
 
 // Schedule returns every occurrence of every event in order of time, and among equals in the
-// order written. An occurrence's index here identifies it throughout the run.
+// order written. An occurrence's index here identifies it throughout the run. It leaves out what befalls only agents.
 func (w *Workload) Schedule() []Event {
 	var all []Event
 	for _, e := range w.Events {
+		if e.Sides = withoutAgents(e.Sides); e.Node.isAgent() || e.Do == Partition && len(e.Sides) < 2 {
+			continue
+		}
 		every, times := e.Every, w.occurrences(e)
 		e.Every, e.Times = 0, 0
 		for range times {
@@ -194,6 +197,15 @@ func (w *Workload) Schedule() []Event {
 	}
 	slices.SortStableFunc(all, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return all
+}
+
+func withoutAgents(sides [][]Node) (rest [][]Node) {
+	for _, side := range sides {
+		if side = slices.DeleteFunc(slices.Clone(side), Node.isAgent); len(side) > 0 {
+			rest = append(rest, side)
+		}
+	}
+	return rest
 }
 
 func (w *Workload) occurrences(e Event) int {

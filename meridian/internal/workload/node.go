@@ -31,6 +31,8 @@ const (
 	RoleEntry      Role = "entry"
 	RoleSettlement Role = "settlement"
 	RoleReplica    Role = "replica"
+	// RoleAgent would run beside a chain's node. No run starts one, so its events are skipped.
+	RoleAgent Role = "agent"
 )
 
 // replicaMark joins a primary's name to its replica's number, as in "chain-3-replica-0".
@@ -74,6 +76,8 @@ func (n Node) Index() int {
 func (n Node) IsValidator() bool {
 	return n.Role() == RoleVoter || n.Role() == RoleReader || n == Leader || n == Follower
 }
+
+func (n Node) isAgent() bool { return n.Role() == RoleAgent }
 
 // Nodes returns every node: settlement, the chains, the validators, the entry points, then the replicas.
 func (w *Workload) Nodes() []Node {

@@ -76,6 +76,23 @@ events: [{at: 1s, do: rollback, chain: 0}, {at: 0s, do: kill, node: leader, for:
 	}
 }
 
+func TestEventsForAgentsAreSkipped(t *testing.T) {
+	w := mustParse(t, `
+network: {chains: 4}
+events:
+  - {at: 1s, do: kill, node: agent-3, for: 1s}
+  - {at: 2s, do: partition, sides: [[agent-0], [others]], for: 1s}
+  - {at: 3s, do: partition, sides: [[agent-1, chain-1], [others]], for: 1s}`)
+	want := []Event{{At: 3 * time.Second, Do: Partition, Sides: [][]Node{{"chain-1"}, {Others}}, For: time.Second}}
+	if got := w.Schedule(); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	wantRoundTrip(t, w)
+	if _, err := Parse([]byte("network: {chains: 4}\nevents: [{at: 1s, do: kill, node: agent-4, for: 1s}]")); err == nil {
+		t.Error("a chain that does not exist has an agent")
+	}
+}
+
 func TestScheduleUnrollsRepeats(t *testing.T) {
 	w := mustParse(t, `
 duration: 30s
