@@ -19,7 +19,7 @@ import (
 //     history, and the validators archive it, all as fast as the machine allows.
 //  2. Once that is done the start is fixed, and every node is launched again on what it has.
 //
-// The chains' timestamps then have a gap between the anchor and the next block, as long as stage 1.
+// The gap in the chains' timestamps, between the anchor and the next block, is then longer by stage 1.
 const (
 	farOff = 30 * 24 * time.Hour
 	// A history that may take longer than quickHistory to make gets a stage of its own.

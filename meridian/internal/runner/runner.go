@@ -188,12 +188,10 @@ func startInTime(ctx context.Context, o Options, endless bool) (*run, error) {
 	warmUp := o.warmUp()
 	for attempt := 1; ; attempt++ {
 		w := *o.Workload
-		o.Workload, w.Network.History.Until = &w, 0
-		if o.needsPreparing() {
-			w.Network.History.Until = time.Now().Unix()
-		}
+		// The anchors are dated at the launch. Several machines have no common one, and take the start.
+		o.Workload, w.Network.History.Until = &w, o.Start.Unix()
 		if o.Hosts == nil {
-			o.Start = time.Now().Add(warmUp).Truncate(time.Second)
+			w.Network.History.Until, o.Start = time.Now().Unix(), time.Now().Add(warmUp).Truncate(time.Second)
 		}
 		r := &run{Options: o, endless: endless, network: network}
 		r.startAt(o.Start)

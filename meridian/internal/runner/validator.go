@@ -2,7 +2,6 @@ package runner
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +60,7 @@ func (r *run) found(ctx context.Context, n *node, file string) error {
 func (r *run) configure(n *node, anchors []control.Anchor) config.Config {
 	w := r.Workload
 	c := config.Config{
-		Cluster: fmt.Sprint("meridian-", cmp.Or(w.Network.History.Until, r.Start.Unix())), Name: string(n.name), DataDir: r.dataFolder(string(n.name)),
+		Cluster: fmt.Sprint("meridian-", w.Network.History.Until), Name: string(n.name), DataDir: r.dataFolder(string(n.name)),
 		Listen:        config.Listen{RPC: n.addrs[rpcService], Admin: n.addrs[adminService], Peer: n.addrs[peerService]},
 		JWTSecretFile: r.path(secretFile),
 		InsecurePeers: r.Hosts != nil,

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/meridian/internal/chain"
 	"github.com/meridian-network/belay/meridian/internal/control"
 	"github.com/meridian-network/belay/meridian/internal/sleep"
@@ -33,13 +35,27 @@ func (s *sequencer) postBatches(ctx context.Context) error {
 		if len(batch.BlockHashes) == 0 {
 			continue
 		}
-		postCtx, cancel := context.WithTimeout(ctx, interval/2)
-		if err := control.Call(postCtx, s.options.Settlement, nil, control.MethodPost, batch); err != nil && ctx.Err() == nil {
-			slog.Warn("a batch was not posted; the next will cover it", "first", batch.FirstNumber, "err", err)
+		if batch.FirstNumber == s.pace.Anchor+1 {
+			s.post(ctx, s.anchorBatch())
 		}
-		cancel()
+		s.post(ctx, batch)
 	}
 	return nil
+}
+
+func (s *sequencer) post(ctx context.Context, batch traffic.Batch) {
+	postCtx, cancel := context.WithTimeout(ctx, s.plan.Workload.Settlement.BatchInterval/2)
+	defer cancel()
+	if err := control.Call(postCtx, s.options.Settlement, nil, control.MethodPost, batch); err != nil && ctx.Err() == nil {
+		slog.Warn("a batch was not posted; the next will cover it", "first", batch.FirstNumber, "err", err)
+	}
+}
+
+// anchorBatch posts the anchor itself. A cluster made by `belay init` starts from the block before
+// a chain's last final one, and for it no later batch would extend what is settled.
+func (s *sequencer) anchorBatch() traffic.Batch {
+	anchor := s.node.At(s.pace.Anchor)
+	return traffic.Batch{Chain: s.options.Index, FirstNumber: anchor.Number, ParentHash: anchor.Parent, BlockHashes: []common.Hash{anchor.Hash}}
 }
 
 // nextBatch returns the blocks from the settled head on, and notes them as posted.

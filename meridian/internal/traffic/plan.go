@@ -44,7 +44,7 @@ type Plan struct {
 func NewPlan(w *workload.Workload, start time.Time) *Plan {
 	anchored, settling := start, start
 	if until := w.Network.History.Until; until != 0 {
-		// Settlement then has a block at the very start, as by its old anchor it would look frozen.
+		// Settlement then has a block at the very start, as its nodes may have stood on the anchor for long enough to be frozen.
 		anchored, settling = time.Unix(until, 0), start.Add(-w.Settlement.BlockTime)
 	}
 	p := &Plan{
@@ -69,7 +69,7 @@ type Pace struct {
 	Anchor    uint64
 	BlockTime time.Duration
 
-	// anchored is when the anchor was made. That is the start, or earlier if a long history had to be prepared.
+	// anchored is when the anchor was made. That is when the network was launched, a little before the start.
 	start, anchored time.Time
 }
 
