@@ -3,7 +3,11 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/meridian/internal/judge"
@@ -13,14 +17,24 @@ import (
 // These take too long for every commit: `make regressions`. docs/testing.md says what they found.
 
 func TestSeedsThatOnceFailed(t *testing.T) {
-	wantChaosSurvived(t, map[int][]int{
-		1: {8, 11, 16, 20, 21, 23, 32, 41, 44, 53, 63, 68, 69, 72, 86, 5202},
-		2: {1115, 1167},
-		3: {
-			1001, 1003, 1004, 1010, 1017, 1018, 1020, 1021, 1025, 1027, 1028, 1030, 1035, 1040, 1043, 1047, 1049, 1050,
-			1053, 1057, 1059, 1060, 1062, 1065, 1067, 1073, 1075, 1182, 1203, 1204, 1351, 1353, 1356, 1402, 1405, 8056,
-		},
-	})
+	text, err := os.ReadFile("testdata/failed-seeds.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	seedsByRounds := map[int][]int{}
+	for line := range strings.Lines(string(text)) {
+		if strings.HasPrefix(line, "#") {
+			continue
+		}
+		var seed, rounds int
+		if _, err := fmt.Sscan(line, &seed, &rounds); err != nil {
+			t.Fatalf("%q: %v", line, err)
+		}
+		if !slices.Contains(seedsByRounds[rounds], seed) {
+			seedsByRounds[rounds] = append(seedsByRounds[rounds], seed)
+		}
+	}
+	wantChaosSurvived(t, seedsByRounds)
 }
 
 // These can harm each new leader so soon that an event which waits for one gives up. The run is

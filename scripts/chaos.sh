@@ -1,24 +1,34 @@
 #!/usr/bin/env bash
-# Runs a range of chaos seeds side by side, and prints a row for each. Exits 0 only if all pass.
-# A run that fails keeps its whole folder under DIR. One that passes keeps its report and its logs.
+# Runs a range of chaos seeds side by side, and prints a row as each ends. Exits 0 only if all pass.
+# It needs only bash, jq, and meridian with belay beside it. A run takes about two minutes.
 #
-#   scripts/chaos.sh 1 200 runs          # JOBS at a time; by default one for every four cores
-#   ROUNDS=3 scripts/chaos.sh 1 50 runs  # three times the faults
+#   scripts/chaos.sh 1 200 runs                 # JOBS at a time; by default one for every four cores
+#   ROUNDS=3 scripts/chaos.sh 1 50 runs         # three times the faults
+#   SHARE=4/12 scripts/chaos.sh 1 300 runs      # the fifth of twelve machines, which count from 0, takes every twelfth seed
+#
+# DIR/results.tsv has the rows so far. A run that passes keeps its report and its logs. One that fails keeps its whole
+# folder, and its seed is at once added to DIR/failed-seeds.txt and, in a checkout, to the list that `make regressions` runs.
 set -euo pipefail
 
 usage="usage: chaos.sh FIRST LAST DIR"
-first=${1:?$usage} last=${2:?$usage}
-export dir=${3:?$usage} meridian=${MERIDIAN:-bin/meridian}
+first=${1:?$usage} last=${2:?$usage} share=${SHARE:-0/1} root=$(dirname "$0")/..
+export dir=${3:?$usage} meridian=${MERIDIAN:-$root/bin/meridian} rounds=${ROUNDS:-1} regressions=$root/meridian/testdata/failed-seeds.txt
 jobs=${JOBS:-$((($(nproc) + 3) / 4))}
+command -v jq >/dev/null || { echo "chaos.sh needs jq" >&2 && exit 2; }
 
 run() {
 	local out=$dir/chaos-$1
-	mkdir -p "$out"
-	if "$meridian" chaos --seed "$1" --rounds "${ROUNDS:-1}" --out "$out" >"$out/output.txt" 2>&1; then
-		rm -rf "$out/history" "$out"/nodes/*/data
+	mkdir -p "$out" && rm -f "$out/report.json"
+	if "$meridian" chaos --seed "$1" --rounds "$rounds" --out "$out" >"$out/output.txt" 2>&1; then
+		rm -rf "$out/history" "$out"/nodes/*/{data,chain,*.checks,*.facts,*.polls}
+	else
+		echo "$1 $rounds" >>"$dir/failed-seeds.txt"
+		if [[ -f $regressions ]] && ! grep -qx "$1 $rounds" "$regressions"; then
+			echo "$1 $rounds" >>"$regressions"
+		fi
 	fi
+	row "$1" | tee -a "$dir/results.tsv"
 }
-export -f run
 
 row() {
 	local out=$dir/chaos-$1 cluster
@@ -34,8 +44,10 @@ row() {
 			($broken + (.invalid_because // []) | join("; "))]
 		| @tsv' "$out/report.json"
 }
+export -f run row
 
-seq "$first" "$last" | xargs -P "$jobs" -I SEED bash -c 'run SEED'
-rows=$(for seed in $(seq "$first" "$last"); do row "$seed"; done)
-printf 'seed\tresult\tcluster\texamined\tgap_ms\tcascade_clock_ms\twhy\n%s\n' "$rows"
-awk -F '\t' '$2 == "pass" { passed++ } END { printf "%d of %d passed\n", passed, NR; exit passed != NR }' <<<"$rows"
+seeds=$(seq $((first + ${share%/*})) "${share#*/}" "$last")
+mkdir -p "$dir"
+printf 'seed\tresult\tcluster\texamined\tgap_ms\tcascade_clock_ms\twhy\n' | tee "$dir/results.tsv"
+xargs -P "$jobs" -I SEED bash -c 'run SEED' <<<"$seeds"
+awk -F '\t' -v all="$(wc -w <<<"$seeds")" '$2 == "pass" { passed++ } END { printf "%d of %d passed\n", passed, all; exit passed != all }' "$dir/results.tsv"
