@@ -103,6 +103,22 @@ to one. Gather the folders on one machine of the run, judge there, and fetch onl
   Lagging replicas can bring a block back after its chain has left it. The later notices of an abandon's cascade were taken for new abandons.
   Blocks built while a chain was abandoned could not fall. And retries were blamed on a spare node when the others were about to freeze, or on a flap in a chain that depended on it.
 
+## Seven seeds that it could not explain
+Each was run four times at aadf8e7, and the histories were kept. Every one recurred, and **in every one the judge was wrong**. The guess had been that some were Belay's.
+
+| Seeds | Recurred, in four tries each | The mistake |
+|---|---|---|
+| 100047, 200253 | 4, 3 | A notice's blocks were all dated from the oldest excuse that any of them had. Now those with an excuse from the notice's own cause fall first, and the rules fell the rest. |
+| 200005, 200045, 210135 | 3, 2, 1 | A block that was invalid *in the end* could not return after a rollback, though no notice had yet found it out. |
+| 210125 | 2 | A block that its chain had gone back to "stood", though its rival was settled. |
+| 210170 | 2 | Two rules chose a log's block by different windows. They now share one. |
+
+Six of the seven need a flapping chain. Judged again, all 28 histories pass. Each mistake has a pair of stories in `chaos_test.go`, whose good half failed before its cure.
+
+`no-retry-for-a-spare-node`, at ten times the load, could not be run again here. Its retries were all for the run's first block. Across machines, nodes stand on the anchor for long before the
+start, so each is frozen until it shows that block, and the last to do so counted as a faulty spare for the next 2 s. A story shows that, and such a node no longer counts. If a replica was
+truly over 1 s late with that block, the rule still blames it for Belay's slowness, and the history that would tell is gone.
+
 ## What it does not test
 The simulator makes no oversize block, no blocks that share a timestamp, and no posted rival that consumes messages. The last two are judged only in hand-written stories.
 Posted rivals that depend on each other, or on a block that they displace, are not modelled. A validator that runs out of memory makes the run invalid, but is not counted under `isolation`.
