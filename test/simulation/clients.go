@@ -21,9 +21,15 @@ func (m *machine) client(request func(*machine)) {
 }
 
 func (w *world) askSomething() {
-	if m := w.anyMachine(); w.oneIn(10) {
+	switch m := w.anyMachine(); w.random.IntN(20) {
+	case 0, 1:
 		m.client((*machine).readNotices)
-	} else {
+	case 2, 3, 4:
+		m.client(func(m *machine) { _, _ = m.readStatus() })
+	case 5:
+		q := m.questionAbout(w.interestingBlock())
+		m.client(func(m *machine) { m.checkAndWait(q, 3*time.Second) })
+	default:
 		m.check(w.interestingBlock())
 	}
 }
@@ -31,19 +37,21 @@ func (w *world) askSomething() {
 // interestingBlock draws a new block, a recent one that has fallen, or one near a settled head.
 func (w *world) interestingBlock() *block {
 	recent := func(span int) *block { return w.blocks[len(w.blocks)-1-w.random.IntN(min(span, len(w.blocks)))] }
-	switch w.random.IntN(4) {
+	switch w.random.IntN(5) {
 	case 0:
 		return recent(5)
 	case 1:
 		return pick(w, w.chains...).settled.below(w.random.IntN(2))
 	case 2:
-		for range 20 {
-			if b := recent(60); b.fallen() && !b.undone || b.safeUntil > 0 && b.safeUntil != never {
+		return pick(w, w.chains...).head.below(w.random.IntN(2))
+	case 3:
+		for range 30 {
+			if b := recent(120); b.fallen() && !b.undone() && !b.madeUp || b.safeUntil > 0 && b.safeUntil != never {
 				return b
 			}
 		}
 	}
-	return recent(pick(w, 20, 100))
+	return recent(pick(w, 20, 200))
 }
 
 // askAll asks every validator about a block at once. It follows what one of them has just shown.
@@ -54,20 +62,64 @@ func (w *world) askAll(b *block) {
 	}
 }
 
-// check asks about one of a block's logs, or about a forgery of it.
+func (w *world) questionAbout(b *block) question {
+	if !b.chain.followed || b.misplaced || b.backdated {
+		b = w.chains[0].anchor
+	}
+	minLevel := pick(w, api.LocalUnsafe, api.LocalUnsafe, api.CrossUnsafe, api.CrossSafe)
+	return question{block: b, log: w.random.IntN(len(b.logs.Hashes)), forged: b.madeUp || w.oneIn(10), minLevel: minLevel}
+}
+
 func (m *machine) check(b *block) {
-	q := question{block: b, forged: b.madeUp || m.oneIn(10), minLevel: pick(m.world, api.LocalUnsafe, api.LocalUnsafe, api.CrossUnsafe, api.CrossSafe)}
-	claim := b.claim(m.random.IntN(len(b.logs.Hashes)))
-	if q.forged && !b.madeUp {
+	q := m.questionAbout(b)
+	m.client(func(m *machine) { m.ask(q) })
+}
+
+func (w *world) wire(q question) []rpc.Question {
+	claim := q.block.claim(q.log)
+	if q.forged && !q.block.madeUp {
 		claim.Checksum[31]++
 	}
-	m.client(func(m *machine) {
-		q.sent, q.sentByOwnClock, q.known = now(), m.clock(), m.judge.knowledge(b)
-		executing := api.Executing{ChainID: m.chains[0].id, Timestamp: hexutil.Uint64(b.Time + 1)}
-		answers := make([]api.Answer, 1)
-		m.validator.Check(context.Background(), []rpc.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}, answers)
-		m.judgeAnswer(q, answers[0])
+	executing := api.Executing{ChainID: w.chains[0].id, Timestamp: hexutil.Uint64(q.block.Time + 1)}
+	return []rpc.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}
+}
+
+// ask makes one check, and judges its answer.
+func (m *machine) ask(q question) api.Answer {
+	q = m.send(q)
+	answers := make([]api.Answer, 1)
+	m.validator.Check(context.Background(), m.wire(q), answers)
+	m.judgeAnswer(q, answers[0])
+	return answers[0]
+}
+
+// checkAndWait holds a check as the front door does. A second client asks the same before the wait is
+// up. If that one gets a definite answer which then stands, the held check must not be left until the end.
+func (m *machine) checkAndWait(q question, wait time.Duration) {
+	ctx, cancel := sched.WithTimeout(context.Background(), wait)
+	defer cancel()
+	began, answer := now(), m.ask(q)
+	var second api.Answer
+	secondAt := never
+	m.process.After(wait-releasedWithin-200*ms, func() {
+		if ctx.Err() == nil {
+			m.client(func(m *machine) { second = m.ask(q); secondAt = now() })
+		}
 	})
+	for answer.Verdict == api.Retry {
+		m.count("path: a check is held")
+		asleep := now()
+		if len(m.validator.Await(ctx, m.wire(q), []api.Answer{answer}, func(int) bool { return ctx.Err() == nil })) == 0 {
+			missed := second.Verdict != api.Retry && asleep < secondAt && secondAt < now()-releasedWithin
+			if missed && m.storm.clusterTroubledUntil < began && m.ask(q) == second {
+				m.violate("verdict", "a check is held though its answer is definite", "%s holds %v at %+v, and told another client %+v", m.name, q.block, answer, second)
+			}
+			return
+		}
+		if answer = m.ask(q); answer.Verdict == api.Retry {
+			sched.Sleep(100 * ms)
+		}
+	}
 }
 
 // followNotices subscribes to all notices from the first, for as long as the validator lives.
@@ -75,7 +127,7 @@ func (m *machine) followNotices() {
 	for after := uint64(0); ; {
 		notices, err := m.validator.AwaitNotices(context.Background(), after)
 		if err != nil {
-			m.violate("order", "%s ends a subscription: %v", m.name, err)
+			m.violate("order", "a subscription ends", "%s: %v", m.name, err)
 			return
 		}
 		m.judgeNotices(after, notices)
@@ -92,39 +144,8 @@ func (m *machine) readNotices() {
 	}
 	m.judgeAnyAnswer(sent)
 	if m.judgeNotices(after, notices); after+uint64(len(notices)) < known {
-		m.violate("order", "%s serves %d notices, after %d were received", m.name, after+uint64(len(notices)), known)
+		m.violate("order", "a notice that was received is not served", "%s serves %d of %d", m.name, after+uint64(len(notices)), known)
+	} else if len(notices) < rpc.MaxNotices {
+		m.hearAppeals(sent)
 	}
-}
-
-// halt has an operator halt every chain, and resume a little later.
-func (w *world) halt() bool {
-	w.anyVoter().client(func(m *machine) {
-		number, err := m.validator.Halt(context.Background(), api.HaltRequest{Reason: "a drill"})
-		if err != nil {
-			return
-		}
-		w.note("%s acknowledges halt %d", m.name, number)
-		w.count("path: a halt is acknowledged")
-		w.judge.noteHalt(number)
-		w.askAll(w.chains[0].head.at(0))
-		w.aftershock()
-		sched.At(w.between(100*ms, time.Second), func() { w.resume(number) })
-	})
-	return true
-}
-
-func (w *world) anyVoter() *machine { return w.machines[w.random.IntN(len(w.voters))] }
-
-// resume tries until it is acknowledged.
-func (w *world) resume(halt uint64) {
-	w.judge.noteResume(halt)
-	done := false
-	w.anyVoter().client(func(m *machine) {
-		done = m.validator.Resume(context.Background(), api.ResumeRequest{Halt: hexutil.Uint64(halt)}) == nil
-	})
-	sched.At(time.Second, func() {
-		if !done {
-			w.resume(halt)
-		}
-	})
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
@@ -11,6 +12,8 @@ import (
 // storm is the faults of one run. None goes beyond what the promises allow.
 type storm struct {
 	over, aftershocks bool
+	// lasts is for how long faults are drawn.
+	lasts time.Duration
 	// clusterTroubledUntil is when the last fault ends that may deny a quorum, or slow it.
 	clusterTroubledUntil time.Duration
 	// endsAt is when the last fault of any kind ends.
@@ -29,52 +32,88 @@ var (
 		{"pause", (*world).pause}, {"stalled clock", (*world).stallClock}, {"slow disk", (*world).slowDisk}, {"busy processor", (*world).busyProcessor},
 		{"partition", (*world).partition}, {"isolation", (*world).isolate}, {"slow link", (*world).slowLink},
 		{"messages lost, repeated and late", (*world).badWeather}, {"diverged state", (*world).spoilState},
+		{"pause of all validators", (*world).pauseAll}, {"change of voters", (*world).changeVoters},
 	}
 	nodeFaults = []fault{
-		{"validators cut off from a chain", (*world).cutFromChain}, {"node dies", (*world).nodeDies}, {"node restarts behind", (*world).nodeRestartsBehind},
+		{"validators cut off from a chain", (*world).cutFromChain}, {"validators cut off from every node", (*world).cutFromAll},
+		{"node dies", (*world).nodeDies}, {"node restarts behind", (*world).nodeRestartsBehind}, {"chain goes dark", (*world).goDark},
 		{"nodes freeze", (*world).nodesFreeze}, {"node lags", (*world).nodeLags}, {"node serves a made-up branch", (*world).nodeForks},
 		{"node serves false receipts", (*world).nodeFalsifiesReceipts}, {"node lies about finality", (*world).nodeFalsifiesFinality},
+		{"node drips receipts", (*world).nodeDrips}, {"chain rewrites its anchor", (*world).rewriteAnchor},
 	}
 	chainFaults = []fault{
-		{"rollback", (*world).silentRollback}, {"announced rollback", (*world).announcedRollback}, {"forged message", (*world).forgery},
+		{"rollback", (*world).silentRollback}, {"announced rollback", (*world).announcedRollback},
+		{"rollback, and no rival", (*world).rollBackAndStop}, {"rollback, and a return", (*world).rollBackAndReturn},
+		{"rollback, and a rival that keeps changing", (*world).keepChangingRival}, {"rollback, and idle announcements", (*world).announceIdly},
+		{"rollback, and a backdated rival", (*world).backdateRival}, {"rewind under a batch", (*world).rewindUnderBatch},
+		{"forged message", (*world).forgery}, {"forged message of a block far ahead", (*world).forgeFarAhead}, {"false declaration", (*world).declareFalsely},
 		{"circular support", (*world).circle}, {"sound ring", (*world).ring}, {"chain ignores notices", (*world).ignoreNotices},
-		{"sound rival batch", (*world).soundRival}, {"invalid rival batch", (*world).invalidRival},
+		{"sound rival batch", (*world).soundRival}, {"invalid rival batch", (*world).invalidRival}, {"unserved rival batch", (*world).unservedRival},
+		{"two rival batches", (*world).twoRivals}, {"second batch for a height", (*world).postAgain}, {"batch at the wrong heights", (*world).postMisplaced},
+		{"chain withholds batches", (*world).withholdBatches},
 		{"settlement reorganizes", (*world).reorganize}, {"settlement reorganizes, and a chain follows", (*world).reorganizeAndFollow},
-		{"halt", (*world).halt},
+		{"halt", (*world).halt}, {"abandon of any chain", (*world).abandonAny},
 	}
 )
 
-// beginStorm gives each seed its own mix of faults, and its own pace, so that the rare ones are not always drowned out.
+// beginStorm turns most kinds of fault off, so that the others go deeper, and gives each family its own pace.
 func (w *world) beginStorm() {
-	for _, kind := range [][]fault{clusterFaults, nodeFaults, chainFaults} {
-		mix := slices.DeleteFunc(slices.Clone(kind), func(fault) bool { return w.oneIn(2) })
-		pace := pick(w, 700*ms, 2*time.Second, 5*time.Second, 25*time.Second)
-		w.every(pace, func() {
-			if len(mix) > 0 && now() < stormLasts {
-				if f := pick(w, mix...); f.begin(w) {
-					w.count("fault: " + f.name)
-				}
-			}
-		})
+	w.storm.lasts = pick(w, 20*time.Second, 35*time.Second, 50*time.Second)
+	for _, family := range [][]fault{clusterFaults, nodeFaults, chainFaults} {
+		mix := few(w, family, pick(w, 1, 2, 3, 5, len(family)/2))
+		if family[0].name != chainFaults[0].name && w.oneIn(4) {
+			continue
+		}
+		w.every(pick(w, 700*ms, 2*time.Second, 5*time.Second, 15*time.Second), func() { w.begin(pick(w, mix...)) })
+	}
+	if c := w.chains[len(w.chains)-1]; !c.followed {
+		sched.At(w.between(0, w.storm.lasts), func() { w.addChain(c) })
 	}
 	w.storm.aftershocks = w.oneIn(6)
 	w.every(10*time.Second, func() { m := w.anyMachine(); m.oldDisks = append(m.oldDisks, m.disk.copy()) })
-	sched.At(stormLasts, w.endStorm)
+	sched.At(w.storm.lasts, w.endStorm)
+}
+
+func (w *world) begin(f fault) bool {
+	began := !w.storm.over && !slices.Contains(strings.Split(*without, ";"), f.name) && f.begin(w)
+	if began {
+		w.count("fault: " + f.name)
+	}
+	return began
+}
+
+// during takes a fault's next step after a time, unless the storm is over by then.
+func (w *world) during(after time.Duration, step func() bool) bool {
+	sched.At(after, func() { _ = !w.storm.over && step() })
+	return true
+}
+
+// repeat calls f at a steady pace for a time.
+func (w *world) repeat(d, pace time.Duration, f func()) {
+	for at := time.Duration(0); at < d; at += pace {
+		sched.At(at, f)
+	}
 }
 
 // aftershock may crash a voter just after something was shown that the others must not forget, while another is slow to learn of it.
 func (w *world) aftershock() {
-	if w.storm.aftershocks && now() < stormLasts && w.oneIn(2) {
+	if w.storm.aftershocks && !w.storm.over && w.oneIn(2) {
 		w.count("fault: crash just after a halt or a notice")
 		w.busyProcessor()
 		sched.At(0, func() { w.anyVoter().crashFor(20 * ms) })
 	}
 }
 
-// lasting draws how long a fault lasts, and has it undone then. All are over soon after the storm.
-func (w *world) lasting(longest time.Duration, undo func()) time.Duration {
-	d := min(w.between(longest/10, longest), stormLasts+time.Second-now())
+// duration draws how long a fault lasts. All are over soon after the storm.
+func (w *world) duration(longest time.Duration) time.Duration {
+	d := min(w.between(longest/10, longest), max(ms, w.storm.lasts+time.Second-now()))
 	w.storm.endsAt = max(w.storm.endsAt, now()+d)
+	return d
+}
+
+// lasting draws how long a fault lasts, and has it undone then.
+func (w *world) lasting(longest time.Duration, undo func()) time.Duration {
+	d := w.duration(longest)
 	sched.At(d, undo)
 	return d
 }
@@ -104,7 +143,7 @@ func (m *machine) crashFor(longest time.Duration) bool {
 }
 
 func (w *world) crashAll() bool {
-	for _, m := range w.machines[:len(w.voters)] {
+	for _, m := range w.voters() {
 		m.crash()
 	}
 	return true
@@ -120,9 +159,12 @@ func (w *world) emptyDisk() bool { return w.anyMachine().swapDisk(disk{}) }
 // swapDisk crashes a validator, and gives it another disk unless that would break the premise of durability:
 // another voter's disk must hold its records and its promise, and most voters must still have a log.
 func (m *machine) swapDisk(wrong disk) bool {
+	if m.changing != nil || m.retired {
+		return false
+	}
 	m.crash()
 	logs, recordsKept, promiseKept := 0, false, false
-	for _, other := range m.machines[:len(m.voters)] {
+	for _, other := range m.voters() {
 		d := wrong
 		if other != m {
 			d = other.disk
@@ -133,7 +175,7 @@ func (m *machine) swapDisk(wrong disk) bool {
 			logs++
 		}
 	}
-	if !recordsKept || !promiseKept || 2*logs <= len(m.voters) {
+	if !recordsKept || !promiseKept || 2*logs <= len(m.voters()) {
 		return false
 	}
 	m.note("%s gets a disk whose log ends at %v, in place of %v", m.name, wrong.last(), m.disk.last())
@@ -158,13 +200,27 @@ func (w *world) pause() bool { return w.anyMachine().pause(false) }
 
 func (w *world) stallClock() bool { return w.anyMachine().pause(true) }
 
+// pauseAll pauses every validator at once, as when the machine that they share is suspended.
+func (w *world) pauseAll() bool {
+	d, stallClocks := w.troubling(15*time.Second, func() {}), w.oneIn(2)
+	for _, m := range w.machines {
+		m.pauseFor(d, stallClocks)
+	}
+	return true
+}
+
 func (m *machine) pause(stallClock bool) bool {
+	return m.process != nil && !m.process.Paused() && m.pauseFor(m.troubling(pick(m.world, 300*ms, 3*time.Second, 12*time.Second), func() {}), stallClock)
+}
+
+func (m *machine) pauseFor(d time.Duration, stallClock bool) bool {
 	if m.process == nil || m.process.Paused() {
 		return false
 	}
-	d := m.troubling(pick(m.world, 300*ms, 3*time.Second, 12*time.Second), func() {})
 	m.note("%s is paused for %v; its clock stalls: %t", m.name, d, stallClock)
-	m.process.Pause(d, stallClock)
+	if m.process.Pause(d, stallClock); stallClock {
+		m.stalls = append(m.stalls, struct{ from, to time.Duration }{now(), now() + d})
+	}
 	return true
 }
 
@@ -215,7 +271,7 @@ func (w *world) partition() bool {
 
 func (w *world) isolate() bool {
 	m := w.anyMachine()
-	if m.isolatedSince != never || m.voter && len(w.voters) == 1 {
+	if m.isolatedSince != never || m.voter && len(w.voters()) == 1 || w.changing != nil {
 		return false
 	}
 	cut := func(change int, since time.Duration) {
@@ -234,10 +290,10 @@ func (w *world) isolate() bool {
 func (w *world) spoilState() bool {
 	m := w.anyMachine()
 	spoiled := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.divergedAt > 0 })
-	if spoiled || len(w.voters) < 3 || now() < w.storm.clusterTroubledUntil+2*time.Second || now() < 3*time.Second {
+	if spoiled || m.validator == nil || w.changing != nil || len(w.voters()) < 3 || now() < w.storm.clusterTroubledUntil+2*time.Second || now() < 3*time.Second {
 		return false
 	}
-	m.process.After(0, m.diverge)
+	m.process.After(0, m.validator.Diverge)
 	m.divergedAt, w.judge.calmUntilDivergence = now(), w.storm.clusterTroubledUntil
 	w.note("%s's state is spoiled", m.name)
 	w.lasting(6*time.Second, func() { m.crash() })

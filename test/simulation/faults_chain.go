@@ -4,60 +4,158 @@ import (
 	"context"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// steadyChain returns a chain that is making blocks on its settled branch, or nil.
+// steadyChain returns a chain that is making blocks on its settled branch, and has some that are not posted. It may return nil.
 func (w *world) steadyChain() *chain {
-	if c := pick(w, w.chains...); now() >= max(c.pausedUntil, c.noRollbackUntil) && c.head.holds(c.settled) {
+	if c := pick(w, w.chains...); c.steady() {
 		return c
 	}
 	return nil
 }
 
-// unposted returns the blocks at a chain's top that were never posted.
-func (c *chain) unposted() []*block {
-	base := c.head
-	for base.Number > 0 && !base.everPosted {
-		base = base.parent
-	}
-	return c.head.above(base)
+func (c *chain) steady() bool {
+	return now() >= c.pausedUntil && c.head != c.settled && c.head.holds(c.settled)
 }
 
-func (w *world) silentRollback() bool { return w.rollBack(false) }
-
-func (w *world) announcedRollback() bool { return w.rollBack(true) }
-
-func (w *world) rollBack(announce bool) bool {
+// rollBack has a chain drop some unposted blocks by itself, and then calls then with the first and the last.
+func (w *world) rollBack(then func(first, last *block)) bool {
 	c := w.steadyChain()
-	if c == nil || len(c.unposted()) == 0 {
+	if c == nil {
 		return false
 	}
-	first, last := pick(w, c.unposted()...), c.head
-	w.note("%s rolls back by itself; it announces that: %t", c.name, announce)
-	if w.rewind(c, first.parent); announce {
-		w.anyMachine().client(func(m *machine) {
-			_ = m.validator.AnnounceRewind(context.Background(), c.id, first.Block(), last.Block())
-		})
-	}
+	first, last := pick(w, c.head.above(c.settled)...), c.head
+	w.note("%s rolls back by itself", c.name)
+	w.beforeChange(c)
+	w.rewind(c, first.parent)
+	then(first, last)
 	return true
 }
 
-// atNextBlock makes a chain's next block when it is due, for a fault to fill and publish.
-func (w *world) atNextBlock(c *chain, fill func(b *block)) {
-	sched.At(c.blockTime-now()%c.blockTime, func() {
-		if now() >= c.pausedUntil && c.head.Number+1 == uint64(now()/c.blockTime) {
-			fill(w.newBlock(c, c.head))
+func (w *world) silentRollback() bool { return w.rollBack(func(_, _ *block) {}) }
+
+func (w *world) announcedRollback() bool {
+	return w.rollBack(func(first, last *block) {
+		sched.At(pick(w, 0, 0, 0, w.between(0, 3*time.Second)), func() { w.announce(first, last) })
+	})
+}
+
+// rollBackAndStop leaves no rival block for a while. The sequencer's node may stop too, once it has announced.
+func (w *world) rollBackAndStop() bool {
+	return w.rollBack(func(first, last *block) {
+		c, d := first.chain, w.duration(25*time.Second)
+		w.note("%s makes no blocks for %v", c.name, d)
+		if w.pauseChain(c, d); w.oneIn(2) {
+			if w.announce(first, last); len(w.someNodes(c, 1)) > 0 && w.oneIn(2) {
+				w.afflictFor(d, c.nodes[:1], "is down", goDown)
+				c.evident = last
+			}
 		}
 	})
 }
 
-func (w *world) forgery() bool {
-	w.atNextBlock(pick(w, w.chains...), func(b *block) {
-		w.forge(b, w.sourceFor(b))
-		w.publish(b)
+func (w *world) rollBackAndReturn() bool {
+	return w.rollBack(func(first, last *block) {
+		if w.oneIn(4) {
+			w.announce(first, last)
+		}
+		w.during(w.between(0, pick(w, 200*ms, 3*time.Second, 12*time.Second)), func() bool { return w.returnTo(last) })
 	})
+}
+
+// returnTo has a chain go back to a branch that it had left, unless that would leave a posted block.
+func (w *world) returnTo(tip *block) bool {
+	c := tip.chain
+	if c.dark || c.head.holds(tip) || !tip.holds(c.settled) || tip.backdated || now() < c.pausedUntil-rebuildDelay {
+		return false
+	}
+	w.note("%s returns to %v", c.name, tip)
+	w.count("path: a chain returns to a branch")
+	c.left, c.rewound = c.head, false
+	w.publish(tip)
+	w.build(c)
 	return true
+}
+
+// keepChangingRival has a chain roll back, and then show another rival whenever it is polled.
+func (w *world) keepChangingRival() bool {
+	return w.rollBack(func(first, _ *block) {
+		c, d := first.chain, w.duration(16*time.Second)
+		w.note("%s keeps changing its rival for %v", c.name, d)
+		w.pauseChain(c, d)
+		c.rewound = false
+		w.repeat(d, pick(w, 40*ms, 300*ms), func() {
+			if first.parent.holds(c.settled) {
+				w.publish(w.newBlock(c, first.parent))
+			}
+		})
+	})
+}
+
+// announceIdly has a chain roll back, and announce only blocks that never were.
+func (w *world) announceIdly() bool {
+	return w.rollBack(func(first, _ *block) {
+		c, d := first.chain, w.duration(16*time.Second)
+		w.note("%s announces made-up blocks for %v", c.name, d)
+		w.repeat(d, pick(w, 21*ms, 200*ms), func() {
+			madeUp := api.Block{Number: c.head.Number + 1, Hash: w.newHash()}
+			w.anyMachine().client(func(m *machine) { _ = m.validator.AnnounceRewind(context.Background(), c.id, madeUp, madeUp) })
+		})
+	})
+}
+
+// backdateRival has a chain roll back, and for a while build on a block whose timestamp is below its parent's.
+func (w *world) backdateRival() bool {
+	return w.rollBack(func(first, _ *block) {
+		c, rival := first.chain, w.newBlock(first.chain, first.parent)
+		rival.Time, rival.backdated = first.parent.Time-1, true
+		w.note("%v is dated before its parent", rival)
+		w.publish(rival)
+		var dropIt func()
+		dropIt = func() {
+			if c.head.holds(rival) && now() < c.pausedUntil {
+				sched.At(tick, dropIt)
+			} else if c.head.holds(rival) {
+				w.rewind(c, rival.parent)
+			}
+		}
+		sched.At(w.duration(20*time.Second), dropIt)
+	})
+}
+
+// atNextBlock makes a chain's next block when it is due, for a fault to fill.
+func (w *world) atNextBlock(c *chain, fill func(b *block)) bool {
+	return w.during(c.untilNextBlock(), func() bool {
+		if now() < c.pausedUntil || c.head.Number+1 != c.due() {
+			return false
+		}
+		b := w.newBlock(c, c.head)
+		fill(b)
+		w.publish(b)
+		w.declare(b)
+		return true
+	})
+}
+
+func (w *world) forgery() bool {
+	return w.atNextBlock(pick(w, w.chains...), func(b *block) { w.forge(b, w.sourceFor(b)) })
+}
+
+// forgeFarAhead names a block far beyond its source's head, with a timestamp that the source has passed.
+func (w *world) forgeFarAhead() bool {
+	return w.atNextBlock(pick(w, w.chains...), func(b *block) { w.forge(b, w.sourceFor(b).below(4)).BlockNumber += 1000 })
+}
+
+// declareFalsely has a chain say that its next block consumes from another's head, which may then be rolled back.
+func (w *world) declareFalsely() bool {
+	c, other := pick(w, w.chains...), pick(w, w.chains...)
+	return c.declares && c != other && other.followed && w.atNextBlock(c, func(b *block) {
+		w.note("%v falsely declares %v", b, other.head)
+		b.declared = []*block{other.head}
+		w.during(w.between(0, 20*ms), w.announcedRollback)
+	})
 }
 
 func (w *world) circle() bool { return w.consumeEachOther(true) }
@@ -71,10 +169,10 @@ func (w *world) consumeEachOther(circular bool) bool {
 	if one.blockTime < other.blockTime {
 		one, other = other, one
 	}
-	sched.At(one.blockTime-now()%one.blockTime, func() {
+	return w.during(one.untilNextBlock(), func() bool {
 		for _, c := range []*chain{one, other} {
-			if now() < c.pausedUntil || c.head.Number+1 != uint64(now()/c.blockTime) {
-				return
+			if now() < c.pausedUntil || c.head.Number+1 != c.due() || now()%c.blockTime > ms || c.head.backdated {
+				return false
 			}
 		}
 		a, b := w.newBlock(one, one.head), w.newBlock(other, other.head)
@@ -82,81 +180,18 @@ func (w *world) consumeEachOther(circular bool) bool {
 		if w.consumeFrom(b, a, 0); circular {
 			w.note("%v and %v have circular support", a, b)
 			a.logs.Consumed[0].Claim, b.logs.Consumed[0].Claim, a.forged, b.forged = b.claim(1), a.claim(1), true, true
-			a.fall(false)
 		}
+		one.head, one.evident, other.head, other.evident = a, a, b, b
 		w.publish(a)
 		w.publish(b)
+		return true
 	})
-	return true
 }
 
 func (w *world) ignoreNotices() bool {
-	c := pick(w, w.chains...)
-	c.deafUntil = max(c.deafUntil, now()+w.lasting(15*time.Second, func() {}))
-	w.note("%s ignores notices until %v", c.name, c.deafUntil)
-	return true
-}
-
-func (w *world) soundRival() bool { return w.postRival(true) }
-
-func (w *world) invalidRival() bool { return w.postRival(false) }
-
-// postRival has a chain's next batch hold other blocks than it has published. It moves to them a while later, if they are sound.
-func (w *world) postRival(sound bool) bool {
-	c := pick(w, w.chains...)
-	c.nextBatch = func() []*block {
-		if now() < max(c.pausedUntil, c.noRollbackUntil) || len(c.unposted()) == 0 || c.unposted()[0].parent != c.settled {
-			return nil
-		}
-		displaced, rival := c.unposted()[0], w.newBlock(c, c.settled)
-		if !sound {
-			w.note("%s posts the forged %v in place of %v", c.name, rival, displaced)
-			w.forge(rival, w.sourceFor(rival))
-			return []*block{rival}
-		}
-		w.note("%s posts the sound %v in place of %v", c.name, rival, displaced)
-		displaced.fall(true)
-		c.astrayUntil = now() + w.between(0, pick(w, 100*ms, 6*time.Second))
-		w.settlement.noRollbackUntil = now() + (finalityBlocks+1)*settlementBlockTime
-		return []*block{rival}
-	}
-	return true
-}
-
-func (w *world) reorganize() bool {
-	s := w.settlement
-	to := s.head.below(pick(w, 1, 1, 2, 3))
-	if now() < max(s.pausedUntil, s.noRollbackUntil) || to.Number < s.finalized || to == s.head {
-		return false
-	}
-	w.note("settlement reorganizes from %v to %v", s.head, to)
-	s.head.at(to.Number + 1).fall(true)
-	w.reorganized = now()
-	// The new blocks have no batches, so what was posted in the old ones is not at once posted again.
-	for b := to; b.Number < s.head.Number; {
-		if b = w.newBlock(s, b); b.Number == s.head.Number {
-			w.publish(b)
-		}
-	}
-	w.settle()
-	return true
-}
-
-// reorganizeAndFollow has a chain drop the blocks that settlement has dropped, a moment later. Settlement's
-// nodes are healthy then, for a notice may trail the truth by as much as they do.
-func (w *world) reorganizeAndFollow() bool {
-	s, c := w.settlement, w.steadyChain()
-	if c == nil || now() < s.faultyUntil+cooldown {
-		return false
-	}
-	if was := c.settled; !w.reorganize() || c.settled == was {
-		return false
-	}
-	s.faultyUntil, c.nextBatch, c.pausedUntil = now(), nil, now()+10*ms
-	sched.At(10*ms, func() {
-		if now() >= c.pausedUntil && c.head != c.settled && c.head.holds(c.settled) {
-			w.rewind(c, c.settled)
-		}
-	})
+	c, d := pick(w, w.chains...), w.duration(15*time.Second)
+	c.deafUntil = max(c.deafUntil, now()+d)
+	sched.At(d, func() { w.build(c) })
+	w.note("%s ignores notices for %v", c.name, d)
 	return true
 }

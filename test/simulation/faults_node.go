@@ -3,65 +3,95 @@ package main
 import (
 	"slices"
 	"time"
+
+	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
 // nodeTrouble says how far a chain's nodes can be trusted. They have one fault at a time, so fewer than agree ever lie.
 type nodeTrouble struct {
 	// lag is the most that a healthy one trails.
 	lag time.Duration
-	// faultyUntil is when the last fault ends. unreachableUntil is the same for one that leaves too few healthy.
-	faultyUntil, unreachableUntil time.Duration
-	// noRollbackUntil keeps the chain's own faults apart.
-	noRollbackUntil time.Duration
+	// faultyUntil is when the last fault ends. unhealthyUntil is the same for one that leaves too few healthy.
+	faultyUntil, unhealthyUntil time.Duration
+	// lastLiar is the only node that may tell a lie for a second time.
+	lastLiar *node
+	// Until those times the chain had missed a block, and had missed so many that its nodes were frozen.
+	lateUntil, stoppedUntil time.Duration
+	// Until those times its nodes had left a posted block, and did not serve one.
+	leftPostedUntil, unreadableUntil time.Duration
+	anchorRewrittenUntil             time.Duration
+	everUndone                       bool
 }
 
-// cooldown is how long after a node's fault a validator may still count what it showed.
-const cooldown = 1500 * ms
-
-// trail is how far an answer to a question of some time may trail the truth: by the lag of enough
-// healthy nodes or, lacking those, of any that are heard.
-func (c *chain) trail(asked time.Duration) time.Duration {
-	switch {
-	case c.unreachableUntil > 0 && asked < c.unreachableUntil+cooldown:
-		return 4*c.blockTime + cooldown
-	case c.faultyUntil > 0 && asked < c.faultyUntil+cooldown:
-		return cooldown
+// someNodes draws a few of a chain's nodes, or none while they have a fault.
+func (w *world) someNodes(c *chain, count int) []*node {
+	if now() < c.faultyUntil+liesApart {
+		return nil
 	}
-	return c.lag
+	return few(w, c.nodes, count)
 }
 
-// afflict gives some of a chain's nodes a fault, unless they have one. If it is a lie, it goes to a spare node only.
-func (w *world) afflict(c *chain, count int, lie bool, what string, begin func(n *node, d time.Duration)) bool {
-	agree := len(c.nodes)/2 + 1
-	if now() < c.faultyUntil+cooldown || lie && count >= agree {
+// liars draws fewer nodes than must agree.
+func (w *world) liars(c *chain) []*node {
+	return w.someNodes(c, min(pick(w, 1, 1, 2), c.agree()-1))
+}
+
+// nextLiar draws a node for a lie that others may have told. No two tell theirs again in turn, for they would then count together.
+func (w *world) nextLiar(c *chain) []*node {
+	nodes := w.someNodes(c, min(1, c.agree()-1))
+	if len(nodes) == 0 || nodes[0].hasLied && nodes[0] != c.lastLiar {
+		return nil
+	}
+	nodes[0].hasLied, c.lastLiar = true, nodes[0]
+	return nodes
+}
+
+// afflict gives some nodes of one chain a fault for a while. That of a spare node may never end, as nothing may wait for it.
+func (w *world) afflict(nodes []*node, what string, begin func(n *node, d time.Duration)) bool {
+	if len(nodes) == 0 {
 		return false
 	}
-	nodes := slices.Clone(c.nodes)
-	w.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	nodes = nodes[:min(count, len(nodes))]
-	d := w.lasting(pick(w, 4*time.Second, 20*time.Second), func() {
-		for _, n := range nodes {
-			n.down, n.falseReceipts, n.falseFinality, n.shows = false, false, false, nil
-		}
-	})
-	if c.faultyUntil = now() + d; len(c.nodes)-len(nodes) < agree {
-		c.unreachableUntil = c.faultyUntil
+	c := nodes[0].chain
+	if len(c.nodes)-len(nodes) >= c.agree() && w.oneIn(6) {
+		return w.afflictFor(never/2, nodes, what, begin)
+	}
+	return w.afflictFor(w.duration(pick(w, 4*time.Second, 20*time.Second, 2*c.frozenAfter())), nodes, what, begin)
+}
+
+func (w *world) afflictFor(d time.Duration, nodes []*node, what string, begin func(n *node, d time.Duration)) bool {
+	if len(nodes) == 0 {
+		return false
+	}
+	c := nodes[0].chain
+	if c.faultyUntil = now() + d; len(c.nodes)-len(nodes) < c.agree() {
+		c.unhealthyUntil = c.faultyUntil
 	}
 	for _, n := range nodes {
 		w.note("%s %s for %v", n.name, what, d)
+		n.faultyUntil = now() + d
 		begin(n, d)
+		sched.At(d, func() { n.affliction = affliction{} })
 	}
 	return true
 }
 
 func (w *world) anySource() *chain { return pick(w, w.all()...) }
 
+func goDown(n *node, _ time.Duration) { n.down = true }
+
 func (w *world) nodeDies() bool {
-	return w.afflict(w.anySource(), pick(w, 1, 1, 2), false, "is down", func(n *node, _ time.Duration) { n.down = true })
+	return w.afflict(w.someNodes(w.anySource(), pick(w, 1, 1, 2)), "is down", goDown)
 }
 
-func (w *world) nodesFreeze() bool {
-	return w.afflict(w.anySource(), pick(w, 1, 2, 3), false, "is frozen", func(n *node, _ time.Duration) {
+func (w *world) nodesFreeze() bool { return w.freeze(w.anySource(), pick(w, 1, 2, 3, 5)) }
+
+// freeze stops some nodes' heads. With no block time configured that is a lie.
+func (w *world) freeze(c *chain, count int) bool {
+	nodes := w.someNodes(c, count)
+	if c.unsteady {
+		nodes = w.nextLiar(c)
+	}
+	return w.afflict(nodes, "is frozen", func(n *node, _ time.Duration) {
 		head := n.head
 		n.shows = func() *block { return head }
 	})
@@ -69,69 +99,135 @@ func (w *world) nodesFreeze() bool {
 
 // nodeRestartsBehind has a node come back on an older head, and rise through the same blocks. A sequencer makes none meanwhile.
 func (w *world) nodeRestartsBehind() bool {
-	const longestCatchUp = 4 * time.Second
 	c := w.anySource()
-	return now() >= c.noRollbackUntil && w.afflict(c, 1, false, "restarts behind", func(n *node, d time.Duration) {
-		began, behind, d := now(), pick(w, 1, 3, 40), min(d, longestCatchUp)
+	nodes := w.someNodes(c, 1)
+	return len(nodes) > 0 && w.afflictFor(w.duration(4*time.Second), nodes, "restarts behind", func(n *node, d time.Duration) {
+		began, behind := now(), pick(w, 1, 3, 40)
 		if n == c.nodes[0] {
-			c.pausedUntil, c.unreachableUntil = max(c.pausedUntil, now()+d), c.faultyUntil
+			w.pauseChain(c, d)
 		}
 		n.shows = func() *block { return n.head.below(max(0, behind-int(time.Duration(behind)*(now()-began)/d))) }
 	})
 }
 
 func (w *world) nodeLags() bool {
-	c := w.anySource()
-	// A sequencer's node that stays below its own head means a rollback, whatever the truth.
-	return w.afflict(c, 1, true, "lags", func(n *node, _ time.Duration) {
+	return w.afflict(w.nextLiar(w.anySource()), "lags", func(n *node, _ time.Duration) {
 		behind := pick(w, 1, 3)
 		n.shows = func() *block { return n.head.below(behind) }
 	})
 }
 
-// nodeForks has a node serve a branch of its own, which keeps pace with the real one or outruns it.
+func (w *world) madeUpBlock(parent *block) *block {
+	b := w.newBlock(parent.chain, parent)
+	b.madeUp = true
+	return b
+}
+
+// nodeForks has nodes serve one branch of their own, which keeps pace with the real one or outruns it.
 func (w *world) nodeForks() bool {
-	c := w.anySource()
-	return w.afflict(c, 1, true, "serves a made-up branch", func(n *node, _ time.Duration) {
-		fork, ahead := w.newBlock(c, n.head.below(pick(w, 0, 2))), uint64(w.random.IntN(3))
-		fork.madeUp = true
+	c, ahead := w.anySource(), uint64(w.random.IntN(3))
+	var fork *block
+	return w.afflict(w.liars(c), "serves a made-up branch", func(n *node, _ time.Duration) {
+		if fork == nil {
+			fork = w.madeUpBlock(n.head.below(pick(w, 0, 2)))
+		}
 		n.shows = func() *block {
 			for fork.Number < n.head.Number+ahead {
-				fork = w.newBlock(c, fork)
+				fork = w.madeUpBlock(fork)
 			}
 			return fork
 		}
 	})
 }
 
-func (w *world) nodeFalsifiesReceipts() bool {
-	return w.afflict(w.anySource(), 1, true, "serves false receipts", func(n *node, _ time.Duration) { n.falseReceipts = true })
-}
-
-func (w *world) nodeFalsifiesFinality() bool {
-	return w.afflict(w.settlement, 1, true, "calls its newest block final", func(n *node, _ time.Duration) { n.falseFinality = true })
-}
-
-// cutFromChain cuts one validator, all but one, or all, off from a chain's nodes.
-func (w *world) cutFromChain() bool {
-	c, chosen, how := w.anySource(), w.anyMachine(), w.random.IntN(3)
-	var cut []*machine
-	for _, m := range w.machines {
-		if []bool{m == chosen, m != chosen, true}[how] && !m.cutFrom[c.nodes[0]] {
-			cut = append(cut, m)
-		}
-	}
-	set := func(to bool) {
-		for _, m := range cut {
-			for _, n := range c.nodes {
-				m.cutFrom[n] = to
+// nodeDrips has a node show a made-up child of each head, and never finish sending any receipts.
+func (w *world) nodeDrips() bool {
+	return w.afflict(w.liars(w.anySource()), "shows a made-up child of each head, and drips receipts", func(n *node, _ time.Duration) {
+		child := w.madeUpBlock(n.head)
+		n.drips, n.shows = true, func() *block {
+			if child.parent != n.head {
+				child = w.madeUpBlock(n.head)
 			}
+			return child
+		}
+	})
+}
+
+func (w *world) nodeFalsifiesReceipts() bool {
+	return w.afflict(w.liars(w.anySource()), "serves false receipts", func(n *node, _ time.Duration) { n.falseReceipts = true })
+}
+
+// nodeFalsifiesFinality has a node call its newest block final. Another may do so next, as soon as the two do not count together.
+func (w *world) nodeFalsifiesFinality() bool {
+	nodes := w.nextLiar(w.settlement)
+	return len(nodes) > 0 && w.afflictFor(w.duration(4*time.Second), nodes, "calls its newest block final", func(n *node, d time.Duration) {
+		if n.falseFinality = true; w.oneIn(2) {
+			w.during(d+liesApart, w.nodeFalsifiesFinality)
+		}
+	})
+}
+
+// rewriteAnchor has a chain's nodes give another block for the number of its anchor, while a validator starts.
+func (w *world) rewriteAnchor() bool {
+	c := pick(w, w.chains...)
+	if !c.followed {
+		return false
+	}
+	d := w.duration(8 * time.Second)
+	c.anchorRewrittenUntil = max(c.anchorRewrittenUntil, now()+d)
+	w.note("%s rewrites its anchor for %v", c.name, d)
+	return w.crash()
+}
+
+// cutFromChain cuts one validator, all but one, or all, off from a source's nodes.
+func (w *world) cutFromChain() bool {
+	chosen, how := w.anyMachine(), w.random.IntN(3)
+	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !([]bool{m == chosen, m != chosen, true}[how]) })
+	return w.cutFrom(w.anySource(), machines, w.duration(pick(w, 4*time.Second, 30*time.Second)))
+}
+
+// cutFromAll cuts every validator off from every node. Settlement's come back first.
+func (w *world) cutFromAll() bool {
+	d := w.duration(20 * time.Second)
+	for _, c := range w.chains {
+		w.cutFrom(c, w.machines, d)
+	}
+	return w.cutFrom(w.settlement, w.machines, d-w.between(0, min(d, time.Second)))
+}
+
+func (w *world) cutFrom(c *chain, machines []*machine, d time.Duration) (cut bool) {
+	for _, m := range machines {
+		if !m.cutFrom[c] {
+			w.note("%s cannot reach %s for %v", m.name, c.name, d)
+			m.cutFrom[c], cut = true, true
+			sched.At(d, func() { m.cutFrom[c] = false })
 		}
 	}
-	set(true)
-	d := w.lasting(pick(w, 4*time.Second, 30*time.Second), func() { set(false) })
-	for _, m := range cut {
-		w.note("%s cannot reach %s for %v", m.name, c.name, d)
-	}
-	return len(cut) > 0
+	return cut
 }
+
+// goDark takes all of a chain's nodes down, and perhaps its sequencer too. An operator may abandon it meanwhile.
+func (w *world) goDark() bool {
+	c := pick(w, w.chains...)
+	nodes := w.someNodes(c, len(c.nodes))
+	if len(nodes) == 0 || !c.followed {
+		return false
+	}
+	d := w.duration(pick(w, 10*time.Second, 40*time.Second))
+	if w.oneIn(4) && !slices.ContainsFunc(w.chains, (*chain).dead) {
+		d = never / 2
+	}
+	w.afflictFor(d, nodes, "is down", goDown)
+	c.dark, c.darkSince = true, now()
+	sched.At(d, func() { c.dark, c.surelyAbandoned = false, false; w.reconsider() })
+	if c.dead() || w.oneIn(2) {
+		w.pauseChain(c, d)
+	}
+	if w.oneIn(2) {
+		w.during(w.between(0, 4*time.Second), func() bool { w.abandon(c); return true })
+	}
+	return true
+}
+
+// dead reports whether a chain is dark for good.
+func (c *chain) dead() bool { return c.unhealthyUntil > never/4 }

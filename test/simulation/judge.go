@@ -1,22 +1,11 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/simulation/sched"
-)
-
-const (
-	// cascadeWithin is also how long a check that rests on a rollback may stay valid.
-	cascadeWithin = 10 * time.Second
-	// heardWithin is how long after its nodes an unposted log may be called valid.
-	heardWithin = time.Second
-	// divergenceShownWithin leaves time for some heartbeats.
-	divergenceShownWithin = 500 * ms
 )
 
 // judge is what clients have been told.
@@ -24,31 +13,39 @@ type judge struct {
 	notices []string // as JSON
 	// halts are those acknowledged, whose resume has yet to be sent.
 	halts, resumed []uint64
-	// clearSince is since when the cascade's clock has surely been running.
-	clearSince time.Duration
+	// appeals are the answers that only a notice which nobody has yet received could justify.
+	appeals []appeal
 	// calmUntilDivergence is what the storm's clusterTroubledUntil was at the last divergence.
 	calmUntilDivergence time.Duration
+
+	clocks
 }
 
 // said is what clients have been told of a block.
 type said struct {
-	// undone: a notice has replaced it. told: its chain is to rebuild below it.
-	undone, told bool
-	// level is the highest that it was called valid at, as of notice levelAt.
+	// invalid: a notice has called it so. told: its chain is to rebuild below it.
+	invalid, told bool
+	// undoneUntil is never from the notice that replaces it until it returns. That notice was true no earlier than undoneFrom.
+	undoneFrom, undoneUntil time.Duration
+	// shownUntil is when enough nodes to agree last had it as their head, or held it.
+	shownUntil time.Duration
+	// matched: it has been reported cross-unsafe since it last joined its branch.
+	matched bool
+	// level is the highest that it was reported at, as of notice levelAt.
 	level   api.Level
 	levelAt uint64
 }
 
+func (s said) undone() bool { return s.undoneUntil == never }
+
 // knowledge is all that anyone had been told when a question was sent.
 type knowledge struct {
-	said
+	sent    time.Duration
 	notices uint64
 	halts   []uint64
 }
 
-func (j *judge) knowledge(b *block) knowledge {
-	return knowledge{b.said, uint64(len(j.notices)), j.halts}
-}
+func (j *judge) knowledge() knowledge { return knowledge{now(), uint64(len(j.notices)), j.halts} }
 
 func (j *judge) noteHalt(number uint64) { j.halts = append(slices.Clip(j.halts), number) }
 
@@ -57,32 +54,98 @@ func (j *judge) noteResume(number uint64) {
 	j.halts = slices.DeleteFunc(slices.Clone(j.halts), func(h uint64) bool { return h == number })
 }
 
+// breach is how a promise was broken. The rule is the same words each time, so that failures can be grouped by it.
+type breach struct{ promise, rule string }
+
+type appeal struct {
+	at      time.Duration
+	what    string
+	rejudge func() *breach
+}
+
+// holdAgainst ends the run if an answer is wrong. With mayAppeal, it first learns of the notices that the validator had.
+func (m *machine) holdAgainst(judge func() *breach, mayAppeal bool, what func() string) {
+	switch wrong := judge(); {
+	case wrong == nil:
+	case mayAppeal:
+		m.judge.appeals = append(m.judge.appeals, appeal{now(), what(), judge})
+		m.client((*machine).readNotices)
+	default:
+		m.violate(wrong.promise, wrong.rule, "%s", what())
+	}
+}
+
+// hearAppeals is called once all notices up to some time have been received.
+func (w *world) hearAppeals(upTo time.Duration) {
+	for len(w.judge.appeals) > 0 && w.judge.appeals[0].at <= upTo {
+		a := w.judge.appeals[0]
+		w.judge.appeals = w.judge.appeals[1:]
+		if wrong := a.rejudge(); wrong != nil {
+			w.violate(wrong.promise, wrong.rule, "%s", a.what)
+		}
+	}
+}
+
+// question asks about one of a block's logs, or about a forgery of it.
 type question struct {
-	block                *block
-	forged               bool
-	minLevel             api.Level
-	sent, sentByOwnClock time.Duration
-	known                knowledge
+	block    *block
+	log      int
+	forged   bool
+	minLevel api.Level
+
+	known          knowledge
+	sentByOwnClock time.Duration
+	// saidBefore is for each block that had the log when it was sent.
+	saidBefore []said
+}
+
+func (m *machine) send(q question) question {
+	q.known, q.sentByOwnClock, q.saidBefore = m.judge.knowledge(), m.clock(), nil
+	for _, b := range q.block.carriers(q.log) {
+		q.saidBefore = append(q.saidBefore, b.said)
+	}
+	return q
 }
 
 func (m *machine) judgeAnswer(q question, a api.Answer) {
-	var promise, why string
+	what := func() string {
+		return fmt.Sprintf("%s, asked at %.4f about log %d of %v, says %+v", m.name, q.known.sent.Seconds(), q.log, q.block, a)
+	}
+	stalls := m.stalls
 	switch a.Verdict {
 	case api.Retry:
 		m.count("answer: retry, " + string(a.Reason))
 		return
 	case api.Invalid:
 		m.count("answer: invalid, " + string(a.Reason))
-		promise, why = m.wronglyInvalid(q)
+		m.holdAgainst(func() *breach { return m.wronglyInvalid(q, stalls) }, true, what)
 	case api.Valid:
 		m.count("answer: valid, " + a.Level.String())
-		promise, why = m.wronglyValid(q, a)
-		if b := q.block; uint64(a.Notice) > b.levelAt || a.Level > b.level && uint64(a.Notice) == b.levelAt {
-			b.level, b.levelAt = a.Level, uint64(a.Notice)
+		m.holdAgainst(func() *breach { return m.wronglyAnswered(q, a) }, false, what)
+		m.holdAgainst(func() *breach { return m.wronglyValid(q, a, stalls) }, uint64(a.Notice) > uint64(len(m.judge.notices)), what)
+		if len(q.block.carriers(q.log)) == 1 {
+			m.noteLevel(q.block, a.Level, uint64(a.Notice), q.known.sent)
 		}
 	}
-	if m.judgeAnyAnswer(q.sent); promise != "" {
-		m.violate(promise, "%s, asked at %.4f about %v, says %+v, but %s", m.name, q.sent.Seconds(), q.block, a, why)
+	m.judgeAnyAnswer(q.known.sent)
+}
+
+// noteLevel takes a report of a block's level, which holds for its ancestors too.
+func (w *world) noteLevel(b *block, level api.Level, asOf uint64, sent time.Duration) {
+	for older := b; older != nil && (asOf > older.levelAt && older.level < api.Finalized || level > older.level && asOf >= older.levelAt); older = older.parent {
+		older.level, older.levelAt = level, asOf
+	}
+	if level < api.CrossUnsafe || asOf != uint64(len(w.judge.notices)) {
+		return
+	}
+	for ; b != nil && !b.matched && !b.undone(); b = b.parent {
+		b.matched = true
+		for _, u := range b.consumed {
+			standing := slices.DeleteFunc(slices.Clone(u.carriers()), (*block).undone)
+			if len(standing) == 1 && (len(u.carriers()) == 1 || !standing[0].doubted() && standing[0].matched) {
+				u.bound, u.boundAt = standing[0], max(sent, standing[0].undoneUntil)
+			}
+		}
 	}
 }
 
@@ -90,131 +153,110 @@ func (m *machine) judgeAnswer(q question, a api.Answer) {
 func (m *machine) judgeAnyAnswer(sent time.Duration) {
 	switch {
 	case m.isolatedSince < sent:
-		m.violate("verdict", "%s answers, though it was cut off from the quorum before it was asked", m.name)
+		m.violate("verdict", "a validator answers that was cut off from the quorum before it was asked", "%s", m.name)
 	case m.divergedAt > 0 && sent > m.divergedAt+divergenceShownWithin && m.storm.clusterTroubledUntil == m.judge.calmUntilDivergence:
-		m.violate("verdict", "%s answers, though its peers have had time to show it that it has diverged", m.name)
+		m.violate("verdict", "a validator answers whose peers have had time to show it that it has diverged", "%s", m.name)
 	}
 }
 
-func (m *machine) wronglyInvalid(q question) (promise, why string) {
-	b := q.block
-	if trail := max(b.chain.trail(q.sent), m.settlement.trail(q.sent)); !q.forged && !b.fallen() && b.born+trail+m.process.Stalled() < q.sent {
-		return "verdict", "the block is canonical and sound"
+func (w *world) wronglyInvalid(q question, stalls stalls) *breach {
+	if q.forged {
+		return nil
 	}
-	return "", ""
+	var trail time.Duration
+	for _, c := range w.all() {
+		trail = max(trail, c.trail(q.known.sent))
+	}
+	for _, b := range q.block.carriers(q.log) {
+		if stalls.after(b.doubtedUntil, trail) < q.known.sent {
+			return &breach{"verdict", "invalid for a canonical log in a sound block"}
+		}
+	}
+	return nil
 }
 
-func (m *machine) wronglyValid(q question, a api.Answer) (promise, why string) {
-	// A validator whose clock has stalled is judged by that clock.
-	b, sent := q.block, q.sent-m.process.Stalled()
+// wronglyAnswered judges what of a valid answer does not depend on where the log stands.
+func (m *machine) wronglyAnswered(q question, a api.Answer) *breach {
+	posted := slices.ContainsFunc(q.block.carriers(q.log), func(b *block) bool { return b.everPosted })
 	switch {
 	case q.forged:
-		return "verdict", "the message is forged"
+		return &breach{"verdict", "valid for a forged message"}
 	case a.Level < q.minLevel:
-		return "verdict", fmt.Sprintf("it was asked for %v", q.minLevel)
-	case a.Level >= api.CrossUnsafe && b.forged:
-		return "support", "the block rests on a forged message or on circular support"
-	case a.Level >= api.CrossSafe && b.safeUntil < sent-m.settlement.trail(q.sent):
-		return "support", "the block, or one that it rests on, is not settled"
-	case a.Level == api.Finalized && !b.final:
-		return "support", "the block, or one that it rests on, is not final"
-	case q.known.undone:
-		return "verdict", "a notice had undone the block"
+		return &breach{"verdict", "valid below the level asked for"}
 	case uint64(a.Notice) < q.known.notices:
-		return "order", fmt.Sprintf("notice %d had been received", q.known.notices)
-	case a.Level < q.known.level && (uint64(a.Notice) == q.known.levelAt || q.known.level == api.Finalized):
-		return "order", fmt.Sprintf("the block had been called %v", q.known.level)
+		return &breach{"order", "an answer names an older notice than had been received"}
 	case slices.ContainsFunc(q.known.halts, func(h uint64) bool { return !slices.Contains(m.judge.resumed, h) }):
-		return "halt", "a halt had been acknowledged"
-	case b.rolledBack && b.fell+cascadeWithin < sent:
-		return "cascade", fmt.Sprintf("a rollback undid the block at %.4f", b.fell.Seconds())
-	case !b.everPosted && b.Number > 0 && !m.hasHeard(b.chain, q.sentByOwnClock-heardWithin):
-		return "verdict", "the block is not posted, and its chain has not been heard for a second"
+		return &breach{"halt", "valid after a halt was acknowledged"}
+	case !posted && !m.hasHeard(q.block.chain, q.sentByOwnClock-heardWithin):
+		return &breach{"verdict", "valid for an unposted log whose chain has not been heard for a second"}
 	}
-	return "", ""
+	return nil
+}
+
+// wronglyValid holds a valid answer against each block that has the log. It is right if it is right of any.
+func (w *world) wronglyValid(q question, a api.Answer, stalls stalls) (wrong *breach) {
+	carriers := q.block.carriers(q.log)
+	for k, b := range carriers {
+		var before said
+		if k < len(q.saidBefore) {
+			before = q.saidBefore[k]
+		}
+		of := w.wrongLevel(b, a.Level, before, q.known.sent, stalls)
+		if of == nil && len(carriers) == 1 && a.Level < before.level && (uint64(a.Notice) == before.levelAt || before.level == api.Finalized) {
+			of = &breach{"order", "a level falls with no notice"}
+		}
+		if of == nil {
+			return nil
+		} else if b == q.block {
+			wrong = of
+		}
+	}
+	return wrong
+}
+
+// wrongLevel judges a report, to a question of some time, that a block has a level.
+func (w *world) wrongLevel(b *block, level api.Level, before said, sent time.Duration, stalls stalls) *breach {
+	switch {
+	case b.madeUp:
+		return &breach{"nodes", "a block that a node made up has a level"}
+	case level >= api.CrossUnsafe && b.forged:
+		return &breach{"support", "cross-unsafe for a block that rests on a forged message or on circular support"}
+	case level >= api.CrossSafe && stalls.after(b.safeUntil, w.settlement.trail(sent)) < sent:
+		return &breach{"support", "cross-safe for a block that is not settled, or rests on one that is not"}
+	case level == api.Finalized && !b.mayBeFinal:
+		return &breach{"support", "finalized for a block that is not final, or rests on one that is not"}
+	case before.invalid || before.undone() && !w.mayHaveReturned(b):
+		return &breach{"verdict", "valid for a block that a notice had undone"}
+	case b.fallen() && !b.forged && stalls.after(b.fallenSince, cascadeWithin) < sent && stalls.after(b.fallenSince, w.validAfterFall(b)) < sent:
+		return &breach{"cascade", "valid too long after a rollback"}
+	}
+	return nil
+}
+
+func (w *world) validAfterFall(b *block) (longest time.Duration) {
+	for _, c := range w.concernedIn(b).chains {
+		longest = max(longest, c.validAfterRollback(b.fallenSince))
+	}
+	return longest
 }
 
 func (m *machine) hasHeard(c *chain, since time.Duration) bool {
-	heard := 0
-	for _, n := range c.nodes {
-		if at, ever := m.heard[n]; ever && at >= since {
-			heard++
-		}
-	}
-	return 2*heard > len(c.nodes)
+	return c.agreeAre(func(n *node) bool { at, ever := m.heard[n]; return ever && at >= since })
 }
 
-func (m *machine) judgeNotices(after uint64, notices []api.Notice) {
-	for k, notice := range notices {
-		encoded, _ := json.Marshal(notice) // Every notice has an encoding.
-		switch number, known := uint64(notice.Number), uint64(len(m.judge.notices)); {
-		case number != after+uint64(k)+1 || number > known+1:
-			m.violate("order", "%s serves notice %d after %d", m.name, number, after+uint64(k))
-		case number > known:
-			m.judge.notices = append(m.judge.notices, string(encoded))
-			m.judgeNewNotice(notice)
-		case m.judge.notices[number-1] != string(encoded):
-			m.violate("order", "%s serves %s, where another served %s", m.name, encoded, m.judge.notices[number-1])
-		}
-	}
-}
+// stalls are the times at which a validator's monotonic clock stood still. Its checks are timed by that clock.
+type stalls []struct{ from, to time.Duration }
 
-func (w *world) judgeNewNotice(notice api.Notice) {
-	w.count("notice: " + string(notice.Cause))
-	w.note("notice %d: %s of %v", notice.Number, notice.Cause, w.byHash[notice.Fault.Block.Hash])
-	w.aftershock()
-	if w.onlyTrails(notice) {
-		// Blocks may now return that the truth has down as fallen for ever, so it can judge no more.
-		w.count("cut short: a notice trails the truth, as it may")
-		w.end()
-		return
+// after returns the true time at which an allowance ends by that clock.
+func (all stalls) after(from, allowance time.Duration) time.Duration {
+	if from == never || from == -never {
+		return from
 	}
-	for _, fall := range notice.Chains {
-		if fall.FirstReplaced == nil {
-			continue
-		}
-		first, last, on := w.byHash[fall.FirstReplaced.Hash], w.byHash[fall.LastReplaced.Hash], w.byHash[fall.RebuildOn.Hash]
-		w.note("  %v to %v are replaced; rebuild on %v", first, last, on)
-		if !first.fallen() || first.madeUp {
-			w.violate("containment", "notice %d replaces %v, which is canonical and sound, or was made up", notice.Number, first)
-		} else if on != first.parent && !on.everPosted {
-			w.violate("containment", "notice %d has %v replaced by a block on %v", notice.Number, first, on)
-		}
-		for b := last; b.Number >= first.Number; b = b.parent {
-			b.undone = true
-		}
-		first.told = true
-		w.askAll(first)
-		sched.At(w.between(0, 50*ms), func() { w.build(first.chain) })
-	}
-}
-
-// onlyTrails reports whether a notice replaces a sound block, but was true a moment ago, as is allowed:
-// settlement's nodes still showed a batch that it had dropped.
-func (w *world) onlyTrails(notice api.Notice) bool {
-	b, made := w.byHash[notice.Fault.Block.Hash], notice.Time.Sub(sched.Epoch)
-	return notice.Cause == api.CauseSettlementConflict && !b.fallen() && !b.madeUp && w.reorganized != 0 && made < w.reorganized+w.settlement.trail(made)
-}
-
-// judgeCascades holds that each chain is told of its doomed blocks in time. It counts only an unbroken
-// stretch in which the clock surely runs: the cluster has no fault, and one validator reaches everything.
-func (w *world) judgeCascades() {
-	reachesAll := func(m *machine) bool {
-		return m.divergedAt == 0 && !slices.ContainsFunc(w.all(), func(c *chain) bool { return m.cutFrom[c.nodes[0]] || now() < c.unreachableUntil })
-	}
-	if now() < w.storm.clusterTroubledUntil || !slices.ContainsFunc(w.machines, reachesAll) {
-		w.judge.clearSince = now()
-	}
-	for _, c := range w.chains {
-		var doomed *block
-		for b := c.head; b.fallen(); b = b.parent {
-			if doomed = b; b.told {
-				doomed = nil
-				break
-			}
-		}
-		if doomed != nil && now() > max(doomed.fell, w.judge.clearSince)+cascadeWithin {
-			w.violate("cascade", "%v has been doomed since %.4f, and its chain has not been told", doomed, doomed.fell.Seconds())
+	end := from + allowance
+	for _, s := range all {
+		if s.to > from-allowance && s.from <= end {
+			end += s.to - s.from
 		}
 	}
+	return end
 }

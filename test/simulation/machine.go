@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
@@ -20,10 +22,11 @@ import (
 // machine is what a validator runs on. Its exported methods are called by the stand-ins in build/_standins.
 type machine struct {
 	*world
-	name   string
-	voter  bool
-	config config.Config
-	nodes  map[string]*node // by URL
+	name string
+	// retired: it was removed from the voters, and is stopped for good.
+	voter, retired bool
+	config         config.Config
+	nodes          map[string]*node // by URL
 
 	disk      disk
 	oldDisks  []disk
@@ -31,7 +34,11 @@ type machine struct {
 	linkDelay time.Duration
 	// cutTo counts the faults that drop what it sends to another.
 	cutTo   map[*machine]int
-	cutFrom map[*node]bool
+	cutFrom map[*chain]bool
+	// unreachedUntil is when it last may not have reached each source.
+	unreachedUntil map[*chain]time.Duration
+	// wallClockAhead is by how much that clock is wrong.
+	wallClockAhead time.Duration
 	// isolatedSince is never unless it is cut off from all the others.
 	isolatedSince time.Duration
 
@@ -41,72 +48,128 @@ type machine struct {
 // life is what a crash ends.
 type life struct {
 	process   *sched.Process // nil while it is down
-	validator *validator.Validator
+	startedAt time.Duration
+	stalls    stalls
+	validator backend
+	methods   map[string]rpc.Method
+	pages     map[string]http.Handler
 	requests  http.Handler
 	messages  func(peer.Channel) *peer.Handler
 	writing   *protocol.Write
 	// heard is when each node last told it a head, by its own clock.
-	heard map[*node]time.Duration
+	heard             map[*node]time.Duration
+	heardSettlementAt time.Duration
+	// changeSeenAt is when it first showed the change of voters that is under way.
+	changeSeenAt time.Duration
 
-	diverge func()
 	// divergedAt is zero unless its state has been spoiled.
 	divergedAt time.Duration
 }
 
+// backend is a validator, with what its stand-in adds.
+type backend interface {
+	rpc.Backend
+	Diverge()
+	Foresee(record []byte) (kind string, makesNotice, movesSettlement bool)
+}
+
 func (w *world) foundCluster() {
-	voters, marked := pick(w, 3, 3, 3, 3, 3, 3, 5, 1), !w.oneIn(4)
-	network := config.Network{ExpiryWindow: time.Hour, Settlement: config.Settlement{Chain: w.settlement.config(false)}}
+	network := config.Network{ExpiryWindow: time.Hour, Settlement: config.Settlement{Chain: w.settlement.config()}}
 	nodes := map[string]*node{}
 	for _, c := range w.all() {
-		if c != w.settlement {
-			network.Chains = append(network.Chains, c.config(marked))
+		if c != w.settlement && c.followed {
+			network.Chains = append(network.Chains, c.config())
 		}
 		for _, n := range c.nodes {
 			nodes[n.url()] = n
 		}
 	}
-	for k := range voters + pick(w, 0, 0, 1) {
+	voters, wrongClocks := pick(w, 3, 3, 3, 3, 3, 3, 5, 1, 1), w.oneIn(2)
+	timeout := pick(w, raftlog.DefaultElectionTimeout, 500*ms) // Heartbeats take half of the processor's time with the first.
+	w.abandonAfter = pick(w, 0, 0, 0, 5*time.Second, 12*time.Second)
+	for k := range voters + pick(w, 0, 0, 0, 1, 1, 2) {
 		m := &machine{
 			world: w, name: fmt.Sprint("validator-", k), voter: k < voters, nodes: nodes, writeTime: ms,
-			cutTo: map[*machine]int{}, cutFrom: map[*node]bool{}, isolatedSince: never,
+			cutTo: map[*machine]int{}, cutFrom: map[*chain]bool{}, unreachedUntil: map[*chain]time.Duration{}, isolatedSince: never,
 		}
-		if w.machines = append(w.machines, m); m.voter {
-			m.disk.state.Founding, w.voters = true, append(w.voters, config.Voter{Name: m.name, Peer: m.name})
+		if wrongClocks {
+			m.wallClockAhead = pick(w, 0, w.between(-3*time.Second, 3*time.Second), w.between(-20*time.Second, 0), -time.Hour, time.Hour)
 		}
-	}
-	timeout := 500 * ms
-	if w.oneIn(6) {
-		timeout = raftlog.DefaultElectionTimeout // which spends half of the processor's time on heartbeats
-	}
-	w.note("%d of %d validators vote, with an election timeout of %v; sequencers' nodes are marked: %t", voters, len(w.machines), timeout, marked)
-	for _, m := range w.machines {
 		m.config = config.Config{
-			Name: m.name, Listen: config.Listen{Peer: m.name}, Voters: w.voters, Network: network,
+			Name: m.name, Listen: config.Listen{Peer: m.name}, Network: network, AbandonAfter: w.abandonAfter,
 			Tuning: config.Tuning{ElectionTimeout: timeout, HeadPollsPerSecond: 500, BlockAllowance: time.Second, SupportAllowance: 8 * time.Second},
 		}
-		m.oldDisks = []disk{m.disk}
+		m.disk.state.Founding = m.voter
+		w.machines, m.oldDisks = append(w.machines, m), []disk{m.disk}
+	}
+	w.note("%d of %d validators vote, with an election timeout of %v, and abandon_after %v", voters, len(w.machines), timeout, w.abandonAfter)
+	for _, m := range w.machines {
 		m.start()
 	}
 }
 
-func (w *world) named(name string) *machine {
+func (w *world) voters() []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.voter })
+}
+
+func (w *world) anyVoter() *machine { return pick(w, w.voters()...) }
+
+func (w *world) machineNamed(name string) *machine {
 	return w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.name == name })]
 }
 
+// configured returns the validator's file, which its operator keeps up with the voters.
+func (m *machine) configured() *config.Config {
+	cfg := m.config
+	for _, voter := range m.voters() {
+		cfg.Voters = append(cfg.Voters, config.Voter{Name: voter.name, Peer: voter.name})
+	}
+	return &cfg
+}
+
+// newProcess gives the machine a life.
+func (m *machine) newProcess() {
+	m.process = &sched.Process{Host: m, Ahead: m.wallClockAhead, Panicked: m.panicked}
+	m.startedAt, m.heard, m.methods, m.pages = now(), map[*node]time.Duration{}, map[string]rpc.Method{}, map[string]http.Handler{}
+}
+
+func (m *machine) panicked(report string) {
+	first, _, _ := strings.Cut(report, "\n")
+	if m.note("%s", report); first == sched.Spins {
+		m.violate("isolation", "a validator keeps a core busy with a loop that never waits", "%s", m.name)
+	}
+	m.violate("recovery", "a validator panics", "%s: %s", m.name, first)
+}
+
 func (m *machine) start() {
-	if m.process != nil {
+	if m.process != nil || m.retired {
 		return
 	}
-	m.note("%s starts", m.name)
-	m.process = &sched.Process{Host: m, Panicked: func(report string) { m.violate("recovery", "%s panics: %s", m.name, report) }}
-	m.heard = map[*node]time.Duration{}
+	m.note("%s starts; its wall clock is %v ahead", m.name, m.wallClockAhead)
+	m.newProcess()
 	m.process.Go(func() {
-		m.violate("recovery", "%s exits: %v", m.name, validator.Serve(context.Background(), &m.config, slog.New(tracer{m: m})))
+		err := validator.Serve(context.Background(), m.configured(), slog.New(tracer{m: m}))
+		if m.changing == m && m.voter {
+			m.note("%s exits, as it is being removed: %v", m.name, err)
+			sched.At(0, m.stop)
+		} else {
+			m.violate("recovery", "a validator exits: "+gist(err), "%s: %q", m.name, err)
+		}
 	})
 }
 
-func (m *machine) Serve(v *validator.Validator, diverge func()) {
-	m.validator, m.diverge = v, diverge
+// gist returns the first few words of an error, without its numbers.
+func gist(err error) string {
+	words := strings.FieldsFunc(fmt.Sprint(err), func(r rune) bool { return !unicode.IsLetter(r) })
+	return strings.Join(words[:min(len(words), 3)], " ")
+}
+
+func (m *machine) Handle(name string, method rpc.Method) { m.methods[name] = method }
+
+func (m *machine) Mount(pattern string, page http.Handler) { m.pages[pattern] = page }
+
+func (m *machine) Open(v rpc.Backend) {
+	m.validator = v.(backend)
 	m.process.Go(m.followNotices)
 }
 
@@ -167,47 +230,7 @@ func (m *machine) persist(w *protocol.Write) {
 	}
 	if len(w.Entries) > 0 {
 		if err := m.disk.log.Extend(w.Entries); err != nil {
-			m.violate("durability", "%s: %v", m.name, err)
+			m.violate("durability", "a write does not extend the log", "%s: %v", m.name, err)
 		}
 	}
-}
-
-// rarePaths are counted when a validator logs them.
-var rarePaths = []string{
-	"rejoining through", "starting the cluster", "standing for election", "handing the leadership", "gone on without", "all must stop", "lost while rejoining",
-	"has diverged", "served false data", "refused a record", "cannot report a head", "could not report a trial", "could not digest a block",
-}
-
-// tracer puts what a validator logs in the trace.
-type tracer struct {
-	m     *machine
-	attrs []slog.Attr
-}
-
-func (tracer) Enabled(context.Context, slog.Level) bool { return true }
-
-func (t tracer) WithGroup(string) slog.Handler { return t }
-
-func (t tracer) WithAttrs(attrs []slog.Attr) slog.Handler { return tracer{t.m, attrs} }
-
-func (t tracer) Handle(_ context.Context, r slog.Record) error {
-	// The real clock decides how often that one is logged.
-	if !sched.Alive() || r.Message == "cannot fetch a checkpoint yet" {
-		return nil
-	}
-	if strings.Contains(r.Message, "serving as a voter") {
-		for range 3 {
-			sched.At(t.m.between(0, ms), func() { t.m.askAll(t.m.chains[0].head.at(0)) })
-		}
-	}
-	for _, path := range rarePaths {
-		if strings.Contains(r.Message, path) {
-			t.m.count("path: " + path)
-		}
-	}
-	if attrs := slices.Clip(t.attrs); t.m.trace != nil && (r.Level > slog.LevelDebug || *verbose) {
-		r.Attrs(func(a slog.Attr) bool { attrs = append(attrs, a); return true })
-		t.m.note("  %s: %s %v", t.m.name, r.Message, attrs)
-	}
-	return nil
 }

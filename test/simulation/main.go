@@ -3,29 +3,29 @@
 //
 // It works only when built by the command in ./build, which puts the validators under the scheduler in ./sched.
 //
-//	truth.go, sequencer.go    the chains and settlement, as they really are
+//	block.go, sequencer.go    the chains and settlement, as they really are
+//	truth.go                  where each block stands
 //	node.go                   what their nodes show
 //	machine.go, network.go    a validator's disk and links
-//	faults.go, clients.go     what goes wrong, and what is asked meanwhile
-//	judge.go, recovery.go     the promises
+//	faults*.go, aim.go        what goes wrong
+//	clients.go, operator.go   what is asked meanwhile
+//	judge*.go, recovery.go    the promises, and in allowances.go all that they allow
 package main
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"log"
-	"maps"
 	"os"
 	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
-	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -34,31 +34,20 @@ var (
 	seeds     = flag.Uint64("seeds", 1, "how many seeds to run; a single one prints its trace")
 	cores     = flag.Int("cores", runtime.NumCPU(), "how many to run at once")
 	keepGoing = flag.Bool("keep-going", false, "go on after a violation")
+	stopAfter = flag.Duration("for", 0, "begin no more seeds after this long")
+	failures  = flag.String("failures", "", "append each violation to this `file` as soon as it is found, as a line of JSON")
+	summary   = flag.String("summary", "", "write the counts and the violations to this `file`, as JSON")
+	without   = flag.String("without", "", "do not draw these `faults`, separated by semicolons; for narrowing down a failure")
+	hungAfter = flag.Duration("hung-after", 5*time.Minute, "a seed that takes this long has failed")
 	verbose   = flag.Bool("v", false, "put the validators' debug lines in the trace")
-	worker    = flag.Bool("worker", false, "run the seeds in this process, and print the result as JSON")
+	worker    = flag.Bool("worker", false, "run the seeds in this process, and print each result as JSON")
 	profile   = flag.String("profile", "", "write a worker's CPU profile to this `file`")
 )
 
-// seedsPerWorker is small enough to keep the cores level, and to stop soon after a violation.
-const seedsPerWorker = 10
-
-// result sums up some seeds.
-type result struct {
-	Seeds          int
-	Simulated, CPU time.Duration
-	Counts         map[string]int
-	Violations     map[uint64]string
-}
-
-func newResult() *result { return &result{Counts: map[string]int{}, Violations: map[uint64]string{}} }
-
-func (r *result) add(other *result) {
-	r.Seeds, r.Simulated, r.CPU = r.Seeds+other.Seeds, r.Simulated+other.Simulated, r.CPU+other.CPU
-	for what, count := range other.Counts {
-		r.Counts[what] += count
-	}
-	maps.Copy(r.Violations, other.Violations)
-}
+const (
+	// seedsPerWorker is small enough to keep the cores level, and to stop soon after a violation.
+	seedsPerWorker = 10
+)
 
 func main() {
 	flag.Parse()
@@ -74,11 +63,11 @@ func main() {
 		total = shareOut()
 		total.print(os.Stdout)
 	}
-	for _, seed := range slices.Sorted(maps.Keys(total.Violations)) {
-		fmt.Printf("seed %d breaks %s\n", seed, total.Violations[seed])
+	if err := total.save(*summary); err != nil {
+		log.Fatal(err)
 	}
 	if len(total.Violations) > 0 {
-		log.Fatalf("To see a trace: make simulate SEED=%d", slices.Min(slices.Collect(maps.Keys(total.Violations))))
+		log.Fatalf("To see a trace: make simulate SEED=%d", total.Violations[0].Seed)
 	}
 }
 
@@ -88,56 +77,83 @@ func work() {
 	if file, err := os.Create(*profile); err == nil && pprof.StartCPUProfile(file) == nil {
 		defer pprof.StopCPUProfile()
 	}
-	total := newResult()
 	for k := range *seeds {
-		total.add(simulate(*firstSeed+k, nil))
-	}
-	if err := json.NewEncoder(os.Stdout).Encode(total); err != nil {
-		log.Fatal(err)
+		if err := json.NewEncoder(os.Stdout).Encode(simulate(*firstSeed+k, nil)); err != nil {
+			log.Fatal(err)
+		}
 	}
 }
 
-// shareOut gives the seeds to other processes, for each can run only one simulation at a time.
+// campaign gives seeds to other processes, for each can run only one simulation at a time.
+type campaign struct {
+	mu        sync.Mutex
+	total     *result
+	next, end uint64
+	began     time.Time
+}
+
 func shareOut() *result {
-	var mu sync.Mutex
-	total, next, end := newResult(), *firstSeed, *firstSeed+*seeds
-	take := func(done *result) (first, count uint64) {
-		mu.Lock()
-		defer mu.Unlock()
-		if total.add(done); len(total.Violations) == 0 || *keepGoing {
-			first, count = next, min(seedsPerWorker, end-next)
-			next += count
-		}
-		return first, count
-	}
+	c := &campaign{total: newResult(), next: *firstSeed, end: *firstSeed + *seeds, began: time.Now()}
 	var workers sync.WaitGroup
 	for range *cores {
 		workers.Go(func() {
-			for first, count := take(newResult()); count > 0; {
-				first, count = take(runWorker(first, count))
+			for first, end := c.take(); first < end; first, end = c.take() {
+				for first < end {
+					first = c.runWorker(first, end)
+				}
 			}
 		})
 	}
 	workers.Wait()
-	return total
+	c.total.FirstSeed = *firstSeed
+	return c.total
 }
 
-func runWorker(first, count uint64) *result {
-	var output bytes.Buffer
-	command := exec.Command(os.Args[0], "-worker", "-seed", fmt.Sprint(first), "-seeds", fmt.Sprint(count))
-	command.Stdout, command.Stderr = &output, os.Stderr
-	done := newResult()
-	if err := errors.Join(command.Run(), json.Unmarshal(output.Bytes(), done)); err != nil {
-		log.Fatalf("seeds %d to %d: %v", first, first+count-1, err)
+func (c *campaign) take() (first, end uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if first = c.next; (len(c.total.Violations) == 0 || *keepGoing) && (*stopAfter == 0 || time.Since(c.began) < *stopAfter) {
+		c.next = min(c.next+seedsPerWorker, c.end)
 	}
-	done.CPU = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
-	return done
+	return first, c.next
 }
 
-func (r *result) print(to io.Writer) {
-	for _, what := range slices.Sorted(maps.Keys(r.Counts)) {
-		fmt.Fprintf(to, "%11d  %s\n", r.Counts[what], what)
+func (c *campaign) add(r *result) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.total.add(r)
+	for _, v := range r.Violations {
+		fmt.Println(v)
+		if err := v.record(*failures); err != nil {
+			log.Fatal(err)
+		}
 	}
-	fmt.Fprintf(to, "%d seeds, %.0f simulated seconds, %.0f for each second of a core, %d violations\n",
-		r.Seeds, r.Simulated.Seconds(), r.Simulated.Seconds()/r.CPU.Seconds(), len(r.Violations))
+}
+
+// runWorker runs some seeds, and returns the first that is left. A seed in which the worker dies or hangs has failed.
+func (c *campaign) runWorker(seed, end uint64) uint64 {
+	var complaints strings.Builder
+	command := exec.Command(os.Args[0], "-worker", "-without", *without, "-seed", fmt.Sprint(seed), "-seeds", fmt.Sprint(end-seed))
+	command.Stderr = &complaints
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+	hung := time.AfterFunc(*hungAfter, func() { _ = command.Process.Signal(syscall.SIGQUIT) })
+	defer hung.Stop()
+	for results, r := json.NewDecoder(bufio.NewReader(output)), newResult(); results.Decode(r) == nil; seed, r = seed+1, newResult() {
+		hung.Reset(*hungAfter)
+		c.add(r)
+	}
+	err = command.Wait()
+	last := &result{CPU: command.ProcessState.UserTime() + command.ProcessState.SystemTime()}
+	if seed < end {
+		detail := fmt.Sprintf("%v: %.2000s", err, complaints.String())
+		last.Seeds, last.Violations = 1, []violation{{Seed: seed, Promise: "recovery", Rule: "the simulation dies or hangs", Detail: detail}}
+	}
+	c.add(last)
+	return seed + 1
 }

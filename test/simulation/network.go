@@ -38,7 +38,7 @@ func (m *machine) Listen(requests http.Handler, messages func(peer.Channel) *pee
 }
 
 func (m *machine) Send(name string, c peer.Channel, message []byte) {
-	to := m.named(name)
+	to := m.machineNamed(name)
 	if !sched.Alive() || to.process == nil || !m.reaches(to) || m.random.Float64() < m.weather.lost {
 		return
 	}
@@ -77,7 +77,7 @@ func (m *machine) closeStreams() {
 
 // RoundTrip carries a request to another validator.
 func (m *machine) RoundTrip(request *http.Request) (*http.Response, error) {
-	to, response := m.named(request.URL.Host), httptest.NewRecorder()
+	to, response := m.machineNamed(request.URL.Host), httptest.NewRecorder()
 	if request = request.WithContext(request.Context()); request.Body == nil {
 		request.Body = http.NoBody
 	}

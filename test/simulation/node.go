@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,38 +19,79 @@ type node struct {
 	chain *chain
 	name  string
 	lag   time.Duration
-	// forgets says that it does not serve blocks that have left its branch, unless they were posted.
+	// forgets says that it does not serve published blocks that have left its branch.
 	forgets bool
 	// head is what it shows while it is healthy.
 	head        *block
 	subscribers []func()
 
-	down, falseReceipts, falseFinality bool
+	affliction
+	faultyUntil time.Duration
+	// hasLied is set once it has told a lie that another node could tell too.
+	hasLied bool
+
+	// sampled is the head that it has shown since movedAt, and highest the highest of that branch.
+	sampled, highest *block
+	movedAt          time.Duration
+}
+
+// affliction is what is wrong with a node.
+type affliction struct {
+	down, falseReceipts, falseFinality, drips bool
 	// shows, unless nil, gives the head that it shows instead.
 	shows func() *block
 }
 
 func (w *world) foundNodes(c *chain) {
-	for k := range pick(w, 1, 3) {
-		n := &node{chain: c, name: fmt.Sprintf("%s-node-%d", c.name, k), head: c.head, forgets: w.oneIn(3)}
+	for k := range pick(w, 1, 1, 1, 2, 3, 3, 3, 4, 5) {
+		n := &node{chain: c, name: fmt.Sprintf("%s-node-%d", c.name, k), head: c.head, highest: c.head, forgets: w.oneIn(3)}
 		if k > 0 {
 			n.lag = pick(w, 5*ms, 30*ms, 300*ms)
 		}
 		c.nodes, c.lag = append(c.nodes, n), max(c.lag, n.lag)
-		w.note("%s trails by %v", n.name, n.lag)
+		w.note("%s trails by %v; it forgets: %t", n.name, n.lag, n.forgets)
 	}
+	w.note("%s makes a block every %v; that is configured: %t; its sequencer's node is marked: %t", c.name, c.blockTime, !c.unsteady, c.marked)
 }
 
 func (n *node) url() string { return "ws://" + n.name }
 
-func (c *chain) config(markSequencer bool) config.Chain {
-	anchor := c.head.at(0)
-	configured := config.Chain{ID: c.id, BlockTime: c.blockTime, Anchor: config.Anchor{Hash: anchor.Hash, Timestamp: anchor.Time}}
+func (c *chain) agree() int { return len(c.nodes)/2 + 1 }
+
+// agreeAre reports whether something holds for enough of a chain's nodes to agree.
+func (c *chain) agreeAre(so func(*node) bool) bool {
+	count := 0
+	for _, n := range c.nodes {
+		if so(n) {
+			count++
+		}
+	}
+	return count >= c.agree()
+}
+
+// agreedHead returns the highest block that enough nodes to agree hold, or nil.
+func (c *chain) agreedHead() (highest *block) {
+	for _, n := range c.nodes {
+		for _, other := range c.nodes {
+			b := n.shown().fork(other.shown())
+			if (highest == nil || b.Number > highest.Number) && c.agreeAre(func(n *node) bool { return !n.down && n.shown().holds(b) }) {
+				highest = b
+			}
+		}
+	}
+	return highest
+}
+
+func (c *chain) config() config.Chain {
+	configured := config.Chain{ID: c.id, Anchor: config.Anchor{Hash: c.anchor.Hash, Timestamp: c.anchor.Time}}
 	for _, n := range c.nodes {
 		configured.Nodes = append(configured.Nodes, n.url())
 	}
-	if markSequencer {
+	if c.marked {
 		configured.Sequencer = configured.Nodes[0]
+	}
+	if !c.unsteady {
+		configured.BlockTime = c.blockTime
 	}
 	return configured
 }
@@ -59,6 +101,9 @@ func (w *world) follow(n *node, b *block) {
 		n.head = b
 		for _, push := range n.subscribers {
 			push()
+		}
+		if n.chain.everUndone {
+			w.noteReturns()
 		}
 	})
 }
@@ -70,26 +115,63 @@ func (n *node) shown() *block {
 	return n.head
 }
 
+// sampleNodes notes what the chain's nodes show that bears on the promises' clocks.
+func (c *chain) sampleNodes() {
+	for _, n := range c.nodes {
+		if shown := n.shown(); shown != n.sampled {
+			n.sampled, n.movedAt = shown, now()-tick
+		}
+		if !n.highest.holds(n.sampled) {
+			n.highest = n.sampled
+		}
+	}
+	dips := func(n *node) bool { return n.sampled != n.highest && now() >= n.movedAt+dipLasts }
+	if n := c.nodes[0]; dips(n) && (c.marked || c.agreeAre(dips)) {
+		n.highest.at(n.sampled.Number + 1).disownedAt = now() + tick
+	}
+	if c.head.Number < uint64((now()-rebuildDelay-tick)/c.blockTime) && now() > time.Second {
+		c.lateUntil = now() + tick
+	}
+	if !c.agreeAre(func(n *node) bool { return now()+tick < n.movedAt+c.frozenAfter() }) {
+		c.stoppedUntil = now() + tick
+	}
+	if c.settled == nil || c.head.holds(c.settled) {
+		return
+	}
+	if c.settled.at(c.head.fork(c.settled).Number + 1).everPublished {
+		c.leftPostedUntil = now() + tick
+	}
+	if !c.agreeAre(func(n *node) bool { return n.serves(c.settled) }) {
+		c.unreadableUntil = now() + tick
+	}
+}
+
+func (n *node) serves(b *block) bool {
+	return n.shown().holds(b) || !(b.madeUp || b.unserved || n.shows != nil || now() < b.born+n.lag || n.forgets && b.everPublished)
+}
+
 // find returns the block with a tag, a number or a hash, or nil.
 func (w *world) find(n *node, key string) *block {
 	head := n.shown()
 	if key == "latest" || key == "finalized" && n.falseFinality {
 		return head
 	} else if key == "finalized" {
-		return head.at(min(head.below(finalityBlocks).Number, n.chain.finalized))
+		for head.madeUp {
+			head = head.parent
+		}
+		return head.fork(n.chain.head).at(min(head.below(n.chain.finalityBlocks).Number, n.chain.finalized))
 	} else if number, err := strconv.ParseUint(key, 0, 64); err == nil && len(key) < 2*common.HashLength {
 		return map[bool]*block{true: head.at(number)}[number <= head.Number]
 	}
-	b := w.byHash[common.HexToHash(key)]
-	if b == nil || !head.holds(b) && (b.madeUp || n.shows != nil || now() < b.born+n.lag || n.forgets && !b.everPosted) {
-		return nil
+	if b := w.byHash[common.HexToHash(key)]; b != nil && n.serves(b) {
+		return b
 	}
-	return b
+	return nil
 }
 
 // askNode is a request from a validator to one of its nodes.
 func (m *machine) askNode(ctx context.Context, n *node, key string) (b *block, err error) {
-	failure := m.exchange(ctx, func() bool { return !m.cutFrom[n] }, func(reply func()) {
+	failure := m.exchange(ctx, func() bool { return !m.cutFrom[n.chain] }, func(reply func()) {
 		if b = m.find(n, key); n.down {
 			err = errRefused
 		} else if b == nil {
@@ -109,17 +191,29 @@ func (m *machine) AskHeader(ctx context.Context, url, key string) (ethrpc.Header
 	if err != nil {
 		return ethrpc.Header{}, err
 	}
-	if key == "latest" {
+	if m.afterReply(n); key == "latest" {
 		m.heard[n] = m.clock()
 	}
-	return b.Header, nil
+	header := b.Header
+	if key == "0x0" && now() < n.chain.anchorRewrittenUntil {
+		header.Hash[31]++
+	}
+	return header, nil
 }
 
 func (m *machine) AskReceipts(ctx context.Context, url string, hash common.Hash) (*ethrpc.Logs, []ethrpc.Batch, error) {
-	b, err := m.askNode(ctx, m.nodes[url], hash.Hex())
+	n := m.nodes[url]
+	b, err := m.askNode(ctx, n, hash.Hex())
 	if err != nil {
 		return nil, nil, err
-	} else if m.nodes[url].falseReceipts {
+	}
+	// It sends just enough that the connection does not stall.
+	for n.drips {
+		if sched.Select(false, sched.From(sched.After(time.Second)), sched.From(ctx.Done())) == 1 {
+			return nil, nil, ctx.Err()
+		}
+	}
+	if n.falseReceipts {
 		return nil, nil, ethrpc.ErrBadReply
 	}
 	var batches []ethrpc.Batch
@@ -130,13 +224,13 @@ func (m *machine) AskReceipts(ctx context.Context, url string, hash common.Hash)
 		}
 		batches = append(batches, batch)
 	}
-	return &b.logs, batches, nil
+	return &ethrpc.Logs{Hashes: slices.Clone(b.logs.Hashes), Consumed: slices.Clone(b.logs.Consumed)}, batches, nil
 }
 
 func (m *machine) Subscribe(url string, pushed func()) {
 	n, process := m.nodes[url], m.process
 	n.subscribers = append(n.subscribers, func() {
-		if !m.cutFrom[n] && !n.down {
+		if m.process == process && !m.cutFrom[n.chain] && !n.down {
 			process.After(m.delay(), pushed)
 		}
 	})

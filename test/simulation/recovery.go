@@ -9,33 +9,34 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-const (
-	recoveryWithin = 20 * time.Second
-	// freshWithin is how far a recovered validator may trail the truth.
-	freshWithin = 2 * time.Second
-)
+// lack is how a validator has yet to agree with the truth.
+type lack struct{ rule, detail string }
 
 // endStorm demands that each validator come to agree with the truth, once the last fault has ended.
 func (w *world) endStorm() {
-	w.storm.over = true
+	w.storm.over, w.storm.endsAt = true, max(w.storm.endsAt, now())
 	w.note("no more faults")
-	lacking := map[*machine]string{}
+	lacking := map[*machine]*lack{}
 	for _, m := range w.machines {
-		lacking[m] = "it has not answered"
+		lacking[m] = &lack{"a validator does not answer", ""}
 	}
 	w.every(500*ms, func() {
-		if now() < max(runLasts, w.storm.endsAt) {
+		if now() < w.storm.endsAt+quietLasts {
 			return
 		}
-		recovered := true
+		recovered := len(w.judge.appeals) == 0
 		for _, m := range w.machines {
-			if lacking[m] == "" {
+			if lacking[m] == nil || m.retired {
 				continue
 			}
-			if recovered = false; now() > max(stormLasts, w.storm.endsAt)+recoveryWithin {
-				w.violate("recovery", "%s has not recovered: %s", m.name, lacking[m])
+			if recovered = false; now() > w.storm.endsAt+recoveryWithin {
+				w.violate("recovery", lacking[m].rule, "%s %s", m.name, lacking[m].detail)
 			}
-			m.client(func(m *machine) { lacking[m] = m.compareWithTruth() })
+			m.client(func(m *machine) {
+				if found := m.compareWithTruth(); lacking[m] != nil {
+					lacking[m] = found
+				}
+			})
 		}
 		if recovered {
 			w.end()
@@ -44,40 +45,67 @@ func (w *world) endStorm() {
 }
 
 // compareWithTruth says how a validator's status differs from the truth, if it does.
-func (m *machine) compareWithTruth() (difference string) {
-	status, err := m.validator.Status(context.Background())
-	if err != nil {
-		return err.Error()
+func (m *machine) compareWithTruth() *lack {
+	status, err := m.readStatus()
+	switch {
+	case err != nil:
+		return &lack{"a validator does not answer", err.Error()}
+	case len(status.Chains) < len(m.chains) || m.changing != nil:
+		return &lack{"a chain cannot be added, or the voters changed", ""}
 	}
 	for _, halt := range status.Halts {
+		if halt.Reason != "a drill" {
+			m.violate("recovery", "Belay halts by itself", "%s", halt.Reason)
+		}
 		m.resume(uint64(halt.Number)) // Nobody learned its number, or its resume is under way.
-		return "it is halted"
+		return &lack{"a halt stays", ""}
 	}
-	for i, c := range m.chains {
-		if c.head.fallen() || status.Chains[i].Rebuild != nil {
-			return fmt.Sprintf("%v is doomed, or its chain owes the rebuild %+v", c.head, status.Chains[i].Rebuild)
-		}
-		for level := api.LocalUnsafe; level <= api.Finalized; level++ {
-			want := c.head
-			for want.Number > 0 && !want.isAt(level) {
-				want = want.parent
-			}
-			got := status.Chains[i].Heads.At(level)
-			if got == nil {
-				return fmt.Sprintf("it cannot vouch for %s's %v head", c.name, level)
-			}
-			// The unsafe heads are always on the move.
-			if b := m.byHash[got.Hash]; b != want && (level >= api.CrossSafe || !want.holds(b) || want.at(b.Number+1).born < now()-freshWithin) {
-				return fmt.Sprintf("its %v head is %v, and not %v", level, b, want)
-			}
+	m.followAdvice(status)
+	for _, reported := range status.Chains {
+		if found := m.compareChain(m.chainWith(reported.ChainID), reported); found != nil {
+			return found
 		}
 	}
-	return ""
+	return nil
 }
 
-// isAt reports whether a sound block has a level.
-func (b *block) isAt(level api.Level) bool {
-	return level < api.CrossSafe || level == api.CrossSafe && b.safeUntil == never || b.final
+// followAdvice is the operator, who acts only on a chain that is silent for good, and only if the diagnosis says so.
+func (w *world) followAdvice(status api.Status) {
+	for _, trouble := range status.Diagnosis {
+		if trouble.Kind == api.TroubleKind(api.ProblemSilent) && w.chainWith(trouble.ChainID).dead() {
+			w.abandon(w.chainWith(trouble.ChainID))
+		}
+	}
+}
+
+func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
+	switch {
+	case c.dead() && !reported.Abandoned:
+		return &lack{"a dead chain is not abandoned", c.name}
+	case c.dead():
+		return nil
+	case c.head.fallen() || reported.Rebuild != nil || reported.Abandoned:
+		return &lack{"a chain is doomed, owes a rebuild, or stays abandoned", fmt.Sprintf("%v owes %+v; abandoned: %t", c.head, reported.Rebuild, reported.Abandoned)}
+	}
+	for level := api.LocalUnsafe; level <= api.Finalized; level++ {
+		want := c.head
+		for want.Number > 0 && want.reached(level) == never {
+			want = want.parent
+		}
+		got := reported.Heads.At(level)
+		if got == nil {
+			return &lack{"a validator cannot vouch for a head", fmt.Sprintf("%s's %v", c.name, level)}
+		}
+		if b := w.named(*got); b != want && (!want.holds(b) || want.at(b.Number+1).reached(level) < now()-freshWithin) {
+			return &lack{fmt.Sprintf("a %v head is not the true one", level), fmt.Sprintf("has %v, and not %v", b, want)}
+		}
+	}
+	return nil
+}
+
+// reached returns since when a sound block has had a level, or never.
+func (b *block) reached(level api.Level) time.Duration {
+	return [...]time.Duration{api.LocalUnsafe: b.born, api.CrossUnsafe: b.born, api.CrossSafe: b.safeSince, api.Finalized: b.finalSince}[level]
 }
 
 // showStatuses ends the trace of a violation with what each validator has to say for itself.
@@ -86,11 +114,14 @@ func (w *world) showStatuses() {
 		m.client(func(m *machine) {
 			status, err := m.validator.Status(context.Background())
 			w.note("%s has settlement at %v; its error is %v", m.name, status.Settlement.Head, err)
-			for i, c := range status.Chains {
-				w.note("  %s: heads %v, posted %v, owes %v, waits for %+v, has the problems %v", w.chains[i].name, c.Heads, c.Posted, c.Rebuild, c.WaitsFor, c.Problems)
+			for _, c := range status.Chains {
+				w.note("  %s: heads %v, posted %v, owes %v, waits for %+v, has the problems %v", w.chainWith(c.ChainID).name, c.Heads, c.Posted, c.Rebuild, c.WaitsFor, c.Problems)
+			}
+			for _, trouble := range status.Diagnosis {
+				w.note("  %s %s", trouble.Text, trouble.Advice)
 			}
 		})
 	}
-	sched.At(time.Second, sched.Stop)
+	sched.At(100*ms, sched.Stop)
 	sched.Run()
 }

@@ -1,121 +1,215 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-const (
-	settlementBlockTime = 2 * time.Second
-	finalityBlocks      = 5
-	rebuildDelay        = 100 * ms
-)
+const rebuildDelay = 100 * ms
 
 // chain is a chain with its sequencer, or settlement. A sequencer asks Belay nothing before it consumes a message.
 type chain struct {
 	name      string
+	index     int
 	id        message.ChainID
 	blockTime time.Duration
-	nodes     []*node
+	// unsteady: its block time is left out of the configuration. marked: the configuration says which node is its sequencer's.
+	unsteady, marked bool
+	nodes            []*node
+	// followed is unset until an operator has added it.
+	followed bool
 
-	head *block
-	// settled is a chain's settled head, and finalized is the number of settlement's final block.
-	settled   *block
-	finalized uint64
+	anchor, head *block
+	// evident is the head too, but keeps the old one through a rewind that nothing shows before the first rival block.
+	evident *block
+	// settled is a chain's settled head by the notices so far.
+	settled *block
+	// finalized is the number of settlement's final block, which is finalityBlocks below its head.
+	finalized      uint64
+	finalityBlocks int
 	// postsOneIn says in how many settlement blocks it posts a batch.
 	postsOneIn int
+	// declares: it says what each new block consumes from. emitsAgain: logs reappear after its rewinds.
+	declares, emitsAgain bool
 
-	// Until those times it makes no blocks, takes no notice, and stays off the settled branch.
-	pausedUntil, deafUntil, astrayUntil time.Duration
-	// rewound is set until its first block after a rewind.
+	// Until those times it makes no blocks, takes no notice, stays off the settled branch, and posts nothing.
+	pausedUntil, deafUntil, astrayUntil, withholdsUntil time.Duration
+	// rewound is set until its first block after a rewind, and left is the head that it then left.
 	rewound bool
+	left    *block
+	// drop has the blocks that it has been told to drop, if they are on its branch.
+	drop []*block
 	// nextBatch, unless nil, makes what it posts in place of its own blocks.
 	nextBatch func() []*block
 
 	nodeTrouble
+	silence
+}
+
+func (w *world) drawBlockTime() time.Duration {
+	return pick(w, 250*ms, 500*ms, time.Second, time.Second, 2*time.Second, 2*time.Second, 2*time.Second, 4*time.Second, 6*time.Second, 12*time.Second)
 }
 
 func (w *world) foundChains() {
-	w.byHash = map[common.Hash]*block{}
-	w.settlement = &chain{name: "settlement", id: message.ChainIDFromUint64(900), blockTime: settlementBlockTime}
-	for i := range 2 + w.random.IntN(2) {
+	w.byHash, w.byName = map[common.Hash]*block{}, map[api.Block]*block{}
+	s := &chain{name: "settlement", id: message.ChainIDFromUint64(900), blockTime: w.drawBlockTime(), followed: true}
+	s.finalityBlocks = int(pick(w, 0, 2*time.Second, 10*time.Second, 10*time.Second, 30*time.Second) / s.blockTime)
+	w.settlement, s.finalityBlocks = s, s.finalityBlocks+pick(w, 0, 1, 1)
+	count := pick(w, 2, 2, 3, 3, 4)
+	for i := range count {
 		w.chains = append(w.chains, &chain{
-			name: fmt.Sprint("chain-", i), id: message.ChainIDFromUint64(uint64(1 + i)),
-			blockTime: pick(w, time.Second, 2*time.Second), postsOneIn: pick(w, 1, 2, 4),
+			name: fmt.Sprint("chain-", i), index: i, id: message.ChainIDFromUint64(uint64(1 + i)), blockTime: w.drawBlockTime(),
+			marked: !w.oneIn(4), followed: i < 2 || i < count-1 || !w.oneIn(4), declares: w.oneIn(2), emitsAgain: w.oneIn(4),
+			postsOneIn: max(1, int(pick(w, time.Second, 4*time.Second, 10*time.Second)/s.blockTime)),
 		})
 	}
 	for _, c := range w.all() {
-		c.head = w.newBlock(c, nil)
+		c.anchor, c.unsteady = w.newBlock(c, nil), w.oneIn(10)
+		c.head, c.evident, c.anchor.everPosted, c.anchor.level = c.anchor, c.anchor, true, api.Finalized
 		w.foundNodes(c)
 		w.keepBuilding(c)
 	}
-	w.settle()
+	w.note("settlement is final after %d blocks", s.finalityBlocks)
+	w.reconsider()
 }
 
 // all returns settlement and the chains.
 func (w *world) all() []*chain { return append([]*chain{w.settlement}, w.chains...) }
 
+func (w *world) chainWith(id message.ChainID) *chain {
+	return w.all()[slices.IndexFunc(w.all(), func(c *chain) bool { return c.id == id })]
+}
+
+func (c *chain) untilNextBlock() time.Duration { return c.blockTime - now()%c.blockTime }
+
+// due is the number that its head should have by now.
+func (c *chain) due() uint64 { return uint64(now() / c.blockTime) }
+
 func (w *world) keepBuilding(c *chain) {
-	sched.At(c.blockTime-now()%c.blockTime+w.between(0, 30*ms), func() {
+	sched.At(c.untilNextBlock()+w.between(0, 30*ms), func() {
 		w.build(c)
 		w.keepBuilding(c)
 	})
 }
 
+// pauseChain stops a sequencer for a time, after which it catches up at once.
+func (w *world) pauseChain(c *chain, d time.Duration) {
+	c.pausedUntil = max(c.pausedUntil, now()+d)
+	sched.At(d, func() { w.build(c) })
+}
+
 // build makes the blocks that are due.
 func (w *world) build(c *chain) {
-	for w.obey(c); now() >= c.pausedUntil && c.head.Number < uint64(now()/c.blockTime); c.rewound = false {
+	for w.obey(c); now() >= c.pausedUntil && c.head.Number < c.due(); c.rewound = false {
 		b := w.newBlock(c, c.head)
-		if c == w.settlement {
+		switch old := c.left; {
+		case c == w.settlement:
 			w.post(b)
 			continue
-		}
-		for range w.random.IntN(3) {
-			if source := w.sourceFor(b); !c.rewound {
+		case c.emitsAgain && old != nil && old.Number >= b.Number && !old.forged && !old.backdated && !w.oneIn(3):
+			w.count("fault: a log reappears")
+			b.emitAgain(old.at(b.Number))
+		case !c.rewound:
+			for range w.random.IntN(3) {
+				source := w.sourceFor(b)
 				w.consumeFrom(b, source, w.random.IntN(len(source.logs.Hashes)))
 			}
 		}
 		w.publish(b)
+		w.declare(b)
 	}
 }
 
 // sourceFor draws a recent block, which is nearly always sound.
 func (w *world) sourceFor(b *block) *block {
-	source := pick(w, w.chains...).head.below(pick(w, 0, 0, 0, 1, 2, 12))
-	for careless := !w.storm.over && w.oneIn(4); source.Time > b.Time || source.fallen() && !careless; {
+	c, careless := pick(w, w.chains...), !w.storm.over && w.oneIn(4)
+	if !c.followed || (c.dark || c.forced) && w.storm.over {
+		c = w.chains[0]
+		if c.dark || c.forced {
+			return c.anchor
+		}
+	}
+	source := c.head
+	if careless && c != b.chain && w.oneIn(6) {
+		source = pick(w, c.settled, cmp.Or(c.left, c.settled))
+	} else if c == b.chain {
+		source = b.parent
+	}
+	source = source.below(pick(w, 0, 0, 0, 1, 2, 12))
+	for source.parent != nil && (source.Time > b.Time || source.backdated || !careless && (source.fallen() || source.unserved)) {
 		source = source.parent
 	}
 	return source
 }
 
 func (w *world) publish(b *block) {
-	if b.chain == w.settlement {
+	c := b.chain
+	if c.head, c.evident = b, b; c == w.settlement {
 		w.note("%v", b)
 		for _, batch := range b.batches {
 			w.note("  posts %v to %v", batch[0], batch[len(batch)-1])
 		}
-	} else {
-		w.note("%v consumes from %v%s", b, b.sources, map[bool]string{true: ", and is doomed"}[b.fallen()])
 	}
-	b.chain.head = b
-	for _, n := range b.chain.nodes {
+	for older := b; older != nil && !older.everPublished; older = older.parent {
+		older.everPublished, older.unserved = true, false
+	}
+	if w.reconsider(); c != w.settlement {
+		w.note("%v consumes from %v%s%s", b, b.sources(), map[bool]string{true: ", has a twin"}[b.twins != nil], map[bool]string{true: ", and is doomed"}[b.fallen()])
+	}
+	for _, n := range c.nodes {
 		w.follow(n, b)
 	}
+}
+
+// declare tells a validator what a new block consumes from, if its chain does that.
+func (w *world) declare(b *block) {
+	if !b.chain.declares || len(b.consumed)+len(b.declared) == 0 {
+		return
+	}
+	d := api.Declaration{Block: b.Block(), Messages: hexutil.Uint64(len(b.consumed))}
+	for _, source := range slices.Concat(b.declared, b.sources()) {
+		k := slices.IndexFunc(d.Links, func(link api.ChainBlock) bool { return link.ChainID == source.chain.id })
+		if link := (api.ChainBlock{ChainID: source.chain.id, Block: source.Block()}); k < 0 && source.chain != b.chain {
+			d.Links = append(d.Links, link)
+		} else if k >= 0 && source.Number > d.Links[k].Block.Number {
+			d.Links[k] = link
+		}
+	}
+	w.count("path: a block's links are declared")
+	w.anyMachine().client(func(m *machine) { m.validator.DeclareLinks(b.chain.id, d) })
+}
+
+// announce tells a validator that a chain has dropped some blocks.
+func (w *world) announce(first, last *block) {
+	c := first.chain
+	w.note("%s announces that it has dropped %v to %v", c.name, first, last)
+	w.anyMachine().client(func(m *machine) {
+		first.disownedAt = never
+		if m.validator.AnnounceRewind(context.Background(), c.id, first.Block(), last.Block()) == nil {
+			first.disownedAt = now()
+		}
+	})
 }
 
 // post fills a settlement block with batches, and publishes it.
 func (w *world) post(s *block) {
 	for _, c := range w.chains {
 		var batch []*block
-		if c.nextBatch != nil {
-			batch, c.nextBatch = c.nextBatch(), nil
-		} else if c.head.holds(c.settled) && now() >= c.pausedUntil && w.oneIn(c.postsOneIn) {
-			batch = c.head.at(max(c.settled.Number, c.head.below(w.random.IntN(3)).Number)).above(c.settled)
+		if next := c.nextBatch; next != nil {
+			c.nextBatch = nil
+			batch = next()
+		} else if now() >= max(c.pausedUntil, c.withholdsUntil) && w.oneIn(c.postsOneIn) {
+			batch = c.batch(w.random.IntN(3))
 		}
 		for _, b := range batch {
 			b.everPosted = true
@@ -124,9 +218,22 @@ func (w *world) post(s *block) {
 			s.batches = append(s.batches, batch)
 		}
 	}
-	s.chain.finalized = max(s.chain.finalized, s.below(finalityBlocks).Number)
+	s.chain.finalized = max(s.chain.finalized, s.below(s.chain.finalityBlocks).Number)
 	w.publish(s)
-	w.settle()
+}
+
+// batch returns the blocks above a chain's settled head, but for the newest few.
+func (c *chain) batch(heldBack int) []*block {
+	if !c.head.holds(c.settled) || c.head.backdated {
+		return nil
+	}
+	return c.head.at(max(c.settled.Number, c.head.below(heldBack).Number)).above(c.settled)
+}
+
+// tell gives a chain a notice's order to drop a block.
+func (w *world) tell(first *block) {
+	first.told, first.chain.drop = true, append(first.chain.drop, first)
+	sched.At(w.between(0, 50*ms), func() { w.build(first.chain) })
 }
 
 // obey moves a chain to the settled branch, and off the blocks that it has been told to drop.
@@ -137,13 +244,18 @@ func (w *world) obey(c *chain) {
 	if !c.head.holds(c.settled) {
 		if now() >= c.astrayUntil {
 			w.note("%s moves to the settled %v", c.name, c.settled)
-			c.rewound = true
+			c.rewound, c.left = true, c.head
 			w.publish(c.settled)
 		}
 		return
 	}
+	if now() < c.deafUntil {
+		return
+	}
+	drop := c.drop
+	c.drop = nil
 	for _, b := range c.head.above(c.settled) {
-		if b.told && now() >= c.deafUntil {
+		if slices.Contains(drop, b) || b.told && b.invalid {
 			w.rewind(c, b.parent)
 			return
 		}
@@ -153,9 +265,11 @@ func (w *world) obey(c *chain) {
 // rewind drops the blocks above one. Replicas keep them until they get a new block.
 func (w *world) rewind(c *chain, to *block) {
 	w.note("%s rewinds from %v to %v", c.name, c.head, to)
-	c.head.at(to.Number + 1).fall(true)
-	c.head, c.rewound, c.pausedUntil = to, true, now()+w.between(0, rebuildDelay)
+	c.left, c.head, c.rewound = c.head, to, true
+	if (c.marked || len(c.nodes) == 1) && now() >= c.nodes[0].faultyUntil && to.holds(c.settled) {
+		c.evident = to
+	}
 	w.follow(c.nodes[0], to)
-	w.settle()
-	sched.At(c.pausedUntil-now(), func() { w.build(c) })
+	w.pauseChain(c, w.between(0, rebuildDelay))
+	w.reconsider()
 }

@@ -33,7 +33,7 @@ func TestSimulation(t *testing.T) {
 		t.Log("\n" + report)
 		wanted := []string{
 			"answer: valid, finalized", "answer: invalid, rolled-back", "answer: retry, no-quorum", "notice: cycle", "notice: settlement-conflict",
-			"path: a halt is acknowledged", "path: a checkpoint is written", "path: all must stop", "fault: write cut short",
+			"path: a halt is acknowledged", "path: a checkpoint is written", "fault: write cut short",
 		}
 		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults) {
 			wanted = append(wanted, "fault: "+f.name)

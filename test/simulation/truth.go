@@ -1,185 +1,243 @@
 package main
 
 import (
-	"encoding/binary"
-	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/simulation/sched"
+	"github.com/meridian-network/belay/api"
 )
 
-// truth is the chains' and settlement's own record. It shares no logic with Belay, and keeps whole
-// blocks and each single message. No log is emitted twice and no chain goes back to a branch that it
-// has left, so a block that has fallen has fallen for ever.
+// truth is the chains' and settlement's own record. It shares no logic with Belay, keeps whole
+// blocks and each single message, and works out afresh after each change where every block stands.
+//
+// The promises often allow two outcomes, and the judge then follows the notices. So there are two readings
+// of each moment: what may have fallen, beyond which Belay must not go, and what must have, which it has to report.
 type truth struct {
 	chains     []*chain
 	settlement *chain
 	blocks     []*block // of the chains, oldest first
 	byHash     map[common.Hash]*block
-	// reorganized is when settlement last did so, or zero.
-	reorganized time.Duration
+	byName     map[api.Block]*block
+	// moments has one entry for each change.
+	moments []moment
 }
 
-type block struct {
-	ethrpc.Header
-	chain  *chain
-	parent *block
-	logs   ethrpc.Logs
-	// sources has the blocks that it consumes from. dependents has its children and its consumers.
-	sources, dependents []*block
-	// batches are those of a settlement block.
-	batches [][]*block
-	born    time.Duration
-
-	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
-	madeUp, forged bool
-	// fell is when it was rolled back or became invalid, or never. rolledBack says that a rollback was the first cause.
-	fell       time.Duration
-	rolledBack bool
-	// everPosted stays set if settlement reorganizes.
-	everPosted bool
-	// safeUntil is never while it is cross-safe, and otherwise when it last was, or -never.
-	safeUntil time.Duration
-	final     bool
-
-	said
+// moment is what had been published and posted, from some time until the next moment.
+type moment struct {
+	at         time.Duration
+	settlement *block
+	heads      []*block
 }
 
-func (b *block) String() string { return fmt.Sprintf("%s/%d:%x", b.chain.name, b.Number, b.Hash[:2]) }
+// history is how a block has stood. A time that ends in Until is never while that lasts. One that ends in Since is never unless it does.
+type history struct {
+	// doubtedUntil: it may have fallen. fallenSince: it must have.
+	doubtedUntil, fallenSince time.Duration
+	// safeUntil and mayBeFinal go by any allowed reading.
+	safeUntil  time.Duration
+	mayBeFinal bool
+	// safeSince and finalSince go by the notices.
+	safeSince, finalSince time.Duration
+}
 
-func (b *block) fallen() bool { return b.fell != never }
+var newHistory = history{doubtedUntil: never, fallenSince: never, safeUntil: -never, safeSince: never, finalSince: never}
 
-// at returns the block's ancestor with a number, or the block itself if it is no higher.
-func (b *block) at(number uint64) *block {
-	for b.Number > number {
-		b = b.parent
+func (b *block) fallen() bool { return b.fallenSince != never }
+
+func (b *block) doubted() bool { return b.doubtedUntil == never }
+
+// reading says how to read a moment where the promises leave a choice.
+type reading struct {
+	// may takes every doubt against a block.
+	may bool
+	// skipped, unless nil, marks the posted blocks that Belay has found invalid before their batch could displace anything.
+	skipped []bool
+	// misled takes a batch at its word, though a block contradicts its place in it.
+	misled bool
+}
+
+// standing is where each block stands by one reading of one moment.
+type standing struct {
+	settled []*block // by chain
+	// By block: off is not canonical, and unsound is invalid by the rules.
+	off, unsound []bool
+}
+
+func (s standing) fallen(b *block) bool { return s.off[b.index] || s.unsound[b.index] }
+
+// settledBy takes the batches in order up to a settlement block, and returns each chain's settled head.
+func (w *world) settledBy(upTo *block, r reading) []*block {
+	settled := make([]*block, len(w.chains))
+	for i, c := range w.chains {
+		settled[i] = c.anchor
 	}
-	return b
-}
-
-func (b *block) below(depth int) *block { return b.at(b.Number - min(b.Number, uint64(depth))) }
-
-func (b *block) holds(other *block) bool { return b.at(other.Number) == other }
-
-// above returns the blocks from the one after base up to b.
-func (b *block) above(base *block) []*block {
-	blocks := make([]*block, b.Number-base.Number)
-	for ; b != base; b = b.parent {
-		blocks[b.Number-base.Number-1] = b
-	}
-	return blocks
-}
-
-func (b *block) claim(log int) message.Claim {
-	at := message.Position{ChainID: b.chain.id, BlockNumber: b.Number, Timestamp: b.Time, LogIndex: uint32(log)}
-	return message.Claim{Position: at, Checksum: at.Checksum(b.logs.Hashes[log])}
-}
-
-// newBlock makes a block with one log. A chain's timestamps follow from its block numbers.
-func (w *world) newBlock(c *chain, parent *block) *block {
-	b := &block{chain: c, parent: parent, born: now(), fell: never, safeUntil: -never}
-	b.Hash, b.Time = w.newHash(), uint64(sched.Epoch.Unix())
-	if parent != nil {
-		b.Number, b.Parent, b.Time, b.madeUp = parent.Number+1, parent.Hash, parent.Time+uint64(c.blockTime/time.Second), parent.madeUp
-		b.restOn(parent)
-	}
-	b.logs.Hashes = []common.Hash{w.newHash()}
-	if w.byHash[b.Hash] = b; c != w.settlement {
-		w.blocks = append(w.blocks, b)
-	}
-	return b
-}
-
-func (w *world) newHash() (hash common.Hash) {
-	binary.BigEndian.PutUint64(hash[:], w.random.Uint64())
-	return hash
-}
-
-func (b *block) restOn(other *block) {
-	other.dependents, b.forged = append(other.dependents, b), b.forged || other.forged
-	if other.fallen() {
-		b.fall(other.rolledBack)
-	}
-}
-
-// consume adds a log that consumes a message.
-func (w *world) consume(b *block, claim message.Claim) {
-	b.logs.Consumed = append(b.logs.Consumed, ethrpc.Consumed{LogIndex: uint32(len(b.logs.Hashes)), Claim: claim})
-	b.logs.Hashes = append(b.logs.Hashes, w.newHash())
-}
-
-func (w *world) consumeFrom(b, source *block, log int) {
-	w.consume(b, source.claim(log))
-	b.sources = append(b.sources, source)
-	b.restOn(source)
-}
-
-// forge has a new block consume a log that a real block lacks.
-func (w *world) forge(b, source *block) {
-	w.note("%v forges a message from %v", b, source)
-	claim := source.claim(0)
-	claim.Checksum[31]++
-	w.consume(b, claim)
-	b.forged = true
-	b.fall(false)
-}
-
-func (b *block) fall(rolledBack bool) {
-	if !b.fallen() {
-		b.fell, b.rolledBack = now(), rolledBack
-		for _, dependent := range b.dependents {
-			dependent.fall(rolledBack)
-		}
-	}
-}
-
-// settle works out afresh, from all of settlement, which blocks are settled, cross-safe and final.
-func (w *world) settle() {
-	for b := range w.supported(w.settlement.head.at(w.settlement.finalized)) {
-		b.final = true
-	}
-	safe := w.supported(w.settlement.head)
-	for _, b := range w.blocks {
-		if safe[b] {
-			b.safeUntil = never
-		} else {
-			b.safeUntil = min(b.safeUntil, now())
-		}
-	}
-}
-
-// supported takes the batches up to a settlement block, and returns the settled blocks that rest only on settled ones.
-func (w *world) supported(upTo *block) map[*block]bool {
-	settled := map[*block]bool{}
-	for _, c := range w.chains {
-		c.settled, settled[c.head.at(0)] = c.head.at(0), true
-	}
-	for _, s := range upTo.above(upTo.at(0)) {
+	for _, s := range upTo.above(w.settlement.anchor) {
 		for _, batch := range s.batches {
 			for _, b := range batch {
-				if b.parent != b.chain.settled || b.fallen() {
+				if b.parent != settled[b.chain.index] || b.invalid || b.misplaced && !r.misled || r.skipped != nil && r.skipped[b.index] {
 					break
 				}
-				b.chain.settled, settled[b] = b, true
+				settled[b.chain.index] = b
 			}
+		}
+	}
+	return settled
+}
+
+func (w *world) read(m moment, r reading) standing {
+	s := standing{settled: w.settledBy(m.settlement, r), off: slices.Repeat([]bool{true}, len(w.blocks)), unsound: make([]bool, len(w.blocks))}
+	for i, c := range w.chains {
+		b, abandoned := m.heads[i], c.surelyAbandoned || r.may && m.at < c.abandonedUntil
+		if abandoned || !b.holds(s.settled[i]) {
+			b = s.settled[i]
+		}
+		for ; b != nil; b = b.parent {
+			s.off[b.index] = r.may && m.at < b.undoneUntil
 		}
 	}
 	for changed := true; changed; {
 		changed = false
 		for _, b := range w.blocks {
-			lacking := settled[b] && b.parent != nil && !settled[b.parent]
-			for _, source := range b.sources {
-				lacking = lacking || settled[b] && !settled[source]
-			}
-			if lacking {
-				delete(settled, b)
-				changed = true
+			if !s.unsound[b.index] && (s.mustBeInvalid(b) || r.may && s.mayBeInvalid(b, m.at)) {
+				s.unsound[b.index], changed = true, true
 			}
 		}
 	}
-	return settled
+	return s
+}
+
+// lost reports whether a block cannot support a consumer. One of the consumer's own chain counts if it is on the consumer's branch.
+func (s standing) lost(source, consumer *block) bool {
+	if source.chain == consumer.chain {
+		return s.unsound[source.index] || !consumer.holds(source)
+	}
+	return s.fallen(source)
+}
+
+func (s standing) mustBeInvalid(b *block) bool {
+	if b.invalid || b.forged || b.parent != nil && s.unsound[b.parent.index] {
+		return true
+	}
+	return b.level < api.Finalized && slices.ContainsFunc(b.consumed, func(u *consumption) bool {
+		if u.bound != nil {
+			return s.lost(u.bound, b) // It falls even if the log reappears.
+		}
+		return !slices.ContainsFunc(u.carriers(), func(carrier *block) bool { return !s.lost(carrier, b) })
+	})
+}
+
+// mayBeInvalid covers a block that could have been matched against a fallen twin of its source, that was there
+// while its source was rolled back, that may be waiting for an abandoned chain, or that is bound by a false declaration.
+func (s standing) mayBeInvalid(b *block, at time.Duration) bool {
+	if b.level == api.Finalized {
+		return false
+	}
+	fellAfter := func(source *block, since time.Duration) bool {
+		return s.lost(source, b) || source.chain != b.chain && since < source.undoneUntil
+	}
+	for _, u := range b.consumed {
+		if u.bound != nil {
+			if fellAfter(u.bound, u.boundAt) {
+				return true
+			}
+			continue
+		}
+		for _, carrier := range u.carriers() {
+			if carrier.born <= at && fellAfter(carrier, b.born) && !slices.Contains(u.spared, carrier) {
+				return true
+			}
+		}
+		if at < u.source.chain.abandonedUntil && !b.matched && u.source.level < api.Finalized {
+			return true
+		}
+	}
+	return b.backdated || !b.matched && slices.ContainsFunc(b.declared, func(source *block) bool { return fellAfter(source, b.born) })
+}
+
+// readings returns a moment's standing by the notices alone, and then, if it differs, that with doubtful batches skipped.
+func (w *world) readings(m moment, r reading, doubtful []bool) []standing {
+	all := []standing{w.read(m, r)}
+	if r.skipped = doubtful; doubtful == nil {
+		r.skipped = all[0].unsound
+	}
+	if !slices.Equal(w.settledBy(m.settlement, r), all[0].settled) {
+		all = append(all, w.read(m, r))
+	}
+	return all
+}
+
+// reconsider follows each change of the chains, of settlement, or of what has been said.
+func (w *world) reconsider() {
+	m := moment{at: now(), settlement: w.settlement.head}
+	evident := m
+	for _, c := range w.chains {
+		m.heads, evident.heads = append(m.heads, c.head), append(evident.heads, c.evident)
+	}
+	if last := len(w.moments) - 1; last >= 0 && w.moments[last].at == m.at {
+		w.moments = w.moments[:last]
+	}
+	w.moments = append(w.moments, m)
+	may := w.readings(m, reading{may: true}, nil)
+	must := w.readings(evident, reading{}, may[0].unsound)
+	for _, c := range w.chains {
+		c.settled = must[0].settled[c.index]
+	}
+	for _, b := range w.blocks {
+		lasts(&b.doubtedUntil, may[0].fallen(b) || may[len(may)-1].fallen(b))
+		begins(&b.fallenSince, must[0].fallen(b) && must[len(must)-1].fallen(b))
+	}
+	w.reconsiderLevels(must, may[0].unsound)
+}
+
+func (w *world) reconsiderLevels(must []standing, doubtful []bool) {
+	finalized := w.settlement.head.at(w.settlement.finalized)
+	safe, final := w.supported(must[0].settled, must[0]), w.supported(w.settledBy(finalized, reading{}), must[0])
+	otherSafe, otherFinal := safe, final
+	if len(must) > 1 {
+		otherSafe, otherFinal = w.supported(must[1].settled, must[1]), w.supported(w.settledBy(finalized, reading{skipped: doubtful}), must[1])
+	}
+	for k, b := range w.blocks {
+		begins(&b.safeSince, safe[k])
+		begins(&b.finalSince, final[k])
+		lasts(&b.safeUntil, safe[k] || otherSafe[k])
+		b.mayBeFinal = b.mayBeFinal || final[k] || otherFinal[k]
+	}
+}
+
+// lasts keeps the time until which something was so.
+func lasts(until *time.Duration, so bool) {
+	if *until = min(*until, now()); so {
+		*until = never
+	}
+}
+
+// begins keeps the time since which something has been so.
+func begins(since *time.Duration, so bool) {
+	if *since = min(*since, now()); !so {
+		*since = never
+	}
+}
+
+// supported marks the sound blocks, up to some heads, that rest only on such blocks.
+func (w *world) supported(heads []*block, s standing) []bool {
+	in := make([]bool, len(w.blocks))
+	for _, b := range heads {
+		for ; b != nil; b = b.parent {
+			in[b.index] = !s.unsound[b.index]
+		}
+	}
+	lacking := func(u *consumption) bool {
+		return !slices.ContainsFunc(u.carriers(), func(carrier *block) bool { return in[carrier.index] })
+	}
+	for changed := true; changed; {
+		changed = false
+		for k, b := range w.blocks {
+			if in[k] && b.parent != nil && (!in[b.parent.index] || slices.ContainsFunc(b.consumed, lacking)) {
+				in[k], changed = false, true
+			}
+		}
+	}
+	return in
 }

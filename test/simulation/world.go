@@ -4,17 +4,16 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
-	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
 const (
 	ms = time.Millisecond
-	// Faults are drawn for stormLasts. The run then goes on until the cluster has recovered, and for runLasts at least.
-	stormLasts = 50 * time.Second
-	runLasts   = 60 * time.Second
+	// quietLasts is how long a run goes on at least, after its last fault.
+	quietLasts = 3 * time.Second
 	never      = time.Duration(1 << 62)
 )
 
@@ -28,10 +27,15 @@ type world struct {
 
 	truth
 	machines []*machine
-	voters   []config.Voter
-	weather  weather
-	storm    storm
-	judge    judge
+	// changing, unless nil, is the validator that an operator is making a voter, or removing.
+	changing     *machine
+	abandonAfter time.Duration
+	// voided has the blocks that an operator has asked to void.
+	voided  []*block
+	aim     aim
+	weather weather
+	storm   storm
+	judge   judge
 }
 
 // now is the true time.
@@ -39,11 +43,12 @@ func now() time.Duration { return sched.Elapsed() }
 
 func simulate(seed uint64, trace io.Writer) *result {
 	w := &world{seed: seed, random: sched.Begin(seed), trace: trace, result: newResult(), weather: calm}
+	w.takeAim()
 	w.foundChains()
 	w.foundCluster()
 	w.beginStorm()
 	w.every(60*ms, w.askSomething)
-	w.every(250*ms, w.judgeCascades)
+	w.readClocks()
 	sched.Run()
 	w.note("the end, after %d events", sched.Events())
 	if w.result.Seeds, w.result.Simulated = 1, now(); len(w.result.Violations) > 0 && trace != nil {
@@ -66,9 +71,11 @@ func (w *world) note(format string, args ...any) {
 func (w *world) count(what string) { w.result.Counts[what]++ }
 
 // violate ends the run, because a promise is broken.
-func (w *world) violate(promise, format string, args ...any) {
+func (w *world) violate(promise, rule, format string, args ...any) {
 	if !w.ended {
-		w.result.Violations[w.seed] = fmt.Sprintf("%s at %.4f: %s", promise, now().Seconds(), fmt.Sprintf(format, args...))
+		v := violation{Seed: w.seed, Promise: promise, Rule: rule, AtSeconds: now().Seconds(), Detail: fmt.Sprintf(format, args...)}
+		w.result.Violations = append(w.result.Violations, v)
+		w.note("%v", v)
 		w.end()
 	}
 }
@@ -92,3 +99,10 @@ func (w *world) between(least, most time.Duration) time.Duration {
 func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
 
 func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
+
+// few draws up to so many, in any order.
+func few[T any](w *world, from []T, count int) []T {
+	from = slices.Clone(from)
+	w.random.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
+	return from[:min(count, len(from))]
+}

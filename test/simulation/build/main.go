@@ -6,6 +6,7 @@
 //
 //   - goroutines, channels, timers, contexts and random numbers are those of package sched, and
 //   - the few functions that touch a socket or a file give way to those of the same name in _standins.
+//     A stand-in for F can still call the product's own, as originalF.
 package main
 
 import (
@@ -16,13 +17,29 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
-// packages are the folders under internal that a simulated validator runs, but for those that are passive already.
-var packages = []string{
-	"base/budget", "base/bulk", "base/hedge", "base/latest", "base/sleep", "cluster", "ethrpc", "ingest/digest", "ingest/watch",
-	"logindex", "peer", "raftlog", "raftlog/store", "validator", "validator/autohalt",
+// unscheduled are the folders under internal that keep their own goroutines and clocks, for a simulation runs
+// none of that code: the front door, the object store, and what only computes or reads a file.
+var unscheduled = []string{"rpc", "bucket", "config", "base/hashing", "base/crashpoint"}
+
+func scheduled(folder string) bool {
+	return !slices.ContainsFunc(unscheduled, func(u string) bool { return strings.HasPrefix(folder+"/", u+"/") })
+}
+
+// validatorFolders lists the folders under internal that a validator is made of.
+func validatorFolders() (folders []string, err error) {
+	list := exec.Command("go", "list", "-deps", module+"internal/validator")
+	list.Stderr = os.Stderr
+	output, err := list.Output()
+	for _, pkg := range strings.Fields(string(output)) {
+		if folder, ours := strings.CutPrefix(pkg, module+"internal/"); ours {
+			folders = append(folders, folder)
+		}
+	}
+	return folders, err
 }
 
 func main() {
@@ -39,7 +56,11 @@ func build(output, defects string) error {
 	if err != nil {
 		return err
 	}
-	for _, folder := range packages {
+	folders, err := validatorFolders()
+	if err != nil {
+		return err
+	}
+	for _, folder := range folders {
 		if err := rewritePackage(folder, files); err != nil {
 			return err
 		}
@@ -94,7 +115,7 @@ func rewritePackage(folder string, files map[string][]byte) error {
 				return err
 			}
 		}
-		if files[path], err = rewrite(source, replaced); err != nil {
+		if files[path], err = rewrite(source, replaced, scheduled(folder)); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}

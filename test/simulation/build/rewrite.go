@@ -11,41 +11,49 @@ import (
 	"strings"
 )
 
-const schedImport = `; import "github.com/meridian-network/belay/test/simulation/sched"`
+const (
+	module      = "github.com/meridian-network/belay/"
+	schedImport = `; import "` + module + `test/simulation/sched"`
+)
 
 // twins lists the names that package sched has twins of.
 var twins = map[string][]string{
-	"time":    {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker", "Timer", "Ticker"},
-	"context": {"WithCancel", "WithCancelCause", "WithTimeout", "WithDeadline", "WithTimeoutCause", "WithDeadlineCause", "Cause", "AfterFunc"},
-	"sync":    {"WaitGroup", "Cond"},
-	"rand":    {"N", "IntN", "Int64N", "Uint64N", "Uint32", "Uint64", "Float64", "Perm", "Shuffle", "Text", "Read"},
+	"time":     {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker", "Timer", "Ticker"},
+	"context":  {"WithCancel", "WithCancelCause", "WithTimeout", "WithDeadline", "WithTimeoutCause", "WithDeadlineCause", "Cause", "AfterFunc"},
+	"sync":     {"WaitGroup", "Cond", "Mutex", "RWMutex"},
+	"errgroup": {"Group", "WithContext"},
+	"rand":     {"N", "IntN", "Int64N", "Uint64N", "Uint32", "Uint64", "Float64", "Perm", "Shuffle", "Text", "Read"},
 }
 
 // twinNames has the twins that go by another name. One that sched still lacks fails the build.
-var twinNames = map[string]string{"time.Ticker": "Timer", "context.AfterFunc": "AfterContext"}
+var twinNames = map[string]string{"time.Ticker": "Timer", "context.AfterFunc": "AfterContext", "sync.RWMutex": "Mutex", "errgroup.WithContext": "GroupWithContext"}
 
 // stillUsed has a use of each of those packages, for a file that is left with none.
-var stillUsed = map[string]string{"time": "time.Second", "context": "context.TODO", "sync": "sync.OnceFunc", "rand": "rand.Int"}
+var stillUsed = map[string]string{
+	"time": "time.Second", "context": "context.TODO", "sync": "sync.OnceFunc", "rand": "rand.Int", "errgroup": "errgroup.WithContext",
+}
 
 // rewriter changes one file's text. Lines keep their numbers, so a stack trace points into the real source.
 type rewriter struct {
 	source []byte
 	// replaced has the declarations that a stand-in replaces.
 	replaced map[string]bool
-	uses     map[string]bool
-	err      error
+	// scheduled is unset if nothing else is to change.
+	scheduled bool
+	uses      map[string]bool
+	err       error
 }
 
 func parse(source []byte) (*ast.File, error) {
 	return parser.ParseFile(token.NewFileSet(), "", source, parser.SkipObjectResolution)
 }
 
-func rewrite(source []byte, replaced map[string]bool) ([]byte, error) {
+func rewrite(source []byte, replaced map[string]bool, scheduled bool) ([]byte, error) {
 	file, err := parse(source)
 	if err != nil {
 		return nil, err
 	}
-	r := &rewriter{source: source, replaced: replaced, uses: map[string]bool{"sched.Go": true}}
+	r := &rewriter{source: source, replaced: replaced, scheduled: scheduled, uses: map[string]bool{"sched.Go": true}}
 	text := r.between(file.FileStart, file.Name.End()) + schedImport + splice(r, file.Name.End(), file.FileEnd, file.Decls...)
 	for _, use := range slices.Sorted(maps.Keys(r.uses)) {
 		text += "\nvar _ = " + use
@@ -106,12 +114,28 @@ func (r *rewriter) twin(n ast.Node) string {
 	switch n := n.(type) {
 	case *ast.FuncDecl:
 		if r.replaced[nameOf(n)] {
-			return r.between(n.Pos(), n.Name.Pos()) + "_" + splice[ast.Node](r, n.Type.Params.Pos(), n.End(), n.Type.Params, n.Body)
+			return r.between(n.Pos(), n.Name.Pos()) + "original" + splice[ast.Node](r, n.Name.Pos(), n.End(), signatureAndBody(n)...)
 		}
 	case *ast.ValueSpec:
 		if r.replaced[n.Names[0].Name] {
 			return "_" + r.between(n.Names[0].End(), n.End())
 		}
+	}
+	if r.scheduled {
+		return r.scheduledTwin(n)
+	}
+	return ""
+}
+
+func signatureAndBody(f *ast.FuncDecl) []ast.Node {
+	if f.Type.Results == nil {
+		return []ast.Node{f.Type.Params, f.Body}
+	}
+	return []ast.Node{f.Type.Params, f.Type.Results, f.Body}
+}
+
+func (r *rewriter) scheduledTwin(n ast.Node) string {
+	switch n := n.(type) {
 	case *ast.SelectorExpr:
 		if pkg, ok := n.X.(*ast.Ident); ok && slices.Contains(twins[pkg.Name], n.Sel.Name) {
 			r.uses[stillUsed[pkg.Name]] = true

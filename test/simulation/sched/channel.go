@@ -105,6 +105,7 @@ func notify(channel unsafe.Pointer) {
 
 // Select is the select statement. It returns the index of the case taken, or -1 for the default.
 func Select(hasDefault bool, cases ...Case) int {
+	current.step()
 	first := 0
 	if len(cases) > 1 {
 		first = random.IntN(len(cases))
@@ -187,33 +188,4 @@ func ReceiveOpen[T any](c <-chan T) (value T, open bool) {
 func Close[T any](c chan<- T) {
 	close(c)
 	notify(*(*unsafe.Pointer)(unsafe.Pointer(&c)))
-}
-
-// WaitGroup is [sync.WaitGroup].
-type WaitGroup struct {
-	count int
-	done  chan struct{}
-}
-
-func (g *WaitGroup) Add(n int) {
-	if g.count += n; g.count == 0 && g.done != nil {
-		Close(g.done)
-		g.done = nil
-	}
-}
-
-func (g *WaitGroup) Done() { g.Add(-1) }
-
-func (g *WaitGroup) Go(f func()) {
-	g.Add(1)
-	Go(func() { defer g.Done(); f() })
-}
-
-func (g *WaitGroup) Wait() {
-	if g.count > 0 {
-		if g.done == nil {
-			g.done = make(chan struct{})
-		}
-		Receive(g.done)
-	}
 }

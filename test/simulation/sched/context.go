@@ -83,17 +83,21 @@ func WithCancelCause(parent context.Context) (context.Context, context.CancelCau
 }
 
 func WithTimeout(parent context.Context, d time.Duration) (context.Context, context.CancelFunc) {
-	c := derive(parent, nil)
-	if d <= 0 {
-		c.cancel(context.DeadlineExceeded, nil)
-	} else if c.err == nil {
-		c.timer = (&Timer{f: func() { c.cancel(context.DeadlineExceeded, nil) }}).start(d)
-	}
-	return c, c.stop
+	return WithTimeoutCause(parent, d, nil)
 }
 
 func WithDeadline(parent context.Context, at time.Time) (context.Context, context.CancelFunc) {
 	return WithTimeout(parent, Until(at))
+}
+
+func WithTimeoutCause(parent context.Context, d time.Duration, cause error) (context.Context, context.CancelFunc) {
+	c := derive(parent, nil)
+	if d <= 0 {
+		c.cancel(context.DeadlineExceeded, cause)
+	} else if c.err == nil {
+		c.timer = (&Timer{f: func() { c.cancel(context.DeadlineExceeded, cause) }}).start(d)
+	}
+	return c, c.stop
 }
 
 func Cause(ctx context.Context) error {

@@ -16,12 +16,34 @@ type Process struct {
 	Panicked func(report string)
 	// Lateness, unless zero, is the longest that a goroutine may have to wait for a processor.
 	Lateness time.Duration
+	// Ahead is how wrong its wall clock is from the start.
+	Ahead time.Duration
 
 	tasks       []*task
 	dead        bool
 	pausedUntil time.Duration
 	// stalled is how far its clock is behind.
 	stalled time.Duration
+	// steps counts its selects and its looks at the clock since stepsSince.
+	steps      int
+	stepsSince time.Duration
+}
+
+// Spins begins the report of a panic that ends a loop which neither makes progress nor waits.
+const Spins = "the process spins"
+
+// step panics once a process has done far more in a moment than it ever needs to. Work takes no simulated time, so it might never stop.
+func (p *Process) step() {
+	const moment, tooMany = 50 * time.Millisecond, 100_000
+	if p == nil || running == nil {
+		return
+	}
+	if p.steps++; elapsed > p.stepsSince+moment {
+		p.steps, p.stepsSince = 0, elapsed
+	} else if p.steps > tooMany {
+		p.steps = 0
+		panic(Spins)
+	}
 }
 
 // Host returns the running process's host.
@@ -75,6 +97,7 @@ func (p *Process) Kill() {
 // task is a goroutine.
 type task struct {
 	process *Process
+	id      uint64
 	do      func()
 	*coroutine
 	// cases are what it waits for, and chosen is the one that has happened.
@@ -88,24 +111,29 @@ func Go(f func()) { current.Go(f) }
 // Go starts a goroutine in the process.
 func (p *Process) Go(f func()) {
 	if !p.dead {
-		t := &task{process: p, do: f}
+		started++
+		t := &task{process: p, id: started, do: f}
 		p.tasks = append(p.tasks, t)
 		t.wake()
 	}
 }
 
+// wake keeps the ready tasks in the order of their start, so that a program may wake them in the order of a map.
 func (t *task) wake() {
-	if p := t.process; p.Lateness > 0 && random.IntN(4) == 0 {
-		p.After(N(p.Lateness), t.resume)
-	} else {
-		ready = append(ready, t)
+	k := len(ready)
+	for k > 0 && ready[k-1].id > t.id {
+		k--
 	}
+	ready = slices.Insert(ready, k, t)
 }
 
 func (t *task) run() {
-	if t.process.Paused() {
-		t.process.After(0, func() { ready = append(ready, t) })
-	} else {
+	switch p := t.process; {
+	case p.Paused():
+		p.After(0, t.wake)
+	case p.Lateness > 0 && random.IntN(4) == 0:
+		p.After(N(p.Lateness), t.resume)
+	default:
 		t.resume()
 	}
 }

@@ -8,6 +8,10 @@ func N[T ~int | ~int64 | ~uint64](n T) T { return T(random.Uint64N(uint64(n))) }
 
 func IntN(n int) int { return random.IntN(n) }
 
+func Int64N(n int64) int64 { return random.Int64N(n) }
+
+func Float64() float64 { return random.Float64() }
+
 func Uint32() uint32 { return random.Uint32() }
 
 func Uint64() uint64 { return random.Uint64() }

@@ -3,13 +3,14 @@
 // It has a twin of each thing that makes a Go program unrepeatable: go, select, channel operations,
 // timers, contexts and random numbers. The command in ../build rewrites the product's source to call the twins.
 //
-// A goroutine becomes a coroutine, which runs until it waits. So it must not wait while it holds a mutex.
+// A goroutine becomes a coroutine, which runs until it waits.
 // The twins take no scheduler as an argument, so a program can run only one simulation at a time.
 package sched
 
 import (
 	"container/heap"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -22,7 +23,9 @@ var (
 	events  eventQueue
 	// scheduled counts the events, and orders those of one time.
 	scheduled uint64
-	ready     []*task
+	// started counts the tasks.
+	started uint64
+	ready   []*task
 	// current is the process whose code is running, and running its task, unless that code is a callback.
 	current *Process
 	running *task
@@ -48,10 +51,10 @@ func Stop() { stopped = true }
 // Run lets time pass until [Stop] is called.
 func Run() {
 	for stopped = false; !stopped; {
-		if last := len(ready) - 1; last >= 0 {
+		if len(ready) > 0 {
 			k := random.IntN(len(ready))
 			next := ready[k]
-			ready[k], ready = ready[last], ready[:last]
+			ready = slices.Delete(ready, k, k+1)
 			next.run()
 			continue
 		}

@@ -6,8 +6,9 @@ import "time"
 
 // Now moves the clock on a little, so that two readings differ, and a loop that only watches the clock ends.
 func Now() time.Time {
+	current.step()
 	elapsed += 100 * time.Nanosecond
-	return Epoch.Add(elapsed - current.stalled)
+	return Epoch.Add(elapsed - current.stalled + current.Ahead)
 }
 
 func Since(t time.Time) time.Duration { return Now().Sub(t) }

@@ -62,6 +62,8 @@ type simulatedReceipts struct {
 }
 
 func (c *Chain) simulatedReceipts(ctx context.Context, header Header) (simulatedReceipts, error) {
+	ctx, cancel := sched.WithTimeout(ctx, receiptsTimeout)
+	defer cancel()
 	return fromAny(ctx, c, header.Number, minReceiptsPatience, func(ctx context.Context, n *Node, _ func(time.Duration)) (r simulatedReceipts, err error) {
 		if r.logs, r.batches, err = sched.Host[nodes]().AskReceipts(ctx, n.heads.url, header.Hash); errors.Is(err, ErrBadReply) {
 			err = errFalse

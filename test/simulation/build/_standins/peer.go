@@ -34,6 +34,10 @@ func (m *Mesh) Connect(map[string]string) {}
 
 func (m *Mesh) Refuse([]string) {}
 
+func (m *Mesh) Close() {}
+
+func (t *Transport) Serve(context.Context, net.Listener, http.Handler) error { return nil }
+
 // oneWay is a connection that carries a reply.
 type oneWay struct {
 	net.Conn

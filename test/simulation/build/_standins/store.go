@@ -26,4 +26,6 @@ func (f *Folder) Load() (*protocol.Log, error) {
 func (f *Folder) Write(w *protocol.Write) error      { return sched.Host[disk]().WriteDisk(w) }
 func (f *Folder) Prepare(*protocol.Checkpoint) error { return nil }
 func (f *Folder) Claim() error                       { return nil }
+func (f *Folder) Close() error                       { return nil }
+func (f *Folder) HasLog() bool                       { log, _ := f.Load(); return log != nil }
 func (f *Folder) LogBytes() int64                    { return 0 }

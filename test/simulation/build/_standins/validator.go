@@ -1,37 +1,46 @@
 package validator
 
 import (
-	"context"
-	"log/slog"
+	"fmt"
+	"net"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// clients take the place of the listeners, and call the validator's methods. diverge spoils its state, as a flipped bit would.
-type clients interface {
-	Serve(v *Validator, diverge func())
+func doorOptions(*config.Config) (rpc.Options, error) { return rpc.Options{}, nil }
+
+func listen(addresses ...string) ([]net.Listener, error) {
+	return make([]net.Listener, len(addresses)), nil
 }
 
-// Serve starts all that the real one does, but for the listeners, the console and the history of troubles.
-func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
-	v, err := open(cfg, logger)
+func closeAll([]net.Listener) {}
+
+// Diverge spoils the state, as a flipped bit would.
+func (v *Validator) Diverge() {
+	extra := safety.Encode(&safety.IssueKey{Name: "spoiled", Hash: common.Hash{1}})
+	v.replica.Apply([]raftlog.Entry{{Index: v.replica.Load().Index, Data: extra}})
+}
+
+// Foresee names the kind of a record, and says what it would do now. Faults are aimed by it, and nothing is judged by it.
+func (v *Validator) Foresee(data []byte) (kind string, makesNotice, movesSettlement bool) {
+	record, err := safety.Decode(data)
+	before := v.replica.Load().State
+	if err != nil || before.Network() == nil {
+		return "", false, false
+	}
+	if kind = fmt.Sprintf("%T", record); kind == "*safety.Dated" {
+		kind = fmt.Sprintf("%T", record.(*safety.Dated).Record)
+	}
+	after, err := before.Apply(record)
 	if err != nil {
-		return err
+		return kind, false, false
 	}
-	failed := make(chan error, 1)
-	for _, run := range []func(context.Context) error{v.replica.Follow, v.follow, v.haltWhenTripped} {
-		sched.Go(func() { sched.Send(failed, run(ctx)) })
-	}
-	sched.Go(func() { v.health.Run(ctx) })
-	sched.Go(func() { v.confirmer.Run(ctx) })
-	sched.Host[clients]().Serve(v, func() {
-		extra := safety.Encode(&safety.IssueKey{Name: "spoiled", Hash: common.Hash{1}})
-		v.replica.Apply([]raftlog.Entry{{Index: v.replica.Load().Index, Data: extra}})
-	})
-	return sched.Receive(failed)
+	oldHead, _, _ := before.SettlementHeads()
+	newHead, _, _ := after.SettlementHeads()
+	return kind, after.LatestNotice() > before.LatestNotice(), newHead != oldHead
 }

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// aim is what one seed aims at. Faults that come at random seldom fall between a reading and the record that is made of it.
+type aim struct {
+	// holds: records are held up, and the world changes meanwhile.
+	holds bool
+	// hides: nodes freeze just before their chain changes. suspends: a validator is suspended just after a faulty node's reply.
+	hides, suspends bool
+
+	// wanted says of each kind of record whether it is held even if it makes no notice.
+	wanted     map[string]bool
+	limbo      *limbo
+	quietUntil time.Duration
+}
+
+// limbo is a time in which records are held.
+type limbo struct {
+	// kind and of, unless zero, say whose records of what kind.
+	kind     string
+	of       *machine
+	held     int
+	released chan struct{}
+}
+
+func (w *world) takeAim() {
+	w.aim = aim{holds: w.oneIn(3), hides: w.oneIn(4), suspends: w.oneIn(4), wanted: map[string]bool{}}
+}
+
+// Append carries a record to the log, and may hold it as a slow log would. One that its proposer has given up on still gets there.
+func (m *machine) Append(ctx context.Context, record []byte, deliver func(context.Context, []byte) (uint64, error)) (index uint64, err error) {
+	if !m.aim.holds || m.storm.over || m.validator == nil || !sched.Alive() {
+		return deliver(ctx, record)
+	}
+	kind, makesNotice, movesSettlement := m.validator.Foresee(record)
+	if m.aim.limbo == nil && now() > m.aim.quietUntil && m.worthHolding(kind, makesNotice) {
+		m.beginLimbo(kind, movesSettlement)
+	}
+	l := m.aim.limbo
+	if l == nil || l.of != nil && l.of != m {
+		return deliver(ctx, record)
+	}
+	if l.kind != "" && l.kind != kind {
+		// What was held gets in just ahead of a record that was judged without it, and that cannot be taken back.
+		if makesNotice && m.oneIn(2) {
+			m.count("path: held records overtake one that makes a notice")
+			m.release(l)
+			sched.Sleep(20 * ms)
+		}
+		return deliver(ctx, record)
+	}
+	l.held++
+	done, wait := make(chan struct{}), time.Duration(min(l.held, 5)-1)*2*ms+m.between(0, 3*ms)
+	m.process.Go(func() {
+		sched.Receive(l.released)
+		sched.Sleep(wait)
+		late, cancel := sched.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		index, err = deliver(late, record)
+		sched.Close(done)
+	})
+	if sched.Select(false, sched.From(done), sched.From(ctx.Done())) == 1 {
+		return 0, ctx.Err()
+	}
+	return index, err
+}
+
+func (w *world) worthHolding(kind string, makesNotice bool) bool {
+	if _, drawn := w.aim.wanted[kind]; !drawn {
+		w.aim.wanted[kind] = w.oneIn(2)
+	}
+	return kind != "" && (makesNotice && w.oneIn(2) || w.aim.wanted[kind] && w.oneIn(4))
+}
+
+func (m *machine) beginLimbo(kind string, movesSettlement bool) {
+	w, l := m.world, &limbo{kind: pick(m.world, kind, kind, kind, ""), released: make(chan struct{})}
+	if w.aim.limbo = l; w.oneIn(6) {
+		l.of = m
+	}
+	d := w.troubling(pick(w, 3*time.Second, 12*time.Second), func() { w.release(l) })
+	w.note("records of kind %q are held for %v; only those of %s: %t", l.kind, d, m.name, l.of != nil)
+	w.count("fault: records are held")
+	contrary := pick(w, w.silentRollback, w.soundRival, w.reorganizeAndFollow, w.undoLastChange, w.undoLastChange)
+	if movesSettlement {
+		contrary = pick(w, w.reorganize, w.reorganizeAndFollow, w.reorganizeAndFollow)
+	}
+	w.during(w.between(0, time.Second), contrary)
+	for range w.random.IntN(3) {
+		w.during(w.between(0, d/2), func() bool { return w.begin(pick(w, chainFaults...)) })
+	}
+}
+
+// undoLastChange has a chain go back to the branch that it last left.
+func (w *world) undoLastChange() bool {
+	for _, c := range few(w, w.chains, len(w.chains)) {
+		if c.left != nil && w.returnTo(c.left) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) release(l *limbo) {
+	if w.aim.limbo == l {
+		w.note("the held records go on")
+		sched.Close(l.released)
+		w.aim.limbo, w.aim.quietUntil = nil, now()+w.between(0, 6*time.Second)
+	}
+}
+
+// beforeChange may freeze a source's nodes on the branch that it is about to leave, and restart the voters, who then forget since when.
+func (w *world) beforeChange(c *chain) {
+	if w.aim.hides && !w.storm.over && w.oneIn(2) && w.freeze(c, len(c.nodes)) {
+		if w.count("fault: nodes freeze just before a change"); w.oneIn(2) {
+			w.during(w.between(0, 3*time.Second), w.crashAll)
+		}
+	}
+}
+
+// afterReply may suspend a validator that has just been told something by a faulty node.
+func (m *machine) afterReply(n *node) {
+	if m.aim.suspends && (n.falseFinality || n.shows != nil) && m.oneIn(150) {
+		m.during(ms, func() bool { return m.pause(true) })
+	}
+}

@@ -1,0 +1,66 @@
+package main
+
+import "time"
+
+// Each allowance that the judge gives is here, once, with the words of docs/promises.md that give it.
+const (
+	// Cascade: "within 10 s of a source's rollback", and "no check that rests on the rollback is valid after 10 s".
+	cascadeWithin = 10 * time.Second
+	// Notices: the moment of which all of one is true "is at most 10 s before its first receipt, by the cascade's clock".
+	noticeWithin = 10 * time.Second
+	// Verdict: never valid "for an unposted log whose chain the validator has not heard from for 1 s".
+	heardWithin = time.Second
+	// Nodes: a node is "frozen once its head has not changed for four configured block times".
+	frozenAfterBlocks = 4
+	// Nodes: those "that lie in turn count together only if their lies are under 1 s apart".
+	liesApart = time.Second
+	// Nodes: a sequencer's node that "stays for 8 s, without rising, below a head that it had shown" shows a rollback.
+	dipLasts = 8 * time.Second
+	// Recovery: "within 20 s of the last fault's end, every validator agrees with the truth at every level".
+	recoveryWithin = 20 * time.Second
+)
+
+// These are no allowances of the promises, but say when the judge looks.
+const (
+	// tick is how often it reads its clocks.
+	tick = 100 * ms
+	// freshWithin is how far a recovered validator may trail heads that never stop moving.
+	freshWithin = 2 * time.Second
+	// divergenceShownWithin leaves time for some heartbeats.
+	divergenceShownWithin = 500 * ms
+	// releasedWithin is how long a held check may go on being held once its answer is definite.
+	releasedWithin = time.Second
+)
+
+// trail is how far what is said at some time, or later, may be behind the truth. Nodes: "an answer or
+// a notice may trail the truth by the lag of agree healthy nodes or, lacking those, of any that are heard".
+func (c *chain) trail(since time.Duration) time.Duration {
+	if since < c.unhealthyUntil {
+		return c.lag + c.frozenAfter()
+	}
+	return c.lag
+}
+
+func (c *chain) frozenAfter() time.Duration { return frozenAfterBlocks * c.blockTime }
+
+// validAfterRollback is how long a check may stay valid that rests on a rollback of some time, which a source's nodes may have hidden.
+// Nodes: "frozen nodes keep no check valid for more than 10 s after a rollback, or four block times and 2 s if that is longer".
+func (c *chain) validAfterRollback(at time.Duration) time.Duration {
+	if at < c.unhealthyUntil {
+		return max(cascadeWithin, c.frozenAfter()+2*time.Second)
+	}
+	return cascadeWithin
+}
+
+// waitToCallAbsent lengthens a cascade's clock. Nodes: "calling a log absent from an unposted
+// block waits for its source's next block; if that block time is over 4 s, the clock is longer by it".
+func (c *chain) waitToCallAbsent() time.Duration {
+	if c.blockTime > 4*time.Second {
+		return c.blockTime
+	}
+	return 0
+}
+
+// waitToSendBack does too. Nodes: "where a chain's nodes have left a posted block, sending it back, or
+// refuting a message by that block, waits for settlement's next block, and so does that clock".
+func (w *world) waitToSendBack() time.Duration { return w.settlement.blockTime }

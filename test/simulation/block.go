@@ -1,0 +1,182 @@
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// block is one of a chain or of settlement. Its first log is a plain one, and each of the others consumes a message.
+type block struct {
+	ethrpc.Header
+	chain    *chain
+	parent   *block
+	children []*block
+	// index is its place among the truth's blocks.
+	index int
+	born  time.Duration
+
+	logs     ethrpc.Logs
+	consumed []*consumption
+	// twins, unless nil, has all the blocks with the same first log at the same place.
+	twins *[]*block
+	// declared has the blocks that its sequencer said it consumes from, but that it does not.
+	declared []*block
+	// batches are those of a settlement block.
+	batches [][]*block
+
+	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
+	madeUp, forged bool
+	// misplaced: it is no block, but a place in a batch, with the hash of a block that belongs elsewhere.
+	misplaced bool
+	// backdated: its timestamp is below its parent's, or it is built on such a block.
+	backdated bool
+	// unserved: no node serves it unless it is on the node's branch.
+	unserved bool
+	// everPublished and everPosted stay set whatever follows.
+	everPublished, everPosted bool
+	// disownedAt is when its chain last gave what counts as proof that it had dropped it, true or not.
+	disownedAt time.Duration
+
+	history
+	said
+}
+
+// consumption is one message that a block consumes.
+type consumption struct {
+	// source is the block that the sequencer drew on, and log the index of the log there.
+	source *block
+	log    int
+	// spared has those of the source's twins that a notice had undone by then.
+	spared []*block
+	// bound, unless nil, is the block against which Belay has been seen to match it, at boundAt.
+	bound   *block
+	boundAt time.Duration
+}
+
+func (b *block) String() string { return fmt.Sprintf("%s/%d:%x", b.chain.name, b.Number, b.Hash[:2]) }
+
+// at returns the block's ancestor with a number, or the block itself if it is no higher.
+func (b *block) at(number uint64) *block {
+	for b.Number > number {
+		b = b.parent
+	}
+	return b
+}
+
+func (b *block) below(depth int) *block { return b.at(b.Number - min(b.Number, uint64(depth))) }
+
+func (b *block) holds(other *block) bool { return b.at(other.Number) == other }
+
+// fork returns the highest block that two branches share.
+func (b *block) fork(other *block) *block {
+	for b, other = b.at(other.Number), other.at(b.Number); b != other; {
+		b, other = b.parent, other.parent
+	}
+	return b
+}
+
+// above returns the blocks from the one after base up to b.
+func (b *block) above(base *block) []*block {
+	blocks := make([]*block, b.Number-base.Number)
+	for ; b != base; b = b.parent {
+		blocks[b.Number-base.Number-1] = b
+	}
+	return blocks
+}
+
+// carriers returns the blocks that have one of the block's logs.
+func (b *block) carriers(log int) []*block {
+	if log == 0 && b.twins != nil {
+		return *b.twins
+	}
+	return []*block{b}
+}
+
+func (u *consumption) carriers() []*block { return u.source.carriers(u.log) }
+
+func (b *block) claim(log int) message.Claim {
+	at := message.Position{ChainID: b.chain.id, BlockNumber: b.Number, Timestamp: b.Time, LogIndex: uint32(log)}
+	return message.Claim{Position: at, Checksum: at.Checksum(b.logs.Hashes[log])}
+}
+
+// newBlock makes a block with one log. Its timestamp follows from its number, so the blocks of a quick chain share theirs.
+func (w *world) newBlock(c *chain, parent *block) *block {
+	b := &block{chain: c, parent: parent, born: now(), history: newHistory}
+	if b.Hash = w.newHash(); parent != nil {
+		b.Number, b.Parent = parent.Number+1, parent.Hash
+		b.madeUp, b.forged, b.backdated = parent.madeUp, parent.forged, parent.backdated
+		parent.children = append(parent.children, b)
+	}
+	b.Time = uint64(sched.Epoch.Add(time.Duration(b.Number) * c.blockTime).Unix())
+	b.logs.Hashes = []common.Hash{w.newHash()}
+	if w.byHash[b.Hash], w.byName[b.Block()] = b, b; c != w.settlement {
+		b.index, w.blocks = len(w.blocks), append(w.blocks, b)
+	}
+	return b
+}
+
+// misplace returns the place after a parent in a batch, filled with another block's hash.
+func (w *world) misplace(parent, other *block) *block {
+	b := w.newBlock(parent.chain, parent)
+	b.Hash, b.misplaced = other.Hash, true
+	w.byName[b.Block()] = b
+	return b
+}
+
+// named returns the block that Belay names, or ends the run if there never was one.
+func (w *world) named(name api.Block) *block {
+	b := w.byName[name]
+	if b == nil {
+		w.violate("containment", "a block is named that never was", "%v", name)
+		return w.chains[0].anchor
+	}
+	return b
+}
+
+func (w *world) newHash() (hash common.Hash) {
+	binary.BigEndian.PutUint64(hash[:], w.random.Uint64())
+	return hash
+}
+
+// emitAgain gives a new block the first log of the one that it replaces.
+func (b *block) emitAgain(old *block) {
+	if old.twins == nil {
+		old.twins = &[]*block{old}
+	}
+	*old.twins = append(*old.twins, b)
+	b.twins, b.logs.Hashes[0] = old.twins, old.logs.Hashes[0]
+}
+
+func (w *world) consumeFrom(b, source *block, log int) {
+	u := &consumption{source: source, log: log}
+	u.spared = slices.DeleteFunc(slices.Clone(u.carriers()), func(twin *block) bool { return twin == source || !twin.undone() })
+	b.consumed, b.forged = append(b.consumed, u), b.forged || source.forged && len(u.carriers()) == 1
+	b.logs.Consumed = append(b.logs.Consumed, ethrpc.Consumed{LogIndex: uint32(len(b.logs.Hashes)), Claim: source.claim(log)})
+	b.logs.Hashes = append(b.logs.Hashes, w.newHash())
+}
+
+// forge has a new block consume a log that a real block lacks, and returns the claim.
+func (w *world) forge(b, source *block) *message.Claim {
+	w.note("%v forges a message from %v", b, source)
+	w.consumeFrom(b, source, 0)
+	claim := &b.logs.Consumed[len(b.logs.Consumed)-1].Claim
+	claim.Checksum[31]++
+	b.forged = true
+	return claim
+}
+
+func (b *block) sources() (sources []*block) {
+	for _, u := range b.consumed {
+		sources = append(sources, u.source)
+	}
+	return sources
+}

@@ -1,0 +1,16 @@
+package raftlog
+
+import (
+	"context"
+
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// courier may hold a record on its way to the log.
+type courier interface {
+	Append(ctx context.Context, record []byte, deliver func(context.Context, []byte) (uint64, error)) (uint64, error)
+}
+
+func (l *Log) Append(ctx context.Context, data []byte) (uint64, error) {
+	return sched.Host[courier]().Append(ctx, data, l.originalAppend)
+}

@@ -1,0 +1,169 @@
+package main
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// postInstead has a chain's next batch be what a fault makes, if the storm is still on and the chain is running.
+func (w *world) postInstead(c *chain, batch func() []*block) bool {
+	c.nextBatch = func() []*block {
+		if w.storm.over || now() < c.pausedUntil {
+			return nil
+		}
+		return batch()
+	}
+	return true
+}
+
+// stayAstray keeps a chain on its own branch for a while, whatever is settled.
+func (w *world) stayAstray(c *chain) {
+	d := w.duration(pick(w, 100*ms, 6*time.Second, 20*time.Second))
+	c.astrayUntil = max(c.astrayUntil, now()+d)
+	sched.At(d, func() { w.build(c) })
+}
+
+// postRival has a chain's next batch hold another block than it has published. It moves to it a while later, if that still counts.
+func (w *world) postRival(c *chain, fill func(rival *block)) bool {
+	return w.postInstead(c, func() []*block {
+		if !c.steady() {
+			return nil
+		}
+		rival := w.newBlock(c, c.settled)
+		w.note("%s posts %v in place of %v", c.name, rival, c.head.at(rival.Number))
+		fill(rival)
+		w.beforeChange(c)
+		w.stayAstray(c)
+		return []*block{rival}
+	})
+}
+
+func (w *world) soundRival() bool { return w.postRival(pick(w, w.chains...), func(*block) {}) }
+
+func (w *world) invalidRival() bool {
+	return w.postRival(pick(w, w.chains...), func(rival *block) { w.forge(rival, w.sourceFor(rival)) })
+}
+
+// unservedRival posts a block that no node serves until the chain moves to it.
+func (w *world) unservedRival() bool {
+	return w.postRival(pick(w, w.chains...), func(rival *block) { rival.unserved = true })
+}
+
+// twoRivals has two chains post rivals at once. Each consumes from the block that the other displaces, or names a log that the other lacks.
+func (w *world) twoRivals() bool {
+	one, other, forges := w.chains[0], w.chains[1], w.oneIn(2)
+	var first *block
+	w.postRival(one, func(rival *block) { first = rival })
+	return w.postRival(other, func(second *block) {
+		if first == nil || first.born != now() {
+			return
+		}
+		for _, pair := range [][2]*block{{first, second}, {second, first}} {
+			b, source := pair[0], pair[1]
+			if displaced := source.chain.head.at(source.Number); source.Time > b.Time || displaced.backdated {
+				continue
+			} else if forges {
+				w.forge(b, source)
+			} else {
+				w.consumeFrom(b, displaced, 0)
+			}
+		}
+	})
+}
+
+// postAgain posts a second block for a height that is settled. It waits behind the first, and counts only if that proves invalid.
+func (w *world) postAgain() bool {
+	c := pick(w, w.chains...)
+	return w.postInstead(c, func() []*block {
+		if c.settled == c.anchor {
+			return nil
+		}
+		second := w.newBlock(c, c.settled.below(1+w.random.IntN(2)))
+		w.note("%s posts %v behind %v", c.name, second, c.settled.at(second.Number))
+		return []*block{second}
+	})
+}
+
+// postMisplaced posts a batch that is off by one, or has old hashes at new heights.
+func (w *world) postMisplaced() bool {
+	c := pick(w, w.chains...)
+	return w.postInstead(c, func() (batch []*block) {
+		blocks := c.batch(0)
+		if len(blocks) < 2 || w.oneIn(2) {
+			blocks = c.settled.above(c.settled.below(pick(w, 2, 30)))
+		}
+		for k, parent := 1, c.settled; k < len(blocks); k++ {
+			parent = w.misplace(parent, blocks[k])
+			batch = append(batch, parent)
+		}
+		w.note("%s posts %d hashes at the wrong heights", c.name, len(batch))
+		return batch
+	})
+}
+
+// rewindUnderBatch has a chain drop blocks whose batch is on its way, or has just landed. It may announce that.
+func (w *world) rewindUnderBatch() bool {
+	c, s := pick(w, w.chains...), w.settlement
+	return w.during(max(0, s.untilNextBlock()-w.between(0, 200*ms)), func() bool {
+		batch := c.batch(0)
+		if !c.steady() || len(batch) == 0 {
+			return false
+		}
+		c.nextBatch = func() []*block { return batch }
+		return w.during(w.between(0, 400*ms), func() bool {
+			first, last := pick(w, batch...), c.head
+			if now() < c.pausedUntil || !last.holds(first) {
+				return false
+			}
+			w.note("%s drops %v, whose batch it has sent", c.name, first)
+			w.stayAstray(c)
+			if w.rewind(c, first.parent); w.oneIn(2) {
+				w.announce(first, last)
+			}
+			return true
+		})
+	})
+}
+
+func (w *world) withholdBatches() bool {
+	c, d := pick(w, w.chains...), w.duration(30*time.Second)
+	c.withholdsUntil = max(c.withholdsUntil, now()+d)
+	w.note("%s posts nothing for %v", c.name, d)
+	return true
+}
+
+// reorganize replaces settlement's newest blocks. The new ones have no batches, or the last has the same ones again.
+func (w *world) reorganize() bool {
+	s := w.settlement
+	to := s.head.at(max(s.finalized, s.head.below(pick(w, 1, 1, 2, 3, 20)).Number))
+	if now() < s.pausedUntil || to == s.head {
+		return false
+	}
+	w.note("settlement reorganizes from %v to %v", s.head, to)
+	w.beforeChange(s)
+	b, again := to, w.oneIn(6)
+	var batches [][]*block
+	for _, old := range s.head.above(to) {
+		b, batches = w.newBlock(s, b), append(batches, old.batches...)
+	}
+	if again {
+		b.batches = batches
+	}
+	w.publish(b)
+	return true
+}
+
+// reorganizeAndFollow has a chain drop the blocks that settlement has dropped, a moment later.
+func (w *world) reorganizeAndFollow() bool {
+	c := pick(w, w.chains...)
+	if was := c.settled; !w.reorganize() || c.settled == was {
+		return false
+	}
+	return w.during(10*ms, func() bool {
+		if c.steady() {
+			w.rewind(c, c.settled)
+		}
+		return true
+	})
+}

@@ -1,0 +1,212 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// clocks says, for each tick so far, what was surely so throughout it.
+type clocks struct {
+	// running: the cascade's clock ran for every chain. settlementReached: a validator with a quorum could reach settlement.
+	running, settlementReached []bool
+}
+
+// readClocks is called at each tick.
+func (w *world) readClocks() {
+	sched.At(tick, w.readClocks)
+	for _, c := range w.all() {
+		c.sampleNodes()
+		for _, m := range w.machines {
+			if !m.surelyReaches(c) {
+				m.unreachedUntil[c] = now() + tick
+			}
+		}
+	}
+	w.judge.running = append(w.judge.running, w.reachedSince(w.all()) < now())
+	w.judge.settlementReached = append(w.judge.settlementReached, w.reachedSince([]*chain{w.settlement}) < now())
+	w.noteReturns()
+	w.countSilence()
+	for _, c := range w.chains {
+		w.judgeCascade(c)
+	}
+}
+
+// surelyReaches reports whether the validator has a quorum, and agree of a chain's nodes are healthy for it.
+func (m *machine) surelyReaches(c *chain) bool {
+	if now() < m.storm.clusterTroubledUntil || m.process == nil || m.divergedAt > 0 || m.changing != nil || !c.followed {
+		return false
+	}
+	// A dip's 10 s run even if no other node is healthy, and an abandon goes on with none.
+	dips := c.rewound && c.evident == c.head
+	return c.surelyAbandoned || !m.cutFrom[c] && now() >= c.unhealthyUntil && (dips || now() >= c.stoppedUntil)
+}
+
+// reachedSince returns since when some validator has surely reached all of some chains.
+func (w *world) reachedSince(chains []*chain) time.Duration {
+	since := never
+	for _, m := range w.machines {
+		var latest time.Duration
+		for _, c := range chains {
+			latest = max(latest, m.unreachedUntil[c])
+		}
+		since = min(since, latest)
+	}
+	return since
+}
+
+// earliestMoment returns the time since which the cascade's clock has surely run for as long as a notice may be old.
+func (w *world) earliestMoment() time.Duration {
+	k := len(w.judge.running)
+	for left := noticeWithin + tick; k > 0 && left > 0; {
+		if k--; w.judge.running[k] {
+			left -= tick
+		}
+	}
+	return time.Duration(k) * tick
+}
+
+// settlementSeenUpTo returns a time such that Belay, at another, could see all that settlement then had.
+func (w *world) settlementSeenUpTo(at time.Duration) time.Duration {
+	k := min(int(at/tick), len(w.judge.settlementReached)-1)
+	for ; k > 0 && !w.judge.settlementReached[k]; k-- {
+		at = time.Duration(k-1) * tick
+	}
+	return at - w.settlement.lag
+}
+
+// judgeCascade holds that a chain is told of its doomed blocks in time. It counts only an unbroken stretch in which the clock surely runs.
+func (w *world) judgeCascade(c *chain) {
+	var doomed *block
+	for b := c.head; b.fallen(); b = b.parent {
+		if doomed = b; b.told || b.backdated {
+			return
+		}
+	}
+	if doomed == nil || c.abandonedUntil == never || now() < doomed.fallenSince+cascadeWithin {
+		return
+	}
+	concern := w.concernedIn(doomed)
+	began := max(doomed.fallenSince, concern.from, w.reachedSince(concern.chains), c.abandonedUntil)
+	if now() > began+cascadeWithin+concern.longer {
+		w.violate("cascade", "a chain is not told of a doomed block", "%v, doomed since %.4f, on a clock that has run since %.4f", doomed, doomed.fallenSince.Seconds(), began.Seconds())
+	}
+}
+
+// concern is what it takes to report that a block has fallen.
+type concern struct {
+	// chains must be reached.
+	chains []*chain
+	// from is when the clock starts at the earliest, and longer is by how much it is longer.
+	from, longer time.Duration
+}
+
+func (w *world) concernedIn(doomed *block) concern {
+	k := concern{chains: []*chain{w.settlement}}
+	var absent, sendBack time.Duration
+	needs := func(c *chain) {
+		if !slices.Contains(k.chains, c) {
+			k.chains = append(k.chains, c)
+		}
+		if c.leftPostedUntil >= doomed.fallenSince {
+			sendBack = w.waitToSendBack()
+		}
+	}
+	seen := map[*block]bool{}
+	for todo := []*block{doomed}; len(todo) > 0; todo = todo[1:] {
+		b := todo[0]
+		if seen[b] || !b.fallen() {
+			continue
+		}
+		seen[b], todo = true, append(todo, b.parent)
+		needs(b.chain)
+		for _, u := range b.consumed {
+			if c := u.source.chain; b.forged || u.source.fallen() {
+				todo = append(todo, u.carriers()...)
+				if needs(c); !b.matched && !c.surelyAbandoned {
+					// The log may have to be called absent, from a block that can be read.
+					absent, k.from = max(absent, c.waitToCallAbsent()), max(k.from, c.unreadableUntil, c.lateUntil)
+				}
+			}
+		}
+		if b.everPosted && !b.matched {
+			k.from = max(k.from, b.chain.unreadableUntil)
+		}
+	}
+	k.longer = absent + sendBack
+	return k
+}
+
+// silence is what the judge knows of a chain that may be abandoned.
+type silence struct {
+	// dark: all of its nodes are down. forced: an operator has asked for a forced abandon, and it has not been readmitted.
+	dark, forced bool
+	darkSince    time.Duration
+	// unheardAt is the last time at which no voter may have heard it, though settlement was heard.
+	unheardAt time.Duration
+	// silentFor is for how long that has been so, and longestSilence the most since the last abandon.
+	silentFor, longestSilence time.Duration
+	// askedToAbandon is set once an operator has.
+	askedToAbandon bool
+	// abandonedUntil is never from the notice until it is said to have returned. surelyAbandoned: it cannot have.
+	abandonedUntil  time.Duration
+	surelyAbandoned bool
+}
+
+// hears reports whether a running validator could hear a source.
+func (m *machine) hears(c *chain) bool {
+	return !m.cutFrom[c] && c.agreeAre(func(n *node) bool { return !n.down && (c.unsteady || now() < n.movedAt+c.frozenAfter()) })
+}
+
+// countSilence counts the time in which a voter was running and heard settlement, while none may have heard a chain.
+func (w *world) countSilence() {
+	running := slices.DeleteFunc(w.voters(), func(m *machine) bool { return m.process == nil || m.process.Paused() })
+	for _, m := range running {
+		if m.hears(w.settlement) {
+			m.heardSettlementAt = now()
+		}
+	}
+	for _, c := range w.chains {
+		deaf := func(m *machine) bool { return !m.hears(c) || now() < m.startedAt+c.blockTime || w.weather.lost > 0 }
+		witness := func(m *machine) bool { return deaf(m) && now() <= m.heardSettlementAt+heardWithin }
+		// A voter that the others cannot ask has no say.
+		if now() >= w.storm.clusterTroubledUntil && slices.ContainsFunc(running, func(m *machine) bool { return !deaf(m) }) {
+			c.silentFor = 0
+		} else if slices.ContainsFunc(running, witness) {
+			c.unheardAt, c.silentFor = now(), c.silentFor+tick
+			c.longestSilence = max(c.longestSilence, c.silentFor)
+		}
+	}
+}
+
+// judgeAbandon holds that a chain is abandoned only if it was silent, or by force.
+func (w *world) judgeAbandon(c *chain) {
+	switch after := w.abandonAfter; {
+	case c.forced || c.abandonedUntil > w.earliestMoment():
+	case c.unheardAt == 0 || c.unheardAt < w.earliestMoment():
+		w.violate("nodes", "a chain is abandoned that was not silent", "%s", c.name)
+	case !c.askedToAbandon && (after == 0 || c.longestSilence+heardWithin+tick < after):
+		w.violate("nodes", "a chain is abandoned before abandon_after", "%s had been silent for %v of %v", c.name, c.longestSilence, after)
+	}
+	c.abandonedUntil, c.surelyAbandoned, c.longestSilence = never, c.dark && c.darkSince < c.unheardAt, c.silentFor
+}
+
+// noteAbandoned takes a validator's word that a chain has returned.
+func (w *world) noteAbandoned(c *chain, reported api.ChainStatus, known knowledge) {
+	if c.abandonedUntil == never && !reported.Abandoned && known.notices == uint64(len(w.judge.notices)) {
+		w.note("%s is no longer abandoned", c.name)
+		w.count("path: an abandoned chain returns")
+		c.abandonedUntil, c.surelyAbandoned = now(), false
+		w.reconsider()
+	}
+}
+
+// judgeVoid holds that a block is voided only if an operator asked for that.
+func (w *world) judgeVoid(b *block) {
+	if !slices.Contains(w.voided, b) {
+		w.violate("containment", "a block is voided that no operator named", "%v", b)
+	}
+	b.invalid = true
+}

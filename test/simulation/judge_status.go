@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// readStatus asks for the status, and holds its heads to the same promises as a check.
+func (m *machine) readStatus() (api.Status, error) {
+	known := m.judge.knowledge()
+	before := make([]said, len(m.blocks))
+	for k, b := range m.blocks {
+		before[k] = b.said
+	}
+	status, err := m.validator.Status(context.Background())
+	if err != nil {
+		return status, err
+	}
+	if m.judgeAnyAnswer(known.sent); uint64(status.Notice) < known.notices {
+		m.violate("order", "an answer names an older notice than had been received", "%s's status has notice %d", m.name, status.Notice)
+	}
+	before = append(before, make([]said, len(m.blocks)-len(before))...)
+	for _, reported := range status.Chains {
+		c := m.chainWith(reported.ChainID)
+		for level := api.LocalUnsafe; level <= api.Finalized; level++ {
+			if head := reported.Heads.At(level); head != nil {
+				m.judgeHead(m.named(*head), level, uint64(status.Notice), known, before)
+			}
+		}
+		if uint64(status.Notice) == uint64(len(m.judge.notices)) {
+			m.judgeOwed(reported.Rebuild)
+			m.noteAbandoned(c, reported, known)
+		}
+	}
+	return status, nil
+}
+
+func (m *machine) judgeHead(b *block, level api.Level, asOf uint64, known knowledge, before []said) {
+	stalls := m.stalls
+	hadLevel := func(child *block) bool {
+		if child.index >= len(before) {
+			return false
+		}
+		was := before[child.index]
+		return was.level >= level && (was.levelAt == asOf || was.level == api.Finalized)
+	}
+	what := func() string {
+		return fmt.Sprintf("%s, asked at %.4f, gives %v as a %v head, as of notice %d", m.name, known.sent.Seconds(), b, level, asOf)
+	}
+	if slices.ContainsFunc(b.children, hadLevel) {
+		m.violate("order", "a head falls with no notice", "%s", what())
+	}
+	m.holdAgainst(func() *breach { return m.wrongLevel(b, level, before[b.index], known.sent, stalls) }, asOf > uint64(len(m.judge.notices)), what)
+	m.noteLevel(b, level, asOf, known.sent)
+}
+
+// judgeOwed passes on a rebuild that a chain owes, as its sequencer would learn of it from belay_gate.
+func (w *world) judgeOwed(owed *api.Rebuild) {
+	if owed == nil {
+		return
+	}
+	first := w.named(owed.FirstReplaced)
+	switch c := first.chain; {
+	case !first.told && first.undoneUntil == 0 && first.doubtedUntil < w.earliestMoment():
+		w.violate("containment", "a chain is told to drop a canonical and sound block", "%v, by the status", first)
+	case c.head.holds(first) && !slices.Contains(c.drop, first):
+		if c.settled.holds(first) && first.doubted() && !first.undone() {
+			first.invalid = true // Belay has skipped its batch.
+			w.reconsider()
+		}
+		w.tell(first)
+	}
+}
