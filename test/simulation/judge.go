@@ -27,6 +27,7 @@ type said struct {
 	invalid, told bool
 	// undoneUntil is never from the notice that replaces it until it returns. That notice was true no earlier than undoneFrom.
 	undoneFrom, undoneUntil time.Duration
+	undoneBy                uint64
 	// shownUntil is when enough nodes to agree last had it as their head, or held it.
 	shownUntil time.Duration
 	// matched: it has been reported cross-unsafe since it last joined its branch.

@@ -91,7 +91,7 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 		}
 		f.first.invalid = f.first.invalid || f.invalid || !s.off[f.first.index]
 		for _, b := range f.last.above(f.first.parent) {
-			b.undo(earliest - w.settlement.trail(earliest))
+			b.undo(uint64(notice.Number), earliest-w.settlement.trail(earliest))
 			b.invalid = b.invalid || f.first.invalid
 		}
 		if w.askAll(f.first); f.on != nil {
@@ -101,8 +101,8 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 	w.reconsider()
 }
 
-func (b *block) undo(from time.Duration) {
-	b.undoneFrom, b.undoneUntil, b.matched, b.chain.everUndone = from, never, false, true
+func (b *block) undo(notice uint64, from time.Duration) {
+	b.undoneBy, b.undoneFrom, b.undoneUntil, b.matched, b.chain.everUndone = notice, from, never, false, true
 	for _, u := range b.consumed {
 		u.bound = nil
 	}
@@ -183,7 +183,7 @@ func (w *world) noteReturns() {
 			for b := shown; b != nil && b.level < api.Finalized; b = b.parent {
 				b.shownUntil = now()
 			}
-			if !shown.undone() && !shown.fallen() && c.abandonedUntil != never {
+			if !shown.undone() && c.abandonedUntil != never {
 				tips = append(tips, shown)
 			}
 		}
@@ -206,7 +206,7 @@ func (w *world) noteReturns() {
 func (w *world) mayHaveReturned(b *block) bool {
 	var newOnTop func(*block) bool
 	newOnTop = func(child *block) bool {
-		return child.shownUntil >= b.undoneFrom && !(child.undone() && child.undoneFrom == b.undoneFrom) || slices.ContainsFunc(child.children, newOnTop)
+		return child.shownUntil >= b.undoneFrom && child.undoneBy != b.undoneBy || slices.ContainsFunc(child.children, newOnTop)
 	}
 	if !b.undone() || slices.ContainsFunc(b.children, newOnTop) {
 		return true
