@@ -147,7 +147,8 @@ func (c *chain) sampleNodes() {
 }
 
 func (n *node) serves(b *block) bool {
-	return n.shown().holds(b) || !(b.madeUp || b.unserved || n.shows != nil || now() < b.born+n.lag || n.forgets && b.everPublished)
+	lacks := b.madeUp || b.unserved || n.shows != nil || now() < b.born+n.lag || n.forgets && b.everPublished
+	return !lacks || n.shown().holds(b)
 }
 
 // find returns the block with a tag, a number or a hash, or nil.

@@ -58,6 +58,8 @@ func (m *machine) compareWithTruth() *lack {
 			m.violate("recovery", "Belay halts by itself", "%s", halt.Reason)
 		}
 		m.resume(uint64(halt.Number)) // Nobody learned its number, or its resume is under way.
+	}
+	if len(status.Halts) > 0 {
 		return &lack{"a halt stays", ""}
 	}
 	m.followAdvice(status)
