@@ -186,7 +186,7 @@ type History struct {
 	Since hexutil.Uint64 `json:"since"`
 	// Share is the part of the expiry window that lies after it, from 0 to 1.
 	Share float64 `json:"share"`
-	// ArchiveProblem is empty unless the chain's archive is not being kept up. It never names the store.
+	// ArchiveProblem says which step of keeping up the chain's archive failed, or is empty. It never names the store.
 	ArchiveProblem string `json:"archiveProblem,omitempty"`
 }
 

@@ -67,7 +67,7 @@ func (f *Filler) keepArchive(c *chainFiller) {
 func (w *archiver) round() (busy bool, err error) {
 	listed, err := w.list()
 	if err != nil {
-		return false, fmt.Errorf("listing the bucket: %w", err)
+		return false, stepError{"listing the bucket", err}
 	}
 	w.chain.shelf.relist(listed, w.floor)
 	failure := errors.Join(w.audit(), w.expire(listed))
@@ -117,7 +117,7 @@ func (w *archiver) expire(listed map[uint64]bool) error {
 			break
 		}
 		if err := w.remove(segmentID{w.chain.id, first}); err != nil {
-			return fmt.Errorf("deleting segment %d: %w", first, err)
+			return stepError{fmt.Sprint("deleting segment ", first), err}
 		}
 		delete(listed, first)
 	}
@@ -229,10 +229,28 @@ func (w *archiver) writeAll(firsts []uint64, damaged map[uint64]bool) error {
 		case errors.Is(err, errExpired):
 			w.floor = max(w.floor, first+segmentHeights)
 		case failure == nil:
-			failure = fmt.Errorf("archiving blocks %d to %d: %w", first, first+segmentHeights-1, err)
+			failure = stepError{fmt.Sprintf("archiving blocks %d to %d", first, first+segmentHeights-1), err}
 		}
 	}
 	return failure
+}
+
+// stepError says which step of a round failed.
+type stepError struct {
+	step  string
+	cause error
+}
+
+func (e stepError) Error() string { return e.step + ": " + e.cause.Error() }
+
+// forAnyone leaves out a failure's cause, which may name the store or a node.
+func forAnyone(err error) error {
+	if err == nil {
+		return nil
+	}
+	failed := stepError{step: "reading an object"}
+	errors.As(err, &failed)
+	return fmt.Errorf("%s failed, and the validator's log says why", failed.step)
 }
 
 // report publishes how the archive stands, and logs when it begins to fail.
@@ -241,7 +259,7 @@ func (w *archiver) report(err error) {
 	if err != nil && status.err == nil && w.ctx.Err() == nil {
 		w.index.log.Warn("the archive is not being kept up", "chain", w.chain.id.String(), "err", err)
 	}
-	status.err, status.complete = err, w.held != nil && w.missing() == 0
+	status.err, status.complete = forAnyone(err), w.held != nil && w.missing() == 0
 	if lowest, highest, found := w.newestRun(); found {
 		oldest, _ := w.checkedTable(lowest)
 		if newest, _ := w.checkedTable(highest); oldest != nil && newest != nil {

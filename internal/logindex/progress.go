@@ -19,7 +19,7 @@ type Progress struct {
 	Share float64
 	// Done is set once the filling has reached expiry or genesis, or with no archive the disk's budget.
 	Done bool
-	// ArchiveError is why the chain's archive could not be kept up, when that was last tried.
+	// ArchiveError is what failed when the chain's archive was last attended to. Anyone may be shown it.
 	ArchiveError error
 }
 

@@ -70,15 +70,12 @@ func (f *following) noteRetired(state *safety.State) {
 	}
 }
 
-// archiveProblem is all that belay_node says of a failure. Anyone may call that, and the error names the store.
-const archiveProblem = "the validator's log has the error"
-
 // describeHistory says how far back each chain is checkable, and which are still being filled.
 func (v *Validator) describeHistory(node *api.Node) {
 	for _, p := range v.backfill() {
 		history := api.History{ChainID: p.Chain, Since: hexutil.Uint64(p.Since), Share: p.Share}
 		if p.ArchiveError != nil {
-			history.ArchiveProblem = archiveProblem
+			history.ArchiveProblem = p.ArchiveError.Error()
 		}
 		node.History = append(node.History, history)
 		if !p.Done {
