@@ -40,7 +40,8 @@ type block struct {
 	// backdated: its timestamp is below its parent's, or it is built on such a block.
 	backdated bool
 	// unserved: no node serves it unless it is on the node's branch.
-	unserved bool
+	// lost: its sequencer does not have it either, and cannot build on it.
+	unserved, lost bool
 	// everPublished and everPosted stay set whatever follows.
 	everPublished, everPosted bool
 	// disownedAt is when its chain last gave what counts as proof that it had dropped it, true or not.

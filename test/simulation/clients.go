@@ -124,7 +124,7 @@ func (m *machine) checkAndWait(q question, wait time.Duration) {
 
 // followNotices subscribes to all notices from the first, for as long as the validator lives.
 func (m *machine) followNotices() {
-	for after := uint64(0); ; {
+	for after := m.judge.base; ; {
 		notices, err := m.validator.AwaitNotices(context.Background(), after)
 		if err != nil {
 			m.violate("order", "a subscription ends", "%s: %v", m.name, err)
@@ -136,8 +136,8 @@ func (m *machine) followNotices() {
 }
 
 func (m *machine) readNotices() {
-	sent, known := now(), uint64(len(m.judge.notices))
-	after := known - min(known, 2)
+	sent, known := now(), m.judge.latest()
+	after := known - min(known-m.judge.base, 2)
 	notices, err := m.validator.Notices(context.Background(), after)
 	if err != nil {
 		return

@@ -52,7 +52,7 @@ var (
 		{"two rival batches", (*world).twoRivals}, {"second batch for a height", (*world).postAgain}, {"batch at the wrong heights", (*world).postMisplaced},
 		{"chain withholds batches", (*world).withholdBatches},
 		{"settlement reorganizes", (*world).reorganize}, {"settlement reorganizes, and a chain follows", (*world).reorganizeAndFollow},
-		{"halt", (*world).halt}, {"abandon of any chain", (*world).abandonAny},
+		{"halt", (*world).halt}, {"abandon of any chain", (*world).abandonAny}, {"forced abandon", (*world).forceAbandon}, {"void", (*world).voidAny},
 	}
 )
 

@@ -45,9 +45,9 @@ func (w *world) invalidRival() bool {
 	return w.postRival(pick(w, w.chains...), func(rival *block) { w.forge(rival, w.sourceFor(rival)) })
 }
 
-// unservedRival posts a block that no node serves until the chain moves to it.
+// unservedRival posts a block that no node serves until the chain moves to it. It may never do so.
 func (w *world) unservedRival() bool {
-	return w.postRival(pick(w, w.chains...), func(rival *block) { rival.unserved = true })
+	return w.postRival(pick(w, w.chains...), func(rival *block) { rival.unserved, rival.lost = true, w.oneIn(2) })
 }
 
 // twoRivals has two chains post rivals at once. Each consumes from the block that the other displaces, or names a log that the other lacks.

@@ -10,7 +10,9 @@ import (
 
 // judge is what clients have been told.
 type judge struct {
-	notices []string // as JSON
+	// notices are those after number base, as JSON. A restore raises the base.
+	notices []string
+	base    uint64
 	// halts are those acknowledged, whose resume has yet to be sent.
 	halts, resumed []uint64
 	// appeals are the answers that only a notice which nobody has yet received could justify.
@@ -46,7 +48,9 @@ type knowledge struct {
 	halts   []uint64
 }
 
-func (j *judge) knowledge() knowledge { return knowledge{now(), uint64(len(j.notices)), j.halts} }
+func (j *judge) latest() uint64 { return j.base + uint64(len(j.notices)) }
+
+func (j *judge) knowledge() knowledge { return knowledge{now(), j.latest(), j.halts} }
 
 func (j *judge) noteHalt(number uint64) { j.halts = append(slices.Clip(j.halts), number) }
 
@@ -123,7 +127,7 @@ func (m *machine) judgeAnswer(q question, a api.Answer) {
 	case api.Valid:
 		m.count("answer: valid, " + a.Level.String())
 		m.holdAgainst(func() *breach { return m.wronglyAnswered(q, a) }, false, what)
-		m.holdAgainst(func() *breach { return m.wronglyValid(q, a, stalls) }, uint64(a.Notice) > uint64(len(m.judge.notices)), what)
+		m.holdAgainst(func() *breach { return m.wronglyValid(q, a, stalls) }, uint64(a.Notice) > m.judge.latest(), what)
 		if len(q.block.carriers(q.log)) == 1 {
 			m.noteLevel(q.block, a.Level, uint64(a.Notice), q.known.sent)
 		}
@@ -136,7 +140,7 @@ func (w *world) noteLevel(b *block, level api.Level, asOf uint64, sent time.Dura
 	for older := b; older != nil && (asOf > older.levelAt && older.level < api.Finalized || level > older.level && asOf >= older.levelAt); older = older.parent {
 		older.level, older.levelAt = level, asOf
 	}
-	if level < api.CrossUnsafe || asOf != uint64(len(w.judge.notices)) {
+	if level < api.CrossUnsafe || asOf != w.judge.latest() {
 		return
 	}
 	for ; b != nil && !b.matched && !b.undone(); b = b.parent {

@@ -141,15 +141,15 @@ func (w *world) concernedIn(doomed *block) concern {
 
 // silence is what the judge knows of a chain that may be abandoned.
 type silence struct {
-	// dark: all of its nodes are down. forced: an operator has asked for a forced abandon, and it has not been readmitted.
+	// dark: all of its nodes are down. forced: an operator wants it abandoned by force.
 	dark, forced bool
 	darkSince    time.Duration
 	// unheardAt is the last time at which no voter may have heard it, though settlement was heard.
 	unheardAt time.Duration
 	// silentFor is for how long that has been so, and longestSilence the most since the last abandon.
 	silentFor, longestSilence time.Duration
-	// askedToAbandon is set once an operator has.
-	askedToAbandon bool
+	// askedToAbandon and askedToForce are set once an operator has.
+	askedToAbandon, askedToForce bool
 	// abandonedUntil is never from the notice until it is said to have returned. surelyAbandoned: it cannot have.
 	abandonedUntil  time.Duration
 	surelyAbandoned bool
@@ -184,7 +184,7 @@ func (w *world) countSilence() {
 // judgeAbandon holds that a chain is abandoned only if it was silent, or by force.
 func (w *world) judgeAbandon(c *chain) {
 	switch after := w.abandonAfter; {
-	case c.forced || c.abandonedUntil > w.earliestMoment():
+	case c.askedToForce || c.abandonedUntil > w.earliestMoment():
 	case c.unheardAt == 0 || c.unheardAt < w.earliestMoment():
 		w.violate("nodes", "a chain is abandoned that was not silent", "%s", c.name)
 	case !c.askedToAbandon && (after == 0 || c.longestSilence+heardWithin+tick < after):
@@ -193,9 +193,13 @@ func (w *world) judgeAbandon(c *chain) {
 	c.abandonedUntil, c.surelyAbandoned, c.longestSilence = never, c.dark && c.darkSince < c.unheardAt, c.silentFor
 }
 
-// noteAbandoned takes a validator's word that a chain has returned.
+// noteAbandoned takes a validator's word that a chain is abandoned by force, or has returned.
 func (w *world) noteAbandoned(c *chain, reported api.ChainStatus, known knowledge) {
-	if c.abandonedUntil == never && !reported.Abandoned && known.notices == uint64(len(w.judge.notices)) {
+	if c.forced && reported.Forced && !c.surelyAbandoned {
+		c.surelyAbandoned = true
+		w.reconsider()
+	}
+	if c.abandonedUntil == never && !reported.Abandoned && known.notices == w.judge.latest() {
 		w.note("%s is no longer abandoned", c.name)
 		w.count("path: an abandoned chain returns")
 		c.abandonedUntil, c.surelyAbandoned = now(), false
@@ -205,8 +209,8 @@ func (w *world) noteAbandoned(c *chain, reported api.ChainStatus, known knowledg
 
 // judgeVoid holds that a block is voided only if an operator asked for that.
 func (w *world) judgeVoid(b *block) {
-	if !slices.Contains(w.voided, b) {
-		w.violate("containment", "a block is voided that no operator named", "%v", b)
+	if !slices.Contains(w.voided, b.Hash) || b.level == api.Finalized {
+		w.violate("containment", "a block is voided that no operator named, or that is finalized", "%v", b)
 	}
-	b.invalid = true
+	b.invalid, w.byHash[b.Hash].invalid = true, true
 }

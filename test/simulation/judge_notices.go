@@ -11,14 +11,14 @@ import (
 func (m *machine) judgeNotices(after uint64, notices []api.Notice) {
 	for k, notice := range notices {
 		encoded, _ := json.Marshal(notice) // Every notice has an encoding.
-		switch number, known := uint64(notice.Number), uint64(len(m.judge.notices)); {
+		switch number, known := uint64(notice.Number), m.judge.latest(); {
 		case number != after+uint64(k)+1 || number > known+1:
 			m.violate("order", "a gap in the notices", "%s serves notice %d after %d", m.name, number, after+uint64(k))
 		case number > known:
 			m.judge.notices = append(m.judge.notices, string(encoded))
 			m.judgeNewNotice(notice)
-		case m.judge.notices[number-1] != string(encoded):
-			m.violate("order", "two notices have one number", "%s serves %s, where another served %s", m.name, encoded, m.judge.notices[number-1])
+		case m.judge.notices[number-m.judge.base-1] != string(encoded):
+			m.violate("order", "two notices have one number", "%s serves %s, where another served %s", m.name, encoded, m.judge.notices[number-m.judge.base-1])
 		}
 	}
 }
@@ -54,7 +54,7 @@ func (w *world) claimOf(notice api.Notice) claim {
 			k.from = max(k.from, f.on.born)
 		}
 		switch k.cause {
-		case api.CauseInvalidMessage, api.CauseCycle, causeVoided:
+		case api.CauseInvalidMessage, api.CauseCycle, api.CauseVoided:
 			f.invalid = f.invalid || f.first == k.fault
 		case api.CauseAbandoned:
 			f.invalid = f.invalid || f.first.chain != k.fault.chain
@@ -65,8 +65,6 @@ func (w *world) claimOf(notice api.Notice) claim {
 	return k
 }
 
-const causeVoided = "voided"
-
 func (w *world) judgeNewNotice(notice api.Notice) {
 	w.count("notice: " + string(notice.Cause))
 	w.note("notice %d: %s of %v", notice.Number, notice.Cause, w.byName[notice.Fault.Block])
@@ -75,7 +73,7 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 	switch k.cause {
 	case api.CauseAbandoned:
 		w.judgeAbandon(k.fault.chain)
-	case causeVoided:
+	case api.CauseVoided:
 		w.judgeVoid(k.fault)
 	}
 	earliest := w.earliestMoment()
@@ -110,7 +108,7 @@ func (b *block) undo(notice uint64, from time.Duration) {
 
 // momentOf looks for a moment of which all of a notice is true, after every block that it names was published or posted.
 func (w *world) momentOf(k claim, earliest time.Duration) (standing, bool) {
-	from := k.from
+	from, mayBeMisled := k.from, w.mayBeMisled(earliest)
 	// A notice that first reports a rollback may trail the truth of its source, and so meet newer blocks on the chains that it reaches.
 	if news := !k.fault.undone() && k.cause != api.CauseInvalidMessage && k.cause != api.CauseCycle; news {
 		from = max(k.fault.born, from-max(k.fault.chain.trail(earliest), w.settlement.trail(earliest)))
@@ -120,7 +118,7 @@ func (w *world) momentOf(k claim, earliest time.Duration) (standing, bool) {
 		m := w.moments[i]
 		m.at = max(m.at, from)
 		for _, variant := range w.variantsOf(m, i, k) {
-			for _, misled := range []bool{false, true}[:1+w.countMisled(k, earliest)] {
+			for _, misled := range slices.Compact([]bool{false, mayBeMisled}) {
 				for _, s := range w.readings(variant, reading{may: true, misled: misled}, nil) {
 					if k.holdsIn(s, variant) {
 						return s, true
@@ -135,12 +133,15 @@ func (w *world) momentOf(k claim, earliest time.Duration) (standing, bool) {
 	return standing{}, false
 }
 
-// countMisled is 1 if Belay may have been unable to read the block that contradicts its place in a batch.
-func (w *world) countMisled(k claim, since time.Duration) int {
-	if k.cause == api.CauseSettlementConflict && slices.ContainsFunc(w.machines, func(m *machine) bool { return m.unreachedUntil[k.fault.chain] > since }) {
-		return 1
-	}
-	return 0
+// mayBeMisled reports whether Belay may have been unable to read a block that contradicts its place in a batch.
+func (w *world) mayBeMisled(since time.Duration) bool {
+	return slices.ContainsFunc(w.blocks, func(b *block) bool {
+		if !b.misplaced {
+			return false
+		}
+		unreached := func(m *machine) bool { return m.unreachedUntil[b.chain] > max(since, b.born) }
+		return w.byHash[b.Hash].doubtedUntil > b.born || slices.ContainsFunc(w.machines, unreached)
+	})
 }
 
 // variantsOf returns the ways in which Belay may have seen the i-th moment. A chain's own rollback may be of blocks

@@ -30,7 +30,7 @@ func (m *machine) readStatus() (api.Status, error) {
 				m.judgeHead(m.named(*head), level, uint64(status.Notice), known, before)
 			}
 		}
-		if uint64(status.Notice) == uint64(len(m.judge.notices)) {
+		if uint64(status.Notice) == m.judge.latest() {
 			m.judgeOwed(reported.Rebuild)
 			m.noteAbandoned(c, reported, known)
 		}
@@ -53,7 +53,7 @@ func (m *machine) judgeHead(b *block, level api.Level, asOf uint64, known knowle
 	if slices.ContainsFunc(b.children, hadLevel) {
 		m.violate("order", "a head falls with no notice", "%s", what())
 	}
-	m.holdAgainst(func() *breach { return m.wrongLevel(b, level, before[b.index], known.sent, stalls) }, asOf > uint64(len(m.judge.notices)), what)
+	m.holdAgainst(func() *breach { return m.wrongLevel(b, level, before[b.index], known.sent, stalls) }, asOf > m.judge.latest(), what)
 	m.noteLevel(b, level, asOf, known.sent)
 }
 

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -78,6 +81,90 @@ func (w *world) abandon(c *chain) {
 func (w *world) abandonAny() bool {
 	w.abandon(pick(w, w.chains...))
 	return true
+}
+
+// forceAbandon has an operator abandon a chain though it is heard, and readmit it a while later. That is done once at most for each.
+func (w *world) forceAbandon() bool {
+	c := pick(w, w.chains...)
+	if c.askedToForce || !c.followed {
+		return false
+	}
+	w.note("an operator wants %s abandoned by force", c.name)
+	c.forced, c.askedToForce = true, true
+	w.lasting(20*time.Second, func() {
+		w.note("an operator wants %s readmitted", c.name)
+		c.forced, c.surelyAbandoned = false, false
+		w.reconsider()
+	})
+	keep := func() { w.anyVoter().client(func(m *machine) { m.keepForced(c) }) }
+	keep()
+	w.every(time.Second, keep)
+	return true
+}
+
+// keepForced abandons a chain by force, or readmits it, unless it is as the operator wants it.
+func (m *machine) keepForced(c *chain) {
+	status, err := m.readStatus()
+	k := slices.IndexFunc(status.Chains, func(reported api.ChainStatus) bool { return reported.ChainID == c.id })
+	switch {
+	case err != nil || k < 0 || status.Chains[k].Forced == c.forced:
+	case c.forced:
+		_, err = m.validator.Abandon(context.Background(), api.AbandonRequest{ChainID: c.id, Force: true, Reason: "a drill"})
+		m.note("an operator abandons %s by force at %s: %v", c.name, m.name, err)
+	case m.validator.Readmit(context.Background(), api.ReadmitRequest{ChainID: c.id}) == nil:
+		m.note("%s is readmitted", c.name)
+		m.count("path: a chain is readmitted")
+	}
+}
+
+// void has an operator void a block. Belay must refuse if that is finalized.
+func (w *world) void(b *block) {
+	w.anyVoter().client(func(m *machine) {
+		w.voided = append(w.voided, b.Hash)
+		_, err := m.validator.Void(context.Background(), api.VoidRequest{ChainID: b.chain.id, Hash: b.Hash, Reason: "by decree"})
+		w.note("an operator voids %v at %s: %v", b, m.name, err)
+	})
+}
+
+func (w *world) voidAny() bool {
+	b := w.interestingBlock()
+	if b.chain.followed && !b.madeUp && !b.misplaced {
+		w.void(b)
+	}
+	return true
+}
+
+// advised finds the commands in a diagnosis that the operator may run.
+var advised = regexp.MustCompile("`belay (chains abandon|void) ([0-9]+)(?: (0x[0-9a-f]{64}))?")
+
+// followAdvice does just what the diagnosis says, but only to a chain that is silent for good, or to a posted block that no node serves.
+func (w *world) followAdvice(status api.Status) {
+	for _, trouble := range status.Diagnosis {
+		for _, command := range advised.FindAllStringSubmatch(trouble.Advice, -1) {
+			k := slices.IndexFunc(w.chains, func(c *chain) bool { return c.id.String() == command[2] })
+			switch b := w.byHash[common.HexToHash(command[3])]; {
+			case command[1] == "chains abandon" && k >= 0 && w.chains[k].dead():
+				w.takeAdvice(command[0])
+				w.abandon(w.chains[k])
+			case command[1] == "void" && b != nil && !b.served():
+				w.takeAdvice(command[0])
+				w.void(b)
+			}
+		}
+	}
+}
+
+func (b *block) served() bool {
+	return slices.ContainsFunc(b.chain.nodes, func(n *node) bool { return !n.down && !n.drips && !n.falseReceipts && n.serves(b) })
+}
+
+// takeAdvice counts the first run of a command as the end of the fault that called for it.
+func (w *world) takeAdvice(command string) {
+	if !slices.Contains(w.advice, command) {
+		w.note("an operator is advised to run %s`", command)
+		w.count("path: an operator follows the advice to " + strings.Fields(command)[1])
+		w.advice, w.storm.endsAt = append(w.advice, command), max(w.storm.endsAt, now())
+	}
 }
 
 // addChain has an operator add a chain that has been running since the start.

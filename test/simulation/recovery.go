@@ -71,21 +71,14 @@ func (m *machine) compareWithTruth() *lack {
 	return nil
 }
 
-// followAdvice is the operator, who acts only on a chain that is silent for good, and only if the diagnosis says so.
-func (w *world) followAdvice(status api.Status) {
-	for _, trouble := range status.Diagnosis {
-		if trouble.Kind == api.TroubleKind(api.ProblemSilent) && w.chainWith(trouble.ChainID).dead() {
-			w.abandon(w.chainWith(trouble.ChainID))
-		}
-	}
-}
-
 func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 	switch {
 	case c.dead() && !reported.Abandoned:
 		return &lack{"a dead chain is not abandoned", c.name}
 	case c.dead():
 		return nil
+	case c.stuck():
+		return &lack{"the diagnosis does not lead past a posted block that no node serves", c.settled.String()}
 	case c.head.fallen() || reported.Rebuild != nil || reported.Abandoned:
 		return &lack{"a chain is doomed, owes a rebuild, or stays abandoned", fmt.Sprintf("%v owes %+v; abandoned: %t", c.head, reported.Rebuild, reported.Abandoned)}
 	}

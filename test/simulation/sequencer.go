@@ -242,7 +242,7 @@ func (w *world) obey(c *chain) {
 		return
 	}
 	if !c.head.holds(c.settled) {
-		if now() >= c.astrayUntil {
+		if now() >= c.astrayUntil && !c.stuck() {
 			w.note("%s moves to the settled %v", c.name, c.settled)
 			c.rewound, c.left = true, c.head
 			w.publish(c.settled)
@@ -260,6 +260,11 @@ func (w *world) obey(c *chain) {
 			return
 		}
 	}
+}
+
+// stuck reports whether a chain has settled a block that it has lost.
+func (c *chain) stuck() bool {
+	return slices.ContainsFunc(c.settled.above(c.head.fork(c.settled)), func(b *block) bool { return b.lost })
 }
 
 // rewind drops the blocks above one. Replicas keep them until they get a new block.

@@ -149,7 +149,7 @@ func (s standing) mayBeInvalid(b *block, at time.Duration) bool {
 				return true
 			}
 		}
-		if at < u.source.chain.abandonedUntil && !b.matched && u.source.level < api.Finalized {
+		if at < u.source.chain.abandonedUntil && !b.matched {
 			return true
 		}
 	}

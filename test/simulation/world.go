@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
@@ -31,7 +33,9 @@ type world struct {
 	changing     *machine
 	abandonAfter time.Duration
 	// voided has the blocks that an operator has asked to void.
-	voided  []*block
+	voided []common.Hash
+	// advice has the commands that an operator has run because the diagnosis said so.
+	advice  []string
 	aim     aim
 	weather weather
 	storm   storm

@@ -26,7 +26,7 @@ import (
 var unscheduled = []string{"rpc", "bucket", "config", "base/hashing", "base/crashpoint"}
 
 func scheduled(folder string) bool {
-	return !slices.ContainsFunc(unscheduled, func(u string) bool { return strings.HasPrefix(folder+"/", u+"/") })
+	return !slices.Contains(unscheduled, folder) && !strings.HasPrefix(folder, "rpc/")
 }
 
 // validatorFolders lists the folders under internal that a validator is made of.
