@@ -207,6 +207,9 @@ func (w *world) wronglyValid(q question, a api.Answer, stalls stalls) (wrong *br
 			before = q.saidBefore[k]
 		}
 		of := w.wrongLevel(b, a.Level, before, q.known.sent, stalls)
+		if of == nil && w.fellLongBefore(b, q.known.sent, stalls) {
+			of = &breach{"cascade", "valid too long after a rollback"}
+		}
 		if of == nil && len(carriers) == 1 && a.Level < before.level && (uint64(a.Notice) == before.levelAt || before.level == api.Finalized) {
 			of = &breach{"order", "a level falls with no notice"}
 		}
@@ -232,17 +235,18 @@ func (w *world) wrongLevel(b *block, level api.Level, before said, sent time.Dur
 		return &breach{"support", "finalized for a block that is not final, or rests on one that is not"}
 	case before.invalid || before.undone() && !w.mayHaveReturned(b):
 		return &breach{"verdict", "valid for a block that a notice had undone"}
-	case b.fallen() && !b.forged && stalls.after(b.fallenSince, cascadeWithin) < sent && stalls.after(b.fallenSince, w.validAfterFall(b)) < sent:
-		return &breach{"cascade", "valid too long after a rollback"}
 	}
 	return nil
 }
 
-func (w *world) validAfterFall(b *block) (longest time.Duration) {
-	for _, c := range w.concernedIn(b).chains {
-		longest = max(longest, c.validAfterRollback(b.fallenSince))
+// fellLongBefore reports whether a block rests on a rollback that was too long before a check for that to be valid.
+func (w *world) fellLongBefore(b *block, sent time.Duration, stalls stalls) bool {
+	if !b.fallen() || b.forged || sent <= b.fallenSince+cascadeWithin {
+		return false
 	}
-	return longest
+	return !slices.ContainsFunc(w.concernedIn(b).chains, func(c *chain) bool {
+		return sent <= stalls.after(b.fallenSince, c.validAfterRollback(b.fallenSince))
+	})
 }
 
 func (m *machine) hasHeard(c *chain, since time.Duration) bool {

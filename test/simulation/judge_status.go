@@ -8,7 +8,7 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// readStatus asks for the status, and holds its heads to the same promises as a check.
+// readStatus asks for the status, and holds its heads to the promises of support and order.
 func (m *machine) readStatus() (api.Status, error) {
 	known := m.judge.knowledge()
 	before := make([]said, len(m.blocks))

@@ -22,8 +22,8 @@ import (
 )
 
 // unscheduled are the folders under internal that keep their own goroutines and clocks, for a simulation runs
-// none of that code: the front door, the object store, and what only computes or reads a file.
-var unscheduled = []string{"rpc", "bucket", "config", "base/hashing", "base/crashpoint"}
+// none of that code: the front door, the object store, the threads for bulk work, and what only computes or reads a file.
+var unscheduled = []string{"rpc", "bucket", "config", "base/bulk", "base/hashing", "base/crashpoint"}
 
 func scheduled(folder string) bool {
 	return !slices.Contains(unscheduled, folder) && !strings.HasPrefix(folder, "rpc/")

@@ -42,7 +42,7 @@ func unrewritable(node ast.Node, info *types.Info) string {
 }
 
 var waitsUnseen = map[string]bool{
-	"reflect.Select": true, "io.Pipe": true, "net.Pipe": true, "runtime.Gosched": true,
+	"reflect.Select": true, "io.Pipe": true, "net.Pipe": true,
 	"(*golang.org/x/sync/semaphore.Weighted).Acquire": true,
 }
 
