@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"time"
 
 	"github.com/meridian-network/belay/audit/cluster"
 	"github.com/meridian-network/belay/audit/record"
@@ -25,11 +24,13 @@ func main() {
 	flag.Uint64Var(&o.Seed, "seed", 1, "draws the chains' content, the victims and the blows")
 	flag.IntVar(&o.Voters, "voters", 3, "3 or 5; there is also a reader")
 	flag.BoolVar(&o.Short, "short", false, "a light load and only the brief faults")
-	flag.DurationVar(&o.Duration, "duration", 8*time.Minute, "after every scene has been played, draw more until this has passed")
+	flag.DurationVar(&o.Duration, "duration", 0, "after every scene has been played, draw more until this has passed")
 	flag.Func("only", "play only the scenes whose names match this `regexp`", func(pattern string) (err error) {
 		o.Only, err = regexp.Compile(pattern)
 		return err
 	})
+	flag.IntVar(&o.Times, "times", 1, "with -only, play those scenes this many times")
+	flag.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if the audit passes")
 	meridian := flag.String("meridian", "bin/meridian", "the simulator's program, whose sequencers are watched through a halt")
 	again := flag.String("record", "", "check this saved record, and run nothing")
 	from := flag.Duration("from", 0, "where the timeline of -to begins")
@@ -60,7 +61,7 @@ func readSaved(path string, from, to record.Time) error {
 	return rules.Check(os.Stdout, r)
 }
 
-// run keeps its folder, with the record and the validators' logs and data, only if the audit fails.
+// run keeps its folder, with the record and the validators' logs and data, if the audit fails.
 func run(o script.Options, meridian string) error {
 	if err := errors.Join(cluster.Enter(), os.MkdirAll(o.Dir, 0o755)); err != nil {
 		return err
@@ -80,6 +81,9 @@ func run(o script.Options, meridian string) error {
 	}
 	if err = errors.Join(err, r.Save(filepath.Join(dir, "record")), rules.Check(os.Stdout, r)); err != nil {
 		return fmt.Errorf("%w\nThe evidence is in %s", err, dir)
+	}
+	if o.Keep {
+		return nil
 	}
 	return os.RemoveAll(dir)
 }

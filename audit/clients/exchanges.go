@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -12,10 +13,19 @@ import (
 	"github.com/meridian-network/belay/audit/record"
 )
 
+// declined is the code with which a validator says to ask again.
+const declined = -321401
+
 // exchange records a call's result, or its error code, beside what the API promises.
 func (c *client) exchange(ctx context.Context, name, want string, via *rpc.Client, method string, params ...any) {
 	var raw json.RawMessage
-	call, err := c.timed(ctx, func(ctx context.Context) error { return via.CallContext(ctx, &raw, method, params...) })
+	call, err := c.timed(ctx, func(ctx context.Context) error {
+		for ; ; time.Sleep(50 * time.Millisecond) { // A validator may decline, but not for ever.
+			if err := via.CallContext(ctx, &raw, method, params...); code(err) != declined || want == fmt.Sprint(declined) {
+				return err
+			}
+		}
+	})
 	got := string(raw)
 	if refusal, ok := errors.AsType[rpc.Error](err); ok {
 		got = fmt.Sprint(refusal.ErrorCode())
@@ -25,9 +35,6 @@ func (c *client) exchange(ctx context.Context, name, want string, via *rpc.Clien
 		got = err.Error()
 	} else if want == "done" {
 		got = want
-	}
-	if got == "-321401" {
-		return // A validator may always decline.
 	}
 	c.recorder.Write(func(r *record.Record) {
 		r.Exchanges = append(r.Exchanges, record.Exchange{Call: call, Name: name, Got: got, Want: want})

@@ -16,32 +16,45 @@ import (
 )
 
 const (
-	floodSenders     = 24   // at each validator
+	firstSenders     = 24 // at each validator
+	mostSenders      = 768
 	floodConnections = 2500 // held open at each: more than the public may have
 	floodBatch       = 500
 )
 
-// Flood sends every validator's public listener all that it can without a key, until
-// the context ends. It gives the number of requests that were turned away.
-func (cs *Clients) Flood(ctx context.Context) (refused int) {
-	var count atomic.Int64
+// Flood sends every validator's public listener all that it can, until the context ends: with the key of a
+// chain's sequencer, or with none if that is zero. It gives the number of requests that each one turned away.
+func (cs *Clients) Flood(ctx context.Context, keyOf record.ChainID) (refused map[string]int) {
+	refused = map[string]int{}
 	bodies := cs.floodBodies()
 	cs.everywhere(func(c *client) {
-		var senders sync.WaitGroup
-		senders.Go(func() { c.hoard(ctx) })
-		via := &http.Client{Transport: &http.Transport{DialContext: c.dial, MaxIdleConnsPerHost: floodSenders}}
-		defer via.CloseIdleConnections()
-		for range floodSenders {
+		count := c.flood(ctx, cs.keys[keyOf], bodies)
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		refused[c.validator.Name] = count
+	})
+	return refused
+}
+
+// flood doubles its senders until the validator turns a request away. A fixed number once proved nothing.
+func (c *client) flood(ctx context.Context, key string, bodies [][]byte) (refused int) {
+	var count atomic.Int64
+	var senders sync.WaitGroup
+	senders.Go(func() { c.hoard(ctx) })
+	via := &http.Client{Transport: &http.Transport{DialContext: c.dial, MaxIdleConnsPerHost: mostSenders}}
+	defer via.CloseIdleConnections()
+	for started := 0; started < mostSenders && count.Load() == 0 && ctx.Err() == nil; time.Sleep(600 * time.Millisecond) {
+		for goal := max(firstSenders, 2*started); started < goal; started++ {
 			senders.Go(func() {
 				for ctx.Err() == nil {
-					if c.turnedAway(ctx, via, pick(bodies)) {
+					if body := pick(bodies); c.turnedAway(ctx, via, key, body) && body[1] != '[' { // Junk deserves it.
 						count.Add(1)
 					}
 				}
 			})
 		}
-		senders.Wait()
-	})
+	}
+	senders.Wait()
 	return int(count.Load())
 }
 
@@ -63,12 +76,15 @@ func (cs *Clients) floodBodies() (bodies [][]byte) {
 	return append(bodies, bytes.Repeat([]byte("["), 1<<20))
 }
 
-func (c *client) turnedAway(ctx context.Context, via *http.Client, body []byte) bool {
+func (c *client) turnedAway(ctx context.Context, via *http.Client, key string, body []byte) bool {
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.validator.RPC, bytes.NewReader(body))
 	if err != nil {
 		return false
 	}
 	post.Header.Set("Content-Type", "application/json")
+	if key != "" {
+		post.Header.Set("Authorization", "Bearer "+key)
+	}
 	reply, err := via.Do(post)
 	if err != nil {
 		return ctx.Err() == nil // It hung up.

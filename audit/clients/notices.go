@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"time"
 
@@ -37,6 +38,41 @@ func (cs *Clients) ReadAllNotices(ctx context.Context) {
 	cs.everywhere(func(c *client) { c.readNoticesUpTo(ctx, 0, math.MaxUint64) })
 }
 
+const cursorRefused = -32010
+
+// code gives an error's JSON-RPC code, or zero.
+func code(err error) int {
+	if refusal, ok := errors.AsType[rpc.Error](err); ok {
+		return refusal.ErrorCode()
+	}
+	return 0
+}
+
+// Forget makes every notice new again, since a restored cluster may use their numbers.
+func (cs *Clients) Forget() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	clear(cs.notices)
+	clear(cs.latest)
+}
+
+// TryCursors asks every validator for the notices after each of the last cursors that it gave before a restore.
+func (cs *Clients) TryCursors(ctx context.Context, last uint64) {
+	const tried = 100
+	cs.everywhere(func(c *client) {
+		for after := last - min(last, tried); after <= last; after++ {
+			var err error
+			cursor := record.Cursor{Page: record.Page{After: after}}
+			cursor.Call, err = c.timed(ctx, func(ctx context.Context) error {
+				return c.keyed.CallContext(ctx, &cursor.Notices, "belay_notices", hexutil.Uint64(after))
+			})
+			if cursor.Refused = code(err) == cursorRefused; err == nil || cursor.Refused {
+				c.recorder.Write(func(r *record.Record) { r.Cursors = append(r.Cursors, cursor) })
+			}
+		}
+	})
+}
+
 func (c *client) subscribe(ctx context.Context) {
 	for after := uint64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		socket, err := rpc.DialOptions(ctx, "ws://"+c.validator.RPC, bearer(c.keys[record.FirstChain]),
@@ -52,6 +88,11 @@ func (c *client) follow(ctx context.Context, socket *rpc.Client, after uint64) (
 	pushed := make(chan json.RawMessage)
 	call := record.Call{Validator: c.validator.Name, Sent: c.recorder.Now()}
 	subscription, err := socket.Subscribe(ctx, "belay", pushed, "notices", hexutil.Uint64(after))
+	if code(err) == cursorRefused { // There was a restore.
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return uint64(c.latest[c.validator.Name].Notice)
+	}
 	for err == nil {
 		select {
 		case raw := <-pushed:

@@ -59,23 +59,12 @@ func (cs *Clients) ResumeAll(ctx context.Context) {
 	}
 }
 
-// Abandon asks the voters to abandon a chain, until one acknowledges it.
-func (cs *Clients) Abandon(ctx context.Context, chain record.ChainID) error {
-	a := record.Abandon{Chain: chain}
-	var err error
-	a.Call, err = cs.insist(ctx, &a.Notice, "admin_abandonChain", object{"chainID": chain, "reason": "its nodes are dead"})
-	if err == nil {
-		cs.recorder.Write(func(r *record.Record) { r.Abandons = append(r.Abandons, a) })
-	}
-	return err
-}
-
 // insist gives an order to one voter again and again, until it is acknowledged or patience runs out.
-func (cs *Clients) insist(ctx context.Context, result any, method string, request object) (record.Call, error) {
+func (cs *Clients) insist(ctx context.Context, result any, method string, params ...any) (record.Call, error) {
 	c := pick(cs.voters)
 	return c.timed(ctx, func(ctx context.Context) error {
 		for ; ; time.Sleep(100 * time.Millisecond) {
-			if err := c.admin.CallContext(ctx, result, method, request); err == nil || ctx.Err() != nil {
+			if err := c.admin.CallContext(ctx, result, method, params...); err == nil || ctx.Err() != nil {
 				return err
 			}
 		}

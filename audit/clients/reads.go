@@ -44,7 +44,7 @@ func (cs *Clients) Agree(calm record.Calm, fits func(*truth.View) bool, agreed m
 	cs.world.Look(func(t *truth.Truth, _ []common.Hash) {
 		for name, s := range cs.latest {
 			for _, v := range t.During(s.Sent, s.Received) {
-				if s.Sent >= calm.From && fits(v) && v.Agrees(&s, calm.But) {
+				if s.Sent >= calm.From && fits(v) && v.Agrees(&s) {
 					agreed[name] = true
 				}
 			}
@@ -174,6 +174,16 @@ func (cs *Clients) AskExposures(ctx context.Context) {
 					c.recorder.Write(func(r *record.Record) { r.Exposures = append(r.Exposures, e) })
 				}
 			}
+		}
+	})
+}
+
+// AskAbout has every validator report on some blocks again and again, as fast as it can, until the context ends.
+func (cs *Clients) AskAbout(until context.Context, blocks []*truth.Block) {
+	cs.everywhere(func(c *client) {
+		for until.Err() == nil {
+			b := pick(blocks)
+			c.readBlock(context.WithoutCancel(until), b.Chain, b.Hash)
 		}
 	})
 }

@@ -3,7 +3,6 @@ package clients
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -55,7 +54,7 @@ func (cs *Clients) Announce(ctx context.Context, first, last *truth.Block) error
 	call, err := c.timed(ctx, func(ctx context.Context) error {
 		for {
 			err := via.CallContext(ctx, nil, "belay_announceRewind", first.Chain, wire(first), wire(last))
-			if refusal, ok := errors.AsType[rpc.Error](err); !ok || refusal.ErrorCode() != -321401 {
+			if code(err) != declined {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -42,7 +43,7 @@ func (v *Validator) Start() error {
 			return nil
 		}
 	}
-	log, err := os.OpenFile(filepath.Join(v.dir, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	log, err := v.openLog()
 	if err != nil {
 		return err
 	}
@@ -67,6 +68,32 @@ func (v *Validator) Start() error {
 		}
 	}()
 	return nil
+}
+
+// Command runs one of belay's commands beside the validator, with its configuration. Its output goes to the validator's log.
+func (v *Validator) Command(args ...string) error {
+	log, err := v.openLog()
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "--- belay %s, at %.3f s\n", strings.Join(args, " "), v.recorder.Now().Seconds())
+	command := exec.Command(v.belay, append(args, "--config", filepath.Join(v.dir, "belay.yaml"))...)
+	command.Stdout, command.Stderr = log, log
+	if err = v.namespace.do(command.Start); err == nil {
+		err = command.Wait()
+	}
+	if err != nil {
+		return fmt.Errorf("belay %s: %w; see %s", strings.Join(args, " "), err, log.Name())
+	}
+	return nil
+}
+
+// Backup is where the validator's backup is kept.
+func (v *Validator) Backup() string { return filepath.Join(v.dir, "backup") }
+
+func (v *Validator) openLog() (*os.File, error) {
+	return os.OpenFile(filepath.Join(v.dir, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 }
 
 // Kill ends the process as a crash would, and waits until it is gone.

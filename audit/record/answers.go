@@ -228,11 +228,28 @@ type Announcement struct {
 	First, Last common.Hash
 }
 
-// Abandon is an admin_abandonChain of a dead chain, asked again until it was acknowledged.
-type Abandon struct {
+// Decree is an operator's order that changes the truth, asked again until it was acknowledged.
+// The truth changes just after Sent, and Belay's answers by Received.
+type Decree struct {
 	Call
+	Method string
 	Chain  ChainID
+	Block  common.Hash // that is voided
 	Notice hexutil.Uint64
+}
+
+// The methods of decrees.
+const (
+	Abandon = "admin_abandonChain"
+	Readmit = "admin_readmitChain"
+	Void    = "admin_voidBlock"
+	Confirm = "admin_confirmChains"
+)
+
+// Cursor is what belay_notices gave, after a restore, for a cursor from before it.
+type Cursor struct {
+	Page
+	Refused bool
 }
 
 // Exchange is a request whose answer the API fixes.

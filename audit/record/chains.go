@@ -64,6 +64,7 @@ type Block struct {
 	Hash, Parent common.Hash
 	Logs         []Log
 	Batches      []Batch
+	Unserved     bool // a batch names it, but no node has it
 }
 
 // Message names the block's log i.
@@ -84,4 +85,16 @@ type Moment struct {
 	Final   common.Hash          // settlement's finalized block
 	Obeying bool                 // a chain does as it was told
 	Shown   map[Node]common.Hash // the head of each node that is not dead
+
+	Abandoned []ChainID   // their unposted blocks count as rolled back
+	Voided    common.Hash // an operator is about to void it
+	Contest   Contest
+}
+
+// Contest is a published block, and a forged rival that was posted in its place. Belay may roll
+// the first back, or find the forgery before that and skip the batch. Only the notices tell which.
+type Contest struct {
+	Published common.Hash
+	Rivals    [2]common.Hash // the first is forged
+	Lost      bool           // the published block was rolled back; the rules fill this in
 }

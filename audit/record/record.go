@@ -16,16 +16,15 @@ type Fault struct {
 	CutOff     []string // validators that could reach no quorum
 	Deaf       []string // validators that could not hear Chain
 	Chain      ChainID
-	Outage     bool // no quorum, or none that could follow Chain
-	Lag        Time // how far the nodes that were heard may have trailed the truth, and so may answers
-	Abandoned  bool // Chain was abandoned, and not every validator had seen it return
+	Outage     bool    // there was no quorum
+	Unreached  ChainID // no validator had enough healthy nodes of this chain
 }
 
 // Nuisance is a time during which something went on that Belay promises to shrug off.
 type Nuisance struct {
 	Begin, End Time
 	Kind       NuisanceKind
-	Refused    int // of a flood's requests
+	Refused    map[string]int // of a flood's requests, by validator
 }
 
 // NuisanceKind says what went on.
@@ -39,10 +38,7 @@ const (
 )
 
 // Calm is a time from which nothing was broken, until the validators agreed or 20 s passed.
-type Calm struct {
-	From Time
-	But  ChainID // if not zero, this chain was dead and abandoned
-}
+type Calm struct{ From Time }
 
 // Sealing is what a simulated sequencer published from one block time after a halt's acknowledgement.
 type Sealing struct {
@@ -76,9 +72,14 @@ type Record struct {
 	Failsafes     []Failsafe
 	Orders        []Order
 	Announcements []Announcement
-	Abandons      []Abandon
+	Decrees       []Decree
 	Exchanges     []Exchange
 	Sealings      []Sealing
+	Cursors       []Cursor
+
+	// A restore loses halts and notices, so what follows one is a record of its own. It has every moment, from the first.
+	Restored *Record
+	From     Time // when this record took over
 }
 
 // Recorder lets many goroutines write one Record.
@@ -111,6 +112,15 @@ func (r *Recorder) Finish() *Record {
 	done := r.record
 	done.End = r.Now()
 	return &done
+}
+
+// StartAgain finishes the record, and begins another that knows only what the chains did.
+func (r *Recorder) StartAgain() *Record {
+	done := r.Finish()
+	r.Write(func(next *Record) {
+		*next = Record{Began: done.Began, Validators: done.Validators, Moments: next.Moments, From: done.End}
+	})
+	return done
 }
 
 // Save writes the record to a file.

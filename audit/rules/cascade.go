@@ -3,6 +3,8 @@ package rules
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/audit/record"
 	"github.com/meridian-network/belay/audit/truth"
 )
@@ -12,6 +14,7 @@ type debt struct {
 	Block *truth.Block
 	since record.Time
 	told  record.Time // when anyone first had a notice of it
+	due   record.Time
 }
 
 // String places the debt for a reader of findings.
@@ -21,17 +24,24 @@ func debts(e *evidence) (all []debt) {
 	seen := map[*truth.Block]bool{}
 	for _, v := range e.Views {
 		for _, chain := range record.Chains {
+			if slices.Contains(v.Abandoned, chain) {
+				continue // It is told when it returns.
+			}
 			var lowest *truth.Block
 			for b := v.Published[chain]; !v.Level[record.LocalUnsafe].Covers(b); b = b.Below() {
 				lowest = b
 			}
 			if lowest != nil && !seen[lowest] {
 				seen[lowest] = true
-				all = append(all, debt{lowest, v.At, e.toldOf(lowest, v.At)})
+				all = append(all, e.debt(lowest, v))
 			}
 		}
 	}
-	return all
+	return slices.DeleteFunc(all, func(d debt) bool { return d.since < e.From })
+}
+
+func (e *evidence) debt(b *truth.Block, since *truth.View) debt {
+	return debt{b, since.At, e.toldOf(b, since.At), e.deadline(since.At, e.concerned(since, b))}
 }
 
 func (e *evidence) toldOf(b *truth.Block, since record.Time) record.Time {
@@ -39,7 +49,7 @@ func (e *evidence) toldOf(b *truth.Block, since record.Time) record.Time {
 	for ; b != nil; b = b.Below() {
 		for _, n := range e.named[b] {
 			// An earlier notice counts only if it named a block that is invalid, which is for ever.
-			if n.Received >= since || b.Doomed <= since {
+			if (n.Received >= since || b.Doomed <= since) && !n.of(b.Chain).RebuildOn.Null() {
 				told = min(told, n.Received)
 			}
 		}
@@ -49,7 +59,7 @@ func (e *evidence) toldOf(b *truth.Block, since record.Time) record.Time {
 
 var cascade = []rule{
 	each("cascade: a chain is told within 10 s to replace each block that must go", debts, func(e *evidence, d *debt) finding {
-		deadline := e.deadline(d.since)
+		deadline := d.due
 		if d.told <= deadline {
 			return fine
 		}
@@ -61,7 +71,7 @@ var cascade = []rule{
 			return fine // The chain came back to a block that had become invalid meanwhile.
 		}
 		return demand(false, "had to go from %.3f s, but no notice said so by %.3f s", d.since.Seconds(), deadline.Seconds())
-	}, func(e *evidence, d *debt) { d.told = e.deadline(d.since) + 1 }),
+	}, func(_ *evidence, d *debt) { d.told = d.due + 1 }),
 
 	each("cascade: a block that a notice replaced is reported invalid or rolled back", reports, func(e *evidence, r *record.BlockReport) finding {
 		b := e.Blocks[r.Asked]
@@ -108,10 +118,7 @@ func (e *evidence) shownOwed(b *truth.Block, by record.Time) bool {
 var containment = []rule{
 	each("containment: a notice replaces only blocks that must go, and rewinds no further", notices, func(e *evidence, n *notice) finding {
 		for _, fall := range n.Chains {
-			if first := e.block(fall.FirstReplaced); n.Cause == "abandoned" && fall.ChainID == n.Fault.ChainID && first != nil {
-				fall.RebuildOn = first.Below().Ref() // The abandoned chain is told of no such block.
-			}
-			if f := e.exactRebuild(record.Rebuild{FirstReplaced: fall.FirstReplaced, RebuildOn: fall.RebuildOn}, n.Received); f.wrong != "" {
+			if f := e.exactRebuild(record.Rebuild{FirstReplaced: fall.FirstReplaced, RebuildOn: fall.RebuildOn}, n.Number, n.Received); f.wrong != "" {
 				return f
 			}
 		}
@@ -125,10 +132,13 @@ var containment = []rule{
 		}
 	}),
 
-	each("containment: so does a rebuild that a status shows as owed", statuses, func(e *evidence, s *record.Status) (f finding) {
+	each("containment: all of a notice is true of one moment, at most 10 s before", notices, oneMoment,
+		func(e *evidence, n *notice) { n.Fault.Block = e.Now().Published[n.Fault.ChainID].Ref() }),
+
+	each("containment: a rebuild that a status shows as owed is as exact", statuses, func(e *evidence, s *record.Status) (f finding) {
 		for _, chain := range s.Chains {
 			if !chain.Rebuild.RebuildOn.Null() && f.wrong == "" {
-				f = e.exactRebuild(chain.Rebuild, s.Received)
+				f = e.exactRebuild(chain.Rebuild, s.Notice, s.Received)
 			}
 		}
 		return f
@@ -149,7 +159,7 @@ var containment = []rule{
 	}, func(_ *evidence, r *record.BlockReport) { r.Status = "invalid" }),
 }
 
-func (e *evidence) exactRebuild(r record.Rebuild, by record.Time) finding {
+func (e *evidence) exactRebuild(r record.Rebuild, notices hexutil.Uint64, by record.Time) finding {
 	if r.FirstReplaced.Null() && r.RebuildOn.Null() {
 		return irrelevant
 	}
@@ -157,6 +167,6 @@ func (e *evidence) exactRebuild(r record.Rebuild, by record.Time) finding {
 	if first == nil || !e.fallen(first, first.Published, by) {
 		return demand(false, "%v is to be replaced, but stood", first)
 	}
-	settled := on != nil && on.Number >= first.Number && e.ever(on.Posted, by, func(v *truth.View) bool { return v.Settled.Covers(on) })
-	return demand(on == first.Below() || settled, "%v is to be replaced from %v", first, on)
+	right := r.RebuildOn.Null() == (on == nil) && e.ever(first.Published, by, func(v *truth.View) bool { return e.mayRebuildOn(v, first, on, notices) })
+	return demand(right, "%v is to be replaced from %v", first, on)
 }

@@ -5,19 +5,9 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/meridian-network/belay/audit/record"
 	"github.com/meridian-network/belay/audit/truth"
-)
-
-// The promised bounds.
-const (
-	cascadeBound           = 10 * time.Second
-	silenceBound           = time.Second
-	settlementSilenceBound = 8 * time.Second
-	rejoinBound            = 15 * time.Second
-	recoveryBound          = 20 * time.Second
 )
 
 // evidence is a record with the truth and some indexes.
@@ -29,7 +19,14 @@ type evidence struct {
 	statuses map[string][]*record.Status // by validator, in order of receipt
 	claims   []claim                     // every level that was reported
 	halts    []span                      // every halt that may have been in force
-	stops    [][2]record.Time            // when the cascade clock stood still
+
+	// For the allowances.
+	progress  map[record.Node][]progress // in each view
+	comebacks []comeback
+	stops     []stop
+	fetches   map[fetch]record.Time // when each was first asked for
+
+	restored, earlier *evidence // what follows a restore, and what came before this one
 }
 
 type notice struct {
@@ -55,20 +52,25 @@ type claim struct {
 
 func gather(r *record.Record) *evidence {
 	e := &evidence{Record: r, Truth: truth.New(), named: map[*truth.Block][]notice{}, statuses: map[string][]*record.Status{}}
+	e.gatherNotices()
 	for _, m := range r.Moments {
+		e.follow(&m.Contest)
 		e.Apply(m)
 	}
 	slices.SortFunc(r.Statuses, func(a, b record.Status) int { return cmp.Compare(a.Received, b.Received) })
 	for i, s := range r.Statuses {
 		e.statuses[s.Validator] = append(e.statuses[s.Validator], &r.Statuses[i])
 	}
-	e.gatherNotices()
+	e.gatherNamed()
 	e.gatherClaims()
 	e.gatherHalts()
-	for _, f := range r.Faults {
-		if f.Outage {
-			e.stops = append(e.stops, [2]record.Time{f.Begin, min(f.End+rejoinBound, e.answeredAfter(f.End))})
-		}
+	e.gatherProgress()
+	e.gatherComebacks()
+	e.gatherStops()
+	e.gatherFetches()
+	if r.Restored != nil {
+		e.restored = gather(r.Restored)
+		e.restored.earlier = e
 	}
 	return e
 }
@@ -83,8 +85,12 @@ func (e *evidence) gatherNotices() {
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(first)) {
-		n := first[number]
-		e.notices = append(e.notices, n)
+		e.notices = append(e.notices, first[number])
+	}
+}
+
+func (e *evidence) gatherNamed() {
+	for _, n := range e.notices {
 		for _, fall := range n.Chains {
 			if b := e.block(fall.FirstReplaced); b != nil {
 				e.named[b] = append(e.named[b], n)
@@ -134,17 +140,6 @@ func (e *evidence) ever(from, to record.Time, was func(*truth.View) bool) bool {
 	return false
 }
 
-// earliest gives the earliest time whose truth may be the answer to a call: when it was sent, less the nodes' lag.
-func (e *evidence) earliest(call record.Call) record.Time {
-	var lag record.Time
-	for _, f := range e.Faults {
-		if f.Begin < call.Received && call.Sent < f.End {
-			lag = max(lag, f.Lag)
-		}
-	}
-	return call.Sent - lag
-}
-
 // reached tells whether a block was at a level at some time in a period.
 func (e *evidence) reached(b *truth.Block, level record.Level, from, to record.Time) bool {
 	return e.ever(from, to, func(v *truth.View) bool { return v.Level[level].Covers(b) })
@@ -174,7 +169,7 @@ func (e *evidence) undone(b *truth.Block, call record.Call) bool {
 // its chain: that is told only on its return which of its blocks consumed what fell, so they may come back until it is.
 func (e *evidence) returned(b *truth.Block, n notice, by record.Time) bool {
 	fall := n.of(b.Chain)
-	abandoned := n.Cause == "abandoned" && fall.RebuildOn.Null()
+	abandoned := fall.RebuildOn.Null()
 	return e.ever(n.Received, by, func(v *truth.View) bool {
 		return v.Restores(b, e.block(fall.LastReplaced)) && (abandoned || v.Level[record.LocalUnsafe].Covers(b))
 	})
@@ -213,17 +208,6 @@ func (e *evidence) answeredAfter(at record.Time) record.Time {
 		}
 	}
 	return record.Never
-}
-
-// deadline gives when the cascade clock, started at a time, runs out.
-func (e *evidence) deadline(start record.Time) record.Time {
-	end := start + cascadeBound
-	for _, stop := range e.stops {
-		if stop[0] < end && stop[1] > start {
-			end += stop[1] - max(start, stop[0])
-		}
-	}
-	return end
 }
 
 // anyBlock gives the first block, in the order built, that fits. Doctors use it.

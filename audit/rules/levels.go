@@ -15,7 +15,7 @@ var support = []rule{
 		if c.level < record.CrossSafe {
 			return irrelevant
 		}
-		return demand(e.reached(c.block, c.level, e.earliest(c.Call), c.Received), "%s has %v %v", c.method, c.block, c.level)
+		return demand(e.reached(c.block, c.level, e.earliest(c.Call, record.Settlement), c.Received), "%s has %v %v", c.method, c.block, c.level)
 	}, promote),
 
 	each("support: cross-unsafe blocks rest on nothing forged, circular or unpublished", claims, func(e *evidence, c *claim) finding {
@@ -31,10 +31,10 @@ var support = []rule{
 		if r.Status != "live" || r.Level < record.CrossSafe {
 			return irrelevant
 		}
-		on := e.block(r.Settlement)
-		return demand(on != nil && e.ever(e.earliest(r.Call), r.Received, func(v *truth.View) bool {
+		on, from := e.block(r.Settlement), e.earliest(r.Call, record.Settlement)
+		return demand(on != nil && e.ever(from, r.Received, func(v *truth.View) bool {
 			return v.Published.Covers(on) && (r.Level < record.Finalized || v.Final.Covers(on))
-		}) && e.Consistent(e.Settle(on, e.earliest(r.Call))).Covers(e.Blocks[r.Asked]), "%v is %v on %v", e.Blocks[r.Asked], r.Level, on)
+		}) && e.Consistent(e.Settle(on, from)).Covers(e.Blocks[r.Asked]), "%v is %v on %v", e.Blocks[r.Asked], r.Level, on)
 	}, func(e *evidence, r *record.BlockReport) { r.Settlement = e.Views[0].Final.Ref() }),
 }
 
@@ -62,11 +62,12 @@ var order = []rule{
 	each("order: whoever shows a notice's number can serve it", pages, func(e *evidence, p *record.Page) finding {
 		for _, s := range e.before(p.Sent) {
 			if s.Validator == p.Validator && uint64(s.Notice) > p.After && !p.Pushed {
-				return demand(len(p.Notices) > 0, "no notice after %d, having shown %d", p.After, s.Notice)
+				want := min(uint64(s.Notice)-p.After, maxPage) // Only a client without a key may get fewer.
+				return demand(uint64(len(p.Notices)) >= want, "%d notices after %d, having shown %d", len(p.Notices), p.After, s.Notice)
 			}
 		}
 		return irrelevant
-	}, func(_ *evidence, p *record.Page) { p.Notices = nil }),
+	}, func(_ *evidence, p *record.Page) { p.Notices = p.Notices[1:] }),
 
 	each("order: notices come in order without gaps, polled or pushed", pages, func(_ *evidence, p *record.Page) finding {
 		for i, n := range p.Notices {

@@ -55,9 +55,6 @@ var nodes = []rule{
 			})
 		})
 	}),
-
-	each("nodes: an abandon's notice takes every unposted block, and asks no rebuild", func(e *evidence) []record.Abandon { return e.Abandons },
-		abandoned, func(_ *evidence, a *record.Abandon) { a.Notice-- }),
 }
 
 // silentBound is how soon a status must call an unheard chain silent. The documents name no time, so it is generous.
@@ -73,15 +70,4 @@ func (e *evidence) showing(b *truth.Block, from, to record.Time) (count int) {
 		}
 	}
 	return count
-}
-
-func abandoned(e *evidence, a *record.Abandon) finding {
-	i := slices.IndexFunc(e.notices, func(n notice) bool { return n.Number == a.Notice })
-	if i < 0 || e.notices[i].Cause != "abandoned" {
-		return demand(false, "notice %d is no abandon", a.Notice)
-	}
-	fall, settled := e.notices[i].of(a.Chain), e.During(a.Sent, a.Sent)[0].Settled[a.Chain]
-	first := e.block(fall.FirstReplaced)
-	return demand(first != nil && first.Below() == settled && fall.RebuildOn.Null(),
-		"notice %d replaces from %v and rebuilds on %v, with %v settled", a.Notice, first, e.block(fall.RebuildOn), settled)
 }

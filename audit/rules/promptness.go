@@ -2,7 +2,6 @@ package rules
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/audit/record"
@@ -11,10 +10,6 @@ import (
 
 // The rules in this file forbid retry or delay, which a busy machine causes too. So they judge
 // only logs that had stood for settleTime, and leave out what follows a stall. A flood's 2 s need no such allowance.
-const (
-	settleTime = 2 * time.Second
-	floodBound = 2 * time.Second
-)
 
 func decline(_ *evidence, c *record.Check) { c.Verdict, c.Reason = record.Retry, "unconfirmed" }
 
@@ -23,11 +18,6 @@ func (e *evidence) amid(call record.Call, kind record.NuisanceKind) bool {
 	return slices.ContainsFunc(e.Nuisances, func(n record.Nuisance) bool {
 		return n.Kind == kind && n.Begin < call.Sent && call.Received < n.End
 	})
-}
-
-// stalled tells whether any validator, or the audit, was kept from running during a call or in the second before.
-func (e *evidence) stalled(call record.Call) bool {
-	return slices.ContainsFunc(e.Stalls, func(s record.Call) bool { return s.Sent < call.Received && call.Sent < s.Received+time.Second })
 }
 
 // deserves tells whether valid was the only true answer to a check, from a time until its answer, with no level falling meanwhile.
@@ -56,16 +46,6 @@ func (e *evidence) deserves(c *record.Check, from record.Time) bool {
 			}
 		}
 		return true
-	})
-}
-
-// refetches tells whether a check got retry for a log from before the validator's last restart. It
-// may have lost that in the crash or with its disk, and then fetches it when asked, whatever the nodes do.
-func (e *evidence) refetches(c *record.Check) bool {
-	restarts := e.Starts[min(len(e.Starts), len(e.Validators)):]
-	return strings.HasSuffix(c.Reason, "not-indexed") && slices.ContainsFunc(restarts, func(restart record.Call) bool {
-		return restart.Validator == c.Validator && restart.Sent < c.Sent &&
-			e.anyMessage(c, func(b *truth.Block) bool { return b.Published < restart.Sent+rejoinBound })
 	})
 }
 
@@ -119,9 +99,10 @@ var isolation = []rule{
 		return demand(c.level == record.LocalUnsafe, "%s has %v %v", c.method, c.block, c.level)
 	}, promote)),
 
-	long(each("isolation: a flood is more than the public is served", floods, func(_ *evidence, n *record.Nuisance) finding {
-		return demand(n.Refused > 0, "no request was turned away, so the flood proves nothing")
-	}, func(_ *evidence, n *record.Nuisance) { n.Refused = 0 })),
+	long(each("isolation: a flood is more than each validator serves", floods, func(e *evidence, n *record.Nuisance) finding {
+		spared := slices.DeleteFunc(slices.Clone(e.Validators), func(name string) bool { return n.Refused[name] > 0 })
+		return demand(len(spared) == 0, "%v turned no request away, so the flood proves nothing", spared)
+	}, func(_ *evidence, n *record.Nuisance) { n.Refused = nil })),
 
 	long(each("isolation: a flood delays no halt by 2 s", func(e *evidence) []record.Order { return e.Orders }, func(e *evidence, o *record.Order) finding {
 		if o.Resume || !e.amid(record.Call{Sent: o.Sent, Received: o.Sent}, record.Flood) {
@@ -157,7 +138,7 @@ func rollbacks(e *evidence) (all []debt) {
 			lowest = b
 		}
 		if lowest != nil {
-			all = append(all, debt{lowest, v.At, e.toldOf(lowest, v.At)})
+			all = append(all, e.debt(lowest, v))
 		}
 	}
 	return all

@@ -74,7 +74,7 @@ func lulls(e *evidence) (all []lull) {
 var recovery = []rule{
 	each("recovery: within 20 s each validator shows the truth at every level", lulls, func(e *evidence, l *lull) finding {
 		return demand(slices.ContainsFunc(l.statuses, func(s *record.Status) bool {
-			return e.ever(s.Sent, s.Received, func(v *truth.View) bool { return v.Agrees(s, l.But) })
+			return e.ever(s.Sent, s.Received, func(v *truth.View) bool { return v.Agrees(s) })
 		}), "none of %d statuses did", len(l.statuses))
 	}, func(e *evidence, l *lull) {
 		stuck := *l.statuses[0]
@@ -83,7 +83,7 @@ var recovery = []rule{
 	}),
 
 	each("recovery: a quorum is back within 15 s", func(e *evidence) []record.Fault { return e.Faults }, func(e *evidence, f *record.Fault) finding {
-		if !f.Outage {
+		if !f.Outage && f.Unreached == 0 {
 			return irrelevant
 		}
 		return demand(e.answeredAfter(f.End) <= f.End+rejoinBound, "no validator answered")

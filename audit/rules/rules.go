@@ -1,5 +1,5 @@
 // Package rules checks a record against each promise. A rule that examined
-// nothing fails. So does one that lets a doctored record pass: every run
+// nothing fails, or says so if its scenes were left out. One that lets a doctored record pass fails too: every run
 // falsifies some of its own answers for each rule, to show that the rule can object.
 package rules
 
@@ -83,10 +83,15 @@ func Check(out io.Writer, r *record.Record) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nRULE\tEXAMINED\tVIOLATIONS\tDOCTORED, CAUGHT\t")
 	var failures []string
-	all, failed := slices.Concat(support, order, cascade, containment, verdict, halt, durability, recovery, nodes, isolation, waiting, wire), 0
-	all = slices.DeleteFunc(all, func(one rule) bool { return one.long && r.Short })
+	all, failed := slices.Concat(support, order, cascade, containment, verdict, halt, durability, recovery, nodes, operator, isolation, waiting, wire, restore), 0
+	unexamined := 0
 	for _, rule := range all {
 		t, before := rule.check(e), len(failures)
+		if t.examined == 0 && (r.Partial || rule.long && r.Short) {
+			fmt.Fprintf(table, "%s\tNOT EXAMINED\t\t\t\n", rule.name)
+			unexamined++
+			continue
+		}
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d, %d\t\n", rule.name, t.examined, len(t.violations), t.doctored, t.caught)
 		for _, v := range t.violations[:min(maxShown, len(t.violations))] {
 			failures = append(failures, fmt.Sprintf("%s: %s", rule.name, v))
@@ -108,7 +113,7 @@ func Check(out io.Writer, r *record.Record) error {
 	for _, f := range failures {
 		fmt.Fprintln(out, "FAIL", f)
 	}
-	fmt.Fprintf(out, "audit: %d passed, %d failed\n", len(all)-failed, failed)
+	fmt.Fprintf(out, "audit: %d passed, %d failed, %d not examined\n", len(all)-failed-unexamined, failed, unexamined)
 	if failed > 0 {
 		return fmt.Errorf("%d rules failed", failed)
 	}

@@ -22,6 +22,9 @@ func Timeline(out io.Writer, r *record.Record, from, to record.Time) {
 			lines = append(lines, line{at, fmt.Sprintf(format, args...)})
 		}
 	}
+	if r.Restored != nil && from >= r.End {
+		r = r.Restored
+	}
 	e := gather(r)
 	for i, m := range e.Moments[1:] {
 		for _, text := range e.changes(m, e.Views[i], e.Views[i+1]) {
@@ -39,6 +42,9 @@ func Timeline(out io.Writer, r *record.Record, from, to record.Time) {
 	for _, f := range e.Faults {
 		add(f.Begin, "FAULT %+v", f)
 	}
+	for _, d := range e.Decrees {
+		add(d.Sent, "DECREE %s, chain %d, block %x: notice %d (%v)", d.Method, d.Chain, d.Block[:4], d.Notice, d.Call)
+	}
 	for _, s := range e.Stalls {
 		add(s.Sent, "STALL %v", s)
 	}
@@ -50,7 +56,9 @@ func Timeline(out io.Writer, r *record.Record, from, to record.Time) {
 
 func (e *evidence) changes(m record.Moment, before, v *truth.View) (lines []string) {
 	for _, built := range m.Built {
-		lines = append(lines, "built "+e.describe(e.Blocks[built.Hash]))
+		if !built.Unserved {
+			lines = append(lines, "built "+e.describe(e.Blocks[built.Hash]))
+		}
 	}
 	for id := record.Settlement; id <= record.LastChain; id++ {
 		if was, is := before.Published[id], v.Published[id]; !is.Covers(was) {

@@ -66,13 +66,13 @@ func broken(e *evidence, c *record.Check) bool {
 	return c.Malformed || !c.Chain.Configured() || untimely(e, c)
 }
 
-// ofAbandoned tells whether a check names an unposted log of a chain that was abandoned.
-// That counts as rolled back until the chain's return has been heard.
-func (e *evidence) ofAbandoned(c *record.Check) bool {
-	return slices.ContainsFunc(e.Faults, func(f record.Fault) bool {
-		return f.Abandoned && f.Begin < c.Received && c.Sent < f.End &&
-			e.anyMessage(c, func(b *truth.Block) bool { return b.Chain == f.Chain && b.Posted > f.Begin })
-	})
+// sources lists the chains whose nodes decide whether a check's logs are canonical.
+func sources(c *record.Check) []record.ChainID {
+	chains := []record.ChainID{record.Settlement}
+	for _, m := range c.Messages {
+		chains = append(chains, m.Chain)
+	}
+	return chains
 }
 
 func (e *evidence) faultAround(c *record.Check, fits func(record.Fault) bool) bool {
@@ -129,7 +129,7 @@ var verdict = []rule{
 	}, func(_ *evidence, c *record.Check) { c.Verdict, c.Level = record.Valid, record.CrossSafe }),
 
 	each("verdict: never invalid for a canonical, unexpired log in a sound block", checks, func(e *evidence, c *record.Check) finding {
-		if broken(e, c) || e.ofAbandoned(c) || e.ever(e.earliest(c.Call), c.Received, func(v *truth.View) bool {
+		if broken(e, c) || e.ever(e.earliest(c.Call, sources(c)...), c.Received, func(v *truth.View) bool {
 			return !e.everyMessage(c, v.Level[record.LocalUnsafe].Covers)
 		}) {
 			return irrelevant
@@ -139,7 +139,7 @@ var verdict = []rule{
 
 	each("verdict: a log of a block to come is retry", checks, func(e *evidence, c *record.Check) finding {
 		m := c.Messages[0]
-		if len(c.Messages) > 1 || broken(e, c) || !m.Chain.Configured() || e.ofAbandoned(c) {
+		if len(c.Messages) > 1 || broken(e, c) || !m.Chain.Configured() {
 			return irrelevant
 		}
 		overtaken := e.ever(c.Sent-cascadeBound, c.Received, func(v *truth.View) bool {
@@ -186,11 +186,11 @@ var verdict = []rule{
 func (e *evidence) mayClaim(b *truth.Block, c *record.Check) bool {
 	switch {
 	case c.Level >= record.CrossSafe:
-		return e.reached(b, c.Level, e.earliest(c.Call), c.Received)
+		return e.reached(b, c.Level, e.earliest(c.Call, record.Settlement), c.Received)
 	case c.Level == record.CrossUnsafe:
 		return e.supported(b, c.Received)
 	case c.LocalSafe:
-		return e.ever(e.earliest(c.Call), c.Received, func(v *truth.View) bool { return v.Posted(b) })
+		return e.ever(e.earliest(c.Call, record.Settlement), c.Received, func(v *truth.View) bool { return v.Posted(b) })
 	}
 	return b.Published <= c.Received
 }

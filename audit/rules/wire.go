@@ -134,27 +134,6 @@ func reasonFits(c *record.Check) bool {
 	})
 }
 
-func (e *evidence) isCause(b *truth.Block, cause string, by record.Time) bool {
-	switch cause {
-	case "rollback":
-		return b.Chain != record.Settlement && b.RolledBack <= by
-	case "invalid-message": // To a validator that never saw a rolled-back block, its logs are forged.
-		return b.Forged || slices.ContainsFunc(b.Sources, func(s *truth.Block) bool { return e.fallen(s, b.Published, by) })
-	case "cycle":
-		return b.Circular
-	case "settlement-conflict":
-		return e.ever(b.Published, by, func(v *truth.View) bool {
-			settled := v.Settled[b.Chain]
-			return settled != nil && !settled.Covers(b) && !b.Covers(settled)
-		})
-	case "abandoned":
-		return b.RolledBack <= by && slices.ContainsFunc(e.Abandons, func(a record.Abandon) bool { return a.Chain == b.Chain && a.Sent < by })
-	case "settlement-reorg":
-		return b.Chain == record.Settlement && b.RolledBack <= by
-	}
-	return false
-}
-
 // dependsOn tells whether next is an ancestor of b, or a block that b consumed from, or an ancestor of that.
 // On a cycle, a path may go straight to the member that the notice blames.
 func dependsOn(b, next *truth.Block) bool {

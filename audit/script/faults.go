@@ -53,8 +53,9 @@ var longFaults = []scene{
 	{"nobody can hear settlement as it reorganizes", func(s *stage) { s.deafen(s.cluster.All, record.Settlement, 8) }},
 	{"nobody can hear settlement as it takes other blocks, which are then consumed", (*stage).settleUnheard},
 	{"all of a chain's nodes serve false receipts", func(s *stage) {
-		s.afflictAll(s.anyChain(), falseReceipts)
-		s.endure(record.Fault{Outage: true}, 8)
+		id := s.anyChain()
+		s.afflictAll(id, falseReceipts)
+		s.endure(record.Fault{Unreached: id}, 8)
 		s.world.Cure()
 	}},
 	{"the leader returns with an empty disk", func(s *stage) { s.crash(s.voters()[:1], empty) }},
@@ -117,6 +118,10 @@ var longFaults = []scene{
 		first.Wake()
 		s.crash(s.voters()[:1], kept)
 	}},
+	{"every validator crashes as a batch lands; settlement drops it, and the chain leaves its blocks", (*stage).crashOnABatch},
+	{"the leader is paused as a batch lands; settlement drops it, and the chain leaves its blocks", (*stage).pauseOnABatch},
+	{"every validator crashes; a chain rolls back, and posts a rival that rests on another rollback", (*stage).postDoomedRival},
+	{"the only voter gets others, and returns alone on its disk from before", (*stage).outgrowADisk},
 }
 
 // voters lists the voters, the leader first if there is one.
@@ -199,7 +204,7 @@ func (s *stage) silence(id record.ChainID, deaf []validator) {
 
 // unheard describes a fault, from now, in which no validator hears a chain.
 func (s *stage) unheard(id record.ChainID) record.Fault {
-	return record.Fault{Begin: s.recorder.Now(), Deaf: names(s.cluster.All), Chain: id, Outage: true}
+	return record.Fault{Begin: s.recorder.Now(), Deaf: names(s.cluster.All), Chain: id, Unreached: id}
 }
 
 // deafen holds back a chain's replies. The chain then takes back what the validators last heard from it.
@@ -210,7 +215,11 @@ func (s *stage) deafen(deaf []validator, id record.ChainID, ticks int) {
 	} else {
 		s.world.RollBack(id, 3, world.Different)
 	}
-	s.endure(record.Fault{Deaf: names(deaf), Chain: id, Outage: len(deaf) == len(s.cluster.All)}, ticks)
+	f := record.Fault{Deaf: names(deaf), Chain: id}
+	if len(deaf) == len(s.cluster.All) {
+		f.Unreached = id
+	}
+	s.endure(f, ticks)
 	s.cluster.Heal()
 }
 
@@ -286,6 +295,81 @@ func (s *stage) loseAWrite() {
 	s.cluster.Heal()
 	s.endure(record.Fault{CutOff: names(s.cluster.All), Outage: true}, 15)
 	s.start(keeper)
+	s.calm()
+	release()
+}
+
+// crashOnABatch leaves the validators with news of a batch, agreed or not, that is false by the time they are back.
+func (s *stage) crashOnABatch() {
+	id, leader := s.anyChain(), s.voters()[0]
+	s.wait(3)
+	s.world.SettleUpTo(s.world.Now().Published[id].Hash)
+	time.Sleep(time.Duration(s.random.IntN(20)) * time.Millisecond)
+	f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+	s.cluster.Stop()
+	s.must(leader.DamageDisk())
+	s.world.Reorganize(2)
+	s.world.RollBack(id, 30, world.Different)
+	s.wait(s.random.IntN(3))
+	s.note(f)
+	s.start(s.cluster.All)
+}
+
+// pauseOnABatch has the others' news of a batch wait at the leader, ahead of their news of a rollback that was judged without it.
+func (s *stage) pauseOnABatch() {
+	for range 3 {
+		id, leader := s.anyChain(), s.voters()[0]
+		s.wait(2)
+		leader.Pause()
+		s.world.SettleUpTo(s.world.Now().Published[id].Hash)
+		time.Sleep(time.Duration(20+s.random.IntN(80)) * time.Millisecond)
+		s.world.Reorganize(1)
+		s.world.RollBack(id, 2, world.Different)
+		time.Sleep(time.Duration(50+s.random.IntN(400)) * time.Millisecond)
+		leader.Wake()
+		s.calm()
+	}
+}
+
+// postDoomedRival gives the validators a batch that looks sound beside all that they knew, and that differs from the blocks that they had.
+func (s *stage) postDoomedRival() {
+	s.world.Shun(world.Source, true)
+	s.wait(6)
+	f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+	s.cluster.Stop()
+	left := s.world.RollBack(world.Source, 3, world.Different)
+	s.world.RollBack(b, 2, world.Lower)
+	if s.random.IntN(2) == 0 {
+		s.world.Extend(b) // The first rival is sound, and only the batch's last is not.
+	}
+	s.world.ConsumeLate(b, left)
+	s.world.SettleUpTo(s.world.Now().Published[b].Hash)
+	s.note(f)
+	s.start(s.cluster.All)
+	s.calm()
+	s.world.Shun(world.Source, false)
+}
+
+// outgrowADisk gives a voter a disk which says that it is a quorum by itself. Its configuration names the present voters.
+func (s *stage) outgrowADisk() {
+	first, others := s.cluster.Voters[0], s.cluster.Voters[1:]
+	for _, v := range others {
+		s.must(first.Command("members", "remove", v.Name))
+	}
+	s.must(first.CopyDisk())
+	for _, v := range others {
+		s.must(first.Command("members", "add", v.Name))
+	}
+	s.calm()
+	release := s.clients.Hold(s.ctx, first.Name)
+	first.Kill()
+	s.must(first.OldDisk())
+	alone := []validator{first}
+	s.cut(alone, s.others(alone))
+	s.cut(s.others(alone), alone)
+	s.start(alone)
+	s.endure(record.Fault{CutOff: names(alone)}, 8)
+	s.cluster.Heal()
 	s.calm()
 	release()
 }

@@ -80,7 +80,7 @@ var mischief = []scene{
 		s.world.Withhold(world.Source, false)
 	}},
 	{"settlement takes other blocks than were published", func(s *stage) { s.world.SettleOthers(s.anyChain(), 0) }},
-	{"settlement is given a forged block, which must displace nothing", func(s *stage) { s.wait(3); s.world.SettleForgery(s.anyChain(), 0) }},
+	{"settlement is given a forged block in place of published ones", func(s *stage) { s.settleForgery(0) }},
 	{"settlement takes other blocks, and drops them before the chain has switched", func(s *stage) {
 		s.wait(5)
 		s.still(func() {

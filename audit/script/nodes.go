@@ -71,7 +71,7 @@ var longNodeFaults = []scene{
 	{"a node that is behind beside a dead node, for 10 s", func(s *stage) {
 		s.world.Rest(a, true)
 		s.afflict(a, behind, dead)
-		s.outage(34)
+		s.outage(a, 34)
 		s.world.Rest(a, false)
 	}},
 	{"a sequencer's only node restarts far behind, and takes 10 s to catch up", func(s *stage) { s.restartBehind(b, 16, 2) }},
@@ -168,7 +168,7 @@ func (s *stage) shrugOff(kind record.NuisanceKind, f func()) {
 	if kind != record.Flood { // That has ended by now.
 		s.outlastStalls(n.Begin)
 	}
-	n.End, n.Refused, s.refused = s.recorder.Now(), s.refused, 0
+	n.End, n.Refused, s.refused = s.recorder.Now(), s.refused, nil
 	s.recorder.Write(func(r *record.Record) { r.Nuisances = append(r.Nuisances, n) })
 	if kind == record.SpareNodes {
 		s.calm() // The nodes still ail.
@@ -189,9 +189,9 @@ func (s *stage) outlastStalls(since record.Time) {
 	})
 }
 
-// outage waits while some chain has too few healthy nodes, and then cures them.
-func (s *stage) outage(ticks int) {
-	f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+// outage waits while a chain has too few healthy nodes, and then cures them.
+func (s *stage) outage(id record.ChainID, ticks int) {
+	f := record.Fault{Begin: s.recorder.Now(), Unreached: id}
 	s.wait(ticks)
 	s.note(f)
 	s.world.Cure()
@@ -199,14 +199,14 @@ func (s *stage) outage(ticks int) {
 
 func (s *stage) liarBesideDead(id record.ChainID, lie world.Ailment) {
 	s.afflict(id, lie, dead)
-	s.endure(record.Fault{Outage: true}, 9)
+	s.endure(record.Fault{Unreached: id}, 9)
 	s.world.Cure()
 }
 
 // restartBehind kills all of a chain's nodes. They return lower, and rise through the same blocks, one in so many ticks.
 func (s *stage) restartBehind(id record.ChainID, depth uint64, ticks int) {
 	s.wait(6)
-	f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+	f := record.Fault{Begin: s.recorder.Now(), Unreached: id}
 	s.world.Rest(id, true)
 	s.afflictAll(id, dead)
 	s.wait(2)
@@ -260,14 +260,12 @@ func (s *stage) freezeReplicas() {
 	s.world.Withhold(world.Source, true)
 	defer s.world.Withhold(world.Source, false)
 	s.wait(6)
-	f := record.Fault{Begin: s.recorder.Now(), Outage: true}
+	f := record.Fault{Begin: s.recorder.Now(), Unreached: world.Source}
 	for _, n := range world.Source.Nodes()[1:] {
 		s.world.Afflict(n, frozen)
 	}
 	s.world.RollBack(world.Source, 5, world.Different)
-	stillHeard := 4*record.Setups[world.Source].BlockTime + world.Tick // with time for the poll that saw their last blocks
-	time.Sleep(stillHeard)
-	s.note(record.Fault{Begin: f.Begin, Lag: stillHeard})
+	time.Sleep(4*record.Setups[world.Source].BlockTime + world.Tick) // with time for the poll that saw their last blocks
 	unheard := s.unheard(world.Source)
 	s.reader().Kill()
 	s.start(s.cluster.All)
@@ -279,7 +277,6 @@ func (s *stage) freezeReplicas() {
 
 // trail plays f while some of a chain's nodes are half a second late.
 func (s *stage) trail(nodes []record.Node, f func()) {
-	fault := record.Fault{Begin: s.recorder.Now(), Lag: time.Second} // as much as a healthy node may
 	for _, n := range nodes {
 		s.world.Afflict(n, trailing)
 	}
@@ -287,5 +284,4 @@ func (s *stage) trail(nodes []record.Node, f func()) {
 	f()
 	s.wait(6)
 	s.world.Cure()
-	s.note(fault)
 }

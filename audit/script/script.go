@@ -26,6 +26,8 @@ type Options struct {
 	Seed       uint64
 	Voters     int
 	Only       *regexp.Regexp // if set, plays only the scenes whose names match
+	Times      int            // how often to play those
+	Keep       bool           // the run's folder stays, even if the audit passes
 	Short      bool           // only the brief faults, once each
 	Duration   time.Duration  // otherwise every fault at least once, and more until this has passed
 }
@@ -37,8 +39,8 @@ type stage struct {
 	cluster  *cluster.Cluster
 	clients  *clients.Clients
 	random   *rand.Rand
-	refused  int   // of the present flood's requests
-	err      error // ends the audit after this scene
+	refused  map[string]int // of the present flood's requests
+	err      error          // ends the audit after this scene
 }
 
 type scene struct {
@@ -73,7 +75,15 @@ func Run(o Options) (*record.Record, error) {
 	s.play(scene{"the cluster starts, and blocks finalize", func(s *stage) { s.wait(20) }})
 	s.play(scene{"calls with fixed answers", func(s *stage) { s.clients.TryWire(ctx) }})
 	s.withOperators(func() { s.playAll(o) })
+	restoring := !o.Short && (o.Only == nil || o.Only.MatchString(backUp.name))
+	if restoring {
+		s.play(backUp)
+	}
 	s.play(scene{"every validator serves every notice", func(s *stage) { s.wait(10); s.clients.ReadAllNotices(ctx) }})
+	if restoring && s.err == nil {
+		r := s.restore()
+		return r, s.err
+	}
 	return s.recorder.Finish(), s.err
 }
 
@@ -88,11 +98,11 @@ func (s *stage) withOperators(f func()) {
 
 func (s *stage) playAll(o Options) {
 	brief := slices.Concat(mischief, briefDealings, briefNodeFaults, besideAilingNodes(briefFaults))
-	long := slices.Concat(longDealings, longNodeFaults, besideAilingNodes(longFaults))
+	long := slices.Concat(longDealings, batches, waysOut, longNodeFaults, signsOfLife, besideAilingNodes(longFaults))
 	all := slices.Concat(brief, long)
 	s.recorder.Write(func(r *record.Record) { r.Partial, r.Short = o.Only != nil, o.Short })
 	if o.Only != nil {
-		s.play(slices.DeleteFunc(all, func(c scene) bool { return !o.Only.MatchString(c.name) })...)
+		s.play(slices.Repeat(slices.DeleteFunc(all, func(c scene) bool { return !o.Only.MatchString(c.name) }), o.Times)...)
 		return
 	}
 	s.play(brief...)
@@ -122,13 +132,11 @@ func (s *stage) calm() { s.agree((*truth.View).Quiet) }
 // limit is beyond every promise, so that the record shows a miss.
 const limit = 30 * time.Second
 
-func (s *stage) agree(fits func(*truth.View) bool) { s.agreeBut(0, fits) }
-
-func (s *stage) agreeBut(dead record.ChainID, fits func(*truth.View) bool) {
+func (s *stage) agree(fits func(*truth.View) bool) {
 	if s.err != nil {
 		return
 	}
-	calm, agreed := record.Calm{From: s.recorder.Now(), But: dead}, map[string]bool{}
+	calm, agreed := record.Calm{From: s.recorder.Now()}, map[string]bool{}
 	s.recorder.Write(func(r *record.Record) { r.Calms = append(r.Calms, calm) })
 	if !s.poll(func() bool { return s.clients.Agree(calm, fits, agreed) }) {
 		s.must(fmt.Errorf("%v after %.2f s, only these had agreed with the truth: %v", limit, calm.From.Seconds(), agreed))

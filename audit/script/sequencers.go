@@ -2,7 +2,6 @@ package script
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/audit/record"
@@ -24,7 +23,7 @@ var briefDealings = []scene{
 	{"announcements that must do nothing: false ones, and those with the wrong key", func(s *stage) {
 		s.still(func() { s.must(s.clients.AnnounceFalsely(s.ctx, world.Source, a)) })
 	}},
-	{"a dead chain is abandoned, and returns on its old branch", func(s *stage) { s.abandon(b, false) }},
+	{"a dead chain is abandoned, and returns on its old branch", func(s *stage) { s.abandon(b, func() {}, false) }},
 	{"a chain flaps, and posts junk", func(s *stage) {
 		s.beUnruly(func() {
 			s.world.Flap(c, 20, 70*time.Millisecond)
@@ -58,9 +57,19 @@ var longDealings = []scene{
 			s.comeBack(world.Source)
 		})
 	}},
-	{"settlement is given a sound block under a forged one", func(s *stage) { s.wait(3); s.world.SettleForgery(s.anyChain(), 1) }},
-	{"a dead source is abandoned, and its batch lands before it returns", func(s *stage) { s.abandon(world.Source, true) }},
-	{"a dead consumer with three nodes is abandoned, and returns", func(s *stage) { s.abandon(a, false) }},
+	{"settlement is given a sound block under a forged one", func(s *stage) { s.settleForgery(1) }},
+	{"a dead source is abandoned, and its batch lands before it returns", func(s *stage) { s.abandon(world.Source, func() {}, true) }},
+	{"a dead consumer with three nodes is abandoned, gets a late consumer, loses its batches, and returns", func(s *stage) {
+		s.world.HoldFinality(true)
+		s.wait(4)
+		s.abandon(a, func() {
+			s.world.ConsumeLate(b, s.world.Now().Published[a].Hash)
+			s.calm()
+			s.world.Reorganize(world.AllUnfinalized)
+			s.calm()
+			s.world.HoldFinality(false)
+		}, false)
+	}},
 	{"a chain publishes 1,000 blocks at once, and then one stamped in milliseconds", func(s *stage) {
 		s.beUnruly(func() {
 			s.world.Rest(c, true)
@@ -79,7 +88,8 @@ var longDealings = []scene{
 			s.world.RollBack(c, 1000, world.Lower)
 		})
 	}},
-	{"the public floods every validator, through halts and rollbacks", (*stage).flood},
+	{"the public floods every validator, through halts and rollbacks", func(s *stage) { s.flood(0, 3) }},
+	{"another chain's sequencer floods every validator, with its key", func(s *stage) { s.flood(a, 1) }},
 }
 
 // drop rolls a chain back, and gives the blocks that its sequencer would announce.
@@ -99,46 +109,6 @@ func (s *stage) announce(first, last *truth.Block) error {
 	return s.clients.Announce(s.ctx, first, last)
 }
 
-// abandon kills a chain, with a consumer of a block that no validator has seen. Once
-// it is abandoned, the other chains must go on. It then returns on its old branch.
-func (s *stage) abandon(id record.ChainID, postFirst bool) {
-	s.world.Withhold(id, true)
-	s.wait(6)
-	s.world.Rest(id, true)
-	s.afflictAll(id, dead)
-	silence := s.unheard(id)
-	seen := s.world.Now().Published[id].Hash
-	s.world.Extend(id)
-	s.world.ConsumeLate(c, s.world.Now().Published[id].Hash)
-	s.await("the dead chain is shown silent", func(status record.Status) bool {
-		return slices.ContainsFunc(status.Chains, func(c record.ChainStatus) bool { return c.ChainID == id && c.Silent })
-	})
-	s.note(silence)
-
-	// An abandon counts as a rollback of the unposted blocks, so the truth is told of one.
-	abandoned := record.Fault{Begin: s.recorder.Now(), Chain: id, Abandoned: true}
-	s.world.Shun(id, true)
-	s.world.Ignore(id, true)
-	s.world.RollBack(id, 1000, world.Lower)
-	s.must(s.clients.Abandon(s.ctx, id))
-	s.wait(4)
-	s.agreeBut(id, (*truth.View).Quiet)
-
-	s.world.Return(seen)
-	if postFirst {
-		s.world.Withhold(id, false)
-		s.wait(6)
-	}
-	s.world.Cure()
-	s.world.Ignore(id, false)
-	s.comeBack(id)
-	s.world.Rest(id, false)
-	s.world.Withhold(id, false)
-	s.calm()
-	s.note(abandoned)
-	s.world.Shun(id, false)
-}
-
 // beUnruly has a chain do its worst. The first chain depends on no other, and must not notice.
 func (s *stage) beUnruly(f func()) {
 	s.world.Shun(c, true)
@@ -152,12 +122,12 @@ func (s *stage) beUnruly(f func()) {
 	s.world.Shun(c, false)
 }
 
-func (s *stage) flood() {
+func (s *stage) flood(keyOf record.ChainID, rollbacks int) {
 	s.shrugOff(record.Flood, func() {
 		ctx, stop := context.WithCancel(s.ctx)
-		refused := make(chan int)
-		go func() { refused <- s.clients.Flood(ctx) }()
-		for range 3 {
+		refused := make(chan map[string]int)
+		go func() { refused <- s.clients.Flood(ctx, keyOf) }()
+		for range rollbacks {
 			s.wait(8)
 			s.world.RollBack(world.Source, 3, world.Different)
 		}

@@ -20,9 +20,11 @@ type Block struct {
 	Published  record.Time // first served as part of a branch, or named by a batch
 	Posted     record.Time // first named by a batch
 	Doomed     record.Time // invalid from then on
+	Voided     record.Time // by an operator
 	RolledBack record.Time // first off the canonical chain, other than by obeying
 
-	line []*Block // by number, from the anchor to this block
+	line     []*Block // by number, from the anchor to this block
+	children []*Block
 }
 
 // At gives the block of that number on the line that ends in b, or nil.
@@ -41,6 +43,14 @@ func (b *Block) Covers(other *Block) bool { return other != nil && b.At(other.Nu
 
 // Below gives the parent, or nil for an anchor.
 func (b *Block) Below() *Block { return b.At(b.Number - 1) }
+
+// Siblings gives the other blocks that have b's parent.
+func (b *Block) Siblings() []*Block {
+	if b.Below() == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(b.Below().children), func(other *Block) bool { return other == b })
+}
 
 // Ref names the block as the wire does.
 func (b *Block) Ref() record.Ref {
@@ -118,6 +128,12 @@ func (v *View) Posted(b *Block) bool {
 	return v.Settled.Covers(b) || slices.ContainsFunc(v.Published[record.Settlement].line, func(s *Block) bool {
 		return slices.ContainsFunc(s.Batches, func(batch record.Batch) bool { return slices.Contains(batch.Blocks, b.Hash) })
 	})
+}
+
+// Contradicts tells whether the view's settled branch has another block in b's place.
+func (v *View) Contradicts(b *Block) bool {
+	settled := v.Settled[b.Chain]
+	return settled != nil && !settled.Covers(b) && !b.Covers(settled)
 }
 
 // Restores tells whether a block that was rolled back, with those up to last, is canonical

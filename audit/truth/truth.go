@@ -28,6 +28,7 @@ type View struct {
 	Canonical Cut
 	Level     [4]Cut
 	Shown     map[record.Node]common.Hash // the head of each node that is not dead
+	Abandoned []record.ChainID
 }
 
 // Truth is every block and every view so far.
@@ -38,6 +39,7 @@ type Truth struct {
 	holding map[record.Message][]*Block
 	open    []*Block // whose fate can still change
 	floor   Cut      // the finalized cut
+	lost    []*Block // published blocks that a forged rival displaced
 }
 
 // New gives a truth that has seen no moment.
@@ -51,27 +53,35 @@ func (t *Truth) Now() *View { return t.Views[len(t.Views)-1] }
 // Holding gives the blocks that have m's log: several, if it reappeared.
 func (t *Truth) Holding(m record.Message) []*Block { return t.holding[m] }
 
+// Index gives the place in Views of the one in force at a time.
+func (t *Truth) Index(at record.Time) int {
+	return max(1, sort.Search(len(t.Views), func(i int) bool { return t.Views[i].At > at })) - 1
+}
+
 // During gives the views in force at some time from one time to another.
 func (t *Truth) During(from, to record.Time) []*View {
-	after := func(at record.Time) int {
-		return max(1, sort.Search(len(t.Views), func(i int) bool { return t.Views[i].At > at }))
-	}
-	return t.Views[after(from)-1 : after(max(from, to))]
+	return t.Views[t.Index(from) : t.Index(max(from, to))+1]
 }
 
 // Apply takes the next moment.
 func (t *Truth) Apply(m record.Moment) {
 	t.add(m.Built)
-	v := &View{At: m.At, Published: Cut{}, Final: t.Blocks[m.Final], Shown: m.Shown}
+	v := &View{At: m.At, Published: Cut{}, Final: t.Blocks[m.Final], Shown: m.Shown, Abandoned: m.Abandoned}
 	for chain, hash := range m.Heads {
 		v.Published[chain] = t.Blocks[hash]
 		t.publish(t.Blocks[hash], m.At)
 	}
+	if b := t.Blocks[m.Voided]; b != nil {
+		b.Voided, b.Doomed = m.At, min(b.Doomed, m.At)
+	}
+	if m.Contest.Lost {
+		t.lost = append(t.lost, t.Blocks[m.Contest.Published])
+	}
 	for changed := true; changed; changed = t.doom(v) {
 		v.Settled = t.Settle(v.Published[record.Settlement], v.At)
-		v.Canonical = canonical(v)
+		v.Canonical = t.canonical(v)
 	}
-	v.Level[record.LocalUnsafe] = sound(v.Canonical)
+	v.Level[record.LocalUnsafe] = lowered(v.Canonical, func(b *Block) bool { return b.Doomed != record.Never })
 	v.Level[record.CrossUnsafe] = t.Consistent(v.Level[record.LocalUnsafe])
 	v.Level[record.CrossSafe] = t.Consistent(v.Settled)
 	v.Level[record.Finalized] = t.Consistent(t.Settle(v.Final, v.At))
@@ -79,15 +89,21 @@ func (t *Truth) Apply(m record.Moment) {
 		markRolledBack(t.Now(), v)
 	}
 	t.floor = v.Level[record.Finalized]
-	t.open = slices.DeleteFunc(t.open, func(b *Block) bool { return b.Number <= t.floor[b.Chain].Number })
+	t.open = slices.DeleteFunc(t.open, func(b *Block) bool {
+		return b.Number <= t.floor[b.Chain].Number || b.Unserved && !v.Canonical.Covers(b)
+	})
 	t.Views = append(t.Views, v)
 }
 
 func (t *Truth) add(built []record.Block) {
 	for _, r := range built {
-		b := &Block{Block: r, Published: record.Never, Posted: record.Never, Doomed: record.Never, RolledBack: record.Never}
+		b := &Block{Block: r, Published: record.Never, Posted: record.Never, Doomed: record.Never, Voided: record.Never, RolledBack: record.Never}
 		if parent := t.Blocks[r.Parent]; parent != nil {
-			b.line = slices.Clip(parent.line)
+			// The first child takes over the spare room of its parent's line, so that a long chain needs little memory.
+			if b.line = parent.line; len(parent.children) > 0 {
+				b.line = slices.Clip(b.line)
+			}
+			parent.children = append(parent.children, b)
 		}
 		b.line = append(b.line, b)
 		t.Blocks[b.Hash] = b
@@ -145,11 +161,12 @@ func (t *Truth) Settle(head *Block, at record.Time) Cut {
 	return settled
 }
 
-func canonical(v *View) Cut {
+func (t *Truth) canonical(v *View) Cut {
 	cut := maps.Clone(v.Settled)
 	for chain, settled := range cut {
-		if v.Published.Covers(settled) {
-			cut[chain] = v.Published[chain]
+		head := v.Published[chain]
+		if head.Covers(settled) && !slices.Contains(v.Abandoned, chain) && !slices.ContainsFunc(t.lost, head.Covers) {
+			cut[chain] = head
 		}
 	}
 	return cut
@@ -169,10 +186,11 @@ func (t *Truth) doom(v *View) (changed bool) {
 	return changed
 }
 
-func sound(ceiling Cut) Cut {
+// lowered takes off each chain the blocks that must go, which are its highest.
+func lowered(ceiling Cut, mustGo func(*Block) bool) Cut {
 	cut := Cut{}
 	for chain, b := range ceiling {
-		for b.Doomed != record.Never {
+		for mustGo(b) {
 			b = b.Below()
 		}
 		cut[chain] = b
@@ -180,9 +198,9 @@ func sound(ceiling Cut) Cut {
 	return cut
 }
 
-// Consistent gives the largest cut under the ceiling that has every source of every block in it.
+// Consistent gives the largest cut under the ceiling whose blocks can all be read, and that has every source of each.
 func (t *Truth) Consistent(ceiling Cut) Cut {
-	cut := maps.Clone(ceiling)
+	cut := lowered(ceiling, func(b *Block) bool { return b.Unserved })
 	outside := func(s *Block) bool { return !cut.Covers(s) }
 	for moved := true; moved; {
 		moved = false
@@ -221,11 +239,22 @@ func markRolledBack(before, v *View) {
 	mark(before.Published[record.Settlement], v.Published)
 }
 
-// Agrees tells whether a status is exactly this view, at every level of every chain but one, which may be zero.
-func (v *View) Agrees(s *record.Status, but record.ChainID) bool {
+// stuck tells whether a chain cannot be on its canonical branch: it is abandoned, or no node has its settled head.
+func (v *View) stuck(chain record.ChainID) bool {
+	return slices.Contains(v.Abandoned, chain) || v.Settled[chain].Unserved
+}
+
+// Agrees tells whether a status is exactly this view, at every level. A chain that is stuck may show no head.
+func (v *View) Agrees(s *record.Status) bool {
 	for _, c := range s.Chains {
 		for level, cut := range v.Level {
-			if cut[c.ChainID] == nil || c.ChainID != but && c.Heads[record.Level(level)] != cut[c.ChainID].Ref() {
+			want, got := cut[c.ChainID], c.Heads[record.Level(level)]
+			if want == nil {
+				return false
+			}
+			// Of blocks that no node has, it may show none at local-unsafe.
+			read := want.Unserved && got == v.Level[record.CrossUnsafe][c.ChainID].Ref()
+			if got != want.Ref() && !(v.stuck(c.ChainID) && (got.Null() || read)) {
 				return false
 			}
 		}
@@ -234,9 +263,9 @@ func (v *View) Agrees(s *record.Status, but record.ChainID) bool {
 		s.Settlement.Head == v.Published[record.Settlement].Ref() && s.Settlement.Finalized == v.Final.Ref()
 }
 
-// Quiet tells whether every published block is canonical and cross-unsafe, so that no rebuild is owed.
+// Quiet tells whether every published block is canonical and cross-unsafe, so that no rebuild is owed, but by a chain that is stuck.
 func (v *View) Quiet() bool {
 	return !slices.ContainsFunc(record.Chains, func(c record.ChainID) bool {
-		return v.Published[c] != v.Level[record.CrossUnsafe][c]
+		return !v.stuck(c) && v.Published[c] != v.Level[record.CrossUnsafe][c]
 	})
 }

@@ -36,6 +36,12 @@ const forever = ^uint64(0)
 // Detour has a chain rewind as the OP Stack does, by way of a made-up sibling of the block to build on, or not.
 func (w *World) Detour(id record.ChainID, on bool) { w.change(func() { w.chains[id].detouring = on }) }
 
+// Abandon has a chain's unposted blocks count as rolled back, or no longer.
+func (w *World) Abandon(id record.ChainID, on bool) { w.change(func() { w.chains[id].abandoned = on }) }
+
+// Void makes a block invalid.
+func (w *World) Void(hash common.Hash) { w.change(func() { w.voided = hash }) }
+
 // Regrowth is what follows a rollback.
 type Regrowth int
 
@@ -74,6 +80,18 @@ func (w *World) RollBack(id record.ChainID, depth int, then Regrowth) (left comm
 	return left
 }
 
+// LeavePosted has a chain build a rival of its settled head, and as many blocks on it as it had.
+func (w *World) LeavePosted(id record.ChainID) {
+	w.change(func() {
+		c, v := w.chains[id], w.truth.Now()
+		base := v.Settled[id].Below()
+		w.leave(c, w.blocks[base.Hash])
+		for _, b := range v.Published[id].Above(base.Number) {
+			c.head = w.seal(w.plain(&c.head.Block, b.Time))
+		}
+	})
+}
+
 // Return takes a chain back to a head that it had left, and gives the one that it leaves now.
 func (w *World) Return(head common.Hash) (left common.Hash) {
 	w.change(func() {
@@ -102,6 +120,15 @@ func (w *World) Forge(id record.ChainID, spoil func(*record.Message)) {
 	w.change(func() {
 		m := w.chains[Source].head.Message(0)
 		spoil(&m)
+		w.consumeNow(id, m, common.Hash{})
+	})
+}
+
+// ForgeFrom has a chain consume a log that a given block does not have.
+func (w *World) ForgeFrom(id record.ChainID, source common.Hash) {
+	w.change(func() {
+		m := w.blocks[source].Message(0)
+		Forgeries[0](&m)
 		w.consumeNow(id, m, common.Hash{})
 	})
 }

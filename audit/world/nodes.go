@@ -149,7 +149,7 @@ func (n *node) shown(t *truth.Truth) *truth.Block {
 
 // has tells whether the node serves a block that is asked for by its hash.
 func (n *node) has(t *truth.Truth, b *truth.Block, now record.Time) bool {
-	if b == nil || b.Chain != n.Chain {
+	if b == nil || b.Chain != n.Chain || b.Unserved {
 		return false
 	}
 	if n.shown(t).Covers(b) || n.sibling != nil && n.sibling.Hash == b.Hash {

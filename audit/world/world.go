@@ -39,6 +39,7 @@ type chain struct {
 	withholding bool
 	shunned     bool // only its final blocks are consumed from
 	detouring   bool // it rewinds by way of a sibling
+	abandoned   bool
 }
 
 // World is the chains. Each change is one recorded moment, made under the lock that RPC takes.
@@ -51,7 +52,9 @@ type World struct {
 	chains       map[record.ChainID]*chain
 	nodes        map[record.Node]*node
 	blocks       map[common.Hash]*draft
-	built        []*draft // since the last moment
+	built        []*draft       // since the last moment
+	voided       common.Hash    // likewise
+	contest      record.Contest // likewise
 	final        *draft
 	time         uint64
 	ticks        uint64
@@ -106,9 +109,13 @@ func (w *World) writeMoment(obeying bool) {
 	for _, d := range w.built {
 		m.Built = append(m.Built, d.Block)
 	}
-	w.built = nil
+	m.Voided, m.Contest = w.voided, w.contest
+	w.built, w.voided, w.contest = nil, common.Hash{}, record.Contest{}
 	for id, c := range w.chains {
 		m.Heads[id] = c.head.Hash
+		if c.abandoned {
+			m.Abandoned = append(m.Abandoned, id)
+		}
 	}
 	w.truth.Apply(m)
 	m.Shown = w.show(m.At)
@@ -207,7 +214,7 @@ func (w *World) postAll(d *draft, heldBack uint64) {
 	}
 }
 
-// Obey rewinds a chain as it is told, if the replaced block is still on its branch.
+// Obey rewinds a chain as it is told, if the replaced block is still on its branch and it can get the one to build on.
 func (w *World) Obey(id record.ChainID, r record.Rebuild) {
 	if r.RebuildOn.Null() {
 		return
@@ -215,7 +222,7 @@ func (w *World) Obey(id record.ChainID, r record.Rebuild) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	c, onto := w.chains[id], w.blocks[r.RebuildOn.Hash]
-	if c == nil || c.deaf || onto == nil || !w.truth.Now().Published.Covers(w.truth.Blocks[r.FirstReplaced.Hash]) {
+	if c == nil || c.deaf || onto == nil || onto.Unserved || !w.truth.Now().Published.Covers(w.truth.Blocks[r.FirstReplaced.Hash]) {
 		return
 	}
 	w.leave(c, onto)
