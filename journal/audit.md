@@ -49,3 +49,49 @@ Besides the doctored records, the audit itself was sabotaged, once each:
 
 [The findings](../audit/README.md#findings) list what it then found in Belay. The worst, which ended every validator, came from an old scene that only the full audit played.
 A brief scene of that kind is now in the short one.
+
+## Four seeds that failed
+
+Seeds 11, 12, 14 and 22 had each failed once, and their records were gone. Played again in full at aadf8e7, with five voters, 12 and 14 showed none of
+their old violations. A seed does fix the blows, though. In both, a chain rolls back just before every validator crashes, and posts its new blocks
+while they are down. Meanwhile another chain loses blocks that those may have consumed.
+
+| Guess | Directed scene | At aadf8e7 |
+|---|---|---|
+| Belay acts on a batch that settlement has dropped, as it did in the simulation. | A batch lands as all crash, or as the leader is paused, and is then dropped. | No violation in 15 crashes and 60 pauses. The first guess was probably wrong. The scenes stay. |
+| Belay acts on a batch that is invalid, for a reason that it has yet to see. | While all are down, a chain posts a rival that consumes from a block which was just rolled back. | **The audit of that commit fails 8 plays of 10 as 14 and 22 did** (the cause is untrue), **and 5 as 12 did** (a notice, and the status after it). |
+
+Trials were meant to prevent that, and could not: a trial judges the batch against what Belay knows, and it reads settlement before the other chain.
+So Belay broke the promise of the time, that a batch displaces blocks only once it is known to be sound. It did little harm, as the chain had itself
+dropped those blocks, and the next notice was right. That promise is gone. The same record passes the present rules.
+
+Seed 22's flood recurred with seed 12. It had 24 senders, each waiting for its answer, and a validator may keep that many waiting without refusing one.
+The senders now double until each validator turns a request away.
+
+**Seed 11 did not recur,** in 33 plays of its scene at aadf8e7 and 8 at d17622e. That scene ends with a deep reorganization of settlement, and only two reports were wrong. So the
+likeliest cause is a report made as batches are dropped and taken again. A scene now does that ten times in a second and a half, under a stream of such
+reports. It found nothing in 120 reorganizations at aadf8e7, or 80 at d17622e.
+
+## Measuring the lag
+
+An answer may trail the truth by the nodes' lag. Each scene used to declare a lag, which then covered every chain: 1 s where nodes trailed by half of that.
+The record already had the head that each node showed, so the lag is now worked out from that, for each chain. A scene cannot claim more than it caused, and a new scene need claim nothing.
+
+## Following the notices
+
+A forged batch may now displace published blocks, or be skipped. The truth must pick one, but the audit's chains need it as they run, before any notice.
+They go on as if the batch were skipped, and learn otherwise by obeying. The rules pick afterwards, from the notices. That is sound only if the displaced blocks are not posted
+meanwhile, so the chain withholds its batches in that scene.
+
+The first version took any later conflict at that block for the forged batch's, and failed a run in which Belay was right.
+
+## Whether the later scenes bite
+
+Against aadf8e7, which has the defects that they are aimed at, each of these failed at its first play:
+
+| Scene | What the record shows |
+|---|---|
+| An abandoned chain loses its batches | No notice for their consumers, which were still valid 30 s later. |
+| A batch is off by one | No validator showed the true heads in 30 s. |
+| Settlement's nodes freeze as it drops batches | A chain was sent back to a dropped block, and four sound blocks were refuted. |
+| A voter returns on its disk from before there were others | It answered alone: valid through a halt, a lower finalized head, and other notices under the same numbers. |

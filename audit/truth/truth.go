@@ -254,7 +254,8 @@ func (v *View) Agrees(s *record.Status) bool {
 			}
 			// Of blocks that no node has, it may show none at local-unsafe.
 			read := want.Unserved && got == v.Level[record.CrossUnsafe][c.ChainID].Ref()
-			if got != want.Ref() && !(v.stuck(c.ChainID) && (got.Null() || read)) {
+			withheld := got.Null() && v.stuck(c.ChainID)
+			if got != want.Ref() && !read && !withheld {
 				return false
 			}
 		}
