@@ -33,7 +33,7 @@ echo '|---|---|'
 defect 'A check is answered from an unconfirmed state' validator/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil'
 defect 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))'
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
-defect 'A restarted voter counts before it has recovered' cluster/barrier.go '!b.recovered || ' ''
+defect 'A restarted voter counts before it has recovered' cluster/barrier.go 'admittedAt, index)' '0*admittedAt, index)'
 defect 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown'
 defect 'Support is reused for another state' verdict/support.go 's.state == state && ' ''

@@ -13,7 +13,7 @@ const (
 	overlapAfter = 2 * time.Millisecond
 	maxInFlight  = 512
 
-	// markUnknown is the reply of a voter that has yet to recover its mark, or to rejoin. It counts for nothing.
+	// markUnknown is the reply of a voter that is rejoining, or is in another generation than the asker. It counts for nothing.
 	markUnknown = 0
 )
 
@@ -35,16 +35,18 @@ const (
 //
 // Voters change one at a time, with a confirmation between, so that the majorities
 // of consecutive lists meet. An asker with an old list therefore learns of the next.
+//
+// A mark is an index of one generation of the log, and is neither raised nor read by an asker
+// of another. Every voter has left a generation before the next begins, so nothing more is confirmed in it.
 type Barrier struct {
 	name string
-	// serving reports whether this validator has its part in the agreed log. The mark outlives
-	// that, but voters that could commit no halt and no rollback must not keep the answers flowing.
-	serving func() bool
-	send    func(to string, m BarrierMessage)
+	// admission is [raftlog.Log.Admission].
+	admission func() (generation, index uint64)
+	send      func(to string, m BarrierMessage)
 
-	// mark is kept in memory only, for a disk may come back old. It counts once it is recovered.
-	mark      uint64
-	recovered bool
+	// The mark is kept in memory only, for a disk may come back old. So it starts from the voter's
+	// admission: only committed indexes are ever told, and that is beyond all that were told to an earlier life.
+	mark, generation uint64
 
 	snapshot *Snapshot
 	voters   []*voterLink // the snapshot's voters, but for this validator
@@ -53,10 +55,10 @@ type Barrier struct {
 	owed     uint64 // the highest mark that a question may be waiting for
 }
 
-// BarrierMessage is a request, with the asker's index, or its reply, with the voter's mark.
+// BarrierMessage is a request, with the asker's generation and index, or its reply, with the voter's mark.
 type BarrierMessage struct {
-	Reply     bool
-	ID, Index uint64
+	Reply                 bool
+	ID, Generation, Index uint64
 }
 
 // voterLink is what has been asked of one voter, and what it last replied.
@@ -78,22 +80,21 @@ type exchange struct {
 
 // NewBarrier returns the named validator's barrier. firstID is random, so that no reply
 // to an earlier life of the validator is taken for one to this.
-func NewBarrier(name string, firstID uint64, serving func() bool, send func(to string, m BarrierMessage)) *Barrier {
-	return &Barrier{name: name, lastID: firstID, serving: serving, send: send, snapshot: new(Snapshot)}
-}
-
-// Recover makes up for the mark that a restart forgot. It takes the result of a linearizable read
-// begun since the restart, which is at least as high, because only committed indexes are ever told.
-func (b *Barrier) Recover(now time.Time, latest uint64) {
-	b.mark, b.recovered = max(b.mark, latest), true
-	b.Demand(now)
+func NewBarrier(name string, firstID uint64, admission func() (generation, index uint64), send func(to string, m BarrierMessage)) *Barrier {
+	return &Barrier{name: name, lastID: firstID, admission: admission, send: send, snapshot: new(Snapshot)}
 }
 
 // raise lifts the mark to an index, unless it is higher, and returns what this voter may reply.
-func (b *Barrier) raise(index uint64) uint64 {
-	if b.mark = max(b.mark, index); !b.recovered || !b.serving() {
+// It counts only while it serves the log: voters that could commit no halt must not keep the answers flowing.
+func (b *Barrier) raise(generation, index uint64) uint64 {
+	serving, admittedAt := b.admission()
+	if serving == 0 || serving != generation {
 		return markUnknown
 	}
+	if b.generation != serving {
+		b.generation, b.mark = serving, 0
+	}
+	b.mark = max(b.mark, admittedAt, index)
 	return b.mark
 }
 
@@ -101,6 +102,9 @@ func (b *Barrier) raise(index uint64) uint64 {
 func (b *Barrier) Applied(now time.Time, s *Snapshot) {
 	if s == b.snapshot {
 		return
+	}
+	if s.Generation != b.snapshot.Generation {
+		b.voters, b.owed = nil, 0 // what they replied says nothing of this one
 	}
 	changed := s.VotersSince != b.snapshot.VotersSince
 	if b.snapshot = s; changed {
@@ -143,7 +147,7 @@ func (b *Barrier) Tick(now time.Time) {
 		b.lastID++
 		l.wanted, l.last = false, exchange{id: b.lastID, began: now, sent: b.snapshot}
 		l.inFlight = append(l.inFlight[max(0, len(l.inFlight)+1-maxInFlight):], l.last)
-		b.send(l.name, BarrierMessage{ID: b.lastID, Index: b.snapshot.Index})
+		b.send(l.name, BarrierMessage{ID: b.lastID, Generation: b.snapshot.Generation, Index: b.snapshot.Index})
 	}
 }
 
@@ -155,7 +159,7 @@ func (b *Barrier) Holding() bool {
 // Receive takes another validator's request or reply.
 func (b *Barrier) Receive(now time.Time, from string, m BarrierMessage) {
 	if !m.Reply {
-		b.send(from, BarrierMessage{Reply: true, ID: m.ID, Index: b.raise(m.Index)})
+		b.send(from, BarrierMessage{Reply: true, ID: m.ID, Index: b.raise(m.Generation, m.Index)})
 		return
 	}
 	for _, l := range b.voters {
@@ -178,7 +182,7 @@ func (b *Barrier) Tally() Tally { return b.tally }
 func (b *Barrier) count(now time.Time) {
 	replies := make([]exchange, 0, 8)
 	if slices.ContainsFunc(b.snapshot.Voters, func(v config.Voter) bool { return v.Name == b.name }) {
-		replies = append(replies, exchange{began: now, sent: b.snapshot, mark: b.raise(b.snapshot.Index)})
+		replies = append(replies, exchange{began: now, sent: b.snapshot, mark: b.raise(b.snapshot.Generation, b.snapshot.Index)})
 	}
 	for _, l := range b.voters {
 		replies = append(replies, l.replied)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/crashpoint"
 	"github.com/meridian-network/belay/internal/base/latest"
-	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -20,8 +19,8 @@ type Snapshot struct {
 	Index uint64
 	// Sum is the state's fingerprint.
 	Sum uint64
-	// VotersSince rises whenever Voters may have changed.
-	Voters      []config.Voter
+	raftlog.Electorate
+	// VotersSince rises whenever the Electorate may have changed.
 	VotersSince uint64
 	// Applied is when this validator reached the index.
 	Applied time.Time
@@ -50,14 +49,14 @@ func NewReplica(log *raftlog.Log, logger *slog.Logger, observe func(before, afte
 func (r *Replica) Follow(ctx context.Context) error { return r.log.Follow(ctx, r) }
 
 // Restore implements [raftlog.Machine].
-func (r *Replica) Restore(index uint64, checkpoint []byte, voters []config.Voter) error {
+func (r *Replica) Restore(index uint64, checkpoint []byte, electorate raftlog.Electorate) error {
 	state, err := safety.Restore(checkpoint)
 	if err != nil {
 		return err
 	}
 	sum := state.Fingerprint()
 	r.fingerprints.record(index, sum)
-	r.publish(&Snapshot{State: state, Index: index, Sum: sum, Voters: voters, VotersSince: index + 1, Applied: time.Now()})
+	r.publish(&Snapshot{State: state, Index: index, Sum: sum, Electorate: electorate, VotersSince: index + 1, Applied: time.Now()})
 	return nil
 }
 
@@ -65,8 +64,8 @@ func (r *Replica) Restore(index uint64, checkpoint []byte, voters []config.Voter
 func (r *Replica) Apply(entries []raftlog.Entry) {
 	next := *r.Load()
 	for _, entry := range entries {
-		if entry.Voters != nil {
-			next.Voters, next.VotersSince = entry.Voters, entry.Index+1
+		if entry.Electorate != nil {
+			next.Electorate, next.VotersSince = *entry.Electorate, entry.Index+1
 		} else if entry.Data != nil {
 			next.State = r.apply(next.State, entry)
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -26,10 +25,13 @@ type backup struct {
 	Checkpoint []byte
 	Records    [][]byte
 	Revoked    []string `json:",omitempty"`
+	// Removed names all who have been voters. A restore removes those that its configuration does not list.
+	Removed []string `json:",omitempty"`
 }
 
 func backupOf(cluster string, log *protocol.Log) backup {
-	b := backup{Format: backupFormat, Cluster: cluster, Index: log.Last().Index, Checkpoint: log.Checkpoint.Data, Revoked: log.Roster().Membership.Revoked}
+	names := log.Roster().Membership.WithVoters(nil)
+	b := backup{Format: backupFormat, Cluster: cluster, Index: log.Last().Index, Checkpoint: log.Checkpoint.Data, Revoked: names.Revoked, Removed: names.Removed}
 	for _, e := range log.Entries {
 		if record := protocol.RecordIn(e); record != nil {
 			b.Records = append(b.Records, record)
@@ -95,11 +97,10 @@ func (b backup) install(folder *store.Folder, cfg Config, record []byte) error {
 	// This is beyond every index of the log that b came from, even those that it reached
 	// later and that no disk remembers: no log gains an entry every microsecond.
 	epoch := max(uint64(time.Now().UnixMicro()), b.Index+1<<32)
-	membership := protocol.Membership{Version: epoch, Voters: cfg.Voters}
+	membership := protocol.Membership{Version: epoch, Revoked: b.Revoked, Removed: b.Removed}.WithVoters(cfg.Voters)
 	if !membership.HasVoter(cfg.Name) {
 		return fmt.Errorf("%s is not among the configured voters", cfg.Name)
 	}
-	membership.Revoked = slices.DeleteFunc(slices.Clone(b.Revoked), membership.HasVoter)
 	// Likewise, a bootstrap leaps two milliseconds' worth of these terms, and takes far longer.
 	log := protocol.NewLog(protocol.Position{Term: epoch * 1000, Index: epoch}, membership, b.Checkpoint, append(b.Records, record))
 	if err := folder.Claim(); err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/config"
 )
 
 func reportSpread(b *testing.B, name string, samples []time.Duration) {
@@ -58,7 +57,7 @@ func BenchmarkFailover(b *testing.B) {
 // arrivals is a machine that says when entries reach it.
 type arrivals struct{ latest.Value[uint64] }
 
-func (a *arrivals) Restore(index uint64, _ []byte, _ []config.Voter) error {
+func (a *arrivals) Restore(index uint64, _ []byte, _ Electorate) error {
 	a.Store(index)
 	return nil
 }

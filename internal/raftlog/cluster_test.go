@@ -97,13 +97,13 @@ type tape struct {
 	restoredAt uint64
 }
 
-func (m *tape) Restore(index uint64, checkpoint []byte, voters []config.Voter) error {
+func (m *tape) Restore(index uint64, checkpoint []byte, electorate Electorate) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if index < m.index {
 		return fmt.Errorf("restored to %d after %d", index, m.index)
 	}
-	m.index, m.records, m.voters = index, strings.Fields(string(checkpoint)), voters
+	m.index, m.records, m.voters = index, strings.Fields(string(checkpoint)), electorate.Voters
 	m.restores, m.restoredAt = m.restores+1, index
 	return nil
 }
@@ -115,8 +115,8 @@ func (m *tape) Apply(entries []Entry) {
 		if m.index++; e.Index != m.index {
 			panic(fmt.Sprintf("got entry %d, want %d", e.Index, m.index))
 		}
-		if e.Voters != nil {
-			m.voters = e.Voters
+		if e.Electorate != nil {
+			m.voters = e.Electorate.Voters
 		} else if e.Data != nil {
 			m.records = append(m.records, fmt.Sprintf("%d:%s", e.Index, e.Data))
 		}

@@ -139,7 +139,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	v.health = cluster.NewHealth(cluster.HealthOptions{
 		Name: cfg.Name, RPC: cfg.Listen.PublicAddress(), Replica: v.replica, Members: v.log.Members, Mesh: v.mesh, Logger: logger,
 	})
-	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log, v.mesh)
+	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log.Admission, v.mesh)
 	v.history.Store(new(diagnosis.History))
 	v.peerMux.HandleFunc("GET "+silencePath+"{chain}", v.serveSilence)
 	v.metrics = newMetrics(v)

@@ -13,6 +13,7 @@ import (
 type Config struct {
 	Name, Peer string
 	// Voters are those of the configuration. The log says who the voters are, and these help to find it.
+	// There is no bootstrap without them.
 	Voters []config.Voter
 	// Timeout is how long voters wait for a silent leader. Every other wait is a multiple of it.
 	Timeout time.Duration
@@ -136,7 +137,15 @@ func (e *Engine) dispatch(m *Message) {
 
 // trusts reports whether a validator is a voter. A reader can only follow the log and propose to it.
 func (e *Engine) trusts(name string) bool {
-	return e.state.Membership.HasVoter(name) || e.member != nil && e.member.roster.Named(name).Votes
+	m := e.member
+	if e.state.Membership.HasVoter(name) || m != nil && m.roster.Named(name).Votes {
+		return true
+	}
+	// Until it is admitted, all that it knows of the voters may be from a log that they have lost.
+	if m == nil {
+		return e.configured(name)
+	}
+	return !m.admitted() && (e.configured(name) || m.introduced.HasVoter(name))
 }
 
 // Take returns what is to be done now.

@@ -8,21 +8,40 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 // history is all that any validator has shown, which none may ever contradict.
 type history struct {
-	sums    map[uint64]uint64 // of the records up to each index
-	records map[uint64]string
-	shown   uint64              // the highest index
-	disks   map[string][]string // that have ever held each record
+	sums      map[uint64]uint64 // of the records up to each index
+	records   map[uint64]string
+	shown     uint64              // the highest index
+	disks     map[string][]string // that have ever held each record
+	confirmed uint64              // the highest index that has passed the read barrier
+	present   protocol.Membership // the latest that any voter has known
+
+	// An era ends when all the voters lose their disks. What was shown beyond their older ones is then forgotten.
+	era  int
+	eras map[uint64]int // of each generation
 }
 
 func newHistory() history {
-	return history{sums: map[uint64]uint64{}, records: map[uint64]string{}, disks: map[string][]string{}}
+	return history{sums: map[uint64]uint64{}, records: map[uint64]string{}, disks: map[string][]string{}, eras: map[uint64]int{}}
+}
+
+func (h *history) eraOf(generation uint64) int {
+	if _, known := h.eras[generation]; !known {
+		h.eras[generation] = h.era
+	}
+	return h.eras[generation]
+}
+
+// outlived reports whether the validator is a reader that still follows a log which the voters have lost.
+func (v *validator) outlived() bool {
+	generation := v.engine.Status().Generation
+	return generation != 0 && v.eraOf(generation) < v.era
 }
 
 func (h *history) noteWritten(disk string, entries []*raftpb.Entry) {
@@ -37,14 +56,19 @@ func (h *history) noteWritten(disk string, entries []*raftpb.Entry) {
 type machine struct {
 	*validator
 	index, sum uint64
+	// kept is how far the log has lasted that this machine began with.
+	kept        uint64
+	electorate  raftlog.Electorate
+	votersSince uint64
 }
 
 func (m *machine) checkpoint() []byte { return binary.BigEndian.AppendUint64(nil, m.sum) }
 
-func (m *machine) Restore(index uint64, checkpoint []byte, _ []config.Voter) error {
+func (m *machine) Restore(index uint64, checkpoint []byte, electorate raftlog.Electorate) error {
 	if index < m.index {
 		m.fail("%s is restored to %d after %d", m.name, index, m.index)
 	}
+	m.electorate, m.votersSince = electorate, index+1
 	if m.index, m.sum = index, 0; checkpoint != nil {
 		m.sum = binary.BigEndian.Uint64(checkpoint)
 	}
@@ -57,19 +81,27 @@ func (m *machine) Apply(entries []raftlog.Entry) {
 		if m.index++; e.Index != m.index {
 			m.fail("%s is given entry %d, and not %d", m.name, e.Index, m.index)
 		}
+		if e.Electorate != nil {
+			m.electorate, m.votersSince = *e.Electorate, e.Index+1
+		}
 		if record := string(e.Data); e.Data != nil {
 			if disks := m.disks[record]; len(disks) < min(2, len(m.voters)) {
 				m.fail("%s shows %q, which is only on the disks of %v", m.name, record, disks)
 			}
 			sum := fnv.New64a()
 			sum.Write(append(m.checkpoint(), e.Data...))
-			m.sum, m.records[m.index] = sum.Sum64(), record
+			if m.sum = sum.Sum64(); !m.outlived() {
+				m.records[m.index] = record
+			}
 		}
 		m.compare()
 	}
 }
 
 func (m *machine) compare() {
+	if m.outlived() {
+		return
+	}
 	if sum, shown := m.sums[m.index]; shown && sum != m.sum {
 		m.fail("%s has other records up to %d than were shown before", m.name, m.index)
 	}
@@ -84,11 +116,11 @@ type outcome struct {
 }
 
 func (v *validator) request(begin func(now time.Time) protocol.RequestID, check func(protocol.Result)) *outcome {
-	o, began := new(outcome), v.now
+	o, began, era := new(outcome), v.now, v.era
 	v.step(func(now time.Time) {
 		id := begin(now)
 		v.waiters[id] = func(result protocol.Result) {
-			if *o = (outcome{result, true, v.now - began}); result.Refused == "" {
+			if *o = (outcome{result, true, v.now - began}); result.Refused == "" && v.era == era && !v.outlived() {
 				check(result)
 			}
 		}
@@ -115,8 +147,12 @@ func (v *validator) read() *outcome {
 }
 
 func (v *validator) change(kind protocol.ChangeKind, name string) *outcome {
+	return v.changeFrom(v.engine.View().Membership.Version, kind, name)
+}
+
+func (v *validator) changeFrom(version uint64, kind protocol.ChangeKind, name string) *outcome {
 	return v.request(func(now time.Time) protocol.RequestID {
-		return v.engine.Change(now, protocol.Change{Kind: kind, Name: name, Version: v.engine.View().Membership.Version})
+		return v.engine.Change(now, protocol.Change{Kind: kind, Name: name, Version: version})
 	}, func(protocol.Result) {
 		v.counts["voters changed"]++
 		v.note("%s has made change %d for %s", v.name, kind, name)
@@ -138,6 +174,9 @@ func (w *world) wantAll(validators ...*validator) {
 		w.result(v.read())
 		index := w.result(v.append("the last of " + v.name)).Index
 		w.await(v.name+" has caught up", func() bool { return v.machine.index >= index })
+		var confirmed bool
+		v.ask(func(*cluster.Snapshot) { confirmed = true })
+		w.await(v.name+" has passed the read barrier", func() bool { return confirmed })
 	}
 }
 

@@ -68,6 +68,17 @@ func (l *Log) Roster() Roster {
 	return l.Checkpoint.Roster
 }
 
+// agreedMembership returns that of the last roster but one. A leader proposes a roster only once the one before is committed.
+func (l *Log) agreedMembership() Membership {
+	agreed, last := l.Checkpoint.Roster, l.Checkpoint.Roster
+	for _, e := range l.Entries {
+		if roster, ok := RosterIn(e); ok {
+			agreed, last = last, roster
+		}
+	}
+	return agreed.Membership
+}
+
 // Extend adds entries as a [Write] gives them: they replace any that the log has from their first index on.
 func (l *Log) Extend(entries []*raftpb.Entry) error {
 	for _, e := range entries {

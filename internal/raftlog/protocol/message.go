@@ -54,7 +54,11 @@ type Status struct {
 	ID, Generation, Term uint64
 	Votes                bool
 	Leader               string
-	Last                 Position
+	// Last is the end of its log, and RosterAt the committed entry that gave it its roster.
+	Last, RosterAt Position
+	// Vote is the raft ID that it has voted for in this term, and Backs the one that it would have stand.
+	Vote, Backs uint64
+	Chance      Chance
 	// WriteMicros is how long its disk has lately taken over a write.
 	WriteMicros uint64
 	// YourID is the raft ID that its roster has for the receiver.

@@ -13,9 +13,10 @@ const (
 	beatsPerTimeout = 5
 	readerSlack     = 5
 	// An overloaded validator is given latenessFactor times as long as its ticks
-	// are late, up to maxTimeouts timeouts. So load alone sets off no election.
+	// are late, up to maxTimeouts timeouts. So load alone sets off no election, and
+	// three timeouts are left of the ten within which a quorum must have a leader.
 	latenessFactor = 8
-	maxTimeouts    = 10
+	maxTimeouts    = 7
 	// forgetAfter is the silence after which a peer that is no voter is sent no more statuses.
 	forgetAfter = time.Minute
 )
@@ -47,7 +48,9 @@ func (e *Engine) setTime(now time.Time) {
 		for _, p := range e.peers {
 			p.heardAt = p.heardAt.Add(slept)
 		}
-		if m := e.member; m != nil && !m.stuckSince.IsZero() {
+		if w := e.wait; w != nil {
+			w.began = w.began.Add(slept)
+		} else if m := e.member; !m.stuckSince.IsZero() {
 			m.stuckSince = m.stuckSince.Add(slept) // the others may have lacked nothing but its vote
 		}
 	}
@@ -123,6 +126,7 @@ func (e *Engine) describe() Status {
 	if m := e.member; m != nil {
 		s.Role, s.Leader = e.role()
 		s.ID, s.Generation, s.Term, s.Votes = m.id, m.generation, m.term, m.self().Votes
+		s.RosterAt, s.Vote, s.Backs, s.Chance = m.rosterAt, m.raft.BasicStatus().GetVote(), e.choice(), e.chance()
 	} else {
 		s.Report, s.Claim.Term = e.report(), e.wait.claim.term
 	}

@@ -34,23 +34,21 @@ func (e *Engine) guide(generation uint64) (best *Status) {
 
 // comeBack ends a wait by the only two ways that are safe whatever the disk holds.
 func (e *Engine) comeBack() {
-	switch guide := e.guide(0); {
-	case guide != nil && guide.Leader != e.cfg.Name: // it may not yet have missed this validator's last life
-		// Whatever the old member voted or acknowledged, nobody expects this one to remember it.
-		e.enter("rejoining through " + guide.Leader)
-		e.wait, e.member, e.ledAt = nil, newMember(e.newID(), guide.Generation, raft.NewMemoryStorage(), 0), e.now
-	case e.state.Membership.HasVoter(e.cfg.Name):
+	guide := e.guide(0)
+	if guide == nil || guide.Leader == e.cfg.Name { // it may not yet have missed this validator's last life
 		e.tryBootstrap()
-	default:
-		e.wait.claim = claim{}
-		e.enter("waiting for the voters to have a quorum")
+		return
 	}
+	// Whatever the old member voted or acknowledged, nobody expects this one to remember it.
+	e.enter("rejoining through " + guide.Leader)
+	e.wait, e.member, e.ledAt = nil, newMember(e.newID(), guide.Generation, raft.NewMemoryStorage(), 0), e.now
+	e.member.introduced = guide.Membership
 }
 
 // askToJoin has the member admitted as a learner and then, if it is a voter's, promoted.
 func (e *Engine) askToJoin() {
 	m := e.member
-	if m.admitted && (m.self().Votes || !m.writes.stored || !m.roster.Membership.HasVoter(e.cfg.Name)) {
+	if m.admitted() && (m.self().Votes || !m.writes.stored || !m.roster.Membership.HasVoter(e.cfg.Name)) {
 		return
 	}
 	guide := e.guide(m.generation)
@@ -93,13 +91,13 @@ func (e *Engine) supervise() {
 		e.ledAt, m.stuckSince = e.now, time.Time{}
 	}
 	switch {
-	case m.admitted && m.self().ID == 0, !led && guide != nil:
+	case m.admitted() && m.self().ID == 0, !led && guide != nil:
 		e.stop("the cluster has gone on without this member")
-	case !m.admitted && e.now.Sub(e.ledAt) > maxTimeouts*e.cfg.Timeout:
+	case !m.admitted() && e.now.Sub(e.ledAt) > maxTimeouts*e.cfg.Timeout:
 		e.stop("the leader was lost while rejoining")
 	case !led && e.deadlocked():
 		e.stop("no voter has a quorum, and all must stop for a bootstrap")
-	case !m.serving && m.admitted:
+	case !m.serving && m.admitted():
 		e.serveIfReady()
 	}
 }
@@ -111,11 +109,9 @@ func (e *Engine) stop(reason string) {
 }
 
 // deadlocked reports whether a bootstrap is both possible and needed, given that no voter has a leader.
+// A reader stops too, since the bootstrap needs its report if a configuration takes it for a voter.
 func (e *Engine) deadlocked() bool {
 	m, waiting := e.member, false
-	if !e.trusts(e.cfg.Name) {
-		return false
-	}
 	for _, v := range e.state.Membership.Voters {
 		if s := e.heard(v.Name); s != nil {
 			waiting = waiting || s.Role == Waiting

@@ -95,6 +95,13 @@ func holdBack(which func(*protocol.Message) bool, w *world) (held *[]*protocol.M
 
 func joins(m *protocol.Message) bool { return m.Join != nil }
 
+func isRaft(kind raftpb.MessageType) func(*protocol.Message) bool {
+	return func(m *protocol.Message) bool {
+		var message raftpb.Message
+		return proto.Unmarshal(m.Raft, &message) == nil && message.GetType() == kind
+	}
+}
+
 func acknowledges(m *protocol.Message) bool {
 	var message raftpb.Message
 	return proto.Unmarshal(m.Raft, &message) == nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject()

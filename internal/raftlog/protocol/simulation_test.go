@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 0, "the first seed of TestSimulatedClustersKeepEveryPromise")
-	seeds     = flag.Uint64("seeds", 14, "how many seeds it runs")
+	firstSeed  = flag.Uint64("seed", 0, "the first seed of TestSimulatedClustersKeepEveryPromise")
+	seeds      = flag.Uint64("seeds", 14, "how many seeds it runs")
+	traceLines = flag.Int("lines", 80, "how much of its trace a failure shows")
 )
 
 // storm is a world under load, in which faults are drawn from the seed.
@@ -21,27 +23,39 @@ type storm struct {
 	*world
 	over     bool
 	oldDisks map[string][]disk
+	backup   *backup
+	reader   *validator // that is never made a voter, if any
+	// asked are the lists of voters that a change under way may bring, by the version that it changes.
+	asked map[uint64][]protocol.Membership
 }
 
 // simulate runs 30 s of faults, and then heals the cluster and demands that it recover.
 func simulate(t *testing.T, seed uint64) *world {
-	s := storm{world: newWorld(t, seed, []int{3, 3, 5, 3, 1, 3, 5}[seed%7], 1+int(seed%2)), oldDisks: map[string][]disk{}}
+	voters, readers := []int{3, 3, 5, 3, 1, 3, 5}[seed%7], 1+int(seed%2)
+	if voters == 1 {
+		readers++ // so that it can grow to three, and still have a reader
+	}
+	s := storm{world: newWorld(t, seed, voters, readers), oldDisks: map[string][]disk{}, asked: map[uint64][]protocol.Membership{}}
 	// Each seed has its own mix of faults, so that the rare ones are not always drowned out.
 	faults := []func(*validator){s.crash}
 	for _, fault := range []func(*validator){s.crash, s.crashAll, s.freeze, s.slowDisk, s.partition, s.weather, s.stopCleanly} {
 		faults = append(faults, slices.Repeat([]func(*validator){fault}, s.random.IntN(3))...)
 	}
-	// Old disks that name other voters are outside the promises, so a seed has one or the other.
-	if seed%4 == 3 && len(s.voters) > 1 {
-		faults = append(faults, s.changeVoters, s.changeVoters, s.changeVoters)
-	} else {
+	if seed%4 != 0 || voters == 1 {
+		faults = append(faults, s.changeVoters, s.changeVoters, s.changeVoters, s.editFile)
+	}
+	if seed%4 != 3 {
 		faults = append(faults, s.copyDisk, s.copyDisk, s.wrongDisk, s.wrongDisk, s.wrongDisk)
+	}
+	if seed%3 == 0 {
+		faults, s.reader = append(faults, s.loseEveryDisk), s.named("r0")
 	}
 	for _, v := range s.validators {
 		s.copyDisk(v)
 	}
 	start(s.validators...)
 	s.load(0)
+	s.watchElections()
 	for pace := []time.Duration{100 * ms, 400 * ms, 1500 * ms}[s.random.IntN(3)]; s.now < 30*time.Second; s.run(s.upTo(pace)) {
 		faults[s.random.IntN(len(faults))](s.any())
 	}
@@ -59,6 +73,8 @@ func (s *storm) load(n int) {
 		return
 	case n%20 == 0:
 		v.saveCheckpoint()
+	case n%7 == 0:
+		v.ask(func(*cluster.Snapshot) {})
 	case n%3 == 0:
 		v.read()
 	default:
@@ -96,8 +112,8 @@ func (s *storm) crash(v *validator) {
 }
 
 func (s *storm) crashAll(*validator) {
-	for _, v := range s.validators[:len(s.voters)] {
-		s.crash(v)
+	for _, v := range s.present.Voters {
+		s.crash(s.named(v.Name))
 	}
 }
 
@@ -139,73 +155,10 @@ func (s *storm) weather(*validator) {
 	s.note("messages take up to %v, and %v are lost", s.maxDelay, s.lossRate)
 }
 
-func (s *storm) copyDisk(v *validator) {
-	s.oldDisks[v.name] = append(s.oldDisks[v.name], v.disk.copy())
-}
-
-// wrongDisk gives a validator an old or empty disk, unless that would break the promises' premise: another
-// disk must hold its records and its promise, and most voters must still have a log.
-func (s *storm) wrongDisk(v *validator) {
-	s.crash(v)
-	copies := s.oldDisks[v.name]
-	wrong, kind := copies[s.random.IntN(len(copies))].copy(), "old disk"
-	if s.random.IntN(3) == 0 {
-		wrong, kind = disk{}, "empty disk"
-	}
-	logs, recordsKept, promiseKept := 0, false, false
-	for _, other := range s.validators[:len(s.voters)] {
-		d := other.disk
-		if other == v {
-			d = wrong
-		} else {
-			recordsKept = recordsKept || d.last().Compare(v.disk.lastRecord()) >= 0
-			promiseKept = promiseKept || max(d.state.Promise, d.last().Term) >= v.disk.state.Promise
-		}
-		if d.log != nil {
-			logs++
-		}
-	}
-	if recordsKept && promiseKept && 2*logs > len(s.voters) {
-		s.note("%s gets an %s, at %v in place of %v", v.name, kind, wrong.last(), v.disk.last())
-		s.counts[kind]++
-		s.copyDisk(v)
-		v.disk = wrong
-	}
-}
-
-func (d disk) lastRecord() (at protocol.Position) {
-	if d.log == nil {
-		return at
-	}
-	at = d.log.Checkpoint.Position
-	for _, e := range d.log.Entries {
-		if protocol.RecordIn(e) != nil {
-			at = protocol.Position{Term: e.GetTerm(), Index: e.GetIndex()}
-		}
-	}
-	return at
-}
-
-// changeVoters keeps three voters at least, and adds one only while all the others have a log.
-func (s *storm) changeVoters(v *validator) {
-	asker := s.any()
-	if asker.engine == nil {
-		return
-	}
-	membership := asker.engine.View().Membership
-	if slices.ContainsFunc(s.validators, func(v *validator) bool { return membership.HasVoter(v.name) && v.disk.log == nil }) {
-		return
-	}
-	if !membership.HasVoter(v.name) {
-		asker.change(protocol.AddVoter, v.name)
-	} else if len(membership.Voters) > 3 {
-		asker.change(protocol.RemoveVoter, v.name)
-	}
-}
-
 func TestSimulatedClustersKeepEveryPromise(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
+	var slowest time.Duration
 	counts := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
@@ -217,13 +170,15 @@ func TestSimulatedClustersKeepEveryPromise(t *testing.T) {
 				for what, count := range w.counts {
 					counts[what] += count
 				}
+				slowest = max(slowest, w.slowestElection)
 			})
 		}
 	})
-	t.Log(counts)
+	t.Log(counts, "; the longest that a quorum had no leader:", slowest)
 	for _, what := range []string{
 		"append", "read", "crash", "write cut short", "pause", "slow disk", "partition", "old disk", "empty disk", "voters changed", "checkpoint fetched",
 		"rejoining through", "starting the cluster", "standing for election", "handing the leadership", "gone on without", "all must stop",
+		"question", "disk of other voters", "reader outlived the log", "election timed",
 	} {
 		if uint64(counts[what]) < *seeds/10 {
 			t.Errorf("%q happened %d times, which shows too little", what, counts[what])

@@ -2,12 +2,15 @@ package protocol_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
@@ -17,6 +20,7 @@ type validator struct {
 	*world
 	name      string
 	disk      disk
+	file      []config.Voter // the voters in its configuration, if not the founders
 	writeTime time.Duration
 	loadError error
 
@@ -27,6 +31,7 @@ type validator struct {
 	writing     *protocol.Write
 	waiters     map[protocol.RequestID]func(protocol.Result)
 	pausedUntil time.Duration
+	confirmer
 }
 
 // disk is a value: a copy of it is an old disk.
@@ -53,18 +58,27 @@ func start(validators ...*validator) {
 	for _, v := range validators {
 		v.note("%s starts", v.name)
 		v.engine = protocol.New(epoch.Add(v.now), protocol.Config{
-			Name: v.name, Peer: v.name, Voters: v.voters, Timeout: timeout, Logger: slog.New(tracer{v: v}),
+			Name: v.name, Peer: v.name, Voters: v.configured(), Timeout: timeout, Logger: slog.New(tracer{v: v}),
 			Random:    rand.New(rand.NewPCG(v.random.Uint64(), 0)),
 			ReaderMay: func(record []byte) bool { return string(record) != "resume" },
 		}, v.disk.state)
-		v.machine = &machine{validator: v}
+		v.machine = &machine{validator: v, kept: math.MaxUint64}
 		v.cursor, v.waiters, v.pausedUntil = raftlog.Cursor{Machine: v.machine}, map[protocol.RequestID]func(protocol.Result){}, 0
+		v.confirmer = newConfirmer(v)
 		v.later(v.upTo(timeout/10), v.tick)
 	}
 }
 
+func (v *validator) configured() []config.Voter {
+	if v.file == nil {
+		return v.voters
+	}
+	return v.file
+}
+
 func (v *validator) tick(now time.Time) {
 	v.engine.Tick(now)
+	v.barrier.Tick(now)
 	v.later(timeout/10, v.tick)
 }
 
@@ -121,6 +135,9 @@ func (v *validator) step(input func(now time.Time)) {
 	}
 	input(epoch.Add(v.now))
 	effects := v.engine.Take()
+	if known := v.engine.Status().Membership; v.engine.Status().Votes && !v.outlived() && known.Version > v.present.Version {
+		v.present = known
+	}
 	for _, envelope := range effects.Messages {
 		v.send(v.name, envelope)
 	}
@@ -128,7 +145,10 @@ func (v *validator) step(input func(now time.Time)) {
 	if effects.Fetch != nil {
 		v.fetch(effects.Fetch)
 	}
-	v.follow()
+	if !v.follow() {
+		return
+	}
+	v.confirm()
 	for _, result := range effects.Results {
 		v.waiters[result.ID](result)
 		delete(v.waiters, result.ID)
@@ -179,14 +199,22 @@ func (v *validator) fetch(f *protocol.Fetch) {
 	})
 }
 
-func (v *validator) follow() {
+// follow reports whether the validator goes on. It exits, and is started again, if it applied what every disk has since lost.
+func (v *validator) follow() bool {
 	update, err := v.engine.After(v.cursor.At)
+	if errors.Is(err, protocol.ErrWentBack) && v.machine.index > v.machine.kept {
+		v.counts["reader outlived the log"]++
+		kill(v)
+		start(v)
+		return false
+	}
 	if err == nil {
 		err = v.cursor.Advance(update)
 	}
 	if err != nil {
 		v.fail("%s: %v", v.name, err)
 	}
+	return true
 }
 
 func (v *validator) saveCheckpoint() {

@@ -31,7 +31,7 @@ type world struct {
 	now        time.Duration
 	events     events
 	scheduled  int
-	voters     []config.Voter // as configured
+	voters     []config.Voter // the founders
 	validators []*validator
 
 	maxDelay          time.Duration
@@ -41,9 +41,10 @@ type world struct {
 	intercept func(*protocol.Message) bool
 
 	history
-	trace  []string
-	digest hash.Hash64 // of every message and every line of the trace
-	counts map[string]int
+	trace           []string
+	digest          hash.Hash64 // of every message and every line of the trace
+	counts          map[string]int
+	slowestElection time.Duration
 }
 
 type event struct {
@@ -83,6 +84,7 @@ func newWorld(t *testing.T, seed uint64, voters, readers int) *world {
 		}
 		w.validators = append(w.validators, v)
 	}
+	w.present.Voters = w.voters
 	return w
 }
 
@@ -160,28 +162,40 @@ func (w *world) fail(format string, args ...any) {
 			w.note("%s says %+v, with %+v on disk", v.name, v.engine.Status(), v.disk.last())
 		}
 	}
-	w.t.Fatalf("seed %d: %s, after:\n%s", w.seed, fmt.Sprintf(format, args...), strings.Join(w.trace[max(0, len(w.trace)-80):], "\n"))
+	w.t.Fatalf("seed %d: %s, after:\n%s", w.seed, fmt.Sprintf(format, args...), strings.Join(w.trace[max(0, len(w.trace)-*traceLines):], "\n"))
 }
 
-func (w *world) connected(from, to string) bool { return !w.cut[[2]string{from, to}] }
+func (w *world) connected(from, to string) bool { return from == to || !w.cut[[2]string{from, to}] }
 
 func (w *world) cutBetween(a, b *validator) {
 	w.cut[[2]string{a.name, b.name}], w.cut[[2]string{b.name, a.name}] = true, true
 }
 
-// send may lose, repeat and reorder, which is more than a stream does.
 func (w *world) send(from string, envelope protocol.Envelope) {
 	data := envelope.Encode()
 	w.digest.Write(data)
-	if !w.connected(from, envelope.Via) || w.random.Float64() < w.lossRate || w.intercept != nil && w.intercept(envelope.Message) {
+	if w.intercept == nil || !w.connected(from, envelope.Via) || !w.intercept(envelope.Message) {
+		w.carry(from, envelope.Via, func(v *validator) { v.receive(from, data) })
+	}
+}
+
+// carry may lose, repeat and reorder, which is more than a stream does.
+func (w *world) carry(from, to string, deliver func(*validator)) {
+	if !w.connected(from, to) || w.random.Float64() < w.lossRate {
 		return
+	}
+	era := w.era
+	arrive := func() {
+		if w.era == era { // or a message would be a disk that survived
+			deliver(w.named(to))
+		}
 	}
 	delay := w.upTo(w.maxDelay)
 	if w.lossRate == 0 {
 		delay = w.maxDelay
 	}
-	w.after(delay, func() { w.named(envelope.Via).receive(from, data) })
+	w.after(delay, arrive)
 	if w.random.Float64() < w.dupRate {
-		w.after(w.upTo(3*time.Second), func() { w.named(envelope.Via).receive(from, data) })
+		w.after(w.upTo(3*time.Second), arrive)
 	}
 }

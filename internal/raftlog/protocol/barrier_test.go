@@ -1,0 +1,78 @@
+package protocol_test
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/cluster"
+)
+
+// confirmer runs the real read barrier over a simulated validator's log.
+type confirmer struct {
+	barrier   *cluster.Barrier
+	snapshot  *cluster.Snapshot
+	questions []*question
+}
+
+type question struct {
+	cluster.Question
+	answer func(*cluster.Snapshot)
+}
+
+func newConfirmer(v *validator) confirmer {
+	admission := func() (generation, index uint64) {
+		if view := v.engine.View(); view.Serving {
+			return view.Roster.Generation, view.AdmittedAt
+		}
+		return 0, 0
+	}
+	send := func(to string, m cluster.BarrierMessage) {
+		v.carry(v.name, to, func(other *validator) {
+			other.step(func(now time.Time) { other.barrier.Receive(now, v.name, m) })
+		})
+	}
+	return confirmer{barrier: cluster.NewBarrier(v.name, v.random.Uint64(), admission, send), snapshot: new(cluster.Snapshot)}
+}
+
+// ask puts a question to the barrier, and holds its answer against all that were given before.
+func (v *validator) ask(then func(*cluster.Snapshot)) {
+	era, mustSee := v.era, v.confirmed
+	q := &question{answer: func(s *cluster.Snapshot) {
+		if shown := v.eraOf(s.Generation); shown < era || shown == era && s.Index < mustSee {
+			v.fail("%s has confirmed index %d of era %d, after %d of era %d", v.name, s.Index, shown, mustSee, era)
+		} else if shown == v.era {
+			v.confirmed = max(v.confirmed, s.Index)
+		}
+		v.counts["question"]++
+		then(s)
+	}}
+	v.step(func(now time.Time) {
+		q.Arrived, v.questions = now.Add(1), append(v.questions, q) // after any request of the same instant
+		v.later(1, v.demand(q))
+	})
+}
+
+// demand asks the voters at an idle validator's pace, until the question is answered.
+func (v *validator) demand(q *question) func(time.Time) {
+	return func(now time.Time) {
+		if slices.Contains(v.questions, q) {
+			v.barrier.Demand(now)
+			v.later(2*timeout, v.demand(q))
+		}
+	}
+}
+
+// confirm gives the barrier what the machine has applied, and answers the questions that it can.
+func (v *validator) confirm() {
+	if m := v.machine; m.index != v.snapshot.Index {
+		v.snapshot = &cluster.Snapshot{Index: m.index, Electorate: m.electorate, VotersSince: m.votersSince}
+		v.barrier.Applied(epoch.Add(v.now), v.snapshot)
+	}
+	v.questions = slices.DeleteFunc(v.questions, func(q *question) bool {
+		s := q.Confirmed(v.barrier.Tally())
+		if s != nil {
+			q.answer(s)
+		}
+		return s != nil
+	})
+}

@@ -1,0 +1,71 @@
+package protocol
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// handOverTimeouts is how long a hand-over may take. Raft takes no proposals meanwhile, and would give it ten.
+const handOverTimeouts = 2
+
+// lead is the leader's housekeeping.
+func (e *Engine) lead() {
+	m := e.member
+	if !m.leads() {
+		return
+	}
+	if m.raft.BasicStatus().LeadTransferee != raft.None && e.now.Sub(m.handingAt) > handOverTimeouts*e.cfg.Timeout {
+		m.raft.TransferLeader(m.id) // which calls it off
+	}
+	switch former := m.roster.formerVoter(); {
+	case m.roster.Bootstrapping:
+		if next := m.roster; m.mayChangeRoster() && next.Membership.majority(func(name string) bool { return next.Named(name).Votes }) {
+			next.Bootstrapping = false
+			m.changeRoster(next)
+		}
+	case former.ID == m.id:
+		e.handOver(time.Hour)
+	case former.ID != 0 && m.mayChangeRoster():
+		former.Votes = false
+		m.changeRoster(m.roster.with(former))
+	case e.writeTime() > e.cfg.Timeout/2:
+		// Commits go on without this disk, but then they wait for the slower of the others.
+		e.handOver(e.writeTime() / 4)
+	}
+}
+
+// HandOver passes on the leadership of a validator that is stopping. It reports whether that is still under way.
+func (e *Engine) HandOver(now time.Time) bool {
+	e.setTime(now)
+	m := e.member
+	return m != nil && m.leads() && e.handOver(time.Hour)
+}
+
+// handOver picks the voter that is furthest along, of those whose disks are quicker than a limit.
+func (e *Engine) handOver(writeLimit time.Duration) (begun bool) {
+	m := e.member
+	status := m.raft.BasicStatus()
+	if status.LeadTransferee != raft.None {
+		return true
+	}
+	var successor Member
+	var furthest uint64
+	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		other := m.roster.withID(id)
+		s := e.linked(other.Name)
+		fit := other.Votes && m.roster.Membership.HasVoter(other.Name) && s != nil && s.ID == id && s.Votes
+		if fit && s.WriteMicros < uint64(writeLimit.Microseconds()) && progress.Match >= status.GetCommit() && progress.Match > furthest {
+			successor, furthest = other, progress.Match
+		}
+	})
+	// A hand-over holds up every proposal, so one that has failed is not repeated at once.
+	if successor.ID == 0 || e.now.Sub(m.handingAt) < stuckTimeouts*e.cfg.Timeout {
+		return false
+	}
+	e.cfg.Logger.Info("agreed log: handing the leadership to " + successor.Name)
+	m.handingAt = e.now
+	m.raft.TransferLeader(successor.ID)
+	return true
+}

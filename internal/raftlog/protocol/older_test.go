@@ -1,0 +1,159 @@
+package protocol_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+)
+
+// These are stories of disks from before the voters changed, and of readers that know more than the voters' disks.
+
+// changeAll has one voter make a change for each of some validators, and lets it take effect.
+func (v *validator) changeAll(kind protocol.ChangeKind, others ...*validator) {
+	v.t.Helper()
+	for _, other := range others {
+		if refused := v.result(v.change(kind, other.name)).Refused; refused != "" {
+			v.fail("a change was refused: %s", refused)
+		}
+		v.run(time.Second)
+	}
+}
+
+func listOf(validators ...*validator) (voters []config.Voter) {
+	for _, v := range validators {
+		voters = append(voters, config.Voter{Name: v.name, Peer: v.name})
+	}
+	return voters
+}
+
+// grownFromOne has a halt acknowledged by three voters, and stops them. The first gets its disk from when it was alone.
+func grownFromOne(t *testing.T) (*world, []*validator) {
+	w, v := serving(t, 1, 2)
+	old := v[0].disk.copy()
+	v[0].changeAll(protocol.AddVoter, v[1:]...)
+	w.result(v[0].append("halt"))
+	kill(v...)
+	w.run(timeout) // until their last statuses are gone
+	v[0].disk, v[0].file = old, listOf(v...)
+	return w, v
+}
+
+func TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration(t *testing.T) {
+	t.Parallel()
+	w, v := grownFromOne(t)
+	start(v[0])
+	w.wantNoAnswer(v[0])
+	v[0].awaitProblem("a report from r0, r1, listed under `voters`")
+	start(v[1:]...)
+	w.wantAll(v...)
+}
+
+func TestALogSaysWhoTheVotersAreIfTheStateBesideItIsLost(t *testing.T) {
+	t.Parallel()
+	w, v := grownFromOne(t)
+	v[1].disk.state, v[2].disk.state = protocol.State{}, protocol.State{}
+	start(v...)
+	w.wantAll(v...)
+}
+
+// The voter with the best of the three logs was down all along, and its configuration rightly knows nothing of the fourth.
+func TestNoClaimIsGrantedBeforeTheVotersOfTheConfigurationHaveReported(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 1)
+	w.run(time.Second)
+	old1, old2 := v[1].disk.copy(), v[2].disk.copy()
+	w.result(v[0].append("a"))
+	w.run(timeout)
+	kill(v[0])
+	v[1].changeAll(protocol.AddVoter, v[3])
+	w.result(v[1].append("halt"))
+	kill(v[1:]...)
+	w.run(timeout)
+	v[1].disk, v[1].file, v[2].disk, v[2].file = old1, listOf(v...), old2, listOf(v...)
+	start(v[:3]...)
+	w.wantNoAnswer(v[:3]...)
+	start(v[3])
+	w.wantAll(v...)
+}
+
+func TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 1)
+	kill(v[0])
+	v[1].changeAll(protocol.RemoveVoter, v[0])
+	v[1].changeAll(protocol.AddVoter, v[3])
+	kill(v[1:]...)
+	start(v[1:]...)
+	w.wantAll(v[1:]...)
+}
+
+func TestAVoterThatWasRemovedAndAddedAgainIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 1, 2)
+	v[0].changeAll(protocol.AddVoter, v[1:]...)
+	v[0].changeAll(protocol.RemoveVoter, v[1:]...)
+	old := v[0].disk.copy()
+	v[0].changeAll(protocol.AddVoter, v[1:]...)
+	w.result(v[0].append("halt"))
+	kill(v...)
+	w.run(timeout)
+	v[0].disk, v[0].file = old, listOf(v...)
+	start(v[0])
+	v[0].append("another")
+	w.run(4 * time.Second)
+	start(v[1:]...)
+	w.wantAll(v...)
+}
+
+// Every write needs both of two voters, so either's log is enough.
+func TestTheSecondVoterMayCrashBeforeItHasStoredTheLog(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 1, 1)
+	v[1].writeTime = time.Hour
+	v[0].changeAll(protocol.AddVoter, v[1])
+	kill(v...)
+	v[1].disk.log, v[1].writeTime = nil, ms
+	start(v...)
+	w.wantAll(v...)
+}
+
+func TestAReaderForgetsTheVotersOfALogThatWasLost(t *testing.T) {
+	t.Parallel()
+	s := storm{world: newWorld(t, 1, 1, 2)}
+	v := s.validators
+	start(v...)
+	s.awaitServing(v...)
+	s.loseEveryDisk(nil)
+	v[0].changeAll(protocol.AddVoter, v[1])
+	v[0].changeAll(protocol.RemoveVoter, v[0])
+	s.loseEveryDisk(nil)
+	s.run(3 * time.Second)
+	s.awaitServing(v...)
+	s.wantAll(v...)
+	if voters := v[2].disk.state.Membership.Voters; !slices.Equal(voters, listOf(v[0])) {
+		s.fail("the reader takes %v for the voters", voters)
+	}
+}
+
+// The voter that bootstraps commits the first promotion with its own disk alone. No record is lost with that disk.
+func TestAReaderOutlivesTheLossOfAnEntryThatHoldsNoRecord(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 1)
+	w.wantAll(v...)
+	kill(v[:3]...)
+	promoting := false
+	w.intercept = func(m *protocol.Message) bool {
+		promoting = promoting || m.Join != nil && m.Join.Stored
+		return promoting && m.To != "r0" && len(m.Raft) > 0 && m.From != "r0"
+	}
+	start(v[:3]...)
+	leader, _ := w.leader()
+	w.run(time.Second)
+	kill(v[:3]...)
+	leader.disk, w.intercept = disk{}, nil
+	start(v[:3]...)
+	w.wantAll(v...)
+}
