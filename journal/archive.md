@@ -46,6 +46,16 @@ A read that finds the ration spent waits in a queue. If it failed instead, the r
 
 The price: without an archive, all keys together get about five old blocks a second from a node, where they had over a hundred.
 
+## What both changes cost
+
+`workloads/archive.yaml` was cut down to 4 chains, 2,000 messages and checks a second, 40 s, and 4 hours of history at 200 a second, with `index_budget_mb: 20`. The runs were made in
+the order shown, on 6 cores of a machine with a load of 85 to 140 on its 32. All were valid, with no violation. They show no cost at this load, and say nothing of peak.
+
+| | `aadf8e7` | Now | `aadf8e7` | Now |
+|---|---|---|---|---|
+| Old checks, p50 / p99, ms | 36 / 103 | 35 / 117 | 37 / 160 | 36 / 108 |
+| The busiest validator: cores, MB | 0.77, 107 | 0.72, 101 | 0.65, 105 | 0.71, 100 |
+
 ## At peak, on a week of history
 
 These runs were made with the HMACs, and with a lane for each kind of client. They have not been repeated.
