@@ -1,4 +1,4 @@
-.PHONY: simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
+.PHONY: floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -25,7 +25,7 @@ needs:
 	@scripts/needs.sh
 
 lint: bin/golangci-lint
-	go vet -tags $(TAGS) ./...
+	go vet -tags $(TAGS),floods ./...
 	bin/golangci-lint run
 	cd audit && ../bin/golangci-lint run
 
@@ -51,6 +51,11 @@ bin/versitygw: tools/s3/go.mod tools/s3/go.sum
 # Every chaos seed that has ever failed, one for every two cores.
 regressions:
 	go test -tags regressions -run SeedsThatOnceFailed -parallel $$((($$(nproc) + 1) / 2)) -timeout 60m ./meridian
+
+# The timed tests of isolation. They need 16 cores with nothing else to do, and take a quarter of an hour.
+floods: build
+	go test -tags floods -run Isolation -v -count 1 -timeout 30m ./test/stories
+	scripts/flood-run.sh runs/flood
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
 audit: build

@@ -63,10 +63,10 @@ func (v *validator) Check(ctx context.Context, questions []rpc.Question, answers
 	}
 }
 
-func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer, pay func(int) bool) []int {
+func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) []int {
 	v.holding.Add(1)
 	defer v.holding.Add(-1)
-	return v.Backend.Await(ctx, questions, last, pay)
+	return v.Backend.Await(ctx, questions, last)
 }
 
 func (v *validator) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {

@@ -65,6 +65,11 @@ type Listen struct {
 	Hosts []string `yaml:"hosts,omitempty"`
 	// Origins are the web sites whose pages may call them, beside the console. "*" allows any.
 	Origins []string `yaml:"origins,omitempty"`
+	// Proxies are the addresses, or networks such as 10.0.0.0/24, of the proxies in front of the RPC listener.
+	// They are believed when they name a client in X-Forwarded-For, so that each client has a share of its own.
+	Proxies []string `yaml:"proxies,omitempty"`
+	// ProxyProtocol says that those proxies name the client by the PROXY protocol instead, in version 1 or 2.
+	ProxyProtocol bool `yaml:"proxy_protocol,omitempty"`
 }
 
 // Voter is a validator that holds the agreed log, with its address as host:port.

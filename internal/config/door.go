@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"net"
+	"net/netip"
 	"net/url"
 	"regexp"
 	"strings"
@@ -22,6 +23,18 @@ func (l Listen) PublicAddress() string {
 		host, _, _ = net.SplitHostPort(l.Peer)
 	}
 	return net.JoinHostPort(host, port)
+}
+
+// ProxyNetworks returns those of the proxies that are well formed.
+func (l Listen) ProxyNetworks() (networks []netip.Prefix) {
+	for _, text := range l.Proxies {
+		if address, err := netip.ParseAddr(text); err == nil {
+			networks = append(networks, netip.PrefixFrom(address, address.BitLen()))
+		} else if network, err := netip.ParsePrefix(text); err == nil {
+			networks = append(networks, network)
+		}
+	}
+	return networks
 }
 
 // Limits bounds what clients and chains' nodes can make a validator use. Zero means the default.
@@ -47,6 +60,8 @@ func (p *problems) door(c *Config) {
 	p.require(limits.MemoryMB == 0 || limits.MemoryMB >= leastMemoryMB && limits.MemoryMB < 1<<30, "limits.memory_mb", "want %d or more, not %d", leastMemoryMB, limits.MemoryMB)
 	p.require(limits.PublicCores == 0 || limits.PublicCores >= 0.001, "limits.public_cores", "want 0.001 or more, not %v", limits.PublicCores)
 	p.require(c.Listen.TLS == nil || c.Listen.TLS.CertFile != "" && c.Listen.TLS.KeyFile != "", "listen.tls", "give cert_file and key_file")
+	p.require(len(c.Listen.ProxyNetworks()) == len(c.Listen.Proxies), "listen.proxies", "want IP addresses, or networks such as 10.0.0.0/24, not %q", c.Listen.Proxies)
+	p.require(!c.Listen.ProxyProtocol || len(c.Listen.Proxies) > 0, "listen.proxy_protocol", "give the proxies' addresses in listen.proxies")
 	for _, host := range c.Listen.Hosts {
 		p.require(host != "" && !strings.ContainsAny(host, ":/"), "listen.hosts", `want "*", or a name with no port, not %q`, host)
 	}

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -45,8 +44,6 @@ type conn struct {
 	// memory is what the present read holds. ration is nil unless that read is for a client.
 	memory holding
 	ration *ration
-	// tally, unless nil, counts the bytes of that read's replies.
-	tally *atomic.Int64
 	// requests counts those of the present read.
 	requests int
 
@@ -125,9 +122,6 @@ func (c *conn) exchange(request []byte, limitBytes int64, read func(io.Reader) e
 	}
 	if c.ration != nil {
 		body = metered{body, c.ration.payBytes}
-	}
-	if tally := c.tally; tally != nil {
-		body = metered{body, func(n int) error { tally.Add(int64(n)); return nil }}
 	}
 	bounded := http.MaxBytesReader(nil, io.NopCloser(body), limitBytes)
 	if err := read(bounded); err != nil {

@@ -90,13 +90,6 @@ const (
 // rations are a node's, by their clients.
 type rations [2]*ration
 
-type tallyKey struct{}
-
-// Tallied is [ForClient], and adds the length of every reply to bytes, so that the client can be charged.
-func Tallied(ctx context.Context, bytes *atomic.Int64) context.Context {
-	return context.WithValue(ForClient(ctx), tallyKey{}, bytes)
-}
-
 // ration is what one node may still be asked on behalf of clients. The size of a reply is
 // not known beforehand, so bytes are paid for afterwards, and nothing is sent while any are owed.
 type ration struct{ reads, bytes *rate.Limiter }

@@ -99,7 +99,6 @@ func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error 
 	loan := p.memory.Borrow()
 	defer loan.Repay()
 	c.memory, c.ration, c.requests = holding{loan: loan}, p.rationFor(ctx), 0
-	c.tally, _ = ctx.Value(tallyKey{}).(*atomic.Int64)
 	return c.during(ctx, func() error { return calls(c) })
 }
 

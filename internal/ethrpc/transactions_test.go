@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -76,15 +75,14 @@ func TestOneNodesListOfTransactionsIsNotBelieved(t *testing.T) {
 	}
 }
 
-func TestListsOfTransactionsAreRationedTalliedAndRemembered(t *testing.T) {
+func TestListsOfTransactionsAreRationedAndRemembered(t *testing.T) {
 	n := newNode(t)
 	n.lists(common.Hash{1})
 	c := limited(t, follow(t, "http", n), config.Tuning{ClientReadsPerSecond: 1})
-	var tally atomic.Int64
-	ctx, first := Tallied(t.Context(), &tally), n.add()
+	ctx, first := ForClient(t.Context()), n.add()
 	_, err := c.Transactions(ctx, first.Hash)
-	if err != nil || tally.Load() < minReceiptBytes {
-		t.Fatalf("got %v, and tallied %d bytes", err, tally.Load())
+	if err != nil {
+		t.Fatal(err)
 	}
 	for range 100 {
 		if _, err = c.Transactions(ctx, n.add().Hash); err != nil {

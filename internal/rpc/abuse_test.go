@@ -48,6 +48,7 @@ func begin(t *testing.T, url string, length int, sent string) net.Conn {
 }
 
 func TestFloodOfForgedChecksLeavesHonestAnswersRight(t *testing.T) {
+	t.Parallel()
 	server := rpc.New(new(rpctest.Backend), rpc.Options{Limits: rpc.Limits{PublicCores: 0.05}})
 	door := open(t, server)
 	forged := batchOf(200, strings.Replace(checkCall(false), `"payloadHash":"0x0`, `"payloadHash":"0xf`, 1))

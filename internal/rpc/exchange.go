@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -80,12 +79,12 @@ type exchange struct {
 	server *Server
 	caller caller
 
-	// account pays for the exchange. memory covers its bytes, and credit is what it may do before its next turn.
+	// account pays for the exchange, and memory covers its bytes. key is nil unless the account is a key's.
 	account *admit.Account
+	key     *keyholder
 	memory  admit.Loan
 	bytes   int
-	credit  time.Duration
-	// refused is set once the exchange is to answer all its checks with retry.
+	// refused is set once the exchange is to do no more work.
 	refused bool
 
 	body, reply []byte
@@ -108,17 +107,17 @@ type exchange struct {
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
+// newExchange waits for the client's turn.
 func (s *Server) newExchange(from caller) (x *exchange) {
 	if from.session != nil && from.session.streams {
 		x = new(exchange) // It may be held for long, so it must not bring another's large buffers.
 	} else {
 		x = exchanges.Get().(*exchange)
 	}
-	x.server, x.caller, x.account = s, from, s.accountOf(from)
+	x.server, x.caller = s, from
+	x.account, x.key = s.accountOf(from)
 	x.memory = x.account.Borrow(admit.Memory)
-	if from.conn != nil {
-		from.conn.Serve(x.account)
-	}
+	x.refused = from.conn != nil && !from.conn.Serve(x.account)
 	return x
 }
 
@@ -130,7 +129,7 @@ func (x *exchange) release() {
 		return
 	}
 	x.forgetCalls()
-	x.server, x.caller, x.account, x.refused = nil, caller{}, nil, false
+	x.server, x.caller, x.account, x.key = nil, caller{}, nil, nil
 	x.body, x.reply, x.afterReply = x.body[:0], x.reply[:0], nil
 	exchanges.Put(x)
 }
@@ -172,19 +171,11 @@ func (x *exchange) read(from io.Reader) error {
 	}
 }
 
-// admit waits for the request's turn. If that does not come, it is charged only for what has been done.
-func (x *exchange) admit(ctx context.Context) {
-	done := x.caller.conn.Settle()
-	if x.refused = !x.turn(ctx, done+requestPrice+time.Duration(len(x.body))*requestBytePrice); x.refused {
-		x.account.Charge(done + requestPrice)
-	}
-}
-
 // answer turns the body into the reply, which is empty if every call was a notification.
 // If it returns false, the reply is one error that refuses the whole request.
 func (x *exchange) answer(ctx context.Context) bool {
 	began := time.Now()
-	if !x.parse(ctx) {
+	if !x.parse() {
 		x.refuse(errOverloaded)
 		return false
 	}
@@ -210,19 +201,15 @@ func (x *exchange) dropBuffers() {
 	x.unhashed, x.paramBytes = unhashed{}, 0
 }
 
-// parse reads the body, if there is the time and the memory for that and for the reply.
-func (x *exchange) parse(ctx context.Context) bool {
-	// A few checks are read even when refused: that costs little more, and each then gets a proper retry.
-	const fewChecksBytes = 2 << 10
+// parse reads the body, if there is the memory for that and for the reply.
+func (x *exchange) parse() bool {
 	// What is read from a body takes at most twice its size, or six times on the long way.
-	if x.refused && len(x.body) > fewChecksBytes || !x.cover(2*len(x.body)) {
+	if x.refused || !x.cover(2*len(x.body)) {
 		return false
 	}
 	if !x.scan() {
 		x.forgetCalls()
-		elements := min(bytes.Count(x.body, []byte(",")), maxBatchCalls)
-		price := time.Duration(len(x.body))*decodeBytePrice + time.Duration(elements)*decodeElementPrice
-		if x.refused || !x.pay(ctx, price) || !x.cover(6*len(x.body)+elements*responseBytes) {
+		if elements := min(bytes.Count(x.body, []byte(",")), maxBatchCalls); !x.cover(6*len(x.body) + elements*responseBytes) {
 			return false
 		}
 		x.decode()
@@ -280,25 +267,16 @@ func (x *exchange) addCheck(id []byte, dialect dialect, q Question, firstClaim i
 }
 
 // keyed reports whether the caller has a key, or has passed the admin listener's guard.
-func (x *exchange) keyed() bool {
-	return x.account == nil || x.account.Class() == x.server.classes.keyed
-}
+func (x *exchange) keyed() bool { return x.account == nil || x.key != nil }
 
 func (x *exchange) check(ctx context.Context, questions []Question, answers []api.Answer) {
-	keyed := x.keyed()
-	var key api.Key
-	var account common.Hash
-	if keyed && len(x.caller.token) > 0 {
-		key, _ = x.server.backend.Key(x.caller.token)
-		account = sha256.Sum256(x.caller.token)
-	}
-	for i := range answers {
+	for i := range questions {
 		answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonOverloaded}
-		questions[i].Keyed, questions[i].Sequencer, questions[i].Account = keyed, key.ChainID != api.Key{}.ChainID, account
+		if questions[i].Keyed = x.keyed(); x.key != nil {
+			questions[i].Account = x.key.hash
+		}
 	}
-	if !x.refused {
-		x.server.backend.Check(ctx, questions, answers)
-	}
+	x.server.backend.Check(ctx, questions, answers)
 }
 
 func (x *exchange) respond(ctx context.Context, c *call) {
@@ -330,7 +308,8 @@ func (x *exchange) invoke(ctx context.Context, c *call) (result []byte, refusal 
 	if len(x.reply) > maxReplyBytes {
 		return nil, errReplyTooLarge
 	}
-	if x.refused = x.refused || ctx.Err() != nil || !x.pay(ctx, callPrice); x.refused {
+	admit.TurnOf(ctx).Yield()
+	if x.refused = x.refused || ctx.Err() != nil; x.refused {
 		return nil, errOverloaded
 	}
 	value, err := m.run(context.WithValue(ctx, exchangeKey{}, x), Params(c.params))
@@ -343,22 +322,9 @@ func (x *exchange) invoke(ctx context.Context, c *call) (result []byte, refusal 
 	return result, nil
 }
 
-// encode writes a result, whose size is known only afterwards. So the calls of a class take
-// turns at it, and stop once the class is far in debt.
+// encode writes a result, whose size is known only afterwards. The slots bound how many are being written.
 func (x *exchange) encode(value any) ([]byte, error) {
-	if x.account == nil {
-		return json.Marshal(value)
-	}
-	encoding := x.server.classes.encoding[x.account.Class()]
-	encoding.Lock()
-	defer encoding.Unlock()
-	if x.account.Class().InDebt() {
-		return nil, errOverloaded
-	}
 	result, err := json.Marshal(value)
-	price := time.Duration(len(result)) * resultBytePrice
-	x.credit -= price
-	x.account.Charge(price)
 	// The reply grows by a quarter more than it needs.
 	if x.refused = !x.cover(len(x.reply)/4 + 2*len(result) + len(x.calls)*responseBytes); x.refused {
 		return nil, errOverloaded

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"math"
 	"time"
 
 	"github.com/meridian-network/belay/internal/rpc/admit"
@@ -19,6 +20,10 @@ func (s *Server) Keyed() *admit.Class { return s.classes.keyed }
 
 // Strangers returns the class of the connections that have made no request, or only probes.
 func (s *Server) Strangers() *admit.Class { return s.classes.strangers }
+
+// KeySlots and StrangerSlots say how many slots one account of those classes may hold.
+func KeySlots() int64      { return int64(math.Ceil(cores * keyShare)) }
+func StrangerSlots() int64 { return int64(math.Ceil(cores * strangersShare)) }
 
 // Room says how many connections the public may have.
 func (s *Server) Room() int { return s.classes.room }

@@ -34,7 +34,9 @@ type siege struct {
 	*testing.T
 	*rpc.Server
 	rpctest.Door
-	backend *besieged
+	backend *rpctest.Backend
+	// waiting counts the calls of belay_halts.
+	waiting *atomic.Int64
 	// attackers end with ctx.
 	ctx       context.Context
 	attackers sync.WaitGroup
@@ -47,14 +49,16 @@ type besieged struct {
 }
 
 func (b *besieged) Halts(ctx context.Context) ([]api.Halt, error) {
+	defer admit.Pause(ctx).Resume()
 	b.waiting.Add(1)
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
 func newSiege(t *testing.T, publicCores float64) *siege {
-	s := &siege{T: t, backend: new(besieged)}
-	s.Server = rpc.New(s.backend, rpc.Options{JWTSecret: rpctest.Secret, Limits: rpc.Limits{MemoryBytes: siegeMemoryBytes, PublicCores: publicCores}})
+	b := new(besieged)
+	s := &siege{T: t, backend: &b.Backend, waiting: &b.waiting}
+	s.Server = rpc.New(b, rpc.Options{JWTSecret: rpctest.Secret, Limits: rpc.Limits{MemoryBytes: siegeMemoryBytes, PublicCores: publicCores}})
 	s.SetTransferTimeout(time.Hour)
 	s.Door, s.ctx = open(t, s.Server), t.Context()
 	t.Cleanup(s.attackers.Wait)
@@ -70,12 +74,12 @@ func (s *siege) attack(url string, connections int, deaf bool, parts ...[]byte) 
 		context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 		s.attackers.Go(func() {
 			for _, part := range parts {
-				if _, _ = conn.Write(part); bytes.Equal(part, upgrade) {
+				if _, _ = conn.Write(part); isUpgrade(part) {
 					_, _ = conn.Read(make([]byte, 1024))
 				}
 			}
 		})
-		if !deaf && (len(parts) == 0 || !bytes.Equal(parts[0], upgrade)) {
+		if !deaf && (len(parts) == 0 || !isUpgrade(parts[0])) {
 			s.attackers.Go(func() { _, _ = io.Copy(io.Discard, conn); closed.Add(1) })
 		}
 	}
@@ -84,6 +88,10 @@ func (s *siege) attack(url string, connections int, deaf bool, parts ...[]byte) 
 
 var upgrade = []byte("GET / HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
 	"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n")
+
+func isUpgrade(request []byte) bool {
+	return bytes.Contains(request[:min(len(request), 256)], []byte("Upgrade: "))
+}
 
 func post(body string) []byte {
 	return fmt.Appendf(nil, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
@@ -127,19 +135,11 @@ func (s *siege) serves() {
 	if must(s, err); !strings.Contains(string(notice), `"number":"0x1"`) {
 		s.Errorf("a sequencer was pushed %s", notice)
 	}
-	for _, path := range []string{s.URL + "/healthz", s.URL + "/metrics", s.AdminURL + "/healthz"} {
+	for _, path := range []string{s.URL + "/healthz", s.URL + "/readyz", s.URL + "/metrics", s.AdminURL + "/healthz"} {
 		if status, reply := fetch(s.T, http.MethodGet, path, nil, ""); status != http.StatusOK {
 			s.Errorf("%s got %d %.200s", path, status, reply)
 		}
 	}
-}
-
-// readiness waits until /readyz gives a status.
-func (s *siege) readiness(header http.Header, want int) {
-	s.until(fmt.Sprint("/readyz gives ", want), func() bool {
-		status, _ := fetch(s.T, http.MethodGet, s.URL+"/readyz", header, "")
-		return status == want
-	})
 }
 
 func TestFloodsOfWorkWaitForThePublicsTurn(t *testing.T) {
@@ -161,25 +161,8 @@ func TestFloodsOfWorkWaitForThePublicsTurn(t *testing.T) {
 				return s.Public().Waiting() == attackers && (len(parts) == 1 || s.Sessions() == attackers)
 			})
 			s.serves()
-			s.readiness(nil, http.StatusServiceUnavailable)
-			s.readiness(keyed(rpctest.SequencerKey), http.StatusOK)
 		})
 	}
-}
-
-func TestAShedCheckIsToldToRetryAndReadinessReturns(t *testing.T) {
-	t.Parallel()
-	s := newSiege(t, 0.001)
-	s.Public().Open().Charge(3 * time.Millisecond) // That takes it three seconds to earn.
-	s.until("a check is shed", func() bool {
-		reply := overHTTP(t, s.URL, keyed("guess"), checkCall(true))
-		if s.Public().Open().Charge(500 * time.Microsecond); reply != validReply && !strings.Contains(reply, `"retry","reason":"overloaded"`) {
-			t.Fatalf("got %s", reply)
-		}
-		return reply != validReply
-	})
-	s.readiness(nil, http.StatusOK)
-	s.until("a check is answered", func() bool { return overHTTP(t, s.URL, nil, checkCall(true)) == validReply })
 }
 
 func liveBytes() int64 {
@@ -269,7 +252,7 @@ func TestHeldChecksPayForEachLookAtThem(t *testing.T) {
 func TestCallsThatWaitForAQuorumHoldUpNoSequencer(t *testing.T) {
 	s := newSiege(t, 1000)
 	s.attack(s.URL, 16, true, upgrade, bytes.Repeat(frame(batchOf(3, callOf("belay_halts", ""))), 100))
-	s.until("many calls wait, or are refused", func() bool { return s.backend.waiting.Load() > 512 || s.Public().Overloaded() })
+	s.until("many calls wait, or are refused", func() bool { return s.waiting.Load() > 512 || s.Public().Overloaded() })
 	s.serves()
 }
 
@@ -288,7 +271,7 @@ func TestIdleConnectionsMakeRoomForNewOnes(t *testing.T) {
 
 func TestOneKeyCannotTakeAnothersShare(t *testing.T) {
 	s := newSiege(t, 1000)
-	request := bytes.Replace(post(strings.Repeat(" ", 1<<20)), []byte("Host:"), []byte("Authorization: Bearer "+rpctest.EntryKey+"\r\nHost:"), 1)
+	request := withHeader(post(strings.Repeat(" ", 1<<20)), "Authorization: Bearer "+rpctest.EntryKey)
 	s.attack(s.URL, 32, false, request[:len(request)-1])
 	s.until("the other key is refused memory", s.Keyed().Overloaded)
 	s.serves()

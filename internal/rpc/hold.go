@@ -59,11 +59,10 @@ func (x *exchange) hold(ctx context.Context, arrived time.Time) {
 		}
 		soonest := slices.MinFunc(h.questions, func(a, b Question) int { return int(a.Wait - b.Wait) }).Wait
 		waiting, cancel := context.WithDeadline(ctx, arrived.Add(soonest))
-		pay := func(claims int) bool {
-			return x.account.Turn(waiting, lookPrice+time.Duration(claims)*lookClaimPrice, 0)
-		}
-		if ripe := x.server.backend.Await(waiting, h.questions, h.last, pay); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
+		if ripe := x.server.backend.Await(waiting, h.questions, h.last); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
+			turn := admit.Pause(ctx)
 			sleep.For(waiting, fruitlessPause)
+			turn.Resume()
 		}
 		cancel()
 		waited := time.Since(arrived)
@@ -82,12 +81,9 @@ func worthHolding(answer api.Answer) bool {
 // checkAgain checks some of the held questions, and reports whether it released any.
 func (x *exchange) checkAgain(ctx context.Context, h *held, ripe []int) (released bool) {
 	questions, answers := make([]Question, len(ripe)), make([]api.Answer, len(ripe))
-	price := requestPrice
 	for n, k := range ripe {
 		questions[n] = h.questions[k]
-		price += time.Duration(len(questions[n].Claims)) * claimPrice
 	}
-	x.refused = !x.turn(ctx, price)
 	x.check(ctx, questions, answers)
 	for n, k := range ripe {
 		// The client of a stream knows other validators, and would rather ask them.
@@ -117,7 +113,8 @@ func (x *exchange) streams() bool { return x.caller.session != nil && x.caller.s
 // flush sends the responses that are ready, as one part of the reply.
 func (x *exchange) flush(ctx context.Context) {
 	if x.respondAll(ctx); len(x.reply) > 0 {
-		x.caller.session.write(x.reply)
+		defer admit.TurnOf(ctx).Resume()
+		x.caller.session.write(ctx, x.reply)
 		x.reply = x.reply[:0]
 	}
 }

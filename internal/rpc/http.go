@@ -24,7 +24,8 @@ func (s *Server) publicHandler() fasthttp.RequestHandler {
 	pages := fasthttpadaptor.NewFastHTTPHandler(s.publicPages)
 	return func(request *fasthttp.RequestCtx) {
 		header := &request.Request.Header
-		from := caller{token: bearer(header.Peek(fasthttp.HeaderAuthorization)), conn: admit.ConnOf(request.Conn())}
+		from := caller{token: tokenOf(header.Peek(fasthttp.HeaderAuthorization)), conn: admit.ConnOf(request.Conn())}
+		from.conn.Forwarded(header.PeekAll(fasthttp.HeaderXForwardedFor))
 		root, origin := string(request.Path()) == "/", string(header.Peek(fasthttp.HeaderOrigin))
 		forbidden := s.sites.refuse(string(header.Host()), origin)
 		switch length := header.ContentLength(); {
@@ -40,6 +41,9 @@ func (s *Server) publicHandler() fasthttp.RequestHandler {
 			s.hijackWebSocket(request, from)
 		default:
 			s.servePage(request, from, pages)
+		}
+		if !request.Hijacked() {
+			from.conn.Answered()
 		}
 		if origin != "" && forbidden == "" {
 			request.Response.Header.Set(fasthttp.HeaderAccessControlAllowOrigin, origin)
@@ -63,7 +67,7 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 	status := x.readBody(cmp.Or[io.Reader](request.RequestBodyStream(), http.NoBody))
 	if status != http.StatusOK {
 		request.SetConnectionClose()
-	} else if x.admit(ctx); !x.answer(ctx) {
+	} else if !x.answer(ctx) {
 		status = http.StatusServiceUnavailable
 	}
 	request.SetStatusCode(status)
@@ -74,13 +78,12 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 // servePage holds the page in an exchange, so that a client which does not read it is charged for it.
 func (s *Server) servePage(request *fasthttp.RequestCtx, from caller, pages fasthttp.RequestHandler) {
 	x := s.newExchange(from)
-	served := x.turn(from.conn.Context(), from.conn.Settle()+pagePrice)
-	if served && !request.IsOptions() { // A browser's question about its origin needs only the headers.
+	if !x.refused && !request.IsOptions() { // A browser's question about its origin needs only the headers.
 		pages(request)
 		x.reply = append(x.reply, request.Response.Body()...)
 		request.Response.ReleaseBody(0)
 	}
-	if !served || !x.cover(0) {
+	if x.refused || !x.cover(0) {
 		x.release()
 		request.Error(errOverloaded.Message, http.StatusServiceUnavailable)
 		return

@@ -2,8 +2,8 @@ package rpc
 
 import (
 	"cmp"
-	"context"
 	"reflect"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -26,34 +26,14 @@ const (
 	maxSessionRequests      = 64
 	maxSessionSubscriptions = 8
 
-	// maxQueueDelay is how long a request over HTTP waits for its turn before it is refused. A
-	// flood would only send again, so the sooner it were refused the more it would cost.
-	maxQueueDelay = 500 * time.Millisecond
 	// publicCallTimeout bounds the calls of one public request, checks apart.
 	publicCallTimeout = 5 * time.Second
 	idleTimeout       = 2 * time.Minute
 	shutdownGrace     = 2 * time.Second
 )
 
-// What work is charged, in CPU time. journal/floods.md compares these with what it takes.
-const (
-	requestPrice, requestBytePrice = 15 * time.Microsecond, 10 * time.Nanosecond
-	// A body that the scanner gives up on pays these too, for each byte and each element.
-	decodeBytePrice, decodeElementPrice = 60 * time.Nanosecond, 2 * time.Microsecond
-	// A call other than a check pays for each byte of its result.
-	callPrice, resultBytePrice = 60 * time.Microsecond, 15 * time.Nanosecond
-	// A held check pays for each of its messages, each time that it is made again.
-	claimPrice = time.Microsecond
-	// And less for each look at whether that is worth it. One that waits for every chain is looked at for every block.
-	lookPrice, lookClaimPrice = 5 * time.Microsecond, 300 * time.Nanosecond
-	pagePrice                 = 100 * time.Microsecond
-	// frameBytePrice is for those of a WebSocket's bytes that may all be empty frames.
-	frameBytePrice = 100 * time.Nanosecond
-	upgradePrice   = 200 * time.Microsecond
-	handshakePrice = time.Millisecond
-	// smallWork is what a request may go on to do, once it has had its turn, without waiting for another.
-	smallWork = 200 * time.Microsecond
-)
+// The parts of the cores that each class has. A key has its part to itself.
+const keyShare, publicShare, strangersShare = 3.0 / 4, 1.0 / 2, 1.0 / 8
 
 // What things take of memory, beside their buffers.
 const (
@@ -63,6 +43,13 @@ const (
 	leastHeldBytes    = 32 << 10
 	subscriptionBytes = 128 << 10
 )
+
+// cores is how many the process may use. It is read at the start, before GOMAXPROCS is raised.
+var cores = float64(runtime.GOMAXPROCS(0))
+
+// addProcessors lets the kernel, and not Go, choose between a client's long turn and the validator's own work.
+// Go looks at the network only every 10 ms while all its processors are busy, but the kernel runs a woken thread at once.
+var addProcessors = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 4) })
 
 var errOverloaded = &api.Error{Code: api.CodeRetry, Message: "overloaded: ask again, or ask another validator"}
 
@@ -80,16 +67,10 @@ type classes struct {
 	// strangers are connections that have yet to make a request, and those that ask only for
 	// /healthz, /readyz or /metrics. The admin listener has its own.
 	strangers, adminStrangers *admit.Class
+	// accepting has an account for each listener.
+	accepting *admit.Class
 	// room is how many connections the public may have.
 	room int
-	// keys has an account for each key that has been used, by its name.
-	keys sync.Map
-	// encoding has a lock for each class, held while a result is encoded. Its size is unknown until then.
-	encoding map[*admit.Class]*sync.Mutex
-	// metering has one place for each class, taken while work of unknown cost is done and paid for.
-	metering map[*admit.Class]chan struct{}
-	// lookups has a few more, for work that waits for the chains' nodes.
-	lookups map[*admit.Class]chan struct{}
 }
 
 func (c *classes) init(limits Limits, registry prometheus.Registerer) {
@@ -98,97 +79,21 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	files := syscall.Rlimit{Cur: 1 << 20}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	c.room = int(min(uint64(third/connectionBytes), files.Cur/4))
-	c.public = admit.NewClass("public", admit.Size{Cores: cmp.Or(limits.PublicCores, admit.Cores/2), Yields: true, Holds: map[admit.Resource]int64{
+	c.public = admit.NewClass("public", admit.Size{Cores: cmp.Or(limits.PublicCores, cores*publicShare), Shared: true, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 2 * third / subscriptionBytes,
 	}}, registry)
-	c.keyed = admit.NewClass("keyed", admit.Size{Cores: admit.Cores * 3 / 4, Holds: map[admit.Resource]int64{
+	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 4 * int64(c.room), admit.Connections: int64(c.room),
 	}}, registry)
-	c.strangers = admit.NewClass("strangers", admit.Size{Cores: admit.Cores / 8}, registry)
-	c.adminStrangers = admit.NewClass("admin-strangers", admit.Size{Cores: admit.Cores / 16}, registry)
-	c.encoding = map[*admit.Class]*sync.Mutex{c.public: {}, c.keyed: {}}
-	c.metering = map[*admit.Class]chan struct{}{c.public: make(chan struct{}, 1), c.keyed: make(chan struct{}, 1)}
-	c.lookups = map[*admit.Class]chan struct{}{c.public: make(chan struct{}, maxLookups), c.keyed: make(chan struct{}, maxLookups)}
-}
-
-// caller says where a request came from.
-type caller struct {
-	// admin names whoever passed the admin listener's guard. It is empty on the public one.
-	admin string
-	// token is the bearer token given to the public listener. It may be no key.
-	token []byte
-	conn  *admit.Conn
-	// session is nil over HTTP.
-	session *session
-}
-
-// accountOf returns the account that a caller is served on now. A key that is not in force counts for nothing.
-func (s *Server) accountOf(from caller) *admit.Account {
-	if from.admin != "" || from.conn == nil {
-		return nil
-	}
-	if len(from.token) > 0 {
-		if key, inForce := s.backend.Key(from.token); inForce {
-			account, opened := s.classes.keys.Load(key.Name)
-			if !opened {
-				account, _ = s.classes.keys.LoadOrStore(key.Name, s.classes.keyed.Open())
-			}
-			return account.(*admit.Account)
-		}
-	}
-	return from.conn.Public()
+	eighth := admit.Size{Cores: cores * strangersShare, Shared: true}
+	c.strangers = admit.NewClass("strangers", eighth, registry)
+	c.adminStrangers = admit.NewClass("admin-strangers", eighth, registry)
+	c.accepting = admit.NewClass("accepting", eighth, registry)
 }
 
 // Overloaded reports whether clients, with keys or without, have lately offered more than they may have done.
 func (s *Server) Overloaded() bool {
 	return s.classes.public.Overloaded() || s.classes.keyed.Overloaded()
-}
-
-// turn waits for the exchange's turn. Over HTTP it may be refused. A WebSocket is just not read meanwhile.
-func (x *exchange) turn(ctx context.Context, price time.Duration) bool {
-	patience := maxQueueDelay
-	if x.caller.session != nil {
-		patience = 0
-	}
-	x.credit = smallWork
-	return x.account.Turn(ctx, price, patience)
-}
-
-// pay charges for more work, and waits for another turn unless that is little.
-func (x *exchange) pay(ctx context.Context, price time.Duration) bool {
-	if x.credit -= price; x.credit < 0 {
-		return x.turn(ctx, price)
-	}
-	x.account.Charge(price)
-	return true
-}
-
-// Metered does a call's work whose cost no price can foretell, and charges its client the time that it took.
-// A class does one such piece at a time, and the next begins only once the last is paid for. It fails,
-// with the work undone, if ctx ends first.
-func Metered(ctx context.Context, work func()) error {
-	x, inCall := ctx.Value(exchangeKey{}).(*exchange)
-	if !inCall || x.account == nil {
-		work()
-		return nil
-	}
-	return x.inPlace(ctx, x.server.classes.metering[x.account.Class()], func() time.Duration {
-		began := time.Now()
-		work()
-		return time.Since(began)
-	})
-}
-
-// inPlace waits for one of a few places, and keeps it until the work is done and paid for.
-func (x *exchange) inPlace(ctx context.Context, place chan struct{}, work func() (price time.Duration)) error {
-	select {
-	case place <- struct{}{}:
-		defer func() { <-place }()
-	case <-ctx.Done():
-		return errOverloaded
-	}
-	x.account.Turn(context.WithoutCancel(ctx), work(), 0) // Hanging up must not save a client from paying.
-	return nil
 }
 
 // cover borrows the memory that the exchange holds, and some that it is about to.

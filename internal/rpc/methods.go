@@ -92,11 +92,7 @@ func (s *Server) exposure(ctx context.Context, params Params) (any, error) {
 	if err := params.Decode(2, &chain, &number); err != nil {
 		return nil, err
 	}
-	// It visits every block that would fall, however short its answer.
-	var exposure api.Exposure
-	var err error
-	refused := Metered(ctx, func() { exposure, err = s.backend.Exposure(ctx, chain, uint64(number)) })
-	return exposure, cmp.Or(refused, err)
+	return s.backend.Exposure(ctx, chain, uint64(number))
 }
 
 func (s *Server) listNotices(ctx context.Context, params Params) (any, error) {

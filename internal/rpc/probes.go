@@ -20,7 +20,7 @@ const scrapeShare, scrapeBurst = 20, time.Second
 
 // serveProbe answers /healthz, /readyz and /metrics. They are never refused, and wait behind no request of the public's.
 func (s *Server) serveProbe(request *fasthttp.RequestCtx, from caller) {
-	status, body := s.probe(string(request.Path()), from.conn, s.accountOf(from).Class())
+	status, body := s.probe(string(request.Path()), from.conn.Serve(from.conn.Stranger()))
 	request.SetStatusCode(status)
 	request.SetContentType(probeType)
 	request.Response.SetBodyRaw(body)
@@ -28,7 +28,11 @@ func (s *Server) serveProbe(request *fasthttp.RequestCtx, from caller) {
 
 // serveAdminProbe needs no token, as it tells no more. A flood of connections can delay a new one to the public listener.
 func (s *Server) serveAdminProbe(w http.ResponseWriter, r *http.Request, conn *admit.Conn) {
-	status, body := s.probe(r.URL.Path, conn, s.classes.public)
+	// net/http reads on another goroutine meanwhile, so the reader's turn is not this one's.
+	admit.Pause(conn.Context())
+	var turn admit.Turn
+	status, body := s.probe(r.URL.Path, turn.Take(conn.Context(), conn.Stranger()))
+	turn.End()
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.transferTimeout))
 	w.Header().Set("Content-Type", probeType)
 	w.WriteHeader(status)
@@ -37,36 +41,24 @@ func (s *Server) serveAdminProbe(w http.ResponseWriter, r *http.Request, conn *a
 
 var probeType = string(expfmt.NewFormat(expfmt.TypeTextPlain))
 
-func (s *Server) probe(path string, conn *admit.Conn, class *admit.Class) (status int, body []byte) {
-	conn.Serve(conn.Stranger())
-	conn.Stranger().Turn(conn.Context(), conn.Settle()+requestPrice, 0)
-	switch path {
-	case "/healthz":
+// probe does not call a validator unready for its load, or one client could have them all taken out of service.
+func (s *Server) probe(path string, hasTurn bool) (status int, body []byte) {
+	switch {
+	case !hasTurn:
+		return http.StatusServiceUnavailable, nil
+	case path == "/healthz":
 		return http.StatusOK, []byte("ok\n")
-	case "/metrics":
+	case path == "/metrics":
 		return http.StatusOK, s.scrape()
 	}
-	if problem := s.problem(class); problem != "" {
-		return http.StatusServiceUnavailable, []byte(problem + "\n")
+	if node := s.backend.Node(); !node.Ready {
+		return http.StatusServiceUnavailable, []byte(cmp.Or(node.Problem, "not ready") + "\n")
 	}
 	return http.StatusOK, []byte("ready\n")
 }
 
 func isProbe(path []byte) bool {
 	return string(path) == "/healthz" || string(path) == "/readyz" || string(path) == "/metrics"
-}
-
-// problem says why a client of some class should use another validator, or is empty.
-func (s *Server) problem(class *admit.Class) string {
-	switch node := s.backend.Node(); {
-	case !node.Ready:
-		return cmp.Or(node.Problem, "not ready")
-	case !class.Overloaded():
-		return ""
-	case class == s.classes.public:
-		return "overloaded: clients without a key are being delayed or refused"
-	}
-	return "overloaded: clients with keys are being delayed or refused"
 }
 
 // scraper keeps the text of the metrics, which all who are reading it share.

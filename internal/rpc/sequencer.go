@@ -12,14 +12,6 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// bearer returns the token in an Authorization header, or nil.
-func bearer(authorization []byte) []byte {
-	if token, found := bytes.CutPrefix(authorization, []byte("Bearer ")); found {
-		return token
-	}
-	return nil
-}
-
 // maxSources bounds the list that a gate is given.
 const maxSources = 4096
 

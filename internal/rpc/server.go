@@ -42,8 +42,6 @@ type Question struct {
 	Wait time.Duration
 	// Keyed is set if the client has a key, and so a claim to capacity that the public cannot take.
 	Keyed bool
-	// Sequencer is set if that key is a chain's.
-	Sequencer bool
 	// Account is the hash of the client's key, and zero if it has none.
 	Account common.Hash
 }
@@ -56,15 +54,15 @@ type Header struct {
 
 // Backend decides what the front door says. An error that wraps an [*api.Error]
 // goes out as that, an ended context as [api.CodeRetry], and any other as internal.
+// A client is charged the time that a method takes, so one that blocks calls [admit.Pause].
 type Backend interface {
 	// Check fills in the answer to each question of one request. It never fails,
 	// bounds its own wait, and keeps neither slice nor any claims.
 	Check(ctx context.Context, questions []Question, answers []api.Answer)
 	// Await is given held questions, and the retry that each got last. It blocks until some would
 	// now get another answer, and returns their indexes, or none if ctx ends first. That is only a
-	// hint, and needs no confirmation: they are then put to Check again. Before each look at some of
-	// them it calls pay, which waits for the client's turn, and fails once ctx has ended.
-	Await(ctx context.Context, questions []Question, last []api.Answer, pay func(claims int) bool) (ripe []int)
+	// hint, and needs no confirmation: they are then put to Check again.
+	Await(ctx context.Context, questions []Question, last []api.Answer) (ripe []int)
 	Status(ctx context.Context) (api.Status, error)
 	Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error)
 	// Block is given a number or a hash. The chain may be settlement.
@@ -112,6 +110,8 @@ type Options struct {
 	Sites    Sites
 	// TLS, if set, is for both listeners.
 	TLS *tls.Config
+	// Proxies may name the clients of the public listener.
+	Proxies admit.Proxies
 }
 
 // Server serves a [Backend]. Methods and handlers are added before [Server.Serve].
@@ -121,12 +121,15 @@ type Server struct {
 	log       *slog.Logger
 	sites     Sites
 	tls       *tls.Config
+	proxies   admit.Proxies
 	classes   classes
 	scraper   scraper
 	metrics   *metrics
 	methods   map[string]method
 	notices   noticeCache
 	heartbeat atomic.Pointer[heartbeat]
+	// keyholders has each key that has been used, by its hash.
+	keyholders sync.Map
 	// announcements has a ration for each chain whose sequencer has announced a rewind.
 	announcements sync.Map
 	// publicPages and adminPages serve whatever is not JSON-RPC.
@@ -147,6 +150,7 @@ func New(backend Backend, options Options) *Server {
 		log:             cmp.Or(options.Log, slog.Default()),
 		sites:           options.Sites,
 		tls:             options.TLS,
+		proxies:         options.Proxies,
 		transferTimeout: 10 * time.Second,
 		metrics:         newMetrics(registry),
 		methods:         map[string]method{},
@@ -180,12 +184,17 @@ func (s *Server) MountAdmin(pattern string, handler http.Handler) {
 // Serve serves until ctx ends or a listener fails. It then lets requests finish,
 // briefly, and closes the listeners and the connections.
 func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
+	addProcessors()
 	group, ctx := errgroup.WithContext(ctx)
-	public = s.listen(ctx, public, admit.Gate{Strangers: s.classes.strangers, Public: s.classes.public, Room: s.classes.room})
-	admin = s.listen(ctx, admin, admit.Gate{Strangers: s.classes.adminStrangers, Room: maxAdminConnections})
+	public = s.listen(ctx, public, admit.Gate{
+		Strangers: s.classes.strangers, Public: s.classes.public, Room: s.classes.room,
+		Proxies: s.proxies, Proxy: s.classes.keyed.OpenUntil(context.WithoutCancel(ctx)),
+	})
+	admin = s.listen(ctx, admin, admit.Gate{Strangers: s.classes.adminStrangers, Room: maxAdminConnections, SleepsAfterWrites: true})
 	publicServer, adminServer := s.newPublicServer(), s.newAdminServer()
 	group.Go(func() error { return publicServer.Serve(public) })
 	group.Go(func() error { return adminServer.Serve(admin) })
+	group.Go(func() error { s.dropRevokedKeys(ctx); return nil })
 
 	<-ctx.Done()
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
@@ -204,10 +213,9 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 }
 
 func (s *Server) listen(ctx context.Context, listener net.Listener, gate admit.Gate) net.Listener {
-	if s.tls == nil {
+	if gate.Accepting = s.classes.accepting.Open(); s.tls == nil {
 		return admit.Listen(ctx, listener, gate)
 	}
-	gate.Handshake = handshakePrice
 	return tls.NewListener(admit.Listen(ctx, listener, gate), s.tls)
 }
 

@@ -53,13 +53,14 @@ func (s *Server) subscribe(ctx context.Context, namespace string, params Params)
 	if err != nil {
 		return nil, err
 	}
-	id, subscribed, err := c.addSubscription(x.account)
+	account := x.account
+	id, subscribed, err := c.addSubscription(account)
 	if err != nil {
 		return nil, err
 	}
 	x.afterReply = append(x.afterReply, func() {
 		defer c.removeSubscription(id)
-		c.push(subscribed, namespace, id, after, chain)
+		c.push(subscribed, account, namespace, id, after, chain)
 	})
 	return id, nil
 }
@@ -73,6 +74,7 @@ func (s *Server) startingCursor(ctx context.Context, cursor *hexutil.Uint64) (ui
 	}
 	glance, cancel := context.WithTimeout(ctx, time.Millisecond)
 	defer cancel()
+	defer admit.Pause(ctx).Resume()
 	if _, err := s.backend.AwaitNotices(glance, uint64(*cursor)); cursorTooOld(err) {
 		return 0, err
 	}
@@ -126,7 +128,9 @@ func (c *session) removeSubscription(id string) (found bool) {
 
 // push sends notices until ctx ends. A subscriber is only a cursor into the
 // backend's notices, so one that falls behind holds no queue.
-func (c *session) push(ctx context.Context, namespace, id string, after uint64, chain *message.ChainID) {
+func (c *session) push(ctx context.Context, account *admit.Account, namespace, id string, after uint64, chain *message.ChainID) {
+	var turn admit.Turn
+	ctx = turn.In(ctx)
 	opening := []byte(`{"jsonrpc":"2.0","method":"` + namespace + `_subscription","params":{"subscription":"` + id + `","result":`)
 	for ctx.Err() == nil {
 		notices, err := c.server.backend.AwaitNotices(ctx, after)
@@ -140,7 +144,9 @@ func (c *session) push(ctx context.Context, namespace, id string, after uint64, 
 			continue
 		}
 		for i := range notices {
-			if !c.pushOne(ctx, opening, &notices[i], chain) {
+			// It waits for its turn, so that the public's subscribers cannot delay a sequencer's.
+			sent := turn.Take(ctx, account) && ctx.Err() == nil && c.pushOne(ctx, account, opening, c.server.notices.encode(&notices[i], chain))
+			if turn.End(); !sent {
 				return
 			}
 			after = uint64(notices[i].Number)
@@ -148,16 +154,7 @@ func (c *session) push(ctx context.Context, namespace, id string, after uint64, 
 	}
 }
 
-// pushOne waits for its turn, so that the public's subscribers cannot delay a sequencer's.
-func (c *session) pushOne(ctx context.Context, opening []byte, notice *api.Notice, chain *message.ChainID) bool {
-	account := c.server.accountOf(c.caller)
-	if !account.Turn(ctx, c.caller.conn.Settle()+requestPrice, 0) || ctx.Err() != nil {
-		return false
-	}
-	text, fresh := c.server.notices.encode(notice, chain)
-	if fresh {
-		account.Charge(time.Duration(len(text)) * resultBytePrice)
-	}
+func (c *session) pushOne(ctx context.Context, account *admit.Account, opening, text []byte) bool {
 	// Subscribers that keep up share one text, but each that has stopped reading may hold its own.
 	memory := account.Borrow(admit.Memory)
 	defer memory.Resize(0)
@@ -165,7 +162,7 @@ func (c *session) pushOne(ctx context.Context, opening []byte, notice *api.Notic
 		c.end()
 		return false
 	}
-	return c.write(opening, text, []byte("}}"))
+	return c.write(ctx, opening, text, []byte("}}"))
 }
 
 // noticeCache holds recent notices as JSON, so that each is encoded once however
@@ -176,22 +173,22 @@ type noticeCache [MaxNotices]struct {
 	text   []byte
 }
 
-func (c *noticeCache) encode(notice *api.Notice, only *message.ChainID) (text []byte, fresh bool) {
+func (c *noticeCache) encode(notice *api.Notice, only *message.ChainID) []byte {
 	if only != nil {
 		part := *notice
 		part.Chains = []api.Fall{}
 		if i := slices.IndexFunc(notice.Chains, func(fall api.Fall) bool { return fall.ChainID == *only }); i >= 0 {
 			part.Chains = notice.Chains[i : i+1]
 		}
-		text, _ = json.Marshal(&part)
-		return text, true
+		text, _ := json.Marshal(&part)
+		return text
 	}
 	slot := &c[notice.Number%MaxNotices]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
-	if fresh = slot.number != notice.Number; fresh {
+	if slot.number != notice.Number {
 		slot.number = notice.Number
 		slot.text, _ = json.Marshal(notice) // None of its types can fail.
 	}
-	return slot.text, fresh
+	return slot.text
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 	"github.com/meridian-network/belay/message"
 )
@@ -56,9 +57,9 @@ func takeNoMoreThanThePublicsCores(t *testing.T, call string) {
 	}
 }
 
-// Transaction reads a megabyte of receipts, in no time.
+// Transaction takes as long, to read from a node.
 func (b *laborious) Transaction(ctx context.Context, _ message.ChainID, _ common.Hash, _ uint64) (api.TransactionReport, error) {
-	return api.TransactionReport{}, rpc.Lookup(ctx, func() int64 { b.worked.Add(int64(10 * time.Millisecond)); return 1e6 })
+	return api.TransactionReport{}, admit.Lookup(ctx, func() { _, _ = b.Exposure(ctx, message.ChainID{}, 0) })
 }
 
 func TestASequencerCannotFillTheAgreedLogWithAnnouncements(t *testing.T) {
@@ -70,16 +71,5 @@ func TestASequencerCannotFillTheAgreedLogWithAnnouncements(t *testing.T) {
 	taken, allowed := strings.Count(reply, `"result":null`), perSecond*(1+time.Since(began).Seconds())
 	if taken < perSecond || float64(taken) > allowed || taken+strings.Count(reply, "-321401") != 1000 {
 		t.Errorf("%d were taken, where %.0f are allowed, and the rest should get retry: %.200s", taken, allowed, reply)
-	}
-}
-
-// Probes from many addresses can spend all that the strangers have.
-func TestASequencerConnectsThoughStrangersHaveSpentTheirTime(t *testing.T) {
-	t.Parallel()
-	server := rpctest.NewServer(new(rpctest.Backend))
-	door := open(t, server)
-	server.Strangers().Open().Charge(time.Hour)
-	if reply := overHTTP(t, door.URL, keyed(rpctest.SequencerKey), checkCall(true)); reply != validReply {
-		t.Errorf("its check got %s", reply)
 	}
 }

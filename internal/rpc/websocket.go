@@ -43,7 +43,7 @@ func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from caller) {
 		return
 	}
 	from.token = bytes.Clone(from.token)
-	if from.conn.Serve(s.accountOf(from)); !from.conn.Pay(upgradePrice) {
+	if account, _ := s.accountOf(from); !from.conn.Serve(account) {
 		request.SetConnectionClose()
 		return
 	}
@@ -53,14 +53,13 @@ func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from caller) {
 		if wrapper, ok := conn.(interface{ UnsafeConn() net.Conn }); ok {
 			conn = wrapper.UnsafeConn()
 		}
-		s.serveWebSocket(&handshake{Conn: conn, payer: from.conn, header: http.Header{}}, &r, from)
+		s.serveWebSocket(&handshake{Conn: conn, header: http.Header{}}, &r, from)
 	})
 }
 
 // handshake is as much of an [http.ResponseWriter] as a WebSocket's handshake needs.
 type handshake struct {
 	net.Conn
-	payer  *admit.Conn
 	header http.Header
 }
 
@@ -75,28 +74,16 @@ func (h *handshake) WriteHeader(status int) {
 }
 
 func (h *handshake) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	return h, bufio.NewReadWriter(bufio.NewReaderSize(h, frameBufferBytes), bufio.NewWriter(h.Conn)), nil
-}
-
-// frameBufferBytes is small, since it bounds the frames that are parsed before they are paid for.
-const frameBufferBytes = 512
-
-// Read charges for what goes through the buffer. A longer read goes straight into a request's body.
-func (h *handshake) Read(p []byte) (int, error) {
-	n, err := h.Conn.Read(p)
-	if len(p) <= frameBufferBytes && !h.payer.Pay(time.Duration(n)*frameBytePrice) {
-		return 0, net.ErrClosed
-	}
-	return n, err
+	return h.Conn, bufio.NewReadWriter(bufio.NewReader(h.Conn), bufio.NewWriter(h.Conn)), nil
 }
 
 func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from caller) {
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
+	defer admit.Pause(from.conn.Context())
 	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
 		InsecureSkipVerify: true, // The origin has been checked already.
 		Subprotocols:       []string{api.StreamProtocol},
-		OnPingReceived:     func(context.Context, []byte) bool { return from.conn.Pay(requestPrice) },
 	})
 	if err != nil {
 		return
@@ -107,6 +94,7 @@ func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from cal
 	from.session = c
 	c.caller = from
 	c.serve()
+	admit.Pause(from.conn.Context())
 	c.end()
 	_ = conn.CloseNow()
 	c.running.Wait()
@@ -116,7 +104,12 @@ func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from cal
 func (c *session) serve() {
 	unanswered := make(chan struct{}, maxSessionRequests)
 	for {
-		unanswered <- struct{}{}
+		select {
+		case unanswered <- struct{}{}:
+		default:
+			admit.Pause(c.ctx)
+			unanswered <- struct{}{}
+		}
 		_, body, err := c.conn.Reader(c.ctx)
 		if err != nil {
 			return
@@ -127,30 +120,36 @@ func (c *session) serve() {
 		status := x.readBody(body)
 		slow.Stop()
 		if status != http.StatusOK {
-			c.write(x.reply)
+			c.write(c.ctx, x.reply)
 			x.release()
 			return
 		}
-		x.admit(c.ctx)
-		c.running.Go(func() {
-			defer x.release()
-			if !x.answer(c.ctx) {
-				c.end() // An error could not tell the client which of its requests was refused.
-			} else if len(x.reply) > 0 {
-				c.write(x.reply)
-			}
-			for _, start := range x.afterReply {
-				c.running.Go(start)
-			}
-		})
+		c.running.Go(func() { c.answer(x) })
 	}
 }
 
-// write sends the parts as one message. It ends the session if the client does not take it in time.
-func (c *session) write(parts ...[]byte) bool {
-	ctx, cancel := context.WithTimeout(c.ctx, c.server.transferTimeout)
-	defer cancel()
-	err := writeMessage(ctx, c.conn, parts)
+func (c *session) answer(x *exchange) {
+	defer x.release()
+	var turn admit.Turn
+	defer turn.End()
+	ctx := turn.In(c.ctx)
+	if !turn.Take(ctx, x.account) || !x.answer(ctx) {
+		c.end() // An error could not tell the client which of its requests was refused.
+	} else if len(x.reply) > 0 {
+		c.write(ctx, x.reply)
+	}
+	for _, start := range x.afterReply {
+		c.running.Go(start)
+	}
+}
+
+// write sends the parts as one message, in the turn that ctx has. It ends the session if the client does not take it in time.
+func (c *session) write(ctx context.Context, parts ...[]byte) bool {
+	err := c.caller.conn.Send(ctx, func() error {
+		sending, cancel := context.WithTimeout(c.ctx, c.server.transferTimeout)
+		defer cancel()
+		return writeMessage(sending, c.conn, parts)
+	})
 	if err != nil {
 		c.end()
 	}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -22,26 +24,20 @@ const (
 	pausePerDoubted = 20 * time.Microsecond
 	// lookPace is how often any held check is looked at, in case what it waits for moved none of its chains' heads.
 	lookPace = 500 * time.Millisecond
-	// glancesPerLook is how many claims [unblocked] gets through in the time that one takes to check.
-	glancesPerLook = 8
 )
 
 // Await returns those of the held questions that are worth checking again, once there are any.
-func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer, pay func(claims int) bool) (ripe []int) {
+func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
 	wake := latest.NewPrompt()
 	defer v.waiting.subscribe(wake, topicsOf(v.replica.Load().State, questions, last))()
 	state := v.replica.Load().State
 	var doubtOver <-chan time.Time
 	if doubted := int64(len(indexesOf(last, api.Reason.Unsure))); doubted > 0 {
-		doubtOver = time.After(v.waiting.doubt(questions[0].Keyed, doubted))
-		defer v.waiting.doubt(questions[0].Keyed, -doubted)
+		doubtOver = time.After(v.waiting.doubt(questions[0].Account, doubted))
+		defer v.waiting.doubt(questions[0].Account, -doubted)
 	}
 	unindexed := indexesOf(last, func(r api.Reason) bool { return r == api.ReasonNotIndexed || r == api.ReasonFetching })
 	sure := indexesOf(last, func(r api.Reason) bool { return !r.Unsure() })
-	all := 0
-	for k := range questions {
-		all += len(questions[k].Claims)
-	}
 	look := time.NewTicker(lookPace)
 	defer look.Stop()
 	for candidates := slices.Compact(slices.Sorted(slices.Values(slices.Concat(unblocked(state, questions, last, sure), unindexed)))); ; {
@@ -49,30 +45,28 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 		if f := v.following.Load(); f != nil && len(unindexed) > 0 {
 			indexed = f.logs.Index.Changed()
 		}
-		claims := 0
-		for _, k := range candidates {
-			claims += len(questions[k].Claims)
-		}
-		if !pay(claims + all/glancesPerLook) {
-			return nil
-		}
 		if ripe = v.changed(questions, last, candidates); len(ripe) > 0 {
 			return ripe
 		}
+		turn, woken := admit.Pause(ctx), false
 		select {
 		case <-wake:
-			before := state
-			if state, candidates = v.replica.Load().State, sure; state.LatestNotice() == before.LatestNotice() {
-				candidates = unblocked(state, questions, last, sure)
-			}
+			woken = true
 		case <-look.C:
 			candidates = sure
 		case <-indexed:
 			candidates = unindexed
 		case <-doubtOver:
-			return indexesOf(last, api.Reason.Unsure)
+			ripe = indexesOf(last, api.Reason.Unsure)
 		case <-ctx.Done():
-			return nil
+		}
+		if turn.Resume(); len(ripe) > 0 || ctx.Err() != nil {
+			return ripe
+		}
+		if before := state; woken {
+			if state, candidates = v.replica.Load().State, sure; state.LatestNotice() == before.LatestNotice() {
+				candidates = unblocked(state, questions, last, sure)
+			}
 		}
 	}
 }
@@ -157,18 +151,21 @@ func topicsOf(state *safety.State, questions []rpc.Question, last []api.Answer) 
 type waiting struct {
 	mu      sync.Mutex
 	waiters map[topic]map[latest.Prompt]struct{}
-	// These count the held checks that this validator is unsure of. Those with a key
-	// are counted apart, so that the public cannot lengthen their pause.
-	doubtedKeyed, doubtedPublic atomic.Int64
+	// doubted counts the held checks that this validator is unsure of, by account, so that none can lengthen another's pause.
+	doubted map[common.Hash]int64
 }
 
-// doubt adds to the count of held checks in doubt, and returns the pause after which they are made again.
-func (w *waiting) doubt(keyed bool, checks int64) time.Duration {
-	doubted := &w.doubtedPublic
-	if keyed {
-		doubted = &w.doubtedKeyed
+// doubt adds to the count of an account's held checks in doubt, and returns the pause after which they are made again.
+func (w *waiting) doubt(account common.Hash, checks int64) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.doubted == nil {
+		w.doubted = map[common.Hash]int64{}
 	}
-	return max(minDoubtPause, pausePerDoubted*time.Duration(doubted.Add(checks)))
+	if w.doubted[account] += checks; w.doubted[account] == 0 {
+		delete(w.doubted, account)
+	}
+	return max(minDoubtPause, pausePerDoubted*time.Duration(w.doubted[account]))
 }
 
 func (w *waiting) subscribe(wake latest.Prompt, topics map[topic]struct{}) (unsubscribe func()) {

@@ -12,7 +12,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
-	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -40,13 +40,8 @@ func (v *Validator) Block(ctx context.Context, chain message.ChainID, number *ui
 		return api.BlockReport{}, errNoQuorum
 	}
 	if hash != nil {
-		var b api.Block
-		var found bool
-		if err := rpc.Metered(ctx, func() { b, found = snapshot.Chain(i).Find(*hash) }); err != nil {
-			return api.BlockReport{}, err
-		}
 		// The core forgets final blocks, so the chain may have to say which number has that hash.
-		if found {
+		if b, found := snapshot.Chain(i).Find(*hash); found {
 			asked = b
 		} else if header, err := lookUp(ctx, chains[i].Source, *hash); err == nil {
 			asked = header.Block()
@@ -97,6 +92,7 @@ func addFalls(report *api.BlockReport, c safety.Chain) {
 }
 
 func lookUp(ctx context.Context, from *ethrpc.Chain, hash common.Hash) (ethrpc.Header, error) {
+	defer admit.Pause(ctx).Resume()
 	ctx, cancel := context.WithTimeout(ethrpc.ForClient(ctx), headerTimeout)
 	defer cancel()
 	return from.Header(ctx, hash)

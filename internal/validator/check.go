@@ -6,18 +6,21 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // Check answers the checks of one request.
 func (v *Validator) Check(ctx context.Context, questions []rpc.Question, answers []api.Answer) {
+	turn := admit.TurnOf(ctx)
 	ok := v.inquire(context.WithoutCancel(ctx), func(q *inquiry, anew bool) {
 		if anew {
-			q.prefetch(questions)
+			q.prefetch(turn, questions)
 		}
 		for k := range questions {
 			if anew || answers[k].Reason == api.ReasonUnconfirmed {
 				answers[k] = q.check(&questions[k])
+				turn.Yield()
 			}
 		}
 	})
@@ -36,7 +39,7 @@ func (q *inquiry) check(question *rpc.Question) api.Answer {
 }
 
 // prefetch lets the old messages of a request be read from disk side by side.
-func (q *inquiry) prefetch(questions []rpc.Question) {
+func (q *inquiry) prefetch(turn *admit.Turn, questions []rpc.Question) {
 	if len(questions) == 1 && len(questions[0].Claims) == 1 {
 		return
 	}
@@ -46,5 +49,6 @@ func (q *inquiry) prefetch(questions []rpc.Question) {
 				q.Logs.Prefetch(q.State.Chain(i), claim)
 			}
 		}
+		turn.Yield()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 // doorOptions reads what the configuration says of the public and admin listeners.
@@ -21,6 +22,7 @@ func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
 		return options, err
 	}
 	options.Limits = rpc.Limits{MemoryBytes: cfg.Limits.ClientBytes(), PublicCores: cfg.Limits.PublicCores}
+	options.Proxies = admit.Proxies{Networks: cfg.Listen.ProxyNetworks(), Protocol: cfg.Listen.ProxyProtocol}
 	options.Sites.Origins = cfg.Listen.Origins
 	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Admin, cfg.Listen.Peer} {
 		host, _, _ := net.SplitHostPort(address)

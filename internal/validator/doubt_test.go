@@ -1,13 +1,19 @@
 package validator
 
-import "testing"
+import (
+	"testing"
 
-func TestThePublicsHeldChecksDoNotLengthenASequencersPause(t *testing.T) {
+	"github.com/ethereum/go-ethereum/common"
+)
+
+func TestNobodysHeldChecksLengthenASequencersPause(t *testing.T) {
 	var w waiting
-	if public := w.doubt(false, 100_000); public <= minDoubtPause {
-		t.Errorf("100,000 checks are made again after %v", public)
+	for _, other := range []common.Hash{{}, {1}} {
+		if pause := w.doubt(other, 100_000); pause <= minDoubtPause {
+			t.Errorf("100,000 checks are made again after %v", pause)
+		}
 	}
-	if keyed := w.doubt(true, 1); keyed != minDoubtPause {
+	if keyed := w.doubt(common.Hash{2}, 1); keyed != minDoubtPause {
 		t.Errorf("a sequencer's one check is made again after %v", keyed)
 	}
 }

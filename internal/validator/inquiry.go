@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -36,12 +37,17 @@ func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bo
 		return false
 	}
 	// Each settlement block takes a moment to be agreed, and until then nothing can be called invalid.
-	if q.LacksSettlement() && q.following.settlement.AwaitNews(ctx, q.State) {
+	if q.LacksSettlement() && q.awaitSettlement(ctx) {
 		again := time.Now()
 		v.confirmer.Demand()
 		return v.confirm(ctx, q, again, decide)
 	}
 	return true
+}
+
+func (q *inquiry) awaitSettlement(ctx context.Context) (news bool) {
+	defer admit.Pause(ctx).Resume()
+	return q.following.settlement.AwaitNews(ctx, q.State)
 }
 
 // confirm decides on a state that the quorum has confirmed since a time, and on fresh readings.
@@ -63,9 +69,11 @@ func (v *Validator) confirm(ctx context.Context, q *inquiry, since time.Time, de
 		if len(q.Wanted) == 0 {
 			break
 		}
+		turn := admit.Pause(ctx)
 		for _, chain := range q.Wanted {
 			q.following.watcher(chain).Await(ctx, q.fresh, all)
 		}
+		turn.Resume()
 		q.Wanted = q.Wanted[:0]
 		decide(q, false)
 		q.poll()

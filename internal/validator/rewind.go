@@ -4,12 +4,15 @@ import (
 	"context"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
 // AnnounceRewind records that a chain's sequencer has dropped its blocks from first to last.
 func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, first, last api.Block) error {
+	// Announcements have a ration of their own, and nearly all that follows is a wait for the agreed log.
+	defer admit.Pause(ctx).Resume()
 	// The cascade waits for this record, so it goes to the log before the quorum is asked anything.
 	snapshot := v.replica.Load()
 	if i, known := snapshot.IndexOf(chain); known {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,6 +15,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -33,12 +33,10 @@ const (
 // lookUpFor runs a client's reads within the nodes' ration, and charges it for them.
 // They outlast a client that gives up, whose next try then finds them cached.
 func lookUpFor(ctx context.Context, read func(context.Context) error) (err error) {
-	overloaded := rpc.Lookup(ctx, func() int64 {
-		var bytes atomic.Int64
-		ctx, cancel := context.WithTimeout(ethrpc.Tallied(context.WithoutCancel(ctx), &bytes), lookupTimeout)
+	overloaded := admit.Lookup(ctx, func() {
+		ctx, cancel := context.WithTimeout(ethrpc.ForClient(context.WithoutCancel(ctx)), lookupTimeout)
 		defer cancel()
 		err = read(ctx)
-		return bytes.Load()
 	})
 	return cmp.Or(overloaded, err)
 }
@@ -76,10 +74,7 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 	if err != nil {
 		return report, err
 	}
-	var undone []api.Block
-	if err := rpc.Metered(ctx, func() { undone = snapshot.Chain(i).Undone() }); err != nil {
-		return report, err
-	}
+	undone := snapshot.Chain(i).Undone()
 	var found located
 	if err := lookUpFor(ctx, func(ctx context.Context) (err error) {
 		found, err = findTransaction(ctx, nodes, hash, skip, undone)
@@ -91,17 +86,14 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 		report.Unsearched = hexutil.Uint64(found.unsearched)
 		return report, nil
 	}
-	var overloaded error
-	if !v.inquire(ctx, func(q *inquiry, _ bool) {
-		overloaded = rpc.Metered(ctx, func() { err = q.explainTransaction(i, found, &report) })
-	}) {
+	if !v.inquire(ctx, func(q *inquiry, _ bool) { err = q.explainTransaction(i, found, &report) }) {
 		return report, errNoQuorum
 	}
 	report.Logs = hexutil.Uint64(found.receipt.Count)
 	if next := skip + uint64(len(found.receipt.Logs)); next < found.receipt.Count {
 		report.Next = hexutil.Uint64(next)
 	}
-	return report, cmp.Or(overloaded, err)
+	return report, err
 }
 
 // located is a transaction in its block. The header is zero if it was not found.

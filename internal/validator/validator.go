@@ -24,6 +24,7 @@ import (
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/console"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/validator/autohalt"
@@ -61,8 +62,8 @@ func logConfig(cfg *config.Config) raftlog.Config {
 	}
 }
 
-// Serve runs a validator until ctx ends, and then returns nil.
-func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
+// Serve runs a validator until ctx ends, and then returns nil. Extensions may add methods and pages to its front door.
+func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger, extensions ...func(*rpc.Server)) error {
 	door, err := doorOptions(cfg)
 	if err != nil {
 		return err
@@ -84,6 +85,9 @@ func Serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 	timeline := new(console.Timeline)
 	server.Mount("/", console.Handler(timeline))
 	v.serveOperations(server)
+	for _, extend := range extensions {
+		extend(server)
+	}
 
 	// Peers are served until the log has closed, so that it can hand over its leadership.
 	peerCtx, stopPeers := context.WithCancel(context.WithoutCancel(ctx))
@@ -171,6 +175,7 @@ const confirmTimeout = time.Second
 // confirmed returns a snapshot to answer a question from, given that the confirmer's
 // Demand has been called since it arrived. ok is false if there is none to be had.
 func (v *Validator) confirmed(ctx context.Context, arrived time.Time) (snapshot *cluster.Snapshot, ok bool) {
+	defer admit.Pause(ctx).Resume()
 	ctx, cancel := context.WithDeadline(ctx, arrived.Add(confirmTimeout))
 	defer cancel()
 	snapshot, err := v.confirmer.Await(ctx, arrived)

@@ -109,7 +109,7 @@ func (m *machine) checkAndWait(q question, wait time.Duration) {
 	for answer.Verdict == api.Retry {
 		m.count("path: a check is held")
 		asleep := now()
-		if len(m.validator.Await(ctx, m.wire(q), []api.Answer{answer}, func(int) bool { return ctx.Err() == nil })) == 0 {
+		if len(m.validator.Await(ctx, m.wire(q), []api.Answer{answer})) == 0 {
 			missed := second.Verdict != api.Retry && asleep < secondAt && secondAt < now()-releasedWithin
 			if missed && m.storm.clusterTroubledUntil < began && m.ask(q) == second {
 				m.violate("verdict", "a check is held though its answer is definite", "%s holds %v at %+v, and told another client %+v", m.name, q.block, answer, second)

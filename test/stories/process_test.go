@@ -17,11 +17,15 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/proctest"
 )
 
 const configVariable = "BELAY_TEST_CONFIG"
+
+// extensions add to the front door of every validator that a story starts.
+var extensions []func(*rpc.Server)
 
 // TestMain lets the test binary be run as a validator.
 func TestMain(m *testing.M) {
@@ -61,7 +65,7 @@ func serve(path string) error {
 		goleak.IgnoreAnyFunction("github.com/valyala/fasthttp.updateServerDate.func1"),
 		goleak.IgnoreAnyFunction("github.com/meridian-network/belay/internal/base/bulk.work"),
 	}
-	if err := validator.Serve(ctx, cfg, slog.New(slog.NewTextHandler(os.Stdout, nil))); err != nil {
+	if err := validator.Serve(ctx, cfg, slog.New(slog.NewTextHandler(os.Stdout, nil)), extensions...); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(patience / 2); ; {

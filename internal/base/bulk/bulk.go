@@ -12,11 +12,11 @@ import (
 )
 
 var (
+	cores = runtime.GOMAXPROCS(0)
 	jobs  = make(chan func())
 	start = sync.OnceFunc(func() {
-		cores := runtime.GOMAXPROCS(0)
 		workers := max(1, cores-1)
-		runtime.GOMAXPROCS(cores + workers)
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + workers)
 		for range workers {
 			go work()
 		}

@@ -1,37 +1,51 @@
 package admit
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
-const (
-	// The price of reading or writing a socket.
-	callPrice, bytePrice = 6 * time.Microsecond, time.Nanosecond
-	// maxOwed is what a connection may run up between turns. Above that, what it has read waits for one.
-	maxOwed = 100 * time.Microsecond
-)
-
-// Conn charges its reads and writes to an account. So work that never becomes a request, such
-// as a header that comes a byte at a time, waits for its turn too.
+// Conn gives a turn to the goroutine that reads it, which keeps that turn until it next has to wait for the socket.
+// So whatever is above is charged with no word from it: TLS, the parser, the handler and the writing of the reply.
+// That goroutine must close the connection when it is done.
 type Conn struct {
 	net.Conn
+	raw      syscall.RawConn
 	listener *Listener
-	origin   *origin
 	ctx      context.Context
 	cancel   context.CancelFunc
 
 	account atomic.Pointer[Account]
-	// owed is a duration that has yet to be charged, and activeAt is when the last request came.
-	owed, activeAt atomic.Int64
+	// activeAt is when the last request came.
+	activeAt atomic.Int64
+
+	reader Turn
+	// sending is held during [Conn.Send], and sender is then the caller's turn.
+	sending sync.Mutex
+	sender  atomic.Pointer[Turn]
+	// stall is set while a write waits for the client to read, and closed afterwards. Nobody has a turn
+	// meanwhile: they might wait for that write behind a library's lock, slot in hand.
+	stall atomic.Pointer[chan struct{}]
+
+	// viaProxy is set if each request may be another client's. preamble is set until a proxy's header, and what came with it, have been read.
+	viaProxy bool
+	preamble *bufio.Reader
 
 	// The listener's lock guards these. index is its place among the closable, or -1.
-	index  int
-	kept   Loan
-	closed bool
+	origin  *origin
+	index   int
+	kept    Loan
+	unwatch func() bool
+	closed  bool
 }
 
 // ConnOf returns the Conn under a connection that a [Listener] gave, perhaps through TLS.
@@ -42,7 +56,7 @@ func ConnOf(conn net.Conn) *Conn {
 	return conn.(*Conn)
 }
 
-// Context ends when the connection is closed at this end.
+// Context ends when the connection is closed at this end. It has the reader's turn.
 func (c *Conn) Context() context.Context { return c.ctx }
 
 // Stranger returns its address's account among the strangers.
@@ -51,10 +65,17 @@ func (c *Conn) Stranger() *Account { return c.origin.stranger }
 // Public returns its address's account among the public.
 func (c *Conn) Public() *Account { return c.origin.public }
 
-// Serve says on whose account a request has come. The connection is kept from being closed
-// to make room if that account has [Connections] to spare, or is nil.
-func (c *Conn) Serve(account *Account) {
-	if c.activeAt.Store(time.Now().UnixNano()); c.account.Swap(account) == account {
+// Serve says on whose account a request has come, and waits for that account's turn. Only the reader may call it.
+// It fails if the connection is closed meanwhile.
+func (c *Conn) Serve(account *Account) bool {
+	c.activeAt.Store(time.Now().UnixNano())
+	c.assign(account)
+	return c.take()
+}
+
+// assign keeps the connection from being closed to make room, if the account has [Connections] to spare, or is nil.
+func (c *Conn) assign(account *Account) {
+	if c.account.Swap(account) == account {
 		return
 	}
 	c.listener.mu.Lock()
@@ -69,51 +90,116 @@ func (c *Conn) Serve(account *Account) {
 		keep = c.kept.Resize(1)
 	}
 	c.listener.setClosable(c, !keep)
-}
-
-// Settle returns what the connection has run up, for the caller to charge. A nil Conn owes nothing.
-func (c *Conn) Settle() time.Duration {
-	if c == nil {
-		return 0
+	if account != nil && account.life != nil {
+		c.unwatch()
+		c.unwatch = context.AfterFunc(account.life, c.abort)
 	}
-	return time.Duration(c.owed.Swap(0))
 }
 
-// Pay adds to what the connection owes. If that is then much, it waits for a turn, and fails only if the connection is closed.
-func (c *Conn) Pay(price time.Duration) bool {
-	return c.owed.Add(int64(price)) <= int64(maxOwed) || c.account.Load().Turn(c.ctx, c.Settle(), 0)
+func (c *Conn) take() bool {
+	for c.reader.Take(c.ctx, c.account.Load()) {
+		stall := c.stall.Load()
+		if stall == nil {
+			return true
+		}
+		c.reader.End()
+		<-*stall
+	}
+	return false
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if err == nil && !c.Pay(callPrice+time.Duration(n)*bytePrice) {
-		return 0, net.ErrClosed
+	if c.preamble != nil {
+		return c.readAfterPreamble(p)
 	}
-	return n, err
+	return c.read(p)
 }
 
-// Write never waits: a reply that is ready only holds memory. The next read or request pays for it.
-func (c *Conn) Write(p []byte) (int, error) {
-	c.owed.Add(int64(callPrice + time.Duration(len(p))*bytePrice))
-	return c.Conn.Write(p)
+// read makes the system call itself, so that this too is in the turn, and only the wait is not.
+func (c *Conn) read(p []byte) (n int, err error) {
+	failure := c.raw.Read(func(fd uintptr) (done bool) {
+		if !c.take() {
+			err = net.ErrClosed
+		} else if n, err = transfer(syscall.Read, fd, p); errors.Is(err, syscall.EAGAIN) {
+			c.reader.End()
+			return false
+		}
+		return true
+	})
+	if n > 0 || len(p) == 0 {
+		return n, nil
+	}
+	c.reader.End()
+	return 0, cmp.Or(failure, err, io.EOF)
+}
+
+// transfer makes one system call, which does not block.
+func transfer(call func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
+	for {
+		if n, err := call(int(fd), p); !errors.Is(err, syscall.EINTR) { //nolint:gosec // A descriptor is small.
+			return max(n, 0), err
+		}
+	}
+}
+
+// Write never waits for a turn, since a reply that is ready only holds memory. If the writer has none, it is charged afterwards.
+func (c *Conn) Write(p []byte) (written int, err error) {
+	var stall chan struct{}
+	failure := c.raw.Write(func(fd uintptr) (done bool) {
+		if account := c.account.Load(); account != nil && !c.reader.held() && !c.sender.Load().held() {
+			defer account.work.charge(time.Now())
+		}
+		for err = nil; err == nil && written < len(p); {
+			var n int
+			n, err = transfer(syscall.Write, fd, p[written:])
+			written += n
+		}
+		if done = !errors.Is(err, syscall.EAGAIN); !done && stall == nil {
+			stall = make(chan struct{})
+			c.stall.Store(&stall)
+			c.reader.End()
+			c.sender.Load().End()
+		}
+		return done
+	})
+	if stall != nil {
+		c.stall.CompareAndSwap(&stall, nil)
+		close(stall)
+	}
+	if c.listener.gate.SleepsAfterWrites {
+		c.reader.End()
+	}
+	return written, cmp.Or(failure, err)
+}
+
+// Send is for a goroutine other than the reader. It calls write in that goroutine's turn, and for one of them
+// at a time. It ends the turn if the client is slow to read.
+func (c *Conn) Send(ctx context.Context, write func() error) error {
+	turn := TurnOf(ctx)
+	if !c.sending.TryLock() {
+		turn.End()
+		c.sending.Lock()
+		turn.Resume()
+	}
+	defer c.sending.Unlock()
+	c.sender.Store(turn)
+	defer c.sender.Store(nil)
+	if c.stall.Load() != nil {
+		turn.End()
+	}
+	return write()
 }
 
 // Close implements [net.Conn].
 func (c *Conn) Close() error {
+	c.abort()
+	c.reader.End()
+	return nil
+}
+
+// abort closes the socket, but leaves the reader its turn, since it may be at work.
+func (c *Conn) abort() {
 	c.cancel()
-	if account := c.account.Load(); account != c.origin.stranger { // A stranger may owe for a handshake that never began.
-		account.Charge(c.Settle())
-	}
-	l := c.listener
-	l.mu.Lock()
-	if !c.closed {
-		c.closed = true
-		c.kept.Resize(0)
-		l.setClosable(c, false)
-		if c.origin.open--; c.origin.open == 0 {
-			delete(l.origins, c.origin.address)
-		}
-	}
-	l.mu.Unlock()
-	return c.Conn.Close()
+	c.listener.forget(c)
+	_ = c.Conn.Close()
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -11,33 +12,33 @@ import (
 	"time"
 )
 
-const (
-	// acceptPrice is for accepting a connection, setting it up, and closing it.
-	acceptPrice = 60 * time.Microsecond
-	// evictionSample is how many connections are compared, to choose one to close.
-	evictionSample = 16
-)
+// evictionSample is how many connections are compared, to choose one to close.
+const evictionSample = 16
 
 // Gate says how a listener admits connections.
 type Gate struct {
-	// Strangers pay for all that a connection does before it has shown whose it is. Accepting may take
-	// as much again. It is not in their class, where a thousand addresses would leave it a thousandth.
+	// Strangers pay for all that a connection does before it has shown whose it is.
 	Strangers *Class
+	// Accepting pays for setting connections up. It is not among the strangers, where a thousand addresses would leave it a thousandth.
+	Accepting *Account
 	// Public, if set, has an account for each address, too.
 	Public *Class
 	// Room is how many connections may be open, apart from those that a key keeps. There is
 	// always room for one more: an idle one, from an address that has many, is closed for it.
 	Room int
-	// Handshake is the price of a connection's first read.
-	Handshake time.Duration
+	// SleepsAfterWrites makes a write end the turn. net/http sleeps for half a second after it has refused a request.
+	SleepsAfterWrites bool
+	// Proxy pays for what Proxies send, until they have said whose it is.
+	Proxies Proxies
+	Proxy   *Account
 }
 
 // Listener accepts a [Conn] at a time, no faster than its gate allows.
 type Listener struct {
 	net.Listener
-	ctx     context.Context
-	gate    Gate
-	account *Account
+	ctx  context.Context
+	gate Gate
+	turn Turn
 
 	mu      sync.Mutex
 	origins map[netip.Addr]*origin
@@ -52,24 +53,20 @@ type origin struct {
 	open, closable   int
 }
 
-// Listen wraps a listener. When ctx ends, so do the contexts of its connections.
+// Listen wraps a listener of sockets. When ctx ends, so do the contexts of its connections.
 func Listen(ctx context.Context, inner net.Listener, gate Gate) *Listener {
-	accepting := NewClass("accepting", Size{Cores: gate.Strangers.queue.cores}, nil)
-	return &Listener{Listener: inner, ctx: ctx, gate: gate, account: accepting.Open(), origins: map[netip.Addr]*origin{}}
+	return &Listener{Listener: inner, ctx: ctx, gate: gate, origins: map[netip.Addr]*origin{}}
 }
 
 // Accept implements [net.Listener]. It waits out a shortage of file descriptors, which fasthttp would take for the end.
 func (l *Listener) Accept() (net.Conn, error) {
 	const shortagePause = 20 * time.Millisecond
+	l.turn.End()
 	for {
 		inner, err := l.Listener.Accept()
 		if err == nil {
-			l.account.Turn(l.ctx, acceptPrice, 0)
-			conn, evicted := l.add(inner)
-			for _, other := range evicted {
-				_ = other.Close()
-			}
-			return conn, nil
+			l.turn.Take(l.ctx, l.gate.Accepting)
+			return l.add(inner)
 		}
 		if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 			return nil, err
@@ -78,30 +75,49 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *Listener) add(inner net.Conn) (c *Conn, evicted []*Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for len(l.closable) >= max(l.gate.Room, 1) {
-		victim := l.victim()
-		l.setClosable(victim, false)
-		evicted = append(evicted, victim)
+func (l *Listener) add(inner net.Conn) (net.Conn, error) {
+	raw, err := inner.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
 	}
-	c = &Conn{Conn: inner, listener: l, origin: l.originOf(inner.RemoteAddr()), index: -1}
-	c.ctx, c.cancel = context.WithCancel(l.ctx)
-	c.origin.open++
-	c.account.Store(c.origin.stranger)
-	c.owed.Store(int64(l.gate.Handshake))
+	for victim := l.victim(); victim != nil; victim = l.victim() {
+		victim.abort()
+	}
+	c := &Conn{Conn: inner, raw: raw, listener: l, index: -1, unwatch: func() bool { return false }}
+	c.ctx, c.cancel = context.WithCancel(c.reader.In(l.ctx))
 	c.activeAt.Store(time.Now().UnixNano())
-	l.setClosable(c, true)
-	return c, evicted
+	address := addressOf(inner.RemoteAddr())
+	l.move(c, address)
+	if !l.gate.Proxies.include(address) {
+		c.assign(c.Stranger())
+	} else if c.assign(l.gate.Proxy); l.gate.Proxies.Protocol {
+		c.preamble = bufio.NewReader(readerFunc(c.read))
+	} else {
+		c.viaProxy = true
+	}
+	return c, nil
 }
 
-func (l *Listener) originOf(remote net.Addr) *origin {
-	var address netip.Addr
+func addressOf(remote net.Addr) netip.Addr {
 	if tcp, ok := remote.(*net.TCPAddr); ok {
-		if address = tcp.AddrPort().Addr().Unmap(); address.Is6() {
-			address = netip.PrefixFrom(address, 64).Masked().Addr()
-		}
+		return tcp.AddrPort().Addr().Unmap()
+	}
+	return netip.Addr{}
+}
+
+// move counts a connection among those of an address.
+func (l *Listener) move(c *Conn, address netip.Addr) {
+	if address.Is6() {
+		address = netip.PrefixFrom(address, 64).Masked().Addr()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.closed || c.origin != nil && c.origin.address == address {
+		return
+	}
+	defer l.setClosable(c, c.index >= 0)
+	if c.origin != nil {
+		l.leave(c)
 	}
 	if l.origins[address] == nil {
 		l.origins[address] = &origin{address: address, stranger: l.gate.Strangers.Open()}
@@ -109,11 +125,36 @@ func (l *Listener) originOf(remote net.Addr) *origin {
 			l.origins[address].public = l.gate.Public.Open()
 		}
 	}
-	return l.origins[address]
+	c.origin = l.origins[address]
+	c.origin.open++
 }
 
-// victim looks at a few connections. Of those whose address has most, it returns the one idle for longest.
+func (l *Listener) leave(c *Conn) {
+	l.setClosable(c, false)
+	if c.origin.open--; c.origin.open == 0 {
+		delete(l.origins, c.origin.address)
+	}
+}
+
+// forget gives back all that a connection holds.
+func (l *Listener) forget(c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !c.closed {
+		c.closed = true
+		c.kept.Resize(0)
+		c.unwatch()
+		l.leave(c)
+	}
+}
+
+// victim returns nil if there is room. Otherwise it looks at a few connections, and of those whose address has most, returns the one idle for longest.
 func (l *Listener) victim() *Conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.closable) < max(l.gate.Room, 1) {
+		return nil
+	}
 	start := rand.N(len(l.closable))
 	worst := l.closable[start]
 	for i := range min(evictionSample, len(l.closable)) {

@@ -6,103 +6,133 @@ import (
 	"time"
 )
 
-// burst is how long a class may have been idle, and still spend that time's worth at once.
-const burst = 20 * time.Millisecond
+const (
+	// burst is how long a queue may have been idle, and still spend that time's worth at once.
+	burst = 20 * time.Millisecond
+	// maxRest bounds what one turn can cost the others. A turn may have been long only because the process was paused.
+	maxRest = 250 * time.Millisecond
+)
 
-// queue gives out turns at a fixed rate of CPU time, and gives the next one to the lane that has
-// spent least (start-time fair queueing). It is passive: it is told the time, and never waits.
+// queue shares a few slots among lanes. A free slot goes to the lane that has spent the least time in them
+// (start-time fair queueing). It is passive: it is told the time, and never waits.
 type queue struct {
+	// One lane may hold each slots at once, and there is one more. So no lane can keep another waiting, however long its turns.
+	each int
+	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
 	cores float64
-	// paidUntil is when the class will have earned all that it has spent. A turn is due unless that is in the future.
-	paidUntil time.Time
-	// level is about what the lane that was served last had spent. A lane that was idle starts from there, so it cannot save up.
+
+	running int
+	// restUntil is when all the time that has been spent will have been earned.
+	restUntil time.Time
+	// level is about what the busy lanes have spent. A lane that was idle starts from there, so it cannot save up.
 	level time.Duration
-	// active has the lanes in which turns wait, and waiting counts those turns.
-	active  laneHeap
-	waiting int
+	// ready has the lanes that have a waiter, and may hold another slot. waiting counts all waiters,
+	// and busy the lanes that have a waiter or a slot.
+	ready         laneHeap
+	waiting, busy int
 }
 
-// lane has one account's turns, which are served in order.
+// lane is one account's place in a queue. Its waiters are served in order.
 type lane struct {
-	spent time.Duration
-	turns list.List
-	// index is its place among the active lanes, while it has turns.
-	index int
+	spent   time.Duration
+	running int
+	waiters list.List
+	// index is its place among the ready lanes, if isReady.
+	index           int
+	isReady, isBusy bool
 }
 
-type turn struct {
-	price   time.Duration
+type waiter struct {
 	since   time.Time
 	granted chan struct{}
 	lane    *lane
-	// first is set if its lane was idle, and started from the queue's level.
-	first bool
-	// place is nil once the turn has been granted.
+	// place is nil once it has its slot.
 	place *list.Element
 }
 
-// join returns nil, having charged the price, if the lane may go ahead at once.
-func (q *queue) join(l *lane, price time.Duration, now time.Time) *turn {
-	if l.turns.Len() == 0 {
+// join returns nil if the lane has been given a slot at once.
+func (q *queue) join(l *lane, now time.Time) *waiter {
+	if l.waiters.Len() == 0 {
 		l.spent = max(l.spent, q.level)
+		if len(q.ready) == 0 && l.running < q.each && q.open(now) {
+			q.start(l)
+			return nil
+		}
 	}
-	if q.waiting == 0 && q.behind(now) <= 0 {
-		q.level = l.spent
-		q.charge(l, price, now)
-		return nil
-	}
-	t := &turn{price: price, since: now, granted: make(chan struct{}), lane: l, first: l.turns.Len() == 0 && l.spent == q.level}
-	if t.place = l.turns.PushBack(t); l.turns.Len() == 1 {
-		heap.Push(&q.active, l)
-	}
+	w := &waiter{since: now, granted: make(chan struct{}), lane: l}
+	w.place = l.waiters.PushBack(w)
 	q.waiting++
-	return t
+	q.file(l)
+	return w
 }
 
-// next returns a turn that has come due, having charged for it, or nil.
-func (q *queue) next(now time.Time) *turn {
-	if q.waiting == 0 || q.behind(now) > 0 {
+func (q *queue) open(now time.Time) bool { return q.running <= q.each && !q.restUntil.After(now) }
+
+func (q *queue) start(l *lane) {
+	q.running++
+	l.running++
+	q.level = max(q.level, l.spent)
+	q.file(l)
+}
+
+// next gives a free slot to a waiter, and returns it, or nil.
+func (q *queue) next(now time.Time) *waiter {
+	if len(q.ready) == 0 || !q.open(now) {
 		return nil
 	}
-	l := q.active[0]
-	t := l.turns.Front().Value.(*turn)
-	q.leave(t)
-	if q.level = max(q.level, l.spent); t.first {
-		// Or a stream of new addresses would hold the level still, and always go before those who wait.
-		q.level += t.price / time.Duration(len(q.active)+1)
-	}
-	q.charge(l, t.price, now)
-	return t
+	w := q.ready[0].waiters.Front().Value.(*waiter)
+	q.start(w.lane)
+	q.leave(w)
+	return w
 }
 
-// leave takes a turn out of the queue, and reports whether it was still there.
-func (q *queue) leave(t *turn) bool {
-	if t.place == nil {
+// leave takes a waiter out of the queue, and reports whether it was still there.
+func (q *queue) leave(w *waiter) bool {
+	if w.place == nil {
 		return false
 	}
-	if t.lane.turns.Remove(t.place); t.lane.turns.Len() == 0 {
-		heap.Remove(&q.active, t.lane.index)
-	}
-	t.place = nil
+	w.lane.waiters.Remove(w.place)
+	w.place = nil
 	q.waiting--
+	q.file(w.lane)
 	return true
 }
 
-func (q *queue) charge(l *lane, price time.Duration, now time.Time) {
-	q.forfeit(now, burst)
-	q.paidUntil = q.paidUntil.Add(time.Duration(float64(price) / q.cores))
-	if l.spent += price; l.turns.Len() > 0 {
-		heap.Fix(&q.active, l.index)
+// finish frees a slot, and charges for the time that it was held.
+func (q *queue) finish(l *lane, took time.Duration, now time.Time) {
+	q.running--
+	l.running--
+	q.charge(l, took, now)
+}
+
+func (q *queue) charge(l *lane, took time.Duration, now time.Time) {
+	// Without this, a stream of new addresses would hold the level still, and always go before those who wait.
+	q.level += took / time.Duration(max(q.busy, 1))
+	l.spent += took
+	q.file(l)
+	if q.cores > 0 {
+		q.restUntil = now.Add(min(max(q.restUntil.Sub(now), -burst)+time.Duration(float64(took)/q.cores), maxRest))
 	}
 }
 
-// forfeit gives up the time that has gone unused, beyond some.
-func (q *queue) forfeit(now time.Time, beyond time.Duration) {
-	q.paidUntil = now.Add(max(q.behind(now), -beyond))
+// file puts a lane in its place among the ready ones, or takes it out.
+func (q *queue) file(l *lane) {
+	if l.isBusy {
+		q.busy--
+	}
+	if l.isBusy = l.waiters.Len()+l.running > 0; l.isBusy {
+		q.busy++
+	}
+	was := l.isReady
+	switch l.isReady = l.waiters.Len() > 0 && l.running < q.each; {
+	case was && l.isReady:
+		heap.Fix(&q.ready, l.index)
+	case was:
+		heap.Remove(&q.ready, l.index)
+	case l.isReady:
+		heap.Push(&q.ready, l)
+	}
 }
-
-// behind says how long it is until the next turn is due.
-func (q *queue) behind(now time.Time) time.Duration { return q.paidUntil.Sub(now) }
 
 type laneHeap []*lane
 

@@ -5,66 +5,120 @@ import (
 	"time"
 )
 
-// flood keeps some turns of one price waiting in a lane, and sums what it is granted.
+// flood keeps some turns of one length waiting in a lane, and sums the time that they get.
 type flood struct {
 	lane
-	price, got time.Duration
+	takes, got time.Duration
 	parallel   int
 }
 
-// run plays a queue for a second.
-func run(q *queue, now time.Time, floods ...*flood) time.Time {
-	byLane := map[*lane]*flood{}
-	for end := now.Add(time.Second); now.Before(end); now = now.Add(tick) {
+// play is a queue in simulated time.
+type play struct {
+	queue
+	now    time.Time
+	floods map[*lane]*flood
+	ends   map[time.Time][]*flood
+}
+
+const step = 10 * time.Microsecond
+
+func newPlay(each int, cores float64) *play {
+	return &play{queue: queue{each: each, cores: cores}, now: time.Unix(1, 0), floods: map[*lane]*flood{}, ends: map[time.Time][]*flood{}}
+}
+
+func (p *play) begin(f *flood) {
+	end := p.now.Add(f.takes)
+	f.got, p.ends[end] = f.got+f.takes, append(p.ends[end], f)
+}
+
+func (p *play) add(f *flood) {
+	if p.floods[&f.lane] = f; p.join(&f.lane, p.now) == nil {
+		p.begin(f)
+	}
+}
+
+func (p *play) run(span time.Duration, floods ...*flood) {
+	for end := p.now.Add(span); p.now.Before(end); p.now = p.now.Add(step) {
+		for _, f := range p.ends[p.now] {
+			p.finish(&f.lane, f.takes, p.now)
+		}
+		delete(p.ends, p.now)
+		for w := p.next(p.now); w != nil; w = p.next(p.now) {
+			p.begin(p.floods[w.lane])
+		}
 		for _, f := range floods {
-			for byLane[&f.lane] = f; f.turns.Len() < f.parallel; {
-				if q.join(&f.lane, f.price, now) == nil {
-					f.got += f.price
-				}
+			for f.waiters.Len() < f.parallel {
+				p.add(f)
 			}
 		}
-		for t := q.next(now); t != nil; t = q.next(now) {
-			byLane[t.lane].got += t.price
-		}
 	}
-	return now
 }
 
 func about(got, want time.Duration) bool { return (got - want).Abs() < want/20 }
 
-func TestLanesShareByCostWhateverTheirNumbersAndSizes(t *testing.T) {
-	q := &queue{cores: 0.6}
-	many, large := &flood{price: 20 * time.Microsecond, parallel: 2000}, &flood{price: maxTurn, parallel: 50}
-	now := run(q, time.Unix(1, 0), many, large)
-	if !about(many.got, 300*time.Millisecond) || !about(large.got, 300*time.Millisecond) {
-		t.Errorf("of 600ms they got %v and %v", many.got, large.got)
+func TestLanesShareByTimeWhateverTheirNumbersAndSizes(t *testing.T) {
+	p := newPlay(1, 0.6)
+	many, large, third := &flood{takes: 2 * step, parallel: 2000}, &flood{takes: time.Millisecond, parallel: 50}, &flood{takes: 10 * step, parallel: 100}
+	if p.run(3*time.Second, many, large, third); !about(many.got, 600*time.Millisecond) || !about(large.got, 600*time.Millisecond) {
+		t.Errorf("of 1.8s they got %v, %v and %v", many.got, large.got, third.got)
 	}
 	// A lane that was idle has saved nothing up.
-	late := &flood{price: 100 * time.Microsecond, parallel: 100}
-	if run(q, now, many, large, late); !about(late.got, 200*time.Millisecond) {
-		t.Errorf("a third got %v", late.got)
+	late := &flood{takes: 10 * step, parallel: 100}
+	if p.run(time.Second, many, large, third, late); !about(late.got, 150*time.Millisecond) {
+		t.Errorf("a fourth got %v", late.got)
 	}
 }
 
-func TestAModestLaneGoesAheadOfAFlood(t *testing.T) {
-	q := &queue{cores: 1}
-	now := run(q, time.Unix(1, 0), &flood{price: time.Millisecond, parallel: 2000})
-	modest := q.join(new(lane), time.Millisecond, now)
-	if first := q.next(now.Add(tick)); first != modest || q.waiting < 1990 {
-		t.Errorf("it waits behind some of %d", q.waiting)
+func TestAModestLaneGoesAheadOfFloods(t *testing.T) {
+	p, modest := newPlay(1, 1), &flood{takes: step}
+	floods := []*flood{{takes: time.Millisecond, parallel: 2000}, {takes: time.Millisecond, parallel: 2000}}
+	p.run(time.Second, floods...)
+	p.add(modest)
+	if p.run(5*time.Millisecond, floods...); modest.got == 0 {
+		t.Errorf("it waits behind some of %d", p.waiting)
 	}
 }
 
-func TestAClassYieldsWhileTheProcessIsBusyAndThenRecovers(t *testing.T) {
-	g, now, used := &governor{cores: 4, share: 1}, time.Unix(1, 0), time.Duration(0)
-	after := func(span time.Duration, load float64) (cores float64) {
-		for range span / governorInterval {
-			now, used = now.Add(governorInterval), used+time.Duration(load*Cores*float64(governorInterval))
-			cores = g.observe(now, used)
+func TestALanesLongTurnsDelayNoOtherLaneUnlessTheCoresAreShared(t *testing.T) {
+	p, greedy := newPlay(3, 0), &flood{takes: 100 * time.Millisecond, parallel: 2000}
+	for range 100 {
+		modest := &flood{takes: step}
+		if p.run(7*time.Millisecond, greedy); greedy.running != 3 {
+			t.Fatalf("the greedy one holds %d slots", greedy.running)
 		}
-		return cores
+		if p.add(modest); modest.got == 0 {
+			t.Fatal("the modest one waits")
+		}
 	}
-	if idle, busy, idleAgain := after(time.Second, 0.7), after(time.Second, 1), after(2*time.Second, 0.7); idle != 4 || busy != 4*leastShare || idleAgain != 4 {
-		t.Errorf("it has %v, %v and %v cores", idle, busy, idleAgain)
+}
+
+func TestAPauseOfTheProcessLeavesLittleDebt(t *testing.T) {
+	p, paused, next := newPlay(1, 0.1), new(lane), &flood{takes: step}
+	p.join(paused, p.now)
+	p.finish(paused, time.Minute, p.now)
+	if p.add(next); next.got > 0 {
+		t.Error("there was no rest")
+	}
+	if p.run(maxRest + step); next.got == 0 {
+		t.Error("it still waits")
+	}
+}
+
+// An attacker that has many addresses can use a new one for each request.
+func TestAStreamOfNewLanesStarvesNobody(t *testing.T) {
+	const crowd, takes = 200, time.Millisecond
+	for name, spent := range map[string]time.Duration{"a new lane": 0, "a lane that has had a turn": takes} {
+		p, honest := newPlay(1, 1), &flood{lane: lane{spent: spent}, takes: takes}
+		for range crowd {
+			p.add(&flood{takes: takes})
+		}
+		p.add(honest)
+		for served := 0; honest.got == 0; served++ {
+			if served > 3*crowd {
+				t.Fatalf("%s still waits after %d others", name, served)
+			}
+			p.add(&flood{takes: takes})
+			p.run(takes)
+		}
 	}
 }

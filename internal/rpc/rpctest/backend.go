@@ -14,6 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -105,9 +106,9 @@ func (b *Backend) Check(_ context.Context, questions []rpc.Question, answers []a
 }
 
 // Await implements [rpc.Backend].
-func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []api.Answer, pay func(int) bool) (ripe []int) {
+func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
 	answers := make([]api.Answer, len(questions))
-	for pay(len(questions)) {
+	for ctx.Err() == nil {
 		_, changed, _ := b.noticesAfter(math.MaxUint64)
 		b.Check(ctx, questions, answers)
 		for k := range answers {
@@ -118,11 +119,12 @@ func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []ap
 		if len(ripe) > 0 {
 			return ripe
 		}
+		turn := admit.Pause(ctx)
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil
 		}
+		turn.Resume()
 	}
 	return nil
 }

@@ -1,0 +1,80 @@
+package admit
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"github.com/pires/go-proxyproto"
+)
+
+// Proxies are trusted to say who their clients are.
+type Proxies struct {
+	Networks []netip.Prefix
+	// Protocol is set if they begin each connection with a header of the PROXY protocol. They
+	// then pass bytes on unread, so X-Forwarded-For is the client's own word, and counts for nothing.
+	Protocol bool
+}
+
+func (p Proxies) include(address netip.Addr) bool {
+	return slices.ContainsFunc(p.Networks, func(network netip.Prefix) bool { return network.Contains(address) })
+}
+
+// Forwarded takes a request's X-Forwarded-For headers. Each proxy appends the address that called it, so the
+// client is the last that is no proxy. Whatever stands before that, the client wrote.
+func (c *Conn) Forwarded(headers [][]byte) {
+	if !c.viaProxy {
+		return
+	}
+	client := addressOf(c.RemoteAddr())
+	for list := bytes.Join(headers, []byte(",")); len(list) > 0 && c.listener.gate.Proxies.include(client); {
+		comma := bytes.LastIndexByte(list, ',')
+		address, ok := parseAddress(string(bytes.TrimSpace(list[comma+1:])))
+		if !ok {
+			break
+		}
+		client, list = address, list[:max(comma, 0)]
+	}
+	c.listener.move(c, client)
+}
+
+func parseAddress(text string) (netip.Addr, bool) {
+	if withPort, err := netip.ParseAddrPort(text); err == nil {
+		return withPort.Addr().Unmap(), true
+	}
+	address, err := netip.ParseAddr(text)
+	return address.Unmap(), err == nil
+}
+
+// Answered ends a request over HTTP. A proxy's next may be anyone's, so reading it does not wait for this client's turn.
+func (c *Conn) Answered() {
+	if c.viaProxy {
+		c.assign(c.listener.gate.Proxy)
+	}
+}
+
+// readAfterPreamble begins with the PROXY protocol's header, from which on the connection is the client's.
+func (c *Conn) readAfterPreamble(p []byte) (int, error) {
+	if c.account.Load() == c.listener.gate.Proxy {
+		header, err := proxyproto.Read(c.preamble)
+		if err != nil {
+			return 0, err
+		}
+		// A proxy's own health check names no client.
+		if client := addressOf(header.SourceAddr); client.IsValid() && header.Command.IsProxy() {
+			c.listener.move(c, client)
+		}
+		if !c.Serve(c.Stranger()) {
+			return 0, c.ctx.Err()
+		}
+	}
+	if c.preamble.Buffered() > 0 {
+		return c.preamble.Read(p)
+	}
+	c.preamble = nil
+	return c.read(p)
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }

@@ -1,0 +1,199 @@
+package admit
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// quantum is how long a turn goes on, where it could as well let others go first.
+const quantum = 500 * time.Microsecond
+
+// slots is a [queue] with a lock and a clock.
+type slots struct {
+	mu    sync.Mutex
+	queue queue
+	// alarmSet is true while a call of wake is scheduled, for the end of a rest.
+	alarmSet bool
+	spent    time.Duration
+	// delayed counts the waits of over longWait, the last of which ended at delayedAt.
+	delayed   int64
+	delayedAt time.Time
+}
+
+// place is an account's lane in some slots.
+type place struct {
+	slots *slots
+	lane  lane
+}
+
+// enter waits for a slot. It fails only if it has to wait, and giveUp is closed.
+func (p *place) enter(giveUp <-chan struct{}) bool {
+	s, now := p.slots, time.Now()
+	s.mu.Lock()
+	w := s.queue.join(&p.lane, now)
+	s.dispatch(now)
+	if s.mu.Unlock(); w == nil {
+		return true
+	}
+	select {
+	case <-w.granted:
+		return true
+	case <-giveUp:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return !s.queue.leave(w)
+	}
+}
+
+// exit frees a slot that has been held since some time.
+func (p *place) exit(began time.Time) {
+	s, now := p.slots, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spent += now.Sub(began)
+	s.queue.finish(&p.lane, now.Sub(began), now)
+	s.dispatch(now)
+}
+
+// charge is for work that was done with no slot, since some time.
+func (p *place) charge(began time.Time) {
+	s, now := p.slots, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spent += now.Sub(began)
+	s.queue.charge(&p.lane, now.Sub(began), now)
+}
+
+// dispatch gives out the free slots. The caller has the lock.
+func (s *slots) dispatch(now time.Time) {
+	for w := s.queue.next(now); w != nil; w = s.queue.next(now) {
+		if close(w.granted); now.Sub(w.since) > longWait {
+			s.delayed, s.delayedAt = s.delayed+1, now
+		}
+	}
+	if s.queue.waiting > 0 && !s.alarmSet && s.queue.restUntil.After(now) {
+		s.alarmSet = true
+		time.AfterFunc(s.queue.restUntil.Sub(now), s.wake)
+	}
+}
+
+func (s *slots) wake() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.alarmSet = false
+	s.dispatch(time.Now())
+}
+
+// Turn is one goroutine's hold on a slot. All the time from [Turn.Take] to [Turn.End] is charged, whatever
+// the goroutine does. The zero Turn holds none, and so does a nil one, whose methods do nothing.
+type Turn struct {
+	// mu lets any goroutine end the turn.
+	mu      sync.Mutex
+	account *Account
+	// began is zero while no slot is held.
+	began time.Time
+}
+
+// Take waits for one of an account's slots, unless it took one only a moment ago. It fails if ctx ends first.
+func (t *Turn) Take(ctx context.Context, account *Account) bool { return t.take(ctx.Done(), account) }
+
+func (t *Turn) take(giveUp <-chan struct{}, account *Account) bool {
+	if on, began := t.state(); on == account && !began.IsZero() && time.Since(began) < quantum {
+		return true
+	}
+	t.End()
+	var began time.Time
+	if account != nil {
+		if !account.work.enter(giveUp) {
+			return false
+		}
+		began = time.Now()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.end() // net/http may have read on another goroutine meanwhile.
+	t.account, t.began = account, began
+	return true
+}
+
+func (t *Turn) state() (account *Account, began time.Time) {
+	if t == nil {
+		return nil, began
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.account, t.began
+}
+
+func (t *Turn) held() bool {
+	_, began := t.state()
+	return !began.IsZero()
+}
+
+// End frees the slot, if one is held.
+func (t *Turn) End() {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.end()
+}
+
+func (t *Turn) end() {
+	if !t.began.IsZero() {
+		t.account.work.exit(t.began)
+		t.began = time.Time{}
+	}
+}
+
+// Resume takes a slot again, after [Pause]. It waits even if the client has gone: or a
+// client could hang up on a thousand requests, and have them all finished at once.
+func (t *Turn) Resume() {
+	if account, _ := t.state(); account != nil {
+		t.take(nil, account)
+	}
+}
+
+type turnKey struct{}
+
+// In returns a context for the work that is done in this turn, and on its goroutine.
+func (t *Turn) In(ctx context.Context) context.Context { return context.WithValue(ctx, turnKey{}, t) }
+
+// TurnOf returns the turn that the caller holds, or nil.
+func TurnOf(ctx context.Context) *Turn {
+	if t, _ := ctx.Value(turnKey{}).(*Turn); t.held() {
+		return t
+	}
+	return nil
+}
+
+// Yield lets others go first, if the turn has been long. A loop whose length a client chooses calls it, holding no lock.
+func (t *Turn) Yield() { t.Resume() }
+
+// Pause ends the caller's turn, if it has one, for a wait that takes no CPU time:
+//
+//	defer admit.Pause(ctx).Resume()
+//
+// To forget it is safe for the validator. The wait is then charged, and delays that client's other requests.
+func Pause(ctx context.Context) *Turn {
+	t := TurnOf(ctx)
+	t.End()
+	return t
+}
+
+// Lookup runs a client's reads from the chains' nodes. Other goroutines do that work, between long waits,
+// so it is timed in slots of its own. Lookup fails, with nothing read, if ctx ends first.
+func Lookup(ctx context.Context, read func()) error {
+	t := Pause(ctx)
+	defer t.Resume()
+	if account, _ := t.state(); account != nil {
+		if !account.lookups.enter(ctx.Done()) {
+			return ctx.Err()
+		}
+		defer account.lookups.exit(time.Now())
+	}
+	read()
+	return nil
+}

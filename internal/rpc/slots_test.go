@@ -1,0 +1,156 @@
+package rpc_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/coder/websocket"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/rpc/rpctest"
+)
+
+// toil stands for work of any length: it lasts until the test ends, and tells the rationing nothing.
+type toil struct {
+	rpctest.Backend
+	over            <-chan struct{}
+	working, paused atomic.Int64
+}
+
+func (w *toil) work() {
+	w.working.Add(1)
+	<-w.over
+}
+
+// Check toils over a check that asks for finality, as if it read the disk.
+func (w *toil) Check(ctx context.Context, questions []rpc.Question, answers []api.Answer) {
+	if questions[0].MinLevel == api.Finalized {
+		w.work()
+	}
+	w.Backend.Check(ctx, questions, answers)
+}
+
+// newToil gives the public two slots, of which an address may hold one.
+func newToil(t *testing.T, options rpc.Options) (*siege, *toil) {
+	w := &toil{over: t.Context().Done()}
+	options.JWTSecret, options.Limits = rpctest.Secret, rpc.Limits{MemoryBytes: cmp.Or(options.Limits.MemoryBytes, siegeMemoryBytes), PublicCores: 1}
+	s := &siege{T: t, Server: rpc.New(w, options), backend: &w.Backend, ctx: t.Context()}
+	s.Handle("toil", rpc.WithoutParams(func(context.Context) (any, error) { w.work(); return nil, nil }))
+	s.Handle("toilAfterHangingUp", rpc.WithoutParams(func(ctx context.Context) (any, error) {
+		turn := admit.Pause(ctx)
+		w.paused.Add(1)
+		<-ctx.Done()
+		turn.Resume()
+		w.work()
+		return nil, nil
+	}))
+	s.Mount("/toil", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { w.work() }))
+	s.Door = open(t, s.Server)
+	t.Cleanup(s.attackers.Wait)
+	return s, w
+}
+
+// holds waits until every attacker is at work or waits for a slot, and demands that only so many are at work.
+func (w *toil) holds(s *siege, class *admit.Class, attackers, slots int64) {
+	s.until("all work or wait", func() bool { return w.working.Load() >= slots && w.working.Load()+class.Waiting() >= attackers })
+	if working := w.working.Load(); working != slots {
+		s.Errorf("%d are at work, in %d slots", working, slots)
+	}
+}
+
+func withHeader(request []byte, header string) []byte {
+	return bytes.Replace(request, []byte("Host:"), []byte(header+"\r\nHost:"), 1)
+}
+
+func TestWorkOfAnyKindIsHeldToItsClientsSlots(t *testing.T) {
+	for name, parts := range map[string][][]byte{
+		"a method":    {post(callOf("toil", ""))},
+		"a page":      {[]byte("GET /toil HTTP/1.1\r\nHost: localhost\r\n\r\n")},
+		"a check":     {post(strings.Replace(checkCall(true), "cross-unsafe", "finalized", 1))},
+		"a WebSocket": {upgrade, frame(callOf("toil", "") + strings.Repeat(" ", 126))},
+	} {
+		t.Run("the public's, by "+name, func(t *testing.T) {
+			s, w := newToil(t, rpc.Options{})
+			s.attack(s.URL, 8, true, parts...)
+			w.holds(s, s.Public(), 8, 1)
+			s.serves()
+			s.servesAnotherAddress()
+		})
+		t.Run("a key's, by "+name, func(t *testing.T) {
+			s, w := newToil(t, rpc.Options{})
+			parts := append([][]byte{withHeader(parts[0], "Authorization: Bearer "+rpctest.EntryKey)}, parts[1:]...)
+			s.attack(s.URL, int(rpc.KeySlots())+8, true, parts...)
+			w.holds(s, s.Keyed(), rpc.KeySlots()+8, rpc.KeySlots())
+			s.serves()
+		})
+	}
+}
+
+func TestTLSIsHeldToTheStrangersSlots(t *testing.T) {
+	var w *toil
+	ready := make(chan struct{})
+	s, w := newToil(t, rpc.Options{TLS: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		<-ready
+		w.work()
+		return nil, errors.ErrUnsupported
+	}}})
+	close(ready)
+	attackers := rpc.StrangerSlots() + 8
+	for range attackers {
+		s.attackers.Go(func() {
+			_, _ = (&tls.Dialer{Config: &tls.Config{ServerName: "localhost"}}).DialContext(s.ctx, "tcp", strings.TrimPrefix(s.URL, "http://"))
+		})
+	}
+	w.holds(s, s.Strangers(), attackers, rpc.StrangerSlots())
+}
+
+func TestHangingUpGetsNobodyMoreSlots(t *testing.T) {
+	s, w := newToil(t, rpc.Options{})
+	conn := dial(t, s.URL, nil)
+	for range 8 {
+		must(t, conn.Write(s.ctx, websocket.MessageText, []byte(callOf("toilAfterHangingUp", ""))))
+	}
+	s.until("all eight wait", func() bool { return w.paused.Load() == 8 })
+	must(t, conn.CloseNow())
+	w.holds(s, s.Public(), 8, 1)
+}
+
+// A WebSocket's reader answers a ping or a close itself, and so waits for any write that is stuck.
+func TestAClientThatDoesNotReadHoldsNoSlot(t *testing.T) {
+	const ping, closing = "\x89\x80\x00\x00\x00\x00", "\x88\x80\x00\x00\x00\x00"
+	for _, last := range []string{ping, closing} {
+		s, _ := newToil(t, rpc.Options{Limits: rpc.Limits{MemoryBytes: 1 << 30}})
+		s.backend.Publish(make([]api.Fall, 30_000)...) // far more than a socket's buffers hold
+		conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
+		must(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		must(t, conn.(*net.TCPConn).SetReadBuffer(4096))
+		for _, part := range [][]byte{upgrade, frame(callOf("belay_subscribe", `"notices","0x0"`) + strings.Repeat(" ", 126))} {
+			_, err = conn.Write(part)
+			must(t, err)
+			_, err = conn.Read(make([]byte, 1024))
+			must(t, err)
+		}
+		_, err = io.CopyN(io.Discard, conn, 4096)
+		must(t, err)
+		_, err = io.WriteString(conn, last)
+		must(t, err)
+		for range 20 {
+			requireReply(t, s.URL, checkCall(true), `"verdict":"valid"`)
+		}
+		if s.Sessions() != 1 || s.Public().InUse(admit.Memory) < 1<<20 {
+			t.Error("the same address was not served while the write was stuck")
+		}
+	}
+}

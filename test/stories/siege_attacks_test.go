@@ -1,0 +1,155 @@
+//go:build floods
+
+package stories
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/message"
+)
+
+// The control of the others.
+func TestIsolationWithNoAttack(t *testing.T) {
+	newSiege(t, oneAddress, nil, withTLS).holdsFor(8 * time.Second)
+}
+
+// The console's file server builds a part for each range that is asked for.
+func TestIsolationFromRangesOfAConsoleFile(t *testing.T) {
+	fromEach(t, strangers, func(t *testing.T, who attacker) {
+		s := newSiege(t, who, nil, nil)
+		s.attack(256, s.repeat([]byte("GET /static/blocks.css HTTP/1.1\r\nHost: localhost\r\nRange: bytes="+strings.Repeat("0-0,", 1999)+"0-0\r\n\r\n")))
+		s.holdsFor(15 * time.Second)
+	})
+}
+
+// This method knows nothing of the rationing, nor the rationing of it. It takes a few tenths of a second.
+func init() {
+	extensions = append(extensions, func(server *rpc.Server) {
+		server.Handle("test_toil", rpc.WithoutParams(func(context.Context) (sum [32]byte, _ error) {
+			for range 3_000_000 {
+				sum = sha256.Sum256(sum[:])
+			}
+			return sum, nil
+		}))
+	})
+}
+
+func TestIsolationFromAMethodThatNobodyPriced(t *testing.T) {
+	fromEach(t, attackers, func(t *testing.T, who attacker) {
+		s := newSiege(t, who, nil, nil)
+		s.haltWithin = 250 * time.Millisecond
+		s.attack(256, s.repeat(postOf(s.key, `{"jsonrpc":"2.0","id":1,"method":"test_toil"}`)))
+		s.holdsFor(15 * time.Second)
+		if s.metric(s.targets[0], `belay_rpc_calls_total{code="0",method="test_toil"}`) == 0 {
+			t.Error("the method never ran")
+		}
+	})
+}
+
+func TestIsolationFromBatchesOfForgeries(t *testing.T) {
+	fromEach(t, attackers, func(t *testing.T, who attacker) {
+		s := newSiege(t, who, nil, nil)
+		s.attack(256, s.repeat(postOf(s.key, batchOf(100, forgeries(1, s.sound.Time, func() message.Position { return s.sound.Message(0).Claim().Position })))))
+		s.holdsFor(15 * time.Second)
+	})
+}
+
+func TestIsolationFromHandshakes(t *testing.T) {
+	s := newSiege(t, manyAddresses, nil, withTLS)
+	s.attack(256, func(ctx context.Context, v *node) {
+		if conn := s.dial(ctx, v); conn != nil {
+			_ = tls.Client(conn, s.trusted).Handshake()
+			_ = conn.Close()
+		}
+	})
+	s.holdsFor(15 * time.Second)
+}
+
+// gathering keeps what is written, so that many TLS records leave in one write.
+type gathering struct {
+	net.Conn
+	held *bytes.Buffer
+}
+
+func (g *gathering) Write(p []byte) (int, error) {
+	if g.held != nil {
+		return g.held.Write(p)
+	}
+	return g.Conn.Write(p)
+}
+
+// The blank lines before a request are all scanned again for each record of TLS, which may hold one byte.
+func TestIsolationFromHeadersInTinyTLSRecords(t *testing.T) {
+	fromEach(t, strangers, func(t *testing.T, who attacker) {
+		s := newSiege(t, who, nil, withTLS)
+		s.attack(64, s.sendInTinyRecords)
+		s.holdsFor(15 * time.Second)
+	})
+}
+
+func (s *siege) sendInTinyRecords(ctx context.Context, v *node) {
+	request := []byte(strings.Repeat("\r\n", 4000) + "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	raw := &gathering{Conn: s.dial(ctx, v)}
+	if raw.Conn == nil {
+		return
+	}
+	defer raw.Close()
+	conn := tls.Client(raw, s.trusted)
+	if conn.Handshake() != nil {
+		return
+	}
+	raw.held = new(bytes.Buffer)
+	for in := bufio.NewReader(conn); ; raw.held.Reset() {
+		for i := range request {
+			_, _ = conn.Write(request[i : i+1])
+		}
+		if _, err := raw.Conn.Write(raw.held.Bytes()); err != nil {
+			return
+		}
+		s.sent.Add(int64(raw.held.Len()))
+		if _, err := skipReply(in); err != nil {
+			return
+		}
+	}
+}
+
+// saveUpDebt opens connections that have each had one long reply. When replies had a price, that was owed
+// until the next read. If the connection closed instead, all keys waited until the debt had been earned.
+func saveUpDebt(s *siege, key string, span time.Duration) (handOver func()) {
+	request := postOf(key, batchOf(400, `{"jsonrpc":"2.0","id":1,"method":"rpc.discover"}`))
+	ctx, hangUp := context.WithCancel(s.t.Context())
+	var saving sync.WaitGroup
+	var owing atomic.Int64
+	for _, v := range s.targets {
+		saving.Go(func() {
+			for began := time.Now(); time.Since(began) < span; {
+				if conn := s.dial(ctx, v); conn != nil {
+					_, _ = conn.Write(request)
+					if status, _ := skipReply(bufio.NewReaderSize(conn, 256<<10)); status == 200 {
+						owing.Add(1)
+					}
+				}
+			}
+		})
+	}
+	saving.Wait()
+	s.t.Logf("%d connections to each validator have had one reply", int(owing.Load())/len(s.targets))
+	return hangUp
+}
+
+func TestIsolationFromAnotherKeyThatHangsUp(t *testing.T) {
+	s := newSiege(t, anotherKey, nil, nil)
+	time.AfterFunc(500*time.Millisecond, saveUpDebt(s, s.key, 80*time.Second))
+	s.holdsFor(8 * time.Second)
+}
