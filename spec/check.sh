@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Checks the model of a returning voter, and that it fails without each of its guards.
+# Checks the models of the agreed log, and that they fail without each of their guards.
 # Needs spin and a C compiler: apt-get install spin gcc
-# It takes some minutes, and about 6 GB of memory. With --quick, the whole rule is checked
-# within smaller bounds, and all of it takes about a minute and 1 GB.
-# Arguments change the bounds of the whole rule's run, as in: spec/check.sh -DWRONG_DISKS=3
+# It takes some minutes, and about 6 GB of memory. With --quick, the whole rules are checked
+# within smaller bounds, and all of it takes about a minute and a half and 1 GB.
+# Arguments change the bounds of the first run, as in: spec/check.sh -DWRONG_DISKS=3
 set -euo pipefail
 
-model=$(cd "$(dirname "$0")" && pwd)/returning_voter.pml
+spec=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
@@ -16,7 +16,7 @@ checks=0 failures=0 optimize=-O2 table=-w26
 check() {
 	local name=$1 expected=$2 outcome=unfinished
 	shift 2
-	cp "$model" model.pml
+	cp "$spec/$model" model.pml
 	spin "$@" -a model.pml
 	cc $optimize -w -DSAFETY -DNOFAIR -DMEMLIM=16000 -o pan pan.c
 	./pan -m100000 $table >report || true
@@ -24,6 +24,10 @@ check() {
 		outcome=durable
 	elif grep -q 'assertion violated.*>=2' report; then
 		outcome=replicated
+	elif grep -q 'assertion violated.*readerIndex' report; then
+		outcome=fresh
+	elif grep -q 'assertion violated.*log.index' report; then
+		outcome=unstuck
 	elif grep -q 'assertion violated' report; then
 		outcome=alone
 	elif grep -q 'errors: 0' report && ! grep -Eq 'too small|not completed|out of memory' report; then
@@ -31,9 +35,10 @@ check() {
 	fi
 	checks=$((checks + 1))
 	[[ $outcome == "$expected" ]] || failures=$((failures + 1))
-	printf '%-16s expected %-11s got %-11s %s states\n' "$name" "$expected" "$outcome" "$(awk '/states, stored/ {print $1}' report)"
+	printf '%-18s expected %-11s got %-11s %s states\n' "$name" "$expected" "$outcome" "$(awk '/states, stored/ {print $1}' report)"
 }
 
+model=returning_voter.pml
 if [[ ${1-} == --quick ]]; then
 	optimize=-O1 table=-w24
 	check "two bootstraps" holds -DBOOTSTRAPS=2 -DWRONG_DISKS=1
@@ -47,6 +52,26 @@ check "no commit of all" durable -DWITHOUT_COMMIT_ALL -DBOOTSTRAPS=1
 check "no promise" durable -DWITHOUT_PROMISE
 check "no old log" durable -DWITHOUT_OLD_LOG -DBOOTSTRAPS=1
 check "no majority gate" replicated -DWITHOUT_MAJORITY_GATE -DBOOTSTRAPS=1
+
+model=changing_voters.pml
+if [[ ${1-} == --quick ]]; then
+	check "changes" holds -DREADER=0 -DWRONG_DISKS=1
+	check "a reader" holds -DCHANGES=0 -DWRITES=3 -DWRONG_DISKS=1
+else
+	check "from one voter" holds -DREADER=0
+	check "from three" holds -DREADER=0 -DFOUNDERS=7
+	check "two bootstraps" holds -DREADER=0 -DCHANGES=1 -DWRITES=2 -DWRONG_DISKS=3 -DBOOTSTRAPS=2
+	check "a reader of two" holds -DFOUNDERS=3 -DCHANGES=0 -DWRITES=3
+	check "a reader, a change" holds -DCHANGES=1 -DWRITES=3 -DWRONG_DISKS=1
+	check "and two changes" holds -DWRONG_DISKS=1
+	# This is the limit that docs/promises.md gives for a voter that is added again.
+	check "a name used again" durable -DREADER=0 -DWRONG_DISKS=1 -DFOUNDERS=3 -DWITH_RETURNS
+fi
+optimize=-O0 # these end sooner than the compiler would
+check "no configuration" durable -DWITHOUT_CONFIGURATION -DREADER=0 -DWRONG_DISKS=1
+check "no generations" fresh -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=3 -DWRONG_DISKS=1 -DIGNORE_STUCK
+check "no generations" unstuck -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=2 -DWRONG_DISKS=1
+check "no admission" fresh -DWITHOUT_ADMISSION -DFOUNDERS=7 -DCHANGES=0 -DWRONG_DISKS=0
 
 echo "$((checks - failures)) passed, $failures failed"
 [[ $failures == 0 ]]

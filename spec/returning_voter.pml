@@ -15,7 +15,7 @@
  * quorum, and an election picks the best log of a quorum. Writes are bits, later ones higher,
  * so a log's set of writes also serves as its last index. Entries that change the members
  * have no bit, so equal logs may outrank each other either way.
- * Left out: changes of the voters, an operator's commands, and liveness.
+ * Left out: an operator's commands, and liveness. Readers and changes of the voters are in changing_voters.pml.
  */
 
 #ifndef WRITES
