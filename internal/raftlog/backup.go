@@ -14,7 +14,11 @@ import (
 	"github.com/meridian-network/belay/internal/raftlog/store"
 )
 
-const backupFormat = 1
+const (
+	backupFormat = 1
+	// earliestEpoch is in 2005. It lets a cluster's first restore outrank its old logs however slow the clock is.
+	earliestEpoch = 1 << 50
+)
 
 // backup is the log from its checkpoint on. It is stored as JSON in gzip, whose checksum
 // shows a damaged or cut-off file. The versions that kept the log in etcd wrote the same.
@@ -96,13 +100,13 @@ func Restore(ctx context.Context, cfg Config, r io.Reader, record []byte) error 
 func (b backup) install(folder *store.Folder, cfg Config, record []byte) error {
 	// This is beyond every index of the log that b came from, even those that it reached
 	// later and that no disk remembers: no log gains an entry every microsecond.
-	epoch := max(uint64(time.Now().UnixMicro()), b.Index+1<<32)
+	epoch := max(uint64(time.Now().UnixMicro()), b.Index+1<<32, earliestEpoch)
 	membership := protocol.Membership{Version: epoch, Revoked: b.Revoked, Removed: b.Removed}.WithVoters(cfg.Voters)
 	if !membership.HasVoter(cfg.Name) {
 		return fmt.Errorf("%s is not among the configured voters", cfg.Name)
 	}
-	// Likewise, a bootstrap leaps two milliseconds' worth of these terms, and takes far longer.
-	log := protocol.NewLog(protocol.Position{Term: epoch * 1000, Index: epoch}, membership, b.Checkpoint, append(b.Records, record))
+	// Likewise, these terms rise faster than bootstraps can raise them.
+	log := protocol.NewLog(protocol.Position{Term: protocol.RestoredTerm(epoch), Index: epoch}, membership, b.Checkpoint, append(b.Records, record))
 	if err := folder.Claim(); err != nil {
 		return err
 	}

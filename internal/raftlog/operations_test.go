@@ -199,6 +199,9 @@ func TestRecoverWithoutTheVotersThatAreGone(t *testing.T) {
 	must(t, err)
 	start(survivor)
 	wantRecords("a halt", survivor)
+	if removed := survivor.view.Load().Membership.Removed; !slices.Equal(removed, []string{"v1", "v2"}) {
+		t.Fatalf("%v are known as removed, so a file that lists the others would stop the next bootstrap", removed)
+	}
 
 	start(nodes[1:]...) // not gone after all, and a majority of the old voters
 	wantRecords("a halt", nodes...)

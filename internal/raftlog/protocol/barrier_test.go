@@ -66,7 +66,7 @@ func (v *validator) demand(q *question) func(time.Time) {
 func (v *validator) confirm() {
 	if m := v.machine; m.index != v.snapshot.Index {
 		v.snapshot = &cluster.Snapshot{Index: m.index, Electorate: m.electorate, VotersSince: m.votersSince}
-		v.barrier.Applied(epoch.Add(v.now), v.snapshot)
+		v.barrier.Applied(v.clock(), v.snapshot)
 	}
 	v.questions = slices.DeleteFunc(v.questions, func(q *question) bool {
 		s := q.Confirmed(v.barrier.Tally())

@@ -8,7 +8,7 @@
 //   - No disk is trusted, because an old one looks like a normal restart. So a raft member lives
 //     only as long as its process, and each start rejoins under a new ID (rejoin.go).
 //   - If there is no quorum to rejoin, all voters stop and report their logs, and the one
-//     with the best bootstraps the cluster (bootstrap.go). spec/ has a model of these two rules.
+//     with the best bootstraps the cluster (bootstrap.go). spec/ has models of these two rules.
 //   - Nothing waits for a validator's own disk but its acknowledgement of entries (writes.go).
 //   - Raft's election timer is never run. Heartbeats show a lost leader sooner (peers.go),
 //     and decide who stands (election.go).

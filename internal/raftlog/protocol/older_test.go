@@ -120,22 +120,56 @@ func TestTheSecondVoterMayCrashBeforeItHasStoredTheLog(t *testing.T) {
 	w.wantAll(v...)
 }
 
+// The reader knows the new leader neither from the log that was lost nor from its configuration.
 func TestAReaderForgetsTheVotersOfALogThatWasLost(t *testing.T) {
 	t.Parallel()
 	s := storm{world: newWorld(t, 1, 1, 2)}
-	v := s.validators
-	start(v...)
-	s.awaitServing(v...)
+	first, second, reader := s.validators[0], s.validators[1], s.validators[2]
+	start(s.validators...)
+	s.awaitServing(s.validators...)
+	first.changeAll(protocol.AddVoter, second)
 	s.loseEveryDisk(nil)
-	v[0].changeAll(protocol.AddVoter, v[1])
-	v[0].changeAll(protocol.RemoveVoter, v[0])
+	first.changeAll(protocol.RemoveVoter, second)
 	s.loseEveryDisk(nil)
+	reader.file = nil
 	s.run(3 * time.Second)
-	s.awaitServing(v...)
-	s.wantAll(v...)
-	if voters := v[2].disk.state.Membership.Voters; !slices.Equal(voters, listOf(v[0])) {
+	if s.wantAll(s.validators...); second.engine.Status().Role != protocol.Leading {
+		s.fail("the second voter does not lead")
+	}
+	if voters := reader.disk.state.Membership.Voters; !slices.Equal(voters, listOf(first, second)) {
 		s.fail("the reader takes %v for the voters", voters)
 	}
+}
+
+// The voters go on from older disks. Then one gets back a disk from the time that was lost, with more bootstraps on it.
+func TestADiskThatTurnsUpAfterItWasGivenUpUndoesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 0)
+	v := w.validators
+	for _, one := range v {
+		one.clockAhead = 2e9 * time.Second
+	}
+	restart := func(disks ...disk) (were []disk) {
+		kill(v...)
+		w.run(timeout)
+		for i, one := range v {
+			if were = append(were, one.disk.copy()); i < len(disks) {
+				one.disk = disks[i].copy()
+			}
+		}
+		start(v...)
+		w.awaitServing(v...)
+		return were
+	}
+	restart()
+	old := restart()
+	restart()
+	lost := restart(old...)
+	clear(w.sums)
+	w.shown = 0
+	w.wantAll(v...)
+	restart(lost[0])
+	w.wantAll(v...)
 }
 
 // The voter that bootstraps commits the first promotion with its own disk alone. No record is lost with that disk.

@@ -50,7 +50,8 @@ func simulate(t *testing.T, seed uint64) *world {
 	if seed%3 == 0 {
 		faults, s.reader = append(faults, s.loseEveryDisk), s.named("r0")
 	}
-	for _, v := range s.validators {
+	for i, v := range s.validators {
+		v.clockAhead = time.Duration((seed+uint64(i))%3) * 1e6 * time.Second // they are weeks apart
 		s.copyDisk(v)
 	}
 	start(s.validators...)

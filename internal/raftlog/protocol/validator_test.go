@@ -18,11 +18,12 @@ import (
 // validator is a simulated shell around a real engine.
 type validator struct {
 	*world
-	name      string
-	disk      disk
-	file      []config.Voter // the voters in its configuration, if not the founders
-	writeTime time.Duration
-	loadError error
+	name       string
+	disk       disk
+	file       []config.Voter // the voters in its configuration, if not the founders
+	writeTime  time.Duration
+	loadError  error
+	clockAhead time.Duration // set only while it is down
 
 	// These are lost in a crash.
 	engine      *protocol.Engine // nil while it is down
@@ -57,7 +58,7 @@ func (d disk) copy() disk {
 func start(validators ...*validator) {
 	for _, v := range validators {
 		v.note("%s starts", v.name)
-		v.engine = protocol.New(epoch.Add(v.now), protocol.Config{
+		v.engine = protocol.New(v.clock(), protocol.Config{
 			Name: v.name, Peer: v.name, Voters: v.configured(), Timeout: timeout, Logger: slog.New(tracer{v: v}),
 			Random:    rand.New(rand.NewPCG(v.random.Uint64(), 0)),
 			ReaderMay: func(record []byte) bool { return string(record) != "resume" },
@@ -68,6 +69,8 @@ func start(validators ...*validator) {
 		v.later(v.upTo(timeout/10), v.tick)
 	}
 }
+
+func (v *validator) clock() time.Time { return epoch.Add(v.now + v.clockAhead) }
 
 func (v *validator) configured() []config.Voter {
 	if v.file == nil {
@@ -133,7 +136,7 @@ func (v *validator) step(input func(now time.Time)) {
 		v.later(v.pausedUntil-v.now, input)
 		return
 	}
-	input(epoch.Add(v.now))
+	input(v.clock())
 	effects := v.engine.Take()
 	if known := v.engine.Status().Membership; v.engine.Status().Votes && !v.outlived() && known.Version > v.present.Version {
 		v.present = known

@@ -20,7 +20,8 @@ const (
 	timeout = 100 * ms
 )
 
-var epoch = time.Unix(0, 0)
+// epoch is before 1970, so that the wall clock orders no bootstraps unless a test sets it.
+var epoch = time.Unix(-1e6, 0)
 
 // world is a cluster of engines in one goroutine, with a simulated clock, network and disks.
 // All that happens in it follows from its seed. It holds every answer against the promises.
