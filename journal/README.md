@@ -18,7 +18,8 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 - [The agreed log on raft](raft.md): a passive engine in place of an embedded etcd, held against it on the same tests.
 - [The first engine of the agreed log](engine.md): a log in one etcd key, and a quick failover.
-- [A voter that comes back](returning-voter.md): trusting no disk, and the model of that rule.
+- [A voter that comes back](returning-voter.md): trusting no disk, not even for who the voters are, and the models of that rule.
+- [Elections with no deadline](elections.md): voters say whom they back, so that no wait grows.
 - [The read path](read-path.md): floors against linearizable reads.
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.
 - [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.

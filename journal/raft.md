@@ -29,7 +29,7 @@ go test -tags disks ./internal/raftlog -run 'PowerLoss|KillsAndWrongDisks' -roun
 | | etcd | raft |
 |---|---|---|
 | Power cut under all three voters' file systems, and then one disk emptied | 20 times, 4,294 writes, none lost | 30 times, 5,679 writes, none lost |
-| Kills with old, empty and damaged disks, 600 rounds | 66,309 writes, none lost; slowest return 3.6 s ([earlier](returning-voter.md)) | 51,016 writes, none lost; 0.5 s |
+| Kills with old, empty and damaged disks, 600 rounds | 66,309 writes, none lost; slowest return 3.6 s ([earlier](returning-voter.md#on-etcd)) | 51,016 writes, none lost; 0.5 s |
 | Lines, without tests | 3,940 | 3,360, of which 2,040 are passive |
 | Modules in `belay`; its size | 92; 55 MB | 60; 40 MB |
 
@@ -41,7 +41,7 @@ That cannot be held against the earlier 54 to 61 ms, as a rival must now stand f
 
 **Where it is worse.**
 
-- A voter whose ticks run late is given up to ten times as long. So on a loaded machine a silent leader is noticed later, which is the likely cause of the 158 ms.
+- A voter whose ticks run late is given up to ten times as long ([now seven](elections.md)). So on a loaded machine a silent leader is noticed later, which is the likely cause of the 158 ms.
 - Every validator holds its checkpoint and the entries since in memory: about three times the checkpoint's size, where etcd mapped a file. etcd was tried with a checkpoint
   of 1.2 GB, and this only with 30 MB.
 - Every validator now encodes checkpoints, and not one of them. In return a checkpoint is never sent through the log, and a reader cannot plant one.
@@ -66,7 +66,7 @@ The whole rule holds in all 52,566,899 states, and fails without each of its six
 
 The simulation runs the real engine with lost, repeated and reordered messages, crashes, torn writes, pauses, slow disks, one-way partitions, and old and empty disks or changes of voters.
 3,000 seeds of 30 s each passed: 1.2 million appends, 268,000 crashes, 63,000 wrong disks and 32,000 bootstraps begun. It manages about 65 simulated seconds for each second of a core; a quarter of that is
-encoding and decoding messages. No seed has both wrong disks and changes of voters, and it does not run the file format or the read barrier, which have tests of their own.
+encoding and decoding messages. No seed then had both wrong disks and changes of voters, or ran the read barrier; [now they do](returning-voter.md#the-simulation). It does not run the file format, which has tests of its own.
 
 Fourteen guards were taken out of the engine, one at a time. The 28 seeds that were then the default noticed seven, and the named scenarios eleven. Three went unnoticed, and now have scenarios.
 

@@ -43,7 +43,7 @@ Floors won everything, and are the default. The linearizable read stays for an o
 
 ## What it costs
 
-- Floors are in memory. A restarted voter counts for nothing until it has passed one linearizable read. A machine resumed
+- Floors are in memory. A restarted voter counts for nothing until it has passed one linearizable read ([now](returning-voter.md#a-reader-that-is-ahead), until it is admitted). A machine resumed
   from a snapshot of its memory would not know that it had forgotten, so that is not supported.
 - Voters change one at a time, with a confirmation between.
 - A cascade still needs the leader: its notice must be agreed. Only the checks stop sooner, since a validator that has seen

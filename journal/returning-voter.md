@@ -1,82 +1,99 @@
 # A voter that comes back
 
-*This was written for the embedded etcd, and names its tests as of 7a20970. The rule [is the same on raft](raft.md). A seat is now called a voter, and a refounding a bootstrap.*
+**The problem.** Two of three voters hold a write, and stop. One returns with an old disk, beside the third. Plain Raft elects a leader
+and serves without the write. An old disk looks like a normal restart.
 
-**The problem.** Two of three voters hold a write, and stop. One returns with an old disk, beside the third. Stock etcd elects a leader
-and serves without the write: `TestWithoutTheGuardAnOldDiskLosesAnAcknowledgedWrite` shows it. An old disk looks like a normal restart.
-
-**The rule.** No disk is trusted. If a quorum exists, a returning voter rejoins as a new member in a new folder. Otherwise all seats stop and report, and the best
-log refounds the cluster. Nothing is served until a majority of the seats vote again.
+**The rule.** No disk is trusted. If a quorum exists, a returning voter rejoins as a new raft member. Otherwise all voters stop and report, and the best
+log *bootstraps* the cluster. The code is `rejoin.go` and `bootstrap.go` in `internal/raftlog/protocol`, and the tests below are beside it unless a package is named.
 
 | Guard | Without it, Spin finds | and this test fails |
 |---|---|---|
-| Never restart on an existing folder | a lost write | (the test above) |
-| Refound only when all seats have reported | a lost write | `TestWriteHeldByTwoSurvivesAnOldDisk` |
-| Commit the whole log first | a lost write | `TestRefoundingKeepsEntriesAboveTheKnownCommit` |
-| Every seat promises the new term | a lost write | `TestAbandonedRefoundingCannotWinLater` |
-| Keep the old folder until promoted | a lost write | `TestCrashWhileRejoining` |
-| Serve only once a majority vote | a write on one disk | `TestRefoundedVoterServesNothingAlone` |
-| Name the member to be replaced | not modelled | `TestDelayedAdmissionRemovesNobody` |
-| Audit the database | not modelled | `TestWrongDisks` |
-| Check its pages before bbolt follows them | not modelled | `TestOneDamagedByteInTheDatabase` (hangs) |
+| Never restart a member from its disk | a lost write | (there is no such code to switch on) |
+| Bootstrap only when all voters have reported | a lost write | `TestWriteHeldByTwoSurvivesAnOldDisk` |
+| Those of the configuration too | a lost write | `TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration` |
+| Grant no claim before they have | needs four voters, and the model has three | `TestNoClaimIsGrantedBeforeTheVotersOfTheConfigurationHaveReported` |
+| Commit the whole log first | a lost write | |
+| Every voter promises the new term | a lost write | `TestAnAbandonedBootstrapCannotWinLater` |
+| Keep the old log until the new one holds all | a lost write | `TestARejoiningVoterKeepsItsOldLogUntilTheNewOneHoldsAll` |
+| Serve only once a majority vote | a write on one disk | `TestABootstrappedVoterServesNothingAlone` |
+| And once they hold the entry that says so | not modelled | `TestAReaderOutlivesTheLossOfAnEntryThatHoldsNoRecord` |
+| Name the member to be replaced | not modelled | `TestADelayedJoinRemovesNobody` |
 | A log that cannot be opened is not lost | not modelled | `TestALogOutOfReachIsNotTakenForLost` |
+| A mark belongs to one generation | a stale answer, and a voter that none can reach | `TestAReaderOfAnEarlierGenerationConfirmsNothing`, in `internal/cluster` |
+| A mark starts from the voter's admission | a stale answer | `TestARestartedVoterRecoversItsMarkBeforeItCounts`, likewise |
 
-Each guard below the first was taken out of the code once, to see its test fail.
+Founding is a bootstrap from an empty log, and needs every voter's mark, so a copy of a marked folder is just another old disk. Recovery is a backup and a restore of the survivor's log.
 
-`make model` checks [the model](../spec/returning_voter.pml): three seats, crashes between any two steps, one write, three refoundings and two
-wrong disks. The whole rule holds in all 52,613,237 states. With the six guards' runs it takes 3 min 22 s. A search with four wrong disks was stopped unfinished.
-`make test` takes 60 s over smaller bounds: two refoundings with one wrong disk (2,205,452 states), one with two (632,795), and the same six runs.
-Neither smaller bound is enough to need the promise.
+**The price.** With one of three voters down, restarting a second stops the cluster until all three are back.
 
-## Choices
+## A disk from before the voters changed
 
-- **Founding is refounding from an empty log,** and needs every seat's mark. A restored copy of a marked folder is then just another old disk.
-- **Belay writes a new member's first log itself.** etcd's own join asks every member for its version; by its timeouts, a paused one would cost over 15 s.
-- **The leader makes all changes of members, one at a time.** Raft silently drops a second one.
-- **Recovery is a backup and a restore** of the survivor's log, so there is one way to start over, with a higher epoch and a halt.
+An independent audit grew a cluster from one voter to three, and restarted the first on its earlier disk. It bootstrapped alone, and a halt was lost. We had trusted
+no disk for the log, but had trusted it for *who must report*. This entry used to list a milder form of that as a limit.
 
-## Measured
+Only the configuration is not on that disk. So a voter now neither claims nor grants a bootstrap until everyone whom its configuration names has reported. If one of them knows a later list, all take that.
 
-A killed voter answers a linearizable read 86 to 102 ms after its process starts (medians of eight runs of 30; worst 211 ms; a short log).
+A configuration may also be stale, and name a voter that is gone for good. The log therefore remembers who was removed. What to do about such a name is a real conflict: on
+an old disk, a voter that was removed and later added again looks exactly like one that is gone.
 
-`go test ./internal/raftlog -run KillsAndWrongDisks -rounds 150 -seed N` runs real processes under load. Each round lets one voter lag, kills
-any number, gives a minority old, empty or damaged disks, and often kills one again while it returns.
+| For a removed name that the configuration lists | Loses |
+|---|---|
+| Wait for ever | After `belay members replace`, the next full restart hangs until someone edits the files. |
+| Never wait | A write, whenever that voter was added again and the others' disks are from in between. |
+| Never let the name vote again | No promise. But after `belay recover` on one survivor, the rebuilt machines need new names and certificates. |
+| **Wait 5 s** (chosen) | That write, only if the voter is also silent for those 5 s. |
 
-| Version | Rounds, with 3 and with 5 voters | Acknowledged writes | Lost | Slowest return |
-|---|---|---|---|---|
-| First (seeds 11, 12) | 600 | 60,617 | 0 | 3.7 s |
-| Second (seeds 21, 22) | 450, and one run that stopped | 48,334 | 0 | 3.7 s |
-| Third (seeds 22, 31, 32) | 750 | 69,056 | 0 | 3.8 s |
-| Fourth (seeds 22, 41) | 450, and one run that stopped | 52,846 | 0 | 3.6 s |
-| Fifth (seeds 7, 22, 41) | 900 | 97,482 | 0 | 3.8 s |
-| Sixth, with no wait before the campaign (seeds 22, 41) | 600 | 61,638 | 0 | 3.7 s |
-| Seventh, with pages checked (seeds 22, 41) | 600 | 66,309 | 0 | 3.6 s |
+Only the last was built. It leaves a hole in Durability, which `make model` shows as "a name used again", and which an operator closes by using a name once.
 
-In the second version's stopped run, a refounding voter died of a runtime fault. The head of its trace was not kept, and the same seed passed
-twice afterwards, so the cause is inferred. etcd's database has no checksums. Belay's values have their own, and we had guessed that checking those was enough.
-Changing one byte of the database, 4 of 974 got past that audit and crashed etcd; changing one in a page's header, 30 of 136 stopped the voter.
-Now etcd's bookkeeping is audited too, and a refounder first copies the database into a new file: 0 of 157 for page headers. For any byte, 1 of 1,214
-crashed, by the unrelated race in [engine.md](engine.md).
+## A reader that is ahead
 
-In the fourth version's, that copy faulted again and again, on a database that had passed the audit. The audit left the values of
-removed members unread, so a damaged length there fits both stops. It reads them now.
-Two further runs were void, because test processes side by side took each other's ports. Each now has its own address.
+If every voter comes back on an old disk, the new log is shorter than what a running reader has applied. The read barrier compared the two by index. So the reader
+took itself to be up to date after a new halt, or raised the voters' marks to an index that they could never reach.
 
-The fifth version's runs were clean, and we might have called that the cause. But a run damages few databases that then refound. Damaging
-one byte at a time, and only auditing, the audit itself failed within seconds: once the runtime ended the process for a wild pointer, and in
-three runs of three it never returned, looping in bbolt's cursor. bbolt trusts its offsets, and neither failure can be recovered from.
-Now Belay checks the shape of every page first, in safe code. Of 45,000 such databases (`-run OneDamagedByte -rounds 150`, seeds 1 to 3) none crashed or hung.
-The 1,078 that passed the audit were all copied without losing a write. The two stops fit this, but their disks are gone, so that stays an inference.
+Each bootstrap now writes a random *generation* in the log, and a mark counts only within one. That showed a simpler way to start a mark too: the entry that admits a voter is later than all that
+it was ever told. The linearizable read that used to restore the mark is gone. The reader itself exits once it sees the new log, and starts afresh.
 
-## The price, and the limits
+The same reader could exit with nothing lost. The promotion that ended a bootstrap was committed by one disk alone, and readers served from then on. The end is now an entry of its own.
 
-- With one of three voters down, restarting a second stops the cluster until all three are back.
-- While two of five voters are rejoining, etcd has three voters, so a write may be on only two disks. That keeps the promises: a quorum
-  counts only voters that have finished rejoining, and the write survives on either disk (`TestWriteHeldByTwoOfFiveSurvivesOnEither`).
-  Admitting one at a time would keep three copies, but a voter that died while rejoining would then keep every other out.
-- etcd lets a lagging follower apply committed entries while it writes them to its log. Stopped in between, its database can be ahead of its log,
-  which looks like damage. A quorum of others hold all that it did, so a write is lost only if those disks are lost too. No run has shown this.
-- Promises live on the disks. If every disk goes back to before one, and then a copy of that abandoned refounding returns, it can win.
-- If every other voter's disk goes back to before a seat was added, and that voter is down, they don't wait for it.
-- A log that is damaged anywhere counts as none. Damage that leaves etcd's bookkeeping well-formed can still crash a refounder; empty its folder.
-- A machine snapshot resumed with its process running is not guarded against, and these tests do not cut the power.
+## A disk that turns up again
+
+The voters go on from older disks, and acknowledge a halt. Then one gets back a disk from the time that was lost. The two logs have parted, and nothing on any disk says which is the later.
+The one with more bootstraps won, or else the luckier. A bootstrap's term is now at least a reading of the wall clock, so the later log wins unless that clock was wrong by more than the time between them.
+No rule without a clock can do it. Nothing else rests on this: the other tests run with clocks that give no reading, or are weeks apart.
+
+## The models
+
+`make model` checks both. `make test` uses smaller bounds, and takes every guard away too.
+
+[`returning_voter.pml`](../spec/returning_voter.pml) has three fixed voters, crashes between any two steps, one write, three bootstraps and two wrong disks.
+The rule held in all 52,566,899 states. A search with four wrong disks was stopped unfinished.
+
+[`changing_voters.pml`](../spec/changing_voters.pml) takes a rejoin and a bootstrap as one step each, and adds changes of voters, configurations, a reader and the marks.
+
+| Founders | Changes | Writes | Wrong disks | Bootstraps | Reader | States |
+|---|---|---|---|---|---|---|
+| 1 | 2 | 1 | 2 | 1 | no | 1,789,678 |
+| 3 | 2 | 1 | 2 | 1 | no | 7,504,164 |
+| 1 | 1 | 2 | 3 | 2 | no | 3,796,015 |
+| 2 | 0 | 3 | 2 | 1 | yes | 966,114 |
+| 1 | 1 | 3 | 1 | 1 | yes | 3,940,815 |
+| 1 | 2 | 1 | 1 | 1 | yes | 4,612,499 |
+
+All hold. Three voters that all go back under a reader, with three writes, was stopped unfinished after 90 s.
+
+## The simulation
+
+The engine's simulation used to give a seed wrong disks or changes of voters, never both, and kept some disk with every write. Both defects lay outside it.
+Now it mixes the two, edits configurations, puts every voter back on an old disk under a running reader, and runs the real read barrier.
+
+`go test ./internal/raftlog/protocol -run Simulated -seeds 3000` runs seeds of 30 s each. All passed: 1.1 million appends, 296,000 questions to the barrier, 251,000 crashes,
+48,000 wrong disks (1,449 of them with another list of voters), 4,092 changes of voters, and 822 readers that outlived the log.
+
+It found one defect of its own: a reader that knew only the voters of the lost log never rejoined. Our first cure for that trusted more voters while waiting than while joining, and the engine spun between the two.
+Three failures were the test's. Twice it took a voter for cut off from itself. Once (seed 1215, at the time) a reader that the configurations named remembered that the only voter
+was one whose disk had been lost. The cluster rightly asked for an operator. Such a reader now loses its disk with the rest.
+
+## On etcd
+
+The rule was first built on an embedded etcd, [since replaced](raft.md). That version's guards for its database, and its runs, are in this file as of aadf8e7.
+Its last run had 600 rounds of kills and wrong disks, and lost none of 66,309 acknowledged writes. The slowest return took 3.6 s.
