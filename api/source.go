@@ -74,9 +74,9 @@ const (
 	ProblemUnreadable ProblemKind = "unreadable"
 	// ProblemOversize: a block has more logs than the configured limit, and stays local-unsafe.
 	ProblemOversize ProblemKind = "oversize"
-	// ProblemDisputed: a batch posts other blocks than the chain published, and they cannot be checked yet.
-	ProblemDisputed ProblemKind = "disputed"
+	// ProblemBacklog: the chain has posted so many blocks that cannot be read that its later batches must wait.
+	ProblemBacklog ProblemKind = "backlog"
 )
 
 // ProblemKinds lists the kinds of problem.
-var ProblemKinds = [...]ProblemKind{ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemDisputed}
+var ProblemKinds = [...]ProblemKind{ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog}

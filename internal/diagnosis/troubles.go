@@ -86,7 +86,7 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemUnrecordable: "see the validator's log, and ask the chain's operator about its newest blocks",
 	api.ProblemUnreadable:   "`belay doctor` shows which nodes serve receipts. Add one with `belay nodes add CHAIN URL`",
 	api.ProblemOversize:     "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
-	api.ProblemDisputed:     "give Belay a node that has the posted blocks: `belay nodes add CHAIN URL`",
+	api.ProblemBacklog:      "give Belay a node that has the posted blocks: `belay nodes add CHAIN URL`",
 }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.

@@ -99,7 +99,7 @@ func (n *Node) Prompts(ctx context.Context) <-chan struct{} {
 			err := n.subscribe(ctx, prompts)
 			n.chain.logger.Debug("not subscribed to heads", "error", err)
 			delay := resubscribeDelay
-			if answered(err) || errors.Is(err, errNoWebSocket) {
+			if Answered(err) || errors.Is(err, errNoWebSocket) {
 				delay = unofferedDelay
 			}
 			select {

@@ -57,7 +57,7 @@ func (m *headerMethods) try(read func(headerForm) error) error {
 	if err == nil {
 		m.offered.Store(true)
 	}
-	if !answered(err) || errors.Is(err, ErrNotFound) && m.offered.Load() {
+	if !Answered(err) || errors.Is(err, ErrNotFound) && m.offered.Load() {
 		return err
 	}
 	m.offered.Store(false)

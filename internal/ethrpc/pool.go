@@ -59,7 +59,7 @@ func (p *pool) rationFor(ctx context.Context) *ration {
 // out dead, they run again on a new one.
 func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
 	defer func() {
-		if err == nil || answered(err) {
+		if err == nil || Answered(err) {
 			p.unanswered.Store(nil)
 		}
 		if err != nil {
@@ -78,7 +78,7 @@ func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
 	select {
 	case c := <-p.idle:
 		err := p.run(ctx, c, calls)
-		if err == nil || answered(err) || tooLarge(err) || ctx.Err() != nil {
+		if err == nil || Answered(err) || tooLarge(err) || ctx.Err() != nil {
 			return err
 		}
 		p.closeIdle()

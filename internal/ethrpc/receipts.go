@@ -102,7 +102,7 @@ func (c *conn) receipts(method receiptsMethod, header Header, f *flow, read func
 func (n *Node) byEitherMethod(wait func(time.Duration), servedAsJSON *atomic.Bool, try func(receiptsMethod) error) error {
 	var rawErr error
 	if !n.lacksRawReceipts.Load() {
-		if rawErr = try(rawReceipts); !answered(rawErr) {
+		if rawErr = try(rawReceipts); !Answered(rawErr) {
 			return rawErr
 		}
 	}
@@ -113,7 +113,7 @@ func (n *Node) byEitherMethod(wait func(time.Duration), servedAsJSON *atomic.Boo
 	if err := try(jsonReceipts); err != nil && servedAsJSON.Load() {
 		return err // Another node has served the block, and has not shown that its raw form can match.
 	} else if err != nil {
-		if answered(err) {
+		if Answered(err) {
 			n.lacksRawReceipts.Store(false) // the node may have been replaced
 		}
 		return errors.Join(rawErr, err)

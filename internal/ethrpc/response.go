@@ -62,8 +62,8 @@ const codeNoSuchMethod = -32601
 
 func (r *refusal) Error() string { return fmt.Sprintf("refused: %.200s (%d)", r.Message, r.Code) }
 
-// answered reports whether an error came from a reply, rather than from the lack of one.
-func answered(err error) bool {
+// Answered reports whether an error came from a reply, rather than from the lack of one.
+func Answered(err error) bool {
 	_, refused := errors.AsType[*refusal](err)
 	return refused || errors.Is(err, ErrNotFound) || errors.Is(err, ErrBadReply)
 }

@@ -2,6 +2,7 @@ package safety
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -13,53 +14,115 @@ type abandonment struct {
 	Origin  api.ChainBlock
 	Retired bool
 	Act
+	// Forced is set if no [Head] ends it. So it is for a chain that is retired.
+	Forced bool `rlp:"optional"`
 }
 
 func (a *Abandon) apply(t *step) error {
 	c, err := t.chain(a.Chain)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	i, forced := int(a.Chain), a.Force || a.Retire
+	switch old := c.Abandoned; {
 	case len(a.By)+len(a.Reason) > maxActBytes:
 		return fmt.Errorf("%w: an abandon has at most %d bytes of text", ErrInvalidRecord, maxActBytes)
-	case c.retired() || c.Abandoned != nil && !a.Retire:
+	case t.unconfirmed:
+		return errUnconfirmed
+	case old != nil && (old.Retired || !a.Retire && (old.Forced || !forced)):
 		return ErrNoNews
-	case a.Revision != c.Revision:
+	case !a.Force && (a.Basis != t.Basis(i) || a.Last != c.at(c.top()).Block):
 		return fmt.Errorf("%w: chain %s has moved", ErrStale, c.id)
 	}
-	i := int(a.Chain)
 	origin := c.name(min(c.Posted+1, c.live()))
-	c.Abandoned = &abandonment{Notice: t.nextNotice(), Origin: origin, Retired: a.Retire, Act: a.Act}
+	c.Abandoned = &abandonment{Notice: t.nextNotice(), Origin: origin, Retired: a.Retire, Forced: forced, Act: a.Act}
 	c.Revision++
+	c.Stale = false
 	t.blame(api.CauseAbandoned, origin)
 	t.rollBack(i, c.Posted+1, api.CauseAbandoned)
-	t.invalidate(t.waitingFor(i), c.fateOfWaiter())
 	return nil
 }
 
-func (c *chain) retired() bool { return c.Abandoned != nil && c.Abandoned.Retired }
-
-// fateOfWaiter returns the fate of a block that waits for this chain, which is abandoned.
-func (c *chain) fateOfWaiter() fate {
-	return fate{Cause: api.CauseAbandoned, Origin: c.Abandoned.Origin, Detail: "it waits for chain " + c.id.String() + ", which was abandoned"}
+func (r *Readmit) apply(t *step) error {
+	c, err := t.chain(r.Chain)
+	switch {
+	case err != nil:
+		return err
+	case c.Abandoned == nil || c.Abandoned.Notice != r.Notice:
+		return ErrNoNews
+	case c.Abandoned.Retired:
+		return fmt.Errorf("%w: chain %s is retired", ErrInvalidRecord, c.id)
+	}
+	c.Abandoned = nil
+	c.Revision++
+	return nil
 }
 
-// waitingFor returns each chain's first live block that waits for a block which only
-// the source's nodes could provide. A wait for a digested block ends without them.
+// upholdAbandons follows every record, for an abandon is a standing rule: until its
+// chain returns, that chain has no unposted blocks, and no block waits for it.
+func (t *step) upholdAbandons() {
+	for i := 0; i < len(t.chains) && !t.unconfirmed; i++ {
+		if t.chains[i].Abandoned != nil && t.upholdAbandon(i) {
+			t.settle()
+			i = -1 // What fell may have been another abandoned chain's.
+		}
+	}
+}
+
+// upholdAbandon reports whether anything fell.
+func (t *step) upholdAbandon(i int) bool {
+	c := &t.chains[i]
+	if c.live() > c.Posted {
+		if t.cause != "" {
+			t.announceSoFar() // A notice has one cause.
+		}
+		t.rollBack(i, c.Posted+1, api.CauseAbandoned)
+		return true
+	}
+	waiters := t.waitingFor(i)
+	if len(waiters) > 0 {
+		detail := "it waits for chain " + c.id.String() + ", which was abandoned"
+		t.invalidate(waiters, fate{Cause: api.CauseAbandoned, Origin: c.Abandoned.Origin, Detail: detail})
+	}
+	return len(waiters) > 0
+}
+
+// waitingFor returns each chain's first live block that needs a block which only the source's nodes could provide.
 func (s *State) waitingFor(source int) map[int]uint64 {
 	from := &s.chains[source]
-	inVain := func(w Wait) bool {
-		return int(w.Chain) == source && w.Number > from.final() && (w.Number > from.live() || !from.at(w.Number).Digested)
+	provided := from.Matched
+	for provided < from.live() && from.at(provided+1).Digested {
+		provided++
 	}
-	firsts := map[int]uint64{}
+	return s.needing(source, provided)
+}
+
+// needing returns each chain's first live block that links to, or waits for, a source's blocks above a height. Those blocks are left out.
+func (s *State) needing(source int, above uint64) map[int]uint64 {
+	cut, firsts := slices.Repeat(Cut{math.MaxUint64}, len(s.chains)), map[int]uint64{}
+	cut[source] = above
 	for i := range s.chains {
 		c := &s.chains[i]
-		for n := c.Matched + 1; n <= c.live(); n++ {
-			if slices.ContainsFunc(c.at(n).Waits, inVain) {
-				firsts[i] = n
-				break
+		first, found := c.firstOutside(cut, c.final(), c.live())
+		for n := c.Matched + 1; n <= c.live() && (!found || n < first); n++ {
+			if slices.ContainsFunc(c.at(n).Waits, func(w Wait) bool { return w.Number > cut[w.Chain] }) {
+				first, found = n, true
 			}
+		}
+		if found && first <= cut[i] {
+			firsts[i] = first
 		}
 	}
 	return firsts
+}
+
+// Without returns the live blocks that do not need a source's blocks above a height, at any distance.
+func (s *State) Without(source int, above uint64) Cut {
+	cut := s.cutOf((*chain).live)
+	cut[source] = min(cut[source], above)
+	for i, first := range s.needing(source, above) {
+		cut[i] = first - 1
+	}
+	s.lower(cut, s.cutOf((*chain).final))
+	return cut
 }

@@ -21,10 +21,11 @@ func (s *State) audit() {
 		require(h[api.Finalized] <= h[api.CrossSafe] && h[api.CrossSafe] <= h[api.CrossUnsafe] &&
 			h[api.CrossUnsafe] <= c.Matched && c.Matched <= c.live() && c.live() <= c.top(), "levels are ordered")
 		require(h[api.CrossSafe] <= c.Posted && c.Posted <= c.live(), "the settled head is live")
-		require(c.Paused || int(c.Taken) == c.batches.Len(), "every batch is taken, unless one is paused")
-		require(c.Rival == api.Block{} || c.Paused && c.Rival.Number == c.Posted+1 && c.Posted < c.live(), "a rival would displace a live block")
-		require(c.final() <= c.Shown && c.Shown <= c.top() && (c.top() == c.live() || c.top() == c.Shown), "invalid blocks stay only while shown")
-		require(h[api.CrossSafe] <= min(c.Sound, c.Corroborated) && max(c.Sound, c.Corroborated) <= c.live(), "sound and corroborated blocks are live")
+		require(c.Conflict != api.Block{} || int(c.Taken) == c.batches.Len(), "every batch is taken, unless one conflicts")
+		require(c.Conflict == api.Block{} || c.Conflict.Number == c.Posted+1 && c.Posted < c.live(), "a conflict is with a live block")
+		require(c.top() == c.live() || c.at(c.top()).Shown, "invalid blocks stay only if shown")
+		require(c.Matched <= c.known() && c.top() <= max(c.known(), c.Posted), "blocks whose header is unread are posted")
+		require(c.Abandoned == nil || c.live() == c.Posted, "an abandoned chain has only posted blocks")
 		require(c.live() == c.top() || c.at(c.live()+1).Fate.Invalid, "the first invalid block has a fate")
 		require(!c.owesUntold(), "every rebuild owed has a notice")
 		for _, level := range api.Levels {
@@ -34,6 +35,7 @@ func (s *State) audit() {
 		for n := c.final(); n <= c.top(); n++ {
 			b := c.at(n)
 			require(b.Number == n && c.findGone(b.Block) == nil, "a block is on the branch or gone, not both")
+			require(n == c.final() || (b.Time == 0) == (n > c.known()), "blocks whose header is unread are the highest")
 			require(n > c.Matched || b.complete(), "matched blocks are complete")
 			require(n > c.live() || b.Fate == nil, "live blocks have no fate")
 		}

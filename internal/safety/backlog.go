@@ -12,14 +12,8 @@ import (
 // not fit is left on settlement, and read again when there is room. Only that chain waits.
 const maxBacklog = 16384
 
-// unreadBlock is a settlement block that holds batches of a chain.
-type unreadBlock struct {
-	In   api.Block
-	Late bool
-}
-
 // receiveBlock gives each chain its batches from a new settlement block, or a note to read them later.
-func (t *step) receiveBlock(b SettlementBlock, in unreadBlock) error {
+func (t *step) receiveBlock(b SettlementBlock, in api.Block) error {
 	byChain := map[uint32][]Batch{}
 	for _, batch := range b.Batches {
 		byChain[batch.Chain] = append(byChain[batch.Chain], batch)
@@ -41,26 +35,23 @@ func (t *step) receiveBlock(b SettlementBlock, in unreadBlock) error {
 	return nil
 }
 
-func (c *chain) receive(batches []Batch, from unreadBlock) {
+func (c *chain) receive(batches []Batch, in api.Block) {
 	var tally uint64
 	if c.batches.Len() > 0 {
 		tally = c.batches.Get(c.batches.Len() - 1).Tally
 	}
 	for _, batch := range batches {
-		batch = batch.above(c.anchor)
+		batch = batch.above(c.anchor) // An anchor may lie in the middle of a batch.
 		if tally += uint64(len(batch.Hashes)); len(batch.Hashes) > 0 {
-			c.batches = c.batches.Append(&postedBatch{Batch: batch, In: from.In, Late: from.Late, Tally: tally})
+			c.batches = c.batches.Append(&postedBatch{Batch: batch, In: in, Tally: tally})
 		}
-	}
-	if from.Late {
-		c.Corroborated = c.Heads[api.CrossSafe]
 	}
 }
 
-// above returns the rest of a batch that posts the anchor. Anchors are chosen by time, so one may lie inside a batch.
-func (b Batch) above(anchor api.Block) Batch {
-	if k := anchor.Number - b.First; b.First <= anchor.Number && k < uint64(len(b.Hashes)) && b.Hashes[k] == anchor.Hash {
-		b.First, b.Parent, b.Hashes = anchor.Number+1, anchor.Hash, b.Hashes[k+1:]
+// above returns the part of a batch that follows a block, or all of it if it does not have that block.
+func (b Batch) above(block api.Block) Batch {
+	if place := block.Number - b.First; block.Number >= b.First && place < uint64(len(b.Hashes)) && b.Hashes[place] == block.Hash {
+		b.First, b.Parent, b.Hashes = block.Number+1, block.Hash, b.Hashes[place+1:]
 	}
 	return b
 }
@@ -89,12 +80,11 @@ func (p *Postings) apply(t *step) error {
 	if c.Read += uint64(len(p.Batches)); !p.More {
 		c.unread, c.Read = c.unread.Slice(1, c.unread.Len()), 0
 	}
-	c.reconsider()
 	return nil
 }
 
 func (c *chain) dropUnreadAbove(settlementNumber uint64) {
-	for n := c.unread.Len(); n > 0 && c.unread.Get(n-1).In.Number > settlementNumber; n-- {
+	for n := c.unread.Len(); n > 0 && c.unread.Get(n-1).Number > settlementNumber; n-- {
 		c.unread = c.unread.Slice(0, n-1)
 	}
 	if c.unread.Len() == 0 {
@@ -108,5 +98,5 @@ func (v Chain) Unread() (in api.Block, skip uint64, wanted bool) {
 	if v.c.unread.Len() == 0 || !v.c.hasRoom() {
 		return api.Block{}, 0, false
 	}
-	return v.c.unread.Get(0).In, v.c.Read, true
+	return v.c.unread.Get(0), v.c.Read, true
 }

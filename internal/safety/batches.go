@@ -1,7 +1,10 @@
 package safety
 
 import (
+	"fmt"
 	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -12,13 +15,11 @@ type postedBatch struct {
 	In api.Block
 	// After is the chain's settled head once this batch is taken, or ignored.
 	After uint64
-	// Late is set if settlement had already finalized the batch when it was recorded. See replay.go.
-	Late bool `rlp:"optional"`
 	// Tally is a running count of the hashes in the chain's batches, up to the end of this one.
-	Tally uint64 `rlp:"optional"`
+	Tally uint64
 }
 
-// settle takes every batch that can be taken. That displaces no live block, which only a [Trial] does.
+// settle takes every batch that can be taken. That displaces no live block, which only a [Fall] does.
 func (t *step) settle() {
 	for i := range t.chains {
 		t.settleChain(i)
@@ -28,81 +29,113 @@ func (t *step) settle() {
 // settleChain changes no other chain.
 func (t *step) settleChain(i int) {
 	c := &t.chains[i]
-	// An invalid block stays on the branch only for as long as the chain itself is on it.
-	if first := max(c.live(), c.Shown) + 1; first <= c.top() {
-		t.rollBack(i, first, api.CauseSettlementConflict)
-		c.Revision++
-	}
 	t.takeBatches(i)
+	// A block that the chain has never shown stays on the branch only while it is posted, or live and read.
+	keep := c.top()
+	for keep > c.Posted && !c.at(keep).Shown && (keep > c.live() || c.at(keep).Time == 0) {
+		keep--
+	}
+	t.rollBack(i, keep+1, api.CauseSettlementConflict)
 	c.reviewOwed()
 }
 
-// takeBatches takes a chain's batches in order, until one must wait. A batch counts
-// only if it extends the settled head, and only up to its first invalid block.
+// takeBatches takes a chain's batches in order, until one conflicts with a live block. A batch
+// counts only if it extends the settled head, and only up to its first invalid or misplaced block.
 func (t *step) takeBatches(i int) {
-	c := &t.chains[i]
-	if c.Paused {
-		return
-	}
-	contests := c.findContests()
-	for ; !c.Paused && int(c.Taken) < c.batches.Len(); c.Taken++ {
+	for c := &t.chains[i]; int(c.Taken) < c.batches.Len(); c.Taken++ {
 		batch := *c.batches.Get(int(c.Taken))
-		if batch.First == c.Posted+1 && batch.Parent == c.at(c.Posted).Hash {
-			for k := 0; k < len(batch.Hashes) && t.take(i, &batch, contests); k++ {
-				if c.Posted++; c.at(c.Posted).Declared {
-					c.update(c.Posted, (*block).dropDeclaredLinks)
-				}
+		goesOn := c.Conflict != api.Block{} || batch.First == c.Posted+1 && batch.Parent == c.at(c.Posted).Hash
+		stoppedAt := c.Conflict
+		for c.Conflict = (api.Block{}); goesOn && c.Posted+1-batch.First < uint64(len(batch.Hashes)); {
+			goesOn = t.take(i, api.Block{Number: c.Posted + 1, Hash: batch.Hashes[c.Posted+1-batch.First]})
+		}
+		if c.Conflict != (api.Block{}) {
+			if c.Conflict != stoppedAt {
+				c.Revision++
 			}
+			return
 		}
 		batch.After = c.Posted
 		c.batches = c.batches.Set(int(c.Taken), &batch)
 	}
 }
 
-// take reports whether a batch's next block, the child of the settled head, is settled.
-// If it is not, it is invalid, or else the batch is paused.
-func (t *step) take(i int, batch *postedBatch, contests contests) bool {
+// take settles a posted child of the settled head, and reports whether it could.
+func (t *step) take(i int, b api.Block) bool {
 	c := &t.chains[i]
-	b := api.Block{Number: c.Posted + 1, Hash: batch.Hashes[c.Posted+1-batch.First]}
-	if b.Number <= c.Corroborated && c.isLive(b) {
-		return true
+	if !c.has(b) {
+		joining, gone := t.recall(c, b), c.findGone(b)
+		switch {
+		case gone != nil && gone.Parent != common.Hash{} && gone.Parent != c.at(c.Posted).Hash:
+			return false
+		case joining.Fate != nil:
+			c.rememberInvalid(b, *joining.Fate)
+			return false
+		case b.Number <= min(c.live(), c.known()):
+			c.Conflict = b
+			return false
+		}
+		t.rollBack(i, b.Number, api.CauseSettlementConflict)
+		c.extend(joining)
 	}
-	switch contested := contests.over(c, batch, b); {
-	case c.isInvalid(b):
-		return false
-	case contested && t.justHeard == c && b.Number <= c.Shown:
-		c.rememberInvalid(b, c.fateOfSuperseded(b))
-		return false
-	case contested || batch.Late && t.settlement.behind:
-		c.Paused = true
-		return false
-	case c.isLive(b):
-		return true
-	case b.Number <= c.live():
-		c.Paused, c.Rival = true, b
+	if !c.isLive(b) {
 		return false
 	}
-	// The block displaces nothing, or only invalid blocks, so it need not be proven first.
-	t.rollBack(i, b.Number, api.CauseSettlementConflict)
-	c.extend(b.Hash, 0)
-	c.Revision++
+	if c.Posted++; c.at(c.Posted).Declared {
+		c.update(c.Posted, (*block).dropDeclaredLinks)
+	}
 	return true
 }
 
-// reconsider has those batches taken again whose effect may have changed: one
-// that is paused, and those with blocks that are not corroborated.
-func (c *chain) reconsider() {
-	if c.Paused {
-		c.retakeFrom(int(c.Taken) - 1)
+func (m *Misplaced) apply(t *step) error {
+	c, err := t.chain(m.Chain)
+	if err != nil {
+		return err
 	}
-	c.retakeFrom(c.batchOf(c.Corroborated + 1))
+	unread := c.isLive(m.Block) && m.Block.Number > c.known()
+	if !unread && (m.Block != c.Conflict || m.Block == api.Block{}) || c.at(m.Block.Number-1).Hash != m.Parent {
+		return fmt.Errorf("%w: block %v is not posted there, or has been read", ErrStale, m.Block)
+	}
+	index := c.batchOf(m.Block.Number)
+	batch := *c.batches.Get(index)
+	batch.Hashes = batch.Hashes[:m.Block.Number-batch.First]
+	c.batches = c.batches.Set(index, &batch)
+	c.retakeFrom(index)
+	return nil
+}
+
+// pending reports whether the chain has posted something that is neither taken nor ignored yet.
+func (c *chain) pending() bool { return c.Conflict != api.Block{} || c.unread.Len() > 0 }
+
+// undoubted returns the highest live block that nothing recorded is about to displace.
+func (c *chain) undoubted() uint64 {
+	if c.pending() {
+		return c.Posted
+	}
+	return c.live()
+}
+
+// HasStandIn reports whether a posted block that is not cross-safe, at or below a height, has a sibling
+// in a later batch. That batch is ignored for now, but will count if the block proves invalid.
+func (v Chain) HasStandIn(height uint64) bool {
+	c := v.c
+	for k := c.batchOf(c.Heads[api.CrossSafe] + 1); k < int(c.Taken); k++ {
+		batch := c.batches.Get(k)
+		if batch.First <= c.Heads[api.CrossSafe] || batch.First > min(height, batch.After) || len(batch.Hashes) == 0 {
+			continue
+		}
+		first := api.Block{Number: batch.First, Hash: batch.Hashes[0]}
+		if batch.Parent == c.at(first.Number-1).Hash && !c.has(first) && !c.isInvalid(first) {
+			return true
+		}
+	}
+	return false
 }
 
 // retakeFrom forgets the effect of the batches from an index on.
 func (c *chain) retakeFrom(index int) {
-	if index < int(c.Taken) {
-		c.Taken, c.Posted = uint64(index), c.postedAfter(index)
-		c.Paused, c.Rival = false, api.Block{}
+	if index <= int(c.Taken) {
+		c.Taken, c.Posted, c.Conflict = uint64(index), c.postedAfter(index), api.Block{}
 	}
 }
 

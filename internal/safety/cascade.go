@@ -1,6 +1,8 @@
 package safety
 
 import (
+	"cmp"
+
 	"github.com/meridian-network/belay/api"
 )
 
@@ -20,19 +22,36 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		return
 	}
 	rolledBack := &fate{Cause: cause, Origin: c.name(first), Notice: t.nextNotice()}
-	for n := first; n <= c.top(); n++ {
-		b := c.at(n)
-		f := c.fateOf(b.Block)
-		if f == nil {
-			f = rolledBack
+	for n, known := first, c.known(); n <= c.top(); n++ {
+		if b := c.at(n); n <= known || b.Fate != nil {
+			c.remember(&block{
+				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
+				Shown: b.Shown, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n),
+			})
 		}
-		c.remember(&block{Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: f})
 	}
-	if first <= c.live() {
+	// No answer has named a block whose header was never read, so it goes without a notice.
+	if first <= min(c.live(), c.known()) {
 		t.cascade(map[int]uint64{i: first}, rolledBack)
 	}
+	c.fallTo(min(c.live(), first-1))
 	c.branch = c.branch.Slice(0, int(first-c.final()))
-	c.Shown, c.SequencerShown = min(c.Shown, c.top()), min(c.SequencerShown, c.top())
+	c.SequencerShown = min(c.SequencerShown, c.top())
+}
+
+// linksOf returns the blocks of other chains that a live block reaches, less those that are final or that its parent reaches.
+func (s *State) linksOf(i int, number uint64) (links []Link) {
+	c := &s.chains[i]
+	if number > c.live() {
+		return nil
+	}
+	inherited := c.at(number - 1).provenReach()
+	for j, height := range c.at(number).provenReach() {
+		if source := &s.chains[j]; j != i && height > source.final() && (j >= len(inherited) || height > inherited[j]) {
+			links = append(links, Link{Chain: uint32(j), Block: source.at(height).Block})
+		}
+	}
+	return links
 }
 
 // invalidate makes live blocks invalid, one on each of some chains, and with them
@@ -73,7 +92,7 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 
 func (c *chain) markInvalid(number uint64, f *fate) {
 	c.update(number, func(b *block) { b.Fate = f })
-	if number <= c.Shown {
+	if c.at(number).Shown {
 		c.Owed = &api.Rebuild{FirstReplaced: c.at(number).Block, RebuildOn: c.at(number - 1).Block}
 	}
 }
@@ -83,8 +102,11 @@ func (c *chain) fallTo(height uint64) {
 	for _, level := range []api.Level{api.LocalUnsafe, api.CrossUnsafe, api.CrossSafe} {
 		c.Heads[level] = min(c.Heads[level], height)
 	}
-	c.Matched, c.Sound, c.Corroborated = min(c.Matched, height), min(c.Sound, height), min(c.Corroborated, height)
-	c.reconsider()
+	c.Matched = min(c.Matched, height)
+	c.Revision++
+	if height < c.Posted {
+		c.retakeFrom(c.batchOf(height + 1))
+	}
 }
 
 // Exposure returns what a rollback of a live block that is not final would undo.

@@ -1,7 +1,9 @@
 package safety
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/benbjohnson/immutable"
 	"github.com/ethereum/go-ethereum/common"
@@ -10,27 +12,25 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// siblingsKept bounds the gone blocks of one height, of which a chain could make any number.
-const siblingsKept = 1024
-
 // chain is what is agreed about one chain.
 //
 //	finalized   cross-safe   cross-unsafe   matched   local-unsafe     top
 //	    ■──────────■─────────────■────────────■───────────■ ─ ─ ─ ─ ─ ─ ✗
 //	    └───────────────────────── live ──────────────────┘└─ invalid ─┘
 type chain struct {
-	id     message.ChainID
-	anchor api.Block
+	id message.ChainID
 	// branch holds the canonical blocks, from the finalized head to the top: the
 	// settled ones, then what the chain has published on them.
 	branch *immutable.List[*block]
-	// gone holds, by number, the blocks that have left the branch.
-	gone      *immutable.SortedMap[uint64, []*block]
-	goneCount int
+	// gone holds the blocks that have left the branch.
+	gone *immutable.SortedMap[api.Block, *block]
+	// voided holds the hashes that an operator has made invalid, whether or not their blocks have been seen.
+	voided []common.Hash
+	anchor api.Block
 	// batches holds what has been posted above the finalized head, in settlement's order.
 	batches *immutable.List[*postedBatch]
 	// unread holds the settlement blocks whose batches of this chain are still to be recorded. They follow all in batches.
-	unread *immutable.List[unreadBlock]
+	unread *immutable.List[api.Block]
 	// rewinds holds the latest announcements whose blocks have not returned, oldest first.
 	rewinds []Rewind
 	marks
@@ -42,39 +42,30 @@ type marks struct {
 	Heads [api.Finalized + 1]uint64
 	// Matched is the highest live block up to which every digest is complete.
 	Matched uint64
-	// Posted is the settled head, which is live. It results from the first Taken batches: all of them, unless Paused.
+	// Posted is the settled head, which is live. It results from the first Taken
+	// batches: all of them, unless the next is stopped at Conflict.
 	Posted, Taken uint64
-	// Published is the head that the chain last showed.
-	Published api.Block
-	// Revision rises when Published changes, or settlement changes the branch.
+	// Conflict, unless zero, is the posted child of the settled head. It differs from a live block, and waits for a [Fall].
+	Conflict api.Block
+	// Read counts the batches of the first unread block that have been recorded.
+	Read uint64
+	// Revision is explained at [Basis].
 	Revision uint64
 	Owed     *api.Rebuild `rlp:"nil"`
 	// LastNotice is the latest notice that lists this chain.
-	LastNotice uint64 `rlp:"optional"`
+	LastNotice uint64
 	// SequencerShown is the highest block of the branch that the sequencer's own node has shown.
-	SequencerShown uint64 `rlp:"optional"`
-	// Abandoned is set from an Abandon until the chain's next Head.
-	Abandoned *abandonment `rlp:"optional,nil"`
-
-	// Shown is the highest block of the branch that the chain's nodes hold. Any above it came from batches.
-	Shown uint64 `rlp:"optional"`
-	// Sound is the highest cross-unsafe block that depends on nothing which a batch might displace.
-	Sound uint64 `rlp:"optional"`
-	// Corroborated is the highest block that is cross-safe, or that the chain's
-	// nodes have shown since the last late batch. See replay.go.
-	Corroborated uint64 `rlp:"optional"`
-	// Paused is set if the last batch taken stops at a block that cannot be taken yet, nor skipped.
-	Paused bool `rlp:"optional"`
-	// Rival is that block, if what it needs is a [Trial]. Otherwise it is zero.
-	Rival api.Block `rlp:"optional"`
-	// Read counts the batches of the first unread block that have been recorded.
-	Read uint64 `rlp:"optional"`
+	SequencerShown uint64
+	Abandoned      *abandonment `rlp:"nil"`
+	// These are explained in restored.go.
+	Stale, Behind bool
 }
 
 // block is immutable once it is part of a State.
 type block struct {
 	api.Block
-	// Time is zero for a block known only from a batch, until it is digested.
+	// Time is zero for a block known only from a batch, whose header has not been read. Such
+	// blocks are the highest of their branch, and nothing links to them.
 	Time     uint64
 	Digested bool
 	Messages uint64
@@ -93,6 +84,11 @@ type block struct {
 	// Declared is set while Reach has links that rest on the word of the block's sequencer. Proven is Reach without those.
 	Declared bool     `rlp:"optional"`
 	Proven   []uint64 `rlp:"optional"`
+	// Shown is set once the chain's nodes have shown the block.
+	Shown bool `rlp:"optional"`
+	// A gone block keeps its parent and its links, to be judged by if it returns.
+	Parent common.Hash `rlp:"optional"`
+	Links  []Link      `rlp:"optional"`
 }
 
 // fate says why a block is no longer live.
@@ -106,21 +102,28 @@ type fate struct {
 	Detail string
 	// Notice is the notice that reported this fate, or zero if none did.
 	Notice uint64 `rlp:"optional"`
+	// Refuted is the log whose message was wrong, if one was.
+	Refuted *uint32 `rlp:"optional"`
+}
+
+type blockOrder struct{}
+
+func (blockOrder) Compare(a, b api.Block) int {
+	if a.Number != b.Number {
+		return cmp.Compare(a.Number, b.Number)
+	}
+	return a.Hash.Cmp(b.Hash)
 }
 
 func newChain(spec ChainSpec) chain {
 	n := spec.Anchor.Number
 	return chain{
-		id:      spec.ID,
-		anchor:  spec.Anchor,
-		branch:  immutable.NewList(&block{Block: spec.Anchor, Time: spec.AnchorTime, Digested: true}),
-		gone:    immutable.NewSortedMap[uint64, []*block](nil),
+		id: spec.ID, anchor: spec.Anchor, voided: spec.Voided,
+		branch:  immutable.NewList(&block{Block: spec.Anchor, Time: spec.AnchorTime, Digested: true, Shown: true}),
+		gone:    immutable.NewSortedMap[api.Block, *block](blockOrder{}),
 		batches: immutable.NewList[*postedBatch](),
-		unread:  immutable.NewList[unreadBlock](),
-		marks: marks{
-			Heads: [...]uint64{0, n, n, n, n}, Matched: n, Posted: n, Published: spec.Anchor,
-			Shown: n, Sound: n, Corroborated: n,
-		},
+		unread:  immutable.NewList[api.Block](),
+		marks:   marks{Heads: [...]uint64{0, n, n, n, n}, Matched: n, Posted: n},
 	}
 }
 
@@ -151,14 +154,17 @@ func (c *chain) name(number uint64) api.ChainBlock {
 	return api.ChainBlock{ChainID: c.id, Block: c.at(number).Block}
 }
 
-func (c *chain) findGone(b api.Block) *block {
-	siblings, _ := c.gone.Get(b.Number)
-	for _, sibling := range siblings {
-		if sibling.Hash == b.Hash {
-			return sibling
-		}
+// known returns the highest block of the branch whose header has been read.
+func (c *chain) known() uint64 {
+	if c.at(c.top()).Time != 0 {
+		return c.top()
 	}
-	return nil
+	return c.final() + uint64(sort.Search(c.branch.Len()-1, func(k int) bool { return c.branch.Get(k+1).Time == 0 }))
+}
+
+func (c *chain) findGone(b api.Block) *block {
+	gone, _ := c.gone.Get(b)
+	return gone
 }
 
 // fateOf returns nil for a block that is live or unknown.
@@ -184,63 +190,48 @@ func (c *chain) isInvalid(b api.Block) bool {
 // hasFallenBy reports whether a block above the finalized head, and no higher than a number, is gone or invalid.
 func (c *chain) hasFallenBy(number uint64) bool {
 	it := c.gone.Iterator()
-	it.Seek(c.final() + 1)
+	it.Seek(api.Block{Number: c.final() + 1})
 	lowest, _, anyGone := it.Next()
-	return anyGone && lowest <= number || c.live() < min(number, c.top())
+	return anyGone && lowest.Number <= number || c.live() < min(number, c.top())
 }
 
 // remember keeps a block that is not on the branch.
-func (c *chain) remember(b *block) {
-	c.forget(b.Block)
-	siblings, _ := c.gone.Get(b.Number)
-	c.setGone(b.Number, append(slices.Clip(siblings[max(0, len(siblings)+1-siblingsKept):]), b))
+func (c *chain) remember(b *block) { c.gone = c.gone.Set(b.Block, b) }
+
+// recall returns a block as it would join the branch. One that was rolled back returns
+// undigested. It is invalid if it ever was, if it has been voided, or if a block that it consumed from has fallen.
+func (s *State) recall(c *chain, b api.Block) *block {
+	joining, gone := &block{Block: b}, c.findGone(b)
+	if gone == nil {
+		gone = new(block)
+	}
+	joining.Time, joining.Shown = gone.Time, gone.Shown
+	fallen := slices.IndexFunc(gone.Links, func(l Link) bool { return s.chains[l.Chain].fateOf(l.Block) != nil })
+	switch {
+	case gone.Fate != nil && gone.Fate.Invalid:
+		joining.Fate = gone.Fate
+	case slices.Contains(c.voided, b.Hash):
+		joining.Fate = new(c.fateOfVoided(b, "an operator voided it before it was seen"))
+	case fallen >= 0:
+		joining.Fate = new(s.chains[gone.Links[fallen].Chain].fateOfConsumer(gone.Links[fallen].Block))
+	}
+	return joining
 }
 
-// rememberInvalid makes a block that is not on the branch invalid. It takes no notice, as nothing rests on the block.
+// rememberInvalid makes a block that is not on the branch invalid. Nothing rests on it, so nothing falls.
 func (c *chain) rememberInvalid(b api.Block, f fate) {
 	invalid := block{Block: b}
-	f.Invalid, f.Notice = true, 0
 	if gone := c.findGone(b); gone != nil {
-		invalid, f.Notice = *gone, gone.Fate.Notice
+		invalid, f.Notice = *gone, cmp.Or(f.Notice, gone.Fate.Notice)
 	}
-	invalid.Fate = &f
+	invalid.Fate, invalid.Links = &f, nil
 	c.remember(&invalid)
 }
 
-func (c *chain) forget(b api.Block) {
-	if c.findGone(b) == nil {
-		return
-	}
-	siblings, _ := c.gone.Get(b.Number)
-	c.setGone(b.Number, slices.DeleteFunc(slices.Clone(siblings), func(s *block) bool { return s.Hash == b.Hash }))
-}
-
-func (c *chain) setGone(number uint64, siblings []*block) {
-	old, _ := c.gone.Get(number)
-	if c.goneCount += len(siblings) - len(old); len(siblings) == 0 {
-		c.gone = c.gone.Delete(number)
-	} else {
-		c.gone = c.gone.Set(number, siblings)
-	}
-}
-
-// extend adds a block to the top of the branch. One that was rolled back returns
-// undigested, for its sources may have changed since. One that was invalid stays so.
-func (c *chain) extend(hash common.Hash, time uint64) {
-	parent := c.at(c.top())
-	b := &block{Block: api.Block{Number: parent.Number + 1, Hash: hash}, Time: time}
-	if gone := c.findGone(b.Block); gone != nil {
-		b.Time = max(b.Time, gone.Time)
-		if gone.Fate.Invalid {
-			b.Fate = gone.Fate
-		}
-		c.forget(b.Block)
-	}
-	if c.live() == parent.Number && b.Fate == nil {
+// extend adds a block to the top of the branch.
+func (c *chain) extend(b *block) {
+	if c.live() == c.top() && b.Fate == nil {
 		c.Heads[api.LocalUnsafe] = b.Number
 	}
-	if b.Block == c.Published {
-		c.Shown = b.Number
-	}
-	c.branch = c.branch.Append(b)
+	c.branch, c.gone = c.branch.Append(b), c.gone.Delete(b.Block)
 }

@@ -9,6 +9,7 @@ import (
 	"hash/fnv"
 
 	"github.com/benbjohnson/immutable"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -22,31 +23,35 @@ import (
 //	│ version (1) │ CRC-32 of the RLP (4) │ savedState, in RLP ... │
 //	└─────────────┴───────────────────────┴────────────────────────┘
 //
-// Version 1 is still read. It lacks the fields that are tagged optional.
+// Earlier versions are still read; see upgrade.go.
 const (
-	checkpointVersion     = 2
+	checkpointVersion     = 3
 	checkpointHeaderBytes = 5
 )
 
-type savedState struct {
+// savedState is a checkpoint whose chains have the form C.
+type savedState[C any] struct {
 	Network            *Network
-	Chains             []savedChain
+	Chains             []C
 	Settlement         []api.Block
 	SettlementRevision uint64
 	Halts              []byte // JSON, as RLP has no times
 	Notices            []savedNotice
 	Keys               []key         `rlp:"optional"`
-	SettlementBehind   bool          `rlp:"optional"`
+	SettlementStale    bool          `rlp:"optional"`
 	Archive            []savedDigest `rlp:"optional"`
+	SettlementDropped  []api.Block   `rlp:"optional"`
+	NoticeBase         uint64        `rlp:"optional"`
+	Unconfirmed        bool          `rlp:"optional"`
 }
 
 type savedChain struct {
-	Marks   marks
-	Branch  []*block
-	Gone    [][]*block
-	Batches []*postedBatch
-	Rewinds []Rewind      `rlp:"optional"`
-	Unread  []unreadBlock `rlp:"optional"`
+	Marks        marks
+	Branch, Gone []*block
+	Batches      []*postedBatch
+	Rewinds      []Rewind
+	Unread       []api.Block
+	Voided       []common.Hash
 }
 
 type savedNotice struct {
@@ -76,14 +81,15 @@ func (s *State) Checkpoint() []byte {
 	if err != nil {
 		panic(err) // Act.wire keeps every time within what JSON can write.
 	}
-	saved := savedState{
+	saved := savedState[savedChain]{
 		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...), Archive: s.archive.save(),
-		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementBehind: s.settlement.behind,
+		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementStale: s.settlement.stale,
+		SettlementDropped: append([]api.Block{}, s.settlement.dropped...), NoticeBase: s.notices.base, Unconfirmed: s.unconfirmed,
 	}
 	for i := range s.chains {
 		saved.Chains = append(saved.Chains, s.chains[i].save())
 	}
-	for _, notice := range s.notices {
+	for _, notice := range s.notices.kept {
 		falls := mapped(notice.Chains, func(f api.Fall) savedFall { return savedFall(f) })
 		saved.Notices = append(saved.Notices, savedNotice{notice.Number, notice.Cause, notice.Fault, falls, uint64(max(0, notice.Time.UnixMilli())), notice.Ring})
 	}
@@ -92,80 +98,65 @@ func (s *State) Checkpoint() []byte {
 }
 
 func (c *chain) save() savedChain {
-	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread)}
+	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread), Voided: c.voided}
 	for it := c.gone.Iterator(); !it.Done(); {
-		_, siblings, _ := it.Next()
-		saved.Gone = append(saved.Gone, siblings)
+		_, b, _ := it.Next()
+		saved.Gone = append(saved.Gone, b)
 	}
 	return saved
 }
 
 // Restore returns the state that a checkpoint holds. An empty one holds the zero State.
 func Restore(checkpoint []byte) (*State, error) {
-	s := &State{}
-	if len(checkpoint) == 0 {
-		return s, nil
+	switch {
+	case len(checkpoint) == 0:
+		return new(State), nil
+	case checkpoint[0] == 0 || checkpoint[0] > checkpointVersion:
+		return nil, fmt.Errorf("a checkpoint has version %d, and this build reads up to version %d", checkpoint[0], checkpointVersion)
+	case len(checkpoint) < checkpointHeaderBytes || binary.BigEndian.Uint32(checkpoint[1:]) != crc32.ChecksumIEEE(checkpoint[checkpointHeaderBytes:]):
+		return nil, errors.New("a checkpoint is damaged")
+	case checkpoint[0] < checkpointVersion:
+		return restoreOld(checkpoint[0], checkpoint[checkpointHeaderBytes:])
 	}
-	saved, err := decodeCheckpoint(checkpoint)
-	if err != nil {
+	return restore(checkpoint[checkpointHeaderBytes:], savedChain.restore)
+}
+
+func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State, error) {
+	var saved savedState[C]
+	var halts []api.Halt
+	if err := rlp.DecodeBytes(body, &saved); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
 	}
-	var halts []api.Halt
 	if err := json.Unmarshal(saved.Halts, &halts); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint's halts: %w", err)
 	}
+	s := &State{
+		keys: newKeyRing(saved.Keys), archive: restoreArchive(saved.Archive), unconfirmed: saved.Unconfirmed,
+		notices: noticeLog{latest: saved.NoticeBase, base: saved.NoticeBase},
+		settlement: settlement{
+			blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, dropped: saved.SettlementDropped, stale: saved.SettlementStale,
+		},
+	}
 	s.setNetwork(saved.Network)
 	s.setHalts(halts)
-	s.keys, s.archive = newKeyRing(saved.Keys), restoreArchive(saved.Archive)
-	s.settlement = settlement{blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, behind: saved.SettlementBehind}
 	for i, c := range saved.Chains {
-		s.chains = append(s.chains, c.restore(saved.Network.Chains[i]))
+		s.chains = append(s.chains, restoreChain(c, saved.Network.Chains[i]))
 	}
 	for _, notice := range saved.Notices {
 		falls := mapped(notice.Falls, func(f savedFall) api.Fall { return api.Fall(f) })
-		s.notices = append(s.notices, api.Notice{
+		s.notices.kept, s.notices.latest = append(s.notices.kept, api.Notice{
 			Number: notice.Number, Time: timeOf(notice.UnixMilli), Cause: notice.Cause, Fault: notice.Fault, Ring: notice.Ring, Chains: falls,
-		})
-	}
-	if checkpoint[0] == 1 {
-		s.upgrade()
+		}), uint64(notice.Number)
 	}
 	return s, nil
-}
-
-// upgrade fills in what a checkpoint of version 1 lacks.
-func (s *State) upgrade() {
-	for i := range s.chains {
-		c := &s.chains[i]
-		c.LastNotice = s.notices.latest() // Any notice may have listed it.
-		c.Shown, c.Sound, c.Corroborated = c.top(), c.Heads[api.CrossUnsafe], c.live()
-		for n := c.final(); n <= c.top(); n++ {
-			for b, k := c.at(n), 0; k < len(b.Edges); k++ {
-				if source := int(b.Edges[k].Source); source < len(b.Reach) {
-					b.Edges[k].SourceBlock = b.Reach[source]
-				}
-			}
-		}
-	}
-}
-
-func decodeCheckpoint(data []byte) (*savedState, error) {
-	if data[0] == 0 || data[0] > checkpointVersion {
-		return nil, fmt.Errorf("it has version %d, and this build reads up to version %d", data[0], checkpointVersion)
-	}
-	if len(data) < checkpointHeaderBytes || binary.BigEndian.Uint32(data[1:]) != crc32.ChecksumIEEE(data[checkpointHeaderBytes:]) {
-		return nil, errors.New("it is damaged")
-	}
-	saved := new(savedState)
-	return saved, rlp.DecodeBytes(data[checkpointHeaderBytes:], saved)
 }
 
 func (saved savedChain) restore(spec ChainSpec) chain {
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
-	c.rewinds, c.unread = saved.Rewinds, immutable.NewList(saved.Unread...)
-	for _, siblings := range saved.Gone {
-		c.setGone(siblings[0].Number, siblings)
+	c.rewinds, c.unread, c.voided = saved.Rewinds, immutable.NewList(saved.Unread...), saved.Voided
+	for _, b := range saved.Gone {
+		c.remember(b)
 	}
 	return c
 }
@@ -187,7 +178,7 @@ func (s *State) Fingerprint() uint64 {
 		sum.Write(scratch)
 	}
 	short := func(b api.Block) uint64 { return b.Number ^ binary.BigEndian.Uint64(b.Hash[:]) }
-	add(s.notices.latest(), uint64(len(s.halts)), s.settlement.revision, short(s.settlement.head()), short(s.settlement.finalized()))
+	add(s.notices.latest, uint64(len(s.halts)), s.settlement.revision, short(s.settlement.head()), short(s.settlement.finalized()))
 	add(uint64(len(s.keys.all)), uint64(s.archive.digests().Len()))
 	for _, halt := range s.inForce {
 		add(uint64(halt.Number))
@@ -195,7 +186,7 @@ func (s *State) Fingerprint() uint64 {
 	for i := range s.chains {
 		c := &s.chains[i]
 		add(c.Heads[:]...)
-		add(c.Matched, c.Posted, c.Revision, c.undisputed(), short(c.Rival), short(c.at(c.top()).Block))
+		add(c.Matched, c.Posted, c.Revision, c.undoubted(), uint64(len(c.voided)), short(c.at(c.top()).Block))
 		if c.Owed != nil {
 			add(short(c.Owed.FirstReplaced), short(c.Owed.RebuildOn))
 		}

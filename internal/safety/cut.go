@@ -123,11 +123,7 @@ func (t *step) promote() {
 		c.Heads[api.CrossUnsafe] = height
 	}
 	for i, height := range t.level(api.CrossSafe) {
-		c := &t.chains[i]
-		c.Heads[api.CrossSafe], c.Corroborated = height, max(c.Corroborated, height)
-	}
-	for i, height := range t.soundCut() {
-		t.chains[i].Sound = height
+		t.chains[i].Heads[api.CrossSafe] = height
 	}
 }
 
@@ -135,32 +131,27 @@ func (t *step) promote() {
 type Observation struct {
 	// Through is the highest block of the branch that the chain's nodes, or settlement's, have shown it.
 	Through uint64
-	// Heard is whether the chain's own nodes were heard, and agree with the branch.
-	Heard bool
+	// Young is the lowest block that was published so lately that it may be valid while it waits for a source.
+	Young uint64
 }
 
-// Vouch returns the blocks whose whole support has been observed: every block that
-// they depend on or wait for. An undigested block could depend on anything, so
-// it is left out. So is a disputed one, and one that may be waiting for a block which has
-// fallen: its refutation takes a while, and it must not be valid meanwhile.
+// Vouch returns the blocks whose whole support has been observed. An undigested block could depend on
+// anything, so it is left out. So is one that may be waiting for a block which has fallen, seen or unseen.
 func (s *State) Vouch(observed []Observation) Cut {
 	floor, cut := s.VouchCrossUnsafe(observed), s.observedCeiling(observed)
+	// If the block that it waits for has come, that may well lack the log, and have replaced one that Belay never saw.
 	inDoubt := func(w Wait) bool {
-		source := &s.chains[w.Chain]
-		// If the block that it waits for has come, that may well lack the log, and have replaced one that Belay never saw.
-		return !observed[w.Chain].Heard || w.Number <= source.live() || cut[w.Chain] < source.live() || source.hasFallenBy(w.Number)
+		return w.Number <= s.chains[w.Chain].live() || s.chains[w.Chain].hasFallenBy(w.Number)
 	}
-	for before := (Cut{}); !slices.Equal(cut, before); s.lower(cut, floor) {
-		before = slices.Clone(cut)
-		for i := range s.chains {
-			c := &s.chains[i]
-			for n := c.Matched + 1; n <= cut[i]; n++ {
-				if b := c.at(n); !b.Digested || slices.ContainsFunc(b.Waits, inDoubt) {
-					cut[i] = n - 1
-				}
+	for i := range s.chains {
+		c := &s.chains[i]
+		for n := c.Matched + 1; n <= cut[i]; n++ {
+			if b := c.at(n); !b.complete() && (!b.Digested || n < observed[i].Young || slices.ContainsFunc(b.Waits, inDoubt)) {
+				cut[i] = n - 1
 			}
 		}
 	}
+	s.lower(cut, floor)
 	return cut
 }
 
@@ -187,7 +178,7 @@ func (s *State) observedCeiling(observed []Observation) Cut {
 	cut := make(Cut, len(s.chains))
 	for i, w := range observed {
 		c := &s.chains[i]
-		cut[i] = max(c.final(), min(w.Through, c.live(), c.undisputed()))
+		cut[i] = max(c.final(), min(w.Through, c.undoubted()))
 	}
 	return cut
 }

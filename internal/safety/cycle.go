@@ -84,7 +84,7 @@ func (r *ordering) through(i int, to position) (circle []int) {
 func (r *ordering) cursorOf(i int, block uint64) *cursor {
 	if r.cursors[i] == nil {
 		c := &r.chains[i]
-		for block > c.Heads[api.CrossUnsafe] && (c.at(block).Time == r.time || c.at(block).Time == 0) {
+		for block > c.Heads[api.CrossUnsafe] && c.at(block).Time == r.time {
 			block--
 		}
 		r.cursors[i] = &cursor{block: max(block, c.Heads[api.CrossUnsafe])}

@@ -32,7 +32,7 @@ func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 		source := &s.chains[link.Chain]
 		if !source.isLive(link.Block) {
 			early = early || source.mayYetGet(link.Block)
-		} else if n := link.Block.Number; n > source.final() && !source.disputes(n) && source.at(n).Time <= b.Time && link.Chain != d.Chain {
+		} else if n := link.Block.Number; n > source.final() && n <= source.known() && source.at(n).Time <= b.Time && link.Chain != d.Chain {
 			links = append(links, link)
 		}
 	}
@@ -43,6 +43,13 @@ func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 		Chain: d.Chain, Block: d.Block, Parent: c.at(b.Number - 1).Hash, Time: b.Time, Messages: d.Messages,
 		Links: links, More: true, Declared: true,
 	}, early
+}
+
+func (b *block) provenReach() []uint64 {
+	if b.Declared {
+		return b.Proven
+	}
+	return b.Reach
 }
 
 func (b *block) dropDeclaredLinks() { b.Reach, b.Proven, b.Declared = b.Proven, nil, false }

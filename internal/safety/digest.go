@@ -37,11 +37,6 @@ func (f *Findings) apply(t *step) error {
 		take(f.Digests[k].apply(t))
 	}
 	for k := range f.Refutations {
-		if t.cause != "" {
-			// Blocks have fallen, which can change what is disputed.
-			t.settle()
-			t.promote()
-		}
 		take(f.Refutations[k].apply(t))
 	}
 	if taken {
@@ -128,17 +123,20 @@ func (t *step) undecided(index uint32, b api.Block) (*chain, error) {
 }
 
 func (d *Digest) validate(t *step, c *chain) error {
+	if d.Block.Number > c.known()+1 || c.Stale {
+		return fmt.Errorf("%w: the blocks below %v have yet to be read", ErrStale, d.Block)
+	}
 	if !c.fits(d.Block.Number, d.Time) || d.Parent != c.at(d.Block.Number-1).Hash {
 		return fmt.Errorf("%w: block %v has another parent or timestamp", ErrInvalidRecord, d.Block)
 	}
-	// sameTime has the links that edges may follow. A time of zero is a source known only from a batch.
+	// sameTime has the links that edges may follow.
 	sameTime := make(map[uint32]uint64, len(d.Links))
 	for _, link := range d.Links {
 		time, err := d.timeOf(t, link)
 		if err != nil {
 			return err
 		}
-		if time == 0 || time == d.Time {
+		if time == d.Time {
 			sameTime[link.Chain] = max(sameTime[link.Chain], link.Block.Number)
 		}
 	}
@@ -155,13 +153,9 @@ func (d *Digest) validate(t *step, c *chain) error {
 	return nil
 }
 
-// fits reports whether a block may have a timestamp. If its own is not known, its neighbours' bound it.
+// fits reports whether a block may have a timestamp.
 func (c *chain) fits(number, time uint64) bool {
-	if known := c.at(number).Time; known != 0 {
-		return time == known && time >= c.at(number-1).Time
-	}
-	belowChild := number == c.top() || c.at(number+1).Time == 0 || time <= c.at(number+1).Time
-	return belowChild && time >= c.at(number-1).Time
+	return time == cmp.Or(c.at(number).Time, time) && time >= max(1, c.at(number-1).Time)
 }
 
 // timeOf checks a link, and returns the timestamp of the block linked.
@@ -179,6 +173,8 @@ func (d *Digest) timeOf(t *step, link Link) (uint64, error) {
 		return 0, fmt.Errorf("%w: link %v can no longer be told from the final block", ErrStale, link.Block)
 	case b == nil:
 		return 0, fmt.Errorf("%w: link %v is unknown", ErrInvalidRecord, link.Block)
+	case b.Time == 0 && link.Block.Number > source.final() || source.Stale:
+		return 0, fmt.Errorf("%w: link %v has yet to be read", ErrStale, link.Block)
 	case b.Time > d.Time:
 		return 0, fmt.Errorf("%w: link %v is in the future", ErrInvalidRecord, link.Block)
 	}

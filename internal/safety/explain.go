@@ -12,18 +12,14 @@ const maxPathBlocks = 4096
 
 // Find returns the block with that hash, on the branch or gone. It scans, so it is not for checks.
 func (v Chain) Find(hash common.Hash) (api.Block, bool) {
-	it := v.c.branch.Iterator()
-	for it.Last(); !it.Done(); {
-		if _, b := it.Prev(); b.Hash == hash {
+	for it := v.c.branch.Iterator(); !it.Done(); {
+		if _, b := it.Next(); b.Hash == hash {
 			return b.Block, true
 		}
 	}
 	for it := v.c.gone.Iterator(); !it.Done(); {
-		_, siblings, _ := it.Next()
-		for _, b := range siblings {
-			if b.Hash == hash {
-				return b.Block, true
-			}
+		if b, _, _ := it.Next(); b.Hash == hash {
+			return b, true
 		}
 	}
 	return api.Block{}, false

@@ -44,12 +44,12 @@ func (t *step) beginHalt(h *Halt) {
 }
 
 // haltForBrokenFinality halts, and halts again after a resume if settlement still disagrees.
-func (t *step) haltForBrokenFinality(r *Settlement) error {
+func (t *step) haltForBrokenFinality() error {
 	key := "finality-" + t.settlement.finalized().Hash.Hex()
 	if _, halted := t.HaltInForce(key, message.ChainID{}); halted {
 		return ErrNoNews
 	}
-	t.beginHalt(&Halt{Key: key, Act: Act{By: "belay", Reason: BrokenFinality, UnixMilli: r.UnixMilli}})
+	t.beginHalt(&Halt{Key: key, Act: Act{By: "belay", Reason: BrokenFinality, UnixMilli: t.unixMilli}})
 	t.settlement.revision++
 	return nil
 }
@@ -62,6 +62,8 @@ func (r *Resume) apply(t *step) error {
 		return fmt.Errorf("%w: a resume has at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	case t.halts[r.Halt-1].Resumed != nil:
 		return ErrNoNews
+	case t.unconfirmed:
+		return errUnconfirmed
 	}
 	halts := slices.Clone(t.halts)
 	halts[r.Halt-1].Resumed = new(r.wire())

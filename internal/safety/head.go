@@ -31,50 +31,43 @@ func (r *Heads) applyEach(t *step) []error {
 
 // apply changes nothing if it refuses the head, which [Heads] relies on.
 func (h *Head) apply(t *step) error {
-	c, err := t.chain(h.Chain)
+	c, err := h.validate(t)
 	if err != nil {
 		return err
 	}
-	if h.Revision != c.Revision {
-		return ErrStale
+	before, fitting := *c, h.fitting(c)
+	switch differs, shared := h.leaves(c); {
+	case h.astray(c) && c.sentBackFrom(h.block(differs)):
+		c.keepOut(fitting, differs, c.fateOfAstray(c.Owed.FirstReplaced, uint64(c.Owed.Notice)))
+		c.Stale = false
+	case h.astray(c), differs < len(h.Headers) && shared < c.live():
+		return fmt.Errorf("%w: the head leaves a live block", ErrStale)
+	default:
+		t.follow(int(h.Chain), fitting)
 	}
-	if err := h.validate(c); err != nil {
-		return err
-	}
-	if c.retired() {
-		return fmt.Errorf("%w: chain %s is retired", ErrStale, c.id)
-	}
-	before := *c
 	c.Abandoned = nil
-	fitting := h.fitting(c)
-	t.follow(int(h.Chain), fitting)
 	t.settleChain(int(h.Chain))
 	if c.Owed != nil && before.Owed != nil && *c.Owed == *before.Owed {
 		c.Owed = before.Owed // Marks are compared by pointer.
 	}
-	sameBlocks := c.at(c.top()) == before.at(before.top()) && c.gone == before.gone
-	if sameBlocks && c.marks == before.marks && len(c.rewinds) == len(before.rewinds) {
-		if fitting != h {
-			return fmt.Errorf("%w: chain %s has %d blocks that are unposted or rolled back, and may have no more", ErrInvalidRecord, c.id, maxUnpostedBlocks)
-		}
-		return ErrNoNews
+	switch {
+	case c.branch != before.branch || c.gone != before.gone || c.marks != before.marks || len(c.rewinds) != len(before.rewinds):
+		return nil
+	case fitting != h:
+		return fmt.Errorf("%w: chain %s has %d blocks that are unposted or rolled back, and may have no more", ErrInvalidRecord, c.id, maxUnpostedBlocks)
 	}
-	c.Revision++
-	return nil
+	return ErrNoNews
 }
 
 // maxUnpostedBlocks bounds what a chain can make the core remember without paying settlement for
 // it: its unposted blocks, and those that it has rolled back. It is 18 hours of four blocks a second.
 const maxUnpostedBlocks = 1 << 18
 
-// fitting returns the head, less any new blocks for which the chain has no room. It still rolls back
-// what they replace. Posted blocks need no room, so the chain goes on, and finality makes room again.
+// fitting returns the head, less any new blocks for which the chain has no room.
+// Posted blocks need no room, so the chain goes on, and finality makes room again.
 func (h *Head) fitting(c *chain) *Head {
-	differs, shared := h.leaves(c)
-	room := max(0, maxUnpostedBlocks-int(c.top()-c.Posted)-c.goneCount)
-	if shared < c.Posted {
-		room = max(room, 1) // A chain that has left its settled blocks must be told so.
-	}
+	differs, _ := h.leaves(c)
+	room := max(0, maxUnpostedBlocks-int(c.top()-c.Posted)-c.gone.Len())
 	count := max(differs, 0) + room
 	if count >= len(h.Headers) {
 		return h
@@ -84,25 +77,31 @@ func (h *Head) fitting(c *chain) *Head {
 	return &part
 }
 
-func (h *Head) validate(c *chain) error {
+// validate returns the head's chain.
+func (h *Head) validate(t *step) (*chain, error) {
+	c, err := t.chain(h.Chain)
 	var time uint64
 	switch {
+	case err != nil:
+		return nil, err
+	case h.Revision != c.Revision || h.Base.Number < c.final():
+		return nil, ErrStale
+	case c.Abandoned != nil && c.Abandoned.Forced:
+		return nil, fmt.Errorf("%w: chain %s is abandoned by decree", ErrStale, c.id)
 	case h.Base.Number+uint64(len(h.Headers)) < h.Base.Number:
-		return fmt.Errorf("%w: block numbers overflow", ErrInvalidRecord)
-	case c.has(h.Base):
+		return nil, fmt.Errorf("%w: block numbers overflow", ErrInvalidRecord)
+	case c.has(h.Base) && h.Base.Number <= c.known():
 		time = c.at(h.Base.Number).Time
 	case h.Base.Number > c.final():
-		return fmt.Errorf("%w: base %v is not on the branch", ErrInvalidRecord, h.Base)
-	case h.Base.Number < c.final() && len(h.Headers) > 0:
-		return fmt.Errorf("%w: base %v is already final", ErrStale, h.Base)
+		return nil, fmt.Errorf("%w: base %v is not on the branch", ErrInvalidRecord, h.Base)
 	}
 	for _, header := range h.Headers {
-		if header.Time < time {
-			return fmt.Errorf("%w: timestamps must not fall", ErrInvalidRecord)
+		if header.Time < max(1, time) {
+			return nil, fmt.Errorf("%w: timestamps must not fall, nor be zero", ErrInvalidRecord)
 		}
 		time = header.Time
 	}
-	return nil
+	return c, nil
 }
 
 func (h *Head) block(k int) api.Block {
@@ -130,59 +129,54 @@ func (h *Head) leaves(c *chain) (differs int, shared uint64) {
 	return differs, max(c.final(), h.block(max(differs-1, -1)).Number)
 }
 
-// show notes how much of the branch a chain's nodes hold. That may let a paused batch go on.
-func (t *step) show(i int, height uint64) {
-	c := &t.chains[i]
-	c.Shown, c.Corroborated = height, max(c.Corroborated, min(height, c.live()))
-	c.reconsider()
-	t.takeBatches(i)
+// astray reports whether the head has a rival of a settled block.
+func (h *Head) astray(c *chain) bool {
+	differs, shared := h.leaves(c)
+	return differs < 0 || differs < len(h.Headers) && shared < c.Posted
 }
 
-// follow makes the branch the settled blocks, then what the chain has published on them.
+// follow adds a head's new blocks to the branch, in place of any invalid ones.
 func (t *step) follow(i int, h *Head) {
 	c := &t.chains[i]
-	c.Published, t.justHeard = h.block(len(h.Headers)-1), c
-	_, shared := h.leaves(c)
-	if t.show(i, shared); c.Shown < shared {
-		return // A batch has displaced the invalid blocks that this report builds on. The next one will start lower.
-	}
-
 	differs, shared := h.leaves(c)
-	onSettled, cause := differs >= 0 && shared >= c.Posted, api.CauseRollback
-	if h.index(c.Rival) >= 0 {
-		cause = api.CauseSettlementConflict // The chain has gone over to what it posted.
-	}
-	c.Shown = shared
-	t.rollBack(i, max(shared, c.Posted)+1, cause)
-	joining := differs
-	if onSettled {
-		joining = c.returning(h, differs)
-		for _, header := range h.Headers[differs:joining] {
-			c.extend(header.Hash, header.Time)
+	c.markShown(h, shared)
+	if differs < len(h.Headers) || shared == c.top() {
+		t.rollBack(i, shared+1, api.CauseRollback)
+		joining := c.returning(h, differs)
+		for k := differs; k < joining; k++ {
+			b := t.recall(c, h.block(k))
+			b.Time, b.Shown = h.Headers[k].Time, true
+			c.extend(b)
 		}
-		t.show(i, c.top())
-	}
-	c.SequencerShown = max(c.SequencerShown, min(h.SequencerShown, c.Shown))
-	c.forgetReturnedRewinds()
-
-	switch {
-	case onSettled:
+		c.forgetReturnedRewinds()
 		t.demandSoundTop(c, shared+1)
-		c.keepOut(h, joining)
-		c.remind(h, joining)
-	case differs < len(h.Headers) && h.Base.Number >= c.final():
-		t.demandSettledBranch(c, h, differs)
-	default:
-		c.Owed = nil // The chain is behind its settled head, but not astray.
+		if joining < len(h.Headers) {
+			c.keepOut(h, joining, &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: h.block(joining)}})
+			c.remind(h, joining)
+		}
+		shared, c.Stale = c.top(), false
+	}
+	c.SequencerShown = max(c.SequencerShown, min(h.SequencerShown, shared))
+}
+
+// markShown notes that a head holds the branch up to a height, with any blocks that were known only from a batch.
+func (c *chain) markShown(h *Head, height uint64) {
+	for n := height; n > c.final() && !c.at(n).Shown; n-- {
+		c.update(n, func(b *block) {
+			if b.Shown = true; n > h.Base.Number {
+				b.Time = h.Headers[n-h.Base.Number-1].Time
+			}
+		})
 	}
 }
 
-// keepOut remembers the headers from an index on, which the chain shows but which may not return.
-func (c *chain) keepOut(h *Head, from int) {
-	for k := from; k < len(h.Headers); k++ {
-		if b := h.block(k); !c.has(b) && c.findGone(b) == nil {
-			announced := &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: h.block(from)}}
-			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: announced})
+// keepOut remembers the headers from an index on, which the chain shows but which may not join the branch.
+// One that is remembered already takes the new fate only if that is the first to have a notice.
+func (c *chain) keepOut(h *Head, from int, f *fate) {
+	for k := max(from, 0); k < len(h.Headers); k++ {
+		b := h.block(k)
+		if gone := c.findGone(b); !c.has(b) && (gone == nil || f.Notice > 0 && gone.Fate.Notice == 0 && !gone.Fate.Invalid) {
+			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: f, Shown: true, Parent: h.block(k - 1).Hash})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,23 +20,22 @@ const (
 // that came from a wrong clock, and later notices do not inherit its time.
 const maxClockSkew = time.Minute
 
-// noticeLog holds the newest notices. The latest is always among them.
-type noticeLog []api.Notice
-
-func (l noticeLog) latest() uint64 {
-	if len(l) == 0 {
-		return 0
-	}
-	return uint64(l[len(l)-1].Number)
+// noticeLog holds the newest notices.
+type noticeLog struct {
+	kept   []api.Notice
+	latest uint64
+	// base is the NoticeBase of the last [Restored], or 0.
+	base uint64
 }
 
 func (l noticeLog) with(notice api.Notice) noticeLog {
-	start, falls := len(l), len(notice.Chains)
-	for start > 0 && len(l)-start < noticesKept-1 && falls < fallsKept {
+	start, falls := len(l.kept), len(notice.Chains)
+	for start > 0 && len(l.kept)-start < noticesKept-1 && falls < fallsKept {
 		start--
-		falls += len(l[start].Chains)
+		falls += len(l.kept[start].Chains)
 	}
-	return append(slices.Clip(l[start:]), notice)
+	l.kept, l.latest = append(slices.Clip(l.kept[start:]), notice), uint64(notice.Number)
+	return l
 }
 
 // announce issues one notice for all that has fallen since the last, if anything was blamed.
@@ -57,13 +57,13 @@ func (t *step) announce() {
 	clear(t.replacedFrom)
 }
 
-func (s *State) nextNotice() uint64 { return s.notices.latest() + 1 }
+func (s *State) nextNotice() uint64 { return s.notices.latest + 1 }
 
 // noticeTime returns the record's date, raised if need be so that notices' times keep their order.
 func (t *step) noticeTime() time.Time {
 	now := timeOf(t.unixMilli)
-	if len(t.notices) > 0 {
-		if last := t.notices[len(t.notices)-1].Time; last.After(now) && last.Sub(now) <= maxClockSkew {
+	if kept := t.notices.kept; len(kept) > 0 {
+		if last := kept[len(kept)-1].Time; last.After(now) && last.Sub(now) <= maxClockSkew {
 			return last
 		}
 	}
@@ -107,11 +107,11 @@ func (t *step) falls() []api.Fall {
 				fall.MessagesLost += hexutil.Uint64(c.messagesOf(old.at(n)))
 			}
 		} else if c.owesUntold() {
-			fall.FirstReplaced, fall.LastReplaced = new(c.Owed.FirstReplaced), new(c.Published)
+			fall.FirstReplaced, fall.LastReplaced = new(c.Owed.FirstReplaced), new(cmp.Or(t.astray, c.at(c.top()).Block))
 		}
 		if c.owesUntold() {
 			fall.RebuildOn = new(c.Owed.RebuildOn)
-		} else if c.Abandoned != nil && c.Abandoned.Notice == t.nextNotice() {
+		} else if c.Abandoned != nil && t.cause == api.CauseAbandoned && t.origin.ChainID == c.id {
 			fall.RebuildOn = nil // An abandoned chain may carry on from its old branch.
 		}
 		if fall.FirstReplaced != nil {
@@ -130,32 +130,32 @@ func (c *chain) messagesOf(fallen *block) uint64 {
 	if c.has(fallen.Block) {
 		return c.at(fallen.Number).Messages
 	}
-	return c.findGone(fallen.Block).Messages
+	return cmp.Or(c.findGone(fallen.Block), fallen).Messages
 }
 
 func (c *chain) heads() api.Heads {
 	head := func(level api.Level) *api.Block { return new(c.at(c.Heads[level]).Block) }
 	return api.Heads{
-		LocalUnsafe: head(api.LocalUnsafe), CrossUnsafe: head(api.CrossUnsafe),
+		LocalUnsafe: new(c.at(min(c.live(), c.known())).Block), CrossUnsafe: head(api.CrossUnsafe),
 		CrossSafe: head(api.CrossSafe), Finalized: head(api.Finalized),
 	}
 }
 
 // LatestNotice returns the number of the latest notice, or 0 before the first.
-func (s *State) LatestNotice() uint64 { return s.notices.latest() }
+func (s *State) LatestNotice() uint64 { return s.notices.latest }
 
 // Notices returns the notices after a cursor, which the caller must not change.
 // kept is false if some of them are no longer kept.
 func (s *State) Notices(after uint64) (notices []api.Notice, kept bool) {
-	if after >= s.notices.latest() {
+	if after >= s.notices.latest {
 		return nil, true
 	}
-	count := s.notices.latest() - after
-	if count > uint64(len(s.notices)) {
+	count := s.notices.latest - after
+	if count > uint64(len(s.notices.kept)) {
 		return nil, false
 	}
-	return s.notices[len(s.notices)-int(count):], true
+	return s.notices.kept[len(s.notices.kept)-int(count):], true
 }
 
 // OldestNotice returns the number of the oldest notice kept, or 1 before the first.
-func (s *State) OldestNotice() uint64 { return s.notices.latest() - uint64(len(s.notices)) + 1 }
+func (s *State) OldestNotice() uint64 { return s.notices.latest - uint64(len(s.notices.kept)) + 1 }

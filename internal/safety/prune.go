@@ -26,32 +26,28 @@ func (t *step) prune() {
 // does not extend the finalized head, or begins with an invalid block, can never count.
 func (c *chain) dropSpentBatches() {
 	spent := c.batchOf(c.final() + 1)
-	if c.Paused {
-		spent = min(spent, int(c.Taken)-1)
-	}
 	if spent > 0 {
 		c.batches, c.Taken = c.batches.Slice(spent, c.batches.Len()), c.Taken-uint64(spent)
 	}
 	if c.Taken > 0 && c.batches.Get(0).First <= c.final() {
 		// The first batch left straddles the finalized head.
 		rest := *c.batches.Get(0)
-		rest.Hashes = rest.Hashes[c.final()+1-rest.First:]
-		rest.First, rest.Parent = c.final()+1, c.at(c.final()).Hash
+		rest.Batch = rest.above(c.at(c.final()).Block)
 		c.batches = c.batches.Set(0, &rest)
 	}
 }
 
 func (c *chain) finalize(height uint64) {
-	c.update(height, func(b *block) { b.Reach = nil })
+	c.update(height, func(b *block) { b.Reach, b.Shown = nil, true })
 	c.branch = c.branch.Slice(int(height-c.final()), c.branch.Len())
-	c.Heads[api.Finalized], c.Shown = height, max(c.Shown, height)
+	c.Heads[api.Finalized] = height
 
 	for it := c.gone.Iterator(); !it.Done(); {
-		number, _, _ := it.Next()
-		if number > height || height-number <= goneBlocksKept {
+		b, _, _ := it.Next()
+		if b.Number > height || height-b.Number <= goneBlocksKept {
 			break
 		}
-		c.setGone(number, nil)
+		c.gone = c.gone.Delete(b)
 	}
 }
 

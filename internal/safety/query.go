@@ -1,6 +1,9 @@
 package safety
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
@@ -19,8 +22,11 @@ func (s *State) SettlementHeads() (head, finalized api.Block, revision uint64) {
 	return s.settlement.head(), s.settlement.finalized(), s.settlement.revision
 }
 
-// SettlementBehind reports whether settlement is known to have blocks that are not recorded yet.
-func (s *State) SettlementBehind() bool { return s.settlement.behind }
+// SettlementDropped reports whether a reorganization has removed a block that is above the finalized one.
+func (s *State) SettlementDropped(b api.Block) bool { return slices.Contains(s.settlement.dropped, b) }
+
+// Basis returns the present revisions of the chain with an index, and of settlement.
+func (s *State) Basis(index int) Basis { return Basis{s.chains[index].Revision, s.settlement.revision} }
 
 // SettlementAt returns a block of settlement's branch, from its finalized block to its head.
 func (s *State) SettlementAt(number uint64) api.Block {
@@ -42,6 +48,8 @@ type Block struct {
 	Level api.Level
 	// Digested is whether it has a digest, and Complete whether that waits for nothing.
 	Digested, Complete bool
+	// Shown is whether the chain's nodes have ever shown it.
+	Shown bool
 	// Messages counts those that it consumes, once it is digested.
 	Messages uint64
 	// Logs counts its logs, once it is digested.
@@ -68,8 +76,20 @@ func (v Chain) Matched() uint64 { return v.c.Matched }
 // Posted returns the number of the settled head.
 func (v Chain) Posted() uint64 { return v.c.Posted }
 
-// Published returns the head that the chain was last reported to show.
-func (v Chain) Published() api.Block { return v.c.Published }
+// Known returns the highest block of the branch whose header has been read. Any above it are known only from batches.
+func (v Chain) Known() uint64 { return v.c.known() }
+
+// Pending reports whether the chain has posted something that may displace its unposted blocks.
+func (v Chain) Pending() bool { return v.c.pending() }
+
+// Conflict returns the posted block that waits to displace a live one, or zero. shown is whether the chain's nodes once showed it.
+func (v Chain) Conflict() (posted api.Block, shown bool) {
+	gone := v.c.findGone(v.c.Conflict)
+	return v.c.Conflict, gone != nil && gone.Shown
+}
+
+// SentBackFrom reports whether the chain has been told to leave a block for its settled head.
+func (v Chain) SentBackFrom(b api.Block) bool { return v.c.sentBackFrom(b) }
 
 // Revision returns what an observer must put in a [Head].
 func (v Chain) Revision() uint64 { return v.c.Revision }
@@ -80,17 +100,17 @@ func (v Chain) Owed() *api.Rebuild { return v.c.Owed }
 // LastNotice returns the number of the latest notice that lists the chain, or 0.
 func (v Chain) LastNotice() uint64 { return v.c.LastNotice }
 
-// Shown returns the highest block of the branch that the chain's nodes are known to have shown.
-func (v Chain) Shown() uint64 { return v.c.Shown }
-
 // SequencerShown returns the highest block of the branch that the sequencer's own node is known to have shown.
 func (v Chain) SequencerShown() uint64 { return v.c.SequencerShown }
 
 // Abandoned reports whether the chain was abandoned or retired, and has not returned.
 func (v Chain) Abandoned() bool { return v.c.Abandoned != nil }
 
+// Forced reports whether the chain is abandoned whether or not it is heard. A retired one is.
+func (v Chain) Forced() bool { return v.Abandoned() && v.c.Abandoned.Forced }
+
 // Retired reports whether the chain was abandoned for good.
-func (v Chain) Retired() bool { return v.c.retired() }
+func (v Chain) Retired() bool { return v.Abandoned() && v.c.Abandoned.Retired }
 
 // Abandonment returns the notice of an abandoned chain, and who abandoned it. The notice is 0 for any other chain.
 func (v Chain) Abandonment() (notice uint64, act api.Act) {
@@ -117,16 +137,29 @@ func (v Chain) IsLive(b api.Block) bool { return v.c.isLive(b) }
 // At returns a block of the branch. The number must lie between the finalized head and the top.
 func (v Chain) At(number uint64) Block {
 	b := v.c.at(number)
-	return Block{Block: b.Block, Time: b.Time, Level: v.c.levelOf(number), Digested: b.Digested, Complete: b.complete(), Messages: b.Messages, Logs: b.Logs, Waits: b.Waits}
+	return Block{
+		Block: b.Block, Time: b.Time, Level: v.c.levelOf(number), Digested: b.Digested, Complete: b.complete(),
+		Shown: b.Shown, Messages: b.Messages, Logs: b.Logs, Waits: b.Waits,
+	}
 }
 
-// Gone returns the blocks with that number that have left the branch.
-func (v Chain) Gone(number uint64) []api.Block {
-	siblings, _ := v.c.gone.Get(number)
-	var blocks []api.Block
-	for _, b := range siblings {
-		blocks = append(blocks, b.Block)
+// IsGone reports whether a block has left the branch, or was kept out of it.
+func (v Chain) IsGone(b api.Block) bool { return v.c.findGone(b) != nil }
+
+// maxSiblings bounds the gone blocks of one height that are listed, as a chain could make any number.
+const maxSiblings = 1024
+
+// Gone returns the blocks with that number that have left the branch, in the order of their notices.
+func (v Chain) Gone(number uint64) (blocks []api.Block) {
+	it := v.c.gone.Iterator()
+	for it.Seek(api.Block{Number: number}); len(blocks) < maxSiblings; {
+		b, _, ok := it.Next()
+		if !ok || b.Number != number {
+			break
+		}
+		blocks = append(blocks, b)
 	}
+	slices.SortStableFunc(blocks, func(a, b api.Block) int { return cmp.Compare(v.UndoneBy(a), v.UndoneBy(b)) })
 	return blocks
 }
 

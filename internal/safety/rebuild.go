@@ -30,29 +30,33 @@ func (t *step) demandSoundTop(c *chain, joined uint64) {
 	}
 }
 
-// demandSettledBranch tells a chain whose blocks differ from its settled ones to rebuild on those,
-// once the first of those is known to be sound. If it proves invalid instead, the chain was right.
-func (t *step) demandSettledBranch(c *chain, h *Head, differs int) {
-	t.announceSoFar()
-	first := h.block(differs)
-	if first.Number > min(c.Sound, c.Posted) {
-		if c.Owed != nil && c.Owed.FirstReplaced != first && !c.has(c.Owed.FirstReplaced) {
-			c.Owed = nil // It was about blocks that the chain has left.
-		}
-		c.remind(h, differs)
-		return
+func (s *SendBack) apply(t *step) error {
+	c, err := s.validate(t)
+	if err != nil {
+		return err
 	}
-	conflict := &fate{Cause: api.CauseSettlementConflict, Origin: api.ChainBlock{ChainID: c.id, Block: first}}
-	if t.demand(c, api.Rebuild{FirstReplaced: first, RebuildOn: c.at(c.Posted).Block}, conflict) {
-		conflict.Notice = t.nextNotice()
+	if s.Settlement != t.settlement.revision || !s.astray(c) || c.live() != c.Posted || c.at(c.Posted).Block != s.RebuildOn {
+		return ErrStale
 	}
-	for k := max(differs, 0); k < len(h.Headers); k++ {
-		b := h.block(k)
-		firstReported := conflict.Notice > 0 && !c.isInvalid(b) && !c.reportedGone(b)
-		if !c.has(b) && (c.findGone(b) == nil || firstReported) {
-			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: conflict})
-		}
+	differs, _ := s.leaves(c)
+	first := s.block(differs)
+	if !t.demand(c, api.Rebuild{FirstReplaced: first, RebuildOn: s.RebuildOn}, c.fateOfAstray(first, 0)) {
+		return ErrNoNews
 	}
+	t.rollBack(int(s.Chain), c.Posted+1, api.CauseSettlementConflict)
+	c.keepOut(s.fitting(c), differs, c.fateOfAstray(first, t.nextNotice()))
+	t.astray, c.Abandoned, c.Stale = s.block(len(s.Headers)-1), nil, false
+	c.Revision++
+	return nil
+}
+
+func (c *chain) fateOfAstray(first api.Block, notice uint64) *fate {
+	return &fate{Cause: api.CauseSettlementConflict, Origin: api.ChainBlock{ChainID: c.id, Block: first}, Notice: notice}
+}
+
+// sentBackFrom reports whether the chain has been told to leave a block for its settled head.
+func (c *chain) sentBackFrom(b api.Block) bool {
+	return c.Owed != nil && c.Owed.FirstReplaced == b && c.Owed.RebuildOn == c.at(c.Posted).Block
 }
 
 // demand gives a chain a notice of its own, and reports that it did, unless the chain already owes that rebuild.
@@ -80,11 +84,10 @@ func (c *chain) remind(h *Head, from int) {
 // reviewOwed withdraws an order to rebuild on a settled head that is no longer settled.
 // If the chain is still off the settled branch, its next head earns it a new one.
 func (c *chain) reviewOwed() {
-	switch owed := c.Owed; {
-	case owed == nil || owed.RebuildOn.Number < owed.FirstReplaced.Number: // The chain is not astray.
-	case c.owesUntold() && c.Posted >= owed.FirstReplaced.Number:
-		c.Owed = &api.Rebuild{FirstReplaced: owed.FirstReplaced, RebuildOn: c.at(c.Posted).Block}
-	case owed.RebuildOn.Number > c.Posted || owed.RebuildOn.Number > c.final() && !c.has(owed.RebuildOn):
+	if c.Owed == nil || c.Owed.RebuildOn.Number < c.Owed.FirstReplaced.Number {
+		return // The chain is not astray.
+	}
+	if on := c.Owed.RebuildOn; on.Number > c.Posted || on.Number > c.final() && !c.has(on) {
 		c.Owed = nil
 	}
 }

@@ -33,6 +33,8 @@ type ChainSpec struct {
 	// The rest is for those validators too. The core only keeps it.
 	Name, Sequencer    string `rlp:"optional"`
 	Agree, BlockTimeMS uint64 `rlp:"optional"`
+	// Voided lists blocks that the chain posted and left before it was followed. See [Void].
+	Voided []common.Hash `rlp:"optional"`
 }
 
 // AddChain adds a chain to the network. The settlement blocks agreed so far were
@@ -50,19 +52,44 @@ type Posting struct {
 	In api.Block
 }
 
-// Head reports a chain's head, as its nodes showed it: the last of Headers, or else Base.
+// Basis says what a conclusion that cannot be taken back was judged on: the revisions of a chain and
+// of settlement, as the nodes bore them out. The core refuses the conclusion if either has changed.
+//
+// A revision rises whenever something is undone, or is about to be. It does not rise as a branch
+// grows, or a busy chain could keep every conclusion stale. Where growth matters, the record names the head.
+type Basis struct{ Chain, Settlement uint64 }
+
+// Head adds the blocks that a chain's nodes show. Their head is the last of Headers, or else Base.
+// It never undoes a live block: that takes a [Fall].
 type Head struct {
 	Chain uint32
 	// Revision is the chain's revision that the observer held before it asked.
-	// If it is still current, this observation is later than the last one.
 	Revision uint64
-	// Base is on the chain's branch, unless it is no higher than the finalized head.
+	// Base is on the chain's branch, or else is a rival of the finalized head.
 	Base    api.Block
 	Headers []Header
 	// SequencerShown is the highest block of this branch that the sequencer's own node had shown.
-	SequencerShown uint64 `rlp:"optional"`
+	SequencerShown uint64
 	// Beyond is the chain's real head if Headers stop short of it, for a long branch takes several records.
-	Beyond api.Block `rlp:"optional"`
+	Beyond api.Block
+}
+
+// Fall rolls back a chain's unposted blocks, from First up.
+type Fall struct {
+	Chain uint32
+	Basis
+	// Cause is a rollback if the chain has left them, or a settlement conflict if a batch displaces them.
+	Cause api.Cause
+	// Last is the top of the branch for a rollback, as a chain that has built on it since has not left it.
+	First, Last api.Block
+}
+
+// SendBack tells a chain whose Head has left its settled blocks to rebuild on the highest of those.
+type SendBack struct {
+	Head
+	// Settlement is settlement's part of the [Basis]. The chain's is in the Head.
+	Settlement uint64
+	RebuildOn  api.Block
 }
 
 // Heads carries the heads of many chains in one record, since each record costs time for every chain.
@@ -82,16 +109,41 @@ type Rewind struct {
 	First, Last api.Block
 }
 
-// Abandon stops the waiting for a silent chain. Its unposted blocks are rolled back,
-// and the blocks that wait for it become invalid.
+// Abandon stops the waiting for a chain, until it returns. Meanwhile its unposted
+// blocks are rolled back, and the blocks that wait for it become invalid.
 type Abandon struct {
 	Chain uint32
-	// Revision is the chain's revision at which it was found silent.
-	Revision uint64
-	// Retire makes it for good: no later Head brings the chain back.
-	Retire bool
+	Basis
+	// Last is the top of the branch on which the chain was found silent.
+	Last api.Block
+	// Force makes it a decree, which ignores the Basis and lasts until a [Readmit]. Retire makes it for good.
+	Force, Retire bool
 	Act
 }
+
+// Readmit ends a forced abandon.
+type Readmit struct {
+	Chain uint32
+	// Notice is that of the abandon, so that a delayed copy cannot end a later one.
+	Notice uint64
+}
+
+// Void makes the block with a hash invalid, by decree. The block need not have been seen yet.
+type Void struct {
+	ChainID message.ChainID
+	Hash    common.Hash
+	Act
+}
+
+// Restored follows a restore or a recovery, after which the state may be out of date. It halts the cluster, and
+// forgets the notices. The next has the number NoticeBase + 1, which must be above any that was lost.
+type Restored struct {
+	Act
+	NoticeBase uint64
+}
+
+// ConfirmChains ends the wait that the [Restored] with that NoticeBase began.
+type ConfirmChains struct{ NoticeBase uint64 }
 
 // Digest reports a block's messages, compared with their sources. It may be
 // partial; a block's digests add up.
@@ -152,32 +204,27 @@ type Refutation struct {
 	Reason api.Reason
 	// Source is the chain that the message names.
 	Source message.ChainID
-	// Against is the source block that lacks the log, or the source's head if the
-	// message names a block beyond it. The source was read after Block was seen.
-	// It is zero if the proof rests on nothing that could change.
-	Against api.Block
+	// Basis is the source's. It is nil if the proof rests on nothing that could change.
+	Basis *Basis `rlp:"nil"`
 	// Lost is the source block, now rolled back or invalid, that did have the log. It may be zero.
 	Lost api.Block
 	// Messages counts the messages that the block consumes, for its notice.
-	Messages uint64 `rlp:"optional"`
-	// Abandoned says that the proof is the source's having been abandoned, with Against as its
-	// top block. It no longer holds once the source has returned, or posted more.
-	Abandoned bool `rlp:"optional"`
-	// Contenders are posted blocks that might take Against's place, and lack the log too. See [Chain.Contenders].
-	Contenders []common.Hash `rlp:"optional"`
+	Messages uint64
 }
 
-// Settlement reports settlement's head: the last of Blocks, or else Base.
+// Settlement reports the blocks that settlement's nodes show. Their head is the last of Blocks, or else Base.
 type Settlement struct {
 	// Revision and Base are as in a [Head].
-	Revision  uint64
-	Base      api.Block
-	Blocks    []SettlementBlock
+	Revision uint64
+	Base     api.Block
+	Blocks   []SettlementBlock
+	// Replaces is zero if the record only adds blocks. In a reorganization it is the
+	// agreed head, which is dropped with all else above Base.
+	Replaces api.Block
+	// Finalized, unless zero, is a block that has become final.
 	Finalized api.Block
-	// UnixMilli dates the halt, should this record contradict finality.
-	UnixMilli uint64
-	// More says that settlement has further blocks, which a later record will bring.
-	More bool `rlp:"optional"`
+	// Whole says that the nodes showed nothing more, neither blocks nor finality.
+	Whole bool
 }
 
 // SettlementBlock is a child of the settlement block before it.
@@ -200,13 +247,12 @@ type Postings struct {
 	More bool
 }
 
-// Trial tries rivals: posted blocks that would displace published ones. Its findings were made
-// against [State.Supposing] those rivals. If they show all to be sound, the published blocks
-// are rolled back. A rival that they show to be invalid is skipped, and displaces nothing.
-// So is a block that is posted on top of it, and then the rival needs another trial.
-type Trial struct {
-	Rivals   []Link
-	Findings Findings
+// Misplaced says that a posted block's header does not fit its place in a batch, on top of
+// Parent. The batch ends before it. That says nothing about the block itself.
+type Misplaced struct {
+	Chain  uint32
+	Block  api.Block
+	Parent common.Hash
 }
 
 // Batch posts consecutive blocks of a chain.

@@ -21,10 +21,9 @@ func (r *Rewind) apply(t *step) error {
 		return ErrNoNews
 	}
 	if c.has(r.First) {
-		t.rollBack(int(r.Chain), r.First.Number, api.CauseRollback)
+		t.leave(int(r.Chain), r.First.Number, api.CauseRollback)
 	}
 	c.rewinds = append(slices.Clip(c.rewinds[max(0, len(c.rewinds)+1-rewindsKept):]), *r)
-	c.Revision++
 	return nil
 }
 

@@ -2,6 +2,7 @@ package safety
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/benbjohnson/immutable"
 
@@ -13,8 +14,10 @@ type settlement struct {
 	// blocks runs from the finalized block to the head.
 	blocks   *immutable.List[api.Block]
 	revision uint64
-	// behind is set while settlement is known to have blocks that are not recorded yet.
-	behind bool
+	// dropped holds the blocks that reorganizations have removed, above the finalized one.
+	dropped []api.Block
+	// stale is explained in restored.go.
+	stale bool
 }
 
 func (s *settlement) finalized() api.Block { return s.blocks.Get(0) }
@@ -27,53 +30,36 @@ func (s *settlement) has(b api.Block) bool {
 
 func (r *Settlement) apply(t *step) error {
 	s := &t.settlement
+	before := *s
 	switch final := s.finalized(); {
-	case r.Revision != s.revision:
+	case r.Revision != s.revision || r.Base.Number < final.Number || r.Replaces != api.Block{} && r.Replaces != s.head():
 		return ErrStale
-	case r.Base.Number < final.Number:
-		return fmt.Errorf("%w: the settlement node is behind", ErrStale)
 	case r.Base.Number == final.Number && r.Base != final:
-		return t.haltForBrokenFinality(r)
+		return t.haltForBrokenFinality()
 	case !s.has(r.Base) || r.Base.Number+uint64(len(r.Blocks)) < r.Base.Number:
 		return fmt.Errorf("%w: base %v is not on settlement's branch", ErrInvalidRecord, r.Base)
 	}
-	head, final, behind := s.head(), s.finalized(), s.behind
-	s.behind = r.More
-	if err := t.followSettlement(r); err != nil {
-		return err
+	if r.Replaces != (api.Block{}) && r.Base != s.head() {
+		t.dropSettlementAbove(r.Base.Number)
 	}
-	if s.has(r.Finalized) {
-		s.blocks = s.blocks.Slice(int(r.Finalized.Number-final.Number), s.blocks.Len())
-	}
-	if s.head() == head && s.finalized() == final && s.behind == behind {
-		return ErrNoNews
-	}
-	s.revision++
-	return nil
-}
-
-func (t *step) followSettlement(r *Settlement) error {
-	s := &t.settlement
-	shared, blocks := r.Base.Number, r.Blocks
-	for len(blocks) > 0 && s.has(api.Block{Number: shared + 1, Hash: blocks[0].Hash}) {
-		shared, blocks = shared+1, blocks[1:]
-	}
-	reorganized := shared < s.head().Number
-	if reorganized {
-		t.dropSettlementAbove(shared)
-	}
-	for _, b := range blocks {
-		in := api.Block{Number: s.head().Number + 1, Hash: b.Hash}
+	for k, b := range r.Blocks {
+		in := api.Block{Number: r.Base.Number + 1 + uint64(k), Hash: b.Hash}
+		if s.has(in) {
+			continue
+		} else if in.Number <= s.head().Number {
+			return fmt.Errorf("%w: it leaves settlement's block %d", ErrStale, in.Number)
+		}
 		s.blocks = s.blocks.Append(in)
-		if err := t.receiveBlock(b, unreadBlock{In: in, Late: in.Number <= r.Finalized.Number}); err != nil {
+		if err := t.receiveBlock(b, in); err != nil {
 			return err
 		}
 	}
-	for i := range t.chains {
-		t.chains[i].reconsider()
+	if final := r.Finalized.Number; s.has(r.Finalized) && final > s.finalized().Number {
+		s.blocks = s.blocks.Slice(int(final-s.finalized().Number), s.blocks.Len())
+		s.dropped = slices.DeleteFunc(slices.Clone(s.dropped), func(b api.Block) bool { return b.Number <= final })
 	}
-	if reorganized {
-		t.announceSoFar()
+	if s.stale = s.stale && !r.Whole; s.blocks == before.blocks && s.stale == before.stale {
+		return ErrNoNews
 	}
 	return nil
 }
@@ -82,7 +68,9 @@ func (t *step) dropSettlementAbove(number uint64) {
 	s := &t.settlement
 	keep := int(number-s.finalized().Number) + 1
 	t.blame(api.CauseSettlementReorg, api.ChainBlock{ChainID: t.network.Settlement.ID, Block: s.blocks.Get(keep)})
+	s.dropped = slices.Concat(s.dropped, listed(s.blocks.Slice(keep, s.blocks.Len())))
 	s.blocks = s.blocks.Slice(0, keep)
+	s.revision++
 	// Blocks that are no longer posted stay on their branches. Whether they are
 	// still canonical is for each chain's next head to say.
 	for i := range t.chains {

@@ -6,10 +6,11 @@
 // block that it, or an ancestor, consumed from on each chain. Every question is
 // then the largest consistent cut under some ceiling; see cut.go.
 //
-//	head.go, rewind.go, abandon.go      what a chain has published, dropped, or will no longer be waited for
+//	head.go                             what a chain has published
+//	fall.go, rewind.go, abandon.go      what it has dropped, or will no longer be waited for
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
-//	dispute.go, replay.go, backlog.go   posted blocks that cannot simply be taken
+//	void.go, restored.go                an operator's decrees
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
 // Chains are named by their index in the agreed [Network].
@@ -54,7 +55,9 @@ type State struct {
 	inForce    []api.Halt // those not resumed
 	notices    noticeLog
 	keys       keyRing
-	archive    archive
+	// unconfirmed is set from a [Restored] record until [ConfirmChains].
+	unconfirmed bool
+	archive     archive
 	// forgotten describes the last step, and is in no checkpoint.
 	forgotten []api.ChainBlock
 }
@@ -63,16 +66,16 @@ type State struct {
 // all that it has not changed with the State before.
 type step struct {
 	*State
-	// announced is the state that the next notice compares with.
-	announced *State
-	cause     api.Cause
-	origin    api.ChainBlock
+	// before is the state before the record, and announced the one that the next notice compares with.
+	before, announced *State
+	cause             api.Cause
+	origin            api.ChainBlock
 	// replacedFrom has, for each chain that lost live blocks, the lowest of them.
 	replacedFrom map[int]uint64
 	// ring is the cycle that is the next notice's cause, if one is.
 	ring []api.ChainBlock
-	// justHeard is the chain whose head the record reports, if it does.
-	justHeard *chain
+	// astray is the head of a chain that the next notice sends back, if it does.
+	astray api.Block
 	// unixMilli is the record's date, or zero if it has none.
 	unixMilli uint64
 }
@@ -89,6 +92,9 @@ func (s *State) Apply(record Record) (*State, error) {
 	if _, founding := record.(*Network); !founding && s.network == nil {
 		return s, fmt.Errorf("%w: no network yet", ErrInvalidRecord)
 	}
+	if s.unconfirmed && observes(record) {
+		return s, errUnconfirmed
+	}
 	if err := record.apply(t); err != nil {
 		return s, err
 	}
@@ -99,14 +105,16 @@ func (s *State) Apply(record Record) (*State, error) {
 // finish draws the consequences of what a record has changed.
 func (t *step) finish() {
 	t.settle()
+	t.upholdAbandons()
 	t.promote()
 	t.announce()
 	t.prune()
+	t.noteCaughtUp()
 	t.audit()
 }
 
 func (s *State) begin() *step {
-	return &step{State: s.clone(), announced: s, replacedFrom: map[int]uint64{}}
+	return &step{State: s.clone(), before: s, announced: s, replacedFrom: map[int]uint64{}}
 }
 
 func (s *State) clone() *State {
@@ -156,8 +164,9 @@ func (a *AddChain) apply(t *step) error {
 			return fmt.Errorf("%w: a batch in %v is off settlement's branch, or out of order", ErrInvalidRecord, p.In)
 		}
 		p.Chain = uint32(index)
-		c.receive([]Batch{p.Batch}, unreadBlock{In: p.In, Late: p.In.Number <= s.finalized().Number})
+		c.receive([]Batch{p.Batch}, p.In)
 	}
+	c.Stale, c.Behind = t.unconfirmed, t.unconfirmed
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil

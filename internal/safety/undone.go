@@ -2,7 +2,6 @@ package safety
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -20,10 +19,8 @@ func (v Chain) Undone() []api.Block {
 		all = append(all, undone{v.At(n).Block, v.UndoneBy(v.At(n).Block)})
 	}
 	for it := v.c.gone.Iterator(); !it.Done(); {
-		_, siblings, _ := it.Next()
-		for _, b := range siblings {
-			all = append(all, undone{b.Block, v.UndoneBy(b.Block)})
-		}
+		b, _, _ := it.Next()
+		all = append(all, undone{b, v.UndoneBy(b)})
 	}
 	slices.SortFunc(all, func(a, b undone) int { return cmp.Or(cmp.Compare(b.notice, a.notice), cmp.Compare(b.Number, a.Number)) })
 	blocks := make([]api.Block, len(all))
@@ -33,15 +30,11 @@ func (v Chain) Undone() []api.Block {
 	return blocks
 }
 
-// refutedLog begins the detail of a refuted block's fate, which alone keeps the log's index.
-const refutedLog = "log %d consumes"
-
 // RefutedLog returns the log whose message made a block invalid, if that is why it is, and it is still remembered.
 func (v Chain) RefutedLog(b api.Block) (log uint32, refuted bool) {
 	f := v.c.fateOf(b)
-	if f == nil {
+	if f == nil || f.Refuted == nil {
 		return 0, false
 	}
-	_, err := fmt.Sscanf(f.Detail, refutedLog, &log)
-	return log, err == nil
+	return *f.Refuted, true
 }

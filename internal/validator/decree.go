@@ -2,31 +2,93 @@ package validator
 
 import (
 	"context"
+	"errors"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
-var errNotImplemented = refused("not implemented")
-
-// PreviewAbandon returns what [Validator.Abandon] would undo.
-func (v *Validator) PreviewAbandon(context.Context, api.AbandonRequest) (api.Exposure, error) {
-	return api.Exposure{}, errNotImplemented
+// preview returns what a record would undo, or else the error noNews if it would do nothing.
+func preview(snapshot *cluster.Snapshot, record safety.Record, noNews error) (api.Exposure, error) {
+	after, err := snapshot.Apply(record)
+	if errors.Is(err, safety.ErrNoNews) {
+		return api.Exposure{}, noNews
+	} else if err != nil {
+		return api.Exposure{}, refused("%v", err)
+	}
+	exposure := api.Exposure{Chains: []api.Fall{}}
+	notices, _ := after.Notices(snapshot.LatestNotice())
+	for _, notice := range notices {
+		exposure.Chains = append(exposure.Chains, notice.Chains...)
+	}
+	return exposure, nil
 }
 
 // Readmit ends a forced abandon.
-func (v *Validator) Readmit(context.Context, api.ReadmitRequest) error { return errNotImplemented }
+func (v *Validator) Readmit(ctx context.Context, request api.ReadmitRequest) error {
+	snapshot, i, err := v.readChain(ctx, request.ChainID)
+	if err != nil {
+		return err
+	}
+	if !snapshot.Chain(i).Forced() {
+		return refused("chain %s has not been abandoned by force, so there is nothing to end", request.ChainID)
+	}
+	notice, _ := snapshot.Chain(i).Abandonment()
+	if _, err = v.change(ctx, &safety.Readmit{Chain: uint32(i), Notice: notice}); err == nil {
+		v.logger.Warn("readmitted a chain", "chain", request.ChainID.String(), "by", request.By, "reason", request.Reason)
+	}
+	return err
+}
 
 // Void makes a block invalid, and returns the number of the notice.
-func (v *Validator) Void(context.Context, api.VoidRequest) (uint64, error) {
-	return 0, errNotImplemented
+func (v *Validator) Void(ctx context.Context, request api.VoidRequest) (uint64, error) {
+	if _, err := v.PreviewVoid(ctx, request); err != nil {
+		return 0, err
+	}
+	before := v.replica.Load().LatestNotice()
+	snapshot, err := v.change(ctx, voidOf(request))
+	if err != nil {
+		return 0, err
+	}
+	notices, _ := snapshot.Notices(before)
+	for _, notice := range notices {
+		if notice.Cause == api.CauseVoided && notice.Fault.Block.Hash == request.Hash {
+			return uint64(notice.Number), nil
+		}
+	}
+	return 0, refused("block %v became invalid meanwhile, for another cause", request.Hash)
 }
 
 // PreviewVoid returns what [Validator.Void] would undo.
-func (v *Validator) PreviewVoid(context.Context, api.VoidRequest) (api.Exposure, error) {
-	return api.Exposure{}, errNotImplemented
+func (v *Validator) PreviewVoid(ctx context.Context, request api.VoidRequest) (api.Exposure, error) {
+	snapshot, i, err := v.readChain(ctx, request.ChainID)
+	if err != nil {
+		return api.Exposure{}, err
+	}
+	// After a restore the operator voids blocks whose batches have yet to be read.
+	if _, known := snapshot.Chain(i).Locate(request.Hash); !known && snapshot.Confirmation() == nil {
+		return api.Exposure{}, refused("chain %s has no block %v above its finalized head", request.ChainID, request.Hash)
+	}
+	return preview(snapshot, voidOf(request), refused("block %v is already invalid", request.Hash))
+}
+
+func voidOf(request api.VoidRequest) *safety.Void {
+	return &safety.Void{ChainID: request.ChainID, Hash: request.Hash, Act: act(request.By, request.Reason)}
 }
 
 // ConfirmChains ends the wait after a restore.
-func (v *Validator) ConfirmChains(context.Context, api.ConfirmRequest) error {
-	return errNotImplemented
+func (v *Validator) ConfirmChains(ctx context.Context, request api.ConfirmRequest) error {
+	snapshot, err := v.read(ctx)
+	if err != nil {
+		return err
+	}
+	record := snapshot.Confirmation()
+	if record == nil {
+		return refused("the cluster is not waiting for its chains to be confirmed")
+	}
+	if _, err = v.change(ctx, record); err == nil {
+		v.logger.Warn("the chains have been confirmed", "by", request.By, "reason", request.Reason)
+	}
+	return err
 }

@@ -31,14 +31,14 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	state := v.replica.Load().State
 	head, finalized, _ := state.SettlementHeads()
 	status := api.Status{
-		Halts:      state.HaltsInForce(),
+		Halts: state.HaltsInForce(), AwaitsConfirmation: state.Confirmation() != nil,
 		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Head: &head, Finalized: &finalized},
 	}
 	for i := range chains {
 		c := state.Chain(i)
 		status.Chains = append(status.Chains, api.ChainStatus{
 			ChainID: c.ID(), Heads: c.Heads(), Posted: new(c.At(c.Posted()).Block), Rebuild: c.Owed(),
-			Abandoned: c.Abandoned(), Retired: c.Retired(),
+			Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired(),
 		})
 	}
 	f.describeSources(state, &status)

@@ -24,6 +24,7 @@ type following struct {
 	settlementSource *ethrpc.Chain
 	digester         *digest.Digester
 	followed         atomic.Pointer[[]digest.Chain]
+	silences         atomic.Pointer[silences]
 }
 
 // chains returns the chains by index. For a moment after one is added, a snapshot may have more.
@@ -37,12 +38,21 @@ func (f *following) watcher(chain int) *watch.Watcher {
 	return f.chains()[chain].Watcher
 }
 
+// watchers returns settlement's watcher, and then each chain's.
+func (f *following) watchers() []*watch.Watcher {
+	all := []*watch.Watcher{f.settlement}
+	for _, chain := range f.chains() {
+		all = append(all, chain.Watcher)
+	}
+	return all
+}
+
 // Nodes implements [verdict.Readings].
 func (f *following) Nodes(chain int) *verdict.Nodes { return f.watcher(chain).Nodes() }
 
 // follow joins the cluster, and then watches, digests and indexes every chain until ctx ends.
 func (v *Validator) follow(ctx context.Context) error {
-	snapshot, err := v.join(ctx)
+	snapshot, founded, err := v.join(ctx)
 	if err != nil {
 		return err
 	}
@@ -65,6 +75,9 @@ func (v *Validator) follow(ctx context.Context) error {
 	workers.Go(func() { defer f.settlementSource.Close(); f.settlement.Run(ctx) })
 	v.followNewChains(ctx, f, snapshot.State, &workers)
 	f.setFinal(snapshot.State)
+	for _, w := range f.watchers() {
+		w.Witness(verdict.Move{After: founded}) // Nobody founds a cluster on frozen nodes, and a chain may have yet to launch.
+	}
 
 	f.digester = digest.New(digest.Options{
 		Replica: v.replica, Health: v.health, Transport: v.transport, Logs: f.logs, Settlement: f.settlement, Chains: f.chains, Logger: v.logger,
@@ -74,7 +87,9 @@ func (v *Validator) follow(ctx context.Context) error {
 	workers.Go(func() { v.replica.KeepCheckpoints(ctx) })
 	v.following.Store(f)
 	workers.Go(func() { v.keepRereadingNodes(ctx, f) })
+	workers.Go(func() { f.keepTimingSilence(ctx) })
 	workers.Go(func() { v.abandonWhenSilent(ctx, f) })
+	workers.Go(func() { v.keepAskingWitnesses(ctx, f) })
 	v.logger.Info("following", "chains", len(f.chains()), "index", snapshot.Index)
 
 	for before := snapshot.State; ; {
@@ -110,6 +125,7 @@ func (v *Validator) openIndex(network *safety.Network) (*following, error) {
 	filler.Register(v.peerMux)
 	f := &following{logs: verdict.Logs{Index: index, Filler: filler}}
 	f.followed.Store(new([]digest.Chain))
+	f.silences.Store(new(silences))
 	return f, nil
 }
 

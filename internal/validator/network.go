@@ -38,22 +38,23 @@ func warnOfWrongChains(ctx context.Context, network config.Network, logger *slog
 	asking.Wait()
 }
 
-// join catches up with the log, and founds the network if nobody has. It fails if the
+// join catches up with the log, and founds the network if nobody has: founded is then when. It fails if the
 // cluster follows another network than this validator's configuration describes.
-func (v *Validator) join(ctx context.Context) (*cluster.Snapshot, error) {
+func (v *Validator) join(ctx context.Context) (snapshot *cluster.Snapshot, founded time.Time, err error) {
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, joinTimeout)
-		snapshot, err := v.replica.CatchUp(attempt)
-		if err == nil && snapshot.Network() == nil {
+		asked := time.Now()
+		if snapshot, err = v.replica.CatchUp(attempt); err == nil && snapshot.Network() == nil {
+			founded = asked
 			snapshot, err = v.replica.Propose(attempt, newNetwork(v.config.Network))
 		}
 		cancel()
 		if err == nil && snapshot.Network() != nil {
-			return snapshot, sameNetwork(v.config.Network, snapshot.Network())
+			return snapshot, founded, sameNetwork(v.config.Network, snapshot.Network())
 		}
 		time.Sleep(joinPause)
 	}
-	return nil, ctx.Err()
+	return nil, founded, ctx.Err()
 }
 
 func newNetwork(configured config.Network) *safety.Network {

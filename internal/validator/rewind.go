@@ -9,18 +9,28 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
+const announceTimeout = 2 * changeTimeout
+
 // AnnounceRewind records that a chain's sequencer has dropped its blocks from first to last.
 func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, first, last api.Block) error {
 	// Announcements have a ration of their own, and nearly all that follows is a wait for the agreed log.
 	defer admit.Pause(ctx).Resume()
+	f := v.following.Load()
+	if f == nil {
+		return errNoQuorum
+	}
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	// A batch of these blocks may be on settlement, and not yet agreed.
+	if f.settlement.AwaitUnposted(ctx) != nil {
+		return errNoQuorum
+	}
 	// The cascade waits for this record, so it goes to the log before the quorum is asked anything.
 	snapshot := v.replica.Load()
 	if i, known := snapshot.IndexOf(chain); known {
 		record := &safety.Rewind{Chain: uint32(i), First: first, Last: last}
 		if _, err := snapshot.Apply(record); err == nil {
-			proposing, cancel := context.WithTimeout(ctx, changeTimeout)
-			defer cancel()
-			if _, err := v.replica.Propose(proposing, record); err != nil {
+			if _, err := v.replica.Propose(ctx, record); err != nil {
 				return errOutcomeUnknown
 			}
 		}

@@ -34,7 +34,11 @@ func (q *inquiry) status() api.Status {
 		Halts:      append([]api.Halt{}, q.State.HaltsInForce()...),
 		Notice:     hexutil.Uint64(q.State.LatestNotice()),
 	}
-	settled := q.SettlementStands()
+	status.AwaitsConfirmation = q.State.Confirmation() != nil
+	if q.State.SettlementStale() {
+		status.Settlement.Finalized = nil
+	}
+	settled := !q.State.SettlementStale() && q.SettlementStands()
 	if settled {
 		status.Settlement.Head = &head
 	}
@@ -43,8 +47,8 @@ func (q *inquiry) status() api.Status {
 	}
 	for i := range q.State.Network().Chains {
 		c := q.State.Chain(i)
-		chain := api.ChainStatus{ChainID: c.ID(), Heads: q.Heads(i), Rebuild: c.Owed(), Abandoned: c.Abandoned(), Retired: c.Retired()}
-		if settled || c.Posted() == c.Height(api.Finalized) {
+		chain := api.ChainStatus{ChainID: c.ID(), Heads: q.Heads(i), Rebuild: c.Owed(), Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired()}
+		if !c.Behind() && (settled || c.Posted() == c.Height(api.Finalized)) {
 			chain.Posted = new(c.At(c.Posted()).Block)
 		}
 		status.Chains = append(status.Chains, chain)
@@ -60,7 +64,7 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 	for i := range status.Chains {
 		c, chain := state.Chain(i), &status.Chains[i]
 		chain.Source = f.watcher(i).Source(state, now)
-		chain.Problems = append(chain.Problems, disputes(c)...)
+		chain.Problems = append(chain.Problems, backlog(c)...)
 		if chain.Problems = append(chain.Problems, f.digester.Problems(i)...); c.Retired() {
 			chain.Nodes, chain.Problems = nil, nil
 		}
@@ -69,7 +73,7 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 		}
 		blamed++
 		sound := c.Matched()
-		if kind := chain.Problems[0].Kind; kind == api.ProblemSilent || kind == api.ProblemNoAgreement || kind == api.ProblemDisputed {
+		if kind := chain.Problems[0].Kind; kind == api.ProblemSilent || kind == api.ProblemNoAgreement || kind == api.ProblemBacklog {
 			sound = min(sound, c.Posted())
 		}
 		for _, held := range verdict.HeldUpBy(state, i, sound) {
@@ -86,14 +90,10 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 	}
 }
 
-// disputes returns a problem if a chain has posted what can be neither taken nor ignored yet.
-func disputes(c safety.Chain) []api.Problem {
-	if !c.Pending() {
+// backlog returns a problem if a chain has posted more than can be recorded yet.
+func backlog(c safety.Chain) []api.Problem {
+	if conflict, _ := c.Conflict(); !c.Pending() || conflict != (api.Block{}) {
 		return nil
 	}
-	detail := fmt.Sprintf("what it has posted from block %d on has not been checked yet", c.Posted()+1)
-	if rival, found := c.Rival(); found {
-		detail = fmt.Sprintf("it has posted block %v but published %v, and the posted one has not been checked yet", rival, c.At(rival.Number).Block)
-	}
-	return []api.Problem{{Kind: api.ProblemDisputed, Detail: detail}}
+	return []api.Problem{{Kind: api.ProblemBacklog, Detail: fmt.Sprintf("it has posted more than can be recorded until block %d has been read", min(c.Matched(), c.Posted())+1)}}
 }

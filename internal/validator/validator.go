@@ -145,7 +145,7 @@ func open(cfg *config.Config, logger *slog.Logger) (*Validator, error) {
 	})
 	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log.Admission, v.mesh)
 	v.history.Store(new(diagnosis.History))
-	v.peerMux.HandleFunc("GET "+silencePath+"{chain}", v.serveSilence)
+	v.peerMux.HandleFunc("GET "+hearingPath, v.serveHearing)
 	v.metrics = newMetrics(v)
 	return v, nil
 }

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -25,6 +26,8 @@ type Agreed struct {
 	// Owed is the rebuild that the chain has been told to do, or nil.
 	Owed *api.Rebuild
 
+	// known is the highest block whose header has been read. Any above it are known only from batches.
+	known uint64
 	// Only one of these is set.
 	chain      safety.Chain
 	settlement *safety.State
@@ -34,14 +37,14 @@ type Agreed struct {
 func AgreedChain(c safety.Chain) Agreed {
 	return Agreed{
 		Final: c.Height(api.Finalized), Posted: c.Posted(), Live: c.Height(api.LocalUnsafe), Top: c.Top(),
-		Revision: c.Revision(), Owed: c.Owed(), chain: c,
+		Revision: c.Revision(), Owed: c.Owed(), known: c.Known(), chain: c,
 	}
 }
 
 // AgreedSettlement returns settlement's agreed branch.
 func AgreedSettlement(state *safety.State) Agreed {
 	head, final, revision := state.SettlementHeads()
-	return Agreed{Final: final.Number, Posted: final.Number, Live: head.Number, Top: head.Number, Revision: revision, settlement: state}
+	return Agreed{Final: final.Number, Posted: final.Number, Live: head.Number, Top: head.Number, Revision: revision, known: head.Number, settlement: state}
 }
 
 func (a Agreed) header(number uint64) safety.Header {
@@ -56,7 +59,7 @@ func (a Agreed) header(number uint64) safety.Header {
 // limit keeps a node that claims a vast head from taking time and memory without end.
 // It lies above any blocks that have fallen, for those return only under a new one.
 func (a Agreed) Horizon() uint64 {
-	horizon := a.Top + maxNewBlocks
+	horizon := a.known + maxNewBlocks
 	for a.settlement == nil && len(a.chain.Gone(horizon)) > 0 {
 		horizon += maxNewBlocks
 	}
@@ -75,7 +78,50 @@ func (a Agreed) Has(b api.Block) bool {
 
 // isNew reports whether a block is above a chain's branch, and is not one that has fallen.
 func (a Agreed) isNew(b api.Block) bool {
-	return b.Number > a.Top && !slices.Contains(a.chain.Gone(b.Number), b)
+	return b.Number > a.Top && !a.dropped(b)
+}
+
+// dropped reports whether a block is known to have left the branch.
+func (a Agreed) dropped(b api.Block) bool {
+	if a.settlement != nil {
+		return a.settlement.SettlementDropped(b)
+	}
+	return a.chain.IsGone(b)
+}
+
+// shown reports whether the nodes have ever shown the block with a number, from Final to Top.
+func (a Agreed) shown(number uint64) bool { return a.settlement != nil || a.chain.At(number).Shown }
+
+// Lacks reports whether a branch that the nodes show could tell the core something, without undoing a live block.
+func (a Agreed) Lacks(shown Branch) bool {
+	head, rival := shown.Head(), shown.rival(a)
+	if a.settlement != nil {
+		return head.Number > a.Top && rival == api.Block{}
+	}
+	unheard := a.chain.Abandoned() || a.chain.Stale()
+	switch {
+	case a.chain.Forced() || head.Number < a.Final:
+		return false
+	case rival != api.Block{} && rival.Number <= a.Live:
+		return a.chain.SentBackFrom(rival) && (unheard || !a.dropped(head))
+	case !a.Has(head) || !a.shown(head.Number):
+		return true
+	}
+	return head.Number == a.Top && (unheard || (a.Top == a.Live) != (a.Owed == nil))
+}
+
+// shares returns the highest agreed block of a branch, or 0 if it has none.
+func (a Agreed) shares(b Branch) uint64 {
+	number, _ := b.shares(a.Final, a.Top, a.At)
+	return number
+}
+
+// longer returns the branch that has more agreed blocks, or else the higher head, or else the second.
+func (a Agreed) longer(first, second Branch) Branch {
+	if cmp.Or(cmp.Compare(a.shares(first), a.shares(second)), cmp.Compare(first.Head().Number, second.Head().Number)) > 0 {
+		return first
+	}
+	return second
 }
 
 func (a Agreed) upTo(number uint64) Branch {
@@ -104,13 +150,6 @@ func (b Branch) Head() api.Block {
 // At returns the block with a number, which the branch must span.
 func (b Branch) At(number uint64) api.Block {
 	return api.Block{Number: number, Hash: b.headers[number-b.first].Hash}
-}
-
-// IsPublished reports whether the core holds that a chain shows just this branch, and has drawn the consequences.
-func (b Branch) IsPublished(c safety.Chain) bool {
-	sound := c.Top() == c.Height(api.LocalUnsafe)
-	_, disputed := c.Disputed() // The core may be waiting to hear which side the chain is on.
-	return !disputed && c.Published() == b.Head() && c.At(c.Top()).Block == b.Head() && sound == (c.Owed() == nil) && !c.Abandoned()
 }
 
 // Has reports whether a block is on the branch.
@@ -143,10 +182,10 @@ func (b Branch) shares(low, high uint64, at func(uint64) api.Block) (number uint
 	return low + uint64(common) - 1, true
 }
 
-// Base returns the branch's highest agreed block. If it has none, it returns its block
-// at the finalized height, or its head if that is lower.
-func (b Branch) Base(agreed Agreed) api.Block {
-	if number, any := b.shares(agreed.Final, agreed.Top, agreed.At); any {
+// base returns the branch's highest agreed block, up to a height. If it has none, it returns
+// its block at the finalized height, or its head if that is lower.
+func (b Branch) base(agreed Agreed, high uint64) api.Block {
+	if number, any := b.shares(agreed.Final, high, agreed.At); any {
 		return b.At(number)
 	}
 	return b.At(max(b.first, min(agreed.Final, b.Head().Number)))
@@ -154,7 +193,10 @@ func (b Branch) Base(agreed Agreed) api.Block {
 
 // rival returns the branch's first block that differs from the agreed one of its height, or zero.
 func (b Branch) rival(agreed Agreed) api.Block {
-	switch base := b.Base(agreed); {
+	if len(b.headers) == 0 {
+		return api.Block{}
+	}
+	switch base := b.base(agreed, agreed.Top); {
 	case base.Number < agreed.Final || base.Number > agreed.Top:
 	case !agreed.Has(base):
 		return base
@@ -179,7 +221,7 @@ func (b Branch) Graft(fresh []ethrpc.Header, tried int, agreed Agreed) (grafted 
 			grafted = Branch{first: h.Number}
 		case whole && b.Has(parent):
 			grafted = b.upTo(parent.Number, agreed)
-		case agreed.Has(parent):
+		case agreed.Has(parent) && parent.Number <= agreed.known:
 			grafted = agreed.upTo(parent.Number)
 		default:
 			continue

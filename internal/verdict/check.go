@@ -46,7 +46,7 @@ func (e *Evidence) want(chain int) {
 }
 
 func (e *Evidence) window(allowance time.Duration) Window {
-	return Window{Since: e.Arrived.Add(-allowance), Now: e.Arrived, MayTrail: true}
+	return Window{Since: e.Arrived.Add(-allowance), Now: e.Arrived, ForAnswer: true}
 }
 
 // Question is a well-formed check.
@@ -123,12 +123,12 @@ func (e *Evidence) checkOne(q *Question, claim message.Claim) api.Answer {
 		return retry(api.ReasonHalted)
 	}
 	c := e.State.Chain(i)
-	if from, disputed := c.Disputed(); disputed && claim.BlockNumber >= from {
+	if c.Pending() && claim.BlockNumber > c.Posted() || c.Behind() && claim.BlockNumber > c.Height(api.Finalized) {
 		return retry(api.ReasonNotSeen)
 	}
 	finding := e.Logs.Compare(c, claim)
 	switch b := finding.Block; {
-	case finding.Outcome == NotSeen, finding.Abandoned && finding.Lost == api.Block{}:
+	case finding.Outcome == NotSeen, finding.Outcome == Absent && c.HasStandIn(claim.BlockNumber):
 		return retry(api.ReasonNotSeen)
 	case finding.Fetching:
 		return retry(api.ReasonFetching)
@@ -182,10 +182,12 @@ func (e *Evidence) SettlementStands() bool {
 
 // Vouches reports whether the validator may say that a live block of chain i is at its level.
 func (e *Evidence) Vouches(i int, b safety.Block) bool {
-	switch b.Level {
-	case api.Finalized:
+	switch {
+	case b.Level == api.Finalized:
 		return true
-	case api.CrossSafe:
+	case e.State.Chain(i).Behind():
+		return false
+	case b.Level == api.CrossSafe:
 		return e.SettlementStands()
 	}
 	return e.confirmed(i, Finding{Block: b}, e.BlockAllowance) && e.support().covers(i, b)
@@ -195,6 +197,9 @@ func (e *Evidence) Vouches(i int, b safety.Block) bool {
 // Any head could be higher by now, and that is no harm. What must be confirmed is that it is no lower.
 func (e *Evidence) Heads(i int) api.Heads {
 	c := e.State.Chain(i)
+	if c.Behind() {
+		return api.Heads{}
+	}
 	heads := c.Heads()
 	if !e.Vouches(i, c.At(c.Height(api.CrossSafe))) {
 		heads.CrossSafe = nil
@@ -203,7 +208,7 @@ func (e *Evidence) Heads(i int) api.Heads {
 		heads.CrossUnsafe = nil
 	}
 	// The newest block is often still being digested, and is shown all the same.
-	newest := Finding{Block: c.At(c.Height(api.LocalUnsafe))}
+	newest := Finding{Block: c.At(heads.LocalUnsafe.Number)}
 	if heads.CrossUnsafe == nil || !e.confirmed(i, newest, e.BlockAllowance) {
 		heads.LocalUnsafe = nil
 	}

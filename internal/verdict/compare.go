@@ -103,6 +103,8 @@ func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
 	switch n := claim.BlockNumber; {
 	case n < c.Height(api.Finalized):
 		return l.compareFinal(c, claim)
+	case n > c.Height(api.Finalized) && (c.Stale() || c.At(min(n, c.Top())).Time == 0 && c.Top() > c.Height(api.Finalized)):
+		return Finding{Outcome: NotSeen} // What the branch has there may be out of date, or no block of the chain at all.
 	case n <= c.Top():
 		return l.compareWith(c, c.At(n), claim)
 	}
@@ -110,7 +112,7 @@ func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
 	finding := l.absent(c, top, claim)
 	// Blocks may share a timestamp, so the block may yet come until the chain has passed the message's.
 	if top.Time <= claim.Timestamp {
-		if finding.Lost == (api.Block{}) && !c.Abandoned() {
+		if finding.Lost == (api.Block{}) {
 			return Finding{Outcome: NotSeen}
 		}
 		finding.Unbuilt, finding.Abandoned = claim.BlockNumber, c.Abandoned()

@@ -2,8 +2,8 @@
 // chains' nodes have shown it. It reads no clock and starts no goroutine: times are arguments.
 //
 // A [Reading] is what one node has shown, and [Nodes] has the readings of one chain. From
-// those, one rule (rule.go) says whether an agreed block stands, is in doubt or has fallen.
-// Checks, status, digests and the watcher all use that rule, so they cannot disagree.
+// those, a block stands or is in doubt, which is all that an answer needs. Whatever cannot be taken
+// back goes through the gate, which gate.go describes. bounds.go has every time that a promise rests on.
 //
 // Any answer but retry goes out only if each thing that it rests on was confirmed by requests
 // sent no earlier than the question's arrival, less an allowance.

@@ -1,14 +1,17 @@
 package verdict
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/safety"
 )
 
 // Nodes is what the nodes of a chain, or of settlement, have shown one validator. It is immutable.
+//
+// A block stands while Agree nodes that are heard hold it. Nodes are counted against those configured, never
+// against those that answer: an attacker who has one node gains nothing by flooding the others.
 type Nodes struct {
 	// Agree is more than half of the Readings, so the nodes cannot concur on two branches.
 	Agree int
@@ -17,36 +20,25 @@ type Nodes struct {
 	// Sequencer is set if the first reading is that of the sequencer's own node.
 	Sequencer bool
 	Readings  []*Reading
+	// Witnessed stands in for a move that this validator was not there to see.
+	Witnessed Move
 }
 
-// Resume gives the nodes their first readings, at a validator's start. It has forgotten what
-// each node had shown, which it needs to tell a node that has come down from one that never got
-// as far. The agreed branch remembers that for the nodes without which no block is agreed.
-// Blocks that are known only from a batch do not count: no node need ever have had them.
+// Move says that a chain's nodes moved to a head no earlier than some time. A zero Head means whichever they have.
+type Move struct {
+	Head  api.Block
+	After time.Time
+}
+
+// Resume gives the nodes their first readings, at a validator's start. It has forgotten what each node had shown, which it
+// needs to tell a node that has come down from one that never got as far. The agreed branch remembers that for the sequencer's.
 func (n *Nodes) Resume(agreed Agreed) {
 	for k := range n.Readings {
-		switch n.Readings[k] = new(Reading); {
-		case agreed.settlement != nil:
-		case n.Agree == len(n.Readings):
-			n.Readings[k].peak = agreed.upTo(agreed.chain.Shown())
-		case n.Sequencer && k == 0:
-			n.Readings[k].peak = agreed.upTo(min(agreed.chain.SequencerShown(), agreed.Top))
-		}
+		n.Readings[k] = new(Reading)
 	}
-}
-
-// Head returns the record which says that the chain with an index shows a branch.
-func (n *Nodes) Head(chain int, agreed Agreed, shown Branch) *safety.Head {
-	head := &safety.Head{Chain: uint32(chain), Revision: agreed.Revision, Base: shown.Base(agreed)}
-	headers := shown.headers[head.Base.Number-shown.first+1:]
-	if len(headers) > maxNewBlocks {
-		headers, head.Beyond = headers[:maxNewBlocks], shown.Head()
+	if n.Sequencer && agreed.settlement == nil {
+		n.Readings[0].peak = agreed.upTo(min(agreed.chain.SequencerShown(), agreed.Top))
 	}
-	head.Headers = slices.Clone(headers)
-	if n.Sequencer {
-		head.SequencerShown, _ = n.Readings[0].peak.shares(shown.first, shown.Head().Number, shown.At)
-	}
-	return head
 }
 
 // Window says which readings count.
@@ -55,24 +47,45 @@ type Window struct {
 	Since, Now time.Time
 	// If MovedSince is not zero, its head must also have changed since then.
 	MovedSince time.Time
-	// MayTrail is set where an answer may trail the truth by as much as healthy nodes do. A check
-	// may, and a refutation may not.
-	MayTrail bool
+	// ForAnswer is set for what a client is told. A node then counts only if it is known not to be frozen,
+	// and not merely until it is seen to be. In return, an answer may trail the truth as healthy nodes do.
+	ForAnswer bool
 }
 
 // Lately is the window of the nodes that are heard now.
 func Lately(now time.Time) Window { return Window{Since: now.Add(-MaxLag), Now: now} }
 
-func (n *Nodes) frozen(r *Reading, now time.Time) bool {
-	return n.BlockTime > 0 && now.Sub(r.moved) >= max(frozenAfterBlocks*n.BlockTime, MaxLag)
+// moving narrows a window to the nodes whose heads have changed since a time, if they are meant to change.
+func (n *Nodes) moving(w Window, since time.Time) Window {
+	if n.BlockTime > 0 {
+		w.MovedSince = since
+	}
+	return w
 }
 
-// movesOften reports whether a notice can wait for the chain's next block, as a sign that its
-// nodes are not frozen, and still come within the 10 s that are promised.
-func (n *Nodes) movesOften() bool { return n.BlockTime > 0 && n.BlockTime <= 4*time.Second }
+func (n *Nodes) quick() bool { return n.BlockTime <= quickBlockTime }
+
+// stoodStill reports whether a head that has not changed for some time is frozen.
+func (n *Nodes) stoodStill(lasted time.Duration) bool {
+	return n.BlockTime > 0 && lasted >= max(frozenAfterBlocks*n.BlockTime, MaxLag)
+}
+
+// moved returns the earliest time at which a node's head can have last changed, or zero if that is unknown.
+func (n *Nodes) moved(r *Reading) time.Time {
+	if n.Witnessed.Head == r.Tip || n.Witnessed.Head == (api.Block{}) {
+		return later(r.stay.moved, n.Witnessed.After)
+	}
+	return r.stay.moved
+}
 
 func (n *Nodes) heard(r *Reading, w Window) bool {
-	return !r.Asked.IsZero() && !r.Asked.Before(w.Since) && !r.moved.Before(w.MovedSince) && !n.frozen(r, w.Now)
+	if r.Asked.IsZero() || r.Asked.Before(w.Since) || r.stay.moved.Before(w.MovedSince) {
+		return false
+	}
+	if w.ForAnswer {
+		return !n.stoodStill(w.Now.Sub(n.moved(r)))
+	}
+	return !n.stoodStill(r.Asked.Sub(r.stay.shown))
 }
 
 // Concur reports whether Agree nodes are heard, and bear something out.
@@ -88,6 +101,26 @@ func (n *Nodes) Concur(w Window, bearsOut func(*Reading) bool) bool {
 
 // Silent reports whether too few nodes are heard for any block to stand.
 func (n *Nodes) Silent(w Window) bool { return !n.Concur(w, func(*Reading) bool { return true }) }
+
+// Unsure reports whether enough nodes answer, but it is not known whether they are frozen.
+func (n *Nodes) Unsure(now time.Time) bool {
+	return !n.Silent(Lately(now)) && n.Silent(Window{Since: now.Add(-MaxLag), Now: now, ForAnswer: true})
+}
+
+// Answering reports whether any node has lately answered.
+func (n *Nodes) Answering(now time.Time) bool {
+	return slices.ContainsFunc(n.Readings, func(r *Reading) bool { return now.Sub(r.Asked) < MaxLag })
+}
+
+// Stands reports whether a block stands.
+func (n *Nodes) Stands(b api.Block, w Window) bool {
+	return n.Concur(w, func(r *Reading) bool { return r.Has(b) })
+}
+
+// StandsThrough returns the highest agreed block that stands.
+func (n *Nodes) StandsThrough(agreed Agreed, w Window) (number uint64, any bool) {
+	return n.highest(w, func(r *Reading) (uint64, bool) { return r.shares(agreed.Final, agreed.Top, agreed.At) })
+}
 
 // highest returns the greatest height that Agree nodes, of those heard, reach by some measure.
 func (n *Nodes) highest(w Window, height func(*Reading) (uint64, bool)) (uint64, bool) {
@@ -106,6 +139,15 @@ func (n *Nodes) highest(w Window, height func(*Reading) (uint64, bool)) (uint64,
 	return heights[len(heights)-n.Agree], true
 }
 
+// lowest is highest's opposite. With too few nodes its height is above any block.
+func (n *Nodes) lowest(w Window, height func(*Reading) (uint64, bool)) uint64 {
+	depth, _ := n.highest(w, func(r *Reading) (uint64, bool) {
+		h, any := height(r)
+		return math.MaxUint64 - h, any
+	})
+	return math.MaxUint64 - depth
+}
+
 // Concurred returns the longest branch that Agree nodes hold.
 func (n *Nodes) Concurred(agreed Agreed, w Window) (longest Branch, any bool) {
 	for _, one := range n.Readings {
@@ -120,55 +162,74 @@ func (n *Nodes) Concurred(agreed Agreed, w Window) (longest Branch, any bool) {
 	return longest, any
 }
 
-// Finalized returns the highest block of a branch that Agree nodes call final, or 0.
-func (n *Nodes) Finalized(b Branch, w Window) uint64 {
-	number, _ := n.highest(w, func(r *Reading) (uint64, bool) {
-		return r.shares(b.first, min(b.Head().Number, r.Finalized), b.At)
-	})
-	return number
-}
-
 // Recorded reports whether an agreed branch holds every block that Agree nodes had at w.Since.
 func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
-	head := agreed.At(agreed.Top)
-	hadNoMore := func(r *Reading, at time.Time) bool {
-		return r.Tip == head || slices.ContainsFunc(r.recorded[:], func(by since[uint64]) bool {
-			return by.value <= agreed.Revision && !by.at.Before(at)
-		})
-	}
-	if n.Concur(w, func(r *Reading) bool { return hadNoMore(r, w.Since) }) {
+	if n.Concur(w, func(r *Reading) bool { return r.hadNoMore(agreed, w.Since) }) {
 		return true
 	}
-	// One node gets each block first. Without this, the wait for the next node would be a retry whenever
-	// there is none to spare. The node must have been seen to move on: at first sight it could be any way ahead.
-	if !w.MayTrail || !n.Concur(w, func(r *Reading) bool { return r.Has(head) && hadNoMore(r, w.Since.Add(-MaxLag)) }) {
-		return false
-	}
-	shown, any := n.Concurred(agreed, Lately(w.Now))
-	return any && agreed.Has(shown.Head())
+	// One node gets each block first. Without this, the wait for the next node would be a retry whenever there is none to spare.
+	head := agreed.At(agreed.Top)
+	return w.ForAnswer && n.Concur(w, func(r *Reading) bool { return r.Has(head) && r.hadNoMore(agreed, w.Since.Add(-MaxLag)) }) && !n.HasNews(agreed, w.Now)
 }
 
-// NewsSince returns when a node last began to show blocks that were not agreed, or zero if none
-// shows any. If they are real, other nodes follow within MaxLag.
-func (n *Nodes) NewsSince() (since time.Time) {
+// HasNews reports whether Agree nodes show a block that is not agreed.
+func (n *Nodes) HasNews(agreed Agreed, now time.Time) bool {
+	shown, any := n.Concurred(agreed, Lately(now))
+	return any && shown.Head().Number >= agreed.Final && !agreed.Has(shown.Head())
+}
+
+// NewsSince returns when a node last began to show a head that is not agreed, or zero if none
+// shows one. If it is real, other nodes follow within MaxLag.
+func (n *Nodes) NewsSince(agreed Agreed) (since time.Time) {
 	for _, r := range n.Readings {
-		since = later(since, r.ahead.at)
+		var first time.Time
+		for s := range r.stays {
+			if s.tip.Number <= agreed.Final || agreed.Has(s.tip) {
+				break
+			}
+			first = s.shown
+		}
+		since = later(since, first)
 	}
 	return since
 }
 
-// Settlement is what a validator knows of settlement.
-type Settlement struct {
-	*Nodes
-	Agreed Agreed
-	// Revised is when the validator last saw the agreed branch change, or else when it started.
-	Revised time.Time
+// young returns the lowest height that had not been published at w.Since, as far as the nodes show.
+func (n *Nodes) young(w Window) uint64 {
+	return n.lowest(w, func(r *Reading) (height uint64, any bool) {
+		for s := range r.stays {
+			// A node that froze would seem to lack a block for long after its publication.
+			if !s.level.Before(w.Since) && (n.BlockTime == 0 || !s.moved.Add(n.BlockTime).Before(w.Since)) && (!any || s.tip.Number < height) {
+				height, any = s.tip.Number+1, true
+			}
+		}
+		return height, any
+	})
 }
 
-// stands reports whether the agreed head stands, and with it every posted block.
-func (s Settlement) stands(w Window) bool { return s.Stands(s.Agreed.At(s.Agreed.Top), w) }
+// publishedBy returns a time by which an agreed block had been published. latest is one that is known already.
+func (n *Nodes) publishedBy(agreed Agreed, number uint64, latest time.Time) time.Time {
+	for _, r := range n.Readings {
+		for s := range r.stays {
+			if s.tip.Number >= number && agreed.Has(s.tip) && s.shown.Before(latest) {
+				latest = s.shown
+			}
+		}
+	}
+	return latest
+}
 
-func (s Settlement) recorded(w Window) bool { return s.Recorded(s.Agreed, w) }
+// LastMove returns the latest move that Agree nodes are known to have made to their present head.
+func (n *Nodes) LastMove(now time.Time) (move Move) {
+	for _, one := range n.Readings {
+		at := n.moved(one)
+		alike := func(r *Reading) bool { return r.Tip == one.Tip && !n.moved(r).Before(at) }
+		if at.After(move.After) && n.Concur(Lately(now), alike) {
+			move = Move{one.Tip, at}
+		}
+	}
+	return move
+}
 
 // State sums up one of the nodes, for an operator.
 func (n *Nodes) State(r *Reading, now time.Time) api.NodeState {
@@ -176,9 +237,9 @@ func (n *Nodes) State(r *Reading, now time.Time) api.NodeState {
 	switch w := Lately(now); {
 	case r.Asked.Before(w.Since):
 		return api.NodeUnreachable
-	case n.frozen(r, now):
+	case !n.heard(r, w):
 		return api.NodeFrozen
-	case r.rival.value != api.Block{} && long(r.rival.at), r.overFinal.value && long(r.overFinal.at) && !n.Silent(w):
+	case r.astray.value && long(r.astray.at), r.overFinal.value && long(r.overFinal.at) && !n.Silent(w):
 		return api.NodeDissenting
 	case r.lacks.value != 0 && long(r.lacks.at):
 		return api.NodeBehind

@@ -9,41 +9,57 @@ import (
 
 // Refutes reports whether an absence proves that a block, first seen at some time, is invalid.
 //
-// That is for ever, so it takes more than a check does. The block may have drawn on source blocks
-// that healthy nodes have yet to show, so they are read only after the longest that they may
-// trail. And nodes that have just frozen look healthy for a few block times. So unless the log is
-// known to have been rolled back, they must also show by a new block that they still follow their chain.
+// The block may have drawn on source blocks that healthy nodes have yet to show, so they are asked late. Nodes
+// that have just frozen may hide such blocks for longer, so they must also move, unless the log is known to have fallen.
 func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, seen, now time.Time) bool {
-	w := Window{Since: seen.Add(MaxLag), Now: now}
-	if f.Lost == (api.Block{}) && nodes.movesOften() {
-		w.MovedSince = w.Since
+	s := Suspicion{Since: seen}
+	w, b := s.evidence(MaxLag, now), f.Block.Block
+	moving := func(n *Nodes) Window {
+		if f.Lost != (api.Block{}) {
+			return w
+		}
+		return n.moving(w, s.Due(MaxLag))
 	}
-	return f.Outcome == Absent && f.confirmed(c, nodes, settlement, w)
+	switch {
+	case f.Outcome != Absent || f.Abandoned: // The core lets no block wait for an abandoned chain.
+		return false
+	case f.Unbuilt == 0 && b.Number <= c.Posted():
+		// A sign of life from either will do. If both are slow, there is no time to wait while the chain is on the block.
+		alive := settlement.stands(moving(settlement.Nodes)) || nodes.Stands(b, moving(nodes))
+		return settlement.stands(w) && (alive || !settlement.quick() && !nodes.quick() && nodes.Stands(b, w))
+	case c.Pending() || !settlement.recorded(w):
+		return false // A batch may be about to bring the log.
+	case f.Unbuilt > 0:
+		// Blocks that have fallen return only under a new one, so it is enough that the nodes show none.
+		agreed := AgreedChain(c)
+		return nodes.Concur(w, func(r *Reading) bool {
+			return f.unbuiltOn(r, agreed) || r.Has(agreed.At(agreed.Live)) && c.IsGone(r.Tip)
+		})
+	}
+	return nodes.Stands(b, moving(nodes))
 }
 
-// confirmed reports whether the nodes of a finding's chain, and settlement's, bear it out.
+// confirmed reports whether the nodes of a finding's chain, and settlement's, bear it out well enough for an answer.
 //
 // Settlement outranks the chain, whose nodes may go on showing a block that a batch has
 // displaced. So a log is absent from what is unposted only if settlement has no news either.
 func (f Finding) confirmed(c safety.Chain, nodes *Nodes, settlement Settlement, w Window) bool {
-	onSettlement := w
-	onSettlement.MovedSince = time.Time{}
 	var shown bool
 	switch {
 	case f.Abandoned:
-		shown = c.Retired() || nodes.Silent(Lately(w.Now))
+		shown = c.Forced() || nodes.Silent(Lately(w.Now))
 	case f.Unbuilt > 0:
-		shown = f.unbuilt(c, nodes, w)
-	case f.Block.Level == api.Finalized, f.Block.Number <= f.settled(c) && settlement.stands(onSettlement):
+		shown = f.unbuilt(AgreedChain(c), nodes, w)
+	case f.Block.Level == api.Finalized, f.Block.Number <= f.settled(c) && settlement.stands(w):
 		return true
 	default:
 		shown = nodes.Stands(f.Block.Block, w)
 	}
-	return shown && (f.Outcome == Found || settlement.recorded(onSettlement))
+	return shown && (f.Outcome == Found || settlement.recorded(w))
 }
 
 // settled returns the highest block for which settlement's word is enough. A posted block that turns out
-// invalid is skipped, and the chain's rival then counts. So it proves a log absent only once it is known to be sound.
+// invalid is skipped, and the chain's rival may then count. So it shows a log absent only once it is known to be sound.
 func (f Finding) settled(c safety.Chain) uint64 {
 	if f.Outcome == Absent {
 		return min(c.Posted(), c.Height(api.CrossUnsafe))
@@ -53,20 +69,18 @@ func (f Finding) settled(c safety.Chain) uint64 {
 
 // unbuilt reports whether the nodes show that the fallen block which had a log has
 // neither been replaced, perhaps by one with the same log, nor been gone back to.
-func (f Finding) unbuilt(c safety.Chain, nodes *Nodes, w Window) bool {
-	agreed := AgreedChain(c)
-	rewound := func(r *Reading) bool { return r.Tip.Number < f.Unbuilt && r.Has(agreed.At(agreed.Live)) }
+func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w Window) bool {
 	// Replicas keep a branch that the sequencer has left until it builds another.
-	sequencerLeft := nodes.Sequencer && nodes.heard(nodes.Readings[0], w) && rewound(nodes.Readings[0])
+	sequencerLeft := nodes.Sequencer && nodes.heard(nodes.Readings[0], w) && f.unbuiltOn(nodes.Readings[0], agreed)
 	if shown, any := nodes.Concurred(agreed, Lately(w.Now)); any && agreed.isNew(shown.Head()) {
 		sequencerLeft = false // They have outvoted it, and the agreed log has yet to hear.
 	}
-	return nodes.Concur(w, func(r *Reading) bool {
-		if r.Has(f.Lost) && (sequencerLeft || f.Reason == api.ReasonInvalidBlock) {
-			return true
-		}
-		// Nothing that is built on a rival of a settled block is canonical.
-		rival := r.Branch.rival(agreed)
-		return rewound(r) || rival != api.Block{} && rival.Number <= f.settled(c)
-	})
+	return nodes.Concur(w, func(r *Reading) bool { return f.unbuiltOn(r, agreed) || sequencerLeft && r.Has(f.Lost) })
+}
+
+// unbuiltOn reports whether a node has no block that could be live at the fallen one's height.
+func (f Finding) unbuiltOn(r *Reading, agreed Agreed) bool {
+	rewound := r.Tip.Number < f.Unbuilt && r.Has(agreed.At(agreed.Live))
+	sentBack := agreed.Owed != nil && agreed.Owed.FirstReplaced.Number <= agreed.Posted && r.Has(agreed.Owed.FirstReplaced)
+	return rewound || sentBack || f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)
 }

@@ -7,57 +7,51 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// maxDips bounds how many successive falls of a node's head are timed.
-const maxDips = 16
+const (
+	// maxDips bounds how many successive falls of a node's head are timed, and maxStays how many of its heads are remembered.
+	maxDips  = 16
+	maxStays = 256
+)
 
 // Reply is a node's answer to one request for its head.
 type Reply struct {
 	// Branch ends at Tip, the node's head. If that is above [Agreed.Horizon], it
 	// ends there, and the rest is read once this much is agreed.
 	Branch
-	Tip     api.Block
-	TipTime uint64
-	// Finalized is the highest block of Branch that a settlement node calls final, or 0.
-	Finalized       uint64
+	Tip             api.Block
 	Asked, Answered time.Time
+	// Finalized is the highest block of Branch that a settlement node calls final, or 0. That takes a request of its own.
+	Finalized     uint64
+	FinalityAsked time.Time
 }
 
-// Reading is what one node has shown one validator, and since when. It is immutable.
-// The zero Reading is that of a node that has never answered.
+// Reading is what one node has shown one validator. It is immutable, and all its times are those of
+// the validator's own requests. The zero Reading is that of a node that has never answered.
 type Reading struct {
 	Reply
-	// Revision is the agreed branch's, as the validator held it before it asked. The
-	// fields below compare the node with that branch.
-	Revision uint64
-	top      uint64
-	shared   uint64
+	// Revision and top are the agreed branch's, as the validator held it before it asked.
+	Revision, top uint64
 
-	// moved is the earliest time at which the node's head can have last changed.
-	moved time.Time
-
-	// rival is the node's first block that differs from an agreed one, or zero.
-	rival since[api.Block]
-	// opposed is the agreed block of rival's height, and held the highest agreed block that the node has ever shown.
-	opposed, held api.Block
-	// mayTrail is set if the node may only have yet to follow its chain away from rival: it
-	// has never shown opposed, or it held rival while that was agreed, or it was not being watched.
-	mayTrail bool
-
-	// lacks is an agreed block that the node has not reached, or 0.
-	lacks since[uint64]
-	// overFinal is set while the node calls final what is not agreed to be.
-	overFinal since[bool]
-
-	// peak is the longest branch that the node has shown, and has not replaced.
+	// stay is the node's time at Tip. earlier has those before it, for the last SupportAllowance, oldest first.
+	stay    stay
+	earlier []stay
+	// peak is the branch with the most agreed blocks that the node has shown.
 	peak Branch
-	// dips has the heads below its peak that it has come down to, highest first.
+	// dips has the agreed blocks that its head has come down to, or stayed at, highest first.
 	dips []dip
 
-	// At each of these times, the node had no block beyond those of that revision. The
-	// second is the revision before, for a question whose state is a moment older than the reading.
-	recorded [2]since[uint64]
-	// ahead is a head that it showed before that was agreed.
-	ahead since[api.Block]
+	// These are only for an operator. lacks is an agreed block that the node has not reached, or 0.
+	lacks             since[uint64]
+	astray, overFinal since[bool]
+}
+
+// stay is the time for which a node had one head.
+type stay struct {
+	tip api.Block
+	// The head changed to tip after moved and before shown. moved is zero if the node was not being watched.
+	moved, shown time.Time
+	// level is when the node was last asked and was not behind the agreed head, or zero.
+	level time.Time
 }
 
 // since is a value, and the time from which it holds.
@@ -77,129 +71,83 @@ func (s since[T]) then(value T, at time.Time) since[T] {
 // dip says for how long a node has been seen no higher than a block, without rising.
 type dip struct {
 	to     uint64
-	lasted time.Duration
+	lasted Stopwatch
 }
 
 // Next returns the reading after one more reply. The validator held agreed before it asked.
 func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	next := *r
 	next.Reply, next.Revision, next.top = reply, agreed.Revision, agreed.Top
-	next.shared, _ = reply.shares(agreed.Final, agreed.Top, agreed.At)
 	if reply.Tip != r.Tip {
-		next.moved = r.whenMoved(reply, agreed)
+		next.stay, next.earlier = stay{tip: reply.Tip, moved: r.Asked, shown: reply.Answered}, r.staysSince(reply.Asked.Add(-SupportAllowance))
 	}
-	next.noteRival(r, agreed)
+	if reply.Tip.Number >= agreed.Top {
+		next.stay.level = reply.Asked
+	}
+	// The last reply is tried again, as its blocks may have been agreed only since.
+	next.peak = agreed.longer(agreed.longer(r.peak, r.Branch), reply.Branch)
+	shared := agreed.shares(reply.Branch)
+	next.dips = next.timeDips(r, agreed)
+
 	switch {
-	case next.shared >= agreed.Live:
+	case shared >= agreed.Live:
 		next.lacks = since[uint64]{}
-	case next.shared >= r.lacks.value:
+	case shared >= r.lacks.value:
 		next.lacks = since[uint64]{agreed.Live, reply.Answered}
 	}
+	next.astray = r.astray.then(reply.rival(agreed) != api.Block{}, reply.Answered)
 	next.overFinal = r.overFinal.then(reply.Finalized > agreed.Final, reply.Answered)
-	if head := reply.Head(); head.Number >= r.peak.Head().Number || r.peak.Replaces(head) {
-		next.peak = reply.Branch
-	}
-	next.dips = next.timeDips(r, agreed)
-	next.noteRecorded(agreed)
 	return &next
 }
 
-// noteRival times a rival anew whenever it, or the block that it would displace, is another.
-func (r *Reading) noteRival(last *Reading, agreed Agreed) {
-	if number, any := last.peak.shares(agreed.Final, agreed.Top, agreed.At); any && (number > r.held.Number || !agreed.Has(r.held)) {
-		r.held = agreed.At(number)
+// staysSince returns the present stay, after those that may have lasted until a time.
+func (r *Reading) staysSince(at time.Time) []stay {
+	all := append(slices.Clip(r.earlier), r.stay)
+	for len(all) > maxStays || len(all) > 1 && all[1].shown.Before(at) {
+		all = all[1:]
 	}
-	rival := r.Branch.rival(agreed)
-	if r.opposed = (api.Block{}); rival != (api.Block{}) {
-		r.opposed = agreed.At(rival.Number)
-	}
-	if rival != last.rival.value || r.opposed != last.opposed {
-		left := agreed.Has(r.held) && r.held.Number >= rival.Number
-		r.rival = since[api.Block]{rival, r.Answered}
-		r.mayTrail = !left || last.Asked.IsZero() || last.Has(rival) && last.shared >= rival.Number
-	}
+	return all
 }
 
-// whenMoved dates a change of head. It came after the last request, but that may be long
-// ago, or never. Then the block's own timestamp says how old the head is, so that a validator
-// does not take a frozen node for a lively one just because it has restarted. A timestamp
-// from the future says nothing. At worst, the node is believed from its next block on.
-//
-// The exception is a chain that is about to be launched. Its only block is final and is stamped with
-// the launch, so its nodes are right to stand still until then.
-func (r *Reading) whenMoved(reply Reply, agreed Agreed) time.Time {
-	const maxClockSkewSeconds, maxLaunchSeconds = 2, 24 * 60 * 60
-	if now := uint64(reply.Asked.Unix()); reply.TipTime > now+maxClockSkewSeconds {
-		if agreed.Top == agreed.Final && agreed.Has(reply.Tip) && reply.TipTime <= now+maxLaunchSeconds {
-			return time.Unix(int64(reply.TipTime), 0)
-		}
-		return r.Asked
+// stays yields each stay that is remembered, the latest first.
+func (r *Reading) stays(yield func(*stay) bool) {
+	for k, more := len(r.earlier)-1, yield(&r.stay); more && k >= 0; k-- {
+		more = yield(&r.earlier[k])
 	}
-	age := max(0, reply.Asked.Sub(time.Unix(int64(reply.TipTime), 0)))
-	return later(r.Asked, reply.Asked.Add(-age))
 }
 
 // timeDips counts only the time for which the node was watched. One that crashes twice
 // may well come back at the same old head, and have risen in between.
 func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 	tip := r.Tip.Number
-	if agreed.settlement != nil || tip < agreed.Posted || tip >= agreed.Top || r.shared != tip || !r.peak.Has(agreed.At(tip+1)) {
+	if agreed.settlement != nil || tip < agreed.Posted || tip >= agreed.Top || !agreed.Has(r.Tip) {
 		return nil
 	}
 	var dips []dip
 	if tip <= last.Tip.Number && agreed.Top <= last.top {
-		watched := min(max(0, r.Asked.Sub(last.Asked)), MaxLag)
 		dips = slices.DeleteFunc(slices.Clone(last.dips), func(d dip) bool { return d.to >= agreed.Top })
 		for k := range dips {
-			dips[k].lasted += watched
+			dips[k].lasted.Look(r.Asked, MaxLag)
 		}
 	}
 	if n := len(dips); n == 0 || tip < dips[n-1].to && n < maxDips {
-		// The head came down some time before the reply, so the wait for that does not count.
-		dips = append(dips, dip{to: tip, lasted: -r.Answered.Sub(r.Asked)})
+		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}})
 	}
 	return dips
 }
 
-// noteRecorded finds the latest time by which the node had nothing that is not agreed now.
-func (r *Reading) noteRecorded(agreed Agreed) {
-	switch {
-	case r.Tip == agreed.At(agreed.Top):
-		r.record(agreed.Revision, r.Asked)
-		r.ahead = since[api.Block]{}
-		return
-	case r.ahead.at.IsZero():
-	case agreed.Has(r.ahead.value):
-		r.record(agreed.Revision, r.ahead.at)
-	case r.Has(r.ahead.value):
-		return
+// hadNoMore reports whether the node had only agreed blocks, when it was asked at or after some time.
+func (r *Reading) hadNoMore(agreed Agreed, at time.Time) bool {
+	if r.Tip == agreed.At(agreed.Top) && !r.Asked.Before(at) {
+		return true
 	}
-	if r.ahead = (since[api.Block]{}); !agreed.Has(r.Tip) && r.Tip.Number > agreed.Final {
-		r.ahead = since[api.Block]{r.Tip, r.Asked}
+	for s := range r.stays {
+		if !s.level.Before(at) && (agreed.Has(s.tip) || s.tip.Number < agreed.Final) {
+			return true
+		}
 	}
-}
-
-func (r *Reading) record(revision uint64, at time.Time) {
-	if revision != r.recorded[0].value {
-		r.recorded[1] = r.recorded[0]
-	}
-	r.recorded[0] = since[uint64]{revision, at}
+	return false
 }
 
 // InStep reports whether the node held every live block that was agreed when it was asked.
-func (r *Reading) InStep() bool { return r.lacks.value == 0 && r.rival.value == api.Block{} }
-
-// RivalSince returns when the node first showed its rival to an agreed block. It is zero if there is none.
-func (r *Reading) RivalSince() time.Time {
-	if r.rival.value == (api.Block{}) {
-		return time.Time{}
-	}
-	return r.rival.at
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
+func (r *Reading) InStep() bool { return r.lacks.value == 0 && !r.astray.value }

@@ -5,179 +5,308 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
-// The rule. Retry can be taken back and a notice cannot, so the two need different evidence.
-//
-//	an agreed block   when                                            Belay
-//	stands            Agree nodes that are heard hold it              may say valid
-//	has fallen        Agree of them show a rival that has lasted, or  gives a notice
-//	                  the sequencer's node has stayed below it
-//	is in doubt       otherwise                                       says retry
-//
-// A node is heard while it answers and is not frozen. Nodes are counted against those
-// configured, never against those that answer: an attacker who has one node gains
-// nothing by flooding the others. A node that is behind abstains on what is above its head.
-//
-// The core knows of three more ways to fall, which need no node: an announced
-// rewind, a batch that displaces the block, and an abandon.
-const (
-	// MaxLag is how far a healthy node may trail its chain.
-	MaxLag = time.Second
-	// RivalLasts is how long a rival must be shown. An OP Stack node rewinds by first
-	// making a sibling of the target its head, for up to 30 ms.
-	RivalLasts = 50 * time.Millisecond
-	// dipLasts is how long a head must stay low, with no rival, to count as a rollback.
-	// A node that has restarted behind begins to catch up sooner.
-	dipLasts = 8 * time.Second
-	// frozenAfterBlocks is how many block times a head may stand still.
-	frozenAfterBlocks = 4
-
-	// Before a rival is believed, settlement gets settlementGrace to say that the old block is
-	// posted. While its blocks are being recorded, each step of that gets settlementCatchUp.
-	settlementGrace   = 250 * time.Millisecond
-	settlementCatchUp = 5 * time.Second
-)
-
-// Stands reports whether a block stands.
-func (n *Nodes) Stands(b api.Block, w Window) bool {
-	return n.Concur(w, func(r *Reading) bool { return r.Has(b) })
+// Gate holds one validator's suspicions about one chain, or about settlement. The zero Gate is ready for use.
+type Gate struct {
+	news, absent, dipped, displaced, astray, final Suspicion
+	// top is the agreed head on which absent and dipped arose. They lapse if the chain builds on it.
+	top api.Block
 }
 
-// StandsThrough returns the highest agreed block that stands.
-func (n *Nodes) StandsThrough(agreed Agreed, w Window) (number uint64, any bool) {
-	return n.highest(w, func(r *Reading) (uint64, bool) { return r.shares(agreed.Final, agreed.Top, agreed.At) })
-}
-
-// Ruling says what a chain's agreed branch should become.
+// Ruling is what a validator should do next.
 type Ruling struct {
-	// Branch is what the chain is to be reported to show, if Report is set.
-	Branch
-	Report bool
-	// Fallen is the first agreed block that Branch lacks, or 0 if it lacks none.
-	Fallen uint64
-	// AskSettlement is set if a ruling waits for a later reading of settlement.
-	AskSettlement bool
+	// Record, unless nil, is to be proposed.
+	Record safety.Record
+	// Ask and AskSettlement have the times at or after which suspicions want the chain's nodes, and settlement's, asked.
+	Ask, AskSettlement []time.Time
 }
 
-// Rule says which agreed blocks have fallen, and which new ones are to be agreed. For settlement
-// itself, the argument of that name is ignored.
-func (n *Nodes) Rule(agreed Agreed, settlement Settlement, now time.Time) Ruling {
-	// A reading from before the last change to the branch may be older than the one that caused it.
-	n = n.at(agreed.Revision)
-	w := Lately(now)
-	shown, any := n.Concurred(agreed, w)
-	to, dipped := n.dipped(agreed, w)
-	if any {
-		if rival := shown.rival(agreed); rival != (api.Block{}) {
-			return n.ruleOnRival(shown, rival, agreed, settlement, w)
-		}
-		// Replicas keep blocks that have fallen, and those must not hide a further rewind.
-		if shown.Head().Number > agreed.Top && (!dipped || agreed.isNew(shown.Head())) {
-			return Ruling{Branch: shown, Report: true}
-		}
-	}
-	if dipped {
-		return Ruling{Branch: agreed.upTo(to), Report: true, Fallen: to + 1}
-	}
-	// Nothing is new, though the core may not know that the chain has reached its settled head.
-	return Ruling{Branch: shown, Report: any && shown.Head().Number == agreed.Top}
+// look is one look at a gate's suspicions.
+type look struct {
+	*Gate
+	Ruling
+	nodes      *Nodes
+	agreed     Agreed
+	settlement Settlement
+	now        time.Time
 }
 
-// at returns the nodes with only the readings taken at a revision.
-func (n *Nodes) at(revision uint64) *Nodes {
-	current := *n
-	current.Readings = slices.Clone(n.Readings)
+func (g *Gate) look(nodes *Nodes, agreed Agreed, settlement Settlement, now time.Time) *look {
+	if top := agreed.At(agreed.Top); top != g.top {
+		g.absent, g.dipped, g.top = Suspicion{}, Suspicion{}, top
+	}
+	// A reading from before the last revision may be older than the one that caused it.
+	current := *nodes
+	current.Readings = slices.Clone(nodes.Readings)
 	for k, r := range current.Readings {
-		if r.Revision != revision {
+		if r.Revision != agreed.Revision {
 			current.Readings[k] = new(Reading)
 		}
 	}
-	return &current
+	return &look{Gate: g, nodes: &current, agreed: agreed, settlement: settlement, now: now}
 }
 
-func (n *Nodes) ruleOnRival(shown Branch, rival api.Block, agreed Agreed, settlement Settlement, w Window) Ruling {
-	fallen := Ruling{Branch: shown, Report: true, Fallen: rival.Number}
-	told := agreed.Owed != nil && agreed.Owed.FirstReplaced == rival && agreed.Live == agreed.Posted
-	if rival.Number > agreed.Live || told {
-		return fallen // It replaces only invalid blocks, or only posted ones and the chain has been told so. No notice can follow.
+// Chain rules on the chain with an index.
+func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Settlement, now time.Time) Ruling {
+	c, chain, basis := state.Chain(index), uint32(index), state.Basis(index)
+	l := g.look(nodes, AgreedChain(c), settlement, now)
+	displaced, left, sentBack := l.displacedFrom(), l.leftFrom(), l.sentBack()
+	shown, news := l.newBlocks()
+	if left == 0 && !l.agreed.isNew(l.news.About) {
+		left = l.dippedFrom()
 	}
-	var seen time.Time
-	lasted := n.Concur(w, func(r *Reading) bool {
-		if r.rival.value != rival || r.Asked.Sub(r.rival.at) < r.rivalMustLast(agreed) {
-			return false
+	switch posted, _ := c.Conflict(); {
+	case displaced > 0, left > 0 && left == posted.Number && l.nodes.Stands(posted, Lately(now)):
+		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseSettlementConflict, First: l.agreed.At(posted.Number)}
+	case left > 0:
+		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseRollback, First: l.agreed.At(left), Last: g.top}
+	case sentBack != nil:
+		l.Record = &safety.SendBack{Head: *l.head(chain, *sentBack), Settlement: basis.Settlement, RebuildOn: l.agreed.At(l.agreed.Posted)}
+	case news:
+		l.Record = l.head(chain, shown)
+	}
+	return l.Ruling
+}
+
+// Settlement rules on settlement. The blocks of its record have yet to be given their batches.
+func (g *Gate) Settlement(state *safety.State, nodes *Nodes, now time.Time) Ruling {
+	agreed := AgreedSettlement(state)
+	l := g.look(nodes, agreed, Settlement{}, now)
+	record := &safety.Settlement{Revision: agreed.Revision, Base: g.top}
+	shown, news := l.newBlocks()
+	if first := l.replacedFrom(agreed.Final); first != (api.Block{}) {
+		shown, _ = l.nodes.Concurred(agreed, l.absent.evidence(0, now))
+		record.Replaces, record.Base = g.top, agreed.At(max(first.Number, agreed.Final+1)-1)
+		if rival := shown.rival(agreed); first.Number == agreed.Final && shown.Replaces(first) {
+			record.Base = rival // The nodes contradict finality.
 		}
-		// A node that froze a moment ago goes on showing what its chain has left, for longer than one that trails.
-		if r.mayTrail && n.movesOften() && r.moved.Before(r.rival.at.Add(MaxLag)) {
-			return false
+		news = shown.Has(record.Base) && agreed.Has(record.Base) && shown.Replaces(first)
+	} else {
+		record.Finalized = l.finalized()
+	}
+	for n := record.Base.Number + 1; news && n <= shown.Head().Number; n++ {
+		record.Blocks = append(record.Blocks, safety.SettlementBlock{Hash: shown.At(n).Hash})
+	}
+	whole := func(r *Reading) bool {
+		return r.Tip == g.top && !r.FinalityAsked.IsZero() && r.Finalized <= agreed.Final
+	}
+	record.Whole = state.SettlementStale() && l.nodes.Concur(Lately(now), whole)
+	if len(record.Blocks) > 0 || record.Replaces != record.Finalized || record.Whole {
+		l.Record = record
+	}
+	return l.Ruling
+}
+
+// newBlocks returns a branch that the nodes show, if it tells the core something and undoes nothing live.
+func (l *look) newBlocks() (shown Branch, confirmed bool) {
+	w := Lately(l.now)
+	w.ForAnswer = l.agreed.settlement == nil && l.agreed.chain.Abandoned() // Frozen nodes must not bring it back.
+	shown, any := l.nodes.Concurred(l.agreed, w)
+	if !any || !l.agreed.Lacks(shown) {
+		l.news = Suspicion{}
+		return shown, false
+	}
+	// A made-up block would later have to be rolled back, so two liars' replies must not add up across a pause.
+	suspected := l.news.About
+	confirmed = shown.Has(suspected) && l.nodes.Stands(suspected, l.news.evidence(0, l.now))
+	if confirmed || !shown.Has(suspected) {
+		l.news.note(shown.Head(), l.now)
+	}
+	if l.nodes.Agree == 1 {
+		return shown, true
+	}
+	if l.Ask = append(l.Ask, l.news.Due(0)); confirmed {
+		shown = shown.upTo(suspected.Number, l.agreed)
+	}
+	return shown, confirmed
+}
+
+// head returns the record which says that a chain shows a branch.
+func (l *look) head(chain uint32, shown Branch) *safety.Head {
+	head := &safety.Head{Chain: chain, Revision: l.agreed.Revision, Base: shown.base(l.agreed, l.agreed.known)}
+	headers := shown.headers[head.Base.Number-shown.first+1:]
+	if len(headers) > maxNewBlocks {
+		headers, head.Beyond = headers[:maxNewBlocks], shown.Head()
+	}
+	head.Headers = slices.Clone(headers)
+	if r := l.nodes.Readings[0]; l.nodes.Sequencer {
+		peak, _ := r.peak.shares(shown.first, shown.Head().Number, shown.At)
+		latest, _ := r.shares(shown.first, shown.Head().Number, shown.At)
+		head.SequencerShown = max(peak, latest)
+	}
+	return head
+}
+
+// leftFrom returns the first of the unposted, live blocks that a chain has left for a rival, or 0.
+func (l *look) leftFrom() uint64 {
+	first := l.replacedFrom(l.agreed.Posted + 1)
+	if l.absent.Since.IsZero() {
+		return 0
+	}
+	if l.AskSettlement = append(l.AskSettlement, l.absent.Due(0)); !l.absent.Unposted(l.settlement, l.now) {
+		return 0
+	}
+	return first.Number
+}
+
+// replacedFrom returns the first live block, from a height up, that the nodes have replaced, or zero.
+// It times how long that block has been absent, for the rivals may keep changing.
+func (l *look) replacedFrom(low uint64) api.Block {
+	agreed := l.agreed
+	rivalFrom := func(w Window, counts func(*Reading, api.Block) bool) uint64 {
+		return max(low, l.nodes.lowest(w, func(r *Reading) (uint64, bool) {
+			rival := r.rival(agreed)
+			return rival.Number, rival != api.Block{} && counts(r, rival)
+		}))
+	}
+	if l.absent.Since.IsZero() {
+		l.absent = Suspicion{About: api.Block{Number: rivalFrom(Lately(l.now), func(*Reading, api.Block) bool { return true })}, Since: l.now}
+	}
+	if low = max(low, l.absent.About.Number); low <= agreed.Live {
+		if through, any := l.nodes.StandsThrough(agreed, Lately(l.now)); any {
+			low = max(low, through+1)
 		}
-		if seen.IsZero() || r.rival.at.Before(seen) {
-			seen = r.rival.at
-		}
-		return true
+	}
+	if low > agreed.Live {
+		l.absent = Suspicion{}
+		return api.Block{}
+	}
+	l.absent.About = agreed.At(low)
+	l.Ask = append(l.Ask, l.absent.Due(RivalLasts), l.absent.Due(MaxLag))
+	first := rivalFrom(l.absent.evidence(RivalLasts, l.now), func(r *Reading, rival api.Block) bool {
+		return l.hasLeft(r, agreed.At(max(low, rival.Number)), rival, &l.absent)
 	})
-	switch {
-	case !lasted:
-		return Ruling{}
-	case agreed.settlement != nil || settlement.allowsFall(rival.Number <= agreed.Posted, seen, w.Now):
-		return fallen
+	if first > agreed.Live {
+		return api.Block{}
 	}
-	return Ruling{AskSettlement: true}
+	return agreed.At(first)
 }
 
-// rivalMustLast is longer where a rival has an innocent explanation: the node may be trailing
-// its chain, or may be on its way to the block that the chain was told to rebuild on.
-func (r *Reading) rivalMustLast(agreed Agreed) time.Duration {
-	obeying := agreed.Owed != nil && r.Tip == r.rival.value && r.Tip.Number == agreed.Owed.RebuildOn.Number
-	if r.mayTrail || obeying {
-		return MaxLag
-	}
-	return RivalLasts
-}
-
-// allowsFall keeps the outcome from depending on whether Belay hears first from a chain or from settlement.
+// hasLeft reports whether a node's rival shows that its chain has left an agreed block.
 //
-// If a chain leaves a posted block, either it is astray or it has followed a reorganization that
-// Belay has yet to hear of. Only settlement can say which, so nothing happens until it does.
-// If it leaves an unposted block, a batch with that block may be on its way to the agreed log.
-// That is waited for, but not for ever: a rollback must be reported even while settlement is down.
-func (s Settlement) allowsFall(posted bool, rivalSeen, now time.Time) bool {
-	if posted {
-		w := Window{Since: rivalSeen.Add(MaxLag), Now: now}
-		return s.stands(w) && s.recorded(w)
-	}
-	if s.recorded(Window{Since: rivalSeen, Now: now}) {
+// A node that never showed the block may only be trailing, on its way to it. It may even have frozen on
+// the way, if the rival is known to be the older, or if the nodes do not concur on it.
+func (l *look) hasLeft(r *Reading, b, rival api.Block, s *Suspicion) bool {
+	held, older := r.peak.Has(b), l.agreed.dropped(rival)
+	// A node that is told to rebuild may pass through a sibling of its target.
+	obeying := l.agreed.Owed != nil && r.Tip == rival && rival.Number == l.agreed.Owed.RebuildOn.Number
+	if held && !older && !obeying {
 		return true
 	}
-	switch shown, any := s.Concurred(s.Agreed, Lately(now)); {
-	case any && shown.Head().Number > s.Agreed.Top:
-		return now.Sub(later(rivalSeen, s.Revised)) >= settlementCatchUp
-	case !any && now.Sub(s.Revised) < settlementCatchUp:
-		return false // Its nodes may be busy serving the next stretch of a long catch-up.
+	late := s.evidence(MaxLag, l.now)
+	if !held && (older || !l.nodes.Stands(rival, late) || s == &l.absent && !l.agreed.shown(b.Number)) {
+		late = l.nodes.moving(late, s.Due(MaxLag))
 	}
-	return now.Sub(rivalSeen) >= settlementGrace
+	return l.nodes.heard(r, late)
 }
 
-// dipped returns the lowest block that the sequencer's node, or with none marked Agree nodes,
-// has long stayed at or below. Such a node looks frozen by then, and still counts.
-func (n *Nodes) dipped(agreed Agreed, w Window) (to uint64, dipped bool) {
-	deciding, needed := n.Readings, n.Agree
-	if n.Sequencer {
-		deciding, needed = n.Readings[:1], 1
-	}
-	var heights []uint64
-	for _, r := range deciding {
-		for _, d := range slices.Backward(r.dips) {
-			// Blocks are posted with no change of revision, so the reading may not know of it.
-			if d.lasted >= dipLasts && !r.Asked.Before(w.Since) && r.Tip.Number >= agreed.Posted {
-				heights = append(heights, d.to)
-				break
-			}
+// dippedFrom returns the first unposted block that the sequencer's node, or with none marked
+// Agree nodes, had shown and has long stayed below, or 0. Such a node looks frozen by then, and still counts.
+func (l *look) dippedFrom() uint64 {
+	first := l.dipped.About.Number
+	if first <= l.agreed.Posted || l.stayedBelow(Lately(l.now)) > first {
+		l.dipped = Suspicion{}
+		if first = l.stayedBelow(Lately(l.now)); first > l.agreed.Top {
+			return 0
 		}
+		l.dipped.note(l.agreed.At(first), l.now)
 	}
-	if len(heights) < needed {
-		return 0, false
+	l.Ask = append(l.Ask, l.dipped.Due(0))
+	l.AskSettlement = append(l.AskSettlement, l.dipped.Due(0))
+	if !l.dipped.Unposted(l.settlement, l.now) || l.stayedBelow(l.dipped.evidence(0, l.now)) > first {
+		return 0
 	}
-	slices.Sort(heights)
-	return heights[needed-1], true
+	return first
+}
+
+// stayedBelow is the height for [look.dippedFrom] by the replies in a window. It is above every block if there is none.
+func (l *look) stayedBelow(w Window) uint64 {
+	deciding := Nodes{Agree: l.nodes.Agree, Readings: l.nodes.Readings}
+	if l.nodes.Sequencer {
+		deciding = Nodes{Agree: 1, Readings: l.nodes.Readings[:1]}
+	}
+	below := func(hadShown func(*Reading, uint64) bool) uint64 {
+		return deciding.lowest(w, func(r *Reading) (uint64, bool) {
+			for _, d := range slices.Backward(r.dips) {
+				if d.lasted.Total >= dipLasts && r.Tip.Number >= l.agreed.Posted && d.to < l.agreed.Top && hadShown(r, d.to+1) {
+					return d.to + 1, true
+				}
+			}
+			return 0, false
+		})
+	}
+	first := below(func(r *Reading, number uint64) bool { return r.peak.Has(l.agreed.At(number)) })
+	// Agree nodes had shown each block that was agreed. So if all are below it, it does not matter which.
+	deciding = Nodes{Agree: len(l.nodes.Readings), Readings: l.nodes.Readings}
+	return min(first, below(func(_ *Reading, number uint64) bool { return l.agreed.shown(number) }))
+}
+
+// displacedFrom returns the first live block that a batch displaces, or 0.
+//
+// The batch must have been on settlement after that block was published. It may have been dropped before,
+// and nodes that trail or have frozen would still show it. Nearly always the block is old, and the nodes have
+// just moved to the batch. Otherwise their next block is awaited, if it comes soon or the chain has left the posted block.
+func (l *look) displacedFrom() uint64 {
+	posted, left := l.agreed.chain.Conflict()
+	if l.displaced.note(posted, l.now); posted == (api.Block{}) {
+		return 0
+	}
+	if !l.stillPosted(&l.displaced, l.nodes.publishedBy(l.agreed, posted.Number, l.displaced.Since), left) {
+		return 0
+	}
+	return posted.Number
+}
+
+// sentBack returns the branch of a chain that has left its settled blocks and is to be told so, or nil.
+// Either it is astray, or it has followed a reorganization that Belay has yet to hear of.
+func (l *look) sentBack() *Branch {
+	shown, _ := l.nodes.Concurred(l.agreed, Lately(l.now))
+	rival := shown.rival(l.agreed)
+	if rival == (api.Block{}) || rival.Number > l.agreed.Posted || l.agreed.chain.SentBackFrom(rival) || l.agreed.chain.Forced() {
+		l.astray = Suspicion{}
+		return nil
+	}
+	posted := l.agreed.At(rival.Number)
+	l.astray.note(posted, l.now)
+	l.Ask = append(l.Ask, l.astray.Due(MaxLag))
+	left := l.nodes.Concur(l.astray.evidence(MaxLag, l.now), func(r *Reading) bool { return r.Has(rival) && l.hasLeft(r, posted, rival, &l.astray) })
+	if !l.stillPosted(&l.astray, l.astray.Since, l.agreed.shown(posted.Number)) || !left || l.agreed.Live > l.agreed.Posted {
+		return nil
+	}
+	return &shown
+}
+
+// stillPosted reports whether settlement has held every agreed batch since a block was published.
+func (l *look) stillPosted(s *Suspicion, published time.Time, mustMove bool) bool {
+	late := max(0, published.Add(MaxLag).Sub(s.Since))
+	l.AskSettlement = append(l.AskSettlement, s.Due(late))
+	w := s.evidence(late, l.now)
+	if mustMove || l.settlement.quick() {
+		w = l.settlement.moving(w, published.Add(MaxLag))
+	}
+	return l.settlement.stands(w)
+}
+
+// finalized returns an agreed block of settlement that has become final, or zero.
+func (l *look) finalized() api.Block {
+	through := func(w Window) uint64 {
+		number, _ := l.nodes.highest(w, func(r *Reading) (uint64, bool) {
+			number, any := r.shares(l.agreed.Final, min(l.agreed.Top, r.Finalized), l.agreed.At)
+			return number, any && !r.FinalityAsked.Before(w.Since)
+		})
+		return number
+	}
+	suggested := through(Lately(l.now))
+	if b := l.final.About; b.Number <= l.agreed.Final || b.Number > suggested || !l.agreed.Has(b) {
+		if l.final = (Suspicion{}); suggested <= l.agreed.Final {
+			return api.Block{}
+		}
+		l.final.note(l.agreed.At(suggested), l.now)
+	}
+	if l.Ask = append(l.Ask, l.final.Due(0)); through(l.final.evidence(0, l.now)) < l.final.About.Number {
+		return api.Block{}
+	}
+	return l.final.About
 }

@@ -67,7 +67,7 @@ func (e *Evidence) support() *Support {
 
 func newSupport(state *safety.State, readings Readings, at time.Time, allowance time.Duration) *Support {
 	observed := sync.OnceValue(func() []safety.Observation {
-		w := Window{Since: at.Add(supportLife - allowance), Now: at.Add(supportLife)}
+		w := Window{Since: at.Add(supportLife - allowance), Now: at.Add(supportLife), ForAnswer: true}
 		observed := make([]safety.Observation, len(state.Network().Chains))
 		// Otherwise a batch may have displaced any block, and its chain need not show it.
 		if settlement := settlementOf(state, readings); settlement.recorded(w) {
@@ -87,8 +87,10 @@ func newSupport(state *safety.State, readings Readings, at time.Time, allowance 
 }
 
 func observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety.Observation) {
-	through, any := nodes.StandsThrough(AgreedChain(c), w)
-	o.Through, o.Heard = through, any && through >= c.Height(api.LocalUnsafe)
+	o.Through, _ = nodes.StandsThrough(AgreedChain(c), w)
+	if c.Matched() < c.Height(api.LocalUnsafe) {
+		o.Young = nodes.young(w)
+	}
 	if postedStand {
 		o.Through = max(o.Through, c.Posted())
 	}
@@ -96,24 +98,13 @@ func observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety
 }
 
 func allObserved(state *safety.State) []safety.Observation {
-	return slices.Repeat([]safety.Observation{{Through: math.MaxUint64, Heard: true}}, len(state.Network().Chains))
+	return slices.Repeat([]safety.Observation{{Through: math.MaxUint64}}, len(state.Network().Chains))
 }
 
 // HeldUpBy lists the chains with a block that depends on, or waits for, a chain's blocks above a height.
 func HeldUpBy(state *safety.State, chain int, above uint64) (held []int) {
-	observed := allObserved(state)
-	all := state.Vouch(observed)
-	if from, disputed := state.Chain(chain).Disputed(); disputed {
-		// Vouch leaves out what depends on disputed blocks in any case.
-		falls, _ := state.Exposure(chain, from)
-		for _, fall := range falls {
-			i, _ := state.IndexOf(fall.ChainID)
-			all[i] = math.MaxUint64
-		}
-	}
-	observed[chain] = safety.Observation{Through: above}
-	for i, height := range state.Vouch(observed) {
-		if i != chain && height < all[i] {
+	for i, height := range state.Without(chain, above) {
+		if i != chain && height < state.Chain(i).Height(api.LocalUnsafe) {
 			held = append(held, i)
 		}
 	}

@@ -1,9 +1,9 @@
 package digest
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -28,10 +28,15 @@ const (
 	minLookPace, maxLookPace = 25 * time.Millisecond, 250 * time.Millisecond
 )
 
-// run sees a task through, until its block is decided or no longer live, or that fails.
-func (d *Digester) run(ctx context.Context, t *task, progress *ethrpc.Progress) {
+var errMisplaced = errors.New("a batch has put the block where its header does not fit")
+
+// run sees a task through, until its block is decided or no longer live, or that fails. reading ends if the block is ruled out.
+func (d *Digester) run(ctx, reading context.Context, t *task) {
 	began := time.Now()
-	header, logs, err := d.read(ethrpc.WithProgress(ctx, progress), t.chain, t.block)
+	header, logs, err := d.read(reading, t.chain, t.block)
+	if header.Hash == t.block.Hash && (header.Number != t.block.Number || header.Parent != t.parent.Hash) {
+		err = errors.Join(errMisplaced, d.reporter.propose(ctx, &safety.Misplaced{Chain: uint32(t.chain), Block: t.block, Parent: t.parent.Hash}))
+	}
 	if err == nil {
 		d.note(t, func(q *queue) { q.noteFetched(t) })
 		if d.share(ctx, t, header, logs) {
@@ -51,8 +56,8 @@ func (d *Digester) read(ctx context.Context, chain int, b api.Block) (ethrpc.Hea
 	defer cancel()
 	source := d.Chains()[chain].Source
 	header, err := source.Header(ctx, b.Hash)
-	if err != nil {
-		return header, nil, err
+	if err != nil || header.Number != b.Number {
+		return header, nil, cmp.Or(err, errMisplaced)
 	}
 	logs, err := source.Logs(ctx, header)
 	if err == nil && len(logs.Hashes) > 0 {
@@ -74,7 +79,7 @@ func (d *Digester) share(ctx context.Context, t *task, header ethrpc.Header, log
 	defer cancel()
 	snapshot, _ := d.Replica.Await(ctx, func(s *cluster.Snapshot) bool {
 		c := s.Chain(t.chain)
-		agreed = agreed || c.Has(t.block) || slices.Contains(c.Gone(t.block.Number), t.block)
+		agreed = agreed || c.Has(t.block) || c.IsGone(t.block)
 		return agreed || c.Top() >= t.block.Number
 	})
 	c, outcome := snapshot.Chain(t.chain), "first"
@@ -109,8 +114,9 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		worked, waited := time.Since(looked), time.Since(began)
 		news := m.unmatched() != reported || !c.At(t.block.Number).Digested
 		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
+		// A block that is known only from a batch is nobody's source until its first digest.
 		var err error
-		if decisive || news && (waited > partialAfter || len(m.before) > 0) {
+		if decisive || news && (waited > partialAfter || len(m.before) > 0 || t.block.Number > c.Known()) {
 			if err = d.report(ctx, m, record); err == nil {
 				reported = m.unmatched()
 				continue
@@ -166,7 +172,8 @@ func (d *Digester) report(ctx context.Context, m *matching, record safety.Record
 		sleep.For(ctx, maxLookPace)
 		return err
 	}
-	if refutation := record.(*safety.Refutation); refutation.Lost != (api.Block{}) {
+	if refutation := record.(*safety.Refutation); refutation.Lost != (api.Block{}) && !m.gathered {
+		m.gathered = true // A second wait could again outlast the refutation's basis.
 		d.gather(ctx, refutation)
 	}
 	return d.reporter.report(ctx, record)

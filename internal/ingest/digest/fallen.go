@@ -45,7 +45,7 @@ func (m *matching) fellUnder(c safety.Chain, source int, consumed ethrpc.Consume
 			continue
 		}
 		lost := then.At(n).Block
-		if fallen := c.Has(lost) && !c.IsLive(lost) || slices.Contains(c.Gone(n), lost); !fallen {
+		if fallen := c.Has(lost) && !c.IsLive(lost) || c.IsGone(lost); !fallen {
 			continue
 		}
 		switch m.Logs.Index.Match(lost.Hash, consumed.Claim) {

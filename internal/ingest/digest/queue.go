@@ -2,6 +2,7 @@ package digest
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,6 +80,7 @@ type task struct {
 	// These never change. logs is a guess.
 	chain              int
 	block              api.Block
+	parent             api.Block
 	time, logs, ticket uint64
 	seen               time.Time
 
@@ -110,13 +112,25 @@ func (t *task) promised(now time.Time) bool {
 	return t.logs >= largeLogs && now.Sub(t.seen) < largeLife && t.failures == 0 && !t.premature
 }
 
+// ruledOut reports whether a fetch should be given up. One node's word starts it, and that node may
+// have made the block up and then serve it ever so slowly. So may a chain, with a block that it has dropped.
+func (t *task) ruledOut(c safety.Chain) bool {
+	switch {
+	case c.Has(t.block):
+		return false
+	case c.IsGone(t.block):
+		return t.phase == stalled
+	}
+	return c.At(c.Top()).Block != t.parent
+}
+
 func (t *task) running() bool { return t.phase != idle && t.phase != oversize }
 
 // follow drops the tasks that need no more work, and takes in new ones.
 func (q *queue) follow(v view) {
 	c, undigested := v.state.Chain(q.chain), 0
 	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool {
-		needed := !t.agreed && v.now.Sub(t.seen) < sightingLife && t.block.Number > c.Top()
+		needed := !t.agreed && v.now.Sub(t.seen) < sightingLife && c.At(c.Top()).Block == t.parent
 		if c.Has(t.block) {
 			b := c.At(t.block.Number)
 			t.agreed, t.agreedBy, t.digested, needed = true, cmp.Or(t.agreedBy, v.index), b.Digested, needsWork(c, b, v)
@@ -156,7 +170,7 @@ func needsWork(c safety.Chain, b safety.Block, v view) bool {
 }
 
 func (q *queue) add(c safety.Chain, b api.Block, timestamp uint64, now time.Time) *task {
-	t := &task{chain: q.chain, block: b, time: timestamp, logs: weigh(c), seen: now, looked: now}
+	t := &task{chain: q.chain, block: b, parent: c.At(b.Number - 1).Block, time: timestamp, logs: weigh(c), seen: now, looked: now}
 	t.ticket = ticket(q.chain, b.Number, timestamp, c.At(b.Number-1).Time)
 	q.tasks, q.byID[t.id()] = append(q.tasks, t), t
 	return t
@@ -226,7 +240,7 @@ func (q *queue) noteEnd(t *task, err error, took time.Duration, now time.Time) {
 	}
 	q.enter(t, idle, 0)
 	switch {
-	case err == nil:
+	case err == nil, errors.Is(err, context.Canceled):
 	case errors.Is(err, ethrpc.ErrOversize):
 		t.phase = oversize
 	case !t.agreed:

@@ -123,14 +123,18 @@ func (r *reporter) append(ctx context.Context, batch []finding) {
 	// Once a chain's lowest block has fallen, the others need no notice of their own.
 	slices.SortStableFunc(record.Digests, func(a, b safety.Digest) int { return cmp.Compare(a.Block.Number, b.Block.Number) })
 	slices.SortStableFunc(record.Refutations, func(a, b safety.Refutation) int { return cmp.Compare(a.Block.Number, b.Block.Number) })
-	var err error
-	// If the core would take none of them, each learns why when it asks for itself.
+	err := r.propose(ctx, record)
+	for _, f := range batch {
+		f.done <- err
+	}
+}
+
+// propose appends a record, unless the core would refuse it. Whoever cares learns why by asking the state.
+func (r *reporter) propose(ctx context.Context, record safety.Record) (err error) {
 	if _, refused := r.replica.Load().Apply(record); refused == nil {
 		ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 		defer cancel()
 		_, err = r.replica.Propose(ctx, record)
 	}
-	for _, f := range batch {
-		f.done <- err
-	}
+	return err
 }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// readingPath/CHAIN/HASH/LOG asks a peer for a [reading]. CHAIN is an index.
+	// readingPath/CHAIN/NUMBER/HASH/LOG asks a peer for a [reading]. CHAIN is an index.
 	readingPath       = "/digest/reading"
 	maxPeerReplyBytes = 1 << 10
 	// A peer has readingTimeout to give a reading. The next is asked too after readingPatience.
@@ -79,7 +79,7 @@ func (d *Digester) ownReading(ctx context.Context, chain int, b api.Block, index
 func (d *Digester) peerReading(ctx context.Context, chain int, b api.Block, index uint32) (reading, error) {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
-	peers, path := d.Health.Peers(), fmt.Sprintf("%s/%d/%s/%d", readingPath, chain, b.Hash.Hex(), index)
+	peers, path := d.Health.Peers(), fmt.Sprintf("%s/%d/%d/%s/%d", readingPath, chain, b.Number, b.Hash.Hex(), index)
 	first := rand.IntN(max(1, len(peers)))
 	return hedge.First(ctx, len(peers), readingPatience, func(ctx context.Context, k int, _ func(time.Duration)) (r reading, err error) {
 		reply, err := d.askPeer(ctx, peers[(first+k)%len(peers)], path, nil)
@@ -108,11 +108,17 @@ func (d *Digester) askPeer(ctx context.Context, peer, path string, body io.Reade
 }
 
 func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {
-	var b api.Block
+	number, numberErr := strconv.ParseUint(r.PathValue("number"), 10, 64)
+	b := api.Block{Number: number}
 	chain, chainErr := strconv.ParseUint(r.PathValue("chain"), 10, 31)
 	index, indexErr := strconv.ParseUint(r.PathValue("log"), 10, 32)
-	if errors.Join(chainErr, indexErr, b.Hash.UnmarshalText([]byte(r.PathValue("hash")))) != nil || int(chain) >= len(d.Chains()) {
+	if errors.Join(numberErr, chainErr, indexErr, b.Hash.UnmarshalText([]byte(r.PathValue("hash")))) != nil || int(chain) >= len(d.Chains()) {
 		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	// The asker's cascade waits for this, so one that hears none of the nodes says so at once.
+	if !d.Chains()[chain].Watcher.Nodes().Answering(time.Now()) {
+		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
 	found, err := d.ownReading(r.Context(), int(chain), b, uint32(index))
@@ -156,33 +162,33 @@ func (m *matching) confirm(ctx context.Context) error {
 	if m.grounds == m.confirmed {
 		return nil
 	}
-	g := m.grounds
-	if g.rereadConsumer {
-		readings, err := m.reread(ctx, m.chain, m.header.Block(), g.consumed.LogIndex)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(readings, func(r reading) bool { return r.Consumed != g.consumed }) {
-			m.alarm(m.chain, m.header.Block(), "its messages were misread")
-			return errMisread
-		}
-	}
-	if g.compared != (api.Block{}) {
-		if err := m.confirmAbsence(ctx, g.source, g.compared, g.consumed.Claim); err != nil {
-			return err
-		}
-	}
-	for k := 0; k < len(g.contenders) && g.contenders[k] != (common.Hash{}); k++ {
-		if err := m.confirmAbsence(ctx, g.source, api.Block{Number: g.consumed.BlockNumber, Hash: g.contenders[k]}, g.consumed.Claim); err != nil {
-			return err
-		}
+	g, absence := m.grounds, make(chan error, 1)
+	go func() { absence <- m.confirmAbsence(ctx, g.source, g.compared, g.consumed.Claim) }()
+	if err := errors.Join(m.confirmConsumed(ctx, g), <-absence); err != nil {
+		return err
 	}
 	m.confirmed = g
 	return nil
 }
 
-// confirmAbsence checks that a source block lacks a log. A block with no hash is the final one of its number.
+// confirmConsumed checks that the block consumes the message that was read from it.
+func (m *matching) confirmConsumed(ctx context.Context, g grounds) error {
+	if !g.rereadConsumer {
+		return nil
+	}
+	readings, err := m.reread(ctx, m.chain, m.header.Block(), g.consumed.LogIndex)
+	if slices.ContainsFunc(readings, func(r reading) bool { return r.Consumed != g.consumed }) {
+		m.alarm(m.chain, m.header.Block(), "its messages were misread")
+		return errMisread
+	}
+	return err
+}
+
+// confirmAbsence checks that a source block lacks a log, unless it is zero. One with no hash is the final one of its number.
 func (d *Digester) confirmAbsence(ctx context.Context, chain int, b api.Block, claim message.Claim) error {
+	if b == (api.Block{}) {
+		return nil
+	}
 	b, err := d.named(ctx, chain, b)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoSecondReading, err)

@@ -3,48 +3,58 @@ package watch
 import (
 	"context"
 	"log/slog"
+	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
+// headerTimeout is how long a conflict waits for the posted block's header, which no node need have.
+const headerTimeout = 500 * time.Millisecond
+
 // Chain returns a watcher of the chain with that index in the agreed network.
 func Chain(index int, from *ethrpc.Chain, settlement *Watcher, logger *slog.Logger) *Watcher {
-	w := newWatcher(settlement.Shared, from, logger, chainSubject{index, from})
-	w.settlement = settlement
-	return w
+	s := &chainSubject{index: index}
+	s.Watcher = newWatcher(settlement.Shared, from, logger, s)
+	s.settlement = settlement
+	return s.Watcher
 }
 
 type chainSubject struct {
-	index  int
-	source *ethrpc.Chain
+	*Watcher
+	index int
+	// placed is the last conflicting block that was not found to be misplaced.
+	placed api.Block
 }
 
-func (s chainSubject) agreed(state *safety.State) verdict.Agreed {
+func (s *chainSubject) agreed(state *safety.State) verdict.Agreed {
 	return verdict.AgreedChain(state.Chain(s.index))
 }
 
-func (s chainSubject) ticket() uint64 { return uint64(s.index) }
+func (s *chainSubject) ticket() uint64 { return uint64(s.index) }
 
-func (s chainSubject) upToDate(state *safety.State, r *verdict.Reading) bool {
-	return r.IsPublished(state.Chain(s.index))
+func (s *chainSubject) upToDate(state *safety.State, r *verdict.Reading) bool {
+	agreed := s.agreed(state)
+	return r.Head() == agreed.At(agreed.Top) && !agreed.Lacks(r.Branch)
 }
 
-func (s chainSubject) record(ctx context.Context, state *safety.State, nodes *verdict.Nodes, shown verdict.Branch) (safety.Record, error) {
-	if shown.IsPublished(state.Chain(s.index)) {
-		return nil, nil
-	}
-	head := nodes.Head(s.index, s.agreed(state), shown)
-	for k, h := range head.Headers {
-		// The node's branch took this block from the agreed one, which knew it only from a batch.
-		if h.Time == 0 {
-			full, err := s.source.Header(ctx, h.Hash)
-			if err != nil {
-				return nil, err
-			}
-			head.Headers[k].Time = full.Time
+func (s *chainSubject) rule(gate *verdict.Gate, state *safety.State, now time.Time) verdict.Ruling {
+	return gate.Chain(state, s.index, s.Nodes(), s.Settlement(state), now)
+}
+
+// complete looks at a conflicting block's header first. A batch that is only off by one then displaces nothing.
+func (s *chainSubject) complete(ctx context.Context, state *safety.State, record safety.Record) (safety.Record, error) {
+	c := state.Chain(s.index)
+	if posted, _ := c.Conflict(); posted != s.placed && posted != (api.Block{}) {
+		ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+		defer cancel()
+		parent := c.At(posted.Number - 1).Hash
+		if h, err := s.source.Header(ctx, posted.Hash); err == nil && (h.Number != posted.Number || h.Parent != parent) {
+			return &safety.Misplaced{Chain: uint32(s.index), Block: posted, Parent: parent}, nil
 		}
+		s.placed = posted
 	}
-	return head, nil
+	return record, nil
 }

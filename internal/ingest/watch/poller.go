@@ -38,10 +38,10 @@ const (
 type poller struct {
 	watcher *Watcher
 	node    *ethrpc.Node
-	prompt  latest.Prompt
+	prompt  request
 	// finalized is the block that a settlement node last tagged as final.
 	finalized    atomic.Pointer[finalTag]
-	readFinality latest.Prompt
+	readFinality request
 
 	// unanswered is when the oldest poll began that has had no good reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
@@ -55,8 +55,28 @@ type finalTag struct {
 	asked time.Time
 }
 
+// request prompts a goroutine to ask a node something.
+type request struct {
+	latest.Prompt
+	sent atomic.Pointer[time.Time]
+}
+
+// begin notes that the node is being asked, and returns the time.
+func (r *request) begin() time.Time {
+	now := time.Now()
+	r.sent.Store(&now)
+	return now
+}
+
+// since prompts, unless the node has been asked since a time.
+func (r *request) since(at time.Time) {
+	if sent := r.sent.Load(); sent == nil || sent.Before(at) {
+		r.Send()
+	}
+}
+
 func newPoller(w *Watcher, node *ethrpc.Node) *poller {
-	return &poller{watcher: w, node: node, prompt: latest.NewPrompt(), readFinality: latest.NewPrompt()}
+	return &poller{watcher: w, node: node, prompt: request{Prompt: latest.NewPrompt()}, readFinality: request{Prompt: latest.NewPrompt()}}
 }
 
 // run polls until ctx ends, or the node is removed. A push may be old, so it only prompts a poll.
@@ -67,10 +87,6 @@ func (p *poller) run(ctx context.Context) {
 	defer stop()
 	defer context.AfterFunc(p.node.Life(), stop)()
 	if p.watcher.settlement == p.watcher {
-		// The core treats batches that were final before it heard of them differently, so the tag comes first.
-		first, cancel := context.WithTimeout(ctx, pollTimeout)
-		p.readFinalityOnce(first)
-		cancel()
 		finality.Go(func() { p.keepReadingFinality(ctx) })
 	}
 
@@ -82,25 +98,21 @@ func (p *poller) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-idle.C:
-		case <-p.prompt:
+		case <-p.prompt.Prompt:
 		case <-pushes:
 			pace = pushedPace
 		}
 		allowed = p.awaitTurn(allowed)
-		reading, err := p.poll(ctx)
+		err := p.poll(ctx)
 		if (err != nil) != failing && ctx.Err() == nil {
 			failing = err != nil
 			p.logChange(err)
 		}
 		if err != nil {
 			pace = pollPace
-			idle.Reset(pace)
 			sleep.For(ctx, failurePause)
-		} else if lasts := reading.RivalSince().Add(verdict.RivalLasts); lasts.After(reading.Asked) {
-			idle.Reset(time.Until(lasts))
-		} else {
-			idle.Reset(pace)
 		}
+		idle.Reset(pace)
 	}
 }
 
@@ -127,13 +139,13 @@ func (p *poller) logChange(err error) {
 	}
 }
 
-func (p *poller) poll(ctx context.Context) (*verdict.Reading, error) {
+func (p *poller) poll(ctx context.Context) error {
 	w := p.watcher
 	// The agreed branch is taken before the question, so that a slow reply is known for stale.
 	agreed, last := w.subject.agreed(w.Replica.Load().State), w.reading(p)
 	reply, err := p.ask(ctx, last, agreed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	reading := last.Next(reply, agreed)
 	p.unanswered.Store(nil)
@@ -142,20 +154,17 @@ func (p *poller) poll(ctx context.Context) (*verdict.Reading, error) {
 	if reading.Tip != last.Tip {
 		p.readFinality.Send()
 	}
-	if since := reading.RivalSince(); !since.IsZero() && since != last.RivalSince() {
-		w.settlement.Poll()
-	}
 	if state := w.Replica.Load().State; !w.subject.upToDate(state, reading) {
 		if w.tell.Send(); w.subject.agreed(state).Revision != agreed.Revision {
 			p.prompt.Send()
 		}
 	}
-	return reading, nil
+	return nil
 }
 
 func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.Agreed) (reply verdict.Reply, err error) {
-	final := p.freshTag(time.Now())
-	reply.Asked = time.Now()
+	final := p.finalized.Load()
+	reply.Asked = p.prompt.begin()
 	p.unanswered.CompareAndSwap(nil, new(reply.Asked))
 	asking, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -163,7 +172,7 @@ func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.
 	if err != nil {
 		return reply, err
 	}
-	reply.Tip, reply.TipTime, reply.Answered = head.Block(), head.Time, time.Now()
+	reply.Tip, reply.Answered = head.Block(), time.Now()
 	p.roundTrip.Store((7*p.roundTrip.Load() + int64(reply.Answered.Sub(reply.Asked))) / 8)
 
 	if horizon := agreed.Horizon(); head.Number > horizon {
@@ -174,9 +183,11 @@ func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.
 	if reply.Branch, err = p.walk(ctx, last.Branch, head, agreed); err != nil {
 		return reply, err
 	}
-	// The tag was read before the branch. So if it is above the horizon, all of the branch was final by then.
-	if final != nil && (reply.Has(final.Block()) || reply.Head() != reply.Tip && final.Number > head.Number) {
-		reply.Finalized = min(final.Number, head.Number)
+	if final != nil {
+		// The tag was read before the branch. So if it is above the horizon, all of the branch was final by then.
+		if reply.FinalityAsked = final.asked; reply.Has(final.Block()) || reply.Head() != reply.Tip && final.Number > head.Number {
+			reply.Finalized = min(final.Number, head.Number)
+		}
 	}
 	return reply, nil
 }
@@ -201,28 +212,16 @@ func (p *poller) walk(ctx context.Context, last verdict.Branch, head ethrpc.Head
 
 // keepReadingFinality has its own goroutine, so that the head is never read late for it.
 func (p *poller) keepReadingFinality(ctx context.Context) {
-	for ok := true; ok; ok = sleep.Unless(ctx, finalityPace, p.readFinality) {
-		p.readFinalityOnce(ctx)
-	}
-}
-
-func (p *poller) readFinalityOnce(ctx context.Context) {
-	// A node with no finalized block yet answers with an error.
-	asked := time.Now()
-	if final, err := p.node.Finalized(ctx); err == nil {
-		if last := p.finalized.Swap(&finalTag{final, asked}); last == nil || last.Header != final {
+	for ok := true; ok; ok = sleep.Unless(ctx, finalityPace, p.readFinality.Prompt) {
+		asked := p.readFinality.begin()
+		// A node with no finalized block yet answers with an error.
+		if final, err := p.node.Finalized(ctx); err == nil || ethrpc.Answered(err) {
+			p.finalized.Store(&finalTag{final, asked})
 			p.prompt.Send()
+		} else {
+			sleep.For(ctx, failurePause)
 		}
 	}
-}
-
-// freshTag returns nil once the next tag is overdue. Otherwise what one node
-// said long ago, and has taken back, could add up with what another says now.
-func (p *poller) freshTag(now time.Time) *finalTag {
-	if tag := p.finalized.Load(); tag != nil && now.Sub(tag.asked) < finalityPace+patience+3*time.Duration(p.roundTrip.Load()) {
-		return tag
-	}
-	return nil
 }
 
 // overdue returns when to stop waiting for a poll that was asked for at some time.

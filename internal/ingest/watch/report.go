@@ -5,9 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const (
@@ -18,68 +20,85 @@ const (
 	// maxTurnWait bounds the wait for all turns.
 	maxTurnWait   = 2 * time.Second
 	reportTimeout = 5 * time.Second
-	// settlementPace is how often a ruling that waits for settlement is tried again.
-	settlementPace = 10 * time.Millisecond
 )
 
-// keepReporting appends a record whenever the nodes show news.
-func (w *Watcher) keepReporting(ctx context.Context) {
+// reporter is the shell around a watcher's gate. It asks the nodes what the gate wants, and proposes what comes out.
+type reporter struct {
+	*Watcher
+	gate verdict.Gate
+	// newsSince is when there was first something to report on top of newsOn.
+	newsSince time.Time
+	newsOn    [2]api.Block
+}
+
+func (r *reporter) run(ctx context.Context) {
 	var again <-chan time.Time
-	var newsSince time.Time
-	var newsAt uint64 // the revision at which that news was first held
+	var settlementRead <-chan struct{}
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-w.tell:
+		case <-r.tell:
 		case <-again:
+		case <-settlementRead:
 		}
-		state, nodes := w.Replica.Load().State, w.Nodes()
-		agreed := w.subject.agreed(state)
-		ruling := nodes.Rule(agreed, w.Settlement(state), time.Now())
-		if ruling.AskSettlement {
-			w.settlement.Poll()
-			again = time.After(settlementPace)
-		}
-		if !ruling.Report {
+		again, settlementRead = nil, nil
+		state := r.Replica.Load().State
+		if state.Confirmation() != nil {
 			continue
 		}
-		record, err := w.subject.record(ctx, state, nodes, ruling.Branch)
-		head, ordinary := record.(*safety.Head)
-		ordinary = ordinary && (ruling.Fallen == 0 || ruling.Fallen > agreed.Live)
-		// Whoever first sees anything undone reports it. Finding that out by trying a record
-		// takes time for every chain, which is too much to spend on each new block.
-		urgent := false
-		if !ordinary {
-			after := w.try(ctx, state, record, err)
-			if after == nil {
-				newsSince = time.Time{}
-				continue
-			}
-			urgent = after.LatestNotice() != state.LatestNotice()
+		_, read := r.settlement.watched.Watch()
+		ruling := r.subject.rule(&r.gate, state, time.Now())
+		pause := min(r.askAt(ruling.Ask, true), r.settlement.askAt(ruling.AskSettlement, false))
+		if len(ruling.AskSettlement) > 0 {
+			settlementRead = read
 		}
-		if newsSince.IsZero() || newsAt != agreed.Revision {
-			newsSince, newsAt = time.Now(), agreed.Revision
+		turn := r.report(ctx, state, ruling.Record)
+		if turn > 0 {
+			again = time.After(min(turn, pause))
+		} else if len(ruling.Ask)+len(ruling.AskSettlement) > 0 {
+			again = time.After(pause)
 		}
-		switch wait := w.turnWait() - time.Since(newsSince); {
-		case wait > 0 && !urgent:
-			again = time.After(wait)
-			continue
-		case !ordinary:
-			err = w.propose(ctx, record)
-		default:
-			result := w.submit(ctx, head)
-			if err = result.failure; !w.takes(ctx, result.refusal) {
-				newsSince = time.Time{}
-				continue
-			}
-		}
-		if err != nil {
-			w.logger.Debug("could not report a head", "error", err)
-			sleep.For(ctx, failurePause)
-		}
-		w.tell.Send()
 	}
+}
+
+// report proposes a record, unless it brings no news. If it is not yet this validator's turn, it returns how long that is off.
+func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety.Record) (turn time.Duration) {
+	record, err := r.subject.complete(ctx, state, ruled)
+	if record == nil && err == nil {
+		return 0
+	}
+	// Whoever first sees anything undone reports it. Finding that out by trying a record
+	// takes time for every chain, which is too much to spend on each new block.
+	head, ordinary := record.(*safety.Head)
+	urgent := false
+	if !ordinary {
+		after := r.try(ctx, state, record, err)
+		if after == nil {
+			return 0
+		}
+		urgent = after.LatestNotice() != state.LatestNotice()
+	}
+	agreed := r.subject.agreed(state)
+	if on := [2]api.Block{agreed.At(agreed.Final), agreed.At(agreed.Top)}; on != r.newsOn {
+		r.newsSince, r.newsOn = time.Now(), on
+	}
+	if turn = r.turnWait() - time.Since(r.newsSince); turn > 0 && !urgent {
+		return turn
+	}
+	if !ordinary {
+		err = r.propose(ctx, record)
+	} else if result := r.submit(ctx, head); r.takes(ctx, result.refusal) {
+		err = result.failure
+	} else {
+		return 0
+	}
+	if err != nil {
+		r.logger.Debug("could not report a head", "error", err)
+		sleep.For(ctx, failurePause)
+	}
+	r.tell.Send()
+	return 0
 }
 
 func (w *Watcher) turnWait() time.Duration {

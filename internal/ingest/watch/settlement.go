@@ -2,6 +2,7 @@ package watch
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -12,13 +13,14 @@ import (
 
 // Settlement returns a watcher of the settlement chain.
 func Settlement(shared *Shared, from *ethrpc.Chain, logger *slog.Logger) *Watcher {
-	w := newWatcher(shared, from, logger, &settlementSubject{source: from, failures: map[common.Hash]int{}, batches: map[common.Hash][]ethrpc.Batch{}})
-	w.settlement = w
-	return w
+	s := &settlementSubject{failures: map[common.Hash]int{}, batches: map[common.Hash][]ethrpc.Batch{}}
+	s.Watcher = newWatcher(shared, from, logger, s)
+	s.settlement = s.Watcher
+	return s.Watcher
 }
 
 type settlementSubject struct {
-	source *ethrpc.Chain
+	*Watcher
 	// batches spares a second fetch while a report waits for its turn.
 	batches map[common.Hash][]ethrpc.Batch
 	// cachedBlocks counts the posted blocks in batches.
@@ -38,5 +40,14 @@ func (*settlementSubject) ticket() uint64 { return 0 }
 func (*settlementSubject) upToDate(state *safety.State, r *verdict.Reading) bool {
 	head, final, _ := state.SettlementHeads()
 	_, unread := nextUnread(state, 0)
-	return r.Tip == head && r.Finalized <= final.Number && !state.SettlementBehind() && !unread
+	return r.Tip == head && r.Finalized <= final.Number && !state.SettlementStale() && !unread
+}
+
+func (s *settlementSubject) rule(gate *verdict.Gate, state *safety.State, now time.Time) verdict.Ruling {
+	if s.Nodes().HasNews(s.agreed(state), now) {
+		s.stalled.CompareAndSwap(nil, &now)
+	} else {
+		s.stalled.Store(nil)
+	}
+	return gate.Settlement(state, s.Nodes(), now)
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const (
@@ -26,33 +26,27 @@ const (
 	unreadTimeout = 2 * time.Second
 )
 
-// record reports settlement's news or, if it has none, batches that the core has yet to get.
-func (s *settlementSubject) record(ctx context.Context, state *safety.State, nodes *verdict.Nodes, shown verdict.Branch) (safety.Record, error) {
-	agreed, now := s.agreed(state), time.Now()
-	record := &safety.Settlement{Revision: agreed.Revision, Base: shown.Base(agreed), UnixMilli: uint64(now.UnixMilli())}
-	if !agreed.Has(record.Base) {
-		return record, nil // The nodes contradict finality.
+// complete gives the record's blocks their batches, and leaves out those that do not fit or cannot be read.
+// With no record, it reports batches that the core has yet to get.
+func (s *settlementSubject) complete(ctx context.Context, state *safety.State, ruled safety.Record) (safety.Record, error) {
+	record, news := ruled.(*safety.Settlement)
+	if !news {
+		return s.postings(ctx, state)
 	}
-	top, posted := record.Base, 0
-	for top != shown.Head() && len(record.Blocks) < maxRecordSettlementBlocks {
-		next := shown.At(top.Number + 1)
+	shown, posted := record.Blocks[:min(len(record.Blocks), maxRecordSettlementBlocks)], 0
+	record.Blocks = nil
+	for _, next := range shown {
 		batches, err := s.batchesIn(ctx, state, next.Hash)
-		if err != nil {
-			if len(record.Blocks) == 0 && record.Base.Number == agreed.Top {
-				return nil, err
-			}
-			break // A reorganization, or the blocks so far, need not wait for this one.
+		if err != nil && len(record.Blocks) == 0 && record.Replaces == record.Finalized {
+			return nil, err // A reorganization, finality, or the blocks so far, would not wait for this one.
 		}
-		if posted += countPosted(batches); posted > maxRecordPostedBlocks && len(record.Blocks) > 0 {
+		if posted += countPosted(batches); err != nil || posted > maxRecordPostedBlocks && len(record.Blocks) > 0 {
 			break
 		}
-		record.Blocks, top = append(record.Blocks, fit(next.Hash, batches)), next
+		record.Blocks = append(record.Blocks, fit(next.Hash, batches))
 	}
-	record.More = top != shown.Head()
-	if final := min(nodes.Finalized(shown, verdict.Lately(now)), top.Number); final > agreed.Final {
-		record.Finalized = shown.At(final)
-	} else if top == agreed.At(agreed.Top) && record.More == state.SettlementBehind() {
-		return s.postings(ctx, state)
+	if len(record.Blocks) > 0 || record.Replaces != (api.Block{}) {
+		s.stalled.Store(nil)
 	}
 	return record, nil
 }

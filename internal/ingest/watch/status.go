@@ -14,15 +14,6 @@ import (
 // falseReplyMemory is how long a node that served false data is shown as dissenting.
 const falseReplyMemory = time.Minute
 
-// SilentFor returns how long this validator has not heard enough of the nodes, or 0 if it hears them.
-func (w *Watcher) SilentFor(now time.Time) time.Duration {
-	watched := w.watched.Load()
-	if !watched.Silent(verdict.Lately(now)) {
-		return 0
-	}
-	return max(1, now.Sub(watched.heard))
-}
-
 // Source describes each node, and whatever keeps the watcher from following them.
 func (w *Watcher) Source(state *safety.State, now time.Time) api.Source {
 	watched, agreed := w.watched.Load(), w.subject.agreed(state)

@@ -1,7 +1,7 @@
 // Package watch follows the head of a chain, or of settlement, from headers alone.
 //
 // Every validator polls every node of every chain, and keeps the replies as [verdict.Nodes].
-// Those are put to two uses: no verdict goes out without them, and where the rule in package
+// Those are put to two uses: no verdict goes out without them, and where the gate in package
 // verdict finds that they hold news, a [Watcher] reports it to the agreed log. This package
 // decides nothing itself. Polling never waits for reporting, nor one node for another.
 package watch
@@ -54,7 +54,10 @@ type Watcher struct {
 	watched *latest.Value[*watched]
 
 	tell, reconfigured latest.Prompt
-	revised            atomic.Pointer[revised]
+	// revision is the agreed branch's, as last given to Follow.
+	revision uint64
+	// stalled is as in [verdict.Settlement], or nil.
+	stalled atomic.Pointer[time.Time]
 	// unrecordable is why the last news could not be reported, or nil.
 	unrecordable atomic.Pointer[error]
 }
@@ -63,14 +66,6 @@ type Watcher struct {
 type watched struct {
 	verdict.Nodes
 	pollers []*poller
-	// heard is when enough of the nodes were last heard, or else when the watcher started.
-	heard time.Time
-}
-
-// revised says when the agreed branch was first seen at a revision.
-type revised struct {
-	revision uint64
-	at       time.Time
 }
 
 // subject is how a chain and settlement differ.
@@ -80,17 +75,18 @@ type subject interface {
 	ticket() uint64
 	// upToDate reports whether the state holds all that a node shows. It may err towards false.
 	upToDate(*safety.State, *verdict.Reading) bool
-	// record returns the record that reports a branch, or nil if that is plainly no news.
-	record(context.Context, *safety.State, *verdict.Nodes, verdict.Branch) (safety.Record, error)
+	rule(*verdict.Gate, *safety.State, time.Time) verdict.Ruling
+	// complete adds to the gate's record, which may be nil, what only a further read of the nodes can give.
+	complete(context.Context, *safety.State, safety.Record) (safety.Record, error)
 }
 
 func newWatcher(shared *Shared, source *ethrpc.Chain, logger *slog.Logger, of subject) *Watcher {
 	w := &Watcher{
 		Shared: shared, source: source, logger: logger, subject: of,
-		watched: latest.New(&watched{heard: time.Now()}), tell: latest.NewPrompt(), reconfigured: latest.NewPrompt(),
+		watched: latest.New(new(watched)), tell: latest.NewPrompt(), reconfigured: latest.NewPrompt(),
 	}
 	agreed := of.agreed(shared.Replica.Load().State)
-	w.revised.Store(&revised{agreed.Revision, time.Now()})
+	w.revision = agreed.Revision
 	w.adopt(source.Nodes())
 	w.Nodes().Resume(agreed)
 	return w
@@ -100,7 +96,7 @@ func newWatcher(shared *Shared, source *ethrpc.Chain, logger *slog.Logger, of su
 func (w *Watcher) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	workers.Go(func() { w.keepReporting(ctx) })
+	workers.Go(func() { (&reporter{Watcher: w}).run(ctx) })
 	for running := []*poller(nil); ; {
 		pollers := w.watched.Load().pollers
 		for _, p := range pollers {
@@ -129,7 +125,7 @@ func (w *Watcher) adopt(set *ethrpc.NodeSet) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	old := w.watched.Load()
-	next := &watched{heard: old.heard}
+	next := &watched{Nodes: verdict.Nodes{Witnessed: old.Witnessed}}
 	next.Agree, next.BlockTime, next.Sequencer = set.Config.MustAgree(), set.Config.BlockTime, set.Config.Sequencer != ""
 	for _, node := range set.Nodes {
 		p, reading := newPoller(w, node), new(verdict.Reading)
@@ -157,9 +153,16 @@ func (w *Watcher) publish(p *poller, reading *verdict.Reading) {
 	if k := slices.Index(next.pollers, p); k >= 0 {
 		next.Readings = slices.Clone(next.Readings)
 		next.Readings[k] = reading
-		if !next.Silent(verdict.Lately(reading.Answered)) {
-			next.heard = reading.Answered
-		}
+		w.watched.Store(&next)
+	}
+}
+
+// Witness takes another's word that the nodes have moved.
+func (w *Watcher) Witness(move verdict.Move) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if next := *w.watched.Load(); move.After.After(next.Witnessed.After) {
+		next.Witnessed = move
 		w.watched.Store(&next)
 	}
 }
@@ -169,21 +172,63 @@ func (w *Watcher) Nodes() *verdict.Nodes { return &w.watched.Load().Nodes }
 
 // Settlement returns what is known of settlement, beside a state.
 func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
-	return verdict.Settlement{Nodes: w.settlement.Nodes(), Agreed: verdict.AgreedSettlement(state), Revised: w.settlement.revised.Load().at}
+	s := verdict.Settlement{Nodes: w.settlement.Nodes(), Agreed: verdict.AgreedSettlement(state)}
+	if since := w.settlement.stalled.Load(); since != nil {
+		s.Stalled = *since
+	}
+	return s
 }
 
-// Follow tells the watcher of a new agreed state. If the branch has changed, the
-// nodes that showed something else are read again.
+// Follow tells the watcher of a new agreed state. After a revision, the nodes that showed
+// something else are read again. Only one goroutine may call it.
 func (w *Watcher) Follow(state *safety.State) {
-	agreed := w.subject.agreed(state)
-	if agreed.Revision == w.revised.Load().revision {
+	revision := w.subject.agreed(state).Revision
+	if revision == w.revision {
 		return
 	}
-	w.revised.Store(&revised{agreed.Revision, time.Now()})
+	w.revision = revision
+	w.tell.Send()
 	now := w.watched.Load()
 	for k, p := range now.pollers {
 		if !w.subject.upToDate(state, now.Readings[k]) {
 			p.prompt.Send()
+		}
+	}
+}
+
+// askAt sees that each node is asked at or after some times, and about finality too if that is wanted.
+// It returns how soon to call it again.
+func (w *Watcher) askAt(times []time.Time, finality bool) (pause time.Duration) {
+	pause = verdict.LookPace
+	for _, at := range times {
+		if until := time.Until(at); until > 0 {
+			pause = min(pause, until)
+			continue
+		}
+		for _, p := range w.watched.Load().pollers {
+			p.prompt.since(at)
+			if finality {
+				p.readFinality.since(at)
+			}
+		}
+	}
+	return pause
+}
+
+// AwaitUnposted waits until blocks that a sequencer has just announced as dropped may fall as unposted, if the agreed state then says so.
+func (w *Watcher) AwaitUnposted(ctx context.Context) error {
+	for s := (verdict.Suspicion{Since: time.Now()}); ; {
+		_, read := w.watched.Watch()
+		snapshot, agreed := w.Replica.Watch()
+		if s.Unposted(w.Settlement(snapshot.State), time.Now()) {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-read:
+		case <-agreed:
+		case <-time.After(w.askAt([]time.Time{s.Due(0)}, false)):
 		}
 	}
 }
@@ -232,8 +277,11 @@ func (w *Watcher) Await(ctx context.Context, since time.Time, all bool) {
 // reports whether the agreed branch has changed since that state.
 func (w *Watcher) AwaitNews(ctx context.Context, state *safety.State) bool {
 	agreed := w.subject.agreed(state)
-	ctx, cancel := context.WithDeadline(ctx, w.Nodes().NewsSince().Add(verdict.MaxLag))
+	ctx, cancel := context.WithDeadline(ctx, w.Nodes().NewsSince(agreed).Add(verdict.MaxLag))
 	defer cancel()
-	_, err := w.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return w.subject.agreed(s.State).Revision != agreed.Revision })
+	_, err := w.Replica.Await(ctx, func(s *cluster.Snapshot) bool {
+		now := w.subject.agreed(s.State)
+		return now.At(now.Top) != agreed.At(agreed.Top)
+	})
 	return err == nil
 }

@@ -1,0 +1,70 @@
+package safety
+
+import (
+	"fmt"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// After a restore the state is from some time ago, and the cluster may since have shown more. It catches up in steps:
+//
+//  1. It is unconfirmed, and takes no observation. The operator adds the chains that the backup lacks,
+//     and voids the posted blocks that their chains have left, since settlement does not say which were invalid.
+//  2. Each chain is Stale until its nodes have shown its top block. Nothing links to it meanwhile: a consumer
+//     of a log that has reappeared would fall with the old block. Settlement is stale until it is read whole.
+//  3. Each chain is Behind until its finalized head can rise no further by reading, and so is as high
+//     as it was before. No level is shown meanwhile, except of a block that is final.
+
+var errUnconfirmed = fmt.Errorf("%w: the cluster has been restored, and waits for admin_confirmChains", ErrStale)
+
+func (r *Restored) apply(t *step) error {
+	if r.NoticeBase <= t.notices.latest {
+		return ErrNoNews
+	}
+	t.beginHalt(&Halt{Key: fmt.Sprint("restored-", r.NoticeBase), Act: r.Act})
+	t.unconfirmed, t.settlement.stale, t.notices = true, true, noticeLog{latest: r.NoticeBase, base: r.NoticeBase}
+	for i := range t.chains {
+		c := &t.chains[i]
+		c.Stale, c.Behind, c.LastNotice = c.Abandoned == nil || !c.Abandoned.Forced, true, r.NoticeBase
+	}
+	return nil
+}
+
+func (r *ConfirmChains) apply(t *step) error {
+	if !t.unconfirmed || r.NoticeBase != t.notices.base {
+		return ErrNoNews
+	}
+	t.unconfirmed = false
+	return nil
+}
+
+// noteCaughtUp ends the last step for each chain whose next block is unposted, or has its whole support known.
+func (t *step) noteCaughtUp() {
+	for i := range t.chains {
+		if t.settlement.stale || t.chains[i].pending() {
+			return
+		}
+	}
+	for i := range t.chains {
+		if c := &t.chains[i]; c.Behind {
+			c.Behind = c.Heads[api.CrossUnsafe] == c.final() && c.postedBy(t.settlement.finalized().Number) > c.final()
+		}
+	}
+}
+
+// Confirmation returns the record that ends the wait after a restore, or nil if there is no such wait.
+func (s *State) Confirmation() *ConfirmChains {
+	if !s.unconfirmed {
+		return nil
+	}
+	return &ConfirmChains{NoticeBase: s.notices.base}
+}
+
+// SettlementStale reports whether settlement has yet to be read whole after a restore.
+func (s *State) SettlementStale() bool { return s.settlement.stale }
+
+// Stale reports whether the chain's nodes have yet to bear out its branch after a restore.
+func (v Chain) Stale() bool { return v.c.Stale }
+
+// Behind reports whether the chain's finalized head may still be lower than it was before a restore.
+func (v Chain) Behind() bool { return v.c.Behind }

@@ -1,0 +1,138 @@
+package validator
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+const (
+	// hearingPath gives a [hearing] of settlement, and then of each chain.
+	hearingPath    = "/hearing"
+	hearingTimeout = 500 * time.Millisecond
+	hearingPace    = 50 * time.Millisecond
+	// maxTickGap is how late a tick may be before the validator takes itself to have been paused.
+	maxTickGap = 5 * hearingPace
+)
+
+// hearing is what one validator tells another of a chain's nodes. It has no times, only their lengths.
+type hearing struct {
+	// Silent is set if it has listened for them, and has not heard enough.
+	Silent bool
+	// Silence is for how much of that time it was running, and heard settlement.
+	Silence time.Duration
+	// Unless Head is zero, they moved to it no longer ago than Moved.
+	Head  api.Block
+	Moved time.Duration
+}
+
+// silences times how long each chain has gone unheard. It is immutable.
+type silences struct {
+	// The validator has run without a pause from awake to looked.
+	awake, looked time.Time
+	// lasted is in the order of [following.watchers].
+	lasted []time.Duration
+}
+
+// listened reports whether the validator has been running for long enough to have heard any node that answers.
+func (s *silences) listened(now time.Time) bool {
+	return now.Sub(s.looked) <= maxTickGap && now.Sub(s.awake) >= verdict.MaxLag
+}
+
+// next returns the silences after one more look, given whether each source is silent.
+func (s *silences) next(silent []bool, now time.Time) *silences {
+	next := &silences{awake: s.awake, looked: now, lasted: make([]time.Duration, len(silent))}
+	if now.Sub(s.looked) > maxTickGap {
+		next.awake = now
+	}
+	for k, lasted := range s.lasted {
+		if silent[k] && !silent[0] && next.listened(now) {
+			lasted += now.Sub(s.looked)
+		}
+		if silent[k] {
+			next.lasted[k] = lasted
+		}
+	}
+	return next
+}
+
+func (f *following) keepTimingSilence(ctx context.Context) {
+	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+		var silent []bool
+		now := time.Now()
+		for _, w := range f.watchers() {
+			silent = append(silent, w.Nodes().Silent(verdict.Lately(now)))
+		}
+		f.silences.Store(f.silences.Load().next(silent, now))
+	}
+}
+
+func (f *following) hearings() (all []hearing) {
+	now, silences := time.Now(), f.silences.Load()
+	for k, w := range f.watchers() {
+		move := w.Nodes().LastMove(now)
+		h := hearing{Silent: silences.listened(now) && w.Nodes().Silent(verdict.Lately(now)), Head: move.Head, Moved: now.Sub(move.After)}
+		if h.Silent && k < len(silences.lasted) {
+			h.Silence = silences.lasted[k]
+		}
+		all = append(all, h)
+	}
+	return all
+}
+
+func (v *Validator) serveHearing(w http.ResponseWriter, _ *http.Request) {
+	var all []hearing
+	if f := v.following.Load(); f != nil {
+		all = f.hearings()
+	}
+	_ = json.NewEncoder(w).Encode(all) // The asker notices a short body.
+}
+
+// askHearings returns a voter's hearings, or none if it does not give them in time.
+func (v *Validator) askHearings(ctx context.Context, voter config.Voter) (all []hearing) {
+	if voter.Name == v.config.Name {
+		return v.following.Load().hearings()
+	}
+	ctx, cancel := context.WithTimeout(ctx, hearingTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, v.transport.URL(voter.Peer, hearingPath), nil)
+	if err != nil {
+		return nil
+	}
+	reply, err := v.transport.Client.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer reply.Body.Close()
+	if json.NewDecoder(reply.Body).Decode(&all) != nil {
+		return nil
+	}
+	return all
+}
+
+// keepAskingWitnesses asks other voters when nodes last moved, whenever this validator was not there to see it.
+// After a restart or a pause it cannot tell whether they are frozen, and would otherwise say retry until their next block.
+func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
+	unsure := func(w *watch.Watcher) bool { return w.Nodes().Unsure(time.Now()) }
+	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+		watchers, voters := f.watchers(), v.replica.Load().Voters
+		if len(voters) == 0 || !slices.ContainsFunc(watchers, unsure) {
+			continue
+		}
+		asked := time.Now()
+		for k, h := range v.askHearings(ctx, voters[rand.IntN(len(voters))]) {
+			if k < len(watchers) && h.Head != (api.Block{}) {
+				watchers[k].Witness(verdict.Move{Head: h.Head, After: asked.Add(-h.Moved)})
+			}
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package verdict
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// The gate. Retry can be taken back and a notice cannot, so the two need different evidence. Doubt
+// begins at the first sign, as a block no longer stands. All that is for ever takes three steps:
+//
+//  1. Suspect. The latest replies suggest a conclusion, and the time is noted. They prove nothing:
+//     they may be older than the agreed state, or one may be far older than another.
+//  2. Ask again. Only replies to requests sent after that time are evidence, which stays true through any
+//     pause and with any clock. Where a node may be trailing, it is asked MaxLag later. Where it may have
+//     frozen, its head must also change between two of those requests.
+//  3. State the conclusion, with the revisions that it was judged on. The core applies that, or refuses it.
+//
+//	conclusion               its chain's nodes                    settlement's nodes
+//	new blocks               show them                            -
+//	rollback                 show a rival, or stay below          have no batch that is not agreed
+//	announced rollback       -                                    the same
+//	displaced by a batch     -                                    hold the batch, late, moving
+//	sent back                show a rival, late                   the same
+//	a log is absent          hold the block, late, moving         have no batch that is not agreed, late
+//	settlement reorganized   -                                    show a rival
+//	finality                 -                                    call the block final
+
+// Suspicion is a conclusion about a block, and when it was first suggested. The zero Suspicion is none.
+type Suspicion struct {
+	About api.Block
+	Since time.Time
+	// blind is how long it has waited for a settlement that says nothing either way.
+	blind Stopwatch
+}
+
+// note keeps the suspicion if it is about the same block, and otherwise begins another, or none for a zero block.
+func (s *Suspicion) note(about api.Block, now time.Time) {
+	if about == (api.Block{}) {
+		*s = Suspicion{}
+	} else if about != s.About {
+		*s = Suspicion{About: about, Since: now}
+	}
+}
+
+// Due returns the time from which requests are evidence, if they must be sent some time late.
+func (s *Suspicion) Due(late time.Duration) time.Time { return s.Since.Add(late + time.Nanosecond) }
+
+// evidence returns the window of the replies that count.
+func (s *Suspicion) evidence(late time.Duration, now time.Time) Window {
+	return Window{Since: later(s.Due(late), now.Add(-MaxLag)), Now: now}
+}
+
+// Settlement is what a validator knows of settlement.
+type Settlement struct {
+	*Nodes
+	Agreed Agreed
+	// Stalled, unless zero, is since when the nodes have had news for which the validator has no record to propose.
+	Stalled time.Time
+}
+
+// stands reports whether the agreed head stands, and with it every posted block.
+func (s Settlement) stands(w Window) bool { return s.Stands(s.Agreed.At(s.Agreed.Top), w) }
+
+func (s Settlement) recorded(w Window) bool { return s.Recorded(s.Agreed, w) }
+
+// LookPace is how often a suspicion must be looked at.
+const LookPace = 100 * time.Millisecond
+
+// Unposted reports whether blocks that the agreed state holds to be unposted may fall as such. A batch of them
+// may be on its way to the agreed log. That is waited for, but a rollback must be reported while settlement is down.
+func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
+	switch {
+	case settlement.recorded(s.evidence(0, now)):
+		return true
+	case settlement.HasNews(settlement.Agreed, now):
+		s.blind = Stopwatch{}
+		return !settlement.Stalled.IsZero() && now.Sub(settlement.Stalled) >= settlementPatience
+	}
+	s.blind.Look(now, 2*LookPace)
+	return s.blind.Total >= MaxLag
+}
