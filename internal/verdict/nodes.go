@@ -70,12 +70,16 @@ func (n *Nodes) stoodStill(lasted time.Duration) bool {
 	return n.BlockTime > 0 && lasted >= max(frozenAfterBlocks*n.BlockTime, MaxLag)
 }
 
-// moved returns the earliest time at which a node's head can have last changed, or zero if that is unknown.
+// moved returns when a node's head last changed, or long ago if that is unknown. It may be MaxLag too late.
 func (n *Nodes) moved(r *Reading) time.Time {
-	if n.Witnessed.Head == r.Tip || n.Witnessed.Head == (api.Block{}) {
-		return later(r.stay.moved, n.Witnessed.After)
+	at := r.stay.shown
+	if at.Sub(r.stay.moved) > MaxLag {
+		at = r.stay.moved
 	}
-	return r.stay.moved
+	if n.Witnessed.Head == r.Tip || n.Witnessed.Head == (api.Block{}) {
+		return later(at, n.Witnessed.After)
+	}
+	return at
 }
 
 func (n *Nodes) heard(r *Reading, w Window) bool {
