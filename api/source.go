@@ -57,6 +57,8 @@ type Problem struct {
 	Kind ProblemKind `json:"kind"`
 	// Detail says what is wrong, in a sentence for an operator.
 	Detail string `json:"detail"`
+	// Block is the block at fault, if one is.
+	Block *Block `json:"block,omitempty"`
 }
 
 // ProblemKind is a short, fixed name for a problem. It is also a label of the metric belay_chain_problem.

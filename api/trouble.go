@@ -34,6 +34,8 @@ const (
 	TroubleAbandoned      TroubleKind = "abandoned"
 	TroubleValidatorDown  TroubleKind = "validator-down"
 	TroubleArchiveFailing TroubleKind = "archive-failing"
+	// TroubleRestored: the cluster waits for admin_confirmChains.
+	TroubleRestored TroubleKind = "restored"
 	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.
 	TroubleStalled TroubleKind = "stalled"
 	// TroubleNotPosting: the chain's next batch is overdue, by the pace that it has kept.

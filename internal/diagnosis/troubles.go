@@ -14,6 +14,13 @@ import (
 // troubles lists all that is wrong. Each chain's come in order, from the likeliest cause of the others.
 func (h *History) troubles(status api.Status) (all []api.Trouble) {
 	name := namesIn(status)
+	if status.AwaitsConfirmation {
+		all = append(all, api.Trouble{
+			Kind:   api.TroubleRestored,
+			Text:   "The cluster has been restored, and follows no chain until its chains are confirmed.",
+			Advice: "Add any chain that the backup lacks with `belay chains add`, and then `belay chains confirm`.",
+		})
+	}
 	for _, halt := range status.Halts {
 		all = append(all, halted(name, halt))
 	}
@@ -24,6 +31,11 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 			continue
 		case c.Abandoned:
 			all = append(all, abandoned(name, c))
+			for _, problem := range c.Problems {
+				if problem.Block != nil { // It is posted, so the abandon leaves it.
+					all = append(all, cannotFollow(name, c.ChainID, c.Source, problem))
+				}
+			}
 		default:
 			all = append(all, sourceTroubles(name, c.ChainID, c.Source)...)
 		}
@@ -86,7 +98,7 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemUnrecordable: "see the validator's log, and ask the chain's operator about its newest blocks",
 	api.ProblemUnreadable:   "`belay doctor` shows which nodes serve receipts. Add one with `belay nodes add CHAIN URL`",
 	api.ProblemOversize:     "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
-	api.ProblemBacklog:      "give Belay a node that has the posted blocks: `belay nodes add CHAIN URL`",
+	api.ProblemBacklog:      "see that its posted blocks can be read, and that settlement finalizes",
 }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
@@ -110,11 +122,22 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 		for _, node := range source.Nodes {
 			text += fmt.Sprintf(" Node %s is %s.", node.Name, node.State)
 		}
-		if name(id) != "settlement" {
-			advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v --reason TEXT` frees those that wait for it", id)
-		}
+	}
+	switch {
+	case name(id) == "settlement":
+	case problem.Kind == api.ProblemSilent:
+		advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v --reason TEXT` frees those that wait for it", id)
+	case problem.Block != nil:
+		advice += fmt.Sprintf(". Failing that, `belay void %v %v --reason TEXT` makes the block invalid, and ends the wait", id, problem.Block.Hash.Hex())
+	default:
+		advice += ". " + forceAbandon(id)
 	}
 	return api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: text, Advice: sentence("%s", advice)}
+}
+
+// forceAbandon is the way out of any wait for a chain.
+func forceAbandon(id message.ChainID) string {
+	return fmt.Sprintf("Failing that, `belay chains abandon %v --force --reason TEXT` frees those that wait for it", id)
 }
 
 func unwellNode(name names, id message.ChainID, source api.Source, node api.NodeStatus) api.Trouble {
@@ -139,6 +162,13 @@ func unwellNode(name names, id message.ChainID, source api.Source, node api.Node
 }
 
 func abandoned(name names, c api.ChainStatus) api.Trouble {
+	if c.Forced {
+		return api.Trouble{
+			Kind: api.TroubleAbandoned, Warning: true, ChainID: c.ChainID,
+			Text:   sentence("%s was abandoned by force. No chain waits for it, and only its batches are followed", name(c.ChainID)),
+			Advice: sentence("once it is well again, `belay chains readmit %v`", c.ChainID),
+		}
+	}
 	return api.Trouble{
 		Kind: api.TroubleAbandoned, Warning: true, ChainID: c.ChainID,
 		Text:   sentence("%s was abandoned, and has not returned. No chain waits for it", name(c.ChainID)),
@@ -151,7 +181,7 @@ func rebuildOwed(name names, c api.ChainStatus) api.Trouble {
 		Kind: api.TroubleRebuildOwed, ChainID: c.ChainID,
 		Text: sentence("%s owes a rebuild on block %v, by notice %d. All that it builds until then is invalid",
 			name(c.ChainID), c.Rebuild.RebuildOn, c.Rebuild.Notice),
-		Advice: sentence("have its sequencer rewind to that block. `belay why %v %v` traces the fault", c.ChainID, c.Rebuild.FirstReplaced),
+		Advice: sentence("have its sequencer rewind to that block. `belay why %v %v` traces the fault. %s", c.ChainID, c.Rebuild.FirstReplaced, forceAbandon(c.ChainID)),
 	}
 }
 
@@ -164,7 +194,7 @@ func stalled(name names, c api.ChainStatus, wait api.Wait, p pace) api.Trouble {
 	return api.Trouble{
 		Kind: api.TroubleStalled, ChainID: wait.ChainID, Since: p.since,
 		Text:   sentence("block %d of %s %s, so the blocks that rest on it stay local-unsafe", wait.Number, name(wait.ChainID), what),
-		Advice: sentence("`belay why %v %d` shows the wait, and `belay doctor` tests the nodes", c.ChainID, c.Heads.CrossUnsafe.Number+1),
+		Advice: sentence("`belay why %v %d` shows the wait, and `belay doctor` tests the nodes. %s", c.ChainID, c.Heads.CrossUnsafe.Number+1, forceAbandon(wait.ChainID)),
 	}
 }
 
@@ -172,7 +202,7 @@ func notPosting(name names, c api.ChainStatus, p pace) api.Trouble {
 	return api.Trouble{
 		Kind: api.TroubleNotPosting, ChainID: c.ChainID, Since: p.since,
 		Text:   sentence("%s has posted nothing on settlement after block %d%s", name(c.ChainID), c.Posted.Number, usually(p)),
-		Advice: "Have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address.",
+		Advice: sentence("have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address. %s", forceAbandon(c.ChainID)),
 	}
 }
 

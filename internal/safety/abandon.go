@@ -105,7 +105,7 @@ func (s *State) needing(source int, above uint64) map[int]uint64 {
 		c := &s.chains[i]
 		first, found := c.firstOutside(cut, c.final(), c.live())
 		for n := c.Matched + 1; n <= c.live() && (!found || n < first); n++ {
-			if slices.ContainsFunc(c.at(n).Waits, func(w Wait) bool { return w.Number > cut[w.Chain] }) {
+			if slices.ContainsFunc(c.at(n).Waits, func(w Wait) bool { return int(w.Chain) == source && (w.Number > above || w.InVain) }) {
 				first, found = n, true
 			}
 		}

@@ -213,7 +213,7 @@ func (d *Digest) stillAwaited(b *block) (waits []Wait) {
 	}
 	for _, old := range b.Waits {
 		if k := slices.IndexFunc(d.Waits, func(w Wait) bool { return w.Chain == old.Chain }); k >= 0 {
-			waits = append(waits, Wait{Chain: old.Chain, Number: min(old.Number, d.Waits[k].Number)})
+			waits = append(waits, Wait{Chain: old.Chain, Number: min(old.Number, d.Waits[k].Number), InVain: old.InVain || d.Waits[k].InVain})
 		}
 	}
 	return waits

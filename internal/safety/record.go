@@ -194,6 +194,8 @@ type Edge struct {
 type Wait struct {
 	Chain  uint32
 	Number uint64
+	// InVain is set if that chain is abandoned, and the logs of a block that has arrived can be had from nowhere else.
+	InVain bool `rlp:"optional"`
 }
 
 // Refutation proves that a block consumes a wrong message.

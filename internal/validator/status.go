@@ -95,5 +95,5 @@ func backlog(c safety.Chain) []api.Problem {
 	if conflict, _ := c.Conflict(); !c.Pending() || conflict != (api.Block{}) {
 		return nil
 	}
-	return []api.Problem{{Kind: api.ProblemBacklog, Detail: fmt.Sprintf("it has posted more than can be recorded until block %d has been read", min(c.Matched(), c.Posted())+1)}}
+	return []api.Problem{{Kind: api.ProblemBacklog, Detail: fmt.Sprintf("what it has posted after block %d has yet to be recorded", c.Posted())}}
 }

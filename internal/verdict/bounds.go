@@ -26,6 +26,9 @@ const (
 	// settlementPatience is how long a rollback waits for a settlement block that cannot be read, in
 	// case it posts the blocks. It is half of the cascade's 10 s.
 	settlementPatience = 5 * time.Second
+	// AbandonedLogsPatience is how long the peers and the archive get to provide an abandoned
+	// chain's logs, before a block that needs them falls. It is also half of the 10 s.
+	AbandonedLogsPatience = 5 * time.Second
 )
 
 // Stopwatch adds up the time for which something was watched. A longer gap between two looks than the

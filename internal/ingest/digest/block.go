@@ -102,7 +102,6 @@ func indexBlock(c safety.Chain, h ethrpc.Header) logindex.Block {
 // decide compares a block's messages with their sources as those arrive, and reports what it finds.
 // It returns nil when there is no more for it to do.
 func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
-	reported := -1 // how many messages were unmatched in the last digest that was taken
 	for began := time.Now(); ctx.Err() == nil; {
 		indexed := d.Logs.Index.Changed()
 		snapshot, agreed := d.Replica.Watch()
@@ -112,13 +111,13 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		}
 		record, decisive := m.advance(snapshot.State)
 		worked, waited := time.Since(looked), time.Since(began)
-		news := m.unmatched() != reported || !c.At(t.block.Number).Digested
+		news := m.unmatched() != m.reported || !c.At(t.block.Number).Digested
 		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
 		// A block that is known only from a batch is nobody's source until its first digest.
 		var err error
 		if decisive || news && (waited > partialAfter || len(m.before) > 0 || t.block.Number > c.Known()) {
 			if err = d.report(ctx, m, record); err == nil {
-				reported = m.unmatched()
+				m.reported = m.unmatched()
 				continue
 			} else if errors.Is(err, errMisread) {
 				return err

@@ -27,7 +27,8 @@ type lack struct {
 	proof    bool
 	proofDue time.Duration
 
-	logsSince, proofSince time.Time
+	logsLacked verdict.Stopwatch
+	proofSince time.Time
 }
 
 // forget begins another look at the block's messages.
@@ -45,11 +46,12 @@ func (l *lack) note(c safety.Chain, consumed ethrpc.Consumed, finding verdict.Fi
 
 // lasts is called after each look. It reports whether the block is better passed on to the next validator.
 func (l *lack) lasts(seen, now time.Time) bool {
-	if !l.logs || l.logsSince.IsZero() {
-		l.logsSince = now
+	if !l.logs {
+		l.logsLacked = verdict.Stopwatch{}
 	}
+	l.logsLacked.Look(now, 2*maxLookPace)
 	if !l.proof || l.proofSince.IsZero() || now.Sub(seen) < l.proofDue {
 		l.proofSince = now
 	}
-	return now.Sub(l.logsSince) > logsPatience || now.Sub(l.proofSince) > proofPatience
+	return l.logsLacked.Total > logsPatience || now.Sub(l.proofSince) > proofPatience
 }

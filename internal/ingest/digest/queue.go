@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -262,7 +263,8 @@ func (t *task) noteTrouble(err error, since time.Time) {
 
 // problems names the first block that has each kind of problem.
 func (q *queue) problems(now time.Time) (problems []api.Problem) {
-	for _, t := range q.tasks {
+	// Tasks are in the order of their arrival, and the block that holds the others up is the lowest.
+	for _, t := range slices.SortedStableFunc(slices.Values(q.tasks), func(a, b *task) int { return cmp.Compare(a.block.Number, b.block.Number) }) {
 		var kind api.ProblemKind
 		var detail string
 		switch {
@@ -273,10 +275,10 @@ func (q *queue) problems(now time.Time) (problems []api.Problem) {
 		case errors.Is(t.trouble, safety.ErrInvalidRecord):
 			kind, detail = api.ProblemUnrecordable, "has a digest that cannot be recorded: "+t.trouble.Error()
 		default:
-			kind, detail = api.ProblemUnreadable, "cannot be read: "+t.trouble.Error()
+			kind, detail = api.ProblemUnreadable, "cannot be read: "+strings.ReplaceAll(t.trouble.Error(), "\n", "; ")
 		}
 		if !slices.ContainsFunc(problems, func(p api.Problem) bool { return p.Kind == kind }) {
-			problems = append(problems, api.Problem{Kind: kind, Detail: fmt.Sprintf("block %v %.400s", t.block, detail)})
+			problems = append(problems, api.Problem{Kind: kind, Block: new(t.block), Detail: fmt.Sprintf("block %v %.400s", t.block, detail)})
 		}
 	}
 	return problems
