@@ -109,15 +109,20 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 		return shown, false
 	}
 	// A made-up block would later have to be rolled back, so two liars' replies must not add up across a pause.
-	suspected := l.news.About
-	confirmed = shown.Has(suspected) && l.nodes.Stands(suspected, l.news.evidence(0, l.now))
-	if confirmed || !shown.Has(suspected) {
+	// And a node that shows blocks which have fallen may only be trailing.
+	late, base := time.Duration(0), shown.base(l.agreed, l.agreed.Top)
+	if base != shown.Head() && l.agreed.dropped(shown.At(base.Number+1)) {
+		late = MaxLag
+	} else if l.nodes.Agree == 1 {
 		l.news.note(shown.Head(), l.now)
-	}
-	if l.nodes.Agree == 1 {
 		return shown, true
 	}
-	if l.Ask = append(l.Ask, l.news.Due(0)); confirmed {
+	suspected := l.news.About
+	confirmed = shown.Has(suspected) && l.nodes.Stands(suspected, l.news.evidence(late, l.now))
+	if confirmed || !shown.Has(suspected) || suspected.Number < base.Number {
+		l.news.note(shown.Head(), l.now)
+	}
+	if l.Ask = append(l.Ask, l.news.Due(late)); confirmed {
 		shown = shown.upTo(suspected.Number, l.agreed)
 	}
 	return shown, confirmed

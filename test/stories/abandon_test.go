@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -98,4 +99,121 @@ func TestARetiredChainDoesNotReturn(t *testing.T) {
 	v.withholds(a2.Message(0))
 	v.shows("rolled-back", a1)
 	v.shows("invalid", n.C.Add(consume(a2.Message(0))))
+}
+
+// A dies just after its last batch, and settlement then drops that.
+func TestAnAbandonedChainsBlocksFallOnceSettlementDropsThem(t *testing.T) {
+	for _, retire := range []bool{false, true} {
+		t.Run(fmt.Sprint("retired=", retire), func(t *testing.T) {
+			n, v := alone(t)
+			a1, b1 := n.pair()
+			batch := n.S.Add(post(a1))
+			v.shows("cross-safe", a1)
+			v.shows("cross-unsafe", b1)
+			v.endpoints[n.A].Hold(chaintest.Everything)
+			request := api.AbandonRequest{ChainID: n.A.ID, Reason: "it is dead", Retire: retire}
+			waitFor(t, "the abandon", func() bool { _, err := v.admin.AbandonChain(t.Context(), request); return err == nil })
+			_, err := v.admin.AbandonChain(t.Context(), request)
+			wantCode(t, err, api.CodeRefused)
+
+			replace(batch)
+			v.told("abandoned A1:", "settlement-reorg S1:", "abandoned A1: B0")
+		})
+	}
+}
+
+func TestNoBlockWaitsForAnAbandonedChainsLateBatch(t *testing.T) {
+	n, v, _ := abandoned(t)
+	unread := n.anchors[n.A].Child(emit("unread"))
+	n.S.Add(post(unread))
+	v.shows("needs receipts A1", unread)
+	v.shows("invalid", n.C.Add(consume(unread.Message(0))))
+}
+
+// The logs are from before the anchor, and were never fetched.
+func TestNoBlockWaitsForAnAbandonedChainsOldLogs(t *testing.T) {
+	n := newNetwork(t)
+	old := grow(n.A, 2)[0]
+	v := n.configure("validator-0")
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	v.start()
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.shows("invalid", n.B.Move(n.B.Head().ChildAt(old.Time, consume(old.Message(0)))))
+}
+
+func TestAnAbandonedChainIsToldOfItsBlocksThatConsumedWhatFell(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	b1 := n.B.Add(hello, consume(a1.Message(0)))
+	a2 := n.A.Add(consume(b1.Message(0)))
+	v.shows("cross-unsafe", a2)
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.shows("cross-unsafe", n.B.Move(b1.Parent.ChildAt(b1.Time, hello)))
+
+	v.endpoints[n.A].Heal()
+	n.A.Add(hello)
+	v.shows("invalid", a2)
+	v.owes(n.A, "A1")
+}
+
+// The validators lose every node for longer than abandon_after. No chain is ever at fault.
+func TestAnOutageOfAllNodesAbandonsNoChain(t *testing.T) {
+	const abandonAfter = 5 * time.Second
+	n := newNetwork(t)
+	voters := n.found(3)
+	for _, v := range voters {
+		v.config.AbandonAfter = abandonAfter
+	}
+	start(voters...)
+	_, b1 := n.pair()
+	each := func(do func(*chaintest.Endpoint), chains ...*chain) {
+		for _, v := range voters {
+			for _, c := range chains {
+				do(v.endpoints[c])
+			}
+		}
+	}
+	voters[0].shows("cross-unsafe", b1)
+	each(func(e *chaintest.Endpoint) { e.Tamper(chaintest.Everything, half) }, n.S, n.A, n.B, n.C)
+	time.Sleep(abandonAfter + 2*time.Second)
+	each((*chaintest.Endpoint).Heal, n.S)
+	time.Sleep(300 * time.Millisecond)
+	each((*chaintest.Endpoint).Heal, n.A, n.B, n.C)
+	voters[0].keeps("cross-unsafe", b1)
+	voters[0].told()
+}
+
+// A's node is healthy all along, and 150 ms away.
+func TestAPausedValidatorAbandonsNoChainAsItWakes(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.AbandonAfter = 5 * time.Second
+	v.endpoints[n.A].Tamper(chaintest.Everything, func(reply string) string { time.Sleep(150 * time.Millisecond); return reply })
+	_, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	v.pause()
+	time.Sleep(v.config.AbandonAfter + time.Second)
+	v.wake()
+	if v.abandon(n.A) == nil {
+		t.Error("an operator has abandoned it")
+	}
+	v.keeps("cross-unsafe", b1)
+	v.told()
+}
+
+func TestAForcedAbandonLastsUntilTheChainIsReadmitted(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "a story", Force: true})
+	must(t, err)
+	v.told("abandoned A1: B0")
+	a2 := n.A.Add(hello)
+	v.shows("invalid", n.C.Add(consume(a2.Message(0))))
+	v.withholds(a2.Message(0))
+
+	must(t, v.admin.ReadmitChain(t.Context(), api.ReadmitRequest{ChainID: n.A.ID}))
+	v.shows("cross-unsafe", a1, a2)
+	wantCode(t, v.admin.ReadmitChain(t.Context(), api.ReadmitRequest{ChainID: n.A.ID}), api.CodeRefused)
 }

@@ -67,14 +67,13 @@ func TestAConsumerOutlastsTheSilenceOfItsSourceWithinTheAllowance(t *testing.T) 
 }
 
 func TestABlockThatWaitsForASilentChainIsNotValid(t *testing.T) {
-	n := newNetwork(t)
-	v := n.configure("validator-0")
-	v.config.Tuning.SupportAllowance = 2 * time.Second
+	n, v := alone(t)
+	v.hears(n.B)
 	b1 := n.B.Add(consume(n.A.Head().Foresee(0, hello)))
-	v.start().says(b1.Message(0), "valid local-unsafe")
+	v.says(b1.Message(0), "valid local-unsafe")
 
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	time.Sleep(v.config.Tuning.SupportAllowance)
+	time.Sleep(8 * time.Second)
 	v.withholds(b1.Message(0))
 }
 
@@ -176,4 +175,32 @@ func TestNoUnpostedLogIsValidOnceSettlementIsLongUnheard(t *testing.T) {
 			v.says(b1.Message(0), "invalid invalid-block")
 		})
 	}
+}
+
+// Belay never saw the block that B consumed from, and cannot read B again to refute it. C's block was once valid all that time.
+func TestNothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome(t *testing.T) {
+	n, v := alone(t)
+	unseen := n.A.Head().Child(hello)
+	b1 := n.B.Add(consume(unseen.Message(0)))
+	c1 := n.C.Add(consume(b1.Message(0)))
+	v.says(c1.Message(0), "valid local-unsafe")
+
+	v.endpoints[n.B].Hold(chaintest.Receipts)
+	v.shows("cross-unsafe", n.A.Add(emit("another")))
+	v.withholds(c1.Message(0))
+}
+
+// The source block may have come and gone while this validator was not looking.
+func TestABlockThatHasLongWaitedForItsSourceIsNotValid(t *testing.T) {
+	n, v := alone(t)
+	v.hears(n.B)
+	b1 := n.B.Add(consume(n.A.Head().Foresee(0, hello)))
+	v.shows("needs source A1", b1)
+	time.Sleep(8 * time.Second)
+	v.withholds(b1.Message(0))
+
+	v.kill()
+	v.start().withholds(b1.Message(0))
+	n.A.Add(hello)
+	v.says(b1.Message(0), "valid cross-unsafe")
 }

@@ -211,3 +211,22 @@ func TestALowerHeadIsARollbackThoughNobodySawItFall(t *testing.T) {
 	v.start().says(b1.Message(0), "invalid invalid-block")
 	v.told("rollback A1: A0 B0")
 }
+
+func TestARollbackToARivalWithAnEarlierTimestampIsReported(t *testing.T) {
+	n, v := alone(t)
+	n.A.Add(hello)
+	a2, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	n.A.Move(a2.Parent.ChildAt(a2.Parent.Time - 1))
+	v.told("rollback A2: A1 B0")
+}
+
+// A1 is gone for good, but no one rival of it lasts.
+func TestARollbackIsReportedThoughItsRivalKeepsChanging(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	// The node moves to a new rival after each reply, so that this does not depend on the machine's speed.
+	v.endpoints[n.A].Tamper(chaintest.Heads, func(reply string) string { replace(a1); return reply })
+	v.shows("invalid", b1)
+}

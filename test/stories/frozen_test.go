@@ -1,0 +1,69 @@
+package stories
+
+import (
+	"testing"
+	"time"
+)
+
+// As TestANodeThatHasJustFrozenRefutesNothing, but the source's block time is over 4 s.
+func TestANodeThatHasJustFrozenRefutesNothingOnASlowChain(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.A).BlockTime = 5 * time.Second
+	v.start().hears(n.A)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+
+	v.endpoints[n.A].Lag(a1)
+	b1 := n.B.Add(consume(n.A.Move(a1.Parent.Child(emit("new"))).Message(0)))
+	time.Sleep(4 * time.Second)
+	v.endpoints[n.A].Lag(nil)
+	v.shows("cross-unsafe", n.A.Head())
+	v.shows("cross-unsafe", b1)
+}
+
+// Settlement's block time is Ethereum's. Its node freezes for 4 s, and misses a reorganization that A follows.
+func TestASettlementNodeThatHasJustFrozenSendsNoChainBack(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.S).BlockTime = 12 * time.Second
+	v.start().hears(n.S)
+	a1 := n.A.Add(hello)
+	batch := n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+
+	v.endpoints[n.S].Lag(batch)
+	replace(batch)
+	b1 := n.B.Add(consume(n.A.Move(a1.Parent.Child(emit("new"))).Message(0)))
+	time.Sleep(4 * time.Second)
+	v.endpoints[n.S].Lag(nil)
+	n.A.Add()
+	v.shows("cross-unsafe", n.A.Head())
+	v.shows("cross-unsafe", b1)
+}
+
+// Settlement makes no block meanwhile, and the validator has not seen its node move.
+func TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	for _, v := range voters {
+		v.follows(n.S).BlockTime = time.Hour
+	}
+	start(voters...)
+	a1 := n.A.Add(hello)
+	n.S.Add(post(a1))
+	for _, v := range voters {
+		v.says(a1.Message(0), "valid cross-safe")
+	}
+	voters[0].kill()
+	voters[0].start().says(a1.Message(0), "valid cross-safe")
+
+	// With no voter to ask, each waits for the node's next block.
+	for _, v := range voters {
+		v.kill()
+	}
+	start(voters...)
+	voters[0].withholds(a1.Message(0))
+	n.S.Add()
+	voters[0].says(a1.Message(0), "valid cross-safe")
+}
