@@ -2,9 +2,6 @@ package verdict
 
 import (
 	"testing"
-	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -15,23 +12,6 @@ func newSceneOfThree(t *testing.T, length int) *scene {
 	s.nodes = Nodes{Agree: 2, Sequencer: true, Readings: []*Reading{{}, {}, {}}}
 	s.eachShows(tick, s.blocks[length], s.blocks[length], s.blocks[length])
 	return s
-}
-
-// eachShows is shows, with a head for each node.
-func (s *scene) eachShows(span time.Duration, heads ...*treeBlock) {
-	for end := s.now.Add(span); s.now.Before(end); {
-		s.poll(heads...)
-		if ruling := s.rule(); ruling.Report {
-			s.state, _ = s.state.Apply(s.nodes.Head(0, s.agreed(), ruling.Branch))
-		}
-	}
-}
-
-func (s *scene) poll(heads ...*treeBlock) {
-	s.now = s.now.Add(tick)
-	for k, head := range heads {
-		s.nodes.Readings[k] = read(s.nodes.Readings[k], head, s.agreed(), s.now)
-	}
 }
 
 func TestALiarAndATrailingNodeCannotBringBackADroppedBlock(t *testing.T) {
@@ -80,19 +60,16 @@ func TestALowHeadShowsNoRollbackOnceSettlementHasPassedIt(t *testing.T) {
 			}
 			// Nothing can be reported for a while, and then settlement's news is first.
 			for range 2 * dipLasts / tick {
-				s.poll(s.blocks[1])
+				s.poll(tick, s.blocks[1])
 			}
-			batch := safety.Batch{First: 1, Parent: s.blocks[0].Hash, Hashes: []common.Hash{s.blocks[1].Hash, s.blocks[2].Hash}}
-			record := &safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 2}, Batches: []safety.Batch{batch}}}}
-			if record.Base, _, _ = s.state.SettlementHeads(); final {
+			record := s.posting(s.blocks[1:3]...)
+			if final {
 				record.Finalized.Number, record.Finalized.Hash = 1, record.Blocks[0].Hash
 			}
 			if s.apply(record); s.agreed().Posted != 2 || final && s.agreed().Final != 2 {
 				t.Fatalf("the batch has not been taken: %+v", s.agreed())
 			}
-			if ruling := s.rule(); ruling.Report {
-				s.apply(s.nodes.Head(0, s.agreed(), ruling.Branch))
-			}
+			s.shows(s.blocks[1], tick)
 			s.want(s.blocks[3], 0)
 		})
 	}
@@ -107,11 +84,11 @@ func TestTheSequencersNodeAloneCannotDenyBlocksThatHaveReturned(t *testing.T) {
 		lost := Finding{Outcome: Absent, Block: c.At(1), Lost: s.blocks[2].Block(), Unbuilt: 2}
 		return lost.confirmed(c, &s.nodes, quietSettlement(s.state, s.now), Window{Since: s.now, Now: s.now})
 	}
-	if s.poll(s.blocks[1], s.blocks[3], s.blocks[3]); !absent() {
+	if s.poll(tick, s.blocks[1], s.blocks[3], s.blocks[3]); !absent() {
 		t.Error("replicas that merely keep a fallen block leave its log in doubt")
 	}
 	next := s.child(s.blocks[3], s.now)
-	if s.poll(s.blocks[1], next, next); absent() {
+	if s.poll(tick, s.blocks[1], next, next); absent() {
 		t.Error("its log is absent, though enough nodes show a new block on top")
 	}
 }

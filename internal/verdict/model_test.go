@@ -80,7 +80,7 @@ func found(t *testing.T, genesis *treeBlock) *safety.State {
 
 // read gives the reading after a node answers, at once, with a head.
 func read(last *Reading, head *treeBlock, agreed Agreed, at time.Time) *Reading {
-	reply := Reply{Tip: head.Block(), TipTime: head.Time, Asked: at, Answered: at}
+	reply := Reply{Tip: head.Block(), Asked: at, Answered: at}
 	for b, fresh, ok := head, []ethrpc.Header(nil), false; !ok; b = b.parent {
 		fresh = append(fresh, b.Header)
 		reply.Branch, ok = last.Graft(fresh, len(fresh)-1, agreed)
@@ -137,6 +137,7 @@ type model struct {
 
 	state *safety.State
 	view  Nodes
+	gate  Gate
 	paths map[string]int
 }
 
@@ -168,7 +169,7 @@ func (m *model) upTo(span time.Duration) time.Duration {
 func (m *model) agreed() Agreed { return AgreedChain(m.state.Chain(0)) }
 
 func (m *model) restartValidator() {
-	m.started = m.now
+	m.started, m.gate = m.now, Gate{}
 	m.view.Resume(m.agreed())
 	for _, n := range m.nodes {
 		n.replies = nil
@@ -267,7 +268,8 @@ func (m *model) poll(k int, n *modelNode) {
 	}
 }
 
-// holds says naively whether a node may count for a block: it has just shown it, and its head has really changed lately.
+// holds says naively whether a node may count for a block: it has just shown it, and its head
+// has really changed lately. A change is seen only at the next poll, so a node may count for MaxLag after it froze.
 func (m *model) holds(n *modelNode, b api.Block) bool {
 	if len(n.replies) == 0 {
 		return false
@@ -279,7 +281,7 @@ func (m *model) holds(n *modelNode, b api.Block) bool {
 			changed = change.at
 		}
 	}
-	return m.now.Sub(last.at) <= MaxLag && m.now.Sub(changed) < frozenAfterBlocks*modelBlockTime && last.head.holds(b)
+	return m.now.Sub(last.at) <= MaxLag && m.now.Sub(changed) < frozenAfterBlocks*modelBlockTime+MaxLag && last.head.holds(b)
 }
 
 // stayedBelow says naively whether a node has been under a block that it had shown, without rising, for long enough.
@@ -297,18 +299,15 @@ func (m *model) stayedBelow(n *modelNode, b api.Block) bool {
 }
 
 func (m *model) report() {
-	agreed := m.agreed()
-	ruling := m.view.Rule(agreed, quietSettlement(m.state, m.now), m.now)
-	if !ruling.Report {
+	record := m.gate.Chain(m.state, 0, &m.view, quietSettlement(m.state, m.now), m.now).Record
+	if record == nil {
 		return
 	}
-	after, err := m.state.Apply(m.view.Head(0, agreed, ruling.Branch))
-	if err != nil {
-		return
+	after, err := m.state.Apply(record)
+	if fall, fell := record.(*safety.Fall); fell && err == nil {
+		m.checkFall(fall.First)
 	}
-	if m.state = after; ruling.Fallen > 0 {
-		m.checkFall(agreed.At(ruling.Fallen))
-	}
+	m.state = after
 }
 
 // checkFall demands that the chain really left a block, or else that the one exception applies.
@@ -326,10 +325,11 @@ func (m *model) checkFall(b api.Block) {
 
 func (m *model) checkAnswers() {
 	agreed := m.agreed()
-	through, any := m.view.StandsThrough(agreed, Lately(m.now))
+	w := Window{Since: m.now.Add(-MaxLag), Now: m.now, ForAnswer: true}
+	through, any := m.view.StandsThrough(agreed, w)
 	for number := agreed.Top; number+4 > agreed.Top && number > 0; number-- {
 		b := agreed.At(number)
-		stands := m.view.Stands(b, Lately(m.now))
+		stands := m.view.Stands(b, w)
 		if stands != (any && number <= through) {
 			m.Fatalf("%v stands: %t, but the branch stands through %d (%t)", b, stands, through, any)
 		}

@@ -22,6 +22,8 @@ type Nodes struct {
 	Readings  []*Reading
 	// Witnessed stands in for a move that this validator was not there to see.
 	Witnessed Move
+	// inherited is the branch that was agreed before this validator started.
+	inherited Branch
 }
 
 // Move says that a chain's nodes moved to a head no earlier than some time. A zero Head means whichever they have.
@@ -36,8 +38,8 @@ func (n *Nodes) Resume(agreed Agreed) {
 	for k := range n.Readings {
 		n.Readings[k] = new(Reading)
 	}
-	if n.Sequencer && agreed.settlement == nil {
-		n.Readings[0].peak = agreed.upTo(min(agreed.chain.SequencerShown(), agreed.Top))
+	if n.inherited = agreed.upTo(agreed.Top); n.Sequencer && agreed.settlement == nil {
+		n.Readings[0].peak = n.inherited.upTo(max(agreed.Final, agreed.chain.SequencerShown()), agreed)
 	}
 }
 

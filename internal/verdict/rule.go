@@ -243,9 +243,11 @@ func (l *look) stayedBelow(w Window) uint64 {
 		})
 	}
 	first := below(func(r *Reading, number uint64) bool { return r.peak.Has(l.agreed.At(number)) })
-	// Agree nodes had shown each block that was agreed. So if all are below it, it does not matter which.
+	// Agree nodes had shown each block that was agreed before a restart. So if all are below it, it does not matter which.
 	deciding = Nodes{Agree: len(l.nodes.Readings), Readings: l.nodes.Readings}
-	return min(first, below(func(_ *Reading, number uint64) bool { return l.agreed.shown(number) }))
+	return min(first, below(func(_ *Reading, number uint64) bool {
+		return l.agreed.shown(number) && l.nodes.inherited.Has(l.agreed.At(number))
+	}))
 }
 
 // displacedFrom returns the first live block that a batch displaces, or 0.

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -17,6 +15,7 @@ type scene struct {
 	now   time.Time
 	state *safety.State
 	nodes Nodes
+	gate  Gate
 	// blocks are those agreed at the start, from genesis.
 	blocks []*treeBlock
 }
@@ -51,18 +50,68 @@ func (s *scene) apply(record safety.Record) {
 }
 
 func (s *scene) rule() Ruling {
-	return s.nodes.Rule(s.agreed(), quietSettlement(s.state, s.now), s.now)
+	return s.gate.Chain(s.state, 0, &s.nodes, quietSettlement(s.state, s.now), s.now)
 }
 
-// shows has the node show a head for a while, and reports whatever the rule finds.
-func (s *scene) shows(head *treeBlock, span time.Duration) {
-	for end := s.now.Add(span); s.now.Before(end); {
-		s.now = s.now.Add(tick)
-		s.nodes.Readings[0] = read(s.nodes.Readings[0], head, s.agreed(), s.now)
-		if ruling := s.rule(); ruling.Report {
-			s.state, _ = s.state.Apply(s.nodes.Head(0, s.agreed(), ruling.Branch))
+// poll has each node show a head, after some time.
+func (s *scene) poll(after time.Duration, heads ...*treeBlock) {
+	s.now = s.now.Add(after)
+	for k, head := range heads {
+		s.nodes.Readings[k] = read(s.nodes.Readings[k], head, s.agreed(), s.now)
+	}
+}
+
+// shows has the node show a head for a while, and applies whatever comes out of the gate.
+func (s *scene) shows(head *treeBlock, span time.Duration) { s.eachShows(span, head) }
+
+// eachShows is shows, with a head for each node. At each tick they are asked a few times, as the gate may want that.
+func (s *scene) eachShows(span time.Duration, heads ...*treeBlock) {
+	const asks = 4
+	for range span / tick {
+		s.now = s.now.Add(tick - asks*time.Microsecond)
+		for range asks {
+			s.poll(time.Microsecond, heads...)
+			if record := s.rule().Record; record != nil {
+				s.state, _ = s.state.Apply(record)
+			}
 		}
 	}
+}
+
+// await has the node show a head until the gate gives a record, which is not applied.
+func (s *scene) await(head *treeBlock) safety.Record {
+	s.Helper()
+	for range 2 * dipLasts / tick {
+		if s.poll(tick, head); s.rule().Record != nil {
+			return s.rule().Record
+		}
+	}
+	s.Fatal("the gate gives no record")
+	return nil
+}
+
+// posting returns the record of settlement's next block, with a batch of some blocks.
+func (s *scene) posting(blocks ...*treeBlock) *safety.Settlement {
+	batch := safety.Batch{First: blocks[0].Number, Parent: blocks[0].Parent}
+	for _, b := range blocks {
+		batch.Hashes = append(batch.Hashes, b.Hash)
+	}
+	head, _, revision := s.state.SettlementHeads()
+	return &safety.Settlement{Revision: revision, Base: head, Blocks: []safety.SettlementBlock{{Hash: s.child(nil, s.now).Hash, Batches: []safety.Batch{batch}}}}
+}
+
+// reorganize has settlement replace its newest block with an empty one.
+func (s *scene) reorganize() {
+	head, _, revision := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Revision: revision, Replaces: head, Base: s.state.SettlementAt(head.Number - 1), Blocks: []safety.SettlementBlock{{Hash: s.child(nil, s.now).Hash}}})
+}
+
+// othersReport has another validator, with other nodes, report a block in place of any that were there.
+func (s *scene) othersReport(b *treeBlock) {
+	if agreed := s.agreed(); b.Number <= agreed.Top {
+		s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: agreed.At(b.Number), Last: agreed.At(agreed.Top)})
+	}
+	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: b.parent.Block(), Headers: []safety.Header{{Hash: b.Hash, Time: b.Time}}})
 }
 
 func (s *scene) want(top *treeBlock, notices uint64) {
@@ -102,20 +151,20 @@ func TestANodeThatTrailsARollbackDoesNotUndoIt(t *testing.T) {
 	s.shows(s.blocks[2], tick)
 	rival := s.child(s.blocks[1], s.now)
 	// Another validator, whose nodes are quicker, reports the rival.
-	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: rival.Hash, Time: rival.Time}}})
+	s.othersReport(rival)
 	s.shows(s.blocks[2], MaxLag)
 	s.want(rival, 1)
 }
 
-func TestAReadingFromBeforeTheLastChangeReportsNothing(t *testing.T) {
-	s := newScene(t, 1)
+func TestAReadingFromBeforeTheLastRevisionReportsNothing(t *testing.T) {
+	s := newScene(t, 2)
 	stale, next := s.agreed(), s.child(s.blocks[1], s.now)
-	s.apply(&safety.Rewind{First: api.Block{Number: 9}, Last: api.Block{Number: 9}})
+	s.apply(&safety.Rewind{First: s.blocks[2].Block(), Last: s.blocks[2].Block()})
 	s.nodes.Readings[0] = read(s.nodes.Readings[0], next, stale, s.now)
-	if s.rule().Report {
+	if s.rule().Record != nil {
 		t.Error("it does")
 	}
-	if s.nodes.Readings[0] = read(s.nodes.Readings[0], next, s.agreed(), s.now); !s.rule().Report {
+	if s.poll(0, next); s.rule().Record == nil {
 		t.Error("nor does a current one")
 	}
 }
@@ -137,9 +186,7 @@ func TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise(t *testing.T) {
 
 func TestANodeBelowTheSettledHeadNeverShowsARollback(t *testing.T) {
 	s := newScene(t, 3)
-	batch := safety.Batch{First: 1, Parent: s.blocks[0].Hash, Hashes: []common.Hash{s.blocks[1].Hash, s.blocks[2].Hash}}
-	base, _, _ := s.state.SettlementHeads()
-	s.apply(&safety.Settlement{Base: base, Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 2}, Batches: []safety.Batch{batch}}}})
+	s.apply(s.posting(s.blocks[1:3]...))
 	s.shows(s.blocks[1], 3*dipLasts)
 	s.want(s.blocks[3], 0)
 }
@@ -147,11 +194,9 @@ func TestANodeBelowTheSettledHeadNeverShowsARollback(t *testing.T) {
 func TestARestartDoesNotCreditANodeWithBlocksOfADroppedBatch(t *testing.T) {
 	s := newScene(t, 2)
 	unseen := s.child(s.blocks[2], s.now)
-	batch := safety.Batch{First: 1, Parent: s.blocks[0].Hash, Hashes: []common.Hash{s.blocks[1].Hash, s.blocks[2].Hash, unseen.Hash}}
-	base, _, _ := s.state.SettlementHeads()
-	s.apply(&safety.Settlement{Base: base, Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 2}, Batches: []safety.Batch{batch}}}})
-	_, _, revision := s.state.SettlementHeads()
-	s.apply(&safety.Settlement{Revision: revision, Base: base, Blocks: []safety.SettlementBlock{{Hash: common.Hash{31: 3}}}})
+	s.apply(s.posting(s.blocks[1], s.blocks[2], unseen))
+	s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
+	s.reorganize()
 	s.want(unseen, 1)
 
 	// The node froze before it had the batch's last block.
@@ -171,7 +216,7 @@ func TestAFallenBranchLongerThanOneRecordReturnsUnderANewBlock(t *testing.T) {
 	s.shows(s.child(s.blocks[0], s.now), RivalLasts+tick)
 	back := s.child(s.blocks[length], s.now)
 	for range 20 {
-		s.shows(back.below(int(back.Number-min(back.Number, s.agreed().Horizon()))), RivalLasts)
+		s.shows(back.below(int(back.Number-min(back.Number, s.agreed().Horizon()))), MaxLag/2)
 	}
 	s.want(back, 2)
 }
@@ -183,7 +228,7 @@ func TestABranchThatIsCutBackLeavesOlderReadingsAlone(t *testing.T) {
 	if !old.Has(s.blocks[3].Block()) || old.Has(rival.Block()) {
 		t.Error("the old reading has changed")
 	}
-	if !next.Replaces(s.blocks[3].Block()) || next.Replaces(s.blocks[4].Block()) || next.Base(s.agreed()) != s.blocks[2].Block() {
+	if !next.Replaces(s.blocks[3].Block()) || next.Replaces(s.blocks[4].Block()) || next.base(s.agreed(), 5) != s.blocks[2].Block() {
 		t.Error("the new reading should replace block 3, and know nothing of block 4")
 	}
 }
@@ -193,8 +238,8 @@ func TestABranchMayLieBelowFinalityOrAgainstIt(t *testing.T) {
 	s.state = found(t, s.blocks[4])
 	rival, reading := s.grow(s.blocks[1], 5), new(Reading)
 	for _, step := range []struct{ head, base *treeBlock }{{s.blocks[2], s.blocks[2]}, {s.blocks[6], s.blocks[4]}, {rival[5], rival[3]}} {
-		if reading = read(reading, step.head, s.agreed(), s.now); reading.Base(s.agreed()) != step.base.Block() {
-			t.Errorf("with the head at %v, the base is %v", step.head.Block(), reading.Base(s.agreed()))
+		if reading = read(reading, step.head, s.agreed(), s.now); reading.base(s.agreed(), s.agreed().Top) != step.base.Block() {
+			t.Errorf("with the head at %v, the base is %v", step.head.Block(), reading.base(s.agreed(), s.agreed().Top))
 		}
 	}
 }
@@ -217,7 +262,7 @@ func TestARefutationWaitsUntilNoHealthyNodeCanTrail(t *testing.T) {
 		c := s.state.Chain(0)
 		return Finding{Outcome: Absent, Block: c.At(1)}.Refutes(c, &s.nodes, settlement, seen, s.now)
 	}
-	if s.shows(s.blocks[1], MaxLag-tick); refutes(quietSettlement(s.state, s.now)) {
+	if s.shows(s.blocks[1], MaxLag); refutes(quietSettlement(s.state, s.now)) {
 		t.Error("it does not")
 	}
 	if s.shows(s.blocks[1], tick); !refutes(quietSettlement(s.state, s.now)) {
@@ -249,7 +294,7 @@ func TestANodeThatNeverShowedABlockCannotRollItBack(t *testing.T) {
 	s := newScene(t, 1)
 	next := s.child(s.blocks[1], s.now)
 	// Another validator, with other nodes, reports the block.
-	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: next.Hash, Time: next.Time}}})
+	s.othersReport(next)
 	s.shows(s.blocks[1], 3*dipLasts)
 	s.want(next, 0)
 }
@@ -262,7 +307,7 @@ func TestAReadingStillServesTheStateBeforeTheLast(t *testing.T) {
 	if !s.nodes.Recorded(before, Window{Since: asked, Now: s.now}) {
 		t.Error("it has forgotten that the node had nothing more then")
 	}
-	if s.nodes.Recorded(before, Window{Since: s.now, Now: s.now, MayTrail: true}) {
+	if s.nodes.Recorded(before, Window{Since: s.now, Now: s.now, ForAnswer: true}) {
 		t.Error("the older state is taken to hold the new block")
 	}
 }
@@ -273,12 +318,12 @@ func TestANodeThatHasJustFrozenOnALeftBranchDoesNotUndoTheNewOne(t *testing.T) {
 	s.shows(s.blocks[2], tick)
 	rival := s.child(s.blocks[1], s.now)
 	// The core learns of the new branch by another way, such as a batch that settlement then drops.
-	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: rival.Hash, Time: rival.Time}}})
+	s.othersReport(rival)
 	s.shows(s.blocks[2], 3*modelBlockTime)
 	s.want(rival, 1)
 
 	back := s.child(s.blocks[2], s.now)
-	s.shows(back, tick)
+	s.shows(back, MaxLag+2*tick) // A node that shows blocks which have fallen may be trailing, for that long.
 	s.want(back, 2)
 }
 
@@ -288,7 +333,7 @@ func TestANodeThatIsAheadCountsAsRecordedOnlyIfItWasSeenToMoveOn(t *testing.T) {
 	recorded := func(before *Reading) bool {
 		now := s.now.Add(tick)
 		nodes := Nodes{Agree: 2, Readings: []*Reading{read(new(Reading), head, s.agreed(), now), read(before, ahead, s.agreed(), now), {}}}
-		return nodes.Recorded(s.agreed(), Window{Since: now, Now: now, MayTrail: true})
+		return nodes.Recorded(s.agreed(), Window{Since: now, Now: now, ForAnswer: true})
 	}
 	if recorded(new(Reading)) {
 		t.Error("a node counts that may have been ahead for long")

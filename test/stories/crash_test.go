@@ -32,7 +32,7 @@ func TestACrashMidCascadeLosesAndRepeatsNoNotice(t *testing.T) {
 	n.A.Move(a1.Child())
 	v.start().says(c1.Message(0), "invalid invalid-block")
 	v.shows("cross-unsafe", a1)
-	v.told("rollback A1: A0 B0 C0", "rollback A1': A0")
+	v.told("rollback A1: A0 B0 C0")
 }
 
 func TestACrashMidHaltLeavesOneHaltHoweverOftenItIsRepeated(t *testing.T) {

@@ -1,0 +1,126 @@
+package verdict
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// In these a record is judged, and held up while a batch is agreed. It must not then be applied as something else.
+func TestAFallJudgedAgainstUnpostedBlocksIsNotAppliedToPostedOnes(t *testing.T) {
+	for name, head := range map[string]func(*scene) *treeBlock{
+		"a rival":    func(s *scene) *treeBlock { return s.grow(s.blocks[0], 2)[2] },
+		"a low head": func(s *scene) *treeBlock { return s.blocks[1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, 3)
+			held := s.await(head(s))
+			if _, err := s.state.Apply(held); err != nil {
+				t.Fatal(err)
+			}
+			s.apply(s.posting(s.blocks[1:3]...))
+			if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
+				t.Errorf("the held %+v gives %v", held, err)
+			}
+		})
+	}
+}
+
+func TestABlockFallsThoughItsRivalChangesAtEveryPoll(t *testing.T) {
+	s := newScene(t, 3)
+	for k := range 2 * RivalLasts / tick {
+		if s.poll(tick, s.child(s.blocks[1+k%2], s.now)); s.rule().Record != nil {
+			s.apply(s.rule().Record)
+			break
+		}
+	}
+	if s.state.Chain(0).IsLive(s.blocks[3].Block()) || s.state.LatestNotice() != 1 {
+		t.Error("it has not fallen")
+	}
+}
+
+// settlementScene has three nodes of settlement, of which two must agree.
+type settlementScene struct {
+	*scene
+	head *treeBlock
+}
+
+func newSettlementScene(t *testing.T) *settlementScene {
+	s := &settlementScene{scene: newScene(t, 0)}
+	s.nodes = Nodes{Agree: 2, Readings: []*Reading{{}, {}, {}}}
+	anchor := new(treeBlock)
+	anchor.Hash = s.state.SettlementAt(0).Hash
+	s.head = s.child(anchor, s.now)
+	s.apply(&safety.Settlement{Base: anchor.Block(), Blocks: []safety.SettlementBlock{{Hash: s.head.Hash}}})
+	return s
+}
+
+// says has one node show a head and call a block final, and returns what the gate then gives. The clock all but stands still.
+func (s *settlementScene) says(node int, head *treeBlock, final uint64) safety.Record {
+	s.now = s.now.Add(time.Microsecond)
+	r := read(s.nodes.Readings[node], head, AgreedSettlement(s.state), s.now)
+	r.Finalized, r.FinalityAsked, s.nodes.Readings[node] = final, s.now, r
+	return s.gate.Settlement(s.state, &s.nodes, s.now).Record
+}
+
+// The validator is suspended between the two lies, and its clock with it. So the first looks fresh beside the second.
+func TestTwoLiarsThatTakeTurnsDecideNothing(t *testing.T) {
+	for name, lie := range map[string]func(*settlementScene) (*treeBlock, uint64){
+		"finality":        func(s *settlementScene) (*treeBlock, uint64) { return s.head, 1 },
+		"a made-up block": func(s *settlementScene) (*treeBlock, uint64) { return s.child(s.head, s.now), 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSettlementScene(t)
+			head, final := lie(s)
+			for _, record := range []safety.Record{s.says(0, head, final), s.says(1, head, final), s.says(1, head, final), s.says(2, s.head, 0), s.says(0, s.head, 0)} {
+				if record != nil {
+					t.Fatalf("the gate gives %+v", record)
+				}
+			}
+			s.says(0, head, final)
+			if s.says(1, head, final); s.says(0, head, final) == nil {
+				t.Error("it gives nothing though both say so again")
+			}
+		})
+	}
+}
+
+type readingsOf map[int]*Nodes
+
+func (r readingsOf) Nodes(chain int) *Nodes { return r[chain] }
+
+// A block waits for a source block that was rolled back before Belay saw it, and no record can be agreed.
+func TestABlockIsVouchedForOnlyBrieflyWhileItWaits(t *testing.T) {
+	s := &scene{T: t, now: epoch, state: new(safety.State)}
+	genesis := []*treeBlock{s.child(nil, epoch), s.child(nil, epoch)}
+	network := &safety.Network{Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(900), Anchor: api.Block{Hash: s.child(nil, epoch).Hash}}}
+	for k, b := range genesis {
+		network.Chains = append(network.Chains, safety.ChainSpec{ID: message.ChainIDFromUint64(uint64(1 + k)), Anchor: b.Block(), AnchorTime: b.Time})
+	}
+	s.apply(network)
+	before := read(new(Reading), genesis[1], AgreedChain(s.state.Chain(1)), epoch)
+	consumer := s.child(genesis[1], epoch)
+	s.apply(&safety.Head{Chain: 1, Base: genesis[1].Block(), Headers: []safety.Header{{Hash: consumer.Hash, Time: consumer.Time}}})
+	s.apply(&safety.Digest{Chain: 1, Block: consumer.Block(), Parent: consumer.Parent, Time: consumer.Time, Messages: 1, Waits: []safety.Wait{{Number: 1}}})
+
+	vouched := func(last *Reading, after time.Duration) bool {
+		now := epoch.Add(after)
+		readings := readingsOf{
+			OfSettlement: quietSettlement(s.state, now).Nodes,
+			0:            {Agree: 1, Readings: []*Reading{read(new(Reading), genesis[0], AgreedChain(s.state.Chain(0)), now)}},
+			1:            {Agree: 1, Readings: []*Reading{read(last, consumer, AgreedChain(s.state.Chain(1)), now)}},
+		}
+		e := &Evidence{State: s.state, Readings: readings, Arrived: now, BlockAllowance: BlockAllowance, SupportAllowance: SupportAllowance, Supports: new(Supports)}
+		return e.Vouches(1, s.state.Chain(1).At(1))
+	}
+	if !vouched(before, SupportAllowance-time.Second) {
+		t.Error("it is not valid though it is new")
+	}
+	if vouched(before, SupportAllowance) || vouched(new(Reading), time.Second) {
+		t.Error("it is valid though it is old, or of unknown age")
+	}
+}
