@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -37,6 +38,9 @@ type Replica struct {
 	fingerprints fingerprints
 	appliedBytes atomic.Int64
 	distrusted   atomic.Bool
+	// failure is set, and stop called, at a record that this version cannot apply. Nothing later is published.
+	failure error
+	stop    context.CancelFunc
 }
 
 // NewReplica returns a replica with an empty state. It calls observe for each record
@@ -46,7 +50,12 @@ func NewReplica(log *raftlog.Log, logger *slog.Logger, observe func(before, afte
 }
 
 // Follow applies the log until ctx ends, or the log cannot be trusted.
-func (r *Replica) Follow(ctx context.Context) error { return r.log.Follow(ctx, r) }
+func (r *Replica) Follow(ctx context.Context) error {
+	ctx, r.stop = context.WithCancel(ctx)
+	defer r.stop()
+	err := r.log.Follow(ctx, r)
+	return cmp.Or(r.failure, err)
+}
 
 // Restore implements [raftlog.Machine].
 func (r *Replica) Restore(index uint64, checkpoint []byte, electorate raftlog.Electorate) error {
@@ -78,6 +87,9 @@ func (r *Replica) Apply(entries []raftlog.Entry) {
 }
 
 func (r *Replica) publish(snapshot *Snapshot) {
+	if r.failure != nil {
+		return
+	}
 	if r.Store(snapshot); snapshot.LatestNotice() != r.Notice.Load() {
 		r.Notice.Store(snapshot.LatestNotice())
 	}
@@ -90,6 +102,9 @@ func (r *Replica) apply(before *safety.State, entry raftlog.Entry) *safety.State
 		after, err = before.Apply(record)
 	}
 	switch {
+	case errors.Is(err, safety.ErrOldRecord):
+		r.failure = safety.ErrOldRecord
+		r.stop()
 	case errors.Is(err, safety.ErrInvalidRecord):
 		r.logger.Warn("refused a record", "index", entry.Index, "error", err)
 	case err == nil:

@@ -102,8 +102,9 @@ func (t *step) falls() []api.Fall {
 		fall := api.Fall{ChainID: c.id, Old: old.heads(), New: c.heads()}
 		if replaced {
 			fall.FirstReplaced, fall.RebuildOn = new(old.at(from).Block), new(old.at(from-1).Block)
-			fall.LastReplaced = new(old.at(old.live()).Block)
-			for n := from; n <= old.live(); n++ {
+			// A block whose header is unread may not be built on the others at all.
+			fall.LastReplaced = new(old.at(max(from, min(old.live(), old.known()))).Block)
+			for n := from; n <= fall.LastReplaced.Number; n++ {
 				fall.MessagesLost += hexutil.Uint64(c.messagesOf(old.at(n)))
 			}
 		} else if c.owesUntold() {

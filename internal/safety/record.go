@@ -128,7 +128,7 @@ type Readmit struct {
 	Notice uint64
 }
 
-// Void makes the block with a hash invalid, by decree. The block need not have been seen yet.
+// Void makes the block with a hash invalid, by decree. After a restore, the block need not have been seen yet.
 type Void struct {
 	ChainID message.ChainID
 	Hash    common.Hash
@@ -225,7 +225,7 @@ type Settlement struct {
 	Replaces api.Block
 	// Finalized, unless zero, is a block that has become final.
 	Finalized api.Block
-	// Whole says that the nodes showed nothing more, neither blocks nor finality.
+	// Whole says that finality is now as high as the nodes had it after a restore.
 	Whole bool
 }
 

@@ -15,12 +15,12 @@ func (v *Void) apply(t *step) error {
 		return fmt.Errorf("%w: a void needs a known chain, and at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	}
 	c := &t.chains[i]
-	b, _ := Chain{c}.Locate(v.Hash)
+	b, found := c.locate(v.Hash)
 	switch {
 	case slices.Contains(c.voided, v.Hash) || c.isInvalid(b):
 		return ErrNoNews
-	case b == c.at(c.final()).Block:
-		return fmt.Errorf("%w: block %v is final", ErrInvalidRecord, b)
+	case b == c.at(c.final()).Block, !found && !t.unconfirmed: // After a restore, its batch may have yet to be read.
+		return fmt.Errorf("%w: chain %s has no block %v above its finalized head", ErrStale, c.id, v.Hash)
 	}
 	c.voided = append(slices.Clip(c.voided), v.Hash)
 	act := v.wire()
@@ -40,14 +40,14 @@ func (c *chain) fateOfVoided(b api.Block, detail string) fate {
 	return fate{Invalid: true, Cause: api.CauseVoided, Origin: api.ChainBlock{ChainID: c.id, Block: b}, Detail: detail}
 }
 
-// Locate is [Chain.Find], but also looks in the batches that have not been taken. A block that is not found has number 0.
-func (v Chain) Locate(hash common.Hash) (api.Block, bool) {
-	if b, found := v.Find(hash); found {
+// locate is [Chain.Find], but also looks in the batches that have not been taken. A block that is not found has number 0.
+func (c *chain) locate(hash common.Hash) (api.Block, bool) {
+	if b, found := (Chain{c}).Find(hash); found {
 		return b, true
 	}
-	for it := v.c.batches.Iterator(); !it.Done(); {
+	for it := c.batches.Iterator(); !it.Done(); {
 		_, batch := it.Next()
-		if k := slices.Index(batch.Hashes, hash); k >= 0 && batch.First+uint64(k) > v.c.final() {
+		if k := slices.Index(batch.Hashes, hash); k >= 0 && batch.First+uint64(k) > c.final() {
 			return api.Block{Number: batch.First + uint64(k), Hash: hash}, true
 		}
 	}

@@ -62,13 +62,9 @@ func (v *Validator) Void(ctx context.Context, request api.VoidRequest) (uint64, 
 
 // PreviewVoid returns what [Validator.Void] would undo.
 func (v *Validator) PreviewVoid(ctx context.Context, request api.VoidRequest) (api.Exposure, error) {
-	snapshot, i, err := v.readChain(ctx, request.ChainID)
+	snapshot, _, err := v.readChain(ctx, request.ChainID)
 	if err != nil {
 		return api.Exposure{}, err
-	}
-	// After a restore the operator voids blocks whose batches have yet to be read.
-	if _, known := snapshot.Chain(i).Locate(request.Hash); !known && snapshot.Confirmation() == nil {
-		return api.Exposure{}, refused("chain %s has no block %v above its finalized head", request.ChainID, request.Hash)
 	}
 	return preview(snapshot, voidOf(request), refused("block %v is already invalid", request.Hash))
 }

@@ -3,9 +3,8 @@ package validator
 import (
 	"context"
 	"encoding/json"
-	"math/rand/v2"
 	"net/http"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -69,8 +68,8 @@ func (f *following) keepTimingSilence(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
 		var silent []bool
 		now := time.Now()
-		for _, w := range f.watchers() {
-			silent = append(silent, w.Nodes().Silent(verdict.Lately(now)))
+		for k, w := range f.watchers() {
+			silent = append(silent, w.Nodes().Silent(verdict.Lately(now)) && (k == 0 || !w.HeardElsewhere(now)))
 		}
 		f.silences.Store(f.silences.Load().next(silent, now))
 	}
@@ -119,20 +118,36 @@ func (v *Validator) askHearings(ctx context.Context, voter config.Voter) (all []
 	return all
 }
 
-// keepAskingWitnesses asks other voters when nodes last moved, whenever this validator was not there to see it.
-// After a restart or a pause it cannot tell whether they are frozen, and would otherwise say retry until their next block.
+// keepAskingWitnesses asks the voters about nodes that this validator is unsure of. After a restart or a pause it cannot
+// tell whether they are frozen, and would say retry until their next block. And a chain is not silent while any voter hears it.
 func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
-	unsure := func(w *watch.Watcher) bool { return w.Nodes().Unsure(time.Now()) }
 	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
-		watchers, voters := f.watchers(), v.replica.Load().Voters
-		if len(voters) == 0 || !slices.ContainsFunc(watchers, unsure) {
+		watchers, snapshot, asked := f.watchers(), v.replica.Load(), time.Now()
+		unsure := false
+		for k, w := range watchers {
+			timed := k > 0 && v.config.AbandonAfter > 0 && !snapshot.Chain(k-1).Abandoned()
+			unsure = unsure || w.Nodes().Unsure(asked) || timed && w.Nodes().Silent(verdict.Lately(asked))
+		}
+		if !unsure {
 			continue
 		}
-		asked := time.Now()
-		for k, h := range v.askHearings(ctx, voters[rand.IntN(len(voters))]) {
-			if k < len(watchers) && h.Head != (api.Block{}) {
-				watchers[k].Witness(verdict.Move{Head: h.Head, After: asked.Add(-h.Moved)})
-			}
+		// Each word is taken as it comes, so that a dead voter delays none.
+		var asking sync.WaitGroup
+		for _, voter := range snapshot.Voters {
+			asking.Go(func() { believe(v.askHearings(ctx, voter), watchers, asked) })
+		}
+		asking.Wait()
+	}
+}
+
+// believe gives the watchers what a voter has said, in reply to a request sent at some time.
+func believe(hearings []hearing, watchers []*watch.Watcher, asked time.Time) {
+	for k, h := range hearings[:min(len(hearings), len(watchers))] {
+		if h.Head != (api.Block{}) {
+			watchers[k].Witness(verdict.Move{Head: h.Head, After: asked.Add(-h.Moved)})
+		}
+		if !h.Silent {
+			watchers[k].NoteHeardElsewhere(time.Now())
 		}
 	}
 }

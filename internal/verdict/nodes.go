@@ -43,6 +43,15 @@ func (n *Nodes) Resume(agreed Agreed) {
 	}
 }
 
+// deciding returns the nodes that show a rewind with no rival: the sequencer's own, or with none marked, so many of all.
+// They count even if they look frozen.
+func (n *Nodes) deciding(unmarked int) *Nodes {
+	if n.Sequencer {
+		return &Nodes{Agree: 1, Readings: n.Readings[:1]}
+	}
+	return &Nodes{Agree: unmarked, Readings: n.Readings}
+}
+
 // Window says which readings count.
 type Window struct {
 	// A node counts if it answered a request sent at or after Since, and is not frozen at Now.

@@ -30,13 +30,23 @@ func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, se
 	case c.Pending() || !settlement.recorded(w):
 		return false // A batch may be about to bring the log.
 	case f.Unbuilt > 0:
-		// Blocks that have fallen return only under a new one, so it is enough that the nodes show none.
-		agreed := AgreedChain(c)
-		return nodes.Concur(w, func(r *Reading) bool {
-			return f.unbuiltOn(r, agreed) || r.Has(agreed.At(agreed.Live)) && c.IsGone(r.Tip)
-		})
+		return f.staysUnbuilt(AgreedChain(c), nodes, w, nodes.moving(w, s.Due(MaxLag)))
 	}
 	return nodes.Stands(b, moving(nodes))
+}
+
+// staysUnbuilt reports whether the nodes prove that no live block has replaced the fallen one which had a log.
+func (f Finding) staysUnbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
+	rewound := func(r *Reading) bool { return f.rewound(r, agreed) }
+	// If the chain has gone back to blocks that were rolled back, they are about to return under its next.
+	deciding := nodes.deciding(len(nodes.Readings))
+	left, back := deciding.Concur(w, rewound), deciding.Stands(f.Lost, w)
+	return nodes.Concur(w, func(r *Reading) bool {
+		if f.disobeys(r, agreed) {
+			return left || nodes.heard(r, moving) // It may have frozen, and the chain have obeyed.
+		}
+		return rewound(r) || !back && r.Has(agreed.At(agreed.Live)) && agreed.dropped(r.Tip)
+	})
 }
 
 // confirmed reports whether the nodes of a finding's chain, and settlement's, bear it out well enough for an answer.
@@ -71,16 +81,22 @@ func (f Finding) settled(c safety.Chain) uint64 {
 // neither been replaced, perhaps by one with the same log, nor been gone back to.
 func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w Window) bool {
 	// Replicas keep a branch that the sequencer has left until it builds another.
-	sequencerLeft := nodes.Sequencer && nodes.heard(nodes.Readings[0], w) && f.unbuiltOn(nodes.Readings[0], agreed)
+	sequencerLeft := nodes.Sequencer && nodes.heard(nodes.Readings[0], w) && f.rewound(nodes.Readings[0], agreed)
 	if shown, any := nodes.Concurred(agreed, Lately(w.Now)); any && agreed.isNew(shown.Head()) {
 		sequencerLeft = false // They have outvoted it, and the agreed log has yet to hear.
 	}
-	return nodes.Concur(w, func(r *Reading) bool { return f.unbuiltOn(r, agreed) || sequencerLeft && r.Has(f.Lost) })
+	return nodes.Concur(w, func(r *Reading) bool {
+		return f.rewound(r, agreed) || f.disobeys(r, agreed) || sequencerLeft && r.Has(f.Lost)
+	})
 }
 
-// unbuiltOn reports whether a node has no block that could be live at the fallen one's height.
-func (f Finding) unbuiltOn(r *Reading, agreed Agreed) bool {
-	rewound := r.Tip.Number < f.Unbuilt && r.Has(agreed.At(agreed.Live))
+// rewound reports whether a node has every live block, and none as high as the fallen one.
+func (f Finding) rewound(r *Reading, agreed Agreed) bool {
+	return r.Tip.Number < f.Unbuilt && r.Has(agreed.At(agreed.Live))
+}
+
+// disobeys reports whether a node is still on blocks that its chain has been told to leave, on which nothing can be live.
+func (f Finding) disobeys(r *Reading, agreed Agreed) bool {
 	sentBack := agreed.Owed != nil && agreed.Owed.FirstReplaced.Number <= agreed.Posted && r.Has(agreed.Owed.FirstReplaced)
-	return rewound || sentBack || f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)
+	return sentBack || f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)
 }

@@ -39,6 +39,8 @@ type Reading struct {
 	peak Branch
 	// dips has the agreed blocks that its head has come down to, or stayed at, highest first.
 	dips []dip
+	// firstFinalized is what a settlement node first called final, or nil. It is no lower than any finality from before this validator started.
+	firstFinalized *uint64
 
 	// These are only for an operator. lacks is an agreed block that the node has not reached, or 0.
 	lacks             since[uint64]
@@ -83,6 +85,9 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	}
 	if reply.Tip.Number >= agreed.Top {
 		next.stay.level = reply.Asked
+	}
+	if r.firstFinalized == nil && !reply.FinalityAsked.IsZero() && reply.Head() == reply.Tip {
+		next.firstFinalized = new(reply.Finalized)
 	}
 	// The last reply is tried again, as its blocks may have been agreed only since.
 	next.peak = agreed.longer(agreed.longer(r.peak, r.Branch), reply.Branch)

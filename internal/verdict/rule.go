@@ -90,7 +90,7 @@ func (g *Gate) Settlement(state *safety.State, nodes *Nodes, now time.Time) Ruli
 		record.Blocks = append(record.Blocks, safety.SettlementBlock{Hash: shown.At(n).Hash})
 	}
 	whole := func(r *Reading) bool {
-		return r.Tip == g.top && !r.FinalityAsked.IsZero() && r.Finalized <= agreed.Final
+		return r.firstFinalized != nil && *r.firstFinalized <= agreed.Final
 	}
 	record.Whole = state.SettlementStale() && l.nodes.Concur(Lately(now), whole)
 	if len(record.Blocks) > 0 || record.Replaces != record.Finalized || record.Whole {
@@ -228,11 +228,7 @@ func (l *look) dippedFrom() uint64 {
 
 // stayedBelow is the height for [look.dippedFrom] by the replies in a window. It is above every block if there is none.
 func (l *look) stayedBelow(w Window) uint64 {
-	deciding := Nodes{Agree: l.nodes.Agree, Readings: l.nodes.Readings}
-	if l.nodes.Sequencer {
-		deciding = Nodes{Agree: 1, Readings: l.nodes.Readings[:1]}
-	}
-	below := func(hadShown func(*Reading, uint64) bool) uint64 {
+	below := func(deciding *Nodes, hadShown func(*Reading, uint64) bool) uint64 {
 		return deciding.lowest(w, func(r *Reading) (uint64, bool) {
 			for _, d := range slices.Backward(r.dips) {
 				if d.lasted.Total >= dipLasts && r.Tip.Number >= l.agreed.Posted && d.to < l.agreed.Top && hadShown(r, d.to+1) {
@@ -242,10 +238,10 @@ func (l *look) stayedBelow(w Window) uint64 {
 			return 0, false
 		})
 	}
-	first := below(func(r *Reading, number uint64) bool { return r.peak.Has(l.agreed.At(number)) })
+	first := below(l.nodes.deciding(l.nodes.Agree), func(r *Reading, number uint64) bool { return r.peak.Has(l.agreed.At(number)) })
 	// Agree nodes had shown each block that was agreed before a restart. So if all are below it, it does not matter which.
-	deciding = Nodes{Agree: len(l.nodes.Readings), Readings: l.nodes.Readings}
-	return min(first, below(func(_ *Reading, number uint64) bool {
+	all := &Nodes{Agree: len(l.nodes.Readings), Readings: l.nodes.Readings}
+	return min(first, below(all, func(_ *Reading, number uint64) bool {
 		return l.agreed.shown(number) && l.nodes.inherited.Has(l.agreed.At(number))
 	}))
 }

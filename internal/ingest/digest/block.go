@@ -121,6 +121,8 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 				continue
 			} else if errors.Is(err, errMisread) {
 				return err
+			} else if errors.Is(err, errNoSecondReading) {
+				m.giveUpOn(snapshot.State, m.grounds.source)
 			}
 		}
 		if d.hold(t, m, snapshot.State, err) && !news {

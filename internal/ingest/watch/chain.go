@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
@@ -48,13 +50,20 @@ func (s *chainSubject) rule(gate *verdict.Gate, state *safety.State, now time.Ti
 func (s *chainSubject) complete(ctx context.Context, state *safety.State, record safety.Record) (safety.Record, error) {
 	c := state.Chain(s.index)
 	if posted, _ := c.Conflict(); posted != s.placed && posted != (api.Block{}) {
-		ctx, cancel := context.WithTimeout(ctx, headerTimeout)
-		defer cancel()
-		parent := c.At(posted.Number - 1).Hash
-		if h, err := s.source.Header(ctx, posted.Hash); err == nil && (h.Number != posted.Number || h.Parent != parent) {
+		if parent := c.At(posted.Number - 1).Hash; s.misplaced(ctx, c, posted, parent) {
 			return &safety.Misplaced{Chain: uint32(s.index), Block: posted, Parent: parent}, nil
 		}
 		s.placed = posted
 	}
 	return record, nil
+}
+
+func (s *chainSubject) misplaced(ctx context.Context, c safety.Chain, posted api.Block, parent common.Hash) bool {
+	if b, found := c.Find(posted.Hash); found && c.Has(b) && b.Number <= c.Known() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+	defer cancel()
+	h, err := s.source.Header(ctx, posted.Hash)
+	return err == nil && (h.Number != posted.Number || h.Parent != parent)
 }

@@ -57,7 +57,8 @@ type Watcher struct {
 	// revision is the agreed branch's, as last given to Follow.
 	revision uint64
 	// stalled is as in [verdict.Settlement], or nil.
-	stalled atomic.Pointer[time.Time]
+	stalled        atomic.Pointer[time.Time]
+	heardElsewhere atomic.Pointer[time.Time]
 	// unrecordable is why the last news could not be reported, or nil.
 	unrecordable atomic.Pointer[error]
 }
@@ -165,6 +166,15 @@ func (w *Watcher) Witness(move verdict.Move) {
 		next.Witnessed = move
 		w.watched.Store(&next)
 	}
+}
+
+// NoteHeardElsewhere says that some validator hears the nodes.
+func (w *Watcher) NoteHeardElsewhere(now time.Time) { w.heardElsewhere.Store(&now) }
+
+// HeardElsewhere reports whether one has lately said so.
+func (w *Watcher) HeardElsewhere(now time.Time) bool {
+	at := w.heardElsewhere.Load()
+	return at != nil && now.Sub(*at) < verdict.MaxLag
 }
 
 // Nodes returns what the nodes have shown.
