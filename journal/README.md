@@ -39,12 +39,14 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Reading from any node](any-node.md): hedging, and bounds on what nodes and clients can cost.
 - [Moving a block's logs](moving-logs.md): JSON against eth/70 on stock geth, and a transaction for each log.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
+- [A vast batch](vast-batches.md): reading a settlement block that does not fit in memory.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
 - [The archive](archive.md): a week of history in an object store, against the validators' own disks; what vouches for a page; who gets the reads.
 
 ## Running it
 
 - [Operations](operations.md): adding a chain, halting automatically, and changing voters.
+- [Anchors and restores](anchors-and-restores.md): beginning in the middle of a history, with no guess.
 - [Saying what is wrong](diagnosis.md): one diagnosis for every screen, and limits that are learned.
 - [The console and the report](console.md): legible at 120 chains, and without colour.
 - [Following a transaction](transactions.md): finding one that was undone, with no index.

@@ -1,23 +1,23 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/validator"
 )
 
-const afterLoss = `Now start every validator. The cluster comes up HALTED. Before you resume it, begin again any
-halt that was lost, and restart whatever follows notices, since their numbers may be used again.`
+const afterLoss = `Now start every validator. The cluster comes up HALTED, and decides nothing until you run
+"belay chains confirm". Before that, add again any chain that it has lost. Before you resume it,
+begin again any halt that was lost.`
 
 func backupCommand() *cobra.Command {
 	return patient(commanding(&cobra.Command{
@@ -57,14 +57,14 @@ If any voter still has its log, "belay recover" loses less.`,
 		Example: "  belay restore belay.backup --config validator-0/belay.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
-	by, out := byFlag(cmd), &output{cmd: cmd}
-	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, args []string) error {
+	out := &output{cmd: cmd}
+	return restoring(cmd, func(cmd *cobra.Command, r validator.Restoration, args []string) error {
 		backup, err := os.Open(args[0])
 		if err != nil {
 			return err
 		}
 		defer backup.Close()
-		if err := validator.Restore(cmd.Context(), cfg, backup, *by); err != nil {
+		if err := r.FromBackup(cmd.Context(), backup); err != nil {
 			return err
 		}
 		return out.show(nil, func() { out.line("The backup is restored. %s", afterLoss) })
@@ -83,8 +83,9 @@ may be lost, and changes nothing until you give the cluster's name.`,
 		Example: "  belay recover --config validator-0/belay.yaml",
 	}
 	confirmed := cmd.Flags().String("confirm", "", "the cluster's `NAME`, to go ahead without being asked")
-	by, out := byFlag(cmd), newOutput(cmd)
-	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
+	out := newOutput(cmd)
+	return restoring(cmd, func(cmd *cobra.Command, r validator.Restoration, _ []string) error {
+		cfg := r.Config
 		if *confirmed == "" {
 			loss, err := validator.PlanRecovery(cmd.Context(), cfg)
 			if err != nil {
@@ -96,7 +97,7 @@ may be lost, and changes nothing until you give the cluster's name.`,
 		if *confirmed != cfg.Cluster {
 			return fmt.Errorf("nothing was changed, as the answer was not %q", cfg.Cluster)
 		}
-		loss, err := validator.Recover(cmd.Context(), cfg, *by)
+		loss, err := r.FromVoter(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -104,17 +105,25 @@ may be lost, and changes nothing until you give the cluster's name.`,
 	})
 }
 
-// readLine returns a line of input, or nothing if the command is interrupted.
-func readLine(cmd *cobra.Command) string {
-	typed := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
-		typed <- strings.TrimSpace(line)
-	}()
-	select {
-	case line := <-typed:
-		return line
-	case <-cmd.Context().Done():
-		return ""
-	}
+// restoring makes a command that takes a stopped cluster back to an earlier state of its log.
+func restoring(cmd *cobra.Command, run func(*cobra.Command, validator.Restoration, []string) error) *cobra.Command {
+	cmd.Long += `
+
+It compares each chain's nodes with the batches on settlement. If a chain has left
+posted blocks, it lists them and asks whether to void them.`
+	by := byFlag(cmd)
+	skipped := cmd.Flags().StringSlice("skip", nil, "a `CHAIN` not to compare, as its nodes are down; settlement's ID skips them all")
+	addYesFlag(cmd, voidWithoutAsking)
+	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, args []string) error {
+		r := validator.Restoration{Config: cfg, By: *by, Logger: (&output{cmd: cmd}).logger()}
+		r.Approve = func(left []provision.Left) error { return askToVoid(cmd, left) }
+		for _, text := range *skipped {
+			id, err := parseChain(text)
+			if err != nil {
+				return err
+			}
+			r.Skipped = append(r.Skipped, id)
+		}
+		return run(cmd, r, args)
+	})
 }

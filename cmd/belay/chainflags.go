@@ -25,6 +25,7 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 	flags.StringSliceVar(&s.sequencers, "sequencer", nil, "the `URL` of a sequencer's own node: one more node, or one already given")
 	flags.StringToStringVar(&s.blockTimes, "block-time", nil, "a chain's time between blocks, as `ID=2s`, or ID=0 for no steady pace (default: measured)")
 	flags.StringToStringVar(&s.names, "name", nil, "what to call a chain, as `ID=NAME`")
+	addYesFlag(cmd, voidWithoutAsking)
 	flags.Lookup("block-time").DefValue, flags.Lookup("name").DefValue = "", ""
 }
 

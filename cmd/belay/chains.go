@@ -13,8 +13,8 @@ import (
 )
 
 func chainsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "chains", Short: "Add a chain to a running cluster, or give up on a dead one"}
-	cmd.AddCommand(addChainCommand(), abandonCommand(), retireCommand())
+	cmd := &cobra.Command{Use: "chains", Short: "Add, abandon or readmit a chain, or confirm them all after a restore"}
+	cmd.AddCommand(addChainCommand(), abandonCommand(), readmitCommand(), retireCommand(), confirmCommand())
 	return cmd
 }
 
@@ -40,11 +40,16 @@ invalid, and so are the blocks that consume them.`,
 		if err != nil {
 			return err
 		}
+		if err := voidWhatWasLeft(cmd, network, r.logger()); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), r.timeout) // A person may have taken longer than that to answer.
+		defer cancel()
 		chain := network.Chains[0]
 		request := api.ChainRequest{
 			ChainID: chain.ID, Name: chain.Name, Endpoints: chain.Nodes, Sequencer: chain.Sequencer, BlockTimeMS: hexutil.Uint64(chain.BlockTime.Milliseconds()),
 			Anchor: api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}, AnchorTimestamp: hexutil.Uint64(chain.Anchor.Timestamp),
-			SettledBy: hexutil.Uint64(network.Settlement.Anchor.Number),
+			SettledBy: hexutil.Uint64(network.Settlement.Anchor.Number), Voided: chain.Voided,
 		}
 		if err := admin.Call(ctx, nil, "admin_addChain", request); err != nil {
 			return err

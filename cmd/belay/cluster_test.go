@@ -99,10 +99,12 @@ func (c *cluster) awaitHalts(name string, words ...string) {
 // awaitFinality waits until the finalized head of each of so many chains has risen.
 func (c *cluster) awaitFinality(name string, chains int) {
 	c.t.Helper()
-	before := c.awaitStatus(name, func(s api.Status) bool { return len(s.Chains) == chains })
+	before := c.awaitStatus(name, func(s api.Status) bool {
+		return len(s.Chains) == chains && !slices.ContainsFunc(s.Chains, func(c api.ChainStatus) bool { return c.Heads.Finalized == nil })
+	})
 	c.awaitStatus(name, func(s api.Status) bool {
 		return slices.EqualFunc(before.Chains, s.Chains, func(then, now api.ChainStatus) bool {
-			return now.Heads.Finalized.Number > then.Heads.Finalized.Number
+			return now.Heads.Finalized != nil && now.Heads.Finalized.Number > then.Heads.Finalized.Number
 		})
 	})
 }

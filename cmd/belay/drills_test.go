@@ -52,9 +52,14 @@ func firstMessage(t *testing.T, chain config.Chain) string {
 	return string(text)
 }
 
-// wantHaltedUntil has every voter follow the chains while it answers nothing valid, until these halts are resumed.
+// wantHaltedUntil confirms the chains, and has every voter follow the chains while it answers nothing valid, until these halts are resumed.
 func (d drill) wantHaltedUntil(t *testing.T, c *cluster, halts ...string) {
 	t.Helper()
+	outcome{exitAttention, "belay chains confirm"}.eventuallyOf(t, c.at("v0", "status")...)
+	outcome{exitFailed, "follows these 3 chains"}.answering(t, "no", c.at("v0", "chains", "confirm")...)
+	outcome{0, "The chains are confirmed"}.answering(t, "yes", c.at("v0", "chains", "confirm")...)
+	outcome{exitFailed, "would do nothing"}.of(t, c.at("v0", "chains", "confirm", "--yes")...)
+	outcome{0, ""}.eventuallyOf(t, c.at("v0", "notices")...)
 	for _, name := range c.voters {
 		outcome{exitRetry, "retry: halted"}.eventuallyOf(t, c.at(name, "check", d.message)...)
 	}

@@ -91,7 +91,10 @@ func TestAnOperatorFindsADeadChainAndAbandonsIt(t *testing.T) {
 	outcome{exitAttention, "ABANDONED: Chain 901 (one) was abandoned"}.eventuallyOf(t, with("status")...)
 	wantMetrics(t, path, `belay_chain_abandoned{chain="901"} 1`)
 
+	outcome{exitFailed, "would do nothing"}.of(t, with("chains abandon 901 --reason dead --yes")...)
 	outcome{0, "Chain 901 is retired"}.of(t, with("chains retire 901 --reason gone --yes")...)
+	outcome{exitFailed, "would do nothing"}.of(t, with("chains retire 901 --reason gone --yes")...)
+	outcome{exitFailed, "cannot be taken back"}.of(t, with("chains readmit 901 --yes")...)
 	outcome{0, "retired"}.eventuallyOf(t, with("status")...)
 	outcome{0, "902"}.eventuallyOf(t, with("nodes")...)
 }

@@ -78,6 +78,9 @@ func (f initFlags) run(cmd *cobra.Command, dir string) error {
 	if err != nil {
 		return err
 	}
+	if err := voidWhatWasLeft(cmd, &network, out.logger()); err != nil {
+		return err
+	}
 	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ Exit status:
 	}
 	group("Run a validator:", initCommand(), doctorCommand(), foundCommand(), serveCommand())
 	group("Ask a cluster:", statusCommand(), checkCommand(), txCommand(), whyCommand(), exposureCommand(), noticesCommand(), undoneCommand(), haltsCommand())
-	group("Operate a cluster:", haltCommand(), resumeCommand(), membersCommand(), chainsCommand(), keysCommand(), certsCommand(), nodesCommand())
+	group("Operate a cluster:", haltCommand(), resumeCommand(), voidCommand(), membersCommand(), chainsCommand(), keysCommand(), certsCommand(), nodesCommand())
 	group("Survive a disaster:", backupCommand(), restoreCommand(), recoverCommand())
 	root.AddCommand(versionCommand())
 	return root

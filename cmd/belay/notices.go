@@ -40,7 +40,7 @@ func noticesCommand() *cobra.Command {
 // cursorBefore returns the cursor after which come the last few notices.
 func cursorBefore(ctx context.Context, c *client.Client, few uint64) (uint64, error) {
 	status, err := c.Status(ctx)
-	return max(uint64(status.Notice), few) - few, err
+	return max(max(uint64(status.Notice), few)-few, max(uint64(status.OldestNotice), 1)-1), err
 }
 
 // eachNotice visits the notices after a cursor, up to the latest.

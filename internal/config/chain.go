@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/message"
 )
 
@@ -29,6 +31,9 @@ type Chain struct {
 	// for four of them is frozen, and is not believed. Leave it out if the chain keeps no steady pace.
 	BlockTime time.Duration `yaml:"block_time,omitempty"`
 	Anchor    Anchor        `yaml:"anchor"`
+	// Voided lists blocks above the anchor that the chain had posted and left before Belay followed it. Their batches are
+	// skipped. `belay init` finds them. It counts only when the cluster first takes on the chain: later, use `belay void`.
+	Voided []common.Hash `yaml:"voided,omitempty"`
 
 	// RPC is the older spelling of a list of Nodes with one entry. Loading a file moves it there.
 	RPC string `yaml:"rpc,omitempty"`

@@ -20,6 +20,15 @@ const (
 	earliestEpoch = 1 << 50
 )
 
+// Contents is what a log holds: a checkpoint, which may be empty, and the records after it.
+type Contents struct {
+	Checkpoint []byte
+	Records    [][]byte
+}
+
+// Amend turns what a saved log holds into what the cluster is to go on from. If it fails, nothing changes.
+type Amend func(Contents) (Contents, error)
+
 // backup is the log from its checkpoint on. It is stored as JSON in gzip, whose checksum
 // shows a damaged or cut-off file. The versions that kept the log in etcd wrote the same.
 type backup struct {
@@ -73,10 +82,10 @@ func readBackup(r io.Reader, cluster string) (b backup, err error) {
 	return b, nil
 }
 
-// Restore makes a backup the cluster's log, with record appended and the configured
+// Restore makes a backup the cluster's log, as amended, with the configured
 // voters as its voters. Run it while the cluster is stopped, for one voter, on a folder with no
 // log; the others need nothing done, and take the log from it once all are started.
-func Restore(ctx context.Context, cfg Config, r io.Reader, record []byte) error {
+func Restore(ctx context.Context, cfg Config, r io.Reader, amend Amend) error {
 	cfg = cfg.withDefaults()
 	b, err := readBackup(r, cfg.Cluster)
 	if err != nil {
@@ -93,11 +102,15 @@ func Restore(ctx context.Context, cfg Config, r io.Reader, record []byte) error 
 	if _, err := survey(ctx, cfg, nil); err != nil {
 		return err
 	}
-	return b.install(folder, cfg, record)
+	return b.install(folder, cfg, amend)
 }
 
-// install gives the folder a log that holds the backup and one more record, and outranks every earlier log.
-func (b backup) install(folder *store.Folder, cfg Config, record []byte) error {
+// install gives the folder a log that holds the amended backup, and outranks every earlier log.
+func (b backup) install(folder *store.Folder, cfg Config, amend Amend) error {
+	contents, err := amend(Contents{Checkpoint: b.Checkpoint, Records: b.Records})
+	if err != nil {
+		return err
+	}
 	// This is beyond every index of the log that b came from, even those that it reached
 	// later and that no disk remembers: no log gains an entry every microsecond.
 	epoch := max(uint64(time.Now().UnixMicro()), b.Index+1<<32, earliestEpoch)
@@ -106,7 +119,7 @@ func (b backup) install(folder *store.Folder, cfg Config, record []byte) error {
 		return fmt.Errorf("%s is not among the configured voters", cfg.Name)
 	}
 	// Likewise, these terms rise faster than bootstraps can raise them.
-	log := protocol.NewLog(protocol.Position{Term: protocol.RestoredTerm(epoch), Index: epoch}, membership, b.Checkpoint, append(b.Records, record))
+	log := protocol.NewLog(protocol.Position{Term: protocol.RestoredTerm(epoch), Index: epoch}, membership, contents.Checkpoint, contents.Records)
 	if err := folder.Claim(); err != nil {
 		return err
 	}

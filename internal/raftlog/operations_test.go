@@ -126,7 +126,7 @@ func TestRestoreGoesBackAndIndexesStillRise(t *testing.T) {
 	lost := nodes[0].append("lost")
 	wantRecords("a b lost", reader)
 	restore := func(cfg Config, file []byte) error {
-		return Restore(deadline(t), cfg, bytes.NewReader(file), []byte("halt"))
+		return Restore(deadline(t), cfg, bytes.NewReader(file), addHalt)
 	}
 
 	stop(nodes[2])
@@ -183,7 +183,7 @@ func TestRecoverFromALostMajority(t *testing.T) {
 	if err != nil || plan.Index < kept || !strings.Contains(plan.String(), "held only by v0 or v1 is lost") {
 		t.Fatalf("the plan is %q (%v)", plan, err)
 	}
-	_, err = Recover(deadline(t), survivor.cfg, []byte("halt"))
+	_, err = Recover(deadline(t), survivor.cfg, addHalt)
 	must(t, err)
 	start(survivor)
 	wantRecords("a b halt", nodes...)
@@ -195,7 +195,7 @@ func TestRecoverWithoutTheVotersThatAreGone(t *testing.T) {
 	survivor.append("a")
 	stop(nodes...)
 	survivor.cfg.Voters = []config.Voter{{Name: survivor.cfg.Name, Peer: survivor.cfg.Peer}}
-	_, err := Recover(deadline(t), survivor.cfg, []byte("halt"))
+	_, err := Recover(deadline(t), survivor.cfg, addHalt)
 	must(t, err)
 	start(survivor)
 	wantRecords("a halt", survivor)
@@ -214,10 +214,15 @@ func TestARevokedNameStaysRevokedThroughARestore(t *testing.T) {
 	file := takeBackup(n)
 	stop(n)
 	swapDisk(t, n.cfg.Dir, "")
-	must(t, Restore(deadline(t), n.cfg, bytes.NewReader(file), []byte("halt")))
+	must(t, Restore(deadline(t), n.cfg, bytes.NewReader(file), addHalt))
 	start(n)
 	wantRecords("a b halt", n)
 	if revoked := n.view.Load().Membership.Revoked; !slices.Equal(revoked, []string{"thief"}) {
 		t.Fatalf("the revoked names are %v", revoked)
 	}
+}
+
+func addHalt(saved Contents) (Contents, error) {
+	saved.Records = append(saved.Records, []byte("halt"))
+	return saved, nil
 }

@@ -38,7 +38,7 @@ func (l Loss) String() string {
 		return fmt.Sprintf("The log is kept up to entry %d. No voter holds more.", l.Index)
 	}
 	return fmt.Sprintf("The log is kept up to entry %d. Whatever was acknowledged later and held only by %s is lost: "+
-		"halts, resumes, notices and levels. Notice numbers may be used again. Be sure that those voters are stopped.",
+		"halts, resumes, notices and levels. Be sure that those voters are stopped.",
 		l.Index, strings.Join(l.Unknown, " or "))
 }
 
@@ -47,12 +47,12 @@ func PlanRecovery(ctx context.Context, cfg Config) (Loss, error) {
 	return salvage(ctx, cfg.withDefaults(), func(*store.Folder, backup) error { return nil })
 }
 
-// Recover goes on from a stopped voter's log after most voters are lost, with record
-// appended and the configured voters as the voters. It refuses if a voter that answers has a
+// Recover goes on from a stopped voter's log after most voters are lost, as
+// amended, with the configured voters as the voters. It refuses if a voter that answers has a
 // quorum, or reports a better log. The other voters take the log from this one, as after Restore.
-func Recover(ctx context.Context, cfg Config, record []byte) (Loss, error) {
+func Recover(ctx context.Context, cfg Config, amend Amend) (Loss, error) {
 	cfg = cfg.withDefaults()
-	return salvage(ctx, cfg, func(folder *store.Folder, b backup) error { return b.install(folder, cfg, record) })
+	return salvage(ctx, cfg, func(folder *store.Folder, b backup) error { return b.install(folder, cfg, amend) })
 }
 
 func salvage(ctx context.Context, cfg Config, then func(*store.Folder, backup) error) (loss Loss, err error) {

@@ -581,6 +581,7 @@ components:
         halt: { $ref: "#/components/schemas/Halt" }
         halts: { $ref: "#/components/schemas/Halts" }
         notice: { $ref: "#/components/schemas/Quantity" }
+        oldestNotice: { $ref: "#/components/schemas/Quantity" }
         awaitsConfirmation: { type: boolean, description: "The cluster was restored, and waits for admin_confirmChains." }
         diagnosis:
           description: All that is wrong, gravest first. It is left out only if all is well.

@@ -149,7 +149,8 @@ func (s *State) LatestNotice() uint64 { return s.notices.latest }
 // kept is false if some of them are no longer kept.
 func (s *State) Notices(after uint64) (notices []api.Notice, kept bool) {
 	if after >= s.notices.latest {
-		return nil, true
+		// After a restore, a higher cursor is from notices that were lost.
+		return nil, after == s.notices.latest || s.notices.base == 0
 	}
 	count := s.notices.latest - after
 	if count > uint64(len(s.notices.kept)) {

@@ -68,3 +68,17 @@ func (v Chain) Stale() bool { return v.c.Stale }
 
 // Behind reports whether the chain's finalized head may still be lower than it was before a restore.
 func (v Chain) Behind() bool { return v.c.Behind }
+
+// NoticeBase returns the number from which notices went on after the last restore, or 0 if there has been none.
+func (s *State) NoticeBase() uint64 { return s.notices.base }
+
+// OldestBatch returns the settlement block of the chain's oldest batch that may still settle something.
+func (v Chain) OldestBatch() (in api.Block, found bool) {
+	switch {
+	case v.c.batches.Len() > 0:
+		return v.c.batches.Get(0).In, true
+	case v.c.unread.Len() > 0:
+		return v.c.unread.Get(0), true
+	}
+	return api.Block{}, false
+}

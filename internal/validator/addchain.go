@@ -67,7 +67,7 @@ func (v *Validator) finalizedTime(ctx context.Context) (hexutil.Uint64, error) {
 // verifyChain makes sure that the request's nodes serve that chain, with that anchor.
 func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (safety.ChainSpec, error) {
 	spec := safety.ChainSpec{
-		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints,
+		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints, Voided: request.Voided,
 		Name: request.Name, Sequencer: request.Sequencer, Agree: uint64(request.Agree), BlockTimeMS: uint64(request.BlockTimeMS),
 	}
 	if len(spec.Endpoints) == 0 {
@@ -79,6 +79,14 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (
 	nodes := ethrpc.New(chainOf(spec), v.logger)
 	defer nodes.Close()
 	return spec, nodes.Verify(ctx)
+}
+
+// specWithNodes reverses [chainOf].
+func specWithNodes(chain config.Chain) safety.ChainSpec {
+	spec := specOf(chain)
+	spec.Endpoints, spec.Name, spec.Sequencer = chain.Nodes, chain.Name, chain.Sequencer
+	spec.Agree, spec.BlockTimeMS = uint64(chain.Agree), uint64(chain.BlockTime.Milliseconds())
+	return spec
 }
 
 // chainOf returns the configuration that a chain was added with.

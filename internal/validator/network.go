@@ -72,7 +72,7 @@ func newNetwork(configured config.Network) *safety.Network {
 
 func specOf(chain config.Chain) safety.ChainSpec {
 	anchor := api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}
-	return safety.ChainSpec{ID: chain.ID, Anchor: anchor, AnchorTime: chain.Anchor.Timestamp}
+	return safety.ChainSpec{ID: chain.ID, Anchor: anchor, AnchorTime: chain.Anchor.Timestamp, Voided: chain.Voided}
 }
 
 // sameNetwork says how a configuration differs from what the cluster has agreed. It

@@ -2,14 +2,9 @@ package validator
 
 import (
 	"context"
-	"crypto/rand"
-	"io"
 	"net/http"
 
-	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/safety"
 )
 
 // serveOperations adds to the admin listener what changes or saves the cluster itself.
@@ -46,24 +41,4 @@ func (v *Validator) serveBackup(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler) // so that what was sent is not taken for the whole
 	}
 	v.logger.Info("gave a backup", "index", index)
-}
-
-// Restore makes a backup the log of a stopped cluster, which then comes up halted.
-func Restore(ctx context.Context, cfg *config.Config, backup io.Reader, by string) error {
-	return raftlog.Restore(ctx, logConfig(cfg), backup, haltAfterLoss(by, "restored from a backup"))
-}
-
-// PlanRecovery says what [Recover] may lose, and changes nothing.
-func PlanRecovery(ctx context.Context, cfg *config.Config) (raftlog.Loss, error) {
-	return raftlog.PlanRecovery(ctx, logConfig(cfg))
-}
-
-// Recover goes on from one stopped voter's log after most voters are lost. The cluster comes up halted.
-func Recover(ctx context.Context, cfg *config.Config, by string) (raftlog.Loss, error) {
-	return raftlog.Recover(ctx, logConfig(cfg), haltAfterLoss(by, "recovered from a lost majority"))
-}
-
-// haltAfterLoss stands in for any halt that the log has lost.
-func haltAfterLoss(by, what string) []byte {
-	return safety.Encode(&safety.Halt{Key: rand.Text(), Act: act(by, what+"; later halts and notices may be lost")})
 }

@@ -34,6 +34,7 @@ func (q *inquiry) status() api.Status {
 		Halts:      append([]api.Halt{}, q.State.HaltsInForce()...),
 		Notice:     hexutil.Uint64(q.State.LatestNotice()),
 	}
+	status.OldestNotice = hexutil.Uint64(q.State.OldestNotice())
 	status.AwaitsConfirmation = q.State.Confirmation() != nil
 	if q.State.SettlementStale() {
 		status.Settlement.Finalized = nil

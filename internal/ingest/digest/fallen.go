@@ -41,7 +41,8 @@ func (m *matching) fellUnder(c safety.Chain, source int, consumed ethrpc.Consume
 			continue
 		}
 		then := state.Chain(source)
-		if n <= then.Height(api.Finalized) || n > then.Height(api.LocalUnsafe) {
+		// A stale branch is a backup's. Its blocks may have fallen long before this one was made.
+		if then.Stale() || n <= then.Height(api.Finalized) || n > then.Height(api.LocalUnsafe) {
 			continue
 		}
 		lost := then.At(n).Block

@@ -44,8 +44,9 @@ async function pollStatus() {
 // pollNotices shows nothing until it has every page, or an old notice would pass for the newest.
 async function pollNotices() {
   const latest = Number(state.status.notice);
+  const oldest = Number(state.status.oldestNotice ?? 1);
   const fresh = [];
-  for (let after = Math.max(state.noticeCursor, latest - noticesKept); after < latest;) {
+  for (let after = Math.max(state.noticeCursor, latest - noticesKept, oldest - 1); after < latest;) {
     const page = (await call("belay_notices", hex(after))) ?? [];
     if (page.length === 0) break;
     fresh.push(...page);

@@ -1,0 +1,119 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/message"
+)
+
+// Left is a branch that a chain has posted, and has left: its nodes show another block in place of First.
+//
+// Settlement does not say which posted blocks were invalid at the time. A cluster that did not see them
+// fall would take them for settled, and undo what replaced them. So an operator voids First beforehand.
+type Left struct {
+	ChainID message.ChainID
+	First   api.Block
+	// Last is the number of the highest posted block that is built on First.
+	Last uint64
+	// PostedIn is the number of the settlement block that first posted First.
+	PostedIn uint64
+}
+
+// FindLeft lists the branches that the chains have left, above their anchors, and that were posted after settlement's anchor.
+func FindLeft(ctx context.Context, network config.Network, logger *slog.Logger) (all []Left, err error) {
+	settlement, err := readSettlement(ctx, network.Settlement, logger)
+	if err != nil {
+		return nil, err
+	}
+	defer settlement.Close()
+	for lowest := network.Settlement.Anchor.Number + 1; settlement.oldest.Number > lowest; {
+		if err := settlement.readOlder(ctx, lowest); err != nil {
+			return nil, err
+		}
+	}
+	for _, chain := range network.Chains {
+		left, err := leftBy(ctx, chain, settlement.batches[chain.ID], logger)
+		if err != nil {
+			return nil, fmt.Errorf("comparing chain %v with its batches: %w", chain.ID, err)
+		}
+		all = append(all, left...)
+	}
+	return all, nil
+}
+
+func leftBy(ctx context.Context, chain config.Chain, newestFirst []posted, logger *slog.Logger) ([]Left, error) {
+	if !slices.ContainsFunc(newestFirst, func(b posted) bool { return b.last() > chain.Anchor.Number }) {
+		return nil, nil
+	}
+	nodes := ethrpc.New(chain, logger)
+	defer nodes.Close()
+	shown, err := branchDownTo(ctx, nodes, chain.Anchor.Number)
+	if err != nil {
+		return nil, err
+	}
+	var left []Left
+	branchOf := map[api.Block]int{} // for each block that is left, its index in left
+	for _, batch := range slices.Backward(newestFirst) {
+		parent := api.Block{Number: batch.First - 1, Hash: batch.Parent}
+		for _, hash := range batch.Hashes {
+			b := api.Block{Number: parent.Number + 1, Hash: hash}
+			k, isLeft := branchOf[b]
+			if !isLeft {
+				k, isLeft = branchOf[parent]
+			}
+			if !isLeft && shown.hasRivalOf(b, parent) {
+				if isLeft, err = mayBeChild(ctx, nodes, hash, parent); err != nil {
+					return nil, err
+				} else if !isLeft {
+					break
+				}
+				k, left = len(left), append(left, Left{ChainID: chain.ID, First: b, PostedIn: batch.in})
+			}
+			if parent = b; isLeft {
+				branchOf[b], left[k].Last = k, max(left[k].Last, b.Number)
+			}
+		}
+	}
+	return left, nil
+}
+
+// branch has the hash that a chain's nodes show at each number.
+type branch map[uint64]common.Hash
+
+func branchDownTo(ctx context.Context, nodes *ethrpc.Chain, lowest uint64) (branch, error) {
+	head, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
+	if err != nil {
+		return nil, err
+	}
+	shown := branch{}
+	return shown, walkBack(ctx, nodes, head, head.Number-min(head.Number, lowest), func(header ethrpc.Header) (bool, error) {
+		shown[header.Number] = header.Hash
+		return false, nil
+	})
+}
+
+// hasRivalOf reports whether the branch has a block's parent, and another child of it.
+// A batch that forks from neither the branch nor a block that was left settles nothing, and needs no voiding.
+func (s branch) hasRivalOf(b, parent api.Block) bool {
+	below, hasParent := s[parent.Number]
+	rival, reached := s[b.Number]
+	return hasParent && below == parent.Hash && reached && rival != b.Hash
+}
+
+// mayBeChild is false for a real block that a batch has put in the wrong place. Voiding its hash would undo it where it belongs.
+func mayBeChild(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, parent api.Block) (bool, error) {
+	header, err := nodes.Header(ctx, hash)
+	if errors.Is(err, ethrpc.ErrNotFound) {
+		return true, nil
+	}
+	return header.Parent == parent.Hash, err
+}

@@ -1,0 +1,56 @@
+package provision
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+func TestOnlyPostedBranchesThatAChainHasLeftAreListed(t *testing.T) {
+	a, s, post := chaintest.New("A", 1, 0), chaintest.New("S", 900, 0), chaintest.Post
+	for range 60 { // more than is read at once
+		s.Add(post(a.Add()))
+	}
+	a60 := a.Head()
+	kept, dropped := a60.Child(), a60.Child()
+	s.Add(post(a60, kept))
+	above := kept.Child()
+	s.Add(post(above, above.Child()), post(dropped))
+	s.Add(post(kept)) // again
+	a.Forget(dropped)
+	a61, a62 := a.Add(), a.Add()
+	offByOne := &chaintest.Block{Chain: a, Parent: a60, Block: api.Block{Number: 61, Hash: a62.Hash}}
+	s.Add(post(offByOne), post(a60.Child().Child()), post(a61, a62, a62.Child()))
+
+	truthful, liar := a.Serve(t), a.Serve(t)
+	liar.Lag(above)
+	network := config.Network{
+		Settlement: config.Settlement{Chain: config.Chain{ID: s.ID, Nodes: []string{s.Serve(t).URL}}, Inbox: chaintest.BatchInbox},
+		Chains:     []config.Chain{{ID: a.ID, Nodes: []string{liar.URL, truthful.URL, a.Serve(t).URL}}},
+	}
+	lists := func(want ...string) {
+		t.Helper()
+		left, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler))
+		var got []string
+		for _, l := range left {
+			got = append(got, fmt.Sprintf("%s to %d, in S%d", a.NameOf(l.First), l.Last, l.PostedIn))
+		}
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("got %q and %v, want %q", got, err, want)
+		}
+	}
+	lists("A61 to 63, in S61", "A61' to 61, in S62")
+	network.Chains[0].Anchor.Number = 61
+	lists()
+
+	network.Chains[0].Anchor.Number = 0
+	truthful.Restart(s)
+	if left, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err == nil {
+		t.Errorf("nodes that do not agree gave %v", left)
+	}
+}

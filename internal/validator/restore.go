@@ -1,0 +1,192 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// Restoration takes a stopped cluster back to an earlier state of its log. The cluster
+// comes up halted, and decides nothing until its chains are confirmed.
+type Restoration struct {
+	Config *config.Config
+	By     string
+	Logger *slog.Logger
+	// Skipped lists chains that are not to be compared with their batches, as their nodes are down. Settlement stands for all.
+	Skipped []message.ChainID
+	// Approve is given the posted branches that the chains have left. They are voided if it returns nil, and otherwise nothing changes.
+	Approve func([]provision.Left) error
+}
+
+// FromBackup makes a backup the cluster's log.
+func (r Restoration) FromBackup(ctx context.Context, backup io.Reader) error {
+	return raftlog.Restore(ctx, logConfig(r.Config), backup, r.amend(ctx, "restored from a backup"))
+}
+
+// FromVoter goes on from one voter's log after most voters are lost.
+func (r Restoration) FromVoter(ctx context.Context) (raftlog.Loss, error) {
+	return raftlog.Recover(ctx, logConfig(r.Config), r.amend(ctx, "recovered from a lost majority"))
+}
+
+// PlanRecovery says what [Restoration.FromVoter] may lose, and changes nothing.
+func PlanRecovery(ctx context.Context, cfg *config.Config) (raftlog.Loss, error) {
+	return raftlog.PlanRecovery(ctx, logConfig(cfg))
+}
+
+func (r Restoration) amend(ctx context.Context, what string) raftlog.Amend {
+	return func(saved raftlog.Contents) (raftlog.Contents, error) {
+		state, err := stateOf(saved)
+		if err == nil {
+			state, err = state.Apply(&safety.Restored{Act: act(r.By, what+"; later halts and notices may be lost"), NoticeBase: noticeBase(state)})
+		}
+		if err == nil {
+			state, err = r.addLaterChains(ctx, state)
+		}
+		if err == nil {
+			state, err = r.voidWhatWasLeft(ctx, state)
+		}
+		if err != nil {
+			return raftlog.Contents{}, err
+		}
+		return raftlog.Contents{Checkpoint: state.Checkpoint()}, nil
+	}
+}
+
+// noticeBase returns a number above every notice that the cluster has given, even after an earlier restore of the same
+// backup: no cluster gives one each microsecond. If the clock is wrong the number may be lower, but is most unlikely to be in use.
+func noticeBase(state *safety.State) uint64 {
+	return max(uint64(time.Now().UnixMicro()), state.LatestNotice()+1<<32)
+}
+
+// stateOf applies a saved log.
+func stateOf(saved raftlog.Contents) (*safety.State, error) {
+	state, err := safety.Restore(saved.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	outdated := slices.ContainsFunc(saved.Records, func(data []byte) bool {
+		_, err := safety.Decode(data)
+		return errors.Is(err, safety.ErrOldRecord)
+	})
+	for _, data := range saved.Records {
+		record, err := safety.Decode(data)
+		if err == nil && outdated {
+			record = carryOver(record, state)
+		}
+		if err != nil || record == nil {
+			continue
+		}
+		if next, err := state.Apply(record); err == nil { // The log holds records that were refused too.
+			state = next
+		}
+	}
+	if state.Network() == nil {
+		return nil, errors.New("that log is of a cluster that never started; found a new one instead")
+	}
+	return state, nil
+}
+
+// carryOver returns what a record of an earlier version comes to now, or nil. An operator's acts are
+// kept. What was observed was judged by other rules, and is read again from the chains. An abandon
+// is dropped too: on an earlier state, it would undo blocks that were posted in time.
+func carryOver(record safety.Record, state *safety.State) safety.Record {
+	switch r := record.(type) {
+	case *safety.Dated:
+		return carryOver(r.Record, state)
+	case *safety.Network, *safety.Halt, *safety.Resume, *safety.IssueKey, *safety.RevokeKey:
+		return r
+	case *safety.AddChain:
+		r.Through, _, _ = state.SettlementHeads()
+		r.Posted = slices.DeleteFunc(r.Posted, func(p safety.Posting) bool { return p.In.Number > r.Through.Number })
+		return r
+	}
+	return nil
+}
+
+// addLaterChains adds the configured chains that the saved log lacks. No validator would start with that configuration otherwise.
+func (r Restoration) addLaterChains(ctx context.Context, state *safety.State) (*safety.State, error) {
+	for _, chain := range r.Config.Network.Chains {
+		if _, known := state.IndexOf(chain.ID); known {
+			continue
+		}
+		r.Logger.Info("adding a chain that the configuration names, and the saved log does not", "chain", chain.ID.String())
+		record, err := r.addition(ctx, state, chain)
+		if err == nil {
+			state, err = state.Apply(record)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("adding chain %v, which `belay chains add` can do later if it is taken out of the configuration: %w", chain.ID, err)
+		}
+	}
+	return state, sameNetwork(r.Config.Network, state.Network())
+}
+
+func (r Restoration) addition(ctx context.Context, state *safety.State, chain config.Chain) (*safety.AddChain, error) {
+	settlement := r.Config.Network.Settlement
+	settledBy, err := provision.SettledBy(ctx, settlement, chain, r.Logger)
+	if err != nil {
+		return nil, err
+	}
+	nodes := ethrpc.New(settlement.Chain, r.Logger)
+	defer nodes.Close()
+	record := &safety.AddChain{ChainSpec: specWithNodes(chain)}
+	record.Through, _, _ = state.SettlementHeads()
+	search := batchSearch{api.ChainRequest{ChainID: chain.ID, SettledBy: hexutil.Uint64(settledBy)}, map[common.Hash]searched{}}
+	record.Posted, err = search.upTo(ctx, nodes, settlement.Inbox, record.Through)
+	return record, err
+}
+
+// voidWhatWasLeft voids the posted blocks that fell in the history which the saved log lacks.
+func (r Restoration) voidWhatWasLeft(ctx context.Context, state *safety.State) (*safety.State, error) {
+	if slices.Contains(r.Skipped, r.Config.Network.Settlement.ID) {
+		return state, nil
+	}
+	found, err := provision.FindLeft(ctx, r.undecided(state), r.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("looking for posted blocks that the chains have left: %w\nIf its nodes are down, --skip CHAIN goes on without it", err)
+	}
+	var left []provision.Left
+	for _, l := range found {
+		next, err := state.Apply(&safety.Void{ChainID: l.ChainID, Hash: l.First.Hash, Act: act(r.By, "posted, and left by its chain")})
+		if err == nil {
+			state, left = next, append(left, l)
+		} else if !errors.Is(err, safety.ErrNoNews) {
+			return nil, err
+		}
+	}
+	return state, r.Approve(left)
+}
+
+// undecided returns the network, anchored at what the state has finalized.
+func (r Restoration) undecided(state *safety.State) config.Network {
+	network := config.Network{Settlement: r.Config.Network.Settlement}
+	_, final, _ := state.SettlementHeads()
+	since := final.Number
+	for i, spec := range state.Network().Chains {
+		if c := state.Chain(i); !c.Retired() && !slices.Contains(r.Skipped, spec.ID) {
+			chain, _ := endpointsOf(r.Config.Network, spec)
+			chain.Anchor = config.Anchor{Number: c.Height(api.Finalized)}
+			network.Chains = append(network.Chains, chain)
+			if oldest, found := c.OldestBatch(); found { // It may be final, and still wait for its sources.
+				since = min(since, oldest.Number-1)
+			}
+		}
+	}
+	network.Settlement.Anchor = config.Anchor{Number: since}
+	return network
+}

@@ -1,0 +1,59 @@
+# Anchors and restores
+
+A new cluster, an added chain and a restored cluster all begin in the middle of a history that they did not see. A hostile review got a wrong answer out of each.
+
+| | What happened |
+|---|---|
+| `init`, `chains add` | Each chain was anchored at its own last finalized batch. B1's batch was final and its source A1 was unposted, so B1 became trusted history. A1 was rolled back, and B1 stayed finalized. |
+| `restore` | The backup lacked a chain that was added later. Within 30 ms, before any operator could add it, the blocks that had consumed from it were invalid. |
+| `restore` | Notice numbers were used again, so a client waited for notice 4 while notice 1 told its chain to rebuild. |
+| any | Settlement does not say which posted blocks were invalid, so the core guessed. The guess could finalize another block than the first cluster had. |
+
+## Anchors
+
+Nothing below an anchor may have consumed from above one.
+
+| Option | |
+|---|---|
+| Read the receipts near each last final block, and lower anchors until the cut is consistent | Not built. It needs a second digester, and has no bound: any old block may rest on one that is still unposted. |
+| **Cut every chain at one time** | A source is never later than its consumer, so headers are enough. |
+
+The time is strictly before the earliest of the chains' last final blocks, because blocks may share a timestamp. An added chain is cut before every finalized head, which `admin_finalizedTime` gives.
+
+I first took this for a change to `init` alone. But a batch had to extend the anchor exactly, and a cut by time falls inside batches. So the core now takes the rest of a batch that
+holds the anchor. And a chain whose batcher began late has blocks that will never be posted, so it is never anchored below its first batch, even if that is after the cut.
+
+The price is that the slowest chain sets everyone's anchor, and the new cluster reads all of them from there.
+
+## Posted blocks that a chain has left
+
+The guess is gone from the core. The commands list those blocks, and an operator voids them before anything is decided. Three details mattered:
+
+- **Only the first block of a branch is voided,** and only if it forks from the branch that the nodes show. Nothing else can be settled, so junk costs no entries.
+- **A hash in the wrong place is not voided.** A batch that is off by one posts a real block at a height where the nodes show another. A void goes by hash, and would undo that block where it belongs.
+- **The search begins at the oldest batch that the backup still holds,** not at its finalized settlement block. A batch can be final while its block waits for a source, and fall afterwards.
+
+If a chain's nodes do not agree, `restore` stops rather than list nothing. `--skip` goes on, as one dead chain must not prevent a restore.
+
+## Notice numbers
+
+A restore cannot know how many notices were lost, and the same backup can be restored twice. So "the backup's latest, plus a lot" is not enough. Numbers go on from the time in microseconds, as the log's indexes
+already do, and the old notices are forgotten. With a wrong clock a collision is still all but impossible: the two runs would have to pick numbers within a few notices of each other.
+The price is sixteen-digit numbers. The console and `belay notices` counted back from the latest, and now stop at `oldestNotice`.
+
+## Moving from aadf8e7
+
+A backup is a checkpoint and the records after it. A checkpoint is written after each megabyte, so a young cluster has none. The new core reads old checkpoints, but cannot apply old observations.
+
+| Option | |
+|---|---|
+| Keep the old core, to apply those records | Not built. It is the code that was being removed. |
+| **Keep the operator's records, and drop the observations** | It is then a restore from a slightly older backup, which must work anyway. |
+
+`TestAClusterMovesFromTrialsByBackupAndRestore` restores a backup that aadf8e7 made. An abandon after the checkpoint is lost, as it states an observation too.
+
+## What is left
+
+- The history below the anchors is trusted, forgeries included. So is a chain's own `finalized` tag, if it has never posted a batch.
+- `init` reads batches backward, and stops at the first that fits. A batch that skips blocks, or an old one posted again after its successors, can mislead it. The chain then settles nothing until a cluster is set up with an earlier anchor for settlement.
+- An unposted block that fell after the backup, and that its chain never left, is judged afresh. If its log has reappeared, it stands.
