@@ -52,6 +52,24 @@ A backup is a checkpoint and the records after it. A checkpoint is written after
 
 `TestAClusterMovesFromTrialsByBackupAndRestore` restores a backup that aadf8e7 made. An abandon after the checkpoint is lost, as it states an observation too.
 
+## Whether it works
+
+The seven stories of a restore found one bug in the new core. A consumer that is live together with a source falls with it, even if it has not been digested yet. After a restore, the backup's
+long-dead source and today's consumer of its reappeared log were live together, so a finalized block became invalid, in 12 runs of 12. A branch that the nodes have not borne out no longer counts.
+
+Then a second cluster followed `meridian up` for 100 s: 5 chains, 200 messages a second, four rollbacks of 8 blocks whose logs all reappeared and whose consumers were posted, three forgeries by a chain that
+ignored its notices, two reorganizations of settlement and a conflicting batch. It took a backup every 7 s, and was afterwards restored from each in turn, with three seeds.
+
+| Of 30 restores | |
+|---|---|
+| finalized heads were the chains' own blocks, as high as the first cluster's | 30 |
+| showed a lower finalized head than before | 0 |
+| branches voided | 4 to 21 |
+| time for `belay restore` | 0.14 to 0.25 s |
+| from the confirmation until it had caught up | 0.4 to 1.6 s |
+
+That is a short history, on loopback, with one voter. A week-old backup needs the receipts of some 50,000 settlement blocks, and has not been timed.
+
 ## What is left
 
 - The history below the anchors is trusted, forgeries included. So is a chain's own `finalized` tag, if it has never posted a batch.
