@@ -20,6 +20,8 @@ const (
 	// maxTurnWait bounds the wait for all turns.
 	maxTurnWait   = 2 * time.Second
 	reportTimeout = 5 * time.Second
+	// idlePace is how often the gate is looked at with no suspicion and no prompt.
+	idlePace = time.Second
 )
 
 // reporter is the shell around a watcher's gate. It asks the nodes what the gate wants, and proposes what comes out.
@@ -32,41 +34,32 @@ type reporter struct {
 }
 
 func (r *reporter) run(ctx context.Context) {
-	var again <-chan time.Time
-	var settlementRead <-chan struct{}
-	for {
+	for ctx.Err() == nil {
+		_, settlementRead := r.settlement.watched.Watch()
+		state, pause := r.Replica.Load().State, idlePace
+		var ruling verdict.Ruling
+		if state.Confirmation() == nil {
+			ruling = r.subject.rule(&r.gate, state, time.Now())
+			pause = min(r.askAt(ruling.Ask, true), r.settlement.askAt(ruling.AskSettlement, false))
+			pause = min(pause, r.report(ctx, state, ruling.Record))
+		}
+		if len(ruling.AskSettlement) == 0 {
+			settlementRead = nil
+		}
 		select {
 		case <-ctx.Done():
-			return
 		case <-r.tell:
-		case <-again:
 		case <-settlementRead:
-		}
-		again, settlementRead = nil, nil
-		state := r.Replica.Load().State
-		if state.Confirmation() != nil {
-			continue
-		}
-		_, read := r.settlement.watched.Watch()
-		ruling := r.subject.rule(&r.gate, state, time.Now())
-		pause := min(r.askAt(ruling.Ask, true), r.settlement.askAt(ruling.AskSettlement, false))
-		if len(ruling.AskSettlement) > 0 {
-			settlementRead = read
-		}
-		turn := r.report(ctx, state, ruling.Record)
-		if turn > 0 {
-			again = time.After(min(turn, pause))
-		} else if len(ruling.Ask)+len(ruling.AskSettlement) > 0 {
-			again = time.After(pause)
+		case <-time.After(pause):
 		}
 	}
 }
 
-// report proposes a record, unless it brings no news. If it is not yet this validator's turn, it returns how long that is off.
+// report proposes a record, unless it brings no news. It returns how soon to try again, which is sooner if this validator's turn is yet to come.
 func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety.Record) (turn time.Duration) {
 	record, err := r.subject.complete(ctx, state, ruled)
 	if record == nil && err == nil {
-		return 0
+		return idlePace
 	}
 	// Whoever first sees anything undone reports it. Finding that out by trying a record
 	// takes time for every chain, which is too much to spend on each new block.
@@ -75,7 +68,7 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	if !ordinary {
 		after := r.try(ctx, state, record, err)
 		if after == nil {
-			return 0
+			return idlePace
 		}
 		urgent = after.LatestNotice() != state.LatestNotice()
 	}
@@ -91,14 +84,14 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	} else if result := r.submit(ctx, head); r.takes(ctx, result.refusal) {
 		err = result.failure
 	} else {
-		return 0
+		return idlePace
 	}
 	if err != nil {
 		r.logger.Debug("could not report a head", "error", err)
 		sleep.For(ctx, failurePause)
 	}
 	r.tell.Send()
-	return 0
+	return idlePace
 }
 
 func (w *Watcher) turnWait() time.Duration {

@@ -209,8 +209,9 @@ func (w *Watcher) Follow(state *safety.State) {
 // askAt sees that each node is asked at or after some times, and about finality too if that is wanted.
 // It returns how soon to call it again.
 func (w *Watcher) askAt(times []time.Time, finality bool) (pause time.Duration) {
-	pause = verdict.LookPace
+	pause = idlePace
 	for _, at := range times {
+		pause = min(pause, verdict.LookPace)
 		if until := time.Until(at); until > 0 {
 			pause = min(pause, until)
 			continue
