@@ -110,6 +110,13 @@ func (s *State) level(level api.Level) Cut {
 	return cut
 }
 
+// CrossSafeBy returns the cross-safe blocks that rest on no settlement block above a number.
+func (s *State) CrossSafeBy(settlementNumber uint64) Cut {
+	cut := s.cutOf(func(c *chain) uint64 { return min(c.Heads[api.CrossSafe], c.postedBy(settlementNumber)) })
+	s.lower(cut, s.cutOf((*chain).final))
+	return cut
+}
+
 // promote brings the two middle levels up to date. Finality is left to prune, which acts on it.
 func (t *step) promote() {
 	for i, height := range t.level(api.CrossUnsafe) {

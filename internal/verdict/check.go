@@ -28,6 +28,11 @@ type Evidence struct {
 	// Supports is shared with other requests.
 	Supports    *Supports
 	lastSupport *Support
+	safe        struct {
+		state *safety.State
+		by    uint64
+		cut   safety.Cut
+	}
 
 	// Wanted collects the chains of which a new reading might turn a retry into an answer.
 	Wanted []int
@@ -188,9 +193,18 @@ func (e *Evidence) Vouches(i int, b safety.Block) bool {
 	case e.State.Chain(i).Behind():
 		return false
 	case b.Level == api.CrossSafe:
-		return e.SettlementStands()
+		return e.SettlementStands() || e.restsOnWhatStands(i, b)
 	}
 	return e.confirmed(i, Finding{Block: b}, e.BlockAllowance) && e.support().covers(i, b)
+}
+
+// restsOnWhatStands spares the older cross-safe blocks a retry when a node that gave settlement's newest block has died since.
+func (e *Evidence) restsOnWhatStands(i int, b safety.Block) bool {
+	through, any := e.settlement().StandsThrough(e.settlement().Agreed, e.window(0))
+	if any && (e.safe.state != e.State || e.safe.by != through) {
+		e.safe.state, e.safe.by, e.safe.cut = e.State, through, e.State.CrossSafeBy(through)
+	}
+	return any && b.Number <= e.safe.cut[i]
 }
 
 // Heads returns a chain's head at each level, or nil where the validator cannot vouch for it.

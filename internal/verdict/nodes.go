@@ -183,8 +183,8 @@ func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 		return true
 	}
 	// One node gets each block first. Without this, the wait for the next node would be a retry whenever there is none to spare.
-	head := agreed.At(agreed.Top)
-	return w.ForAnswer && n.Concur(w, func(r *Reading) bool { return r.Has(head) && r.hadNoMore(agreed, w.Since.Add(-MaxLag)) }) && !n.HasNews(agreed, w.Now)
+	hadNoMoreJustBefore := func(r *Reading) bool { return r.hadNoMore(agreed, w.Since.Add(-MaxLag)) }
+	return w.ForAnswer && n.Concur(w, hadNoMoreJustBefore) && !n.HasNews(agreed, w.Now)
 }
 
 // HasNews reports whether Agree nodes show a block that is not agreed.

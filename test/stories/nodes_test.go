@@ -446,3 +446,18 @@ func TestNoNumberOfChecksPollsANodeFasterThanItsRate(t *testing.T) {
 		}
 	}
 }
+
+// The third node is healthy, and trails by one block. Nothing rests on that block.
+func TestASettlementNodeThatDiesWithTheNewestBlockCausesNoRetry(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.S, v)
+	a := grow(n.A, 2)
+	nodes[2].Lag(n.S.Add(post(a[0])))
+	n.S.Add(post(a[1]))
+	v.start().says(a[1].Message(0), "valid cross-safe")
+
+	nodes[1].Hold(chaintest.Everything)
+	v.withholds(a[1].Message(0))
+	v.says(a[0].Message(0), "valid cross-safe")
+}
