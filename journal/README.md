@@ -11,7 +11,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Cycles](cycles.md): telling a sound ring of blocks from a circular one.
 - [Invalid is for ever](invalid-is-for-ever.md): why a consumer stays down when its log comes back.
 - [Blocks that come back](returning-blocks.md): announced rewinds, replicas that trail, and chains that flap.
-- [A batch that differs from what was published](disputes.md): trying it first, replaying history, and junk.
+- [A batch that differs from what was published](conflicts.md): displacing at once against holding a trial first; and junk.
 - [Testing the core](testing-the-core.md): a naive model, a million histories, and breaking it on purpose.
 
 ## Agreeing and answering
@@ -30,6 +30,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 ## Following the chains
 
+- [One gate](gate.md): the evidence for all that cannot be taken back.
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
 - [Announcing and abandoning](announcing.md): what it is worth to be told of a rewind, and to stop waiting for a dead chain.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.

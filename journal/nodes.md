@@ -24,6 +24,8 @@ stopped the storm. It also wrote the first wrong answer above into the design: a
 
 ## The rule
 
+This is the rule as it was at aadf8e7. Its reasons still hold, but [one gate](gate.md) has replaced its separate guards, and no head is dated by its timestamp any more.
+
 Retry can be taken back and a notice cannot, so they need different evidence. [`rule.go`](../internal/verdict/rule.go) has the rule.
 
 | An agreed block | When | Belay |

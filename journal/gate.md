@@ -1,0 +1,90 @@
+# One gate for all that cannot be taken back
+
+## The problem
+
+At aadf8e7 Belay had fourteen ways to decide something for ever. Each gathered its own evidence, with its own timers, and the core could not tell
+which had run. Independent reviews found fifteen kinds of wrong answer, and about half were one of these paths lacking a guard that another had:
+
+- A chain's new head was judged as a rollback of unposted blocks, which needs no word from settlement. An old batch was agreed first, and the core
+  applied the same record as a conflict. The chain was told to leave 50 sound blocks for a batch that settlement had dropped.
+- One node's false `finalized` tag stayed cached while the machine was suspended, and added up with another node's later lie.
+- A head that was seen for the first time was dated by its timestamp. With the wall clock 2 s slow, a frozen node seemed to have just moved.
+- An announced rewind consulted the agreed state but not settlement, and undid a posted block.
+
+Each had a small cure, one more guard. We had been adding those for a round, and each had left the next hole.
+
+## The rule
+
+> A record that cannot be taken back states its conclusion, and the revisions that it was judged on. The core applies exactly that, or refuses it.
+> Its evidence is only replies to requests sent after the suspicion arose.
+
+"Asked after X" stays true through any pause or wrong clock, and "at most 1 s old" does not. Three invariants follow:
+
+1. **A head undoes no live block.** Only `Fall`, `SendBack`, `Rewind`, `Abandon`, `Void`, a refutation and a reorganization do, and each names what it undoes.
+2. **A suspicion needs `agree` nodes, and so does its confirmation, by later requests.** So two liars count together only if each repeats its lie after the other's.
+3. **No time comes from a wall clock or a timestamp.** `Reply` no longer has the block's timestamp, so none can.
+
+[`gate.go`](../internal/verdict/gate.go) has the evidence for each conclusion, and [`bounds.go`](../internal/verdict/bounds.go) every constant.
+
+## Choices
+
+**What a revision counts.** The first plan was the old counter, which rose with every new block.
+
+| | |
+|---|---|
+| Every change | A refutation of a source with 250 ms blocks is stale whenever the log takes 250 ms. A chain's key could keep every reading stale with idle announcements, and did. |
+| No counter: the record names hashes | Nothing starves. But a block can fall, return by a batch and lose that batch while a record is held, and the hashes are then as before. |
+| **Only undoing** | Growth cannot starve a record, and a return is caught. Where growth matters, as a chain that builds on a block has not left it, the record names the head too. |
+
+**Time the absence, not the rival.** A rival had to last 50 ms, so a chain that showed a new one at every poll was never reported. The suspicion is now
+about the agreed block, and lasts until that stands again.
+
+**New blocks go through the gate too,** where several nodes must agree. Adding a block looks harmless, but a made-up one must later be rolled back, and that
+notice would be false. It costs one more round trip to the nodes, beside the fetch of the block's receipts, which begins at first sight.
+
+**A conflict takes two records.** The batch is recorded, and the published blocks are in doubt from then on. A `Fall` follows once settlement has been asked
+again. One record would be quicker by a round trip and an append, but a batch that was held up could then displace blocks published after settlement had dropped it.
+
+**A node that is seen for the first time may be frozen.**
+
+| | |
+|---|---|
+| Date its head by the timestamp | The wrong answer above. |
+| Count it as having just moved | Each restart gives a frozen node four more block times. |
+| Wait until it moves | Safe, but each restart costs up to 12 s of retry, for settlement's next block. |
+| **Wait, unless a voter has seen it move** | The voter gives a head and a length of time, which the asker counts back from its own request. Only a restart of every validator waits. |
+
+The founding of a cluster counts as a move, or a chain that has yet to launch could never be heard. And a node that is not known to be frozen still counts
+for a notice: otherwise a restart would add a block time to the cascade.
+
+**An abandon is a standing rule in the core,** so it needs no refutation of its own. The digester only says what a block waits for.
+
+**A rolled-back block keeps its links,** as hashes. If it returns after one of those has fallen, it is invalid at once. That one rule keeps a batch that was in
+flight from displacing anything, and tells an abandoned chain of its blocks that consumed what fell.
+
+**A posted block is nobody's source until its header has been read.** A batch can put any hash anywhere. Until then no notice or status names it as a head, so a
+misplaced one can be cut from its batch with no notice.
+
+## What no design can do
+
+A node that froze a moment ago looks like a healthy one until its next block is due. With blocks of at most 4 s, Belay waits for that block wherever it matters.
+With slower ones the wait does not fit in 10 s, and in each case below two worlds look alike that need opposite answers.
+
+| The nodes show | It may also be that | Belay |
+|---|---|---|
+| A batch of blocks that the chain never showed, in conflict with its own | settlement dropped the batch before those were published, and its nodes froze | reports in time |
+| A posted block that lacks a log, on the chain and on settlement, which are both slow | both froze, across a reorganization | refutes in time |
+| A branch that the chain had left, on nodes never seen to leave the present one | they froze on it | waits for their next block |
+
+One more is not about speed. After every validator has restarted, nobody remembers which node had shown which block, except the sequencer's. With none
+marked, a low head is then a rollback only if all the nodes have it.
+
+## Wrong guesses
+
+- **I took a log that was known to have fallen for proof enough,** with no sign of life. The simulation froze a chain's nodes on their invalid branch, while the chain
+  rebuilt with the same log. A node that still shows the fallen block must now move.
+- **I let blocks return at the first sight of a new one on top.** Replicas 300 ms behind brought back a branch that their sequencer had left, and a consumer of the
+  new branch fell with it. Blocks that return are now asked about again 1 s later.
+- **I thought that an abandoned chain's final and digested blocks need no node.** Their logs may be in no validator's index. A digest now says when it waits in vain.
+- **I counted silence on each voter alone.** One voter heard the chain all along and then crashed, and the others abandoned it at once. They now ask each other while they count.
+- **I named every replaced block in a notice.** One whose header was unread could not be remembered as invalid, as it may not be built on the others at all. The audit saw it reported as unknown.
