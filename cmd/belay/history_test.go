@@ -18,5 +18,5 @@ func TestDoctorAndStatusSayWhenTheArchiveFails(t *testing.T) {
 	store.Kill()
 	outcome{exitAttention, "failed archive cannot write"}.of(t, "doctor", "-c", path)
 	background(t, "serve", "--config", path)
-	outcome{0, "THE ARCHIVE IS FAILING: listing the bucket"}.eventuallyOf(t, "status", "--config", path)
+	outcome{exitAttention, "THE ARCHIVE IS FAILING: listing the bucket"}.eventuallyOf(t, "status", "--config", path)
 }

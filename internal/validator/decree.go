@@ -66,7 +66,7 @@ func (v *Validator) PreviewVoid(ctx context.Context, request api.VoidRequest) (a
 	if err != nil {
 		return api.Exposure{}, err
 	}
-	return preview(snapshot, voidOf(request), refused("block %v is already invalid", request.Hash))
+	return preview(snapshot, voidOf(request), refused("block %v is already invalid, so that would do nothing", request.Hash))
 }
 
 func voidOf(request api.VoidRequest) *safety.Void {

@@ -48,7 +48,10 @@ func (s *story) build(chain int, replaced, seconds uint64) {
 	base := c.At(c.Top() - replaced)
 	s.hashes++
 	header := safety.Header{Hash: common.Hash{byte(s.hashes), byte(s.hashes >> 8)}, Time: base.Time + seconds}
-	s.apply(&safety.Head{Chain: uint32(chain), Revision: c.Revision(), Base: base.Block, Headers: []safety.Header{header}})
+	if replaced > 0 {
+		s.apply(&safety.Fall{Chain: uint32(chain), Basis: s.state.Basis(chain), Cause: api.CauseRollback, First: c.At(base.Number + 1).Block, Last: c.At(c.Top()).Block})
+	}
+	s.apply(&safety.Head{Chain: uint32(chain), Revision: s.state.Chain(chain).Revision(), Base: base.Block, Headers: []safety.Header{header}})
 }
 
 func (s *story) pass(seconds int) {
