@@ -2,6 +2,7 @@ package safety
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -62,6 +63,11 @@ func (s *State) Confirmation() *ConfirmChains {
 
 // SettlementStale reports whether settlement has yet to be read whole after a restore.
 func (s *State) SettlementStale() bool { return s.settlement.stale }
+
+// AnyStale reports whether any chain is [Chain.Stale].
+func (s *State) AnyStale() bool {
+	return slices.ContainsFunc(s.chains, func(c chain) bool { return c.Stale })
+}
 
 // Stale reports whether the chain's nodes have yet to bear out its branch after a restore.
 func (v Chain) Stale() bool { return v.c.Stale }

@@ -41,7 +41,7 @@ func (d *Digester) run(ctx, reading context.Context, t *task) {
 		d.note(t, func(q *queue) { q.noteFetched(t) })
 		if d.share(ctx, t, header, logs) {
 			crashpoint.Reach("mid-digest")
-			err = d.decide(ctx, t, d.newMatching(t.chain, header, logs, t.seen))
+			err = d.decide(ctx, t, d.newMatching(t, header, logs))
 		}
 	}
 	if err != nil {
@@ -115,7 +115,7 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
 		// A block that is known only from a batch is nobody's source until its first digest.
 		var err error
-		if decisive || news && (waited > partialAfter || len(m.before) > 0 || t.block.Number > c.Known()) {
+		if decisive || news && (waited > partialAfter || snapshot.LatestNotice() > m.notice || t.block.Number > c.Known()) {
 			if err = d.report(ctx, m, record); err == nil {
 				m.reported = m.unmatched()
 				continue

@@ -2,14 +2,15 @@ package digest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -69,10 +70,10 @@ func (d *Digester) keepGathering(ctx context.Context) {
 	var batch []finding
 	var deadline <-chan time.Time
 	for {
-		snapshot, changed := d.Replica.Watch()
+		_, changed := d.Replica.Watch()
 		if len(batch) == 0 {
 			changed, deadline = nil, nil
-		} else if len(batch) >= maxGathered || !moreMayFall(snapshot.State, d.beforeNotices.Load(), batch) {
+		} else if len(batch) >= maxGathered || !d.moreMayFall(batch) {
 			deadline = time.After(0)
 		} else if deadline == nil {
 			deadline = time.After(maxGather)
@@ -90,36 +91,39 @@ func (d *Digester) keepGathering(ctx context.Context) {
 	}
 }
 
-// moreMayFall reports whether some block with the timestamps of the refuted ones is still undecided.
-// If the first of those was live before its source fell, only blocks that were too are waited for: the others,
-// such as the source's own replacement, cannot be refuted for a second yet.
-func moreMayFall(state *safety.State, beforeNotices []*safety.State, batch []finding) bool {
-	then, first := state, batch[0].record.(*safety.Refutation)
-	for _, before := range beforeNotices {
-		source, known := before.IndexOf(first.Source)
-		if known && int(first.Chain) < len(before.Network().Chains) && before.Chain(int(first.Chain)).IsLive(first.Block) && before.Chain(source).IsLive(first.Lost) {
-			then = before
-		}
-	}
-	chains := min(len(state.Network().Chains), len(then.Network().Chains))
-	lowest, from, to := map[int]uint64{}, uint64(math.MaxUint64), uint64(0)
-	for _, f := range batch {
+func (d *Digester) moreMayFall(batch []finding) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.planner.moreMayFall(d.Replica.Load().State, batch)
+}
+
+// moreMayFall reports whether some block with the timestamps of the refuted ones is still undecided. Only blocks from before their
+// source fell are waited for, if the first refuted is one: the others, such as the source's own replacement, cannot be refuted for a second yet.
+func (p *planner) moreMayFall(state *safety.State, batch []finding) bool {
+	lowest, from, to, fell := map[int]uint64{}, uint64(math.MaxUint64), uint64(0), uint64(math.MaxUint64)
+	for k, f := range batch {
 		r := f.record.(*safety.Refutation)
-		if i := int(r.Chain); i < chains && state.Chain(i).IsLive(r.Block) {
-			if n, known := lowest[i]; !known || r.Block.Number < n {
-				lowest[i] = r.Block.Number
-			}
-			time := state.Chain(i).At(r.Block.Number).Time
-			from, to = min(from, time), max(to, time)
+		i := int(r.Chain)
+		if i >= len(p.queues) || !state.Chain(i).IsLive(r.Block) {
+			continue
+		}
+		lowest[i] = min(cmp.Or(lowest[i], r.Block.Number), r.Block.Number)
+		from, to = min(from, state.Chain(i).At(r.Block.Number).Time), max(to, state.Chain(i).At(r.Block.Number).Time)
+		if source, known := state.IndexOf(r.Source); known && k == 0 && p.queues[i].byID[idOf(i, r.Block)].precedes(state.Chain(source).UndoneBy(r.Lost)) {
+			fell = state.Chain(source).UndoneBy(r.Lost)
 		}
 	}
-	for i := range chains {
+	for i, q := range p.queues {
 		c := state.Chain(i)
-		for n := c.Matched() + 1; n <= min(c.Height(api.LocalUnsafe), c.Matched()+gatherSpan) && n != lowest[i]; n++ {
-			if b := c.At(n); !b.Complete && from <= b.Time && b.Time <= to && then.Chain(i).IsLive(b.Block) {
-				return true
-			}
+		if slices.ContainsFunc(q.tasks[:min(len(q.tasks), gatherSpan)], func(t *task) bool {
+			undecided := c.IsLive(t.block) && !c.At(t.block.Number).Complete && t.block.Number < cmp.Or(lowest[i], math.MaxUint64)
+			return undecided && from <= t.time && t.time <= to && t.precedes(fell)
+		}) {
+			return true
 		}
 	}
 	return false
 }
+
+// precedes reports whether the block of a task, which may be nil, was agreed before a notice.
+func (t *task) precedes(notice uint64) bool { return t != nil && t.notice != nil && *t.notice < notice }

@@ -26,7 +26,7 @@ func TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile(t *testing.T
 	}
 	publish := func(chain uint32, number uint64) {
 		header := safety.Header{Hash: block(chain, number).Hash, Time: number}
-		apply(&safety.Head{Chain: chain, Revision: number - 1, Base: block(chain, number-1), Headers: []safety.Header{header}})
+		apply(&safety.Head{Chain: chain, Base: block(chain, number-1), Headers: []safety.Header{header}})
 	}
 	network := new(safety.Network)
 	for chain := range uint32(3) {
@@ -51,7 +51,7 @@ func TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile(t *testing.T
 	}
 	s1 := block(9, 1)
 	apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: s1.Hash, Batches: []safety.Batch{batch}}}, Finalized: s1})
-	apply(&safety.Head{Chain: fallen, Revision: 1, Base: block(fallen, 0)})
+	apply(&safety.Rewind{Chain: fallen, First: block(fallen, 1), Last: block(fallen, 1)})
 
 	record, _ := m.advance(state)
 	if apply(record); state.Chain(consumer).IsLive(block(consumer, 1)) {

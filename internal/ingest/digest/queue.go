@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -87,6 +88,8 @@ type task struct {
 
 	// agreed is false while only a node has shown the block. digested is whether it has a partial digest.
 	agreed, digested bool
+	// notice is the latest when the block was first seen to be agreed, or nil until then.
+	notice *uint64
 	// agreedBy is an index of the log by which it was agreed. barrier, unless zero, must be reached before it is started.
 	agreedBy, barrier uint64
 	phase             phase
@@ -107,6 +110,16 @@ type task struct {
 }
 
 func (t *task) id() blockID { return idOf(t.chain, t.block) }
+
+// noteAgreed notes which notices came before the block. While a chain is stale, what falls may have fallen long ago, so all did.
+func (t *task) noteAgreed(state *safety.State) {
+	if t.notice == nil {
+		t.notice = new(state.LatestNotice())
+		if state.AnyStale() {
+			*t.notice = math.MaxUint64
+		}
+	}
+}
 
 // promised reports whether some validator will read the block, whatever becomes of it.
 func (t *task) promised(now time.Time) bool {
@@ -134,6 +147,7 @@ func (q *queue) follow(v view) {
 		needed := !t.agreed && v.now.Sub(t.seen) < sightingLife && c.At(c.Top()).Block == t.parent
 		if c.Has(t.block) {
 			b := c.At(t.block.Number)
+			t.noteAgreed(v.state)
 			t.agreed, t.agreedBy, t.digested, needed = true, cmp.Or(t.agreedBy, v.index), b.Digested, needsWork(c, b, v)
 		} else if t.agreedBy > 0 && t.promised(v.now) && !v.indexed(c, t.block) {
 			t.agreed = false // Its nodes may have dropped it, so a failure says nothing of them.
@@ -155,6 +169,7 @@ func (q *queue) follow(v view) {
 		b := c.At(q.admitted.Number + 1)
 		if q.admitted = b.Block; q.byID[idOf(q.chain, b.Block)] == nil && needsWork(c, b, v) {
 			t := q.add(c, b.Block, b.Time, v.now)
+			t.noteAgreed(v.state)
 			if t.agreed, t.agreedBy, t.digested = true, v.index, b.Digested; !b.Digested {
 				undigested++
 			}
