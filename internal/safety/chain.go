@@ -198,14 +198,14 @@ func (c *chain) hasFallenBy(number uint64) bool {
 // remember keeps a block that is not on the branch.
 func (c *chain) remember(b *block) { c.gone = c.gone.Set(b.Block, b) }
 
-// recall returns a block as it would join the branch. One that was rolled back returns
-// undigested. It is invalid if it ever was, if it has been voided, or if a block that it consumed from has fallen.
+// recall returns a block as it would join the branch. One that was rolled back returns undigested, with
+// its links. It is invalid if it ever was, if it has been voided, or if a block that it consumed from has fallen.
 func (s *State) recall(c *chain, b api.Block) *block {
 	joining, gone := &block{Block: b}, c.findGone(b)
 	if gone == nil {
 		gone = new(block)
 	}
-	joining.Time, joining.Shown = gone.Time, gone.Shown
+	joining.Time, joining.Shown, joining.Messages = gone.Time, gone.Shown, gone.Messages
 	fallen := slices.IndexFunc(gone.Links, func(l Link) bool { return s.chains[l.Chain].fateOf(l.Block) != nil })
 	switch {
 	case gone.Fate != nil && gone.Fate.Invalid:
@@ -214,6 +214,11 @@ func (s *State) recall(c *chain, b api.Block) *block {
 		joining.Fate = new(c.fateOfVoided(b, "an operator voided it before it was seen"))
 	case fallen >= 0:
 		joining.Fate = new(s.chains[gone.Links[fallen].Chain].fateOfConsumer(gone.Links[fallen].Block))
+	case len(gone.Links) > 0:
+		joining.Reach = make([]uint64, len(s.chains))
+		for _, link := range gone.Links {
+			joining.Reach[link.Chain] = link.Block.Number
+		}
 	}
 	return joining
 }
