@@ -38,6 +38,7 @@ func (h *Head) apply(t *step) error {
 	before, fitting := *c, h.fitting(c)
 	switch differs, shared := h.leaves(c); {
 	case h.astray(c) && c.sentBackFrom(h.block(differs)):
+		c.markShown(h, shared)
 		c.keepOut(fitting, differs, c.fateOfAstray(c.Owed.FirstReplaced, uint64(c.Owed.Notice)))
 		c.Stale = false
 	case h.astray(c), differs < len(h.Headers) && shared < c.live():
@@ -175,8 +176,14 @@ func (c *chain) markShown(h *Head, height uint64) {
 func (c *chain) keepOut(h *Head, from int, f *fate) {
 	for k := max(from, 0); k < len(h.Headers); k++ {
 		b := h.block(k)
-		if gone := c.findGone(b); !c.has(b) && (gone == nil || f.Notice > 0 && gone.Fate.Notice == 0 && !gone.Fate.Invalid) {
+		switch gone := c.findGone(b); {
+		case c.has(b):
+		case gone == nil || f.Notice > 0 && gone.Fate.Notice == 0 && !gone.Fate.Invalid:
 			c.remember(&block{Block: b, Time: h.Headers[k].Time, Fate: f, Shown: true, Parent: h.block(k - 1).Hash})
+		case !gone.Shown:
+			shown := *gone
+			shown.Time, shown.Shown = h.Headers[k].Time, true
+			c.remember(&shown)
 		}
 	}
 }

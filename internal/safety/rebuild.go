@@ -38,12 +38,13 @@ func (s *SendBack) apply(t *step) error {
 	if s.Settlement != t.settlement.revision || !s.astray(c) || c.live() != c.Posted || c.at(c.Posted).Block != s.RebuildOn {
 		return ErrStale
 	}
-	differs, _ := s.leaves(c)
+	differs, shared := s.leaves(c)
 	first := s.block(differs)
 	if !t.demand(c, api.Rebuild{FirstReplaced: first, RebuildOn: s.RebuildOn}, c.fateOfAstray(first, 0)) {
 		return ErrNoNews
 	}
 	t.rollBack(int(s.Chain), c.Posted+1, api.CauseSettlementConflict)
+	c.markShown(&s.Head, shared)
 	c.keepOut(s.fitting(c), differs, c.fateOfAstray(first, t.nextNotice()))
 	t.astray, c.Abandoned, c.Stale = s.block(len(s.Headers)-1), nil, false
 	c.Revision++
