@@ -76,6 +76,9 @@ func (t *step) take(i int, b api.Block) bool {
 			return false
 		}
 		t.rollBack(i, b.Number, api.CauseSettlementConflict)
+		if c.known() < c.top() {
+			joining.Time, joining.Shown = 0, false // Its parent may be misplaced, and then so is it.
+		}
 		c.extend(joining)
 	}
 	if !c.isLive(b) {
