@@ -42,6 +42,9 @@ func restoreOld(version byte, body []byte) (*State, error) {
 		return nil, err
 	}
 	t := s.begin()
+	for i := 0; i < len(t.chains) && version == 1; i++ {
+		t.chains[i].LastNotice = s.notices.latest // It was not kept, and any notice may have listed the chain.
+	}
 	t.settle()
 	return t.State, nil
 }
