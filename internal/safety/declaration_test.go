@@ -7,8 +7,8 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// declare returns the declaration that one block consumes from some others.
-func (s *script) declare(name string, sources ...string) *safety.Declaration {
+// declaration returns the declaration that one block consumes from some others.
+func (s *script) declaration(name string, sources ...string) *safety.Declaration {
 	d := &safety.Declaration{Chain: uint32(s.block(name).chain), Block: s.block(name).ref(), Messages: 1}
 	for _, source := range sources {
 		d.Links = append(d.Links, safety.Link{Chain: uint32(s.block(source).chain), Block: s.block(source).ref()})
@@ -37,12 +37,12 @@ func mustApply(t *testing.T, state *safety.State, records ...safety.Record) *saf
 func TestAFalseDeclarationHarmsOnlyItsOwnBlockAndOnlyUntilItsDigest(t *testing.T) {
 	s := newScript(t, 3)
 	s.run("block B1 A1.0", "see A1 C1", "head B1")
-	declaration, _ := s.declare("B1", "A1", "C1").Digest(s.state)
+	declaration, _ := s.declaration("B1", "A1", "C1").Digest(s.state)
 	declared, digest := mustApply(t, s.state, declaration), s.observeLogs(s.block("B1"), skipNone).record
-	if again, _ := s.declare("B1", "A1").Digest(declared); again != nil || declared.Chain(1).At(1).Digested || declared.Chain(1).Height(api.CrossUnsafe) != 0 {
+	if again, _ := s.declaration("B1", "A1").Digest(declared); again != nil || declared.Chain(1).At(1).Digested || declared.Chain(1).Height(api.CrossUnsafe) != 0 {
 		t.Errorf("a declared block counts as digested, or can be declared again: %v", again)
 	}
-	rollback := s.observeHead(s.block("C1'")).record
+	rollback := s.observeRollback(s.block("C1")).record
 	notices, _ := mustApply(t, declared, rollback).Notices(0)
 	if len(notices) != 1 || len(notices[0].Chains) != 2 || notices[0].Chains[0].ChainID != idOf(1) || notices[0].Chains[0].MessagesLost != 1 {
 		t.Errorf("before the digest: %s", describeNotices(notices))
@@ -58,11 +58,11 @@ func TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest(t *testing.
 		links       int
 		early       bool
 	}{
-		{s.declare("B1", "A1'"), 1, false},
-		{s.declare("B1", "A1"), 0, false},
-		{s.declare("B1", "A1'", "C1"), 1, true},
-		{s.declare("B2", "A1'"), 0, true},
-		{s.declare("A1", "B1"), 0, false},
+		{s.declaration("B1", "A1'"), 1, false},
+		{s.declaration("B1", "A1"), 0, false},
+		{s.declaration("B1", "A1'", "C1"), 1, true},
+		{s.declaration("B2", "A1'"), 0, true},
+		{s.declaration("A1", "B1"), 0, false},
 	} {
 		digest, early := c.declaration.Digest(s.state)
 		if early != c.early || (digest == nil) != (c.links == 0) || digest != nil && len(digest.Links) != c.links {
@@ -75,16 +75,16 @@ func TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest(t *testing.
 func TestDigestsThatAddUpReplaceTheDeclaredLinks(t *testing.T) {
 	s := newScript(t, 4)
 	s.run("block B1 A1.0 D1.0", "see A1 C1 D1", "head B1")
-	declaration, _ := s.declare("B1", "C1").Digest(s.state)
+	declaration, _ := s.declaration("B1", "C1").Digest(s.state)
 	half := func(compared, awaited string) *safety.Digest {
 		d := *s.observeLogs(s.block("B1"), skipNone).record.(*safety.Digest)
-		d.Links, d.Edges, d.Waits = s.declare("B1", compared).Links, nil, []safety.Wait{{Chain: uint32(s.block(awaited).chain), Number: 1}}
+		d.Links, d.Edges, d.Waits = s.declaration("B1", compared).Links, nil, []safety.Wait{{Chain: uint32(s.block(awaited).chain), Number: 1}}
 		return &d
 	}
 	complete := mustApply(t, s.state, declaration, half("A1", "D1"), half("D1", "A1"))
-	for rival, live := range map[string]uint64{"C1'": 1, "A1'": 0, "D1'": 0} {
-		if got := mustApply(t, complete, s.observeHead(s.block(rival)).record).Chain(1).Height(api.LocalUnsafe); got != live {
-			t.Errorf("after %s, chain B is live up to %d, want %d", rival, got, live)
+	for source, live := range map[string]uint64{"C1": 1, "A1": 0, "D1": 0} {
+		if got := mustApply(t, complete, s.observeRollback(s.block(source)).record).Chain(1).Height(api.LocalUnsafe); got != live {
+			t.Errorf("without %s, chain B is live up to %d, want %d", source, got, live)
 		}
 	}
 }
@@ -93,8 +93,8 @@ func TestDigestsThatAddUpReplaceTheDeclaredLinks(t *testing.T) {
 func TestAPostedBlockDoesNotFallByADeclaration(t *testing.T) {
 	s := newScript(t, 3)
 	s.run("block B1 A1.0", "see A1 C1", "head B1", "hold batch post B1")
-	declaration, _ := s.declare("B1", "C1").Digest(s.state)
-	batch, rollback := s.held["batch"].record, s.observeHead(s.block("C1'")).record
+	declaration, _ := s.declaration("B1", "C1").Digest(s.state)
+	batch, rollback := s.held["batch"].record, s.observeRollback(s.block("C1")).record
 	postedFirst, _ := mustApply(t, s.state, batch).Apply(declaration)
 	for order, state := range map[string]*safety.State{"declared first": mustApply(t, s.state, declaration, batch), "posted first": postedFirst} {
 		if b := mustApply(t, state, rollback).Chain(1); b.Height(api.LocalUnsafe) != 1 || b.Posted() != 1 {

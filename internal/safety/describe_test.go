@@ -34,16 +34,27 @@ func describeChain(c safety.Chain) string {
 	if c.Posted() > c.Height(api.CrossSafe) {
 		text += "; posted to " + name(c.Posted())
 	}
-	if from, disputed := c.Disputed(); disputed {
-		text += fmt.Sprintf("; disputed from %d", from)
+	if c.Known() < c.Top() {
+		text += "; unread from " + name(c.Known()+1)
 	}
-	if rival, found := c.Rival(); found {
-		text += " by " + nameOf(rival.Hash)
+	if posted, _ := c.Conflict(); posted != (api.Block{}) {
+		text += "; in conflict with " + nameOf(posted.Hash)
+	} else if c.Pending() {
+		text += "; batches missing"
 	}
-	if c.Retired() {
+	switch {
+	case c.Retired():
 		text += "; retired"
-	} else if c.Abandoned() {
+	case c.Forced():
+		text += "; abandoned by force"
+	case c.Abandoned():
 		text += "; abandoned"
+	}
+	if c.Stale() {
+		text += "; stale"
+	}
+	if c.Behind() {
+		text += "; behind"
 	}
 	if owed := c.Owed(); owed != nil {
 		text += fmt.Sprintf("; owes a rebuild on %s (notice %d)", nameOf(owed.RebuildOn.Hash), owed.Notice)

@@ -73,7 +73,7 @@ func TestADigestOfAnySizeGoesInPieces(t *testing.T) {
 		}
 		want := map[string]api.Cause{"circular": api.CauseCycle, "source rolls back": api.CauseRollback}[ending]
 		if want == api.CauseRollback {
-			s.same("the rollback's error", s.apply(s.observeHead(s.block("C1'")).record), nil)
+			s.same("the rollback's error", s.apply(s.observeRollback(s.block("C1")).record), nil)
 		}
 		if report := s.state.Explain(1, s.block("B1").ref()); report.Cause != want || want == "" && report.Level != api.CrossUnsafe {
 			t.Errorf("%s: %s", ending, describeReport(report))

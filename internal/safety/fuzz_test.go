@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,7 +17,7 @@ import (
 func busyScript(t reporter) *script {
 	s := newScript(t, 3)
 	s.run("block B2 A2.0", "block B3 A3.0", "block C3 A4.0 B2.0", "block C2 B2.0",
-		"see A3 B3 C3", "post A1 B1 C1", "finalize S1", "post A2 B2", "head A2", "post A3'", "head C4", "post C2'", "omit B3'", "announce C5..C6", "halt drill")
+		"see A3 B3 C3", "post A1 B1 C1", "finalize S1", "post A2 B2", "head A2", "post A3'", "head C4", "post C2'", "omit B3'", "announce C5..C6", "void B4", "halt drill")
 	return s
 }
 
@@ -37,7 +36,7 @@ func survives(t reporter, state *safety.State, record safety.Record) *safety.Sta
 	observed := make([]safety.Observation, len(next.Network().Chains))
 	for i := range observed {
 		c := next.Chain(i)
-		observed[i] = safety.Observation{Through: c.Top(), Heard: true}
+		observed[i] = safety.Observation{Through: c.Top()}
 		for n := c.Height(api.Finalized); n <= c.Top(); n++ {
 			next.Exposure(i, n)
 			for _, b := range append(c.Gone(n), c.At(n).Block) {
@@ -57,7 +56,9 @@ func FuzzDecodeAndApply(f *testing.F) {
 	s := busyScript(f)
 	for _, o := range append(invalidRecords(s.harness, 2),
 		s.observeHead(s.block("A4")), s.observeLogs(s.block("C4"), skipNone), s.observeLogs(s.block("C3"), skipNone),
-		s.observeSettlement(s.block("S1"), s.block("S1")), s.observeNewChain(s.block("D0"))) {
+		s.observeSettlement(s.block("S1"), s.block("S1")), s.observeNewChain(s.block("D0")), s.observeChain(s.block("C2'")),
+		s.observeChain(s.block("A2'")), s.observeRollback(s.block("C3")), s.observeMisplaced(s.block("A3'")), s.observePosting(1),
+		s.observeSilence(0, true, false), s.observeReadmit(0), s.observeVoid(s.block("B2")), s.observeRestored(), s.observeConfirmation()) {
 		f.Add(safety.Encode(o.record))
 	}
 	f.Add([]byte{0xff})
@@ -121,18 +122,30 @@ func (l liar) block(chain uint32) safety.Block {
 }
 
 func (l liar) record() safety.Record {
+	if confirmation := l.state.Confirmation(); confirmation != nil && l.pick(2) == 0 {
+		return confirmation
+	}
 	chain := l.chain()
 	b := l.block(chain)
-	switch l.pick(12) {
+	c, basis := l.state.Chain(int(chain)), l.state.Basis(int(chain))
+	switch l.pick(17) {
 	case 4:
 		return &safety.Rewind{Chain: chain, First: b.Block, Last: l.block(chain).Block}
 	case 5:
-		return &safety.Abandon{Chain: chain, Revision: l.state.Chain(int(chain)).Revision(), Retire: l.pick(8) == 1}
+		return &safety.Abandon{Chain: chain, Basis: basis, Last: b.Block, Force: l.pick(4) == 1, Retire: l.pick(8) == 1}
 	case 6:
-		in, skip, _ := l.state.Chain(int(chain)).Unread()
+		in, skip, _ := c.Unread()
 		return &safety.Postings{Chain: chain, In: in, Skipped: skip, Batches: several(l, func() safety.Batch { return l.batch(chain) }), More: l.pick(3) == 1}
 	case 7:
-		return l.trial()
+		cause := [...]api.Cause{api.CauseRollback, api.CauseSettlementConflict}[l.pick(2)]
+		return &safety.Fall{Chain: chain, Basis: basis, Cause: cause, First: b.Block, Last: c.At(c.Top()).Block}
+	case 9:
+		return &safety.SendBack{Head: *l.head(chain, b), Settlement: basis.Settlement, RebuildOn: c.At(c.Posted()).Block}
+	case 10:
+		conflict, _ := c.Conflict()
+		return &safety.Misplaced{Chain: chain, Block: [...]api.Block{b.Block, conflict}[l.pick(2)], Parent: l.block(chain).Hash}
+	case 11:
+		return l.decree(chain, b)
 	case 0, 1:
 		return l.head(chain, b)
 	case 8:
@@ -142,8 +155,8 @@ func (l liar) record() safety.Record {
 		})}
 	case 2:
 		source := l.chain()
-		against, lost := [...]api.Block{{}, l.block(source).Block}, [...]api.Block{{}, l.block(source).Block}
-		return &safety.Refutation{Chain: chain, Block: b.Block, Source: idOf(int(source)), Against: against[l.pick(2)], Lost: lost[l.pick(2)]}
+		basis, lost := [...]*safety.Basis{nil, new(l.state.Basis(int(source)))}, [...]api.Block{{}, l.block(source).Block}
+		return &safety.Refutation{Chain: chain, Block: b.Block, Source: idOf(int(source)), Basis: basis[l.pick(2)], Lost: lost[l.pick(2)]}
 	case 3:
 		return l.settlement()
 	}
@@ -157,18 +170,14 @@ func (l liar) head(chain uint32, base safety.Block) *safety.Head {
 	})}
 }
 
-// trial names some rivals, or one twice, and lies about the blocks that would then be live.
-func (l liar) trial() *safety.Trial {
-	trial := &safety.Trial{Rivals: several(l, func() safety.Link {
-		chain := l.chain()
-		rival, _ := l.state.Chain(int(chain)).Rival()
-		return safety.Link{Chain: chain, Block: rival}
-	})}
-	trial.Rivals = slices.DeleteFunc(trial.Rivals, func(r safety.Link) bool { return r.Block == api.Block{} })
-	if supposed, err := l.state.Supposing(trial.Rivals); err == nil {
-		trial.Findings.Digests = several(l, func() safety.Digest { return *liar{l.t, supposed}.digest(l.chain()) })
+func (l liar) decree(chain uint32, b safety.Block) safety.Record {
+	switch notice, _ := l.state.Chain(int(chain)).Abandonment(); {
+	case notice > 0:
+		return &safety.Readmit{Chain: chain, Notice: notice}
+	case l.pick(6) == 1:
+		return &safety.Restored{NoticeBase: l.state.LatestNotice() + l.pick(3)}
 	}
-	return trial
+	return &safety.Void{ChainID: idOf(int(chain)), Hash: b.Hash}
 }
 
 func (l liar) digest(chain uint32) *safety.Digest {
@@ -197,7 +206,8 @@ func (l liar) settlement() *safety.Settlement {
 	anyBlock := func() api.Block {
 		return l.state.SettlementAt(head.Number - l.pick(min(head.Number-finalized.Number+1, 2)))
 	}
-	return &safety.Settlement{Revision: revision, Base: anyBlock(), Finalized: anyBlock(), More: l.pick(6) == 1, Blocks: several(l, func() safety.SettlementBlock {
+	replaces := [...]api.Block{{}, head}[l.pick(2)]
+	return &safety.Settlement{Revision: revision, Base: anyBlock(), Replaces: replaces, Finalized: anyBlock(), Whole: l.pick(2) == 1, Blocks: several(l, func() safety.SettlementBlock {
 		block := safety.SettlementBlock{Hash: l.hash(), Batches: several(l, func() safety.Batch { return l.batch(l.chain()) })}
 		if l.pick(8) == 1 {
 			block.Omitted = []uint32{l.chain()}

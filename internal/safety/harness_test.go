@@ -2,6 +2,7 @@ package safety_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"reflect"
 	"slices"
@@ -24,6 +25,8 @@ type harness struct {
 	// restarted has the same records as state, but is sometimes restored from its checkpoint.
 	restarted *safety.State
 	model     *model
+	// lacksLogs is set while digests are to say that they cannot get the logs of abandoned chains.
+	lacksLogs bool
 }
 
 func newHarness(t reporter, chains int) *harness {
@@ -79,31 +82,45 @@ func (h *harness) restart() {
 
 // deliver returns the notices that an observation gave, or why it was refused.
 func (h *harness) deliver(o observation) ([]api.Notice, error) {
-	m, latest, stale := h.model, h.state.LatestNotice(), o.stale()
+	m, before, stale := h.model, h.state, o.stale() || h.model.unconfirmed && safety.Observes(safety.Encode(o.record))
 	err := h.apply(o.record)
-	if errors.Is(err, safety.ErrInvalidRecord) || stale && err == nil || !stale && errors.Is(err, safety.ErrStale) {
+	invalid := errors.Is(err, safety.ErrInvalidRecord) && (!stale || !o.invalidIfStale)
+	if invalid || stale && err == nil || !stale && errors.Is(err, safety.ErrStale) {
 		h.t.Fatalf("%s: the core says %v; stale by the model: %v", o.what, err, stale)
 	}
 	if stale {
 		return nil, err
 	}
-	m.notices, m.justHeard, m.cycled = nil, nil, nil
-	o.event()
-	m.announce()
-	now := m.levels()
-	for i, old := range m.before {
-		if !now[i][api.Finalized].extends(old[api.Finalized]) {
-			h.t.Fatalf("%s: finalized left %v", o.what, old[api.Finalized])
-		}
-		m.chains[i].shown = max(m.chains[i].shown, now[i][api.Finalized].number)
-	}
-	m.before = now
+	latest := max(before.LatestNotice(), h.state.OldestNotice()-1)
 	notices, _ := h.state.Notices(latest)
+	was := model{chains: slices.Clone(m.chains), upsets: m.upsets, before: m.before}
+	m.notices, m.heard, m.cycled, m.astray = nil, notices, nil, nil
+	o.event()
+	m.finish()
 	h.compareNotices(notices, latest)
-	for i, undisputed := range m.undisputed() {
-		h.compareChain(i, undisputed)
+	for i := range m.chains {
+		h.compareChain(i)
 	}
+	h.compareChanges(o.what, before, &was)
 	return notices, err
+}
+
+// compareChanges wants finality to hold, and a revision to rise exactly when earlier judgments may have become wrong.
+func (h *harness) compareChanges(what string, before *safety.State, was *model) {
+	m := h.model
+	for i, old := range was.chains {
+		if final := was.before[i][api.Finalized]; !m.before[i][api.Finalized].extends(final) {
+			h.t.Fatalf("%s: finalized left %v", what, final)
+		}
+		then, now := before.Basis(i), h.state.Basis(i)
+		if now.Chain > then.Chain != (m.chains[i].upsets > old.upsets) || now.Settlement > then.Settlement != (m.upsets > was.upsets) {
+			h.t.Fatalf("%s: the basis of chain %c went from %v to %v", what, 'A'+i, then, now)
+		}
+	}
+	head, finalized, _ := h.state.SettlementHeads()
+	if head != m.settlement.ref() || finalized != m.finalized.ref() || h.state.SettlementStale() != m.stale || (h.state.Confirmation() != nil) != m.unconfirmed {
+		h.t.Fatalf("%s: settlement should be at %v and %v; stale: %v; unconfirmed: %v", what, m.settlement, m.finalized, m.stale, m.unconfirmed)
+	}
 }
 
 func (h *harness) same(what string, core, model any) {
@@ -113,23 +130,28 @@ func (h *harness) same(what string, core, model any) {
 	}
 }
 
-func (h *harness) compareChain(i int, undisputed uint64) {
+func (h *harness) compareChain(i int) {
 	m, c := h.model, h.state.Chain(i)
 	for _, level := range api.Levels {
 		if got, want := c.At(c.Height(level)).Block, m.before[i][level]; got != want.ref() {
 			h.same(level.String(), nameOf(got.Hash), want.name)
 		}
 	}
-	settled := m.settled(i)
-	if want := [...]api.Block{m.chains[i].top.ref(), settled.ref()}; want != [...]api.Block{c.At(c.Top()).Block, c.At(c.Posted()).Block} {
-		h.t.Fatalf("the core has top %d and settled head %d, and should have %v and %v", c.Top(), c.Posted(), m.chains[i].top, settled)
+	t, mc := m.taken(i), m.chains[i]
+	conflict, _ := c.Conflict()
+	blocks := [...]api.Block{c.At(c.Top()).Block, c.At(c.Known()).Block, c.At(c.Posted()).Block, conflict}
+	if blocks != [...]api.Block{mc.top.ref(), m.known(i).ref(), t.head.ref(), t.next.ref()} {
+		h.t.Fatalf("the core has %q, and should have top %v, read to %v, settled head %v and conflict %v", describeChain(c), mc.top, m.known(i), t.head, t.next)
 	}
-	h.same("abandoned and retired", [...]bool{c.Abandoned(), c.Retired()}, [...]bool{m.chains[i].abandoned, m.chains[i].retired})
-	from, disputed := c.Disputed()
-	rival, _ := c.Rival()
-	open := undisputed < m.chains[i].top.number || m.taken(i).pending()
-	if from != undisputed+1 || disputed != open || rival != m.rival(i).ref() {
-		h.t.Fatalf("the core has %q, and should be undisputed up to %d, with the rival %v", describeChain(c), undisputed, m.rival(i))
+	a := cmp.Or(mc.abandoned, new(abandonment))
+	flags := [...]bool{t.pending(), mc.abandoned != nil, a.forced, a.retired, mc.stale, mc.behind}
+	if flags != [...]bool{c.Pending(), c.Abandoned(), c.Forced(), c.Retired(), c.Stale(), c.Behind()} {
+		h.t.Fatalf("the core has %q, and pending, abandoned, forced, retired, stale and behind should be %v", describeChain(c), flags)
+	}
+	for b := mc.top; b.number > m.final(i); b = b.parent {
+		if c.At(b.number).Shown != m.of(b).shown {
+			h.t.Fatalf("the core is wrong about whether %v has been shown, which is %v", b, m.of(b).shown)
+		}
 	}
 	got, want := c.Owed(), m.chains[i].owed
 	if (got == nil) != (want == nil) || got != nil && (got.FirstReplaced != want.first.ref() || got.RebuildOn != want.on.ref()) {
@@ -144,16 +166,11 @@ func (h *harness) compareNotices(notices []api.Notice, latest uint64) {
 	for k, want := range h.model.notices {
 		got := notices[k]
 		h.same("notice number", uint64(got.Number), latest+1+uint64(k))
-		if want.cause != inherited {
-			h.same("cause", got.Cause, want.cause)
-		}
-		if want.fault != nil {
-			h.same("block at fault", got.Fault, want.fault.place())
-		}
+		h.same("cause", cause{got.Cause, got.Fault}, want.cause)
 		for _, member := range got.Ring {
 			h.same("whether a ring's member is on a cycle", slices.Contains(h.model.cycled, h.byName[nameOf(member.Block.Hash)]), true)
 		}
-		h.same("whether a cycle's notice has its ring", len(got.Ring) > 0, want.cause == api.CauseCycle)
+		h.same("whether a cycle's notice has its ring", len(got.Ring) > 0, want.cause.kind == api.CauseCycle && !want.late)
 		h.compareFalls(got.Chains, want.falls)
 	}
 }
@@ -202,7 +219,7 @@ func (h *harness) checkPath(b *block, path []api.ChainBlock) {
 	consumes := func(msg *consumed) bool {
 		return msg != nil && msg.from.chain == next.chain && msg.from.number == next.number
 	}
-	if !b.extends(next) && !slices.ContainsFunc(b.logs, consumes) {
+	if !b.extends(next) && !slices.ContainsFunc(b.logs, consumes) && !slices.Contains(b.declares, next) {
 		h.t.Fatalf("the path from %v goes to %v, on which it does not depend", b, next)
 	}
 }
@@ -218,7 +235,7 @@ func (h *harness) compareExposure(b *block) (falls []api.Fall, ok bool) {
 
 func (h *harness) compareVouch(observed []safety.Observation) safety.Cut {
 	cut := h.state.Vouch(observed)
-	h.same("vouching", cut, h.model.vouch(h.model.before, observed, h.blocks))
+	h.same("vouching", cut, h.model.vouch(observed, h.blocks))
 	for i, height := range h.state.VouchCrossUnsafe(observed) {
 		h.same("vouching for cross-unsafe blocks", height, min(cut[i], h.state.Chain(i).Height(api.CrossUnsafe)))
 	}

@@ -2,23 +2,24 @@ package safety_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// The heads are a new block, a rebuild, a stale head, and two rollbacks, each of which needs its own notice.
+// The heads are a new block, a rebuild, one with no news, one that leaves a live block, and two returns to invalid blocks, each of which needs its own notice.
 func TestHeadsTogetherDoWhatTheyDoOneByOne(t *testing.T) {
 	s := newScript(t, 5)
-	s.run("block B1 A1.0", "see A1 B1 C1 D1", "head A1'")
+	s.run("block B1 A1.0", "block C1 A1.0", "block D1 A1.0", "see A1 B1 C1 D1", "head A1' C0 D0")
 	heads := new(safety.Heads)
-	for _, name := range []string{"E1", "B1'", "E1", "C1'", "D1'"} {
+	for _, name := range []string{"E1", "B1'", "E1", "A1", "C2", "D2"} {
 		heads.Heads = append(heads.Heads, *s.observeHead(s.block(name)).record.(*safety.Head))
 	}
 	apart, refusals := s.state, heads.Refusals(s.state)
 	for k := range heads.Heads {
 		var err error
-		if apart, err = apart.Apply(&heads.Heads[k]); !errors.Is(refusals[k], err) || (err != nil) != (k == 2) {
+		if apart, err = apart.Apply(&heads.Heads[k]); fmt.Sprint(refusals[k]) != fmt.Sprint(err) || (err != nil) != (k == 2 || k == 3) {
 			t.Errorf("head %d: alone %v, and together %v", k, err, refusals[k])
 		}
 	}

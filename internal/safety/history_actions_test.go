@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -11,7 +12,7 @@ func (h *history) anyChain() int { return h.pick(len(h.tips)) }
 
 // anyBlock returns one of the last blocks that a chain built, on any branch.
 func (h *history) anyBlock(chain int) *block {
-	blocks := slices.DeleteFunc(slices.Clone(h.blocks), func(b *block) bool { return b.chain != chain })
+	blocks := slices.DeleteFunc(slices.Clone(h.blocks), func(b *block) bool { return b.chain != chain || b.real() != b })
 	return blocks[len(blocks)-1-h.pick(min(len(blocks), 6))]
 }
 
@@ -45,7 +46,7 @@ func (h *history) newBlock(parent *block) *block {
 
 func (h *history) show(tip *block) {
 	h.tips[tip.chain] = tip
-	h.send(h.observeHead(tip))
+	h.follow(tip, h.send)
 }
 
 func (h *history) grow() {
@@ -121,23 +122,80 @@ func (h *history) announceRewind() {
 	h.tips[first.chain] = first.parent
 }
 
-func (h *history) abandon() { h.send(h.observeSilence(h.anyChain(), h.oneIn(12))) }
+func (h *history) abandon() { h.send(h.observeSilence(h.anyChain(), h.oneIn(4), h.oneIn(12))) }
+
+func (h *history) void() {
+	b := h.anyBlock(h.anyChain())
+	if h.oneIn(4) {
+		b = h.newBlock(h.tips[b.chain])
+		h.tips[b.chain] = b
+	}
+	if b.parent != nil {
+		h.send(h.observeVoid(b))
+	}
+}
+
+// operate ends what an operator began, or now and then says that the state was restored.
+func (h *history) operate() {
+	for i, c := range h.model.chains {
+		if c.abandoned != nil && (c.abandoned.forced || h.oneIn(8)) {
+			h.send(h.observeReadmit(i))
+		}
+	}
+	if h.oneIn(6) && h.send(h.observeRestored()) {
+		[]func(){h.void, h.addChain, h.grow, h.abandon}[h.pick(4)]()
+	}
+	if h.model.unconfirmed {
+		h.send(h.observeConfirmation())
+	}
+}
+
+// declare has a chain publish a block, and say what it consumes from. That is often false.
+func (h *history) declare() {
+	b := h.newBlock(h.tips[h.anyChain()])
+	h.show(b)
+	var sources []*block
+	for _, tip := range h.tips {
+		if !h.oneIn(3) {
+			sources = append(sources, h.below(tip, 2))
+		}
+	}
+	if o, ok := h.observeDeclaration(b, sources...); ok {
+		h.send(o)
+	}
+}
+
+// jumpToAConclusion sends a record whether or not the state calls for it.
+func (h *history) jumpToAConclusion() {
+	b := h.anyBlock(h.anyChain())
+	switch top := h.model.chains[b.chain].top; h.pick(4) {
+	case 0:
+		h.send(h.observeHead(b))
+	case 1:
+		h.send(h.observeAstray(b))
+	case 2:
+		h.send(h.observeConflict(b.chain))
+	case 3:
+		h.send(h.observeRollback(h.below(top, 4)))
+	}
+}
 
 func (h *history) goBack() { h.show(h.anyBlock(h.anyChain())) }
 
 func (h *history) obey() {
 	for _, c := range h.model.chains {
 		if c.owed != nil && h.tips[c.top.chain].extends(c.owed.first) {
-			h.show(c.owed.on)
+			h.show(c.owed.on.real())
 		}
 	}
 }
 
 func (h *history) digestIfUndecided(b *block) {
-	if !h.model.live(b) || h.model.complete(b) {
+	if !h.model.readable(b) {
 		return
 	}
 	partial := h.oneIn(5)
+	h.lacksLogs = partial && h.oneIn(2)
 	o := h.observeLogs(b, func(*consumed) bool { return partial && h.oneIn(2) })
 	digest, isDigest := o.record.(*safety.Digest)
 	h.count("partial digest", isDigest && len(digest.Waits) > 0 && len(digest.Links) > 0)
@@ -156,40 +214,34 @@ func (h *history) catchUp() {
 
 // showSettlement now and then reports only a part: not the newest blocks, or not every chain's batches.
 func (h *history) showSettlement() {
-	head, omitted := h.settlement, uint64(0)
-	if part := h.below(head, 2); h.oneIn(6) && part.extends(fork(head, h.model.settlement)) && part.extends(h.model.finalized) {
-		head = part
+	through, omitted := h.settlement.number, uint64(0)
+	if h.oneIn(6) {
+		through = h.below(h.settlement, 3).number
 	}
 	if h.oneIn(10) {
 		omitted = 1 << h.anyChain()
 	}
-	h.send(h.observePartOfSettlement(head, h.finalized.ancestor(head.number), head != h.settlement, omitted))
+	h.send(h.observePartOfSettlement(h.settlement, through, h.finalized, omitted))
 }
 
-// resolve reads a batch that is missing of each chain, and tries the rivals, alone or together.
+// resolve takes one step with each chain's batches: it reads one that is missing, finds a misplaced block, or lets one displace blocks.
 func (h *history) resolve() {
-	var rivals []*block
 	for i := range h.tips {
 		if h.firstUnread(i) != nil {
 			h.send(h.observePosting(i))
 		}
-	}
-	for i := range h.tips {
-		if rival := h.model.rival(i); rival != nil && !h.oneIn(4) {
-			rivals = append(rivals, rival)
+		conflict := h.model.chains[i].conflict
+		if posted := cmp.Or(conflict, h.model.settled(i)); posted.real() != posted && !h.oneIn(4) {
+			h.send(h.observeMisplaced(posted.ancestor(posted.real().number + 1)))
+		} else if conflict != nil && !h.oneIn(4) {
+			h.send(h.observeConflict(i))
 		}
-	}
-	if len(rivals) > 1 && h.oneIn(2) {
-		rivals = rivals[:1]
-	}
-	if len(rivals) > 0 {
-		h.send(h.observeTrial(rivals, false, func(b *block) observation { return h.observeLogs(b, skipNone) }))
 	}
 }
 
 // addBatch posts the blocks above the settled head. If end is on another branch, the batch should be ignored.
 func (h *history) addBatch(end *block) {
-	settled := h.model.take(end.chain, h.settlement, h.settlement.number).head
+	settled := h.model.take(end.chain, h.settlement).head
 	if h.oneIn(8) {
 		settled = h.below(settled, 3)
 	}
@@ -206,7 +258,7 @@ func (h *history) post() {
 		}
 	}
 	if h.oneIn(8) {
-		h.finalized = h.settlement // The batches are late.
+		h.finalized = h.settlement // The batches are final at first sight.
 	}
 	h.showSettlement()
 }
@@ -220,6 +272,18 @@ func (h *history) postOthers() {
 			end = h.newBlock(h.below(h.tips[end.chain], 3))
 		}
 		h.addBatch(end)
+	}
+	h.showSettlement()
+}
+
+// postMisplaced posts a block in a place that its header does not fit, and perhaps again, or with another on top.
+func (h *history) postMisplaced() {
+	h.settlement = h.build(settlementChain, h.settlement, 0)
+	end := h.newBlock(h.below(h.tips[h.anyChain()], 3))
+	end.misplaced = true
+	for range 1 + h.pick(2) {
+		h.addBatch(end)
+		end = h.newBlock(end)
 	}
 	h.showSettlement()
 }

@@ -3,6 +3,7 @@ package safety_test
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -19,18 +20,34 @@ var histories = flag.Int("histories", 2000, "how many random histories to hold a
 var mustOccur = []string{
 	"notice: rollback", "notice: invalid-message", "notice: cycle", "notice: settlement-conflict", "notice: settlement-reorg",
 	"notice: abandoned", "abandoned chain returned", "announcement of unseen blocks", "fallen blocks kept out",
-	"rival displaced published blocks", "rivals tried together", "rival skipped", "contested block skipped", "batch read late",
+	"notice: voided", "batch displaced published blocks", "chain sent back", "misplaced block ended a batch", "batch read late",
+	"abandon upheld later", "chain readmitted", "block fell by its declaration", "block returned to a fallen source", "restored chain caught up",
 	"order withdrawn", "cycle through two blocks of one chain",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
-	"reappeared log matched", "partial digest", "late record taken", "stale record", "record with no news",
+	"reappeared log matched", "partial digest", "stale record", "record with no news",
 	"invalid record", "restart", "chain added", "exposure of other chains", "vouching held back by another chain",
+}
+
+// heldRecords lists the kinds of record that must have been held up, both until they were stale and not.
+func heldRecords() (kinds []string) {
+	for _, record := range []safety.Record{
+		&safety.Head{}, &safety.Fall{}, &safety.SendBack{}, &safety.Digest{}, &safety.Refutation{}, &safety.Settlement{}, &safety.Postings{},
+		&safety.Misplaced{}, &safety.Abandon{}, &safety.Readmit{}, &safety.Void{}, &safety.Rewind{}, &safety.ConfirmChains{},
+	} {
+		kinds = append(kinds, heldRecord(record, true), heldRecord(record, false))
+	}
+	return kinds
+}
+
+func heldRecord(record safety.Record, taken bool) string {
+	return fmt.Sprintf("held %T, taken: %v", record, taken)
 }
 
 // TestAgreesWithModel holds the core against the model after each step of random histories.
 func TestAgreesWithModel(t *testing.T) {
 	t.Parallel()
-	checkHistories(t, *histories, mustOccur, func(t *rapid.T, counts map[string]int) { runHistory(t, counts) })
+	checkHistories(t, *histories, slices.Concat(mustOccur, heldRecords()), func(t *rapid.T, counts map[string]int) { runHistory(t, counts) })
 }
 
 // checkHistories checks a property many times, and fails unless that met each of some kinds of event.
@@ -50,6 +67,11 @@ func checkHistories(t *testing.T, times int, mustOccur []string, property func(t
 	}
 }
 
+type backup struct {
+	state *safety.State
+	model *model
+}
+
 // history is a network that misbehaves at random, and validators that watch it carelessly.
 type history struct {
 	*harness
@@ -57,11 +79,10 @@ type history struct {
 	log                   func(...any)
 	tips                  []*block // what each chain shows
 	settlement, finalized *block
-	sent                  []observation
-	counts                map[string]int
-	// left has the settlement blocks that the cluster has seen dropped.
-	left    []*block
-	backups []backup
+	// sent has every observation, and held those that have yet to be delivered.
+	sent, held []observation
+	counts     map[string]int
+	backups    []backup
 }
 
 func runHistory(t *rapid.T, counts map[string]int) *history {
@@ -82,9 +103,9 @@ func runHistory(t *rapid.T, counts map[string]int) *history {
 		do     func()
 	}{
 		{8, h.grow}, {3, h.ring}, {6, h.catchUp}, {3, h.digestOne}, {2, h.look}, {3, h.obey}, {2, h.rewind}, {2, h.goBack},
-		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {3, h.repeat},
+		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {1, h.repeat}, {3, h.release},
 		{3, h.ask}, {1, h.sendInvalidRecord}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
-		{5, h.resolve}, {1, h.postRing},
+		{5, h.resolve}, {1, h.postRing}, {1, h.postMisplaced}, {2, h.declare}, {1, h.void}, {2, h.operate}, {1, h.jumpToAConclusion},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}
@@ -127,18 +148,28 @@ func (h *history) count(kind string, happened bool) {
 	}
 }
 
-// send delivers an observation, or sometimes leaves it for repeat to deliver late.
-func (h *history) send(o observation) {
-	h.sent = append(h.sent, o)
-	if !h.oneIn(7) {
-		h.deliverAndCount(o)
+// send delivers an observation, or sometimes holds it up.
+func (h *history) send(o observation) (applied bool) {
+	if h.sent = append(h.sent, o); h.oneIn(7) {
+		h.held = append(h.held, o)
+		return false
+	}
+	return h.deliverAndCount(o) == nil
+}
+
+func (h *history) release() {
+	if len(h.held) > 0 {
+		k := len(h.held) - 1 - h.pick(min(len(h.held), 4))
+		o := h.held[k]
+		h.held = slices.Delete(h.held, k, k+1)
+		h.count(heldRecord(o.record, h.deliverAndCount(o) == nil), true)
 	}
 }
 
 func (h *history) repeat() {
 	if len(h.sent) > 0 {
-		o := h.sent[len(h.sent)-1-h.pick(min(len(h.sent), 12))]
-		h.count("late record taken", h.deliverAndCount(o) == nil)
+		o := h.sent[len(h.sent)-1-h.pick(min(len(h.sent), 24))]
+		h.count(heldRecord(o.record, false), h.deliverAndCount(o) != nil)
 	}
 }
 
@@ -152,15 +183,18 @@ func (h *history) deliverAndCount(o observation) error {
 	h.count("two notices from one record", len(notices) > 1)
 	_, isHead := o.record.(*safety.Head)
 	for k, notice := range notices {
-		late := h.model.notices[k].cause == inherited
+		late := h.model.notices[k].late
 		h.count("notice: "+string(notice.Cause), !late)
+		_, isAbandon := o.record.(*safety.Abandon)
+		h.count("abandon upheld later", !late && !isAbandon && notice.Cause == api.CauseAbandoned)
 		h.count("late consumer", late && !isHead)
 		h.count("invalid block returned", late && isHead)
 		h.count("cascade over three chains", len(notice.Chains) >= 3 && notice.Cause != api.CauseSettlementReorg)
 	}
 	if err == nil {
 		h.countChanges(before, state)
-		h.countSettlement(o.record, before, len(notices) > 0)
+		h.countBlocks(before)
+		h.countSettlement(o.record, before)
 	}
 	return err
 }
@@ -172,9 +206,10 @@ func (h *history) countChanges(before *model, state *safety.State) {
 		h.count("cross-safe fell", now[api.CrossSafe].number < old[api.CrossSafe].number)
 		h.count("finalized rose", now[api.Finalized] != old[api.Finalized])
 		h.count("posted block became invalid", m.of(before.chains[i].top.ancestor(state.Chain(i).Posted())).invalid)
-		h.count("abandoned chain returned", before.chains[i].abandoned && !m.chains[i].abandoned)
-		c := m.chains[i]
-		h.count("fallen blocks kept out", c.published != before.chains[i].published && c.published != c.top && c.published.extends(c.top))
+		was, c := before.chains[i], m.chains[i]
+		h.count("abandoned chain returned", was.abandoned != nil && !was.abandoned.forced && c.abandoned == nil)
+		h.count("chain readmitted", was.abandoned != nil && was.abandoned.forced && c.abandoned == nil)
+		h.count("restored chain caught up", was.behind && !c.behind)
 		top := now[api.LocalUnsafe]
 		h.count("rolled-back block returned", before.of(top).seen && !before.of(top).canonical)
 		if risen := now[api.CrossUnsafe]; !old[api.CrossUnsafe].extends(risen) {
@@ -187,20 +222,31 @@ func (h *history) countChanges(before *model, state *safety.State) {
 	}
 }
 
-func (h *history) countSettlement(record safety.Record, before *model, noticed bool) {
+func (h *history) countBlocks(before *model) {
 	m := h.model
-	trial, isTrial := record.(*safety.Trial)
-	_, isPosting := record.(*safety.Postings)
-	_, isSettlement := record.(*safety.Settlement)
-	h.count("rival displaced published blocks", isTrial && noticed)
-	h.count("rivals tried together", isTrial && len(trial.Rivals) > 1)
-	h.count("rival skipped", isTrial && !noticed)
-	h.count("batch read late", isPosting)
-	h.left = append(h.left, before.settlement.path()[fork(before.settlement, m.settlement).number+1:]...)
-	for i, c := range before.chains {
-		t := before.taken(i)
-		h.count("contested block skipped", t.contested && m.justHeard != nil && m.of(t.next).invalid)
-		h.count("order withdrawn", isSettlement && c.owed != nil && m.chains[i].owed == nil)
+	for _, b := range h.blocks {
+		was, f := *before.of(b), *m.of(b)
+		h.count("fallen blocks kept out", !was.seen && f.shown && !f.canonical && !f.reported)
+		h.count("block fell by its declaration", before.live(b) && f.condemned && len(was.sources) == 0 && slices.ContainsFunc(was.declared, m.fallen))
+		h.count("block returned to a fallen source", was.seen && !was.canonical && !was.invalid && f.invalid && slices.ContainsFunc(f.sources, m.fallen))
+	}
+}
+
+func (h *history) countSettlement(record safety.Record, before *model) {
+	m := h.model
+	switch r := record.(type) {
+	case *safety.Fall:
+		h.count("batch displaced published blocks", r.Cause == api.CauseSettlementConflict)
+	case *safety.SendBack:
+		h.count("chain sent back", true)
+	case *safety.Misplaced:
+		h.count("misplaced block ended a batch", true)
+	case *safety.Postings:
+		h.count("batch read late", true)
+	case *safety.Settlement:
+		for i, c := range before.chains {
+			h.count("order withdrawn", c.owed != nil && m.chains[i].owed == nil)
+		}
 	}
 	h.count("cycle through two blocks of one chain", slices.ContainsFunc(m.cycled, func(b *block) bool { return slices.Contains(m.cycled, b.parent) }))
 }
@@ -214,9 +260,9 @@ func (h *history) ask() {
 
 	observed := make([]safety.Observation, len(h.tips))
 	for i, c := range h.model.chains {
-		observed[i] = safety.Observation{Through: c.top.number + 1, Heard: true}
+		observed[i] = safety.Observation{Through: c.top.number + 1}
 		if h.oneIn(3) {
-			observed[i] = safety.Observation{Through: h.below(c.top, 4).number, Heard: h.oneIn(2)}
+			observed[i] = safety.Observation{Through: h.below(c.top, 4).number, Young: h.below(c.top, 4).number}
 		}
 	}
 	for i, height := range h.compareVouch(observed) {
@@ -241,8 +287,10 @@ func (h *history) addChain() {
 
 // sendInvalidRecord spoils a record that would have been news.
 func (h *history) sendInvalidRecord() {
-	tip := h.tips[h.anyChain()]
-	records := invalidRecords(h.harness, tip.chain)
+	if h.model.unconfirmed {
+		return // Most records are refused unread.
+	}
+	records := invalidRecords(h.harness, h.anyChain())
 	spoiled := records[h.pick(len(records))]
 	if err := h.apply(spoiled.record); !errors.Is(err, safety.ErrInvalidRecord) {
 		h.t.Fatalf("%s: the core says %v", spoiled.what, err)

@@ -24,10 +24,10 @@ func invalidRecords(h *harness, chain int) []observation {
 	}
 	records := []observation{
 		{what: "a head of no chain", record: &safety.Head{Chain: none}},
-		{what: "a head on an unknown base", record: &safety.Head{Chain: index, Revision: c.Revision(), Base: unknown}},
-		{what: "a timestamp that falls", record: &safety.Head{
-			Chain: index, Revision: c.Revision(), Base: top.Block, Headers: []safety.Header{{Hash: unknown.Hash, Time: top.Time + 1}, {Time: top.Time}},
-		}},
+		{what: "a fall of no chain", record: &safety.Fall{Chain: none}},
+		{what: "a misplaced block of no chain", record: &safety.Misplaced{Chain: none}},
+		{what: "a void of no chain", record: &safety.Void{ChainID: idOf(int(none))}},
+		{what: "a void of the finalized head", record: &safety.Void{ChainID: c.ID(), Hash: c.At(c.Height(api.Finalized)).Hash}},
 		{what: "a digest of no chain", record: &safety.Digest{Chain: none}},
 		{what: "a refutation of no chain", record: &safety.Refutation{Chain: none}},
 		{what: "settlement on an unknown base", record: &safety.Settlement{Revision: revision, Base: api.Block{Number: head.Number + 1}}},
@@ -44,7 +44,13 @@ func invalidRecords(h *harness, chain int) []observation {
 		{what: "a halt with endless text", record: &safety.Halt{Key: strings.Repeat("k", 4096)}},
 		{what: "a resume of no halt", record: &safety.Resume{Halt: uint64(len(h.state.Halts()) + 1)}},
 	}
-	if b := h.model.chains[chain].top; h.model.live(b) && !h.model.complete(b) && top.Time != 0 {
+	if known := c.At(c.Known()); !c.Forced() {
+		falling := []safety.Header{{Hash: unknown.Hash, Time: known.Time + 1}, {Time: known.Time}}
+		records = append(records,
+			observation{what: "a head on an unknown base", record: &safety.Head{Chain: index, Revision: c.Revision(), Base: unknown}},
+			observation{what: "a timestamp that falls", record: &safety.Head{Chain: index, Revision: c.Revision(), Base: known.Block, Headers: falling}})
+	}
+	if b := h.model.chains[chain].top; h.model.readable(b) && top.Time != 0 && !c.Stale() {
 		records = append(records, invalidRecordsAbout(b, none)...)
 	}
 	return records
@@ -68,7 +74,7 @@ func invalidRecordsAbout(b *block, none uint32) []observation {
 			d.Links, d.Edges = []safety.Link{{Chain: index, Block: b.ref()}}, []safety.Edge{{Source: index, SourceBlock: b.number + 1}}
 		}),
 		digest("a wait for no chain", func(d *safety.Digest) { d.Waits = []safety.Wait{{Chain: none}} }),
-		{what: "a refutation against no chain", record: &safety.Refutation{Chain: index, Block: b.ref(), Source: idOf(int(none)), Against: unknown}},
+		{what: "a refutation against no chain", record: &safety.Refutation{Chain: index, Block: b.ref(), Source: idOf(int(none)), Lost: unknown}},
 	}
 }
 

@@ -84,10 +84,10 @@ func (l *load) digest(i int, links []safety.Link) *safety.Digest {
 	return d
 }
 
-// rollback returns the head that takes some blocks off a chain.
-func (l *load) rollback(i int, depth uint64) *safety.Head {
+// rollback returns the fall that takes some blocks off a chain.
+func (l *load) rollback(i int, depth uint64) *safety.Fall {
 	c := l.state.Chain(i)
-	return &safety.Head{Chain: uint32(i), Revision: c.Revision(), Base: c.At(c.Top() - depth).Block}
+	return &safety.Fall{Chain: uint32(i), Basis: l.state.Basis(i), Cause: api.CauseRollback, First: c.At(c.Top() - depth + 1).Block, Last: c.At(c.Top()).Block}
 }
 
 // rebuild has every chain obey its notice, and then build a block.

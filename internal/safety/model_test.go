@@ -11,39 +11,50 @@ import (
 // and marks, it keeps every message of every block, forgets nothing, and works out
 // each level and each settled head afresh from the anchors.
 type model struct {
-	chains []modelChain
-	facts  []facts // by block id
-	// settlement is its head; news counts the observations that changed it or finalized.
+	chains                []modelChain
+	facts                 []facts // by block id
 	settlement, finalized *block
-	news                  int
-	behind                bool
-	// justHeard is the head that the event under way reports, if it does.
-	justHeard *block
+	// upsets counts the events after which an earlier judgment of settlement may be wrong.
+	upsets int
+	// After a restore, the model is unconfirmed, and has yet to read settlement.
+	unconfirmed, stale bool
+
+	// heard has the core's notices for the event under way. The model looks at them only where the rules leave a choice.
+	heard []api.Notice
 	// cycled has the blocks that the event under way has found on a cycle.
 	cycled []*block
-	// left has the live blocks that have left their branches since the last notice. A batch may have brought them back.
-	left []*block
 
 	// What follows is the notice being gathered, and those that the last event gave.
-	before     []levels
-	cause      api.Cause
-	fault      *block
-	abandoning *block // its chain's anchor
-	notices    []expectedNotice
+	before []levels
+	cause  cause
+	// late is whether the cause is that of an earlier fall.
+	late bool
+	// fell has the live blocks that have fallen since the last notice. A batch may have brought them back.
+	fell []*block
+	// astray is the head of the chain that the notice sends back, if it does.
+	astray  *block
+	notices []expectedNotice
 }
 
 type modelChain struct {
-	top, published     *block
-	news               int
-	owed               *rebuild
-	abandoned, retired bool
-	// shown is the highest canonical block that the chain's nodes hold, and corroborated
-	// the highest that is cross-safe or was shown since the last late batch.
-	shown, corroborated uint64
+	top *block
+	// upsets counts the events after which an earlier judgment of the chain may be wrong.
+	upsets int
+	// conflict is the posted block that waits to displace a live one.
+	conflict  *block
+	owed      *rebuild
+	abandoned *abandonment
 	// read counts the batches that are known of the first unread settlement block.
 	read int
 	// announced is the latest of a list of announcements.
 	announced *announcement
+	// After a restore, a chain is stale until it shows its top, and behind until reading can finalize no more.
+	stale, behind bool
+}
+
+type abandonment struct {
+	cause           cause
+	forced, retired bool
 }
 
 type announcement struct {
@@ -59,19 +70,28 @@ type rebuild struct {
 
 // facts is what has been agreed about one block.
 type facts struct {
-	seen, canonical, invalid bool
+	seen, canonical, invalid, voided bool
+	// read is whether its header is known, and shown whether its chain's nodes have shown it.
+	read, shown bool
+	// condemned is whether it was the first invalid block of a branch, and not merely built on one.
+	condemned bool
 	// reported is whether a notice has named it since it was last live.
 	reported bool
 	// counted is whether the number of its messages is known.
 	counted, digested bool
 	matches           []match
+	// sources has every block that it was ever found to consume from, and declared those that its sequencer has named.
+	sources, declared []*block
 	// compared has a bit for each source whose messages have all been compared.
 	compared uint64
+	// inVain has a bit for each abandoned source whose logs a digest could not get.
+	inVain uint64
 	// waits has the highest block that every digest has waited for, by source.
 	waits map[int]uint64
-	// For a settlement block, late has a bit for each chain whose batches were
-	// already final when they were recorded, and unread for each whose are missing.
-	late, unread uint64
+	// For a settlement block, unread has a bit for each chain whose batches are missing.
+	unread uint64
+	// misplaced has a bit for each of its batches that is known to have a misplaced block.
+	misplaced uint64
 }
 
 // match says that the message in a log was found in a source block.
@@ -80,8 +100,10 @@ type match struct {
 	source *block
 }
 
-// levels is a chain's head at each level.
+// levels is a chain's head at each level, and at highestRead the highest live block whose header is known.
 type levels [api.Finalized + 1]*block
+
+const highestRead = 0
 
 func (m *model) of(b *block) *facts {
 	for len(m.facts) <= b.id {
@@ -98,6 +120,28 @@ func (m *model) clone() *model {
 
 func (m *model) live(b *block) bool { return m.of(b).canonical && !m.of(b).invalid }
 
+// highest returns a chain's highest canonical block that passes a test.
+func (m *model) highest(chain int, passes func(*block) bool) *block {
+	b := m.chains[chain].top
+	for !passes(b) {
+		b = b.parent
+	}
+	return b
+}
+
+func (m *model) liveHead(chain int) *block { return m.highest(chain, m.live) }
+
+func (m *model) known(chain int) *block {
+	return m.highest(chain, func(b *block) bool { return m.of(b).read })
+}
+
+func (m *model) final(chain int) uint64 { return m.before[chain][api.Finalized].number }
+
+// dependsOn reports whether a block consumes from one that passes a test, or has declared that it does.
+func (m *model) dependsOn(b *block, test func(source *block) bool) bool {
+	return slices.ContainsFunc(m.of(b).sources, test) || slices.ContainsFunc(m.of(b).declared, test)
+}
+
 // awaited returns the messages of a block whose source has not been compared.
 func (m *model) awaited(b *block) (messages []*consumed) {
 	for _, msg := range b.logs {
@@ -110,21 +154,26 @@ func (m *model) awaited(b *block) (messages []*consumed) {
 
 func (m *model) complete(b *block) bool { return m.of(b).digested && len(m.awaited(b)) == 0 }
 
+// readable reports whether a validator would now digest a block.
+func (m *model) readable(b *block) bool {
+	return m.live(b) && !m.complete(b) && m.of(b.parent).read && !b.misplaced
+}
+
 // supported returns each chain's highest live block that passes a test, as does
 // every block that it depends on. Anchors always pass.
-func (m *model) supported(passes func(b *block, stands []bool) bool) []*block {
+func (m *model) supported(passes func(*block) bool) []*block {
 	heads := make([]*block, len(m.chains))
 	stands := make([]bool, len(m.facts))
 	for id, f := range m.facts {
 		stands[id] = f.canonical && !f.invalid
 	}
+	fallen := func(source *block) bool { return !stands[source.id] }
 	for again := true; again; {
 		again = false
 		for i, c := range m.chains {
 			heads[i] = c.top
 			for b := c.top; b.parent != nil; b = b.parent {
-				fallen := func(found match) bool { return !stands[found.source.id] }
-				if stands[b.id] && (!stands[b.parent.id] || slices.ContainsFunc(m.of(b).matches, fallen) || !passes(b, stands)) {
+				if stands[b.id] && (!stands[b.parent.id] || m.dependsOn(b, fallen) || !passes(b)) {
 					stands[b.id], again = false, true
 				}
 				if !stands[b.id] {
@@ -140,14 +189,14 @@ func (m *model) levels() []levels {
 	all := make([]levels, len(m.chains))
 	posted, final := make([]*block, len(m.chains)), make([]*block, len(m.chains))
 	for i := range m.chains {
-		posted[i] = m.settled(i)
-		final[i] = m.take(i, m.settlement, m.finalized.number).head
+		posted[i], final[i] = m.settled(i), m.postedForGood(i)
+		all[i][highestRead] = m.liveHead(i).ancestor(m.known(i).number)
 	}
-	tests := [...]func(*block, []bool) bool{
-		api.LocalUnsafe: func(*block, []bool) bool { return true },
-		api.CrossUnsafe: func(b *block, _ []bool) bool { return m.complete(b) },
-		api.CrossSafe:   func(b *block, _ []bool) bool { return posted[b.chain].extends(b) && m.complete(b) },
-		api.Finalized:   func(b *block, _ []bool) bool { return final[b.chain].extends(b) && m.complete(b) },
+	tests := [...]func(*block) bool{
+		api.LocalUnsafe: func(*block) bool { return true },
+		api.CrossUnsafe: m.complete,
+		api.CrossSafe:   func(b *block) bool { return posted[b.chain].extends(b) && m.complete(b) },
+		api.Finalized:   func(b *block) bool { return final[b.chain].extends(b) && m.complete(b) },
 	}
 	for _, level := range api.Levels {
 		for i, head := range m.supported(tests[level]) {
@@ -194,21 +243,19 @@ func (m *model) comesAfter(log, wanted match, visited map[match]bool) bool {
 }
 
 // vouch returns each chain's highest block whose whole support has been observed.
-func (m *model) vouch(now []levels, observed []safety.Observation, all []*block) safety.Cut {
-	var cut safety.Cut
-	undisputed := m.undisputed()
-	for _, head := range m.supported(func(b *block, stands []bool) bool {
-		unheard := func(msg *consumed) bool {
-			source := now[msg.from.chain][api.LocalUnsafe]
+func (m *model) vouch(observed []safety.Observation, all []*block) (cut safety.Cut) {
+	for _, head := range m.supported(func(b *block) bool {
+		// The block that it waits for has come, and may lack the log; or it has come and gone, seen or unseen.
+		inDoubt := func(msg *consumed) bool {
+			source, awaited := msg.from.chain, m.of(b).waits[msg.from.chain]
 			fallen := func(other *block) bool {
-				return other.chain == source.chain && m.of(other).seen && !m.live(other) &&
-					other.number > m.final(other.chain) && other.number <= m.of(b).waits[other.chain]
+				return other.chain == source && m.of(other).seen && !m.live(other) && other.number > m.final(source) && other.number <= awaited
 			}
-			arrived := m.of(b).waits[source.chain] <= source.number
-			return !observed[source.chain].Heard || arrived || !stands[source.id] || slices.ContainsFunc(all, fallen)
+			return b.number < observed[b.chain].Young || awaited <= m.liveHead(source).number || slices.ContainsFunc(all, fallen)
 		}
-		return now[b.chain][api.Finalized].extends(b) ||
-			b.number <= min(observed[b.chain].Through, undisputed[b.chain]) && m.of(b).digested && !slices.ContainsFunc(m.awaited(b), unheard)
+		t := m.taken(b.chain)
+		return b.number <= m.final(b.chain) || b.number <= observed[b.chain].Through && (!t.pending() || t.head.extends(b)) &&
+			m.of(b).digested && !slices.ContainsFunc(m.awaited(b), inDoubt)
 	}) {
 		cut = append(cut, head.number)
 	}

@@ -21,10 +21,14 @@ func TestAChainCannotFillMemoryWithBlocksThatItNeverPosts(t *testing.T) {
 	fork := func(name byte, length int) *Head {
 		head := &Head{Revision: state.Chain(0).Revision(), Base: genesis, Headers: make([]Header, length)}
 		for k := range head.Headers {
-			head.Headers[k].Hash[0] = name
+			head.Headers[k].Hash[0], head.Headers[k].Time = name, 1
 			binary.BigEndian.PutUint64(head.Headers[k].Hash[1:], uint64(k))
 		}
 		return head
+	}
+	rollBack := func() error {
+		c := state.Chain(0)
+		return apply(&Fall{Basis: state.Basis(0), Cause: api.CauseRollback, First: c.At(1).Block, Last: c.At(c.Top()).Block})
 	}
 	want := func(err error, top, notices uint64) {
 		t.Helper()
@@ -38,13 +42,17 @@ func TestAChainCannotFillMemoryWithBlocksThatItNeverPosts(t *testing.T) {
 	}), 0, 0)
 
 	want(apply(fork('a', 1000)), 1000, 0)
+	want(rollBack(), 0, 1)
 	want(apply(fork('b', maxUnpostedBlocks)), maxUnpostedBlocks-1000, 1)
 	if err := apply(fork('b', maxUnpostedBlocks)); !errors.Is(err, ErrInvalidRecord) {
 		t.Fatalf("the rest of the branch gives %v", err)
 	}
 
 	// With no room left, a rollback is still reported, and posted blocks are still taken.
-	want(apply(fork('c', 5)), 0, 2)
+	want(rollBack(), 0, 2)
+	if err := apply(fork('c', 5)); !errors.Is(err, ErrInvalidRecord) {
+		t.Fatalf("a third branch gives %v", err)
+	}
 	batch := Batch{First: 1, Parent: genesis.Hash, Hashes: []common.Hash{{'c'}}}
 	want(apply(&Settlement{Base: settled, Blocks: []SettlementBlock{{Hash: common.Hash{3}, Batches: []Batch{batch}}}}), 1, 2)
 }

@@ -45,6 +45,7 @@ type script struct {
 	// held has observations to deliver later. While holding names one, none is delivered.
 	held    map[string]observation
 	holding string
+	backup  backup
 }
 
 func newScript(t reporter, chains int) *script {
@@ -78,7 +79,7 @@ func (s *script) do(words []string) {
 			}
 		}
 	}
-	head := each(func(b *block) { s.send(s.observeHead(b)) })
+	head := each(func(b *block) { s.follow(b, s.sendIfNews) })
 	command := map[string]func(args []string){
 		"block":      s.define,
 		"head":       head,
@@ -92,13 +93,20 @@ func (s *script) do(words []string) {
 		"hold":       func(args []string) { s.holding = args[0]; s.do(args[1:]); s.holding = "" },
 		"deliver":    func(args []string) { s.send(s.held[args[0]]) },
 		"add-chain":  each(func(anchor *block) { s.send(s.observeNewChain(anchor)) }),
-		"try":        s.try,
-		"late":       func(args []string) { s.addBatches(args); s.finalized = s.settlement; s.showSettlement(false, 0) },
-		"late-part":  func(args []string) { s.addBatches(args); s.finalized = s.settlement; s.showSettlement(true, 0) },
-		"omit":       func(args []string) { s.addBatches(args); s.showSettlement(false, 1<<(args[0][0]-'A')) },
-		"read":       func(args []string) { s.send(s.observePosting(int(args[0][0] - 'A'))) },
+		"bare-head":  each(func(b *block) { s.send(s.observeHead(b)) }),
+		"displace":   func(args []string) { s.send(s.observeConflict(chainNamed(args[0]))) },
+		"misplaced":  each(func(b *block) { b.misplaced = true; s.send(s.observeMisplaced(b)) }),
+		"declare":    s.declare,
+		"omit":       func(args []string) { s.addBatches(args); s.showSettlement(1 << chainNamed(args[0])) },
+		"read":       func(args []string) { s.send(s.observePosting(chainNamed(args[0]))) },
 		"announce":   s.announce,
-		"abandon":    func(args []string) { s.send(s.observeSilence(int(args[0][0]-'A'), slices.Contains(args, "retire"))) },
+		"abandon":    s.abandon,
+		"readmit":    func(args []string) { s.send(s.observeReadmit(chainNamed(args[0]))) },
+		"void":       each(func(b *block) { s.send(s.observeVoid(b)) }),
+		"backup":     func([]string) { s.backup = backup{s.state, s.model.clone()} },
+		"restore":    s.restore,
+		"confirm":    func([]string) { s.send(s.observeConfirmation()) },
+		"settlement": func([]string) { s.showSettlement(0) },
 		"halt":       s.halt,
 		"resume":     func(args []string) { s.sendHalting(&safety.Resume{Halt: s.number(args[0])}) },
 		"explain":    each(func(b *block) { s.printf("%s\n", describeReport(s.compareBlock(b))) }),
@@ -164,18 +172,30 @@ func (s *script) define(words []string) {
 	}
 }
 
-func (s *script) send(o observation) {
+func chainNamed(name string) int { return int(name[0] - 'A') }
+
+func (s *script) send(o observation) (applied bool) {
 	if s.holding != "" {
 		s.held[s.holding] = o
-		return
+		return false
 	}
 	notices, err := s.deliver(o)
 	s.printf("%s", describeNotices(notices))
-	for _, refusal := range []error{safety.ErrStale, safety.ErrNoNews} {
+	for _, refusal := range []error{safety.ErrStale, safety.ErrNoNews, safety.ErrInvalidRecord} {
 		if errors.Is(err, refusal) {
 			s.printf("refused: %v\n", refusal)
 		}
 	}
+	return err == nil
+}
+
+// sendIfNews leaves out a record that would change nothing, as a validator does.
+func (s *script) sendIfNews(o observation) (applied bool) {
+	if _, err := s.state.Apply(o.record); errors.Is(err, safety.ErrNoNews) && s.holding == "" {
+		_, _ = s.deliver(o) // The model must agree.
+		return false
+	}
+	return s.send(o)
 }
 
 func skipNone(*consumed) bool { return false }
@@ -188,8 +208,10 @@ func (s *script) digestAll() {
 		before = s.state
 		for _, c := range s.model.chains {
 			for _, b := range c.top.path()[1:] {
-				notices, _ := s.deliver(s.observeLogs(b, skipNone))
-				s.printf("%s", describeNotices(notices))
+				if s.model.readable(b) {
+					notices, _ := s.deliver(s.observeLogs(b, skipNone))
+					s.printf("%s", describeNotices(notices))
+				}
 			}
 		}
 	}
@@ -197,7 +219,7 @@ func (s *script) digestAll() {
 
 func (s *script) post(batches []string) {
 	s.addBatches(batches)
-	s.showSettlement(false, 0)
+	s.showSettlement(0)
 }
 
 // addBatches adds a settlement block with batches such as A1..A3.
@@ -211,17 +233,31 @@ func (s *script) addBatches(batches []string) {
 	s.printf("in %s\n", s.settlement)
 }
 
-func (s *script) showSettlement(more bool, omitted uint64) {
-	s.send(s.observePartOfSettlement(s.settlement, s.finalized, more, omitted))
+func (s *script) showSettlement(omitted uint64) {
+	s.send(s.observePartOfSettlement(s.settlement, s.settlement.number, s.finalized, omitted))
 }
 
-// try puts the rivals that it names on trial, together.
-func (s *script) try(names []string) {
-	var rivals []*block
+// declare takes a block, and then the sources that its sequencer names.
+func (s *script) declare(names []string) {
+	var blocks []*block
 	for _, name := range names {
-		rivals = append(rivals, s.block(name))
+		blocks = append(blocks, s.block(name))
 	}
-	s.send(s.observeTrial(rivals, len(rivals) > 1, func(b *block) observation { return s.observeLogs(b, skipNone) }))
+	if o, ok := s.observeDeclaration(blocks[0], blocks[1:]...); ok {
+		s.send(o)
+	}
+}
+
+func (s *script) abandon(args []string) {
+	s.send(s.observeSilence(chainNamed(args[0]), slices.Contains(args, "force"), slices.Contains(args, "retire")))
+}
+
+// restore goes back to the last backup, if there is one.
+func (s *script) restore([]string) {
+	if s.backup.state != nil {
+		s.state, s.restarted, *s.model = s.backup.state, nil, *s.backup.model.clone()
+	}
+	s.send(s.observeRestored())
 }
 
 // announce takes the blocks that a sequencer has dropped, such as A2..A4.
@@ -242,7 +278,7 @@ func (s *script) halt(args []string) {
 		if after, given := strings.CutPrefix(arg, "after="); given {
 			halt.After = s.number(after)
 		} else {
-			halt.ChainID = idOf(int(arg[0] - 'A'))
+			halt.ChainID = idOf(chainNamed(arg))
 		}
 	}
 	s.sendHalting(halt)
@@ -278,14 +314,17 @@ func (s *script) exposure(b *block) {
 	}
 }
 
-// vouch takes the chains that are silent. Settlement still shows their posted blocks.
-func (s *script) vouch(silent []string) {
+// vouch takes the chains that are silent, whose posted blocks settlement still shows, and those whose blocks are all old.
+func (s *script) vouch(args []string) {
 	observed := make([]safety.Observation, len(s.model.chains))
 	for i := range observed {
 		c := s.state.Chain(i)
-		observed[i] = safety.Observation{Through: c.Top(), Heard: true}
-		if slices.Contains(silent, "silent="+letterOf(c.ID())) {
-			observed[i] = safety.Observation{Through: c.Posted()}
+		observed[i].Through = c.Top()
+		if slices.Contains(args, "silent="+letterOf(c.ID())) {
+			observed[i].Through = c.Posted()
+		}
+		if slices.Contains(args, "old="+letterOf(c.ID())) {
+			observed[i].Young = c.Top() + 1
 		}
 	}
 	var names []string

@@ -26,8 +26,12 @@ type block struct {
 	parent       *block
 	// logs has nil for a log that consumes nothing.
 	logs []*consumed
+	// declares has the blocks that its sequencer has said it consumes from, truly or not.
+	declares []*block
 	// original is the block whose logs this one emits again, or else itself.
 	original *block
+	// misplaced is set if its header does not fit the place that a batch gives it. No node shows it there.
+	misplaced bool
 	// batches are a settlement block's. Each is a run of blocks.
 	batches [][]*block
 }
@@ -112,6 +116,14 @@ func (b *block) ancestor(number uint64) *block {
 
 // extends reports whether other is b, or one of its ancestors.
 func (b *block) extends(other *block) bool { return b.ancestor(other.number) == other }
+
+// real returns b's highest ancestor that a node could show.
+func (b *block) real() *block {
+	if k := slices.IndexFunc(b.path(), func(b *block) bool { return b.misplaced }); k >= 0 {
+		return b.ancestor(uint64(k - 1))
+	}
+	return b
+}
 
 // fork returns the highest block that two paths share.
 func fork(a, b *block) *block {

@@ -1,0 +1,156 @@
+package safety_test
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// observeSilence abandons a chain. Unless it is forced, that rests on the chain's silence.
+func (h *harness) observeSilence(chain int, force, retire bool) observation {
+	m, last, outdated := h.model, h.model.chains[chain].top, h.judge(chain)
+	return observation{
+		what:   fmt.Sprintf("abandon %c, force %v, retire %v", 'A'+chain, force, retire),
+		record: &safety.Abandon{Chain: uint32(chain), Basis: h.state.Basis(chain), Last: last.ref(), Force: force, Retire: retire},
+		stale: func() bool {
+			c := m.chains[chain]
+			stronger := c.abandoned == nil || retire && !c.abandoned.retired || force && !c.abandoned.forced
+			return m.unconfirmed || !stronger || !force && (outdated() || c.top != last)
+		},
+		event: func() { m.seeAbandon(chain, force || retire, retire) },
+	}
+}
+
+func (m *model) seeAbandon(chain int, forced, retired bool) {
+	c, settled := &m.chains[chain], m.settled(chain)
+	m.blame(api.CauseAbandoned, m.liveHead(chain).ancestor(settled.number+1))
+	c.abandoned, c.stale = &abandonment{m.cause, forced, retired}, false
+	c.upsets++
+	m.rollBack(settled, api.CauseAbandoned)
+}
+
+// upholdAnAbandon fells an abandoned chain's unposted blocks, or else the blocks that wait for it, and reports whether it found any.
+func (m *model) upholdAnAbandon() bool {
+	for i, c := range m.chains {
+		if c.abandoned == nil || m.unconfirmed {
+			continue
+		}
+		if settled := m.settled(i); settled != m.liveHead(i) {
+			m.announce()
+			m.rollBack(settled, api.CauseAbandoned)
+			return true
+		}
+		if waiting := m.waitingFor(i); len(waiting) > 0 {
+			if m.cause != c.abandoned.cause {
+				m.announce()
+			}
+			m.cause = c.abandoned.cause
+			m.invalidate(waiting...)
+			return true
+		}
+	}
+	return false
+}
+
+// waitingFor returns the live blocks that need a block of a chain which nobody has digested, or one above that.
+func (m *model) waitingFor(chain int) (waiting []*block) {
+	path := m.liveHead(chain).path()
+	missing := uint64(len(path))
+	if k := slices.IndexFunc(path, func(b *block) bool { return !m.of(b).digested }); k >= 0 {
+		missing = uint64(k)
+	}
+	isMissing := func(b *block) bool { return b.chain == chain && b.number >= missing }
+	for i := range m.chains {
+		for _, b := range m.liveHead(i).path() {
+			f := m.of(b)
+			waits := f.compared&(1<<chain) == 0 && (f.waits[chain] >= missing || f.inVain&(1<<chain) != 0)
+			if !isMissing(b) && (waits || m.dependsOn(b, isMissing)) {
+				waiting = append(waiting, b)
+			}
+		}
+	}
+	return waiting
+}
+
+// observeReadmit ends the abandon that is now in force, and no later one.
+func (h *harness) observeReadmit(chain int) observation {
+	m, abandoned := h.model, h.model.chains[chain].abandoned
+	notice, _ := h.state.Chain(chain).Abandonment()
+	return observation{
+		what: fmt.Sprintf("readmit %c", 'A'+chain), record: &safety.Readmit{Chain: uint32(chain), Notice: notice},
+		stale: func() bool { return abandoned == nil || abandoned.retired || m.chains[chain].abandoned != abandoned },
+		event: func() {
+			m.chains[chain].abandoned = nil
+			m.chains[chain].upsets++
+		},
+		invalidIfStale: abandoned != nil && abandoned.retired,
+	}
+}
+
+func (h *harness) observeVoid(b *block) observation {
+	m := h.model
+	return observation{
+		what: "void " + b.name, record: &safety.Void{ChainID: idOf(b.chain), Hash: b.ref().Hash, Act: safety.Act{By: "ada", Reason: "it is stuck"}},
+		stale: func() bool { return m.of(b).voided || m.of(b).invalid || b == m.before[b.chain][api.Finalized] },
+		event: func() { m.seeVoid(b) }, invalidIfStale: true,
+	}
+}
+
+// seeVoid makes a block invalid. The operator gives only a hash, so of a block that the core has not
+// seen, or has finalized and forgotten, the notice may lack the number. It then takes effect when the block joins the branch.
+func (m *model) seeVoid(b *block) {
+	f := m.of(b)
+	f.voided = true
+	m.blame(api.CauseVoided, b)
+	switch {
+	case m.live(b) && b.number > m.final(b.chain):
+		m.invalidate(b)
+	case f.canonical || !f.seen && m.nextHeard().fault.Block.Number == 0:
+		m.cause.fault.Block.Number = 0
+	default:
+		f.seen, f.invalid, f.reported = true, true, true
+	}
+}
+
+// observeRestored says that the state may be out of date. The next notice has the next round number.
+func (h *harness) observeRestored() observation {
+	m, base := h.model, (h.state.LatestNotice()/1000+1)*1000
+	return observation{
+		what: "restored", record: &safety.Restored{Act: safety.Act{Reason: "restored"}, NoticeBase: base},
+		stale: func() bool { return h.state.LatestNotice() >= base },
+		event: m.seeRestored,
+	}
+}
+
+func (m *model) seeRestored() {
+	m.unconfirmed, m.stale = true, true
+	for i := range m.chains {
+		c := &m.chains[i]
+		c.stale, c.behind = c.abandoned == nil || !c.abandoned.forced, true
+	}
+}
+
+// observeConfirmation ends the wait after the last restore, and no later one.
+func (h *harness) observeConfirmation() observation {
+	m, base := h.model, h.state.LatestNotice()/1000*1000
+	return observation{
+		what: "confirm", record: &safety.ConfirmChains{NoticeBase: base},
+		stale: func() bool { return !m.unconfirmed || h.state.LatestNotice()/1000*1000 != base },
+		event: func() { m.unconfirmed = false },
+	}
+}
+
+// noteCaughtUp lets a restored chain show its heads once every batch is taken, unless its next block is posted for good, and its support has yet to be read.
+func (m *model) noteCaughtUp() {
+	for i := range m.chains {
+		if m.stale || m.taken(i).pending() {
+			return
+		}
+	}
+	for i, now := range m.before {
+		c := &m.chains[i]
+		c.behind = c.behind && now[api.CrossUnsafe] == now[api.Finalized] && m.postedForGood(i) != now[api.Finalized]
+	}
+}

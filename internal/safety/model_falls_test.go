@@ -1,0 +1,172 @@
+package safety_test
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+)
+
+type cause struct {
+	kind  api.Cause
+	fault api.ChainBlock
+}
+
+type expectedNotice struct {
+	cause cause
+	late  bool
+	falls []api.Fall
+}
+
+// doomed reports whether a block that is off the branch would be invalid on it.
+func (m *model) doomed(b *block) bool {
+	f := m.of(b)
+	return f.invalid || f.voided || slices.ContainsFunc(f.sources, m.fallen)
+}
+
+// join puts a child of the top on the branch. One that returns keeps its sources, and is digested again.
+func (m *model) join(b *block) {
+	f, doomed := *m.of(b), m.doomed(b)
+	*m.of(b) = facts{
+		seen: true, canonical: true, invalid: doomed || m.of(b.parent).invalid, condemned: doomed,
+		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources,
+	}
+	m.chains[b.chain].top = b
+}
+
+// drop takes the blocks above one off the branch. No answer has named a block that is unread, so it is forgotten.
+func (m *model) drop(keep *block) {
+	for c := &m.chains[keep.chain]; c.top != keep; c.top = c.top.parent {
+		if f := m.of(c.top); f.read || f.condemned {
+			f.canonical, f.reported, f.declared = false, true, nil
+		} else {
+			*f = facts{voided: f.voided}
+		}
+		c.upsets++
+	}
+}
+
+// rollBack is drop for blocks that may be live. Their consumers fall with them.
+func (m *model) rollBack(keep *block, kind api.Cause) {
+	live := m.liveHead(keep.chain)
+	if first := live.ancestor(keep.number + 1); first.number > keep.number && m.of(first).read {
+		m.blame(kind, first)
+		m.fell = slices.Concat(m.fell, live.path()[first.number:])
+	}
+	m.drop(keep)
+	m.invalidate()
+}
+
+// invalidate makes some blocks invalid, and then every block that depends on one that is not live.
+func (m *model) invalidate(blocks ...*block) {
+	for i, head := range m.supported(func(b *block) bool { return !slices.Contains(blocks, b) }) {
+		c, fallen := &m.chains[i], m.liveHead(i).path()[head.number+1:]
+		if len(fallen) == 0 {
+			continue
+		}
+		for _, b := range fallen {
+			m.of(b).invalid, m.of(b).reported = true, true
+		}
+		m.fell, m.of(fallen[0]).condemned = slices.Concat(m.fell, fallen), true
+		if c.upsets++; m.of(fallen[0]).shown {
+			c.owed = &rebuild{first: fallen[0], on: head}
+		}
+	}
+}
+
+func (m *model) blame(kind api.Cause, fault *block) { m.cause = cause{kind, fault.place()} }
+
+// nextHeard returns the cause of the core's next notice.
+func (m *model) nextHeard() cause {
+	if len(m.notices) < len(m.heard) {
+		return cause{m.heard[len(m.notices)].Cause, m.heard[len(m.notices)].Fault}
+	}
+	return cause{kind: "any"}
+}
+
+// blameOneOf lets the core choose the block at fault.
+func (m *model) blameOneOf(kind api.Cause, blocks []*block) {
+	m.blame(kind, blocks[max(0, slices.IndexFunc(blocks, func(b *block) bool { return b.place() == m.nextHeard().fault }))])
+}
+
+// inherit gives a notice the cause of an earlier fall. There may have been several, so
+// the core chooses, and [TestEveryFallTracesToATrueCause] checks its choice.
+func (m *model) inherit() { m.cause, m.late = m.nextHeard(), true }
+
+// finish draws the consequences of an event.
+func (m *model) finish() {
+	m.settle()
+	for m.upholdAnAbandon() {
+		m.settle()
+	}
+	m.announce()
+	m.before = m.levels()
+	m.noteCaughtUp()
+}
+
+// announce gives a notice, if anything was blamed.
+func (m *model) announce() {
+	if m.cause == (cause{}) {
+		return
+	}
+	now := m.levelsAfterFall()
+	m.notices = append(m.notices, expectedNotice{m.cause, m.late, m.falls(now)})
+	for i := range m.chains {
+		if c := &m.chains[i]; c.owed != nil && !c.owed.told {
+			c.owed = &rebuild{c.owed.first, c.owed.on, true}
+		}
+	}
+	m.before, m.cause, m.late, m.fell = now, cause{}, false, nil
+}
+
+// levelsAfterFall leaves finality as it was, for that rises only once the notice is out.
+func (m *model) levelsAfterFall() []levels {
+	now := m.levels()
+	for i := range m.before {
+		now[i][api.Finalized] = m.before[i][api.Finalized]
+	}
+	return now
+}
+
+// falls lists each chain that lost a block or a level, or has a rebuild to be told of.
+func (m *model) falls(now []levels) (falls []api.Fall) {
+	for i, old := range m.before {
+		c := m.chains[i]
+		fall := api.Fall{ChainID: idOf(i), Old: old.heads(), New: now[i].heads()}
+		for b := old[api.LocalUnsafe]; slices.Contains(m.fell, b); b = b.parent {
+			fall.FirstReplaced, fall.RebuildOn = new(b.ref()), new(b.parent.ref())
+			fall.LastReplaced = new(old[api.LocalUnsafe].ref())
+			if m.of(b).counted {
+				fall.MessagesLost += hexutil.Uint64(b.messages())
+			}
+		}
+		if c.owed != nil && !c.owed.told {
+			fall.RebuildOn = new(c.owed.on.ref())
+			if fall.FirstReplaced == nil {
+				fall.FirstReplaced, fall.LastReplaced = new(c.owed.first.ref()), new(cmp.Or(m.astray, c.top).ref())
+			}
+		} else if c.abandoned != nil && m.cause.kind == api.CauseAbandoned && m.cause.fault.ChainID == idOf(i) {
+			fall.RebuildOn = nil
+		}
+		if fall.FirstReplaced != nil || now[i][api.CrossSafe].number < old[api.CrossSafe].number {
+			falls = append(falls, fall)
+		}
+	}
+	return falls
+}
+
+// exposure rolls a block back in a copy of the model.
+func (m *model) exposure(b *block) []api.Fall {
+	other := m.clone()
+	other.rollBack(b.parent, api.CauseRollback)
+	return other.falls(other.levelsAfterFall())
+}
+
+func (l levels) heads() api.Heads {
+	return api.Heads{
+		LocalUnsafe: new(l[highestRead].ref()), CrossUnsafe: new(l[api.CrossUnsafe].ref()),
+		CrossSafe: new(l[api.CrossSafe].ref()), Finalized: new(l[api.Finalized].ref()),
+	}
+}
