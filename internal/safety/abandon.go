@@ -61,7 +61,7 @@ func (r *Readmit) apply(t *step) error {
 // upholdAbandons follows every record, for an abandon is a standing rule: until its
 // chain returns, that chain has no unposted blocks, and no block waits for it.
 func (t *step) upholdAbandons() {
-	for i := 0; i < len(t.chains) && !t.unconfirmed; i++ {
+	for i := 0; i < len(t.chains); i++ {
 		if t.chains[i].Abandoned != nil && t.upholdAbandon(i) {
 			t.settle()
 			i = -1 // What fell may have been another abandoned chain's.
@@ -72,6 +72,9 @@ func (t *step) upholdAbandons() {
 // upholdAbandon reports whether anything fell.
 func (t *step) upholdAbandon(i int) bool {
 	c := &t.chains[i]
+	if c.Stale = c.Stale && (t.settlement.stale || c.pending()); c.Stale {
+		return false
+	}
 	if c.live() > c.Posted {
 		if t.cause != "" {
 			t.announceSoFar() // A notice has one cause.
@@ -93,6 +96,9 @@ func (s *State) waitingFor(source int) map[int]uint64 {
 	provided := from.Matched
 	for provided < from.live() && from.at(provided+1).Digested {
 		provided++
+	}
+	if from.Behind && provided < from.Posted && from.Abandoned.Notice <= s.notices.base {
+		return nil // The abandon came with a backup. Its posted blocks may have been read since, and their consumers finalized.
 	}
 	return s.needing(source, provided)
 }

@@ -40,7 +40,7 @@ func (h *Head) apply(t *step) error {
 	case h.astray(c) && c.sentBackFrom(h.block(differs)):
 		c.markShown(h, shared)
 		c.keepOut(fitting, differs, c.fateOfAstray(c.Owed.FirstReplaced, uint64(c.Owed.Notice)))
-		c.Stale = false
+		c.Stale = c.Stale && t.settlement.stale
 	case h.astray(c), differs < len(h.Headers) && shared < c.live():
 		return fmt.Errorf("%w: the head leaves a live block", ErrStale)
 	default:

@@ -12,7 +12,8 @@ import (
 //  1. It is unconfirmed, and takes no observation. The operator adds the chains that the backup lacks,
 //     and voids the posted blocks that their chains have left, since settlement does not say which were invalid.
 //  2. Each chain is Stale until its nodes have shown its top block. Nothing links to it meanwhile: a consumer
-//     of a log that has reappeared would fall with the old block. Settlement is stale until it is read whole.
+//     of a log that has reappeared would fall with the old block. Settlement is stale until it is read whole,
+//     and only then does it speak for a chain that is abandoned or astray.
 //  3. Each chain is Behind until its finalized head can rise no further by reading, and so is as high
 //     as it was before. No level is shown meanwhile, except of a block that is final.
 
@@ -26,9 +27,27 @@ func (r *Restored) apply(t *step) error {
 	t.unconfirmed, t.settlement.stale, t.notices = true, true, noticeLog{latest: r.NoticeBase, base: r.NoticeBase}
 	for i := range t.chains {
 		c := &t.chains[i]
-		c.Stale, c.Behind, c.LastNotice = c.Abandoned == nil || !c.Abandoned.Forced, true, r.NoticeBase
+		c.Stale, c.Behind, c.LastNotice = true, true, r.NoticeBase
+		c.forgetLinksThatLapse()
 	}
 	return nil
+}
+
+// forgetLinksThatLapse drops the links that could fell a block which the lost history finalized. A declaration may
+// have given way to a digest. A gone block may have returned after its source did, and now be read before it.
+func (c *chain) forgetLinksThatLapse() {
+	for n := c.Matched + 1; n <= c.live(); n++ {
+		if c.at(n).Declared {
+			c.update(n, (*block).dropDeclaredLinks)
+		}
+	}
+	for it := c.gone.Iterator(); !it.Done(); {
+		if _, b, _ := it.Next(); len(b.Links) > 0 {
+			bare := *b
+			bare.Links = nil
+			c.remember(&bare)
+		}
+	}
 }
 
 func (r *ConfirmChains) apply(t *step) error {
@@ -40,17 +59,20 @@ func (r *ConfirmChains) apply(t *step) error {
 }
 
 // noteCaughtUp ends the last step for each chain whose next block is unposted, or has its whole support known.
-func (t *step) noteCaughtUp() {
+// It reports whether there was one.
+func (t *step) noteCaughtUp() (ended bool) {
 	for i := range t.chains {
 		if t.settlement.stale || t.chains[i].pending() {
-			return
+			return false
 		}
 	}
 	for i := range t.chains {
 		if c := &t.chains[i]; c.Behind {
 			c.Behind = c.Heads[api.CrossUnsafe] == c.final() && c.postedBy(t.settlement.finalized().Number) > c.final()
+			ended = ended || !c.Behind
 		}
 	}
+	return ended
 }
 
 // Confirmation returns the record that ends the wait after a restore, or nil if there is no such wait.

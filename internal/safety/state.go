@@ -109,7 +109,10 @@ func (t *step) finish() {
 	t.promote()
 	t.announce()
 	t.prune()
-	t.noteCaughtUp()
+	if t.noteCaughtUp() {
+		t.announced = t.clone()
+		t.finish() // An abandon may have waited for that.
+	}
 	t.audit()
 }
 
