@@ -45,7 +45,7 @@ func (h *history) newBlock(parent *block) *block {
 }
 
 func (h *history) show(tip *block) {
-	h.tips[tip.chain] = tip
+	h.moveTo(tip)
 	h.follow(tip, h.send)
 }
 
@@ -115,22 +115,29 @@ func (h *history) announceRewind() {
 		return
 	}
 	h.count("announcement of unseen blocks", !h.model.of(first).seen)
+	h.moveTo(last)
+	h.moveTo(first.parent)
 	h.send(h.observeRewind(first, last))
 	if h.oneIn(2) {
 		h.show(h.below(last, 2))
 	}
-	h.tips[first.chain] = first.parent
+	h.moveTo(first.parent)
 }
 
-func (h *history) abandon() { h.send(h.observeSilence(h.anyChain(), h.oneIn(4), h.oneIn(12))) }
+func (h *history) abandon() {
+	chain := h.anyChain()
+	h.abandoned[chain] = true
+	h.send(h.observeSilence(chain, h.oneIn(4), h.oneIn(12)))
+}
 
 func (h *history) void() {
 	b := h.anyBlock(h.anyChain())
-	if h.oneIn(4) {
+	if h.model.unconfirmed && h.oneIn(2) {
 		b = h.newBlock(h.tips[b.chain])
-		h.tips[b.chain] = b
+		h.moveTo(b)
 	}
 	if b.parent != nil {
+		h.voided[b] = true
 		h.send(h.observeVoid(b))
 	}
 }
@@ -142,8 +149,8 @@ func (h *history) operate() {
 			h.send(h.observeReadmit(i))
 		}
 	}
-	if h.oneIn(6) && h.send(h.observeRestored()) {
-		[]func(){h.void, h.addChain, h.grow, h.abandon}[h.pick(4)]()
+	if !h.neverRestored && h.oneIn(6) && h.send(h.observeRestored()) {
+		[]func(){h.void, h.void, h.addChain, h.grow, h.abandon}[h.pick(5)]()
 	}
 	if h.model.unconfirmed {
 		h.send(h.observeConfirmation())
@@ -168,6 +175,7 @@ func (h *history) declare() {
 // jumpToAConclusion sends a record whether or not the state calls for it.
 func (h *history) jumpToAConclusion() {
 	b := h.anyBlock(h.anyChain())
+	h.moveTo(b)
 	switch top := h.model.chains[b.chain].top; h.pick(4) {
 	case 0:
 		h.send(h.observeHead(b))
@@ -176,8 +184,43 @@ func (h *history) jumpToAConclusion() {
 	case 2:
 		h.send(h.observeConflict(b.chain))
 	case 3:
-		h.send(h.observeRollback(h.below(top, 4)))
+		if !h.truthful {
+			h.send(h.observeRollback(h.below(top, 4)))
+		}
 	}
+}
+
+// leaveAndReturn has a chain drop its newest blocks, and come back to them under a new one.
+func (h *history) leaveAndReturn() {
+	tip := h.tips[h.anyChain()]
+	h.show(h.below(tip, 4))
+	if h.oneIn(2) {
+		h.emitAgain()
+	}
+	h.show(h.newBlock(tip))
+}
+
+// emitAgain has a chain replace its head with a block that has the same logs.
+func (h *history) emitAgain() {
+	if tip := h.tips[h.anyChain()]; tip.parent != nil {
+		b := h.build(tip.chain, tip.parent, tip.time)
+		b.original, b.logs = tip.original, make([]*consumed, len(tip.logs))
+		h.show(b)
+	}
+}
+
+// runSmoothly is a spell in which all goes well, and so blocks are finalized.
+func (h *history) runSmoothly() {
+	h.obey()
+	for _, tip := range h.tips {
+		h.show(h.newBlock(tip))
+	}
+	h.catchUp()
+	h.post()
+	h.finalized = h.settlement
+	h.showSettlement()
+	h.resolve()
+	h.catchUp()
 }
 
 func (h *history) goBack() { h.show(h.anyBlock(h.anyChain())) }

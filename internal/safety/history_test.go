@@ -47,7 +47,7 @@ func heldRecord(record safety.Record, taken bool) string {
 // TestAgreesWithModel holds the core against the model after each step of random histories.
 func TestAgreesWithModel(t *testing.T) {
 	t.Parallel()
-	checkHistories(t, *histories, slices.Concat(mustOccur, heldRecords()), func(t *rapid.T, counts map[string]int) { runHistory(t, counts) })
+	checkHistories(t, *histories, slices.Concat(mustOccur, heldRecords()), func(t *rapid.T, counts map[string]int) { newHistory(t, counts).run(t) })
 }
 
 // checkHistories checks a property many times, and fails unless that met each of some kinds of event.
@@ -82,11 +82,18 @@ type history struct {
 	// sent has every observation, and held those that have yet to be delivered.
 	sent, held []observation
 	counts     map[string]int
-	backups    []backup
+	// backups has the state before each record.
+	backups []backup
+	deeds
+	// truthful is set if no record may say what is false. judgeNotice, unless nil, is given each notice.
+	truthful    bool
+	judgeNotice func(api.Notice)
+	// neverRestored is set if the history is that of one log, which was never lost.
+	neverRestored bool
 }
 
-func runHistory(t *rapid.T, counts map[string]int) *history {
-	h := &history{harness: newHarness(t, rapid.IntRange(2, 4).Draw(t, "chains")), t: t, log: t.Log, counts: counts}
+func newHistory(t *rapid.T, counts map[string]int) *history {
+	h := &history{harness: newHarness(t, rapid.IntRange(2, 4).Draw(t, "chains")), t: t, log: t.Log, counts: counts, deeds: newDeeds()}
 	h.settlement, h.finalized = h.model.settlement, h.model.finalized
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -97,6 +104,10 @@ func runHistory(t *rapid.T, counts map[string]int) *history {
 	for _, c := range h.model.chains {
 		h.tips = append(h.tips, c.top)
 	}
+	return h
+}
+
+func (h *history) run(t *rapid.T) {
 	var actions []func()
 	for _, action := range []struct {
 		weight int
@@ -106,6 +117,7 @@ func runHistory(t *rapid.T, counts map[string]int) *history {
 		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {1, h.repeat}, {3, h.release},
 		{3, h.ask}, {1, h.sendInvalidRecord}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
 		{5, h.resolve}, {1, h.postRing}, {1, h.postMisplaced}, {2, h.declare}, {1, h.void}, {2, h.operate}, {1, h.jumpToAConclusion},
+		{2, h.leaveAndReturn}, {1, h.emitAgain}, {1, h.runSmoothly},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}
@@ -119,7 +131,7 @@ func runHistory(t *rapid.T, counts map[string]int) *history {
 		rapid.SliceOfN(step, 0, 12).Draw(t, "steps")
 	}
 	h.t = t
-	counts["histories"]++
+	h.count("histories", true)
 	for _, b := range h.blocks[1:] {
 		if b.chain != settlementChain {
 			h.compareBlock(b)
@@ -128,7 +140,6 @@ func runHistory(t *rapid.T, counts map[string]int) *history {
 	if h.restarted != nil {
 		h.restart()
 	}
-	return h
 }
 
 // pick returns a number below n. rapid favours small numbers, which this spreads out; zero stays the simplest.
@@ -183,6 +194,9 @@ func (h *history) deliverAndCount(o observation) error {
 	h.count("two notices from one record", len(notices) > 1)
 	_, isHead := o.record.(*safety.Head)
 	for k, notice := range notices {
+		if h.judgeNotice != nil {
+			h.judgeNotice(notice)
+		}
 		late := h.model.notices[k].late
 		h.count("notice: "+string(notice.Cause), !late)
 		_, isAbandon := o.record.(*safety.Abandon)
@@ -194,6 +208,7 @@ func (h *history) deliverAndCount(o observation) error {
 	if err == nil {
 		h.countChanges(before, state)
 		h.countBlocks(before)
+		h.backups = append(h.backups, backup{state, before})
 		h.countSettlement(o.record, before)
 	}
 	return err
@@ -272,7 +287,6 @@ func (h *history) ask() {
 
 func (h *history) restartCore() {
 	h.restart()
-	h.backups = append(h.backups, backup{h.state, h.model.clone()})
 	h.count("restart", true)
 }
 

@@ -27,7 +27,6 @@ func invalidRecords(h *harness, chain int) []observation {
 		{what: "a fall of no chain", record: &safety.Fall{Chain: none}},
 		{what: "a misplaced block of no chain", record: &safety.Misplaced{Chain: none}},
 		{what: "a void of no chain", record: &safety.Void{ChainID: idOf(int(none))}},
-		{what: "a void of the finalized head", record: &safety.Void{ChainID: c.ID(), Hash: c.At(c.Height(api.Finalized)).Hash}},
 		{what: "a digest of no chain", record: &safety.Digest{Chain: none}},
 		{what: "a refutation of no chain", record: &safety.Refutation{Chain: none}},
 		{what: "settlement on an unknown base", record: &safety.Settlement{Revision: revision, Base: api.Block{Number: head.Number + 1}}},

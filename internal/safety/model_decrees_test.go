@@ -33,10 +33,12 @@ func (m *model) seeAbandon(chain int, forced, retired bool) {
 
 // upholdAnAbandon fells an abandoned chain's unposted blocks, or else the blocks that wait for it, and reports whether it found any.
 func (m *model) upholdAnAbandon() bool {
-	for i, c := range m.chains {
-		if c.abandoned == nil || m.unconfirmed {
+	for i := range m.chains {
+		c := &m.chains[i]
+		if c.abandoned == nil || c.stale && (m.stale || m.taken(i).pending()) {
 			continue
 		}
+		c.stale = false // Its nodes are not heard, so settlement speaks for it.
 		if settled := m.settled(i); settled != m.liveHead(i) {
 			m.announce()
 			m.rollBack(settled, api.CauseAbandoned)
@@ -60,6 +62,9 @@ func (m *model) waitingFor(chain int) (waiting []*block) {
 	missing := uint64(len(path))
 	if k := slices.IndexFunc(path, func(b *block) bool { return !m.of(b).digested }); k >= 0 {
 		missing = uint64(k)
+	}
+	if c := m.chains[chain]; c.behind && c.abandoned == c.restoredWith && missing <= m.settled(chain).number {
+		return nil // It may have provided that block in the history that was lost.
 	}
 	isMissing := func(b *block) bool { return b.chain == chain && b.number >= missing }
 	for i := range m.chains {
@@ -90,16 +95,22 @@ func (h *harness) observeReadmit(chain int) observation {
 }
 
 func (h *harness) observeVoid(b *block) observation {
-	m := h.model
+	m, record := h.model, &safety.Void{ChainID: idOf(b.chain), Hash: b.ref().Hash, Act: safety.Act{By: "ada", Reason: "it is stuck"}}
 	return observation{
-		what: "void " + b.name, record: &safety.Void{ChainID: idOf(b.chain), Hash: b.ref().Hash, Act: safety.Act{By: "ada", Reason: "it is stuck"}},
-		stale: func() bool { return m.of(b).voided || m.of(b).invalid || b == m.before[b.chain][api.Finalized] },
-		event: func() { m.seeVoid(b) }, invalidIfStale: true,
+		what: "void " + b.name, record: record,
+		stale: func() bool {
+			f, final := m.of(b), m.before[b.chain][api.Finalized]
+			// Of a batch that it has ignored, the core may or may not remember the blocks.
+			_, err := h.state.Apply(record)
+			known := !final.extends(b) && (f.seen || err == nil && h.everPosted(b))
+			return f.voided || f.invalid || b == final || !known && !m.unconfirmed
+		},
+		event: func() { m.seeVoid(b) },
 	}
 }
 
-// seeVoid makes a block invalid. The operator gives only a hash, so of a block that the core has not
-// seen, or has finalized and forgotten, the notice may lack the number. It then takes effect when the block joins the branch.
+// seeVoid makes a block invalid. The operator gives only a hash, so after a restore, of a block that the core
+// has not seen, or has finalized and forgotten, the notice may lack the number. It then takes effect when the block joins the branch.
 func (m *model) seeVoid(b *block) {
 	f := m.of(b)
 	f.voided = true
@@ -128,7 +139,15 @@ func (m *model) seeRestored() {
 	m.unconfirmed, m.stale = true, true
 	for i := range m.chains {
 		c := &m.chains[i]
-		c.stale, c.behind = c.abandoned == nil || !c.abandoned.forced, true
+		c.stale, c.behind, c.restoredWith = true, true, c.abandoned
+	}
+	// Only a digest of a live block still binds it. Any other link may have lapsed in the history that was lost.
+	for id := range m.facts {
+		if f := &m.facts[id]; !f.canonical {
+			f.sources = nil
+		} else {
+			f.declared = nil
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ func (m *model) seeHead(tip *block) {
 	c.abandoned = nil
 	if m.strayedAt(tip) != nil {
 		m.show(tip, true)
-		c.stale = false
+		c.stale = c.stale && m.stale
 		return
 	}
 	if m.show(tip, false); c.top.extends(tip) && tip != c.top {

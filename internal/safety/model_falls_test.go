@@ -103,7 +103,9 @@ func (m *model) finish() {
 	}
 	m.announce()
 	m.before = m.levels()
-	m.noteCaughtUp()
+	if m.noteCaughtUp(); m.upholdAnAbandon() {
+		m.finish()
+	}
 }
 
 // announce gives a notice, if anything was blamed.
@@ -135,11 +137,12 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 	for i, old := range m.before {
 		c := m.chains[i]
 		fall := api.Fall{ChainID: idOf(i), Old: old.heads(), New: now[i].heads()}
-		for b := old[api.LocalUnsafe]; slices.Contains(m.fell, b); b = b.parent {
-			fall.FirstReplaced, fall.RebuildOn = new(b.ref()), new(b.parent.ref())
-			fall.LastReplaced = new(old[api.LocalUnsafe].ref())
-			if m.of(b).counted {
-				fall.MessagesLost += hexutil.Uint64(b.messages())
+		if replaced := m.replaced(old); len(replaced) > 0 {
+			fall.FirstReplaced, fall.LastReplaced, fall.RebuildOn = new(replaced[0].ref()), new(replaced[len(replaced)-1].ref()), new(replaced[0].parent.ref())
+			for _, b := range replaced {
+				if m.of(b).counted {
+					fall.MessagesLost += hexutil.Uint64(b.messages())
+				}
 			}
 		}
 		if c.owed != nil && !c.owed.told {
@@ -155,6 +158,16 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 		}
 	}
 	return falls
+}
+
+// replaced returns the fallen blocks that a notice names. Those above the first must have been read, or they may not be built on it at all.
+func (m *model) replaced(old levels) []*block {
+	path := old[api.LocalUnsafe].path()
+	first := slices.IndexFunc(path, func(b *block) bool { return slices.Contains(m.fell, b) })
+	if first < 0 {
+		return nil
+	}
+	return path[first : max(first, int(old[highestRead].number))+1]
 }
 
 // exposure rolls a block back in a copy of the model.
