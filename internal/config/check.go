@@ -184,8 +184,6 @@ func (p *problems) tuning(t Tuning) {
 		p.require(limit >= 0 && limit < 1<<31, "tuning."+field, "%d is out of range", limit)
 	}
 	p.require(t.HeadPollsPerSecond >= 10, "tuning.head_polls_per_second", "it must be at least 10")
-	p.require(t.BlockAllowance > 0, "tuning.block_allowance", "it cannot be negative")
-	p.require(t.SupportAllowance > 0, "tuning.support_allowance", "it cannot be negative")
 }
 
 // Warnings says what the configuration gives up, of what Belay otherwise promises.
@@ -199,10 +197,6 @@ func (c *Config) Warnings() (warnings []string) {
 	warn(!IsLoopback(admin) && c.Listen.TLS == nil, "listen.admin is not on loopback, and its tokens travel in the clear: set listen.tls")
 	warn(c.InsecurePeers, "insecure_peers is set: whoever can reach the peer ports can rewrite the agreed log")
 	warn(len(c.Voters) > 0 && len(c.Voters)%2 == 0, "%d voters survive no more failures than %d", len(c.Voters), len(c.Voters)-1)
-	warn(c.Tuning.BlockAllowance > time.Second,
-		"tuning.block_allowance: a log may stay valid for %v, not 1s, after its chain was last heard", c.Tuning.BlockAllowance)
-	warn(c.Tuning.SupportAllowance > 9*time.Second,
-		"tuning.support_allowance: a check that rests on a rollback may stay valid for longer than 10s")
 	for _, chain := range append(slices.Clip(c.Network.Chains), c.Network.Settlement.Chain) {
 		warn(len(chain.Spares) > 0, "chain %v: spares are ignored. List under nodes those that may have a say in the chain's head", chain.ID)
 	}

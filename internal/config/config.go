@@ -128,10 +128,4 @@ type Tuning struct {
 	ClientReadMBPerSecond int64 `yaml:"client_read_mb_per_second,omitempty"`
 	// HeadPollsPerSecond bounds the requests for each node's head, however many checks want a fresh one.
 	HeadPollsPerSecond int `yaml:"head_polls_per_second,omitempty"`
-	// BlockAllowance is how long ago the nodes may last have shown a checked block. Raising it
-	// lets a rolled-back log stay valid that much longer on a validator that cannot hear its chain.
-	BlockAllowance time.Duration `yaml:"block_allowance,omitempty"`
-	// SupportAllowance is the same for the blocks that a checked block depends on. Above 9s,
-	// the promise that no stale check is valid after 10s no longer holds.
-	SupportAllowance time.Duration `yaml:"support_allowance,omitempty"`
 }

@@ -145,8 +145,6 @@ func (c *Config) fillDefaults() {
 	fill(&c.Network.ExpiryWindow, message.DefaultExpiryWindowSeconds*time.Second)
 	fill(&c.Tuning.IndexBudgetMB, 64<<10)
 	fill(&c.Tuning.HeadPollsPerSecond, 500)
-	fill(&c.Tuning.BlockAllowance, time.Second)
-	fill(&c.Tuning.SupportAllowance, 8*time.Second)
 }
 
 func fill[T comparable](field *T, fallback T) { *field = cmp.Or(*field, fallback) }

@@ -43,11 +43,11 @@ func TestTheShortestFileGetsDefaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := []any{
-		c.Alone(), c.DataDir, c.Listen.Admin, c.Network.ExpiryWindow, c.Tuning.BlockAllowance, c.Tuning.SupportAllowance,
+		c.Alone(), c.DataDir, c.Listen.Admin, c.Network.ExpiryWindow,
 		c.Network.Chains[0].ID.String(), c.Network.Settlement.Anchor.Hash, c.Network.Settlement.Inbox, len(c.Warnings()),
 	}
 	want := []any{
-		true, filepath.Join(dir, "data"), "127.0.0.1:9651", 168 * time.Hour, time.Second, 8 * time.Second,
+		true, filepath.Join(dir, "data"), "127.0.0.1:9651", 168 * time.Hour,
 		"340282366920938463463374607431768211457", common.Hash{31: 0xaa}, common.Address{19: 0xb0}, 0,
 	}
 	if !reflect.DeepEqual(got, want) {
@@ -87,7 +87,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		shortest + tls + voters + "  - {name: a}":                `voters[1].name: "a" is given twice`,
 		shortest + tls + voters + "listen: {peer: '10.0.0.9:1'}": "but the voter a has 10.0.0.1:1",
 		shortest + tls + voters + "listen: {rpc: '10.0.0.1:1'}":  "10.0.0.1:1 is used twice",
-		shortest + "tuning: {block_allowance: -1s}":              "tuning.block_allowance",
+		shortest + "tuning: {block_allowance: 2s}":               "block_allowance",
 		shortest + "tuning: {election_timeout: 1ms}":             "tuning.election_timeout",
 		shortest + "  expiry_window: 1500ms":                     "want whole seconds",
 		edit("340282366920938463463374607431768211457", "0x1"):   "network.chains[0].id: 1 is given twice",
@@ -103,8 +103,8 @@ func TestMistakesAreNamed(t *testing.T) {
 }
 
 func TestWhatIsGivenUpIsWarnedOf(t *testing.T) {
-	c, err := Parse([]byte(shortest+voters+"insecure_peers: true\ntuning: {block_allowance: 2s, support_allowance: 20s}"), "/srv")
-	if err != nil || len(c.Warnings()) != 3 {
+	c, err := Parse([]byte(shortest+voters+"insecure_peers: true"), "/srv")
+	if err != nil || len(c.Warnings()) != 1 {
 		t.Fatalf("got %v, %v", c, err)
 	}
 }

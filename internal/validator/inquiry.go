@@ -90,7 +90,6 @@ func (v *Validator) newInquiry() *inquiry {
 	q := &inquiry{following: f}
 	q.Evidence = verdict.Evidence{
 		Logs: f.logs, Readings: f, Arrived: time.Now(), Supports: &v.supports,
-		BlockAllowance: v.config.Tuning.BlockAllowance, SupportAllowance: v.config.Tuning.SupportAllowance,
 	}
 	return q
 }

@@ -23,8 +23,6 @@ type Evidence struct {
 	Logs     Logs
 	Readings Readings
 	Arrived  time.Time
-	// The allowances are those of the table in the package's comment.
-	BlockAllowance, SupportAllowance time.Duration
 	// Supports is shared with other requests.
 	Supports    *Supports
 	lastSupport *Support
@@ -195,7 +193,7 @@ func (e *Evidence) Vouches(i int, b safety.Block) bool {
 	case b.Level == api.CrossSafe:
 		return e.SettlementStands() || e.restsOnWhatStands(i, b)
 	}
-	return e.confirmed(i, Finding{Block: b}, e.BlockAllowance) && e.support().covers(i, b)
+	return e.confirmed(i, Finding{Block: b}, BlockAllowance) && e.support().covers(i, b)
 }
 
 // restsOnWhatStands spares the older cross-safe blocks a retry when a node that gave settlement's newest block has died since.
@@ -223,7 +221,7 @@ func (e *Evidence) Heads(i int) api.Heads {
 	}
 	// The newest block is often still being digested, and is shown all the same.
 	newest := Finding{Block: c.At(heads.LocalUnsafe.Number)}
-	if heads.CrossUnsafe == nil || !e.confirmed(i, newest, e.BlockAllowance) {
+	if heads.CrossUnsafe == nil || !e.confirmed(i, newest, BlockAllowance) {
 		heads.LocalUnsafe = nil
 	}
 	return heads

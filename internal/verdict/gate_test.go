@@ -114,7 +114,7 @@ func TestABlockIsVouchedForOnlyBrieflyWhileItWaits(t *testing.T) {
 			0:            {Agree: 1, Readings: []*Reading{read(new(Reading), genesis[0], AgreedChain(s.state.Chain(0)), now)}},
 			1:            {Agree: 1, Readings: []*Reading{read(last, consumer, AgreedChain(s.state.Chain(1)), now)}},
 		}
-		e := &Evidence{State: s.state, Readings: readings, Arrived: now, BlockAllowance: BlockAllowance, SupportAllowance: SupportAllowance, Supports: new(Supports)}
+		e := &Evidence{State: s.state, Readings: readings, Arrived: now, Supports: new(Supports)}
 		return e.Vouches(1, s.state.Chain(1).At(1))
 	}
 	if !vouched(before, SupportAllowance-time.Second) {

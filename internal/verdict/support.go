@@ -58,7 +58,7 @@ func (s *Supports) find(state *safety.State, arrived time.Time) *Support {
 func (e *Evidence) support() *Support {
 	if !e.lastSupport.Serves(e.State, e.Arrived) {
 		if e.lastSupport = e.Supports.find(e.State, e.Arrived); e.lastSupport == nil {
-			e.lastSupport = newSupport(e.State, e.Readings, e.Arrived, e.SupportAllowance)
+			e.lastSupport = newSupport(e.State, e.Readings, e.Arrived, SupportAllowance)
 			e.Supports.recent[e.Supports.added.Add(1)%uint32(len(e.Supports.recent))].Store(e.lastSupport)
 		}
 	}

@@ -97,7 +97,7 @@ func (w *world) foundCluster() {
 		}
 		m.config = config.Config{
 			Name: m.name, Listen: config.Listen{Peer: m.name}, Network: network, AbandonAfter: w.abandonAfter,
-			Tuning: config.Tuning{ElectionTimeout: timeout, HeadPollsPerSecond: 500, BlockAllowance: time.Second, SupportAllowance: 8 * time.Second},
+			Tuning: config.Tuning{ElectionTimeout: timeout, HeadPollsPerSecond: 500},
 		}
 		m.disk.state.Founding = m.voter
 		w.machines, m.oldDisks = append(w.machines, m), []disk{m.disk}

@@ -27,16 +27,32 @@ func TestAnUnpostedLogOfASilentChainIsNotValidAfterASecond(t *testing.T) {
 	v.says(a1.Message(0), "valid cross-unsafe")
 }
 
-func TestInvalidNeedsAWitnessWithNoAllowance(t *testing.T) {
-	n := newNetwork(t)
-	v := n.configure("validator-0")
-	v.config.Tuning.BlockAllowance, v.config.Tuning.SupportAllowance = time.Hour, time.Hour
-	a1 := n.A.Add(hello)
-	v.start().says(forged(a1.Message(0)), "invalid no-such-log")
+// inASilence silences a chain, and plays a scene that reports whether something was still valid. A slow
+// machine may let the allowance run out first, so the chain is heard and silenced again until it does not.
+func (v *node) inASilence(c *chain, scene func() (stillValid bool)) {
+	v.t.Helper()
+	waitFor(v.t, "a valid answer in a silence of "+c.Name, func() bool {
+		v.endpoints[c].Heal()
+		v.hears(c)
+		v.endpoints[c].Hold(chaintest.Everything)
+		return scene()
+	})
+}
 
-	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.withholds(forged(a1.Message(0)))
-	v.says(a1.Message(0), "valid cross-unsafe")
+func (v *node) saysCrossUnsafe(b *block) bool {
+	return v.ask(checkOf(b.Message(0), api.CrossUnsafe)) == "valid cross-unsafe"
+}
+
+func TestInvalidNeedsAWitnessWithNoAllowance(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.says(forged(a1.Message(0)), "invalid no-such-log")
+
+	v.inASilence(n.A, func() bool {
+		valid := v.saysCrossUnsafe(a1)
+		v.withholds(forged(a1.Message(0)))
+		return valid
+	})
 }
 
 func TestAConsumerOfASilentChainIsNotValidAfterEightSeconds(t *testing.T) {
@@ -54,16 +70,15 @@ func TestAConsumerOfASilentChainIsNotValidAfterEightSeconds(t *testing.T) {
 }
 
 func TestAConsumerOutlastsTheSilenceOfItsSourceWithinTheAllowance(t *testing.T) {
-	n := newNetwork(t)
-	v := n.configure("validator-0")
-	v.config.Tuning.SupportAllowance = time.Hour
+	n, v := alone(t)
 	a1, b1 := n.pair()
-	v.start().says(b1.Message(0), "valid cross-unsafe")
-
-	v.endpoints[n.A].Hold(chaintest.Everything)
-	time.Sleep(time.Second)
-	v.withholds(a1.Message(0))
 	v.says(b1.Message(0), "valid cross-unsafe")
+
+	v.inASilence(n.A, func() bool {
+		time.Sleep(time.Second)
+		v.withholds(a1.Message(0))
+		return v.saysCrossUnsafe(b1)
+	})
 }
 
 func TestABlockThatWaitsForASilentChainIsNotValid(t *testing.T) {
@@ -80,23 +95,19 @@ func TestABlockThatWaitsForASilentChainIsNotValid(t *testing.T) {
 func TestSettlementWitnessesThePostedBlocksOfASilentChain(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
-	v.config.Tuning.SupportAllowance = 2 * time.Second
 	a1, b1 := n.pair()
 	n.S.Add(post(a1))
 	v.start().says(a1.Message(0), "valid cross-safe")
 
 	v.endpoints[n.A].Hold(chaintest.Heads)
-	time.Sleep(v.config.Tuning.SupportAllowance)
+	time.Sleep(8 * time.Second)
 	v.says(a1.Message(0), "valid cross-safe")
 	v.says(forged(a1.Message(0)), "invalid no-such-log")
 	v.says(b1.Message(0), "valid cross-unsafe")
 }
 
 func TestSilentSettlementStopsCrossSafeAtOnce(t *testing.T) {
-	n := newNetwork(t)
-	v := n.configure("validator-0")
-	v.config.Tuning.SupportAllowance = time.Hour
-	v.start()
+	n, v := alone(t)
 	a := grow(n.A, 3)
 	n.S.Finalize(n.S.Add(post(a[0])))
 	n.S.Add(post(a[1]))
@@ -104,10 +115,11 @@ func TestSilentSettlementStopsCrossSafeAtOnce(t *testing.T) {
 	v.says(a[1].Message(0), "valid cross-safe")
 
 	// Though asked only for local-unsafe, it does not name a lower level instead.
-	v.endpoints[n.S].Hold(chaintest.Everything)
-	v.withholds(a[1].Message(0))
+	v.inASilence(n.S, func() bool {
+		v.withholds(a[1].Message(0))
+		return v.saysCrossUnsafe(a[2])
+	})
 	v.says(a[0].Message(0), "valid finalized")
-	v.says(a[2].Message(0), "valid cross-unsafe")
 	if status := v.status(); status.Settlement.Head != nil || status.Chains[0].Heads.CrossSafe != nil {
 		t.Errorf("the status is %+v", status)
 	}
@@ -162,13 +174,12 @@ func TestNoUnpostedLogIsValidOnceSettlementIsLongUnheard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			v := n.configure("validator-0")
-			v.config.Tuning.SupportAllowance = 2 * time.Second
 			a1, b1 := n.pair()
 			v.start().says(b1.Message(0), "valid cross-unsafe")
 
 			v.endpoints[n.S].Hold(unheard)
 			n.S.Add(post(a1.Parent.Child(emit("other"))))
-			time.Sleep(v.config.Tuning.SupportAllowance)
+			time.Sleep(8 * time.Second)
 			v.withholds(a1.Message(0), b1.Message(0))
 
 			v.endpoints[n.S].Heal()
