@@ -29,6 +29,7 @@ var briefDealings = []scene{
 			s.world.Flap(c, 20, 70*time.Millisecond)
 			s.world.SettleJunk(c)
 			s.wait(10)
+			s.calm()
 		})
 	}},
 }

@@ -69,7 +69,7 @@ func (w *World) SettleUnserved(id record.ChainID) (first common.Hash) {
 // unserved makes a branch of blocks that have no header, so any hash will do.
 func (w *World) unserved(parent *record.Block, blocks int) (hashes []common.Hash) {
 	for range blocks {
-		d := child(parent, parent.Time)
+		d := child(parent, parent.Time+1)
 		w.emit(d)
 		d.Hash, d.Unserved = d.Logs[0].Payload, true
 		w.blocks[d.Hash], w.built = d, append(w.built, d)
@@ -131,22 +131,19 @@ func (w *World) settleWith(fill func(*draft)) {
 	s.head = w.seal(d)
 }
 
-// SettleJunk posts, for a chain, batches that are empty, cut short or lead nowhere, and one of thousands of blocks
-// that do not exist. It posts for an unknown chain too. The truth knows nothing of them, so reorganize them away before they are final.
+// SettleJunk posts, for a chain, batches that are empty, cut short or lead nowhere, and one for an unknown chain. Those
+// count for nothing. It then posts thousands of blocks that do not exist, so reorganize that away before it is final.
 func (w *World) SettleJunk(id record.ChainID) {
 	w.change(func() {
-		junk := make([]common.Hash, 20_000)
-		for i := range junk {
-			junk[i] = word(w.random.Uint64())
-		}
 		settled := &w.truth.Now().Settled[id].Block
+		junk := w.unserved(settled, 20_000)
 		w.settleWith(func(d *draft) {
 			d.post(settled, nil)
 			d.add(Inbox, []common.Hash{batchTopic, word(uint64(id))}, []byte{1, 2, 3})
 			d.post(&record.Block{Chain: id, Number: math.MaxUint64 - 1, Hash: junk[0]}, junk[:3])
 			d.post(&record.Block{Chain: 999}, junk[:3])
-			d.post(settled, junk)
 			d.Batches = nil
+			d.post(settled, junk)
 		})
 	})
 }
