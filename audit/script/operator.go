@@ -105,6 +105,11 @@ var backUp = scene{"a backup is taken for a restore; then posted blocks fall, an
 	s.wait(9)
 	s.still(func() { s.world.RollBack(world.Source, 20, world.Identical) }) // so that a replay would find those blocks sound
 	s.world.Withhold(world.Source, false)
+	survivors := s.world.Now().Settled
+	s.poll(func() bool {
+		final := s.world.Now().Level[record.Finalized]
+		return !slices.ContainsFunc(record.Chains, func(id record.ChainID) bool { return final[id].Number <= survivors[id].Number })
+	})
 }}
 
 // restore takes the cluster back to its backup. It gives the whole record, with what follows the restore as its Restored.
