@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -94,6 +95,8 @@ func (cs *Clients) AnnounceFalsely(ctx context.Context, chain, other record.Chai
 		try("an announcement with no key", "-32012", "", head, head)
 		try("an announcement with a gateway's key", "-32012", gateway, head, head)
 		try("an announcement with another chain's key", "-32012", cs.keys[other], head, head)
+		basic := rpc.WithHeader("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("anyone:"+cs.keys[chain])))
+		c.exchange(ctx, "a key may be a Basic password", "null", c.connect(c.validator.RPC, basic), "belay_announceRewind", chain, wire(posted), wire(head))
 		try("an announcement of posted blocks", "null", cs.keys[chain], posted, head)
 		try("an announcement of blocks that are built upon", "null", cs.keys[chain], head.Below(), head.Below())
 		try("an announcement of a rival that nobody saw", "null", cs.keys[chain], unknown, unknown)

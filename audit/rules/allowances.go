@@ -43,6 +43,13 @@ func (e *evidence) earliest(call record.Call, chains ...record.ChainID) record.T
 	return at
 }
 
+// postedLate tells whether a notice rolled a block back before settlement's trailing nodes had shown its batch. The block
+// returns "once it is posted". Answers trail with those nodes, so it may do so even if settlement has dropped the batch by then.
+func (e *evidence) postedLate(b *truth.Block, n notice) bool {
+	shown := e.trailsTo(record.Settlement, n.Received)
+	return e.ever(shown, n.Received, func(v *truth.View) bool { return v.Settled.Covers(b) }) && !e.calledInvalid(b, n.Number)
+}
+
 // progress is how far a node had come in some view.
 type progress struct {
 	caughtUp int         // the last view whose head it has shown

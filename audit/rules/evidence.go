@@ -169,9 +169,12 @@ func (e *evidence) undone(b *truth.Block, call record.Call) bool {
 // its chain: that is told only on its return which of its blocks consumed what fell, so they may come back until it is.
 func (e *evidence) returned(b *truth.Block, n notice, by record.Time) bool {
 	fall := n.of(b.Chain)
-	abandoned := fall.RebuildOn.Null()
-	return e.ever(n.Received, by, func(v *truth.View) bool {
-		return v.Restores(b, e.block(fall.LastReplaced)) && (abandoned || v.Level[record.LocalUnsafe].Covers(b))
+	abandoned, last := fall.RebuildOn.Null(), e.block(fall.LastReplaced)
+	for last != nil && b.Number > 0 && !last.Covers(b) {
+		b = b.Below() // What is built on the replaced blocks comes back with them.
+	}
+	return e.postedLate(b, n) || e.ever(n.Received, by, func(v *truth.View) bool {
+		return v.Restores(b, last) && (abandoned || v.Level[record.LocalUnsafe].Covers(b))
 	})
 }
 
