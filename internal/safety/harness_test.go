@@ -233,6 +233,16 @@ func (h *harness) compareExposure(b *block) (falls []api.Fall, ok bool) {
 	return falls, ok
 }
 
+// compareCrossSafeBy checks what is cross-safe by the batches up to a settlement block, which must not be below the finalized one.
+func (h *harness) compareCrossSafeBy(in *block) {
+	m := h.model
+	var want safety.Cut
+	for _, head := range m.supported(func(b *block) bool { return m.complete(b) && m.take(b.chain, in).whole.extends(b) }) {
+		want = append(want, head.number)
+	}
+	h.same("the cross-safe blocks by "+in.name, h.state.CrossSafeBy(in.number), want)
+}
+
 func (h *harness) compareVouch(observed []safety.Observation) safety.Cut {
 	cut := h.state.Vouch(observed)
 	h.same("vouching", cut, h.model.vouch(observed, h.blocks))

@@ -273,6 +273,10 @@ func (h *history) ask() {
 	falls, _ := h.compareExposure(h.below(top, 4))
 	h.count("exposure of other chains", len(falls) > 1)
 
+	if in := h.below(h.model.settlement, 3); in.extends(h.model.finalized) {
+		h.compareCrossSafeBy(in)
+	}
+
 	observed := make([]safety.Observation, len(h.tips))
 	for i, c := range h.model.chains {
 		observed[i] = safety.Observation{Through: c.top.number + 1}

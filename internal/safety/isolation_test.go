@@ -124,6 +124,19 @@ func TestAFlappingChainCausesTwoNoticesAndTouchesNoOther(t *testing.T) {
 	}
 }
 
+func TestIdleAnnouncementsChangeNoRevision(t *testing.T) {
+	l := newLoad(t, 2, 0)
+	l.consume(0, 1)
+	rollback := l.rollback(0, 1)
+	for k := range uint64(200) {
+		madeUp := api.Block{Number: 1 + k%3, Hash: l.newHash()}
+		l.apply(&safety.Rewind{First: madeUp, Last: madeUp})
+	}
+	if l.apply(rollback); l.state.LatestNotice() != 1 || l.state.Chain(1).Owed() == nil {
+		t.Errorf("the rollback left %q", describeChains(l.state))
+	}
+}
+
 // BenchmarkTangle is the worst case of the search for cycles. Two chains have many blocks of one timestamp,
 // each consuming from the other's last, and none can rise. It times one more digest.
 func BenchmarkTangle(b *testing.B) {

@@ -68,6 +68,26 @@ func TestWhatIsFinalIsForgotten(t *testing.T) {
 	}
 }
 
+func TestInvalidIsForEverHoweverManySiblingsFollow(t *testing.T) {
+	t.Parallel()
+	l := newLoad(t, 2, 0)
+	l.consume(0, 1)
+	invalid := l.state.Chain(1).At(1)
+	l.apply(l.rollback(0, 1))
+	show := func(headers ...safety.Header) {
+		l.apply(&safety.Head{Chain: 1, Revision: l.state.Chain(1).Revision(), Headers: headers})
+	}
+	for range 3000 {
+		show(safety.Header{Hash: l.newHash(), Time: invalid.Time})
+		l.apply(l.rollback(1, 1))
+	}
+	l.state = mustApply(t, l.state, &safety.Halt{Key: "a restart"})
+	show(safety.Header{Hash: invalid.Hash, Time: invalid.Time}, safety.Header{Hash: l.newHash(), Time: invalid.Time})
+	if c := l.state.Chain(1); c.Top() != 2 || c.Height(api.LocalUnsafe) != 0 || c.Owed() == nil || c.Owed().FirstReplaced != invalid.Block {
+		t.Errorf("back on the invalid block, the chain has %q", describeChain(c))
+	}
+}
+
 func TestNoticeCursors(t *testing.T) {
 	t.Parallel()
 	l := newLoad(t, 1, 0)

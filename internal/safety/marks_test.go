@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -19,6 +21,16 @@ func TestALongFallenBranchReturnsInSeveralRecords(t *testing.T) {
 			t.Errorf("with the chain at %s, the top is %d: %v", beyond, state.Chain(0).Top(), err)
 		}
 	}
+}
+
+func TestAChainIsAddedWithTheBlocksThatItHasLeft(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("block B0", "post B1 B1'")
+	record := s.observeNewChain(s.block("B0")).record.(*safety.AddChain)
+	record.Voided = []common.Hash{s.block("B1").ref().Hash}
+	state := mustApply(t, s.state, record)
+	s.same("the chain", describeChain(state.Chain(1)), "B: B1' local-unsafe; posted to B1'; unread from B1'")
+	s.same("why B1 is skipped", state.Explain(1, s.block("B1").ref()).Cause, api.CauseVoided)
 }
 
 func TestSequencerShownFallsWithItsBranch(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 // TestARestoredClusterFinalizesWhatWasFinalized takes a random history, has every chain obey its notices, and goes back
@@ -40,6 +41,30 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 			}))
 		}
 	})
+}
+
+func TestNoCursorFromBeforeARestoreSkipsANotice(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("see A1", "see A1'", "backup", "see A1''", "restore", "confirm", "head A0")
+	for after, want := range map[uint64]bool{0: false, 1: false, 2: false, 999: false, 1000: true, 1001: true, 1002: false} {
+		if notices, kept := s.state.Notices(after); kept != want || kept && len(notices) != int(1001-after) {
+			t.Errorf("after %d: %d notices, kept %v", after, len(notices), kept)
+		}
+	}
+}
+
+func TestARestoredClusterStaysHaltedUntilItIsConfirmedAndResumed(t *testing.T) {
+	s := newScript(t, 2)
+	s.run("restore", "hold early confirm", "restore")
+	for _, record := range []safety.Record{&safety.Resume{Halt: 1}, s.held["early"].record} {
+		if err := s.apply(record); err == nil {
+			t.Errorf("%+v was applied", record)
+		}
+	}
+	s.run("confirm")
+	s.same("whether it is halted", s.state.Halted(idOf(0), idOf(1)), true)
+	s.run("resume 1", "resume 2")
+	s.same("whether it is still halted", s.state.Halted(idOf(0), idOf(1)), false)
 }
 
 // obeyAndMoveOn gives settlement a new block, and each chain one on its settled head, or on a live block above that.
