@@ -127,7 +127,17 @@ func (h *history) announceRewind() {
 func (h *history) abandon() {
 	chain := h.anyChain()
 	h.abandoned[chain] = true
-	h.send(h.observeSilence(chain, h.oneIn(4), h.oneIn(12)))
+	h.send(h.observeSilence(chain, h.oneIn(3), h.oneIn(16)))
+}
+
+// abandonAndLoseBatch has settlement drop its newest batches, just after a chain is abandoned.
+func (h *history) abandonAndLoseBatch() {
+	h.post()
+	h.abandon()
+	if h.settlement != h.finalized {
+		h.settlement = h.build(settlementChain, h.settlement.parent, 0)
+		h.showSettlement()
+	}
 }
 
 func (h *history) void() {
@@ -138,7 +148,7 @@ func (h *history) void() {
 	}
 	if b.parent != nil {
 		h.voided[b] = true
-		h.send(h.observeVoid(b))
+		h.sendTwice(h.observeVoid(b))
 	}
 }
 
@@ -146,14 +156,14 @@ func (h *history) void() {
 func (h *history) operate() {
 	for i, c := range h.model.chains {
 		if c.abandoned != nil && (c.abandoned.forced || h.oneIn(8)) {
-			h.send(h.observeReadmit(i))
+			h.sendTwice(h.observeReadmit(i))
 		}
 	}
 	if !h.neverRestored && h.oneIn(6) && h.send(h.observeRestored()) {
 		[]func(){h.void, h.void, h.addChain, h.grow, h.abandon}[h.pick(5)]()
 	}
 	if h.model.unconfirmed {
-		h.send(h.observeConfirmation())
+		h.sendTwice(h.observeConfirmation())
 	}
 }
 
@@ -271,11 +281,11 @@ func (h *history) showSettlement() {
 func (h *history) resolve() {
 	for i := range h.tips {
 		if h.firstUnread(i) != nil {
-			h.send(h.observePosting(i))
+			h.sendTwice(h.observePosting(i))
 		}
 		conflict := h.model.chains[i].conflict
 		if posted := cmp.Or(conflict, h.model.settled(i)); posted.real() != posted && !h.oneIn(4) {
-			h.send(h.observeMisplaced(posted.ancestor(posted.real().number + 1)))
+			h.sendTwice(h.observeMisplaced(posted.ancestor(posted.real().number + 1)))
 		} else if conflict != nil && !h.oneIn(4) {
 			h.send(h.observeConflict(i))
 		}

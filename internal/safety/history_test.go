@@ -117,7 +117,7 @@ func (h *history) run(t *rapid.T) {
 		{5, h.post}, {1, h.postOthers}, {1, h.reorganize}, {2, h.finalize}, {1, h.repeat}, {3, h.release},
 		{3, h.ask}, {1, h.sendInvalidRecord}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
 		{5, h.resolve}, {1, h.postRing}, {1, h.postMisplaced}, {2, h.declare}, {1, h.void}, {2, h.operate}, {1, h.jumpToAConclusion},
-		{2, h.leaveAndReturn}, {1, h.emitAgain}, {1, h.runSmoothly},
+		{2, h.leaveAndReturn}, {1, h.emitAgain}, {1, h.runSmoothly}, {1, h.abandonAndLoseBatch},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}
@@ -166,6 +166,16 @@ func (h *history) send(o observation) (applied bool) {
 		return false
 	}
 	return h.deliverAndCount(o) == nil
+}
+
+// sendTwice is send, with a copy that is held up. It is for the kinds of record that are rare.
+func (h *history) sendTwice(o observation) {
+	h.held = append(h.held, o)
+	if h.oneIn(2) {
+		h.send(o)
+	} else if h.oneIn(2) {
+		h.release()
+	}
 }
 
 func (h *history) release() {

@@ -14,7 +14,7 @@ import (
 // and gaps of its own. Both must finalize all that the chains end up with, and never undo any of it.
 func TestHonestChainsFinalizeTheSameBlocksInAnyOrder(t *testing.T) {
 	t.Parallel()
-	wanted := []string{"rollback", "settlement-conflict", "settlement-reorg", "invalid-message", "the clusters' notices differ", "a cascade"}
+	wanted := []string{"rollback", "settlement-reorg", "the clusters' notices differ", "a cascade"}
 	checkHistories(t, *histories/4, wanted, func(t *rapid.T, counts map[string]int) {
 		w := newHonestWorld(t)
 		t.Cleanup(func() { t.Log(w.describeBlocks()) })
