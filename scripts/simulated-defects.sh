@@ -1,12 +1,29 @@
 #!/usr/bin/env bash
-# Puts defects into Belay, one at a time, and fails unless the simulation alone finds each.
-# The sources are not touched. An argument picks defects by name. SEEDS and CORES bound the search.
+# Puts defects into Belay, one at a time, and fails unless the simulation alone finds each. A violation counts only if
+# the clean build passes the same seed. The sources are not touched. An argument picks defects by name.
+# SEEDS and CORES bound the search. With SEEDS=0 it only checks that each defect still applies.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 only=${1:-}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-survivors=0
+survivors=0 seeds=${SEEDS:-5000}
+((seeds == 0)) || go run ./test/simulation/build -o "$scratch/clean"
+
+# search prints the first violation that the defective build has and the clean one lacks.
+search() {
+	local from=0 report line
+	while ((from + 1 < seeds)); do
+		report=$("$scratch/defective" -seed "$from" -seeds "$((seeds - from))" -cores "${CORES:-$(nproc)}" 2>/dev/null) && return
+		while read -r line; do
+			if "$scratch/clean" -seed "$(cut -d' ' -f2 <<<"$line")" >/dev/null 2>&1; then
+				cut -d: -f1,2 <<<"$line" | sed -E 's/ at [0-9.]+//'
+				return
+			fi
+		done < <(grep '^seed [0-9]* breaks ' <<<"$report" | sort -k2n)
+		from=$((from + $(tail -1 <<<"$report" | cut -d' ' -f1)))
+	done
+}
 
 # defect NAME FILE OLD NEW
 defect() {
@@ -18,10 +35,11 @@ defect() {
 		echo "$name: $2 no longer has: $3" >&2
 		exit 1
 	fi
+	((seeds > 0)) || return 0
 	mkdir -p "$scratch/internal/$(dirname "$2")"
 	printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/internal/$2"
-	go run ./test/simulation/build -defects "$scratch/internal" -o "$scratch/simulate"
-	found=$("$scratch/simulate" -seeds "${SEEDS:-5000}" -cores "${CORES:-$(nproc)}" 2>&1 | grep -m1 ' breaks ' || true)
+	go run ./test/simulation/build -defects "$scratch/internal" -o "$scratch/defective"
+	found=$(search)
 	printf '| %s | %s |\n' "$name" "${found:-**not found**}"
 	[[ -n $found ]] || survivors=$((survivors + 1))
 }
@@ -37,19 +55,26 @@ defect 'A restarted voter counts before it has recovered' cluster/barrier.go 'ad
 defect 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown'
 defect 'Support is reused for another state' verdict/support.go 's.state == state && ' ''
-defect 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.recorded(onSettlement)' 'true'
-defect 'A stale reading is reported' ingest/watch/poller.go 'reading := last.Next(reply, agreed)' \
-	'reading := last.Next(reply, w.subject.agreed(w.Replica.Load().State))'
-defect 'A refutation uses readings from before the block' verdict/proof.go 'Since: seen.Add(MaxLag)' 'Since: time.Time{}'
+defect 'A refutation uses readings from before the block' verdict/proof.go 's.evidence(MaxLag, now), f.Block' 'Lately(now), f.Block'
 defect 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' ''
-defect 'Cross-safe ignores settlement' verdict/check.go $'case api.CrossSafe:\n\t\treturn e.SettlementStands()' $'case api.CrossSafe:\n\t\treturn true'
+defect 'Cross-safe ignores settlement' verdict/check.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
 defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)'
 
-# Wrong answers that an earlier version gave, put back.
-defect 'A node that restarts behind shows a rollback' verdict/rule.go 'd.lasted >= dipLasts' 'd.lasted >= 0'
-defect 'A frozen node is heard' verdict/nodes.go ' && !n.frozen(r, w.Now)' ''
-defect 'A batch overrules before it is known to be sound' safety/batches.go 'case b.Number <= c.live():' 'case false:'
-defect 'A chain is called astray without asking settlement' verdict/rule.go 'return s.stands(w) && s.recorded(w)' 'return w.Now == now'
+# The gate, with one of its steps left out.
+defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
+defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
+defect 'A fall is applied on another basis' safety/fall.go 'f.Basis != t.Basis(i) || ' ''
+defect 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false'
+defect 'A rollback does not ask settlement' verdict/gate.go 'case settlement.recorded(s.evidence(0, now)):' 'case true:'
+defect 'A chain is sent back without asking settlement' verdict/rule.go 'return l.settlement.stands(w)' 'return w.Now == l.now'
+defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.evidence(0, l.now)) < l.final.About.Number' 'false'
+
+# Wrong answers and stalls that an earlier version had, put back.
+defect 'A node that restarts behind shows a rollback' verdict/rule.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0'
+defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >='
+defect 'A pause counts as silence' verdict/bounds.go 'min(max(0, now.Sub(s.looked)), maxGap)' 'now.Sub(s.looked)'
+defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)'
+defect 'An announcement does not ask settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false'
 defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed < patience {' 'if t.unclaimed < patience || all >= 2 {'
 exit "$survivors"
