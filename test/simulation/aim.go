@@ -83,12 +83,13 @@ func (m *machine) beginLimbo(kind string, movesSettlement bool) {
 	if w.aim.limbo = l; w.oneIn(6) {
 		l.of = m
 	}
-	d := w.troubling(pick(w, 3*time.Second, 12*time.Second), func() { w.release(l) })
+	d := w.lasting(pick(w, 3*time.Second, 12*time.Second), func() { w.release(l) })
+	w.storm.clusterTroubledUntil = max(w.storm.clusterTroubledUntil, now()+d)
 	w.note("records of kind %q are held for %v; only those of %s: %t", l.kind, d, m.name, l.of != nil)
 	w.count("fault: records are held")
 	contrary := pick(w, w.silentRollback, w.soundRival, w.reorganizeAndFollow, w.undoLastChange, w.undoLastChange)
 	if movesSettlement {
-		contrary = pick(w, w.reorganize, w.reorganizeAndFollow, w.reorganizeAndFollow)
+		contrary = pick(w, w.reorganize, w.reorganizeAndFollow, w.reorganizeAndFollow, w.dropPosted)
 	}
 	w.during(w.between(0, time.Second), contrary)
 	for range w.random.IntN(3) {
@@ -118,8 +119,34 @@ func (w *world) release(l *limbo) {
 func (w *world) beforeChange(c *chain) {
 	if w.aim.hides && !w.storm.over && w.oneIn(2) && w.freeze(c, len(c.nodes)) {
 		if w.count("fault: nodes freeze just before a change"); w.oneIn(2) {
-			w.during(w.between(0, 3*time.Second), w.crashAll)
+			w.during(w.between(0, 3*time.Second), func() bool { return w.restartAll(c) })
 		}
+	}
+}
+
+// restartAll restarts every validator. They may hear a source only some time later.
+func (w *world) restartAll(late *chain) bool {
+	for _, m := range w.machines {
+		m.crashFor(20 * ms)
+	}
+	return w.oneIn(2) && w.cut(late, w.machines, w.duration(4*time.Second))
+}
+
+// suspendBetween may stop a validator's clock from just before one time until just after another, so that the two seem to it to be one.
+func (w *world) suspendBetween(from, to time.Duration) {
+	if m := w.anyMachine(); w.aim.suspends {
+		w.during(from-ms, func() bool {
+			d := to - from + 2*ms
+			w.troubleFor(d)
+			return m.pauseFor(d, true)
+		})
+	}
+}
+
+// afterAbandon may have settlement drop the abandoned chain's last batch.
+func (w *world) afterAbandon(c *chain) {
+	if w.oneIn(3) {
+		w.during(w.between(0, 2*time.Second), func() bool { return w.dropLastBatch(c) })
 	}
 }
 

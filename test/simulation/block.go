@@ -46,6 +46,8 @@ type block struct {
 	everPublished, everPosted bool
 	// disownedAt is when its chain last gave what counts as proof that it had dropped it, true or not.
 	disownedAt time.Duration
+	// announcedUntil is never from when its chain announces that it has dropped it, until it is built upon.
+	announcedUntil time.Duration
 
 	history
 	said
@@ -129,7 +131,9 @@ func (w *world) newBlock(c *chain, parent *block) *block {
 func (w *world) misplace(parent, other *block) *block {
 	b := w.newBlock(parent.chain, parent)
 	b.Hash, b.misplaced = other.Hash, true
-	w.byName[b.Block()] = b
+	if w.byName[b.Block()] = b; !parent.misplaced {
+		w.misplaced = append(w.misplaced, b)
+	}
 	return b
 }
 

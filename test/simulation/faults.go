@@ -1,8 +1,8 @@
 package main
 
 import (
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
@@ -16,6 +16,8 @@ type storm struct {
 	lasts time.Duration
 	// clusterTroubledUntil is when the last fault ends that may deny a quorum, or slow it.
 	clusterTroubledUntil time.Duration
+	// validatorsTroubledUntil leaves out the holding of records, which keeps no validator from its nodes.
+	validatorsTroubledUntil time.Duration
 	// endsAt is when the last fault of any kind ends.
 	endsAt time.Duration
 }
@@ -60,8 +62,8 @@ var (
 func (w *world) beginStorm() {
 	w.storm.lasts = pick(w, 20*time.Second, 35*time.Second, 50*time.Second)
 	for _, family := range [][]fault{clusterFaults, nodeFaults, chainFaults} {
-		mix := few(w, family, pick(w, 1, 2, 3, 5, len(family)/2))
-		if family[0].name != chainFaults[0].name && w.oneIn(4) {
+		mix := few(w, wanted(family), pick(w, 1, 2, 3, 5, len(family)/2))
+		if len(mix) == 0 || family[0].name != chainFaults[0].name && w.oneIn(4) {
 			continue
 		}
 		w.every(pick(w, 700*ms, 2*time.Second, 5*time.Second, 15*time.Second), func() { w.begin(pick(w, mix...)) })
@@ -69,13 +71,22 @@ func (w *world) beginStorm() {
 	if c := w.chains[len(w.chains)-1]; !c.followed {
 		sched.At(w.between(0, w.storm.lasts), func() { w.addChain(c) })
 	}
+	if w.oneIn(6) {
+		sched.At(w.between(time.Second, w.storm.lasts), w.takeBackup)
+	}
 	w.storm.aftershocks = w.oneIn(6)
 	w.every(10*time.Second, func() { m := w.anyMachine(); m.oldDisks = append(m.oldDisks, m.disk.copy()) })
 	sched.At(w.storm.lasts, w.endStorm)
 }
 
+// wanted leaves out the faults that -only does not name.
+func wanted(family []fault) []fault {
+	named := regexp.MustCompile(*only)
+	return slices.DeleteFunc(slices.Clone(family), func(f fault) bool { return !named.MatchString(f.name) })
+}
+
 func (w *world) begin(f fault) bool {
-	began := !w.storm.over && !slices.Contains(strings.Split(*without, ";"), f.name) && f.begin(w)
+	began := !w.storm.over && f.begin(w)
 	if began {
 		w.count("fault: " + f.name)
 	}
@@ -121,8 +132,14 @@ func (w *world) lasting(longest time.Duration, undo func()) time.Duration {
 // troubling is lasting, for a fault of the cluster itself.
 func (w *world) troubling(longest time.Duration, undo func()) time.Duration {
 	d := w.lasting(longest, undo)
-	w.storm.clusterTroubledUntil = max(w.storm.clusterTroubledUntil, now()+d)
+	w.troubleFor(d)
 	return d
+}
+
+func (w *world) troubleFor(d time.Duration) {
+	w.storm.endsAt = max(w.storm.endsAt, now()+d)
+	w.storm.clusterTroubledUntil = max(w.storm.clusterTroubledUntil, now()+d)
+	w.storm.validatorsTroubledUntil = max(w.storm.validatorsTroubledUntil, now()+d)
 }
 
 func (w *world) anyMachine() *machine { return pick(w, w.machines...) }

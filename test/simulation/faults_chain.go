@@ -98,6 +98,10 @@ func (w *world) keepChangingRival() bool {
 func (w *world) announceIdly() bool {
 	return w.rollBack(func(first, _ *block) {
 		c, d := first.chain, w.duration(16*time.Second)
+		if now() < c.announcesUntil {
+			return // The front door rations them.
+		}
+		c.announcesUntil = now() + d
 		w.note("%s announces made-up blocks for %v", c.name, d)
 		w.repeat(d, pick(w, 21*ms, 200*ms), func() {
 			madeUp := api.Block{Number: c.head.Number + 1, Hash: w.newHash()}

@@ -163,6 +163,7 @@ func (w *world) nodeFalsifiesFinality() bool {
 	return len(nodes) > 0 && w.afflictFor(w.duration(4*time.Second), nodes, "calls its newest block final", func(n *node, d time.Duration) {
 		if n.falseFinality = true; w.oneIn(2) {
 			w.during(d+liesApart, w.nodeFalsifiesFinality)
+			w.suspendBetween(d, d+liesApart)
 		}
 	})
 }
@@ -183,28 +184,29 @@ func (w *world) rewriteAnchor() bool {
 func (w *world) cutFromChain() bool {
 	chosen, how := w.anyMachine(), w.random.IntN(3)
 	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !([]bool{m == chosen, m != chosen, true}[how]) })
-	return w.cutFrom(w.anySource(), machines, w.duration(pick(w, 4*time.Second, 30*time.Second)))
+	return w.cut(w.anySource(), machines, w.duration(pick(w, 4*time.Second, 30*time.Second)))
 }
 
 // cutFromAll cuts every validator off from every node. Settlement's come back first.
 func (w *world) cutFromAll() bool {
 	d := w.duration(20 * time.Second)
 	for _, c := range w.chains {
-		w.cutFrom(c, w.machines, d)
+		w.cut(c, w.machines, d)
 	}
-	return w.cutFrom(w.settlement, w.machines, d-w.between(0, min(d, time.Second)))
+	return w.cut(w.settlement, w.machines, d-w.between(0, min(d, time.Second)))
 }
 
-func (w *world) cutFrom(c *chain, machines []*machine, d time.Duration) (cut bool) {
+func (w *world) cut(c *chain, machines []*machine, d time.Duration) (cut bool) {
 	for _, m := range machines {
-		if !m.cutFrom[c] {
+		if !m.cutFrom(c) {
 			w.note("%s cannot reach %s for %v", m.name, c.name, d)
-			m.cutFrom[c], cut = true, true
-			sched.At(d, func() { m.cutFrom[c] = false })
+			m.cutUntil[c], cut = now()+d, true
 		}
 	}
 	return cut
 }
+
+func (m *machine) cutFrom(c *chain) bool { return now() < m.cutUntil[c] }
 
 // goDark takes all of a chain's nodes down, and perhaps its sequencer too. An operator may abandon it meanwhile.
 func (w *world) goDark() bool {

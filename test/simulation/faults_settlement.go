@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/test/simulation/sched"
@@ -111,19 +112,27 @@ func (w *world) rewindUnderBatch() bool {
 			return false
 		}
 		c.nextBatch = func() []*block { return batch }
-		return w.during(w.between(0, 400*ms), func() bool {
-			first, last := pick(w, batch...), c.head
-			if now() < c.pausedUntil || !last.holds(first) {
-				return false
-			}
-			w.note("%s drops %v, whose batch it has sent", c.name, first)
-			w.stayAstray(c)
-			if w.rewind(c, first.parent); w.oneIn(2) {
-				w.announce(first, last)
-			}
-			return true
-		})
+		return w.during(w.between(0, 400*ms), func() bool { return w.dropSent(pick(w, batch...)) })
 	})
+}
+
+// dropPosted has a chain drop the block that it posted last.
+func (w *world) dropPosted() bool {
+	c := pick(w, w.chains...)
+	return c.settled != c.anchor && !c.settled.mayBeFinal && w.dropSent(c.settled)
+}
+
+func (w *world) dropSent(first *block) bool {
+	c, last := first.chain, first.chain.head
+	if now() < c.pausedUntil || !last.holds(first) {
+		return false
+	}
+	w.note("%s drops %v, whose batch it has sent", c.name, first)
+	w.stayAstray(c)
+	if w.rewind(c, first.parent); w.oneIn(2) {
+		w.announce(first, last)
+	}
+	return true
 }
 
 func (w *world) withholdBatches() bool {
@@ -136,7 +145,21 @@ func (w *world) withholdBatches() bool {
 // reorganize replaces settlement's newest blocks. The new ones have no batches, or the last has the same ones again.
 func (w *world) reorganize() bool {
 	s := w.settlement
-	to := s.head.at(max(s.finalized, s.head.below(pick(w, 1, 1, 2, 3, 20)).Number))
+	return w.reorganizeTo(s.head.below(pick(w, 1, 1, 2, 3, 20)))
+}
+
+// dropLastBatch has settlement reorganize as deep as a chain's last batch, if finality allows.
+func (w *world) dropLastBatch(c *chain) bool {
+	s := w.settlement.head
+	for s.parent != nil && !slices.ContainsFunc(s.batches, func(batch []*block) bool { return batch[0].chain == c }) {
+		s = s.parent
+	}
+	return w.reorganizeTo(s.below(1))
+}
+
+func (w *world) reorganizeTo(to *block) bool {
+	s := w.settlement
+	to = s.head.at(max(s.finalized, to.Number))
 	if now() < s.pausedUntil || to == s.head {
 		return false
 	}

@@ -27,11 +27,16 @@ type judge struct {
 type said struct {
 	// invalid: a notice has called it so. told: its chain is to rebuild below it.
 	invalid, told bool
+	invalidAt     time.Duration
 	// undoneUntil is never from the notice that replaces it until it returns. That notice was true no earlier than undoneFrom.
 	undoneFrom, undoneUntil time.Duration
 	undoneBy                uint64
+	// returnedAt is when it last returned.
+	returnedAt time.Duration
 	// shownUntil is when enough nodes to agree last had it as their head, or held it.
 	shownUntil time.Duration
+	// taken: a notice has had its chain rebuild on it, so its batch was not skipped.
+	taken bool
 	// matched: it has been reported cross-unsafe since it last joined its branch.
 	matched bool
 	// level is the highest that it was reported at, as of notice levelAt.
@@ -156,7 +161,7 @@ func (w *world) noteLevel(b *block, level api.Level, asOf uint64, sent time.Dura
 
 // judgeAnyAnswer holds that a validator which must be silent is.
 func (m *machine) judgeAnyAnswer(sent time.Duration) {
-	switch {
+	switch m.rejoined = true; {
 	case m.isolatedSince < sent:
 		m.violate("verdict", "a validator answers that was cut off from the quorum before it was asked", "%s", m.name)
 	case m.divergedAt > 0 && sent > m.divergedAt+divergenceShownWithin && m.storm.clusterTroubledUntil == m.judge.calmUntilDivergence:
@@ -244,8 +249,9 @@ func (w *world) fellLongBefore(b *block, sent time.Duration, stalls stalls) bool
 	if !b.fallen() || b.forged || sent <= b.fallenSince+cascadeWithin {
 		return false
 	}
-	return !slices.ContainsFunc(w.concernedIn(b).chains, func(c *chain) bool {
-		return sent <= stalls.after(b.fallenSince, c.validAfterRollback(b.fallenSince))
+	concern := w.concernedIn(b)
+	return !slices.ContainsFunc(concern.chains, func(c *chain) bool {
+		return sent <= stalls.after(concern.caused, c.validAfterRollback(concern.caused))
 	})
 }
 

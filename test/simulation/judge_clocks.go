@@ -12,6 +12,8 @@ import (
 type clocks struct {
 	// running: the cascade's clock ran for every chain. settlementReached: a validator with a quorum could reach settlement.
 	running, settlementReached []bool
+	// misledUntil is when a validator last may have been unable to read a block that contradicts its place in a batch.
+	misledUntil time.Duration
 }
 
 // readClocks is called at each tick.
@@ -26,7 +28,10 @@ func (w *world) readClocks() {
 		}
 	}
 	w.judge.running = append(w.judge.running, w.reachedSince(w.all()) < now())
-	w.judge.settlementReached = append(w.judge.settlementReached, w.reachedSince([]*chain{w.settlement}) < now())
+	w.judge.settlementReached = append(w.judge.settlementReached, slices.ContainsFunc(w.machines, (*machine).surelyReachesSettlement))
+	if slices.ContainsFunc(w.misplaced, w.mayBeUnreadable) {
+		w.judge.misledUntil = now() + tick
+	}
 	w.noteReturns()
 	w.countSilence()
 	for _, c := range w.chains {
@@ -34,15 +39,29 @@ func (w *world) readClocks() {
 	}
 }
 
+func (w *world) mayBeUnreadable(misplaced *block) bool {
+	c := misplaced.chain
+	return now() < max(c.unhealthyUntil, w.storm.validatorsTroubledUntil) || !w.byHash[misplaced.Hash].served() ||
+		slices.ContainsFunc(w.machines, func(m *machine) bool { return m.cutFrom(c) })
+}
+
 // surelyReaches reports whether the validator has a quorum, and agree of a chain's nodes are healthy for it.
 func (m *machine) surelyReaches(c *chain) bool {
-	if now() < m.storm.clusterTroubledUntil || m.process == nil || m.divergedAt > 0 || m.changing != nil || !c.followed {
+	if now() < m.storm.clusterTroubledUntil || !m.sound() || !c.followed {
 		return false
 	}
 	// A dip's 10 s run even if no other node is healthy, and an abandon goes on with none.
 	dips := c.rewound && c.evident == c.head
-	return c.surelyAbandoned || !m.cutFrom[c] && now() >= c.unhealthyUntil && (dips || now() >= c.stoppedUntil)
+	return c.surelyAbandoned || !m.cutFrom(c) && now() >= c.unhealthyUntil && (dips || now() >= c.stoppedUntil)
 }
+
+// surelyReachesSettlement is so even while records are held.
+func (m *machine) surelyReachesSettlement() bool {
+	s := m.settlement
+	return m.sound() && !m.cutFrom(s) && now() >= max(m.storm.validatorsTroubledUntil, s.unhealthyUntil, s.stoppedUntil)
+}
+
+func (m *machine) sound() bool { return m.rejoined && m.divergedAt == 0 && m.changing == nil }
 
 // reachedSince returns since when some validator has surely reached all of some chains.
 func (w *world) reachedSince(chains []*chain) time.Duration {
@@ -89,7 +108,7 @@ func (w *world) judgeCascade(c *chain) {
 		return
 	}
 	concern := w.concernedIn(doomed)
-	began := max(doomed.fallenSince, concern.from, w.reachedSince(concern.chains), c.abandonedUntil)
+	began := max(concern.caused, concern.from, w.reachedSince(concern.chains), c.abandonedUntil)
 	if now() > began+cascadeWithin+concern.longer {
 		w.violate("cascade", "a chain is not told of a doomed block", "%v, doomed since %.4f, on a clock that has run since %.4f", doomed, doomed.fallenSince.Seconds(), began.Seconds())
 	}
@@ -99,12 +118,14 @@ func (w *world) judgeCascade(c *chain) {
 type concern struct {
 	// chains must be reached.
 	chains []*chain
+	// caused is when the oldest cause came about for which it is fallen now.
+	caused time.Duration
 	// from is when the clock starts at the earliest, and longer is by how much it is longer.
 	from, longer time.Duration
 }
 
 func (w *world) concernedIn(doomed *block) concern {
-	k := concern{chains: []*chain{w.settlement}}
+	k := concern{chains: []*chain{w.settlement}, caused: never}
 	var absent, sendBack time.Duration
 	needs := func(c *chain) {
 		if !slices.Contains(k.chains, c) {
@@ -117,8 +138,11 @@ func (w *world) concernedIn(doomed *block) concern {
 	seen := map[*block]bool{}
 	for todo := []*block{doomed}; len(todo) > 0; todo = todo[1:] {
 		b := todo[0]
-		if seen[b] || !b.fallen() {
+		if k.from = max(k.from, b.returnedAt); seen[b] || !b.fallen() {
 			continue
+		}
+		if k.caused = min(k.caused, b.offSince); b.invalid || b.forged {
+			k.caused = min(k.caused, b.fallenSince)
 		}
 		seen[b], todo = true, append(todo, b.parent)
 		needs(b.chain)
@@ -135,7 +159,9 @@ func (w *world) concernedIn(doomed *block) concern {
 			k.from = max(k.from, b.chain.unreadableUntil)
 		}
 	}
-	k.longer = absent + sendBack
+	if k.longer = absent + sendBack; k.caused == never || k.caused < doomed.fallenSince {
+		k.caused = doomed.fallenSince
+	}
 	return k
 }
 
@@ -157,7 +183,13 @@ type silence struct {
 
 // hears reports whether a running validator could hear a source.
 func (m *machine) hears(c *chain) bool {
-	return !m.cutFrom[c] && c.agreeAre(func(n *node) bool { return !n.down && (c.unsteady || now() < n.movedAt+c.frozenAfter()) })
+	return !m.cutFrom(c) && c.agreeAre(func(n *node) bool { return !n.down && (c.unsteady || now() < n.movedAt+c.frozenAfter()) })
+}
+
+// mayNotHearYet is so after a start, until the chain's next block shows that it is not frozen, and while a lost request has yet to stall.
+func (m *machine) mayNotHearYet(c *chain) bool {
+	lostAt := max(m.cutUntil[c], m.lostAt)
+	return now() < m.startedAt+c.blockTime || lostAt > 0 && now() < lostAt+stallTimeout && !m.hasHeard(c, m.clock()-min(heardWithin, now()-lostAt))
 }
 
 // countSilence counts the time in which a voter was running and heard settlement, while none may have heard a chain.
@@ -169,7 +201,7 @@ func (w *world) countSilence() {
 		}
 	}
 	for _, c := range w.chains {
-		deaf := func(m *machine) bool { return !m.hears(c) || now() < m.startedAt+c.blockTime || w.weather.lost > 0 }
+		deaf := func(m *machine) bool { return !m.hears(c) || m.mayNotHearYet(c) }
 		witness := func(m *machine) bool { return deaf(m) && now() <= m.heardSettlementAt+heardWithin }
 		// A voter that the others cannot ask has no say.
 		if now() >= w.storm.clusterTroubledUntil && slices.ContainsFunc(running, func(m *machine) bool { return !deaf(m) }) {
@@ -212,5 +244,6 @@ func (w *world) judgeVoid(b *block) {
 	if !slices.Contains(w.voided, b.Hash) || b.level == api.Finalized {
 		w.violate("containment", "a block is voided that no operator named, or that is finalized", "%v", b)
 	}
-	b.invalid, w.byHash[b.Hash].invalid = true, true
+	b.invalidate()
+	w.byHash[b.Hash].invalidate()
 }

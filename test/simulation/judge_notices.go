@@ -37,12 +37,15 @@ type fall struct {
 	first, last *block
 	// on is nil for a chain that need not rebuild.
 	on *block
-	// invalid is unset if the blocks may be only rolled back.
-	invalid bool
+	// If neither is set, the notice does not say which the blocks are.
+	invalid, rolledBack bool
 }
 
 func (w *world) claimOf(notice api.Notice) claim {
-	k := claim{cause: notice.Cause, fault: w.named(notice.Fault.Block)}
+	k := claim{cause: notice.Cause, fault: w.byHash[notice.Fault.Block.Hash]}
+	if k.cause != api.CauseVoided || notice.Fault.Block.Number > 0 || k.fault == nil {
+		k.fault = w.named(notice.Fault.Block) // Belay need not know the number of a block that is voided.
+	}
 	k.from = k.fault.born
 	for _, touched := range notice.Chains {
 		if touched.FirstReplaced == nil {
@@ -59,6 +62,7 @@ func (w *world) claimOf(notice api.Notice) claim {
 		case api.CauseAbandoned:
 			f.invalid = f.invalid || f.first.chain != k.fault.chain
 		}
+		f.rolledBack = !f.invalid && f.first == k.fault
 		w.note("  %v to %v are replaced; rebuild on %v; via %v", f.first, f.last, f.on, touched.Via)
 		k.falls = append(k.falls, f)
 	}
@@ -69,17 +73,36 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 	w.count("notice: " + string(notice.Cause))
 	w.note("notice %d: %s of %v", notice.Number, notice.Cause, w.byName[notice.Fault.Block])
 	w.aftershock()
+	if w.restoration.unconfirmed {
+		w.violate("durability", "a restored cluster decides before its chains are confirmed", "notice %d", notice.Number)
+	}
 	k := w.claimOf(notice)
 	switch k.cause {
 	case api.CauseAbandoned:
-		w.judgeAbandon(k.fault.chain)
+		// A late consumer's notice has the cause of what it consumed from.
+		if len(k.falls) == 0 || slices.ContainsFunc(notice.Chains, func(f api.Fall) bool { return f.FirstReplaced != nil && f.Via == nil }) {
+			w.judgeAbandon(k.fault.chain)
+			w.afterAbandon(k.fault.chain)
+		}
 	case api.CauseVoided:
 		w.judgeVoid(k.fault)
 	}
+	for _, f := range k.falls {
+		for _, b := range f.last.above(f.last.fork(f.first.parent)) {
+			if b.undone() && !b.invalid && w.mayHaveReturned(b) {
+				b.comeBack() // Belay has seen it return, or it could not fall again.
+			}
+		}
+	}
 	earliest := w.earliestMoment()
 	s, found := w.momentOf(k, earliest)
+	if !found && w.wasTakenBack(k, earliest) {
+		w.count("path: a rollback is reported after its chain has taken it back")
+		k.fault.disownedAt = max(k.fault.disownedAt, now())
+		s, found = w.momentOf(k, earliest)
+	}
 	if !found {
-		w.violate("containment", "a notice of "+string(k.cause)+" is true of no moment", "notice %d, of %v, from %.4f on", notice.Number, k.fault, max(k.from, earliest).Seconds())
+		w.violate("containment", w.howFalse(k, earliest), "notice %d, of %v, from %.4f on", notice.Number, k.fault, max(k.from, earliest).Seconds())
 		return
 	}
 	for _, f := range k.falls {
@@ -87,10 +110,15 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 			w.violate("containment", "a notice has a chain rebuild on the wrong block", "notice %d replaces %v to %v by a block on %v", notice.Number, f.first, f.last, f.on)
 			return
 		}
-		f.first.invalid = f.first.invalid || f.invalid || !s.off[f.first.index]
+		invalid := f.first.invalid || !f.rolledBack && s.unsound[f.first.index] && (f.invalid || k.cause != api.CauseSettlementReorg || !s.off[f.first.index])
 		for _, b := range f.last.above(f.first.parent) {
 			b.undo(uint64(notice.Number), earliest-w.settlement.trail(earliest))
-			b.invalid = b.invalid || f.first.invalid
+			if invalid {
+				b.invalidate()
+			}
+		}
+		for b := f.on; b != nil && !f.first.holds(b); b = b.parent {
+			b.taken = true
 		}
 		if w.askAll(f.first); f.on != nil {
 			w.tell(f.first)
@@ -100,15 +128,52 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 }
 
 func (b *block) undo(notice uint64, from time.Duration) {
-	b.undoneBy, b.undoneFrom, b.undoneUntil, b.matched, b.chain.everUndone = notice, from, never, false, true
+	b.undoneBy, b.undoneFrom, b.undoneUntil, b.chain.everUndone = notice, from, never, true
+	b.unmatch()
+}
+
+func (b *block) invalidate() {
+	if !b.invalid {
+		b.invalid, b.invalidAt = true, now()
+	}
+}
+
+func (b *block) unmatch() {
+	b.matched = false
 	for _, u := range b.consumed {
 		u.bound = nil
 	}
 }
 
+func (b *block) comeBack() { b.undoneUntil, b.returnedAt, b.told = now(), now(), false }
+
+// wasTakenBack reports whether a notice is the first of a rollback that did happen, lately enough, though the chain may have returned since.
+// Nodes: "a rollback that the chain takes back within 10 s needs no notice; the judge follows the notices". So one that gets a notice stands until then.
+func (w *world) wasTakenBack(k claim, earliest time.Duration) bool {
+	own := slices.IndexFunc(k.falls, func(f fall) bool { return f.rolledBack })
+	if k.cause != api.CauseRollback || own < 0 {
+		return false
+	}
+	k.falls, k.from = k.falls[own:own+1], k.falls[own].last.born
+	_, found := w.momentOf(k, earliest)
+	return found
+}
+
+// howFalse tells a notice that was never true from one that was, but not once its newest blocks were there.
+func (w *world) howFalse(k claim, earliest time.Duration) string {
+	k.from = k.fault.born
+	for _, f := range k.falls {
+		k.from = max(k.from, f.first.born)
+	}
+	if _, found := w.momentOf(k, earliest); found {
+		return "a notice of " + string(k.cause) + " was true only before its last block was built"
+	}
+	return "a notice of " + string(k.cause) + " is true of no moment"
+}
+
 // momentOf looks for a moment of which all of a notice is true, after every block that it names was published or posted.
 func (w *world) momentOf(k claim, earliest time.Duration) (standing, bool) {
-	from, mayBeMisled := k.from, w.mayBeMisled(earliest)
+	from, mayBeMisled := k.from, w.judge.misledUntil > earliest
 	// A notice that first reports a rollback may trail the truth of its source, and so meet newer blocks on the chains that it reaches.
 	if news := !k.fault.undone() && k.cause != api.CauseInvalidMessage && k.cause != api.CauseCycle; news {
 		from = max(k.fault.born, from-max(k.fault.chain.trail(earliest), w.settlement.trail(earliest)))
@@ -117,9 +182,13 @@ func (w *world) momentOf(k claim, earliest time.Duration) (standing, bool) {
 	for i := len(w.moments) - 1; i >= 0; i-- {
 		m := w.moments[i]
 		m.at = max(m.at, from)
+		readings := []reading{{may: true}, {may: true, before: m.at}}
+		if mayBeMisled {
+			readings = append(readings, reading{may: true, misled: true}, reading{may: true, misled: true, before: m.at})
+		}
 		for _, variant := range w.variantsOf(m, i, k) {
-			for _, misled := range slices.Compact([]bool{false, mayBeMisled}) {
-				for _, s := range w.readings(variant, reading{may: true, misled: misled}, nil) {
+			for _, r := range readings {
+				for _, s := range w.readings(variant, r, nil) {
 					if k.holdsIn(s, variant) {
 						return s, true
 					}
@@ -133,32 +202,29 @@ func (w *world) momentOf(k claim, earliest time.Duration) (standing, bool) {
 	return standing{}, false
 }
 
-// mayBeMisled reports whether Belay may have been unable to read a block that contradicts its place in a batch.
-func (w *world) mayBeMisled(since time.Duration) bool {
-	return slices.ContainsFunc(w.blocks, func(b *block) bool {
-		if !b.misplaced {
-			return false
-		}
-		unreached := func(m *machine) bool { return m.unreachedUntil[b.chain] > max(since, b.born) }
-		return w.byHash[b.Hash].doubtedUntil > b.born || slices.ContainsFunc(w.machines, unreached)
-	})
-}
-
-// variantsOf returns the ways in which Belay may have seen the i-th moment. A chain's own rollback may be of blocks
-// whose batch it could not yet see on settlement, or may rest on what counts as proof, whatever the truth.
+// variantsOf returns the ways in which Belay may have seen the i-th moment.
 func (w *world) variantsOf(m moment, i int, k claim) []moment {
 	variants := []moment{m}
-	if k.cause != api.CauseRollback && k.cause != api.CauseAbandoned || k.fault.chain == w.settlement {
-		return variants
-	}
-	if k.fault.disownedAt >= m.at && k.fault.parent != nil {
+	ownFall := (k.cause == api.CauseRollback || k.cause == api.CauseAbandoned) && k.fault.chain != w.settlement
+	// A rollback may rest on what counts as proof, whatever the truth.
+	if ownFall && k.fault.disownedAt >= m.at && k.fault.parent != nil {
 		m.heads = slices.Clone(m.heads)
 		m.heads[k.fault.chain.index] = k.fault.parent
 		variants = append(variants, m)
 	}
-	seen := w.settlementSeenUpTo(m.at)
+	// "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted."
+	seen, present := m.at, m.settlement
+	switch {
+	case k.cause == api.CauseAbandoned && k.fault.chain.askedToForce:
+		seen = 0 // It is true by decree, and needs only a quorum.
+	case ownFall || m.at < w.settlement.unhealthyUntil:
+		seen = w.settlementSeenUpTo(m.at)
+	}
+	// Nodes that have frozen on a dropped batch cannot be told from a slow settlement within a conflict's 10 s.
+	hidden := k.cause == api.CauseSettlementConflict && w.settlement.waitToCallAbsent() > 0 && m.at < w.settlement.unhealthyUntil &&
+		slices.ContainsFunc(k.falls, func(f fall) bool { return f.rolledBack && f.on != nil && !f.on.everPublished })
 	for ; i > 0 && w.moments[i].at > seen; i-- {
-		if older := w.moments[i-1].settlement; older != m.settlement {
+		if older := w.moments[i-1].settlement; older != m.settlement && (ownFall || hidden || present.holds(older)) {
 			m.settlement = older
 			variants = append(variants, m)
 		}
@@ -171,7 +237,7 @@ func (k claim) holdsIn(s standing, m moment) bool {
 		return false
 	}
 	return !slices.ContainsFunc(k.falls, func(f fall) bool {
-		return f.first.madeUp || !s.unsound[f.first.index] && (f.invalid || !s.off[f.first.index])
+		return f.first.madeUp || !s.fallen(f.first) || f.invalid && !s.unsound[f.first.index] || f.rolledBack && !s.off[f.first.index]
 	})
 }
 
@@ -184,16 +250,20 @@ func (w *world) noteReturns() {
 			for b := shown; b != nil && b.level < api.Finalized; b = b.parent {
 				b.shownUntil = now()
 			}
-			if !shown.undone() && c.abandonedUntil != never {
+			if !shown.undone() && shown.announcedUntil != never && c.abandonedUntil != never {
 				tips = append(tips, shown)
 			}
 		}
-		for _, b := range tips {
+		for k, b := range tips {
 			for ; b != nil && b.level < api.Finalized; b = b.parent {
+				if b.announcedUntil == never && !b.fallen() && k > 0 {
+					b.announcedUntil, returned = now(), true
+				}
 				if b.undone() && !b.invalid && !b.fallen() {
 					w.note("%v has returned", b)
 					w.count("path: a block that a notice rolled back returns")
-					b.undoneUntil, b.told, returned = now(), false, true
+					b.comeBack()
+					returned = true
 				}
 			}
 		}

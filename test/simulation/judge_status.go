@@ -50,6 +50,9 @@ func (m *machine) judgeHead(b *block, level api.Level, asOf uint64, known knowle
 	what := func() string {
 		return fmt.Sprintf("%s, asked at %.4f, gives %v as a %v head, as of notice %d", m.name, known.sent.Seconds(), b, level, asOf)
 	}
+	if m.restoration.unconfirmed {
+		m.violate("durability", "a restored cluster shows a head before its chains are confirmed", "%s", what())
+	}
 	if slices.ContainsFunc(b.children, hadLevel) {
 		m.violate("order", "a head falls with no notice", "%s", what())
 	}
@@ -67,8 +70,8 @@ func (w *world) judgeOwed(owed *api.Rebuild) {
 	case !first.told && first.undoneUntil == 0 && first.doubtedUntil < w.earliestMoment():
 		w.violate("containment", "a chain is told to drop a canonical and sound block", "%v, by the status", first)
 	case c.head.holds(first) && !slices.Contains(c.drop, first):
-		if c.settled.holds(first) && first.doubted() && !first.undone() {
-			first.invalid = true // Belay has skipped its batch.
+		if c.settled.holds(first) && (first.fallen() || first.doubted() && !first.undone()) {
+			first.invalidate() // Belay has skipped its batch.
 			w.reconsider()
 		}
 		w.tell(first)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -33,8 +34,8 @@ type machine struct {
 	writeTime time.Duration
 	linkDelay time.Duration
 	// cutTo counts the faults that drop what it sends to another.
-	cutTo   map[*machine]int
-	cutFrom map[*chain]bool
+	cutTo    map[*machine]int
+	cutUntil map[*chain]time.Duration
 	// unreachedUntil is when it last may not have reached each source.
 	unreachedUntil map[*chain]time.Duration
 	// wallClockAhead is by how much that clock is wrong.
@@ -49,16 +50,21 @@ type machine struct {
 type life struct {
 	process   *sched.Process // nil while it is down
 	startedAt time.Duration
-	stalls    stalls
-	validator backend
-	methods   map[string]rpc.Method
-	pages     map[string]http.Handler
-	requests  http.Handler
-	messages  func(peer.Channel) *peer.Handler
-	writing   *protocol.Write
+	// rejoined is set once it has given an answer that needs a quorum.
+	rejoined bool
+	stalls   stalls
+	// opened is set once it listens, and validator once clients may ask it.
+	opened, validator backend
+	methods           map[string]rpc.Method
+	pages             map[string]http.Handler
+	requests          http.Handler
+	messages          func(peer.Channel) *peer.Handler
+	writing           *protocol.Write
 	// heard is when each node last told it a head, by its own clock.
 	heard             map[*node]time.Duration
 	heardSettlementAt time.Duration
+	// lostAt is when the weather last lost one of its requests, or a reply.
+	lostAt time.Duration
 	// changeSeenAt is when it first showed the change of voters that is under way.
 	changeSeenAt time.Duration
 
@@ -90,9 +96,11 @@ func (w *world) foundCluster() {
 	for k := range voters + pick(w, 0, 0, 0, 1, 1, 2) {
 		m := &machine{
 			world: w, name: fmt.Sprint("validator-", k), voter: k < voters, nodes: nodes, writeTime: ms,
-			cutTo: map[*machine]int{}, cutFrom: map[*chain]bool{}, unreachedUntil: map[*chain]time.Duration{}, isolatedSince: never,
+			cutTo: map[*machine]int{}, cutUntil: map[*chain]time.Duration{}, unreachedUntil: map[*chain]time.Duration{}, isolatedSince: never,
 		}
-		if wrongClocks {
+		if wrongClocks && w.aim.hides {
+			m.wallClockAhead = -w.between(2*time.Second, 8*time.Second) // A frozen head then has a recent timestamp.
+		} else if wrongClocks {
 			m.wallClockAhead = pick(w, 0, w.between(-3*time.Second, 3*time.Second), w.between(-20*time.Second, 0), -time.Hour, time.Hour)
 		}
 		m.config = config.Config{
@@ -149,7 +157,10 @@ func (m *machine) start() {
 	m.newProcess()
 	m.process.Go(func() {
 		err := validator.Serve(context.Background(), m.configured(), slog.New(tracer{m: m}))
-		if m.changing == m && m.voter {
+		if !m.voter && m.restoration.begun && errors.Is(err, raftlog.ErrWentBack) {
+			m.note("%s exits, as it has applied what the restore has lost, and is restarted", m.name)
+			sched.At(0, func() { m.stop(); m.start() })
+		} else if m.changing == m && m.voter {
 			m.note("%s exits, as it is being removed: %v", m.name, err)
 			sched.At(0, m.stop)
 		} else {
@@ -169,8 +180,15 @@ func (m *machine) Handle(name string, method rpc.Method) { m.methods[name] = met
 func (m *machine) Mount(pattern string, page http.Handler) { m.pages[pattern] = page }
 
 func (m *machine) Open(v rpc.Backend) {
-	m.validator = v.(backend)
-	m.process.Go(m.followNotices)
+	m.opened = v.(backend)
+	m.admitClients()
+}
+
+func (m *machine) admitClients() {
+	if m.opened != nil && !m.restoration.closed {
+		m.validator = m.opened
+		m.process.Go(m.followNotices)
+	}
 }
 
 // stop ends the process without a word. A write that is under way may be lost, or its second half.

@@ -37,7 +37,7 @@ var (
 	stopAfter = flag.Duration("for", 0, "begin no more seeds after this long")
 	failures  = flag.String("failures", "", "append each violation to this `file` as soon as it is found, as a line of JSON")
 	summary   = flag.String("summary", "", "write the counts and the violations to this `file`, as JSON")
-	without   = flag.String("without", "", "do not draw these `faults`, separated by semicolons; for narrowing down a failure")
+	only      = flag.String("only", "", "draw only the faults whose names match this `regexp`")
 	hungAfter = flag.Duration("hung-after", 5*time.Minute, "a seed that takes this long has failed")
 	verbose   = flag.Bool("v", false, "put the validators' debug lines in the trace")
 	worker    = flag.Bool("worker", false, "run the seeds in this process, and print each result as JSON")
@@ -133,7 +133,7 @@ func (c *campaign) add(r *result) {
 // runWorker runs some seeds, and returns the first that is left. A seed in which the worker dies or hangs has failed.
 func (c *campaign) runWorker(seed, end uint64) uint64 {
 	var complaints strings.Builder
-	command := exec.Command(os.Args[0], "-worker", "-without", *without, "-seed", fmt.Sprint(seed), "-seeds", fmt.Sprint(end-seed))
+	command := exec.Command(os.Args[0], "-worker", "-only", *only, "-seed", fmt.Sprint(seed), "-seeds", fmt.Sprint(end-seed))
 	command.Stderr = &complaints
 	output, err := command.StdoutPipe()
 	if err == nil {

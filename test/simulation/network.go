@@ -105,7 +105,13 @@ func (m *machine) exchange(ctx context.Context, connected func() bool, serve fun
 		return context.Canceled
 	}
 	process, replied := m.process, make(chan struct{})
-	passes := func() bool { return connected() && m.random.Float64() >= m.weather.lost/10 }
+	passes := func() bool {
+		if m.random.Float64() < m.weather.lost/10 {
+			m.lostAt = now()
+			return false
+		}
+		return connected()
+	}
 	if passes() {
 		sched.At(m.delay(), func() {
 			serve(func() {

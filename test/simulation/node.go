@@ -172,7 +172,7 @@ func (w *world) find(n *node, key string) *block {
 
 // askNode is a request from a validator to one of its nodes.
 func (m *machine) askNode(ctx context.Context, n *node, key string) (b *block, err error) {
-	failure := m.exchange(ctx, func() bool { return !m.cutFrom[n.chain] }, func(reply func()) {
+	failure := m.exchange(ctx, func() bool { return !m.cutFrom(n.chain) }, func(reply func()) {
 		if b = m.find(n, key); n.down {
 			err = errRefused
 		} else if b == nil {
@@ -231,7 +231,7 @@ func (m *machine) AskReceipts(ctx context.Context, url string, hash common.Hash)
 func (m *machine) Subscribe(url string, pushed func()) {
 	n, process := m.nodes[url], m.process
 	n.subscribers = append(n.subscribers, func() {
-		if m.process == process && !m.cutFrom[n.chain] && !n.down {
+		if m.process == process && !m.cutFrom(n.chain) && !n.down {
 			process.After(m.delay(), pushed)
 		}
 	})

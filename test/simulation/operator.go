@@ -64,7 +64,11 @@ func (w *world) resume(halt uint64) {
 		return
 	}
 	w.judge.noteResume(halt)
+	base := w.judge.base
 	w.insist(func(m *machine) error {
+		if w.judge.base != base {
+			return nil // A restore has given the number to another halt.
+		}
 		return m.validator.Resume(context.Background(), api.ResumeRequest{Halt: hexutil.Uint64(halt)})
 	}, func() {})
 }

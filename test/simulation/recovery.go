@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -16,32 +17,48 @@ type lack struct{ rule, detail string }
 func (w *world) endStorm() {
 	w.storm.over, w.storm.endsAt = true, max(w.storm.endsAt, now())
 	w.note("no more faults")
+	w.demandRecovery()
+}
+
+func (w *world) demandRecovery() {
 	lacking := map[*machine]*lack{}
 	for _, m := range w.machines {
-		lacking[m] = &lack{"a validator does not answer", ""}
+		if !m.retired {
+			lacking[m] = &lack{"a validator does not answer", ""}
+		}
 	}
-	w.every(500*ms, func() {
-		if now() < w.storm.endsAt+quietLasts {
-			return
-		}
-		recovered := len(w.judge.appeals) == 0
-		for _, m := range w.machines {
-			if lacking[m] == nil || m.retired {
-				continue
-			}
-			if recovered = false; now() > w.storm.endsAt+recoveryWithin {
-				w.violate("recovery", lacking[m].rule, "%s %s", m.name, lacking[m].detail)
-			}
-			m.client(func(m *machine) {
-				if found := m.compareWithTruth(); lacking[m] != nil {
-					lacking[m] = found
-				}
-			})
-		}
-		if recovered {
+	var look func()
+	look = func() {
+		switch recovered := now() >= w.storm.endsAt+quietLasts && w.lookForRecovery(lacking); {
+		case !recovered:
+			sched.At(w.between(250*ms, 750*ms), look)
+		case w.wantsRestore():
+			w.restore()
+			w.demandRecovery()
+		default:
 			w.end()
 		}
-	})
+	}
+	look()
+}
+
+// lookForRecovery asks again each validator that lacked something, and reports whether none did.
+func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
+	recovered = len(w.judge.appeals) == 0
+	for _, m := range w.machines {
+		if lacking[m] == nil || m.retired {
+			continue
+		}
+		if recovered = false; now() > w.storm.endsAt+recoveryWithin {
+			w.violate("recovery", lacking[m].rule, "%s %s", m.name, lacking[m].detail)
+		}
+		m.client(func(m *machine) {
+			if found := m.compareWithTruth(); lacking[m] != nil {
+				lacking[m] = found
+			}
+		})
+	}
+	return recovered
 }
 
 // compareWithTruth says how a validator's status differs from the truth, if it does.
@@ -50,11 +67,13 @@ func (m *machine) compareWithTruth() *lack {
 	switch {
 	case err != nil:
 		return &lack{"a validator does not answer", err.Error()}
+	case status.AwaitsConfirmation:
+		return &lack{"a restored cluster's chains cannot be confirmed", ""}
 	case len(status.Chains) < len(m.chains) || m.changing != nil:
 		return &lack{"a chain cannot be added, or the voters changed", ""}
 	}
 	for _, halt := range status.Halts {
-		if halt.Reason != "a drill" {
+		if halt.Reason != "a drill" && !strings.HasPrefix(halt.Reason, "restored") {
 			m.violate("recovery", "Belay halts by itself", "%s", halt.Reason)
 		}
 		m.resume(uint64(halt.Number)) // Nobody learned its number, or its resume is under way.

@@ -44,6 +44,7 @@ type chain struct {
 
 	// Until those times it makes no blocks, takes no notice, stays off the settled branch, and posts nothing.
 	pausedUntil, deafUntil, astrayUntil, withholdsUntil time.Duration
+	announcesUntil                                      time.Duration
 	// rewound is set until its first block after a rewind, and left is the head that it then left.
 	rewound bool
 	left    *block
@@ -194,7 +195,11 @@ func (w *world) announce(first, last *block) {
 	c := first.chain
 	w.note("%s announces that it has dropped %v to %v", c.name, first, last)
 	w.anyMachine().client(func(m *machine) {
+		for _, b := range last.above(first.parent) {
+			b.announcedUntil, c.everUndone = never, true
+		}
 		first.disownedAt = never
+		w.reconsider()
 		if m.validator.AnnounceRewind(context.Background(), c.id, first.Block(), last.Block()) == nil {
 			first.disownedAt = now()
 		}

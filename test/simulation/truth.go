@@ -20,6 +20,8 @@ type truth struct {
 	blocks     []*block // of the chains, oldest first
 	byHash     map[common.Hash]*block
 	byName     map[api.Block]*block
+	// misplaced has the first block of each batch that puts blocks where they do not belong.
+	misplaced []*block
 	// moments has one entry for each change.
 	moments []moment
 }
@@ -34,7 +36,8 @@ type moment struct {
 // history is how a block has stood. A time that ends in Until is never while that lasts. One that ends in Since is never unless it does.
 type history struct {
 	// doubtedUntil: it may have fallen. fallenSince: it must have.
-	doubtedUntil, fallenSince time.Duration
+	// offSince: it must be off its branch.
+	doubtedUntil, fallenSince, offSince time.Duration
 	// safeUntil and mayBeFinal go by any allowed reading.
 	safeUntil  time.Duration
 	mayBeFinal bool
@@ -42,7 +45,7 @@ type history struct {
 	safeSince, finalSince time.Duration
 }
 
-var newHistory = history{doubtedUntil: never, fallenSince: never, safeUntil: -never, safeSince: never, finalSince: never}
+var newHistory = history{doubtedUntil: never, fallenSince: never, offSince: never, safeUntil: -never, safeSince: never, finalSince: never}
 
 func (b *block) fallen() bool { return b.fallenSince != never }
 
@@ -54,6 +57,8 @@ type reading struct {
 	may bool
 	// skipped, unless nil, marks the posted blocks that Belay has found invalid before their batch could displace anything.
 	skipped []bool
+	// before, unless zero, leaves a posted block in place if the notice that called it invalid came later.
+	before time.Duration
 	// misled takes a batch at its word, though a block contradicts its place in it.
 	misled bool
 }
@@ -76,7 +81,7 @@ func (w *world) settledBy(upTo *block, r reading) []*block {
 	for _, s := range upTo.above(w.settlement.anchor) {
 		for _, batch := range s.batches {
 			for _, b := range batch {
-				if b.parent != settled[b.chain.index] || b.invalid || b.misplaced && !r.misled || r.skipped != nil && r.skipped[b.index] {
+				if b.parent != settled[b.chain.index] || b.invalid && (r.before == 0 || b.invalidAt <= r.before) || b.misplaced && !r.misled || r.skipped != nil && r.skipped[b.index] && !b.taken {
 					break
 				}
 				settled[b.chain.index] = b
@@ -94,8 +99,11 @@ func (w *world) read(m moment, r reading) standing {
 			b = s.settled[i]
 		}
 		for ; b != nil; b = b.parent {
-			s.off[b.index] = r.may && m.at < b.undoneUntil
+			s.off[b.index] = r.may && (m.at < b.undoneUntil || m.at < b.announcedUntil && b.Number > s.settled[i].Number)
 		}
+	}
+	for _, b := range w.blocks {
+		s.off[b.index] = s.off[b.index] || b.parent != nil && s.off[b.parent.index]
 	}
 	for changed := true; changed; {
 		changed = false
@@ -145,7 +153,7 @@ func (s standing) mayBeInvalid(b *block, at time.Duration) bool {
 			continue
 		}
 		for _, carrier := range u.carriers() {
-			if carrier.born <= at && fellAfter(carrier, b.born) && !slices.Contains(u.spared, carrier) {
+			if carrier.born <= at && fellAfter(carrier, b.born) && (carrier.returnedAt > b.born || !slices.Contains(u.spared, carrier)) {
 				return true
 			}
 		}
@@ -186,6 +194,7 @@ func (w *world) reconsider() {
 	}
 	for _, b := range w.blocks {
 		lasts(&b.doubtedUntil, may[0].fallen(b) || may[len(may)-1].fallen(b))
+		begins(&b.offSince, must[0].off[b.index])
 		begins(&b.fallenSince, must[0].fallen(b) && must[len(must)-1].fallen(b))
 	}
 	w.reconsiderLevels(must, may[0].unsound)

@@ -35,11 +35,12 @@ type world struct {
 	// voided has the blocks that an operator has asked to void.
 	voided []common.Hash
 	// advice has the commands that an operator has run because the diagnosis said so.
-	advice  []string
-	aim     aim
-	weather weather
-	storm   storm
-	judge   judge
+	advice      []string
+	restoration restoration
+	aim         aim
+	weather     weather
+	storm       storm
+	judge       judge
 }
 
 // now is the true time.

@@ -36,6 +36,7 @@ type Group struct {
 	tasks  WaitGroup
 	err    error
 	cancel context.CancelCauseFunc
+	slots  chan struct{}
 }
 
 // GroupWithContext is errgroup.WithContext.
@@ -44,8 +45,16 @@ func GroupWithContext(parent context.Context) (*Group, context.Context) {
 	return &Group{cancel: cancel}, ctx
 }
 
+func (g *Group) SetLimit(n int) { g.slots = make(chan struct{}, n) }
+
 func (g *Group) Go(f func() error) {
+	if g.slots != nil {
+		Send(g.slots, struct{}{})
+	}
 	g.tasks.Go(func() {
+		if g.slots != nil {
+			defer Receive(g.slots)
+		}
 		if err := f(); err != nil && g.err == nil {
 			if g.err = err; g.cancel != nil {
 				g.cancel(err)

@@ -81,3 +81,7 @@ func (c *Chain) Batches(ctx context.Context, header Header, _ common.Address) ([
 	r, err := c.simulatedReceipts(ctx, header)
 	return r.batches, err
 }
+
+func (d dialer) dial(context.Context) (*conn, error) {
+	panic("a request to a node has no stand-in")
+}

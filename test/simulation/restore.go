@@ -1,0 +1,166 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// restoration is a seed's return to a backup. It comes once the cluster has recovered from
+// the storm, for the promises about a restore hold only if the chains have obeyed their notices.
+type restoration struct {
+	backup []byte
+	begun  bool
+	// closed keeps clients out until the judge knows from which number the notices go on.
+	closed bool
+	// unconfirmed is set until an operator asks to confirm the chains.
+	unconfirmed bool
+}
+
+func (w *world) takeBackup() {
+	w.anyVoter().client(func(m *machine) {
+		reply := httptest.NewRecorder()
+		defer func() {
+			if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
+				panic(cause)
+			}
+		}()
+		if m.pages["GET /backup"].ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/backup", nil)); reply.Code == http.StatusOK {
+			w.note("%s gives a backup", m.name)
+			w.restoration.backup = reply.Body.Bytes()
+		}
+	})
+}
+
+func (w *world) wantsRestore() bool {
+	return w.restoration.backup != nil && !w.restoration.begun && !slices.ContainsFunc(w.chains, (*chain).dead)
+}
+
+// restore stops every validator, and restores the backup on one voter. The others keep their disks, or lose them.
+func (w *world) restore() {
+	w.restoration.begun, w.restoration.closed, w.restoration.unconfirmed = true, true, true
+	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+2*time.Second
+	at := w.anyVoter()
+	for _, m := range w.machines {
+		if m.stop(); m == at || w.oneIn(2) {
+			m.disk = disk{}
+		}
+		if last := w.chains[len(w.chains)-1]; len(m.config.Network.Chains) < len(w.chains) {
+			m.config.Network.Chains = append(slices.Clip(m.config.Network.Chains), last.config())
+		}
+	}
+	w.forgetSinceBackup()
+	w.note("%s restores the backup", at.name)
+	at.newProcess()
+	at.process.Go(func() {
+		r := validator.Restoration{Config: at.configured(), Logger: slog.New(tracer{m: at}), Approve: w.approveVoids}
+		if err := r.FromBackup(context.Background(), bytes.NewReader(w.restoration.backup)); err != nil {
+			w.violate("durability", "a backup cannot be restored: "+gist(err), "%q", err)
+		}
+		sched.At(0, func() {
+			at.stop()
+			for _, m := range w.machines {
+				m.start()
+			}
+			w.storm.endsAt = now()
+			w.awaitRestored()
+		})
+	})
+}
+
+// forgetSinceBackup lets go of what a restore may lose. What was finalized stays.
+func (w *world) forgetSinceBackup() {
+	w.judge.halts, w.judge.resumed, w.judge.misledUntil = nil, nil, 0
+	for _, b := range w.blocks {
+		if b.level < api.Finalized {
+			b.level, b.levelAt = 0, 0
+			b.unmatch()
+		}
+	}
+	for _, c := range w.chains {
+		if c.left, c.drop = nil, nil; c.abandonedUntil > 0 {
+			c.abandonedUntil = never // It may be so in the backup.
+		}
+	}
+}
+
+func (w *world) approveVoids(all []provision.Left) error {
+	for _, left := range all {
+		b := w.named(left.First)
+		w.note("the restore voids %v", b)
+		w.count("path: a restore voids a posted block that its chain has left")
+		if b.invalid = true; b.chain.head.holds(b) {
+			w.violate("containment", "a restore would void a canonical block", "%v", b)
+		}
+	}
+	w.reconsider()
+	return nil
+}
+
+// awaitRestored reads the restored cluster's first status, and then lets clients in, and confirms the chains a while later.
+func (w *world) awaitRestored() {
+	m := w.anyVoter()
+	if !w.restoration.closed {
+		return
+	}
+	if sched.At(300*ms, w.awaitRestored); m.opened == nil {
+		return
+	}
+	m.process.Go(func() {
+		status, err := m.opened.Status(context.Background())
+		if err != nil || !w.restoration.closed {
+			return
+		}
+		w.restoration.closed = false
+		m.judgeRestored(status)
+		for _, other := range w.machines {
+			other.admitClients()
+		}
+		sched.At(w.between(0, 2*time.Second), w.confirmChains)
+	})
+}
+
+func (m *machine) judgeRestored(status api.Status) {
+	cursor := m.judge.latest()
+	m.judge.base, m.judge.notices = uint64(status.Notice), nil
+	if len(status.Halts) == 0 || !status.AwaitsConfirmation {
+		m.violate("durability", "a restored cluster is not halted, or does not wait", "%+v", status)
+	}
+	for _, halt := range status.Halts {
+		m.judge.noteHalt(uint64(halt.Number))
+	}
+	m.process.Go(func() {
+		var refusal *api.Error
+		if _, err := m.opened.Notices(context.Background(), cursor); !errors.As(err, &refusal) {
+			m.violate("durability", "a cursor from before a restore gets no error", "%d, where the notices go on from %d", cursor, m.judge.base)
+		}
+	})
+}
+
+func (w *world) confirmChains() {
+	w.restoration.unconfirmed = false
+	w.insist(func(m *machine) error {
+		status, err := m.readStatus()
+		if err != nil || !status.AwaitsConfirmation {
+			return err
+		}
+		return m.validator.ConfirmChains(context.Background(), api.ConfirmRequest{})
+	}, func() {
+		w.note("the chains are confirmed")
+		w.count("path: a backup is restored")
+		w.storm.clusterTroubledUntil, w.storm.endsAt = now(), now()
+		for _, halt := range w.judge.halts {
+			sched.At(w.between(0, time.Second), func() { w.resume(halt) })
+		}
+	})
+}
