@@ -90,13 +90,26 @@ func (t *step) take(i int, b api.Block) bool {
 	return true
 }
 
+// Misplaced returns the record for a posted block whose header has been read, and has another number or parent. It is nil for any other.
+func (s *State) Misplaced(index int, posted, read api.Block, parent common.Hash) *Misplaced {
+	c := &s.chains[index]
+	if !c.awaitsHeader(posted) || read.Hash != posted.Hash || read == posted && parent == c.at(posted.Number-1).Hash {
+		return nil
+	}
+	return &Misplaced{Chain: uint32(index), Block: posted, Parent: c.at(posted.Number - 1).Hash}
+}
+
+// awaitsHeader reports whether a block has its place, on the branch or in conflict with it, only on a batch's word.
+func (c *chain) awaitsHeader(b api.Block) bool {
+	return c.isLive(b) && b.Number > c.known() || b == c.Conflict && b != api.Block{}
+}
+
 func (m *Misplaced) apply(t *step) error {
 	c, err := t.chain(m.Chain)
 	if err != nil {
 		return err
 	}
-	unread := c.isLive(m.Block) && m.Block.Number > c.known()
-	if !unread && (m.Block != c.Conflict || m.Block == api.Block{}) || c.at(m.Block.Number-1).Hash != m.Parent {
+	if !c.awaitsHeader(m.Block) || c.at(m.Block.Number-1).Hash != m.Parent {
 		return fmt.Errorf("%w: block %v is not posted there, or has been read", ErrStale, m.Block)
 	}
 	index := c.batchOf(m.Block.Number)

@@ -92,3 +92,20 @@ func TestTheSequencersNodeAloneCannotDenyBlocksThatHaveReturned(t *testing.T) {
 		t.Error("its log is absent, though enough nodes show a new block on top")
 	}
 }
+
+// The validator restarts so often that it never watches the low head for long enough.
+func TestBlocksAboveALowHeadOfUnknownAgeAreInDoubt(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	next := s.child(s.blocks[1], s.now)
+	s.eachShows(tick, next, next, next)
+	through := func() uint64 { return observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
+	if s.eachShows(dipLasts/2, s.blocks[1], next, next); through() != 2 {
+		t.Error("a node that has only just restarted behind causes a retry")
+	}
+	s.nodes.Resume(s.agreed())
+	if s.eachShows(tick, s.blocks[1], next, next); through() != 1 {
+		t.Error("the block is vouched for, though it may have been rolled back long ago")
+	}
+	s.eachShows(dipLasts+2*tick, s.blocks[1], next, next)
+	s.want(s.blocks[1], 1)
+}

@@ -32,15 +32,31 @@ type Move struct {
 	After time.Time
 }
 
-// Resume gives the nodes their first readings, at a validator's start. It has forgotten what each node had shown, which it
-// needs to tell a node that has come down from one that never got as far. The agreed branch remembers that for the sequencer's.
+// Resume gives the nodes their first readings, at a validator's start.
 func (n *Nodes) Resume(agreed Agreed) {
 	for k := range n.Readings {
 		n.Readings[k] = new(Reading)
 	}
-	if n.inherited = agreed.upTo(agreed.Top); n.Sequencer && agreed.settlement == nil {
-		n.Readings[0].peak = n.inherited.upTo(max(agreed.Final, agreed.chain.SequencerShown()), agreed)
+	n.inherited = agreed.upTo(agreed.Top)
+}
+
+// hadShown tells a node that has come down from an agreed block from one that never got as far.
+// The agreed state remembers that of the sequencer's node, for a validator that was not there to see it.
+func (n *Nodes) hadShown(r *Reading, agreed Agreed, number uint64) bool {
+	return r.peak.Has(agreed.At(number)) || n.Sequencer && r == n.Readings[0] && number <= agreed.chain.SequencerShown()
+}
+
+// undipped returns the highest agreed block that the sequencer's node cannot yet have stayed below for long enough to roll it back.
+// The replicas still hold the blocks above it, and the proof counts only the time for which this validator watched.
+func (n *Nodes) undipped(agreed Agreed) uint64 {
+	if r := n.Readings[0]; n.Sequencer && r.top >= agreed.Top {
+		for _, d := range slices.Backward(r.dips) {
+			if r.Asked.Sub(d.after) >= dipLasts && d.to >= agreed.Posted && d.to < agreed.Top && n.hadShown(r, agreed, d.to+1) {
+				return d.to
+			}
+		}
 	}
+	return agreed.Top
 }
 
 // deciding returns the nodes that show a rewind with no rival: the sequencer's own, or with none marked, so many of all.

@@ -74,6 +74,8 @@ func (s since[T]) then(value T, at time.Time) since[T] {
 type dip struct {
 	to     uint64
 	lasted Stopwatch
+	// after is the earliest that it can have begun.
+	after time.Time
 }
 
 // Next returns the reading after one more reply. The validator held agreed before it asked.
@@ -136,7 +138,7 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 		}
 	}
 	if n := len(dips); n == 0 || tip < dips[n-1].to && n < maxDips {
-		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}})
+		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}, after: last.Asked})
 	}
 	return dips
 }

@@ -181,7 +181,7 @@ func (l *look) replacedFrom(low uint64) api.Block {
 	l.absent.About = agreed.At(low)
 	l.Ask = append(l.Ask, l.absent.Due(RivalLasts), l.absent.Due(MaxLag))
 	first := rivalFrom(l.absent.evidence(RivalLasts, l.now), func(r *Reading, rival api.Block) bool {
-		return l.hasLeft(r, agreed.At(max(low, rival.Number)), rival, &l.absent)
+		return l.hasLeft(r, agreed.At(max(low, rival.Number)), rival)
 	})
 	if first > agreed.Live {
 		return api.Block{}
@@ -192,17 +192,17 @@ func (l *look) replacedFrom(low uint64) api.Block {
 // hasLeft reports whether a node's rival shows that its chain has left an agreed block.
 //
 // A node that never showed the block may only be trailing, on its way to it. It may even have frozen on
-// the way, if the rival is known to be the older, or if the nodes do not concur on it.
-func (l *look) hasLeft(r *Reading, b, rival api.Block, s *Suspicion) bool {
+// the way: if the rival is known to be the older, if the nodes do not concur on it, or if the block came only from a batch.
+func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	held, older := r.peak.Has(b), l.agreed.dropped(rival)
 	// A node that is told to rebuild may pass through a sibling of its target.
 	obeying := l.agreed.Owed != nil && r.Tip == rival && rival.Number == l.agreed.Owed.RebuildOn.Number
 	if held && !older && !obeying {
 		return true
 	}
-	late := s.evidence(MaxLag, l.now)
-	if !held && (older || !l.nodes.Stands(rival, late) || s == &l.absent && !l.agreed.shown(b.Number)) {
-		late = l.nodes.moving(late, s.Due(MaxLag))
+	late := l.absent.evidence(MaxLag, l.now)
+	if !held && (older || !l.nodes.Stands(rival, late) || !l.agreed.shown(b.Number)) {
+		late = l.nodes.moving(late, l.absent.Due(MaxLag))
 	}
 	return l.nodes.heard(r, late)
 }
@@ -238,7 +238,7 @@ func (l *look) stayedBelow(w Window) uint64 {
 			return 0, false
 		})
 	}
-	first := below(l.nodes.deciding(l.nodes.Agree), func(r *Reading, number uint64) bool { return r.peak.Has(l.agreed.At(number)) })
+	first := below(l.nodes.deciding(l.nodes.Agree), func(r *Reading, number uint64) bool { return l.nodes.hadShown(r, l.agreed, number) })
 	// Agree nodes had shown each block that was agreed before a restart. So if all are below it, it does not matter which.
 	all := &Nodes{Agree: len(l.nodes.Readings), Readings: l.nodes.Readings}
 	return min(first, below(all, func(_ *Reading, number uint64) bool {
@@ -271,11 +271,13 @@ func (l *look) sentBack() *Branch {
 		l.astray = Suspicion{}
 		return nil
 	}
-	posted := l.agreed.At(rival.Number)
-	l.astray.note(posted, l.now)
+	l.astray.note(rival, l.now)
 	l.Ask = append(l.Ask, l.astray.Due(MaxLag))
-	left := l.nodes.Concur(l.astray.evidence(MaxLag, l.now), func(r *Reading) bool { return r.Has(rival) && l.hasLeft(r, posted, rival, &l.astray) })
-	if !l.stillPosted(&l.astray, l.astray.Since, l.agreed.shown(posted.Number)) || !left || l.agreed.Live > l.agreed.Posted {
+	w := l.astray.evidence(MaxLag, l.now)
+	if owed := l.agreed.Owed; owed != nil && owed.FirstReplaced == rival {
+		w = l.nodes.moving(w, l.astray.Due(MaxLag)) // It has been told before, and may have obeyed behind frozen nodes.
+	}
+	if !l.stillPosted(&l.astray, l.astray.Since, l.agreed.shown(rival.Number)) || !l.nodes.Stands(rival, w) || l.agreed.Live > l.agreed.Posted {
 		return nil
 	}
 	return &shown

@@ -88,6 +88,7 @@ func newSupport(state *safety.State, readings Readings, at time.Time, allowance 
 
 func observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety.Observation) {
 	o.Through, _ = nodes.StandsThrough(AgreedChain(c), w)
+	o.Through = min(o.Through, nodes.undipped(AgreedChain(c)))
 	if c.Matched() < c.Height(api.LocalUnsafe) {
 		o.Young = nodes.young(w)
 	}

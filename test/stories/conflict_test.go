@@ -328,3 +328,14 @@ func TestJunkThatExtendsItsChainStopsNoOther(t *testing.T) {
 	v.shows("finalized", a1, b1)
 	v.has(n.A, api.ProblemBacklog)
 }
+
+// The digester once took the second for the first, whose place it had already refused.
+func TestAHashThatIsMisplacedTwiceStopsNothing(t *testing.T) {
+	n, v := alone(t)
+	a := grow(n.A, 2)
+	v.shows("cross-unsafe", a[1])
+	next := a[1].Child(hello)
+	n.S.Add(post(a...), misnumbered(a[1], a[0], a[1]), misnumbered(a[1], a[1]), misnumbered(a[1], next.Child(), next), post(next))
+	v.shows("cross-safe", next)
+	v.told()
+}

@@ -34,8 +34,8 @@ var errMisplaced = errors.New("a batch has put the block where its header does n
 func (d *Digester) run(ctx, reading context.Context, t *task) {
 	began := time.Now()
 	header, logs, err := d.read(reading, t.chain, t.block)
-	if header.Hash == t.block.Hash && (header.Number != t.block.Number || header.Parent != t.parent.Hash) {
-		err = errors.Join(errMisplaced, d.reporter.propose(ctx, &safety.Misplaced{Chain: uint32(t.chain), Block: t.block, Parent: t.parent.Hash}))
+	if misplaced := d.Replica.Load().Misplaced(t.chain, t.block, header.Block(), header.Parent); misplaced != nil {
+		err = errors.Join(errMisplaced, d.reporter.propose(ctx, misplaced))
 	}
 	if err == nil {
 		d.note(t, func(q *queue) { q.noteFetched(t) })

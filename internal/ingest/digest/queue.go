@@ -41,10 +41,9 @@ type queue struct {
 	chain int
 	tasks []*task
 	byID  map[blockID]*task
-	// Every block up to admitted that needs work has a task, unless a notice
-	// later than notice has touched the chain.
+	// Every block up to admitted that needs work has a task, as long as the chain has that revision.
 	admitted api.Block
-	notice   uint64
+	revision uint64
 	// sightedOn is the parent of the last block that was taken in before it was agreed.
 	sightedOn api.Block
 
@@ -162,8 +161,8 @@ func (q *queue) follow(v view) {
 		}
 		return false
 	})
-	if !c.Has(q.admitted) || q.admitted.Number < c.Matched() || q.notice != c.LastNotice() {
-		q.admitted, q.notice = c.At(c.Matched()).Block, c.LastNotice()
+	if !c.Has(q.admitted) || q.admitted.Number < c.Matched() || q.revision != c.Revision() {
+		q.admitted, q.revision = c.At(c.Matched()).Block, c.Revision()
 	}
 	for q.admitted.Number < c.Top() && undigested < maxUndigested && len(q.tasks) < maxTasks {
 		b := c.At(q.admitted.Number + 1)

@@ -18,7 +18,7 @@ type blockID struct {
 }
 
 func idOf(chain int, b api.Block) blockID {
-	return blockID{uint32(chain), binary.BigEndian.Uint64(b.Hash[:])}
+	return blockID{uint32(chain), binary.BigEndian.Uint64(b.Hash[:]) + b.Number} // A batch may put one hash at several heights.
 }
 
 // work is what a validator tells the others with each heartbeat.

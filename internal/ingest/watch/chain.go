@@ -49,21 +49,21 @@ func (s *chainSubject) rule(gate *verdict.Gate, state *safety.State, now time.Ti
 // complete looks at a conflicting block's header first. A batch that is only off by one then displaces nothing.
 func (s *chainSubject) complete(ctx context.Context, state *safety.State, record safety.Record) (safety.Record, error) {
 	c := state.Chain(s.index)
-	if posted, _ := c.Conflict(); posted != s.placed && posted != (api.Block{}) {
-		if parent := c.At(posted.Number - 1).Hash; s.misplaced(ctx, c, posted, parent) {
-			return &safety.Misplaced{Chain: uint32(s.index), Block: posted, Parent: parent}, nil
-		}
-		s.placed = posted
+	posted, _ := c.Conflict()
+	if posted == s.placed || posted == (api.Block{}) {
+		return record, nil
 	}
+	read, found := c.Find(posted.Hash)
+	var parent common.Hash
+	if !found || !c.Has(read) || read.Number > c.Known() {
+		ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+		defer cancel()
+		header, _ := s.source.Header(ctx, posted.Hash) // If no node has it, its place is taken on trust.
+		read, parent = header.Block(), header.Parent
+	}
+	if misplaced := state.Misplaced(s.index, posted, read, parent); misplaced != nil {
+		return misplaced, nil
+	}
+	s.placed = posted
 	return record, nil
-}
-
-func (s *chainSubject) misplaced(ctx context.Context, c safety.Chain, posted api.Block, parent common.Hash) bool {
-	if b, found := c.Find(posted.Hash); found && c.Has(b) && b.Number <= c.Known() {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
-	defer cancel()
-	h, err := s.source.Header(ctx, posted.Hash)
-	return err == nil && (h.Number != posted.Number || h.Parent != parent)
 }
