@@ -134,7 +134,9 @@ func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
 		// Each word is taken as it comes, so that a dead voter delays none.
 		var asking sync.WaitGroup
 		for _, voter := range snapshot.Voters {
-			asking.Go(func() { believe(v.askHearings(ctx, voter), watchers, asked) })
+			if voter.Name != v.config.Name || len(snapshot.Voters) == 1 {
+				asking.Go(func() { believe(v.askHearings(ctx, voter), watchers, asked) })
+			}
 		}
 		asking.Wait()
 	}

@@ -263,9 +263,9 @@ func (n *Nodes) LastMove(now time.Time) (move Move) {
 }
 
 // State sums up one of the nodes, for an operator.
-func (n *Nodes) State(r *Reading, now time.Time) api.NodeState {
+func (n *Nodes) State(r *Reading, w Window) api.NodeState {
 	long := func(at time.Time) bool { return r.Asked.Sub(at) > MaxLag }
-	switch w := Lately(now); {
+	switch {
 	case r.Asked.Before(w.Since):
 		return api.NodeUnreachable
 	case !n.heard(r, w):

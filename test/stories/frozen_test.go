@@ -67,3 +67,14 @@ func TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen(t *testing.
 	n.S.Add()
 	voters[0].says(a1.Message(0), "valid cross-safe")
 }
+
+func TestAValidatorThatRestartsDoesNotTakeASilentChainForHeard(t *testing.T) {
+	n := newNetwork(t)
+	voter, reader := n.found(1)[0], n.configure("reader")
+	voter.follows(n.A).BlockTime, reader.follows(n.A).BlockTime = 250*time.Millisecond, time.Hour
+	voter.start().sees(n.A, "frozen; silent")
+	reader.start().hears(n.A)
+	if !reader.status().Chains[0].Silent {
+		t.Error("it says that the chain is heard")
+	}
+}

@@ -17,11 +17,14 @@ const falseReplyMemory = time.Minute
 // Source describes each node, and whatever keeps the watcher from following them.
 func (w *Watcher) Source(state *safety.State, now time.Time) api.Source {
 	watched, agreed := w.watched.Load(), w.subject.agreed(state)
-	source := api.Source{Silent: watched.Silent(verdict.Lately(now)), Agree: hexutil.Uint64(watched.Agree)}
+	// Nodes that this validator has not seen to move are taken for frozen, unless a voter says that it hears them.
+	lately := verdict.Lately(now)
+	lately.ForAnswer = watched.Unsure(now) && !w.HeardElsewhere(now)
+	source := api.Source{Silent: watched.Silent(lately), Agree: hexutil.Uint64(watched.Agree)}
 	heard, inStep := 0, 0
 	for k, r := range watched.Readings {
 		node := watched.pollers[k].node
-		status := api.NodeStatus{Name: node.Name(), Sequencer: watched.Sequencer && k == 0, State: watched.State(r, now)}
+		status := api.NodeStatus{Name: node.Name(), Sequencer: watched.Sequencer && k == 0, State: watched.State(r, lately)}
 		if status.State != api.NodeUnreachable && status.State != api.NodeFrozen {
 			heard++
 		}
