@@ -34,9 +34,7 @@ func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) erro
 		if err != nil {
 			return err
 		}
-		record := &safety.AddChain{ChainSpec: spec}
-		record.Through, _, _ = snapshot.SettlementHeads()
-		record.Posted, err = search.upTo(ctx, v.following.Load().settlementSource, snapshot.Network().Inbox, record.Through)
+		record, err := search.record(ctx, v.following.Load().settlementSource, snapshot.State, spec)
 		if err != nil {
 			return refused("reading the chain's batches from settlement: %v", err)
 		}
@@ -107,6 +105,21 @@ type batchSearch struct {
 type searched struct {
 	parent   common.Hash
 	postings []safety.Posting
+}
+
+// record returns the record that adds the chain to a state.
+func (s batchSearch) record(ctx context.Context, settlement *ethrpc.Chain, state *safety.State, spec safety.ChainSpec) (_ *safety.AddChain, err error) {
+	head, final, _ := state.SettlementHeads()
+	record := &safety.AddChain{ChainSpec: spec, Through: head}
+	// A backup's newest blocks may have been replaced long ago, and no node need have them. They are about to be dropped, with their batches.
+	for state.SettlementStale() && head != final {
+		if shown, err := settlement.AgreedAt(ctx, head.Number); err != nil || shown.Block() == head {
+			break
+		}
+		head = state.SettlementAt(head.Number - 1)
+	}
+	record.Posted, err = s.upTo(ctx, settlement, state.Network().Inbox, head)
+	return record, err
 }
 
 func (s batchSearch) upTo(ctx context.Context, settlement *ethrpc.Chain, inbox common.Address, head api.Block) (postings []safety.Posting, err error) {

@@ -144,11 +144,8 @@ func (r Restoration) addition(ctx context.Context, state *safety.State, chain co
 	}
 	nodes := ethrpc.New(settlement.Chain, r.Logger)
 	defer nodes.Close()
-	record := &safety.AddChain{ChainSpec: specWithNodes(chain)}
-	record.Through, _, _ = state.SettlementHeads()
 	search := batchSearch{api.ChainRequest{ChainID: chain.ID, SettledBy: hexutil.Uint64(settledBy)}, map[common.Hash]searched{}}
-	record.Posted, err = search.upTo(ctx, nodes, settlement.Inbox, record.Through)
-	return record, err
+	return search.record(ctx, nodes, state, specWithNodes(chain))
 }
 
 // voidWhatWasLeft voids the posted blocks that fell in the history which the saved log lacks.

@@ -203,6 +203,7 @@ func TestARestoreDoesNotUndoWhatConsumedFromAChainAddedSince(t *testing.T) {
 			v.config.Network.Chains = all[:2]
 			c1 := n.C.Add(hello)
 			n.S.Add(post(c1))
+			dropped := n.S.Add()
 			v.start()
 			waitFor(t, "the batch", func() bool { head := v.status().Settlement.Head; return head != nil && *head == n.S.Head().Block })
 			restore, anchor := v.backUp(), n.anchors[n.C]
@@ -212,6 +213,8 @@ func TestARestoreDoesNotUndoWhatConsumedFromAChainAddedSince(t *testing.T) {
 				}))
 			}
 			add()
+			replace(dropped) // The backup's head of settlement can no longer be searched for C's batches.
+			n.S.Forget(dropped)
 			b1 := n.B.Add(consume(c1.Message(0)))
 			a1 := n.A.Add(consume(b1.Message(0)))
 			n.S.Finalize(n.S.Add(post(b1), post(a1)))
@@ -233,8 +236,8 @@ func TestARestoreDoesNotUndoWhatConsumedFromAChainAddedSince(t *testing.T) {
 			}
 			v.confirm()
 			v.neverShowsLess(a1, b1, c1)
-			if after := v.status().Notice; after != before {
-				t.Errorf("there were %d notices", after-before)
+			if after := v.status().Notice; after != before+1 {
+				t.Errorf("there were %d notices, and not only that of settlement's reorganization", after-before)
 			}
 		})
 	}
