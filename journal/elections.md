@@ -40,6 +40,7 @@ A link that loses a fifth of its messages counts as down.
   So a validator that stalls for eight timeouts is now replaced, where it used to be waited for.
 - **A promotion that only one voter had heard of.** The leader commits a rejoining voter's promotion, tells that voter, and dies. The other survivor has the longer log, but
   still counts on the dead leader's vote, and not on the new one's. Neither could ever win. We found this by reading, and no seed has drawn it. A voter now commits a roster that it holds when another says that it is committed.
+- **Repeated heartbeats.** One seed in 6,000 broke the bound, as a leader that was cut off kept receiving copies of old heartbeats. They are now numbered. Only the simulated network repeats messages.
 - **A lost hand-over.** Raft takes no proposals for ten timeouts while it waits for one. The leader now calls it off after two.
 
 ## The price

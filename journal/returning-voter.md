@@ -89,9 +89,10 @@ Now it mixes the two, edits configurations, puts every voter back on an old disk
 `go test ./internal/raftlog/protocol -run Simulated -seeds 3000` runs seeds of 30 s each. All passed: 1.1 million appends, 296,000 questions to the barrier, 251,000 crashes,
 48,000 wrong disks (1,449 of them with another list of voters), 4,092 changes of voters, and 822 readers that outlived the log.
 
-It found one defect of its own: a reader that knew only the voters of the lost log never rejoined. Our first cure for that trusted more voters while waiting than while joining, and the engine spun between the two.
-Three failures were the test's. Twice it took a voter for cut off from itself. Once (seed 1215, at the time) a reader that the configurations named remembered that the only voter
+It found two defects of its own. One is [in elections](elections.md). In the other, a reader that knew only the voters of the lost log never rejoined. Our first cure for that trusted more voters while waiting than while joining, and the engine spun between the two.
+Four failures were the test's. Twice it took a voter for cut off from itself. Once (seed 1215, at the time) a reader that the configurations named remembered that the only voter
 was one whose disk had been lost. The cluster rightly asked for an operator. Such a reader now loses its disk with the rest.
+Once (seed 3267) it put back disks from before the founding, when no voter had a log. It now copies them only once the cluster has served.
 
 ## On etcd
 

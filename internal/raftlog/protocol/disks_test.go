@@ -120,6 +120,9 @@ type backup struct {
 func (s *storm) loseEveryDisk(*validator) {
 	b := s.backup
 	if b == nil {
+		if s.shown == 0 { // most voters would come back with no log
+			return
+		}
 		s.backup = &backup{map[string]disk{}, maps.Clone(s.oldDisks), s.shown, s.present}
 		for _, v := range s.validators {
 			s.backup.disks[v.name] = v.disk.copy()

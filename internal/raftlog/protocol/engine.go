@@ -72,6 +72,7 @@ type Engine struct {
 
 	peers    []*peer // sorted by name
 	status   Status  // as last decided
+	beat     uint64  // of the last status sent
 	news     bool    // something has happened that decide must look at
 	tickedAt time.Time
 	lateness time.Duration // of recent ticks
@@ -90,6 +91,7 @@ func New(now time.Time, cfg Config, state State) *Engine {
 		cfg: cfg, now: now, tickedAt: now, state: state, stage: "starting",
 		requests: map[RequestID]*request{}, lastRequest: RequestID(cfg.Random.Uint64() >> 1),
 	}
+	e.beat = uint64(e.lastRequest) // as random as that
 	e.beginWait()
 	return e
 }

@@ -44,6 +44,8 @@ const (
 // Status is the heartbeat: what a validator says of itself several times in each
 // election timeout, and at once when it changes.
 type Status struct {
+	// Beat numbers the statuses of one process, from a random start.
+	Beat       uint64
 	Membership Membership // the latest that it knows of
 	Hears      []string
 	// PatienceMS is how long a silence of this validator should mean that it is lost.

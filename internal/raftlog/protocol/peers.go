@@ -26,6 +26,7 @@ type peer struct {
 	name    string
 	status  *Status   // nil until it has spoken, and once its stream has closed
 	heardAt time.Time // when the status came
+	beat    uint64    // of that status
 	sentAt  time.Time
 	raftID  uint64 // that its last raft message came from
 }
@@ -59,7 +60,10 @@ func (e *Engine) setTime(now time.Time) {
 
 func (e *Engine) hear(name string, s *Status) {
 	p := e.peer(name)
-	p.status, p.heardAt, e.news = s, e.now, true
+	if p.beat-s.Beat < 1<<32 { // repeated or overtaken, so it is no sign of life
+		return
+	}
+	p.status, p.heardAt, p.beat, e.news = s, e.now, s.Beat, true
 	if e.trusts(name) || e.configured(name) {
 		e.learn(s.Membership)
 	}
@@ -160,7 +164,9 @@ func (e *Engine) sendStatus() {
 }
 
 func (e *Engine) statusFor(name string, timeout time.Duration) *Status {
+	e.beat++
 	s := e.status
+	s.Beat = e.beat
 	s.PatienceMS = uint64(max(timeout, latenessFactor*e.lateness).Milliseconds())
 	if m := e.member; m != nil {
 		s.Last, s.YourID, s.WriteMicros = m.last(), m.roster.Named(name).ID, uint64(e.writeTime().Microseconds())

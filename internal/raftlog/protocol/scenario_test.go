@@ -405,7 +405,7 @@ func forgeries(reader, leader, target *validator) (all []*protocol.Message) {
 		}
 		alone := protocol.Membership{Version: 100, Voters: slices.Clone(reader.voters[:1]), Revoked: []string{"v1", "v2"}}
 		alone.Voters[0].Name = reader.name
-		forge(protocol.Message{Status: &protocol.Status{Membership: alone, Role: protocol.Leading, Leader: reader.name, Generation: 1, PatienceMS: 10000}})
+		forge(protocol.Message{Status: &protocol.Status{Beat: reader.random.Uint64(), Membership: alone, Role: protocol.Leading, Leader: reader.name, Generation: 1, PatienceMS: 10000}})
 		forge(protocol.Message{Join: &protocol.Join{ID: reader.engine.Status().ID, Stored: true}})
 	}
 	return all
