@@ -107,6 +107,7 @@ const (
 	kindMadeUp
 	kindAnnounce
 	kindAbandon
+	kindVoid
 )
 
 func (*Run) kind() kind         { return kindRun }
@@ -131,6 +132,7 @@ func (*View) kind() kind        { return kindView }
 func (*MadeUp) kind() kind      { return kindMadeUp }
 func (*Announce) kind() kind    { return kindAnnounce }
 func (*Abandon) kind() kind     { return kindAbandon }
+func (*Void) kind() kind        { return kindVoid }
 
 // blank returns an empty record of the kind, or nil if the kind is unknown.
 func (k kind) blank() Record {
@@ -179,6 +181,8 @@ func (k kind) blank() Record {
 		return new(Announce)
 	case kindAbandon:
 		return new(Abandon)
+	case kindVoid:
+		return new(Void)
 	}
 	return nil
 }

@@ -45,4 +45,15 @@ type Abandon struct {
 	Sent, Acked Time
 	Chain       int
 	Notice      uint64
+	// Force says that it was forced. The call of admin_readmitChain that ended it is timed likewise.
+	Force                     bool `json:",omitempty"`
+	ReadmitSent, ReadmitAcked Time `json:",omitempty"`
+}
+
+// Void is one attempt at admin_voidBlock. Acked and Notice are zero if it failed, though it may have taken effect.
+type Void struct {
+	Sent, Acked Time
+	Chain       int
+	Block       api.Block
+	Notice      uint64
 }

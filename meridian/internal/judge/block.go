@@ -29,6 +29,8 @@ type block struct {
 	appeared, posted moment
 	// published and batched are when it was first published, and first in a batch, whether or not that counted.
 	published, batched moment
+	// pages has the blocks of settlement that had it in a batch.
+	pages []*block
 	// lastArrival is the last time that it joined the published branch, or was in a batch.
 	lastArrival moment
 	// lastPresent is the last time that the chain moved to it, or to a block on top of it. It is never if it stayed.
@@ -61,7 +63,6 @@ type block struct {
 	fallen  bool   // invalid, or off the canonical branch
 	open    []need // the needs whose sources are not yet known to be cross-unsafe
 	held    bool   // rolled back by a notice, and not yet returned
-	vouched bool   // posted in a published block's place, and known to be sound
 }
 
 func newBlock(c *chain, named api.Block, parent *block) *block {
@@ -158,8 +159,6 @@ type chain struct {
 	told            []*history.Told
 	// madeUp has the blocks of lying nodes' forks, by height.
 	madeUp map[uint64][]*block
-	// disputes has the posted block, if any, that would displace a published one but is not known to be sound.
-	disputes steps[*block]
 
 	// The rest is the replay's working state.
 	published *block
@@ -167,7 +166,6 @@ type chain struct {
 	settled, settledFinally *block
 	canonical               []*block // from the height base
 	final                   uint64   // the highest finalized block
-	dispute                 *block
 	abandon                 *cascade // the last
 	// atLevel counts its blocks at each level above zero, and recorded is how it stood when its levels
 	// were last recorded, or zero if one has changed since. They spare each step a look at every chain's blocks.
@@ -175,7 +173,7 @@ type chain struct {
 	recorded outline
 }
 
-type outline struct{ tip, published, dispute *block }
+type outline struct{ tip, published *block }
 
 // rivals returns every block that the chain built at a height.
 func (c *chain) rivals(number uint64) []*block {

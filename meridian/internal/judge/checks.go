@@ -21,6 +21,7 @@ func (t *trial) judgeCheck(found *findings, q *history.Check) {
 			t.judgeEvidence(found, q, a, w)
 			t.judgeRetry(found, q, a, w)
 		}
+		t.judgeWaiting(found, q, a, w)
 		t.judgeFallenLogs(found, q, a, w)
 		switch a.Answer.Verdict {
 		case api.Valid:
@@ -157,20 +158,25 @@ func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.At
 	}
 }
 
-// lateFor reports whether a valid answer in w would come too long after a fall, and by which rule.
-// For a check that rests on a rollback, the clock never stops. It may trail by the lag of nodes
-// that are heard, and nodes that freeze on the old branch have until 2 s after they count as frozen.
+// lateFor reports whether a valid answer in w would come too long after a fall, and by which rule. For a
+// check that rests on a rollback, by a rewind or by a batch, the clock never stops. It may trail by
+// the lag of nodes that are heard, and nodes that freeze before they show it have their grace.
 func (t *trial) lateFor(validator int, f *fall, w window) (rule, bool) {
-	c := f.cascade.chain
-	switch {
-	case w.from-f.at <= cascadeBound:
+	c, first, since := f.cascade, f.cascade.falls[0], max(f.at, f.cascade.waitsUntil)
+	if w.from-since <= cascadeBound {
 		return ruleNoLateValid, false
-	case f.cascade.cause != api.CauseRollback:
-		return ruleNoLateValid, t.ticked(f, w.from) > cascadeBound
-	case count(c.nodes, func(n *node) bool { return n.shows(f.cascade.falls[0].block, w) }) >= c.agree && c.frozenAfter != never && f.cascade.isRewind():
-		return ruleFrozen, w.from-f.at > c.frozenAfter+frozenBound
 	}
-	return ruleNoLateValid, t.trailing(validator, c, w).from-f.at > cascadeBound
+	source, hides := c.chain, func(n *node) bool { return c.isRewind() && n.shows(first.block, w) }
+	switch {
+	case c.cause == api.CauseSettlementConflict && c.rivalBlock != nil:
+		source, hides = t.settler, func(n *node) bool { return n.views.before(w.from).at < first.at }
+	case c.cause != api.CauseRollback:
+		return ruleNoLateValid, t.ticked(f, w.from) > cascadeBound
+	}
+	if source.frozenAfter != never && count(source.nodes, hides) >= source.agree {
+		return ruleFrozen, w.from-since > source.frozenGrace()
+	}
+	return ruleNoLateValid, t.trailing(validator, source, w).from-since > cascadeBound
 }
 
 // judgeCutOff tests any answer from a validator that was cut off from the quorum.

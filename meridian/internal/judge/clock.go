@@ -9,6 +9,9 @@ import (
 // dateEvidence notes on a rollback when Belay could first have learned of it, in each of the three ways.
 func (t *trial) dateEvidence(c *cascade) {
 	c.shownLow, c.announced, c.rival = never, never, never
+	if c.cause == api.CauseSettlementConflict {
+		t.dateConflict(c)
+	}
 	if !c.isRewind() {
 		return
 	}
@@ -34,14 +37,6 @@ func (t *trial) dateEvidence(c *cascade) {
 // isRewind reports whether the cause is that a chain truly dropped blocks.
 func (c *cascade) isRewind() bool { return c.cause == api.CauseRollback && c.declared == 0 }
 
-// seen returns when Belay could have seen a block: at its publication, and the lag of healthy nodes.
-func (b *block) seen() moment {
-	if b.published == never {
-		return 0
-	}
-	return min(b.concurred, b.published+healthyLag)
-}
-
 // proved returns when a rollback had been announced, or its first rival block could be seen.
 func (c *cascade) proved() moment {
 	if c.rival == never {
@@ -54,17 +49,19 @@ func (c *cascade) proved() moment {
 // validator with a quorum can reach the source, a chain on the way from it, or the chain to be told.
 func (t *trial) ticked(f *fall, until moment) moment {
 	c := f.root()
-	from := max(f.at, f.block.seen(), c.declared)
+	from := max(f.at, f.block.seen(), c.declared, c.waitsUntil, t.refutable(f))
 	rest := t.restIsReached(f)
 	lasting := func(start, end moment, test func(*epoch) bool) moment {
 		return t.maybe.lasting(window{max(from, start), min(until, end)}, func(e *epoch) bool { return test(e) && rest(e) })
 	}
 	reached := func(e *epoch) bool { return e.reaches(c.chain) }
 	switch {
-	case c.cause == api.CauseAbandoned:
+	case c.cause == api.CauseVoided, c.forced:
 		return lasting(0, never, func(*epoch) bool { return true })
+	case c.cause == api.CauseAbandoned:
+		return lasting(t.settler.headAt(f.at).seen(), never, func(*epoch) bool { return true })
 	case c.cause == api.CauseSettlementConflict:
-		return lasting(c.falls[0].at+t.run.NodeLag, never, reached)
+		return lasting(t.settler.headAt(c.falls[0].at).seen(), never, reached)
 	case !c.isRewind():
 		return lasting(0, never, reached)
 	}
@@ -72,6 +69,35 @@ func (t *trial) ticked(f *fall, until moment) moment {
 	low, proved := func(e *epoch) bool { return e.reachesDeciders(c.chain) }, c.proved()
 	return lasting(c.shownLow, proved, low) +
 		lasting(proved, never, func(e *epoch) bool { return reached(e) || c.shownLow+lowFor <= c.rival && low(e) })
+}
+
+// refutable returns until when a fall's clock waits, because some log on the way to it must be found absent.
+// A log is not absent, but undone, if a notice has replaced its block.
+func (t *trial) refutable(f *fall) (until moment) {
+	for ; f != nil; f = f.because {
+		if f.lacks.chain != nil && t.byAbsence(f) && (f.because == nil || len(f.because.block.named) == 0) {
+			until = max(until, t.absentFrom(f.lacks, f.at))
+		}
+	}
+	return until
+}
+
+// absentFrom returns when the clock starts for a message that was wrong at that moment.
+func (t *trial) absentFrom(p place, at moment) moment {
+	compared := p.chain.heads[0].before(at + 1).value
+	for compared.number > max(p.number, p.chain.anchor.number) {
+		compared = compared.parent
+	}
+	switch {
+	case compared.posted > at:
+		return at + p.chain.absenceWait()
+	case compared.under(p.chain.headAt(at)):
+		return at
+	case compared.published <= at:
+		return t.settler.nextBlockSeen(at)
+	}
+	// "A message that names a posted block starts its clock once that block can be read."
+	return max(compared.published, compared.seen())
 }
 
 // root returns the cascade that a fall is part of, or that an excuse would be.
@@ -89,7 +115,7 @@ func (f *fall) root() *cascade {
 func (t *trial) restIsReached(f *fall) func(*epoch) bool {
 	var needed []*chain
 	c := f.root()
-	if c.cause == api.CauseSettlementConflict || c.cause == api.CauseAbandoned {
+	if c.cause == api.CauseSettlementConflict || c.cause == api.CauseAbandoned && !c.forced {
 		needed = append(needed, t.settler)
 	}
 	for on := f; on != nil; on = on.because {

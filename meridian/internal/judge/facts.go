@@ -36,6 +36,7 @@ type facts struct {
 	faults    []*history.Event
 	announces []*history.Announce
 	abandons  []*history.Abandon
+	voids     []*history.Void
 	halts     []halt
 	usage     []*history.Usage
 	floors    []*history.Floor
@@ -72,6 +73,7 @@ func loadFacts(dirs []string) (*facts, error) {
 		events:     only[*history.Event](all),
 		announces:  only[*history.Announce](all),
 		abandons:   only[*history.Abandon](all),
+		voids:      only[*history.Void](all),
 		usage:      only[*history.Usage](all),
 		floors:     only[*history.Floor](all),
 		returns:    only[*history.Return](all),

@@ -21,6 +21,10 @@ type fall struct {
 	cascade *cascade
 	// witnesses are other chains that had to be heard, to know of it.
 	witnesses []*chain
+	// lacks is the place of a log that it consumed, if it fell for want of that.
+	lacks place
+	// chosenBy is the notice without which it would not have fallen, if any.
+	chosenBy *notice
 }
 
 // A cascade is a cause, and all the falls that follow from it.
@@ -28,17 +32,19 @@ type cascade struct {
 	cause api.Cause
 	chain *chain
 	falls []*fall // the first is the cause's own, unless an abandoned chain had nothing to lose
-	// declared is when a notice began it, where the truth alone would not have: the chain was
-	// abandoned, had taken its rollback back, or is presumed to have rolled back as its node stayed low.
-	declared moment
-	presumed bool
+	// declared is when a notice began it, where the truth alone would not have: a block was voided,
+	// or the chain was abandoned, had taken its rollback back, or is presumed to have rolled back.
+	declared                    moment
+	presumed, takenBack, forced bool
 	// An abandoned chain was surely silent until silentUntil, and may be taken for it until excusedUntil.
 	silentUntil, excusedUntil moment
 	// A rewind was first shown by the sequencer's node at shownLow, announced, and followed by
 	// rivalBlock at rival. Each is never if it did not happen.
 	shownLow, announced, rival moment
 	rivalBlock                 *block
-	flap                       bool
+	// In a conflict, rivalBlock is the first posted block that differs, and the clock waits until waitsUntil.
+	waitsUntil moment
+	flap       bool
 	// needless says that a chain gave up sound blocks because it was told to.
 	needless bool
 }
@@ -60,8 +66,6 @@ func (r *replay) drop(b *block, c *cascade) {
 	f := &fall{block: b, cascade: c}
 	if b.parent.fallen {
 		f.because = b.parent.fallBy(never)
-	} else if c.cause == api.CauseSettlementConflict && b.chain.settled.number >= b.number && b.parent.under(b.chain.settled) {
-		f.witnesses = branch(b.parent, b.chain.settled)[0].sourceChains()
 	}
 	r.fell(f)
 }
@@ -85,7 +89,7 @@ func (r *replay) fell(f *fall) {
 		f.at = max(f.at, b.fallBy(never).at)
 	}
 	f.cascade.falls = append(f.cascade.falls, f)
-	b.falls, b.fallen, b.open, b.vouched = append(b.falls, f), true, nil, false
+	b.falls, b.fallen, b.open, f.chosenBy = append(b.falls, f), true, nil, r.following
 	b.setLevel(0)
 	b.levels.set(r.now, 0)
 	r.shaken = min(r.shaken, b.timestamp)
@@ -151,6 +155,8 @@ func (r *replay) threat(b *block, n need, source *block) (_ *fall, certain bool)
 	switch {
 	case source != nil && lost != nil && lost.noticedAfter(b.appeared-r.run.ClockError, n):
 		return ground(b, n, lost, r.now), false
+	case source != nil && source.chain != b.chain && r.hiddenFrom(source, b):
+		return ground(b, n, nil, r.now), false
 	case source == nil && (lost != nil || n.passedBy(n.chain.tip())):
 		return ground(b, n, lost, never), !n.mayYetBeMet(r.now)
 	case abandon == nil || b.chain == n.chain || b.appeared > abandon.excusedUntil || source != nil && source.posted <= abandon.declared:
@@ -164,9 +170,9 @@ func (r *replay) threat(b *block, n need, source *block) (_ *fall, certain bool)
 // ground describes b's fall for want of a need, which lost, if not nil, used to meet.
 func ground(b *block, n need, lost *block, over moment) *fall {
 	if lost == nil {
-		return &fall{block: b, over: over, witnesses: []*chain{n.chain}}
+		return &fall{block: b, over: over, lacks: n.place, witnesses: []*chain{n.chain}}
 	}
-	return &fall{block: b, over: over, because: lost.fallBy(never)}
+	return &fall{block: b, over: over, lacks: n.place, because: lost.fallBy(never)}
 }
 
 func (r *replay) excuse(f *fall) {

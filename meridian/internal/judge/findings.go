@@ -22,7 +22,9 @@ const (
 	ruleChainTold
 	ruleFallShown
 	ruleNoLateValid
+	ruleWaited
 	ruleOnlyFallen
+	ruleOneMoment
 	ruleRebuildPoint
 	ruleReappeared
 	ruleTrueLevel
@@ -43,7 +45,7 @@ const (
 	ruleNoFalseNotice
 	ruleNoRetry
 	ruleFrozen
-	ruleDisputed
+	ruleVoid
 	ruleAbandon
 	ruleAbandonedRebuild
 	ruleFloodedHalt
@@ -68,7 +70,9 @@ var rules = [ruleCount]struct {
 	ruleChainTold:        {Cascade, "chain-told"},
 	ruleFallShown:        {Cascade, "fall-reported"},
 	ruleNoLateValid:      {Cascade, "no-late-valid"},
+	ruleWaited:           {Cascade, "not-valid-after-waiting"},
 	ruleOnlyFallen:       {Containment, "only-fallen-blocks"},
+	ruleOneMoment:        {Containment, "true-of-one-moment"},
 	ruleRebuildPoint:     {Containment, "rebuild-point"},
 	ruleReappeared:       {Containment, "reappeared-log"},
 	ruleTrueLevel:        {Verdict, "valid-only-if-true"},
@@ -89,7 +93,7 @@ var rules = [ruleCount]struct {
 	ruleNoFalseNotice:    {Nodes, "no-false-notice"},
 	ruleNoRetry:          {Nodes, "no-retry-for-a-spare-node"},
 	ruleFrozen:           {Nodes, "frozen-nodes-keep-nothing-valid"},
-	ruleDisputed:         {Nodes, "disputed-log-not-valid"},
+	ruleVoid:             {Nodes, "void-only-if-asked"},
 	ruleAbandon:          {Nodes, "abandon-only-if-silent"},
 	ruleAbandonedRebuild: {Nodes, "no-rebuild-for-an-abandon"},
 	ruleFloodedHalt:      {Isolation, "halt-in-a-flood"},

@@ -5,16 +5,15 @@ import (
 	"slices"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/meridian/internal/history"
 )
-
-// unseenFor is how long a notice may have existed before anyone first saw a sign of it.
-const unseenFor = history.Second
 
 // follow lets a notice choose, wherever the promises allow two outcomes.
 func (r *replay) follow(n *notice) {
+	r.following = n
+	defer func() { r.following = nil }()
 	if c := r.byID[n.Fault.ChainID]; c != nil {
 		r.since = r.now - unseenFor
+		r.followVoid(n)
 		r.followFault(n, c)
 		r.resolve()
 		r.since = r.now
@@ -53,8 +52,11 @@ func (r *replay) followFault(n *notice, c *chain) {
 		switch {
 		case !n.rolledBack(b) || b.invalid:
 			continue
-		case abandoned && b.posted+agreementLag > r.now, r.fellLately(b, r.now):
-		case n.Cause == api.CauseRollback && r.stayedBelow(b, r.now):
+		case abandoned && r.mayBeUnposted(b, r.now):
+		case r.fellLately(b, n):
+			declared.takenBack = declared.takenBack || !b.fallen
+		case n.Cause == api.CauseRollback && (r.stayedBelow(b, r.now) || r.leftUnposted(b)),
+			n.Cause == api.CauseSettlementConflict && r.skippedRival(n, b):
 			declared.presumed = true
 		default:
 			continue
@@ -62,6 +64,7 @@ func (r *replay) followFault(n *notice, c *chain) {
 		b.held, held = true, append(held, b)
 		declared.flap = declared.flap || len(b.falls) > 0 && b.fallBy(never).cascade.flap
 	}
+	declared.takenBack = declared.takenBack && !declared.presumed && !abandoned
 	if abandoned {
 		r.abandon(declared)
 	}
@@ -78,15 +81,23 @@ func (r *replay) followFault(n *notice, c *chain) {
 	r.rebranch(c, declared)
 }
 
-// fellLately reports whether a notice issued at that moment may still tell of b's last fall.
-// One that the chain took back may be told of for 10 s more, not counting time without a quorum.
-func (t *trial) fellLately(b *block, at moment) bool {
-	f := b.fallBy(at)
-	if f == nil || f.over >= at {
+// fellLately reports whether a notice may still tell of b's last fall. One that is over is told of at most once.
+func (t *trial) fellLately(b *block, n *notice) bool {
+	f := b.fallBy(n.issued)
+	if f == nil || f.over >= n.issued {
 		return f != nil
 	}
-	told := slices.ContainsFunc(b.named, func(n *notice) bool { return f.at <= n.issued && n.issued <= f.over })
-	return !told && t.maybe.lasting(window{f.over, at}, (*epoch).hasQuorum) <= cascadeBound
+	told := slices.ContainsFunc(b.named, func(other *notice) bool { return f.at <= other.issued && other.issued <= f.over })
+	source := b.chain
+	if f.cascade.cause == api.CauseSettlementConflict {
+		source = t.settler
+	}
+	return !told && t.recentEnough(n, source, f.over)
+}
+
+// leftUnposted reports whether its chain has left b, and Belay may not have seen the batch that keeps it canonical.
+func (r *replay) leftUnposted(b *block) bool {
+	return b.published != never && !b.under(b.chain.published) && r.mayBeUnposted(b, r.now)
 }
 
 // stayedBelow applies the one exception by which a node that is behind shows a rollback: it had shown b,
@@ -103,7 +114,7 @@ func (t *trial) stayedBelow(b *block, at moment) bool {
 		for _, view := range n.views[:n.views.upTo(at)] {
 			head := view.value.head
 			if low != nil && head.number > low.number {
-				if since+lowFor <= view.at && view.at+cascadeBound >= at && low.spares(b, since) {
+				if since+lowFor <= view.at && view.at+cascadeBound >= at && t.spares(low, b, since) {
 					return true // It rose only while the notice was on its way.
 				}
 				since = never
@@ -112,27 +123,14 @@ func (t *trial) stayedBelow(b *block, at moment) bool {
 				since = min(since, view.at)
 			}
 		}
-		return since+lowFor <= at && low.spares(b, since)
+		return since+lowFor <= at && t.spares(low, b, since)
 	}) >= b.chain.decidersNeed
 }
 
-// spares reports whether going back to this block would drop b, but nothing that was settled at that moment.
-func (low *block) spares(b *block, at moment) bool {
-	return low.number < b.number && low.under(b) && branch(low, b)[0].posted+agreementLag > at
+// spares reports whether going back to low would drop b, but nothing that was settled at that moment.
+func (t *trial) spares(low, b *block, at moment) bool {
+	return low.number < b.number && low.under(b) && t.mayBeUnposted(branch(low, b)[0], at)
 }
-
-// abandon keeps a chain at its settled head until a validator may hear it again. For a while after
-// that, Belay may not yet know that it is back.
-func (r *replay) abandon(a *cascade) {
-	from := window{r.now, never}
-	a.silentUntil = r.surely.first(from, func(e *epoch) bool { return e.voterHears(a.chain) })
-	a.excusedUntil = agreementLag + r.maybe.first(window{a.silentUntil, never}, func(e *epoch) bool { return e.reaches(a.chain) })
-	a.chain.abandon = a
-	r.schedule(a.silentUntil, func() { r.rebranch(a.chain, a) })
-}
-
-// abandoned reports whether the chain is surely still abandoned.
-func (c *chain) abandoned(now moment) bool { return c.abandon != nil && now < c.abandon.silentUntil }
 
 // standing returns the chain's canonical head: the published one, unless that is off the settled
 // branch. Blocks that a notice rolled back return only once they are posted, or agree nodes show
@@ -156,7 +154,7 @@ func (b *block) likeliestExcuse(now moment, fits func(*fall) bool) (last *fall) 
 		if !fits(f) {
 			continue
 		}
-		if last = f; max(f.at, f.over)+agreementLag >= now {
+		if last = f; max(f.at, f.over)+evidenceAge >= now {
 			break
 		}
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-// The promised bounds.
+// The promised bounds. allowances.go has all that may be added to them.
 const (
 	cascadeBound  = 10 * history.Second
 	silenceBound  = history.Second
@@ -31,11 +31,9 @@ const (
 	definiteFor   = history.Second
 	checkBound    = 50 * history.Millisecond
 	floodBound    = 2 * history.Second
-	// A node is healthy up to healthyLag behind, and frozen once its head has stood for
-	// frozenAfterBlocks block times. A sequencer's shows a rollback by staying low for lowFor.
-	healthyLag        = history.Second
+	// A node is frozen once its head has stood for frozenAfterBlocks
+	// block times. A sequencer's shows a rollback by staying low for lowFor.
 	frozenAfterBlocks = 4
-	frozenBound       = 2 * history.Second // after a node is frozen
 	lowFor            = 8 * history.Second
 )
 
@@ -55,8 +53,6 @@ type trial struct {
 	disturbed, floods, flaps windows
 	// unsteady has, for each chain, when it or one that it ever depends on was flapping.
 	unsteady []windows
-	// disputed has the chains against which a posted block ever stood undecided.
-	disputed []*chain
 }
 
 // Judge reads the histories in and below dirs, and judges them as one run. An
@@ -84,7 +80,7 @@ func Judge(dirs ...string) (*Report, error) {
 	t.judgeFalls(found)
 	t.judgeSeals(found)
 	t.judgeAgreement(found)
-	t.judgeAbandons(found)
+	t.judgeDecrees(found)
 	found.floods, found.risen = t.judgeIsolation(found), t.risen(found)
 	return t.report(found), nil
 }

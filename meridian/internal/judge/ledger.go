@@ -35,6 +35,7 @@ func (l *ledger) learn(record *history.Settlement, f *facts) {
 		blocks := f.postedIn(batch)
 		for _, b := range blocks {
 			b.lastArrival, b.batched = max(b.lastArrival, record.At), min(b.batched, record.At)
+			b.pages = append(b.pages, f.settler.byHash[record.Block.Hash])
 		}
 		p.batches = append(p.batches, blocks)
 	}
@@ -61,15 +62,14 @@ func (l *ledger) move(record *history.Settlement) {
 }
 
 // settle takes the batches in settlement's order. One counts only if it extends
-// what is settled so far, and only up to its first invalid block. A chain's batches
-// wait at a block that would displace a published one, until it is known to be sound.
+// what is settled so far, and only up to its first invalid block.
 func (r *replay) settle() {
 	var pages []*page
 	for p := r.ledger.head; p != nil; p = p.parent {
 		pages = append(pages, p)
 	}
 	for _, c := range r.chains {
-		c.settled, c.settledFinally, c.dispute = c.anchor, c.anchor, nil
+		c.settled, c.settledFinally = c.anchor, c.anchor
 	}
 	for _, p := range slices.Backward(pages) {
 		for _, batch := range p.batches {
@@ -77,7 +77,11 @@ func (r *replay) settle() {
 		}
 	}
 	for _, c := range r.chains {
-		r.rebranch(c, &cascade{cause: api.CauseSettlementConflict, chain: c})
+		cause := &cascade{cause: api.CauseSettlementConflict, chain: c}
+		if c.abandoned(r.now) && c.settled.under(c.tip()) {
+			cause = c.abandon // It goes on, and takes whatever loses its batch.
+		}
+		r.rebranch(c, cause)
 		for _, b := range c.unfinalized() {
 			b.setLevel(min(b.level, api.CrossUnsafe))
 		}
@@ -86,11 +90,7 @@ func (r *replay) settle() {
 
 func (r *replay) take(batch []*block, finally bool) {
 	for _, b := range batch {
-		if b.invalid || b.parent != b.chain.settled || b.chain.dispute != nil {
-			return
-		}
-		if !b.vouched && b.displaces() {
-			b.chain.dispute = b
+		if b.invalid || b.parent != b.chain.settled || b.displaces() && r.refute(b) {
 			return
 		}
 		b.chain.settled, b.posted = b, min(b.posted, r.now)

@@ -26,8 +26,6 @@ type rivalSet uint64
 
 const maxRivals = 64
 
-func (s rivalSet) single() bool { return bits.OnesCount64(uint64(s)) == 1 }
-
 func (p place) blocks(set rivalSet) iter.Seq[*block] {
 	return func(yield func(*block) bool) {
 		for ; set != 0 && yield(p.chain.rivals(p.number)[bits.TrailingZeros64(uint64(set))]); set &= set - 1 {

@@ -27,6 +27,9 @@ type source struct {
 	frozenAfter moment
 }
 
+// headAt returns the head that the source had published at that moment, or else its first.
+func (s *source) headAt(at moment) *block { return s.moves[max(s.moves.upTo(at), 1)-1].value }
+
 // A node is one of a source's nodes, with the head that it showed Belay over time.
 type node struct {
 	name   string

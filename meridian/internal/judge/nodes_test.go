@@ -109,11 +109,11 @@ var evidencePairs = []pair{
 		s.at(either(bad, 2.9, 3.1)).view(late, replica1)
 		s.at(4).answer(retry, a.log(0))
 	}},
-	{"nodes that are about to freeze may themselves cause a retry", []rule{ruleNoRetry}, func(s *story, bad bool) {
+	{"nodes that have frozen may themselves cause a retry, but not a moment sooner", []rule{ruleNoRetry}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a := s.grow(chainA)
 		s.kill(sequencerA, 10)
-		s.at(either(bad, 6.9, 7.1)).answer(retry, a.log(0))
+		s.at(either(bad, 7.9, 8.1)).answer(retry, a.log(0))
 	}},
 	{"a node that is about to die may not", []rule{ruleNoRetry}, func(s *story, bad bool) {
 		s.threeNodes(2)
@@ -125,6 +125,7 @@ var evidencePairs = []pair{
 	{"a retry just after the leader's death is not a node's doing", []rule{ruleNoRetry}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a := s.grow(chainA)
+		s.grow(chainA)
 		s.kill(replica0, 5)
 		s.at(2.9).kill(either(bad, "entry-1", "validator-1"), 1)
 		s.at(3).answer(retry, forged(a.log(0)))
@@ -356,36 +357,6 @@ var returnPairs = []pair{
 		s.move(a, history.Flap)
 		s.cascade(api.CauseRollback, a)
 		s.answer(either(bad, unsafe, retry), a.log(0))
-	}},
-}
-
-var conflictPairs = []pair{
-	{"an invalid batch overrules nothing", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
-		a := s.grow(chainA)
-		b := s.grow(chainB, a.log(0))
-		source := s.anchors[chainC].log(0)
-		s.post(s.build(a.parent).consume(1, either(bad, forged(source), source)))
-		s.cascade(api.CauseSettlementConflict, a, b)
-	}},
-	{"nor does one whose source is yet to come", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
-		a, source := s.grow(chainA), s.next(chainC)
-		s.post(s.build(a.parent).consume(1, source.log(0)))
-		if !bad {
-			s.publish(source)
-		}
-		s.cascade(api.CauseSettlementConflict, a)
-	}},
-	{"the logs that it would displace are retry meanwhile", []rule{ruleDisputed}, func(s *story, bad bool) {
-		a := s.grow(chainA)
-		s.post(s.build(a.parent).consume(1, s.next(chainC).log(0)))
-		s.at(10.1).answer(either(bad, unsafe, retry), a.log(0))
-		s.answer(validAt(api.Finalized), a.parent.log(0))
-	}},
-	{"a conflict's clock starts once the posted block's sources can be read", []rule{ruleChainTold}, func(s *story, bad bool) {
-		a := s.grow(chainA)
-		s.cutOff(5, "chain-2")
-		s.post(s.build(a.parent).consume(1, s.anchors[chainC].log(0)))
-		s.at(either(bad, 15.1, 14.9)).cascade(api.CauseSettlementConflict, a)
 	}},
 }
 

@@ -143,6 +143,9 @@ func (t *trial) judgeNotice(found *findings, n *notice) {
 	for _, part := range n.Chains {
 		t.judgeReplacement(found, n, part)
 	}
+	if found.broken[ruleOnlyFallen] == before {
+		t.judgeMoment(found, n, answer)
+	}
 	// If a node was faulty, a false notice is also laid at its door.
 	if t.nodeTrouble(window{n.issued - cascadeBound, n.issued}) && !found.holds(ruleNoFalseNotice, found.broken[ruleOnlyFallen] == before) {
 		found.explain(ruleNoFalseNotice, n.received, answer, "it undid what had not fallen, while a node was faulty")
@@ -202,7 +205,7 @@ func (t *trial) judgeReplacement(found *findings, n *notice, part api.Fall) {
 		return
 	}
 	for _, b := range blocks {
-		if !found.holds(ruleOnlyFallen, t.fellLately(b, n.issued) || b.fallBy(n.received+t.run.ClockError) != b.fallBy(n.issued)) {
+		if !found.holds(ruleOnlyFallen, t.fellLately(b, n) || b.fallBy(n.received+t.run.ClockError) != b.fallBy(n.issued)) {
 			found.explain(ruleOnlyFallen, n.received, answer, "%v was canonical and sound", b)
 		}
 	}

@@ -21,7 +21,8 @@ type pair struct {
 
 var allPairs = slices.Concat(
 	supportPairs, orderPairs, cascadePairs, containmentPairs, verdictPairs, haltPairs, recoveryPairs,
-	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs, chaosPairs,
+	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs,
+	chaosPairs, momentPairs, waitPairs, decreePairs,
 )
 
 func TestPromises(t *testing.T) {

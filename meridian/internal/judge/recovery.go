@@ -8,10 +8,6 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-// agreementLag is how old a truth a validator may show and still agree with it.
-// The chains never stand still, so nobody can show the truth of this very moment.
-const agreementLag = 2 * history.Second
-
 // An agreement is one that a validator owes within [recoveryBound] of a calm's start.
 type agreement struct {
 	validator int
@@ -42,7 +38,7 @@ func (t *trial) judgeRecovery(found *findings, r *history.Status, w window) {
 		}
 		for _, level := range api.Levels {
 			head := c.find(status.Heads.At(level))
-			agrees = agrees && head != nil && head.wasHead(level, window{w.from - agreementLag - t.run.NodeLag, w.to})
+			agrees = agrees && head != nil && head.wasHead(level, t.lately(w))
 			if head == nil || w.from < calms[0]+recoveryBound {
 				continue
 			}

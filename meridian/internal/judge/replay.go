@@ -21,6 +21,8 @@ type replay struct {
 	// chooses an outcome that has been allowed since earlier.
 	since  moment
 	ledger ledger
+	// following is the notice that is being followed, if any.
+	following *notice
 	// shaken is the earliest timestamp of any block that has fallen since the last
 	// look. Nothing earlier can depend on it.
 	shaken uint64
@@ -44,9 +46,6 @@ func (t *trial) replayTruth() {
 	for _, c := range t.chains {
 		for _, b := range c.canonical {
 			b.trunk = true
-		}
-		if len(c.disputes) > 1 {
-			t.disputed = append(t.disputed, c)
 		}
 	}
 	for _, c := range t.cascades {
@@ -170,14 +169,8 @@ func (r *replay) join(b *block) {
 
 // resolve applies the rules until nothing more falls, then lets blocks rise.
 func (r *replay) resolve() {
-	resettled := false
-	for again := true; again; again = r.unsettled {
-		resettled = r.fall() || resettled
-		r.raise(api.CrossUnsafe)
-		for _, c := range r.chains {
-			r.unsettled = c.dispute != nil && r.vouch(c.dispute) || r.unsettled
-		}
-	}
+	resettled := r.fall()
+	r.raise(api.CrossUnsafe)
 	if resettled {
 		r.raise(api.CrossSafe)
 		r.raise(api.Finalized)
@@ -208,7 +201,7 @@ func (r *replay) fall() (resettled bool) {
 // record notes the levels that the chain's blocks now have.
 func (c *chain) record(now moment) {
 	c.settledHeads.set(now, c.settled)
-	stands := outline{c.tip(), c.published, c.dispute}
+	stands := outline{c.tip(), c.published}
 	if stands == c.recorded {
 		return
 	}
@@ -226,7 +219,6 @@ func (c *chain) record(now moment) {
 	for level, head := range heads {
 		c.heads[level].set(now, head)
 	}
-	c.disputes.set(now, c.dispute)
 	c.final = heads[api.Finalized].number
 	c.highest.set(now, max(c.highest.before(never).value, c.tip().number, c.published.number))
 	c.latest.set(now, max(c.latest.before(never).value, c.tip().timestamp, c.published.timestamp))

@@ -38,7 +38,7 @@ func (r *replay) raise(level api.Level) {
 	for b := range r.at(level - 1) {
 		if level == api.CrossUnsafe ||
 			level == api.CrossSafe && b.number <= b.chain.settled.number ||
-			level == api.Finalized && b.number <= b.chain.settledFinally.number && !b.willFall(r.now) {
+			level == api.Finalized && b.number <= b.chain.settledFinally.number && !r.willFall(b) {
 			b.setLevel(level)
 			lifted = append(lifted, b)
 		}
@@ -55,8 +55,10 @@ func (r *replay) raise(level api.Level) {
 }
 
 // willFall reports whether a block may go either way, and a notice yet to come has it fall.
-func (b *block) willFall(now moment) bool {
-	return len(b.excuses) > 0 && slices.ContainsFunc(b.named, func(n *notice) bool { return n.issued >= now && !n.rolledBack(b) })
+func (r *replay) willFall(b *block) bool {
+	return slices.ContainsFunc(b.named, func(n *notice) bool {
+		return n.issued >= r.now && (len(b.excuses) > 0 && !n.rolledBack(b) || r.voided(n) == b)
+	})
 }
 
 func (b *block) isSupportedAt(level api.Level) bool {

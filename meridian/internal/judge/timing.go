@@ -212,7 +212,7 @@ func (c *chain) truth(m history.Message, level api.Level, w window) api.Verdict 
 	var stood, fell bool
 	for b := range p.blocks(holders) {
 		lowest, highest := b.levelRange(w)
-		if lowest >= max(level, api.LocalUnsafe) {
+		if lowest >= b.validFrom(level, w.to) {
 			return api.Valid
 		}
 		// A block that is down while its chain shows it is neither.

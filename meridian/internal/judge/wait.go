@@ -52,7 +52,8 @@ func (t *trial) definiteAt(q *history.Check, w window) (valid, invalid moment) {
 		p, holders := c.holders(m)
 		rose, safe := never, false
 		for b := range p.blocks(holders) {
-			rose = min(rose, b.levels.first(w, func(level api.Level) bool { return level >= max(q.MinLevel, api.LocalUnsafe) }))
+			needed := b.validFrom(q.MinLevel, w.from)
+			rose = min(rose, b.levels.first(w, func(level api.Level) bool { return level >= needed }))
 			safe = safe || len(b.falls) == 0 && b.appeared <= w.from
 		}
 		if valid = max(valid, rose); !safe {
