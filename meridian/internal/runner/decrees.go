@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -12,14 +13,98 @@ import (
 
 // abandon acts as an operator would. Belay refuses until the chain is silent, so it asks until then.
 func (r *run) abandon(ctx context.Context, f *firing) (func() error, error) {
-	var notice hexutil.Uint64
 	record := history.Abandon{Sent: history.Now(), Chain: f.Chain}
-	request := api.AbandonRequest{ChainID: r.plan.Chains[f.Chain].ID, Reason: "the workload says so", By: operator}
-	asked, err := r.insist(ctx, "", &notice, "admin_abandonChain", request)
+	defer r.record.Write(&record)
+	return nil, r.inTurn(ctx, "", func(n *node) error { return r.askToAbandon(ctx, n, f, &record) })
+}
+
+// forceAbandon abandons a chain that may be heard, and readmits it when the event is over.
+func (r *run) forceAbandon(ctx context.Context, f *firing) (func() error, error) {
+	record := history.Abandon{Sent: history.Now(), Chain: f.Chain, Force: true}
+	readmit := func(n *node) error {
+		return r.call(ctx, n, adminService, nil, "admin_readmitChain", api.ReadmitRequest{ChainID: r.plan.Chains[f.Chain].ID, By: operator})
+	}
+	return func() error {
+		defer r.record.Write(&record)
+		record.ReadmitSent = history.Now()
+		err := r.untilForced(ctx, f.Chain, false, readmit)
+		if err == nil {
+			record.ReadmitAcked = history.Now()
+		}
+		return err
+	}, r.untilForced(ctx, f.Chain, true, func(n *node) error { return r.askToAbandon(ctx, n, f, &record) })
+}
+
+func (r *run) askToAbandon(ctx context.Context, n *node, f *firing, record *history.Abandon) error {
+	var notice hexutil.Uint64
+	request := api.AbandonRequest{ChainID: r.plan.Chains[f.Chain].ID, Reason: "the workload says so", By: operator, Force: record.Force}
+	err := r.call(ctx, n, adminService, &notice, "admin_abandonChain", request)
 	if err == nil {
 		record.Acked, record.Notice = history.Now(), uint64(notice)
+		f.record.Detail = fmt.Sprintf("%s gave notice %d", n.name, notice)
 	}
-	r.record.Write(&record)
-	f.record.Detail = fmt.Sprintf("%s gave notice %d", asked, notice)
-	return nil, err
+	return err
+}
+
+// untilForced asks until that succeeds, or a status shows that the chain is forced, or is not, as wanted.
+// An attempt may take effect and lose its reply, and Belay then refuses the next.
+func (r *run) untilForced(ctx context.Context, chain int, want bool, ask func(*node) error) error {
+	return r.inTurn(ctx, "", func(n *node) error {
+		err := ask(n)
+		if err == nil {
+			return nil
+		}
+		if status, failed := r.chainStatus(ctx, n, chain); failed == nil && status.Forced == want {
+			return nil
+		}
+		return err
+	})
+}
+
+// void makes one of the newest blocks that Belay has of a chain invalid. If that fails, it chooses again.
+func (r *run) void(ctx context.Context, f *firing) (func() error, error) {
+	return nil, r.inTurn(ctx, "", func(n *node) error {
+		block, err := r.newest(ctx, n, f.Chain, uint64(f.Depth))
+		if err != nil {
+			return err
+		}
+		var notice hexutil.Uint64
+		record := history.Void{Sent: history.Now(), Chain: f.Chain, Block: block}
+		defer r.record.Write(&record)
+		request := api.VoidRequest{ChainID: r.plan.Chains[f.Chain].ID, Hash: block.Hash, Reason: "the workload says so", By: operator}
+		if err := r.call(ctx, n, adminService, &notice, "admin_voidBlock", request); err != nil {
+			return err
+		}
+		record.Acked, record.Notice = history.Now(), uint64(notice)
+		f.record.Detail = fmt.Sprintf("%s voided %v, with notice %d", n.name, block, notice)
+		return nil
+	})
+}
+
+// newest returns the lowest of a chain's depth newest blocks that is not finalized, as a validator has them.
+func (r *run) newest(ctx context.Context, n *node, chain int, depth uint64) (api.Block, error) {
+	status, err := r.chainStatus(ctx, n, chain)
+	if err != nil {
+		return api.Block{}, err
+	}
+	head, final := status.Heads.LocalUnsafe, status.Heads.Finalized
+	if head == nil || final == nil || head.Number == final.Number {
+		return api.Block{}, errors.New("it vouches for no block that is not finalized")
+	}
+	var report api.BlockReport
+	err = r.call(ctx, n, rpcService, &report, "belay_block", status.ChainID, hexutil.Uint64(head.Number+1-min(depth, head.Number-final.Number)))
+	return report.Block, err
+}
+
+func (r *run) chainStatus(ctx context.Context, n *node, chain int) (api.ChainStatus, error) {
+	var status api.Status
+	if err := r.call(ctx, n, rpcService, &status, "belay_status"); err != nil {
+		return api.ChainStatus{}, err
+	}
+	for _, c := range status.Chains {
+		if c.ChainID == r.plan.Chains[chain].ID {
+			return c, nil
+		}
+	}
+	return api.ChainStatus{}, fmt.Errorf("%s does not know chain %d", n.name, chain)
 }

@@ -89,14 +89,14 @@ func (r *run) prepare(ctx context.Context, f *firing) (err error) {
 }
 
 // carriesOut reports whether the event is this machine's: whether it runs the node most concerned.
-// Halts and abandons are settlement's machine's, so that they and their timing outlive any harm to a validator's.
+// Halts and decrees are settlement's machine's, so that they and their timing outlive any harm to a validator's.
 // So are lies, since one machine must know of all the liars on a chain.
 func (r *run) carriesOut(f *firing) bool {
 	subject := workload.SettlementNode
 	if f.Do == workload.Kill || f.Do == workload.Pause {
 		subject = f.cast.of(f.Node)
 	}
-	if f.NamesChain() && f.Do != workload.Abandon {
+	if f.NamesChain() && !f.IsDecree() {
 		subject = workload.RoleChain.Node(f.Chain)
 	}
 	if n := r.nodes[subject]; n != nil {
@@ -157,7 +157,8 @@ func (r *run) effectOf(e workload.Event) effect {
 	return map[workload.Action]effect{
 		workload.Kill: r.kill, workload.Pause: r.pause, workload.Partition: r.partition,
 		workload.SlowLink: r.slowLink, workload.Halt: r.halt, workload.Burst: r.burstChecks,
-		workload.Freeze: r.distort, workload.Lag: r.distort, workload.Lie: r.distort, workload.Abandon: r.abandon, workload.Flood: r.flood,
+		workload.Freeze: r.distort, workload.Lag: r.distort, workload.Lie: r.distort, workload.Flood: r.flood,
+		workload.Abandon: r.abandon, workload.ForceAbandon: r.forceAbandon, workload.Void: r.void,
 	}[e.Do]
 }
 

@@ -42,14 +42,21 @@ func (r *run) halt(ctx context.Context, f *firing) (func() error, error) {
 	}, nil
 }
 
-// insist repeats an admin call until a validator acknowledges it. It tries each in turn, from first.
-func (r *run) insist(ctx context.Context, first workload.Node, result any, method string, request any) (workload.Node, error) {
+// insist repeats an admin call until a validator acknowledges it, and returns which did.
+func (r *run) insist(ctx context.Context, first workload.Node, result any, method string, request any) (asked workload.Node, err error) {
+	err = r.inTurn(ctx, first, func(n *node) error {
+		asked = n.name
+		return r.call(ctx, n, adminService, result, method, request)
+	})
+	return asked, err
+}
+
+// inTurn tries something at each validator, from first, until it succeeds.
+func (r *run) inTurn(ctx context.Context, first workload.Node, try func(*node) error) error {
 	validators := r.Workload.Validators()
 	for i := max(0, slices.Index(validators, first)); ; i++ {
-		n := r.nodes[validators[i%len(validators)]]
-		err := r.call(ctx, n, adminService, result, method, request)
-		if err == nil || !sleep.For(ctx, 20*time.Millisecond) {
-			return n.name, err
+		if err := try(r.nodes[validators[i%len(validators)]]); err == nil || !sleep.For(ctx, 20*time.Millisecond) {
+			return err
 		}
 	}
 }

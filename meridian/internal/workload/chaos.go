@@ -26,7 +26,7 @@ var chaosActions = []Action{
 
 // Chaos draws a light workload in which each of chaosActions happens at least rounds times, and many overlap.
 // It takes disks from only a minority of the voters, so every promise must hold.
-// Seeds from [FirstNodeFaultSeed] up also have replicas, and faults of nodes.
+// Seeds from [FirstNodeFaultSeed] up also have replicas, and faults of nodes, and those from [FirstDecreeSeed] an operator's decrees.
 func Chaos(seed uint64, rounds int) *Workload {
 	d := &draw{Rand: rand.New(rand.NewPCG(seed, 0)), w: Default()}
 	w := d.w
@@ -45,6 +45,9 @@ func Chaos(seed uint64, rounds int) *Workload {
 	w.Events = append(w.Events, d.lostDisks()...)
 	if seed >= FirstNodeFaultSeed {
 		d.nodeFaults(rounds)
+	}
+	if seed >= FirstDecreeSeed {
+		d.decrees(rounds)
 	}
 	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return w

@@ -6,6 +6,9 @@ import "time"
 // keep the workloads that they have always had, so that old failures can be replayed.
 const FirstNodeFaultSeed = 100_000
 
+// FirstDecreeSeed is likewise the first for which it voids blocks, and forces abandons.
+const FirstDecreeSeed = 400_000
+
 const (
 	// A chain dies at chaosDeath, as the other faults end, and stays dead for chaosDead.
 	chaosDeath = 60 * time.Second
@@ -81,5 +84,15 @@ func (d *draw) deadChain() {
 		w.Events = append(w.Events, death, Event{At: chaosDeath + chaosSilent, Do: Abandon, Chain: chain})
 	case 1:
 		w.Events, w.Cluster.AbandonAfter = append(w.Events, death), chaosSilent
+	}
+}
+
+// decrees voids a block in every round, and forces an abandon in half the seeds.
+func (d *draw) decrees(rounds int) {
+	for range rounds {
+		d.w.Events = append(d.w.Events, d.event(Void))
+	}
+	if d.IntN(2) == 0 {
+		d.w.Events = append(d.w.Events, d.event(ForceAbandon))
 	}
 }

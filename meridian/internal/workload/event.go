@@ -30,6 +30,8 @@ const (
 	Lag               Action = "lag"
 	Lie               Action = "lie"
 	Abandon           Action = "abandon"
+	ForceAbandon      Action = "force_abandon"
+	Void              Action = "void"
 	Flood             Action = "flood"
 	Flap              Action = "flap"
 )
@@ -127,6 +129,8 @@ var fields = map[Action]struct{ needs, may []string }{
 	Lag:               {[]string{"node", "delay", "for"}, nil},
 	Lie:               {[]string{"node", "how", "for"}, nil},
 	Abandon:           {[]string{"chain"}, nil},
+	ForceAbandon:      {[]string{"chain", "for"}, nil},
+	Void:              {[]string{"chain"}, []string{"depth"}},
 	Flood:             {[]string{"with", "factor", "for"}, nil},
 	Flap:              {[]string{"chain", "per_second", "for"}, nil},
 }
@@ -217,6 +221,9 @@ func (w *Workload) occurrences(e Event) int {
 
 // NamesChain reports whether the event befalls the one chain in its Chain field.
 func (e Event) NamesChain() bool { return e.has("chain") }
+
+// IsDecree reports whether the event is something that an operator tells Belay of a chain.
+func (e Event) IsDecree() bool { return e.Do == Abandon || e.Do == ForceAbandon || e.Do == Void }
 
 // Distorts reports whether the event changes what its node shows Belay, and nothing else.
 func (e Event) Distorts() bool { return e.Do == Freeze || e.Do == Lag || e.Do == Lie }
