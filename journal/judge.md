@@ -9,7 +9,7 @@ the code that decides: `internal/safety`, `verdict`, `ingest` or `validator`.
 Every consumed message is compared with every block that ever stood at the height that it names. The chains' and
 settlement's records are then replayed in order of time, which gives each block its true level at every moment.
 An answer is right if it was right at some moment between its sending and its receipt, widened by the stated
-clock error. The ten promises are split into 39 rules, which `report.json` tallies one by one.
+clock error. The ten promises are split into 41 rules, which `report.json` tallies one by one.
 
 **Where two outcomes are allowed.** If a log vanishes and later reappears, its consumer may stand or fall. Two designs
 were weighed on paper. Keeping a "may have fallen" truth beside a "must have fallen" one fails because the doubt spreads to every
@@ -37,10 +37,28 @@ Every rule would have needed that list, and the held blocks' consumers would hav
 enough healthy nodes, some node was faulty, and no validator had been disturbed lately. A stall of the machine itself would be blamed on the node.
 The rule was left that strict, and it earned it. It found a 25 ms limit on waiting for a poll, and a retry at each settlement block when no node was spare.
 
+## Without disputes
+
+The judge used to copy Belay's old rule: a conflicting batch waited until it was known to be sound. That needed a second loop in the replay, a history of disputes for each chain, and an
+excuse for every chain's retries while any was disputed. Now the batch displaces at once.
+
+**A forged batch has two right outcomes:** Belay skips it, or it displaces first and is found invalid afterwards. Two ways to follow were weighed on paper. The judge could displace at once
+and take that back if no notice came, but by then it has condemned the consumers for ever. So it skips a rival that can already be refuted, and lets a notice *hold* the published blocks,
+as one does after an abandon. That needed one more case and no new mechanism.
+
+**A notice is true of one moment.** Each block in a notice used to be tested alone. That passed a notice which joined a batch that settlement had dropped to blocks published since.
+The judge now looks for a moment at which every named block existed and had fallen, with the rival on settlement. Only the ends of those stretches need trying. Blocks that may go either way,
+such as the consumers of a rollback that was taken back, set no bound on the moment, because the promises leave them to the notice.
+
+**One file of allowances.** "May trail" had three forms: the recorded lag for checks, the configured lag for conflicts, and a flat 2 s that also served for abandons and recovery.
+`allowances.go` now has each under its sentence. Two figures there are the judge's own, as the promises give none: 2 s for Belay to catch up with a new block, and 1 s for which a notice may exist unseen.
+In one place it is stricter than promised: an abandon, or a block taken for unposted, must be true of the last 2 s and not of the last 10.
+
 ## Readings of the promises
 - While a chain has truly gone back to blocks that a notice undid, their logs are retry, and never invalid. Abandoned logs may be invalid.
 - An announced rollback's clock starts when the announcement is acknowledged. Before any announcement or rival block, it runs only while the sequencer's node shows the rewind.
-- "Until then, the logs that they would displace are retry" gives no time. The judge allows a cascade's 10 s.
+- "A block that has waited 8 s for a source is retry" does not say from when. The judge demands it 10 s after the block could be seen, and from 8 s leaves such checks out of the timings.
+- A conflict's clock, like any rollback's, stops while its chain's nodes are out of reach. It does not stop because they will not serve the posted blocks.
 - A check at local-unsafe "rests on" a rollback that makes its block invalid, so it too is never valid after 10 s.
 - A flood may not take the sequencers' p99 over 50 ms. That is demanded only if the same run keeps it outside floods.
 - A block published just after an unseen rollback may be called cross-unsafe until the notice, like those before it.
@@ -121,7 +139,7 @@ truly over 1 s late with that block, the rule still blames it for Belay's slowne
 
 ## What it does not test
 The simulator makes no oversize block, no blocks that share a timestamp, and no posted rival that consumes messages. The last two are judged only in hand-written stories.
-Posted rivals that depend on each other, or on a block that they displace, are not modelled. A validator that runs out of memory makes the run invalid, but is not counted under `isolation`.
+A posted rival that becomes invalid between its batch and Belay's reading it is taken to displace. Derived chains, restores and false declarations are not simulated. A validator that runs out of memory makes the run invalid, but is not counted under `isolation`.
 If `agree` nodes lie, the report says so, but still counts the wrong answers. Elections in a flood are not recorded.
 
 That a level never falls is tested against earlier statuses, not earlier check answers or `belay_block` replies.

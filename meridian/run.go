@@ -61,7 +61,8 @@ func chaosCommand() *cobra.Command {
 		Use:   "chaos --seed N",
 		Short: "Draw a workload of overlapping faults, run it, and judge it",
 		Long: `A seed always draws the same workload. It is saved as DIR/workload.yaml, for 'meridian run'.
-Seeds from 100000 up also give the chains replicas, and make nodes freeze, lag and lie.`,
+Seeds from 100000 up also give the chains replicas, and make nodes freeze, lag and lie.
+Those from 400000 up also void blocks, and force abandons.`,
 		Example: `  meridian chaos --seed 7
   seq 200 | xargs -P 8 -I N meridian chaos --seed N`,
 		Args: cobra.NoArgs,
