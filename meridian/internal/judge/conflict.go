@@ -114,7 +114,7 @@ func (t *trial) waitsBehind(b *block) (until moment) {
 // hiddenFrom reports whether a consumer drew on a block that was only posted, and that Belay could not yet go by: "A block
 // that consumes from a batch while it waits, or while frozen nodes hide it, may be found invalid."
 func (t *trial) hiddenFrom(source, consumer *block) bool {
-	if source.published <= consumer.appeared || source.batched == never {
+	if source.published <= max(consumer.appeared, source.batched) {
 		return false
 	}
 	return t.waitsBehind(source) > consumer.appeared || t.settler.headAt(source.batched).concurred > consumer.appeared+healthyLag

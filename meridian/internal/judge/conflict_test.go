@@ -90,6 +90,16 @@ var conflictPairs = []pair{
 		b := s.grow(chainB, waiting.log(0))
 		s.cascade(api.CauseInvalidMessage, either(bad, []*draft{b}, []*draft{wrong, b})...)
 	}},
+	{"so may one that consumes from a batch which frozen nodes hide, but not from a block published in time", falseNotice, func(s *story, bad bool) {
+		s.out.Write(&history.View{At: s.now, Node: settlementNode, Block: s.pages[0]})
+		a := s.next(chainA)
+		b := s.grow(chainB, a.log(0))
+		if bad {
+			s.publish(a)
+		}
+		s.post(a)
+		s.at(2).cascade(api.CauseInvalidMessage, b)
+	}},
 	{"another chain's conflict excuses no retry", []rule{ruleNoRetry}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a, b := s.grow(chainA), s.grow(chainB)
