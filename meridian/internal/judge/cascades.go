@@ -43,8 +43,11 @@ func (t *trial) undoneAt(f *fall, level api.Level, w window) moment {
 
 // seemsBack reports whether, between a notice that rolled b back and that moment, agree nodes showed
 // the same new block on top of it. Replicas that lag can do so after the chain itself has left them both.
-// A block that is invalid may come back too, until a notice says that it is.
+// A block that is invalid may come back too, until a notice says that it is, and also by a batch that the judge has skipped.
 func (t *trial) seemsBack(b *block, n *notice, by moment) bool {
+	if f := b.fallBy(by); n.rolledBack(b) && b.batched <= by && f != nil && f.invalid {
+		return true
+	}
 	if !n.rolledBack(b) || b.chain.abandon != nil && by < b.chain.abandon.silentUntil {
 		return false
 	}

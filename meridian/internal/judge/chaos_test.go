@@ -26,6 +26,24 @@ var chaosPairs = []pair{
 		s.move(a, history.Flap)
 		s.show(api.LocalUnsafe, s.at(1).grow(chainA))
 	}},
+	{"it may also return by a batch, though the judge skips that", []rule{ruleFallShown}, func(s *story, bad bool) {
+		a := s.grow(chainA, forged(s.anchors[chainB].log(0)))
+		s.rollBack(a)
+		s.cascade(api.CauseRollback, a)
+		s.move(a, history.Flap)
+		s.post(either(bad, nil, []*draft{a})...)
+		s.show(api.LocalUnsafe, a)
+	}},
+	{"a chain is told to rebuild on a posted block, and then that its parent is invalid", []rule{ruleRebuildPoint}, func(s *story, bad bool) {
+		wrong := s.grow(chainA, forged(s.anchors[chainB].log(0)))
+		a, rival := s.grow(chainA), s.build(wrong)
+		s.post(wrong, rival)
+		s.publish(rival)
+		s.conflict(a, a, rival)
+		if !bad {
+			s.cascade(api.CauseInvalidMessage, wrong)
+		}
+	}},
 	{"a block is not timed from an old excuse, if it falls for the notice's own cause", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a, source := s.grow(chainA), s.grow(chainC)
 		b := s.grow(chainB, a.log(0))

@@ -78,6 +78,16 @@ func (b *block) calledInvalid() *notice {
 	return nil
 }
 
+// foundInvalidAfter reports whether b is invalid, and a notice above that number replaced it or an invalid ancestor.
+func (b *block) foundInvalidAfter(number uint64) bool {
+	for ; b.invalid; b = b.parent {
+		if slices.ContainsFunc(b.named, func(n *notice) bool { return uint64(n.Number) > number }) {
+			return true
+		}
+	}
+	return false
+}
+
 // skippedRival reports whether a notice may roll b back for a batch that the judge has skipped as invalid.
 func (r *replay) skippedRival(n *notice, b *block) bool {
 	return slices.ContainsFunc(r.displacers(n, b), func(rival *block) bool {

@@ -220,12 +220,11 @@ func (t *trial) judgeReplacement(found *findings, n *notice, part api.Fall) {
 }
 
 // judgeRebuildPoint wants the first replaced block's parent or, after a conflict, a settled rival.
-// A posted rival is settled for Belay until it is found invalid, which a further notice must then say.
+// A posted rival is settled for Belay until it is found invalid, which a further notice must then say, of it or an ancestor.
 func (t *trial) judgeRebuildPoint(found *findings, first *block, named *api.Block, number uint64, at moment, answer string) {
 	on := first.chain.find(named)
 	settled := func(b *block) bool {
-		corrected := b.invalid && slices.ContainsFunc(b.named, func(n *notice) bool { return uint64(n.Number) > number })
-		return b.posted <= at+t.run.ClockError || b.batched <= at+t.run.ClockError && corrected
+		return b.posted <= at+t.run.ClockError || b.batched <= at+t.run.ClockError && b.foundInvalidAfter(number)
 	}
 	exact := on != nil && (on == first.parent || settled(on) && on.number >= first.number && !first.under(on))
 	if !found.holds(ruleRebuildPoint, exact) {
