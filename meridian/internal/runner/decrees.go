@@ -15,7 +15,7 @@ import (
 func (r *run) abandon(ctx context.Context, f *firing) (func() error, error) {
 	record := history.Abandon{Sent: history.Now(), Chain: f.Chain}
 	defer r.record.Write(&record)
-	return nil, r.inTurn(ctx, "", func(n *node) error { return r.askToAbandon(ctx, n, f, &record) })
+	return nil, r.askToAbandon(ctx, f, &record)
 }
 
 // forceAbandon abandons a chain that may be heard, and readmits it when the event is over.
@@ -27,34 +27,38 @@ func (r *run) forceAbandon(ctx context.Context, f *firing) (func() error, error)
 	return func() error {
 		defer r.record.Write(&record)
 		record.ReadmitSent = history.Now()
-		err := r.untilForced(ctx, f.Chain, false, readmit)
+		err := r.decree(ctx, f.Chain, func(s api.ChainStatus) bool { return !s.Forced }, readmit)
 		if err == nil {
 			record.ReadmitAcked = history.Now()
 		}
 		return err
-	}, r.untilForced(ctx, f.Chain, true, func(n *node) error { return r.askToAbandon(ctx, n, f, &record) })
+	}, r.askToAbandon(ctx, f, &record)
 }
 
-func (r *run) askToAbandon(ctx context.Context, n *node, f *firing, record *history.Abandon) error {
-	var notice hexutil.Uint64
+func (r *run) askToAbandon(ctx context.Context, f *firing, record *history.Abandon) error {
 	request := api.AbandonRequest{ChainID: r.plan.Chains[f.Chain].ID, Reason: "the workload says so", By: operator, Force: record.Force}
-	err := r.call(ctx, n, adminService, &notice, "admin_abandonChain", request)
-	if err == nil {
-		record.Acked, record.Notice = history.Now(), uint64(notice)
-		f.record.Detail = fmt.Sprintf("%s gave notice %d", n.name, notice)
-	}
-	return err
+	inForce := func(s api.ChainStatus) bool { return s.Abandoned && (s.Forced || !record.Force) }
+	f.record.Detail = "a status shows it"
+	return r.decree(ctx, f.Chain, inForce, func(n *node) error {
+		var notice hexutil.Uint64
+		err := r.call(ctx, n, adminService, &notice, "admin_abandonChain", request)
+		if err == nil {
+			record.Acked, record.Notice = history.Now(), uint64(notice)
+			f.record.Detail = fmt.Sprintf("%s gave notice %d", n.name, notice)
+		}
+		return err
+	})
 }
 
-// untilForced asks until that succeeds, or a status shows that the chain is forced, or is not, as wanted.
+// decree asks until that succeeds, or the chain's status shows it in force.
 // An attempt may take effect and lose its reply, and Belay then refuses the next.
-func (r *run) untilForced(ctx context.Context, chain int, want bool, ask func(*node) error) error {
+func (r *run) decree(ctx context.Context, chain int, inForce func(api.ChainStatus) bool, ask func(*node) error) error {
 	return r.inTurn(ctx, "", func(n *node) error {
 		err := ask(n)
 		if err == nil {
 			return nil
 		}
-		if status, failed := r.chainStatus(ctx, n, chain); failed == nil && status.Forced == want {
+		if status, failed := r.chainStatus(ctx, n, chain); failed == nil && inForce(status) {
 			return nil
 		}
 		return err
