@@ -40,7 +40,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 // These can harm each new leader so soon that an event which waits for one gives up. The run is
 // then invalid, but every promise must hold all the same.
 func TestSeedsThatOnceFailedForWantOfALeader(t *testing.T) {
-	forEachSeed(t, map[int][]int{2: {1369}, 3: {1074, 1155, 1406, 1423, 1424, 8031, 8050}}, func(t *testing.T, dir string, args []string) {
+	forEachSeed(t, map[int][]int{2: {1369}, 3: {1074, 1155, 1406, 1423, 1424, 8031, 8050, 400114}}, func(t *testing.T, dir string, args []string) {
 		out, _ := meridian(t, args...).CombinedOutput()
 		t.Log(string(out))
 		var report judge.Report

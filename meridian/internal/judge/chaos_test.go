@@ -44,6 +44,17 @@ var chaosPairs = []pair{
 			s.cascade(api.CauseInvalidMessage, wrong)
 		}
 	}},
+	{"a forced abandon takes a final block whose batch nobody could see, which returns at once", []rule{ruleOnlyFallen, ruleNoFalseNotice}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.cutOff(5, either(bad, "chain-2", settlementNode))
+		s.post(a)
+		s.finalize()
+		s.out.Write(&history.Abandon{Sent: s.at(4).tick(), Force: true})
+		s.abandonNotice(a)
+		if !bad {
+			s.show(api.Finalized, a)
+		}
+	}},
 	{"a block is not timed from an old excuse, if it falls for the notice's own cause", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a, source := s.grow(chainA), s.grow(chainC)
 		b := s.grow(chainB, a.log(0))

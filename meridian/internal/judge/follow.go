@@ -9,7 +9,7 @@ import (
 
 // follow lets a notice choose, wherever the promises allow two outcomes.
 func (r *replay) follow(n *notice) {
-	r.following = n
+	r.following, n.followed = n, true
 	defer func() { r.following = nil }()
 	if c := r.byID[n.Fault.ChainID]; c != nil {
 		r.since = r.now - unseenFor

@@ -24,6 +24,8 @@ type notice struct {
 	replaced []*block
 	// abandons says that it abandons its fault's chain. A later notice of the same cascade has the same cause.
 	abandons bool
+	// followed is set once the replay has come to it.
+	followed bool
 }
 
 // A noticeLog has the recorded notices, by number.

@@ -57,7 +57,13 @@ func (r *replay) raise(level api.Level) {
 // willFall reports whether a block may go either way, and a notice yet to come has it fall.
 func (r *replay) willFall(b *block) bool {
 	return slices.ContainsFunc(b.named, func(n *notice) bool {
-		return n.issued >= r.now && (len(b.excuses) > 0 && !n.rolledBack(b) || r.voided(n) == b)
+		switch {
+		case n.issued < r.now:
+			return false
+		case n.rolledBack(b):
+			return !n.followed && r.mayBeUnposted(b, n.issued)
+		}
+		return len(b.excuses) > 0 || r.voided(n) == b
 	})
 }
 
