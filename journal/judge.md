@@ -137,6 +137,13 @@ Six of the seven need a flapping chain. Judged again, all 28 histories pass. Eac
 start, so each is frozen until it shows that block, and the last to do so counted as a faulty spare for the next 2 s. A story shows that, and such a node no longer counts. If a replica was
 truly over 1 s late with that block, the rule still blames it for Belay's slowness, and the history that would tell is gone.
 
+## The first runs with the gate
+Sixteen seeds of one round passed. Of 23 with three rounds, four were flagged, and **again the judge was wrong in each**. In two it had skipped a batch's invalid blocks sooner than Belay could. In two a forced abandon came
+after 30 s or more with no quorum, and took blocks that were final by the truth, but whose batches Belay had never seen. The promises allow that, and it costs those blocks' consumers.
+Three more runs were invalid: two offered too few checks on a machine with five times as much work as cores, and one had no quorum for as long as its chain was dead.
+
+One mistake was too kind, and no run could have shown it. The excuse for consuming from a hidden batch also covered a source that was published a moment after its consumer. It was seen in a dump of another block.
+
 ## What it does not test
 The simulator makes no oversize block, no blocks that share a timestamp, and no posted rival that consumes messages. The last two are judged only in hand-written stories.
 A posted rival that becomes invalid between its batch and Belay's reading it is taken to displace. Derived chains, restores and false declarations are not simulated. A validator that runs out of memory makes the run invalid, but is not counted under `isolation`.
