@@ -83,8 +83,8 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 	for i, height := range survivors {
 		if c := &t.chains[i]; height < c.live() {
 			c.fallTo(height)
-			if from, already := t.replacedFrom[i]; !already || height < from {
-				t.replacedFrom[i] = height + 1
+			if from, already := t.replacedFrom[i]; !already || height < from.Number {
+				t.replacedFrom[i] = c.at(height + 1).Block
 			}
 		}
 	}
