@@ -2,14 +2,16 @@
 # Breaks the safety core on purpose, one way at a time, and shows which tests notice.
 # It fails if a breakage goes unnoticed. The sources are not touched: each mutant is a
 # build overlay. The core's audits are off, so that the tests get no help from them.
+# An argument picks the breakages whose names match it.
 set -euo pipefail
 cd "$(dirname "$0")/../internal/safety"
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-survivors=0
+survivors=0 wanted=${1:-}
 
 # mutant NAME FILE OLD NEW
 mutant() {
+	[[ $1 =~ $wanted ]] || return 0
 	local source
 	source=$(<"$2")
 	if [[ $source != *"$3"* ]]; then
@@ -23,11 +25,14 @@ mutant() {
 	local model=missed scripts
 	"$scratch/tests" -test.timeout 5m -test.run TestAgreesWithModel -rapid.nofailfile -rapid.shrinktime 0s >/dev/null 2>&1 || model=caught
 	scripts=$("$scratch/tests" -test.run TestScripts 2>&1 | sed -n 's|.*--- FAIL: TestScripts/\(.*/.*\) (.*|\1|p' || true)
+	if [[ $model == missed && -z $scripts ]]; then
+		scripts=$("$scratch/tests" -test.skip 'TestScripts|TestAgreesWithModel' -rapid.nofailfile -rapid.shrinktime 0s 2>&1 | sed -n 's|^--- FAIL: \(.*\) (.*|\1|p' || true)
+	fi
 	printf '| %s | %s | %s | %s |\n' "$1" "$model" "$(wc -w <<<"$scripts")" "$(head -1 <<<"$scripts")"
 	[[ $model == caught || -n $scripts ]] || survivors=$((survivors + 1))
 }
 
-echo '| Breakage | Random histories | Scripts that fail | The first of them |'
+echo '| Breakage | Random histories | Scripts, or else other tests, that fail | The first of them |'
 echo '|---|---|---|---|'
 mutant 'The cut makes one pass' cut.go $'first - 1\n\t\t\t\tmoved = true' 'first - 1'
 mutant 'The cascade goes one hop' cascade.go 't.lower(survivors, t.cutOf((*chain).final))' \
@@ -37,44 +42,71 @@ mutant 'A cycle test on blocks' cycle.go '!to.before(position{c.block, c.edges[0
 mutant 'A log may consume itself' cycle.go '!to.before(position{c.block, c.edges[0].Log})' '(position{c.block, c.edges[0].Log}).before(to)'
 mutant 'The rebuild point is the invalid block' cascade.go 'RebuildOn: c.at(number - 1).Block' 'RebuildOn: c.at(number).Block'
 mutant 'A notice says to rewind one too far' notice.go 'new(old.at(from-1).Block)' 'new(old.at(max(from, old.final()+2)-2).Block)'
-mutant 'Invalid is not for ever' chain.go 'if gone.Fate.Invalid {' 'if false {'
-mutant 'Rolled back is for ever' chain.go 'if gone.Fate.Invalid {' 'if true {'
 mutant 'A link is matched by height alone' digest.go '!source.isLive(link.Block)' 'link.Block.Number > source.live()'
 mutant 'Links do not pass to descendants' digest.go 'b.Reach = higher(inherited, b.Reach)' '_ = inherited'
 mutant 'A block rises while it waits' chain.go 'b.Digested && len(b.Waits) == 0' 'b.Digested'
 mutant 'A stale head is believed' head.go 'h.Revision != c.Revision' 'h.Revision > c.Revision'
-mutant 'A refutation outlives its source' refutation.go '&& !source.has(r.Against)' '&& false'
 mutant 'Cross-safe ignores sources' cut.go 'range t.level(api.CrossSafe)' 'range t.cutOf(func(c *chain) uint64 { return t.ceiling(c, api.CrossSafe) })'
 mutant 'Whatever is posted is final' cut.go 'c.postedBy(s.settlement.finalized().Number)' 'c.Posted'
-mutant 'Batches are not reconsidered' batches.go 'c.retakeFrom(c.batchOf(c.Corroborated + 1))' 'c.Posted = min(c.Posted, c.live())'
 mutant 'Vouching ignores waits' cut.go 'slices.ContainsFunc(b.Waits, inDoubt)' 'slices.ContainsFunc(b.Waits[:0], inDoubt)'
-mutant 'A block that may wait for a fallen one is vouched for' cut.go ' || source.hasFallenBy(w.Number)' ''
 mutant 'A checkpoint forgets gone blocks' checkpoint.go 'range saved.Gone {' 'range saved.Gone[:0] {'
 mutant 'A cascade misses blocks that are not matched' cut.go 'for n := matched + 1; n <= high; n++ {' 'for n := matched + 1; n < matched; n++ {'
-mutant 'Timestamps must rise' head.go 'header.Time < time' 'header.Time <= time'
 mutant 'An edge always names the block linked' digest.go 'cmp.Or(edge.SourceBlock, linked[edge.Source])' 'linked[edge.Source]'
 mutant 'A circle cannot run through an earlier block' cycle.go 'block--' 'block--; break'
 mutant 'Fallen blocks return with no new one' rewind.go 'gone != nil && gone.Fate.Notice > 0' 'gone != nil && false'
 mutant 'Announced blocks return below the last' rewind.go 'tip.Number <= r.Last.Number' 'tip == named'
 mutant 'An announcement undoes what was built upon' rewind.go ' || c.builtUpon(r)' ''
 mutant 'An announcement undoes posted blocks' rewind.go 'r.First.Number <= c.Posted' 'r.First.Number <= c.final()'
-mutant 'An abandon spares the blocks that wait' abandon.go 't.waitingFor(i)' 'nil'
-mutant 'An abandoned chain is told to rebuild' notice.go 'c.Abandoned.Notice == t.nextNotice()' 'false'
-mutant 'A chain that has returned still refutes' refutation.go 'case r.Abandoned && (source.Abandoned == nil ||' 'case r.Abandoned && source.Abandoned != nil && ('
-mutant 'A retired chain returns' head.go 'if c.retired() {' 'if false {'
-mutant 'A rival need not be sound' dispute.go 'rival.Block.Number <= tried.Sound' 'tried.isLive(rival.Block)'
-mutant 'A trial looks only at the rival' dispute.go 'n <= supposed.Posted;' 'n <= min(rival.Number, supposed.Posted);'
-mutant 'A sound block may rest on a disputed one' dispute.go 'c.pending() && c.Posted < c.Heads[api.CrossUnsafe]' 'false'
-mutant 'Rivals tried together are skipped together' dispute.go 'len(r.Rivals) == 1 ||' 'true ||'
-mutant 'A chain is told to rebuild on an unproven block' rebuild.go 'min(c.Sound, c.Posted)' 'c.Posted'
-mutant 'A disputed block refutes' refutation.go 'source.disputes(height) && !allLack' 'false && allLack'
-mutant 'A block with a stand-in refutes' refutation.go ' || source.hasStandIn(height)' ''
-mutant 'A disputed block is vouched for' cut.go ', s.chains[i].undisputed()' ''
 mutant 'An order outlives its settled head' batches.go 'c.reviewOwed()' ''
-mutant 'A replay takes the first batch' replay.go 'return found != nil &&' 'return false &&'
-mutant 'A replay does not wait for the rest' batches.go ' || batch.Late && t.settlement.behind' ''
-mutant 'A replay trusts a head from before it' backlog.go 'if from.Late {' 'if false {'
 mutant 'Batches overtake those not yet read' backlog.go ' || c.unread.Len() > 0' ''
 mutant "A halt's key works only once" halt.go 'min(h.After, uint64(len(t.halts)))' '0'
-mutant 'A resume lifts the newest halt' halt.go $'\tcase t.halts[r.Halt-1].Resumed != nil:\n\t\treturn ErrNoNews\n\t}' $'\t}\n\tr = &Resume{Halt: uint64(len(t.halts))}'
+mutant 'A resume lifts the newest halt' halt.go $'\tswitch {\n\tcase r.Halt == 0' $'\tswitch r = (&Resume{Halt: uint64(len(t.halts))}); {\n\tcase r.Halt == 0'
+mutant 'Invalid is not for ever' chain.go 'case gone.Fate != nil && gone.Fate.Invalid:' 'case false:'
+mutant 'Rolled back is for ever' chain.go 'case gone.Fate != nil && gone.Fate.Invalid:' 'case gone.Fate != nil:'
+mutant 'A block returns though its source has fallen' chain.go 'case fallen >= 0:' 'case fallen >= 0 && false:'
+mutant 'A block returns without its links' chain.go 'case len(gone.Links) > 0:' 'case false:'
+mutant 'Batches are not reconsidered' cascade.go 'c.retakeFrom(c.batchOf(height + 1))' 'c.Posted = height'
+mutant 'A block that may wait for a fallen one is vouched for' cut.go ' || s.chains[w.Chain].hasFallenBy(w.Number)' ''
+mutant 'A block that has waited long is vouched for' cut.go ' || n < observed[i].Young' ''
+mutant 'What a batch would displace is vouched for' cut.go 'min(w.Through, c.undoubted())' 'min(w.Through, c.live())'
+mutant 'Timestamps must rise' head.go 'header.Time < max(1, time)' 'header.Time <= time'
+mutant 'A head undoes live blocks' head.go 'case h.astray(c), differs < len(h.Headers) && shared < c.live():' 'case h.astray(c):'
+mutant 'A fall ignores its basis' fall.go 'f.Basis != t.Basis(i) || ' ''
+mutant "A fall ignores settlement's revision" fall.go 'f.Basis != t.Basis(i)' 'f.Basis.Chain != c.Revision'
+mutant 'A fall undoes posted blocks' fall.go 'f.First.Number <= c.Posted' 'f.First.Number <= c.final()'
+mutant 'A fall undoes what was built upon' fall.go ' && f.Last == c.at(c.top()).Block' ''
+mutant 'A conflict needs no batch' fall.go ' && f.First.Number == c.Conflict.Number' ''
+mutant 'A displaced chain is not told where to go' fall.go 'c.Posted >= first.Number' 'false'
+mutant 'A batch displaces blocks without a fall' batches.go 'case b.Number <= min(c.live(), c.known()):' 'case false:'
+mutant 'A conflict changes no revision' batches.go 'if c.Conflict != stoppedAt {' 'if c.Conflict != stoppedAt && false {'
+mutant 'An invalid block is settled' batches.go 'case joining.Fate != nil:' 'case false:'
+mutant 'A batch may give a block another parent' batches.go 'case gone != nil && gone.Parent != common.Hash{} &&' 'case false && gone.Parent != common.Hash{} &&'
+mutant 'A misplaced block ends its whole batch' batches.go 'batch.Hashes[:m.Block.Number-batch.First]' 'batch.Hashes[:0]'
+mutant 'A block is read above one that is not' batches.go 'if c.known() < c.top() {' 'if false {'
+mutant 'A head that is astray shows nothing' rebuild.go 'c.markShown(&s.Head, shared)' '_ = shared'
+mutant 'A chain is sent back whatever settlement did' rebuild.go 's.Settlement != t.settlement.revision || ' ''
+mutant 'A chain is sent back to an older settled head' rebuild.go ' || c.at(c.Posted).Block != s.RebuildOn' ''
+mutant 'Settlement is replaced by a record that only adds' settlement.go 'r.Replaces != (api.Block{}) && r.Base != s.head()' 'r.Base != s.head()'
+mutant 'A reorganization drops blocks that it never saw' settlement.go ' || r.Replaces != api.Block{} && r.Replaces != s.head()' ''
+mutant 'A refutation outlives its basis' refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false'
+mutant 'An idle announcement changes the revision' rewind.go 'if c.has(r.First) {' 'if c.Revision++; c.has(r.First) {'
+mutant 'A declaration outlives the digest' digest.go 'b.Declared && b.complete()' 'false'
+mutant 'A declaration outlives the batch' batches.go 'c.Posted++; c.at(c.Posted).Declared' 'c.Posted++; false'
+mutant 'An abandon spares the blocks that wait' abandon.go 't.waitingFor(i)' 'map[int]uint64{}'
+mutant 'An abandon spares the blocks that wait in vain' abandon.go ' || w.InVain' ''
+mutant 'An abandoned chain keeps blocks that lose their batch' abandon.go 'if c.live() > c.Posted {' 'if false {'
+mutant 'A chain that has moved is abandoned' abandon.go ' || a.Last != c.at(c.top()).Block' ''
+mutant 'An abandoned chain is told to rebuild' notice.go 'fall.RebuildOn = nil' '_ = fall'
+mutant 'A head ends a forced abandon' head.go 'c.Abandoned != nil && c.Abandoned.Forced' 'false'
+mutant 'A late readmission ends a newer abandon' abandon.go ' || c.Abandoned.Notice != r.Notice' ''
+mutant 'A void is forgotten until its block is seen' chain.go 'case slices.Contains(c.voided, b.Hash):' 'case false:'
+mutant 'A finalized block is voided' void.go ', !found && !t.unconfirmed:' ', !found && false:'
+mutant 'A restored cluster decides before it is confirmed' state.go 's.unconfirmed && observes(record)' 'false'
+mutant 'A block links to a stale branch' digest.go ' || source.Stale' ''
+mutant 'A restored chain shows its heads too soon' restored.go 't.settlement.stale || t.chains[i].pending()' 't.chains[i].pending()'
+mutant "A backup's declarations still bind" restored.go 'if c.at(n).Declared {' 'if false {'
+mutant "A backup's gone blocks keep their links" restored.go 'len(b.Links) > 0' 'len(b.Links) < 0'
+mutant "A backup's abandon holds before settlement is read" abandon.go 'c.Stale && (t.settlement.stale || c.pending())' 't.unconfirmed'
+mutant "A backup's abandon holds before its chain is read" abandon.go 'if from.Behind &&' 'if false &&'
+mutant "A backup's order to go back bears its branch out" head.go 'c.Stale && t.settlement.stale' 'false'
 exit "$survivors"
