@@ -60,7 +60,9 @@ func (v *Validator) judgeAbandon(ctx context.Context, request api.AbandonRequest
 		Chain: uint32(i), Basis: snapshot.Basis(i), Last: c.At(c.Top()).Block,
 		Force: request.Force, Retire: request.Retire, Act: act(request.By, request.Reason),
 	}
-	if !request.Force && !c.Abandoned() {
+	if request.Force {
+		err = v.following.Load().settlement.AwaitUnposted(ctx) // Blocks that have just been posted need not fall.
+	} else if !c.Abandoned() {
 		err = v.confirmSilence(ctx, snapshot, i, silentFor, suspected)
 	}
 	return snapshot, record, err

@@ -40,7 +40,7 @@ func (f Finding) staysUnbuilt(agreed Agreed, nodes *Nodes, w, moving Window) boo
 	rewound := func(r *Reading) bool { return f.rewound(r, agreed) }
 	// If the chain has gone back to blocks that were rolled back, they are about to return under its next.
 	deciding := nodes.deciding(len(nodes.Readings))
-	left, back := deciding.Concur(w, rewound), deciding.Stands(f.Lost, w)
+	left, back := deciding.Concur(w, rewound), deciding.Concur(w, func(r *Reading) bool { return r.Tip.Number >= f.Unbuilt })
 	return nodes.Concur(w, func(r *Reading) bool {
 		if f.disobeys(r, agreed) {
 			return left || nodes.heard(r, moving) // It may have frozen, and the chain have obeyed.

@@ -13,6 +13,8 @@ type Gate struct {
 	news, absent, dipped, displaced, astray, final Suspicion
 	// top is the agreed head on which absent and dipped arose. They lapse if the chain builds on it.
 	top api.Block
+	// left is set if the nodes had shown the posted block just before astray arose, even if that was never agreed.
+	left bool
 }
 
 // Ruling is what a validator should do next.
@@ -271,13 +273,16 @@ func (l *look) sentBack() *Branch {
 		l.astray = Suspicion{}
 		return nil
 	}
+	if l.astray.About != rival {
+		l.left = l.nodes.publishedBy(l.agreed, rival.Number, l.now).Before(l.now)
+	}
 	l.astray.note(rival, l.now)
 	l.Ask = append(l.Ask, l.astray.Due(MaxLag))
 	w := l.astray.evidence(MaxLag, l.now)
 	if owed := l.agreed.Owed; owed != nil && owed.FirstReplaced == rival {
 		w = l.nodes.moving(w, l.astray.Due(MaxLag)) // It has been told before, and may have obeyed behind frozen nodes.
 	}
-	if !l.stillPosted(&l.astray, l.astray.Since, l.agreed.shown(rival.Number)) || !l.nodes.Stands(rival, w) || l.agreed.Live > l.agreed.Posted {
+	if !l.stillPosted(&l.astray, l.astray.Since, l.left || l.agreed.shown(rival.Number)) || !l.nodes.Stands(rival, w) || l.agreed.Live > l.agreed.Posted {
 		return nil
 	}
 	return &shown

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -337,5 +338,22 @@ func TestAHashThatIsMisplacedTwiceStopsNothing(t *testing.T) {
 	next := a[1].Child(hello)
 	n.S.Add(post(a...), misnumbered(a[1], a[0], a[1]), misnumbered(a[1], a[1]), misnumbered(a[1], next.Child(), next), post(next))
 	v.shows("cross-safe", next)
+	v.told()
+}
+
+// The misplaced block is so new that the chain's node does not serve it yet.
+func TestABatchThatIsOffByOneWaitsForANodeThatTrails(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	a2, first := a1.Child(hello), new(atomic.Bool)
+	v.endpoints[n.A].Tamper(chaintest.Calls(a2.Hash.Hex()), func(reply string) string {
+		if first.CompareAndSwap(false, true) {
+			return half(reply)
+		}
+		return reply
+	})
+	n.S.Add(misnumbered(a1.Parent, a2), post(a1, a2))
+	v.shows("cross-safe", a2)
 	v.told()
 }

@@ -27,8 +27,9 @@ func Chain(index int, from *ethrpc.Chain, settlement *Watcher, logger *slog.Logg
 type chainSubject struct {
 	*Watcher
 	index int
-	// placed is the last conflicting block that was not found to be misplaced.
-	placed api.Block
+	// conflict is the last conflicting block, and when it was first seen. placed is set once its place is known, or taken on trust.
+	conflict verdict.Suspicion
+	placed   bool
 }
 
 func (s *chainSubject) agreed(state *safety.State) verdict.Agreed {
@@ -46,24 +47,35 @@ func (s *chainSubject) rule(gate *verdict.Gate, state *safety.State, now time.Ti
 	return gate.Chain(state, s.index, s.Nodes(), s.Settlement(state), now)
 }
 
-// complete looks at a conflicting block's header first. A batch that is only off by one then displaces nothing.
+// complete holds a conflict back until the posted block's header has been read. A batch that is only off by one then
+// displaces nothing. If no node has the header, though a healthy one would by now, its place is taken on trust.
 func (s *chainSubject) complete(ctx context.Context, state *safety.State, record safety.Record) (safety.Record, error) {
-	c := state.Chain(s.index)
-	posted, _ := c.Conflict()
-	if posted == s.placed || posted == (api.Block{}) {
+	posted, _ := state.Chain(s.index).Conflict()
+	if posted != s.conflict.About {
+		s.conflict, s.placed = verdict.Suspicion{About: posted, Since: time.Now()}, false
+	}
+	if s.placed || posted == (api.Block{}) {
 		return record, nil
 	}
-	read, found := c.Find(posted.Hash)
-	var parent common.Hash
-	if !found || !c.Has(read) || read.Number > c.Known() {
-		ctx, cancel := context.WithTimeout(ctx, headerTimeout)
-		defer cancel()
-		header, _ := s.source.Header(ctx, posted.Hash) // If no node has it, its place is taken on trust.
-		read, parent = header.Block(), header.Parent
-	}
+	late := time.Now().After(s.conflict.Due(verdict.MaxLag))
+	read, parent := s.place(ctx, state.Chain(s.index), posted.Hash)
 	if misplaced := state.Misplaced(s.index, posted, read, parent); misplaced != nil {
 		return misplaced, nil
 	}
-	s.placed = posted
+	s.placed = late || read == posted
+	if fall, falls := record.(*safety.Fall); falls && fall.Cause == api.CauseSettlementConflict && !s.placed {
+		return nil, nil
+	}
 	return record, nil
+}
+
+// place returns the block with a hash, or zero if it is not known. Its parent is zero if the block is on the branch.
+func (s *chainSubject) place(ctx context.Context, c safety.Chain, hash common.Hash) (api.Block, common.Hash) {
+	if b, found := c.Find(hash); found && c.Has(b) && b.Number <= c.Known() {
+		return b, common.Hash{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+	defer cancel()
+	header, _ := s.source.Header(ctx, hash)
+	return header.Block(), header.Parent
 }
