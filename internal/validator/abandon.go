@@ -71,20 +71,10 @@ func (v *Validator) judgeAbandon(ctx context.Context, request api.AbandonRequest
 // confirmSilence makes sure that a chain has been silent to every voter that answers, and that
 // all its batches are known. A voter that does not answer may be dead, and must not prevent this.
 func (v *Validator) confirmSilence(ctx context.Context, snapshot *cluster.Snapshot, chain int, silentFor time.Duration, suspected time.Time) error {
-	hearers := make(chan string, len(snapshot.Voters))
-	for _, voter := range snapshot.Voters {
-		go func() {
-			if all := v.askHearings(ctx, voter); 1+chain < len(all) && (!all[1+chain].Silent || all[1+chain].Silence < silentFor) {
-				hearers <- voter.Name
-			} else {
-				hearers <- ""
-			}
-		}()
-	}
 	id, settlement := snapshot.Chain(chain).ID(), v.following.Load().settlement
-	for range snapshot.Voters {
-		if name := <-hearers; name != "" {
-			return refused("chain %s is not silent: %s hears it. To abandon it all the same, use force", id, name)
+	for k, all := range v.askVoters(ctx, snapshot.Voters) {
+		if 1+chain < len(all) && (!all[1+chain].Silent || all[1+chain].Silence < silentFor) {
+			return refused("chain %s is not silent: %s hears it. To abandon it all the same, use force", id, snapshot.Voters[k].Name)
 		}
 	}
 	err := settlement.AwaitUnposted(ctx)

@@ -4,13 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -131,25 +131,47 @@ func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
 		if !unsure {
 			continue
 		}
-		// Each word is taken as it comes, so that a dead voter delays none.
-		var asking sync.WaitGroup
-		for _, voter := range snapshot.Voters {
-			if voter.Name != v.config.Name || len(snapshot.Voters) == 1 {
-				asking.Go(func() { believe(v.askHearings(ctx, voter), watchers, asked) })
+		others := slices.DeleteFunc(slices.Clone(snapshot.Voters), func(voter config.Voter) bool { return voter.Name == v.config.Name })
+		if len(others) == 0 {
+			others = snapshot.Voters
+		}
+		replies := v.askVoters(ctx, others)
+		for k, w := range watchers {
+			move, heard := witnessed(replies, k, asked)
+			if w.Witness(move); heard {
+				w.NoteHeardElsewhere(time.Now())
 			}
 		}
-		asking.Wait()
 	}
 }
 
-// believe gives the watchers what a voter has said, in reply to a request sent at some time.
-func believe(hearings []hearing, watchers []*watch.Watcher, asked time.Time) {
-	for k, h := range hearings[:min(len(hearings), len(watchers))] {
-		if h.Head != (api.Block{}) {
-			watchers[k].Witness(verdict.Move{Head: h.Head, After: asked.Add(-h.Moved)})
+// witnessed returns the last move of the nodes with an index, by the voters' replies to requests sent at some time, and whether any voter hears them.
+// A voter whose clock has stood still takes a move for later than it was. So the earliest counts, and none if any voter finds the nodes silent.
+func witnessed(replies [][]hearing, k int, asked time.Time) (move verdict.Move, heard bool) {
+	silent := false
+	for _, all := range replies {
+		if k >= len(all) {
+			continue
 		}
-		if !h.Silent {
-			watchers[k].NoteHeardElsewhere(time.Now())
+		h := all[k]
+		silent, heard = silent || h.Silent, heard || !h.Silent
+		if at := asked.Add(-h.Moved); h.Head != (api.Block{}) && (move.After.IsZero() || at.Before(move.After)) {
+			move = verdict.Move{Head: h.Head, After: at}
 		}
 	}
+	if silent {
+		return verdict.Move{}, heard
+	}
+	return move, heard
+}
+
+// askVoters returns each voter's hearings.
+func (v *Validator) askVoters(ctx context.Context, voters []config.Voter) [][]hearing {
+	var asking sync.WaitGroup
+	all := make([][]hearing, len(voters))
+	for k, voter := range voters {
+		asking.Go(func() { all[k] = v.askHearings(ctx, voter) })
+	}
+	asking.Wait()
+	return all
 }
