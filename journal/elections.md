@@ -42,6 +42,8 @@ A link that loses a fifth of its messages counts as down.
   still counts on the dead leader's vote, and not on the new one's. Neither could ever win. We found this by reading, and no seed has drawn it. A voter now commits a roster that it holds when another says that it is committed.
 - **Repeated heartbeats.** One seed in 6,000 broke the bound, as a leader that was cut off kept receiving copies of old heartbeats. They are now numbered. Only the simulated network repeats messages.
 - **A lost hand-over.** Raft takes no proposals for ten timeouts while it waits for one. The leader now calls it off after two.
+- **A removed leader.** It votes until another leads and demotes it. If its hand-over failed, it tried again only after 50 timeouts, and now does after four.
+  Until then the others may still need its vote, and `belay members remove` does not return. A fault in that moment can still leave the remaining voters without a leader.
 
 ## The price
 

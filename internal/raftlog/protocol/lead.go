@@ -25,14 +25,14 @@ func (e *Engine) lead() {
 			next.Bootstrapping = false
 			m.changeRoster(next)
 		}
-	case former.ID == m.id:
-		e.handOver(time.Hour)
+	case former.ID == m.id: // the others still need its vote, until one of them leads and demotes it
+		e.handOver(time.Hour, 2*handOverTimeouts)
 	case former.ID != 0 && m.mayChangeRoster():
 		former.Votes = false
 		m.changeRoster(m.roster.with(former))
 	case e.writeTime() > e.cfg.Timeout/2:
 		// Commits go on without this disk, but then they wait for the slower of the others.
-		e.handOver(e.writeTime() / 4)
+		e.handOver(e.writeTime()/4, stuckTimeouts)
 	}
 }
 
@@ -40,11 +40,11 @@ func (e *Engine) lead() {
 func (e *Engine) HandOver(now time.Time) bool {
 	e.setTime(now)
 	m := e.member
-	return m != nil && m.leads() && e.handOver(time.Hour)
+	return m != nil && m.leads() && e.handOver(time.Hour, 2*handOverTimeouts)
 }
 
 // handOver picks the voter that is furthest along, of those whose disks are quicker than a limit.
-func (e *Engine) handOver(writeLimit time.Duration) (begun bool) {
+func (e *Engine) handOver(writeLimit, repeatTimeouts time.Duration) (begun bool) {
 	m := e.member
 	status := m.raft.BasicStatus()
 	if status.LeadTransferee != raft.None {
@@ -61,7 +61,7 @@ func (e *Engine) handOver(writeLimit time.Duration) (begun bool) {
 		}
 	})
 	// A hand-over holds up every proposal, so one that has failed is not repeated at once.
-	if successor.ID == 0 || e.now.Sub(m.handingAt) < stuckTimeouts*e.cfg.Timeout {
+	if successor.ID == 0 || e.now.Sub(m.handingAt) < repeatTimeouts*e.cfg.Timeout {
 		return false
 	}
 	e.cfg.Logger.Info("agreed log: handing the leadership to " + successor.Name)

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
 )
 
 // MaxRecordBytes bounds a record.
@@ -77,7 +75,7 @@ func (e *Engine) resendRequests() {
 // sendRequest sends a request to the leader, if that is due.
 func (e *Engine) sendRequest(id RequestID) {
 	m, r := e.member, e.requests[id]
-	if m == nil || !m.serving || m.state.Lead == raft.None || r.sentTerm == m.term && e.now.Sub(r.sentAt) < resendTimeouts*e.cfg.Timeout {
+	if m == nil || !m.serving || e.nameOf(m.state.Lead) == "" || r.sentTerm == m.term && e.now.Sub(r.sentAt) < resendTimeouts*e.cfg.Timeout {
 		return
 	}
 	r.sentAt, r.sentTerm = e.now, m.term
