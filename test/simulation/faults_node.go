@@ -19,8 +19,11 @@ type nodeTrouble struct {
 	lateUntil, stoppedUntil time.Duration
 	// Until those times its nodes had left a posted block, and did not serve one.
 	leftPostedUntil, unreadableUntil time.Duration
-	anchorRewrittenUntil             time.Duration
-	everUndone                       bool
+	// Until frozenBelowUntil, too few were healthy, and one stood still at the height frozenBelow of the branch.
+	frozenBelow          uint64
+	frozenBelowUntil     time.Duration
+	anchorRewrittenUntil time.Duration
+	everUndone           bool
 }
 
 // someNodes draws a few of a chain's nodes, or none while they have a fault.

@@ -124,6 +124,9 @@ func (c *chain) sampleNodes() {
 		if !n.highest.holds(n.sampled) {
 			n.highest = n.sampled
 		}
+		if now() < c.unhealthyUntil && n.sampled != n.highest && c.head.holds(n.sampled) {
+			c.frozenBelow, c.frozenBelowUntil = n.sampled.Number, now()+tick
+		}
 	}
 	dips := func(n *node) bool { return n.sampled != n.highest && now() >= n.movedAt+dipLasts }
 	if n := c.nodes[0]; dips(n) && (c.marked || c.agreeAre(dips)) {

@@ -99,7 +99,7 @@ func (w *world) approveVoids(all []provision.Left) error {
 		b := w.named(left.First)
 		w.note("the restore voids %v", b)
 		w.count("path: a restore voids a posted block that its chain has left")
-		if b.invalid = true; b.chain.head.holds(b) {
+		if b.invalid, w.voided = true, append(w.voided, b.Hash); b.chain.head.holds(b) {
 			w.violate("containment", "a restore would void a canonical block", "%v", b)
 		}
 	}

@@ -153,7 +153,7 @@ func (s standing) mayBeInvalid(b *block, at time.Duration) bool {
 			continue
 		}
 		for _, carrier := range u.carriers() {
-			if carrier.born <= at && fellAfter(carrier, b.born) && (carrier.returnedAt > b.born || !slices.Contains(u.spared, carrier)) {
+			if carrier.born <= at && fellAfter(carrier, b.born) && !u.spares(carrier, b, at) {
 				return true
 			}
 		}
@@ -162,6 +162,13 @@ func (s standing) mayBeInvalid(b *block, at time.Duration) bool {
 		}
 	}
 	return b.backdated || !b.matched && slices.ContainsFunc(b.declared, func(source *block) bool { return fellAfter(source, b.born) })
+}
+
+// spares reports whether a consumer is safe from a block that had the same log, as it drew on the new one after the notice. It is not if that
+// block has been back since. Nor is it while nodes that froze during the rewind hide the new one, for that is how a source looks that never rebuilds.
+func (u *consumption) spares(twin, consumer *block, at time.Duration) bool {
+	hidden := at < twin.chain.frozenBelowUntil && twin.Number > twin.chain.frozenBelow
+	return slices.Contains(u.spared, twin) && twin.returnedAt <= consumer.born && !hidden
 }
 
 // readings returns a moment's standing by the notices alone, and then, if it differs, that with doubtful batches skipped.
