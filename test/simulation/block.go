@@ -44,6 +44,8 @@ type block struct {
 	unserved, lost bool
 	// everPublished and everPosted stay set whatever follows.
 	everPublished, everPosted bool
+	// shownBy has the nodes that have shown it to a validator, as their head or below it.
+	shownBy []*node
 	// disownedAt is when its chain last gave what counts as proof that it had dropped it, true or not.
 	disownedAt time.Duration
 	// announcedUntil is never from when its chain announces that it has dropped it, until it is built upon.

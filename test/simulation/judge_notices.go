@@ -221,8 +221,11 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 		seen = w.settlementSeenUpTo(m.at)
 	}
 	// Nodes that have frozen on a dropped batch cannot be told from a slow settlement within a conflict's 10 s.
+	// Those are longer only if the chain's nodes have been seen to leave the posted block.
 	hidden := k.cause == api.CauseSettlementConflict && w.settlement.waitToCallAbsent() > 0 && m.at < w.settlement.unhealthyUntil &&
-		slices.ContainsFunc(k.falls, func(f fall) bool { return f.rolledBack && f.on != nil && !f.on.everPublished })
+		slices.ContainsFunc(k.falls, func(f fall) bool {
+			return f.rolledBack && f.on != nil && len(f.on.at(f.first.Number).shownBy) < f.on.chain.agree()
+		})
 	for ; i > 0 && w.moments[i].at > seen; i-- {
 		if older := w.moments[i-1].settlement; older != m.settlement && (ownFall || hidden || present.holds(older)) {
 			m.settlement = older

@@ -197,6 +197,9 @@ func (m *machine) AskHeader(ctx context.Context, url, key string) (ethrpc.Header
 	}
 	if m.afterReply(n); key == "latest" {
 		m.heard[n] = m.clock()
+		for older := b; older != nil && !slices.Contains(older.shownBy, n); older = older.parent {
+			older.shownBy = append(older.shownBy, n)
+		}
 	}
 	header := b.Header
 	if key == "0x0" && now() < n.chain.anchorRewrittenUntil {
