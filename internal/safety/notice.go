@@ -94,8 +94,7 @@ func (t *step) falls() []api.Fall {
 	falls := []api.Fall{}
 	for i := range t.announced.chains {
 		old, c := &t.announced.chains[i], &t.chains[i]
-		first, replaced := t.replacedFrom[i]
-		from, replaced := first.Number, replaced && old.isLive(first) // It may have joined the branch in this very step.
+		from, replaced := t.replacedFrom[i]
 		if !replaced && !c.owesUntold() && c.Heads[api.CrossSafe] >= old.Heads[api.CrossSafe] {
 			continue
 		}

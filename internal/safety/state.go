@@ -71,7 +71,7 @@ type step struct {
 	cause             api.Cause
 	origin            api.ChainBlock
 	// replacedFrom has, for each chain that lost live blocks, the lowest of them.
-	replacedFrom map[int]api.Block
+	replacedFrom map[int]uint64
 	// ring is the cycle that is the next notice's cause, if one is.
 	ring []api.ChainBlock
 	// astray is the head of a chain that the next notice sends back, if it does.
@@ -117,7 +117,7 @@ func (t *step) finish() {
 }
 
 func (s *State) begin() *step {
-	return &step{State: s.clone(), before: s, announced: s, replacedFrom: map[int]api.Block{}}
+	return &step{State: s.clone(), before: s, announced: s, replacedFrom: map[int]uint64{}}
 }
 
 func (s *State) clone() *State {
