@@ -86,12 +86,13 @@ All hold. Three voters that all go back under a reader, with three writes, was s
 The engine's simulation used to give a seed wrong disks or changes of voters, never both, and kept some disk with every write. Both defects lay outside it.
 Now it mixes the two, edits configurations, puts every voter back on an old disk under a running reader, and runs the real read barrier.
 
-`go test ./internal/raftlog/protocol -run Simulated -seeds 3000` runs seeds of 30 s each. All passed: 1.1 million appends, 296,000 questions to the barrier, 251,000 crashes,
+`go test ./internal/raftlog/protocol -run Simulated -seeds 3000` runs seeds of 30 s each. At 21e50c8 all passed: 1.1 million appends, 296,000 questions to the barrier, 251,000 crashes,
 48,000 wrong disks (1,449 of them with another list of voters), 4,092 changes of voters, and 822 readers that outlived the log.
 
 With the cures switched off, 3 seeds in 200 lose a write to an old list of voters, and 6 show the stale or stuck marks. None shows the reader's needless exit, which only its own test does.
 
-Later runs, of seeds up to 6,000, were not all clean: five more seeds failed. The simulation found four defects of its own, of which [testing](../docs/testing.md#bugs-found) lists each. In the first, a reader that knew only the voters of the lost log never rejoined. Our first cure for that trusted more voters while waiting than while joining, and the engine spun between the two.
+Later runs, of seeds up to 6,000, were not all clean: five more seeds failed. After the last cure, seeds 4,000 to 5,999 all passed, and the rest were not run again.
+The simulation found four defects of its own, of which [testing](../docs/testing.md#bugs-found) lists each. In the first, a reader that knew only the voters of the lost log never rejoined. Our first cure for that trusted more voters while waiting than while joining, and the engine spun between the two.
 Four failures were the test's. Twice it took a voter for cut off from itself. Once (seed 1215, at the time) a reader that the configurations named remembered that the only voter
 was one whose disk had been lost. The cluster rightly asked for an operator. Such a reader now loses its disk with the rest.
 Once (seed 3267) it put back disks from before the founding, when no voter had a log. It now copies them only once the cluster has served.
