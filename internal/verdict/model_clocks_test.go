@@ -1,0 +1,182 @@
+package verdict
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// followTime is how soon plain news must be agreed: a healthy node's lag, and then a few polls. It is tighter than any promise.
+const followTime = MaxLag + 6*pollPace
+
+// cause is something true that the agreed state has yet to record.
+type cause struct {
+	what  string
+	block api.Block
+	// by is the validator that alone can know of it, or nil.
+	by *validator
+}
+
+type causeClock struct {
+	lasted, limit time.Duration
+	noted         time.Time
+	// excused is how much of that time a gap has taken.
+	excused time.Duration
+	gap     string
+}
+
+// await notes that a cause still waits for its record. Its clock runs if some validator is able to give that.
+func (m *model) await(c cause, limit time.Duration, able func(*validator) bool) {
+	m.awaitInGap(c, limit, able, "")
+}
+
+// awaitInGap is await, for a cause that may be in a gap at present.
+func (m *model) awaitInGap(c cause, limit time.Duration, able func(*validator) bool, gap string) {
+	clock := m.causes[c]
+	if clock == nil || m.now.Sub(clock.noted) > step {
+		clock = new(causeClock)
+		m.causes[c] = clock
+	}
+	if clock.noted, clock.limit = m.now, max(clock.limit, limit); !m.anyValidator(able) {
+		return
+	}
+	if clock.lasted += step; gap != "" {
+		clock.excused, clock.gap = clock.excused+step, gap
+	}
+	switch over := clock.lasted - clock.limit; {
+	case over > clock.excused:
+		m.fail("late: %s, %s, has waited for %v", c.what, short(c.block), clock.lasted)
+	case over > 0 && over <= step:
+		m.reached[clock.gap]++
+	}
+}
+
+// ifNoBlockFor returns a gap if the chain's next block has been awaited for longer than some time.
+func (m *model) ifNoBlockFor(span time.Duration, gap string) string {
+	if m.now.Sub(m.built) > span {
+		return gap
+	}
+	return ""
+}
+
+func reachesChain(v *validator) bool      { return v.reaches(ofChain) }
+func reachesSettlement(v *validator) bool { return v.reaches(ofSettlement) }
+func reachesBoth(v *validator) bool       { return v.reaches(ofChain) && v.reaches(ofSettlement) }
+
+// firstReplaced returns the lowest agreed block, from a height to the last live one, that a head replaces.
+func firstReplaced(agreed Agreed, from uint64, head *treeBlock) (first api.Block, any bool) {
+	for n := min(agreed.Live, agreed.known, head.Number); n >= from && head.replaces(agreed.At(n)); n-- {
+		first, any = agreed.At(n), true
+	}
+	return first, any
+}
+
+func (m *model) checkClocks() {
+	if m.causes == nil {
+		m.causes = map[cause]*causeClock{}
+	}
+	m.checkSettlementsClocks()
+	m.checkChainsClocks()
+	m.checkLowHead()
+	for _, c := range m.consumers {
+		if c != nil {
+			m.checkConsumersClock(c)
+		}
+	}
+	for _, v := range m.validators {
+		for _, a := range v.announced {
+			m.await(cause{"an announcement", a.record.First, v}, cascadeTime, func(other *validator) bool { return other == v && v.well() })
+		}
+	}
+}
+
+func (m *model) checkSettlementsClocks() {
+	agreed := AgreedSettlement(m.state)
+	if first, any := firstReplaced(agreed, 1, m.settlement); any {
+		m.await(cause{what: "a reorganization", block: first}, cascadeTime, reachesSettlement)
+	} else if m.settlement.Number > agreed.Top {
+		m.await(cause{what: "settlement's next block", block: m.settlement.at(agreed.Top + 1).Block()}, followTime, reachesSettlement)
+	} else if m.final.Number > agreed.Final {
+		m.await(cause{what: "finality", block: agreed.At(agreed.Final)}, followTime, reachesSettlement)
+	}
+}
+
+// leftWait is the wait for settlement's next block, which is allowed where the chain has left a posted block.
+func (m *model) leftWait(number uint64) time.Duration {
+	if posted := m.settlement.settled.at(number); posted.Number == number && posted.published && !m.published.holds(posted.Block()) {
+		return m.pace[ofSettlement]
+	}
+	return 0
+}
+
+func (m *model) checkChainsClocks() {
+	agreed, settled := AgreedChain(m.state.Chain(0)), m.settlement.settled
+	if first, any := firstReplaced(agreed, agreed.Final+1, settled); any {
+		m.await(cause{what: "a conflict", block: first}, cascadeTime+m.leftWait(first.Number), reachesSettlement)
+		return
+	}
+	first, any := firstReplaced(agreed, agreed.Final+1, m.published)
+	if unposted := max(first.Number, agreed.Posted+1, settled.Number+1); any && unposted <= min(agreed.Live, agreed.known) {
+		gap := ""
+		if !agreed.shown(unposted) {
+			gap = m.ifNoBlockFor(min(m.pace[ofChain], 4*time.Second), gapNeverShown)
+		}
+		m.awaitInGap(cause{what: "a rival", block: agreed.At(unposted)}, cascadeTime, reachesChain, gap)
+	}
+	if told := agreed.Owed != nil && m.published.holds(agreed.Owed.FirstReplaced); any && settled.holds(first) && !told {
+		m.await(cause{what: "a chain astray", block: m.published.at(first.Number).Block()}, cascadeTime+m.leftWait(first.Number), reachesBoth)
+	}
+	if m.published.Number > agreed.Live && m.published.holds(agreed.At(agreed.Live)) {
+		if next := m.published.at(agreed.Live + 1); !agreed.Has(next.Block()) && !agreed.dropped(next.Block()) {
+			m.await(cause{what: "the chain's next block", block: next.Block()}, followTime, reachesChain)
+		} else if agreed.isNew(m.published.Block()) && agreed.Live == agreed.Top {
+			m.await(cause{what: "a return", block: next.Block()}, cascadeTime, reachesChain)
+		}
+	}
+}
+
+// checkLowHead times a rewind with no rival. Only a validator that watches throughout can know that the head has not risen.
+func (m *model) checkLowHead() {
+	agreed, s := AgreedChain(m.state.Chain(0)), m.sources[ofChain]
+	top, floor := m.blocks[agreed.At(agreed.Live).Hash], max(agreed.Posted, m.settlement.settled.Number)
+	if m.published.Number >= top.Number || m.published.Number < floor || !top.holds(m.published.Block()) {
+		return
+	}
+	first := top.at(m.published.Number + 1)
+	for _, v := range m.validators {
+		w := v.watches[ofChain]
+		low := func(n *node) bool {
+			shown := w.shown[n][first] || s.config.Sequencer && m.state.Chain(0).SequencerShown() >= first.Number
+			return n.fault == healthy && n.head == m.published && shown
+		}
+		if v.hears(ofChain) && m.now.After(v.started) && s.decide(low) {
+			m.await(cause{"a low head", api.Block{Number: first.Number, Hash: top.Hash}, v}, cascadeTime, func(other *validator) bool { return other == v })
+		}
+	}
+}
+
+func (m *model) checkConsumersClock(c *consumer) {
+	source, n := m.state.Chain(0), c.claim.BlockNumber
+	compared := m.canonical().at(n)
+	switch {
+	case m.isRight(c, m.settlement.settled) || !compared.readable() || !source.Has(compared.Block()):
+	case compared.Number == n && !c.foundIn(compared) && compared.sound():
+		limit, unposted := cascadeTime+m.leftWait(n), n > m.settlement.settled.Number
+		if unposted && m.pace[ofChain] > 4*time.Second {
+			limit += m.pace[ofChain]
+		}
+		m.awaitInGap(cause{what: "a wrong message", block: c.Block()}, limit, reachesBoth, m.ifNoBlockFor(m.pace[ofChain], gapStalledNext))
+	case compared.Number < n && m.fellWith(c) && m.published.holds(compared.Block()):
+		m.await(cause{what: "a late consumer", block: c.Block()}, cascadeTime, reachesBoth)
+	}
+}
+
+// fellWith reports whether a block that had a consumer's log is known to have fallen.
+func (m *model) fellWith(c *consumer) bool {
+	for _, b := range m.state.Chain(0).Gone(c.claim.BlockNumber) {
+		if c.foundIn(m.blocks[b.Hash]) {
+			return true
+		}
+	}
+	return false
+}

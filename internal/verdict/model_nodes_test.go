@@ -1,0 +1,259 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+)
+
+// healthyLag is the most that a healthy node trails here.
+const healthyLag = MaxLag - 2*step
+
+type fault string
+
+const (
+	healthy   fault = "healthy"
+	dead      fault = "dead"
+	frozen    fault = "frozen"
+	restarted fault = "restarted behind"
+	// These are lies.
+	climbing   fault = "catching up slowly"
+	lower      fault = "three blocks lower"
+	forked     fault = "on a made-up branch"
+	nostalgic  fault = "on a branch that was left"
+	finalizing fault = "calling its head final"
+)
+
+type timedHead struct {
+	at   time.Time
+	head *treeBlock
+}
+
+// source is the nodes of the chain, or of settlement.
+type source struct {
+	*model
+	of     int
+	config Nodes
+	nodes  []*node
+	// retold is a lie that another node will tell, once it has been over for long enough to count apart.
+	retold *lie
+}
+
+// lie is told by each node at most once, as liars who tell it again count together.
+type lie struct {
+	fault
+	head    *treeBlock
+	tellers []*node
+}
+
+type node struct {
+	lag time.Duration
+	fault
+	until time.Time
+	// lie is the one that it tells, or nil. lied is when it last did.
+	lie         *lie
+	lied        time.Time
+	head, final *treeBlock
+	// changes has each head that it has had.
+	changes []timedHead
+}
+
+func (m *model) newSource(of int, genesis *treeBlock) *source {
+	count := oneOf(m, 1, 2, 3, 3, 3, 5)
+	s := &source{model: m, of: of, config: Nodes{Agree: count/2 + 1, BlockTime: m.pace[of], Sequencer: of == ofChain && m.chance(0.6)}}
+	if m.chance(0.1) {
+		s.config.BlockTime = 0
+	}
+	for k := range count {
+		n := &node{fault: healthy, head: genesis, final: genesis, changes: []timedHead{{epoch, genesis}}}
+		if k > 0 || !s.config.Sequencer {
+			n.lag = oneOf(m, m.upTo(healthyLag), healthyLag)
+		}
+		s.nodes = append(s.nodes, n)
+		m.trace("%s %d trails by %v", s, k, n.lag)
+	}
+	m.trace("%ss: blocks every %v, %+v", s, m.pace[of], s.config)
+	return s
+}
+
+func (s *source) String() string { return [...]string{"chain node", "settlement node"}[s.of] }
+
+func (s *source) count(counts func(*node) bool) (count int) {
+	for _, n := range s.nodes {
+		if counts(n) {
+			count++
+		}
+	}
+	return count
+}
+
+// isLie follows the promise: with no block time configured, a node that stands still counts as lying.
+func (s *source) isLie(f fault) bool {
+	return f != healthy && f != dead && (f != frozen && f != restarted || s.config.BlockTime == 0)
+}
+
+// liars counts the nodes whose lies count together with one that begins now.
+func (s *source) liars() int {
+	return s.count(func(n *node) bool { return s.now.Sub(n.lied) <= MaxLag+maxReplyTime })
+}
+
+// tooManyLie is true only while a chain's nodes are catching up slowly. They must show no rollback even so.
+func (s *source) tooManyLie() bool { return s.liars() >= s.config.Agree }
+
+// healthy reports whether Agree nodes are honest, up to date and not frozen.
+func (s *source) healthy() bool {
+	return s.count(func(n *node) bool { return n.fault == healthy && !s.frozenAt(n.changes[len(n.changes)-1].at, 0) }) >= s.config.Agree
+}
+
+// frozenAt reports whether a node is frozen, and has been for some time, if its head last changed at a time.
+func (s *source) frozenAt(changed time.Time, lasted time.Duration) bool {
+	return s.config.BlockTime > 0 && s.now.Sub(changed) >= frozenAfterBlocks*s.config.BlockTime+lasted
+}
+
+func (s *source) move() {
+	for k, n := range s.nodes {
+		before := n.fault
+		if s.harm(n); n.fault != before {
+			s.trace("%s %d is %s", s, k, n.fault)
+		}
+		if s.follow(k, n); n.head != n.changes[len(n.changes)-1].head {
+			s.trace("  %s %d shows %v", s, k, n.head)
+			n.changes = append(n.changes, timedHead{s.now, n.head})
+		}
+	}
+}
+
+func (s *source) harm(n *node) {
+	if s.isLie(n.fault) {
+		n.lied = s.now
+	}
+	mayLie := s.liars()+1 < s.config.Agree
+	switch told := s.retold; {
+	case n.fault != healthy && s.now.After(n.until):
+		s.heal(n)
+	case n.fault != healthy:
+	case told != nil && mayLie && !slices.Contains(told.tellers, n):
+		if s.tell(n, told); slices.ContainsFunc(s.validators, func(v *validator) bool { return v.clockStopped }) {
+			s.reached["a lie is told in turn, across a stopped clock"]++
+		}
+	case s.happens(time.Minute):
+		f := oneOf(s.model, dead, frozen, frozen, restarted, climbing, lower, forked, nostalgic, finalizing)
+		onlyClimbers := f == climbing && s.of == ofChain && s.count(func(n *node) bool { return s.isLie(n.fault) && n.fault != climbing }) == 0
+		if !s.isLie(f) || mayLie || onlyClimbers {
+			s.begin(n, f)
+		}
+	}
+}
+
+func (s *source) begin(n *node, f fault) {
+	switch left := s.left[s.of]; {
+	case f == forked:
+		s.tell(n, &lie{fault: f, head: s.make(n.head.below(s.random.IntN(3)))})
+	case f == nostalgic && len(left) > 0:
+		s.tell(n, &lie{fault: f, head: left[len(left)-1]})
+	case f == finalizing:
+		s.tell(n, &lie{fault: f, head: n.head})
+	case f == restarted, f == climbing:
+		n.head = n.head.below(1 + s.random.IntN(6))
+		fallthrough
+	case f != nostalgic:
+		n.fault, n.until = f, s.now.Add(s.upTo(15*time.Second))
+	}
+	if s.isLie(n.fault) {
+		n.lied = s.now
+	}
+}
+
+func (s *source) tell(n *node, l *lie) {
+	l.tellers, s.retold = append(l.tellers, n), nil
+	n.fault, n.lie, n.head, n.lied, n.until = l.fault, l, l.head, s.now, s.now.Add(s.upTo(5*time.Second))
+}
+
+// heal ends a fault. A lie may pass to another node, while a validator sleeps with the first liar's reply in hand.
+func (s *source) heal(n *node) {
+	if n.lie != nil && s.chance(0.6) {
+		s.retold = n.lie
+		oneOf(s.model, s.validators...).pause(MaxLag+maxReplyTime+s.upTo(time.Second), true)
+	}
+	if s.isLie(n.fault) {
+		n.head = s.truth(n).head(s.of)
+	}
+	n.fault, n.lie = healthy, nil
+}
+
+func (h heads) head(of int) *treeBlock { return [...]*treeBlock{h.published, h.settlement}[of] }
+
+// truth returns the heads that have had time to reach a node.
+func (s *source) truth(n *node) heads {
+	return s.moments[max(0, len(s.moments)-1-int(n.lag/step))].heads
+}
+
+func (s *source) follow(k int, n *node) {
+	truth := s.truth(n).head(s.of)
+	switch n.fault {
+	case healthy:
+		// A replica follows only new blocks.
+		if n.final = s.truth(n).final; k == 0 || !n.head.holds(truth.Block()) {
+			n.head = truth
+		}
+	case climbing:
+		if s.every(time.Second) && truth.holds(n.head.Block()) {
+			n.head = truth.at(n.head.Number + 1)
+		}
+	case lower:
+		n.head = truth.below(3)
+	case forked, nostalgic:
+		if s.every(2 * time.Second) {
+			n.head = s.make(n.head)
+		}
+	case finalizing:
+		n.final = n.head
+	}
+}
+
+// stayedBelow reports whether a node has stayed for some time, without rising, below a block that it had shown.
+// Its head was then no lower than a floor. The stay may have ended, but not before some time.
+func (s *source) stayedBelow(n *node, b *treeBlock, lasted time.Duration, floor uint64, endedAfter time.Time) bool {
+	var shown bool
+	var since time.Time
+	for k, change := range n.changes {
+		until := s.now
+		if k+1 < len(n.changes) {
+			until = n.changes[k+1].at
+		}
+		switch shown = shown || change.head.holds(b.Block()); {
+		case !shown || change.head.Number >= b.Number || change.head.Number < floor:
+			since = time.Time{}
+			continue
+		case since.IsZero() || change.head.Number > n.changes[k-1].head.Number:
+			since = change.at
+		}
+		if until.Sub(since) >= lasted && !until.Before(endedAfter) {
+			return true
+		}
+	}
+	return false
+}
+
+// decide reports whether the sequencer's node bears something out, or with none marked, Agree nodes.
+func (s *source) decide(bearsOut func(*node) bool) bool {
+	if s.config.Sequencer {
+		return bearsOut(s.nodes[0])
+	}
+	return s.count(bearsOut) >= s.config.Agree
+}
+
+// asOf returns the head that a node had at some time, and since when.
+func (n *node) asOf(at time.Time) timedHead {
+	k := len(n.changes) - 1
+	for n.changes[k].at.After(at) {
+		k--
+	}
+	return n.changes[k]
+}
+
+// hideAllFrom reports whether Agree nodes were below a height, when asked just before some time.
+func (s *source) hideAllFrom(number uint64, at time.Time) bool {
+	return s.count(func(n *node) bool {
+		return n.asOf(later(epoch, at.Add(-MaxLag))).head.Number < number || n.asOf(at).head.Number < number
+	}) >= s.config.Agree
+}

@@ -1,0 +1,374 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+const (
+	pollPace     = 200 * time.Millisecond
+	maxReplyTime = 2 * step
+)
+
+// validator does what packages watch and digest do around the gate: it polls, asks what the gate wants, and proposes.
+type validator struct {
+	*model
+	name string
+	// clock is its monotonic clock, which may stop while it is paused.
+	clock          time.Time
+	started, wakes time.Time
+	clockStopped   bool
+	// replica is the agreed state as far as it has heard.
+	replica *safety.State
+	watches [2]*watch
+	// seen has when it first saw each consumer.
+	seen      map[*consumer]time.Time
+	announced []*announcement
+	// pending has its records that are on their way to the log. It has one at a time of each gate, consumer or announcement.
+	pending map[any]*proposal
+}
+
+// watch is a validator's view of one source.
+type watch struct {
+	*source
+	view  Nodes
+	gate  Gate
+	polls []poll
+	// shown has the blocks that each node has shown it.
+	shown map[*node]map[*treeBlock]bool
+	// Until mended, the validator is cut off from these nodes.
+	mended time.Time
+	// The gate is looked at when there is news, and regularly while it has suspicions.
+	news   bool
+	ruling Ruling
+	looked time.Time
+}
+
+// poll is the latest request to one node.
+type poll struct {
+	asked  time.Time
+	agreed Agreed
+	// The node reads its head at served, and the reply arrives at arrives, which is zero if none is awaited. Both are true times.
+	served, arrives time.Time
+	head, final     *treeBlock
+	// replied is the last reply, with the validator's time of its request and the true time of its reading.
+	replied struct {
+		timedHead
+		asked time.Time
+	}
+}
+
+type announcement struct {
+	Suspicion
+	record *safety.Rewind
+}
+
+func (v *validator) readClock() time.Time {
+	v.clock = v.clock.Add(10 * time.Nanosecond)
+	return v.clock
+}
+
+func agreedOf(state *safety.State, of int) Agreed {
+	if of == ofSettlement {
+		return AgreedSettlement(state)
+	}
+	return AgreedChain(state.Chain(0))
+}
+
+// restart forgets everything. Records that it has sent may still be applied.
+func (v *validator) restart() {
+	v.started = v.now
+	v.replica, v.seen, v.announced, v.pending = v.state, map[*consumer]time.Time{}, nil, map[any]*proposal{}
+	for of, s := range v.sources {
+		w := &watch{source: s, view: s.config, polls: make([]poll, len(s.nodes)), shown: map[*node]map[*treeBlock]bool{}}
+		for _, n := range s.nodes {
+			w.shown[n] = map[*treeBlock]bool{}
+		}
+		w.view.Readings = make([]*Reading, len(s.nodes))
+		w.view.Resume(agreedOf(v.replica, of))
+		v.watches[of] = w
+	}
+}
+
+func (v *validator) pause(span time.Duration, stopClock bool) {
+	if !v.paused() {
+		v.trace("%s pauses for %v; its clock stops: %t", v.name, span, stopClock)
+		v.wakes, v.clockStopped = v.now.Add(span), stopClock
+	}
+}
+
+func (v *validator) paused() bool { return v.now.Before(v.wakes) }
+
+// well reports whether the validator runs and has a quorum. One whose record is held up has none.
+func (v *validator) well() bool {
+	for _, p := range v.pending {
+		if p.held {
+			return false
+		}
+	}
+	return !v.paused() && !v.now.Before(v.stalled)
+}
+
+func (v *validator) hears(of int) bool   { return v.well() && !v.now.Before(v.watches[of].mended) }
+func (v *validator) reaches(of int) bool { return v.hears(of) && v.sources[of].healthy() }
+
+func (v *validator) hear(record *safety.Rewind) {
+	if !v.paused() {
+		v.trace("%s is told of the rewind", v.name)
+		v.announced = append(v.announced, &announcement{Suspicion{Since: v.readClock()}, record})
+	}
+}
+
+func (v *validator) harm() {
+	switch {
+	case v.every(40 * time.Second):
+		v.pause(v.upTo(oneOf(v.model, 2*time.Second, 15*time.Second)), v.chance(0.5))
+	case v.every(time.Minute):
+		v.trace("%s restarts", v.name)
+		v.restart()
+	case v.every(time.Minute):
+		w := oneOf(v.model, v.watches[:]...)
+		w.mended = v.now.Add(v.upTo(10 * time.Second))
+		v.trace("%s is cut off from each %s until %v", v.name, w, w.mended.Sub(epoch))
+	}
+}
+
+func (v *validator) move() {
+	if v.clockStopped = v.clockStopped && v.paused(); !v.clockStopped {
+		v.clock = v.clock.Add(step)
+	}
+	for _, w := range v.watches {
+		w.serve()
+	}
+	if v.paused() {
+		return
+	}
+	v.harm()
+	changed := v.replica != v.state && v.well() && v.chance(0.5)
+	if changed {
+		v.replica = v.state
+	}
+	for _, w := range v.watches {
+		v.receive(w)
+	}
+	for _, w := range v.watches {
+		suspects := len(w.ruling.Ask)+len(w.ruling.AskSettlement) > 0
+		if changed || w.news || suspects && (v.watches[ofSettlement].news || v.clock.Sub(w.looked) >= LookPace) {
+			v.rule(w)
+		}
+	}
+	v.announce()
+	if v.every(2 * step) {
+		v.compare()
+	}
+	for _, w := range v.watches {
+		v.ask(w)
+	}
+}
+
+// serve has the nodes read their heads, even while the validator is paused.
+func (w *watch) serve() {
+	for k, n := range w.nodes {
+		if p := &w.polls[k]; !p.arrives.IsZero() && p.head == nil && !w.now.Before(p.served) {
+			if p.head, p.final = n.head, n.final; n.fault == dead || w.now.Before(w.mended) {
+				p.arrives = time.Time{}
+			}
+		}
+	}
+}
+
+func (v *validator) receive(w *watch) {
+	for k := range w.polls {
+		p, last := &w.polls[k], w.view.Readings[k]
+		if p.arrives.IsZero() || v.now.Before(p.arrives) {
+			continue
+		}
+		reply := replyOf(last, p.head, p.agreed, p.asked, v.readClock())
+		if w.of == ofSettlement {
+			if reply.FinalityAsked = p.asked; p.head.holds(p.final.Block()) {
+				reply.Finalized = p.final.Number
+			}
+		}
+		w.view.Readings[k], w.news = last.Next(reply, p.agreed), true
+		for b, shown := p.head, w.shown[w.nodes[k]]; b != nil && !shown[b]; b = b.parent {
+			shown[b] = true
+		}
+		p.arrives, p.replied.timedHead, p.replied.asked = time.Time{}, timedHead{p.served, p.head}, p.asked
+	}
+}
+
+func (v *validator) ask(w *watch) {
+	wanted := w.ruling.Ask
+	if w.of == ofSettlement {
+		wanted = slices.Concat(wanted, v.watches[ofChain].ruling.AskSettlement)
+		for _, a := range v.announced {
+			wanted = append(wanted, a.Due(0))
+		}
+	}
+	for k := range w.polls {
+		p, now := &w.polls[k], v.readClock()
+		due := func(at time.Time) bool { return p.asked.Before(at) && !now.Before(at) }
+		if p.arrives.IsZero() && (due(p.asked.Add(pollPace)) || slices.ContainsFunc(wanted, due)) {
+			p.asked, p.agreed, p.head = now, agreedOf(v.replica, w.of), nil
+			p.served = v.now.Add(step)
+			p.arrives = v.now.Add(oneOf(v.model, step, maxReplyTime))
+		}
+	}
+}
+
+func (v *validator) settlementView() Settlement {
+	return Settlement{Nodes: &v.watches[ofSettlement].view, Agreed: AgreedSettlement(v.replica)}
+}
+
+func (v *validator) rule(w *watch) {
+	if v.pending[w] != nil {
+		return
+	}
+	w.news, w.looked = false, v.readClock()
+	if w.of == ofChain {
+		w.ruling = w.gate.Chain(v.replica, 0, &w.view, v.settlementView(), w.looked)
+	} else {
+		w.ruling = w.gate.Settlement(v.replica, &w.view, w.looked)
+	}
+	if record, ok := w.ruling.Record.(*safety.Settlement); ok {
+		for k, b := range record.Blocks {
+			record.Blocks[k].Batches = v.blocks[b.Hash].batches
+		}
+	}
+	if v.propose(w, w.ruling.Record); v.chance(0.1) {
+		v.checkAnswers(w)
+	}
+}
+
+func (v *validator) announce() {
+	v.announced = slices.DeleteFunc(v.announced, func(a *announcement) bool {
+		passed := a.Unposted(v.settlementView(), v.readClock())
+		if passed {
+			v.propose(a, a.record)
+		}
+		return passed
+	})
+}
+
+func (v *validator) compare() {
+	for _, c := range v.consumers {
+		if c == nil || v.pending[c] != nil || !v.replica.Chain(int(c.chain)).IsLive(c.Block()) {
+			continue
+		}
+		if v.seen[c].IsZero() {
+			v.seen[c] = v.readClock()
+		}
+		source := v.replica.Chain(0)
+		f := v.logs.Compare(source, c.claim)
+		refutation := &safety.Refutation{Chain: c.chain, Block: c.Block(), Reason: f.Reason, Source: source.ID(), Lost: f.Lost}
+		switch unread := f.Block.Time == 0; {
+		case unread:
+		case f.Outcome == Found:
+			v.propose(c, c.digest())
+		case f.Outcome == Absent && f.Block.Level == api.Finalized && f.Unbuilt == 0:
+			v.propose(c, refutation)
+		case f.Refutes(source, &v.watches[ofChain].view, v.settlementView(), v.seen[c], v.readClock()):
+			refutation.Basis = new(v.replica.Basis(0))
+			v.propose(c, refutation)
+		}
+	}
+}
+
+// agreedLog is the agreed state, and the records on their way to it.
+type agreedLog struct {
+	state     *safety.State
+	proposals []*proposal
+	// Until stalled, there is no quorum.
+	stalled time.Time
+}
+
+type proposal struct {
+	safety.Record
+	by      *validator
+	from    any
+	judged  time.Time
+	arrives time.Time
+	held    bool
+}
+
+// propose sends a record, if it brings news. One that cannot be taken back is often held up, while the world contradicts it.
+func (v *validator) propose(from any, record safety.Record) {
+	if record == nil {
+		return
+	}
+	after, err := v.replica.Apply(record)
+	if err != nil {
+		return
+	}
+	p := &proposal{Record: record, by: v, from: from, judged: v.now, arrives: v.now.Add(v.upTo(3 * step))}
+	if forEver := after.LatestNotice() != v.replica.LatestNotice(); forEver && v.chance(0.2) || v.chance(0.003) {
+		p.held, p.arrives = true, v.now.Add(v.upTo(oneOf(v.model, 2*time.Second, 15*time.Second)))
+		if v.chance(0.5) {
+			v.stalled = later(v.stalled, v.now.Add(v.upTo(3*time.Second)))
+			v.provoked = v.stalled
+			v.trace("there is no quorum until %v", v.stalled.Sub(epoch))
+		}
+	}
+	v.trace("%s proposes %s; held: %t", v.name, describe(record), p.held)
+	v.pending[from], v.proposals = p, append(v.proposals, p)
+}
+
+func (m *model) moveLog() {
+	if m.now.Before(m.stalled) {
+		return
+	}
+	m.proposals = slices.DeleteFunc(m.proposals, func(p *proposal) bool {
+		if m.now.Before(p.arrives) {
+			return false
+		}
+		delete(p.by.pending, p.from)
+		if applied := m.apply(p.Record, p); p.held {
+			m.reached[map[bool]string{true: "a held record is applied", false: "a held record is refused"}[applied]]++
+		}
+		return true
+	})
+	// The chain's blocks consume nothing, so any validator that can read one digests it.
+	if c := m.state.Chain(0); c.Matched() < c.Height(api.LocalUnsafe) && m.every(3*step) {
+		if b := m.blocks[c.At(c.Matched()+1).Hash]; !b.unserved {
+			m.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time}, nil)
+		}
+	}
+}
+
+// apply gives a record to the core, and judges what it does. p is nil for the model's own records.
+func (m *model) apply(record safety.Record, p *proposal) bool {
+	before := m.state
+	after, err := before.Apply(record)
+	if p != nil {
+		m.trace("%s's %s gives %v", p.by.name, describe(record), err)
+	}
+	if m.state = after; err == nil {
+		m.checkRecord(before, record, p)
+	}
+	return err == nil
+}
+
+func describe(record safety.Record) string {
+	if !*tracing {
+		return ""
+	}
+	switch r := record.(type) {
+	case *safety.Head:
+		return fmt.Sprintf("head: %d on %s", len(r.Headers), short(r.Base))
+	case *safety.SendBack:
+		return fmt.Sprintf("send back: %d on %s, to %s", len(r.Headers), short(r.Base), short(r.RebuildOn))
+	case *safety.Fall:
+		return fmt.Sprintf("fall: %s from %s", r.Cause, short(r.First))
+	case *safety.Rewind:
+		return fmt.Sprintf("rewind: %s to %s", short(r.First), short(r.Last))
+	case *safety.Settlement:
+		return fmt.Sprintf("settlement: %d on %s, replaces %s, final %s", len(r.Blocks), short(r.Base), short(r.Replaces), short(r.Finalized))
+	case *safety.Refutation:
+		return fmt.Sprintf("refutation of %s: lost %s", short(r.Block), short(r.Lost))
+	}
+	return fmt.Sprintf("%T", record)
+}
