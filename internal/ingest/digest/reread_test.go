@@ -1,0 +1,79 @@
+package digest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/peer"
+)
+
+// noMesh joins a validator to no peer.
+type noMesh struct{ cluster.Mesh }
+
+func (noMesh) Handle(peer.Topic, peer.Handler) {}
+
+// digesterAlone follows two chains, whose nodes hang until asked returns, and then fail. It has polled neither.
+func digesterAlone(t *testing.T, asked func(chain int)) (*Digester, *http.ServeMux) {
+	quiet, state := slog.New(slog.DiscardHandler), newWorld(t, 1, 2).state
+	replica := cluster.NewReplica(nil, quiet, nil)
+	replica.Store(&cluster.Snapshot{State: state})
+	var chains []Chain
+	for i, spec := range state.Network().Chains {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			asked(i)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}))
+		t.Cleanup(node.Close)
+		source := ethrpc.New(config.Chain{ID: spec.ID, Nodes: []string{node.URL}}, quiet)
+		t.Cleanup(source.Close)
+		settlement := watch.Settlement(watch.NewShared(replica, nil, 1), source, quiet)
+		chains = append(chains, Chain{Source: source, Watcher: watch.Chain(i, source, settlement, quiet)})
+	}
+	mux, health := http.NewServeMux(), cluster.NewHealth(cluster.HealthOptions{Replica: replica, Mesh: noMesh{}, Logger: quiet})
+	return New(Options{Replica: replica, Health: health, Chains: func() []Chain { return chains }, Logger: quiet}, mux), mux
+}
+
+// Its nodes may hang, and the asker's cascade would wait with it.
+func TestAPeerThatHearsNoNodeRefusesASecondReadingAtOnce(t *testing.T) {
+	_, mux := digesterAlone(t, func(int) { t.Error("it asks a node") })
+	reply, b := httptest.NewRecorder(), blockOf(0, 1)
+	mux.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, fmt.Sprintf("%s/0/%d/%s/0", readingPath, b.Number, b.Hash.Hex()), nil))
+	if reply.Code != http.StatusBadGateway {
+		t.Errorf("it replies %d", reply.Code)
+	}
+}
+
+// Each may wait for a peer, and one wait after the other would be most of the cascade's time.
+func TestTheTwoSecondReadingsOfARefutationRunSideBySide(t *testing.T) {
+	const source, consumer = 0, 1
+	bothAsked, stop := context.WithCancel(t.Context())
+	defer stop()
+	var mu sync.Mutex
+	waiting := map[int]bool{}
+	d, _ := digesterAlone(t, func(chain int) {
+		mu.Lock()
+		if waiting[chain] = true; len(waiting) == 2 {
+			stop()
+		}
+		mu.Unlock()
+		<-bothAsked.Done()
+	})
+	m := &matching{Digester: d, chain: consumer, header: ethrpc.Header{Number: 1, Hash: blockOf(consumer, 1).Hash}}
+	m.grounds = grounds{rereadConsumer: true, source: source, compared: blockOf(source, 1)}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // Only a failure takes that long.
+	defer cancel()
+	if err := m.confirm(ctx); !errors.Is(err, errNoSecondReading) || bothAsked.Err() == nil {
+		t.Errorf("one reading waited for the other: %v", err)
+	}
+}

@@ -1,0 +1,40 @@
+package validator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+func TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement(t *testing.T) {
+	s, now := new(silences), time.Unix(1, 0)
+	listen := func(span time.Duration, settlementSilent, chainSilent bool) {
+		for range span / hearingPace {
+			now = now.Add(hearingPace)
+			s = s.next([]bool{settlementSilent, chainSilent}, now)
+		}
+	}
+	want := func(lasted time.Duration, when string) {
+		t.Helper()
+		if s.lasted[1] != lasted {
+			t.Fatalf("%s, the chain has been silent for %v, and not %v", when, s.lasted[1], lasted)
+		}
+	}
+	listen(verdict.MaxLag, false, true)
+	want(0, "before a node has had time to answer")
+	listen(3*time.Second, false, true)
+	want(3*time.Second, "while settlement is heard")
+	listen(time.Minute, true, true)
+	want(3*time.Second, "after a minute in which nothing was heard")
+
+	if now = now.Add(time.Minute); s.listened(now) {
+		t.Error("a validator that has just woken claims to have listened")
+	}
+	listen(verdict.MaxLag, false, true)
+	want(3*time.Second, "just after a pause")
+	listen(time.Second, false, true)
+	want(4*time.Second, "once it has listened again")
+	listen(hearingPace, false, false)
+	want(0, "once it is heard")
+}
