@@ -52,32 +52,79 @@ guard 'Archive: keys share the ration of strangers' ethrpc/limits.go 'forClientK
 
 # Deciding a check.
 guard 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict .
-guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.recorded(onSettlement)' 'true' internal/verdict .
-guard 'Cross-safe ignores settlement' verdict/check.go $'case api.CrossSafe:\n\t\treturn e.SettlementStands()' $'case api.CrossSafe:\n\t\treturn true' test/stories SilentSettlementStops
+guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.recorded(w)' 'true' internal/verdict .
+guard 'Cross-safe ignores settlement' verdict/check.go 'e.SettlementStands() || e.restsOnWhatStands(i, b)' 'true' test/stories SilentSettlementStops
 guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(c.Posted(), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
 guard 'A check may execute on an unknown chain' verdict/check.go 'e.State.IndexOf(on); !known' 'e.State.IndexOf(on); false && known' test/stories OnAnUnknownChain
 
-# Refuting a block.
-guard 'A refutation uses readings from before the block' verdict/proof.go 'Since: seen.Add(MaxLag)' 'Since: seen.Add(-MaxLag)' internal/verdict .
-guard 'A refutation believes nodes that have just frozen' verdict/proof.go 'w.MovedSince = w.Since' '' internal/verdict .
+# The gate: asking again.
+guard 'Gate: replies from before the suspicion count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
+guard 'Gate: replies of any age count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 's.Due(late)' internal/verdict .
+guard 'Gate: new blocks are not asked for again' verdict/rule.go 'l.nodes.Agree == 1' 'l.nodes.Agree > 0' internal/verdict .
+guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.evidence(0, l.now))' 'through(Lately(l.now))' internal/verdict .
+guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(w.Since)' '' internal/verdict .
+guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.stayedBelow(l.dipped.evidence(0, l.now))' 'l.stayedBelow(Lately(l.now))' internal/verdict .
+guard 'Gate: a rival need not last' verdict/rule.go 'l.absent.evidence(RivalLasts, l.now)' 'l.absent.evidence(0, l.now)' internal/verdict .
+
+# The gate: asking late.
+guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older && !obeying {' 'if !obeying {' internal/verdict .
+guard 'Gate: a sibling of the block to rebuild on need not last' verdict/rule.go ' && !obeying {' ' && (!obeying || held) {' internal/verdict .
+guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
+guard 'Gate: a batch displaces before settlement is asked late' verdict/rule.go 'late := max(0, published.Add(MaxLag).Sub(s.Since))' \
+	'late := time.Duration(0)' internal/verdict .
+guard 'Gate: a chain is sent back before it is asked late' verdict/rule.go 'w := l.astray.evidence(MaxLag, l.now)' 'w := l.astray.evidence(0, l.now)' internal/verdict .
+guard 'Gate: a refutation does not ask late' verdict/proof.go 's.evidence(MaxLag, now)' 's.evidence(0, now)' internal/verdict .
+
+# The gate: a sign of life.
+guard 'Gate: no sign of life is ever needed' verdict/nodes.go 'w.MovedSince = since' '_ = since' internal/verdict .
+guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'late = l.nodes.moving(late, l.absent.Due(MaxLag))' '' internal/verdict .
+guard 'Gate: frozen nodes of settlement bear out a batch' verdict/rule.go 'mustMove || l.settlement.quick()' 'mustMove' internal/verdict .
+guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'mustMove || l.settlement.quick()' 'l.settlement.quick()' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'owed != nil && owed.FirstReplaced == rival' 'owed != nil && false' internal/verdict .
+guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(b, moving(nodes))' 'return nodes.Stands(b, w)' internal/verdict .
+guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go '(alive || ' '(alive || true || ' internal/verdict .
+guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nodes.heard(r, moving)' 'left || true' internal/verdict .
+
+# The gate: the wait for settlement.
+guard 'Gate: a rival does not wait for settlement' verdict/rule.go '!l.absent.Unposted(l.settlement, l.now)' 'false' internal/verdict .
+guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.dipped.Unposted(l.settlement, l.now) || ' '' internal/verdict .
+guard 'Gate: an announcement does not wait for settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' test/stories AnAnnouncementOfAPostedBlock
+guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.HasNews(settlement.Agreed, now):' 'case false:' internal/verdict .
+guard 'Gate: a block of settlement that cannot be read is waited for for ever' verdict/gate.go '!settlement.Stalled.IsZero() &&' 'false &&' internal/verdict .
+guard 'Gate: silent settlement is waited for for ever' verdict/gate.go 's.blind.Total >= MaxLag' 'false' internal/verdict .
+guard 'Gate: a pause counts as waiting for settlement' verdict/gate.go 's.blind.Look(now, 2*LookPace)' 's.blind.Look(now, time.Hour)' internal/verdict .
+guard 'Gate: a batch need not still be posted' verdict/rule.go 'return l.settlement.stands(w)' 'return true' internal/verdict .
+guard 'Gate: a refutation does not wait for settlement' verdict/proof.go 'c.Pending() || !settlement.recorded(w)' 'c.Pending()' internal/verdict .
+guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.Pending() || !settlement' '!settlement' internal/verdict .
+
+# The gate: the revision.
+guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision != agreed.Revision' 'r.Revision > agreed.Revision' internal/verdict .
+guard 'Gate: a suspicion outlives the head that it arose on' verdict/rule.go 'g.absent, g.dipped, g.top = Suspicion{}, Suspicion{}, top' 'g.top = top' internal/verdict .
+guard "Gate: a fall outlives settlement's revision" safety/fall.go 'f.Basis != t.Basis(i)' 'f.Basis.Chain != t.Basis(i).Chain' internal/verdict .
+guard 'Gate: a refutation outlives its revisions' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false' internal/verdict .
 
 # The rule for nodes.
-guard 'A stale reading is reported' verdict/rule.go 'r.Revision != revision' 'r.Revision > revision' internal/verdict .
 guard 'Clients can drive polls at any rate' ingest/watch/poller.go 'time.Sleep(time.Until(allowed))' '' test/stories FasterThanItsRate
-guard 'One node is enough' verdict/nodes.go 'return count >= n.Agree' 'return count >= 1' internal/verdict .
-guard 'The highest node decides the head' verdict/nodes.go 'heights[len(heights)-n.Agree]' 'heights[len(heights)-1]' internal/verdict .
-guard 'A frozen node is heard' verdict/nodes.go ' && !n.frozen(r, w.Now)' '' internal/verdict .
-guard 'A node that is first seen is taken for lively' verdict/reading.go 'later(r.Asked, reply.Asked.Add(-age))' 'reply.Asked.Add(0 * age)' internal/verdict .
-guard 'A lower head is a rollback at once' verdict/rule.go 'd.lasted >= dipLasts' 'd.lasted >= 0' internal/verdict .
-guard 'A head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
-guard 'A node that never showed a block can roll it back' verdict/reading.go ' || !r.peak.Has(agreed.At(tip+1))' '' internal/verdict .
-guard 'A rival need not last' verdict/rule.go 'r.Asked.Sub(r.rival.at) < r.rivalMustLast(agreed)' 'false' internal/verdict .
-guard 'A node that has just frozen can undo a rollback' verdict/rule.go 'r.mayTrail && n.movesOften()' 'false' internal/verdict .
-guard 'A node that trails can undo a rollback' verdict/rule.go 'r.mayTrail || obeying' 'obeying' internal/verdict .
-guard 'A chain is called astray without asking settlement' verdict/rule.go 'return s.stands(w) && s.recorded(w)' 'return w.Now == now' test/stories FollowsAReorganization
-guard 'A rollback does not wait for batches being recorded' verdict/rule.go 'return now.Sub(later(rivalSeen, s.Revised)) >= settlementCatchUp' 'return true' test/stories HeardOfLate
-guard "One node's finality is believed" verdict/nodes.go 'min(b.Head().Number, r.Finalized)' 'min(b.Head().Number, max(r.Finalized, n.Readings[len(n.Readings)/2].Finalized))' test/stories OneNodesWord
+guard 'Nodes: one is enough' verdict/nodes.go 'return count >= n.Agree' 'return count >= 1' internal/verdict .
+guard 'Nodes: the highest decides the head' verdict/nodes.go 'heights[len(heights)-n.Agree]' 'heights[len(heights)-1]' internal/verdict .
+guard 'Nodes: a frozen one is heard' verdict/nodes.go 'return !n.stoodStill(w.Now.Sub(n.moved(r)))' 'return true' internal/verdict .
+guard 'Nodes: a frozen one gives evidence' verdict/nodes.go 'return !n.stoodStill(r.Asked.Sub(r.stay.shown))' 'return true' internal/verdict .
+guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 'at.Sub(r.stay.moved) > MaxLag' 'false' internal/verdict .
+guard 'Nodes: a lower head is a rollback at once' verdict/rule.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0' internal/verdict .
+guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
+guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'lasted.Look(r.Asked, MaxLag)' 'lasted.Look(r.Asked, time.Hour)' internal/verdict .
+guard 'Nodes: one that never showed a block can roll it back' verdict/rule.go ' && hadShown(r, d.to+1)' '' internal/verdict .
+guard "Nodes: only one's own sight of the sequencer's head counts" verdict/nodes.go 'number <= agreed.chain.SequencerShown()' 'false' internal/verdict .
+guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.Top, r.Finalized)' \
+	'min(l.agreed.Top, max(r.Finalized, l.nodes.Readings[0].Finalized))' internal/verdict .
+
+# Second readings, and silence.
+guard 'Reading: a peer that hears no node tries all the same' ingest/digest/reread.go '!d.Chains()[chain].Watcher.Nodes().Answering(time.Now())' \
+	'false' internal/ingest/digest .
+guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
+guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
+guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
 
 # After a restore.
-guard 'A restored cluster digests before it has caught up' ingest/digest/digester.go 'd.awaitPresent(ctx)' '' test/stories AReplayFromABackup
+guard 'A block falls with what a backup had' ingest/digest/queue.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
 exit "$survivors"

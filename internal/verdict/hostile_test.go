@@ -109,3 +109,14 @@ func TestBlocksAboveALowHeadOfUnknownAgeAreInDoubt(t *testing.T) {
 	s.eachShows(dipLasts+2*tick, s.blocks[1], next, next)
 	s.want(s.blocks[1], 1)
 }
+
+func TestALowHeadIsReportedThoughTheReplicasShowedTheBlockOnlyAfterItWasLeft(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	parent, dropped := s.blocks[1], s.blocks[2]
+	rebuilt := s.child(parent, s.now)
+	s.eachShows(2*tick, rebuilt, dropped, dropped)
+	s.eachShows(2*RivalLasts, parent, rebuilt, rebuilt)
+	s.want(rebuilt, 1)
+	s.eachShows(dipLasts, parent, rebuilt, rebuilt)
+	s.want(parent, 2)
+}

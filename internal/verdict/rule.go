@@ -142,6 +142,12 @@ func (l *look) head(chain uint32, shown Branch) *safety.Head {
 		peak, _ := r.peak.shares(shown.first, shown.Head().Number, shown.At)
 		latest, _ := r.shares(shown.first, shown.Head().Number, shown.At)
 		head.SequencerShown = max(peak, latest)
+		// It may have left a block again by the time that the replicas show it.
+		for s := range r.stays {
+			if shown.Has(s.tip) {
+				head.SequencerShown = max(head.SequencerShown, s.tip.Number)
+			}
+		}
 	}
 	return head
 }

@@ -21,7 +21,7 @@ import (
 // noMesh joins a validator to no peer.
 type noMesh struct{ cluster.Mesh }
 
-func (noMesh) Handle(peer.Topic, peer.Handler) {}
+func (noMesh) Handle(peer.Channel, peer.Handler) {}
 
 // digesterAlone follows two chains, whose nodes hang until asked returns, and then fail. It has polled neither.
 func digesterAlone(t *testing.T, asked func(chain int)) (*Digester, *http.ServeMux) {
