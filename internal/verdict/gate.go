@@ -74,7 +74,6 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	case settlement.recorded(s.evidence(0, now)):
 		return true
 	case settlement.HasNews(settlement.Agreed, now):
-		s.blind = Stopwatch{}
 		return !settlement.Stalled.IsZero() && now.Sub(settlement.Stalled) >= settlementPatience
 	}
 	s.blind.Look(now, 2*LookPace)

@@ -124,3 +124,24 @@ func TestABlockIsVouchedForOnlyBrieflyWhileItWaits(t *testing.T) {
 		t.Error("it is valid though it is old, or of unknown age")
 	}
 }
+
+// Neither of settlement's two nodes can be spared. One is always ahead of the agreed head, and the other keeps bringing news.
+func TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing(t *testing.T) {
+	s := newSettlementScene(t)
+	s.nodes.Readings = s.nodes.Readings[:2]
+	suspicion := Suspicion{Since: s.now}
+	for branch := s.grow(s.head, 12); s.now.Sub(suspicion.Since) < 2*MaxLag; s.now = s.now.Add(LookPace) {
+		if s.now.Sub(suspicion.Since)/LookPace%3 == 0 {
+			branch = append(branch[1:], s.child(branch[len(branch)-1], s.now))
+		}
+		s.says(0, branch[len(branch)-1], 0)
+		record := s.says(1, branch[0], 0)
+		if suspicion.Unposted(Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}, s.now) {
+			return
+		}
+		if record != nil {
+			s.apply(record)
+		}
+	}
+	t.Error("it still waits")
+}

@@ -17,6 +17,7 @@ const (
 	restarted fault = "restarted behind"
 	// These are lies.
 	climbing   fault = "catching up slowly"
+	slow       fault = "three seconds behind"
 	lower      fault = "three blocks lower"
 	forked     fault = "on a made-up branch"
 	nostalgic  fault = "on a branch that was left"
@@ -136,7 +137,7 @@ func (s *source) harm(n *node) {
 			s.reached["a lie is told in turn, across a stopped clock"]++
 		}
 	case s.happens(time.Minute):
-		f := oneOf(s.model, dead, frozen, frozen, restarted, climbing, lower, forked, nostalgic, finalizing)
+		f := oneOf(s.model, dead, frozen, frozen, restarted, climbing, slow, lower, forked, nostalgic, finalizing)
 		onlyClimbers := f == climbing && s.of == ofChain && s.count(func(n *node) bool { return s.isLie(n.fault) && n.fault != climbing }) == 0
 		if !s.isLie(f) || mayLie || onlyClimbers {
 			s.begin(n, f)
@@ -199,6 +200,8 @@ func (s *source) follow(k int, n *node) {
 		if s.every(time.Second) && truth.holds(n.head.Block()) {
 			n.head = truth.at(n.head.Number + 1)
 		}
+	case slow:
+		n.head = s.momentAt(s.now.Add(-3 * time.Second)).head(s.of)
 	case lower:
 		n.head = truth.below(3)
 	case forked, nostalgic:
