@@ -35,6 +35,8 @@ type source struct {
 	of     int
 	config Nodes
 	nodes  []*node
+	// At outage, all its healthy nodes freeze, or all die.
+	outage time.Time
 	// retold is a lie that another node will tell, once it has been over for long enough to count apart.
 	retold *lie
 }
@@ -111,6 +113,16 @@ func (s *source) frozenAt(changed time.Time, lasted time.Duration) bool {
 }
 
 func (s *source) move() {
+	if !s.outage.IsZero() && s.now.After(s.outage) {
+		f := oneOf(s.model, dead, frozen)
+		for _, n := range s.nodes {
+			if n.fault == healthy && !s.isLie(f) {
+				s.begin(n, f)
+			}
+		}
+		s.trace("each healthy %s is %s", s, f)
+		s.outage = time.Time{}
+	}
 	for k, n := range s.nodes {
 		before := n.fault
 		if s.harm(n); n.fault != before {

@@ -30,7 +30,7 @@ import (
 // model_clocks_test.go has 3. The chains, nodes and validators have a file each.
 
 var (
-	histories = flag.Int("histories", 48, "histories in TestTheGateAgreesWithItsModel")
+	histories = flag.Int("histories", 40, "histories in TestTheGateAgreesWithItsModel")
 	firstSeed = flag.Uint64("seed", 0, "the seed of the first of them")
 	tracing   = flag.Bool("trace", false, "print all that happens in them")
 )

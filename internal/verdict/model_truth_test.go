@@ -154,7 +154,7 @@ func (m *model) checkConflict(fall api.Fall, record safety.Record) {
 	first, last, on := *fall.FirstReplaced, *fall.LastReplaced, *fall.RebuildOn
 	_, sentBack := record.(*safety.SendBack)
 	conflicts := func(t moment) bool {
-		return t.settlement.settled.replaces(first) && t.settlement.settled.holds(on) && !(sentBack && t.published.holds(on))
+		return t.settlement.settled.replaces(first) && t.settlement.settled.holds(on) && (!sentBack || !t.published.holds(on))
 	}
 	switch {
 	case slices.ContainsFunc(m.recent(first, last, on), conflicts):

@@ -145,6 +145,9 @@ func (m *model) publish(how string, head *treeBlock) {
 	m.trace("the chain %s %v", how, head)
 	if !head.holds(m.published.Block()) {
 		m.left[ofChain] = append(m.left[ofChain], m.published)
+		if m.chance(0.08) {
+			m.sources[ofChain].outage = m.now.Add(m.upTo(2 * MaxLag))
+		}
 	}
 	for b := head; b != nil && !b.published; b = b.parent {
 		m.bear(b)
@@ -217,6 +220,15 @@ func (m *model) moveSettlement() {
 	m.settlement.born, m.settlement.settled = m.now, parent.settled
 	m.inFlight = slices.DeleteFunc(m.inFlight, m.land)
 	m.trace("settlement builds %v on %v, and has settled %v", m.settlement, parent, m.settlement.settled)
+	if m.settlement.settled != parent.settled && m.chance(0.15) {
+		m.hideSettlement()
+	}
+}
+
+// hideSettlement has every node of settlement die or freeze, just before or after it gets a batch. The world is then provoked.
+func (m *model) hideSettlement() {
+	m.provoked = m.now.Add(3 * time.Second)
+	m.sources[ofSettlement].outage = m.now.Add(m.upTo(2 * MaxLag))
 }
 
 // land puts a batch in settlement's newest block, if it is due. It counts only if it extends the settled head.
