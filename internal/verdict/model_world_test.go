@@ -55,6 +55,8 @@ type world struct {
 	due  [2]time.Time
 	// built is when the chain last built a block.
 	built time.Time
+	// At strays, unless that is zero, the chain leaves its settled head.
+	strays time.Time
 	// left has the heads that each has dropped.
 	left     [2][]*treeBlock
 	inFlight []sentBatch
@@ -110,8 +112,11 @@ func (m *model) moveWorld() {
 func (m *model) moveChain() {
 	settled, owed := m.settlement.settled, m.state.Chain(0).Owed()
 	switch {
+	case !m.strays.IsZero() && m.now.After(m.strays):
+		m.strays = time.Time{}
+		m.rewind(settled.below(1), m.final.settled)
 	case m.happens(20 * time.Second):
-		m.rewind()
+		m.rewind(m.published.below(1+m.random.IntN(3)), oneOf(m, settled, settled, m.final.settled))
 	case len(m.left[ofChain]) > 0 && m.happens(40*time.Second):
 		if back := m.left[ofChain][len(m.left[ofChain])-1]; back.holds(m.final.settled.Block()) {
 			m.publish("returns to", back)
@@ -164,13 +169,9 @@ func (m *model) bear(b *treeBlock) {
 	}
 }
 
-// rewind drops a few blocks, which are seldom posted ones. The next block comes at once, soon, or after a low head has counted.
-func (m *model) rewind() {
-	last, floor := m.published, m.settlement.settled
-	if m.chance(0.4) {
-		floor = m.final.settled
-	}
-	to := last.below(1 + m.random.IntN(3))
+// rewind takes the chain back to one block's height, but not below another's. Its next block comes at once, soon, or after a low head has counted.
+func (m *model) rewind(to, floor *treeBlock) {
+	last := m.published
 	if to = last.at(max(to.Number, floor.Number)); to == last {
 		return
 	}
@@ -225,10 +226,10 @@ func (m *model) moveSettlement() {
 	}
 }
 
-// hideSettlement has every node of settlement die or freeze, just before or after it gets a batch. The world is then provoked.
+// hideSettlement has every node of settlement die or freeze, just before or after it gets a batch. The chain then leaves the batch's last block.
 func (m *model) hideSettlement() {
-	m.provoked = m.now.Add(3 * time.Second)
-	m.sources[ofSettlement].outage = m.now.Add(m.upTo(2 * MaxLag))
+	m.strays = m.now.Add(MaxLag + m.upTo(2*time.Second))
+	m.sources[ofSettlement].outage = m.now.Add(m.upTo(MaxLag))
 }
 
 // land puts a batch in settlement's newest block, if it is due. It counts only if it extends the settled head.
