@@ -50,7 +50,6 @@ func (w *world) rollBackAndStop() bool {
 		if w.pauseChain(c, d); w.oneIn(2) {
 			if w.announce(first, last); len(w.someNodes(c, 1)) > 0 && w.oneIn(2) {
 				w.afflictFor(d, c.nodes[:1], "is down", goDown)
-				c.evident = last
 			}
 		}
 	})

@@ -71,7 +71,10 @@ func (w *world) afflictFor(d time.Duration, nodes []*node, what string, begin fu
 	}
 	for _, n := range nodes {
 		w.note("%s %s for %v", n.name, what, d)
-		n.faultyUntil = now() + d
+		if n.faultyUntil = now() + d; n == c.nodes[0] && c.rewound && c.evident == c.head {
+			c.evident = c.left // It no longer shows the rewind.
+			w.reconsider()
+		}
 		begin(n, d)
 		sched.At(d, func() { n.affliction = affliction{} })
 	}

@@ -119,7 +119,12 @@ func (m *machine) send(q question) question {
 
 func (m *machine) judgeAnswer(q question, a api.Answer) {
 	what := func() string {
-		return fmt.Sprintf("%s, asked at %.4f about log %d of %v, says %+v", m.name, q.known.sent.Seconds(), q.log, q.block, a)
+		text := fmt.Sprintf("%s, asked at %.4f about log %d of %v, says %+v", m.name, q.known.sent.Seconds(), q.log, q.block, a)
+		if q.block.fallen() {
+			concern := m.concernedIn(q.block)
+			text += fmt.Sprintf("; it fell at %.4f, with %v", concern.caused.Seconds(), concern.root)
+		}
+		return text
 	}
 	stalls := m.stalls
 	switch a.Verdict {
@@ -234,7 +239,7 @@ func (w *world) wrongLevel(b *block, level api.Level, before said, sent time.Dur
 		return &breach{"nodes", "a block that a node made up has a level"}
 	case level >= api.CrossUnsafe && b.forged:
 		return &breach{"support", "cross-unsafe for a block that rests on a forged message or on circular support"}
-	case level >= api.CrossSafe && stalls.after(b.safeUntil, w.settlement.trail(sent)) < sent:
+	case level >= api.CrossSafe && stalls.after(b.safeUntil, w.settlement.trail(sent)) < sent && !w.safeByTrailing(b, sent, stalls):
 		return &breach{"support", "cross-safe for a block that is not settled, or rests on one that is not"}
 	case level == api.Finalized && !b.mayBeFinal:
 		return &breach{"support", "finalized for a block that is not final, or rests on one that is not"}
@@ -242,6 +247,17 @@ func (w *world) wrongLevel(b *block, level api.Level, before said, sent time.Dur
 		return &breach{"verdict", "valid for a block that a notice had undone"}
 	}
 	return nil
+}
+
+// safeByTrailing reports whether a block is cross-safe by the notices so far, and by settlement as trailing nodes may
+// have shown it. That is more than its having been so: a batch may have waited behind a block that has only now been found invalid.
+func (w *world) safeByTrailing(b *block, sent time.Duration, stalls stalls) bool {
+	for i := len(w.moments) - 1; i > 0 && stalls.after(w.moments[i].at, w.settlement.trail(sent)) >= sent; i-- {
+		if s := w.read(w.moments[i-1], reading{}); w.supported(s.settled, s)[b.index] {
+			return true
+		}
+	}
+	return false
 }
 
 // fellLongBefore reports whether a block rests on a rollback that was too long before a check for that to be valid.

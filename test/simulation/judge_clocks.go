@@ -110,7 +110,7 @@ func (w *world) judgeCascade(c *chain) {
 	concern := w.concernedIn(doomed)
 	began := max(concern.caused, concern.from, w.reachedSince(concern.chains), c.abandonedUntil)
 	if now() > began+cascadeWithin+concern.longer {
-		w.violate("cascade", "a chain is not told of a doomed block", "%v, doomed since %.4f, on a clock that has run since %.4f", doomed, doomed.fallenSince.Seconds(), began.Seconds())
+		w.violate("cascade", "a chain is not told of a doomed block", "%v, doomed since %.4f by %v, on a clock that has run since %.4f", doomed, doomed.fallenSince.Seconds(), concern.root, began.Seconds())
 	}
 }
 
@@ -120,6 +120,8 @@ type concern struct {
 	chains []*chain
 	// caused is when the oldest cause came about for which it is fallen now.
 	caused time.Duration
+	// root is the block of that cause.
+	root *block
 	// from is when the clock starts at the earliest, and longer is by how much it is longer.
 	from, longer time.Duration
 }
@@ -141,8 +143,11 @@ func (w *world) concernedIn(doomed *block) concern {
 		if k.from = max(k.from, b.returnedAt); seen[b] || !b.fallen() {
 			continue
 		}
-		if k.caused = min(k.caused, b.offSince); b.invalid || b.forged {
-			k.caused = min(k.caused, b.fallenSince)
+		if since := b.offSince; since < k.caused {
+			k.caused, k.root = since, b
+		}
+		if since := b.fallenSince; since < k.caused && (b.invalid || b.forged) {
+			k.caused, k.root = since, b
 		}
 		seen[b], todo = true, append(todo, b.parent)
 		needs(b.chain)

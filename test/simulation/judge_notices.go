@@ -101,8 +101,12 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 		k.fault.disownedAt = max(k.fault.disownedAt, now())
 		s, found = w.momentOf(k, earliest)
 	}
+	if !found && w.invalidateWhatWas(k, earliest) {
+		w.count("path: a block is reported invalid after its source has returned")
+		s, found = w.momentOf(k, earliest)
+	}
 	if !found {
-		w.violate("containment", w.howFalse(k, earliest), "notice %d, of %v, from %.4f on", notice.Number, k.fault, max(k.from, earliest).Seconds())
+		w.violate("containment", "a notice of "+string(k.cause)+" is true of no moment", "notice %d, of %v, from %.4f on", notice.Number, k.fault, max(k.from, earliest).Seconds())
 		return
 	}
 	for _, f := range k.falls {
@@ -159,16 +163,19 @@ func (w *world) wasTakenBack(k claim, earliest time.Duration) bool {
 	return found
 }
 
-// howFalse tells a notice that was never true from one that was, but not once its newest blocks were there.
-func (w *world) howFalse(k claim, earliest time.Duration) string {
-	k.from = k.fault.born
+// invalidateWhatWas marks the blocks that a notice calls invalid, and that lately were so. "Invalid is for ever, for that
+// hash and all built on it", so the notice may name what has been built on them since, even if their source has returned.
+func (w *world) invalidateWhatWas(k claim, earliest time.Duration) (any bool) {
 	for _, f := range k.falls {
-		k.from = max(k.from, f.first.born)
+		alone := claim{cause: api.CauseInvalidMessage, fault: f.first, falls: []fall{f}, from: f.first.born}
+		if !f.invalid || f.first.invalid {
+			continue
+		} else if _, was := w.momentOf(alone, earliest); was {
+			f.first.invalidate()
+			any = true
+		}
 	}
-	if _, found := w.momentOf(k, earliest); found {
-		return "a notice of " + string(k.cause) + " was true only before its last block was built"
-	}
-	return "a notice of " + string(k.cause) + " is true of no moment"
+	return any
 }
 
 // momentOf looks for a moment of which all of a notice is true, after every block that it names was published or posted.

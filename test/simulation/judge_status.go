@@ -30,12 +30,23 @@ func (m *machine) readStatus() (api.Status, error) {
 				m.judgeHead(m.named(*head), level, uint64(status.Notice), known, before)
 			}
 		}
+		if reported.Posted != nil && m.misledBy(m.named(*reported.Posted)) {
+			c.unreadableUntil = now()
+		}
 		if uint64(status.Notice) == m.judge.latest() {
 			m.judgeOwed(reported.Rebuild)
 			m.noteAbandoned(c, reported, known)
 		}
 	}
 	return status, nil
+}
+
+// misledBy reports whether a posted head rests on a block at the wrong height, which no node can show to be so.
+func (w *world) misledBy(posted *block) bool {
+	for posted.misplaced && posted.parent.misplaced {
+		posted = posted.parent
+	}
+	return posted.misplaced && !w.byHash[posted.Hash].served()
 }
 
 func (m *machine) judgeHead(b *block, level api.Level, asOf uint64, known knowledge, before []said) {
