@@ -124,6 +124,9 @@ func (b *block) under(head *block) bool {
 	return head == b || head != nil && head.trunk && b.trunk && b.number <= head.number
 }
 
+// fits reports whether the two blocks are on one branch.
+func (b *block) fits(other *block) bool { return b.under(other) || other.under(b) }
+
 // fork returns the highest block that is under both a and b, or nil.
 func fork(a, b *block) *block {
 	for a != b && a != nil && b != nil {

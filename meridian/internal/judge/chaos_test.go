@@ -55,6 +55,17 @@ var chaosPairs = []pair{
 			s.show(api.Finalized, a)
 		}
 	}},
+	{"an abandoned block is replaced for the sake of a settled rival", []rule{ruleAbandonedRebuild}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.kill(sequencerA, 5)
+		s.at(3).abandon(a)
+		if rival := s.build(a.parent); bad {
+			s.cascade(api.CauseRollback, a)
+		} else {
+			s.post(rival)
+			s.conflict(a, a, rival)
+		}
+	}},
 	{"a block is not timed from an old excuse, if it falls for the notice's own cause", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a, source := s.grow(chainA), s.grow(chainC)
 		b := s.grow(chainB, a.log(0))

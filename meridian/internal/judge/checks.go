@@ -235,6 +235,5 @@ func (b *block) stands(w window) bool {
 	case lowest > 0:
 		return true
 	}
-	fits := func(settled *block) bool { return settled.under(b) || b.under(settled) }
-	return f.cascade.cause == api.CauseRollback && b.chain.moves.always(w, b.under) && b.chain.settledHeads.always(w, fits) && !b.lostSupport(w.to)
+	return f.cascade.cause == api.CauseRollback && b.chain.moves.always(w, b.under) && b.chain.settledHeads.always(w, b.fits) && !b.lostSupport(w.to)
 }

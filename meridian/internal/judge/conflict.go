@@ -100,7 +100,7 @@ func (r *replay) skippedRival(n *notice, b *block) bool {
 func (t *trial) dateConflict(c *cascade) {
 	first, at := c.falls[0].block, c.falls[0].at
 	settled := c.chain.settledHeads.before(at + 1).value
-	if settled.under(first) || first.under(settled) {
+	if first.fits(settled) {
 		return // No batch differs: the blocks were known only from one, and settlement has dropped it.
 	}
 	c.rivalBlock = branch(fork(first, settled), settled)[0]

@@ -232,6 +232,9 @@ func (t *trial) judgeRebuildPoint(found *findings, first *block, named *api.Bloc
 	if !found.holds(ruleRebuildPoint, exact) {
 		found.explain(ruleRebuildPoint, at, answer, "that is neither the parent of %v nor a settled rival", first)
 	}
+	if !first.fits(first.chain.settledHeads.before(at + t.run.ClockError).value) {
+		return // A rival is settled, which is reason enough.
+	}
 	if f := first.fallBy(at); f != nil && f.cascade.cause == api.CauseAbandoned && !f.invalid && !found.holds(ruleAbandonedRebuild, first.lostSupport(at)) {
 		found.explain(ruleAbandonedRebuild, at, answer, "%v was only abandoned, and had consumed nothing that fell", first)
 	}
