@@ -97,6 +97,13 @@ func (c *client) checkSome(ctx context.Context) {
 	c.check(ctx, questions[1:]...)
 }
 
+// CheckOften asks every validator about a block's logs every few milliseconds, until the context ends.
+func (cs *Clients) CheckOften(until context.Context, b *truth.Block) {
+	cs.everywhere(func(c *client) {
+		c.every(until, 5*time.Millisecond, func(ctx context.Context) { c.check(context.WithoutCancel(ctx), about(b)) })
+	})
+}
+
 func (c *client) check(ctx context.Context, questions ...record.Question) {
 	via := pick([]*rpc.Client{c.public, c.keyed})
 	batch := make([]rpc.BatchElem, len(questions))

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -67,6 +68,15 @@ var longNodeFaults = []scene{
 	}},
 	{"a consumer's liar beside its dead node", func(s *stage) { s.liarBesideDead(a, fork) }},
 	{"settlement's liar beside its dead node", func(s *stage) { s.liarBesideDead(record.Settlement, fork) }},
+	{"settlement's liar beside its dead node, as it reorganizes and takes other blocks", func(s *stage) {
+		id := s.anyChain()
+		s.afflict(record.Settlement, fork, dead)
+		s.world.SettleOthers(id, 2)
+		ctx, stop := context.WithTimeout(s.ctx, 2*world.Tick)
+		defer stop()
+		s.clients.CheckOften(ctx, s.world.Now().Settled[id])
+		s.outage(record.Settlement, 1)
+	}},
 	{"a liar about finality beside a dead node", func(s *stage) { s.liarBesideDead(record.Settlement, falseFinality) }},
 	{"a node that is behind beside a dead node, for 10 s", func(s *stage) {
 		s.world.Rest(a, true)
