@@ -25,19 +25,25 @@ func (w *world) stayAstray(c *chain) {
 	sched.At(d, func() { w.build(c) })
 }
 
-// postRival has a chain's next batch hold another block than it has published. It moves to it a while later, if that still counts.
+// postRival has a chain's next batch end in another block than it has published. It moves to that a while later, if it still counts.
 func (w *world) postRival(c *chain, fill func(rival *block)) bool {
 	return w.postInstead(c, func() []*block {
-		if !c.steady() {
+		if !c.steady() || c.head.backdated {
 			return nil
 		}
-		rival := w.newBlock(c, c.settled)
-		w.note("%s posts %v in place of %v", c.name, rival, c.head.at(rival.Number))
+		unposted := c.head.above(c.settled)
+		rival := w.rivalOf(pick(w, unposted[0], pick(w, unposted...)))
 		fill(rival)
-		w.beforeChange(c)
-		w.stayAstray(c)
-		return []*block{rival}
+		return rival.above(c.settled)
 	})
+}
+
+func (w *world) rivalOf(displaced *block) *block {
+	c, rival := displaced.chain, w.newBlock(displaced.chain, displaced.parent)
+	w.note("%s posts %v in place of %v", c.name, rival, displaced)
+	w.beforeChange(c)
+	w.stayAstray(c)
+	return rival
 }
 
 func (w *world) soundRival() bool { return w.postRival(pick(w, w.chains...), func(*block) {}) }
@@ -51,25 +57,31 @@ func (w *world) unservedRival() bool {
 	return w.postRival(pick(w, w.chains...), func(rival *block) { rival.unserved, rival.lost = true, w.oneIn(2) })
 }
 
-// twoRivals has two chains post rivals at once. Each consumes from the block that the other displaces, or names a log that the other lacks.
+// twoRivals has two chains post rivals of one timestamp at once. Each consumes from the block that the other displaces, or names a log that the other lacks.
 func (w *world) twoRivals() bool {
-	one, other, forges := w.chains[0], w.chains[1], w.oneIn(2)
-	var first *block
-	w.postRival(one, func(rival *block) { first = rival })
-	return w.postRival(other, func(second *block) {
-		if first == nil || first.born != now() {
-			return
+	one, other := w.chains[0], w.chains[1]
+	return w.postInstead(one, func() []*block {
+		if !one.steady() || !other.steady() || one.head.backdated || other.head.backdated {
+			return nil
 		}
-		for _, pair := range [][2]*block{{first, second}, {second, first}} {
-			b, source := pair[0], pair[1]
-			if displaced := source.chain.head.at(source.Number); source.Time > b.Time || displaced.backdated {
+		theirs := other.head.above(other.settled)
+		for _, a := range one.head.above(one.settled) {
+			k := slices.IndexFunc(theirs, func(b *block) bool { return b.Time == a.Time })
+			if k < 0 {
 				continue
-			} else if forges {
-				w.forge(b, source)
-			} else {
-				w.consumeFrom(b, displaced, 0)
 			}
+			first, second := w.rivalOf(a), w.rivalOf(theirs[k])
+			if w.oneIn(2) {
+				w.forge(first, second)
+				w.forge(second, first)
+			} else {
+				w.consumeFrom(first, theirs[k], 0)
+				w.consumeFrom(second, a, 0)
+			}
+			other.nextBatch = func() []*block { return second.above(other.settled) }
+			return first.above(one.settled)
 		}
+		return nil
 	})
 }
 
