@@ -41,6 +41,7 @@ var (
 		{"node dies", (*world).nodeDies}, {"node restarts behind", (*world).nodeRestartsBehind}, {"chain goes dark", (*world).goDark},
 		{"nodes freeze", (*world).nodesFreeze}, {"node lags", (*world).nodeLags}, {"node serves a made-up branch", (*world).nodeForks},
 		{"node serves false receipts", (*world).nodeFalsifiesReceipts}, {"node lies about finality", (*world).nodeFalsifiesFinality},
+		{"node serves a made-up branch, and others die", (*world).nodeForksAndOthersDie},
 		{"node drips receipts", (*world).nodeDrips}, {"chain rewrites its anchor", (*world).rewriteAnchor},
 	}
 	chainFaults = []fault{

@@ -129,11 +129,15 @@ func (w *world) madeUpBlock(parent *block) *block {
 	return b
 }
 
-// nodeForks has nodes serve one branch of their own, which keeps pace with the real one or outruns it.
 func (w *world) nodeForks() bool {
-	c, ahead := w.anySource(), uint64(w.random.IntN(3))
+	return w.afflict(w.liars(w.anySource()), "serves a made-up branch", w.newFork())
+}
+
+// newFork returns what has nodes serve one branch of their own, which keeps pace with the real one or outruns it.
+func (w *world) newFork() func(*node, time.Duration) {
+	ahead := uint64(w.random.IntN(3))
 	var fork *block
-	return w.afflict(w.liars(c), "serves a made-up branch", func(n *node, _ time.Duration) {
+	return func(n *node, _ time.Duration) {
 		if fork == nil {
 			fork = w.madeUpBlock(n.head.below(pick(w, 0, 2)))
 		}
@@ -142,6 +146,17 @@ func (w *world) nodeForks() bool {
 				fork = w.madeUpBlock(fork)
 			}
 			return fork
+		}
+	}
+}
+
+// nodeForksAndOthersDie leaves so few nodes that the liar's word is needed for any agreement.
+func (w *world) nodeForksAndOthersDie() bool {
+	c := pick(w, w.settlement, w.anySource())
+	nodes, fork := w.someNodes(c, len(c.nodes)-c.agree()+1), w.newFork()
+	return len(nodes) > 1 && w.afflict(nodes, "serves a made-up branch if it is the first of these, and otherwise is down", func(n *node, d time.Duration) {
+		if n.down = n != nodes[0]; !n.down {
+			fork(n, d)
 		}
 	})
 }
