@@ -23,7 +23,9 @@ type nodeTrouble struct {
 	frozenBelow          uint64
 	frozenBelowUntil     time.Duration
 	anchorRewrittenUntil time.Duration
-	everUndone           bool
+	// returnedAt is when blocks of it last returned.
+	returnedAt time.Duration
+	everUndone bool
 }
 
 // someNodes draws a few of a chain's nodes, or none while they have a fault.

@@ -127,7 +127,7 @@ type concern struct {
 }
 
 func (w *world) concernedIn(doomed *block) concern {
-	k := concern{chains: []*chain{w.settlement}, caused: never}
+	k := concern{chains: []*chain{w.settlement}, caused: never, from: doomed.chain.returnedAt}
 	var absent, sendBack time.Duration
 	needs := func(c *chain) {
 		if !slices.Contains(k.chains, c) {

@@ -121,7 +121,7 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 				b.invalidate()
 			}
 		}
-		for b := f.on; b != nil && !f.first.holds(b); b = b.parent {
+		for b := f.on; b != nil && f.on != f.first.parent; b = b.parent {
 			b.taken = true
 		}
 		if w.askAll(f.first); f.on != nil {
@@ -149,7 +149,9 @@ func (b *block) unmatch() {
 	}
 }
 
-func (b *block) comeBack() { b.undoneUntil, b.returnedAt, b.told = now(), now(), false }
+func (b *block) comeBack() {
+	b.undoneUntil, b.returnedAt, b.chain.returnedAt, b.told = now(), now(), now(), false
+}
 
 // wasTakenBack reports whether a notice is the first of a rollback that did happen, lately enough, though the chain may have returned since.
 // Nodes: "a rollback that the chain takes back within 10 s needs no notice; the judge follows the notices". So one that gets a notice stands until then.
@@ -249,55 +251,4 @@ func (k claim) holdsIn(s standing, m moment) bool {
 	return !slices.ContainsFunc(k.falls, func(f fall) bool {
 		return f.first.madeUp || !s.fallen(f.first) || f.invalid && !s.unsound[f.first.index] || f.rolledBack && !s.off[f.first.index]
 	})
-}
-
-// noteReturns ends the undoing of blocks that were only rolled back, once they are posted, or enough nodes show a new block on top of them.
-func (w *world) noteReturns() {
-	returned := false
-	for _, c := range w.chains {
-		tips := []*block{c.settled}
-		if shown := c.agreedHead(); shown != nil {
-			for b := shown; b != nil && b.level < api.Finalized; b = b.parent {
-				b.shownUntil = now()
-			}
-			if !shown.undone() && shown.announcedUntil != never && c.abandonedUntil != never {
-				tips = append(tips, shown)
-			}
-		}
-		for k, b := range tips {
-			for ; b != nil && b.level < api.Finalized; b = b.parent {
-				if b.announcedUntil == never && !b.fallen() && k > 0 {
-					b.announcedUntil, returned = now(), true
-				}
-				if b.undone() && !b.invalid && !b.fallen() {
-					w.note("%v has returned", b)
-					w.count("path: a block that a notice rolled back returns")
-					b.comeBack()
-					returned = true
-				}
-			}
-		}
-	}
-	if returned {
-		w.reconsider()
-	}
-}
-
-// mayHaveReturned reports whether Belay may have seen a block return, though that did not last.
-func (w *world) mayHaveReturned(b *block) bool {
-	var newOnTop func(*block) bool
-	newOnTop = func(child *block) bool {
-		return child.shownUntil >= b.undoneFrom && child.undoneBy != b.undoneBy || slices.ContainsFunc(child.children, newOnTop)
-	}
-	if !b.undone() || slices.ContainsFunc(b.children, newOnTop) {
-		return true
-	}
-	for i := len(w.moments) - 1; i >= 0 && b.everPosted; i-- {
-		if w.settledBy(w.moments[i].settlement, reading{})[b.chain.index].holds(b) {
-			return true
-		} else if w.moments[i].at < b.undoneFrom {
-			break
-		}
-	}
-	return false
 }

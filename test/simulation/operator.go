@@ -194,8 +194,9 @@ func (w *world) changeVoters() bool {
 	}
 	w.note("an operator changes %s; it is a voter: %t", m.name, m.voter)
 	w.changing = m
+	wasVoter := m.voter
 	w.insist(func(at *machine) error {
-		if at == m || w.changing != m {
+		if _, err := at.validator.Halts(context.Background()); err != nil || at == m || m.voter != wasVoter {
 			return errRefused
 		}
 		return at.changeVoter(m)
@@ -204,9 +205,6 @@ func (w *world) changeVoters() bool {
 }
 
 func (m *machine) changeVoter(other *machine) error {
-	if _, err := m.validator.Halts(context.Background()); err != nil {
-		return err
-	}
 	// An earlier try may have made the change.
 	votes := slices.ContainsFunc(m.validator.Node().Members, func(member api.Member) bool { return member.Name == other.name && member.Voter })
 	switch {
