@@ -70,7 +70,7 @@ const evidenceAge = 2 * history.Second
 // mayBeUnposted reports whether a notice of that moment may take b for unposted: "While Belay
 // cannot reach settlement, a block whose batch it has not seen counts as unposted."
 func (t *trial) mayBeUnposted(b *block, at moment) bool {
-	return t.maybe.lasting(window{b.posted, at}, func(e *epoch) bool { return e.reaches(t.settler) }) < evidenceAge
+	return t.maybe.lasting(window{b.settledSince(at), at}, func(e *epoch) bool { return e.reaches(t.settler) }) < evidenceAge
 }
 
 // frozenGrace returns how long after a rollback a check may be valid, if it is over 10 s: "Frozen nodes keep

@@ -90,6 +90,15 @@ func (b *block) levelRange(w window) (lowest, highest api.Level) {
 	return lowest, highest
 }
 
+// settledSince returns since when b had been settled at that moment, without a break, or never.
+func (b *block) settledSince(at moment) moment {
+	since, heads := never, b.chain.settledHeads
+	for i := heads.upTo(at) - 1; i >= 0 && b.under(heads[i].value); i-- {
+		since = heads[i].at
+	}
+	return since
+}
+
 // fallBy returns its last fall up to that moment, or nil.
 func (b *block) fallBy(at moment) *fall {
 	for i := len(b.falls) - 1; i >= 0; i-- {

@@ -66,6 +66,15 @@ var chaosPairs = []pair{
 			s.conflict(a, a, rival)
 		}
 	}},
+	{"an abandon takes a block whose batch settlement had dropped", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.post(a)
+		if !bad {
+			s.reorganize()
+		}
+		s.out.Write(&history.Abandon{Sent: s.at(4).tick(), Force: true})
+		s.abandonNotice(a)
+	}},
 	{"a block is not timed from an old excuse, if it falls for the notice's own cause", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a, source := s.grow(chainA), s.grow(chainC)
 		b := s.grow(chainB, a.log(0))
