@@ -16,7 +16,7 @@ failure could not be replayed. Yet half of the guards that matter are in that co
 | **Rewrite the source as it is compiled** | The product does not change and pays nothing. Its goroutines are simulated too. | A tool of 310 lines, and some Go that the product may not use. |
 
 Only the last was built, so the others have no numbers. [gosim](https://github.com/jellevandenhooff/gosim) has the same idea, and applies it to
-the whole standard library. Here 15 packages are rewritten, by syntax alone.
+the whole standard library. Here only Belay's own packages are rewritten, by syntax alone.
 
 ## How it works
 
@@ -24,7 +24,7 @@ the whole standard library. Here 15 packages are rewritten, by syntax alone.
 `test/simulation/sched`. That runs each goroutine as a coroutine, one at a time, in an order drawn from the seed. Each process has its own clock.
 Lines keep their numbers, so a panic points into the real source.
 
-A function with a namesake in `build/_standins` gives way to it. Those are all that is imitated:
+The real `Serve` runs. A function with a namesake in `build/_standins` gives way to it. Those are all that is imitated:
 
 | Stand-in | So this is not simulated |
 |---|---|
@@ -32,7 +32,8 @@ A function with a namesake in `build/_standins` gives way to it. Those are all t
 | `ethrpc` | JSON-RPC, and the checking of hashes and receipt roots. Old final headers are found by their parent links, and not by a vote of the nodes. The choice of a node and the hedging are real. |
 | `store` | The log's file format. |
 | `logindex` | The index's files, its pacing and the archive. A restart always finds it empty. |
-| `validator.Serve` | The listeners, with their limits and `wait`. Clients call the validator's methods. |
+| `rpc`, `console` | The listeners, with their limits and keys. Clients call the validator's methods, and hold a check with `wait` by the same two calls as the front door. |
+| `raftlog.Append` | Nothing. It can hold a record on its way. |
 | `cluster`, `bulk` | Checkpoints come every 8 KB, and bulk work has no threads of its own. |
 
 The log's own simulation stays, for it changes the voters and scripts scenarios. This one runs the log's real shell, and shares with it only the
@@ -40,22 +41,79 @@ idea of a disk, and the premise under which one may be swapped.
 
 ## What it costs the product
 
-Under `internal`, do not range over a channel, pass arguments in a `go` statement, or wait while holding a mutex. The second fails the build. The
-other two hang the simulation. Work takes no simulated time, and a goroutine is interrupted only where it waits, so data races are left to the race detector.
+Under `internal`, do not range over a channel, pass arguments in a `go` statement, or import `time` by another name. A test in `test/simulation/build` enforces that.
+Nor may the order of a map decide what is done, which only the test that replays seeds would notice. Work takes no simulated time, and a goroutine is interrupted only where it waits, so data races are left to the race detector.
 
 ## Speed
 
 The first version ran 87 to 100 simulated seconds for each second of a core, on a busy shared machine. The log's heartbeats took about 40% of that,
-mostly to decode RLP. With an election timeout of 500 ms in five seeds out of six, and the default of 100 ms in the sixth, it runs 120 to 140.
+mostly to decode RLP. With an election timeout of 500 ms in five seeds out of six, and the default of 100 ms in the sixth, it ran 120 to 140.
+The wider world runs 40 to 60 on a busy machine, about 0.8 s a seed: half of the seeds now have the default timeout, and there are more nodes and quicker chains. No one function takes much.
+
+## The world was too narrow
+
+100,000 seeds had found 27 failures. A few hours of aimed testing then found more kinds than that, because every seed ran in nearly the same world:
+blocks of 1 or 2 s, right clocks, and no abandons, declarations, returns or restores. Now each seed draws:
+
+| | From |
+|---|---|
+| Block times, of each chain and of settlement | 250 ms to 12 s. One in ten is left out of the configuration. Quick chains share timestamps. |
+| Finality | At once, up to 30 s. |
+| Nodes | One to five for each source, up to 300 ms behind. Some forget the blocks that they have left. |
+| Validators | One, three or five voters, and up to two readers. Half of the seeds have the election timeout that ships, and half have wrong wall clocks, by up to an hour. |
+| Faults | A few of each of three families, out of 55 kinds. The rest are off, so that these go deeper. |
+| The operator | Halts, abandons, forced abandons, voids, added chains, changes of voters, `abandon_after`, and in one seed of six a restore. |
+
+**Aiming.** A fault that comes at random seldom falls between a reading and the record that is made of it. So a third of the seeds hold records on their way to
+the log, change the world against them, and let them go just ahead of the next record that would make a notice. That knows no kind of record, only what each would
+do to the state. Other aims freeze a source's nodes just before it changes, stop a validator's clock from one liar's turn to the next one's, and drop an abandoned chain's last batch.
+
+**Recovery.** After the storm, every validator must come to agree with the truth. A chain may be dead for good, a posted block lost, and a spare node may lie for ever.
+The operator then runs the commands that the diagnosis gives, but only on a dead chain or a block that no node serves.
 
 ## The model of the truth
 
-It keeps whole blocks and single messages, and is small because no log is emitted twice and no chain returns to a branch that it has left. So
-neither of those is simulated, nor are abandons, added chains, changes of voters, or blocks that share a timestamp on one chain. It judges wrong
-answers, notices, halts, the time of a cascade and recovery, but not whether a retry was needed. Meridian covers these.
+The first model was small because a block that had fallen had fallen for ever. It could not follow a chain that returns, a log that reappears, or a batch that settlement
+drops, and so it forbade those, or gave up on the run. Patching it would have meant a flag for each.
 
-A notice may trail the truth by the nodes' lag. While settlement's nodes still show a batch that it has dropped, a notice can rightly replace a sound block, and
-fallen blocks can return. The model cannot follow that. It stops the run, and counts it as cut short.
+Now it is a function of a *moment*: settlement's head and each chain's. After every change it works out afresh where each block stands. Where the promises allow two outcomes it
+gives two readings: what *may* have fallen, beyond which Belay must not go, and what *must* have, which Belay has to report. Each notice is held against the past moments
+until one is found of which all of it is true. Then it becomes part of the truth. That takes about 4% of the time.
+
+`test/simulation/allowances.go` has each allowance once, with the words that give it. These readings of the promises are the model's own:
+
+- A notice that first reports a rollback may trail its source by the nodes' lag, and so may name consumers that are that much newer.
+- A rollback that gets a notice stands until that notice, even if its chain has taken it back.
+- A block that was invalid at some moment of those 10 s stays so, and the notice may name what has been built on it since.
+- A forced abandon is true by decree, even of blocks whose batch Belay had yet to read.
+- While a source shows timestamps that fall, or Belay cannot read what it has posted, no clock runs for a consumer that it has yet to match.
+- Nodes that freeze during a rewind look like a source that never rebuilds. So the consumer of a log that has reappeared behind them may fall.
+- A batch at the wrong heights may displace blocks only while some validator may be unable to read the block that contradicts it.
+- Where settlement is slower than 4 s and its nodes have frozen, a dropped batch may displace newer blocks, if the chain never showed the batch's own. [No design can do better](gate.md#what-no-design-can-do).
+
+It does not judge whether a retry was needed, except at recovery. Its cascade's clock stops during any fault of a validator, even of a minority. Meridian covers both.
+A restore comes only after the storm, with no faults of its own. Messages never expire, and every block is small.
+
+## What it found in the earlier design
+
+The wider simulation was written first, to see it find what had been found by hand. 
+562 of its first 2,650 seeds failed, many only because the rule on conflicting batches had changed. Each cause below was read from the trace.
+
+| Defect, found earlier by hand | Seed | Found |
+|---|---|---|
+| A slow chain's nodes freeze for a moment, and a sound block is invalid for ever | 923, 934, 1772 | By the first version. |
+| A held record meets a batch that settlement has dropped | 1714 | By the first version. |
+| `abandon_after` counts Belay's own outage, or its pause | 14; 122 | By the first version, in one seed of 35. |
+| Two liars add up across a stopped clock, and a block is falsely finalized | 161, 999 | Only once that was aimed at. |
+| An announcement undoes a posted block | 1070 | Only once that was aimed at. The batch landed while the announcement was held. |
+| Settlement drops an abandoned chain's last batch, and its dependents wait for ever | 16 | Only once that was aimed at. |
+| One node that drips receipts stops its chain | 87 | In the second run. |
+| Two rivals wait for each other | 2, 5, 16, 26, 28 of 30 | Only with `-only 'two rival'`, once rivals were given one timestamp. Each consumed from the block that the other displaced. Two *forged* rivals that wait for ever were **not** seen. |
+| A slow wall clock makes a frozen head seem to have moved | | **Not found,** in 1,600 seeds after it was aimed at. |
+
+The first three replay at 3451a5b, which still has the earlier core, with `make simulate SEED=N`. The others came from later versions of the simulation, copied onto that commit without
+restores, and no commit replays them. Aims were added with the causes known, so those rows show that the judge can see a defect, and not that a blind search would have met it.
+It also found a loop in the digester that never waits, which is why the scheduler now ends a run at one.
 
 ## Wrong guesses
 
@@ -67,5 +125,9 @@ fallen blocks can return. The model cannot follow that. It stops the run, and co
 - 4,500 seeds with one failure seemed to say that one bug was left. 100,000 gave 27 failures, of at least six kinds. Seven were false rollbacks
   from a limit that we had written down as harmless: a starting validator assumed that a lone node had shown every agreed block, and a batch can
   bring blocks that no node has shown. The rule's own model missed it because it has no batches.
+- The wider model's first failures on the new core were often its own. It timed a fall from an earlier cause that had since ended. It let a batch be skipped after a notice had
+  taken it. It called a rolled-back block invalid if it could have been either. And its operator, retrying late, added back the voter that it had just removed.
+- It also hid a bug. It excused a batch at the wrong heights whenever any validator had been in trouble, and a restore counts as trouble. So a false notice after a restore
+  showed only as a stall, 20 s later.
 
 [Testing](../docs/testing.md) has the results, and the bugs that it found.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Puts defects into Belay, one at a time, and fails unless the simulation alone finds each. A violation counts only if
-# the clean build passes the same seed. The sources are not touched. An argument picks defects by name.
+# the clean build breaks that rule in none of the seeds: a defect reshuffles a seed, which may then meet some other bug.
+# The sources are not touched. An argument picks defects by name.
 # SEEDS and CORES bound the search. With SEEDS=0 it only checks that each defect still applies.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -8,20 +9,27 @@ only=${1:-}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 survivors=0 seeds=${SEEDS:-5000}
-((seeds == 0)) || go run ./test/simulation/build -o "$scratch/clean"
 
-# search prints the first violation that the defective build has and the clean one lacks.
+# violations runs a build from a seed on, and prints the seed, the promise and the rule of each, and then how many seeds it ran.
+violations() {
+	{ "$scratch/$1" -seed "$2" -seeds "$((seeds - $2))" -cores "${CORES:-$(nproc)}" "${@:3}" 2>/dev/null || true; } |
+		sed -nE 's/^seed ([0-9]+) breaks ([a-z]+) at [0-9.]+: ([^:]*).*/\1 \2: \3/p; s/^([0-9]+) seeds, .*/\1/p'
+}
+
+if ((seeds > 0)); then
+	go run ./test/simulation/build -o "$scratch/clean"
+	violations clean 0 -keep-going | sed -nE 's/^[0-9]+ //p' >"$scratch/broken anyway"
+fi
+
+# search prints the first violation of a rule that the defective build breaks and the clean one keeps.
 search() {
-	local from=0 report line
+	local from=0 report
 	while ((from + 1 < seeds)); do
-		report=$("$scratch/defective" -seed "$from" -seeds "$((seeds - from))" -cores "${CORES:-$(nproc)}" 2>/dev/null) && return
-		while read -r line; do
-			if "$scratch/clean" -seed "$(cut -d' ' -f2 <<<"$line")" >/dev/null 2>&1; then
-				cut -d: -f1,2 <<<"$line" | sed -E 's/ at [0-9.]+//'
-				return
-			fi
-		done < <(grep '^seed [0-9]* breaks ' <<<"$report" | sort -k2n)
-		from=$((from + $(tail -1 <<<"$report" | cut -d' ' -f1)))
+		report=$(violations defective "$from")
+		if grep ' ' <<<"$report" | grep -vFf "$scratch/broken anyway" | sort -n | sed -n '1s/^/seed /p' | grep .; then
+			return
+		fi
+		from=$((from + $(tail -1 <<<"$report")))
 	done
 }
 
