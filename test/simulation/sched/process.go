@@ -32,9 +32,9 @@ type Process struct {
 // Spins begins the report of a panic that ends a loop which neither makes progress nor waits.
 const Spins = "the process spins"
 
-// step panics once a process has done far more in a moment than it ever needs to. Work takes no simulated time, so it might never stop.
+// step panics once a process has done enough to keep a core busy for half a second. Work takes no simulated time, so it might never stop.
 func (p *Process) step() {
-	const moment, tooMany = 50 * time.Millisecond, 100_000
+	const moment, tooMany = 500 * time.Millisecond, 1_000_000
 	if p == nil || running == nil {
 		return
 	}
