@@ -1,13 +1,15 @@
 package digest
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"testing"
 	"time"
 
@@ -23,15 +25,21 @@ type noMesh struct{ cluster.Mesh }
 
 func (noMesh) Handle(peer.Channel, peer.Handler) {}
 
-// digesterAlone follows two chains, whose nodes hang until asked returns, and then fail. It has polled neither.
-func digesterAlone(t *testing.T, asked func(chain int)) (*Digester, *http.ServeMux) {
+// digesterAlone follows two chains, whose nodes, asked for a block, hang until asked returns and then fail. It has polled neither.
+func digesterAlone(t *testing.T, asked func(ctx context.Context, chain int)) (*Digester, *http.ServeMux) {
 	quiet, state := slog.New(slog.DiscardHandler), newWorld(t, 1, 2).state
 	replica := cluster.NewReplica(nil, quiet, nil)
 	replica.Store(&cluster.Snapshot{State: state})
 	var chains []Chain
 	for i, spec := range state.Network().Chains {
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			asked(i)
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if request, _ := io.ReadAll(r.Body); bytes.Contains(request, []byte("eth_chainId")) {
+				var call struct{ ID json.RawMessage }
+				_ = json.Unmarshal(request, &call)
+				_, _ = fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"result":"0x%d"}`, call.ID, i+1)
+				return
+			}
+			asked(r.Context(), i)
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}))
 		t.Cleanup(node.Close)
@@ -46,7 +54,7 @@ func digesterAlone(t *testing.T, asked func(chain int)) (*Digester, *http.ServeM
 
 // Its nodes may hang, and the asker's cascade would wait with it.
 func TestAPeerThatHearsNoNodeRefusesASecondReadingAtOnce(t *testing.T) {
-	_, mux := digesterAlone(t, func(int) { t.Error("it asks a node") })
+	_, mux := digesterAlone(t, func(context.Context, int) { t.Error("it asks a node") })
 	reply, b := httptest.NewRecorder(), blockOf(0, 1)
 	mux.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, fmt.Sprintf("%s/0/%d/%s/0", readingPath, b.Number, b.Hash.Hex()), nil))
 	if reply.Code != http.StatusBadGateway {
@@ -57,23 +65,30 @@ func TestAPeerThatHearsNoNodeRefusesASecondReadingAtOnce(t *testing.T) {
 // Each may wait for a peer, and one wait after the other would be most of the cascade's time.
 func TestTheTwoSecondReadingsOfARefutationRunSideBySide(t *testing.T) {
 	const source, consumer = 0, 1
-	bothAsked, stop := context.WithCancel(t.Context())
+	// The two nodes can meet only while both have a request in hand.
+	meet := make(chan struct{})
+	met, stop := context.WithCancel(t.Context())
 	defer stop()
-	var mu sync.Mutex
-	waiting := map[int]bool{}
-	d, _ := digesterAlone(t, func(chain int) {
-		mu.Lock()
-		if waiting[chain] = true; len(waiting) == 2 {
-			stop()
+	d, _ := digesterAlone(t, func(ctx context.Context, chain int) {
+		var send, receive chan struct{}
+		if chain == source {
+			send = meet
+		} else {
+			receive = meet
 		}
-		mu.Unlock()
-		<-bothAsked.Done()
+		select {
+		case send <- struct{}{}:
+		case <-receive:
+			stop()
+		case <-met.Done():
+		case <-ctx.Done():
+		}
 	})
 	m := &matching{Digester: d, chain: consumer, header: ethrpc.Header{Number: 1, Hash: blockOf(consumer, 1).Hash}}
 	m.grounds = grounds{rereadConsumer: true, source: source, compared: blockOf(source, 1)}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // Only a failure takes that long.
 	defer cancel()
-	if err := m.confirm(ctx); !errors.Is(err, errNoSecondReading) || bothAsked.Err() == nil {
+	if err := m.confirm(ctx); !errors.Is(err, errNoSecondReading) || met.Err() == nil {
 		t.Errorf("one reading waited for the other: %v", err)
 	}
 }

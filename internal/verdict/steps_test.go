@@ -1,0 +1,297 @@
+package verdict
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// Each step of the gate has a test here, which withholds just that evidence and then gives it. scripts/guards.sh has their mutants.
+
+// stepScene is a scene whose settlement has one node too. Each node shows the head that the test has set, or is dead if that is nil.
+type stepScene struct {
+	*scene
+	settlement           Settlement
+	head, settlementHead *treeBlock
+}
+
+// newStepScene begins with three blocks, which have been agreed for long. A block time of zero is none configured.
+func newStepScene(t *testing.T, blockTime, settlementBlockTime time.Duration) *stepScene {
+	s := &stepScene{scene: newScene(t, 3), settlementHead: new(treeBlock)}
+	s.settlement.Nodes = &Nodes{Agree: 1, BlockTime: settlementBlockTime, Readings: []*Reading{{}}}
+	s.head, s.settlementHead.Hash = s.blocks[3], s.state.SettlementAt(0).Hash
+	s.givesNothing(2*MaxLag, "at the start")
+	s.nodes.BlockTime = blockTime
+	return s
+}
+
+// post has settlement build a block, with a batch if there are blocks for one. It is agreed at once.
+func (s *stepScene) post(blocks ...*treeBlock) {
+	head, _, revision := s.state.SettlementHeads()
+	record := &safety.Settlement{Revision: revision, Base: head, Blocks: make([]safety.SettlementBlock, 1)}
+	if len(blocks) > 0 {
+		record = s.posting(blocks...)
+	}
+	s.settlementHead = s.child(s.settlementHead, s.now)
+	record.Blocks[0].Hash = s.settlementHead.Hash
+	s.apply(record)
+}
+
+// look polls the nodes a tick later, and returns what the gate gives.
+func (s *stepScene) look() safety.Record {
+	if s.now, s.settlement.Agreed = s.now.Add(tick), AgreedSettlement(s.state); s.head != nil {
+		s.poll(0, s.head)
+	}
+	if s.settlementHead != nil {
+		s.settlement.Readings[0] = read(s.settlement.Readings[0], s.settlementHead, s.settlement.Agreed, s.now)
+	}
+	return s.gate.Chain(s.state, 0, &s.nodes, s.settlement, s.now).Record
+}
+
+// await returns the first record, within some time, that would give a notice. Others are applied.
+func (s *stepScene) await(span time.Duration) safety.Record {
+	for range span / tick {
+		if record := s.look(); record != nil {
+			after, _ := s.state.Apply(record)
+			if after.LatestNotice() != s.state.LatestNotice() {
+				return record
+			}
+			s.state = after
+		}
+	}
+	return nil
+}
+
+func (s *stepScene) givesNothing(span time.Duration, when string) {
+	s.Helper()
+	if record := s.await(span); record != nil {
+		s.Fatalf("%s, the gate gives %+v", when, record)
+	}
+}
+
+func (s *stepScene) gives(within time.Duration) safety.Record {
+	s.Helper()
+	record := s.await(within)
+	if record == nil {
+		s.Fatalf("the gate gives nothing in %v", within)
+	}
+	return record
+}
+
+// refutes polls until healthy nodes cannot trail a consumer that was seen at some time, and reports whether a finding is then proof.
+func (s *stepScene) refutes(f Finding, seen time.Time) bool {
+	for s.look(); s.now.Sub(seen) <= MaxLag+tick; {
+		s.look()
+	}
+	f.Outcome = Absent
+	return f.Refutes(s.state.Chain(0), &s.nodes, s.settlement, seen, s.now)
+}
+
+func (s *stepScene) rival(of int) *treeBlock { return s.child(s.blocks[of-1], s.now) }
+
+func TestAReplyIsEvidenceOnlyWhileItsNodeIsHeard(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	seen, absent := s.now, Finding{Block: s.state.Chain(0).At(1)}
+	if !s.refutes(absent, seen) {
+		t.Fatal("a fresh reply is no evidence")
+	}
+	s.head = nil
+	if s.givesNothing(MaxLag, "with a dead node"); s.refutes(absent, seen) {
+		t.Error("a dead node's last reply is")
+	}
+}
+
+func TestAFrozenNodesRivalIsNoEvidence(t *testing.T) {
+	s := newStepScene(t, time.Second, 0)
+	s.head = s.rival(3)
+	s.poll(tick, s.head)
+	s.poll(frozenAfterBlocks*time.Second, s.head)
+	s.givesNothing(2*MaxLag, "with a frozen node")
+	s.head = s.child(s.head, s.now)
+	s.gives(2 * RivalLasts)
+}
+
+func TestFinalityIsAskedForAgainAndNotOnlyTheHead(t *testing.T) {
+	s := newSettlementScene(t)
+	s.says(0, s.head, 1)
+	s.says(1, s.head, 1)
+	s.now = s.now.Add(tick)
+	for k, last := range s.nodes.Readings[:2] {
+		reply := last.Reply
+		reply.Asked, reply.Answered = s.now, s.now
+		s.nodes.Readings[k] = last.Next(reply, AgreedSettlement(s.state))
+	}
+	if record := s.says(2, s.head, 0); record != nil {
+		t.Fatalf("the old tags give %+v", record)
+	}
+	if s.says(0, s.head, 1); s.says(1, s.head, 1) == nil {
+		t.Error("new ones give nothing")
+	}
+}
+
+func TestALowHeadIsAskedForAgain(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	for range dipLasts/tick + 2 {
+		s.poll(tick, s.blocks[2])
+	}
+	s.head = nil
+	s.givesNothing(MaxLag/2, "before the node has answered again")
+	s.head = s.blocks[2]
+	s.gives(tick)
+}
+
+func TestASuspicionBeginsAgainOnceTheChainBuildsOnItsBlock(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.rival(3)
+	s.givesNothing(RivalLasts, "before the rival has lasted")
+	s.othersReport(s.child(s.blocks[3], s.now))
+	s.givesNothing(RivalLasts, "just after the new block")
+	s.gives(2 * tick)
+}
+
+func TestBlocksThatHaveFallenReturnOnlyOnceNoHealthyNodeCanTrail(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+	s.head = s.child(s.blocks[3], s.now)
+	s.givesNothing(MaxLag, "meanwhile")
+	s.want(s.blocks[2], 1)
+	s.givesNothing(2*tick, "as they return")
+	s.want(s.head, 1)
+}
+
+func TestABatchDisplacesANewBlockOnlyIfSettlementHasItLater(t *testing.T) {
+	displaceNewBlock := func(settlementBlockTime time.Duration) *stepScene {
+		s := newStepScene(t, 0, settlementBlockTime)
+		s.head = s.child(s.blocks[3], s.now)
+		s.givesNothing(tick, "for a new block")
+		s.post(append(s.blocks[1:], s.child(s.blocks[3], s.now))...)
+		return s
+	}
+	s := displaceNewBlock(0)
+	s.givesNothing(MaxLag-2*tick, "while settlement's node may be trailing")
+	s.gives(4 * tick)
+
+	s = displaceNewBlock(0)
+	s.settlementHead = s.child(s.settlementHead.parent, s.now)
+	s.givesNothing(3*MaxLag, "once settlement has dropped the batch")
+
+	s = displaceNewBlock(quickBlockTime)
+	s.givesNothing(quickBlockTime, "while settlement's node may be frozen")
+	s.post()
+	s.gives(tick)
+}
+
+func TestAChainIsSentBackOnlyIfItIsAstrayLater(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post(s.blocks[1:]...)
+	rival := s.rival(3)
+	s.head = rival
+	s.givesNothing(MaxLag-2*tick, "while its node may be trailing")
+	s.head = nil
+	s.givesNothing(MaxLag/2, "while only settlement has answered late")
+	s.head = rival
+	s.gives(tick)
+}
+
+func TestAChainIsSentBackOnlyOnceSettlementHasMovedHoweverSlowItIs(t *testing.T) {
+	s := newStepScene(t, 0, 12*time.Second)
+	s.post(s.blocks[1:]...)
+	s.head = s.rival(3)
+	s.givesNothing(12*time.Second, "while settlement's node may be frozen")
+	s.post()
+	s.gives(tick)
+}
+
+func TestAChainIsSentBackAgainOnlyIfItsNodesMove(t *testing.T) {
+	s := newStepScene(t, 12*time.Second, 0)
+	posted := s.grow(s.rival(3), 1)
+	s.post(s.blocks[1], s.blocks[2], posted[0])
+	s.apply(s.gives(2 * tick))
+	s.post(posted[1])
+	s.givesNothing(3*MaxLag, "while it may have obeyed behind a frozen node")
+	s.head = s.child(s.head, s.now)
+	s.gives(tick)
+}
+
+func TestAPostedBlockRefutesOnlyAfterASignOfLife(t *testing.T) {
+	for name, move := range map[string]func(*stepScene){
+		"from settlement": func(s *stepScene) { s.post() },
+		"from the chain":  func(s *stepScene) { s.head = s.child(s.head, s.now) },
+	} {
+		s := newStepScene(t, quickBlockTime, quickBlockTime)
+		s.post(s.blocks[1:]...)
+		seen, absent := s.now, Finding{Block: s.state.Chain(0).At(1)}
+		if s.refutes(absent, seen) {
+			t.Error("it refutes with none")
+		}
+		if move(s); !s.refutes(absent, seen) {
+			t.Errorf("it does not with one %s", name)
+		}
+	}
+}
+
+func TestNodesOnAnInvalidBlockRefuteItsConsumerOnlyIfTheyMove(t *testing.T) {
+	s := newStepScene(t, quickBlockTime, 0)
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	seen, lost := s.now, Finding{Block: s.state.Chain(0).At(3), Reason: api.ReasonInvalidBlock, Lost: s.blocks[3].Block(), Unbuilt: 3}
+	if s.refutes(lost, seen) {
+		t.Error("they do though they may be frozen, and the chain have rebuilt with the same log")
+	}
+	if s.head = s.child(s.head, s.now); !s.refutes(lost, seen) {
+		t.Error("they do not though they have built on it")
+	}
+}
+
+func TestNoUnpostedBlockRefutesWhileABatchWaitsToDisplaceIt(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post(s.blocks[1], s.rival(2))
+	if s.refutes(Finding{Block: s.state.Chain(0).At(3)}, s.now) {
+		t.Error("one does")
+	}
+}
+
+func TestARollbackWaitsForSettlementsNewsButNotForEver(t *testing.T) {
+	for name, head := range map[string]func(*stepScene) *treeBlock{
+		"a rival":    func(s *stepScene) *treeBlock { return s.rival(3) },
+		"a low head": func(s *stepScene) *treeBlock { return s.blocks[2] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStepScene(t, 0, 0)
+			s.head, s.settlementHead = head(s), s.child(s.settlementHead, s.now)
+			s.givesNothing(dipLasts+3*MaxLag, "while settlement's block is on its way to the log")
+			s.settlement.Stalled = s.now
+			s.givesNothing(settlementPatience-tick, "while that block may yet be read")
+			s.gives(tick)
+		})
+	}
+}
+
+func TestARollbackWaitsForSilentSettlementForASecondOfRunning(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head, s.settlementHead = s.rival(3), nil
+	s.givesNothing(MaxLag/4, "at first")
+	s.now = s.now.Add(time.Minute)
+	s.givesNothing(MaxLag/2, "just after a pause")
+	s.gives(MaxLag / 4)
+}
+
+func TestARecordThatIsHeldUpAcrossAReorganizationIsRefused(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post()
+	s.head = s.rival(3)
+	held := []safety.Record{
+		s.gives(2 * RivalLasts),
+		&safety.Refutation{Block: s.blocks[2].Block(), Source: s.state.Chain(0).ID(), Basis: new(s.state.Basis(0))},
+	}
+	before := s.state
+	s.reorganize()
+	for _, record := range held {
+		_, inTime := before.Apply(record)
+		if _, late := s.state.Apply(record); inTime != nil || !errors.Is(late, safety.ErrStale) {
+			t.Errorf("a %T gives %v in time, and %v late", record, inTime, late)
+		}
+	}
+}
