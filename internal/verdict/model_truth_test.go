@@ -13,11 +13,12 @@ const cascadeTime = 10 * time.Second
 // In these cases a validator has seen the same in two worlds, and the promises ask for opposite things in them.
 // They are counted, and not failed. journal/nodes.md gives the two worlds of each.
 const (
-	gapJustPosted  = "gap: a rollback of a block that was posted under MaxLag before the chain left it"
-	gapLastBlock   = "gap: a conflict that ended before the last block that it displaces was built"
-	gapRebuilt     = "gap: a consumer of a log that has reappeared falls, as frozen nodes show its source unbuilt"
-	gapNeverShown  = "gap: late, as a block that only a dropped batch had waits for its chain's next block"
-	gapStalledNext = "gap: late, as a wrong message waits for the next block of a source that has stalled"
+	gapJustPosted     = "gap: a rollback of a block that was posted under MaxLag before the chain left it"
+	gapLastBlock      = "gap: a conflict that ended before the last block that it displaces was built"
+	gapRebuilt        = "gap: a consumer of a log that has reappeared falls, as frozen nodes show its source unbuilt"
+	gapSlowSettlement = "gap: a notice rests on a batch that slow settlement had dropped, behind frozen nodes"
+	gapNeverShown     = "gap: late, as a block that only a dropped batch had waits for its chain's next block"
+	gapStalledNext    = "gap: late, as a wrong message waits for the next block of a source that has stalled"
 )
 
 type judge struct {
@@ -142,7 +143,7 @@ func (m *model) checkNotice(before *safety.State, n api.Notice, record safety.Re
 		}
 		m.reached["settlement reorganized"]++
 	case api.CauseSettlementConflict:
-		m.checkConflict(n.Chains[0], record)
+		m.checkConflict(before, n.Chains[0], record)
 	case api.CauseRollback:
 		m.checkRollback(before, n.Chains[0], record)
 	default:
@@ -150,7 +151,7 @@ func (m *model) checkNotice(before *safety.State, n api.Notice, record safety.Re
 	}
 }
 
-func (m *model) checkConflict(fall api.Fall, record safety.Record) {
+func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety.Record) {
 	first, last, on := *fall.FirstReplaced, *fall.LastReplaced, *fall.RebuildOn
 	_, sentBack := record.(*safety.SendBack)
 	conflicts := func(t moment) bool {
@@ -161,9 +162,20 @@ func (m *model) checkConflict(fall api.Fall, record safety.Record) {
 		m.reached[map[bool]string{true: "sent back", false: "displaced by a batch"}[sentBack]]++
 	case slices.ContainsFunc(m.recent(first, on), conflicts):
 		m.reached[gapLastBlock]++
+	case m.slowSettlementHidAReorganization(before, m.blocks[first.Hash].born):
+		m.reached[gapSlowSettlement]++
 	default:
 		m.fail("false conflict by %T: %s to %s, rebuild on %s", record, short(first), short(last), short(on))
 	}
+}
+
+// slowSettlementHidAReorganization reports whether the agreed settled head was no longer settled when a block was
+// published, though Agree nodes of settlement said so for longer than healthy ones can. Their next block would have come too late to wait for.
+func (m *model) slowSettlementHidAReorganization(before *safety.State, born time.Time) bool {
+	agreed, nodes := AgreedSettlement(before), m.sources[ofSettlement]
+	head, settled := agreed.At(agreed.Top), before.Chain(0).At(before.Chain(0).Posted()).Block
+	holders := nodes.count(func(n *node) bool { return n.asOf(born.Add(MaxLag)).head.holds(head) })
+	return m.pace[ofSettlement] > 4*time.Second && !m.momentAt(born).settlement.settled.holds(settled) && holders >= nodes.config.Agree
 }
 
 // checkRollback demands that the chain left a block that was not posted, or that the exception for a low head applies.
@@ -197,6 +209,8 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	switch n := c.claim.BlockNumber; {
 	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].hideAllFrom(n, p.judged):
 		m.reached[gapRebuilt]++
+	case !wrong && m.slowSettlementHidAReorganization(before, c.born):
+		m.reached[gapSlowSettlement]++
 	case !wrong:
 		m.fail("false refutation of %v, with %s lost", c, short(r.Lost))
 	case n <= source.Posted():
