@@ -253,6 +253,21 @@ func TestNoUnpostedBlockRefutesWhileABatchWaitsToDisplaceIt(t *testing.T) {
 	}
 }
 
+func TestAnAnswerCallsALogAbsentOnlyIfSettlementHasNoNews(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	absent := func() bool {
+		s.look()
+		c := s.state.Chain(0)
+		return Finding{Outcome: Absent, Block: c.At(3)}.confirmed(c, &s.nodes, s.settlement, Window{Since: s.now, Now: s.now})
+	}
+	if !absent() {
+		t.Error("it does not while settlement is quiet")
+	}
+	if s.settlementHead = s.child(s.settlementHead, s.now); absent() {
+		t.Error("it does while a batch may be on its way")
+	}
+}
+
 func TestARollbackWaitsForSettlementsNewsButNotForEver(t *testing.T) {
 	for name, head := range map[string]func(*stepScene) *treeBlock{
 		"a rival":    func(s *stepScene) *treeBlock { return s.rival(3) },
