@@ -152,7 +152,7 @@ func (t *step) follow(i int, h *Head) {
 		c.forgetReturnedRewinds()
 		t.demandSoundTop(c, shared+1)
 		if joining < len(h.Headers) {
-			c.keepOut(h, joining, &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: h.block(joining)}})
+			c.keepOut(h, joining, c.fateOfAnnounced(h, joining))
 			c.remind(h, joining)
 		}
 		shared, c.Stale = c.top(), false

@@ -56,6 +56,13 @@ func (c *chain) returning(h *Head, shared int) int {
 	return count
 }
 
+// fateOfAnnounced returns the fate of the headers, from an index on, that an announcement keeps out.
+// The first of them may be kept out because they fell earlier, for another cause, and those are not at fault.
+func (c *chain) fateOfAnnounced(h *Head, from int) *fate {
+	from = max(from, c.firstAnnounced(h, from, len(h.Headers), api.Block{}))
+	return &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: h.block(from)}}
+}
+
 // reportedGone reports whether a block is off the branch, and a notice has said so.
 func (c *chain) reportedGone(b api.Block) bool {
 	gone := c.findGone(b)
