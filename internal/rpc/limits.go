@@ -33,8 +33,12 @@ const (
 	shutdownGrace     = 2 * time.Second
 )
 
-// The parts of the cores that each class has. A key has its part to itself.
-const keyShare, publicShare, strangersShare = 3.0 / 4, 1.0 / 2, 1.0 / 8
+const (
+	// The parts of the cores that the public has, and that strangers have.
+	publicShare, strangersShare = 1.0 / 2, 1.0 / 4
+	// keyShare is a key's slots for each core. With fewer, its calls queue while the cores have time, and queueing costs more than a check.
+	keyShare = 2
+)
 
 // What things take of memory, beside their buffers.
 const (
@@ -90,10 +94,10 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 4 * int64(c.room), admit.Connections: int64(c.room),
 	}}, registry)
-	eighth := admit.Size{Cores: cores * strangersShare, Shared: true}
-	c.strangers = admit.NewClass("strangers", eighth, registry)
-	c.adminStrangers = admit.NewClass("admin-strangers", eighth, registry)
-	c.accepting = admit.NewClass("accepting", eighth, registry)
+	small := admit.Size{Cores: cores * strangersShare, Shared: true}
+	c.strangers = admit.NewClass("strangers", small, registry)
+	c.adminStrangers = admit.NewClass("admin-strangers", small, registry)
+	c.accepting = admit.NewClass("accepting", small, registry)
 }
 
 // Overloaded reports whether clients, with keys or without, have lately offered more than they may have done.

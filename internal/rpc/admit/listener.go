@@ -81,7 +81,8 @@ func (l *Listener) add(inner net.Conn) (net.Conn, error) {
 		return nil, err
 	}
 	for victim := l.victim(); victim != nil; victim = l.victim() {
-		victim.abort()
+		l.forget(victim)
+		go victim.abort() // Closing waits for its reader to wake.
 	}
 	c := &Conn{Conn: inner, raw: raw, listener: l, index: -1, unwatch: func() bool { return false }}
 	c.ctx, c.cancel = context.WithCancel(c.reader.In(l.ctx))

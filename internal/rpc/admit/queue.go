@@ -32,11 +32,14 @@ type queue struct {
 	waiting, busy int
 }
 
-// lane is one account's place in a queue. Its waiters are served in order.
+// lane is one account's place in a queue. Its waiters are served in order, but those that have begun their work go first.
+// Otherwise every request of a burst would end only when the last did, and be decided twice, as the state moved meanwhile.
 type lane struct {
 	spent   time.Duration
 	running int
 	waiters list.List
+	// firstNew is the first waiter that has not begun, or nil.
+	firstNew *list.Element
 	// index is its place among the ready lanes, if isReady.
 	index           int
 	isReady, isBusy bool
@@ -51,7 +54,7 @@ type waiter struct {
 }
 
 // join returns nil if the lane has been given a slot at once.
-func (q *queue) join(l *lane, now time.Time) *waiter {
+func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	if l.waiters.Len() == 0 {
 		l.spent = max(l.spent, q.level)
 		if len(q.ready) == 0 && l.running < q.each && q.open(now) {
@@ -60,7 +63,11 @@ func (q *queue) join(l *lane, now time.Time) *waiter {
 		}
 	}
 	w := &waiter{since: now, granted: make(chan struct{}), lane: l}
-	w.place = l.waiters.PushBack(w)
+	if begun && l.firstNew != nil {
+		w.place = l.waiters.InsertBefore(w, l.firstNew)
+	} else if w.place = l.waiters.PushBack(w); !begun && l.firstNew == nil {
+		l.firstNew = w.place
+	}
 	q.waiting++
 	q.file(l)
 	return w
@@ -90,6 +97,9 @@ func (q *queue) next(now time.Time) *waiter {
 func (q *queue) leave(w *waiter) bool {
 	if w.place == nil {
 		return false
+	}
+	if w.lane.firstNew == w.place {
+		w.lane.firstNew = w.place.Next()
 	}
 	w.lane.waiters.Remove(w.place)
 	w.place = nil

@@ -32,7 +32,7 @@ func (p *play) begin(f *flood) {
 }
 
 func (p *play) add(f *flood) {
-	if p.floods[&f.lane] = f; p.join(&f.lane, p.now) == nil {
+	if p.floods[&f.lane] = f; p.join(&f.lane, false, p.now) == nil {
 		p.begin(f)
 	}
 }
@@ -92,9 +92,21 @@ func TestALanesLongTurnsDelayNoOtherLaneUnlessTheCoresAreShared(t *testing.T) {
 	}
 }
 
+func TestWorkThatHasBegunGoesBeforeItsLanesNewWork(t *testing.T) {
+	q, l, now := queue{each: 1}, new(lane), time.Unix(1, 0)
+	q.join(l, false, now)
+	gone, a, b, c, d := q.join(l, false, now), q.join(l, false, now), q.join(l, true, now), q.join(l, false, now), q.join(l, true, now)
+	q.leave(gone)
+	for k, want := range []*waiter{b, d, q.join(l, true, now), a, c} {
+		if q.finish(l, step, now); q.next(now) != want {
+			t.Fatalf("turn %d went to another", k)
+		}
+	}
+}
+
 func TestAPauseOfTheProcessLeavesLittleDebt(t *testing.T) {
 	p, paused, next := newPlay(1, 0.1), new(lane), &flood{takes: step}
-	p.join(paused, p.now)
+	p.join(paused, false, p.now)
 	p.finish(paused, time.Minute, p.now)
 	if p.add(next); next.got > 0 {
 		t.Error("there was no rest")

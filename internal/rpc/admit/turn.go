@@ -28,10 +28,10 @@ type place struct {
 }
 
 // enter waits for a slot. It fails only if it has to wait, and giveUp is closed.
-func (p *place) enter(giveUp <-chan struct{}) bool {
+func (p *place) enter(giveUp <-chan struct{}, begun bool) bool {
 	s, now := p.slots, time.Now()
 	s.mu.Lock()
-	w := s.queue.join(&p.lane, now)
+	w := s.queue.join(&p.lane, begun, now)
 	s.dispatch(now)
 	if s.mu.Unlock(); w == nil {
 		return true
@@ -96,16 +96,18 @@ type Turn struct {
 }
 
 // Take waits for one of an account's slots, unless it took one only a moment ago. It fails if ctx ends first.
-func (t *Turn) Take(ctx context.Context, account *Account) bool { return t.take(ctx.Done(), account) }
+func (t *Turn) Take(ctx context.Context, account *Account) bool {
+	return t.take(ctx.Done(), account, false)
+}
 
-func (t *Turn) take(giveUp <-chan struct{}, account *Account) bool {
+func (t *Turn) take(giveUp <-chan struct{}, account *Account, begun bool) bool {
 	if on, began := t.state(); on == account && !began.IsZero() && time.Since(began) < quantum {
 		return true
 	}
 	t.End()
 	var began time.Time
 	if account != nil {
-		if !account.work.enter(giveUp) {
+		if !account.work.enter(giveUp, begun) {
 			return false
 		}
 		began = time.Now()
@@ -152,7 +154,7 @@ func (t *Turn) end() {
 // client could hang up on a thousand requests, and have them all finished at once.
 func (t *Turn) Resume() {
 	if account, _ := t.state(); account != nil {
-		t.take(nil, account)
+		t.take(nil, account, true)
 	}
 }
 
@@ -189,7 +191,7 @@ func Lookup(ctx context.Context, read func()) error {
 	t := Pause(ctx)
 	defer t.Resume()
 	if account, _ := t.state(); account != nil {
-		if !account.lookups.enter(ctx.Done()) {
+		if !account.lookups.enter(ctx.Done(), false) {
 			return ctx.Err()
 		}
 		defer account.lookups.exit(time.Now())
