@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"os"
 	"reflect"
 	"runtime"
 	"sync"
@@ -84,10 +83,6 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	files := syscall.Rlimit{Cur: 1 << 20}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	c.room = int(min(uint64(third/connectionBytes), files.Cur/4))
-	cores := cores
-	if os.Getenv("BELAY_DOOR") != "" { // "idle" or "open": the kernel shares the CPU, so there are slots for all.
-		cores = 1e5
-	}
 	c.public = admit.NewClass("public", admit.Size{Cores: cmp.Or(limits.PublicCores, cores*publicShare), Shared: true, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 2 * third / subscriptionBytes,
 	}}, registry)

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -38,9 +37,9 @@ func forgeries(count int, executing uint64, at func() message.Position) string {
 const indexFormat = "belay log index: keyed fingerprints"
 
 // writeHistory gives a stopped validator the index of so many segments of A's empty final blocks, as months of running would.
-func writeHistory(t *testing.T, voter, v *node, segments uint64) {
+func writeHistory(t *testing.T, v *node, segments uint64) {
 	var logged []byte // the start of each file of the agreed log, where the index's key is
-	_ = filepath.WalkDir(filepath.Join(voter.config.DataDir, "log"), func(path string, _ os.DirEntry, _ error) error {
+	_ = filepath.WalkDir(filepath.Join(v.config.DataDir, "log"), func(path string, _ os.DirEntry, _ error) error {
 		text, _ := os.ReadFile(path)
 		logged = append(logged, text[:min(len(text), 1<<18)]...)
 		return nil
@@ -85,11 +84,9 @@ func TestIsolationFromChecksAllOverTheDisksHistory(t *testing.T) {
 		s := newSiege(t, who, func(n *network) {
 			n.A.Move((&block{Block: api.Block{Number: segments*256 + 1000, Hash: common.Hash{1}}, Chain: n.A, Time: genesisTime}).Child())
 		}, nil)
-		for _, v := range slices.Concat(s.readers, s.voters) {
+		for _, v := range s.voters {
 			v.stop()
-		}
-		for _, v := range slices.Concat(s.readers, s.voters) {
-			writeHistory(t, s.voters[0], v, segments)
+			writeHistory(t, v, segments)
 		}
 		s.launchAll()
 		time.Sleep(3 * time.Second)

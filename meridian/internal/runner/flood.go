@@ -33,7 +33,7 @@ func (r *run) flood(_ context.Context, f *firing) (func() error, error) {
 		r.say("%s", f.record.Detail)
 		return nil
 	}
-	for _, name := range r.flooded() {
+	for _, name := range r.Workload.Validators() {
 		program := r.floodProgram(name, f.Event)
 		flood, err := program.Start()
 		if err != nil {

@@ -110,16 +110,6 @@ func (r *run) shareCores() error {
 	for _, n := range validators {
 		n.program.Env = []string{fmt.Sprint("GOMAXPROCS=", r.ValidatorCores)}
 	}
-	if idleReaders {
-		voters, readers := validators[:len(validators)/2], validators[len(validators)/2:]
-		validators = voters
-		defer func() {
-			for i, reader := range readers {
-				voters[i].program.Env = append(voters[i].program.Env, "BELAY_DOOR=open")
-				reader.program.Env, reader.program.CPUs = append(reader.program.Env, "BELAY_DOOR=idle"), voters[i].program.CPUs
-			}
-		}()
-	}
 	simulated := slices.DeleteFunc(r.local(r.Workload.Nodes()), func(n *node) bool { return n.name.IsValidator() })
 	spare := len(cpus) - len(validators)*r.ValidatorCores
 	if spare < min(len(simulated), r.ValidatorCores) {

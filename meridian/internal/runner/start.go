@@ -161,7 +161,7 @@ func (r *run) roleArgs(n *node) []string {
 	}
 	args = append(args, fmt.Sprint("--index=", n.name.Index()), fmt.Sprint("--endless=", r.endless), "--key-file", filepath.Join(n.dir, keyFile),
 		"--chains", strings.Join(r.urls(r.Workload.ChainNodes()), ","),
-		"--validators", strings.Join(r.urls(r.asked()), ","))
+		"--validators", strings.Join(r.urls(r.Workload.Validators()), ","))
 	if n.name.Role() == workload.RoleChain {
 		args = append(args, "--settlement", r.nodes[workload.SettlementNode].url(rpcService), fmt.Sprint("--old-belay=", r.oldBelay))
 	}
