@@ -18,7 +18,10 @@ func (s *Server) Public() *admit.Class { return s.classes.public }
 // Keyed returns the class of the clients with keys.
 func (s *Server) Keyed() *admit.Class { return s.classes.keyed }
 
-// Strangers returns the class of the connections that have made no request, or only probes.
+// Probes returns the class of the public listener's probes.
+func (s *Server) Probes() *admit.Class { return s.classes.probes }
+
+// Strangers returns the class of the connections that have made no request.
 func (s *Server) Strangers() *admit.Class { return s.classes.strangers }
 
 // KeySlots and StrangerSlots say how many slots one account of those classes may hold.

@@ -180,8 +180,12 @@ func TestRepliesThatAreNeverReadStayWithinTheMemoryLimit(t *testing.T) {
 	before := liveBytes()
 	s.attack(s.URL, 64, true, upgrade, requests)
 	s.until("an attacker is refused memory", s.Public().Overloaded)
-	for range 10 {
-		if grown := liveBytes() - before; grown > siegeMemoryBytes/2 {
+	for samples := 0; samples < 10; {
+		// A collection counts as live whatever is allocated while it runs, so a sample needs the validator to be still.
+		spent := s.Public().Spent()
+		if grown := liveBytes() - before; s.Public().Spent() != spent {
+			continue
+		} else if samples++; grown > siegeMemoryBytes/2 {
 			t.Fatalf("memory grew by %d MiB", grown>>20)
 		}
 	}

@@ -68,9 +68,9 @@ type Limits struct {
 // classes are the kinds of client. Whoever has passed the admin listener's guard is in none, and has no limits.
 type classes struct {
 	keyed, public *admit.Class
-	// strangers are connections that have yet to make a request, and those that ask only for
+	// strangers are connections that have yet to make a request, and probes ask only for
 	// /healthz, /readyz or /metrics. The admin listener has its own.
-	strangers, adminStrangers *admit.Class
+	strangers, probes, adminStrangers, adminProbes *admit.Class
 	// accepting has an account for each listener.
 	accepting *admit.Class
 	// room is how many connections the public may have.
@@ -92,6 +92,8 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	small := admit.Size{Cores: cores * strangersShare, Shared: true}
 	c.strangers = admit.NewClass("strangers", small, registry)
 	c.adminStrangers = admit.NewClass("admin-strangers", small, registry)
+	c.probes = admit.NewClass("probes", small, registry)
+	c.adminProbes = admit.NewClass("admin-probes", small, registry)
 	c.accepting = admit.NewClass("accepting", small, registry)
 }
 

@@ -20,7 +20,7 @@ const scrapeShare, scrapeBurst = 20, time.Second
 
 // serveProbe answers /healthz, /readyz and /metrics. They are never refused, and wait behind no request of the public's.
 func (s *Server) serveProbe(request *fasthttp.RequestCtx, from caller) {
-	status, body := s.probe(string(request.Path()), from.conn.Serve(from.conn.Stranger()))
+	status, body := s.probe(string(request.Path()), from.conn.Serve(from.conn.Probes()))
 	request.SetStatusCode(status)
 	request.SetContentType(probeType)
 	request.Response.SetBodyRaw(body)
@@ -29,9 +29,10 @@ func (s *Server) serveProbe(request *fasthttp.RequestCtx, from caller) {
 // serveAdminProbe needs no token, as it tells no more. A flood of connections can delay a new one to the public listener.
 func (s *Server) serveAdminProbe(w http.ResponseWriter, r *http.Request, conn *admit.Conn) {
 	// net/http reads on another goroutine meanwhile, so the reader's turn is not this one's.
+	conn.Serve(conn.Probes())
 	admit.Pause(conn.Context())
 	var turn admit.Turn
-	status, body := s.probe(r.URL.Path, turn.Take(conn.Context(), conn.Stranger()))
+	status, body := s.probe(r.URL.Path, turn.Take(conn.Context(), conn.Probes()))
 	turn.End()
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.transferTimeout))
 	w.Header().Set("Content-Type", probeType)

@@ -187,10 +187,10 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	addProcessors()
 	group, ctx := errgroup.WithContext(ctx)
 	public = s.listen(ctx, public, admit.Gate{
-		Strangers: s.classes.strangers, Public: s.classes.public, Room: s.classes.room,
+		Strangers: s.classes.strangers, Probes: s.classes.probes, Public: s.classes.public, Room: s.classes.room,
 		Proxies: s.proxies, Proxy: s.classes.keyed.OpenUntil(context.WithoutCancel(ctx)),
 	})
-	admin = s.listen(ctx, admin, admit.Gate{Strangers: s.classes.adminStrangers, Room: maxAdminConnections, SleepsAfterWrites: true})
+	admin = s.listen(ctx, admin, admit.Gate{Strangers: s.classes.adminStrangers, Probes: s.classes.adminProbes, Room: maxAdminConnections, SleepsAfterWrites: true})
 	publicServer, adminServer := s.newPublicServer(), s.newAdminServer()
 	group.Go(func() error { return publicServer.Serve(public) })
 	group.Go(func() error { return adminServer.Serve(admin) })

@@ -25,6 +25,7 @@ import (
 type toil struct {
 	rpctest.Backend
 	over            <-chan struct{}
+	slowProbes      atomic.Bool
 	working, paused atomic.Int64
 }
 
@@ -39,6 +40,14 @@ func (w *toil) Check(ctx context.Context, questions []rpc.Question, answers []ap
 		w.work()
 	}
 	w.Backend.Check(ctx, questions, answers)
+}
+
+// Node is what /readyz asks. It toils once it is told to.
+func (w *toil) Node() api.Node {
+	if w.slowProbes.Load() {
+		w.work()
+	}
+	return w.Backend.Node()
 }
 
 // newToil gives the public two slots, of which an address may hold one.
@@ -113,6 +122,16 @@ func TestTLSIsHeldToTheStrangersSlots(t *testing.T) {
 		})
 	}
 	w.holds(s, s.Strangers(), attackers, rpc.StrangerSlots())
+}
+
+func TestASequencerConnectsThoughProbesHaveSpentTheirTime(t *testing.T) {
+	s, w := newToil(t, rpc.Options{})
+	w.slowProbes.Store(true)
+	s.attack(s.URL, int(rpc.StrangerSlots())+8, true, []byte("GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	w.holds(s, s.Probes(), rpc.StrangerSlots()+8, rpc.StrangerSlots())
+	if reply := overHTTP(t, s.URL, keyed(rpctest.SequencerKey), checkCall(true)); reply != validReply {
+		t.Errorf("its check, from the same address, got %s", reply)
+	}
 }
 
 func TestHangingUpGetsNobodyMoreSlots(t *testing.T) {

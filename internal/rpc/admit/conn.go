@@ -59,8 +59,8 @@ func ConnOf(conn net.Conn) *Conn {
 // Context ends when the connection is closed at this end. It has the reader's turn.
 func (c *Conn) Context() context.Context { return c.ctx }
 
-// Stranger returns its address's account among the strangers.
-func (c *Conn) Stranger() *Account { return c.origin.stranger }
+// Probes returns its address's account for probes.
+func (c *Conn) Probes() *Account { return c.origin.probes }
 
 // Public returns its address's account among the public.
 func (c *Conn) Public() *Account { return c.origin.public }

@@ -21,6 +21,8 @@ type Gate struct {
 	Strangers *Class
 	// Accepting pays for setting connections up. It is not among the strangers, where a thousand addresses would leave it a thousandth.
 	Accepting *Account
+	// Probes pay for /healthz, /readyz and /metrics. Among the strangers, they would keep new connections waiting.
+	Probes *Class
 	// Public, if set, has an account for each address, too.
 	Public *Class
 	// Room is how many connections may be open, apart from those that a key keeps. There is
@@ -48,9 +50,9 @@ type Listener struct {
 
 // origin is an address, or an IPv6 network of 64 bits, while it has connections.
 type origin struct {
-	address          netip.Addr
-	stranger, public *Account
-	open, closable   int
+	address                  netip.Addr
+	stranger, probes, public *Account
+	open, closable           int
 }
 
 // Listen wraps a listener of sockets. When ctx ends, so do the contexts of its connections.
@@ -90,7 +92,7 @@ func (l *Listener) add(inner net.Conn) (net.Conn, error) {
 	address := addressOf(inner.RemoteAddr())
 	l.move(c, address)
 	if !l.gate.Proxies.include(address) {
-		c.assign(c.Stranger())
+		c.assign(c.origin.stranger)
 	} else if c.assign(l.gate.Proxy); l.gate.Proxies.Protocol {
 		c.preamble = bufio.NewReader(readerFunc(c.read))
 	} else {
@@ -121,7 +123,7 @@ func (l *Listener) move(c *Conn, address netip.Addr) {
 		l.leave(c)
 	}
 	if l.origins[address] == nil {
-		l.origins[address] = &origin{address: address, stranger: l.gate.Strangers.Open()}
+		l.origins[address] = &origin{address: address, stranger: l.gate.Strangers.Open(), probes: l.gate.Probes.Open()}
 		if l.gate.Public != nil {
 			l.origins[address].public = l.gate.Public.Open()
 		}
