@@ -26,6 +26,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [The TypeScript client](typescript-client.md): why not viem's own transports, and where it is simpler than the Go client.
 - [Checks that wait](waiting.md): holding one check without holding up its batch.
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
+- [Slots, not prices](slots.md): clients are charged the time that they take, and why not a process at idle priority.
 - [A second round of attacks](second-attacks.md): what a stranger to the defences got past them, and what still does.
 
 ## Following the chains

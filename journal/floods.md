@@ -1,5 +1,7 @@
 # Floods
 
+The prices, the governor and the refusals after 500 ms that this entry describes have given way to [slots](slots.md).
+
 Half a megabyte a second of `rpc.discover`, from one anonymous client, starved the voters: 44 elections, a notice after 31 s, and `belay halt` failed.
 The front door had limits on calls, claims, bytes and connections. But none was on CPU time, and each was shared by everyone, so whoever came
 first could take it all.
