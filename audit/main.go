@@ -11,6 +11,7 @@ import (
 	"regexp"
 
 	"github.com/meridian-network/belay/audit/cluster"
+	"github.com/meridian-network/belay/audit/flood"
 	"github.com/meridian-network/belay/audit/record"
 	"github.com/meridian-network/belay/audit/rules"
 	"github.com/meridian-network/belay/audit/script"
@@ -35,12 +36,16 @@ func main() {
 	again := flag.String("record", "", "check this saved record, and run nothing")
 	from := flag.Duration("from", 0, "where the timeline of -to begins")
 	to := flag.Duration("to", 0, "with -record, print what happened until this time, and check nothing")
+	flooding := flag.Bool(flood.Flag, false, "for the audit's own use: be the sender of a flood")
 	flag.Parse()
 
 	var err error
-	if *again != "" {
+	switch {
+	case *flooding:
+		err = flood.Send()
+	case *again != "":
 		err = readSaved(*again, *from, *to)
-	} else {
+	default:
 		err = run(o, *meridian)
 	}
 	if err != nil {

@@ -95,3 +95,22 @@ Against aadf8e7, which has the defects that they are aimed at, each of these fai
 | A batch is off by one | No validator showed the true heads in 30 s. |
 | Settlement's nodes freeze as it drops batches | A chain was sent back to a dropped block, and four sound blocks were refuted. |
 | A voter returns on its disk from before there were others | It answered alone: valid through a halt, a lower finalized head, and other notices under the same numbers. |
+
+## A flood that starved the audit
+
+With five voters, 768 senders left one validator unharmed. With 3,072 the flood bit, and rollbacks were reported 3 s late, or not before the next. That was not
+Belay. The senders shared a process with the chains' nodes and the relays, and the record shows that process missing its own blocks by half a second, with 251 stalls in 82 s.
+It may also have run out of files. Each validator's flood now comes from a process of its own. On the same busy machine there were then 4 stalls in 28 s, and no notice was late.
+
+## The first full audits of the gate
+
+| Seed, voters | What failed | Who was wrong |
+|---|---|---|
+| 31, 3; 32, 5 | A voter on its disk from before the others answered alone. | Belay. That build lacked the cure. |
+| 31, 32 and 33 | A reader that restarted beside frozen nodes took them for healthy, and the chain for heard. | Belay. |
+| 31 | A block was live that was built on replaced ones. | The audit. They had returned, and the block had only just lost to a batch. |
+| 31 | A rolled-back block was live again, by a batch that settlement had dropped. | The audit. Settlement's nodes trailed, and showed that batch after the notice. |
+| 33, 3; 34, 5 | **A settled log was called invalid,** with one of settlement's nodes lying and one dead. Once in a million checks. | Belay. A scene aimed at it gave 1,001 wrong answers in 25 plays, and none in 20 at aadf8e7. |
+| 34 | An acknowledged halt seemed to be missing. | The audit. The order had given a first halt, which another operator lifted. Belay halted again, so as to acknowledge only what is in force. |
+| 34 | One validator turned nothing away in a flood. | The audit: see above. |
+| A short one | `belay_block` called a block unknown that a notice had just named as invalid. | Belay. |

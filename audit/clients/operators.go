@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	mathrand "math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -71,15 +72,19 @@ func (cs *Clients) insist(ctx context.Context, result any, method string, params
 	})
 }
 
+// Halt halts one chain through the named validator. The operators will tidy it away.
+func (cs *Clients) Halt(ctx context.Context, via string) {
+	cs.named(via).halt(ctx, record.Halt{ChainID: record.LastChain, Reason: rand.Text()})
+}
+
+func (cs *Clients) named(name string) *client {
+	return cs.all[slices.IndexFunc(cs.all, func(c *client) bool { return c.validator.Name == name })]
+}
+
 // Hold halts all chains through the named validator, and gives the function that resumes.
 // If the halt is acknowledged, no operator tidies it away.
 func (cs *Clients) Hold(ctx context.Context, via string) (release func()) {
-	halt := record.Halt{Reason: heldPrefix + rand.Text()}
-	for _, c := range cs.all {
-		if c.validator.Name == via {
-			c.halt(ctx, halt)
-		}
-	}
+	cs.named(via).halt(ctx, record.Halt{Reason: heldPrefix + rand.Text()})
 	return func() {
 		cs.mu.Lock()
 		halts := cs.latest[via].Halts

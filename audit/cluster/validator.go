@@ -17,7 +17,7 @@ import (
 	"github.com/meridian-network/belay/audit/record"
 )
 
-// Validator is one `belay serve`. Only Dial is safe for concurrent use.
+// Validator is one `belay serve`. Only Dial and StartBeside are safe for concurrent use.
 type Validator struct {
 	Name       string
 	RPC, Admin string // addresses, for Dial
@@ -80,7 +80,7 @@ func (v *Validator) Command(args ...string) error {
 	fmt.Fprintf(log, "--- belay %s, at %.3f s\n", strings.Join(args, " "), v.recorder.Now().Seconds())
 	command := exec.Command(v.belay, append(args, "--config", filepath.Join(v.dir, "belay.yaml"))...)
 	command.Stdout, command.Stderr = log, log
-	if err = v.namespace.do(command.Start); err == nil {
+	if err = v.StartBeside(command); err == nil {
 		err = command.Wait()
 	}
 	if err != nil {
@@ -88,6 +88,9 @@ func (v *Validator) Command(args ...string) error {
 	}
 	return nil
 }
+
+// StartBeside starts a program in the validator's network namespace.
+func (v *Validator) StartBeside(program *exec.Cmd) error { return v.namespace.do(program.Start) }
 
 // Backup is where the validator's backup is kept.
 func (v *Validator) Backup() string { return filepath.Join(v.dir, "backup") }

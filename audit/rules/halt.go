@@ -29,44 +29,57 @@ func has(halts []record.Halt, number hexutil.Uint64) bool {
 	return slices.ContainsFunc(halts, func(h record.Halt) bool { return h.Number == number })
 }
 
-// gatherHalts tells halts apart by their reasons, which are unique, so one that was never acknowledged gets its number too.
+// gatherHalts finds each order's halts by its reason, which is unique, so one that was never acknowledged gets its number too.
+//
+// An order may give more than one: "A halt is acknowledged only if it is then in force", so if somebody lifts it before
+// that, Belay must halt again. Then the last one is acknowledged, and no two are in force together.
 func (e *evidence) gatherHalts() {
+	shown := map[string][]hexutil.Uint64{}
+	for _, status := range e.Statuses {
+		for _, h := range status.Halts {
+			if !slices.Contains(shown[h.Reason], h.Number) {
+				shown[h.Reason] = append(shown[h.Reason], h.Number)
+			}
+		}
+	}
 	for _, o := range e.Orders {
 		if o.Resume {
 			continue
 		}
 		s := span{o.Halt, o.Sent, record.Never, record.Never, record.Never}
-		if o.Acked {
-			s.known = o.Received
-		}
-		e.watch(&s)
-		for _, resume := range e.Orders {
-			if resume.Resume && resume.Halt.Number == s.Number {
-				s.resuming = min(s.resuming, resume.Sent)
-				if resume.Acked {
-					s.lifted = min(s.lifted, resume.Received)
-				}
+		for _, s.Number = range shown[o.Halt.Reason] {
+			if !o.Acked || s.Number < o.Halt.Number {
+				e.halts = append(e.halts, e.watch(s))
 			}
 		}
-		e.halts = append(e.halts, s)
+		if s.Number = o.Halt.Number; o.Acked {
+			s.known = o.Received
+			e.halts = append(e.halts, e.watch(s))
+		} else if len(shown[o.Halt.Reason]) == 0 {
+			e.halts = append(e.halts, s)
+		}
 	}
 }
 
-// watch finds the first status that shows a halt, and the first that no longer does.
-func (e *evidence) watch(s *span) {
+// watch finds the first status that shows a halt, the first that no longer does, and its resumes.
+func (e *evidence) watch(s span) span {
 	for _, status := range e.Statuses {
-		i := slices.IndexFunc(status.Halts, func(h record.Halt) bool { return h.Reason == s.Reason })
-		if i >= 0 && status.Received < s.known {
-			s.known = status.Received
-			if s.Number == 0 {
-				s.Number = status.Halts[i].Number
-			}
-		}
-		if i < 0 && status.Sent > s.known {
+		if has(status.Halts, s.Number) {
+			s.known = min(s.known, status.Received)
+		} else if status.Sent > s.known {
 			s.lifted = status.Received
-			return
+			break
 		}
 	}
+	for _, resume := range e.Orders {
+		if resume.Resume && resume.Halt.Number == s.Number {
+			s.resuming = min(s.resuming, resume.Sent)
+			if resume.Acked {
+				s.lifted = min(s.lifted, resume.Received)
+			}
+		}
+	}
+	return s
 }
 
 // operatorsBegan is after the scene that tries the failsafe, whose halts are not among the orders.

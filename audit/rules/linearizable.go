@@ -31,10 +31,11 @@ var model = porcupine.Model{
 	},
 }
 
-// haltStep demands numbers without gaps, but for those that the failsafe took before the first order.
+// haltStep demands numbers without gaps, but for those that the failsafe took before the first order. An order has one halt at a time.
 func haltStep(h record.Halt) step {
 	return func(b board) (bool, board) {
-		return b.last == 0 || h.Number == b.last+1, board{h.Number, append(slices.Clip(b.inForce), h), b.served}
+		twice := slices.ContainsFunc(b.inForce, func(other record.Halt) bool { return other.Reason == h.Reason })
+		return !twice && (b.last == 0 || h.Number == b.last+1), board{h.Number, append(slices.Clip(b.inForce), h), b.served}
 	}
 }
 

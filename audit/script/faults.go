@@ -2,6 +2,7 @@ package script
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/audit/cluster"
@@ -121,6 +122,19 @@ var longFaults = []scene{
 	{"every validator crashes as a batch lands; settlement drops it, and the chain leaves its blocks", (*stage).crashOnABatch},
 	{"the leader is paused as a batch lands; settlement drops it, and the chain leaves its blocks", (*stage).pauseOnABatch},
 	{"every validator crashes; a chain rolls back, and posts a rival that rests on another rollback", (*stage).postDoomedRival},
+	{"a halt is lifted before its follower, which cannot hear, has acknowledged it", func(s *stage) {
+		follower := s.voters()[1:2]
+		s.cut(s.others(follower), follower)
+		var halting sync.WaitGroup
+		halting.Go(func() { s.clients.Halt(s.ctx, follower[0].Name) })
+		for range 4 {
+			time.Sleep(50 * time.Millisecond)
+			go s.clients.ResumeAll(s.ctx)
+		}
+		s.wait(1)
+		s.cluster.Heal()
+		halting.Wait()
+	}},
 	{"the only voter gets others, and returns alone on its disk from before", (*stage).outgrowADisk},
 }
 

@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/audit/record"
@@ -126,14 +127,20 @@ func (s *stage) beUnruly(f func()) {
 func (s *stage) flood(keyOf record.ChainID, rollbacks int) {
 	s.shrugOff(record.Flood, func() {
 		ctx, stop := context.WithCancel(s.ctx)
-		refused := make(chan map[string]int)
-		go func() { refused <- s.clients.Flood(ctx, keyOf) }()
+		over := make(chan error)
+		var bitten atomic.Int64
+		go func() {
+			var err error
+			s.refused, err = s.clients.Flood(ctx, keyOf, func() { bitten.Add(1) })
+			over <- err
+		}()
 		for range rollbacks {
 			s.wait(8)
+			s.poll(func() bool { return int(bitten.Load()) == len(s.cluster.All) })
 			s.world.RollBack(world.Source, 3, world.Different)
 		}
 		s.wait(8)
 		stop()
-		s.refused = <-refused
+		s.must(<-over)
 	})
 }

@@ -1,0 +1,94 @@
+// Package flood is the sender of a flood. It runs as a process of its own, beside one validator. In the
+// audit's process it would hold up the chains' nodes, and use up the files that their connections need.
+package flood
+
+import (
+	"bytes"
+	"encoding/gob"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// Flag makes the audit's program a sender.
+const Flag = "send-flood"
+
+const (
+	firstSenders    = 24
+	mostSenders     = 3072
+	heldConnections = 2500 // more than the public may have
+)
+
+// Plan is what to send, and where.
+type Plan struct {
+	Address  string
+	Key      string // may be empty
+	Requests [][]byte
+	Junk     []byte
+}
+
+// Send reads a Plan from standard input, and floods until that is closed. It writes a byte to standard output for
+// each request that is turned away, and doubles its senders until one is. A fixed number once proved nothing.
+func Send() error {
+	var p Plan
+	if err := gob.NewDecoder(os.Stdin).Decode(&p); err != nil {
+		return err
+	}
+	go p.hoard()
+	go func() {
+		var bitten atomic.Bool
+		via := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: mostSenders}}
+		for started := 0; started < mostSenders && !bitten.Load(); time.Sleep(600 * time.Millisecond) {
+			for goal := max(firstSenders, 2*started); started < goal; started++ {
+				go p.send(via, &bitten)
+			}
+		}
+	}()
+	_, err := io.Copy(io.Discard, os.Stdin)
+	return err
+}
+
+func (p *Plan) send(via *http.Client, bitten *atomic.Bool) {
+	for {
+		if i := rand.IntN(len(p.Requests) + 1); i == len(p.Requests) {
+			p.turnedAway(via, p.Junk) // It deserves to be, so that proves nothing.
+		} else if p.turnedAway(via, p.Requests[i]) {
+			bitten.Store(true)
+			_, _ = os.Stdout.WriteString(".") // It fails only once the audit has ended.
+		}
+	}
+}
+
+func (p *Plan) turnedAway(via *http.Client, body []byte) bool {
+	post, err := http.NewRequest(http.MethodPost, "http://"+p.Address, bytes.NewReader(body))
+	if err != nil {
+		return false
+	}
+	post.Header.Set("Content-Type", "application/json")
+	if p.Key != "" {
+		post.Header.Set("Authorization", "Bearer "+p.Key)
+	}
+	reply, err := via.Do(post)
+	if err != nil {
+		return true // It hung up.
+	}
+	defer reply.Body.Close()
+	text, _ := io.ReadAll(reply.Body) // The validator may hang up on a flood.
+	return reply.StatusCode == http.StatusServiceUnavailable || bytes.Contains(text, []byte(`"reason":"overloaded"`))
+}
+
+// hoard opens connections, begins a request on each, and never finishes it.
+func (p *Plan) hoard() {
+	for held := 0; held < heldConnections; time.Sleep(time.Millisecond) {
+		if conn, err := net.Dial("tcp", p.Address); err == nil {
+			held++
+			_, _ = io.WriteString(conn, "POST / HTTP/1.1\r\n") // The validator may have hung up.
+			defer conn.Close()
+		}
+	}
+	select {}
+}
