@@ -71,6 +71,10 @@ once a key's slots are full, each call is parked and woken, which took about 10 
 - **That accepting was slow for want of its share.** Closing a connection to make room waits for its reader to wake. With twice the share, and that off the accepting goroutine, `/metrics` in a flood of connections went from 4 to 10 s to 0.25 s.
 - **That probes could wait with new connections.** A first read is now charged too, so 1,500 addresses that asked for `/metrics` kept a sequencer out for 5 s. A review found it, behind a test that had been dropped.
 
+## Size
+
+There is one mechanism where there were four, but no less code: `internal/rpc` went from about 3,640 lines to 3,900, with proxies, revocation and Basic credentials.
+
 ## What is not measured
 
 Waking a goroutine, accepting a socket, collecting garbage and closing a connection are outside any slot. Reads from nodes are timed as a whole, waits included, in slots of their own. A wait that
