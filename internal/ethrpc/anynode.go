@@ -16,6 +16,8 @@ const (
 	// One that served false data is asked after even those, for avoidFalse.
 	avoidSlow  = 10 * time.Second
 	avoidFalse = time.Minute
+	// askAgainAfter is about as far as a healthy node may trail.
+	askAgainAfter = time.Second
 )
 
 // conduct is how a node has dealt with reads by hash.
@@ -71,9 +73,11 @@ type nodeRead[T any] func(ctx context.Context, n *Node, wait func(time.Duration)
 // fromAny returns what the first node able to serve it gives. number is that of the block, or zero if unknown.
 func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.Duration, read nodeRead[T]) (T, error) {
 	nodes, progress := c.inOrder(number), progressOf(ctx)
-	errs := make([]error, len(nodes))
-	result, err := hedge.First(ctx, len(nodes), patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
-		if k > 0 {
+	errs, lacks, ended := make([]error, len(nodes)), make([]atomic.Bool, len(nodes)), make(chan struct{}, len(nodes))
+	result, err := hedge.First(ctx, len(nodes)+1, patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
+		if k == len(nodes) {
+			return askAgain(ctx, nodes, lacks, ended, read)
+		} else if k > 0 {
 			hedgesTotal.Inc()
 		}
 		nodes[k].reading.Add(1)
@@ -81,13 +85,41 @@ func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.
 		progress.expect(k, patience)
 		defer progress.end(k)
 		result, errs[k] = read(ctx, nodes[k], func(d time.Duration) { wait(d); progress.expect(k, d) })
+		lacks[k].Store(errors.Is(errs[k], ErrNotFound))
+		ended <- struct{}{}
 		return result, errs[k]
 	})
 	// The nodes after the winner had less time, or were never asked.
 	for k := 0; k < len(nodes) && errs[k] != nil; k++ {
 		nodes[k].noteFailure(errs[k], err == nil)
 	}
+	if err != nil {
+		err = cmp.Or(errors.Join(errs...), err)
+	}
 	return result, err
+}
+
+// askAgain goes back to the nodes that lacked a block, for as long as another is still being read. They
+// may only have been trailing, and the other may be sending its reply so slowly that it never ends.
+func askAgain[T any](ctx context.Context, nodes []*Node, lacks []atomic.Bool, ended <-chan struct{}, read nodeRead[T]) (result T, err error) {
+	for reading := len(nodes); reading > 0; {
+		select {
+		case <-ended:
+			reading--
+		case <-ctx.Done():
+			return result, ctx.Err()
+		case <-time.After(askAgainAfter):
+			for k, n := range nodes {
+				if !lacks[k].Load() {
+					continue
+				} else if result, err = read(ctx, n, func(time.Duration) {}); err == nil {
+					return result, nil
+				}
+				lacks[k].Store(errors.Is(err, ErrNotFound))
+			}
+		}
+	}
+	return result, ErrNotFound
 }
 
 func (n *Node) noteFailure(err error, anotherServed bool) {

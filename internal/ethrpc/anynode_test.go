@@ -135,6 +135,32 @@ func TestANodeThatIsBehindIsNotAskedAndIsNoLiar(t *testing.T) {
 	}
 }
 
+func TestANodeThatTrailedIsAskedAgainWhileAnotherDrips(t *testing.T) {
+	nodes, headers, want := twins(t, 2, 1)
+	dripping, _ := nodes[0].intercept(t, "Receipts", func(w http.ResponseWriter, _ *http.Request) {
+		for _, err := io.WriteString(w, `{"result":["0x`); err == nil; _, err = io.WriteString(w, "00") {
+			w.(http.Flusher).Flush()
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	var caughtUp atomic.Bool
+	trailing, _ := nodes[1].intercept(t, "Receipts", func(w http.ResponseWriter, r *http.Request) {
+		if caughtUp.Load() {
+			nodes[1].ServeHTTP(w, r)
+			return
+		}
+		request, _ := io.ReadAll(r.Body)
+		time.AfterFunc(askAgainAfter/2, func() { caughtUp.Store(true) })
+		_, _ = w.Write(append(request[:bytes.Index(request, []byte(`"method"`))], `"result":null}`...))
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	logs, err := follow(t, "http", dripping, trailing).Logs(ctx, headers[0])
+	if err != nil || len(logs.Hashes) != len(want.Hashes) {
+		t.Errorf("the read gave %v", err)
+	}
+}
+
 func TestHeadersComeAloneWhereOfferedAndElseInBlocks(t *testing.T) {
 	for lacks, wantBlocks := range map[string]int{"nothing": 0, "eth_getHeaderByNumber": 3} {
 		n := newNode(t, lacks)
