@@ -12,6 +12,8 @@ import (
 // storm is the faults of one run. None goes beyond what the promises allow.
 type storm struct {
 	over, aftershocks bool
+	// entriesLost is set once the last disk that held some entry of the log is gone. A reader that had applied it must restart.
+	entriesLost bool
 	// lasts is for how long faults are drawn.
 	lasts time.Duration
 	// clusterTroubledUntil is when the last fault ends that may deny a quorum, or slow it.
@@ -181,12 +183,13 @@ func (m *machine) swapDisk(wrong disk) bool {
 		return false
 	}
 	m.crash()
-	logs, recordsKept, promiseKept := 0, false, false
+	logs, recordsKept, promiseKept, allKept := 0, false, false, false
 	for _, other := range m.voters() {
 		d := wrong
 		if other != m {
 			d = other.disk
 			recordsKept = recordsKept || d.last().Compare(m.disk.lastRecord()) >= 0
+			allKept = allKept || d.last().Compare(m.disk.last()) >= 0
 			promiseKept = promiseKept || max(d.state.Promise, d.last().Term) >= m.disk.state.Promise
 		}
 		if d.log != nil {
@@ -197,7 +200,7 @@ func (m *machine) swapDisk(wrong disk) bool {
 		return false
 	}
 	m.note("%s gets a disk whose log ends at %v, in place of %v", m.name, wrong.last(), m.disk.last())
-	m.disk = wrong
+	m.disk, m.storm.entriesLost = wrong, m.storm.entriesLost || !allKept
 	return true
 }
 

@@ -107,6 +107,12 @@ func (w *world) judgeCascade(c *chain) {
 	if doomed == nil || c.abandonedUntil == never || now() < doomed.fallenSince+cascadeWithin {
 		return
 	}
+	for b := doomed.parent; b.Number > c.settled.Number; b = b.parent {
+		if b.undone() || b.announcedUntil == never {
+			c.returnedAt = now() // The branch has yet to return.
+			return
+		}
+	}
 	concern := w.concernedIn(doomed)
 	began := max(concern.caused, concern.from, w.reachedSince(concern.chains), c.abandonedUntil)
 	if now() > began+cascadeWithin+concern.longer {

@@ -81,7 +81,7 @@ func (w *world) judgeOwed(owed *api.Rebuild) {
 	case !first.told && first.undoneUntil == 0 && first.doubtedUntil < w.earliestMoment():
 		w.violate("containment", "a chain is told to drop a canonical and sound block", "%v, by the status", first)
 	case c.head.holds(first) && !slices.Contains(c.drop, first):
-		if c.settled.holds(first) && (first.fallen() || first.doubted() && !first.undone()) {
+		if owed.RebuildOn == first.parent.Block() && c.settled.holds(first) && (first.fallen() || first.doubted() && !first.undone()) {
 			first.invalidate() // Belay has skipped its batch.
 			w.reconsider()
 		}

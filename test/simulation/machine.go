@@ -157,8 +157,8 @@ func (m *machine) start() {
 	m.newProcess()
 	m.process.Go(func() {
 		err := validator.Serve(context.Background(), m.configured(), slog.New(tracer{m: m}))
-		if !m.voter && m.restoration.begun && errors.Is(err, raftlog.ErrWentBack) {
-			m.note("%s exits, as it has applied what the restore has lost, and is restarted", m.name)
+		if !m.voter && m.storm.entriesLost && errors.Is(err, raftlog.ErrWentBack) {
+			m.note("%s exits, as it has applied what every voter has lost, and is restarted", m.name)
 			sched.At(0, func() { m.stop(); m.start() })
 		} else if m.changing == m && m.voter {
 			m.note("%s exits, as it is being removed: %v", m.name, err)

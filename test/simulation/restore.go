@@ -50,6 +50,7 @@ func (w *world) wantsRestore() bool {
 func (w *world) restore() {
 	w.restoration.begun, w.restoration.closed, w.restoration.unconfirmed = true, true, true
 	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+2*time.Second
+	w.storm.entriesLost = true
 	at := w.anyVoter()
 	for _, m := range w.machines {
 		if m.stop(); m == at || w.oneIn(2) {
