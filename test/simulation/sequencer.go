@@ -135,10 +135,7 @@ func (w *world) build(c *chain) {
 func (w *world) sourceFor(b *block) *block {
 	c, careless := pick(w, w.chains...), !w.storm.over && w.oneIn(4)
 	if !c.followed || (c.dark || c.forced) && w.storm.over {
-		c = w.chains[0]
-		if c.dark || c.forced {
-			return c.anchor
-		}
+		c = b.chain
 	}
 	source := c.head
 	if careless && c != b.chain && w.oneIn(6) {
@@ -275,8 +272,9 @@ func (c *chain) stuck() bool {
 // rewind drops the blocks above one. Replicas keep them until they get a new block.
 func (w *world) rewind(c *chain, to *block) {
 	w.note("%s rewinds from %v to %v", c.name, c.head, to)
+	hadShown := slices.Contains(c.head.at(to.Number+1).shownBy, c.nodes[0])
 	c.left, c.head, c.rewound = c.head, to, true
-	if (c.marked || len(c.nodes) == 1) && now() >= c.nodes[0].faultyUntil && to.holds(c.settled) {
+	if hadShown && (c.marked || len(c.nodes) == 1) && now() >= c.nodes[0].faultyUntil && to.holds(c.settled) {
 		c.evident = to
 	}
 	w.follow(c.nodes[0], to)
