@@ -2,7 +2,6 @@ package safety
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -23,26 +22,6 @@ func (d *Digest) Pieces() (pieces []*Digest) {
 		pieces = append(pieces, &piece)
 	}
 	return append(pieces, &rest)
-}
-
-func (f *Findings) apply(t *step) error {
-	taken, refusal := false, ErrNoNews
-	take := func(err error) {
-		taken = taken || err == nil
-		if errors.Is(err, ErrInvalidRecord) {
-			refusal = err
-		}
-	}
-	for k := range f.Digests {
-		take(f.Digests[k].apply(t))
-	}
-	for k := range f.Refutations {
-		take(f.Refutations[k].apply(t))
-	}
-	if taken {
-		return nil
-	}
-	return refusal
 }
 
 // apply changes nothing if it refuses the digest, which [Findings] relies on.

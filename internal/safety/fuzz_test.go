@@ -149,7 +149,7 @@ func (l liar) record() safety.Record {
 	case 0, 1:
 		return l.head(chain, b)
 	case 8:
-		return &safety.Heads{Heads: several(l, func() safety.Head {
+		return &safety.Findings{Heads: several(l, func() safety.Head {
 			chain := l.chain()
 			return *l.head(chain, l.block(chain))
 		})}

@@ -3,33 +3,11 @@ package safety
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/meridian-network/belay/api"
 )
 
-func (r *Heads) apply(t *step) error {
-	if refusals := r.applyEach(t); !slices.Contains(refusals, nil) {
-		return ErrNoNews
-	}
-	return nil
-}
-
-// Refusals says of each head why the core would skip it, or has nil if it would not.
-func (r *Heads) Refusals(s *State) []error { return r.applyEach(s.begin()) }
-
-func (r *Heads) applyEach(t *step) []error {
-	refusals := make([]error, len(r.Heads))
-	for k := range r.Heads {
-		if t.cause != "" {
-			t.announceSoFar() // A notice has one cause.
-		}
-		refusals[k] = r.Heads[k].apply(t)
-	}
-	return refusals
-}
-
-// apply changes nothing if it refuses the head, which [Heads] relies on.
+// apply changes nothing if it refuses the head, which [Findings] relies on.
 func (h *Head) apply(t *step) error {
 	c, err := h.validate(t)
 	if err != nil {

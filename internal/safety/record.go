@@ -92,10 +92,6 @@ type SendBack struct {
 	RebuildOn  api.Block
 }
 
-// Heads carries the heads of many chains in one record, since each record costs time for every chain.
-// Each is applied by itself, and skipped if it is refused.
-type Heads struct{ Heads []Head }
-
 // Header is a child of the block before it.
 type Header struct {
 	Hash common.Hash
@@ -168,9 +164,10 @@ type Digest struct {
 	Declared bool `rlp:"optional"`
 }
 
-// Findings carries many digests and refutations in one record. Each is applied by itself,
-// and skipped if it is refused. Those in a row that have one cause share one notice.
+// Findings carries many heads, digests and refutations, since each record costs time for every chain. Each is applied
+// by itself, and skipped if it is refused. Those in a row that have one cause share one notice.
 type Findings struct {
+	Heads       []Head
 	Digests     []Digest
 	Refutations []Refutation
 }

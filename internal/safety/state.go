@@ -36,6 +36,11 @@ var (
 	ErrInvalidRecord = errors.New("record is invalid")
 )
 
+// IsRefusal reports whether an error is one of those.
+func IsRefusal(err error) bool {
+	return errors.Is(err, ErrNoNews) || errors.Is(err, ErrStale) || errors.Is(err, ErrInvalidRecord)
+}
+
 // highestAnchor leaves room to count blocks without overflow.
 const highestAnchor = math.MaxInt64
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest/batcher"
 	"github.com/meridian-network/belay/internal/ingest/digest"
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/logindex"
@@ -69,8 +70,9 @@ func (v *Validator) follow(ctx context.Context) error {
 
 	logger := v.logger.With("chain", "settlement")
 	f.settlementSource = v.nodeLimits.New(v.config.Network.Settlement.Chain, logger)
-	shared := watch.NewShared(v.replica, v.health.Rank, v.config.Tuning.HeadPollsPerSecond)
-	workers.Go(func() { shared.Run(ctx) })
+	// Heads have a queue of their own, so that none waits behind a large digest.
+	shared := &watch.Shared{Replica: v.replica, Rank: v.health.Rank, PollsPerSecond: v.config.Tuning.HeadPollsPerSecond, Batcher: batcher.New(v.replica)}
+	workers.Go(func() { shared.Batcher.Run(ctx) })
 	f.settlement = watch.Settlement(shared, f.settlementSource, logger)
 	workers.Go(func() { defer f.settlementSource.Close(); f.settlement.Run(ctx) })
 	v.followNewChains(ctx, f, snapshot.State, &workers)

@@ -166,26 +166,3 @@ func TestACircleThatOnlyTheLastPieceOfADigestClosesIsFound(t *testing.T) {
 	v.told("cycle A1: A0 B0")
 }
 
-func TestConsumersThatDifferentValidatorsDigestFallInOneNotice(t *testing.T) {
-	n, voters := threeVoters(t)
-	each := func(do func(*chaintest.Endpoint)) {
-		for _, v := range voters {
-			do(v.endpoints[n.A])
-		}
-	}
-	// The wait for the others is short, and a busy machine may overrun it. Then the story begins again.
-	waitFor(t, "two consumers to fall together", func() bool {
-		each(func(e *chaintest.Endpoint) { e.Hold(chaintest.Receipts) })
-		a, b := n.pair()
-		c := n.C.Add(consume(a.Message(0)))
-		voters[0].shows(fmt.Sprint("needs source A", a.Number), b, c)
-		voters[0].shows(fmt.Sprint("needs receipts A", a.Number), a)
-		rival := replace(a)
-		voters[0].shows("rolled-back", a)
-		before := voters[0].status().Notice
-		each((*chaintest.Endpoint).Heal)
-		voters[0].shows("invalid", b, c)
-		voters[0].shows("cross-unsafe", rival, replace(b), replace(c))
-		return voters[0].status().Notice == before+1
-	})
-}

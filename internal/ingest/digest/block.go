@@ -35,7 +35,7 @@ func (d *Digester) run(ctx, reading context.Context, t *task) {
 	began := time.Now()
 	header, logs, err := d.read(reading, t.chain, t.block)
 	if misplaced := d.Replica.Load().Misplaced(t.chain, t.block, header.Block(), header.Parent); misplaced != nil {
-		err = errors.Join(errMisplaced, d.reporter.propose(ctx, misplaced))
+		err = errors.Join(errMisplaced, d.batcher.Append(ctx, misplaced))
 	}
 	if err == nil {
 		d.note(t, func(q *queue) { q.noteFetched(t) })
@@ -163,7 +163,7 @@ func (d *Digester) hold(t *task, m *matching, state *safety.State, reportErr err
 func (d *Digester) report(ctx context.Context, m *matching, record safety.Record) error {
 	if digest, ok := record.(*safety.Digest); ok {
 		for _, piece := range digest.Pieces() {
-			if err := d.reporter.report(ctx, piece); err != nil {
+			if err := d.submit(ctx, piece); err != nil {
 				return err
 			}
 		}
@@ -173,9 +173,19 @@ func (d *Digester) report(ctx context.Context, m *matching, record safety.Record
 		sleep.For(ctx, maxLookPace)
 		return err
 	}
-	if refutation := record.(*safety.Refutation); refutation.Lost != (api.Block{}) && !m.gathered {
-		m.gathered = true // A second wait could again outlast the refutation's basis.
-		d.gather(ctx, refutation)
+	return d.submit(ctx, record)
+}
+
+// submit returns nil once the agreed state holds all that a record says.
+func (d *Digester) submit(ctx context.Context, record safety.Record) error {
+	err := d.batcher.Submit(ctx, record)
+	if err == nil {
+		// If the core would take it now, it refused it then.
+		_, err = d.Replica.Load().Apply(record)
+		err = cmp.Or(err, safety.ErrStale)
 	}
-	return d.reporter.report(ctx, record)
+	if errors.Is(err, safety.ErrNoNews) {
+		return nil
+	}
+	return err
 }

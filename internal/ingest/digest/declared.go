@@ -66,7 +66,7 @@ func (d *Digester) keepDeclaring(ctx context.Context) {
 
 func (d *Digester) recordDeclared(ctx context.Context, chain uint32, digest *safety.Digest) {
 	if digest != nil {
-		_ = submit(ctx, d.reporter.waiting, digest) // The block's own digest follows in any case.
+		_ = d.batcher.Submit(ctx, digest) // The block's own digest follows in any case.
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -82,29 +82,18 @@ func (d *Digester) peerReading(ctx context.Context, chain int, b api.Block, inde
 	peers, path := d.Health.Peers(), fmt.Sprintf("%s/%d/%d/%s/%d", readingPath, chain, b.Number, b.Hash.Hex(), index)
 	first := rand.IntN(max(1, len(peers)))
 	return hedge.First(ctx, len(peers), readingPatience, func(ctx context.Context, k int, _ func(time.Duration)) (r reading, err error) {
-		reply, err := d.askPeer(ctx, peers[(first+k)%len(peers)], path, nil)
-		if err == nil {
-			err = rlp.DecodeBytes(reply, &r)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.Transport.URL(peers[(first+k)%len(peers)], path), nil)
+		if err != nil {
+			return r, err
 		}
+		response, err := d.Transport.Client.Do(request)
+		if err != nil {
+			return r, err
+		}
+		defer response.Body.Close()
+		err = rlp.Decode(io.LimitReader(response.Body, maxPeerReplyBytes), &r) // A refusal has no body.
 		return r, err
 	})
-}
-
-// askPeer posts to another validator, and returns its short reply.
-func (d *Digester) askPeer(ctx context.Context, peer, path string, body io.Reader) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.Transport.URL(peer, path), body)
-	if err != nil {
-		return nil, err
-	}
-	response, err := d.Transport.Client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, errors.New(response.Status)
-	}
-	return io.ReadAll(io.LimitReader(response.Body, maxPeerReplyBytes))
 }
 
 func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {

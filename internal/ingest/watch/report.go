@@ -18,8 +18,7 @@ const (
 	// with the log's latency, so that a slow log is not given more to do.
 	minTurn = 30 * time.Millisecond
 	// maxTurnWait bounds the wait for all turns.
-	maxTurnWait   = 2 * time.Second
-	reportTimeout = 5 * time.Second
+	maxTurnWait = 2 * time.Second
 	// idlePace is how often the gate is looked at with no suspicion and no prompt.
 	idlePace = time.Second
 )
@@ -63,7 +62,7 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	}
 	// Whoever first sees anything undone reports it. Finding that out by trying a record
 	// takes time for every chain, which is too much to spend on each new block.
-	head, ordinary := record.(*safety.Head)
+	_, ordinary := record.(*safety.Head)
 	urgent := false
 	if !ordinary {
 		after := r.try(ctx, state, record, err)
@@ -79,23 +78,24 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	if turn = r.turnWait() - time.Since(r.newsSince); turn > 0 && !urgent {
 		return turn
 	}
-	if !ordinary {
-		err = r.propose(ctx, record)
-	} else if result := r.submit(ctx, head); r.takes(ctx, result.refusal) {
-		err = result.failure
+	if ordinary {
+		err = r.Batcher.Submit(ctx, record)
 	} else {
+		err = r.Batcher.Append(ctx, record)
+	}
+	if safety.IsRefusal(err) {
+		r.takes(ctx, err)
 		return idlePace
-	}
-	if err != nil {
+	} else if err != nil {
 		r.logger.Debug("could not report a head", "error", err)
-		sleep.For(ctx, failurePause)
+		return failurePause
 	}
-	r.tell.Send()
-	return idlePace
+	r.unrecordable.Store(nil)
+	return 0
 }
 
 func (w *Watcher) turnWait() time.Duration {
-	turn := max(minTurn, 3*time.Duration(w.appendTime.Load()))
+	turn := max(minTurn, 3*w.Batcher.AppendTime())
 	return min(maxTurnWait, time.Duration(w.Rank(w.subject.ticket()))*turn)
 }
 
@@ -125,15 +125,4 @@ func (w *Watcher) takes(ctx context.Context, refusal error) bool {
 		sleep.For(ctx, pollPace)
 	}
 	return refusal == nil
-}
-
-func (s *Shared) propose(ctx context.Context, record safety.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	began := time.Now()
-	_, err := s.Replica.Propose(ctx, record)
-	if err == nil {
-		s.appendTime.Store((7*s.appendTime.Load() + int64(time.Since(began))) / 8)
-	}
-	return err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest/batcher"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -29,15 +30,8 @@ type Shared struct {
 	Rank func(ticket uint64) int
 	// PollsPerSecond bounds the requests for one node's head, however many questions ask for them.
 	PollsPerSecond int
-
-	// appendTime is a moving average of how long a report takes to be agreed, in nanoseconds.
-	appendTime  atomic.Int64
-	submissions chan submission
-}
-
-// NewShared returns what watchers share. They report no new block unless its [Shared.Run] is running.
-func NewShared(replica *cluster.Replica, rank func(ticket uint64) int, pollsPerSecond int) *Shared {
-	return &Shared{Replica: replica, Rank: rank, PollsPerSecond: pollsPerSecond, submissions: make(chan submission)}
+	// Batcher must be running.
+	Batcher *batcher.Batcher
 }
 
 // Watcher follows one chain, or settlement, through its nodes.

@@ -1,0 +1,134 @@
+// Package batcher appends heads, digests and refutations to the agreed log, many to a record.
+// Each record costs every validator time for every chain, so a slower log must get fewer of them.
+package batcher
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+const (
+	// appendsAtOnce is two, so that a finding seldom waits for the one before it. What arrives while both are under way goes into one record.
+	appendsAtOnce = 2
+	appendTimeout = 5 * time.Second
+	// A record takes no more findings once it weighs this much. All that follows it in the log waits while it is applied.
+	maxWeight = 512 << 10
+)
+
+// Batcher is one queue of findings.
+type Batcher struct {
+	replica *cluster.Replica
+	waiting chan finding
+	// appendTime is a moving average, in nanoseconds.
+	appendTime atomic.Int64
+}
+
+type finding struct {
+	record safety.Record
+	done   chan<- error
+}
+
+// New returns a batcher that takes nothing until [Batcher.Run] is running.
+func New(replica *cluster.Replica) *Batcher {
+	return &Batcher{replica: replica, waiting: make(chan finding)}
+}
+
+// Submit appends a *[safety.Head], a *[safety.Digest] or a *[safety.Refutation], unless the core
+// would refuse it. It returns that refusal, or the log's failure. The core may yet refuse what was appended.
+func (b *Batcher) Submit(ctx context.Context, record safety.Record) error {
+	done := make(chan error, 1)
+	select {
+	case b.waiting <- finding{record, done}:
+		return <-done
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Run appends what is submitted, until ctx ends.
+func (b *Batcher) Run(ctx context.Context) {
+	var appenders sync.WaitGroup
+	for range appendsAtOnce {
+		appenders.Go(func() {
+			for {
+				select {
+				case first := <-b.waiting:
+					b.append(ctx, b.batch(first))
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	appenders.Wait()
+}
+
+// batch returns a finding, and those that are waiting behind it.
+func (b *Batcher) batch(first finding) []finding {
+	batch := []finding{first}
+	for _, weight := measure(first.record); weight < maxWeight; {
+		select {
+		case next := <-b.waiting:
+			_, more := measure(next.record)
+			batch, weight = append(batch, next), weight+more
+		default:
+			return batch
+		}
+	}
+	return batch
+}
+
+// measure returns the number of a finding's block, and its weight: its length in the log, or more for the time that it takes to apply.
+func measure(record safety.Record) (number uint64, weight int) {
+	const header, block, link, edge = 256, 8 << 10, 50, 26
+	switch r := record.(type) {
+	case *safety.Head:
+		return r.Base.Number, header * max(1, len(r.Headers))
+	case *safety.Digest:
+		return r.Block.Number, block + link*(len(r.Links)+len(r.Waits)) + edge*len(r.Edges)
+	}
+	return record.(*safety.Refutation).Block.Number, block
+}
+
+func (b *Batcher) append(ctx context.Context, batch []finding) {
+	// Once a chain's lowest block has fallen, the others need no notice of their own.
+	slices.SortStableFunc(batch, func(x, y finding) int {
+		first, _ := measure(x.record)
+		second, _ := measure(y.record)
+		return cmp.Compare(first, second)
+	})
+	records := make([]safety.Record, len(batch))
+	for k, f := range batch {
+		records[k] = f.record
+	}
+	var failure error
+	news, refusals := b.replica.Load().Sift(records)
+	if slices.Contains(refusals, nil) {
+		failure = b.Append(ctx, news)
+	}
+	for k, f := range batch {
+		f.done <- cmp.Or(refusals[k], failure)
+	}
+}
+
+// Append appends any record at once, by itself.
+func (b *Batcher) Append(ctx context.Context, record safety.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
+	began := time.Now()
+	_, err := b.replica.Propose(ctx, record)
+	if err == nil {
+		b.appendTime.Store((7*b.appendTime.Load() + int64(time.Since(began))) / 8)
+	}
+	return err
+}
+
+// AppendTime returns how long appends have lately taken.
+func (b *Batcher) AppendTime() time.Duration { return time.Duration(b.appendTime.Load()) }
