@@ -149,6 +149,8 @@ type Wait struct {
 	For     Need            `json:"for"`
 	ChainID message.ChainID `json:"chainID"`
 	Number  hexutil.Uint64  `json:"number"`
+	// NamedBy, if known, is the block whose message names a source that has not been seen.
+	NamedBy *ChainBlock `json:"namedBy,omitempty"`
 }
 
 // Need is what a block that holds others back has yet to get.

@@ -92,7 +92,15 @@ func (h *History) findOverdue(now time.Time, s Survey) {
 		if p.crossUnsafe.longerThan(stallPatience, now) {
 			p.waitsFor = s.WaitsFor(i, api.CrossUnsafe)
 			if p.waitsFor != nil && !h.explained(status, p.waitsFor.ChainID) {
-				h.overdue = append(h.overdue, stalled(name, c, *p.waitsFor, p.crossUnsafe))
+				trouble := stalled(name, c, *p.waitsFor, p.crossUnsafe)
+				if by := p.waitsFor.NamedBy; by != nil && !hasBlock(status, *p.waitsFor) {
+					// The source is heard and has nothing wrong, so it is not to blame for being named.
+					trouble = namesUnbuilt(name, *p.waitsFor, p.crossUnsafe)
+					p.waitsFor = &api.Wait{For: api.NeedSource, ChainID: by.ChainID, Number: hexutil.Uint64(by.Block.Number)}
+				}
+				if !h.explained(status, trouble.ChainID) {
+					h.overdue = append(h.overdue, trouble)
+				}
 			}
 		}
 		if p.waitsFor == nil && anyLate {
@@ -106,6 +114,13 @@ func (h *History) findOverdue(now time.Time, s Survey) {
 			p.waitsFor = nil
 		}
 	}
+}
+
+// hasBlock reports whether the chain that is awaited has reached that height.
+func hasBlock(status api.Status, wait api.Wait) bool {
+	return slices.ContainsFunc(status.Chains, func(c api.ChainStatus) bool {
+		return c.ChainID == wait.ChainID && (c.Heads.LocalUnsafe == nil || c.Heads.LocalUnsafe.Number >= uint64(wait.Number))
+	})
 }
 
 // explained reports whether a chain already has a trouble that says why its blocks do not come.

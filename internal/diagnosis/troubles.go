@@ -198,6 +198,17 @@ func stalled(name names, c api.ChainStatus, wait api.Wait, p pace) api.Trouble {
 	}
 }
 
+// namesUnbuilt blames a block that waits for one which a healthy chain has not built.
+func namesUnbuilt(name names, wait api.Wait, p pace) api.Trouble {
+	by := wait.NamedBy
+	return api.Trouble{
+		Kind: api.TroubleStalled, ChainID: by.ChainID, Since: p.since,
+		Text: sentence("block %d of %s consumes a message from block %d of %s, which has not been built, so it and the blocks that rest on it stay local-unsafe",
+			by.Block.Number, name(by.ChainID), wait.Number, name(wait.ChainID)),
+		Advice: sentence("if that block is not about to come, `belay void %v %v --reason TEXT` ends the wait. %s", by.ChainID, by.Block.Hash.Hex(), forceAbandon(by.ChainID)),
+	}
+}
+
 func notPosting(name names, c api.ChainStatus, p pace) api.Trouble {
 	return api.Trouble{
 		Kind: api.TroubleNotPosting, ChainID: c.ChainID, Since: p.since,

@@ -31,7 +31,7 @@ func (a *Abandon) apply(t *step) error {
 		return errUnconfirmed
 	case old != nil && (old.Retired || !a.Retire && (old.Forced || !forced)):
 		return ErrNoNews
-	case !a.Force && (a.Basis != t.Basis(i) || a.Last != c.at(c.top()).Block):
+	case !a.Force && (a.Basis != t.Basis(i) || a.Last != c.at(c.top()).Block || c.live() > c.Posted && c.mayBePosted(c.at(c.Posted+1).Block)):
 		return fmt.Errorf("%w: chain %s has moved", ErrStale, c.id)
 	}
 	origin := c.name(min(c.Posted+1, c.live()))

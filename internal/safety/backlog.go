@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/benbjohnson/immutable"
+
 	"github.com/meridian-network/belay/api"
 )
 
@@ -29,23 +31,55 @@ func (t *step) receiveBlock(b SettlementBlock, in api.Block) error {
 		case batches == nil || c.unread.Len() > 0 || !c.hasRoom():
 			c.unread = c.unread.Append(in)
 		default:
-			c.receive(batches, in)
+			c.receive(batches, in, 0)
 		}
 	}
 	return nil
 }
 
-func (c *chain) receive(batches []Batch, in api.Block) {
-	var tally uint64
-	if c.batches.Len() > 0 {
-		tally = c.batches.Get(c.batches.Len() - 1).Tally
-	}
-	for _, batch := range batches {
-		batch = batch.above(c.anchor) // An anchor may lie in the middle of a batch.
-		if tally += uint64(len(batch.Hashes)); len(batch.Hashes) > 0 {
-			c.batches = c.batches.Append(&postedBatch{Batch: batch, In: in, Tally: tally})
+func (c *chain) receive(batches []Batch, in api.Block, skipped uint64) {
+	for k, batch := range batches {
+		if batch = batch.above(c.anchor); len(batch.Hashes) > 0 { // An anchor may lie in the middle of a batch.
+			c.appendBatch(postedBatch{Batch: batch, In: in, Place: skipped + uint64(k)})
 		}
 	}
+}
+
+func (c *chain) appendBatch(batch postedBatch) {
+	if batch.Tally = uint64(len(batch.Hashes)); c.batches.Len() > 0 {
+		batch.Tally += c.batches.Get(c.batches.Len() - 1).Tally
+	}
+	c.batches = c.batches.Append(&batch)
+}
+
+// shed forgets the hashes that settled nothing, once they take half the room. Otherwise
+// a chain could hide its real batches behind them, and no matching would make room again.
+func (c *chain) shed() {
+	if int(c.Taken) < c.batches.Len() || c.held() < maxBacklog/2+c.Posted-c.final() {
+		return
+	}
+	all, posted, last := listed(c.batches), c.final(), new(postedBatch)
+	c.batches = immutable.NewList[*postedBatch]()
+	for _, batch := range all {
+		kept := *batch
+		// What follows an invalid block in its batch can never count. An ignored batch can, if an earlier one proves invalid.
+		kept.Hashes, kept.Shed = slices.Clone(batch.Hashes[:batch.After-posted]), batch.After == posted
+		if !kept.Shed || !last.Shed || last.In != kept.In {
+			c.appendBatch(kept)
+		}
+		posted, last = batch.After, &kept
+	}
+	c.Taken = uint64(c.batches.Len())
+}
+
+// readAgain leaves the batches that are not taken on settlement, as the first of them was shed and may now count.
+func (c *chain) readAgain() {
+	var blocks []api.Block
+	for _, batch := range listed(c.batches)[c.Taken:] {
+		blocks = append(blocks, batch.In)
+	}
+	c.unread = immutable.NewList(slices.Compact(append(blocks, listed(c.unread)...))...)
+	c.Read, c.batches = c.batches.Get(int(c.Taken)).Place, c.batches.Slice(0, int(c.Taken))
 }
 
 // above returns the part of a batch that follows a block, or all of it if it does not have that block.
@@ -56,13 +90,15 @@ func (b Batch) above(block api.Block) Batch {
 	return b
 }
 
-func (c *chain) hasRoom() bool {
+func (c *chain) hasRoom() bool { return c.held() < maxBacklog+min(c.Matched, c.Posted)-c.final() }
+
+// held counts the hashes of the batches, with any that were cut off as misplaced.
+func (c *chain) held() uint64 {
 	if c.batches.Len() == 0 {
-		return true
+		return 0
 	}
 	first, last := c.batches.Get(0), c.batches.Get(c.batches.Len()-1)
-	held := last.Tally - first.Tally + uint64(len(first.Hashes))
-	return held < maxBacklog+min(c.Matched, c.Posted)-c.final()
+	return last.Tally - first.Tally + uint64(len(first.Hashes))
 }
 
 func (p *Postings) apply(t *step) error {
@@ -76,7 +112,7 @@ func (p *Postings) apply(t *step) error {
 	if p.More && len(p.Batches) == 0 || slices.ContainsFunc(p.Batches, func(b Batch) bool { return b.Chain != p.Chain }) {
 		return fmt.Errorf("%w: postings need batches of their own chain", ErrInvalidRecord)
 	}
-	c.receive(p.Batches, c.unread.Get(0))
+	c.receive(p.Batches, c.unread.Get(0), c.Read)
 	if c.Read += uint64(len(p.Batches)); !p.More {
 		c.unread, c.Read = c.unread.Slice(1, c.unread.Len()), 0
 	}
@@ -90,6 +126,14 @@ func (c *chain) dropUnreadAbove(settlementNumber uint64) {
 	if c.unread.Len() == 0 {
 		c.Read = 0
 	}
+}
+
+// maxBehindConflict is how many batches may wait behind a conflict before that is worth an operator's notice.
+const maxBehindConflict = 16
+
+// Backlogged reports whether the chain has posted much that has yet to be read or taken.
+func (v Chain) Backlogged() bool {
+	return v.c.unread.Len() > 0 && v.c.Conflict == api.Block{} || v.c.batches.Len() > int(v.c.Taken)+maxBehindConflict
 }
 
 // Unread returns the settlement block whose batches of this chain the core wants next, and how

@@ -17,6 +17,10 @@ type postedBatch struct {
 	After uint64
 	// Tally is a running count of the hashes in the chain's batches, up to the end of this one.
 	Tally uint64
+	// Place counts the chain's earlier batches in the same settlement block.
+	Place uint64 `rlp:"optional"`
+	// Shed is set if this stands for ignored batches, from Place on, that are not kept.
+	Shed bool `rlp:"optional"`
 }
 
 // settle takes every batch that can be taken. That displaces no live block, which only a [Fall] does.
@@ -30,6 +34,7 @@ func (t *step) settle() {
 func (t *step) settleChain(i int) {
 	c := &t.chains[i]
 	t.takeBatches(i)
+	c.shed()
 	// A block that the chain has never shown stays on the branch only while it is posted, or live and read.
 	keep := c.top()
 	for keep > c.Posted && !c.at(keep).Shown && (keep > c.live() || c.at(keep).Time == 0) {
@@ -44,6 +49,10 @@ func (t *step) settleChain(i int) {
 func (t *step) takeBatches(i int) {
 	for c := &t.chains[i]; int(c.Taken) < c.batches.Len(); c.Taken++ {
 		batch := *c.batches.Get(int(c.Taken))
+		if batch.Shed {
+			c.readAgain()
+			return
+		}
 		goesOn := c.Conflict != api.Block{} || batch.First == c.Posted+1 && batch.Parent == c.at(c.Posted).Hash
 		stoppedAt := c.Conflict
 		for c.Conflict = (api.Block{}); goesOn && c.Posted+1-batch.First < uint64(len(batch.Hashes)); {
@@ -93,7 +102,14 @@ func (t *step) take(i int, b api.Block) bool {
 // Misplaced returns the record for a posted block whose header has been read, and has another number or parent. It is nil for any other.
 func (s *State) Misplaced(index int, posted, read api.Block, parent common.Hash) *Misplaced {
 	c := &s.chains[index]
-	if !c.awaitsHeader(posted) || read.Hash != posted.Hash || read == posted && parent == c.at(posted.Number-1).Hash {
+	if !c.awaitsHeader(posted) {
+		return nil
+	}
+	// The header of a block on the branch has been read already, and the nodes need not serve it again.
+	if b, _ := (Chain{c}).Find(posted.Hash); c.has(b) && b.Number <= c.known() {
+		read = b
+	}
+	if read.Hash != posted.Hash || read == posted && parent == c.at(posted.Number-1).Hash {
 		return nil
 	}
 	return &Misplaced{Chain: uint32(index), Block: posted, Parent: c.at(posted.Number - 1).Hash}
@@ -123,6 +139,19 @@ func (m *Misplaced) apply(t *step) error {
 // pending reports whether the chain has posted something that is neither taken nor ignored yet.
 func (c *chain) pending() bool { return c.Conflict != api.Block{} || c.unread.Len() > 0 }
 
+// mayBePosted reports whether a batch that has yet to be read or taken may have a block. It cannot fall as unposted until then.
+func (c *chain) mayBePosted(b api.Block) bool {
+	for k := int(c.Taken); k < c.batches.Len(); k++ {
+		if c.batches.Get(k).above(b).First > b.Number && c.batches.Get(k).First <= b.Number {
+			return true
+		}
+	}
+	return c.unread.Len() > 0
+}
+
+// MayBePosted reports whether a block above the settled head may be in a batch that has yet to be read or taken.
+func (v Chain) MayBePosted(b api.Block) bool { return v.c.mayBePosted(b) }
+
 // undoubted returns the highest live block that nothing recorded is about to displace.
 func (c *chain) undoubted() uint64 {
 	if c.pending() {
@@ -137,7 +166,9 @@ func (v Chain) HasStandIn(height uint64) bool {
 	c := v.c
 	for k := c.batchOf(c.Heads[api.CrossSafe] + 1); k < int(c.Taken); k++ {
 		batch := c.batches.Get(k)
-		if batch.First <= c.Heads[api.CrossSafe] || batch.First > min(height, batch.After) || len(batch.Hashes) == 0 {
+		if batch.Shed && height > c.Heads[api.CrossSafe] {
+			return true
+		} else if batch.First <= c.Heads[api.CrossSafe] || batch.First > min(height, batch.After) || len(batch.Hashes) == 0 {
 			continue
 		}
 		first := api.Block{Number: batch.First, Hash: batch.Hashes[0]}

@@ -97,14 +97,13 @@ func (t *step) undecided(index uint32, b api.Block) (*chain, error) {
 		return nil, fmt.Errorf("%w: block %v is not live", ErrStale, b)
 	case c.at(b.Number).complete():
 		return nil, ErrNoNews
+	case b.Number > c.known()+1 || c.Stale: // It may be misplaced.
+		return nil, fmt.Errorf("%w: the blocks below %v have yet to be read", ErrStale, b)
 	}
 	return c, nil
 }
 
 func (d *Digest) validate(t *step, c *chain) error {
-	if d.Block.Number > c.known()+1 || c.Stale {
-		return fmt.Errorf("%w: the blocks below %v have yet to be read", ErrStale, d.Block)
-	}
 	if !c.fits(d.Block.Number, d.Time) || d.Parent != c.at(d.Block.Number-1).Hash {
 		return fmt.Errorf("%w: block %v has another parent or timestamp", ErrInvalidRecord, d.Block)
 	}

@@ -93,7 +93,7 @@ func (s *State) holdUp(own int, support Cut, level api.Level) *api.Wait {
 			continue
 		}
 		if waits := c.at(ready + 1).Waits; len(waits) > 0 {
-			return &api.Wait{For: api.NeedSource, ChainID: s.chains[waits[0].Chain].id, Number: hexutil.Uint64(waits[0].Number)}
+			return &api.Wait{For: api.NeedSource, ChainID: s.chains[waits[0].Chain].id, Number: hexutil.Uint64(waits[0].Number), NamedBy: new(c.name(ready + 1))}
 		}
 		return &api.Wait{For: need, ChainID: c.id, Number: hexutil.Uint64(ready + 1)}
 	}

@@ -17,7 +17,7 @@ func (f *Fall) apply(t *step) error {
 		return ErrStale
 	}
 	switch {
-	case f.Cause == api.CauseRollback && f.Last == c.at(c.top()).Block:
+	case f.Cause == api.CauseRollback && f.Last == c.at(c.top()).Block && !c.mayBePosted(f.First):
 		t.leave(i, f.First.Number, f.Cause)
 	case f.Cause == api.CauseSettlementConflict && f.First.Number == c.Conflict.Number:
 		t.displace(i, f.First)

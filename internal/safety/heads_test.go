@@ -12,11 +12,14 @@ import (
 func TestHeadsTogetherDoWhatTheyDoOneByOne(t *testing.T) {
 	s := newScript(t, 5)
 	s.run("block B1 A1.0", "block C1 A1.0", "block D1 A1.0", "see A1 B1 C1 D1", "head A1' C0 D0")
-	heads := new(safety.Heads)
+	heads := new(safety.Findings)
+	var each []safety.Record
 	for _, name := range []string{"E1", "B1'", "E1", "A1", "C2", "D2"} {
-		heads.Heads = append(heads.Heads, *s.observeHead(s.block(name)).record.(*safety.Head))
+		head := s.observeHead(s.block(name)).record.(*safety.Head)
+		heads.Heads, each = append(heads.Heads, *head), append(each, head)
 	}
-	apart, refusals := s.state, heads.Refusals(s.state)
+	apart := s.state
+	_, refusals := s.state.Sift(each)
 	for k := range heads.Heads {
 		var err error
 		if apart, err = apart.Apply(&heads.Heads[k]); fmt.Sprint(refusals[k]) != fmt.Sprint(err) || (err != nil) != (k == 2 || k == 3) {

@@ -64,7 +64,7 @@ func TestNoticesAreDatedByTheirRecords(t *testing.T) {
 func TestAStalledChainSaysWhatItWaitsFor(t *testing.T) {
 	s := newScript(t, 3)
 	s.run("block A1 B1.0", "block B1 C1.0", "see A1 B1")
-	s.same("what A waits for", s.state.WaitsFor(0, api.CrossUnsafe), &api.Wait{For: api.NeedSource, ChainID: idOf(2), Number: 1})
+	s.same("what A waits for", s.state.WaitsFor(0, api.CrossUnsafe), &api.Wait{For: api.NeedSource, ChainID: idOf(2), Number: 1, NamedBy: &api.ChainBlock{ChainID: idOf(1), Block: s.state.Chain(1).At(1).Block}})
 	s.run("see C1", "post A1 B1")
 	s.same("what A waits for now", s.state.WaitsFor(0, api.CrossSafe), &api.Wait{For: api.NeedPosting, ChainID: idOf(2), Number: 1})
 	s.same("what keeps A from cross-unsafe", s.state.WaitsFor(0, api.CrossUnsafe), (*api.Wait)(nil))

@@ -17,7 +17,9 @@ func (h *harness) observeSilence(chain int, force, retire bool) observation {
 		stale: func() bool {
 			c := m.chains[chain]
 			stronger := c.abandoned == nil || retire && !c.abandoned.retired || force && !c.abandoned.forced
-			return m.unconfirmed || !stronger || !force && (outdated() || c.top != last)
+			live, settled := m.liveHead(chain), m.settled(chain)
+			undoesPosted := live != settled && m.mayBePosted(live.ancestor(settled.number+1))
+			return m.unconfirmed || !stronger || !force && (outdated() || c.top != last || undoesPosted)
 		},
 		event: func() { m.seeAbandon(chain, force || retire, retire) },
 	}
@@ -161,15 +163,14 @@ func (h *harness) observeConfirmation() observation {
 	}
 }
 
-// noteCaughtUp lets a restored chain show its heads once every batch is taken, unless its next block is posted for good, and its support has yet to be read.
+// noteCaughtUp lets a restored chain show its heads once its batches are taken, unless its next block is posted for
+// good, and its support has yet to be read, or includes a block that a batch which is yet to be taken may post.
 func (m *model) noteCaughtUp() {
-	for i := range m.chains {
-		if m.stale || m.taken(i).pending() {
-			return
-		}
-	}
+	undecided := func(b *block) bool { return m.taken(b.chain).pending() && b.number > m.settled(b.chain).number }
 	for i, now := range m.before {
-		c := &m.chains[i]
-		c.behind = c.behind && now[api.CrossUnsafe] == now[api.Finalized] && m.postedForGood(i) != now[api.Finalized]
+		if c := &m.chains[i]; c.behind && !m.stale && !m.taken(i).pending() {
+			unknown := now[api.CrossUnsafe] == now[api.Finalized] || m.dependsOn(now[api.CrossUnsafe].ancestor(now[api.Finalized].number+1), undecided)
+			c.behind = unknown && m.postedForGood(i) != now[api.Finalized]
+		}
 	}
 }

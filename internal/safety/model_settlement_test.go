@@ -70,6 +70,26 @@ func (m *model) take(chain int, branch *block) (t taking) {
 
 func (m *model) taken(chain int) taking { return m.take(chain, m.settlement) }
 
+// mayBePosted reports whether some of a block's chain's batches are missing, or one that is not wholly taken has it.
+func (m *model) mayBePosted(b *block) bool {
+	t := m.taken(b.chain)
+	if t.unread || t.next == nil {
+		return t.unread
+	}
+	postings, _ := m.postings(b.chain, m.settlement)
+	stopped := t.counted[len(t.counted)-1]
+	for _, p := range postings[slices.IndexFunc(postings, func(p posting) bool { return p.in == stopped.in && p.index == stopped.index }):] {
+		for _, posted := range p.blocks {
+			if posted.misplaced && m.of(p.in).misplaced&(1<<p.index) != 0 {
+				break
+			} else if posted.ref() == b.ref() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (m *model) settled(chain int) *block { return m.taken(chain).head }
 
 // postedForGood returns the settled head by settlement's finalized block. A batch counts once it has been read to its end.

@@ -85,7 +85,7 @@ func (h *harness) observeRollback(first *block) observation {
 		what:   fmt.Sprintf("rollback of %v..%v", first, last),
 		record: &safety.Fall{Chain: uint32(first.chain), Basis: h.state.Basis(first.chain), Cause: api.CauseRollback, First: first.ref(), Last: last.ref()},
 		stale: func() bool {
-			return outdated() || m.chains[first.chain].top != last || m.settled(first.chain).extends(first)
+			return outdated() || m.chains[first.chain].top != last || m.settled(first.chain).extends(first) || m.mayBePosted(first)
 		},
 		event: func() { m.seeRollback(first, api.CauseRollback) },
 	}
@@ -123,7 +123,7 @@ func (h *harness) observeRewind(first, last *block) observation {
 	return observation{
 		what:   fmt.Sprintf("announce %v..%v", first, last),
 		record: &safety.Rewind{Chain: uint32(first.chain), First: first.ref(), Last: last.ref()},
-		stale:  func() bool { return false },
+		stale:  func() bool { return h.model.mayBePosted(first) },
 		event:  func() { h.model.seeRewind(first, last) },
 	}
 }
@@ -248,7 +248,9 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 	}
 	return observation{
 		what: "refutation " + b.name, record: record,
-		stale: func() bool { return !m.live(b) || m.complete(b) || lost != nil && m.live(lost) || outdated() },
+		stale: func() bool {
+			return !m.live(b) || m.complete(b) || !m.of(b.parent).read || m.chains[b.chain].stale || lost != nil && m.live(lost) || outdated()
+		},
 		event: func() { m.seeRefutation(b, lost) },
 	}
 }

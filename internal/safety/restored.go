@@ -61,14 +61,21 @@ func (r *ConfirmChains) apply(t *step) error {
 // noteCaughtUp ends the last step for each chain whose next block is unposted, or has its whole support known.
 // It reports whether there was one.
 func (t *step) noteCaughtUp() (ended bool) {
+	if t.settlement.stale || !slices.ContainsFunc(t.chains, func(c chain) bool { return c.Behind }) {
+		return false
+	}
+	// A batch that is yet to be taken may be all that a block lacks to be final.
+	known := t.cutOf((*chain).live)
 	for i := range t.chains {
-		if t.settlement.stale || t.chains[i].pending() {
-			return false
+		if c := &t.chains[i]; c.pending() {
+			for k, height := range t.Without(i, c.Posted) {
+				known[k] = min(known[k], height)
+			}
 		}
 	}
 	for i := range t.chains {
-		if c := &t.chains[i]; c.Behind {
-			c.Behind = c.Heads[api.CrossUnsafe] == c.final() && c.postedBy(t.settlement.finalized().Number) > c.final()
+		if c := &t.chains[i]; c.Behind && !c.pending() {
+			c.Behind = min(c.Heads[api.CrossUnsafe], known[i]) <= c.final() && c.postedBy(t.settlement.finalized().Number) > c.final()
 			ended = ended || !c.Behind
 		}
 	}

@@ -19,6 +19,8 @@ func (r *Rewind) apply(t *step) error {
 		return fmt.Errorf("%w: %v is not an ancestor of %v", ErrInvalidRecord, r.First, r.Last)
 	case r.First.Number <= c.Posted || c.isInvalid(r.First) || c.builtUpon(r) || slices.Contains(c.rewinds, *r):
 		return ErrNoNews
+	case c.mayBePosted(r.First):
+		return fmt.Errorf("%w: chain %s has batches that are yet to be taken", ErrStale, c.id)
 	}
 	if c.has(r.First) {
 		t.leave(int(r.Chain), r.First.Number, api.CauseRollback)

@@ -166,13 +166,14 @@ func (a *AddChain) apply(t *step) error {
 	if a.Through != s.head() {
 		return fmt.Errorf("%w: settlement has moved", ErrStale)
 	}
-	c := &t.chains[index]
+	c, places := &t.chains[index], map[api.Block]uint64{}
 	for k, p := range a.Posted {
 		if p.In.Number >= s.finalized().Number && !s.has(p.In) || k > 0 && p.In.Number < a.Posted[k-1].In.Number {
 			return fmt.Errorf("%w: a batch in %v is off settlement's branch, or out of order", ErrInvalidRecord, p.In)
 		}
 		p.Chain = uint32(index)
-		c.receive([]Batch{p.Batch}, p.In)
+		c.receive([]Batch{p.Batch}, p.In, places[p.In])
+		places[p.In]++
 	}
 	c.Stale, c.Behind = t.unconfirmed, t.unconfirmed
 	// A report of settlement that is under way leaves this chain's batches out.

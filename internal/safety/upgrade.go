@@ -67,7 +67,7 @@ func (old oldChain) restore(spec ChainSpec, version byte) chain {
 		}
 	}
 	for _, batch := range old.Batches {
-		c.receive([]Batch{batch.Batch}, batch.In)
+		c.receive([]Batch{batch.Batch}, batch.In, 0)
 	}
 	for _, unread := range old.Unread {
 		c.unread = c.unread.Append(unread.In)

@@ -195,12 +195,23 @@ func (n *Nodes) Concurred(agreed Agreed, w Window) (longest Branch, any bool) {
 
 // Recorded reports whether an agreed branch holds every block that Agree nodes had at w.Since.
 func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
-	if n.Concur(w, func(r *Reading) bool { return r.hadNoMore(agreed, w.Since) }) {
+	then := func(r *Reading) bool { return n.heard(r, w) && n.hadNoMore(r, agreed, w.Since) }
+	// One node gets each block first. Without this, the wait for the next node would be a retry whenever there is none to spare.
+	justBefore := func(r *Reading) bool { return n.hadNoMore(r, agreed, w.Since.Add(-MaxLag)) }
+	return n.Concur(w, then) || w.ForAnswer && n.Concur(w, justBefore) && slices.ContainsFunc(n.Readings, then) && !n.HasNews(agreed, w.Now)
+}
+
+// hadNoMore reports whether a node had only agreed blocks, and was not frozen, when it was asked at or after some time.
+func (n *Nodes) hadNoMore(r *Reading, agreed Agreed, at time.Time) bool {
+	if r.Tip == agreed.At(agreed.Top) && !r.Asked.Before(at) {
 		return true
 	}
-	// One node gets each block first. Without this, the wait for the next node would be a retry whenever there is none to spare.
-	hadNoMoreJustBefore := func(r *Reading) bool { return r.hadNoMore(agreed, w.Since.Add(-MaxLag)) }
-	return w.ForAnswer && n.Concur(w, hadNoMoreJustBefore) && !n.HasNews(agreed, w.Now)
+	for s := range r.stays {
+		if !s.level.Before(at) && !n.stoodStill(at.Sub(s.shown)) && (agreed.Has(s.tip) || s.tip.Number < agreed.Final) {
+			return true
+		}
+	}
+	return false
 }
 
 // HasNews reports whether Agree nodes show a block that is not agreed.

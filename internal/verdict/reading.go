@@ -52,7 +52,7 @@ type stay struct {
 	tip api.Block
 	// The head changed to tip after moved and before shown. moved is zero if the node was not being watched.
 	moved, shown time.Time
-	// level is when the node was last asked and was not behind the agreed head, or zero.
+	// level is when the node was last asked and was keeping up with the agreed head, or zero.
 	level time.Time
 }
 
@@ -85,7 +85,8 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	if reply.Tip != r.Tip {
 		next.stay, next.earlier = stay{tip: reply.Tip, moved: r.Asked, shown: reply.Answered}, r.staysSince(reply.Asked.Add(-SupportAllowance))
 	}
-	if reply.Tip.Number >= agreed.Top {
+	// Where blocks come faster than a healthy node gets them, it never has the agreed head, but keeps reaching a recent one.
+	if reply.Tip.Number >= agreed.Top || r.lacks.value != 0 && reply.Tip.Number >= r.lacks.value && reply.Asked.Sub(r.lacks.at) < MaxLag {
 		next.stay.level = reply.Asked
 	}
 	if r.firstFinalized == nil && !reply.FinalityAsked.IsZero() && reply.Head() == reply.Tip {
@@ -141,19 +142,6 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}, after: last.Asked})
 	}
 	return dips
-}
-
-// hadNoMore reports whether the node had only agreed blocks, when it was asked at or after some time.
-func (r *Reading) hadNoMore(agreed Agreed, at time.Time) bool {
-	if r.Tip == agreed.At(agreed.Top) && !r.Asked.Before(at) {
-		return true
-	}
-	for s := range r.stays {
-		if !s.level.Before(at) && (agreed.Has(s.tip) || s.tip.Number < agreed.Final) {
-			return true
-		}
-	}
-	return false
 }
 
 // InStep reports whether the node held every live block that was agreed when it was asked.

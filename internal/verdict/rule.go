@@ -62,7 +62,7 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 	switch posted, _ := c.Conflict(); {
 	case displaced > 0, left > 0 && left == posted.Number && l.nodes.Stands(posted, Lately(now)):
 		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseSettlementConflict, First: l.agreed.At(posted.Number)}
-	case left > 0:
+	case left > 0 && !c.MayBePosted(l.agreed.At(left)):
 		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseRollback, First: l.agreed.At(left), Last: g.top}
 	case sentBack != nil:
 		l.Record = &safety.SendBack{Head: *l.head(chain, *sentBack), Settlement: basis.Settlement, RebuildOn: l.agreed.At(l.agreed.Posted)}

@@ -45,7 +45,7 @@ func digesterAlone(t *testing.T, asked func(ctx context.Context, chain int)) (*D
 		t.Cleanup(node.Close)
 		source := ethrpc.New(config.Chain{ID: spec.ID, Nodes: []string{node.URL}}, quiet)
 		t.Cleanup(source.Close)
-		settlement := watch.Settlement(watch.NewShared(replica, nil, 1), source, quiet)
+		settlement := watch.Settlement(&watch.Shared{Replica: replica, PollsPerSecond: 1}, source, quiet)
 		chains = append(chains, Chain{Source: source, Watcher: watch.Chain(i, source, settlement, quiet)})
 	}
 	mux, health := http.NewServeMux(), cluster.NewHealth(cluster.HealthOptions{Replica: replica, Mesh: noMesh{}, Logger: quiet})

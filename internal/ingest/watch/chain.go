@@ -5,16 +5,18 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-// headerTimeout is how long a conflict waits for the posted block's header, which no node need have.
-const headerTimeout = 500 * time.Millisecond
+const (
+	// headerTimeout is how long a conflict waits for the posted block's header, which no node need have.
+	headerTimeout = 500 * time.Millisecond
+	// conflictsTimeout is how long a rollback waits for an unbroken run of conflicts.
+	conflictsTimeout = 4 * time.Second
+)
 
 // Chain returns a watcher of the chain with that index in the agreed network.
 func Chain(index int, from *ethrpc.Chain, settlement *Watcher, logger *slog.Logger) *Watcher {
@@ -30,6 +32,8 @@ type chainSubject struct {
 	// conflict is the last conflicting block, and when it was first seen. placed is set once its place is known, or taken on trust.
 	conflict verdict.Suspicion
 	placed   bool
+	// conflictsSince is when the chain last had none.
+	conflictsSince time.Time
 }
 
 func (s *chainSubject) agreed(state *safety.State) verdict.Agreed {
@@ -51,31 +55,28 @@ func (s *chainSubject) rule(gate *verdict.Gate, state *safety.State, now time.Ti
 // displaces nothing. If no node has the header, though a healthy one would by now, its place is taken on trust.
 func (s *chainSubject) complete(ctx context.Context, state *safety.State, record safety.Record) (safety.Record, error) {
 	posted, _ := state.Chain(s.index).Conflict()
+	if s.conflict.About == (api.Block{}) {
+		s.conflictsSince = time.Now()
+	}
 	if posted != s.conflict.About {
 		s.conflict, s.placed = verdict.Suspicion{About: posted, Since: time.Now()}, false
 	}
-	if s.placed || posted == (api.Block{}) {
+	// A chain can post any number of misplaced batches, and must not hide a rollback behind them.
+	agreed := s.agreed(state)
+	hiding := time.Since(s.conflictsSince) > conflictsTimeout && !s.Nodes().Stands(agreed.At(agreed.Live), verdict.Lately(time.Now()))
+	if s.placed || hiding || posted == (api.Block{}) {
 		return record, nil
 	}
 	late := time.Now().After(s.conflict.Due(verdict.MaxLag))
-	read, parent := s.place(ctx, state.Chain(s.index), posted.Hash)
-	if misplaced := state.Misplaced(s.index, posted, read, parent); misplaced != nil {
+	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+	defer cancel()
+	header, _ := s.source.Header(ctx, posted.Hash)
+	if misplaced := state.Misplaced(s.index, posted, header.Block(), header.Parent); misplaced != nil {
 		return misplaced, nil
 	}
-	s.placed = late || read == posted
+	s.placed = late || header.Block() == posted
 	if fall, falls := record.(*safety.Fall); falls && fall.Cause == api.CauseSettlementConflict && !s.placed {
 		return nil, nil
 	}
 	return record, nil
-}
-
-// place returns the block with a hash, or zero if it is not known. Its parent is zero if the block is on the branch.
-func (s *chainSubject) place(ctx context.Context, c safety.Chain, hash common.Hash) (api.Block, common.Hash) {
-	if b, found := c.Find(hash); found && c.Has(b) && b.Number <= c.Known() {
-		return b, common.Hash{}
-	}
-	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
-	defer cancel()
-	header, _ := s.source.Header(ctx, hash)
-	return header.Block(), header.Parent
 }

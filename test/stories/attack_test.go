@@ -1,0 +1,138 @@
+package stories
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// fillsBacklog is as many hashes as the core holds for one chain.
+const fillsBacklog = 16384
+
+func TestJunkHidesNoBatchFromARollback(t *testing.T) {
+	n, v := alone(t)
+	a1, a2 := n.A.Add(hello), n.A.Add(hello)
+	b1 := n.B.Add(consume(a2.Message(0)))
+	v.shows("cross-unsafe", b1)
+	n.S.Add(post(a1), junk(a2.Child(), fillsBacklog))
+	v.shows("cross-safe", a1)
+	n.S.Add(post(a2), post(b1))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
+	replace(a2)
+	v.told("settlement-conflict A2': A2")
+	v.keeps("cross-safe", a2, b1)
+}
+
+// A1 needs B1, which needs A2, so nothing is final until the batch behind the junk is read.
+func TestJunkHidesNoBatchThatFinalityNeeds(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(consume(n.B.Head().Foresee(0, hello)))
+	a2 := n.A.Move(a1.ChildAt(a1.Time, hello))
+	b1 := n.B.Add(hello, consume(a2.Message(0)))
+	v.shows("cross-unsafe", a1, a2, b1)
+	n.S.Add(post(a1), junk(a2.Child(), fillsBacklog))
+	n.S.Finalize(n.S.Add(post(a2), post(b1)))
+	v.shows("finalized", a1, a2, b1)
+}
+
+func TestABatchThatWasShedWithJunkCountsOnceItsRivalIsVoided(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	rival := a1.Child(hello)
+	a2 := n.A.Add(emit("the first"))
+	n.S.Add(post(a1), post(a2), junk(a2.Child(), fillsBacklog), post(rival))
+	b1 := n.B.Add(hello)
+	n.S.Add(post(b1))
+	v.shows("cross-safe", a2, b1)
+	_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: a2.Hash, Reason: "a test"})
+	must(t, err)
+	n.A.Move(rival)
+	v.shows("cross-safe", rival, a1)
+}
+
+func TestABacklogHoldsNoOtherChainBackAfterARestore(t *testing.T) {
+	n, v := alone(t)
+	restore := v.backUp()
+	b1 := n.B.Add(hello)
+	n.S.Finalize(n.S.Add(post(b1), junk(n.A.Head(), 40000)))
+	v.shows("finalized", b1)
+	restore()
+	v.confirm()
+	for _, halt := range v.status().Halts {
+		v.resume(api.ResumeRequest{Halt: halt.Number})
+	}
+	v.says(n.B.Add(hello).Message(0), "valid cross-unsafe")
+}
+
+// Reading their headers would take over an hour.
+func TestAStreamOfMisplacedBatchesHidesNoRollback(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.endpoints[n.A].Tamper("eth_getBlockByHash", func(reply string) string {
+		time.Sleep(250 * time.Millisecond)
+		return reply
+	})
+	var batches []chaintest.Log
+	for misplaced := a1.Child(); len(batches) < 16000; {
+		batches = append(batches, misnumbered(a1.Parent, misplaced))
+	}
+	n.S.Add(batches...)
+	v.has(n.A, api.ProblemBacklog)
+	v.withholds(a1.Message(0))
+	v.told()
+	replace(a1)
+	v.shows("invalid", b1)
+}
+
+// Its header is withheld, so the advice used to be to void that hash, which undid the real block.
+func TestAHashThatIsPostedAgainHigherUpIsMisplaced(t *testing.T) {
+	n, v := alone(t)
+	a1, a2 := n.A.Add(hello), n.A.Add(hello)
+	n.S.Add(post(a1, a2))
+	v.shows("cross-safe", a2)
+	v.endpoints[n.A].Tamper(chaintest.Calls(a1.Hash.Hex()), func(string) string { return `{"jsonrpc":"2.0","id":1,"result":null}` })
+	v.stop()
+	v.start()
+	a3 := a2.Child(hello)
+	n.S.Add(misnumbered(a2, a1), post(a3))
+	n.A.Move(a3)
+	v.shows("cross-safe", a3, a1)
+}
+
+func TestTheDiagnosisBlamesTheBlockThatNamesAnUnbuiltSource(t *testing.T) {
+	n, v := alone(t)
+	m := n.C.Add(hello).Message(0)
+	m.Identifier.BlockNumber, m.Identifier.Timestamp = 1_000_000, genesisTime+40_000
+	a1 := n.A.Add(hello, consume(m))
+	n.B.Add(consume(a1.Message(0)))
+	var troubles []api.Trouble
+	waitFor(t, "a stall", func() bool {
+		troubles = v.status().Diagnosis
+		return len(troubles) > 0 && troubles[0].Kind == api.TroubleStalled
+	})
+	if got := troubles[0]; len(troubles) > 1 || got.ChainID != n.A.ID || !strings.Contains(got.Advice, a1.Hash.Hex()) {
+		t.Fatalf("the diagnosis is %+v", troubles)
+	}
+}
+
+// X consumes a log of its true ancestor, which the branch that the batch puts it on does not have.
+func TestNoBlockIsRefutedAboveOneThatMayBeMisplaced(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	z := a1.Parent.Child(emit("other"))
+	y := z.Child()
+	x := y.Child(consume(z.Message(0)))
+	v.endpoints[n.A].Hold(chaintest.Calls(y.Hash.Hex()))
+	before := n.S.Head()
+	n.S.Add(post(a1), misnumbered(a1, y, x))
+	v.keeps("needs receipts A2", x)
+	v.endpoints[n.A].Heal()
+	n.S.Move(before.Child().Child())
+	n.A.Move(x)
+	v.shows("cross-unsafe", x)
+}
