@@ -2,6 +2,7 @@ package stories
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -135,4 +136,25 @@ func TestNoBlockIsRefutedAboveOneThatMayBeMisplaced(t *testing.T) {
 	n.S.Move(before.Child().Child())
 	n.A.Move(x)
 	v.shows("cross-unsafe", x)
+}
+
+// Every announcement is true, and undoes one more block from the top.
+func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	a := grow(n.A, 1200)
+	v.shows("cross-unsafe", b1, n.A.Head())
+	sequencer, tick := v.sequencerOf(n.A), time.Tick(22*time.Millisecond)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for k := len(a) - 1; v.standing(b1) != "invalid"; k-- {
+		if <-tick; k == len(a)-10 {
+			replace(a1)
+		} else if k == 0 {
+			t.Fatal("the rollback was hidden until the announcements ran out")
+		}
+		calls.Go(func() {
+			_ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, a[len(a)-1].Block)
+		})
+	}
 }

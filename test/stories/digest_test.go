@@ -165,4 +165,3 @@ func TestACircleThatOnlyTheLastPieceOfADigestClosesIsFound(t *testing.T) {
 	v.shows("invalid", a1, b1)
 	v.told("cycle A1: A0 B0")
 }
-

@@ -102,14 +102,17 @@ func indexBlock(c safety.Chain, h ethrpc.Header) logindex.Block {
 // decide compares a block's messages with their sources as those arrive, and reports what it finds.
 // It returns nil when there is no more for it to do.
 func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
-	for began := time.Now(); ctx.Err() == nil; {
+	for began, eager := time.Now(), true; ctx.Err() == nil; {
+		endTurn := d.awaitTurn(t.chain, eager)
 		indexed := d.Logs.Index.Changed()
 		snapshot, agreed := d.Replica.Watch()
 		c, looked := snapshot.Chain(t.chain), time.Now()
 		if !c.IsLive(t.block) || c.At(t.block.Number).Complete {
+			endTurn()
 			return nil
 		}
 		record, decisive := m.advance(snapshot.State)
+		endTurn()
 		worked, waited := time.Since(looked), time.Since(began)
 		news := m.unmatched() != m.reported || !c.At(t.block.Number).Digested
 		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
@@ -128,7 +131,8 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		if d.hold(t, m, snapshot.State, err) && !news {
 			return nil
 		}
-		if rest(ctx, worked); err != nil || waited > eagerFor || t.block.Number > c.Matched()+nearBlocks {
+		eager = waited <= eagerFor && t.block.Number <= c.Matched()+nearBlocks
+		if rest(ctx, worked); err != nil || !eager {
 			indexed, agreed = nil, nil
 		}
 		select {
@@ -139,6 +143,17 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		}
 	}
 	return nil
+}
+
+// awaitTurn has a chain's long waiting blocks looked at one by one, so that however many it publishes, they take one core at most.
+func (d *Digester) awaitTurn(chain int, eager bool) (end func()) {
+	if eager {
+		return func() {}
+	}
+	kept, _ := d.turns.LoadOrStore(chain, make(chan struct{}, 1))
+	turn := kept.(chan struct{})
+	turn <- struct{}{}
+	return func() { <-turn }
 }
 
 // hold tells the planner that a block must wait, perhaps after a report that failed. It
