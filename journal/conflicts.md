@@ -1,66 +1,51 @@
 # A batch that differs from what was published
 
-Settlement outranks the sequencer, and an invalid posted block is skipped. At first the core applied the first half of that rule at once,
-and the second when the block's digest came. By then the published block was rolled back, and its consumers were invalid for ever. So a forged
-batch, or an old one still on its way to settlement, destroyed sound blocks on other chains (`TestAForgedRivalDisplacesNothing`).
+Settlement outranks the sequencer, and an invalid posted block is skipped. So a forged batch may displace sound blocks, and then be skipped itself.
 
-The model missed it because it was written to the same rule, in the same order. Two properties now test the outcome instead:
-`TestTheOrderOfNewsDecidesNothing` and `TestAReplayFinalizesWhatWasFinalized`.
+## Displace at once, or try the rival first
 
-## Deciding a rival
+At aadf8e7 a posted rival was first digested against a supposed state in which it had won, and displaced the published blocks only if it was sound. That was a *trial*.
+Until it ended, the chain was *disputed*, and it and its dependents said retry. Some never ended: no node served the rival, or two rivals waited for each other. A fifth of the
+model's disorderly worlds ended with a dispute open, and the property that found them had been made to skip them.
 
-A *rival* is a posted block that would displace a live one. It has to be digested while it is not on the branch.
+Now a conflicting batch is a rollback, at once. No judgment waits for another.
 
-| Option | |
-|---|---|
-| Give each chain a second branch, with digests of its own | Not built. Every cut, the cascade and the search for cycles would have to know which branch they mean. |
-| Keep a whole second state, in which every batch has won | Not built. One chain's rival could fall there only because of another's, which then proves invalid. |
-| **Keep nothing, and decide in one record** | A validator digests the rival against `State.Supposing`, an ordinary state in which it has won. The `Trial` record makes the core suppose the same, apply those findings, and keep the result only if the rival came out sound. |
+`go test ./test/stories -run xxx -bench Conflict` has C consume from B, and B from A, with a block on each every 250 ms and sequencers that obey their notices. A posts a rival of
+its eighth newest block. For the next 20 s it counts the blocks that notices undo, and the time for which C's newest log is not valid. These are three runs of each, in turn, on a quiet machine of 8 cores.
 
-States are immutable and cheap, so the third needs no new structure, and the digester's matching works on it unchanged. Only the first differing block must be sound: then
-the published ones are gone, whatever becomes of the rest. But the chain is told to rebuild on the settled head, so a validator gives the rest 4 s to be decided too.
-I left that out at first, and the audit saw a chain told to rebuild on a forged block. A further notice still corrects that where the 4 s run out, or the batch came first. Rivals that consume from each other go in one trial.
+| The batch is | Trials (aadf8e7): blocks undone | Seconds at retry | **At once** (e79c737): blocks undone | Seconds at retry |
+|---|---|---|---|---|
+| Sound | 20, 20, 20 | 0.25 | 20, 21, 20 | 0.25 |
+| Forged | 0 | 0 | 22, 21, 21 | 0.25 |
+| Unserved | 0 | 19.75, and it does not end | 28, 28, 28 | 1.25 |
 
-A posted block that displaces nothing still goes on the branch at once. If the chain then publishes another, that is the same conflict heard in the other order, and
-gets the same treatment: nobody is told anything, and no message is refuted by that block, until it is known to be sound.
+An unserved batch costs more blocks because its header is awaited for a second, in case it is only misplaced. An operator voids it after 5 s, which ends the wait for chain A itself. The old build has no such command.
+
+So trials do save blocks from a forged batch. But only a chain's own batcher can post one, and the same key can undo the same blocks with a sound rival. Trials protected against a mistake and not against an
+attack, and their price was a stall with no end, a second way to digest, and several of the wrong answers of [the gate](gate.md). We kept the half of the saving that is cheap: a batch whose block is
+*already known* to be invalid, or to have consumed from one that fell, displaces nothing (`TestAnInvalidBatchThatWasInFlightDisplacesNothing`).
 
 ## Replaying history
 
-Settlement does not record which posted blocks were invalid. Say that B1 was posted, its source was rolled back, and B1' was posted and finalized in its place.
-A cluster restored from an earlier backup must skip B1 too. `TestAReplayFromABackupFinalizesTheSameBlocks` has seven variants, of which the old build fails five.
-
-Trials alone would mend two of those. They cannot mend the three in which B1 looks sound today, or cannot be read: the same log reappeared, its source returned, or
-the nodes dropped its receipts. Nothing on settlement tells those from a chain that posted a sound B1 and then, wrongly, B1'. The chain's nodes do, since a chain that
-was told to rebuild has long since obeyed. So where two batches post siblings, and either was already final when the cluster first heard of it, the chain's next head decides.
-
-That is a guess, and it is wrong for a chain that posted both, never obeyed, and was not watched for a whole finality delay. It is not made
-about batches that the cluster saw in time. It also needs two waits:
-
-- A long history comes in several records, and B1 must not finalize before the record with B1' arrives. So a record says whether more follow.
-- The backup's newest blocks may be stale, and must not be linked to. So a cluster that starts halted digests nothing until the nodes hold its heads, for at most 5 s once settlement is read.
+Settlement does not record which posted blocks were invalid. A cluster that is restored from an earlier backup must skip the same ones. It used to guess: where two batches posted siblings, the chain's
+head decided. That was wrong for a chain that never obeyed, and could finalize the wrong block. Now the commands list the posted blocks that the chains have left, and the operator voids them. The core guesses nothing.
 
 ## Junk
 
-One batch of 130,000 hashes was too large for a record, and stopped settlement for every chain. Cutting it into pieces would have kept settlement's next
-block waiting, and kept every hash in memory. So a record may leave a chain's batches out, and the core does the same once it holds 16,384 hashes of that chain that are not
-yet of settled, matched blocks. It keeps the settlement block's name, and asks for the batches when it has room. Only that chain, and what depends on it, waits.
-Forty batches of 4,096 junk hashes: after the tenth, each adds under 100 bytes to the checkpoint (`TestJunkBatchesTakeBoundedRoom`).
+A chain can post any number of hashes, and none need be real. The core holds 16,384 for each chain, beyond those of settled, matched blocks. For the rest it keeps the settlement block's name, and reads it when there is room.
 
-## Wrong guesses
+That alone was not enough, as an independent attack showed. Junk that extends nothing is ignored, but stayed until the block before it was final. A real batch behind it was left unread, so its blocks counted as
+unposted: they could be rolled back, falsely, and if finality needed them it never came.
 
-- I had a chain's head roll back its unposted blocks before the paused batches were looked at again. The model showed a block rolled back that the same head had just confirmed as posted.
-- I thought that a block which the chain both shows and has posted could always refute a message. The order property found a consumer of its replacement, which was already
-  posted behind it and counted once it proved invalid (`settlement/consumer-of-a-batch-that-counts-later`).
-- A skipped block has had no notice, so it gets one if its chain goes over to it. I forgot to note that it then had, and a chain could flap to it for ever. A long run of the model led to it.
+| Option | |
+|---|---|
+| Let nothing fall as unposted while a batch is unread | Needed in any case. Alone, it lets a chain hide its rollback until finality. |
+| Forget ignored batches | Wrong. One counts after all if an earlier batch proves invalid. |
+| **Both, and read a forgotten batch again if it comes to count** | Ignored hashes are shed once they take half the room. One stub for each settlement block says where to read from. |
 
-## What is left
+## Misplaced batches
 
-Some disputes are never decided, and then that chain and its dependents stay at retry, with `disputed` or `unreadable` in the status:
+A batch may put a real block at the wrong height, or on the wrong parent. A conflict therefore waits for the posted block's header, for up to a second. A chain can post thousands of those and serve each header slowly.
 
-- no node serves the posted block;
-- two rivals each consume from the block that the other would displace, or a posted block depends on a consumer of the very block that it would displace, and that consumer was not matched before the batch came;
-- after a restore, the replaced batch was not yet final, and its receipts are gone.
-
-And a replay goes wrong if settlement dropped a block and later took that same block back, and a block that was cross-safe in the backup fell in between. No trace of that is left to read.
-
-The order property allows such a stall. Its worlds are very disorderly, with posted blocks whose sources never come, and about a fifth of them end with a dispute open.
+My first cure gave an unbroken run of conflicts 4 s in all, and then took the next on trust. That ended the stall with a false notice. Now the chain stays at retry, and the diagnosis says how to abandon it.
+Only if its nodes have also left a live block, so that a rollback must be reported, is the next conflict taken on trust. That notice may then undo more of that chain's blocks than it left.

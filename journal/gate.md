@@ -65,6 +65,17 @@ flight from displacing anything, and tells an abandoned chain of its blocks that
 **A posted block is nobody's source until its header has been read.** A batch can put any hash anywhere. Until then no notice or status names it as a head, so a
 misplaced one can be cut from its batch with no notice.
 
+## What it costs
+
+`workloads/cascades.yaml` has 15 rollbacks under a light load. These are three runs of each build, in turn, on a quiet machine of 8 cores. All were valid, with no violation.
+
+| Cascade, ms | aadf8e7: median | Worst | The gate (e79c737): median | Worst |
+|---|---|---|---|---|
+| Announced | 4.5, 4.2, 4.5 | 5.9, 5.3, 6.1 | 4.8, 4.5, 5.1 | 7.1, 8.2, 8.4 |
+| Not announced | 185.9, 186.6, 186.0 | 187, 190, 190 | 185.9, 185.7, 186.2 | 188, 188, 190 |
+
+An announcement now waits for one request to settlement's nodes. Without one, that request goes out during the 50 ms for which a rival must last. The nodes were on loopback: over a network, add a round trip to the first row.
+
 ## What no design can do
 
 A node that froze a moment ago looks like a healthy one until its next block is due. With blocks of at most 4 s, Belay waits for that block wherever it matters.
@@ -75,6 +86,9 @@ With slower ones the wait does not fit in 10 s, and in each case below two world
 | A batch of blocks that the chain never showed, in conflict with its own | settlement dropped the batch before those were published, and its nodes froze | reports in time |
 | A posted block that lacks a log, on the chain and on settlement, which are both slow | both froze, across a reorganization | refutes in time |
 | A branch that the chain had left, on nodes never seen to leave the present one | they froze on it | waits for their next block |
+
+One needs no frozen node: **a batch that landed less than a second before a rollback.** Healthy nodes of settlement may trail by that much, so only a request a second later rules it out. The gate may cost 5 ms, so it
+asks at once. If those nodes all trail, the blocks fall as unposted, and return with their batch. Their consumers do not.
 
 One more is not about speed. After every validator has restarted, nobody remembers which node had shown which block, except the sequencer's. With none
 marked, a low head is then a rollback only if all the nodes have it.
@@ -88,3 +102,5 @@ marked, a low head is then a rollback only if all the nodes have it.
 - **I thought that an abandoned chain's final and digested blocks need no node.** Their logs may be in no validator's index. A digest now says when it waits in vain.
 - **I counted silence on each voter alone.** One voter heard the chain all along and then crashed, and the others abandoned it at once. They now ask each other while they count.
 - **I named every replaced block in a notice.** One whose header was unread could not be remembered as invalid, as it may not be built on the others at all. The audit saw it reported as unknown.
+- **I let any head that a node had kept show that settlement had no more.** Nodes that thawed after 15 s counted at once, with the whole of their freeze, and a displaced block was valid again until the backlog was read.
+- **I had every undoing restart the gate's suspicions,** and thought that only growth could starve it. A sequencer announced its top block as dropped every 22 ms, and hid a deeper rollback for 26 s.

@@ -23,11 +23,11 @@ the worst of 113 unrelated cascades took 150 ms, and the worst halt 24 ms. Up to
 
 ## Late consumers
 
-A rollback just after a block's publication finds its consumers undigested. Three things shorten and gather what follows.
+A rollback just after a block's publication finds its consumers undigested. Three things shortened and gathered what follows. The last has since been taken out.
 
 - A consumer that was live together with its source falls as soon as it matches the fallen block. It would have, had its digest come sooner. Other refutations wait a second.
 - After a notice, blocks report their links at once, so that they fall with whatever they link to.
-- Refutations go to one validator, which waits up to 500 ms for the other blocks of that timestamp, and appends them as one record.
+- Refutations went to one validator, which waited up to 500 ms for the other blocks of that timestamp, and appended them as one record.
 
 These are three runs each of a 60 s cut of `real-peak.yaml`, alone on a 32-core machine. Its seven rollbacks come 60 to 250 ms after a block, and six are one block deep.
 
@@ -44,6 +44,10 @@ The first column lacks other changes too, such as faster hashing, so only its ca
 I expected gathering to cost nothing, since a cascade ends with its slowest block anyway. It lengthened the worst. It was also waiting for blocks published after the rollback, such as the
 source's replacement, and now leaves those out. Two runs since, on a shared machine and with few checks, had worst cascades of 153 and 22 ms, but up to 4 and 3 notices. My guess
 is that a digest already on its way makes a notice of its own. So **two notices is usual, and not a bound**. A cascade still waits for the largest consumer's receipts; only links declared at sealing end that, and [they now can be](declared-links.md).
+
+**Gathering is gone; e79c737 is the last measured commit with it.** Under the gate we ran both again, three times in turn on 8 cores, with ten rollbacks just after a block in each run. The median cascade was
+1,224, 1,303 and 1,257 ms with it, and 1,235, 1,340 and 1,334 ms without. The worst was 1,328 to 1,421 ms with, and 1,362 to 1,387 ms without. It still made two notices of six. No promise counts notices,
+and it held conclusions between their evidence and their commit, in a second batcher with a peer call of its own. These cascades are slow because a consumer that was never live beside its source is refuted a second late.
 
 ## Second readings
 

@@ -32,7 +32,7 @@ same wrong rule for batches as the core.
 
 So two properties judge the outcome, whatever the rule. Two clusters that learn of one world in different orders must make the same blocks cross-safe:
 8,271 worlds, of which 1,440 left a dispute open, where one cluster may have fewer. And a replay from any backup must finalize what was finalized: 25,000 histories, less those that
-it sets aside, with 3,619 chains that had finalized a replacement. [Disputes](disputes.md) says what each leaves out.
+it sets aside, with 3,619 chains that had finalized a replacement. Both went with [trials](conflicts.md).
 
 A history has 2 to 5 chains and about 50 records. `TestWhatIsFinalIsForgotten` and the benchmarks run long ones, without the model.
 
