@@ -205,7 +205,7 @@ func namesUnbuilt(name names, wait api.Wait, p pace) api.Trouble {
 		Kind: api.TroubleStalled, ChainID: by.ChainID, Since: p.since,
 		Text: sentence("block %d of %s consumes a message from block %d of %s, which has not been built, so it and the blocks that rest on it stay local-unsafe",
 			by.Block.Number, name(by.ChainID), wait.Number, name(wait.ChainID)),
-		Advice: sentence("if that block is not about to come, `belay void %v %v --reason TEXT` ends the wait. %s", by.ChainID, by.Block.Hash.Hex(), forceAbandon(by.ChainID)),
+		Advice: sentence("if that block is not about to come, `belay void %v %v --reason TEXT` ends the wait", by.ChainID, by.Block.Hash.Hex()),
 	}
 }
 

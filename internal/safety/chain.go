@@ -89,6 +89,8 @@ type block struct {
 	// A gone block keeps its parent and its links, to be judged by if it returns.
 	Parent common.Hash `rlp:"optional"`
 	Links  []Link      `rlp:"optional"`
+	// Lived is set if the block is live, or was until its present fate.
+	Lived bool `rlp:"optional"`
 }
 
 // fate says why a block is no longer live.
@@ -229,14 +231,14 @@ func (c *chain) rememberInvalid(b api.Block, f fate) {
 	if gone := c.findGone(b); gone != nil {
 		invalid, f.Notice = *gone, cmp.Or(f.Notice, gone.Fate.Notice)
 	}
-	invalid.Fate, invalid.Links = &f, nil
+	invalid.Fate, invalid.Links, invalid.Lived = &f, nil, false
 	c.remember(&invalid)
 }
 
 // extend adds a block to the top of the branch.
 func (c *chain) extend(b *block) {
 	if c.live() == c.top() && b.Fate == nil {
-		c.Heads[api.LocalUnsafe] = b.Number
+		c.Heads[api.LocalUnsafe], b.Lived = b.Number, true
 	}
 	c.branch, c.gone = c.branch.Append(b), c.gone.Delete(b.Block)
 }

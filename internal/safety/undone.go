@@ -38,3 +38,12 @@ func (v Chain) RefutedLog(b api.Block) (log uint32, refuted bool) {
 	}
 	return *f.Refuted, true
 }
+
+// FellAfter reports whether a block was live until a notice later than some other.
+func (v Chain) FellAfter(b api.Block, notice uint64) bool {
+	fallen := v.c.findGone(b)
+	if v.c.has(b) {
+		fallen = v.c.at(b.Number)
+	}
+	return fallen != nil && fallen.Lived && v.UndoneBy(b) > notice
+}

@@ -125,8 +125,8 @@ func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
 		watchers, snapshot, asked := f.watchers(), v.replica.Load(), time.Now()
 		unsure := false
 		for k, w := range watchers {
-			timed := k > 0 && v.config.AbandonAfter > 0 && !snapshot.Chain(k-1).Abandoned()
-			unsure = unsure || w.Nodes().Unsure(asked) || timed && w.Nodes().Silent(verdict.Lately(asked))
+			silenceDecides := k == 0 || v.config.AbandonAfter > 0 && !snapshot.Chain(k-1).Abandoned()
+			unsure = unsure || w.Nodes().Unsure(asked) || silenceDecides && w.Nodes().Silent(verdict.Lately(asked))
 		}
 		if !unsure {
 			continue

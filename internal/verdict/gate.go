@@ -57,6 +57,8 @@ type Settlement struct {
 	Agreed Agreed
 	// Stalled, unless zero, is since when the nodes have had news for which the validator has no record to propose.
 	Stalled time.Time
+	// HeardElsewhere is set while another voter hears the nodes, and so may be about to record a batch.
+	HeardElsewhere bool
 }
 
 // stands reports whether the agreed head stands, and with it every posted block.
@@ -77,5 +79,5 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 		return !settlement.Stalled.IsZero() && now.Sub(settlement.Stalled) >= settlementPatience
 	}
 	s.blind.Look(now, 2*LookPace)
-	return s.blind.Total >= MaxLag
+	return s.blind.Total >= MaxLag && !settlement.HeardElsewhere || s.blind.Total >= settlementPatience
 }

@@ -104,7 +104,7 @@ func (n *Nodes) moved(r *Reading) time.Time {
 		at = r.stay.moved
 	}
 	if n.Witnessed.Head == r.Tip || n.Witnessed.Head == (api.Block{}) {
-		return later(at, n.Witnessed.After)
+		return later(at, earlier(n.Witnessed.After, r.stay.shown)) // A witness's clock may have stood still since.
 	}
 	return at
 }

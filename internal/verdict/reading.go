@@ -139,7 +139,7 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 		}
 	}
 	if n := len(dips); n == 0 || tip < dips[n-1].to && n < maxDips {
-		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}, after: last.Asked})
+		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}, after: r.stay.moved})
 	}
 	return dips
 }

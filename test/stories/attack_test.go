@@ -158,3 +158,19 @@ func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
 		})
 	}
 }
+
+// The twin has the same log, and is named by a notice, but was never live. The real source's receipts are slow.
+func TestNoConsumerFallsWithABlockThatWasOnlyAstray(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Head().Child(hello)
+	v.endpoints[n.A].Hold(chaintest.Calls(`Receipts","params":["` + a1.Hash.Hex()))
+	n.S.Add(post(n.A.Move(a1)))
+	b1 := n.B.Add(consume(a1.Message(0)))
+	v.shows("needs source A1", b1)
+	n.A.Move(a1.Parent.Child(hello))
+	v.told("settlement-conflict A1': A1")
+	v.keeps("needs source A1", b1)
+	v.endpoints[n.A].Heal()
+	n.A.Move(a1)
+	v.shows("cross-unsafe", b1)
+}

@@ -191,6 +191,7 @@ func TestNoUnpostedLogIsValidOnceSettlementIsLongUnheard(t *testing.T) {
 // Belay never saw the block that B consumed from, and cannot read B again to refute it. C's block was once valid all that time.
 func TestNothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome(t *testing.T) {
 	n, v := alone(t)
+	v.hears(n.B)
 	unseen := n.A.Head().Child(hello)
 	b1 := n.B.Add(consume(unseen.Message(0)))
 	c1 := n.C.Add(consume(b1.Message(0)))

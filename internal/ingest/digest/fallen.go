@@ -20,7 +20,7 @@ func (m *matching) fellUnder(c safety.Chain, consumed ethrpc.Consumed) *safety.R
 	if n > c.Height(api.LocalUnsafe) && n <= c.Top() {
 		fallen = append(fallen, c.At(n).Block)
 	}
-	for _, lost := range slices.DeleteFunc(fallen, func(b api.Block) bool { return c.UndoneBy(b) <= m.notice }) {
+	for _, lost := range slices.DeleteFunc(fallen, func(b api.Block) bool { return !c.FellAfter(b, m.notice) }) {
 		switch m.Logs.Index.Match(lost.Hash, consumed.Claim) {
 		case logindex.Matches:
 			return m.refutationByFall(c, consumed, lost)

@@ -176,7 +176,7 @@ func (w *Watcher) Nodes() *verdict.Nodes { return &w.watched.Load().Nodes }
 
 // Settlement returns what is known of settlement, beside a state.
 func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
-	s := verdict.Settlement{Nodes: w.settlement.Nodes(), Agreed: verdict.AgreedSettlement(state)}
+	s := verdict.Settlement{Nodes: w.settlement.Nodes(), Agreed: verdict.AgreedSettlement(state), HeardElsewhere: w.settlement.HeardElsewhere(time.Now())}
 	if since := w.settlement.stalled.Load(); since != nil {
 		s.Stalled = *since
 	}
