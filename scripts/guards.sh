@@ -64,6 +64,7 @@ guard 'Gate: new blocks are not asked for again' verdict/rule.go 'l.nodes.Agree 
 guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.evidence(0, l.now))' 'through(Lately(l.now))' internal/verdict .
 guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(w.Since)' '' internal/verdict .
 guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.stayedBelow(l.dipped.evidence(0, l.now))' 'l.stayedBelow(Lately(l.now))' internal/verdict .
+guard 'Gate: a rival is not asked for again' verdict/rule.go 'l.nodes.Agree > 1 {' 'false {' internal/verdict .
 guard 'Gate: a rival need not last' verdict/rule.go 'l.absent.evidence(RivalLasts, l.now)' 'l.absent.evidence(0, l.now)' internal/verdict .
 
 # The gate: asking late.
@@ -83,6 +84,8 @@ guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'must
 guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'owed != nil && owed.FirstReplaced == rival' 'owed != nil && false' internal/verdict .
 guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(b, moving(nodes))' 'return nodes.Stands(b, w)' internal/verdict .
 guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go '(alive || ' '(alive || true || ' internal/verdict .
+guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go '!settlement.stands(moving(settlement.Nodes))' 'false' internal/verdict .
+guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'r.stay.shown.Before(first)' 'false' internal/verdict .
 guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nodes.heard(r, moving)' 'left || true' internal/verdict .
 
 # The gate: the wait for settlement.

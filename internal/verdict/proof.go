@@ -10,27 +10,28 @@ import (
 // Refutes reports whether an absence proves that a block, first seen at some time, is invalid.
 //
 // The block may have drawn on source blocks that healthy nodes have yet to show, so they are asked late. Nodes
-// that have just frozen may hide such blocks for longer, so they must also move, unless the log is known to have fallen.
+// that have just frozen may hide such blocks for longer, so they must also move, unless the chain itself has dropped the log.
 func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, seen, now time.Time) bool {
 	s := Suspicion{Since: seen}
 	w, b := s.evidence(MaxLag, now), f.Block.Block
-	moving := func(n *Nodes) Window {
-		if f.Lost != (api.Block{}) {
-			return w
-		}
-		return n.moving(w, s.Due(MaxLag))
-	}
+	moving := func(n *Nodes) Window { return n.moving(w, s.Due(MaxLag)) }
 	switch {
 	case f.Outcome != Absent || f.Abandoned: // The core lets no block wait for an abandoned chain.
 		return false
 	case f.Unbuilt == 0 && b.Number <= c.Posted():
-		// A sign of life from either will do. If both are slow, there is no time to wait while the chain is on the block.
+		// A sign of life from either will do. There is no time to wait for slow settlement if the log is
+		// known to have fallen, or while a slow chain is on the block.
 		alive := settlement.stands(moving(settlement.Nodes)) || nodes.Stands(b, moving(nodes))
-		return settlement.stands(w) && (alive || !settlement.quick() && !nodes.quick() && nodes.Stands(b, w))
+		hurried := !settlement.quick() && (f.Lost != api.Block{} || !nodes.quick() && nodes.Stands(b, w))
+		return settlement.stands(w) && (alive || hurried)
 	case c.Pending() || !settlement.recorded(w):
 		return false // A batch may be about to bring the log.
+	case c.Owed() != nil && c.Owed().FirstReplaced.Number <= c.Posted() && settlement.quick() && !settlement.stands(moving(settlement.Nodes)):
+		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.
 	case f.Unbuilt > 0:
-		return f.staysUnbuilt(AgreedChain(c), nodes, w, nodes.moving(w, s.Due(MaxLag)))
+		return f.staysUnbuilt(AgreedChain(c), nodes, w, moving(nodes))
+	case f.Lost != api.Block{}:
+		return nodes.Stands(b, w)
 	}
 	return nodes.Stands(b, moving(nodes))
 }

@@ -10,7 +10,7 @@ import (
 
 // Gate holds one validator's suspicions about one chain, or about settlement. The zero Gate is ready for use.
 type Gate struct {
-	news, absent, dipped, displaced, astray, final Suspicion
+	news, absent, replaced, dipped, displaced, astray, final Suspicion
 	// top is the agreed head on which absent and dipped arose. They lapse if the chain builds on it.
 	top api.Block
 	// left is set if the nodes had shown the posted block just before astray arose, even if that was never agreed.
@@ -79,7 +79,7 @@ func (g *Gate) Settlement(state *safety.State, nodes *Nodes, now time.Time) Ruli
 	record := &safety.Settlement{Revision: agreed.Revision, Base: g.top}
 	shown, news := l.newBlocks()
 	if first := l.replacedFrom(agreed.Final); first != (api.Block{}) {
-		shown, _ = l.nodes.Concurred(agreed, l.absent.evidence(0, now))
+		shown, _ = l.nodes.Concurred(agreed, Window{Since: later(l.absent.evidence(0, now).Since, l.replaced.Since), Now: now})
 		record.Replaces, record.Base = g.top, agreed.At(max(first.Number, agreed.Final+1)-1)
 		if rival := shown.rival(agreed); first.Number == agreed.Final && shown.Replaces(first) {
 			record.Base = rival // The nodes contradict finality.
@@ -188,9 +188,17 @@ func (l *look) replacedFrom(low uint64) api.Block {
 	}
 	l.absent.About = agreed.At(low)
 	l.Ask = append(l.Ask, l.absent.Due(RivalLasts), l.absent.Due(MaxLag))
-	first := rivalFrom(l.absent.evidence(RivalLasts, l.now), func(r *Reading, rival api.Block) bool {
-		return l.hasLeft(r, agreed.At(max(low, rival.Number)), rival)
-	})
+	left := func(r *Reading, rival api.Block) bool { return l.hasLeft(r, agreed.At(max(low, rival.Number)), rival) }
+	first := rivalFrom(l.absent.evidence(RivalLasts, l.now), left)
+	// These need not be the nodes that raised the suspicion, so each must also answer after the others have.
+	if first > agreed.Live || l.replaced.Since.Before(l.absent.Since) {
+		l.replaced = Suspicion{}
+	}
+	if first <= agreed.Live && l.nodes.Agree > 1 {
+		l.replaced.note(l.absent.About, l.now)
+		l.Ask = append(l.Ask, l.replaced.Due(0))
+		first = max(first, rivalFrom(l.replaced.evidence(0, l.now), left))
+	}
 	if first > agreed.Live {
 		return api.Block{}
 	}
@@ -209,6 +217,9 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 		return true
 	}
 	late := l.absent.evidence(MaxLag, l.now)
+	if first := l.nodes.publishedBy(l.agreed, b.Number, l.now); first.Before(l.now) && r.stay.shown.Before(first) {
+		older = true // It had its head before any node had the block.
+	}
 	if !held && (older || !l.nodes.Stands(rival, late) || !l.agreed.shown(b.Number)) {
 		late = l.nodes.moving(late, l.absent.Due(MaxLag))
 	}

@@ -310,3 +310,59 @@ func TestARecordThatIsHeldUpAcrossAReorganizationIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Settlement may have dropped the batch behind a frozen node, and the chain have built the same log again.
+func TestAFallenLogIsAbsentBecauseOfABatchOnlyAfterASignOfLife(t *testing.T) {
+	for name, lost := range map[string]func(*stepScene) Finding{
+		"beside the posted block": func(s *stepScene) Finding {
+			return Finding{Block: s.state.Chain(0).At(2), Lost: s.blocks[2].Block()}
+		},
+		"above it": func(s *stepScene) Finding {
+			s.head = s.child(s.head, s.now)
+			return Finding{Block: s.state.Chain(0).At(2), Lost: s.blocks[3].Block(), Unbuilt: 3}
+		},
+	} {
+		s := newStepScene(t, 0, quickBlockTime)
+		s.post(s.blocks[1], s.rival(2))
+		s.apply(s.gives(2 * tick))
+		seen, finding := s.now, lost(s)
+		if s.refutes(finding, seen) {
+			t.Errorf("a log %s is absent with none", name)
+		}
+		if s.post(); !s.refutes(finding, seen) {
+			t.Errorf("a log %s is not absent with one", name)
+		}
+	}
+}
+
+// The second node froze on a block that the chain left before anyone agreed on it. The third lies.
+func TestALiarAndANodeThatFrozeOnAnOlderRivalUndoNothing(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	s.nodes.BlockTime = quickBlockTime
+	older, b := s.child(s.blocks[1], s.now), s.child(s.blocks[1], s.now)
+	s.eachShows(tick, s.blocks[1], older, s.blocks[1])
+	s.eachShows(tick, b, older, b)
+	s.want(b, 0)
+	s.eachShows(3*MaxLag, b, older, older)
+	s.want(b, 0)
+}
+
+// A frozen node's rival and the first liar's raise the suspicion. The validator is then suspended, and its clock with it.
+func TestTwoLiarsThatTakeTurnsDoNotAddUpUnderAnOlderSuspicion(t *testing.T) {
+	s := newSettlementScene(t)
+	s.nodes.BlockTime = quickBlockTime
+	stale, madeUp := s.child(s.head.parent, s.now), s.child(s.head.parent, s.now)
+	s.says(1, s.head, 0)
+	s.says(2, s.head, 0)
+	for range 20 {
+		s.now = s.now.Add(LookPace)
+		if s.says(0, stale, 0) != nil || s.says(1, madeUp, 0) != nil {
+			t.Fatal("one liar is enough")
+		}
+	}
+	for _, record := range []safety.Record{s.says(2, madeUp, 0), s.says(2, madeUp, 0), s.says(1, s.head, 0)} {
+		if record != nil {
+			t.Fatalf("the gate gives %+v", record)
+		}
+	}
+}
