@@ -3,6 +3,8 @@ package verdict
 import (
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 func (s *scene) heardForAnswers() bool {
@@ -60,6 +62,66 @@ func TestAFrozenNodeRefutesNothingWhateverItsBlockTime(t *testing.T) {
 			if (Finding{Outcome: Absent, Block: c.At(1)}).Refutes(c, &s.nodes, quietSettlement(s.state, s.now), seen, s.now) {
 				t.Fatalf("with blocks %v apart, a head that never changed is taken for a sign of life", blockTime)
 			}
+		}
+	}
+}
+
+// The witness's clock has stood still since the move.
+func TestNoWitnessRevivesANodeThatWasWatchedStandingStill(t *testing.T) {
+	s := newScene(t, 2)
+	s.nodes.BlockTime = time.Second
+	s.shows(s.blocks[2], 11*time.Second)
+	if s.nodes.Witnessed = (Move{s.blocks[2].Block(), s.now}); s.heardForAnswers() {
+		t.Error("it is heard")
+	}
+}
+
+func TestAFreezeDoesNotShowThatThereWereNoMoreBlocks(t *testing.T) {
+	s := newScene(t, 2)
+	s.nodes.BlockTime = time.Second
+	s.shows(s.blocks[2], 15*time.Second)
+	s.poll(tick, s.child(s.blocks[2], s.now))
+	if s.nodes.Recorded(s.agreed(), Window{Since: s.now.Add(-SupportAllowance), Now: s.now, ForAnswer: true}) {
+		t.Error("once it has thawed, its old head counts for 8 s ago")
+	}
+}
+
+// One node is dead, so the other two never concur on the news.
+func TestNewsThatDifferDoNotShowThatThereWereNoMoreBlocks(t *testing.T) {
+	s := newScene(t, 1)
+	s.nodes.Agree, s.nodes.Readings = 2, []*Reading{{}, {}, {}}
+	s.poll(tick, s.blocks[1], s.blocks[1])
+	honest, madeUp := s.child(s.blocks[1], s.now), s.child(s.blocks[1], s.now)
+	for range 3 {
+		s.poll(MaxLag/2, honest, madeUp)
+	}
+	if s.nodes.Recorded(s.agreed(), Window{Since: s.now.Add(-BlockAllowance), Now: s.now, ForAnswer: true}) {
+		t.Error("they do, though both have had news for a second")
+	}
+}
+
+// The validator wakes, reads the node, and only then learns of the block that the node has left.
+func TestADipThatBeganDuringAPauseMayHaveLastedForAllOfIt(t *testing.T) {
+	s := newScene(t, 1)
+	s.nodes.Sequencer = true
+	s.poll(10*time.Second, s.blocks[1])
+	left := s.child(s.blocks[1], s.now)
+	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: left.Block().Hash, Time: uint64(s.now.Unix())}}, SequencerShown: 2})
+	if s.poll(tick, s.blocks[1]); s.nodes.undipped(s.agreed()) != 1 {
+		t.Error("the block still supports an answer")
+	}
+}
+
+func TestARollbackWaitsLongerForSettlementWhileAnotherVoterHearsIt(t *testing.T) {
+	for heard, want := range map[bool]time.Duration{false: MaxLag, true: settlementPatience} {
+		s := newScene(t, 1)
+		unheard := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{{}}}, Agreed: AgreedSettlement(s.state), HeardElsewhere: heard}
+		suspicion := Suspicion{Since: s.now}
+		for !suspicion.Unposted(unheard, s.now) {
+			s.now = s.now.Add(LookPace)
+		}
+		if got := s.now.Sub(suspicion.Since); got != want {
+			t.Errorf("heard elsewhere: %v. It waits %v, and not %v", heard, got, want)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // Refutes reports whether an absence proves that a block, first seen at some time, is invalid.
 //
 // The block may have drawn on source blocks that healthy nodes have yet to show, so they are asked late. Nodes
-// that have just frozen may hide such blocks for longer, so they must also move, unless the chain itself has dropped the log.
+// that have just frozen may hide such blocks for longer, so they must also move.
 func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, seen, now time.Time) bool {
 	s := Suspicion{Since: seen}
 	w, b := s.evidence(MaxLag, now), f.Block.Block
@@ -30,8 +30,8 @@ func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, se
 		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.
 	case f.Unbuilt > 0:
 		return f.staysUnbuilt(AgreedChain(c), nodes, w, moving(nodes))
-	case f.Lost != api.Block{}:
-		return nodes.Stands(b, w)
+	case f.Lost != api.Block{} && !nodes.quick():
+		return nodes.Stands(b, w) // The clock of a rollback is not longer for a slow chain.
 	}
 	return nodes.Stands(b, moving(nodes))
 }
