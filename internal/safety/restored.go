@@ -64,11 +64,11 @@ func (t *step) noteCaughtUp() (ended bool) {
 	if t.settlement.stale || !slices.ContainsFunc(t.chains, func(c chain) bool { return c.Behind }) {
 		return false
 	}
-	// A batch that is yet to be taken may be all that a block lacks to be final.
+	// A batch that is yet to be taken, or to be taken whole, may be all that a block lacks to be final.
 	known := t.cutOf((*chain).live)
 	for i := range t.chains {
 		if c := &t.chains[i]; c.pending() {
-			for k, height := range t.Without(i, c.Posted) {
+			for k, height := range t.Without(i, c.postedBy(t.settlement.finalized().Number)) {
 				known[k] = min(known[k], height)
 			}
 		}

@@ -58,7 +58,7 @@ func (q *inquiry) status() api.Status {
 }
 
 // describeSources fills in each Source and WaitsFor of a status that has an entry for
-// each of a state's chains. These are this validator's own view, and need no quorum.
+// each chain that is followed. These are this validator's own view, and need no quorum.
 func (f *following) describeSources(state *safety.State, status *api.Status) {
 	now, blamed := time.Now(), 0
 	status.Settlement.Source = f.settlement.Source(state, now)
@@ -78,7 +78,7 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 			sound = min(sound, c.Posted())
 		}
 		for _, held := range verdict.HeldUpBy(state, i, sound) {
-			if status.Chains[held].WaitsFor == nil {
+			if held < len(status.Chains) && status.Chains[held].WaitsFor == nil { // A chain may have just been added.
 				status.Chains[held].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: c.ID(), Number: hexutil.Uint64(sound + 1)}
 			}
 		}
