@@ -31,11 +31,12 @@ type fault struct {
 }
 
 var (
+	divergence    = fault{"diverged state", (*world).spoilState}
 	clusterFaults = []fault{
 		{"crash", (*world).crash}, {"crash of all voters", (*world).crashAll}, {"old disk", (*world).oldDisk}, {"empty disk", (*world).emptyDisk},
 		{"pause", (*world).pause}, {"stalled clock", (*world).stallClock}, {"slow disk", (*world).slowDisk}, {"busy processor", (*world).busyProcessor},
 		{"partition", (*world).partition}, {"isolation", (*world).isolate}, {"slow link", (*world).slowLink},
-		{"messages lost, repeated and late", (*world).badWeather}, {"diverged state", (*world).spoilState},
+		{"messages lost, repeated and late", (*world).badWeather}, divergence,
 		{"pause of all validators", (*world).pauseAll}, {"change of voters", (*world).changeVoters},
 	}
 	nodeFaults = []fault{
@@ -76,6 +77,10 @@ func (w *world) beginStorm() {
 	}
 	if w.oneIn(6) {
 		sched.At(w.between(time.Second, w.storm.lasts), w.takeBackup)
+	}
+	if w.oneIn(3) {
+		// It needs a calm, which a storm seldom leaves later on.
+		w.during(3*time.Second+w.between(0, time.Second), func() bool { return w.begin(divergence) })
 	}
 	w.storm.aftershocks = w.oneIn(6)
 	w.every(10*time.Second, func() { m := w.anyMachine(); m.oldDisks = append(m.oldDisks, m.disk.copy()) })
