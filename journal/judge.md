@@ -142,6 +142,13 @@ Sixteen seeds of one round passed. Of 23 with three rounds, four were flagged, a
 after 30 s or more with no quorum, and took blocks that were final by the truth, but whose batches Belay had never seen. The promises allow that, and it costs those blocks' consumers.
 Three more runs were invalid: two offered too few checks on a machine with five times as much work as cores, and one had no quorum for as long as its chain was dead.
 
+Of 49 more seeds of one round, two were flagged, both about forced abandons and both by the judge's mistake. That is its newest and least tried part.
+
+`node-faults.yaml` ran twice on that crowded machine. The first run broke `no-retry-for-a-spare-node` 2,113 times in 0.2 s, for blocks rebuilt 2 s before, while a replica was frozen and the load average was over 200.
+The second, on a later commit, broke nothing. The rule was left as it is: it cannot tell a slow machine from a node's doing.
+
+Without the excuse for the second before a freeze, the Belay from before the gate breaks that rule in 3 seeds of the first 22 from 300000. Each of the three passed, once, with the gate.
+
 One mistake was too kind, and no run could have shown it. The excuse for consuming from a hidden batch also covered a source that was published a moment after its consumer. It was seen in a dump of another block.
 
 ## What it does not test
