@@ -166,10 +166,13 @@ func (h *harness) observeConfirmation() observation {
 // noteCaughtUp lets a restored chain show its heads once its batches are taken, unless its next block is posted for
 // good, and its support has yet to be read, or includes a block that a batch which is yet to be taken may post.
 func (m *model) noteCaughtUp() {
-	undecided := func(b *block) bool { return m.taken(b.chain).pending() && b.number > m.postedForGood(b.chain).number }
+	if !slices.ContainsFunc(m.chains, func(c modelChain) bool { return c.behind }) {
+		return
+	}
+	decided := m.supported(func(b *block) bool { return !m.taken(b.chain).pending() || m.postedForGood(b.chain).extends(b) })
 	for i, now := range m.before {
 		if c := &m.chains[i]; c.behind && !m.stale && !m.taken(i).pending() {
-			unknown := now[api.CrossUnsafe] == now[api.Finalized] || m.dependsOn(now[api.CrossUnsafe].ancestor(now[api.Finalized].number+1), undecided)
+			unknown := now[api.CrossUnsafe] == now[api.Finalized] || decided[i] == now[api.Finalized]
 			c.behind = unknown && m.postedForGood(i) != now[api.Finalized]
 		}
 	}
