@@ -20,6 +20,9 @@ const (
 	recoveryWithin = 20 * time.Second
 )
 
+// Three cases that no design can meet are allowed too, where they arise: [world.variantsOf] has slow settlement frozen on a dropped batch,
+// [consumption.spares] a log that reappears behind frozen nodes, and [world.concernedIn] a forgery whose source is late with its next block.
+
 // These are no allowances of the promises, but say when the judge looks.
 const (
 	// tick is how often it reads its clocks.
@@ -35,7 +38,7 @@ const (
 // trail is how far what is said at some time, or later, may be behind the truth. Nodes: "an answer or
 // a notice may trail the truth by the lag of agree healthy nodes or, lacking those, of any that are heard".
 func (c *chain) trail(since time.Duration) time.Duration {
-	if since < c.unhealthyUntil {
+	if since < c.trailingUntil {
 		return c.lag + c.frozenAfter()
 	}
 	return c.lag
@@ -46,7 +49,7 @@ func (c *chain) frozenAfter() time.Duration { return frozenAfterBlocks * c.block
 // validAfterRollback is how long a check may stay valid that rests on a rollback of some time, which a source's nodes may have hidden.
 // Nodes: "frozen nodes keep no check valid for more than 10 s after a rollback, or four block times and 2 s if that is longer".
 func (c *chain) validAfterRollback(at time.Duration) time.Duration {
-	if at < c.unhealthyUntil {
+	if at < c.trailingUntil {
 		return max(cascadeWithin, c.frozenAfter()+2*time.Second)
 	}
 	return cascadeWithin

@@ -13,6 +13,8 @@ type nodeTrouble struct {
 	lag time.Duration
 	// faultyUntil is when the last fault ends. unhealthyUntil is the same for one that leaves too few healthy.
 	faultyUntil, unhealthyUntil time.Duration
+	// trailingUntil is the same for one of those in which they go on answering, with an older head.
+	trailingUntil time.Duration
 	// lastLiar is the only node that may tell a lie for a second time.
 	lastLiar *node
 	// Until those times the chain had missed a block, and had missed so many that its nodes were frozen.
@@ -77,7 +79,9 @@ func (w *world) afflictFor(d time.Duration, nodes []*node, what string, begin fu
 			c.evident = c.left // It no longer shows the rewind.
 			w.reconsider()
 		}
-		begin(n, d)
+		if begin(n, d); n.shows != nil {
+			c.trailingUntil = c.unhealthyUntil
+		}
 		sched.At(d, func() { n.affliction = affliction{} })
 	}
 	return true

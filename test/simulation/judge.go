@@ -178,10 +178,7 @@ func (w *world) wronglyInvalid(q question, stalls stalls) *breach {
 	if q.forged {
 		return nil
 	}
-	var trail time.Duration
-	for _, c := range w.all() {
-		trail = max(trail, c.trail(q.known.sent))
-	}
+	trail := max(q.block.chain.trail(q.known.sent), w.settlement.trail(q.known.sent))
 	for _, b := range q.block.carriers(q.log) {
 		if stalls.after(b.doubtedUntil, trail) < q.known.sent {
 			return &breach{"verdict", "invalid for a canonical log in a sound block"}
@@ -266,7 +263,7 @@ func (w *world) fellLongBefore(b *block, sent time.Duration, stalls stalls) bool
 		return false
 	}
 	concern := w.concernedIn(b)
-	return !slices.ContainsFunc(concern.chains, func(c *chain) bool {
+	return !slices.ContainsFunc(concern.hiders, func(c *chain) bool {
 		return sent <= stalls.after(concern.caused, c.validAfterRollback(concern.caused))
 	})
 }

@@ -124,6 +124,8 @@ func (w *world) judgeCascade(c *chain) {
 type concern struct {
 	// chains must be reached.
 	chains []*chain
+	// hiders are those whose frozen nodes could hide the cause: settlement, and each chain that has left a block.
+	hiders []*chain
 	// caused is when the oldest cause came about for which it is fallen now.
 	caused time.Duration
 	// root is the block of that cause.
@@ -133,7 +135,7 @@ type concern struct {
 }
 
 func (w *world) concernedIn(doomed *block) concern {
-	k := concern{chains: []*chain{w.settlement}, caused: never, from: doomed.chain.returnedAt}
+	k := concern{hiders: []*chain{w.settlement}, caused: never, from: doomed.chain.returnedAt}
 	var absent, sendBack time.Duration
 	needs := func(c *chain) {
 		if !slices.Contains(k.chains, c) {
@@ -156,13 +158,24 @@ func (w *world) concernedIn(doomed *block) concern {
 			k.caused, k.root = since, b
 		}
 		seen[b], todo = true, append(todo, b.parent)
-		needs(b.chain)
+		if needs(b.chain); b.offSince != never {
+			k.hiders = append(k.hiders, b.chain)
+		}
+		// Only a batch, a forgery, a late consumer or an abandon stops the clock while nobody hears settlement.
+		if b.everPosted || b.offSince == never && !b.matched || !b.holds(b.chain.settled) || b.chain.abandonedUntil > 0 {
+			k.chains = append(k.chains, w.settlement)
+		}
 		for _, u := range b.consumed {
 			if c := u.source.chain; b.forged || u.source.fallen() {
 				todo = append(todo, u.carriers()...)
-				if needs(c); !b.matched && !c.surelyAbandoned {
-					// The log may have to be called absent, from a block that can be read.
-					absent, k.from = max(absent, c.waitToCallAbsent()), max(k.from, c.unreadableUntil, c.lateUntil)
+				if needs(c); b.matched || c.surelyAbandoned {
+					continue
+				}
+				// "A message that names a posted block starts its clock once that block can be read."
+				k.from = max(k.from, c.unreadableUntil)
+				// A log that a notice has undone is remembered, "even if the source never rebuilds". Any other must be called absent.
+				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe {
+					absent, k.from = max(absent, c.waitToCallAbsent()), max(k.from, c.lateUntil)
 				}
 			}
 		}

@@ -223,15 +223,12 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 	}
 	// "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted."
 	seen, present := m.at, m.settlement
-	switch {
-	case k.cause == api.CauseAbandoned && k.fault.chain.askedToForce:
-		seen = 0 // It is true by decree, and needs only a quorum.
-	case ownFall || m.at < w.settlement.unhealthyUntil:
+	if ownFall || m.at < w.settlement.unhealthyUntil {
 		seen = w.settlementSeenUpTo(m.at)
 	}
 	// Nodes that have frozen on a dropped batch cannot be told from a slow settlement within a conflict's 10 s.
 	// Those are longer only if the chain's nodes have been seen to leave the posted block.
-	hidden := k.cause == api.CauseSettlementConflict && w.settlement.waitToCallAbsent() > 0 && m.at < w.settlement.unhealthyUntil &&
+	hidden := k.cause == api.CauseSettlementConflict && w.settlement.waitToCallAbsent() > 0 && m.at < w.settlement.trailingUntil &&
 		slices.ContainsFunc(k.falls, func(f fall) bool {
 			return f.rolledBack && f.on != nil && len(f.on.at(f.first.Number).shownBy) < f.on.chain.agree()
 		})

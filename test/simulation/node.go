@@ -124,7 +124,7 @@ func (c *chain) sampleNodes() {
 		if !n.highest.holds(n.sampled) {
 			n.highest = n.sampled
 		}
-		if now() < c.unhealthyUntil && n.sampled != n.highest && c.head.holds(n.sampled) {
+		if now() < c.trailingUntil && n.sampled != n.highest && c.head.holds(n.sampled) {
 			c.frozenBelow, c.frozenBelowUntil = n.sampled.Number, now()+tick
 		}
 	}
