@@ -104,7 +104,7 @@ func (t *trial) dateConflict(c *cascade) {
 		return // No batch differs: the blocks were known only from one, and settlement has dropped it.
 	}
 	c.rivalBlock = branch(fork(first, settled), settled)[0]
-	if left := c.rivalBlock.published <= at || first.published > c.rivalBlock.posted; left {
+	if left := c.rivalBlock.published <= at; left {
 		c.waitsUntil = t.settler.nextBlockSeen(max(at, first.seen()))
 	}
 	// "Where batches wait behind invalid ones, each one's clock starts at the notice for the one before."

@@ -115,7 +115,22 @@ var conflictPairs = []pair{
 		s.at(4).post()
 		s.at(either(bad, 14.1, 13.9)).conflict(rival, rival, a)
 	}},
-	{"that is a rollback only if Belay could not see the batch", falseNotice, func(s *story, bad bool) {
+	{"one that never had the posted block is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
+		rival := s.next(chainA)
+		s.post(rival)
+		a := s.grow(chainA)
+		s.at(4).post()
+		s.at(either(bad, 10.1, 9.9)).conflict(a, a, rival)
+	}},
+	{"leaving a block that has only just been posted is no rollback either", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		if bad {
+			s.post(a)
+		}
+		s.at(0.5).rollBack(a)
+		s.cascade(api.CauseRollback, a)
+	}},
+	{"it is one only if Belay could not see the batch", falseNotice, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.cutOff(5, either(bad, "chain-2", settlementNode))
 		s.post(a)

@@ -97,7 +97,13 @@ func (t *trial) fellLately(b *block, n *notice) bool {
 
 // leftUnposted reports whether its chain has left b, and Belay may not have seen the batch that keeps it canonical.
 func (r *replay) leftUnposted(b *block) bool {
-	return b.published != never && !b.under(b.chain.published) && r.mayBeUnposted(b, r.now)
+	if b.published == never || b.under(b.chain.published) {
+		return false
+	}
+	posted := min(b.settledSince(r.now), r.now)
+	leftFirst := !b.under(b.chain.headAt(posted + r.run.ClockError))
+	blind := !r.maybe.always(window{posted, r.now}, func(e *epoch) bool { return e.reaches(r.settler) })
+	return (leftFirst || blind) && r.mayBeUnposted(b, r.now)
 }
 
 // stayedBelow applies the one exception by which a node that is behind shows a rollback: it had shown b,
