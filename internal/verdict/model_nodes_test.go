@@ -266,9 +266,9 @@ func (n *node) asOf(at time.Time) timedHead {
 	return n.changes[k]
 }
 
-// hideAllFrom reports whether Agree nodes were below a height, when asked just before some time.
-func (s *source) hideAllFrom(number uint64, at time.Time) bool {
+// hideAllFrom reports whether Agree nodes were below a height, when asked just before some time. Healthy ones are not, from the earliest time on.
+func (s *source) hideAllFrom(number uint64, earliest, at time.Time) bool {
 	return s.count(func(n *node) bool {
-		return n.asOf(later(epoch, at.Add(-MaxLag))).head.Number < number || n.asOf(at).head.Number < number
+		return n.asOf(later(earliest, at.Add(-MaxLag))).head.Number < number || n.asOf(at).head.Number < number
 	}) >= s.config.Agree
 }

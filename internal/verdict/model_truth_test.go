@@ -169,6 +169,15 @@ func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety
 	}
 }
 
+// settlementShowedSince reports whether Agree nodes of settlement had such a settled head, each at some time or later. With fewer, a validator could have known better.
+func (m *model) settlementShowedSince(at time.Time, is func(settled *treeBlock) bool) bool {
+	nodes := m.sources[ofSettlement]
+	return nodes.count(func(n *node) bool {
+		since := n.asOf(at).at
+		return slices.ContainsFunc(n.changes, func(c timedHead) bool { return !c.at.Before(since) && (c.head.born.IsZero() || is(c.head.settled)) })
+	}) >= nodes.config.Agree
+}
+
 // slowSettlementHidAReorganization reports whether the agreed settled head was no longer settled when a block was
 // published, though Agree nodes of settlement said so for longer than healthy ones can. Their next block would have come too late to wait for.
 func (m *model) slowSettlementHidAReorganization(before *safety.State, born time.Time) bool {
@@ -195,7 +204,8 @@ func (m *model) checkRollback(before *safety.State, fall api.Fall, record safety
 	case slices.ContainsFunc(recent, func(t moment) bool { return left(t) && t.blind }):
 		m.reached["rollback: settlement is out of reach"]++
 	case slices.ContainsFunc(recent, func(t moment) bool {
-		return left(t) && !m.momentAt(t.at.Add(-MaxLag)).settlement.settled.holds(first.Block())
+		unposted := func(settled *treeBlock) bool { return !settled.holds(first.Block()) }
+		return left(t) && unposted(m.momentAt(t.at.Add(-MaxLag)).settlement.settled) && m.settlementShowedSince(t.at, unposted)
 	}):
 		m.reached[gapJustPosted]++
 	default:
@@ -207,7 +217,7 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	c, source := m.consumers[r.Chain-1], before.Chain(0)
 	wrong := c.wrong != nil && m.clock-*c.wrong <= cascadeTime+MaxLag
 	switch n := c.claim.BlockNumber; {
-	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].hideAllFrom(n, p.judged):
+	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].hideAllFrom(n, c.born.Add(MaxLag), p.judged):
 		m.reached[gapRebuilt]++
 	case !wrong && m.slowSettlementHidAReorganization(before, c.born):
 		m.reached[gapSlowSettlement]++
