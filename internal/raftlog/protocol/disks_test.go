@@ -52,22 +52,21 @@ func (s *storm) wrongDisk(v *validator) {
 	v.disk = wrong
 }
 
-// survives is the premise: another voter's disk must hold the validator's records and its promise, and most voters must still have a log.
+// survives is the premise: another voter's disk must hold the validator's records, and most voters must still have a log.
 func (s *storm) survives(list protocol.Membership, v *validator, wrong disk) bool {
-	logs, recordsKept, promiseKept := 0, false, false
+	logs, recordsKept := 0, false
 	for _, voter := range list.Voters {
 		d := s.named(voter.Name).disk
 		if voter.Name == v.name {
 			d = wrong
 		} else {
 			recordsKept = recordsKept || d.last().Compare(v.disk.lastRecord()) >= 0
-			promiseKept = promiseKept || max(d.state.Promise, d.last().Term) >= v.disk.state.Promise
 		}
 		if d.log != nil {
 			logs++
 		}
 	}
-	return recordsKept && promiseKept && 2*logs > len(list.Voters)
+	return recordsKept && 2*logs > len(list.Voters)
 }
 
 // lastRecord counts a change of the voters as a record.
