@@ -153,8 +153,8 @@ func TestInitAnchorsEveryChainBeforeTheEarliestLastFinalBlock(t *testing.T) {
 	n.settlement.Add()
 	first, second, third := n.a.Add(), n.a.Add(), n.a.Add()
 	n.settlement.post(first)
-	b1 := n.b.Add()
-	n.settlement.post(b1, n.b.Add(), n.b.Add(), n.b.Add(), n.b.Add())
+	b1, b2 := n.b.Add(), n.b.Add()
+	n.settlement.post(b1, b2, n.b.Add(), n.b.Add(), n.b.Add())
 	n.settlement.post(second, third, n.a.Add())
 	n.a.rewind(3) // the fourth was invalid
 	n.settlement.Add()
@@ -163,7 +163,8 @@ func TestInitAnchorsEveryChainBeforeTheEarliestLastFinalBlock(t *testing.T) {
 	outcome{0, "is ready"}.of(t, n.initArgs(dir)...)
 	got := load(t, provision.ConfigPath(dir, "validator-0")).Network
 	if want := (config.Anchor{Number: 2, Hash: second.Hash, Timestamp: second.Time}); got.Chains[0].Anchor != want ||
-		got.Chains[1].Anchor.Number != 2 || got.Settlement.Anchor.Number != 2 || got.Settlement.Inbox == (common.Address{}) {
+		got.Chains[1].Anchor != (config.Anchor{Number: 2, Hash: b2.Hash, Timestamp: second.Time}) ||
+		got.Settlement.Anchor.Number != 2 || got.Settlement.Inbox == (common.Address{}) {
 		t.Errorf("got %+v", got)
 	}
 	outcome{exitFailed, "file exists"}.of(t, n.initArgs(dir)...)
