@@ -34,6 +34,7 @@ func TestSimulation(t *testing.T) {
 		wanted := []string{
 			"answer: valid, finalized", "answer: invalid, rolled-back", "answer: retry, no-quorum", "notice: cycle", "notice: settlement-conflict",
 			"path: a halt is acknowledged", "path: a checkpoint is written", "fault: write cut short",
+			"logged: agreed log: starting over: no voter has a quorum, and all must stop for a bootstrap",
 			"notice: abandoned", "notice: voided", "fault: records are held", "fault: a log reappears", "path: a check is held", "path: a block's links are declared",
 			"path: a block that a notice rolled back returns", "path: a chain is added", "path: the voters change", "path: a backup is restored",
 		}
