@@ -85,7 +85,7 @@ until one is found of which all of it is true. Then it becomes part of the truth
 - A notice that first reports a rollback may trail its source by the nodes' lag, and so may name consumers that are that much newer.
 - A rollback that gets a notice stands until that notice, even if its chain has taken it back.
 - A block that was invalid at some moment of those 10 s stays so, and the notice may name what has been built on it since.
-- A forced abandon is true by decree, even of blocks whose batch Belay had yet to read.
+- A forced abandon is true by decree, even of blocks whose batch Belay had yet to read, if that is under 10 s old by the cascade's clock.
 - While a source shows timestamps that fall, or Belay cannot read what it has posted, no clock runs for a consumer that it has yet to match.
 - Nodes that freeze during a rewind look like a source that never rebuilds. So the consumer of a log that has reappeared behind them may fall.
 - A batch at the wrong heights may displace blocks only while some validator may be unable to read the block that contradicts it.

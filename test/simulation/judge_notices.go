@@ -226,6 +226,9 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 	if ownFall || m.at < w.settlement.unhealthyUntil {
 		seen = w.settlementSeenUpTo(m.at)
 	}
+	if k.cause == api.CauseAbandoned && k.fault.chain.askedToForce {
+		seen = min(seen, w.earliestMoment()-w.settlement.lag) // It needs only a quorum, and so may overtake a recent batch.
+	}
 	// Nodes that have frozen on a dropped batch cannot be told from a slow settlement within a conflict's 10 s.
 	// Those are longer only if the chain's nodes have been seen to leave the posted block.
 	hidden := k.cause == api.CauseSettlementConflict && w.settlement.waitToCallAbsent() > 0 && m.at < w.settlement.trailingUntil &&
