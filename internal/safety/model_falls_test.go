@@ -102,7 +102,11 @@ func (m *model) finish() {
 		m.settle()
 	}
 	m.announce()
-	m.before = m.levels()
+	if m.unconfirmed {
+		m.before = m.levelsAfterFall() // Nothing is finalized before the last void.
+	} else {
+		m.before = m.levels()
+	}
 	if m.noteCaughtUp(); m.upholdAnAbandon() {
 		m.finish()
 	}
