@@ -165,7 +165,11 @@ func (m *model) checkConsumersClock(c *consumer) {
 		if unposted && m.pace[ofChain] > 4*time.Second {
 			limit += m.pace[ofChain]
 		}
-		m.awaitInGap(cause{what: "a wrong message", block: c.Block()}, limit, reachesBoth, m.ifNoBlockFor(m.pace[ofChain], gapStalledNext))
+		gap := ""
+		if unposted {
+			gap = m.ifNoBlockFor(m.pace[ofChain], gapStalledNext)
+		}
+		m.awaitInGap(cause{what: "a wrong message", block: c.Block()}, limit, reachesBoth, gap)
 	case compared.Number < n && m.fellWith(c) && m.published.holds(compared.Block()):
 		m.await(cause{what: "a late consumer", block: c.Block()}, cascadeTime, reachesBoth)
 	}

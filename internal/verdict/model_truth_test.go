@@ -160,7 +160,7 @@ func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety
 	switch {
 	case slices.ContainsFunc(m.recent(first, last, on), conflicts):
 		m.reached[map[bool]string{true: "sent back", false: "displaced by a batch"}[sentBack]]++
-	case slices.ContainsFunc(m.recent(first, on), conflicts):
+	case slices.ContainsFunc(m.recent(first, on), conflicts) && m.settlementShowedSince(m.blocks[last.Hash].born, func(settled *treeBlock) bool { return settled.holds(on) }):
 		m.reached[gapLastBlock]++
 	case m.slowSettlementHidAReorganization(before, m.blocks[first.Hash].born):
 		m.reached[gapSlowSettlement]++
