@@ -91,55 +91,55 @@ would give a notice is held up, often while the world is made ten times as busy.
 `make test` runs 40 histories: about 5 s of one core, or 15 s of two with the race detector. It fails if any of 18 paths is not reached.
 
     go test ./internal/verdict -run GateAgrees -v -histories 3000
-    go test ./internal/verdict -run GateAgrees -histories 1 -seed 1037 -trace
+    go test ./internal/verdict -run GateAgrees -histories 1 -seed 2651 -trace
 
-The 3,000 took 7 minutes of one core, with the product at 98ec1b3. A seed replays only on the same code. The counts leave out the histories that failed.
+The 3,000 take 7 minutes of one core. They were run twice, before and after af6e58f and some other cures. The counts leave out the histories that failed.
 
-| Judged | Times |
-|---|---|
-| Rollbacks by a rival; announced; by a low head; with settlement out of reach | 8,043; 1,464; 515; 784 |
-| Blocks displaced by a batch; chains sent back; reorganizations | 4,897; 2,676; 11,340 |
-| Refutations; right messages found | 44,140; 71,589 |
-| Steps of finality | 13,710 |
-| Held records applied; refused | 7,188; 25,749 |
-| Lies told in turn across a stopped clock | 6,465 |
-| **Histories that failed** | **12** |
-
-Nothing was final too soon, and no made-up block was agreed. These are the twelve:
-
-| Seeds | What broke | The cause, as the trace shows it |
+| Judged | At 98ec1b3 | At 1e435af |
 |---|---|---|
-| 1037 | A false conflict | A held `Fall` also took a block that was built after settlement had dropped the batch. |
-| 2101 | A false reorganization | A liar showed a branch that had been left. In an earlier trace of this kind, a node that had frozen on it made up the majority. |
-| 2651 | A false refutation | The log reappeared while a node was frozen on the fallen block. |
-| 1563 | A chain was sent back that was not astray | Its nodes were frozen. The notice asks nothing of a chain that has left the block. |
-| 225, 1668, 1912, 2796, 2856 | A late consumer took over 10 s | The source had rewound and built nothing more, and its replicas kept a branch that it had left. |
-| 1443, 1590 | A refutation, and a conflict, took over 10 s | Each waited for slow settlement's next block, though the chain's nodes had not left a posted block. |
-| 1006 | A low head was not reported | The node had shown the block long before, and a batch had brought it back since. |
+| Rollbacks by a rival; announced; by a low head; with settlement out of reach | 8,043; 1,464; 515; 784 | 7,969; 1,385; 536; 762 |
+| Blocks displaced by a batch; chains sent back; reorganizations | 4,897; 2,676; 11,340 | 5,071; 2,755; 11,324 |
+| Refutations; right messages found | 44,140; 71,589 | 43,864; 70,701 |
+| Steps of finality | 13,710 | 13,566 |
+| Held records applied; refused | 7,188; 25,749 | 7,156; 26,172 |
+| Lies told in turn across a stopped clock | 6,465 | 6,491 |
+| **Histories that failed** | **12** | **4** |
 
-Earlier runs found a rollback that was never reported and three ways to miss a cascade's clock, which are mended. One also gave a false halt, in 1,500 histories: two nodes
-lied in turn under a suspicion that a frozen node had helped to raise. [Testing](../docs/testing.md#in-belay-by-the-model-of-the-gate) lists what is mended, with its tests.
+In neither was anything final too soon, or a made-up block agreed. A seed replays only on the same code, so one that has stopped failing proves nothing. Only the last of these causes is known to have a cure.
+
+| At 98ec1b3 | At 1e435af | What broke | The cause, as the trace shows it |
+|---|---|---|---|
+| 2651 | 2651, 2386 | A false refutation | The log reappeared behind frozen nodes, which were on fallen blocks. It is the second case below, but for that. |
+| 1443, 1590 | 1443, 2770 | A refutation, or a conflict, took over 10 s | It waited for slow settlement's next block, though the chain's nodes had not left a posted block. |
+| 1037 | | A false conflict | A held `Fall` also took a block that was built after settlement had dropped the batch. |
+| 1563 | | A chain was sent back that was not astray | Its nodes were frozen. The notice asks nothing of a chain that has left the block. |
+| 225, 1668, 1912, 2796, 2856 | | A late consumer took over 10 s | The source had rewound and built nothing more, and a replica kept a branch that it had left. |
+| 1006 | | A low head was not reported | The node had shown the block long before, and a batch had brought it back since. |
+| 2101 | | A false reorganization | A liar showed a branch that had been left. In an earlier trace of this kind, a node that had frozen on it made up the majority. |
+
+Earlier runs found a false halt, a false refutation, a rollback that was never reported and three ways to miss a cascade's clock.
+They are mended, and [Testing](../docs/testing.md#in-belay-by-the-model-of-the-gate) lists five with their tests.
 
 ### What is counted, and not failed
 
-In each of these the replies are the same in two worlds, until it is too late. Each is a breach of the promises as written. The counts are from the same 3,000.
+In each of these the replies are the same in two worlds, until it is too late. Each is a breach of the promises as written. The counts are from the 3,000 at 1e435af.
 
 | Belay | In the other world | Times |
 |---|---|---|
-| rolls back a block that was posted under 1 s before its chain left it | No batch was sent. Waiting 1 s for settlement would tell, but would add that to every cascade, so this one is a choice. | 14 |
-| refutes a consumer of a log that has reappeared, while frozen nodes show its source rewound | The source never rebuilds, and its late consumer must fall in 10 s. | 9 |
-| names, as the last block that a batch displaces, one built after settlement dropped that batch | Settlement's nodes were not trailing, and the block must fall with its parent. | 5 |
-| is late to roll back a block that only a dropped batch had, as it waits for the chain's next block | The chain followed the batch behind frozen nodes, and the block is canonical. | 3 |
-| is late to refute, as an unposted source has missed its block time | The nodes have frozen, and hide the log. | 3 |
-| acts on a batch that settlement has dropped, where its blocks take over 4 s and its nodes are frozen | They are healthy, and the notice is due before their next block. | 2 |
+| rolls back a block that was posted under 1 s before its chain left it | No batch was sent. Waiting 1 s for settlement would tell, but would add that to every cascade, so this one is a choice. | 15 |
+| refutes a consumer of a log that has reappeared, while frozen nodes show its source rewound | The source never rebuilds, and its late consumer must fall in 10 s. | 7 |
+| names, as the last block that a batch displaces, one built after settlement dropped that batch | Settlement's nodes were not trailing, and the block must fall with its parent. | 4 |
+| is late to roll back a block that only a dropped batch had, as it waits for the chain's next block | The chain followed the batch behind frozen nodes, and the block is canonical. | 2 |
+| is late to refute, as an unposted source has missed its block time | The nodes have frozen, and hide the log. | 2 |
+| acts on a batch that settlement has dropped, where its blocks take over 4 s and its nodes are frozen | They are healthy, and the notice is due before their next block. | 3 |
 
 An independent review found that the third and fifth were at first drawn too widely, and hid seeds 1037 and 1443.
 
 ### Mutants
 
-`scripts/guards.sh Gate:` disables 35 parts of the gate, one at a time: asking again, asking late, the sign of life, the wait for settlement, and the revision. `Nodes:` has 11 more.
-The directed tests that we had let 23 of the 46 survive. [`steps_test.go`](../internal/verdict/steps_test.go) now has a test for each step, and none survives.
-The model's 40 histories alone notice only 13, as most steps matter only when several faults coincide. So the model finds what nobody thought of, and the directed tests guard what is known.
+`scripts/guards.sh Gate:` disables 38 parts of the gate, one at a time: asking again, asking late, the sign of life, the wait for settlement, and the revision. `Nodes:` has 11 more.
+The directed tests that we had let 23 of the first 46 survive. [`steps_test.go`](../internal/verdict/steps_test.go) now has a test for each step, and none survives.
+The model's 40 histories alone notice only 13 of those 46, as most steps matter only when several faults coincide. So the model finds what nobody thought of, and the directed tests guard what is known.
 
 **What it leaves out.** The shell around the gate is the model's own, as is the agreed log. Consumers have no nodes, and their digests no links, so no cascade is followed past its first block.
 There are no abandons, restores, misplaced batches, or blocks of settlement that cannot be read. A low head's 10 s are timed only for a validator that watches throughout.
