@@ -110,7 +110,7 @@ It may also have run out of files. Each validator's flood now comes from a proce
 | 31, 32 and 33 | A reader that restarted beside frozen nodes took them for healthy, and the chain for heard. | Belay. |
 | 31 | A block was live that was built on replaced ones. | The audit. They had returned, and the block had only just lost to a batch. |
 | 31 | A rolled-back block was live again, by a batch that settlement had dropped. | The audit. Settlement's nodes trailed, and showed that batch after the notice. |
-| 33, 3; 34, 5 | **A settled log was called invalid,** with one of settlement's nodes lying and one dead. Once in a million checks. | Belay. A scene aimed at it gave 1,001 wrong answers in 25 plays, and none in 20 at aadf8e7. |
+| 33 and 35, 3; 34, 5 | **A settled log was called invalid,** with one of settlement's nodes lying and one dead. Once in a million checks. | Belay. A scene aimed at it gave 1,001 wrong answers in 25 plays, none in 20 at aadf8e7, and none in 25 after the cure. |
 | 34 | An acknowledged halt seemed to be missing. | The audit. The order had given a first halt, which another operator lifted. Belay halted again, so as to acknowledge only what is in force. |
 | 34 | One validator turned nothing away in a flood. | The audit: see above. |
 | A short one | `belay_block` called a block unknown that a notice had just named as invalid. | Belay. |
