@@ -248,7 +248,7 @@ func (w *world) goDark() bool {
 	}
 	w.afflictFor(d, nodes, "is down", goDown)
 	c.dark, c.darkSince = true, now()
-	sched.At(d, func() { c.dark, c.surelyAbandoned = false, false; w.reconsider() })
+	sched.At(d, func() { c.dark = false; w.mayReturn(c) })
 	if c.dead() || w.oneIn(2) {
 		w.pauseChain(c, d)
 	}

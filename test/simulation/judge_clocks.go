@@ -249,6 +249,17 @@ func (w *world) judgeAbandon(c *chain) {
 	c.abandonedUntil, c.surelyAbandoned, c.longestSilence = never, c.dark && c.darkSince < c.unheardAt, c.silentFor
 }
 
+// mayReturn ends the time in which a chain is surely abandoned. Those of its blocks that stay off its branch are so for another reason, from now on.
+func (w *world) mayReturn(c *chain) {
+	for _, b := range w.blocks {
+		if c.surelyAbandoned && b.chain == c {
+			b.offSince = never
+		}
+	}
+	c.surelyAbandoned = false
+	w.reconsider()
+}
+
 // noteAbandoned takes a validator's word that a chain is abandoned by force, or has returned.
 func (w *world) noteAbandoned(c *chain, reported api.ChainStatus, known knowledge) {
 	if c.forced && reported.Forced && !c.surelyAbandoned {

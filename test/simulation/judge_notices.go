@@ -98,7 +98,7 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 	s, found := w.momentOf(k, earliest)
 	if !found && w.wasTakenBack(k, earliest) {
 		w.count("path: a rollback is reported after its chain has taken it back")
-		k.fault.disownedAt = max(k.fault.disownedAt, now())
+		k.fault.undoneUntil = never
 		s, found = w.momentOf(k, earliest)
 	}
 	if !found && w.invalidateWhatWas(k, earliest) {

@@ -97,8 +97,8 @@ func (w *world) forceAbandon() bool {
 	c.forced, c.askedToForce = true, true
 	w.lasting(20*time.Second, func() {
 		w.note("an operator wants %s readmitted", c.name)
-		c.forced, c.surelyAbandoned = false, false
-		w.reconsider()
+		c.forced = false
+		w.mayReturn(c)
 	})
 	keep := func() { w.anyVoter().client(func(m *machine) { m.keepForced(c) }) }
 	keep()
