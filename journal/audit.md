@@ -114,3 +114,5 @@ It may also have run out of files. Each validator's flood now comes from a proce
 | 34 | An acknowledged halt seemed to be missing. | The audit. The order had given a first halt, which another operator lifted. Belay halted again, so as to acknowledge only what is in force. |
 | 34 | One validator turned nothing away in a flood. | The audit: see above. |
 | A short one | `belay_block` called a block unknown that a notice had just named as invalid. | Belay. |
+
+At bd4880e, with those mended, seed 36 with five voters held all 82 rules: 521 s of scenes before the restore, and 1.6 million checks. That is one run, after five that failed.
