@@ -2,7 +2,7 @@
 # Puts defects into Belay, one at a time, and fails unless the simulation alone finds each. A violation counts only if
 # the clean build breaks that rule in none of the seeds: a defect reshuffles a seed, which may then meet some other bug.
 # The sources are not touched. An argument picks defects by name.
-# SEEDS and CORES bound the search. With SEEDS=0 it only checks that each defect still applies.
+# SEEDS and CORES bound the search, and FAULTS picks faults by name. With SEEDS=0 it only checks that each defect still applies.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 only=${1:-}
@@ -12,7 +12,7 @@ survivors=0 seeds=${SEEDS:-5000}
 
 # violations runs a build from a seed on, and prints the seed, the promise and the rule of each, and then how many seeds it ran.
 violations() {
-	{ "$scratch/$1" -seed "$2" -seeds "$((seeds - $2))" -cores "${CORES:-$(nproc)}" "${@:3}" 2>/dev/null || true; } |
+	{ "$scratch/$1" -seed "$2" -seeds "$((seeds - $2))" -cores "${CORES:-$(nproc)}" -only "${FAULTS:-}" "${@:3}" 2>/dev/null || true; } |
 		sed -nE 's/^seed ([0-9]+) breaks ([a-z]+) at [0-9.]+: ([^:]*).*/\1 \2: \3/p; s/^([0-9]+) seeds, .*/\1/p'
 }
 
@@ -81,7 +81,7 @@ defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.eviden
 # Wrong answers and stalls that an earlier version had, put back.
 defect 'A node that restarts behind shows a rollback' verdict/rule.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0'
 defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >='
-defect 'A pause counts as silence' verdict/bounds.go 'min(max(0, now.Sub(s.looked)), maxGap)' 'now.Sub(s.looked)'
+defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)'
 defect 'An announcement does not ask settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false'
 defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed < patience {' 'if t.unclaimed < patience || all >= 2 {'

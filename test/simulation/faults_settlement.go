@@ -183,7 +183,9 @@ func (w *world) reorganizeTo(to *block) bool {
 		b, batches = w.newBlock(s, b), append(batches, old.batches...)
 	}
 	if again {
-		b.batches = batches
+		// A new branch grows block by block, so there was a moment at which it lacked them.
+		last := w.moments[len(w.moments)-1]
+		b.batches, w.moments = batches, append(w.moments, moment{at: max(last.at, now()-1), settlement: b.parent, heads: last.heads})
 	}
 	w.publish(b)
 	return true
