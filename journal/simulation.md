@@ -127,6 +127,9 @@ It also found a loop in the digester that never waits, which is why the schedule
   bring blocks that no node has shown. The rule's own model missed it because it has no batches.
 - The wider model's first failures on the new core were often its own. It timed a fall from an earlier cause that had since ended. It let a batch be skipped after a notice had
   taken it. It called a rolled-back block invalid if it could have been either. And its operator, retrying late, added back the voter that it had just removed.
+- At 4268754, 41,000 seeds gave 91 failures. Replayed under the mended model, about 25 were left for Belay to answer. So read a trace before changing either side.
+- A planted defect first counted as found if the clean build passed the same seed. But a defect reshuffles the seed, which may then meet another bug. Now the clean build must break
+  that rule in no seed of the range. A bug rarer than that can still pass for a find, and one of the model's own did, in a run with few kinds of fault.
 - It also hid a bug. It excused a batch at the wrong heights whenever any validator had been in trouble, and a restore counts as trouble. So a false notice after a restore
   showed only as a stall, 20 s later.
 
