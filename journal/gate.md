@@ -88,7 +88,7 @@ With slower ones the wait does not fit in 10 s, and in each case below two world
 | A branch that the chain had left, on nodes never seen to leave the present one | they froze on it | waits for their next block |
 
 One needs no frozen node: **a batch that landed less than a second before a rollback.** Healthy nodes of settlement may trail by that much, so only a request a second later rules it out. The gate may cost 5 ms, so it
-asks at once. If those nodes all trail, the blocks fall as unposted, and return with their batch. Their consumers do not.
+asks at once, and waits that second only if some node shows a block that is not agreed. If they all trail, the blocks fall as unposted, and return with their batch. Their consumers do not.
 
 One more is not about speed. After every validator has restarted, nobody remembers which node had shown which block, except the sequencer's. With none
 marked, a low head is then a rollback only if all the nodes have it.

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -72,8 +73,14 @@ const LookPace = 100 * time.Millisecond
 // Unposted reports whether blocks that the agreed state holds to be unposted may fall as such. A batch of them
 // may be on its way to the agreed log. That is waited for, but a rollback must be reported while settlement is down.
 func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
+	w := s.evidence(0, now)
+	// One node may be the first to show the batch. If it is lying, that costs a second.
+	ahead := func(r *Reading) bool {
+		news := r.Tip.Number >= settlement.Agreed.Final && !settlement.Agreed.Has(r.Tip)
+		return news && settlement.heard(r, Lately(now)) && !settlement.hadNoMore(r, settlement.Agreed, w.Since)
+	}
 	switch {
-	case settlement.recorded(s.evidence(0, now)):
+	case settlement.recorded(w) && !slices.ContainsFunc(settlement.Readings, ahead):
 		return true
 	case settlement.HasNews(settlement.Agreed, now):
 		return !settlement.Stalled.IsZero() && now.Sub(settlement.Stalled) >= settlementPatience

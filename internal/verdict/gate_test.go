@@ -145,3 +145,18 @@ func TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing(t *testing.T) {
 	}
 	t.Error("it still waits")
 }
+
+func TestARollbackWaitsForABlockThatOneNodeOfSettlementShows(t *testing.T) {
+	s := newSettlementScene(t)
+	suspicion, next := Suspicion{Since: s.now}, s.child(s.head, s.now)
+	for passed := false; !passed; {
+		s.now = s.now.Add(LookPace)
+		s.says(0, next, 0)
+		s.says(1, s.head, 0)
+		s.says(2, s.head, 0)
+		passed = suspicion.Unposted(Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}, s.now)
+	}
+	if waited := s.now.Sub(suspicion.Since); waited < MaxLag || waited > MaxLag+2*LookPace {
+		t.Errorf("it waits %v for the others to follow", waited)
+	}
+}

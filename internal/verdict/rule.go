@@ -296,8 +296,8 @@ func (l *look) sentBack() *Branch {
 	l.astray.note(rival, l.now)
 	l.Ask = append(l.Ask, l.astray.Due(MaxLag))
 	w := l.astray.evidence(MaxLag, l.now)
-	if owed := l.agreed.Owed; owed != nil && owed.FirstReplaced == rival {
-		w = l.nodes.moving(w, l.astray.Due(MaxLag)) // It has been told before, and may have obeyed behind frozen nodes.
+	if l.agreed.dropped(rival) && l.agreed.dropped(shown.Head()) || l.agreed.Owed != nil && l.agreed.Owed.FirstReplaced == rival {
+		w = l.nodes.moving(w, l.astray.Due(MaxLag)) // It has left that block before, or been told to, and the nodes may have frozen on it.
 	}
 	if !l.stillPosted(&l.astray, l.astray.Since, l.left || l.agreed.shown(rival.Number)) || !l.nodes.Stands(rival, w) || l.agreed.Live > l.agreed.Posted {
 		return nil

@@ -3,6 +3,7 @@ package stories
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,4 +174,29 @@ func TestNoConsumerFallsWithABlockThatWasOnlyAstray(t *testing.T) {
 	v.endpoints[n.A].Heal()
 	n.A.Move(a1)
 	v.shows("cross-unsafe", b1)
+}
+
+// Each forgery once had the source block read again, all at once, which swamped the source's node.
+func TestManyForgeriesOfOneChainHaveTheirSourceReadOnlyAFewTimes(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Head().Child(hello)
+	var reads atomic.Int64
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string {
+		if strings.Contains(reply, a1.Hash.Hex()) {
+			reads.Add(1)
+			time.Sleep(500 * time.Millisecond)
+		}
+		return reply
+	})
+	forgers := []*block{n.B.Head()}
+	for k := range 300 {
+		forgers = append(forgers, forgers[k].ChildAt(a1.Time, consume(forged(a1.Message(0)))))
+	}
+	n.B.Move(forgers[300])
+	v.keeps("needs source A1", forgers[1])
+	n.A.Move(a1)
+	v.shows("invalid", forgers[1])
+	if reads.Load() > 60 {
+		t.Errorf("the source was read %d times", reads.Load())
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -103,7 +104,7 @@ func indexBlock(c safety.Chain, h ethrpc.Header) logindex.Block {
 // It returns nil when there is no more for it to do.
 func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 	for began, eager := time.Now(), true; ctx.Err() == nil; {
-		endTurn := d.awaitTurn(t.chain, eager)
+		endTurn := d.looks.await(ctx, t.chain, eager)
 		indexed := d.Logs.Index.Changed()
 		snapshot, agreed := d.Replica.Watch()
 		c, looked := snapshot.Chain(t.chain), time.Now()
@@ -145,15 +146,21 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 	return nil
 }
 
-// awaitTurn has a chain's long waiting blocks looked at one by one, so that however many it publishes, they take one core at most.
-func (d *Digester) awaitTurn(chain int, eager bool) (end func()) {
-	if eager {
-		return func() {}
+// turns lets a chain's blocks do something one by one, so that however many it publishes, they cost others little.
+type turns struct{ byChain sync.Map }
+
+// await waits for a turn, unless the block is exempt or ctx ends.
+func (t *turns) await(ctx context.Context, chain int, exempt bool) (end func()) {
+	if !exempt {
+		kept, _ := t.byChain.LoadOrStore(chain, make(chan struct{}, 1))
+		turn := kept.(chan struct{})
+		select {
+		case turn <- struct{}{}:
+			return func() { <-turn }
+		case <-ctx.Done():
+		}
 	}
-	kept, _ := d.turns.LoadOrStore(chain, make(chan struct{}, 1))
-	turn := kept.(chan struct{})
-	turn <- struct{}{}
-	return func() { <-turn }
+	return func() {}
 }
 
 // hold tells the planner that a block must wait, perhaps after a report that failed. It

@@ -18,6 +18,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/hedge"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -150,6 +151,11 @@ func (d *Digester) reread(ctx context.Context, chain int, b api.Block, index uin
 func (m *matching) confirm(ctx context.Context) error {
 	if m.grounds == m.confirmed {
 		return nil
+	}
+	near := m.header.Number <= m.Replica.Load().Chain(m.chain).Matched()+nearBlocks
+	defer m.secondReadings.await(ctx, m.chain, near)()
+	if !m.Replica.Load().Chain(m.chain).IsLive(m.header.Block()) {
+		return safety.ErrStale
 	}
 	g, absence := m.grounds, make(chan error, 1)
 	go func() { absence <- m.confirmAbsence(ctx, g.source, g.compared, g.consumed.Claim) }()
