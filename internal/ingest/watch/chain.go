@@ -54,6 +54,9 @@ func (s *chainSubject) rule(gate *verdict.Gate, state *safety.State, now time.Ti
 // complete holds a conflict back until the posted block's header has been read. A batch that is only off by one then
 // displaces nothing. If no node has the header, though a healthy one would by now, its place is taken on trust.
 func (s *chainSubject) complete(ctx context.Context, state *safety.State, record safety.Record) (safety.Record, error) {
+	if back, sends := record.(*safety.SendBack); sends {
+		return s.unlessMisplaced(ctx, state, back), nil
+	}
 	posted, _ := state.Chain(s.index).Conflict()
 	if s.conflict.About == (api.Block{}) {
 		s.conflictsSince = time.Now()
@@ -68,15 +71,38 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 		return record, nil
 	}
 	late := time.Now().After(s.conflict.Due(verdict.MaxLag))
-	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
-	defer cancel()
-	header, _ := s.source.Header(ctx, posted.Hash)
-	if misplaced := state.Misplaced(s.index, posted, header.Block(), header.Parent); misplaced != nil {
+	misplaced, read := s.place(ctx, state, posted)
+	if misplaced != nil {
 		return misplaced, nil
 	}
-	s.placed = late || header.Block() == posted
+	s.placed = late || read
 	if fall, falls := record.(*safety.Fall); falls && fall.Cause == api.CauseSettlementConflict && !s.placed {
 		return nil, nil
 	}
 	return record, nil
+}
+
+// unlessMisplaced does the same for a batch that was taken before the chain showed its own blocks. The gate has waited already.
+func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State, back *safety.SendBack) safety.Record {
+	c := state.Chain(s.index)
+	for k, header := range back.Headers {
+		if b := (api.Block{Number: back.Base.Number + 1 + uint64(k), Hash: header.Hash}); !c.Has(b) {
+			if b.Number <= c.Known() || b.Number > c.Posted() {
+				break
+			}
+			if misplaced, _ := s.place(ctx, state, c.At(b.Number).Block); misplaced != nil {
+				return misplaced
+			}
+			break
+		}
+	}
+	return back
+}
+
+// place asks for a posted block's header, and returns a record if the block does not belong where its batch put it.
+func (s *chainSubject) place(ctx context.Context, state *safety.State, posted api.Block) (misplaced *safety.Misplaced, read bool) {
+	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+	defer cancel()
+	header, _ := s.source.Header(ctx, posted.Hash)
+	return state.Misplaced(s.index, posted, header.Block(), header.Parent), header.Block() == posted
 }
