@@ -47,5 +47,6 @@ unposted: they could be rolled back, falsely, and if finality needed them it nev
 
 A batch may put a real block at the wrong height, or on the wrong parent. A conflict therefore waits for the posted block's header, for up to a second. A chain can post thousands of those and serve each header slowly.
 
-My first cure gave an unbroken run of conflicts 4 s in all, and then took the next on trust. That ended the stall with a false notice. Now the chain stays at retry, and the diagnosis says how to abandon it.
-Only if its nodes have also left a live block, so that a rollback must be reported, is the next conflict taken on trust. That notice may then undo more of that chain's blocks than it left.
+An unbroken run of conflicts now has 4 s in all, and the next is then taken on trust, like one whose header no node serves. That may displace blocks with a batch that proves misplaced. So I first kept the
+chain at retry instead, unless its nodes had also left a live block. A second attack then hid a low head, and another chain's forgery, behind such a stream. The chain can undo the same blocks with a sound rival,
+so trust gives it nothing new, and the stall did.

@@ -104,3 +104,4 @@ marked, a low head is then a rollback only if all the nodes have it.
 - **I named every replaced block in a notice.** One whose header was unread could not be remembered as invalid, as it may not be built on the others at all. The audit saw it reported as unknown.
 - **I let any head that a node had kept show that settlement had no more.** Nodes that thawed after 15 s counted at once, with the whole of their freeze, and a displaced block was valid again until the backlog was read.
 - **I had every undoing restart the gate's suspicions,** and thought that only growth could starve it. A sequencer announced its top block as dropped every 22 ms, and hid a deeper rollback for 26 s.
+  Refusing such announcements was a guard, and the attacker had four ways round it in ten minutes. The rule was wrong: that higher blocks fall says nothing against a rollback. It now outlasts any revision in which the branch only shrank.

@@ -128,14 +128,6 @@ func (c *chain) dropUnreadAbove(settlementNumber uint64) {
 	}
 }
 
-// maxBehindConflict is how many batches may wait behind a conflict before that is worth an operator's notice.
-const maxBehindConflict = 16
-
-// Backlogged reports whether the chain has posted much that has yet to be read or taken.
-func (v Chain) Backlogged() bool {
-	return v.c.unread.Len() > 0 && v.c.Conflict == api.Block{} || v.c.batches.Len() > int(v.c.Taken)+maxBehindConflict
-}
-
 // Unread returns the settlement block whose batches of this chain the core wants next, and how
 // many of them to skip. wanted is false if it has them all, or has no room.
 func (v Chain) Unread() (in api.Block, skip uint64, wanted bool) {

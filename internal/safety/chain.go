@@ -59,6 +59,8 @@ type marks struct {
 	Abandoned      *abandonment `rlp:"nil"`
 	// These are explained in restored.go.
 	Stale, Behind bool
+	// Grown is the revision at which the branch last gained a block.
+	Grown uint64 `rlp:"optional"`
 }
 
 // block is immutable once it is part of a State.
@@ -240,5 +242,5 @@ func (c *chain) extend(b *block) {
 	if c.live() == c.top() && b.Fate == nil {
 		c.Heads[api.LocalUnsafe], b.Lived = b.Number, true
 	}
-	c.branch, c.gone = c.branch.Append(b), c.gone.Delete(b.Block)
+	c.branch, c.gone, c.Grown = c.branch.Append(b), c.gone.Delete(b.Block), c.Revision
 }

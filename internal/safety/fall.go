@@ -13,13 +13,15 @@ func (f *Fall) apply(t *step) error {
 		return err
 	}
 	i := int(f.Chain)
-	if f.Basis != t.Basis(i) || !c.has(f.First) || f.First.Number <= c.Posted {
+	if !c.has(f.First) || f.First.Number <= c.Posted || f.Settlement != t.settlement.revision {
 		return ErrStale
 	}
+	// That higher blocks have fallen meanwhile says nothing against a rollback, and a chain can make them fall one by one.
+	onlyShrunk := f.Basis.Chain >= c.Grown && (c.top() < f.Last.Number || f.Last == c.at(c.top()).Block)
 	switch {
-	case f.Cause == api.CauseRollback && f.Last == c.at(c.top()).Block && !c.mayBePosted(f.First):
+	case f.Cause == api.CauseRollback && onlyShrunk && !c.mayBePosted(f.First):
 		t.leave(i, f.First.Number, f.Cause)
-	case f.Cause == api.CauseSettlementConflict && f.First.Number == c.Conflict.Number:
+	case f.Cause == api.CauseSettlementConflict && f.Basis.Chain == c.Revision && f.First.Number == c.Conflict.Number:
 		t.displace(i, f.First)
 	default:
 		return fmt.Errorf("%w: the chain has built on those blocks, or no batch displaces them", ErrStale)
@@ -45,3 +47,6 @@ func (t *step) displace(i int, first api.Block) {
 		c.Owed = &api.Rebuild{FirstReplaced: first, RebuildOn: c.at(c.Posted).Block}
 	}
 }
+
+// Grown returns the revision at which the chain's branch last gained a block. It has only lost blocks since.
+func (v Chain) Grown() uint64 { return v.c.Grown }

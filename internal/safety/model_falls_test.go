@@ -33,7 +33,7 @@ func (m *model) join(b *block) {
 		seen: true, canonical: true, invalid: doomed || m.of(b.parent).invalid, condemned: doomed,
 		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources,
 	}
-	m.chains[b.chain].top = b
+	m.chains[b.chain].top, m.chains[b.chain].grown = b, m.chains[b.chain].upsets
 }
 
 // drop takes the blocks above one off the branch. No answer has named a block that is unread, so it is forgotten.

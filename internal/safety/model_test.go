@@ -38,8 +38,8 @@ type model struct {
 
 type modelChain struct {
 	top *block
-	// upsets counts the events after which an earlier judgment of the chain may be wrong.
-	upsets int
+	// upsets counts the events after which an earlier judgment of the chain may be wrong. grown is what it was when the branch last grew.
+	upsets, grown int
 	// conflict is the posted block that waits to displace a live one.
 	conflict  *block
 	owed      *rebuild

@@ -80,12 +80,15 @@ func (h *harness) observeHead(tip *block) observation {
 
 // observeRollback concludes that a chain has left its blocks from first up.
 func (h *harness) observeRollback(first *block) observation {
-	m, last, outdated := h.model, h.model.chains[first.chain].top, h.judge(first.chain)
+	m, judged, settlement := h.model, h.model.chains[first.chain], h.model.upsets
+	last := judged.top
 	return observation{
 		what:   fmt.Sprintf("rollback of %v..%v", first, last),
 		record: &safety.Fall{Chain: uint32(first.chain), Basis: h.state.Basis(first.chain), Cause: api.CauseRollback, First: first.ref(), Last: last.ref()},
 		stale: func() bool {
-			return outdated() || m.chains[first.chain].top != last || m.settled(first.chain).extends(first) || m.mayBePosted(first)
+			c := m.chains[first.chain]
+			onlyShrunk := c.grown <= judged.upsets && last.extends(c.top) && c.top.extends(first)
+			return !onlyShrunk || m.upsets != settlement || m.settled(first.chain).extends(first) || m.mayBePosted(first)
 		},
 		event: func() { m.seeRollback(first, api.CauseRollback) },
 	}

@@ -81,6 +81,7 @@ type Fall struct {
 	// Cause is a rollback if the chain has left them, or a settlement conflict if a batch displaces them.
 	Cause api.Cause
 	// Last is the top of the branch for a rollback, as a chain that has built on it since has not left it.
+	// A rollback outlasts the chain's revision for as long as the branch only shrinks.
 	First, Last api.Block
 }
 

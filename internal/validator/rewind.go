@@ -2,12 +2,10 @@ package validator
 
 import (
 	"context"
-	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -30,11 +28,6 @@ func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, f
 	// The cascade waits for this record, so it goes to the log before the quorum is asked anything.
 	snapshot := v.replica.Load()
 	if i, known := snapshot.IndexOf(chain); known {
-		// Each announcement makes the gate start again, so a stream of them could hide a deeper rollback.
-		chains, c := f.chains(), snapshot.Chain(i)
-		if i < len(chains) && c.Has(first) && chains[i].Watcher.Nodes().LeftBelow(verdict.AgreedChain(c), first.Number, time.Now()) {
-			return &api.Error{Code: api.CodeRetry, Message: "the chain's nodes show a deeper rollback, which is reported first"}
-		}
 		record := &safety.Rewind{Chain: uint32(i), First: first, Last: last}
 		if _, err := snapshot.Apply(record); err == nil {
 			if _, err := v.replica.Propose(ctx, record); err != nil {

@@ -93,7 +93,7 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 
 // backlog returns a problem if a chain has posted more than can be recorded yet.
 func backlog(c safety.Chain) []api.Problem {
-	if !c.Backlogged() {
+	if conflict, _ := c.Conflict(); !c.Pending() || conflict != (api.Block{}) {
 		return nil
 	}
 	return []api.Problem{{Kind: api.ProblemBacklog, Detail: fmt.Sprintf("what it has posted after block %d has yet to be recorded", c.Posted())}}

@@ -220,13 +220,6 @@ func (n *Nodes) HasNews(agreed Agreed, now time.Time) bool {
 	return any && shown.Head().Number >= agreed.Final && !agreed.Has(shown.Head())
 }
 
-// LeftBelow reports whether Agree nodes show a new branch that leaves an unposted, live block below a height.
-func (n *Nodes) LeftBelow(agreed Agreed, height uint64, now time.Time) bool {
-	shown, _ := n.Concurred(agreed, Lately(now))
-	rival := shown.rival(agreed).Number
-	return agreed.Posted < rival && rival < min(height, agreed.Live+1) && !agreed.dropped(shown.Head())
-}
-
 // NewsSince returns when a node last began to show a head that is not agreed, or zero if none
 // shows one. If it is real, other nodes follow within MaxLag.
 func (n *Nodes) NewsSince(agreed Agreed) (since time.Time) {

@@ -11,8 +11,9 @@ import (
 // Gate holds one validator's suspicions about one chain, or about settlement. The zero Gate is ready for use.
 type Gate struct {
 	news, absent, replaced, dipped, displaced, astray, final Suspicion
-	// top is the agreed head on which absent and dipped arose. They lapse if the chain builds on it.
-	top api.Block
+	// top is the agreed head, since a revision. absent and dipped lapse if it changes, other than by falling.
+	top      api.Block
+	revision uint64
 	// left is set if the nodes had shown the posted block just before astray arose, even if that was never agreed.
 	left bool
 }
@@ -37,28 +38,37 @@ type look struct {
 
 func (g *Gate) look(nodes *Nodes, agreed Agreed, settlement Settlement, now time.Time) *look {
 	if top := agreed.At(agreed.Top); top != g.top {
-		g.absent, g.dipped, g.top = Suspicion{}, Suspicion{}, top
+		if top.Number >= g.top.Number || agreed.grown > g.revision {
+			g.absent, g.dipped = Suspicion{}, Suspicion{}
+		}
+		g.top, g.revision = top, agreed.Revision
 	}
-	// A reading from before the last revision may be older than the one that caused it.
-	current := *nodes
-	current.Readings = slices.Clone(nodes.Readings)
+	return &look{Gate: g, nodes: nodes.readSince(agreed.grown), agreed: agreed, settlement: settlement, now: now}
+}
+
+// readSince leaves out the readings from before a revision, which may be older than the one that caused it.
+func (n *Nodes) readSince(revision uint64) *Nodes {
+	current := *n
+	current.Readings = slices.Clone(n.Readings)
 	for k, r := range current.Readings {
-		if r.Revision != agreed.Revision {
+		if r.Revision < revision {
 			current.Readings[k] = new(Reading)
 		}
 	}
-	return &look{Gate: g, nodes: &current, agreed: agreed, settlement: settlement, now: now}
+	return &current
 }
 
 // Chain rules on the chain with an index.
 func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Settlement, now time.Time) Ruling {
 	c, chain, basis := state.Chain(index), uint32(index), state.Basis(index)
 	l := g.look(nodes, AgreedChain(c), settlement, now)
-	displaced, left, sentBack := l.displacedFrom(), l.leftFrom(), l.sentBack()
-	shown, news := l.newBlocks()
-	if left == 0 && !l.agreed.isNew(l.news.About) {
+	left := l.leftFrom()
+	if shown, _ := l.nodes.Concurred(l.agreed, Lately(now)); left == 0 && !l.agreed.isNew(shown.Head()) {
 		left = l.dippedFrom()
 	}
+	l.nodes = nodes.readSince(l.agreed.Revision) // Only a rollback outlasts the fall of higher blocks.
+	displaced, sentBack := l.displacedFrom(), l.sentBack()
+	shown, news := l.newBlocks()
 	switch posted, _ := c.Conflict(); {
 	case displaced > 0, left > 0 && left == posted.Number && l.nodes.Stands(posted, Lately(now)):
 		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseSettlementConflict, First: l.agreed.At(posted.Number)}

@@ -83,9 +83,6 @@ func TestAStreamOfMisplacedBatchesHidesNoRollback(t *testing.T) {
 		batches = append(batches, misnumbered(a1.Parent, misplaced))
 	}
 	n.S.Add(batches...)
-	v.has(n.A, api.ProblemBacklog)
-	v.withholds(a1.Message(0))
-	v.told()
 	replace(a1)
 	v.shows("invalid", b1)
 }
@@ -139,23 +136,35 @@ func TestNoBlockIsRefutedAboveOneThatMayBeMisplaced(t *testing.T) {
 	v.shows("cross-unsafe", x)
 }
 
-// Every announcement is true, and undoes one more block from the top.
+// Every announcement is true, and undoes one more block from the top, faster than the node answers.
 func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
-	n, v := alone(t)
-	a1, b1 := n.pair()
-	a := grow(n.A, 1200)
-	v.shows("cross-unsafe", b1, n.A.Head())
-	sequencer, tick := v.sequencerOf(n.A), time.Tick(22*time.Millisecond)
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for k := len(a) - 1; v.standing(b1) != "invalid"; k-- {
-		if <-tick; k == len(a)-10 {
-			replace(a1)
-		} else if k == 0 {
-			t.Fatal("the rollback was hidden until the announcements ran out")
-		}
-		calls.Go(func() {
-			_ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, a[len(a)-1].Block)
+	for _, to := range []string{"a rival", "a branch that it had left", "a rival of a posted block", "a lower head"} {
+		t.Run(to, func(t *testing.T) {
+			n, v := alone(t)
+			a1 := n.A.Add(hello)
+			n.S.Add(post(a1))
+			left := n.A.Add(emit("left"))
+			v.shows("cross-unsafe", left)
+			n.A.Move(a1)
+			_, b1 := n.pair()
+			a := grow(n.A, 1400)
+			v.shows("cross-unsafe", b1, n.A.Head())
+			v.endpoints[n.A].Tamper(chaintest.Heads, func(reply string) string {
+				time.Sleep(30 * time.Millisecond)
+				return reply
+			})
+			heads := map[string]*block{"a rival": a1.Child(), "a branch that it had left": left, "a rival of a posted block": a1.Parent.Child(), "a lower head": a1}
+			sequencer, tick := v.sequencerOf(n.A), time.Tick(22*time.Millisecond)
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			for k := len(a) - 1; v.standing(b1) != "invalid"; k-- {
+				if <-tick; k == len(a)-10 {
+					n.A.Move(heads[to])
+				} else if k == 0 {
+					t.Fatal("the rollback was hidden until the announcements ran out")
+				}
+				calls.Go(func() { _ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, a[len(a)-1].Block) })
+			}
 		})
 	}
 }

@@ -154,7 +154,7 @@ func (m *matching) confirm(ctx context.Context) error {
 	}
 	near := m.header.Number <= m.Replica.Load().Chain(m.chain).Matched()+nearBlocks
 	defer m.secondReadings.await(ctx, m.chain, near)()
-	if !m.Replica.Load().Chain(m.chain).IsLive(m.header.Block()) {
+	if !near && !m.Replica.Load().Chain(m.chain).IsLive(m.header.Block()) {
 		return safety.ErrStale
 	}
 	g, absence := m.grounds, make(chan error, 1)

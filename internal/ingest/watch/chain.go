@@ -14,7 +14,7 @@ import (
 const (
 	// headerTimeout is how long a conflict waits for the posted block's header, which no node need have.
 	headerTimeout = 500 * time.Millisecond
-	// conflictsTimeout is how long a rollback waits for an unbroken run of conflicts.
+	// conflictsTimeout bounds the wait for all the headers of an unbroken run of conflicts.
 	conflictsTimeout = 4 * time.Second
 )
 
@@ -64,10 +64,8 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 	if posted != s.conflict.About {
 		s.conflict, s.placed = verdict.Suspicion{About: posted, Since: time.Now()}, false
 	}
-	// A chain can post any number of misplaced batches, and must not hide a rollback behind them.
-	agreed := s.agreed(state)
-	hiding := time.Since(s.conflictsSince) > conflictsTimeout && !s.Nodes().Stands(agreed.At(agreed.Live), verdict.Lately(time.Now()))
-	if s.placed || hiding || posted == (api.Block{}) {
+	// A chain can post any number of misplaced batches, and must not hold up its consumers with them.
+	if s.placed || posted == (api.Block{}) || time.Since(s.conflictsSince) > conflictsTimeout {
 		return record, nil
 	}
 	late := time.Now().After(s.conflict.Due(verdict.MaxLag))
