@@ -76,7 +76,7 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseRollback, First: l.agreed.At(left), Last: g.top}
 	case sentBack != nil:
 		l.Record = &safety.SendBack{Head: *l.head(chain, *sentBack), Settlement: basis.Settlement, RebuildOn: l.agreed.At(l.agreed.Posted)}
-	case news:
+	case news && posted == api.Block{}: // A fall that is on its way would take them too, though its batch may be gone by then.
 		l.Record = l.head(chain, shown)
 	}
 	return l.Ruling

@@ -342,3 +342,13 @@ func TestANodeThatIsAheadCountsAsRecordedOnlyIfItWasSeenToMoveOn(t *testing.T) {
 		t.Error("a node does not count that got its block a moment ago")
 	}
 }
+
+func TestNoBlockJoinsABranchThatABatchIsAboutToDisplace(t *testing.T) {
+	s := newScene(t, 1)
+	s.apply(s.posting(s.child(s.blocks[0], s.now)))
+	s.poll(tick, s.child(s.blocks[1], s.now))
+	unheard := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{{}}}, Agreed: AgreedSettlement(s.state)}
+	if record := s.gate.Chain(s.state, 0, &s.nodes, unheard, s.now).Record; record != nil {
+		t.Errorf("the gate gives %+v", record)
+	}
+}

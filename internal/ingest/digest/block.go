@@ -103,7 +103,8 @@ func indexBlock(c safety.Chain, h ethrpc.Header) logindex.Block {
 // decide compares a block's messages with their sources as those arrive, and reports what it finds.
 // It returns nil when there is no more for it to do.
 func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
-	for began, eager := time.Now(), true; ctx.Err() == nil; {
+	eager := t.block.Number <= d.Replica.Load().Chain(t.chain).Matched()+nearBlocks
+	for began := time.Now(); ctx.Err() == nil; {
 		endTurn := d.looks.await(ctx, t.chain, eager)
 		indexed := d.Logs.Index.Changed()
 		snapshot, agreed := d.Replica.Watch()
