@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -149,8 +150,10 @@ func topicsOf(state *safety.State, questions []rpc.Question, last []api.Answer) 
 // waiting wakes held checks. Thousands wait for settlement at any time, and waking
 // them all for each record would cost more than answering every other check.
 type waiting struct {
-	mu      sync.Mutex
-	waiters map[topic]map[latest.Prompt]struct{}
+	mu sync.Mutex
+	// waiters has each topic's checks by ticket, and tickets counts those given out.
+	waiters map[topic]map[uint64]latest.Prompt
+	tickets uint64
 	// doubted counts the held checks that this validator is unsure of, by account, so that none can lengthen another's pause.
 	doubted map[common.Hash]int64
 }
@@ -172,34 +175,38 @@ func (w *waiting) subscribe(wake latest.Prompt, topics map[topic]struct{}) (unsu
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.waiters == nil {
-		w.waiters = map[topic]map[latest.Prompt]struct{}{}
+		w.waiters = map[topic]map[uint64]latest.Prompt{}
 	}
+	w.tickets++
+	ticket := w.tickets
 	for t := range topics {
 		if w.waiters[t] == nil {
-			w.waiters[t] = map[latest.Prompt]struct{}{}
+			w.waiters[t] = map[uint64]latest.Prompt{}
 		}
-		w.waiters[t][wake] = struct{}{}
+		w.waiters[t][ticket] = wake
 	}
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		for t := range topics {
-			delete(w.waiters[t], wake)
+			delete(w.waiters[t], ticket)
 		}
 	}
 }
 
-// notify wakes the checks for which something has changed between two states.
+// notify wakes the checks for which something has changed between two states, the longest waiting first.
 func (w *waiting) notify(before, after *safety.State) {
 	halts := len(before.Halts()) != len(after.Halts()) || len(before.HaltsInForce()) != len(after.HaltsInForce())
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	woken := map[uint64]latest.Prompt{}
 	for t, waiters := range w.waiters {
 		if halts || t.chain < len(before.Network().Chains) && t.moved(before.Chain(t.chain), after.Chain(t.chain)) {
-			for wake := range waiters {
-				wake.Send()
-			}
+			maps.Copy(woken, waiters)
 		}
+	}
+	for _, ticket := range slices.Sorted(maps.Keys(woken)) {
+		woken[ticket].Send()
 	}
 }
 
