@@ -128,8 +128,9 @@ func progressOf(ctx context.Context) *Progress {
 func (p *Progress) Overdue(by time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	now := time.Now()
 	for _, due := range p.due {
-		if time.Since(due) < by {
+		if now.Sub(due) < by {
 			return false
 		}
 	}
