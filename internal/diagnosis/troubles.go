@@ -235,14 +235,10 @@ func usually(p pace) string {
 // unconfirmed is the last resort: a head that is withheld must never pass for all being well.
 func unconfirmed(name names, status api.Status) (all []api.Trouble) {
 	add := func(id message.ChainID) {
-		advice := "For a moment, during a rollback, that is normal. If it lasts, see `belay nodes`"
-		if id != status.Settlement.ChainID {
-			advice += ". " + forceAbandon(id)
-		}
 		all = append(all, api.Trouble{
 			Kind: api.TroubleUnconfirmed, ChainID: id,
 			Text:   sentence("this validator cannot vouch for the newest blocks of %s, so checks of them get retry", name(id)),
-			Advice: advice + ".",
+			Advice: "For a moment, during a rollback, that is normal. If it lasts, see `belay nodes`.",
 		})
 	}
 	if status.Settlement.Head == nil {

@@ -88,6 +88,10 @@ func (s *State) holdUp(own int, support Cut, level api.Level) *api.Wait {
 			need, ready = api.NeedReceipts, c.Matched
 		case api.CrossSafe:
 			need, ready = api.NeedPosting, c.Posted
+		case api.Finalized:
+			if s.unconfirmed {
+				ready = c.final()
+			}
 		}
 		if support[i] <= ready {
 			continue

@@ -53,3 +53,9 @@ func (c *chain) locate(hash common.Hash) (api.Block, bool) {
 	}
 	return api.Block{Hash: hash}, false
 }
+
+// FellByVoid reports whether a block is invalid because it, or one that it rests on, was voided.
+func (v Chain) FellByVoid(b api.Block) bool {
+	f := v.c.fateOf(b)
+	return f != nil && f.Cause == api.CauseVoided
+}

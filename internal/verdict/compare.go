@@ -148,7 +148,7 @@ func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) F
 	switch {
 	case result == logindex.Differs:
 		return l.absent(c, b, claim)
-	case result == logindex.Matches && b.Level == 0:
+	case b.Level == 0 && (result == logindex.Matches || !b.Digested && c.FellByVoid(b.Block)): // Its logs may never be read.
 		return Finding{Outcome: Absent, Block: b, Reason: api.ReasonInvalidBlock, Lost: b.Block, Unbuilt: b.Number}
 	case result == logindex.Matches:
 		return Finding{Outcome: Found, Block: b}

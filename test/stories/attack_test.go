@@ -209,3 +209,35 @@ func TestManyForgeriesOfOneChainHaveTheirSourceReadOnlyAFewTimes(t *testing.T) {
 		t.Errorf("the source was read %d times", reads.Load())
 	}
 }
+
+func TestAPauseDoesNotUseUpTheWaitForAMisplacedBlocksHeader(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.endpoints[n.A].Hold("eth_getBlockByHash")
+	n.S.Add(misnumbered(a1.Parent, a1.Child()))
+	v.meetsFault(n.A, 1)
+	v.pause()
+	time.Sleep(5 * time.Second)
+	v.endpoints[n.A].Heal()
+	v.wake()
+	v.keeps("cross-unsafe", b1)
+	v.told()
+}
+
+// The chain stays on the block, whose logs are never read.
+func TestAVoidEndsTheWaitForAPublishedBlockThatCannotBeRead(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.MaxBlockLogs = 2
+	v.start()
+	a1 := n.A.Add(hello, hello, hello)
+	b1 := n.B.Add(consume(a1.Message(0)))
+	v.voidsAsAdvised(a1)
+	v.shows("invalid", b1)
+	for _, trouble := range v.status().Diagnosis {
+		if strings.Contains(trouble.Advice, "belay void") {
+			t.Errorf("the advice is still %q", trouble.Advice)
+		}
+	}
+}

@@ -32,8 +32,9 @@ type chainSubject struct {
 	// conflict is the last conflicting block, and when it was first seen. placed is set once its place is known, or taken on trust.
 	conflict verdict.Suspicion
 	placed   bool
-	// conflictsSince is when the chain last had none.
-	conflictsSince time.Time
+	// run times how long one conflict has followed another. One that stays, as through a pause, adds nothing.
+	run         verdict.Stopwatch
+	runRevision uint64
 }
 
 func (s *chainSubject) agreed(state *safety.State) verdict.Agreed {
@@ -58,14 +59,17 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 		return s.unlessMisplaced(ctx, state, back), nil
 	}
 	posted, _ := state.Chain(s.index).Conflict()
-	if s.conflict.About == (api.Block{}) {
-		s.conflictsSince = time.Now()
+	if revision := state.Chain(s.index).Revision(); posted == (api.Block{}) {
+		s.run = verdict.Stopwatch{}
+	} else if revision != s.runRevision {
+		s.runRevision = revision
+		s.run.Look(time.Now(), verdict.MaxLag)
 	}
 	if posted != s.conflict.About {
 		s.conflict, s.placed = verdict.Suspicion{About: posted, Since: time.Now()}, false
 	}
 	// A chain can post any number of misplaced batches, and must not hold up its consumers with them.
-	if s.placed || posted == (api.Block{}) || time.Since(s.conflictsSince) > conflictsTimeout {
+	if s.placed || posted == (api.Block{}) || s.run.Total > conflictsTimeout {
 		return record, nil
 	}
 	late := time.Now().After(s.conflict.Due(verdict.MaxLag))
