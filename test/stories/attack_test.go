@@ -241,3 +241,24 @@ func TestAVoidEndsTheWaitForAPublishedBlockThatCannotBeRead(t *testing.T) {
 		}
 	}
 }
+
+// The request for the receipts is never answered, and would time out only after a minute.
+func TestAFetchThatWasLostInAPartitionIsRepeatedOnceItHeals(t *testing.T) {
+	n, v := alone(t)
+	v.hears(n.A)
+	e := v.endpoints[n.A]
+	e.Tamper(chaintest.Receipts, func(reply string) string {
+		<-t.Context().Done()
+		return reply
+	})
+	a1 := n.A.Add(hello)
+	v.shows("needs receipts A1", a1)
+	v.meetsFault(n.A, 1)
+	e.Hold(chaintest.Heads)
+	v.has(n.A, api.ProblemSilent)
+	e.Heal()
+	healed := time.Now()
+	if v.shows("cross-unsafe", a1); time.Since(healed) > 20*time.Second {
+		t.Errorf("recovery took %v", time.Since(healed))
+	}
+}
