@@ -37,6 +37,8 @@ type siege struct {
 	backend *rpctest.Backend
 	// waiting counts the calls of belay_halts.
 	waiting *atomic.Int64
+	// from is the address that attacks come from, if it is set.
+	from net.Addr
 	// attackers end with ctx.
 	ctx       context.Context
 	attackers sync.WaitGroup
@@ -69,7 +71,7 @@ func newSiege(t *testing.T, publicCores float64) *siege {
 func (s *siege) attack(url string, connections int, deaf bool, parts ...[]byte) (closed *atomic.Int64) {
 	closed = new(atomic.Int64)
 	for range connections {
-		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+		conn, err := (&net.Dialer{LocalAddr: s.from}).Dial("tcp", strings.TrimPrefix(url, "http://"))
 		must(s, err)
 		context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 		s.attackers.Go(func() {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -40,6 +41,16 @@ func (w *toil) Check(ctx context.Context, questions []rpc.Question, answers []ap
 		w.work()
 	}
 	w.Backend.Check(ctx, questions, answers)
+}
+
+// spareKey begins any number of further keys.
+const spareKey = "spare-key-"
+
+func (w *toil) Key(token []byte) (api.Key, bool) {
+	if bytes.HasPrefix(token, []byte(spareKey)) {
+		return api.Key{Name: string(token)}, true
+	}
+	return w.Backend.Key(token)
 }
 
 // Node is what /readyz asks. It toils once it is told to.
@@ -106,6 +117,16 @@ func TestWorkOfAnyKindIsHeldToItsClientsSlots(t *testing.T) {
 	}
 }
 
+func TestKeysThatFloodTogetherKeepNoOtherKeyWaiting(t *testing.T) {
+	s, w := newToil(t, rpc.Options{})
+	each := rpc.KeySlots() + 8
+	for k := range int64(3) {
+		s.attack(s.URL, int(each), true, withHeader(post(callOf("toil", "")), fmt.Sprint("Authorization: Bearer ", spareKey, k)))
+		w.holds(s, s.Keyed(), (k+1)*each, rpc.KeySlots()+k)
+	}
+	s.serves()
+}
+
 func TestTLSIsHeldToTheStrangersSlots(t *testing.T) {
 	var w *toil
 	ready := make(chan struct{})
@@ -127,8 +148,12 @@ func TestTLSIsHeldToTheStrangersSlots(t *testing.T) {
 func TestASequencerConnectsThoughProbesHaveSpentTheirTime(t *testing.T) {
 	s, w := newToil(t, rpc.Options{})
 	w.slowProbes.Store(true)
-	s.attack(s.URL, int(rpc.StrangerSlots())+8, true, []byte("GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
-	w.holds(s, s.Probes(), rpc.StrangerSlots()+8, rpc.StrangerSlots())
+	each := rpc.StrangerSlots() + 8
+	for k := range byte(2) { // One address cannot hold the last slot.
+		s.from = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+k)}
+		s.attack(s.URL, int(each), true, []byte("GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+		w.holds(s, s.Probes(), int64(k+1)*each, rpc.StrangerSlots()+int64(k))
+	}
 	if reply := overHTTP(t, s.URL, keyed(rpctest.SequencerKey), checkCall(true)); reply != validReply {
 		t.Errorf("its check, from the same address, got %s", reply)
 	}

@@ -19,6 +19,7 @@ type queue struct {
 	// One lane may hold each slots at once, and there is one more. So no lane can keep another waiting, however long its turns.
 	each int
 	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
+	// If it is zero, the lanes are few, and one that holds no slot always gets one. So not even several lanes can keep another waiting.
 	cores float64
 
 	running int
@@ -43,6 +44,8 @@ type lane struct {
 	// index is its place among the ready lanes, if isReady.
 	index           int
 	isReady, isBusy bool
+	// isOwed is set while its own slot is free. It then goes first.
+	isOwed bool
 }
 
 type waiter struct {
@@ -57,7 +60,7 @@ type waiter struct {
 func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	if l.waiters.Len() == 0 {
 		l.spent = max(l.spent, q.level)
-		if len(q.ready) == 0 && l.running < q.each && q.open(now) {
+		if q.owes(l) || len(q.ready) == 0 && l.running < q.each && q.open(now) {
 			q.start(l)
 			return nil
 		}
@@ -75,6 +78,9 @@ func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 
 func (q *queue) open(now time.Time) bool { return q.running <= q.each && !q.restUntil.After(now) }
 
+// owes reports whether a lane has a slot of its own, and is not using it.
+func (q *queue) owes(l *lane) bool { return q.cores == 0 && l.running == 0 }
+
 func (q *queue) start(l *lane) {
 	q.running++
 	l.running++
@@ -84,7 +90,7 @@ func (q *queue) start(l *lane) {
 
 // next gives a free slot to a waiter, and returns it, or nil.
 func (q *queue) next(now time.Time) *waiter {
-	if len(q.ready) == 0 || !q.open(now) {
+	if len(q.ready) == 0 || !q.ready[0].isOwed && !q.open(now) {
 		return nil
 	}
 	w := q.ready[0].waiters.Front().Value.(*waiter)
@@ -134,6 +140,7 @@ func (q *queue) file(l *lane) {
 		q.busy++
 	}
 	was := l.isReady
+	l.isOwed = q.owes(l)
 	switch l.isReady = l.waiters.Len() > 0 && l.running < q.each; {
 	case was && l.isReady:
 		heap.Fix(&q.ready, l.index)
@@ -146,8 +153,14 @@ func (q *queue) file(l *lane) {
 
 type laneHeap []*lane
 
-func (h laneHeap) Len() int           { return len(h) }
-func (h laneHeap) Less(i, j int) bool { return h[i].spent < h[j].spent }
+func (h laneHeap) Len() int { return len(h) }
+
+func (h laneHeap) Less(i, j int) bool {
+	if h[i].isOwed != h[j].isOwed {
+		return h[i].isOwed
+	}
+	return h[i].spent < h[j].spent
+}
 
 func (h laneHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

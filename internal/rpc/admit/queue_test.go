@@ -92,6 +92,24 @@ func TestALanesLongTurnsDelayNoOtherLaneUnlessTheCoresAreShared(t *testing.T) {
 	}
 }
 
+func TestALaneGetsItsOwnSlotBackWhateverItHasSpent(t *testing.T) {
+	q, now := queue{each: 2}, time.Unix(1, 0)
+	lanes := make([]lane, 4)
+	for k := range lanes {
+		for range 5 {
+			q.join(&lanes[k], false, now)
+		}
+	}
+	last := &lanes[len(lanes)-1]
+	if q.running != 5 || last.running != 1 {
+		t.Fatalf("%d slots are held, %d by the last to come", q.running, last.running)
+	}
+	q.finish(last, time.Hour, now)
+	if w := q.next(now); w == nil || w.lane != last || q.next(now) != nil {
+		t.Error("its slot did not go to its own next waiter alone")
+	}
+}
+
 func TestWorkThatHasBegunGoesBeforeItsLanesNewWork(t *testing.T) {
 	q, l, now := queue{each: 1}, new(lane), time.Unix(1, 0)
 	q.join(l, false, now)
