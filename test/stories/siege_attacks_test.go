@@ -57,6 +57,14 @@ func TestIsolationFromAMethodThatNobodyPriced(t *testing.T) {
 	})
 }
 
+func TestIsolationFromTwoKeysTogether(t *testing.T) {
+	s := newSiege(t, anotherKey, nil, nil)
+	for _, key := range []string{s.key, s.issue("an accomplice", nil)} {
+		s.attack(64, s.repeat(postOf(key, `{"jsonrpc":"2.0","id":1,"method":"test_toil"}`)))
+	}
+	s.holdsFor(15 * time.Second)
+}
+
 func TestIsolationFromBatchesOfForgeries(t *testing.T) {
 	fromEach(t, attackers, func(t *testing.T, who attacker) {
 		s := newSiege(t, who, nil, nil)

@@ -53,7 +53,7 @@ type Size struct {
 	// Cores, rounded up, is how many slots one account may hold. The class has one more.
 	Cores float64
 	// Shared makes Cores the limit of all its accounts together, too. That is for accounts which anyone can open.
-	// Otherwise nothing that one account spends is owed by another, and each can always have one slot.
+	// Otherwise nothing that one account spends is owed by another, and there are a few more slots for those that hold none.
 	Shared bool
 	Holds  map[Resource]int64
 }

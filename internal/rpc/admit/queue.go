@@ -11,6 +11,8 @@ const (
 	burst = 20 * time.Millisecond
 	// maxRest bounds what one turn can cost the others. A turn may have been long only because the process was paused.
 	maxRest = 250 * time.Millisecond
+	// spareSlots is how many lanes can each have a slot beside a greedy one. With no bound, 32 keys together delayed a halt by over a second.
+	spareSlots = 4
 )
 
 // queue shares a few slots among lanes. A free slot goes to the lane that has spent the least time in them
@@ -19,7 +21,7 @@ type queue struct {
 	// One lane may hold each slots at once, and there is one more. So no lane can keep another waiting, however long its turns.
 	each int
 	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
-	// If it is zero, the lanes are few, and one that holds no slot always gets one. So not even several lanes can keep another waiting.
+	// If it is zero, there are spareSlots for the lanes that hold none, so that a few lanes together cannot keep another waiting either.
 	cores float64
 
 	running int
@@ -44,8 +46,8 @@ type lane struct {
 	// index is its place among the ready lanes, if isReady.
 	index           int
 	isReady, isBusy bool
-	// isOwed is set while its own slot is free. It then goes first.
-	isOwed bool
+	// mayUseSpare is set while it holds no slot, in a queue that has spare ones. It then goes first.
+	mayUseSpare bool
 }
 
 type waiter struct {
@@ -60,7 +62,7 @@ type waiter struct {
 func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	if l.waiters.Len() == 0 {
 		l.spent = max(l.spent, q.level)
-		if q.owes(l) || len(q.ready) == 0 && l.running < q.each && q.open(now) {
+		if l.running == 0 && q.hasSpare() || len(q.ready) == 0 && l.running < q.each && q.open(now) {
 			q.start(l)
 			return nil
 		}
@@ -78,8 +80,7 @@ func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 
 func (q *queue) open(now time.Time) bool { return q.running <= q.each && !q.restUntil.After(now) }
 
-// owes reports whether a lane has a slot of its own, and is not using it.
-func (q *queue) owes(l *lane) bool { return q.cores == 0 && l.running == 0 }
+func (q *queue) hasSpare() bool { return q.cores == 0 && q.running < q.each+spareSlots }
 
 func (q *queue) start(l *lane) {
 	q.running++
@@ -90,7 +91,7 @@ func (q *queue) start(l *lane) {
 
 // next gives a free slot to a waiter, and returns it, or nil.
 func (q *queue) next(now time.Time) *waiter {
-	if len(q.ready) == 0 || !q.ready[0].isOwed && !q.open(now) {
+	if len(q.ready) == 0 || !q.open(now) && (!q.ready[0].mayUseSpare || !q.hasSpare()) {
 		return nil
 	}
 	w := q.ready[0].waiters.Front().Value.(*waiter)
@@ -140,7 +141,7 @@ func (q *queue) file(l *lane) {
 		q.busy++
 	}
 	was := l.isReady
-	l.isOwed = q.owes(l)
+	l.mayUseSpare = q.cores == 0 && l.running == 0
 	switch l.isReady = l.waiters.Len() > 0 && l.running < q.each; {
 	case was && l.isReady:
 		heap.Fix(&q.ready, l.index)
@@ -156,8 +157,8 @@ type laneHeap []*lane
 func (h laneHeap) Len() int { return len(h) }
 
 func (h laneHeap) Less(i, j int) bool {
-	if h[i].isOwed != h[j].isOwed {
-		return h[i].isOwed
+	if h[i].mayUseSpare != h[j].mayUseSpare {
+		return h[i].mayUseSpare
 	}
 	return h[i].spent < h[j].spent
 }

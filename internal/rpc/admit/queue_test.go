@@ -92,7 +92,7 @@ func TestALanesLongTurnsDelayNoOtherLaneUnlessTheCoresAreShared(t *testing.T) {
 	}
 }
 
-func TestALaneGetsItsOwnSlotBackWhateverItHasSpent(t *testing.T) {
+func TestSpareSlotsAreFewAndGoToLanesThatHoldNone(t *testing.T) {
 	q, now := queue{each: 2}, time.Unix(1, 0)
 	lanes := make([]lane, 4)
 	for k := range lanes {
@@ -107,6 +107,12 @@ func TestALaneGetsItsOwnSlotBackWhateverItHasSpent(t *testing.T) {
 	q.finish(last, time.Hour, now)
 	if w := q.next(now); w == nil || w.lane != last || q.next(now) != nil {
 		t.Error("its slot did not go to its own next waiter alone")
+	}
+	for range 32 {
+		q.join(new(lane), false, now)
+	}
+	if q.next(now); q.running != q.each+spareSlots {
+		t.Errorf("a crowd holds %d slots", q.running)
 	}
 }
 
