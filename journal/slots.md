@@ -6,7 +6,7 @@ file, headers in one-byte TLS records, checks spread over the disk's history, an
 ## Two designs
 
 - **Slots** (ee03299, kept). A goroutine that works for a client holds one of a few slots, from its read of the socket until it has to wait. Its account is charged that time.
-  So TLS, the parser, a page, the disk and any later method are covered with no word from them. An account may hold all of its class's slots but one.
+  So TLS, the parser, a page, the disk and any later method are covered with no word from them. An account may hold all of its class's slots but one, or among keys, but four.
 - **An idle process** (f68ae10, removed). A reader at `SCHED_IDLE`, with 2 GB at most, shares each voter's cores and serves the public. Nothing is rationed. It was a rough build.
 
 `make floods` gives three voters a core each. Each cell is the p99 of a sequencer's checks, and then the slowest halt, in ms. They are single runs of 15 s, several at a time on an
@@ -63,6 +63,48 @@ Halts took 4 to 24 ms; the workload has them only in the floods of reads and of 
 
 At 40,000 single calls a second, the p99 was 16 to 39 ms with prices, 125 to 613 with 3 slots, 37 to 163 with 8, 31 to 68 with 12, and 19 to 33 with no limit. So measuring costs little, and queueing much:
 once a key's slots are full, each call is parked and woken, which took about 10 µs more. More slots than Go has processors would bound nothing, so we stopped at two for each core.
+
+## An independent attack
+
+Someone who wrote none of this attacked three voters of one core each, for 10 s at a time. Each attack had five cores of a quiet machine, and ran twice. Cells give the range, in ms.
+Only the flood by two keys was kept as a test.
+
+| Attack | Checks' p99 | Slowest halt | Slowest notice | `/readyz`, new connection |
+|---|---|---|---|---|
+| None | 1 | 4–8 | 76–109 | 1–6 |
+| The method of 3 million hashes, by one key | 16–20 | 27–41 | 108–162 | 59–229 |
+| By two keys | **1,557–1,789**, now 17–19 | 27–33, now 23–29 | 1,586–1,619, now 113–127 | 50–75 |
+| One check of 25,000 claims all over the disk, by two keys | **over 10,000**, now 17 | 30–31, now 31–42 | over 10,000, now 93–134 | 24–82 |
+| The same by 200 addresses, which took 0.96 cores, not half | 14–17 | 32–36 | 98–112 | 8–33 |
+| 1,800 connections of held checks, half with a key | 12–13 | 30–51 | 497–589 | 674–1,245 |
+| 1,000 slow readers, half with a key; 615 MB at most | 21–29 | 31–49 | 130–351 | 340–617 |
+| 1,000 TLS handshakes at a time, from 200 addresses | 6–7 | 12–56 | 96–1,760 | **3,568–4,138** |
+| 3,000, in four runs | **6,328–9,834** | 162–255 | **over 10,000** | **failed** |
+| 3,000 from one address | **601–667** | 204–594 | 557–778 | 981–1,466 |
+| The method by a key and by 200 addresses, `/metrics` and junk, in four runs | **57–168** | 55–106 | 559–1,144 | 1,352 to **failed** |
+
+With 3,000 handshakes the test's own timers ran up to 51 ms late. We guessed that the Go client suffers by using connections that have yet to show their key, but showing it first changed nothing. The cause is not known.
+
+- **Keys together.** Giving every key a slot of its own cured two, but 32 keys then made a halt take 1.2 s, with one election in two runs. Halts come first, so there are four spare slots.
+  Four keys now leave checks at 26 ms. Eight take them to 3.7 s and 32 to 14 s, with halts within 120 ms.
+- **A keyed flood at peak's ingest**, of 1.5 million checks a second on 4 cores, took another key's p99 from 6 to 19 ms. That was one run, with no halts, and leaves out a first step that missed with no flood too.
+- **Forged addresses.** Nine forgeries of `X-Forwarded-For` and PROXY headers, through trusted proxies and not, won no second slot. Two honest addresses did.
+- **A revoked key** with held checks and stuck writes on open WebSockets gave everything back within the next look at the keys.
+
+**Capacity was not recovered.** Three validators ran side by side, on ten cores each with their load. These are medians of the p99 of 6 s steps, in ms. The runs were noisy, and
+the middle three rows did not run beside the others.
+
+| Single calls a second | 32,000 | 42,000 | Steps at each |
+|---|---|---|---|
+| Prices (aadf8e7) | 36 | 63 | 15 |
+| Slots, as kept | 118 | 374 | 15 |
+| Four times the slots, while nobody waits | 60 | 170 | 6 |
+| Yielding three times before queueing | 56 | 160 | 6 |
+| No extra processors | 110 | 177 | 6 |
+| Twice the slots | 80 | 280 | 6 |
+| No limit on slots | 67 | over 1% unanswered | 9 |
+
+None was kept: none matches prices, and lending slots lends them to an attacker too. Even with no limit the validator took about 3.2 cores at 32,000, against 2.9, so queueing is not the whole loss.
 
 ## Wrong guesses
 
