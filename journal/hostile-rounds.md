@@ -8,7 +8,7 @@ An operator does only what the diagnosis says. Below, A is the hostile chain, B 
 
 ## Round 1
 
-5 January 2027, 02:00 to 03:00 UTC. It began on 5c76433, and went on to the cures, at 18b824e and then as they are in 288d1d1. The attacker read the core, the gate and the digester, and
+5 January 2027, 02:00 to 03:00 UTC. It began on 5c76433, and went on to the cures, at 18b824e, as they are in 288d1d1, and at 98ff324. The attacker read the core, the gate and the digester, and
 wrote each attack as a story. Most of those that are mended are now in [`attack_test.go`](../test/stories/attack_test.go), and [Testing](../docs/testing.md) names each one's test.
 
 Most ran once, on one voter, on a machine of 32 cores with a load of 30 to 140. So a time is an order of magnitude, and "held" is not a proof.
@@ -35,15 +35,19 @@ Most ran once, on one voter, on a machine of 32 cores with a load of 30 to 140. 
 | Cure | Attack | What happened | Now |
 |---|---|---|---|
 | Refuse an announcement while the nodes show a deeper rival. | Go back to an old branch, leave a posted block, or only lower the head. Or use no key: have 100 forged blocks refuted from the top down. | B was told after 26 to 32 s. The cause was that any fall restarted the gate. | Mended: 0.2 to 1.9 s, and 8.2 s for the low head |
-| Stop reading misplaced headers after 4 s, if the nodes have left their head. | Lower only the sequencer's node. Or post three misplaced batches a second. | No notice in 30 s. Or A and B were retry at each of 20 looks, with no command advised. | Mended: the batch is taken on trust |
-| Stop reading them after 4 s in any case. This was the attacker's own advice. | One off-by-one batch, and a pause or a lost quorum of over 4 s. | **False notice,** with healthy nodes. | **Open** |
+| Stop reading misplaced headers after 4 s, if the nodes have left their head. | Lower only the sequencer's node. Or post three misplaced batches a second. | No notice in 30 s. Or A and B were retry at each of 20 looks, with no command advised. | Mended for an unbroken run: the batch is taken on trust |
+| Stop reading them after 4 s in any case. This was the attacker's own advice. | One off-by-one batch, and a pause or a lost quorum of over 4 s. | **False notice,** with healthy nodes. | Mended: only a run of different conflicts counts |
 | Long waiting blocks take turns. | 150 blocks of 1,000 messages, and 250 rivals. A first look took no turn. | Unrelated cascades took 2 to 5 s. | Mended: 0.3 s; no test |
+
+One more was found at 288d1d1, in no cure. A published a block that was oversize, or whose receipts were not served, and stayed on it. The void that was advised did not free B, and was advised again.
+That is mended for a block that was on the branch as shown.
 
 ### What is still open
 
 | Attack | What happens |
 |---|---|
-| Publish a block that is oversize, or whose receipts are not served, and stay on it. B waits for it. | The void that is advised does not free B, and is advised again. The forced abandon that is also advised does. |
+| Post seven slow misplaced batches whenever the last seven have been skipped. | **B's block was vouched for at 44 of 1,030 looks in 22 s,** and no command is advised. No run of conflicts lasts 4 s. |
+| Post and publish an oversize block at once, and stay on it. B waits for it, and it is voided as advised. | B still waited after 14 s, seemingly as the void came before the block was agreed as shown. A forced abandon is advised. |
 | B forges a message of A1, behind 300 slow misplaced batches of A. | No notice in 30 s. Each in turn becomes A's unread head. |
 | Post 16,384 real blocks above one that waits, then more, and roll back an unposted block. | No notice in 15 s, as its batch may be unread. Its consumer was never cross-unsafe, and a forced abandon is advised. |
 | Post 40,000 unserved hashes, and be abandoned by force. The cluster is then restored. | A block that comes to wait for A does not fall. A void is advised. |

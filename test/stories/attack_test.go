@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -214,12 +215,16 @@ func TestAPauseDoesNotUseUpTheWaitForAMisplacedBlocksHeader(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
-	v.endpoints[n.A].Hold("eth_getBlockByHash")
-	n.S.Add(misnumbered(a1.Parent, a1.Child()))
+	skipped := a1.Child()
+	v.endpoints[n.A].Tamper(chaintest.Calls(skipped.Hash.Hex()), func(string) string {
+		v.signal(syscall.SIGSTOP)
+		return "" // The first request fails as the pause begins, so there must be a second.
+	})
+	n.S.Add(misnumbered(a1.Parent, skipped))
 	v.meetsFault(n.A, 1)
 	v.pause()
-	time.Sleep(5 * time.Second)
 	v.endpoints[n.A].Heal()
+	time.Sleep(5 * time.Second)
 	v.wake()
 	v.keeps("cross-unsafe", b1)
 	v.told()
