@@ -164,7 +164,9 @@ func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
 				} else if k == 0 {
 					t.Fatal("the rollback was hidden until the announcements ran out")
 				}
-				calls.Go(func() { _ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, a[len(a)-1].Block) })
+				calls.Go(func() {
+					_ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, a[len(a)-1].Block)
+				})
 			}
 		})
 	}
