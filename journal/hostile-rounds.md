@@ -8,7 +8,7 @@ An operator does only what the diagnosis says. Below, A is the hostile chain, B 
 
 ## Round 1
 
-5 January 2027, 02:00 to 02:58 UTC. It began on 5c76433, and went on to the cures, at 18b824e, as they are in 288d1d1, and at 98ff324. The attacker read the core, the gate and the digester, and
+5 January 2027, 02:00 to 02:56 UTC. It began on 5c76433, and went on to the cures, at 18b824e, as they are in 288d1d1, and at 98ff324. The attacker read the core, the gate and the digester, and
 wrote each attack as a story. Most of those that are mended are now in [`attack_test.go`](../test/stories/attack_test.go), and [Testing](../docs/testing.md) names each one's test.
 
 Most ran once, on one voter, on a machine of 32 cores with a load of 30 to 140. So a time is an order of magnitude, and "held" is not a proof.
