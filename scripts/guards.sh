@@ -103,7 +103,7 @@ guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.Pend
 # The gate: the revision.
 guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision != agreed.Revision' 'r.Revision > agreed.Revision' internal/verdict .
 guard 'Gate: a suspicion outlives the head that it arose on' verdict/rule.go 'g.absent, g.dipped, g.top = Suspicion{}, Suspicion{}, top' 'g.top = top' internal/verdict .
-guard "Gate: a fall outlives settlement's revision" safety/fall.go 'f.Basis != t.Basis(i)' 'f.Basis.Chain != t.Basis(i).Chain' internal/verdict .
+guard "Gate: a fall outlives settlement's revision" safety/fall.go ' || f.Settlement != t.settlement.revision' '' internal/verdict .
 guard 'Gate: a refutation outlives its revisions' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false' internal/verdict .
 
 # The rule for nodes.

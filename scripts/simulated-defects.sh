@@ -72,7 +72,7 @@ defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error
 # The gate, with one of its steps left out.
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
 defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
-defect 'A fall is applied on another basis' safety/fall.go 'f.Basis != t.Basis(i) || ' ''
+defect 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' ''
 defect 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false'
 defect 'A rollback does not ask settlement' verdict/gate.go 'case settlement.recorded(s.evidence(0, now)):' 'case true:'
 defect 'A chain is sent back without asking settlement' verdict/rule.go 'return l.settlement.stands(w)' 'return w.Now == l.now'
