@@ -74,7 +74,7 @@ defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since
 defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
 defect 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' ''
 defect 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false'
-defect 'A rollback does not ask settlement' verdict/gate.go 'case settlement.recorded(s.evidence(0, now)):' 'case true:'
+defect 'A rollback does not ask settlement' verdict/gate.go 'case settlement.recorded(w) && ' 'case true || '
 defect 'A chain is sent back without asking settlement' verdict/rule.go 'return l.settlement.stands(w)' 'return w.Now == l.now'
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.evidence(0, l.now)) < l.final.About.Number' 'false'
 
