@@ -81,7 +81,7 @@ guard 'Gate: no sign of life is ever needed' verdict/nodes.go 'w.MovedSince = si
 guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'late = l.nodes.moving(late, l.absent.Due(MaxLag))' '' internal/verdict .
 guard 'Gate: frozen nodes of settlement bear out a batch' verdict/rule.go 'mustMove || l.settlement.quick()' 'mustMove' internal/verdict .
 guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'mustMove || l.settlement.quick()' 'l.settlement.quick()' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'owed != nil && owed.FirstReplaced == rival' 'owed != nil && false' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'l.agreed.dropped(rival) && l.agreed.dropped(shown.Head()) || l.agreed.Owed != nil && l.agreed.Owed.FirstReplaced == rival' 'false' internal/verdict .
 guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(b, moving(nodes))' 'return nodes.Stands(b, w)' internal/verdict .
 guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go '(alive || ' '(alive || true || ' internal/verdict .
 guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go '!settlement.stands(moving(settlement.Nodes))' 'false' internal/verdict .
@@ -101,8 +101,8 @@ guard 'Gate: a refutation does not wait for settlement' verdict/proof.go 'c.Pend
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.Pending() || !settlement' '!settlement' internal/verdict .
 
 # The gate: the revision.
-guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision != agreed.Revision' 'r.Revision > agreed.Revision' internal/verdict .
-guard 'Gate: a suspicion outlives the head that it arose on' verdict/rule.go 'g.absent, g.dipped, g.top = Suspicion{}, Suspicion{}, top' 'g.top = top' internal/verdict .
+guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision < revision' 'r.Revision < 0*revision' internal/verdict .
+guard 'Gate: a suspicion outlives the head that it arose on' verdict/rule.go 'top.Number >= g.top.Number || agreed.grown > g.revision' 'false' internal/verdict .
 guard "Gate: a fall outlives settlement's revision" safety/fall.go ' || f.Settlement != t.settlement.revision' '' internal/verdict .
 guard 'Gate: a refutation outlives its revisions' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false' internal/verdict .
 

@@ -71,6 +71,8 @@ type classes struct {
 	// strangers are connections that have yet to make a request, and probes ask only for
 	// /healthz, /readyz or /metrics. The admin listener has its own.
 	strangers, probes, adminStrangers, adminProbes *admit.Class
+	// regulars are new connections from an address that has shown a key.
+	regulars *admit.Class
 	// accepting has an account for each listener.
 	accepting *admit.Class
 	// room is how many connections the public may have.
@@ -91,6 +93,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	}}, registry)
 	small := admit.Size{Cores: cores * strangersShare, Shared: true}
 	c.strangers = admit.NewClass("strangers", small, registry)
+	c.regulars = admit.NewClass("regulars", small, registry)
 	c.adminStrangers = admit.NewClass("admin-strangers", small, registry)
 	c.probes = admit.NewClass("probes", small, registry)
 	c.adminProbes = admit.NewClass("admin-probes", small, registry)

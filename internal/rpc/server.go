@@ -187,7 +187,7 @@ func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
 	addProcessors()
 	group, ctx := errgroup.WithContext(ctx)
 	public = s.listen(ctx, public, admit.Gate{
-		Strangers: s.classes.strangers, Probes: s.classes.probes, Public: s.classes.public, Room: s.classes.room,
+		Strangers: s.classes.strangers, Regulars: s.classes.regulars, Probes: s.classes.probes, Public: s.classes.public, Room: s.classes.room,
 		Proxies: s.proxies, Proxy: s.classes.keyed.OpenUntil(context.WithoutCancel(ctx)),
 	})
 	admin = s.listen(ctx, admin, admit.Gate{Strangers: s.classes.adminStrangers, Probes: s.classes.adminProbes, Room: maxAdminConnections, SleepsAfterWrites: true})

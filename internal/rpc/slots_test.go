@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -157,6 +158,32 @@ func TestASequencerConnectsThoughProbesHaveSpentTheirTime(t *testing.T) {
 	if reply := overHTTP(t, s.URL, keyed(rpctest.SequencerKey), checkCall(true)); reply != validReply {
 		t.Errorf("its check, from the same address, got %s", reply)
 	}
+}
+
+func TestASequencerReconnectsThoughStrangersHoldEverySlot(t *testing.T) {
+	s, _ := newToil(t, rpc.Options{})
+	check := func() {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.URL, strings.NewReader(checkCall(true)))
+		must(t, err)
+		request.Header, request.Close = keyed(rpctest.SequencerKey), true
+		request.Header.Set("Content-Type", "application/json")
+		response, err := (&http.Client{Transport: new(http.Transport)}).Do(request)
+		must(t, err)
+		defer response.Body.Close()
+		if reply, _ := io.ReadAll(response.Body); string(reply) != validReply {
+			t.Errorf("its check got %s", reply)
+		}
+	}
+	check()
+	for range rpc.StrangerSlots() + 1 {
+		turn := new(admit.Turn)
+		turn.Take(s.ctx, s.Strangers().Open())
+		defer turn.End()
+	}
+	check()
 }
 
 func TestHangingUpGetsNobodyMoreSlots(t *testing.T) {

@@ -301,7 +301,8 @@ func (l *look) sentBack() *Branch {
 		return nil
 	}
 	if l.astray.About != rival {
-		l.left = l.nodes.publishedBy(l.agreed, rival.Number, l.now).Before(l.now)
+		l.left = slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.peak.Has(l.agreed.At(rival.Number)) }) ||
+			l.nodes.publishedBy(l.agreed, rival.Number, l.now).Before(l.now)
 	}
 	l.astray.note(rival, l.now)
 	l.Ask = append(l.Ask, l.astray.Due(MaxLag))

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"net"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -74,14 +75,18 @@ func TestIsolationFromBatchesOfForgeries(t *testing.T) {
 }
 
 func TestIsolationFromHandshakes(t *testing.T) {
-	s := newSiege(t, manyAddresses, nil, withTLS)
-	s.attack(256, func(ctx context.Context, v *node) {
-		if conn := s.dial(ctx, v); conn != nil {
-			_ = tls.Client(conn, s.trusted).Handshake()
-			_ = conn.Close()
-		}
-	})
-	s.holdsFor(15 * time.Second)
+	for _, atOnce := range []int{256, 3000} {
+		t.Run(strconv.Itoa(atOnce), func(t *testing.T) {
+			s := newSiege(t, manyAddresses, nil, withTLS)
+			s.attack(atOnce, func(ctx context.Context, v *node) {
+				if conn := s.dial(ctx, v); conn != nil {
+					_ = tls.Client(conn, s.trusted).Handshake()
+					_ = conn.Close()
+				}
+			})
+			s.holdsFor(15 * time.Second)
+		})
+	}
 }
 
 // gathering keeps what is written, so that many TLS records leave in one write.

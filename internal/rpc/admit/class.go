@@ -15,6 +15,7 @@ package admit
 import (
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -130,6 +131,9 @@ type Account struct {
 	holds         [resources]*budget.Account
 	// life is nil, or ends when the account's connections are to be closed.
 	life context.Context
+	// regular is a key's account among a gate's Regulars.
+	regular *Account
+	opening sync.Once
 }
 
 // Open returns an account for a new client. It needs no closing.

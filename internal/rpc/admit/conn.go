@@ -90,6 +90,9 @@ func (c *Conn) assign(account *Account) {
 		keep = c.kept.Resize(1)
 	}
 	c.listener.setClosable(c, !keep)
+	if account != nil && account.holds[Connections] != nil {
+		c.listener.noteKey(c.origin, account)
+	}
 	if account != nil && account.life != nil {
 		c.unwatch()
 		c.unwatch = context.AfterFunc(account.life, c.abort)

@@ -10,15 +10,24 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
 )
 
-// evictionSample is how many connections are compared, to choose one to close.
-const evictionSample = 16
+const (
+	// evictionSample is how many connections are compared, to choose one to close.
+	evictionSample = 16
+	// regularsKept is how many addresses are remembered for the key that they last showed.
+	regularsKept = 4096
+)
 
 // Gate says how a listener admits connections.
 type Gate struct {
 	// Strangers pay for all that a connection does before it has shown whose it is.
 	Strangers *Class
+	// Regulars, if set, pay instead for the addresses that have shown a key, with one account for each key.
+	// A new connection cannot say whose it is before its handshake, and strangers can ask for any number of those.
+	Regulars *Class
 	// Accepting pays for setting connections up. It is not among the strangers, where a thousand addresses would leave it a thousandth.
 	Accepting *Account
 	// Probes pay for /healthz, /readyz and /metrics. Among the strangers, they would keep new connections waiting.
@@ -44,6 +53,8 @@ type Listener struct {
 
 	mu      sync.Mutex
 	origins map[netip.Addr]*origin
+	// regulars has the account, among the gate's Regulars, for an address's new connections.
+	regulars lru.BasicLRU[netip.Addr, *Account]
 	// closable has the connections that may be closed to make room.
 	closable []*Conn
 }
@@ -57,7 +68,7 @@ type origin struct {
 
 // Listen wraps a listener of sockets. When ctx ends, so do the contexts of its connections.
 func Listen(ctx context.Context, inner net.Listener, gate Gate) *Listener {
-	return &Listener{Listener: inner, ctx: ctx, gate: gate, origins: map[netip.Addr]*origin{}}
+	return &Listener{Listener: inner, ctx: ctx, gate: gate, origins: map[netip.Addr]*origin{}, regulars: lru.NewBasicLRU[netip.Addr, *Account](regularsKept)}
 }
 
 // Accept implements [net.Listener]. It waits out a shortage of file descriptors, which fasthttp would take for the end.
@@ -92,13 +103,31 @@ func (l *Listener) add(inner net.Conn) (net.Conn, error) {
 	address := addressOf(inner.RemoteAddr())
 	l.move(c, address)
 	if !l.gate.Proxies.include(address) {
-		c.assign(c.origin.stranger)
+		c.assign(l.newcomer(c.origin))
 	} else if c.assign(l.gate.Proxy); l.gate.Proxies.Protocol {
 		c.preamble = bufio.NewReader(readerFunc(c.read))
 	} else {
 		c.viaProxy = true
 	}
 	return c, nil
+}
+
+// newcomer returns the account that pays until a connection has shown whose it is.
+func (l *Listener) newcomer(from *origin) *Account {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if regular, known := l.regulars.Get(from.address); known {
+		return regular
+	}
+	return from.stranger
+}
+
+// noteKey remembers that an address has shown a key. The caller has the lock.
+func (l *Listener) noteKey(from *origin, key *Account) {
+	if l.gate.Regulars != nil {
+		key.opening.Do(func() { key.regular = l.gate.Regulars.Open() })
+		l.regulars.Add(from.address, key.regular)
+	}
 }
 
 func addressOf(remote net.Addr) netip.Addr {
