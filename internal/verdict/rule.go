@@ -240,7 +240,7 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 // Agree nodes, had shown and has long stayed below, or 0. Such a node looks frozen by then, and still counts.
 func (l *look) dippedFrom() uint64 {
 	first := l.dipped.About.Number
-	if first <= l.agreed.Posted || l.stayedBelow(Lately(l.now)) > first {
+	if first <= l.agreed.Posted || first > l.agreed.Top || l.stayedBelow(Lately(l.now)) > first {
 		l.dipped = Suspicion{}
 		if first = l.stayedBelow(Lately(l.now)); first > l.agreed.Top {
 			return 0

@@ -352,3 +352,20 @@ func TestNoBlockJoinsABranchThatABatchIsAboutToDisplace(t *testing.T) {
 		t.Errorf("the gate gives %+v", record)
 	}
 }
+
+// The sequencer announces the top block while the gate waits to hear settlement. Its node then goes lower still.
+func TestALowHeadIsTimedAfreshOnceItsBlockHasFallen(t *testing.T) {
+	s := newScene(t, 3)
+	unheard := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{{}}}, Agreed: AgreedSettlement(s.state)}
+	for _, head := range []*treeBlock{s.blocks[2], s.blocks[1]} {
+		for began := s.now; s.now.Sub(began) < dipLasts+MaxLag; {
+			s.poll(LookPace, head)
+		}
+		if head == s.blocks[2] {
+			s.gate.Chain(s.state, 0, &s.nodes, unheard, s.now)
+		}
+	}
+	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+	s.shows(s.blocks[1], tick)
+	s.want(s.blocks[1], 2)
+}
