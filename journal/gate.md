@@ -76,6 +76,18 @@ misplaced one can be cut from its batch with no notice.
 
 An announcement now waits for one request to settlement's nodes. Without one, that request goes out during the 50 ms for which a rival must last. The nodes were on loopback: over a network, add a round trip to the first row.
 
+**It did not make the code smaller,** which was an aim. These are lines without tests, then named lengths of time, then conditions with three or more `&&` and `||`.
+
+| | aadf8e7 | a4f0765 |
+|---|---|---|
+| `safety` | 3,588; 1; 15 | 4,038; 1; 17 |
+| `verdict` | 1,389; 6; 6 | 1,838; 10; 21 |
+| `ingest` | 3,411; 47; 15 | 3,093; 42; 13 |
+| Together | 8,388; 54; 36 | 8,969; 53; 51 |
+
+`validator` grew too, from 2,827 to 3,353, of which about 160 are the voters' hearings. Trials, the guess in a replay, gathering and one batcher went. Voids, forced abandons, the steps of a restore, the archive's digests and
+the reading of old checkpoints came, and so did what the wider tests then found. Most of the long conditions say when a node may have frozen. The rule is one, but the evidence for it is still special to each conclusion.
+
 ## What no design can do
 
 A node that froze a moment ago looks like a healthy one until its next block is due. With blocks of at most 4 s, Belay waits for that block wherever it matters.
@@ -87,7 +99,7 @@ With slower ones the wait does not fit in 10 s, and in each case below two world
 | A posted block that lacks a log, on the chain and on settlement, which are both slow | both froze, across a reorganization | refutes in time |
 | A branch that the chain had left, on nodes never seen to leave the present one | they froze on it | waits for their next block |
 
-One needs no frozen node: **a batch that landed less than a second before a rollback.** Healthy nodes of settlement may trail by that much, so only a request a second later rules it out. The gate may cost 5 ms, so it
+One breach is a choice, and needs no frozen node: **a batch that landed less than a second before a rollback.** Healthy nodes of settlement may trail by that much, so only a request a second later rules it out. The gate may cost 5 ms, so it
 asks at once, and waits that second only if some node shows a block that is not agreed. If they all trail, the blocks fall as unposted, and return with their batch. Their consumers do not.
 
 One more is not about speed. After every validator has restarted, nobody remembers which node had shown which block, except the sequencer's. With none
