@@ -8,7 +8,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,8 +19,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/proctest"
 )
 
 // The control of the others.
@@ -74,19 +79,51 @@ func TestIsolationFromBatchesOfForgeries(t *testing.T) {
 	})
 }
 
+// The attackers have processes of their own. In this one, thousands of them would keep the sequencer from its turn.
 func TestIsolationFromHandshakes(t *testing.T) {
 	for _, atOnce := range []int{256, 3000} {
 		t.Run(strconv.Itoa(atOnce), func(t *testing.T) {
 			s := newSiege(t, manyAddresses, nil, withTLS)
-			s.attack(atOnce, func(ctx context.Context, v *node) {
-				if conn := s.dial(ctx, v); conn != nil {
+			for _, v := range s.targets {
+				attacker := exec.CommandContext(t.Context(), os.Args[0])
+				attacker.Env = []string{fmt.Sprintf("%s=%d %s", handshakesVariable, atOnce, v.config.Listen.RPC)}
+				proctest.Start(t, attacker, os.Stderr)
+				t.Cleanup(func() { _ = attacker.Wait() })
+			}
+			time.Sleep(3 * time.Second) // so that the sequencer subscribes to notices at the flood's height
+			before := s.metric(s.voters[0], strangersTime)
+			s.holdsFor(15 * time.Second)
+			if spent := s.metric(s.voters[0], strangersTime) - before; spent < 3 {
+				t.Errorf("strangers took only %.1f s, which is less than their share", spent)
+			}
+		})
+	}
+}
+
+const (
+	handshakesVariable = "STORY_HANDSHAKES"
+	strangersTime      = `belay_rpc_busy_seconds_total{class="strangers"}`
+)
+
+// init makes this process an attacker, until it is killed.
+func init() {
+	var atOnce int
+	v := &node{config: new(config.Config)}
+	if _, err := fmt.Sscan(os.Getenv(handshakesVariable), &atOnce, &v.config.Listen.RPC); err != nil {
+		return
+	}
+	s := &siege{who: manyAddresses, trusted: &tls.Config{InsecureSkipVerify: true}} //nolint:gosec // The story is not about trust.
+	for range atOnce {
+		go func() {
+			for ; ; time.Sleep(10 * time.Millisecond) {
+				if conn := s.dial(context.Background(), v); conn != nil {
 					_ = tls.Client(conn, s.trusted).Handshake()
 					_ = conn.Close()
 				}
-			})
-			s.holdsFor(15 * time.Second)
-		})
+			}
+		}()
 	}
+	select {}
 }
 
 // gathering keeps what is written, so that many TLS records leave in one write.
