@@ -57,7 +57,7 @@ func TestABatchThatWasShedWithJunkCountsOnceItsRivalIsVoided(t *testing.T) {
 }
 
 func TestABacklogHoldsNoOtherChainBackAfterARestore(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(heavy(t))
 	restore := v.backUp()
 	b1 := n.B.Add(hello)
 	n.S.Finalize(n.S.Add(post(b1), junk(n.A.Head(), 40000)))
@@ -72,7 +72,7 @@ func TestABacklogHoldsNoOtherChainBackAfterARestore(t *testing.T) {
 
 // Reading their headers would take over an hour.
 func TestAStreamOfMisplacedBatchesHidesNoRollback(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(heavy(t))
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.endpoints[n.A].Tamper("eth_getBlockByHash", func(reply string) string {

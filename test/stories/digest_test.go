@@ -160,7 +160,7 @@ func (n *network) ring(edges int, circular bool) (a, b *block) {
 }
 
 func TestACircleThatOnlyTheLastPieceOfADigestClosesIsFound(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(heavy(t))
 	a1, b1 := n.ring(1<<15+1, true)
 	v.shows("invalid", a1, b1)
 	v.told("cycle A1: A0 B0")

@@ -15,7 +15,7 @@ var vastHashes = flag.Uint64("vast-hashes", 1<<18+1, "the length of a vast batch
 
 // The junk extends nothing, so no chain has any use for it. The validator has too little memory to decode it.
 func TestAVastBatchOfJunkStopsNoChain(t *testing.T) {
-	n := newNetwork(t)
+	n := newNetwork(heavy(t))
 	v := n.configure("validator-0")
 	v.config.Limits.MemoryMB = 256
 	v.start()

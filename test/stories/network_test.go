@@ -54,6 +54,9 @@ func newNetwork(t testing.TB) *network {
 	}
 }
 
+// heavy keeps a story from running beside the others. Their chains share this process, and one that serves megabytes starves the rest.
+func heavy(t *testing.T) testing.TB { return struct{ testing.TB }{t} }
+
 // alone begins a story that needs only one validator.
 func alone(t testing.TB) (*network, *node) {
 	n := newNetwork(t)

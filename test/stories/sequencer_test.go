@@ -71,6 +71,7 @@ func TestAFlappingChainKeepsNoUnrelatedChainFromSealing(t *testing.T) {
 	// sealing checks a message of C, lets something happen, and asks whether B may seal it.
 	sealing := func(meanwhile func()) client.Action {
 		var answer api.Answer
+		v.shows("cross-unsafe", n.A.Head()) // A rival that was never agreed falls with no notice.
 		waitFor(t, "a valid answer", func() bool {
 			answer, _ = v.client.Check(t.Context(), checkOf(source.Message(0), api.CrossUnsafe))
 			return answer.Verdict == api.Valid
