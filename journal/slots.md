@@ -83,7 +83,9 @@ Only the flood by two keys was kept as a test.
 | 3,000 from one address | **601–667** | 204–594 | 557–778 | 981–1,466 |
 | The method by a key and by 200 addresses, `/metrics` and junk, in four runs | **57–168** | 55–106 | 559–1,144 | 1,352 to **failed** |
 
-With 3,000 handshakes the test's own timers ran up to 51 ms late. We guessed that the Go client suffers by using connections that have yet to show their key, but showing it first changed nothing. The cause is not known.
+The handshakes had two causes. The slow checks were the test's: the attackers shared a process with the sequencer, and with their own its p99 was 21 to 28 ms. The lost notices were Belay's. A subscription needs a new connection,
+which cannot say whose it is before its handshake. Now an address that has shown a key has its handshakes in a class of their own. With 3,000 at a time, the slowest notice took 10 and 2.3 s before, and 0.16 and 0.12 s after.
+Our first guess, that the client used connections which had yet to show their key, was wrong.
 
 - **Keys together.** Giving every key a slot of its own cured two, but 32 keys then made a halt take 1.2 s, with one election in two runs. Halts come first, so there are four spare slots.
   Four keys now leave checks at 26 ms. Eight take them to 3.7 s and 32 to 14 s, with halts within 120 ms.

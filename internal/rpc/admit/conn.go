@@ -90,7 +90,7 @@ func (c *Conn) assign(account *Account) {
 		keep = c.kept.Resize(1)
 	}
 	c.listener.setClosable(c, !keep)
-	if account != nil && account.holds[Connections] != nil {
+	if account != nil && account.holds[Connections] != nil && account != c.listener.gate.Proxy {
 		c.listener.noteKey(c.origin, account)
 	}
 	if account != nil && account.life != nil {
