@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -64,12 +65,20 @@ func (s *silences) next(silent []bool, now time.Time) *silences {
 	return next
 }
 
+// silent errs against an abandon. A chain is heard while its nodes answer, and settlement only while its readings are fresh.
+func (f *following) silent(w *watch.Watcher, now time.Time) bool {
+	if w == f.settlement {
+		return w.Nodes().Silent(verdict.Lately(now))
+	}
+	return w.Silent(now)
+}
+
 func (f *following) keepTimingSilence(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
 		var silent []bool
 		now := time.Now()
 		for k, w := range f.watchers() {
-			silent = append(silent, w.Nodes().Silent(verdict.Lately(now)) && (k == 0 || !w.HeardElsewhere(now)))
+			silent = append(silent, f.silent(w, now) && (k == 0 || !w.HeardElsewhere(now)))
 		}
 		f.silences.Store(f.silences.Load().next(silent, now))
 	}
@@ -79,7 +88,7 @@ func (f *following) hearings() (all []hearing) {
 	now, silences := time.Now(), f.silences.Load()
 	for k, w := range f.watchers() {
 		move := w.Nodes().LastMove(now)
-		h := hearing{Silent: silences.listened(now) && w.Nodes().Silent(verdict.Lately(now)), Head: move.Head, Moved: now.Sub(move.After)}
+		h := hearing{Silent: silences.listened(now) && f.silent(w, now), Head: move.Head, Moved: now.Sub(move.After)}
 		if h.Silent && k < len(silences.lasted) {
 			h.Silence = silences.lasted[k]
 		}

@@ -1,12 +1,15 @@
 package stories
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -199,6 +202,29 @@ func TestAPausedValidatorAbandonsNoChainAsItWakes(t *testing.T) {
 		t.Error("an operator has abandoned it")
 	}
 	v.keeps("cross-unsafe", b1)
+	v.told()
+}
+
+// A's node gives its head at once. The blocks under it take long to read, as they do behind a slow link.
+func TestAChainIsNotSilentWhileItsNewBlocksAreRead(t *testing.T) {
+	n, v := alone(t)
+	_, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.endpoints[n.A].Hold(`ByHash`)
+	building, stop := context.WithCancel(t.Context())
+	var builder sync.WaitGroup
+	builder.Go(func() {
+		for ok := true; ok; ok = sleep.For(building, 250*time.Millisecond) {
+			n.A.Move(n.A.Head().Child(hello).Child(hello))
+		}
+	})
+	v.sees(n.A, "unreachable; silent")
+	v.refusesToAbandon(n.A, "validator-0 hears it")
+
+	stop()
+	builder.Wait()
+	v.endpoints[n.A].Heal()
+	v.shows("cross-unsafe", b1, n.A.Head())
 	v.told()
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -45,6 +46,10 @@ type poller struct {
 
 	// unanswered is when the oldest poll began that has had no good reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
+	// tip is the head in the node's last reply. walking is set while the blocks under a new one are read, and walked is when that last ended.
+	tip     api.Block
+	walking atomic.Bool
+	walked  atomic.Pointer[time.Time]
 	// roundTrip is a moving average, in nanoseconds.
 	roundTrip atomic.Int64
 }
@@ -174,6 +179,11 @@ func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.
 	}
 	reply.Tip, reply.Answered = head.Block(), time.Now()
 	p.roundTrip.Store((7*p.roundTrip.Load() + int64(reply.Answered.Sub(reply.Asked))) / 8)
+	if reply.Tip != p.tip {
+		p.tip = reply.Tip
+		p.walking.Store(true)
+		defer func() { p.walked.Store(new(time.Now())); p.walking.Store(false) }()
+	}
 
 	if horizon := agreed.Horizon(); head.Number > horizon {
 		if head, err = p.node.HeaderAt(asking, horizon); err != nil {
@@ -222,6 +232,26 @@ func (p *poller) keepReadingFinality(ctx context.Context) {
 			sleep.For(ctx, failurePause)
 		}
 	}
+}
+
+// Silent reports whether too few nodes answer with a moving head. That is less than [verdict.Nodes.Silent] asks of
+// them: behind a slow link a reading is old once its blocks have been read, and that is no fault of the chain.
+func (w *Watcher) Silent(now time.Time) bool {
+	watched, heard := w.watched.Load(), 0
+	for k, p := range watched.pollers {
+		lately := verdict.Lately(now)
+		lately.Since = lately.Since.Add(-time.Duration(p.roundTrip.Load()))
+		if state := watched.State(watched.Readings[k], lately); state != api.NodeUnreachable && state != api.NodeFrozen || p.catchesUp(now) {
+			heard++
+		}
+	}
+	return heard < watched.Agree
+}
+
+// catchesUp reports whether the blocks under a new head of the node are being read, or lately were.
+func (p *poller) catchesUp(now time.Time) bool {
+	walking, walked := p.walking.Load(), p.walked.Load()
+	return walking || walked != nil && now.Sub(*walked) < verdict.MaxLag
 }
 
 // overdue returns when to stop waiting for a poll that was asked for at some time.
