@@ -105,14 +105,22 @@ func (s *State) Misplaced(index int, posted, read api.Block, parent common.Hash)
 	if !c.awaitsHeader(posted) {
 		return nil
 	}
-	// The header of a block on the branch has been read already, and the nodes need not serve it again.
-	if b, _ := (Chain{c}).Find(posted.Hash); c.has(b) && b.Number <= c.known() {
+	// The header may have been read already, at another height, and the nodes need not serve it again.
+	if b, _ := (Chain{c}).Find(posted.Hash); b != posted && c.wasRead(b) {
 		read = b
 	}
 	if read.Hash != posted.Hash || read == posted && parent == c.at(posted.Number-1).Hash {
 		return nil
 	}
 	return &Misplaced{Chain: uint32(index), Block: posted, Parent: c.at(posted.Number - 1).Hash}
+}
+
+// wasRead reports whether a block's header has been read, on the branch or before it left.
+func (c *chain) wasRead(b api.Block) bool {
+	if gone := c.findGone(b); gone != nil {
+		return gone.Time != 0
+	}
+	return c.has(b) && b.Number <= c.known()
 }
 
 // awaitsHeader reports whether a block has its place, on the branch or in conflict with it, only on a batch's word.

@@ -103,6 +103,21 @@ func TestAHashThatIsPostedAgainHigherUpIsMisplaced(t *testing.T) {
 	v.shows("cross-safe", a3, a1)
 }
 
+// The node has forgotten the branch that it left, but Belay has read where that hash belongs.
+func TestTheHashOfAFallenBlockAtAnotherHeightDisplacesNothing(t *testing.T) {
+	n, v := alone(t)
+	a1, a2 := n.A.Add(hello), n.A.Add(hello)
+	v.shows("cross-unsafe", a2)
+	rival := n.A.Move(a1.Parent.Child(emit("other")))
+	v.shows("cross-unsafe", rival)
+	v.endpoints[n.A].Tamper(chaintest.Calls(a2.Hash.Hex()), func(string) string { return `{"jsonrpc":"2.0","id":1,"result":null}` })
+	v.stop()
+	v.start()
+	n.S.Add(misnumbered(a1.Parent, a2), post(rival))
+	v.shows("cross-safe", rival)
+	v.told("rollback A1: A0")
+}
+
 func TestTheDiagnosisBlamesTheBlockThatNamesAnUnbuiltSource(t *testing.T) {
 	n, v := alone(t)
 	m := n.C.Add(hello).Message(0)
