@@ -60,6 +60,8 @@ type consumption struct {
 	// source is the block that the sequencer drew on, and log the index of the log there.
 	source *block
 	log    int
+	// forged: the claim is not of that log, nor of any other.
+	forged bool
 	// spared has those of the source's twins that a notice had undone by then.
 	spared []*block
 	// bound, unless nil, is the block against which Belay has been seen to match it, at boundAt.
@@ -177,7 +179,7 @@ func (w *world) forge(b, source *block) *message.Claim {
 	w.consumeFrom(b, source, 0)
 	claim := &b.logs.Consumed[len(b.logs.Consumed)-1].Claim
 	claim.Checksum[31]++
-	b.forged = true
+	b.forged, b.consumed[len(b.consumed)-1].forged = true, true
 	return claim
 }
 

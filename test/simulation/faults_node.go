@@ -21,6 +21,9 @@ type nodeTrouble struct {
 	lateUntil, stoppedUntil time.Duration
 	// Until those times its nodes had left a posted block, and did not serve one.
 	leftPostedUntil, unreadableUntil time.Duration
+	// Until astrayAboveUntil it was off its settled branch, which ended at astrayAbove.
+	astrayAbove      *block
+	astrayAboveUntil time.Duration
 	// Until frozenBelowUntil, too few were healthy, and one stood still at the height frozenBelow of the branch.
 	frozenBelow          uint64
 	frozenBelowUntil     time.Duration

@@ -172,7 +172,7 @@ func (w *world) concernedIn(doomed *block) concern {
 					continue
 				}
 				// "A message that names a posted block starts its clock once that block can be read."
-				k.from = max(k.from, c.unreadableUntil)
+				k.from = max(k.from, c.unreadableUntil, u.unjudgedUntil())
 				// A log that a notice has undone is remembered, "even if the source never rebuilds". Any other must be called absent.
 				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe {
 					absent, k.from = max(absent, c.waitToCallAbsent()), max(k.from, c.lateUntil)
@@ -187,6 +187,21 @@ func (w *world) concernedIn(doomed *block) concern {
 		k.caused = doomed.fallenSince
 	}
 	return k
+}
+
+// unjudgedUntil returns the time until which a source's nodes could prove nothing against a message that is yet to be matched.
+func (u *consumption) unjudgedUntil() (until time.Duration) {
+	c := u.source.chain
+	// Frozen nodes are not reached. A dip's "10 s run even if no other node is healthy", but only for the blocks that it drops.
+	if c.head.holds(u.source) {
+		until = c.stoppedUntil
+	}
+	// "A message that names no existing block is wrong once the source's confirmed head has passed the message's timestamp."
+	// A chain that is off its settled branch has no head above that.
+	if u.forged && c.astrayAbove != nil && u.source.Number > c.astrayAbove.Number && u.source.Time >= c.astrayAbove.Time {
+		until = max(until, c.astrayAboveUntil)
+	}
+	return until
 }
 
 // silence is what the judge knows of a chain that may be abandoned.
