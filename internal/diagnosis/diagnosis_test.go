@@ -23,11 +23,15 @@ type world struct {
 	history *diagnosis.History
 	seconds int
 	waits   map[[2]int]*api.Wait // by chain and level
+	holds   [3]*diagnosis.Hold
+	fallen  api.Block
 }
 
 func newWorld(t *testing.T) *world {
 	w := &world{t: t, history: new(diagnosis.History), waits: map[[2]int]*api.Wait{}}
 	w.WaitsFor = func(chain int, level api.Level) *api.Wait { return w.waits[[2]int{chain, int(level)}] }
+	w.Holds = func() []*diagnosis.Hold { return w.holds[:] }
+	w.Fell = func(_ int, b api.Block) bool { return b == w.fallen }
 	source := func() api.Source {
 		return api.Source{Agree: 2, Nodes: []api.NodeStatus{
 			{Name: "a", State: api.NodeHealthy}, {Name: "b", State: api.NodeHealthy}, {Name: "c", State: api.NodeHealthy},
@@ -80,6 +84,11 @@ func (w *world) post(chains ...int) func() {
 	}
 }
 
+// heldBy is a hold on some blocks, for want of the receipts of another chain's first.
+func heldBy(root, first, last uint64) *diagnosis.Hold {
+	return &diagnosis.Hold{First: api.Block{Number: first}, Last: last, Cause: diagnosis.Cause{Root: id(root), Number: 1, Lacks: diagnosis.Receipts}}
+}
+
 func (w *world) finalize() { *w.Status.Settlement.Finalized = *w.Status.Settlement.Head }
 
 // want compares the diagnosis with lines of: kind, chain, name, the second since when, and who is held up.
@@ -118,18 +127,17 @@ func TestADeadChainComesFirstWithThoseThatWaitForIt(t *testing.T) {
 	w.Self.Members = []api.Member{{Name: "v0", Alive: true}, {Name: "v1"}}
 	w.run(5 * time.Second)
 	chains[2].Problems = []api.Problem{{Kind: api.ProblemSilent, Detail: "no node answers"}}
-	chains[0].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: id(903)}
-	chains[1].Heads.LocalUnsafe.Number++
-	w.waits[[2]int{1, int(api.CrossUnsafe)}] = chains[0].WaitsFor
-	w.run(time.Minute)
+	chains[2].Silent, w.holds[0], w.holds[1] = true, heldBy(903, 1, 1), heldBy(903, 1, 1)
+	w.run(time.Second)
+	w.want("silent 903 6 [901 902]", "dissenting 901 b 1 []", "validator-down 0 v1 1 []")
+	w.run(59 * time.Second)
 	got := w.want("silent 903 6 [901 902]", "dissenting 901 b 1 []", "validator-down 0 v1 1 []")
 	if !strings.Contains(got[0].Text, "chain 903 (three)") || !strings.Contains(got[0].Advice, "`belay chains abandon 903 ") ||
 		!strings.Contains(got[1].Text, "No node is left to spare") {
 		t.Errorf("got %+v", got)
 	}
 
-	chains[2].Abandoned, chains[0].WaitsFor, chains[0].Nodes[1].State, w.Self.Members = true, nil, api.NodeHealthy, nil
-	chains[1].Heads.CrossUnsafe.Number++
+	chains[2].Abandoned, w.holds, chains[0].Nodes[1].State, w.Self.Members = true, [3]*diagnosis.Hold{}, api.NodeHealthy, nil
 	w.run(time.Second)
 	w.want("abandoned 903 66 []")
 	chains[2].Retired = true
@@ -139,13 +147,67 @@ func TestADeadChainComesFirstWithThoseThatWaitForIt(t *testing.T) {
 func TestAStallWithNoOtherCauseNamesTheBlockAwaited(t *testing.T) {
 	w := newWorld(t)
 	for i := range 3 {
-		w.Status.Chains[i].Heads.LocalUnsafe.Number++
-		w.waits[[2]int{i, int(api.CrossUnsafe)}] = &api.Wait{For: api.NeedReceipts, ChainID: id(902), Number: 1}
+		w.holds[i] = heldBy(902, 1, 1)
 	}
-	w.run(11 * time.Second)
+	w.run(10 * time.Second)
 	w.want()
 	w.run(time.Second)
 	w.want("stalled 902 1 [901 903]")
+	w.run(time.Hour)
+	w.want("stalled 902 1 [901 903]")
+}
+
+func TestAStallIsTimedByTheBlockThatWaits(t *testing.T) {
+	for name, story := range map[string]struct {
+		holdAt func(second uint64) *diagnosis.Hold
+		want   []string
+	}{
+		"each new block is held for a moment": {func(s uint64) *diagnosis.Hold { return heldBy(902, s, s+2) }, nil},
+		"the chain rises, but falls behind":   {func(s uint64) *diagnosis.Hold { return heldBy(902, s, 2*s) }, []string{"stalled 902 10 [901]"}},
+		"one block is held now and then": {func(s uint64) *diagnosis.Hold {
+			return map[bool]*diagnosis.Hold{true: heldBy(902, 1, 1)}[s%4 == 0]
+		}, []string{"stalled 902 4 [901]"}},
+		"another chain holds it last, for a moment": {func(s uint64) *diagnosis.Hold { return heldBy(902+s/60, 1, 1) }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.run(time.Minute, func() { w.holds[0] = story.holdAt(uint64(w.seconds)) })
+			w.want(story.want...)
+		})
+	}
+}
+
+func TestABlockDoesNotInheritTheWaitOfOneThatFell(t *testing.T) {
+	w := newWorld(t)
+	w.holds[0] = heldBy(901, 1, 1)
+	w.run(time.Minute)
+	w.want("stalled 901 1 []")
+	w.fallen, w.holds[0] = w.holds[0].First, heldBy(901, 1, 1)
+	w.holds[0].First.Hash[0]++
+	w.run(time.Second)
+	w.want()
+}
+
+func TestAChainThatOwesARebuildIsThreatenedOnlyOnceOthersHaveWaited(t *testing.T) {
+	w := newWorld(t)
+	w.Status.Chains[1].Rebuild, w.holds[0] = &api.Rebuild{Notice: 4}, heldBy(902, 1, 1)
+	w.run(10 * time.Second)
+	early := w.want("rebuild-owed 902 1 []")[0].Advice
+	w.run(time.Second)
+	late := w.want("rebuild-owed 902 1 [901]")[0].Advice
+	if strings.Contains(early, "abandon") || !strings.Contains(late, "`belay chains abandon 902 --force --reason TEXT` ends the wait") {
+		t.Errorf("the advice is %q, and then %q", early, late)
+	}
+}
+
+func TestAChainThatPostsOneBlockNowAndThenIsLate(t *testing.T) {
+	w := newWorld(t)
+	w.run(5*time.Minute, w.grow, w.every(12, w.post(0, 1, 2)), w.finalize)
+	w.waits[[2]int{1, int(api.CrossSafe)}] = &api.Wait{For: api.NeedPosting, ChainID: id(901)}
+	a := w.Status.Chains[0]
+	a.Heads.LocalUnsafe.Number += 1500
+	w.run(2*time.Minute, w.grow, w.every(12, w.post(1, 2)), w.every(4, func() { a.Posted.Number++ }), w.finalize)
+	w.want("not-posting 901 301 [902]")
 }
 
 func TestAChainThatStopsPostingIsNoticedByItsOwnPace(t *testing.T) {

@@ -6,6 +6,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -16,9 +17,6 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// stallPatience is how long a new block may take to become cross-unsafe. A second is usual.
-const stallPatience = 10 * time.Second
-
 // Survey is what a validator knows at one moment, with or without a quorum.
 type Survey struct {
 	// Status has every agreed head, whether or not the validator could vouch for it.
@@ -27,6 +25,10 @@ type Survey struct {
 	Self api.Node
 	// WaitsFor says what keeps the head of the chain with an index from rising at a level, if anything.
 	WaitsFor func(chain int, level api.Level) *api.Wait
+	// Holds has what [Trace] finds for each chain. It is only called for a survey that is observed.
+	Holds func() []*Hold
+	// Fell reports whether a block of the chain with an index has been rolled back, or is invalid.
+	Fell func(chain int, b api.Block) bool
 }
 
 // History is what one status cannot show: how long things have been as they are. It is
@@ -37,13 +39,15 @@ type History struct {
 	finality pace
 	// overdue has the troubles that only time shows.
 	overdue []api.Trouble
+	stalls  []stall
 	since   map[troubleKey]time.Time
 }
 
 // progress follows one chain.
 type progress struct {
-	crossUnsafe, posted pace
-	// waitsFor is set if another chain, or settlement, has kept it waiting for too long.
+	looks  looks
+	posted pace
+	// waitsFor is set if another chain, or settlement, has kept it waiting for too long, or does so and has a problem.
 	waitsFor *api.Wait
 }
 
@@ -60,11 +64,12 @@ func (h *History) Observe(now time.Time, s Survey) *History {
 	next := &History{self: s.Self, chains: make([]progress, len(s.Status.Chains)), since: map[troubleKey]time.Time{}}
 	copy(next.chains, h.chains)
 	settlement := s.Status.Settlement
-	next.finality = h.finality.observe(now, settlement.Finalized.Number, settlement.Head.Number > settlement.Finalized.Number)
-	for i, c := range s.Status.Chains {
-		p, newest := &next.chains[i], c.Heads.LocalUnsafe.Number
-		p.crossUnsafe = p.crossUnsafe.observe(now, c.Heads.CrossUnsafe.Number, !c.Abandoned && newest > c.Heads.CrossUnsafe.Number)
-		p.posted = p.posted.observe(now, c.Posted.Number, !c.Abandoned && newest > c.Posted.Number)
+	next.finality = h.finality.observe(now, settlement.Finalized.Number, min(settlement.Head.Number, settlement.Finalized.Number+1))
+	for i, hold := range s.Holds() {
+		c, p := s.Status.Chains[i], &next.chains[i]
+		p.looks = p.looks.observe(look{now, hold}, func(b api.Block) bool { return s.Fell(i, b) })
+		p.posted = p.posted.observe(now, c.Posted.Number, c.Heads.LocalUnsafe.Number) // An abandoned chain has nothing unposted.
+		p.waitsFor = next.noteHold(c.ChainID, p.looks, s.Status)
 	}
 	next.findOverdue(now, s)
 	for _, t := range next.troubles(s.Status) {
@@ -73,7 +78,25 @@ func (h *History) Observe(now time.Time, s Survey) *History {
 	return next
 }
 
-// findOverdue notes each step that is late, and which chains wait for another's.
+// noteHold notes a chain's stall, if it has one, and returns what it waits for, if that is worth telling.
+func (h *History) noteHold(id message.ChainID, l looks, status api.Status) *api.Wait {
+	hold, since := l.hold(), l.stalledSince()
+	if !since.IsZero() {
+		h.stalls = noteStall(h.stalls, id, hold.Cause, since)
+	} else if hold == nil || len(problemsOf(status, hold.Root)) == 0 {
+		return nil
+	}
+	return &api.Wait{For: api.NeedSource, ChainID: hold.Root, Number: hexutil.Uint64(hold.Number)}
+}
+
+func problemsOf(status api.Status, id message.ChainID) []api.Problem {
+	if k := slices.IndexFunc(status.Chains, func(c api.ChainStatus) bool { return c.ChainID == id }); k >= 0 {
+		return status.Chains[k].Problems
+	}
+	return status.Settlement.Problems
+}
+
+// findOverdue notes each batch, or step of finality, that is late, and which chains wait for another's.
 func (h *History) findOverdue(now time.Time, s Survey) {
 	status, name := s.Status, namesIn(s.Status)
 	if h.finality.overdue(now) {
@@ -88,21 +111,6 @@ func (h *History) findOverdue(now time.Time, s Survey) {
 	anyLate := len(h.overdue) > 0
 	for i, c := range status.Chains {
 		p := &h.chains[i]
-		p.waitsFor = nil
-		if p.crossUnsafe.longerThan(stallPatience, now) {
-			p.waitsFor = s.WaitsFor(i, api.CrossUnsafe)
-			if p.waitsFor != nil && !h.explained(status, p.waitsFor.ChainID) {
-				trouble := stalled(name, c, *p.waitsFor, p.crossUnsafe)
-				if by := p.waitsFor.NamedBy; by != nil && !hasBlock(status, *p.waitsFor) {
-					// The source is heard and has nothing wrong, so it is not to blame for being named.
-					trouble = namesUnbuilt(name, *p.waitsFor, p.crossUnsafe)
-					p.waitsFor = &api.Wait{For: api.NeedSource, ChainID: by.ChainID, Number: hexutil.Uint64(by.Block.Number)}
-				}
-				if !h.explained(status, trouble.ChainID) {
-					h.overdue = append(h.overdue, trouble)
-				}
-			}
-		}
 		if p.waitsFor == nil && anyLate {
 			if wait := s.WaitsFor(i, api.CrossSafe); wait != nil && late[wait.ChainID] {
 				p.waitsFor = wait
@@ -116,27 +124,12 @@ func (h *History) findOverdue(now time.Time, s Survey) {
 	}
 }
 
-// hasBlock reports whether the chain that is awaited has reached that height.
-func hasBlock(status api.Status, wait api.Wait) bool {
-	return slices.ContainsFunc(status.Chains, func(c api.ChainStatus) bool {
-		return c.ChainID == wait.ChainID && (c.Heads.LocalUnsafe == nil || c.Heads.LocalUnsafe.Number >= uint64(wait.Number))
-	})
-}
-
-// explained reports whether a chain already has a trouble that says why its blocks do not come.
-func (h *History) explained(status api.Status, id message.ChainID) bool {
-	return slices.ContainsFunc(h.overdue, func(t api.Trouble) bool { return t.Kind == api.TroubleStalled && t.ChainID == id }) ||
-		slices.ContainsFunc(status.Chains, func(c api.ChainStatus) bool { return c.ChainID == id && (len(c.Problems) > 0 || c.Rebuild != nil) })
-}
-
 func (h *History) began(t api.Trouble, now time.Time) time.Time {
-	if !t.Since.IsZero() {
-		return t.Since
-	}
-	if since, seen := h.since[keyOf(t)]; seen {
+	since, seen := h.since[keyOf(t)]
+	if seen && (t.Since.IsZero() || t.Kind == api.TroubleStalled) { // A stall may be older than the looks that are kept.
 		return since
 	}
-	return now
+	return cmp.Or(t.Since, now)
 }
 
 // Explain fills in a status's diagnosis, gravest first, and says what each chain that has been held up waits for.

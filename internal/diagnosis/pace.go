@@ -19,27 +19,29 @@ const (
 // pace follows a number that should rise in steps, such as a chain's posted head. No one
 // limit suits both a chain that posts each minute and one that posts each hour, so it learns.
 type pace struct {
-	height uint64
+	// goal is where the present step ends. For posting, that is the newest block when the step began.
+	// If any rise would do, a chain could hold others up for ever by posting one block now and then.
+	goal uint64
 	// since is when the wait for the next step began. It is zero while there is nothing to wait for.
 	since time.Time
 	// waits are how long the last few steps took. Copies share it, so it is never changed in place.
 	waits []time.Duration
 }
 
-// observe returns the pace after one more look. pending says whether anything waits for a step.
-func (p pace) observe(now time.Time, height uint64, pending bool) pace {
-	if height > p.height && !p.since.IsZero() {
+// observe returns the pace after one more look. A step that begins now ends at limit.
+func (p pace) observe(now time.Time, height, limit uint64) pace {
+	if !p.since.IsZero() && height >= p.goal {
 		// An outage counts only as the patience that it used up, so that it cannot hide the next for hours.
 		wait := min(now.Sub(p.since), p.patience())
 		p.waits = append(slices.Clone(p.waits[max(0, len(p.waits)-waitsKept+1):]), wait)
 	}
 	switch {
-	case !pending:
+	case height >= limit:
 		p.since = time.Time{}
-	case height > p.height || p.since.IsZero():
-		p.since = now
+	case height >= p.goal || p.since.IsZero():
+		p.since, p.goal = now, limit
 	}
-	p.height = height
+	p.goal = min(p.goal, limit)
 	return p
 }
 
@@ -50,8 +52,6 @@ func (p pace) patience() time.Duration {
 	return max(overdueFactor*slices.Max(p.waits), minPatience)
 }
 
-func (p pace) longerThan(patience time.Duration, now time.Time) bool {
-	return !p.since.IsZero() && now.Sub(p.since) > patience
+func (p pace) overdue(now time.Time) bool {
+	return !p.since.IsZero() && now.Sub(p.since) > p.patience()
 }
-
-func (p pace) overdue(now time.Time) bool { return p.longerThan(p.patience(), now) }

@@ -43,6 +43,9 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 			all = append(all, rebuildOwed(name, c))
 		}
 	}
+	for _, s := range h.stalls {
+		all = s.addTo(all, status)
+	}
 	all = append(all, h.overdue...)
 	if !slices.ContainsFunc(all, func(t api.Trouble) bool { return !t.Warning && t.Kind != api.TroubleHalted }) {
 		all = append(all, unconfirmed(name, status)...)
@@ -126,18 +129,22 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 	switch {
 	case name(id) == "settlement":
 	case problem.Kind == api.ProblemSilent:
-		advice += fmt.Sprintf(". If the chain itself is dead, `belay chains abandon %v --reason TEXT` frees those that wait for it", id)
+		advice += fmt.Sprintf(". If the chain itself is dead, `%s` frees those that wait for it", abandonCommand(id, false))
 	case problem.Block != nil:
-		advice += fmt.Sprintf(". Failing that, `belay void %v %v --reason TEXT` makes the block invalid, and ends the wait", id, problem.Block.Hash.Hex())
-	default:
-		advice += ". " + forceAbandon(id)
+		advice += fmt.Sprintf(". Failing that, `%s` makes the block invalid, so that the chain can rebuild", voidCommand(id, *problem.Block))
 	}
 	return api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: text, Advice: sentence("%s", advice)}
 }
 
-// forceAbandon is the way out of any wait for a chain.
-func forceAbandon(id message.ChainID) string {
-	return fmt.Sprintf("Failing that, `belay chains abandon %v --force --reason TEXT` frees those that wait for it", id)
+func abandonCommand(id message.ChainID, force bool) string {
+	if force {
+		return fmt.Sprintf("belay chains abandon %v --force --reason TEXT", id)
+	}
+	return fmt.Sprintf("belay chains abandon %v --reason TEXT", id)
+}
+
+func voidCommand(id message.ChainID, b api.Block) string {
+	return fmt.Sprintf("belay void %v %v --reason TEXT", id, b.Hash.Hex())
 }
 
 func unwellNode(name names, id message.ChainID, source api.Source, node api.NodeStatus) api.Trouble {
@@ -181,39 +188,16 @@ func rebuildOwed(name names, c api.ChainStatus) api.Trouble {
 		Kind: api.TroubleRebuildOwed, ChainID: c.ChainID,
 		Text: sentence("%s owes a rebuild on block %v, by notice %d. All that it builds until then is invalid",
 			name(c.ChainID), c.Rebuild.RebuildOn, c.Rebuild.Notice),
-		Advice: sentence("have its sequencer rewind to that block. `belay why %v %v` traces the fault. %s", c.ChainID, c.Rebuild.FirstReplaced, forceAbandon(c.ChainID)),
-	}
-}
-
-// stalled blames the chain whose block is awaited, which may be the one that waits.
-func stalled(name names, c api.ChainStatus, wait api.Wait, p pace) api.Trouble {
-	what := "has not been seen"
-	if wait.For == api.NeedReceipts {
-		what = "has not had its receipts checked"
-	}
-	return api.Trouble{
-		Kind: api.TroubleStalled, ChainID: wait.ChainID, Since: p.since,
-		Text:   sentence("block %d of %s %s, so the blocks that rest on it stay local-unsafe", wait.Number, name(wait.ChainID), what),
-		Advice: sentence("`belay why %v %d` shows the wait, and `belay doctor` tests the nodes. %s", c.ChainID, c.Heads.CrossUnsafe.Number+1, forceAbandon(wait.ChainID)),
-	}
-}
-
-// namesUnbuilt blames a block that waits for one which a healthy chain has not built.
-func namesUnbuilt(name names, wait api.Wait, p pace) api.Trouble {
-	by := wait.NamedBy
-	return api.Trouble{
-		Kind: api.TroubleStalled, ChainID: by.ChainID, Since: p.since,
-		Text: sentence("block %d of %s consumes a message from block %d of %s, which has not been built, so it and the blocks that rest on it stay local-unsafe",
-			by.Block.Number, name(by.ChainID), wait.Number, name(wait.ChainID)),
-		Advice: sentence("if that block is not about to come, `belay void %v %v --reason TEXT` ends the wait", by.ChainID, by.Block.Hash.Hex()),
+		Advice: sentence("have its sequencer rewind to that block. `belay why %v %v` traces the fault", c.ChainID, c.Rebuild.FirstReplaced),
 	}
 }
 
 func notPosting(name names, c api.ChainStatus, p pace) api.Trouble {
 	return api.Trouble{
 		Kind: api.TroubleNotPosting, ChainID: c.ChainID, Since: p.since,
-		Text:   sentence("%s has posted nothing on settlement after block %d%s", name(c.ChainID), c.Posted.Number, usually(p)),
-		Advice: sentence("have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address. %s", forceAbandon(c.ChainID)),
+		Text: sentence("%s is late in posting blocks %d to %d on settlement%s", name(c.ChainID), c.Posted.Number+1, p.goal, usually(p)),
+		Advice: sentence("have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address. "+
+			"Failing that, `%s` frees those that wait for it", abandonCommand(c.ChainID, true)),
 	}
 }
 

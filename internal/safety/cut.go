@@ -68,9 +68,9 @@ func (c *chain) firstOutside(cut Cut, low, high uint64) (first uint64, found boo
 	return 0, false
 }
 
-// closure returns the smallest consistent cut that holds a live block: all that
+// Support returns the smallest consistent cut that holds a live block: all that
 // the block depends on.
-func (s *State) closure(chainIndex int, number uint64) Cut {
+func (s *State) Support(chainIndex int, number uint64) Cut {
 	cut, visited := s.cutOf((*chain).final), s.cutOf((*chain).final)
 	cut[chainIndex] = number
 	for !slices.Equal(cut, visited) {

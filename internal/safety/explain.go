@@ -36,7 +36,7 @@ func (s *State) Explain(i int, b api.Block) api.BlockReport {
 	switch f := c.fateOf(b); {
 	case c.isLive(b):
 		report.Standing, report.Level = api.Live, c.levelOf(b.Number)
-		support := s.closure(i, b.Number)
+		support := s.Support(i, b.Number)
 		if report.Level >= api.CrossSafe {
 			report.Settlement = new(s.restsOn(support))
 		}
@@ -60,7 +60,7 @@ func (s *State) WaitsFor(i int, level api.Level) *api.Wait {
 	if c.Heads[level] == c.Heads[level-1] {
 		return nil
 	}
-	return s.holdUp(i, s.closure(i, c.Heads[level]+1), level)
+	return s.holdUp(i, s.Support(i, c.Heads[level]+1), level)
 }
 
 // restsOn returns a settlement block by which the whole of a posted cut was

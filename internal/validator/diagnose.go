@@ -43,7 +43,18 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	}
 	f.describeSources(state, &status)
 	v.nameChains(&status)
-	return diagnosis.Survey{Status: status, Self: v.Node(), WaitsFor: state.WaitsFor}, true
+	survey = diagnosis.Survey{Status: status, Self: v.Node(), WaitsFor: state.WaitsFor}
+	survey.Fell = func(chain int, b api.Block) bool {
+		return b.Number > state.Chain(chain).Height(api.Finalized) && !state.Chain(chain).IsLive(b)
+	}
+	survey.Holds = func() []*diagnosis.Hold {
+		// Without a quorum nothing rises, and no chain is to blame.
+		if !survey.Self.Ready || len(chains) != len(state.Network().Chains) {
+			return make([]*diagnosis.Hold, len(chains))
+		}
+		return diagnosis.Trace(state, f, status, time.Now())
+	}
+	return survey, true
 }
 
 // diagnose adds the chains' names to a status, and what is wrong.

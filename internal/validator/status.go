@@ -9,11 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 )
-
-// maxBlamed bounds the chains in trouble whose dependents one status works out.
-const maxBlamed = 8
 
 // Status reports every chain's heads, as far as this validator can vouch for them, and how its nodes are.
 func (v *Validator) Status(ctx context.Context) (api.Status, error) {
@@ -57,10 +53,10 @@ func (q *inquiry) status() api.Status {
 	return status
 }
 
-// describeSources fills in each Source and WaitsFor of a status that has an entry for
+// describeSources fills in each Source of a status that has an entry for
 // each chain that is followed. These are this validator's own view, and need no quorum.
 func (f *following) describeSources(state *safety.State, status *api.Status) {
-	now, blamed := time.Now(), 0
+	now := time.Now()
 	status.Settlement.Source = f.settlement.Source(state, now)
 	for i := range status.Chains {
 		c, chain := state.Chain(i), &status.Chains[i]
@@ -68,19 +64,6 @@ func (f *following) describeSources(state *safety.State, status *api.Status) {
 		chain.Problems = append(chain.Problems, backlog(c)...)
 		if chain.Problems = append(chain.Problems, f.digester.Problems(i)...); c.Retired() {
 			chain.Nodes, chain.Problems = nil, nil
-		}
-		if len(chain.Problems) == 0 || blamed == maxBlamed {
-			continue
-		}
-		blamed++
-		sound := c.Matched()
-		if kind := chain.Problems[0].Kind; kind == api.ProblemSilent || kind == api.ProblemNoAgreement || kind == api.ProblemBacklog {
-			sound = min(sound, c.Posted())
-		}
-		for _, held := range verdict.HeldUpBy(state, i, sound) {
-			if held < len(status.Chains) && status.Chains[held].WaitsFor == nil { // A chain may have just been added.
-				status.Chains[held].WaitsFor = &api.Wait{For: api.NeedSource, ChainID: c.ID(), Number: hexutil.Uint64(sound + 1)}
-			}
 		}
 	}
 	if len(status.Settlement.Problems) > 0 {

@@ -58,24 +58,16 @@ func (s *Supports) find(state *safety.State, arrived time.Time) *Support {
 func (e *Evidence) support() *Support {
 	if !e.lastSupport.Serves(e.State, e.Arrived) {
 		if e.lastSupport = e.Supports.find(e.State, e.Arrived); e.lastSupport == nil {
-			e.lastSupport = newSupport(e.State, e.Readings, e.Arrived, SupportAllowance)
+			e.lastSupport = newSupport(e.State, e.Readings, e.Arrived)
 			e.Supports.recent[e.Supports.added.Add(1)%uint32(len(e.Supports.recent))].Store(e.lastSupport)
 		}
 	}
 	return e.lastSupport
 }
 
-func newSupport(state *safety.State, readings Readings, at time.Time, allowance time.Duration) *Support {
+func newSupport(state *safety.State, readings Readings, at time.Time) *Support {
 	observed := sync.OnceValue(func() []safety.Observation {
-		w := Window{Since: at.Add(supportLife - allowance), Now: at.Add(supportLife), ForAnswer: true}
-		observed := make([]safety.Observation, len(state.Network().Chains))
-		// Otherwise a batch may have displaced any block, and its chain need not show it.
-		if settlement := settlementOf(state, readings); settlement.recorded(w) {
-			posted := settlement.stands(w)
-			for i := range observed {
-				observed[i] = observe(state.Chain(i), readings.Nodes(i), posted, w)
-			}
-		}
+		observed, _ := Observed(state, readings, at.Add(supportLife))
 		return observed
 	})
 	return &Support{
@@ -84,6 +76,20 @@ func newSupport(state *safety.State, readings Readings, at time.Time, allowance 
 		crossUnsafe: sync.OnceValue(func() safety.Cut { return state.VouchCrossUnsafe(observed()) }),
 		digested:    sync.OnceValue(func() safety.Cut { return state.Vouch(allObserved(state)) }),
 	}
+}
+
+// Observed returns what has been heard of each chain within the allowance for support. That is nothing unless
+// settlement's batches are recorded: one may have displaced any block, and its chain need not show it.
+func Observed(state *safety.State, readings Readings, now time.Time) (observed []safety.Observation, recorded bool) {
+	w, settlement := Window{Since: now.Add(-SupportAllowance), Now: now, ForAnswer: true}, settlementOf(state, readings)
+	observed = make([]safety.Observation, len(state.Network().Chains))
+	if recorded = settlement.recorded(w); recorded {
+		posted := settlement.stands(w)
+		for i := range observed {
+			observed[i] = observe(state.Chain(i), readings.Nodes(i), posted, w)
+		}
+	}
+	return observed, recorded
 }
 
 func observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety.Observation) {
@@ -100,14 +106,4 @@ func observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety
 
 func allObserved(state *safety.State) []safety.Observation {
 	return slices.Repeat([]safety.Observation{{Through: math.MaxUint64}}, len(state.Network().Chains))
-}
-
-// HeldUpBy lists the chains with a block that depends on, or waits for, a chain's blocks above a height.
-func HeldUpBy(state *safety.State, chain int, above uint64) (held []int) {
-	for i, height := range state.Without(chain, above) {
-		if i != chain && height < state.Chain(i).Height(api.LocalUnsafe) {
-			held = append(held, i)
-		}
-	}
-	return held
 }

@@ -1,0 +1,130 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// A chain is stalled if one of its blocks is held now, and has been held by the same chain at stallLooks of the
+// last looksKept surveys. The block that waits is timed, and not the cause, as a chain can make thousands of
+// short causes. The surveys need not be in a row, or it could let go for a moment every few seconds.
+const (
+	stallLooks = 11 // over 10 s, at one a second
+	looksKept  = 60
+)
+
+// look is a chain's hold at one survey.
+type look struct {
+	at time.Time
+	*Hold
+}
+
+// looks are a chain's latest, oldest first. Copies share them, so they are never changed in place.
+type looks []look
+
+// observe returns the looks after one more. What has fallen no longer waits, so its successor starts afresh.
+func (l looks) observe(next look, fell func(api.Block) bool) looks {
+	kept := slices.Clone(l[max(0, len(l)-looksKept+1):])
+	for k := range kept {
+		if kept[k].Hold != nil && fell(kept[k].First) {
+			kept[k].Hold = nil
+		}
+	}
+	return append(kept, next)
+}
+
+// hold returns the hold at the latest survey, or nil.
+func (l looks) hold() *Hold {
+	if len(l) == 0 {
+		return nil
+	}
+	return l[len(l)-1].Hold
+}
+
+// stalledSince returns the zero time unless the chain is stalled.
+func (l looks) stalledSince() time.Time {
+	now := l.hold()
+	if now == nil {
+		return time.Time{}
+	}
+	same := slices.DeleteFunc(slices.Clone(l), func(old look) bool {
+		return old.Hold == nil || old.Root != now.Root || now.First.Number < old.First.Number || now.First.Number > old.Last
+	})
+	if len(same) < stallLooks {
+		return time.Time{}
+	}
+	return same[0].at
+}
+
+// stall is a cause that has kept some chains waiting for too long. One command frees them all.
+type stall struct {
+	Cause
+	since   time.Time
+	waiting []message.ChainID
+}
+
+// noteStall adds a chain to the stall that has its way out, which may be a new one.
+func noteStall(stalls []stall, id message.ChainID, cause Cause, since time.Time) []stall {
+	k := slices.IndexFunc(stalls, func(s stall) bool { return s.Root == cause.Root && s.Void == cause.Void })
+	if k < 0 {
+		return append(stalls, stall{cause, since, []message.ChainID{id}})
+	}
+	stalls[k].waiting = append(stalls[k].waiting, id)
+	return stalls
+}
+
+// addTo tells of the stall, and of its way out. If its root has another trouble, that is likely the reason, and they go together.
+func (s stall) addTo(all []api.Trouble, status api.Status) []api.Trouble {
+	text, first, command := s.words(status)
+	ofRoot := func(t api.Trouble) bool { return t.ChainID == s.Root && !t.Warning && t.Kind != api.TroubleHalted }
+	wayOut := ""
+	if command != "" {
+		wayOut = fmt.Sprintf(" Failing that, `%s` ends the wait of %s.", command, s.whoWaits(status))
+	}
+	switch k := slices.IndexFunc(all, ofRoot); {
+	case k < 0:
+		return append(all, api.Trouble{Kind: api.TroubleStalled, ChainID: s.Root, Since: s.since, Text: text, Advice: first + wayOut})
+	case !slices.ContainsFunc(all, func(t api.Trouble) bool { return strings.Contains(t.Advice, command) }):
+		all[k].Text += " " + text
+		all[k].Advice += wayOut
+	}
+	return all
+}
+
+func (s stall) whoWaits(status api.Status) string {
+	first := namesIn(status)(s.waiting[0])
+	if len(s.waiting) == 1 {
+		return first
+	}
+	return fmt.Sprintf("%s and %d more", first, len(s.waiting)-1)
+}
+
+// words says what is wrong, what to try first, and the command that is sure to end the wait. None ends a wait for settlement.
+func (s stall) words(status api.Status) (text, first, command string) {
+	name := namesIn(status)
+	switch s.Lacks {
+	case Standing:
+		text = "has been in doubt for over 10 s: too few nodes bear it out, or what has been posted is not yet read"
+		first = "`belay nodes` shows what each node holds."
+	case Receipts:
+		text = "has been awaited for over 10 s, and has not been read"
+		first = "If the validators are catching up or overloaded, that passes. `belay doctor` tests the nodes."
+	case Match:
+		text = fmt.Sprintf("has waited for over 10 s for a log of block %d of %s, which may not exist", s.Source.Number, name(s.Source.ChainID))
+		first = "If that block is about to be built, wait. If it is old, add a node that still has it."
+	}
+	silent := slices.ContainsFunc(status.Chains, func(c api.ChainStatus) bool { return c.ChainID == s.Root && c.Silent && !c.Abandoned })
+	switch {
+	case s.Root == status.Settlement.ChainID:
+	case s.Void != api.ChainBlock{}:
+		command = voidCommand(s.Void.ChainID, s.Void.Block)
+	default:
+		command = abandonCommand(s.Root, !silent)
+	}
+	return sentence("block %d of %s %s", s.Number, name(s.Root), text), first, command
+}

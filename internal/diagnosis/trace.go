@@ -1,0 +1,158 @@
+package diagnosis
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
+)
+
+// Hold says that a chain has blocks which cannot be vouched for as cross-unsafe at this moment. Most holds pass within a second.
+type Hold struct {
+	// First is the lowest such block, and Last the number of the highest.
+	First api.Block
+	Last  uint64
+	Cause
+}
+
+// Cause is what a held block waits for in the end, and how an operator can end that wait.
+type Cause struct {
+	// Root is the chain at fault, which may be settlement, and Number is the block of it that lacks something.
+	Root   message.ChainID
+	Number uint64
+	Lacks  Lack
+	// Source is the block that it names, if it lacks a match.
+	Source api.Wait
+	// Void, unless zero, is the block to void. Otherwise it takes an abandon of the root.
+	Void api.ChainBlock
+}
+
+// Lack is what the block at the root of a wait does not have.
+type Lack int
+
+const (
+	// Standing is lacked by a block that its chain's nodes do not bear out, or that a batch may displace.
+	Standing Lack = iota
+	// Receipts are lacked by a block that has not been seen, or not read.
+	Receipts
+	// Match is lacked by a block with a message that can be neither matched nor refuted, though nothing is wrong with its source.
+	Match
+)
+
+// tracer finds the causes of holds. The command of each is sure to work, because of two rules of the core:
+// a block falls with any that it links to, and with any unread or unposted one of an abandoned chain that it waits for.
+type tracer struct {
+	*safety.State
+	status api.Status
+	// stands has each chain's highest block that is in no doubt, whatever its sources are in.
+	stands safety.Cut
+	// blind is set while settlement may have batches that are not known, which puts every chain in doubt.
+	blind bool
+}
+
+// Trace returns each chain's hold, or nil. status has the chains' problems.
+func Trace(state *safety.State, readings verdict.Readings, status api.Status, now time.Time) []*Hold {
+	holds := make([]*Hold, len(status.Chains))
+	if status.AwaitsConfirmation || state.SettlementStale() {
+		return holds
+	}
+	observed, recorded := verdict.Observed(state, readings, now)
+	t := tracer{state, status, make(safety.Cut, len(observed)), !recorded}
+	for i := range observed {
+		c, through := state.Chain(i), observed[i].Through
+		if c.Pending() || c.Stale() || unheard(status.Chains[i].Source) {
+			through = min(through, c.Posted())
+		}
+		t.stands[i] = max(through, c.Height(api.CrossSafe))
+		observed[i].Through = t.stands[i]
+	}
+	for i, vouched := range state.VouchCrossUnsafe(observed) {
+		if c := state.Chain(i); vouched < c.Height(api.LocalUnsafe) && !c.Abandoned() {
+			if cause, found := t.cause(i, vouched+1); found {
+				holds[i] = &Hold{First: c.At(vouched + 1).Block, Last: c.Height(api.LocalUnsafe), Cause: cause}
+			}
+		}
+	}
+	return holds
+}
+
+func unheard(source api.Source) bool {
+	return slices.ContainsFunc(source.Problems, func(p api.Problem) bool { return p.Kind == api.ProblemSilent || p.Kind == api.ProblemNoAgreement })
+}
+
+// cause looks through all that a block links to, on its own chain first, for a block that lacks something itself.
+func (t tracer) cause(own int, number uint64) (_ Cause, found bool) {
+	support := t.Support(own, number)
+	for k := range support {
+		i := (own + k) % len(support)
+		c := t.Chain(i)
+		switch first := min(t.stands[i], c.Matched()) + 1; {
+		case support[i] < first:
+		case first > t.stands[i] || c.Stale():
+			return t.orVoid(t.inDoubt(i, first), t.name(i, first)), true
+		case !c.At(first).Digested:
+			return Cause{Root: c.ID(), Number: first, Lacks: Receipts, Void: t.name(i, first)}, true
+		default:
+			return t.unmatched(i, first), true
+		}
+	}
+	return Cause{}, false
+}
+
+// inDoubt is the cause for a block that does not stand. A posted block needs only settlement's word.
+func (t tracer) inDoubt(i int, number uint64) Cause {
+	if c := t.Chain(i); !t.blind && (number > c.Posted() || c.Stale()) {
+		return Cause{Root: c.ID(), Number: number, Lacks: Standing}
+	}
+	return Cause{Root: t.status.Settlement.ChainID, Number: t.status.Settlement.Head.Number, Lacks: Standing}
+}
+
+// unmatched is the cause for a block that waits for its sources. Any chain can name any block
+// of another, so a source is to blame only if it has a fault of its own. Otherwise the block is.
+func (t tracer) unmatched(i int, number uint64) Cause {
+	waits := t.Chain(i).At(number).Waits
+	for _, w := range waits {
+		if cause, atFault := t.faultOf(int(w.Chain), w.Number); atFault {
+			return t.orVoid(cause, t.name(i, number))
+		}
+	}
+	source := api.Wait{For: api.NeedSource, ChainID: t.Chain(int(waits[0].Chain)).ID(), Number: hexutil.Uint64(waits[0].Number)}
+	return Cause{Root: t.Chain(i).ID(), Number: number, Lacks: Match, Source: source, Void: t.name(i, number)}
+}
+
+// faultOf says why a chain does not provide the logs of a block, if that is its own doing.
+func (t tracer) faultOf(i int, awaited uint64) (_ Cause, atFault bool) {
+	c := t.Chain(i)
+	live := c.Height(api.LocalUnsafe)
+	switch {
+	case awaited > c.Top() && !c.Pending() && len(t.status.Chains[i].Problems) == 0:
+		return Cause{}, false
+	case awaited > live:
+		return Cause{Root: c.ID(), Number: awaited, Lacks: Receipts}, true
+	case awaited > t.stands[i] || c.Stale():
+		return t.inDoubt(i, awaited), true
+	}
+	for n := c.Matched() + 1; n <= awaited; n++ {
+		if !c.At(n).Digested {
+			return Cause{Root: c.ID(), Number: n, Lacks: Receipts}, true
+		}
+	}
+	return Cause{}, false
+}
+
+// orVoid has a block voided, if its root has been abandoned and that has not been enough.
+func (t tracer) orVoid(cause Cause, b api.ChainBlock) Cause {
+	if i, known := t.IndexOf(cause.Root); known && t.Chain(i).Abandoned() {
+		cause.Void = b
+	}
+	return cause
+}
+
+func (t tracer) name(i int, number uint64) api.ChainBlock {
+	return api.ChainBlock{ChainID: t.Chain(i).ID(), Block: t.Chain(i).At(number).Block}
+}

@@ -1,0 +1,149 @@
+package stories
+
+import (
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// decree matches each command in a diagnosis that cannot be refused, and says whose wait it ends. A plain
+// abandon is left out: on a busy machine any chain may be silent for a moment, and Belay refuses it afterwards.
+var decree = regexp.MustCompile("`belay (?:chains abandon|void) ([0-9]+) (--force|0x[0-9a-f]{64})[^`]*`(?: ends the wait of chain ([0-9]+)( and)?)?")
+
+// waysOut returns the arguments of each command that the diagnosis says will end a wait. None may be aimed at any chain but one.
+func (v *node) waysOut(against *chain) (found [][]string) {
+	v.t.Helper()
+	for _, trouble := range v.status().Diagnosis {
+		for _, command := range decree.FindAllStringSubmatch(trouble.Advice, -1) {
+			if command[1] != against.ID.String() {
+				v.t.Fatalf("%s is at fault, but the diagnosis says %+v", against.Name, trouble)
+			} else if command[3] != "" {
+				found = append(found, command)
+			}
+		}
+	}
+	return found
+}
+
+// takesWayOut waits until the diagnosis says how to end the wait of a block's chain, and does just that. The block must then fall.
+func (v *node) takesWayOut(against *chain, waiting *block) {
+	v.t.Helper()
+	var command []string
+	waitFor(v.t, "a way out", func() bool {
+		for _, way := range v.waysOut(against) {
+			if way[3] == waiting.Chain.ID.String() || way[4] != "" {
+				command = way
+			}
+		}
+		return command != nil
+	})
+	var err error
+	if command[2] == "--force" {
+		_, err = v.admin.AbandonChain(v.t.Context(), api.AbandonRequest{ChainID: against.ID, Force: true, Reason: "as advised"})
+	} else {
+		_, err = v.admin.VoidBlock(v.t.Context(), api.VoidRequest{ChainID: against.ID, Hash: common.HexToHash(command[2]), Reason: "as advised"})
+	}
+	must(v.t, err)
+	v.shows("invalid", waiting)
+	waitFor(v.t, "the advice to end", func() bool { return v.waysOut(against) == nil })
+}
+
+// servesHeadersSlowly makes each misplaced batch of a chain take a while to be skipped.
+func (v *node) servesHeadersSlowly(c *chain, delay time.Duration) {
+	v.endpoints[c].Tamper("eth_getBlockByHash", func(reply string) string {
+		time.Sleep(delay)
+		return reply
+	})
+}
+
+// misplacedBatches each put a real block, of a greater height, in the place of a given one.
+func misplacedBatches(b *block, count int) (batches []chaintest.Log) {
+	for range count {
+		batches = append(batches, misnumbered(b.Parent, b.Child()))
+	}
+	return batches
+}
+
+// A's block is in doubt for a few seconds at a time, and the next burst begins as soon as it is not.
+func TestAWayOutOfBurstsOfMisplacedBatches(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.servesHeadersSlowly(n.A, 400*time.Millisecond)
+	waitFor(t, "a way out", func() bool {
+		if v.standing(b1) == "cross-unsafe" {
+			n.S.Add(misplacedBatches(a1, 7)...)
+			v.hears(n.S)
+		}
+		return v.waysOut(n.A) != nil || v.standing(b1) == "invalid"
+	})
+	if v.standing(b1) != "invalid" { // On a slow machine a burst may last so long that a batch is taken on trust.
+		v.takesWayOut(n.A, b1)
+	}
+}
+
+func TestAWayOutOfAForgeryBehindMisplacedBatches(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	v.servesHeadersSlowly(n.A, 250*time.Millisecond)
+	n.S.Add(misplacedBatches(a1, 300)...)
+	waitFor(t, "doubt", func() bool { return v.standing(a1) != "cross-unsafe" })
+	v.takesWayOut(n.A, n.B.Add(consume(forged(a1.Message(0)))))
+}
+
+// Nobody has read the block's logs, so voiding it need not show that B's message came from it.
+func TestAWayOutOfAnOversizeBlockThatIsPostedAtOnce(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.config.Tuning.MaxBlockLogs = 2
+	v.start()
+	a1 := n.A.Add(hello, hello, hello)
+	b1 := n.B.Add(consume(a1.Message(0)))
+	n.S.Finalize(n.S.Add(post(a1), post(b1)))
+	v.takesWayOut(n.A, b1)
+}
+
+// Abandoning A would free nobody, as its block is posted.
+func TestAWayOutOfAPostedBlockThatNamesAnUnbuiltOne(t *testing.T) {
+	n, v := alone(t)
+	m := n.C.Add(hello).Message(0)
+	m.Identifier.BlockNumber, m.Identifier.Timestamp = 1_000_000, genesisTime+40_000
+	a1 := n.A.Add(hello, consume(m))
+	n.S.Add(post(a1))
+	b1 := n.B.Add(consume(a1.Message(0)))
+	v.shows("needs source C1000000", b1)
+	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Force: true, Reason: "a mistake"})
+	must(t, err)
+	v.takesWayOut(n.A, b1)
+}
+
+func TestAWayOutOfABlockThatNamesAPrunedOne(t *testing.T) {
+	n := newNetwork(t)
+	old := grow(n.C, 5)
+	n.C.Forget(old[:3]...)
+	v := n.configure("validator-0").start()
+	a1 := n.A.Add(hello, consume(forged(old[0].Message(0))))
+	v.takesWayOut(n.A, n.B.Add(consume(a1.Message(0))))
+}
+
+// A's blocks rise all the time, but far more slowly than it makes them.
+func TestAWayOutOfAChainThatDripsItsReceipts(t *testing.T) {
+	n, v := alone(t)
+	turn := time.Tick(time.Second)
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string {
+		select {
+		case <-turn:
+		case <-t.Context().Done():
+		}
+		return reply
+	})
+	grow(n.A, 200)
+	_, b1 := n.pair()
+	v.takesWayOut(n.A, b1)
+}
