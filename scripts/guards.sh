@@ -122,12 +122,12 @@ guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.
 	'min(l.agreed.Top, max(r.Finalized, l.nodes.Readings[0].Finalized))' internal/verdict .
 
 # Second readings, and silence.
-guard 'Reading: a peer that hears no node tries all the same' ingest/digest/reread.go '!d.Chains()[chain].Watcher.Nodes().Answering(time.Now())' \
+guard 'Reading: a peer that hears no node tries all the same' ingest/digest/reread.go '!d.Chains()[q.Chain].Watcher.Nodes().Answering(time.Now())' \
 	'false' internal/ingest/digest .
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
 guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
 
 # After a restore.
-guard 'A block falls with what a backup had' ingest/digest/queue.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
+guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
 exit "$survivors"

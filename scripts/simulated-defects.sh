@@ -84,5 +84,5 @@ defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && last
 defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)'
 defect 'An announcement does not ask settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false'
-defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed < patience {' 'if t.unclaimed < patience || all >= 2 {'
+defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <'
 exit "$survivors"

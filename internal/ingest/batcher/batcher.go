@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +21,12 @@ const (
 	maxWeight = 512 << 10
 )
 
-// Batcher is one queue of findings.
+// Batcher is one queue of findings. Whoever submits one while an append may begin makes that append, for all who wait.
 type Batcher struct {
 	replica *cluster.Replica
 	waiting chan finding
+	// appending has a token for each append under way.
+	appending chan struct{}
 	// appendTime is a moving average, in nanoseconds.
 	appendTime atomic.Int64
 }
@@ -35,9 +36,9 @@ type finding struct {
 	done   chan<- error
 }
 
-// New returns a batcher that takes nothing until [Batcher.Run] is running.
+// New returns a batcher for a replica's log.
 func New(replica *cluster.Replica) *Batcher {
-	return &Batcher{replica: replica, waiting: make(chan finding)}
+	return &Batcher{replica: replica, waiting: make(chan finding), appending: make(chan struct{}, appendsAtOnce)}
 }
 
 // Submit appends a *[safety.Head], a *[safety.Digest] or a *[safety.Refutation], unless the core
@@ -46,28 +47,13 @@ func (b *Batcher) Submit(ctx context.Context, record safety.Record) error {
 	done := make(chan error, 1)
 	select {
 	case b.waiting <- finding{record, done}:
-		return <-done
+	case b.appending <- struct{}{}:
+		b.append(ctx, b.batch(finding{record, done}))
+		<-b.appending
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// Run appends what is submitted, until ctx ends.
-func (b *Batcher) Run(ctx context.Context) {
-	var appenders sync.WaitGroup
-	for range appendsAtOnce {
-		appenders.Go(func() {
-			for {
-				select {
-				case first := <-b.waiting:
-					b.append(ctx, b.batch(first))
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
-	}
-	appenders.Wait()
+	return <-done
 }
 
 // batch returns a finding, and those that are waiting behind it.

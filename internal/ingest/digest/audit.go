@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -27,103 +28,80 @@ const (
 	auditSpan = 64
 )
 
-// suspect is a block to audit. With no hash, it is the final one of its number.
-type suspect struct {
-	chain message.ChainID
-	block api.Block
-}
-
 // Suspect says that a message has been called invalid because a block's fingerprints lack it. Nearly
 // always the message is forged. But that is also how a spoiled fingerprint would show, so such
 // blocks are audited first, as far as the audit's pace allows. It does not wait.
 func (d *Digester) Suspect(chain message.ChainID, b api.Block) {
+	i, _ := d.Replica.Load().IndexOf(chain)
 	select {
-	case d.suspects <- suspect{chain, b}:
+	case d.suspects <- question{Chain: uint32(i), Block: b}:
 	default:
 	}
 }
 
 // keepAuditing reads a sample of the digested blocks again. All validators together spend a hundredth of one's time on it.
 func (d *Digester) keepAuditing(ctx context.Context) {
-	audited := lru.NewBasicLRU[suspect, struct{}](auditedKept)
+	audited := lru.NewBasicLRU[question, struct{}](auditedKept)
 	for random := time.Tick(auditPace); ; {
-		var s suspect
+		var q question
 		reading := ctx
 		select {
 		case <-ctx.Done():
 			return
-		case s = <-d.suspects:
+		case q = <-d.suspects:
 			reading = ethrpc.ForClient(ctx)
 		case <-random:
-			s = d.randomBlock()
+			q = d.randomBlock()
 		}
-		chain, known := d.Replica.Load().IndexOf(s.chain)
-		if !known || chain >= len(d.Chains()) || audited.Contains(s) {
+		if q == (question{}) || int(q.Chain) >= len(d.Chains()) || audited.Contains(q) {
 			continue
 		}
 		began := time.Now()
-		b, err := d.named(reading, chain, s.block)
-		if err == nil && d.audit(reading, chain, b) == nil {
-			audited.Add(s, struct{}{})
+		if d.audit(reading, q) == nil {
+			audited.Add(q, struct{}{})
 		}
 		workers := time.Duration(max(1, len(d.Health.Workers())))
 		sleep.For(ctx, min(max(minAuditRest, auditRest*workers*time.Since(began)), maxAuditRest))
 	}
 }
 
-// randomBlock draws a recent block whose digest is complete, or else returns the zero suspect.
-func (d *Digester) randomBlock() suspect {
+// randomBlock draws a recent block whose digest is complete, or else returns the zero question.
+func (d *Digester) randomBlock() question {
 	state := d.Replica.Load().State
 	for _, i := range rand.Perm(len(state.Network().Chains)) {
 		c := state.Chain(i)
 		lowest := max(c.Height(api.Finalized), state.Network().Chains[i].Anchor.Number+1)
 		if c.Matched() >= lowest {
-			return suspect{c.ID(), c.At(c.Matched() - rand.N(min(auditSpan, c.Matched()-lowest+1))).Block}
+			return question{Chain: uint32(i), Block: c.At(c.Matched() - rand.N(min(auditSpan, c.Matched()-lowest+1))).Block}
 		}
 	}
-	return suspect{}
+	return question{}
 }
 
-// audit reads a block again, and holds it against the log index and the agreed digest. If those
-// differ, and yet another reading says the same, it repairs the index on every validator.
-func (d *Digester) audit(ctx context.Context, chain int, b api.Block) error {
-	header, logs, err := d.read(ctx, chain, b)
-	if err != nil {
+// audit reads a block again, and holds it against the log index. If those differ,
+// and further readings say the same, it repairs the index on every validator.
+func (d *Digester) audit(ctx context.Context, q question) error {
+	header, logs, err := d.readAgain(ctx, q, "audit")
+	block := indexBlock(d.Replica.Load().Chain(int(q.Chain)), header)
+	if err != nil || !d.Logs.Index.Differs(block, logs.Hashes) {
 		return err
-	}
-	logsTotal.WithLabelValues("audit").Add(float64(len(logs.Hashes)))
-	c := d.Replica.Load().Chain(chain)
-	block := indexBlock(c, header)
-	miscounted := false
-	if c.Has(b) && b.Number > c.Height(api.Finalized) && c.At(b.Number).Complete {
-		agreed := c.At(b.Number)
-		miscounted = agreed.Logs != uint64(len(logs.Hashes)) || agreed.Messages != uint64(len(logs.Consumed))
-	}
-	if !miscounted && !d.Logs.Index.Differs(block, logs.Hashes) {
-		return nil
 	}
 	// The fault may as well be in this reading.
-	third, err := d.peerReading(ctx, chain, b, 0)
-	if err != nil {
-		third, err = d.ownReading(ctx, chain, b, 0)
-	}
-	switch {
-	case err != nil:
-		return err
-	case third.Sum != readingOf(header, logs, 0).Sum:
-		d.alarm(chain, b, "two fresh readings differ")
+	sum := readingOf(header, logs, q.Log).Sum
+	readings, err := d.reread(ctx, q)
+	if slices.ContainsFunc(readings, func(r reading) bool { return r.Sum != sum }) {
+		d.alarm(q, "two fresh readings differ")
 		return errors.New("two fresh readings differ")
-	case d.Logs.Filler.Correct(block, logs.Hashes):
-		d.alarm(chain, b, "its fingerprints were wrong, and have been repaired")
-	case miscounted:
-		d.alarm(chain, b, "its agreed digest counts other logs than it has")
 	}
-	return nil
+	if err == nil && d.Logs.Filler.Correct(block, logs.Hashes) {
+		d.alarm(q, "its fingerprints were wrong, and have been repaired")
+	}
+	return err
 }
 
 // alarm says that some validator has computed a wrong result from right bytes.
-func (d *Digester) alarm(chain int, b api.Block, what string) {
+func (d *Digester) alarm(q question, what string) {
 	mismatchesTotal.Inc()
 	d.Logger.Error("two readings of a block differ; a validator's memory or processor may be faulty",
-		"chain", d.Replica.Load().Chain(chain).ID().String(), "block", b.String(), "detail", what)
+		"chain", d.Replica.Load().Chain(int(q.Chain)).ID().String(), "block", q.Block.String(), "detail", what)
 }

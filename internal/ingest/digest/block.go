@@ -14,27 +14,24 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const (
 	fetchTimeout = time.Minute
-	// partialAfter is how long a digest waits for its sources before what is known so
-	// far is reported. Most blocks wait a moment for others of their own timestamp.
-	partialAfter = 300 * time.Millisecond
-
+	// stallAfter is how long every node must have been overdue for a fetch to be passed on.
+	stallAfter = 500 * time.Millisecond
 	// A block that is among the next nearBlocks of its chain is looked at whenever anything changes,
-	// for eagerFor. Any other is looked at less and less often, from minLookPace to maxLookPace.
-	nearBlocks               = 16
-	eagerFor                 = 2 * time.Second
-	minLookPace, maxLookPace = 25 * time.Millisecond, 250 * time.Millisecond
+	// until it has waited long. Any other is looked at less and less often, down to every maxLookPace.
+	nearBlocks  = 16
+	maxLookPace = 250 * time.Millisecond
 )
 
 var errMisplaced = errors.New("a batch has put the block where its header does not fit")
 
-// run sees a task through, until its block is decided or no longer live, or that fails. reading ends if the block is ruled out.
-func (d *Digester) run(ctx, reading context.Context, t *task) {
-	began := time.Now()
-	header, logs, err := d.read(reading, t.chain, t.block)
+// run sees a task through, until its block is decided or no longer live, or that fails.
+func (d *Digester) run(ctx context.Context, t *task) {
+	header, logs, err := d.fetch(ctx, t)
 	if misplaced := d.Replica.Load().Misplaced(t.chain, t.block, header.Block(), header.Parent); misplaced != nil {
 		err = errors.Join(errMisplaced, d.batcher.Append(ctx, misplaced))
 	}
@@ -48,7 +45,29 @@ func (d *Digester) run(ctx, reading context.Context, t *task) {
 	if err != nil {
 		d.Logger.Debug("could not digest a block", "chain", t.chain, "block", t.block, "error", err)
 	}
-	d.note(t, func(q *queue) { q.noteEnd(t, err, time.Since(began), time.Now()) })
+	d.note(t, func(q *queue) { q.noteEnd(t, err, time.Now()) })
+}
+
+// fetch reads a task's block. Meanwhile it tells the planner whether that is getting on, and gives up if there is no point.
+func (d *Digester) fetch(ctx context.Context, t *task) (ethrpc.Header, *ethrpc.Logs, error) {
+	progress := &ethrpc.Progress{Failures: t.failures}
+	ctx, cancel := context.WithCancel(ethrpc.WithProgress(ctx, progress))
+	defer cancel()
+	d.workers.Go(func() {
+		for wasSilent := false; sleep.For(ctx, pace); {
+			// A request that was under way while the nodes went unheard may be lost, and would be awaited for a minute.
+			silent := d.Chains()[t.chain].Watcher.Nodes().Silent(verdict.Lately(time.Now()))
+			healed := wasSilent && !silent
+			wasSilent = wasSilent || silent
+			d.note(t, func(q *queue) {
+				q.noteProgress(t, progress.Overdue(stallAfter), time.Now())
+				if t.ruledOut(d.Replica.Load().Chain(t.chain)) || healed && t.phase == stalled {
+					cancel()
+				}
+			})
+		}
+	})
+	return d.read(ctx, t.chain, t.block)
 }
 
 // read fetches a block from its chain's nodes, and hashes its logs.
@@ -73,17 +92,15 @@ func (d *Digester) read(ctx context.Context, chain int, b api.Block) (ethrpc.Hea
 // share gives a block's hashes to the log index and the peers. That comes before any comparing, or
 // two blocks that consume from each other would wait for ever. It waits until the block has been
 // agreed, and reports false if it is not: what one node has made up must not fill the index.
-func (d *Digester) share(ctx context.Context, t *task, header ethrpc.Header, logs *ethrpc.Logs) bool {
-	var agreed bool
-	d.note(t, func(*queue) { agreed = t.agreed })
-	ctx, cancel := context.WithDeadline(ctx, t.seen.Add(sightingLife))
-	defer cancel()
-	snapshot, _ := d.Replica.Await(ctx, func(s *cluster.Snapshot) bool {
-		c := s.Chain(t.chain)
-		agreed = agreed || c.Has(t.block) || c.IsGone(t.block)
-		return agreed || c.Top() >= t.block.Number
-	})
+func (d *Digester) share(ctx context.Context, t *task, header ethrpc.Header, logs *ethrpc.Logs) (agreed bool) {
+	snapshot, _ := d.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return !t.mayBeNext(s.Chain(t.chain)) })
 	c, outcome := snapshot.Chain(t.chain), "first"
+	d.note(t, func(*queue) {
+		if c.Has(t.block) || c.IsGone(t.block) {
+			t.noteAgreed(snapshot.State, snapshot.Index)
+		}
+		agreed = t.agreedBy > 0
+	})
 	switch {
 	case !agreed:
 		outcome = "never_agreed"
@@ -103,8 +120,8 @@ func indexBlock(c safety.Chain, h ethrpc.Header) logindex.Block {
 // decide compares a block's messages with their sources as those arrive, and reports what it finds.
 // It returns nil when there is no more for it to do.
 func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
-	eager := t.block.Number <= d.Replica.Load().Chain(t.chain).Matched()+nearBlocks
 	for began := time.Now(); ctx.Err() == nil; {
+		eager := m.near() && time.Since(began) < longWait
 		endTurn := d.looks.await(ctx, t.chain, eager)
 		indexed := d.Logs.Index.Changed()
 		snapshot, agreed := d.Replica.Watch()
@@ -119,8 +136,9 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		news := m.unmatched() != m.reported || !c.At(t.block.Number).Digested
 		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
 		// A block that is known only from a batch is nobody's source until its first digest.
+		due := waited > shortWait || snapshot.LatestNotice() > m.notice || t.block.Number > c.Known()
 		var err error
-		if decisive || news && (waited > partialAfter || snapshot.LatestNotice() > m.notice || t.block.Number > c.Known()) {
+		if decisive || news && due {
 			if err = d.report(ctx, m, record); err == nil {
 				m.reported = m.unmatched()
 				continue
@@ -133,7 +151,6 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		if d.hold(t, m, snapshot.State, err) && !news {
 			return nil
 		}
-		eager = waited <= eagerFor && t.block.Number <= c.Matched()+nearBlocks
 		if rest(ctx, worked); err != nil || !eager {
 			indexed, agreed = nil, nil
 		}
@@ -141,10 +158,15 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		case <-indexed:
 		case <-agreed:
 		case <-ctx.Done():
-		case <-time.After(min(max(minLookPace, waited/16), maxLookPace)):
+		case <-time.After(min(max(pace, waited/16), maxLookPace)):
 		}
 	}
 	return nil
+}
+
+// near reports whether the block is among the next of its chain, which others may be waiting for.
+func (m *matching) near() bool {
+	return m.header.Number <= m.Replica.Load().Chain(m.chain).Matched()+nearBlocks
 }
 
 // turns lets a chain's blocks do something one by one, so that however many it publishes, they cost others little.
@@ -169,7 +191,7 @@ func (t *turns) await(ctx context.Context, chain int, exempt bool) (end func()) 
 func (d *Digester) hold(t *task, m *matching, state *safety.State, reportErr error) (crowded bool) {
 	failed := reportErr != nil && !errors.Is(reportErr, safety.ErrStale)
 	next := comparing
-	if m.lack.lasts(t.seen, time.Now()) || failed {
+	if m.lacksTooLong(time.Now()) || failed {
 		next = stuck
 	}
 	d.note(t, func(q *queue) {

@@ -61,7 +61,7 @@ func TestALargeBlockThatIsRolledBackInTheQueueIsStillRead(t *testing.T) {
 	w.each(w.digest)
 	w.pass(time.Millisecond)
 	w.wantRunning(1, "once there is room")
-	w.each(func(q *queue, t *task) bool { q.noteEnd(t, ethrpc.ErrNotFound, 0, w.now); return true })
+	w.each(func(q *queue, t *task) bool { q.noteEnd(t, ethrpc.ErrNotFound, w.now); return true })
 	w.pass(time.Second)
 	if w.wantRunning(0, "after its nodes have dropped it"); w.now.Before(w.validators[0].queues[chains-1].unreadableUntil) {
 		t.Error("the chain counts as unreadable")

@@ -6,10 +6,6 @@ import (
 )
 
 var (
-	startedTotal = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "belay_digests_started_total",
-		Help: "Blocks that this validator began to digest: in its turn, because those before it passed, because nobody claimed them, or as a retry.",
-	}, []string{"why"})
 	logsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "belay_digest_logs_total",
 		Help: "Logs fetched and hashed: first; repeated, when another validator had done so; never_agreed; second_reading; or audit.",

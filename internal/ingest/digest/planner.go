@@ -13,10 +13,8 @@ const (
 	// A block is left this long to each validator whose turn comes first, and who has seen it, has
 	// room for it and does not claim it. It happens only if validators disagree on who is alive, and so on whose turn it is.
 	unclaimedPatience = time.Second
-	// restingPatience is added for a block that a resting validator has begun. It may have fallen too far behind ever to finish.
-	restingPatience = 2 * time.Second
-	// maxPlanGap bounds what one plan adds to that. A validator that was itself held up has heard nothing meanwhile.
-	maxPlanGap = 100 * time.Millisecond
+	// restingTurns are added for a block that a resting validator has begun. It may have fallen too far behind ever to finish.
+	restingTurns = 2
 
 	// Fetches at once, of one chain and of all. Those that have stalled count only for their chain.
 	maxChainFetches = 4
@@ -58,14 +56,17 @@ type view struct {
 // and with the blocks that have arrived since the last plan, but not with the length of a backlog.
 func (p *planner) plan(v view) (start []*task, w work) {
 	var ours []*task
-	var busy load
+	all, byChain := load{}, make([]load, len(p.queues))
 	for _, q := range p.queues {
 		q.follow(v)
 		for _, t := range q.tasks {
-			if t.phase == fetching {
-				busy.add(t, v.now)
-			}
-			if q.isOurs(t, v) {
+			switch {
+			case t.phase == fetching:
+				all.add(t, v.now)
+				byChain[t.chain].add(t, v.now)
+			case t.phase == stalled:
+				byChain[t.chain].fetches++
+			case t.isOurs(v):
 				ours = append(ours, t)
 			}
 		}
@@ -77,68 +78,49 @@ func (p *planner) plan(v view) (start []*task, w work) {
 		return cmp.Or(cmp.Compare(depth(a), depth(b)), cmp.Compare(a.time, b.time), cmp.Compare(b.logs, a.logs))
 	})
 	for _, t := range ours {
-		if q := p.queues[t.chain]; busy.hasRoom(t) && q.fetches < maxChainFetches && (!t.digested || !q.crowds(t, v.state)) {
-			q.begin(t, v.now)
-			busy.add(t, v.now)
+		if t.digested && p.queues[t.chain].crowds(t, v.state) {
+			continue
+		}
+		if all.hasRoom(t, maxFetches, maxLargeFetches) && byChain[t.chain].hasRoom(t, maxChainFetches, maxChainLargeFetches) {
+			t.phase, t.began, t.barrier = fetching, v.now, 0
+			all.add(t, v.now)
+			byChain[t.chain].add(t, v.now)
 			start = append(start, t)
 		}
 	}
 	return start, p.work(ours, v)
 }
 
-// load counts the fetches under way.
-type load struct {
-	all int
-	// large has the chain of each large one.
-	large []int
-}
+// load counts the fetches under way, and those of them that are large.
+type load struct{ fetches, large int }
 
 func (l *load) add(t *task, now time.Time) {
-	if l.all++; t.logs >= largeLogs && now.Sub(t.began) < largeFetchFor {
-		l.large = append(l.large, t.chain)
+	if l.fetches++; t.logs >= largeLogs && now.Sub(t.began) < largeFetchFor {
+		l.large++
 	}
 }
 
-func (l *load) hasRoom(t *task) bool {
-	own := 0
-	for _, chain := range l.large {
-		if chain == t.chain {
-			own++
-		}
-	}
-	return l.all < maxFetches && (t.logs < largeLogs || len(l.large) < maxLargeFetches && own < maxChainLargeFetches)
+func (l *load) hasRoom(t *task, maxFetches, maxLarge int) bool {
+	return l.fetches < maxFetches && (t.logs < largeLogs || l.large < maxLarge)
 }
 
 // isOurs reports whether this validator should start on a task as soon as it has room.
-func (q *queue) isOurs(t *task, v view) bool {
-	gap := min(v.now.Sub(t.looked), maxPlanGap)
-	t.looked = v.now
-	if t.phase != idle || v.now.Before(t.notBefore) || t.premature && !t.agreed || v.team.claims(t.id()) {
+func (t *task) isOurs(v view) bool {
+	if t.phase != idle || v.now.Before(t.notBefore) || v.team.claims(t.id()) {
 		t.barrier = 0
 		return false
 	}
 	all, able, excused := v.team.ahead(t)
-	if t.agreed && !excused {
-		t.unclaimed += gap
-	}
-	switch {
-	case t.failures > 0:
-		t.why = whyRetry
-	case all == 0:
-		t.why = whyTurn
-	case able == 0:
-		t.why = whyPassed
-	default:
-		t.why = whyUnclaimed
-	}
-	patience := time.Duration(able) * unclaimedPatience
 	if v.resting.claims(t.id()) {
-		patience += restingPatience
+		able += restingTurns
 	}
-	if t.unclaimed < patience {
+	if t.onBranch && !excused {
+		t.unclaimed.Look(v.now, 4*pace) // A validator that was itself held up has heard nothing meanwhile.
+	}
+	if t.unclaimed.Total < time.Duration(able)*unclaimedPatience {
 		return false
 	}
-	if t.why == whyTurn && !v.indexed(v.state.Chain(q.chain), t.block) {
+	if all == 0 && t.failures == 0 && !v.indexed(v.state.Chain(t.chain), t.block) {
 		return true
 	}
 	// Another validator may have finished it, in records that we have yet to apply.

@@ -112,7 +112,7 @@ func (w *world) each(do func(*queue, *task) (ended bool)) {
 func (w *world) digest(q *queue, t *task) bool {
 	w.apply(&safety.Digest{Chain: uint32(t.chain), Block: t.block, Parent: blockOf(t.chain, t.block.Number-1).Hash, Time: t.time})
 	q.noteFetched(t)
-	q.noteEnd(t, nil, 0, w.now)
+	q.noteEnd(t, nil, w.now)
 	return true
 }
 
@@ -169,7 +169,7 @@ func TestNeitherLagNorABacklogMakesMoreWork(t *testing.T) {
 				w.apply(&safety.Digest{Chain: uint32(task.chain), Block: task.block, Parent: blockOf(task.chain, task.block.Number-1).Hash, Time: task.time})
 			}
 			if task.digested {
-				q.noteEnd(task, nil, 0, w.now)
+				q.noteEnd(task, nil, w.now)
 				done++
 			}
 			return task.digested
@@ -184,7 +184,7 @@ func TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt(t *testing.T) {
 	for name, fail := range map[string]func(*world, *queue, *task){
 		"stuck":    func(_ *world, q *queue, t *task) { q.enter(t, stuck, 1) },
 		"stalled":  func(w *world, q *queue, t *task) { q.noteProgress(t, true, w.now) },
-		"oversize": func(w *world, q *queue, t *task) { q.noteEnd(t, ethrpc.ErrOversize, 0, w.now) },
+		"oversize": func(w *world, q *queue, t *task) { q.noteEnd(t, ethrpc.ErrOversize, w.now) },
 	} {
 		w := newWorld(t, 12, 1)
 		w.publish(0, 1)
@@ -232,7 +232,7 @@ func TestAValidatorThatBeginsToRestGetsAWhileToFinish(t *testing.T) {
 	for _, v := range w.validators {
 		v.resting = true
 	}
-	w.pass(restingPatience - 200*time.Millisecond)
+	w.pass(restingTurns*unclaimedPatience - 200*time.Millisecond)
 	w.wantRunning(2, "just after both began to rest")
 	w.pass(time.Second)
 	w.wantRunning(4, "once neither has finished")
@@ -256,7 +256,7 @@ func TestBlocksThatCannotBeReadAreProblemsAndHoldUpNoOthers(t *testing.T) {
 			if tries[t.block.Number]++; t.block.Number > 2 {
 				return w.digest(q, t)
 			}
-			q.noteEnd(t, map[uint64]error{1: ethrpc.ErrOversize, 2: errors.New("no receipts")}[t.block.Number], 0, w.now)
+			q.noteEnd(t, map[uint64]error{1: ethrpc.ErrOversize, 2: errors.New("no receipts")}[t.block.Number], w.now)
 			return true
 		})
 	}

@@ -12,7 +12,7 @@ func TestAFetchThatOnlyWaitedIsTriedAgainSoon(t *testing.T) {
 	w.pass(50 * time.Millisecond)
 	w.each(func(q *queue, task *task) bool {
 		q.noteProgress(task, true, w.now)
-		q.noteEnd(task, errors.New("the connection has stalled"), 5*time.Second, w.now)
+		q.noteEnd(task, errors.New("the connection has stalled"), w.now)
 		return true
 	})
 	if w.pass(maxRetry); len(w.validators[0].running) != 1 {

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	refillPace = 25 * time.Millisecond
 	// maxWarmUp bounds the wait for logs that nobody may have any more.
 	maxWarmUp = 90 * time.Second
 	// recentPast is how far back new blocks draw on so many final ones that fetching
@@ -24,16 +23,13 @@ const (
 // enough, this validator takes its share. Until then every digest here would wait for fetches.
 func (d *Digester) keepIndexed(ctx context.Context) {
 	// indexed has, for each chain, a block up to which the log index is known to hold the branch.
-	var indexed []api.Block
-	for began, working := time.Now(), false; sleep.For(ctx, refillPace); {
-		state, caughtUp := d.Replica.Load().State, true
+	indexed := map[int]api.Block{}
+	for began, working := time.Now(), false; sleep.For(ctx, pace); {
+		state, caughtUp := d.Replica.Load().State, !working
 		for i := range min(len(d.Chains()), len(state.Network().Chains)) {
-			if i == len(indexed) {
-				indexed = append(indexed, api.Block{})
-			}
 			c, anchor := state.Chain(i), state.Network().Chains[i].Anchor
 			indexed[i] = d.refill(c, indexed[i])
-			caughtUp = caughtUp && !working && indexed[i].Number >= c.Height(api.CrossUnsafe) && d.Logs.Filler.FilledBack(c.ID(), recentPast, anchor.Number)
+			caughtUp = caughtUp && indexed[i].Number >= c.Height(api.CrossUnsafe) && d.Logs.Filler.FilledBack(c.ID(), recentPast, anchor.Number)
 		}
 		if !working && (caughtUp || time.Since(began) > maxWarmUp) {
 			working = true

@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// readingPath/CHAIN/NUMBER/HASH/LOG asks a peer for a [reading]. CHAIN is an index.
-	readingPath       = "/digest/reading"
-	maxPeerReplyBytes = 1 << 10
+	// readingPath takes a [question] and gives a [reading], each in RLP.
+	readingPath     = "/digest/reading"
+	maxMessageBytes = 1 << 10
 	// A peer has readingTimeout to give a reading. The next is asked too after readingPatience.
 	readingTimeout  = 2 * time.Second
 	readingPatience = 700 * time.Millisecond
@@ -36,6 +36,13 @@ var (
 	errMisread         = errors.New("a second reading of the block differs from the first")
 	errIndexWrong      = errors.New("a second reading of the source has the log")
 )
+
+// question asks for a block to be read again, with an eye to one log. A block with no hash is the final one of its number.
+type question struct {
+	Chain uint32
+	Block api.Block
+	Log   uint32
+}
 
 // reading is what a fresh read of a block's receipts shows, with no help from the log index.
 type reading struct {
@@ -67,23 +74,40 @@ func (r reading) has(claim message.Claim) bool {
 	return r.Time == claim.Timestamp && r.LogHash != common.Hash{} && claim.Position.Checksum(r.LogHash) == claim.Checksum
 }
 
-func (d *Digester) ownReading(ctx context.Context, chain int, b api.Block, index uint32) (reading, error) {
-	header, logs, err := d.read(ctx, chain, b)
+// readAgain reads the block that a question names. The purpose labels a metric.
+func (d *Digester) readAgain(ctx context.Context, q question, purpose string) (ethrpc.Header, *ethrpc.Logs, error) {
+	if q.Block.Hash == (common.Hash{}) {
+		c := d.Replica.Load().Chain(int(q.Chain))
+		header, err := d.Chains()[q.Chain].Source.FinalHeader(ctx, q.Block.Number, c.At(c.Height(api.Finalized)).Block)
+		if err != nil {
+			return header, nil, err
+		}
+		q.Block = header.Block()
+	}
+	header, logs, err := d.read(ctx, int(q.Chain), q.Block)
+	if err == nil {
+		logsTotal.WithLabelValues(purpose).Add(float64(len(logs.Hashes)))
+	}
+	return header, logs, err
+}
+
+func (d *Digester) ownReading(ctx context.Context, q question) (reading, error) {
+	header, logs, err := d.readAgain(ctx, q, "second_reading")
 	if err != nil {
 		return reading{}, err
 	}
-	logsTotal.WithLabelValues("second_reading").Add(float64(len(logs.Hashes)))
-	return readingOf(header, logs, index), nil
+	return readingOf(header, logs, q.Log), nil
 }
 
 // peerReading returns the reading of whichever other validator gives one in time.
-func (d *Digester) peerReading(ctx context.Context, chain int, b api.Block, index uint32) (reading, error) {
+func (d *Digester) peerReading(ctx context.Context, q question) (reading, error) {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
-	peers, path := d.Health.Peers(), fmt.Sprintf("%s/%d/%d/%s/%d", readingPath, chain, b.Number, b.Hash.Hex(), index)
+	body, _ := rlp.EncodeToBytes(&q) // RLP can express all these types.
+	peers := d.Health.Peers()
 	first := rand.IntN(max(1, len(peers)))
 	return hedge.First(ctx, len(peers), readingPatience, func(ctx context.Context, k int, _ func(time.Duration)) (r reading, err error) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.Transport.URL(peers[(first+k)%len(peers)], path), nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.Transport.URL(peers[(first+k)%len(peers)], readingPath), bytes.NewReader(body))
 		if err != nil {
 			return r, err
 		}
@@ -92,26 +116,23 @@ func (d *Digester) peerReading(ctx context.Context, chain int, b api.Block, inde
 			return r, err
 		}
 		defer response.Body.Close()
-		err = rlp.Decode(io.LimitReader(response.Body, maxPeerReplyBytes), &r) // A refusal has no body.
+		err = rlp.Decode(io.LimitReader(response.Body, maxMessageBytes), &r) // A refusal has no body.
 		return r, err
 	})
 }
 
 func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {
-	number, numberErr := strconv.ParseUint(r.PathValue("number"), 10, 64)
-	b := api.Block{Number: number}
-	chain, chainErr := strconv.ParseUint(r.PathValue("chain"), 10, 31)
-	index, indexErr := strconv.ParseUint(r.PathValue("log"), 10, 32)
-	if errors.Join(numberErr, chainErr, indexErr, b.Hash.UnmarshalText([]byte(r.PathValue("hash")))) != nil || int(chain) >= len(d.Chains()) {
+	var q question
+	if rlp.Decode(io.LimitReader(r.Body, maxMessageBytes), &q) != nil || q.Chain >= uint32(len(d.Chains())) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
 	// The asker's cascade waits for this, so one that hears none of the nodes says so at once.
-	if !d.Chains()[chain].Watcher.Nodes().Answering(time.Now()) {
+	if !d.Chains()[q.Chain].Watcher.Nodes().Answering(time.Now()) {
 		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
-	found, err := d.ownReading(r.Context(), int(chain), b, uint32(index))
+	found, err := d.ownReading(r.Context(), q)
 	if err != nil {
 		w.WriteHeader(http.StatusBadGateway)
 		return
@@ -121,19 +142,19 @@ func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {
 
 // reread has a block read afresh, here and by another validator at once. Either alone could be the
 // one whose memory spoiled the first reading. It makes do with one if the other does not come in time.
-func (d *Digester) reread(ctx context.Context, chain int, b api.Block, index uint32) ([]reading, error) {
+func (d *Digester) reread(ctx context.Context, q question) ([]reading, error) {
 	own, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var readings []reading
 	began, theirs := time.Now(), make(chan reading, 1)
 	go func() {
 		defer close(theirs)
-		if r, err := d.peerReading(ctx, chain, b, index); err == nil {
+		if r, err := d.peerReading(ctx, q); err == nil {
 			theirs <- r
 			time.AfterFunc(readingTimeout-time.Since(began), cancel)
 		}
 	}()
-	r, err := d.ownReading(own, chain, b, index)
+	r, err := d.ownReading(own, q)
 	if err == nil {
 		readings = append(readings, r)
 	}
@@ -141,7 +162,7 @@ func (d *Digester) reread(ctx context.Context, chain int, b api.Block, index uin
 		readings = append(readings, r)
 	}
 	if len(readings) == 0 {
-		return nil, fmt.Errorf("%w of block %v: %w", errNoSecondReading, b, err)
+		return nil, fmt.Errorf("%w of block %v: %w", errNoSecondReading, q.Block, err)
 	}
 	return readings, nil
 }
@@ -152,55 +173,44 @@ func (m *matching) confirm(ctx context.Context) error {
 	if m.grounds == m.confirmed {
 		return nil
 	}
-	near := m.header.Number <= m.Replica.Load().Chain(m.chain).Matched()+nearBlocks
+	near := m.near()
 	defer m.secondReadings.await(ctx, m.chain, near)()
 	if !near && !m.Replica.Load().Chain(m.chain).IsLive(m.header.Block()) {
 		return safety.ErrStale
 	}
-	g, absence := m.grounds, make(chan error, 1)
-	go func() { absence <- m.confirmAbsence(ctx, g.source, g.compared, g.consumed.Claim) }()
-	if err := errors.Join(m.confirmConsumed(ctx, g), <-absence); err != nil {
+	absence := make(chan error, 1)
+	go func() { absence <- m.confirmAbsence(ctx) }()
+	if err := errors.Join(m.confirmConsumed(ctx), <-absence); err != nil {
 		return err
 	}
-	m.confirmed = g
+	m.confirmed = m.grounds
 	return nil
 }
 
 // confirmConsumed checks that the block consumes the message that was read from it.
-func (m *matching) confirmConsumed(ctx context.Context, g grounds) error {
-	if !g.rereadConsumer {
+func (m *matching) confirmConsumed(ctx context.Context) error {
+	if !m.grounds.rereadConsumer {
 		return nil
 	}
-	readings, err := m.reread(ctx, m.chain, m.header.Block(), g.consumed.LogIndex)
-	if slices.ContainsFunc(readings, func(r reading) bool { return r.Consumed != g.consumed }) {
-		m.alarm(m.chain, m.header.Block(), "its messages were misread")
+	q := question{uint32(m.chain), m.header.Block(), m.grounds.consumed.LogIndex}
+	readings, err := m.reread(ctx, q)
+	if slices.ContainsFunc(readings, func(r reading) bool { return r.Consumed != m.grounds.consumed }) {
+		m.alarm(q, "its messages were misread")
 		return errMisread
 	}
 	return err
 }
 
-// confirmAbsence checks that a source block lacks a log, unless it is zero. One with no hash is the final one of its number.
-func (d *Digester) confirmAbsence(ctx context.Context, chain int, b api.Block, claim message.Claim) error {
-	if b == (api.Block{}) {
+// confirmAbsence checks that the source block that was compared, if any, lacks the log.
+func (m *matching) confirmAbsence(ctx context.Context) error {
+	if m.grounds.compared == (api.Block{}) {
 		return nil
 	}
-	b, err := d.named(ctx, chain, b)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errNoSecondReading, err)
-	}
-	readings, err := d.reread(ctx, chain, b, claim.LogIndex)
-	if err == nil && slices.ContainsFunc(readings, func(r reading) bool { return r.has(claim) }) {
-		return errors.Join(errIndexWrong, d.audit(ctx, chain, b))
+	claim := m.grounds.consumed.Claim
+	q := question{uint32(m.grounds.source), m.grounds.compared, claim.LogIndex}
+	readings, err := m.reread(ctx, q)
+	if slices.ContainsFunc(readings, func(r reading) bool { return r.has(claim) }) {
+		return errors.Join(errIndexWrong, m.audit(ctx, q))
 	}
 	return err
-}
-
-// named fills in the hash of a final block that is known only by its number.
-func (d *Digester) named(ctx context.Context, chain int, b api.Block) (api.Block, error) {
-	if b.Hash != (common.Hash{}) {
-		return b, nil
-	}
-	c := d.Replica.Load().Chain(chain)
-	header, err := d.Chains()[chain].Source.FinalHeader(ctx, b.Number, c.At(c.Height(api.Finalized)).Block)
-	return header.Block(), err
 }

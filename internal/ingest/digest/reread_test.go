@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/rlp"
+
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -55,8 +57,9 @@ func digesterAlone(t *testing.T, asked func(ctx context.Context, chain int)) (*D
 // Its nodes may hang, and the asker's cascade would wait with it.
 func TestAPeerThatHearsNoNodeRefusesASecondReadingAtOnce(t *testing.T) {
 	_, mux := digesterAlone(t, func(context.Context, int) { t.Error("it asks a node") })
-	reply, b := httptest.NewRecorder(), blockOf(0, 1)
-	mux.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, fmt.Sprintf("%s/0/%d/%s/0", readingPath, b.Number, b.Hash.Hex()), nil))
+	asked, _ := rlp.EncodeToBytes(&question{Block: blockOf(0, 1)})
+	reply := httptest.NewRecorder()
+	mux.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, readingPath, bytes.NewReader(asked)))
 	if reply.Code != http.StatusBadGateway {
 		t.Errorf("it replies %d", reply.Code)
 	}

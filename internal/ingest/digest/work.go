@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -58,6 +59,7 @@ type team []member
 
 type member struct {
 	self             bool
+	said             []byte
 	claimed, passed  map[blockID]bool
 	busy, unreadable map[uint32]bool
 	index            uint64
@@ -67,7 +69,7 @@ type member struct {
 func newMember(encoded []byte) member {
 	var w work
 	_ = rlp.DecodeBytes(encoded, &w)
-	return member{claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy), unreadable: setOf(w.Unreadable), index: w.Index}
+	return member{said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy), unreadable: setOf(w.Unreadable), index: w.Index}
 }
 
 func setOf[T comparable](list []T) map[T]bool {
@@ -78,14 +80,22 @@ func setOf[T comparable](list []T) map[T]bool {
 	return set
 }
 
+// update takes the latest heartbeats. It decodes only those that have changed.
+func (t *team) update(workers []cluster.Worker) {
+	if len(*t) != len(workers) {
+		*t = make(team, len(workers))
+	}
+	for k, w := range workers {
+		if !bytes.Equal((*t)[k].said, w.Work) {
+			(*t)[k] = newMember(w.Work)
+		}
+		(*t)[k].self = w.Self
+	}
+}
+
 // claims reports whether another validator is getting on with a block.
 func (t team) claims(id blockID) bool {
-	for _, m := range t {
-		if m.claimed[id] {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t, func(m member) bool { return m.claimed[id] })
 }
 
 // index returns the furthest that another validator has applied the log.

@@ -30,8 +30,7 @@ type Shared struct {
 	Rank func(ticket uint64) int
 	// PollsPerSecond bounds the requests for one node's head, however many questions ask for them.
 	PollsPerSecond int
-	// Batcher must be running.
-	Batcher *batcher.Batcher
+	Batcher        *batcher.Batcher
 }
 
 // Watcher follows one chain, or settlement, through its nodes.
