@@ -133,14 +133,14 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		record, decisive := m.advance(snapshot.State)
 		endTurn()
 		worked, waited := time.Since(looked), time.Since(began)
-		news := m.unmatched() != m.reported || !c.At(t.block.Number).Digested
+		news := len(m.unmatched) != m.reported || !c.At(t.block.Number).Digested
 		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
 		// A block that is known only from a batch is nobody's source until its first digest.
 		due := waited > shortWait || snapshot.LatestNotice() > m.notice || t.block.Number > c.Known()
 		var err error
 		if decisive || news && due {
 			if err = d.report(ctx, m, record); err == nil {
-				m.reported = m.unmatched()
+				m.reported = len(m.unmatched)
 				continue
 			} else if errors.Is(err, errMisread) {
 				return err
@@ -195,7 +195,7 @@ func (d *Digester) hold(t *task, m *matching, state *safety.State, reportErr err
 		next = stuck
 	}
 	d.note(t, func(q *queue) {
-		q.enter(t, next, m.unmatched())
+		q.enter(t, next, len(m.unmatched))
 		if errors.Is(reportErr, safety.ErrInvalidRecord) || errors.Is(reportErr, errNoSecondReading) {
 			t.noteTrouble(reportErr, time.Now())
 		}
