@@ -128,6 +128,10 @@ guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { ab
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
 guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
 
+# One chain's waiting blocks.
+guard 'Turns: a block that has long waited takes none' ingest/digest/block.go ' && time.Since(began) < longWait' '' internal/ingest/digest Turn
+guard 'Turns: a block far ahead takes none at first' ingest/digest/block.go 'm.near() && ' '' internal/ingest/digest Turn
+
 # After a restore.
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
 exit "$survivors"
