@@ -81,17 +81,18 @@ func noteStall(stalls []stall, id message.ChainID, cause Cause, since time.Time)
 // addTo tells of the stall, and of its way out. If its root has another trouble, that is likely the reason, and they go together.
 func (s stall) addTo(all []api.Trouble, status api.Status) []api.Trouble {
 	text, first, command := s.words(status)
-	ofRoot := func(t api.Trouble) bool { return t.ChainID == s.Root && !t.Warning && t.Kind != api.TroubleHalted }
-	wayOut := ""
-	if command != "" {
-		wayOut = fmt.Sprintf(" Failing that, `%s` ends the wait of %s.", command, s.whoWaits(status))
+	quoted := "`" + command + "`"
+	wayOut := quoted + " ends the wait of " + s.whoWaits(status)
+	if k := slices.IndexFunc(all, func(t api.Trouble) bool { return strings.Contains(t.Advice, quoted) }); k >= 0 {
+		all[k].Advice = strings.Replace(all[k].Advice, quoted, wayOut+", and", 1)
+		return all
 	}
-	switch k := slices.IndexFunc(all, ofRoot); {
-	case k < 0:
-		return append(all, api.Trouble{Kind: api.TroubleStalled, ChainID: s.Root, Since: s.since, Text: text, Advice: first + wayOut})
-	case !slices.ContainsFunc(all, func(t api.Trouble) bool { return strings.Contains(t.Advice, command) }):
-		all[k].Text += " " + text
-		all[k].Advice += wayOut
+	k := slices.IndexFunc(all, func(t api.Trouble) bool { return t.ChainID == s.Root && !t.Warning && t.Kind != api.TroubleHalted })
+	if k < 0 {
+		k, all = len(all), append(all, api.Trouble{Kind: api.TroubleStalled, ChainID: s.Root, Since: s.since, Advice: first})
+	}
+	if all[k].Text = strings.TrimSpace(all[k].Text + " " + text); command != "" {
+		all[k].Advice += " Failing that, " + wayOut + "."
 	}
 	return all
 }
@@ -114,6 +115,9 @@ func (s stall) words(status api.Status) (text, first, command string) {
 	case Receipts:
 		text = "has been awaited for over 10 s, and has not been read"
 		first = "If the validators are catching up or overloaded, that passes. `belay doctor` tests the nodes."
+	case Place:
+		text = "has been kept out for over 10 s, though its nodes show it: it has fallen, or was announced as dropped"
+		first = "Have its sequencer build a rival of it, or post it."
 	case Match:
 		text = fmt.Sprintf("has waited for over 10 s for a log of block %d of %s, which may not exist", s.Source.Number, name(s.Source.ChainID))
 		first = "If that block is about to be built, wait. If it is old, add a node that still has it."

@@ -14,7 +14,7 @@ import (
 
 // Hold says that a chain has blocks which cannot be vouched for as cross-unsafe at this moment. Most holds pass within a second.
 type Hold struct {
-	// First is the lowest such block, and Last the number of the highest.
+	// First is the lowest such block, and Last the number of the highest. First has no hash if it is not on the agreed branch.
 	First api.Block
 	Last  uint64
 	Cause
@@ -42,6 +42,8 @@ const (
 	Receipts
 	// Match is lacked by a block with a message that can be neither matched nor refuted, though nothing is wrong with its source.
 	Match
+	// Place is lacked by a block that its chain's nodes show, but that may not join the agreed branch.
+	Place
 )
 
 // tracer finds the causes of holds. The command of each is sure to work, because of two rules of the core:
@@ -51,6 +53,8 @@ type tracer struct {
 	status api.Status
 	// stands has each chain's highest block that is in no doubt, whatever its sources are in.
 	stands safety.Cut
+	// shown has the height that each chain's nodes concur on, or 0.
+	shown safety.Cut
 	// blind is set while settlement may have batches that are not known, which puts every chain in doubt.
 	blind bool
 }
@@ -62,7 +66,7 @@ func Trace(state *safety.State, readings verdict.Readings, status api.Status, no
 		return holds
 	}
 	observed, recorded := verdict.Observed(state, readings, now)
-	t := tracer{state, status, make(safety.Cut, len(observed)), !recorded}
+	t := tracer{state, status, make(safety.Cut, len(observed)), make(safety.Cut, len(observed)), !recorded}
 	for i := range observed {
 		c, through := state.Chain(i), observed[i].Through
 		if c.Pending() || c.Stale() || unheard(status.Chains[i].Source) {
@@ -70,15 +74,28 @@ func Trace(state *safety.State, readings verdict.Readings, status api.Status, no
 		}
 		t.stands[i] = max(through, c.Height(api.CrossSafe))
 		observed[i].Through = t.stands[i]
+		branch, _ := readings.Nodes(i).Concurred(verdict.AgreedChain(c), verdict.Lately(now))
+		t.shown[i] = branch.Head().Number
 	}
 	for i, vouched := range state.VouchCrossUnsafe(observed) {
-		if c := state.Chain(i); vouched < c.Height(api.LocalUnsafe) && !c.Abandoned() {
-			if cause, found := t.cause(i, vouched+1); found {
-				holds[i] = &Hold{First: c.At(vouched + 1).Block, Last: c.Height(api.LocalUnsafe), Cause: cause}
-			}
-		}
+		holds[i] = t.hold(i, vouched+1)
 	}
 	return holds
+}
+
+// hold returns a chain's hold, given the lowest height that is not vouched for.
+func (t tracer) hold(i int, first uint64) *Hold {
+	c := t.Chain(i)
+	switch live := c.Height(api.LocalUnsafe); {
+	case c.Abandoned():
+	case first <= live:
+		if cause, found := t.cause(i, first); found {
+			return &Hold{First: c.At(first).Block, Last: live, Cause: cause}
+		}
+	case first <= t.shown[i] && c.Owed() == nil:
+		return &Hold{First: api.Block{Number: first}, Last: t.shown[i], Cause: Cause{Root: c.ID(), Number: first, Lacks: Place}}
+	}
+	return nil
 }
 
 func unheard(source api.Source) bool {
@@ -130,6 +147,8 @@ func (t tracer) faultOf(i int, awaited uint64) (_ Cause, atFault bool) {
 	c := t.Chain(i)
 	live := c.Height(api.LocalUnsafe)
 	switch {
+	case awaited > live && awaited <= t.shown[i]:
+		return Cause{Root: c.ID(), Number: awaited, Lacks: Place}, true
 	case awaited > c.Top() && !c.Pending() && len(t.status.Chains[i].Problems) == 0:
 		return Cause{}, false
 	case awaited > live:

@@ -129,7 +129,7 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 	switch {
 	case name(id) == "settlement":
 	case problem.Kind == api.ProblemSilent:
-		advice += fmt.Sprintf(". If the chain itself is dead, `%s` frees those that wait for it", abandonCommand(id, false))
+		advice += fmt.Sprintf(". If the chain itself is dead, `%s` frees those that wait for its unposted blocks", abandonCommand(id, false))
 	case problem.Block != nil:
 		advice += fmt.Sprintf(". Failing that, `%s` makes the block invalid, so that the chain can rebuild", voidCommand(id, *problem.Block))
 	}
@@ -172,13 +172,13 @@ func abandoned(name names, c api.ChainStatus) api.Trouble {
 	if c.Forced {
 		return api.Trouble{
 			Kind: api.TroubleAbandoned, Warning: true, ChainID: c.ChainID,
-			Text:   sentence("%s was abandoned by force. No chain waits for it, and only its batches are followed", name(c.ChainID)),
+			Text:   sentence("%s was abandoned by force. No chain waits for its new blocks, and only its batches are followed", name(c.ChainID)),
 			Advice: sentence("once it is well again, `belay chains readmit %v`", c.ChainID),
 		}
 	}
 	return api.Trouble{
 		Kind: api.TroubleAbandoned, Warning: true, ChainID: c.ChainID,
-		Text:   sentence("%s was abandoned, and has not returned. No chain waits for it", name(c.ChainID)),
+		Text:   sentence("%s was abandoned, and has not returned. No chain waits for its new blocks", name(c.ChainID)),
 		Advice: sentence("it carries on by itself when its nodes are back. If they never will be, `belay chains retire %v --reason TEXT`", c.ChainID),
 	}
 }

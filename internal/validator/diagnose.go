@@ -45,7 +45,8 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	v.nameChains(&status)
 	survey = diagnosis.Survey{Status: status, Self: v.Node(), WaitsFor: state.WaitsFor}
 	survey.Fell = func(chain int, b api.Block) bool {
-		return b.Number > state.Chain(chain).Height(api.Finalized) && !state.Chain(chain).IsLive(b)
+		c := state.Chain(chain)
+		return c.IsGone(b) || c.Has(b) && !c.IsLive(b)
 	}
 	survey.Holds = func() []*diagnosis.Hold {
 		// Without a quorum nothing rises, and no chain is to blame.

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"regexp"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,18 +110,69 @@ func TestAWayOutOfAnOversizeBlockThatIsPostedAtOnce(t *testing.T) {
 	v.takesWayOut(n.A, b1)
 }
 
-// Abandoning A would free nobody, as its block is posted.
+// Abandoning A frees nobody, as its block is posted. No other trouble of A's may hide the void that does.
 func TestAWayOutOfAPostedBlockThatNamesAnUnbuiltOne(t *testing.T) {
+	for _, also := range []string{"silent", "disobedient", "abandoned", "retired"} {
+		t.Run(also, func(t *testing.T) {
+			n, v := alone(t)
+			m := n.C.Add(hello).Message(0)
+			m.Identifier.BlockNumber, m.Identifier.Timestamp = 1_000_000, genesisTime+40_000
+			a1 := n.A.Add(hello, consume(m))
+			n.S.Add(post(a1))
+			b1 := n.B.Add(consume(a1.Message(0)))
+			v.shows("needs source C1000000", b1)
+			switch also {
+			case "silent":
+				v.endpoints[n.A].Hold(chaintest.Everything)
+			case "disobedient":
+				v.shows("invalid", n.A.Add(consume(forged(a1.Message(0)))))
+			default:
+				_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Force: true, Retire: also == "retired", Reason: "a mistake"})
+				must(t, err)
+			}
+			v.takesWayOut(n.A, b1)
+		})
+	}
+}
+
+// A refutation needs a second reading of the forger's receipts. C, whose message it forged, has done nothing wrong.
+func TestAWayOutOfAForgeryThatIsServedOnlyOnce(t *testing.T) {
 	n, v := alone(t)
-	m := n.C.Add(hello).Message(0)
-	m.Identifier.BlockNumber, m.Identifier.Timestamp = 1_000_000, genesisTime+40_000
-	a1 := n.A.Add(hello, consume(m))
-	n.S.Add(post(a1))
-	b1 := n.B.Add(consume(a1.Message(0)))
-	v.shows("needs source C1000000", b1)
-	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Force: true, Reason: "a mistake"})
-	must(t, err)
-	v.takesWayOut(n.A, b1)
+	c1 := n.C.Add(hello)
+	v.shows("cross-unsafe", c1)
+	var reads atomic.Int64
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string {
+		if reads.Add(1) > 1 {
+			return `{"jsonrpc":"2.0","id":1,"result":null}`
+		}
+		return reply
+	})
+	a1 := n.A.Add(hello, consume(forged(c1.Message(0))))
+	v.takesWayOut(n.A, n.B.Add(consume(a1.Message(0))))
+}
+
+// A stays on the block that it announced as dropped. B names a block that has been built, and is not to blame.
+func TestAWayOutOfAChainThatKeepsItsOwnBlocksOut(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Head().Child(hello)
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, api.Block{Number: 1 << 40, Hash: common.Hash{1}}))
+	n.A.Move(a1)
+	v.takesWayOut(n.A, n.B.Add(consume(a1.Message(0))))
+}
+
+func TestAWayOutOfManyUnservedSiblings(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	var batches []chaintest.Log
+	for range 500 {
+		sibling := a1.Parent.Child()
+		n.A.Forget(sibling)
+		batches = append(batches, post(sibling))
+	}
+	n.S.Add(batches...)
+	v.shows("rolled-back", a1)
+	v.takesWayOut(n.A, n.B.Add(consume(a1.Message(0))))
 }
 
 func TestAWayOutOfABlockThatNamesAPrunedOne(t *testing.T) {
