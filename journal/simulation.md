@@ -115,6 +115,33 @@ The first three replay at 3451a5b, which still has the earlier core, with `make 
 restores, and no commit replays them. Aims were added with the causes known, so those rows show that the judge can see a defect, and not that a blind search would have met it.
 It also found a loop in the digester that never waits, which is why the scheduler now ends a run at one.
 
+## Campaigns, and the cause of each failure
+
+A seed replays only at its own commit. Each cause was read from the trace, and most were then confirmed by prints or by replaying the seed with the cure.
+Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were stopped after a set time.
+
+| Commit | First seed | Seeds | Failed | Belay's | The judge's |
+|---|---|---|---|---|---|
+| a4f0765 | 1700000 | 44,660 | 16 | 13 | 3 |
+| 5d8db25 | 2000000 | 55,580 | 20 | 15 | 5 |
+
+| Cause | Seeds |
+|---|---|
+| A node counted as silent while the blocks under its head were read. | 1705820, 1724130, 1725526, 1733958 |
+| A misplaced hash was not looked for among the fallen blocks. | 1732575 |
+| Blocks built while astray counted as rolled back, though no notice had named them. | 1743513, 1753005, 2042717 |
+| A log was called absent by nodes that held its block. | The same, and 1704828, 2152570 |
+| A new block did not bring its ancestors back, because it had been announced as dropped since. | 1704828, 2060045 |
+| A low head rolled back only the agreed blocks, and a replica brought them back under one that had been dropped with them. | 1751501 |
+| The allowance for support was added to the time for which settlement's nodes had been frozen. | 1714079, 2040575, 2073327 |
+| A rollback overtook a batch that had been seen, once settlement's node froze or died. | 1712387, 2040380 |
+| A late consumer of a source that had rewound and stopped was not refuted, as all its nodes counted as frozen. | 1704209, 2031997 |
+| Sending back, or refuting by a posted block, did not wait for slow settlement to move; or did, where the judge allowed no wait. | 2063579, 2063617, 2112457; 2073588 |
+| A restarted validator did not fetch the fallen block that would have spared it a wait. | 2142521 |
+| One lying settlement node held a rollback up for 5 s. | 2012556 |
+| Every witness of a node's last move had had its clock stopped. | 2030074 |
+| Every validator that had seen the sequencer's node show a block restarted before that was agreed. | 2082629 |
+
 ## Wrong guesses
 
 - The first fault that spoiled a validator's state added a key, and nobody noticed: the fingerprint left keys out. That was a bug in Belay.
