@@ -83,7 +83,8 @@ until one is found of which all of it is true. Then it becomes part of the truth
 `test/simulation/allowances.go` has each allowance once, with the words that give it. These readings of the promises are the model's own:
 
 - A notice that first reports a rollback may trail its source by the nodes' lag, and so may name consumers that are that much newer.
-- A rollback that gets a notice stands until that notice, even if its chain has taken it back.
+- A rollback that gets a notice stands, even if its chain has taken it back, until its blocks are posted. Once a new block is on top of them it fells no new consumer, but the notice may still name
+  what is built on those that it had felled.
 - A block that was invalid at some moment of those 10 s stays so, and the notice may name what has been built on it since.
 - A forced abandon is true by decree, even of blocks whose batch Belay had yet to read, if that is under 10 s old by the cascade's clock.
 - While a source shows timestamps that fall, or Belay cannot read what it has posted, no clock runs for a consumer that it has yet to match.
@@ -91,8 +92,16 @@ until one is found of which all of it is true. Then it becomes part of the truth
 - A batch at the wrong heights may displace blocks only while some validator may be unable to read the block that contradicts it.
 - Where settlement is slower than 4 s and its nodes have frozen, a dropped batch may displace newer blocks, if the chain never showed the batch's own. [No design can do better](gate.md#what-no-design-can-do).
 
-It does not judge whether a retry was needed, except at recovery. Its cascade's clock stops during any fault of a validator, even of a minority. Meridian covers both.
+It does not judge whether a retry was needed, except at recovery. Meridian does.
 A restore comes only after the storm, with no faults of its own. Messages never expire, and every block is small.
+
+### The cascade's clock
+
+The first clock stopped during any fault of any validator, and counted only the last unbroken stretch. In a storm it hardly ran. Now each tick of 100 ms notes which validators have a connected
+majority that works, and what each can reach. A doomed block's clock is the sum of the ticks that had all it needs. A slow link stops nothing. A lost message parts two validators for a tick.
+
+With a restarted validator counted from its first answer, 2 of 3,630 seeds failed in the same way. A lone voter was restarted about once a second, for half a minute, and its lives added up to 10 s. A refutation needs a request
+sent 1 s after the block was seen, and no clock outlives a restart, so no life could make one. The promises give rejoining up to 15 s. So a life that ends sooner than that is not counted. While it lasts, it is.
 
 ## What it found in the earlier design
 

@@ -8,6 +8,8 @@ const (
 	cascadeWithin = 10 * time.Second
 	// Notices: the moment of which all of one is true "is at most 10 s before its first receipt, by the cascade's clock".
 	noticeWithin = 10 * time.Second
+	// Terms: a quorum is of "voters that have finished rejoining", which "takes at most 15 s".
+	rejoinWithin = 15 * time.Second
 	// Verdict: never valid "for an unposted log whose chain the validator has not heard from for 1 s".
 	heardWithin = time.Second
 	// Nodes: a node is "frozen once its head has not changed for four configured block times".

@@ -22,7 +22,8 @@ type block struct {
 	children []*block
 	// index is its place among the truth's blocks.
 	index int
-	born  time.Duration
+	// born is when it was made, and publishedAt when it last joined its sequencer's branch.
+	born, publishedAt time.Duration
 
 	logs     ethrpc.Logs
 	consumed []*consumption

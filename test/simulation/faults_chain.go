@@ -184,6 +184,7 @@ func (w *world) consumeEachOther(circular bool) bool {
 			w.note("%v and %v have circular support", a, b)
 			a.logs.Consumed[0].Claim, b.logs.Consumed[0].Claim, a.forged, b.forged = b.claim(1), a.claim(1), true, true
 		}
+		a.publishedAt, b.publishedAt = now(), now()
 		one.head, one.evident, other.head, other.evident = a, a, b, b
 		w.publish(a)
 		w.publish(b)

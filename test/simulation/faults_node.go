@@ -28,9 +28,7 @@ type nodeTrouble struct {
 	frozenBelow          uint64
 	frozenBelowUntil     time.Duration
 	anchorRewrittenUntil time.Duration
-	// returnedAt is when blocks of it last returned.
-	returnedAt time.Duration
-	everUndone bool
+	everUndone           bool
 }
 
 // someNodes draws a few of a chain's nodes, or none while they have a fault.

@@ -183,9 +183,7 @@ func (w *world) reorganizeTo(to *block) bool {
 		b, batches = w.newBlock(s, b), append(batches, old.batches...)
 	}
 	if again {
-		// A new branch grows block by block, so there was a moment at which it lacked them.
-		last := w.moments[len(w.moments)-1]
-		b.batches, w.moments = batches, append(w.moments, moment{at: max(last.at, now()-1), settlement: b.parent, heads: last.heads})
+		b.batches = batches
 	}
 	w.publish(b)
 	return true

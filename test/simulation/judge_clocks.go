@@ -10,10 +10,43 @@ import (
 
 // clocks says, for each tick so far, what was surely so throughout it.
 type clocks struct {
-	// running: the cascade's clock ran for every chain. settlementReached: a validator with a quorum could reach settlement.
-	running, settlementReached []bool
+	// settlementReached: a validator with a quorum could reach settlement.
+	settlementReached []bool
 	// misledUntil is when a validator last may have been unable to read a block that contradicts its place in a batch.
 	misledUntil time.Duration
+}
+
+// needs is a set of conditions, each of one chain. A cascade's clock runs while all that it needs are met.
+type needs uint64
+
+const (
+	// reached: a validator with a quorum has agree of the chain's nodes healthy. sequencerReached: one can reach its sequencer.
+	reached needs = 1 << iota
+	sequencerReached
+	// punctual: its next block is not overdue. readable: its nodes serve what it has posted.
+	punctual
+	readable
+	// ordered: it keeps to what Belay asks of chains, that "timestamps never fall".
+	ordered
+	// unfrozen: its nodes are not frozen. onSettled: it is on its settled branch.
+	unfrozen
+	onSettled
+	conditions = iota
+)
+
+func (n needs) when(so bool) needs {
+	if so {
+		return n
+	}
+	return 0
+}
+
+// is returns a condition of this chain.
+func (c *chain) is(condition needs) needs {
+	if c.settled == nil {
+		return condition // It is settlement.
+	}
+	return condition << (conditions * (1 + c.index))
 }
 
 // readClocks is called at each tick.
@@ -21,14 +54,14 @@ func (w *world) readClocks() {
 	sched.At(tick, w.readClocks)
 	for _, c := range w.all() {
 		c.sampleNodes()
-		for _, m := range w.machines {
-			if !m.surelyReaches(c) {
-				m.unreachedUntil[c] = now() + tick
-			}
+	}
+	withQuorum := w.withQuorum()
+	for _, m := range w.machines {
+		if m.met = append(m.met, 0); slices.Contains(withQuorum, m) && !m.recordsHeld() {
+			m.met[len(m.met)-1] = m.needsMet()
 		}
 	}
-	w.judge.running = append(w.judge.running, w.reachedSince(w.all()) < now())
-	w.judge.settlementReached = append(w.judge.settlementReached, slices.ContainsFunc(w.machines, (*machine).surelyReachesSettlement))
+	w.judge.settlementReached = append(w.judge.settlementReached, slices.ContainsFunc(withQuorum, func(m *machine) bool { return m.surelyReaches(w.settlement) }))
 	if slices.ContainsFunc(w.misplaced, w.mayBeUnreadable) {
 		w.judge.misledUntil = now() + tick
 	}
@@ -45,46 +78,58 @@ func (w *world) mayBeUnreadable(misplaced *block) bool {
 		slices.ContainsFunc(w.machines, func(m *machine) bool { return m.cutFrom(c) })
 }
 
-// surelyReaches reports whether the validator has a quorum, and agree of a chain's nodes are healthy for it.
-func (m *machine) surelyReaches(c *chain) bool {
-	if now() < m.storm.clusterTroubledUntil || !m.sound() || !c.followed {
-		return false
+// needsMet returns the conditions that have surely held for a validator throughout the last tick.
+func (m *machine) needsMet() (met needs) {
+	for _, c := range m.all() {
+		met |= c.is(reached.when(m.surelyReaches(c)) | sequencerReached.when(m.linkedTo(c) && !c.nodes[0].down) |
+			punctual.when(now() >= c.lateUntil) | readable.when(now() >= c.unreadableUntil) | ordered.when(!c.head.backdated) |
+			unfrozen.when(now() >= c.stoppedUntil) | onSettled.when(now() >= c.astrayAboveUntil))
 	}
+	return met
+}
+
+// discountShortLife is called as a validator stops. If it had not run for as long as rejoining may take, no clock has surely run for it.
+func (m *machine) discountShortLife() {
+	if now() < m.startedAt+rejoinWithin {
+		clear(m.met[min(len(m.met), int(m.startedAt/tick)+1):])
+	}
+}
+
+// surelyReaches reports whether agree of a chain's nodes are healthy for the validator.
+func (m *machine) surelyReaches(c *chain) bool {
 	// A dip's 10 s run even if no other node is healthy, and an abandon goes on with none.
 	dips := c.rewound && c.evident == c.head
-	return c.surelyAbandoned || !m.cutFrom(c) && now() >= c.unhealthyUntil && (dips || now() >= c.stoppedUntil)
+	return c.surelyAbandoned || m.linkedTo(c) && now() >= c.unhealthyUntil+tick && (dips || now() >= c.stoppedUntil)
 }
 
-// surelyReachesSettlement is so even while records are held.
-func (m *machine) surelyReachesSettlement() bool {
-	s := m.settlement
-	return m.sound() && !m.cutFrom(s) && now() >= max(m.storm.validatorsTroubledUntil, s.unhealthyUntil, s.stoppedUntil)
+// linkedTo is not so while a request that was lost has yet to stall.
+func (m *machine) linkedTo(c *chain) bool {
+	return c.followed && now() >= m.cutUntil[c]+tick && (m.lostAt == 0 || now() >= m.lostAt+stallTimeout)
 }
 
-func (m *machine) sound() bool { return m.rejoined && m.divergedAt == 0 && m.changing == nil }
-
-// reachedSince returns since when some validator has surely reached all of some chains.
-func (w *world) reachedSince(chains []*chain) time.Duration {
-	since := never
-	for _, m := range w.machines {
-		var latest time.Duration
-		for _, c := range chains {
-			latest = max(latest, m.unreachedUntil[c])
+// clockRanSince returns the time since which a cascade's clock has surely run for so long, in any number of stretches. It is negative if there is none.
+func (w *world) clockRanSince(need needs, long time.Duration) time.Duration {
+	for k := len(w.machines[0].met) - 1; k > 0; k-- {
+		var met needs
+		for _, m := range w.machines {
+			met |= m.met[k]
 		}
-		since = min(since, latest)
-	}
-	return since
-}
-
-// earliestMoment returns the time since which the cascade's clock has surely run for as long as a notice may be old.
-func (w *world) earliestMoment() time.Duration {
-	k := len(w.judge.running)
-	for left := noticeWithin + tick; k > 0 && left > 0; {
-		if k--; w.judge.running[k] {
-			left -= tick
+		if met&need != need {
+			continue
+		} else if long -= tick; long <= 0 {
+			return time.Duration(k-1) * tick
 		}
 	}
-	return time.Duration(k) * tick
+	return -tick
+}
+
+// earliestMoment returns how old a notice may be, by the clock of a cascade among some chains.
+func (w *world) earliestMoment(concerned ...*chain) time.Duration {
+	var need needs
+	for _, c := range concerned {
+		need |= c.is(reached)
+	}
+	return max(0, w.clockRanSince(need, noticeWithin))
 }
 
 // settlementSeenUpTo returns a time such that Belay, at another, could see all that settlement then had.
@@ -96,59 +141,62 @@ func (w *world) settlementSeenUpTo(at time.Duration) time.Duration {
 	return at - w.settlement.lag
 }
 
-// judgeCascade holds that a chain is told of its doomed blocks in time. It counts only an unbroken stretch in which the clock surely runs.
+// judgeCascade holds that a chain is told in time of each doomed block, or of one below it.
 func (w *world) judgeCascade(c *chain) {
-	var doomed *block
+	var doomed []*block
 	for b := c.head; b.fallen(); b = b.parent {
-		if doomed = b; b.told || b.backdated {
-			return
+		if b.told {
+			doomed = nil
+		} else if !b.backdated && now() > max(b.fallenSince, b.publishedAt)+cascadeWithin {
+			doomed = append(doomed, b)
 		}
 	}
-	if doomed == nil || c.abandonedUntil == never || now() < doomed.fallenSince+cascadeWithin {
-		return
-	}
-	for b := doomed.parent; b.Number > c.settled.Number; b = b.parent {
-		if b.undone() || b.announcedUntil == never {
-			c.returnedAt = now() // The branch has yet to return.
-			return
+	for _, b := range slices.Backward(doomed) {
+		concern := w.concernedIn(b)
+		began := max(concern.caused, b.onBranchSince(), c.abandonedUntil)
+		if w.clockRanSince(concern.needs, cascadeWithin+concern.longer) > began {
+			w.violate("cascade", "a chain is not told of a doomed block", "%v, doomed since %.4f by %v, on a clock that began at %.4f", b, b.fallenSince.Seconds(), concern.root, began.Seconds())
 		}
 	}
-	concern := w.concernedIn(doomed)
-	began := max(concern.caused, concern.from, w.reachedSince(concern.chains), c.abandonedUntil)
-	if now() > began+cascadeWithin+concern.longer {
-		w.violate("cascade", "a chain is not told of a doomed block", "%v, doomed since %.4f by %v, on a clock that has run since %.4f", doomed, doomed.fallenSince.Seconds(), concern.root, began.Seconds())
+}
+
+// onBranchSince returns when a block was last published, or never while blocks below it have yet to return. Cascade: "for a block published after the
+// cause, the clock starts at its publication". Nodes: "blocks that a notice rolled back return only once they are posted, or agree nodes show a new block on top".
+func (b *block) onBranchSince() time.Duration {
+	since := b.publishedAt
+	for older := b.parent; older != nil; older = older.parent {
+		if since = max(since, older.returnedAt); older.Number > b.chain.settled.Number {
+			since = max(since, older.undoneUntil, older.announcedUntil)
+		}
 	}
+	return since
 }
 
 // concern is what it takes to report that a block has fallen.
 type concern struct {
-	// chains must be reached.
-	chains []*chain
+	needs needs
 	// hiders are those whose frozen nodes could hide the cause: settlement, and each chain that has left a block.
 	hiders []*chain
 	// caused is when the oldest cause came about for which it is fallen now.
 	caused time.Duration
 	// root is the block of that cause.
 	root *block
-	// from is when the clock starts at the earliest, and longer is by how much it is longer.
-	from, longer time.Duration
+	// longer is by how much the clock is longer.
+	longer time.Duration
 }
 
 func (w *world) concernedIn(doomed *block) concern {
-	k := concern{hiders: []*chain{w.settlement}, caused: never, from: doomed.chain.returnedAt}
+	k := concern{needs: doomed.chain.is(sequencerReached), hiders: []*chain{w.settlement}, caused: never}
 	var absent, sendBack time.Duration
-	needs := func(c *chain) {
-		if !slices.Contains(k.chains, c) {
-			k.chains = append(k.chains, c)
-		}
-		if c.leftPostedUntil >= doomed.fallenSince {
+	follows := func(c *chain) {
+		if k.needs |= c.is(reached); c.leftPostedUntil >= doomed.fallenSince {
 			sendBack = w.waitToSendBack()
 		}
 	}
 	seen := map[*block]bool{}
 	for todo := []*block{doomed}; len(todo) > 0; todo = todo[1:] {
 		b := todo[0]
-		if k.from = max(k.from, b.returnedAt); seen[b] || !b.fallen() {
+		if seen[b] || !b.fallen() {
 			continue
 		}
 		if since := b.offSince; since < k.caused {
@@ -158,29 +206,37 @@ func (w *world) concernedIn(doomed *block) concern {
 			k.caused, k.root = since, b
 		}
 		seen[b], todo = true, append(todo, b.parent)
-		if needs(b.chain); b.offSince != never {
+		// A consumer that Belay has matched falls without any of its chain's nodes.
+		if b.offSince != never || !b.matched {
+			follows(b.chain)
+		}
+		if b.offSince != never {
 			k.hiders = append(k.hiders, b.chain)
 		}
 		// Only a batch, a forgery, a late consumer or an abandon stops the clock while nobody hears settlement.
 		if b.everPosted || b.offSince == never && !b.matched || !b.holds(b.chain.settled) || b.chain.abandonedUntil > 0 {
-			k.chains = append(k.chains, w.settlement)
+			k.needs |= w.settlement.is(reached)
 		}
 		for _, u := range b.consumed {
 			if c := u.source.chain; b.forged || u.source.fallen() {
-				todo = append(todo, u.carriers()...)
-				if needs(c); b.matched || c.surelyAbandoned {
+				if todo = append(todo, u.carriers()...); b.matched {
+					continue
+				} else if follows(c); c.surelyAbandoned {
 					continue
 				}
 				// "A message that names a posted block starts its clock once that block can be read."
-				k.from = max(k.from, c.unreadableUntil, u.unjudgedUntil())
+				k.needs |= c.is(readable | ordered | u.needsOfSource())
 				// A log that a notice has undone is remembered, "even if the source never rebuilds". Any other must be called absent.
 				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe {
-					absent, k.from = max(absent, c.waitToCallAbsent()), max(k.from, c.lateUntil)
+					absent, k.needs = max(absent, c.waitToCallAbsent()), k.needs|c.is(punctual)
 				}
 			}
 		}
 		if b.everPosted && !b.matched {
-			k.from = max(k.from, b.chain.unreadableUntil)
+			k.needs |= b.chain.is(readable)
+		}
+		if b.offSince == never && !b.matched {
+			k.needs |= b.chain.is(ordered)
 		}
 	}
 	if k.longer = absent + sendBack; k.caused == never || k.caused < doomed.fallenSince {
@@ -189,19 +245,19 @@ func (w *world) concernedIn(doomed *block) concern {
 	return k
 }
 
-// unjudgedUntil returns the time until which a source's nodes could prove nothing against a message that is yet to be matched.
-func (u *consumption) unjudgedUntil() (until time.Duration) {
+// needsOfSource returns what more it takes for a source's nodes to prove anything against a message that is yet to be matched.
+func (u *consumption) needsOfSource() (need needs) {
 	c := u.source.chain
 	// Frozen nodes are not reached. A dip's "10 s run even if no other node is healthy", but only for the blocks that it drops.
 	if c.head.holds(u.source) {
-		until = c.stoppedUntil
+		need |= unfrozen
 	}
 	// "A message that names no existing block is wrong once the source's confirmed head has passed the message's timestamp."
 	// A chain that is off its settled branch has no head above that.
 	if u.forged && c.astrayAbove != nil && u.source.Number > c.astrayAbove.Number && u.source.Time >= c.astrayAbove.Time {
-		until = max(until, c.astrayAboveUntil)
+		need |= onSettled
 	}
-	return until
+	return need
 }
 
 // silence is what the judge knows of a chain that may be abandoned.
@@ -254,9 +310,9 @@ func (w *world) countSilence() {
 
 // judgeAbandon holds that a chain is abandoned only if it was silent, or by force.
 func (w *world) judgeAbandon(c *chain) {
-	switch after := w.abandonAfter; {
-	case c.askedToForce || c.abandonedUntil > w.earliestMoment():
-	case c.unheardAt == 0 || c.unheardAt < w.earliestMoment():
+	switch after, earliest := w.abandonAfter, w.earliestMoment(c, w.settlement); {
+	case c.askedToForce || c.abandonedUntil > earliest:
+	case c.unheardAt == 0 || c.unheardAt < earliest:
 		w.violate("nodes", "a chain is abandoned that was not silent", "%s", c.name)
 	case !c.askedToAbandon && (after == 0 || c.longestSilence+heardWithin+tick < after):
 		w.violate("nodes", "a chain is abandoned before abandon_after", "%s had been silent for %v of %v", c.name, c.longestSilence, after)

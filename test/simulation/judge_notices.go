@@ -69,6 +69,23 @@ func (w *world) claimOf(notice api.Notice) claim {
 	return k
 }
 
+// concernedBy returns the chains on which a notice's clock depends.
+func (w *world) concernedBy(k claim) []*chain {
+	concerned := []*chain{k.fault.chain}
+	for _, f := range k.falls {
+		concerned = append(concerned, f.first.chain)
+	}
+	if k.cause != api.CauseRollback || k.fault.undone() {
+		concerned = append(concerned, w.settlement) // It stops "for forgeries and late consumers while no validator can hear settlement".
+	}
+	if k.cause == api.CauseInvalidMessage {
+		for _, source := range k.fault.sources() {
+			concerned = append(concerned, source.chain)
+		}
+	}
+	return concerned
+}
+
 func (w *world) judgeNewNotice(notice api.Notice) {
 	w.count("notice: " + string(notice.Cause))
 	w.note("notice %d: %s of %v", notice.Number, notice.Cause, w.byName[notice.Fault.Block])
@@ -94,12 +111,11 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 			}
 		}
 	}
-	earliest := w.earliestMoment()
+	earliest := w.earliestMoment(w.concernedBy(k)...)
 	s, found := w.momentOf(k, earliest)
 	if !found && w.wasTakenBack(k, earliest) {
 		w.count("path: a rollback is reported after its chain has taken it back")
-		k.fault.undoneUntil = never
-		s, found = w.momentOf(k, earliest)
+		s, found = w.momentOfTakenBack(k, earliest)
 	}
 	if !found && w.invalidateWhatWas(k, earliest) {
 		w.count("path: a block is reported invalid after its source has returned")
@@ -150,11 +166,11 @@ func (b *block) unmatch() {
 }
 
 func (b *block) comeBack() {
-	b.undoneUntil, b.returnedAt, b.chain.returnedAt, b.told = now(), now(), now(), false
+	b.undoneUntil, b.returnedAt, b.told = now(), now(), false
 }
 
 // wasTakenBack reports whether a notice is the first of a rollback that did happen, lately enough, though the chain may have returned since.
-// Nodes: "a rollback that the chain takes back within 10 s needs no notice; the judge follows the notices". So one that gets a notice stands until then.
+// Nodes: "a rollback that the chain takes back within 10 s needs no notice; the judge follows the notices".
 func (w *world) wasTakenBack(k claim, earliest time.Duration) bool {
 	own := slices.IndexFunc(k.falls, func(f fall) bool { return f.rolledBack })
 	if k.cause != api.CauseRollback || own < 0 {
@@ -163,6 +179,35 @@ func (w *world) wasTakenBack(k claim, earliest time.Duration) bool {
 	k.falls, k.from = k.falls[own:own+1], k.falls[own].last.born
 	_, found := w.momentOf(k, earliest)
 	return found
+}
+
+// momentOfTakenBack follows such a notice. Its blocks "return only once they are posted, or agree nodes show a new block on top of them". So it may fell no consumer
+// that came after either. What is built on a consumer that it rightly fells may be newer, but all of it must be true of a moment at which the blocks were unposted.
+func (w *world) momentOfTakenBack(k claim, earliest time.Duration) (standing, bool) {
+	firsts := k
+	firsts.from = 0
+	for _, f := range k.falls {
+		firsts.from = max(firsts.from, f.first.born)
+	}
+	k.fault.disownedAt = max(k.fault.disownedAt, k.fault.builtUponAt())
+	if _, found := w.momentOf(firsts, earliest); !found {
+		return standing{}, false
+	}
+	k.fault.disownedAt = max(k.fault.disownedAt, now())
+	return w.momentOf(k, earliest)
+}
+
+// builtUponAt returns when agree nodes first showed a block on top of this one that was made after it was last published. If they have not, that is now.
+func (b *block) builtUponAt() time.Duration {
+	first := now()
+	for todo := slices.Clone(b.children); len(todo) > 0; todo = todo[1:] {
+		if child := todo[0]; child.born >= b.publishedAt && child.shownSince > 0 {
+			first = min(first, child.shownSince)
+		} else {
+			todo = append(todo, child.children...)
+		}
+	}
+	return first
 }
 
 // invalidateWhatWas marks the blocks that a notice calls invalid, and that lately were so. "Invalid is for ever, for that
@@ -227,7 +272,7 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 		seen = w.settlementSeenUpTo(m.at)
 	}
 	if k.cause == api.CauseAbandoned && k.fault.chain.askedToForce {
-		seen = min(seen, w.earliestMoment()-w.settlement.lag) // It needs only a quorum, and so may overtake a recent batch.
+		seen = min(seen, w.earliestMoment(w.settlement)-w.settlement.lag) // It needs only a quorum, and so may overtake a recent batch.
 	}
 	// Nodes that have frozen on a dropped batch cannot be told from a slow settlement within a conflict's 10 s.
 	// Those are longer only if the chain's nodes have been seen to leave the posted block.

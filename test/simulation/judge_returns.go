@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -13,7 +14,7 @@ func (w *world) noteReturns() {
 		changed = w.bringBack(c.settled, false) || changed
 		shown := c.agreedHead()
 		for b := shown; b != nil && b.level < api.Finalized; b = b.parent {
-			b.shownUntil = now()
+			b.shownSince, b.shownUntil = cmp.Or(b.shownSince, now()), now()
 		}
 		switch {
 		case shown == nil:

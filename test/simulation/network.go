@@ -39,7 +39,10 @@ func (m *machine) Listen(requests http.Handler, messages func(peer.Channel) *pee
 
 func (m *machine) Send(name string, c peer.Channel, message []byte) {
 	to := m.machineNamed(name)
-	if !sched.Alive() || to.process == nil || !m.reaches(to) || m.random.Float64() < m.weather.lost {
+	if !sched.Alive() || to.process == nil {
+		return
+	} else if !m.reaches(to) || m.random.Float64() < m.weather.lost {
+		m.droppedAt[to] = now()
 		return
 	}
 	deliver := func() {

@@ -25,6 +25,8 @@ type restoration struct {
 	closed bool
 	// unconfirmed is set until an operator asks to confirm the chains.
 	unconfirmed bool
+	// waiting is set until they are confirmed.
+	waiting bool
 }
 
 func (w *world) takeBackup() {
@@ -48,7 +50,7 @@ func (w *world) wantsRestore() bool {
 
 // restore stops every validator, and restores the backup on one voter. The others keep their disks, or lose them.
 func (w *world) restore() {
-	w.restoration.begun, w.restoration.closed, w.restoration.unconfirmed = true, true, true
+	w.restoration = restoration{backup: w.restoration.backup, begun: true, closed: true, unconfirmed: true, waiting: true}
 	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+2*time.Second
 	w.storm.entriesLost = true
 	at := w.anyVoter()
@@ -159,7 +161,7 @@ func (w *world) confirmChains() {
 	}, func() {
 		w.note("the chains are confirmed")
 		w.count("path: a backup is restored")
-		w.storm.clusterTroubledUntil, w.storm.endsAt = now(), now()
+		w.restoration.waiting, w.storm.clusterTroubledUntil, w.storm.endsAt = false, now(), now()
 		for _, halt := range w.judge.halts {
 			sched.At(w.between(0, time.Second), func() { w.resume(halt) })
 		}
