@@ -139,7 +139,7 @@ func (w *world) voidAny() bool {
 }
 
 // advised finds the commands in a diagnosis that the operator may run.
-var advised = regexp.MustCompile("`belay (chains abandon|void) ([0-9]+)(?: (0x[0-9a-f]{64}))?")
+var advised = regexp.MustCompile("`belay (chains abandon|void) ([0-9]+)(?: (0x[0-9a-f]{64}))? --reason")
 
 // followAdvice does just what the diagnosis says, but only to a chain that is silent for good, or to a posted block that no node serves.
 func (w *world) followAdvice(status api.Status) {
