@@ -12,6 +12,7 @@ log *bootstraps* the cluster. The code is `rejoin.go` and `bootstrap.go` in `int
 | Bootstrap only when all voters have reported | a lost write | `TestWriteHeldByTwoSurvivesAnOldDisk` |
 | Those of the configuration too | a lost write | `TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration` |
 | Grant no claim before they have | needs four voters, and the model has three | `TestNoClaimIsGrantedBeforeTheVotersOfTheConfigurationHaveReported` |
+| A removed name never votes again | a lost write | `TestAVoterThatWasRemovedCannotBeAddedAgain` |
 | Commit the whole log first | a lost write | |
 | Every voter promises the new term | a lost write | `TestAnAbandonedBootstrapCannotWinLater` |
 | Keep the old log until the new one holds all | a lost write | `TestARejoiningVoterKeepsItsOldLogUntilTheNewOneHoldsAll` |
@@ -33,17 +34,34 @@ no disk for the log, but had trusted it for *who must report*. This entry used t
 
 Only the configuration is not on that disk. So a voter now neither claims nor grants a bootstrap until everyone whom its configuration names has reported. If one of them knows a later list, all take that.
 
-A configuration may also be stale, and name a voter that is gone for good. The log therefore remembers who was removed. What to do about such a name is a real conflict: on
+## A name that was removed
+
+A configuration may also be stale, and name a voter that is gone for good. The log therefore remembers who was removed. But on
 an old disk, a voter that was removed and later added again looks exactly like one that is gone.
 
 | For a removed name that the configuration lists | Loses |
 |---|---|
-| Wait for ever | After `belay members replace`, the next full restart hangs until someone edits the files. |
+| Wait for ever | The 15 s of a rejoin. After a removal, the next full restart hangs until someone edits the files. |
 | Never wait | A write, whenever that voter was added again and the others' disks are from in between. |
-| Never let the name vote again | No promise. But after `belay recover` on one survivor, the rebuilt machines need new names and certificates. |
-| **Wait 5 s** (chosen) | That write, only if the voter is also silent for those 5 s. |
+| Wait 5 s (built first) | That write, if the voter is also silent for those 5 s. |
+| **Also never let the name vote again** (chosen) | No promise. But a machine that is to vote again needs a new name and certificate, after `belay recover` too. |
 
-Only the last was built. It leaves a hole in Durability, which `make model` shows as "a name used again", and which an operator closes by using a name once.
+We first kept the convenience, and listed the hole as a limit. A review rightly called that a choice, and so a breach. `belay members add`, `restore` and `recover` now refuse the name. Without that refusal Spin loses a write.
+
+The 5 s stay, for one case that no refusal reaches. A voter is removed, and a backup from before that is restored with it as a voter. Nothing that the restore can read says that it was removed. Now take two worlds. In one there was no restore, the
+voter is gone, and the files are stale: the others must start without it. In the other they have come back on the folders that the restore replaced: they must wait for it. Their disks and files are the same in both. So they wait as long as the first
+world allows (`TestAVoterWhoseRemovalWasLostIsWaitedFor`).
+
+## A member that missed every change
+
+In simulated seed 1736064 a reader was cut off for 5 s. Meanwhile the only voter got a second, and was itself removed and stopped. The reader then heard the new voter, but took it for a reader, and no reader
+is believed about who the voters are. It stayed out until a restart with a new file. A voter that misses enough changes ends the same way.
+
+| Option | |
+|---|---|
+| Believe any member, once no known voter is heard | Not built. A reader's stolen key could then take over a voter that is cut off. |
+| Read `voters` from the file again while running | Not built. Recovery would wait for an operator. |
+| **Refuse the removal that would strand it** | The membership keeps the last list that every member was heard to know. The last of those voters stays until the silent member is back, or is removed. |
 
 ## A reader that is ahead
 
@@ -96,6 +114,9 @@ The simulation found four defects of its own, of which [testing](../docs/testing
 Four failures were the test's. Twice it took a voter for cut off from itself. Once (seed 1215, at the time) a reader that the configurations named remembered that the only voter
 was one whose disk had been lost. The cluster rightly asked for an operator. Such a reader now loses its disk with the rest.
 Once (seed 3267) it put back disks from before the founding, when no voter had a log. It now copies them only once the cluster has served.
+
+A review then found two premises of its own making. It changed the voters only while all had a log, and spared a disk that any pending list of voters needed. Both are gone: only the present voters count.
+Seeds 0 to 799 passed without them, with 866 changes of voters and 418 disks of another list. A name now votes once, so a seed has fewer changes than it had.
 
 ## On etcd
 

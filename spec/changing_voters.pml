@@ -102,8 +102,8 @@ byte me, set;
 #define knowsBetter(i) (has(votersOf(me) | file[me], i) && disk[i].known.version > disk[me].known.version)
 #define beats(i) (position(i) > position(me))
 
-/* A voter may be added again under its old name. The rule covers that only if it is heard within that while. */
-#ifdef WITH_RETURNS
+/* That is safe only because a name that was removed cannot vote again. */
+#ifdef WITHOUT_REFUSAL
 #define mayAdd(i) true
 #else
 #define mayAdd(i) (!has(present.removed, i))

@@ -59,16 +59,16 @@ if [[ ${1-} == --quick ]]; then
 	check "a reader" holds -DCHANGES=0 -DWRITES=3 -DWRONG_DISKS=1
 else
 	check "from one voter" holds -DREADER=0
+	check "from two" holds -DREADER=0 -DWRONG_DISKS=1 -DFOUNDERS=3
 	check "from three" holds -DREADER=0 -DFOUNDERS=7
 	check "two bootstraps" holds -DREADER=0 -DCHANGES=1 -DWRITES=2 -DWRONG_DISKS=3 -DBOOTSTRAPS=2
 	check "a reader of two" holds -DFOUNDERS=3 -DCHANGES=0 -DWRITES=3
 	check "a reader, a change" holds -DCHANGES=1 -DWRITES=3 -DWRONG_DISKS=1
 	check "and two changes" holds -DWRONG_DISKS=1
-	# This is the limit that docs/promises.md gives for a voter that is added again.
-	check "a name used again" durable -DREADER=0 -DWRONG_DISKS=1 -DFOUNDERS=3 -DWITH_RETURNS
 fi
 optimize=-O0 # these end sooner than the compiler would
 check "no configuration" durable -DWITHOUT_CONFIGURATION -DREADER=0 -DWRONG_DISKS=1
+check "no refusal" durable -DWITHOUT_REFUSAL -DREADER=0 -DWRONG_DISKS=1 -DFOUNDERS=3
 check "no generations" fresh -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=3 -DWRONG_DISKS=1 -DIGNORE_STUCK
 check "no generations" unstuck -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=2 -DWRONG_DISKS=1
 check "no admission" fresh -DWITHOUT_ADMISSION -DFOUNDERS=7 -DCHANGES=0 -DWRONG_DISKS=0

@@ -17,6 +17,9 @@ func bearer(key string) rpc.ClientOption { return rpc.WithHeader("Authorization"
 
 // IssueKeys gets each sequencer its key. It waits for the cluster to start, and must come before Run.
 func (cs *Clients) IssueKeys(ctx context.Context) (err error) {
+	voters := cs.voters
+	cs.voters = voters[:1] // The cluster has yet to grow, and no client is running.
+	defer func() { cs.voters = voters }()
 	cs.keys = map[record.ChainID]string{}
 	for _, chain := range record.Chains {
 		if _, cs.keys[chain], err = cs.issueKey(ctx, object{"chainID": chain}); err != nil {

@@ -28,6 +28,7 @@ type Cluster struct {
 }
 
 // Start founds a cluster in dir, which must not exist, and starts it. The world must be serving.
+// The first voter is the only one, and the others are readers, until [Cluster.Grow].
 func Start(belay, dir string, voters int, recorder *record.Recorder) (*Cluster, error) {
 	args := append([]string{
 		"init", dir, "--inbox", world.Inbox.Hex(),
@@ -54,6 +55,9 @@ func Start(belay, dir string, voters int, recorder *record.Recorder) (*Cluster, 
 		recorder.Write(func(r *record.Record) { r.Validators = append(r.Validators, v.Name) })
 	}
 	c.Voters = c.All[:voters]
+	if err := c.leaveOneFounder(); err != nil {
+		return nil, err
+	}
 	for _, v := range c.All {
 		if err := errors.Join(c.wire(v), v.Start()); err != nil {
 			return nil, err

@@ -135,7 +135,7 @@ var longFaults = []scene{
 		s.cluster.Heal()
 		halting.Wait()
 	}},
-	{"the only voter gets others, and returns alone on its disk from before", (*stage).outgrowADisk},
+	{"the first voter returns alone, on its disk from when it was the only one", (*stage).outgrowADisk},
 }
 
 // voters lists the voters, the leader first if there is one.
@@ -366,18 +366,10 @@ func (s *stage) postDoomedRival() {
 
 // outgrowADisk gives a voter a disk which says that it is a quorum by itself. Its configuration names the present voters.
 func (s *stage) outgrowADisk() {
-	first, others := s.cluster.Voters[0], s.cluster.Voters[1:]
-	for _, v := range others {
-		s.must(first.Command("members", "remove", v.Name))
-	}
-	s.must(first.CopyDisk())
-	for _, v := range others {
-		s.must(first.Command("members", "add", v.Name))
-	}
-	s.calm()
+	first := s.cluster.Voters[0]
 	release := s.clients.Hold(s.ctx, first.Name)
 	first.Kill()
-	s.must(first.OldDisk())
+	s.must(first.DiskFromAlone())
 	alone := []validator{first}
 	s.cut(alone, s.others(alone))
 	s.cut(s.others(alone), alone)

@@ -73,6 +73,7 @@ func Run(o Options) (*record.Record, error) {
 	}
 	go s.clients.Run(ctx, checksPerSecond)
 	s.play(scene{"the cluster starts, and blocks finalize", func(s *stage) { s.wait(20) }})
+	s.play(scene{"the only voter gets others", func(s *stage) { s.must(s.cluster.Grow()) }})
 	s.play(scene{"calls with fixed answers", func(s *stage) { s.clients.TryWire(ctx) }})
 	s.withOperators(func() { s.playAll(o) })
 	restoring := !o.Short && (o.Only == nil || o.Only.MatchString(backUp.name))

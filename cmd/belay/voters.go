@@ -60,7 +60,8 @@ func removeMemberCommand() *cobra.Command {
 		Short: "Make a reader of a running voter, or shut out a member that has stopped",
 		Long: `Make a reader of a running voter, or shut out a member that has stopped.
 
-A voter that is running goes on as a reader. To be rid of it, stop it and remove it again.
+A voter that is running goes on as a reader, and cannot vote again under that name.
+To be rid of it, stop it and remove it again.
 The cluster refuses the name and certificates of a stopped member that is removed, for good.`,
 		Example: "  belay members remove validator-1 --config belay.yaml",
 		Args:    cobra.ExactArgs(1),

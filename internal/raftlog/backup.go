@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/internal/raftlog/store"
 )
@@ -38,13 +39,14 @@ type backup struct {
 	Checkpoint []byte
 	Records    [][]byte
 	Revoked    []string `json:",omitempty"`
-	// Removed names all who have been voters. A restore removes those that its configuration does not list.
-	Removed []string `json:",omitempty"`
+	Removed    []string `json:",omitempty"`
+	// A restore removes those of the Voters that its configuration does not list.
+	Voters []config.Voter `json:",omitempty"`
 }
 
 func backupOf(cluster string, log *protocol.Log) backup {
-	names := log.Roster().Membership.WithVoters(nil)
-	b := backup{Format: backupFormat, Cluster: cluster, Index: log.Last().Index, Checkpoint: log.Checkpoint.Data, Revoked: names.Revoked, Removed: names.Removed}
+	m := log.Roster().Membership
+	b := backup{Format: backupFormat, Cluster: cluster, Index: log.Last().Index, Checkpoint: log.Checkpoint.Data, Revoked: m.Revoked, Removed: m.Removed, Voters: m.Voters}
 	for _, e := range log.Entries {
 		if record := protocol.RecordIn(e); record != nil {
 			b.Records = append(b.Records, record)
@@ -107,6 +109,12 @@ func Restore(ctx context.Context, cfg Config, r io.Reader, amend Amend) error {
 
 // install gives the folder a log that holds the amended backup, and outranks every earlier log.
 func (b backup) install(folder *store.Folder, cfg Config, amend Amend) error {
+	membership := protocol.Membership{Revoked: b.Revoked, Removed: b.Removed}
+	for _, v := range cfg.Voters {
+		if err := membership.MayVote(v.Name); err != nil {
+			return fmt.Errorf("correct `voters` in the configuration: %w", err)
+		}
+	}
 	contents, err := amend(Contents{Checkpoint: b.Checkpoint, Records: b.Records})
 	if err != nil {
 		return err
@@ -114,7 +122,8 @@ func (b backup) install(folder *store.Folder, cfg Config, amend Amend) error {
 	// This is beyond every index of the log that b came from, even those that it reached
 	// later and that no disk remembers: no log gains an entry every microsecond.
 	epoch := max(uint64(time.Now().UnixMicro()), b.Index+1<<32, earliestEpoch)
-	membership := protocol.Membership{Version: epoch, Revoked: b.Revoked, Removed: b.Removed}.WithVoters(cfg.Voters)
+	membership.Version, membership.Voters = epoch, b.Voters
+	membership = membership.WithVoters(cfg.Voters)
 	if !membership.HasVoter(cfg.Name) {
 		return fmt.Errorf("%s is not among the configured voters", cfg.Name)
 	}

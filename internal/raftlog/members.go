@@ -46,6 +46,9 @@ func (l *Log) ReplaceVoter(ctx context.Context, old, name string) error {
 	if err != nil {
 		return err
 	}
+	if err := view.Membership.MayVote(name); err != nil {
+		return err
+	}
 	if view.Roster.Named(name).ID == 0 || view.Membership.HasVoter(name) {
 		return fmt.Errorf("%s is not a reader; start it as a reader first", name)
 	}

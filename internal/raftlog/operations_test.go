@@ -61,6 +61,7 @@ func TestGrowFromOneVoterAndShrinkUnderLoad(t *testing.T) {
 	must(t, nodes[0].RemoveVoter(deadline(t), "v0")) // the leader, most likely
 	wantVoters("v1 v2", nodes...)
 	wantError(t, nodes[0].RemoveVoter(deadline(t), "v2"), "v0 is a reader")
+	wantError(t, nodes[1].ReplaceVoter(deadline(t), "v2", "v0"), "a name cannot vote again")
 	must(t, nodes[2].RemoveVoter(deadline(t), "v2"))
 	wantError(t, nodes[1].RemoveVoter(deadline(t), "v1"), "1 to 7 voters")
 	records := finish()
@@ -206,6 +207,11 @@ func TestRecoverWithoutTheVotersThatAreGone(t *testing.T) {
 	start(nodes[1:]...) // not gone after all, and a majority of the old voters
 	wantRecords("a halt", nodes...)
 	wantVoters("v0", nodes...)
+
+	stop(nodes...)
+	survivor.cfg.Voters = nodes[1].cfg.Voters
+	_, err = Recover(deadline(t), survivor.cfg, addHalt)
+	wantError(t, err, "v1 was removed, and a name cannot vote again")
 }
 
 func TestARevokedNameStaysRevokedThroughARestore(t *testing.T) {

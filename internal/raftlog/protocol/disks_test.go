@@ -40,7 +40,7 @@ func (s *storm) wrongDisk(v *validator) {
 	if s.random.IntN(3) == 0 {
 		wrong, kind = disk{}, "empty disk"
 	}
-	if slices.ContainsFunc(s.lists(), func(list protocol.Membership) bool { return !s.survives(list, v, wrong) }) {
+	if !s.survives(s.present, v, wrong) {
 		return
 	}
 	s.note("%s gets an %s, at %v in place of %v", v.name, kind, wrong.last(), v.disk.last())
@@ -84,7 +84,7 @@ func (d disk) lastRecord() (at protocol.Position) {
 	return at
 }
 
-// changeVoters keeps as many voters as there were founders, up to three, and changes them only while all have a log.
+// changeVoters keeps as many voters as there were founders, up to three.
 // As a validator does, it first has the present list pass the read barrier.
 func (s *storm) changeVoters(v *validator) {
 	asker := s.any()
@@ -98,8 +98,7 @@ func (s *storm) changeVoters(v *validator) {
 		kind, next = protocol.RemoveVoter, slices.DeleteFunc(next, func(other config.Voter) bool { return other == voter })
 	}
 	asker.ask(func(confirmed *cluster.Snapshot) {
-		logLost := slices.ContainsFunc(from.Voters, func(v config.Voter) bool { return s.named(v.Name).disk.log == nil })
-		if confirmed.Index >= view.Applied && s.era == era && !logLost && len(next) >= min(3, len(s.voters)) {
+		if confirmed.Index >= view.Applied && s.era == era && len(next) >= min(3, len(s.voters)) {
 			s.asked[from.Version] = append(s.asked[from.Version], from.WithVoters(next))
 			s.after(0, func() { asker.changeFrom(from.Version, kind, v.name) })
 		}

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,22 +91,70 @@ func TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle(t
 	w.wantAll(v[1:]...)
 }
 
-func TestAVoterThatWasRemovedAndAddedAgainIsWaitedFor(t *testing.T) {
+// A disk from between the removal and the return would not wait for those voters, and would lose the halt.
+func TestAVoterThatWasRemovedCannotBeAddedAgain(t *testing.T) {
 	t.Parallel()
 	w, v := serving(t, 1, 2)
 	v[0].changeAll(protocol.AddVoter, v[1:]...)
 	v[0].changeAll(protocol.RemoveVoter, v[1:]...)
-	old := v[0].disk.copy()
+	kill(v...)
+	start(v...)
+	w.awaitServing(v...)
+	for _, former := range v[1:] {
+		if refused := w.result(v[0].change(protocol.AddVoter, former.name)).Refused; !strings.Contains(refused, "a name cannot vote again") {
+			w.fail("adding %s again gave %q", former.name, refused)
+		}
+	}
+	w.wantAll(v...)
+}
+
+// A backup from before a removal is restored, so those voters vote again. Then a disk from after the removal turns up.
+func TestAVoterWhoseRemovalWasLostIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 1, 2)
 	v[0].changeAll(protocol.AddVoter, v[1:]...)
+	v[0].changeAll(protocol.RemoveVoter, v[1:]...)
+	kill(v...)
+	w.run(timeout)
+	old, restored := v[0].disk.copy(), protocol.Membership{Version: 1 << 50, Voters: listOf(v...)}
+	at := protocol.Position{Term: protocol.RestoredTerm(restored.Version), Index: restored.Version}
+	v[0].disk = disk{protocol.State{Membership: restored, Restored: true}, protocol.NewLog(at, restored, nil, nil)}
+	v[0].file, v[1].disk, v[2].disk = restored.Voters, disk{}, disk{}
+	start(v...)
+	w.awaitServing(v...)
 	w.result(v[0].append("halt"))
 	kill(v...)
 	w.run(timeout)
-	v[0].disk, v[0].file = old, listOf(v...)
+	v[0].disk = old
 	start(v[0])
-	v[0].append("another")
-	w.run(4 * time.Second)
+	another := v[0].append("another")
+	if w.run(4 * time.Second); another.done {
+		w.fail("the voter went on alone")
+	}
 	start(v[1:]...)
 	w.wantAll(v...)
+}
+
+// The reader is cut off from before the second voter is added. If the first went, it would trust nobody.
+func TestNoRemovalTakesTheLastVoterThatAMemberKnows(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 1, 2)
+	first, second, reader := v[0], v[1], v[2]
+	w.cutBetween(reader, first)
+	w.cutBetween(reader, second)
+	first.changeAll(protocol.AddVoter, second)
+	refused := w.result(second.change(protocol.RemoveVoter, first.name)).Refused
+	if refused != "" {
+		clear(w.cut)
+		w.run(time.Second)
+		second.changeAll(protocol.RemoveVoter, first)
+	}
+	w.run(time.Second)
+	kill(first)
+	clear(w.cut)
+	if w.wantAll(second, reader); !strings.Contains(refused, "start or remove r1 first") {
+		w.fail("the first removal gave %q", refused)
+	}
 }
 
 // Every write needs both of two voters, so either's log is enough.

@@ -48,7 +48,7 @@ func simulate(t *testing.T, seed uint64) *world {
 		faults = append(faults, s.copyDisk, s.copyDisk, s.wrongDisk, s.wrongDisk, s.wrongDisk)
 	}
 	if seed%3 == 0 {
-		faults, s.reader = append(faults, s.loseEveryDisk), s.named("r0")
+		faults, s.reader = append(faults, s.loseEveryDisk, s.loseEveryDisk), s.named("r0")
 	}
 	for i, v := range s.validators {
 		v.clockAhead = time.Duration((seed+uint64(i))%3) * 1e6 * time.Second // they are weeks apart
