@@ -131,6 +131,8 @@ guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake
 # One chain's waiting blocks.
 guard 'Turns: a block that has long waited takes none' ingest/digest/block.go ' && time.Since(began) < longWait' '' internal/ingest/digest Turn
 guard 'Turns: a block far ahead takes none at first' ingest/digest/block.go 'm.near() && ' '' internal/ingest/digest Turn
+guard 'A full queue reads no later block' ingest/digest/queue.go 'takeIn(b, true)' '' internal/ingest/digest AFullQueue
+guard 'A block is judged on another parent than its own' ingest/digest/block.go 'c.At(t.block.Number-1).Hash != m.header.Parent' 'false' test/stories MovesToAWrongParent
 
 # After a restore.
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'

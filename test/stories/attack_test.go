@@ -152,6 +152,23 @@ func TestNoBlockIsRefutedAboveOneThatMayBeMisplaced(t *testing.T) {
 	v.shows("cross-unsafe", x)
 }
 
+// X is read while it stands on its real parent. That proves misplaced, and in the same step the next batch puts X on another.
+func TestABlockThatABatchMovesToAWrongParentIsNotRefuted(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	z := a1.Parent.Child(emit("other"))
+	y, a2 := z.Child(), a1.Child()
+	x := y.Child(consume(z.Message(0)))
+	v.endpoints[n.A].Hold(chaintest.Calls(y.Hash.Hex()))
+	n.S.Add(post(a1), misnumbered(a1, y, x), misnumbered(a1, a2, x))
+	v.keeps("needs receipts A2", x)
+	v.endpoints[n.A].Heal()
+	v.shows("cross-safe", a2)
+	v.shows("unknown", x)
+	v.told()
+}
+
 // Every announcement is true, and undoes one more block from the top, faster than the node answers.
 func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
 	for _, to := range []string{"a rival", "a branch that it had left", "a rival of a posted block", "a lower head"} {

@@ -130,6 +130,10 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 			endTurn()
 			return nil
 		}
+		if c.At(t.block.Number-1).Hash != m.header.Parent {
+			endTurn()
+			return errMisplaced // Another batch has moved it since it was read. The next try says so.
+		}
 		record, decisive := m.advance(snapshot.State)
 		endTurn()
 		worked, waited := time.Since(looked), time.Since(began)
@@ -187,7 +191,7 @@ func (t *turns) await(ctx context.Context, chain int, exempt bool) (end func()) 
 }
 
 // hold tells the planner that a block must wait, perhaps after a report that failed. It
-// reports whether the chain's blocks hold so many messages that this one should let go of its own.
+// reports whether the chain is so crowded that the block should let go of its messages.
 func (d *Digester) hold(t *task, m *matching, state *safety.State, reportErr error) (crowded bool) {
 	failed := reportErr != nil && !errors.Is(reportErr, safety.ErrStale)
 	next := comparing

@@ -30,7 +30,7 @@ func waitingBlock(t *testing.T, number uint64, before func(*Digester)) (lookedAt
 	var consumed ethrpc.Consumed
 	consumed.ChainID, consumed.BlockNumber, consumed.Timestamp = w.state.Chain(1).ID(), 1, number
 	waiting := &task{block: b}
-	m := d.newMatching(waiting, ethrpc.Header{Number: number, Hash: b.Hash, Time: number}, &ethrpc.Logs{Consumed: []ethrpc.Consumed{consumed}})
+	m := d.newMatching(waiting, ethrpc.Header{Number: number, Hash: b.Hash, Parent: blockOf(0, number-1).Hash, Time: number}, &ethrpc.Logs{Consumed: []ethrpc.Consumed{consumed}})
 	m.reported = 1
 	before(d)
 	ctx, stop := context.WithCancel(t.Context())

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A queue takes in blocks until this many have no digest, or this many are undecided.
+	// A queue takes in blocks until this many have no digest. It keeps no more than maxTasks until they are decided.
 	maxUndigested = 128
 	maxTasks      = 4096
 
@@ -35,6 +35,8 @@ type queue struct {
 	// Every block up to admitted that needs work has a task, as long as the chain has that revision.
 	admitted api.Block
 	revision uint64
+	// The same holds up to the number previewed for the blocks that have no digest.
+	previewed uint64
 	// sightedOn is the parent of the last block that was taken in before it was agreed.
 	sightedOn api.Block
 
@@ -59,15 +61,28 @@ func (q *queue) follow(v view) {
 		return false
 	})
 	if !c.Has(q.admitted) || q.admitted.Number < c.Matched() || q.revision != c.Revision() {
-		q.admitted, q.revision = c.At(c.Matched()).Block, c.Revision()
+		q.admitted, q.revision, q.previewed = c.At(c.Matched()).Block, c.Revision(), 0
+	}
+	takeIn := func(b safety.Block, preview bool) {
+		if t := q.byID[idOf(q.chain, b.Block)]; t != nil {
+			t.preview = t.preview && preview
+		} else if needsWork(c, b, v) {
+			t = q.add(c, b.Block, b.Time, v.now)
+			t.preview = preview
+			if t.follow(c, v); !b.Digested {
+				undigested++
+			}
+		}
 	}
 	for q.admitted.Number < c.Top() && undigested < maxUndigested && len(q.tasks) < maxTasks {
 		b := c.At(q.admitted.Number + 1)
-		if q.admitted = b.Block; q.byID[idOf(q.chain, b.Block)] == nil && needsWork(c, b, v) {
-			q.add(c, b.Block, b.Time, v.now).follow(c, v)
-			if !b.Digested {
-				undigested++
-			}
+		q.admitted = b.Block
+		takeIn(b, false)
+	}
+	// A full queue may be waiting for the logs of a later block.
+	for q.previewed = max(q.previewed, q.admitted.Number); q.previewed < c.Top() && undigested < maxUndigested; q.previewed++ {
+		if b := c.At(q.previewed + 1); !b.Digested {
+			takeIn(b, true)
 		}
 	}
 }
@@ -93,9 +108,9 @@ func (q *queue) sight(c safety.Chain, h ethrpc.Header, now time.Time) {
 	}
 }
 
-// crowds reports whether the chain's blocks hold so many messages that a task should not keep its own.
+// crowds reports whether the chain has so many blocks or messages waiting that a task should not keep its own.
 func (q *queue) crowds(t *task, state *safety.State) bool {
-	return q.heldClaims >= maxHeldClaims && t.block.Number > state.Chain(q.chain).Matched()+1
+	return t.preview || q.heldClaims >= maxHeldClaims && t.block.Number > state.Chain(q.chain).Matched()+1
 }
 
 // coming reports whether this validator is fetching a block, or knows that some validator will.

@@ -2,10 +2,12 @@ package digest
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 func TestAFetchThatOnlyWaitedIsTriedAgainSoon(t *testing.T) {
@@ -39,4 +41,41 @@ func TestASightingThatFailsIsFetchedAgainOnlyOnceItIsAgreed(t *testing.T) {
 	w.publish(0, 1)
 	w.pass(time.Millisecond)
 	w.wantRunning(1, "once it is agreed")
+}
+
+// The blocks that fill a queue may all consume from a later one.
+func TestAFullQueueReadsTheBlocksBeyondItOnceAndDecidesThemLater(t *testing.T) {
+	const blocks = maxTasks + 2*maxUndigested
+	w := newWorld(t, 1, 1)
+	w.publish(0, blocks)
+	q, waits := w.validators[0].queues[0], []safety.Wait{{Number: blocks}}
+	partial := func(n uint64) {
+		w.apply(&safety.Digest{Block: blockOf(0, n), Parent: blockOf(0, n-1).Hash, Time: n, Messages: 1, Waits: waits})
+	}
+	for n := range uint64(maxTasks) {
+		partial(n + 1)
+	}
+	// plan follows the state, and returns the tasks beyond those that fill the queue.
+	plan := func() []*task {
+		q.follow(view{state: w.state, index: w.index, now: w.now})
+		return slices.DeleteFunc(slices.Clone(q.tasks), func(t *task) bool { return t.block.Number <= maxTasks })
+	}
+	for range 2 {
+		beyond := plan()
+		if len(beyond) != maxUndigested || !q.crowds(beyond[0], w.state) {
+			t.Fatalf("%d blocks beyond the full queue are to be read, or they are to keep their messages", len(beyond))
+		}
+		for _, task := range beyond {
+			partial(task.block.Number)
+		}
+	}
+	if beyond := plan(); len(beyond) > 0 {
+		t.Fatalf("%d of them are kept", len(beyond))
+	}
+	for n := range uint64(2 * maxUndigested) {
+		w.apply(&safety.Digest{Block: blockOf(0, n+1), Parent: blockOf(0, n).Hash, Time: n + 1, Messages: 1})
+	}
+	if beyond := plan(); len(beyond) != 2*maxUndigested || q.crowds(beyond[0], w.state) {
+		t.Errorf("with room for all, %d are taken in, or they may not keep their messages", len(beyond))
+	}
 }

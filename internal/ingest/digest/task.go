@@ -48,6 +48,8 @@ type task struct {
 	agreedBy, notice uint64
 	// These are as of the last plan. digested is whether the block has a partial digest.
 	onBranch, digested bool
+	// preview is set if its queue was full. The block is then read once, and taken in again when there is room.
+	preview bool
 
 	phase      phase
 	began      time.Time
@@ -75,7 +77,8 @@ func (t *task) follow(c safety.Chain, v view) bool {
 		b := c.At(t.block.Number)
 		t.noteAgreed(v.state, v.index)
 		t.digested = b.Digested
-		return needsWork(c, b, v)
+		previewed := t.preview && (b.Digested || t.phase == oversize)
+		return !previewed && needsWork(c, b, v)
 	case t.agreedBy == 0:
 		return t.mayBeNext(c)
 	}
