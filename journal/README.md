@@ -37,6 +37,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 - [Announcing and abandoning](announcing.md): what it is worth to be told of a rewind, and to stop waiting for a dead chain.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Stepping in](stepping-in.md): evidence in place of timers, second readings, and one notice for late consumers.
+- [Simpler digesting](simpler-digesting.md): which mechanisms and timers went, and why the rest stayed.
 - [Declared links](declared-links.md): naming a block's dependents before its receipts are read.
 - [Bursts of receipts, and 1,200 chains](bursts.md): how a full link made more work, and each bottleneck after that.
 - [Reading from any node](any-node.md): hedging, and bounds on what nodes and clients can cost.

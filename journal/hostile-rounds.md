@@ -26,7 +26,7 @@ Most ran once, on one voter, on a machine of 32 cores with a load of 30 to 140. 
 | Date a block 11 hours ahead, and name block 1,000,000 of C. Post it, or not. | The advice was to abandon C by force. If the block was posted, abandoning A freed nobody. | Mended |
 | Put real blocks on a wrong parent, and hold back the first one's header. | **False notice.** The second was compared with a branch that it is not on. | Mended |
 | Show a rival of A1, and announce the top of 1,200 blocks as dropped every 22 ms. | B was told after 26 s, when the blocks ran out. | Mended twice |
-| Flap 150 times at one height, then publish 400 blocks of 100 messages that wait for it. Here C consumes from B. | On 2 cores, their cascade went from 0.1 s to 13 s, and checks got retry. With one rival in place of 150, nothing changed. | Mended twice; no test |
+| Flap 150 times at one height, then publish 400 blocks of 100 messages that wait for it. Here C consumes from B. | On 2 cores, their cascade went from 0.1 s to 13 s, and checks got retry. With one rival in place of 150, nothing changed. | Mended twice |
 | Leave posted A1 for a twin with the same log, while B1 has yet to be matched. | **False notice.** B1 fell with the twin, though A1 was cross-safe. | Mended |
 | B publishes 3,000 forgeries that wait for honest A1. A's node has 8 workers, and takes 140 ms over A1. | Each had A1 read again. A's next block took 55 s, and not 0.1 s. | Mended |
 
@@ -37,7 +37,7 @@ Most ran once, on one voter, on a machine of 32 cores with a load of 30 to 140. 
 | Refuse an announcement while the nodes show a deeper rival. | Go back to an old branch, leave a posted block, or only lower the head. Or use no key: have 100 forged blocks refuted from the top down. | B was told after 26 to 32 s. The cause was that any fall restarted the gate. | Mended: 0.2 to 1.9 s, and 8.2 s for the low head |
 | Stop reading misplaced headers after 4 s, if the nodes have left their head. | Lower only the sequencer's node. Or post three misplaced batches a second. | No notice in 30 s. Or A and B were retry at each of 20 looks, with no command advised. | Mended for an unbroken run: the batch is taken on trust |
 | Stop reading them after 4 s in any case. This was the attacker's own advice. | One off-by-one batch, and a pause or a lost quorum of over 4 s. | **False notice,** with healthy nodes. | Mended: only a run of different conflicts counts |
-| Long waiting blocks take turns. | 150 blocks of 1,000 messages, and 250 rivals. A first look took no turn. | Unrelated cascades took 2 to 5 s. | Mended: 0.3 s; no test |
+| Long waiting blocks take turns. | 150 blocks of 1,000 messages, and 250 rivals. A first look took no turn. | Unrelated cascades took 2 to 5 s. | Mended: 0.3 s |
 
 One more was found at 288d1d1, in no cure. A published a block that was oversize, or whose receipts were not served, and stayed on it. The void that was advised did not free B, and was advised again.
 That is mended for a block that was on the branch as shown.

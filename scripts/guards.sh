@@ -125,6 +125,7 @@ guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.
 guard 'Reading: a peer that hears no node tries all the same' ingest/digest/reread.go '!d.Chains()[q.Chain].Watcher.Nodes().Answering(time.Now())' \
 	'false' internal/ingest/digest .
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
+guard 'Reading: an abandoned chain may drip it' ingest/digest/reread.go 's.Chain(source).Abandoned()' 'false' test/stories ToDripASecondReading
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
 guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
 

@@ -149,7 +149,7 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 			} else if errors.Is(err, errMisread) {
 				return err
 			} else if errors.Is(err, errNoSecondReading) {
-				m.giveUpOn(snapshot.State, m.grounds.source)
+				m.giveUpOn(d.Replica.Load().State, m.grounds.source)
 			}
 		}
 		if d.hold(t, m, snapshot.State, err) && !news {

@@ -17,8 +17,11 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -206,8 +209,16 @@ func (m *matching) confirmAbsence(ctx context.Context) error {
 	if m.grounds.compared == (api.Block{}) {
 		return nil
 	}
-	claim := m.grounds.consumed.Claim
-	q := question{uint32(m.grounds.source), m.grounds.compared, claim.LogIndex}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source, claim := m.grounds.source, m.grounds.consumed.Claim
+	go func() {
+		// An abandoned chain must hold nobody up, and could drip its reply.
+		defer cancel()
+		sleep.For(ctx, verdict.AbandonedLogsPatience)
+		_, _ = m.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.Chain(source).Abandoned() })
+	}()
+	q := question{uint32(source), m.grounds.compared, claim.LogIndex}
 	readings, err := m.reread(ctx, q)
 	if slices.ContainsFunc(readings, func(r reading) bool { return r.has(claim) }) {
 		return errors.Join(errIndexWrong, m.audit(ctx, q))
