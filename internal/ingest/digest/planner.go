@@ -23,7 +23,7 @@ const (
 	// receipts in the network's queues ahead of polls and checks. A fetch counts only for its first
 	// largeFetchFor, so that a chain with slow nodes or huge blocks cannot keep the others waiting.
 	maxLargeFetches, maxChainLargeFetches = 4, 2
-	largeLogs                             = 2048
+	largeLogs                             = 1800
 	largeFetchFor                         = 2 * time.Second
 	// maxHeldClaims bounds the messages that one chain's blocks keep in memory while they
 	// wait for their sources. The lowest block may always keep its own.

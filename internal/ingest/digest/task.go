@@ -13,8 +13,6 @@ const (
 	// weighedBlocks is how many blocks tell a chain's weight. The largest counts, as a
 	// chain's first block after a rebuild is small.
 	weighedBlocks = 4
-	// blockOverheadLogs is what fetching any block costs, in logs.
-	blockOverheadLogs = 256
 	// largeLife is how long a large block stays its digester's to read, even if it is rolled back first. Checks
 	// still ask about its logs, and each validator would otherwise fetch its receipts for itself.
 	largeLife = 5 * time.Second
@@ -129,13 +127,13 @@ func (t *task) noteTrouble(err error, since time.Time) {
 	t.trouble = err
 }
 
-// weigh guesses the work in a chain's next block, in logs.
+// weigh guesses how many logs a chain's next block has.
 func weigh(c safety.Chain) uint64 {
 	head, logs := c.Height(api.CrossUnsafe), uint64(0)
 	for k := range min(weighedBlocks, head-c.Height(api.Finalized)+1) {
 		logs = max(logs, c.At(head-k).Logs)
 	}
-	return logs + blockOverheadLogs
+	return logs
 }
 
 // ticket deals the blocks of one timestamp to the validators in turn, so that the busiest
