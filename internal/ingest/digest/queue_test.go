@@ -49,12 +49,14 @@ func TestAFullQueueReadsTheBlocksBeyondItOnceAndDecidesThemLater(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	w.publish(0, blocks)
 	q, waits := w.validators[0].queues[0], []safety.Wait{{Number: blocks}}
-	partial := func(n uint64) {
-		w.apply(&safety.Digest{Block: blockOf(0, n), Parent: blockOf(0, n-1).Hash, Time: n, Messages: 1, Waits: waits})
+	digest := func(first, count uint64, waits []safety.Wait) {
+		var all safety.Findings
+		for n := first; n < first+count; n++ {
+			all.Digests = append(all.Digests, safety.Digest{Block: blockOf(0, n), Parent: blockOf(0, n-1).Hash, Time: n, Messages: 1, Waits: waits})
+		}
+		w.apply(&all)
 	}
-	for n := range uint64(maxTasks) {
-		partial(n + 1)
-	}
+	digest(1, maxTasks, waits)
 	// plan follows the state, and returns the tasks beyond those that fill the queue.
 	plan := func() []*task {
 		q.follow(view{state: w.state, index: w.index, now: w.now})
@@ -65,16 +67,12 @@ func TestAFullQueueReadsTheBlocksBeyondItOnceAndDecidesThemLater(t *testing.T) {
 		if len(beyond) != maxUndigested || !q.crowds(beyond[0], w.state) {
 			t.Fatalf("%d blocks beyond the full queue are to be read, or they are to keep their messages", len(beyond))
 		}
-		for _, task := range beyond {
-			partial(task.block.Number)
-		}
+		digest(beyond[0].block.Number, maxUndigested, waits)
 	}
 	if beyond := plan(); len(beyond) > 0 {
 		t.Fatalf("%d of them are kept", len(beyond))
 	}
-	for n := range uint64(2 * maxUndigested) {
-		w.apply(&safety.Digest{Block: blockOf(0, n+1), Parent: blockOf(0, n).Hash, Time: n + 1, Messages: 1})
-	}
+	digest(1, 2*maxUndigested, nil)
 	if beyond := plan(); len(beyond) != 2*maxUndigested || q.crowds(beyond[0], w.state) {
 		t.Errorf("with room for all, %d are taken in, or they may not keep their messages", len(beyond))
 	}
