@@ -7,7 +7,7 @@ and half the long conditions, with no promise weakened. **The lines missed that 
 
 | | 1d54cbf | Now |
 |---|---|---|
-| Lines | 2,058 | 1,926 |
+| Lines | 2,058 | 1,924 |
 | Lines that name a duration | 29 | 19 |
 | Lines with three or more `&&` or `\|\|` | 12 | 2 |
 
