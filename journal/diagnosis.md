@@ -16,10 +16,12 @@ the clock. A block that was cross-unsafe but in doubt was not timed at all. A so
 once one of its blocks has been held by the same chain at 11 of the last 60 looks. They need not be in a row, and it does not matter how many causes that chain has made meanwhile.
 
 **Blame a chain only for its own fault.** The trace follows a block's links to a block that lacks something itself. Any chain can name any block of another, so if that block waits for a source,
-the source is blamed only if the named block is unread, in doubt or kept out, or the source has a problem. Otherwise the block that names it is.
+the source is blamed only if the named block is unread, in doubt or kept out, or the source has a problem. Otherwise the block that names it is. A look counts only if the block now at fault existed by then:
+the first version lacked that, and blamed a healthy chain whose every new block was awaited for the 200 ms that it took to read.
 
 **Advise one command, which must work.** A void fells all that links to a block. An abandon fells all that waits for a chain's unread or unposted blocks. So the trace's last step decides
 which to advise. If the root is abandoned already, it is a void of the block that waits. No forced abandon is advised until somebody has waited for 10 s: it used to come with every rebuild that was owed.
+The first version advised a plain abandon if the root looked silent. A node that answered, but uselessly, got that refused for ever, so the way out is now always one that cannot be refused.
 
 | Option | Why not |
 |---|---|
@@ -29,7 +31,7 @@ which to advise. If the root is abandoned already, it is a void of the block tha
 
 [`advice_test.go`](../test/stories/advice_test.go) has a story for each attack. In each, the operator runs only the command that is advised, and any command against another chain fails the test.
 
-It leaves three things out. A chain that holds others up for under 10 s in each minute is not named. If a chain shows a block to another's sequencer but never to its own nodes, the consumer's block is the one
+It leaves some things out. A chain that holds others up for under 10 s in each minute is not named. Nor is one that runs ahead of a source whose blocks take longer to read than to build. If a chain shows a block to another's sequencer but never to its own nodes, the consumer's block is the one
 to be voided: the two cases look alike. And a validator that is catching up, or overloaded, cannot tell that from a node that is slow, so the advice says to rule it out first.
 
 ## When is a batch late?

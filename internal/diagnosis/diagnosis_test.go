@@ -86,7 +86,7 @@ func (w *world) post(chains ...int) func() {
 
 // heldBy is a hold on some blocks, for want of the receipts of another chain's first.
 func heldBy(root, first, last uint64) *diagnosis.Hold {
-	return &diagnosis.Hold{First: api.Block{Number: first}, Last: last, Cause: diagnosis.Cause{Root: id(root), Number: 1, Lacks: diagnosis.Receipts}}
+	return &diagnosis.Hold{First: api.Block{Number: first}, Last: last, RootTop: 1, Cause: diagnosis.Cause{Root: id(root), Number: 1, Lacks: diagnosis.Receipts}}
 }
 
 func (w *world) finalize() { *w.Status.Settlement.Finalized = *w.Status.Settlement.Head }
@@ -167,6 +167,11 @@ func TestAStallIsTimedByTheBlockThatWaits(t *testing.T) {
 		"one block is held now and then": {func(s uint64) *diagnosis.Hold {
 			return map[bool]*diagnosis.Hold{true: heldBy(902, 1, 1)}[s%4 == 0]
 		}, []string{"stalled 902 4 [901]"}},
+		"each block names one that its source has only just built": {func(s uint64) *diagnosis.Hold {
+			hold := heldBy(902, s, 100)
+			hold.Number, hold.RootTop = s, s
+			return hold
+		}, nil},
 		"another chain holds it last, for a moment": {func(s uint64) *diagnosis.Hold { return heldBy(902+s/60, 1, 1) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

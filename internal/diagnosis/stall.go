@@ -53,12 +53,19 @@ func (l looks) stalledSince() time.Time {
 		return time.Time{}
 	}
 	same := slices.DeleteFunc(slices.Clone(l), func(old look) bool {
-		return old.Hold == nil || old.Root != now.Root || now.First.Number < old.First.Number || now.First.Number > old.Last
+		return old.Hold == nil || !now.continues(old.Hold)
 	})
 	if len(same) < stallLooks {
 		return time.Time{}
 	}
 	return same[0].at
+}
+
+// continues reports whether the block that is held now was held then too, by the same chain, and the block at fault
+// was there already. Otherwise a chain could have a healthy one blamed, by always naming the block that it is about to build.
+func (h *Hold) continues(old *Hold) bool {
+	wasHeld := old.First.Number <= h.First.Number && h.First.Number <= old.Last
+	return wasHeld && h.Root == old.Root && h.Number <= old.RootTop
 }
 
 // stall is a cause that has kept some chains waiting for too long. One command frees them all.
@@ -92,7 +99,7 @@ func (s stall) addTo(all []api.Trouble, status api.Status) []api.Trouble {
 		k, all = len(all), append(all, api.Trouble{Kind: api.TroubleStalled, ChainID: s.Root, Since: s.since, Advice: first})
 	}
 	if all[k].Text = strings.TrimSpace(all[k].Text + " " + text); command != "" {
-		all[k].Advice += " Failing that, " + wayOut + "."
+		all[k].Advice += " Failing that, and if the other validators say the same, " + wayOut + "."
 	}
 	return all
 }
@@ -122,13 +129,12 @@ func (s stall) words(status api.Status) (text, first, command string) {
 		text = fmt.Sprintf("has waited for over 10 s for a log of block %d of %s, which may not exist", s.Source.Number, name(s.Source.ChainID))
 		first = "If that block is about to be built, wait. If it is old, add a node that still has it."
 	}
-	silent := slices.ContainsFunc(status.Chains, func(c api.ChainStatus) bool { return c.ChainID == s.Root && c.Silent && !c.Abandoned })
 	switch {
 	case s.Root == status.Settlement.ChainID:
 	case s.Void != api.ChainBlock{}:
 		command = voidCommand(s.Void.ChainID, s.Void.Block)
 	default:
-		command = abandonCommand(s.Root, !silent)
+		command = abandonCommand(s.Root, true) // A plain one can be refused.
 	}
 	return sentence("block %d of %s %s", s.Number, name(s.Root), text), first, command
 }

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type Hold struct {
 	First api.Block
 	Last  uint64
 	Cause
+	// RootTop is the highest block that the root had by then, or that was awaited from it.
+	RootTop uint64
 }
 
 // Cause is what a held block waits for in the end, and how an operator can end that wait.
@@ -78,9 +81,18 @@ func Trace(state *safety.State, readings verdict.Readings, status api.Status, no
 		t.shown[i] = branch.Head().Number
 	}
 	for i, vouched := range state.VouchCrossUnsafe(observed) {
-		holds[i] = t.hold(i, vouched+1)
+		if holds[i] = t.hold(i, vouched+1); holds[i] != nil {
+			holds[i].RootTop = t.topOf(holds[i].Cause)
+		}
 	}
 	return holds
+}
+
+func (t tracer) topOf(cause Cause) uint64 {
+	if i, known := t.IndexOf(cause.Root); known {
+		return max(t.Chain(i).Top(), t.shown[i], cause.Number)
+	}
+	return math.MaxUint64 // Settlement is to blame whichever block it is at.
 }
 
 // hold returns a chain's hold, given the lowest height that is not vouched for.

@@ -199,3 +199,37 @@ func TestAWayOutOfAChainThatDripsItsReceipts(t *testing.T) {
 	_, b1 := n.pair()
 	v.takesWayOut(n.A, b1)
 }
+
+// A's node answers, so a plain abandon is refused. But it never shows what has become of A1.
+func TestAWayOutOfHeadsThatHaveNoParents(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(300 * time.Millisecond) {
+			parent := a1.Parent.Child()
+			n.A.Forget(parent)
+			n.A.Move(parent.Child())
+		}
+	}()
+	v.takesWayOut(n.A, b1)
+}
+
+// C is healthy, and a block of its is being read most of the time. Each of A's names, rightly, the one that C will build next.
+func TestAChainThatRunsAheadGetsNoSourceBlamed(t *testing.T) {
+	n, v := alone(t)
+	v.endpoints[n.C].Tamper(chaintest.Receipts, func(reply string) string {
+		time.Sleep(300 * time.Millisecond)
+		return reply
+	})
+	c, a := []*block{n.C.Head()}, n.A.Head()
+	for k := range 200 {
+		c = append(c, c[k].Child(hello))
+		a = a.Child(consume(c[k+1].Message(0)))
+	}
+	n.A.Move(a)
+	for k, began := 1, time.Now(); time.Since(began) < 16*time.Second; k++ {
+		v.shows("cross-unsafe", n.C.Move(c[k]))
+		v.waysOut(n.A)
+	}
+}
