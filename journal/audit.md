@@ -116,3 +116,51 @@ It may also have run out of files. Each validator's flood now comes from a proce
 | A short one | `belay_block` called a block unknown that a notice had just named as invalid. | Belay. |
 
 At bd4880e, with those mended, seed 36 with five voters held all 82 rules: 521 s of scenes before the restore, and 1.6 million checks. That is one run, after five that failed.
+
+## The flood starved the audit again
+
+Three full audits of eight, on machines of 8 cores, had a rollback with no notice in a flood. Their records were gone. There were three suspects: Belay's
+following of chains, the audit's nodes, and the rule. To tell them apart, the audit now records when its own process is late, and its timeline shows when each block was first reported.
+
+On 8 cores, with three voters and a flood, the kernel's `schedstat` gave the validators 5 to 7 cores, the senders under one, and the audit half of one. Its threads waited
+for a core 8 to 10 s in each second. Each validator takes all the cores that it sees for its own, and offers half to the public. Each also has a session, and so as large a
+share as the audit and all the senders together. But the audit serves every node, and carries every byte between validators. Once a round trip took longer than a block, reading a head never caught up.
+
+Validators and senders now run on three quarters of the cores. These runs had eight floods each, five voters, the same seed and the same Belay, on 8 cores of a machine that others kept at a load of 35 to 100:
+
+| | Sharing all 8 cores | On 6, with 2 kept |
+|---|---|---|
+| The audit was over 50 ms late | 524 times, by up to 952 ms | 5 times, by up to 73 ms |
+| A block was first reported after: median, worst | 2,509 ms, 15 s | 133 ms, 680 ms |
+| Rolled-back blocks that lasted over 0.55 s, and were never reported | 19 | 0 |
+| The slowest halt | over 2 s | 1,084 ms |
+| Requests turned away | 20,652 | 32,129 |
+| Rules broken | 3 | 0 |
+
+That is one run of each. Belay did better with fewer cores and a larger flood, so it was not the one that starved its following. The first report includes the wait for the next status, which is asked for every 100 ms.
+`nice` was not tried: it has no effect between sessions where the kernel groups by them.
+
+The rule was also stricter than the promise. It wanted a notice for a block that lasted 0.6 to 0.9 s, which a delay far under 2 s can hide. Such a block now needs none, but
+its consumers must be told within the same 2 s. The bad run above still breaks the new rule 10 times in 11.
+
+## The audit against the promises, once more
+
+Each sentence of the promises was set beside the rules. Three rules were too wide, and [are narrowed](../docs/testing.md#in-the-audit-since-aadf8e7). These had no rule or no scene, and now have:
+
+| Added | Against aadf8e7 |
+|---|---|
+| `abandon_after` | Fails at its first play: a chain is abandoned as settlement comes back. |
+| Liars in turn | A false `finalized`, within six plays. The first version killed the first liar, and found nothing: its old lie counted only while it went on answering. |
+| `belay recover`; rejoining in 15 s; a block that has waited 8 s; the oversize alert; a key that talks nonsense; a flood of subscriptions | Not run. Only doctored records have failed them. |
+
+One allowance is still wider than the words: a node counts as frozen a tick (300 ms) after its four block times, as no validator can date a block better than its poll.
+
+## Old failures of the simulation
+
+Both seeds replay at aadf8e7. In 178275108735 two chains post forged rivals in one settlement block, at 2 s, and each names a log at the other's height. Both were still waiting 50 s later. With a
+patch that refutes a log which neither rival has, the seed passes.
+
+Seed 555000014608 looked the same, and that patch cures it too, but only by changing the run. That guess was wrong. With the bound raised to 80 s, the records show no deadlock: some twenty forged
+batches had queued up while the chains were out of reach, and from 52 to 74 s they were refuted in turn, a few at each of their sources' blocks. The gate is no quicker. Twenty forged batches in one settlement
+block, each naming an unposted log of a chain with 2 s blocks, took 40 s. A refutation wants a sign of life from after its block was seen, and a block counts as seen only when it enters the branch.
+Dating it by its batch would let one sign serve them all. That is not built.

@@ -82,6 +82,7 @@ func (cs *Clients) Run(ctx context.Context, checksPerSecond int) {
 		cs.running.Go(func() { c.subscribe(ctx) })
 		cs.running.Go(func() { c.watchForStalls(ctx) })
 	}
+	cs.running.Go(func() { cs.watchOwnPace(ctx) })
 	cs.running.Wait()
 }
 
@@ -110,6 +111,18 @@ func (c *client) watchForStalls(ctx context.Context) {
 		}
 		if call.Received = c.recorder.Now(); call.Received-call.Sent > stall {
 			c.recorder.Write(func(r *record.Record) { r.Stalls = append(r.Stalls, call) })
+		}
+	}
+}
+
+// watchOwnPace notes when this process is late. It serves the nodes and carries the links, so that tells a slow audit from a slow validator.
+func (cs *Clients) watchOwnPace(ctx context.Context) {
+	const pause, late = 10 * time.Millisecond, 60 * time.Millisecond
+	for ctx.Err() == nil {
+		nap := record.Call{Validator: "the audit", Sent: cs.recorder.Now()}
+		time.Sleep(pause)
+		if nap.Received = cs.recorder.Now(); nap.Received-nap.Sent > late {
+			cs.recorder.Write(func(r *record.Record) { r.Starved = append(r.Starved, nap) })
 		}
 	}
 }

@@ -3,6 +3,9 @@ package clients
 import (
 	"context"
 	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/audit/record"
 	"github.com/meridian-network/belay/audit/truth"
@@ -56,4 +59,32 @@ func (cs *Clients) decree(ctx context.Context, d record.Decree, change func(), p
 	d.Sent = sent
 	cs.recorder.Write(func(r *record.Record) { r.Decrees = append(r.Decrees, d) })
 	return nil
+}
+
+// AwaitAbandon stands for the order of a voter that has abandon_after. The truth changes now, and the notice must follow.
+func (cs *Clients) AwaitAbandon(ctx context.Context, chain record.ChainID) error {
+	d := record.Decree{Method: record.Abandon, Chain: chain}
+	call, err := cs.all[0].timed(ctx, func(ctx context.Context) error {
+		since := cs.recorder.Now()
+		cs.world.Abandon(chain, true)
+		for ; d.Notice == 0 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			cs.recorder.Write(func(r *record.Record) { d.Notice = firstAbandon(r.Pages, since) })
+		}
+		return ctx.Err()
+	})
+	if d.Call = call; err != nil {
+		return fmt.Errorf("chain %d was not abandoned (%v): %w", chain, call, err)
+	}
+	cs.recorder.Write(func(r *record.Record) { r.Decrees = append(r.Decrees, d) })
+	return nil
+}
+
+// firstAbandon gives the number of the first abandon that was pushed since a time, or zero.
+func firstAbandon(pages []record.Page, since record.Time) (number hexutil.Uint64) {
+	for i := len(pages) - 1; i >= 0 && pages[i].Received > since; i-- {
+		if pages[i].Pushed && pages[i].Notices[0].Cause == "abandoned" {
+			number = pages[i].Notices[0].Number
+		}
+	}
+	return number
 }

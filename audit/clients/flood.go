@@ -19,11 +19,11 @@ import (
 // Flood sends every validator's public listener all that it can, until the context ends: with the key of a chain's
 // sequencer, or with none if that is zero. It calls bitten once for each validator, when that first turns
 // a request away, and gives the number of those requests.
-func (cs *Clients) Flood(ctx context.Context, keyOf record.ChainID, bitten func()) (refused map[string]int, err error) {
+func (cs *Clients) Flood(ctx context.Context, keyOf record.ChainID, subscribe bool, bitten func()) (refused map[string]int, err error) {
 	refused = map[string]int{}
 	requests, junk := cs.floodRequests(), bytes.Repeat([]byte("["), 1<<20)
 	cs.everywhere(func(c *client) {
-		count, failure := c.flood(ctx, flood.Plan{Address: c.validator.RPC, Key: cs.keys[keyOf], Requests: requests, Junk: junk}, bitten)
+		count, failure := c.flood(ctx, flood.Plan{Address: c.validator.RPC, Key: cs.keys[keyOf], Requests: requests, Junk: junk, Subscribe: subscribe}, bitten)
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
 		refused[c.validator.Name], err = count, errors.Join(err, failure)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -105,4 +106,28 @@ func (cs *Clients) AnnounceFalsely(ctx context.Context, chain, other record.Chai
 		try("an announcement of a rival that nobody saw", "null", cs.keys[chain], unknown, unknown)
 	})
 	return nil
+}
+
+// Babble has a chain's key announce and declare made-up blocks at every validator, 100 times a second, until the context ends.
+func (cs *Clients) Babble(ctx context.Context, chain record.ChainID) {
+	cs.everywhere(func(c *client) {
+		via := c.connect(c.validator.RPC, bearer(cs.keys[chain]))
+		c.exchange(ctx, "a declaration of a block that nobody saw", "null", via, "belay_declareLinks", chain, cs.madeUp(chain))
+		c.every(ctx, 10*time.Millisecond, func(ctx context.Context) {
+			declaration := cs.madeUp(chain)
+			// Either may be refused.
+			_ = via.CallContext(ctx, nil, "belay_declareLinks", chain, declaration)
+			_ = via.CallContext(ctx, nil, "belay_announceRewind", chain, declaration["block"], declaration["block"])
+		})
+	})
+}
+
+// madeUp declares a chain's next block under a random hash, as a consumer of the first chain's head.
+func (cs *Clients) madeUp(chain record.ChainID) object {
+	heads := cs.world.Now().Published
+	return object{
+		"block":    object{"number": heads[chain].Ref().Number + 1, "hash": common.BytesToHash([]byte(rand.Text()))},
+		"messages": "0x1",
+		"links":    []object{{"chainID": record.FirstChain, "block": wire(heads[record.FirstChain])}},
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -92,11 +93,11 @@ func (v *Validator) prepare() error {
 	if err := os.WriteFile(filepath.Join(v.dir, "belay.yaml"), config, 0o600); err != nil {
 		return err
 	}
-	listen := regexp.MustCompile(`listen:\s+rpc: (\S+)\s+admin: (\S+)\s+peer: (\S+)`).FindStringSubmatch(string(config))
+	listen := regexp.MustCompile(`(?s)cluster: (\S+).*listen:\s+rpc: (\S+)\s+admin: (\S+)\s+peer: (\S+)`).FindStringSubmatch(string(config))
 	if listen == nil {
 		return fmt.Errorf("%s: no listeners in its configuration", v.Name)
 	}
-	v.RPC, v.Admin, v.peer = listen[1], listen[2], listen[3]
+	v.Cluster, v.RPC, v.Admin, v.peer = listen[1], listen[2], listen[3], listen[4]
 	v.namespace, err = newNamespace()
 	return err
 }
@@ -110,6 +111,20 @@ func (c *Cluster) wire(v *Validator) (err error) {
 		if other != v {
 			err = errors.Join(err, c.relay(v, other.Name, other.peer, other.Dial))
 		}
+	}
+	return err
+}
+
+// AbandonAfter sets abandon_after in every validator's configuration, for its next start. Zero is never.
+func (c *Cluster) AbandonAfter(silence time.Duration) (err error) {
+	for _, v := range c.All {
+		path := filepath.Join(v.dir, "belay.yaml")
+		config, readErr := os.ReadFile(path)
+		if readErr != nil {
+			return readErr
+		}
+		config = regexp.MustCompile(`(?m)^abandon_after:.*\n`).ReplaceAll(config, nil)
+		err = errors.Join(err, os.WriteFile(path, fmt.Appendf(config, "abandon_after: %v\n", silence), 0o600))
 	}
 	return err
 }

@@ -77,6 +77,25 @@ func (n namespace) do(f func() error) error {
 	return <-done
 }
 
+// start runs a program in the namespace, on all but a quarter of the cores. Those are left to this process, which is every node and
+// link. Each validator takes the cores that it sees for its own, so under a flood they would leave it too few, and starve their own nodes.
+func (n namespace) start(program *exec.Cmd) error {
+	return n.do(func() error {
+		var all unix.CPUSet
+		if err := unix.SchedGetaffinity(0, &all); err != nil {
+			return err
+		}
+		rest := all
+		for core := 0; rest.Count() > all.Count()-all.Count()/4; core++ {
+			rest.Clear(core)
+		}
+		if err := unix.SchedSetaffinity(0, &rest); err != nil {
+			return err
+		}
+		return errors.Join(program.Start(), unix.SchedSetaffinity(0, &all)) // The program inherits this thread's cores.
+	})
+}
+
 func (n namespace) dial(address string) (conn net.Conn, err error) {
 	err = n.do(func() (err error) {
 		conn, err = net.DialTimeout("tcp", address, time.Second)

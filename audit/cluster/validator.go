@@ -20,6 +20,7 @@ import (
 // Validator is one `belay serve`. Only Dial and StartBeside are safe for concurrent use.
 type Validator struct {
 	Name       string
+	Cluster    string // its name
 	RPC, Admin string // addresses, for Dial
 
 	belay, dir string
@@ -55,7 +56,7 @@ func (v *Validator) Start() error {
 	serve.Stdout, serve.Stderr = log, log
 	// In our own session, a paused validator would be sent SIGHUP if the shell that started us ended.
 	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
-	if err := v.namespace.do(serve.Start); err != nil {
+	if err := v.namespace.start(serve); err != nil {
 		return err
 	}
 	v.process, v.ended = serve.Process, make(chan struct{})
@@ -90,7 +91,7 @@ func (v *Validator) Command(args ...string) error {
 }
 
 // StartBeside starts a program in the validator's network namespace.
-func (v *Validator) StartBeside(program *exec.Cmd) error { return v.namespace.do(program.Start) }
+func (v *Validator) StartBeside(program *exec.Cmd) error { return v.namespace.start(program) }
 
 // Backup is where the validator's backup is kept.
 func (v *Validator) Backup() string { return filepath.Join(v.dir, "backup") }

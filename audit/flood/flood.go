@@ -12,15 +12,18 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/gorilla/websocket"
 )
 
 // Flag makes the audit's program a sender.
 const Flag = "send-flood"
 
 const (
-	firstSenders    = 24
-	mostSenders     = 3072
-	heldConnections = 2500 // more than the public may have
+	firstSenders      = 24
+	mostSenders       = 3072
+	subscriptionsEach = 8
+	heldConnections   = 2500 // more than the public may have
 )
 
 // Plan is what to send, and where.
@@ -29,6 +32,8 @@ type Plan struct {
 	Key      string // may be empty
 	Requests [][]byte
 	Junk     []byte
+	// Subscribe makes the connections that are held open subscriptions which are never read, and not unfinished requests.
+	Subscribe bool
 }
 
 // Send reads a Plan from standard input, and floods until that is closed. It writes a byte to standard output for
@@ -81,14 +86,27 @@ func (p *Plan) turnedAway(via *http.Client, body []byte) bool {
 	return reply.StatusCode == http.StatusServiceUnavailable || bytes.Contains(text, []byte(`"reason":"overloaded"`))
 }
 
-// hoard opens connections, begins a request on each, and never finishes it.
+// hoard opens connections, and on each begins a request that never ends.
 func (p *Plan) hoard() {
 	for held := 0; held < heldConnections; time.Sleep(time.Millisecond) {
 		if conn, err := net.Dial("tcp", p.Address); err == nil {
-			held++
-			_, _ = io.WriteString(conn, "POST / HTTP/1.1\r\n") // The validator may have hung up.
+			if held++; p.Subscribe {
+				go p.subscribe(conn)
+			} else {
+				_, _ = io.WriteString(conn, "POST / HTTP/1.1\r\n") // The validator may have hung up.
+			}
 			defer conn.Close()
 		}
 	}
 	select {}
+}
+
+// subscribe asks for every notice from the first, as often as one connection may.
+func (p *Plan) subscribe(conn net.Conn) {
+	const request = `{"jsonrpc": "2.0", "id": 1, "method": "belay_subscribe", "params": ["notices", "0x0"]}`
+	dialer := websocket.Dialer{NetDial: func(_, _ string) (net.Conn, error) { return conn, nil }}
+	socket, _, err := dialer.Dial("ws://"+p.Address, nil) //nolint:bodyclose // The socket takes the connection over.
+	for i := 0; i < subscriptionsEach && err == nil; i++ {
+		err = socket.WriteMessage(websocket.TextMessage, []byte(request))
+	}
 }

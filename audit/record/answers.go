@@ -126,12 +126,16 @@ type NodeStatus struct{ State string }
 
 // ChainStatus is one chain of a Status.
 type ChainStatus struct {
-	ChainID ChainID
-	Heads   map[Level]Ref
-	Rebuild Rebuild
-	Silent  bool
-	Nodes   []NodeStatus
+	ChainID  ChainID
+	Heads    map[Level]Ref
+	Rebuild  Rebuild
+	Silent   bool
+	Nodes    []NodeStatus
+	Problems []Problem
 }
+
+// Problem is what keeps a validator from following a chain. Each kind has an alert.
+type Problem struct{ Kind string }
 
 // Status is an answer of belay_status.
 type Status struct {

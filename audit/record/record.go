@@ -58,6 +58,7 @@ type Record struct {
 	Calms      []Calm
 	Starts     []Call   // when each validator was started
 	Stalls     []Call   // when a validator, or the audit itself, was kept from running
+	Starved    []Call   // when the audit itself was, and with it every node and link
 	Exits      []string // validators that ended by themselves
 	Garbled    []string // answers that did not have the documented shape
 	End        Time

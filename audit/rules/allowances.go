@@ -20,6 +20,7 @@ const (
 	healthyLag             = time.Second
 	frozenAfter            = 4 // block times
 	settlementSilenceBound = 8 * time.Second
+	waitBound              = 8 * time.Second
 	rejoinBound            = 15 * time.Second
 	recoveryBound          = 20 * time.Second
 	floodBound             = 2 * time.Second
@@ -48,6 +49,16 @@ func (e *evidence) earliest(call record.Call, chains ...record.ChainID) record.T
 func (e *evidence) postedLate(b *truth.Block, n notice) bool {
 	shown := e.trailsTo(record.Settlement, n.Received)
 	return e.ever(shown, n.Received, func(v *truth.View) bool { return v.Settled.Covers(b) }) && !e.calledInvalid(b, n.Number)
+}
+
+// unposted tells whether no batch held a block in a call, or in the second before, for which a validator may go by what it has heard.
+// A batch that settlement had dropped by then does not count.
+func (e *evidence) unposted(b *truth.Block, call record.Call) bool {
+	if b.Posted > call.Received {
+		return true
+	}
+	call.Sent -= silenceBound
+	return !e.ever(e.earliest(call, record.Settlement), call.Received, func(v *truth.View) bool { return v.Posted(b) })
 }
 
 // progress is how far a node had come in some view.
@@ -217,8 +228,16 @@ func (e *evidence) concerned(v *truth.View, fallen ...*truth.Block) (chains []re
 const settleTime = 2 * time.Second
 
 // stalled tells whether any validator, or the audit, was kept from running during a call or in the second before. That is a pause.
-func (e *evidence) stalled(call record.Call) bool {
-	return slices.ContainsFunc(e.Stalls, func(s record.Call) bool { return s.Sent < call.Received && call.Sent < s.Received+time.Second })
+func (e *evidence) stalled(call record.Call) bool { return follows(call, e.Stalls) }
+
+func follows(call record.Call, stalls []record.Call) bool {
+	return slices.ContainsFunc(stalls, func(s record.Call) bool { return s.Sent < call.Received && call.Sent < s.Received+time.Second })
+}
+
+// excused tells whether a stall, and not a nuisance, may have caused a retry. A validator that
+// stalls in a flood has not been isolated from it. So then a stall counts only if the audit was late too.
+func (e *evidence) excused(call record.Call, amid record.NuisanceKind) bool {
+	return e.stalled(call) && (amid != record.Flood || follows(call, e.Starved))
 }
 
 // fetch is a block that a validator may have lost in a restart.

@@ -43,7 +43,33 @@ func (e *evidence) supported(b *truth.Block, by record.Time) bool {
 	if b == nil || b.Tainted || b.Published > by {
 		return false
 	}
-	return b.Doomed <= by || e.fallen(b, b.Published, by) || e.reached(b, record.CrossUnsafe, b.Published, by)
+	return e.reached(b, record.CrossUnsafe, b.Published, by) || e.fallen(b, b.Published, by) && e.mayHaveRisen(b, by)
+}
+
+// mayHaveRisen tells whether a block that was never truly cross-unsafe had all its support at "its former level".
+// That is kept only "until the notice", so no log that it consumed may have been undone before it was published.
+func (e *evidence) mayHaveRisen(b *truth.Block, by record.Time) bool {
+	support := []*truth.Block{b}
+	for i := 0; i < len(support); i++ {
+		one := support[i]
+		if e.reached(one, record.CrossUnsafe, one.Published, by) {
+			continue
+		}
+		there := func(s *truth.Block) bool {
+			return s.Published <= by && !e.undone(s, record.Call{Sent: one.Published, Received: by})
+		}
+		for _, log := range one.Logs {
+			if log.Consumes != nil && !slices.ContainsFunc(e.Holding(*log.Consumes), there) {
+				return false
+			}
+		}
+		for _, next := range append(slices.Clip(one.Sources), one.Below()) {
+			if !slices.Contains(support, next) {
+				support = append(support, next)
+			}
+		}
+	}
+	return true
 }
 
 var order = []rule{

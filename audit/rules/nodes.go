@@ -20,8 +20,8 @@ var nodes = []rule{
 	neverValid("nodes: never valid for an unposted log that too few nodes showed for 1 s", func(e *evidence, c *record.Check) bool {
 		return e.anyMessage(c, func(b *truth.Block) bool {
 			// Blocks that have fallen are left to other rules, so that this one counts only those in doubt.
-			return b.Posted > c.Received && e.reached(b, record.LocalUnsafe, c.Sent, c.Received) &&
-				e.showing(b, c.Sent-silenceBound, c.Received) < b.Chain.Agree()
+			return e.reached(b, record.LocalUnsafe, c.Sent, c.Received) &&
+				e.showing(b, c.Sent-silenceBound, c.Received) < b.Chain.Agree() && e.unposted(b, c.Call)
 		})
 	}),
 

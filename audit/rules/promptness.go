@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/audit/record"
 	"github.com/meridian-network/belay/audit/truth"
 )
@@ -51,7 +53,7 @@ func (e *evidence) deserves(c *record.Check, from record.Time) bool {
 
 // owedValid demands valid of a check that deserved it, amid a nuisance.
 func (e *evidence) owedValid(c *record.Check, kind record.NuisanceKind) finding {
-	if !e.amid(c.Call, kind) || e.stalled(c.Call) || e.refetches(c) || !e.deserves(c, c.Sent-settleTime) {
+	if !e.amid(c.Call, kind) || e.excused(c.Call, kind) || e.refetches(c) || !e.deserves(c, c.Sent-settleTime) {
 		return irrelevant
 	}
 	return demand(c.Verdict == record.Valid, "%s (%s), amid %s: %v", c.Verdict, c.Reason, kind, c.Question)
@@ -92,12 +94,13 @@ var isolation = []rule{
 
 	long(each("isolation: a block over the size limit stays local-unsafe", claims, func(_ *evidence, c *claim) finding {
 		const searched = 20 // blocks, which is more than are ever built on one
-		oversize := func(b *truth.Block) bool { return len(b.Logs) > record.MaxBlockLogs }
 		if c.block == nil || !slices.ContainsFunc(c.block.Above(c.block.Number-min(c.block.Number, searched)), oversize) {
 			return irrelevant
 		}
 		return demand(c.level == record.LocalUnsafe, "%s has %v %v", c.method, c.block, c.level)
 	}, promote)),
+
+	long(each("isolation: a status reports a block over the size limit", alerts, raised, func(e *evidence, a *alert) { a.statuses = e.Statuses[:1] })),
 
 	long(each("isolation: a flood is more than each validator serves", floods, func(e *evidence, n *record.Nuisance) finding {
 		spared := slices.DeleteFunc(slices.Clone(e.Validators), func(name string) bool { return n.Refused[name] > 0 })
@@ -118,6 +121,10 @@ var isolation = []rule{
 		return demand(d.told-d.since < floodBound, "rolled back at %.3f s, and told at %.3f s", d.since.Seconds(), d.told.Seconds())
 	}, func(_ *evidence, d *debt) { d.told = d.since + floodBound })),
 
+	long(each("isolation: in a flood, each validator pushes a rollback's notice to a sequencer within 10 s", floodedPushes, func(_ *evidence, p *push) finding {
+		return demand(p.Received-p.Sent <= cascadeBound, "notice %d came late, or never", p.notice)
+	}, func(_ *evidence, p *push) { p.Received = p.Sent + cascadeBound + 1 })),
+
 	long(each("isolation: a flood causes no retry for a sequencer with its key", checks, func(e *evidence, c *record.Check) finding {
 		if !c.Keyed {
 			return irrelevant
@@ -131,15 +138,78 @@ func floods(e *evidence) []record.Nuisance {
 }
 
 // rollbacks lists the lowest block of each rollback of the first chain.
+//
+// No notice is owed for a block that came and went before any validator had reported it. The chains that consumed from it
+// must be told all the same, and with no flood that would have been at once. So their blocks are listed in its place.
 func rollbacks(e *evidence) (all []debt) {
+	owed := debts(e)
 	for i, v := range e.Views[1:] {
 		var lowest *truth.Block
 		for b := e.Views[i].Canonical[record.FirstChain]; !v.Canonical.Covers(b); b = b.Below() {
 			lowest = b
 		}
-		if lowest != nil {
-			all = append(all, e.debt(lowest, v))
+		if lowest == nil {
+			continue
+		}
+		if d := e.debt(lowest, v); d.told != record.Never || e.reported(lowest) {
+			all = append(all, d)
+		} else {
+			all = append(all, slices.DeleteFunc(slices.Clone(owed), func(d debt) bool { return d.since != v.At })...)
 		}
 	}
 	return all
+}
+
+// reported tells whether any answer ever had a block, or one built on it, at some level.
+func (e *evidence) reported(b *truth.Block) bool {
+	builtOn := func(other *truth.Block) bool { return other != nil && other.Covers(b) }
+	return slices.ContainsFunc(e.claims, func(c claim) bool { return builtOn(c.block) }) ||
+		slices.ContainsFunc(e.Checks, func(c record.Check) bool { return c.Verdict == record.Valid && e.anyMessage(&c, builtOn) })
+}
+
+// push lasts from a rollback until one validator's subscriber, who has a key, got its notice.
+type push struct {
+	record.Call
+	notice hexutil.Uint64
+}
+
+func floodedPushes(e *evidence) (all []push) {
+	for _, n := range e.notices {
+		b := e.block(n.Fault.Block)
+		if b == nil || n.Cause != "rollback" || n.of(b.Chain).FirstReplaced != b.Ref() || !e.amid(record.Call{Sent: b.RolledBack, Received: b.RolledBack}, record.Flood) {
+			continue
+		}
+		for _, name := range e.Validators {
+			p := push{record.Call{Validator: name, Sent: b.RolledBack, Received: record.Never}, n.Number}
+			if i := slices.IndexFunc(e.Pages, func(p record.Page) bool { return p.Pushed && p.Validator == name && p.Notices[0].Number == n.Number }); i >= 0 {
+				p.Received = e.Pages[i].Received
+			}
+			all = append(all, p)
+		}
+	}
+	return all
+}
+
+func oversize(b *truth.Block) bool { return len(b.Logs) > record.MaxBlockLogs }
+
+// alerts gives the oversize block, which one scene publishes, with the statuses from while it stood.
+func alerts(e *evidence) []alert {
+	b := e.anyBlock(oversize)
+	if b == nil {
+		return nil
+	}
+	return []alert{{b, slices.DeleteFunc(slices.Clone(e.Statuses), func(s record.Status) bool { return s.Received < b.Published || s.Sent > b.RolledBack })}}
+}
+
+type alert struct {
+	*truth.Block
+	statuses []record.Status
+}
+
+func raised(_ *evidence, a *alert) finding {
+	return demand(slices.ContainsFunc(a.statuses, func(s record.Status) bool {
+		return slices.ContainsFunc(s.Chains, func(c record.ChainStatus) bool {
+			return c.ChainID == a.Chain && slices.Contains(c.Problems, record.Problem{Kind: "oversize"})
+		})
+	}), "none of %d statuses had that problem", len(a.statuses))
 }

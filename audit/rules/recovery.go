@@ -89,12 +89,27 @@ var recovery = []rule{
 		return demand(e.answeredAfter(f.End) <= f.End+rejoinBound, "no validator answered")
 	}, func(e *evidence, f *record.Fault) { f.End = e.End }),
 
+	each("recovery: a validator that is started answers within 15 s of a quorum", func(e *evidence) []record.Call { return e.Starts }, rejoined,
+		func(_ *evidence, start *record.Call) { start.Validator = "one that never answers" }),
+
 	// Every rule of safety would hold for a validator that always said retry.
 	each("recovery: each validator says valid at each level after the last fault", willingness, func(_ *evidence, w *willing) finding {
 		return demand(w.valid > 0, "never")
 	}, func(_ *evidence, w *willing) { w.valid = 0 }),
 
 	each("recovery: no validator ends by itself", func(e *evidence) [][]string { return [][]string{e.Exits} }, none, blemish),
+}
+
+// rejoined demands that "rejoining takes at most 15 s once the other voters have a quorum, or all voters are up and most still have a log."
+func rejoined(e *evidence, start *record.Call) finding {
+	from := start.Sent
+	for _, f := range e.Faults { // They are in the order of their ends.
+		if (f.Outage || slices.Contains(f.CutOff, start.Validator)) && f.Begin < from+rejoinBound {
+			from = max(from, f.End)
+		}
+	}
+	answered := slices.ContainsFunc(e.statuses[start.Validator], func(s *record.Status) bool { return start.Sent < s.Sent && s.Received <= from+rejoinBound })
+	return demand(answered, "no status came by %.3f s", (from + rejoinBound).Seconds())
 }
 
 func none(_ *evidence, list *[]string) finding {

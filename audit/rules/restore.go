@@ -6,7 +6,7 @@ import (
 	"github.com/meridian-network/belay/audit/record"
 )
 
-// These rules judge the record that begins at a restore. Its evidence has the one before as e.earlier.
+// These rules judge each record that begins at `belay restore` or `belay recover`. Its evidence has the one before as e.earlier.
 var restore = afterRestore(
 	each("a status is halted, and has no heads, until the chains are confirmed", statuses, func(e *evidence, s *record.Status) finding {
 		if s.Received > e.confirming() {
@@ -25,8 +25,7 @@ var restore = afterRestore(
 	neverValid("no check is valid until then", func(e *evidence, c *record.Check) bool { return c.Received < e.confirming() }),
 
 	each("nothing but voids is decided until then", notices, func(e *evidence, n *notice) finding {
-		old := slices.ContainsFunc(e.earlier.notices, func(old notice) bool { return same(old.Notice, n.Notice) })
-		return demand(old || n.Cause == "voided" || n.Received > e.confirming(), "notice %d: %s", n.Number, n.Cause)
+		return demand(e.inherited(*n) || n.Cause == "voided" || n.Received > e.confirming(), "notice %d: %s", n.Number, n.Cause)
 	}, func(_ *evidence, n *notice) { n.Cause, n.Received = "rollback", 0 }),
 
 	each("finalized is never below what it was", statuses, func(e *evidence, s *record.Status) (f finding) {
@@ -54,6 +53,11 @@ var restore = afterRestore(
 	together("recovery holds", recovery),
 )
 
+// inherited tells whether a notice is from before the restore.
+func (e *evidence) inherited(n notice) bool {
+	return e.earlier != nil && (slices.ContainsFunc(e.earlier.notices, func(old notice) bool { return same(old.Notice, n.Notice) }) || e.earlier.inherited(n))
+}
+
 // confirming gives when the operator sent admin_confirmChains.
 func (e *evidence) confirming() record.Time {
 	for _, d := range e.Decrees {
@@ -70,7 +74,7 @@ func stillRight(e *evidence, c *record.Cursor) finding {
 		return fine
 	}
 	for _, n := range e.notices {
-		if uint64(n.Number) <= c.After && !slices.ContainsFunc(e.earlier.notices, func(old notice) bool { return same(old.Notice, n.Notice) }) {
+		if uint64(n.Number) <= c.After && !e.inherited(n) {
 			return demand(false, "the cursor %d is taken, though notice %d is not the one that its client saw", c.After, n.Number)
 		}
 	}
@@ -79,11 +83,11 @@ func stillRight(e *evidence, c *record.Cursor) finding {
 
 func afterRestore(rules ...rule) []rule {
 	for i, one := range rules {
-		rules[i] = long(rule{name: "after a restore: " + one.name, check: func(e *evidence) tally {
-			if e.restored == nil {
-				return tally{}
+		rules[i] = long(rule{name: "after a restore: " + one.name, check: func(e *evidence) (sum tally) {
+			for e = e.restored; e != nil; e = e.restored {
+				sum.add(one.check(e), "")
 			}
-			return one.check(e.restored)
+			return sum
 		}})
 	}
 	return rules
@@ -93,11 +97,7 @@ func afterRestore(rules ...rule) []rule {
 func together(name string, rules []rule) rule {
 	return rule{name: name, check: func(e *evidence) (sum tally) {
 		for _, one := range rules {
-			t := one.check(e)
-			sum.examined, sum.doctored, sum.caught = sum.examined+t.examined, sum.doctored+t.doctored, sum.caught+t.caught
-			for _, v := range t.violations {
-				sum.violations = append(sum.violations, one.name+": "+v)
-			}
+			sum.add(one.check(e), one.name+": ")
 		}
 		return sum
 	}}

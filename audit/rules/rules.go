@@ -34,6 +34,13 @@ type tally struct {
 	violations                 []string
 }
 
+func (t *tally) add(more tally, prefix string) {
+	t.examined, t.doctored, t.caught = t.examined+more.examined, t.doctored+more.doctored, t.caught+more.caught
+	for _, v := range more.violations {
+		t.violations = append(t.violations, prefix+v)
+	}
+}
+
 // finding is what a rule makes of one entry of the record.
 type finding struct {
 	examined bool

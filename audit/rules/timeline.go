@@ -22,7 +22,7 @@ func Timeline(out io.Writer, r *record.Record, from, to record.Time) {
 			lines = append(lines, line{at, fmt.Sprintf(format, args...)})
 		}
 	}
-	if r.Restored != nil && from >= r.End {
+	for r.Restored != nil && from >= r.End {
 		r = r.Restored
 	}
 	e := gather(r)
@@ -39,19 +39,33 @@ func Timeline(out io.Writer, r *record.Record, from, to record.Time) {
 			}
 		}
 	}
+	for b, c := range e.firstClaims() {
+		add(c.Received, "%s is the first to show %v", c.Validator, b)
+	}
 	for _, f := range e.Faults {
 		add(f.Begin, "FAULT %+v", f)
 	}
 	for _, d := range e.Decrees {
 		add(d.Sent, "DECREE %s, chain %d, block %x: notice %d (%v)", d.Method, d.Chain, d.Block[:4], d.Notice, d.Call)
 	}
-	for _, s := range e.Stalls {
+	for _, s := range slices.Concat(e.Stalls, e.Starved) {
 		add(s.Sent, "STALL %v", s)
 	}
 	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.at, b.at) })
 	for _, l := range lines {
 		fmt.Fprintf(out, "%9.4f  %s\n", l.at.Seconds(), l.text)
 	}
+}
+
+// firstClaims gives the first answer that named each block as live.
+func (e *evidence) firstClaims() map[*truth.Block]claim {
+	first := map[*truth.Block]claim{}
+	for _, c := range e.claims {
+		if known, ok := first[c.block]; !ok || c.Received < known.Received {
+			first[c.block] = c
+		}
+	}
+	return first
 }
 
 func (e *evidence) changes(m record.Moment, before, v *truth.View) (lines []string) {

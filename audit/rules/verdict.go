@@ -108,7 +108,7 @@ var verdict = []rule{
 	neverValid("verdict: never valid for an unposted log of a chain unheard for 1 s", func(e *evidence, c *record.Check) bool {
 		return e.faultAround(c, func(f record.Fault) bool {
 			return slices.Contains(f.Deaf, c.Validator) && f.Begin+silenceBound < c.Sent &&
-				e.anyMessage(c, func(b *truth.Block) bool { return b.Chain == f.Chain && b.Posted > c.Received })
+				e.anyMessage(c, func(b *truth.Block) bool { return b.Chain == f.Chain && e.unposted(b, c.Call) })
 		})
 	}),
 
@@ -127,6 +127,12 @@ var verdict = []rule{
 		}
 		return notValid(c)
 	}, func(_ *evidence, c *record.Check) { c.Verdict, c.Level = record.Valid, record.CrossSafe }),
+
+	long(neverValid("verdict: never valid for a block that has waited 8 s for its source", func(e *evidence, c *record.Check) bool {
+		return e.anyMessage(c, func(b *truth.Block) bool {
+			return b.Published+waitBound < c.Sent && slices.ContainsFunc(b.Sources, func(s *truth.Block) bool { return s.Published > c.Received })
+		})
+	})),
 
 	each("verdict: never invalid for a canonical, unexpired log in a sound block", checks, func(e *evidence, c *record.Check) finding {
 		if broken(e, c) || e.ever(e.earliest(c.Call, sources(c)...), c.Received, func(v *truth.View) bool {

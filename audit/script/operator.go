@@ -48,6 +48,10 @@ func (s *stage) voidHead(level record.Level, id record.ChainID) {
 // abandon kills a chain, with a consumer of a block that no validator has seen. Once
 // it is abandoned, the other chains must go on, whatever happens meanwhile. It then returns on its old branch.
 func (s *stage) abandon(id record.ChainID, meanwhile func(), postFirst bool) {
+	s.abandonBy(func(record.Time) error { return s.clients.Abandon(s.ctx, id, false) }, id, meanwhile, postFirst)
+}
+
+func (s *stage) abandonBy(decree func(died record.Time) error, id record.ChainID, meanwhile func(), postFirst bool) {
 	s.world.Withhold(id, true)
 	s.wait(6)
 	s.world.Rest(id, true)
@@ -62,7 +66,7 @@ func (s *stage) abandon(id record.ChainID, meanwhile func(), postFirst bool) {
 
 	s.world.Shun(id, true)
 	s.world.Ignore(id, true)
-	s.must(s.clients.Abandon(s.ctx, id, false))
+	s.must(decree(silence.Begin))
 	s.wait(4)
 	s.calm()
 	meanwhile()
@@ -112,17 +116,36 @@ var backUp = scene{"a backup is taken for a restore; then posted blocks fall, an
 	})
 }}
 
-// restore takes the cluster back to its backup. It gives the whole record, with what follows the restore as its Restored.
+// restore takes the cluster back to its backup, and then loses all disks but one. It gives the whole record, with what follows each as a Restored.
 func (s *stage) restore() *record.Record {
 	first := s.cluster.Voters[0]
+	r := s.startOver("the cluster is restored", func() {
+		s.must(first.EmptyDisk())
+		s.must(first.Command("restore", first.Backup(), "--yes"))
+	})
+	if s.err != nil {
+		r.Restored = s.recorder.Finish()
+		return r
+	}
+	r.Restored = s.startOver("all disks but one are lost, and the cluster is recovered", func() {
+		for _, v := range s.cluster.Voters[1:] {
+			s.must(v.EmptyDisk())
+		}
+		s.must(first.Command("recover", "--confirm", first.Cluster, "--yes"))
+	})
+	r.Restored.Restored = s.recorder.Finish()
+	return r
+}
+
+// startOver stops the cluster, and has an operator found it anew. It gives the record until then.
+func (s *stage) startOver(how string, found func()) *record.Record {
 	s.cluster.Stop()
 	s.wait(1) // The last answers arrive.
 	r := s.recorder.StartAgain()
 	s.clients.Forget()
-	s.play(scene{"the cluster is restored, and waits for its operator through a rollback", func(s *stage) {
+	s.play(scene{how + ", and waits for its operator through a rollback", func(s *stage) {
 		f := record.Fault{Begin: r.End, Outage: true}
-		s.must(first.EmptyDisk())
-		s.must(first.Command("restore", first.Backup(), "--yes"))
+		found()
 		s.start(s.cluster.All)
 		s.await("every validator answers", func(record.Status) bool { return true })
 		s.world.RollBack(world.Source, 3, world.Different)
@@ -137,6 +160,5 @@ func (s *stage) restore() *record.Record {
 		s.clients.TryCursors(s.ctx, uint64(r.Statuses[len(r.Statuses)-1].Notice))
 		s.wait(3)
 	}})
-	r.Restored = s.recorder.Finish()
 	return r
 }

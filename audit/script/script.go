@@ -99,7 +99,7 @@ func (s *stage) withOperators(f func()) {
 
 func (s *stage) playAll(o Options) {
 	brief := slices.Concat(mischief, briefDealings, briefNodeFaults, besideAilingNodes(briefFaults))
-	long := slices.Concat(longDealings, batches, waysOut, longNodeFaults, signsOfLife, besideAilingNodes(longFaults))
+	long := slices.Concat(longDealings, batches, waysOut, longNodeFaults, signsOfLife, besideAilingNodes(longFaults), waits)
 	all := slices.Concat(brief, long)
 	s.recorder.Write(func(r *record.Record) { r.Partial, r.Short = o.Only != nil, o.Short })
 	if o.Only != nil {

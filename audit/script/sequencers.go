@@ -124,14 +124,17 @@ func (s *stage) beUnruly(f func()) {
 	s.world.Shun(c, false)
 }
 
-func (s *stage) flood(keyOf record.ChainID, rollbacks int) {
+func (s *stage) flood(keyOf record.ChainID, rollbacks int) { s.floodFor(8, keyOf, false, rollbacks) }
+
+// floodFor floods through some rollbacks, and for so many ticks after the last.
+func (s *stage) floodFor(ticks int, keyOf record.ChainID, subscribe bool, rollbacks int) {
 	s.shrugOff(record.Flood, func() {
 		ctx, stop := context.WithCancel(s.ctx)
 		over := make(chan error)
 		var bitten atomic.Int64
 		go func() {
 			var err error
-			s.refused, err = s.clients.Flood(ctx, keyOf, func() { bitten.Add(1) })
+			s.refused, err = s.clients.Flood(ctx, keyOf, subscribe, func() { bitten.Add(1) })
 			over <- err
 		}()
 		for range rollbacks {
@@ -139,7 +142,7 @@ func (s *stage) flood(keyOf record.ChainID, rollbacks int) {
 			s.poll(func() bool { return int(bitten.Load()) == len(s.cluster.All) })
 			s.world.RollBack(world.Source, 3, world.Different)
 		}
-		s.wait(8)
+		s.wait(ticks)
 		stop()
 		s.must(<-over)
 	})
