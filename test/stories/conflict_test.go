@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -129,6 +130,23 @@ func TestTwoForgedBatchesThatComeFirstAndNameEachOtherStopNoChain(t *testing.T) 
 	n.S.Add(post(a1), post(b1))
 	v.shows("cross-safe", a1, b1)
 	v.shows("invalid", postedA, postedB)
+}
+
+// Each refutation waits for a sign that B's node has not frozen, so the batches are dealt with one by one.
+func TestForgedBatchesInARowAreEachReportedAndTheRealOneRises(t *testing.T) {
+	const blockTime = 500 * time.Millisecond
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.B).BlockTime = blockTime
+	b1, a1 := n.B.Add(hello), n.A.Add(hello)
+	n.keepProducing(n.B, blockTime)
+	v.start().shows("cross-unsafe", a1, b1)
+
+	first := a1.Parent.Child(consume(forged(b1.Message(0))))
+	second := a1.Parent.Child(hello, consume(forged(b1.Message(0))))
+	n.S.Add(post(first), post(second), post(a1))
+	v.shows("cross-safe", a1)
+	v.shows("invalid", first, second)
 }
 
 func TestABatchIsARollbackWhetherOrNotItCanBeRead(t *testing.T) {
