@@ -164,3 +164,6 @@ Seed 555000014608 looked the same, and that patch cures it too, but only by chan
 batches had queued up while the chains were out of reach, and from 52 to 74 s they were refuted in turn, a few at each of their sources' blocks. The gate is no quicker. Twenty forged batches in one settlement
 block, each naming an unposted log of a chain with 2 s blocks, took 40 s. A refutation wants a sign of life from after its block was seen, and a block counts as seen only when it enters the branch.
 Dating it by its batch would let one sign serve them all. That is not built.
+
+A review had also seen three late cascades in 2,800 seeds, with a patch that holds records back, and had not kept them. Seeds 1 to 2,800 with that patch had two, which may or may not be among them.
+In one, two forged rivals named each other's height. In the other, a forged message named a chain that had posted 15 forged batches, and was still in dispute at the end.

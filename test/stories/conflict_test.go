@@ -145,8 +145,9 @@ func TestForgedBatchesInARowAreEachReportedAndTheRealOneRises(t *testing.T) {
 	first := a1.Parent.Child(consume(forged(b1.Message(0))))
 	second := a1.Parent.Child(hello, consume(forged(b1.Message(0))))
 	n.S.Add(post(first), post(second), post(a1))
+	c1 := n.C.Add(consume(forged(a1.Message(0))))
 	v.shows("cross-safe", a1)
-	v.shows("invalid", first, second)
+	v.shows("invalid", first, second, c1)
 }
 
 func TestABatchIsARollbackWhetherOrNotItCanBeRead(t *testing.T) {
