@@ -106,6 +106,7 @@ func (c *client) watchForStalls(ctx context.Context) {
 	for ctx.Err() == nil {
 		call := record.Call{Validator: c.validator.Name, Sent: c.recorder.Now()}
 		time.Sleep(pause)
+		c.world.Now() // While the world makes a large change, none of its nodes answers.
 		if reply, err := probe.Head("http://" + c.validator.Admin + "/healthz"); err == nil {
 			reply.Body.Close()
 		}
