@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/base/hedge"
 )
 
@@ -73,10 +74,10 @@ type nodeRead[T any] func(ctx context.Context, n *Node, wait func(time.Duration)
 // fromAny returns what the first node able to serve it gives. number is that of the block, or zero if unknown.
 func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.Duration, read nodeRead[T]) (T, error) {
 	nodes, progress := c.inOrder(number), progressOf(ctx)
-	errs, lacks, ended := make([]error, len(nodes)), make([]atomic.Bool, len(nodes)), make(chan struct{}, len(nodes))
+	errs, failed, ended := make([]error, len(nodes)), make([]atomic.Bool, len(nodes)), make(chan struct{}, len(nodes))
 	result, err := hedge.First(ctx, len(nodes)+1, patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
 		if k == len(nodes) {
-			return askAgain(ctx, nodes, lacks, ended, read)
+			return askAgain(ctx, nodes, failed, ended, read)
 		} else if k > 0 {
 			hedgesTotal.Inc()
 		}
@@ -85,7 +86,7 @@ func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.
 		progress.expect(k, patience)
 		defer progress.end(k)
 		result, errs[k] = read(ctx, nodes[k], func(d time.Duration) { wait(d); progress.expect(k, d) })
-		lacks[k].Store(errors.Is(errs[k], ErrNotFound))
+		failed[k].Store(mayPass(errs[k]))
 		ended <- struct{}{}
 		return result, errs[k]
 	})
@@ -99,9 +100,15 @@ func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.
 	return result, err
 }
 
-// askAgain goes back to the nodes that lacked a block, for as long as another is still being read. They
-// may only have been trailing, and the other may be sending its reply so slowly that it never ends.
-func askAgain[T any](ctx context.Context, nodes []*Node, lacks []atomic.Bool, ended <-chan struct{}, read nodeRead[T]) (result T, err error) {
+// mayPass reports whether a node that failed so may do better a moment later.
+func mayPass(err error) bool {
+	lasting := []error{ErrBadReply, errTooManyLogs, budget.ErrTooLarge, ErrRationed}
+	return err != nil && !slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// askAgain goes back to the nodes that failed, for as long as another is still being read. They may only
+// have been trailing or cut off, and the other may be sending its reply so slowly that it never ends.
+func askAgain[T any](ctx context.Context, nodes []*Node, failed []atomic.Bool, ended <-chan struct{}, read nodeRead[T]) (result T, err error) {
 	for reading := len(nodes); reading > 0; {
 		select {
 		case <-ended:
@@ -110,12 +117,12 @@ func askAgain[T any](ctx context.Context, nodes []*Node, lacks []atomic.Bool, en
 			return result, ctx.Err()
 		case <-time.After(askAgainAfter):
 			for k, n := range nodes {
-				if !lacks[k].Load() {
+				if !failed[k].Load() {
 					continue
 				} else if result, err = read(ctx, n, func(time.Duration) {}); err == nil {
 					return result, nil
 				}
-				lacks[k].Store(errors.Is(err, ErrNotFound))
+				failed[k].Store(mayPass(err))
 			}
 		}
 	}

@@ -136,6 +136,18 @@ func TestANodeThatIsBehindIsNotAskedAndIsNoLiar(t *testing.T) {
 }
 
 func TestANodeThatTrailedIsAskedAgainWhileAnotherDrips(t *testing.T) {
+	testAskedAgain(t, func(w http.ResponseWriter, request []byte) {
+		_, _ = w.Write(append(request[:bytes.Index(request, []byte(`"method"`))], `"result":null}`...))
+	})
+}
+
+func TestANodeThatWasCutOffIsAskedAgainWhileAnotherDrips(t *testing.T) {
+	testAskedAgain(t, func(http.ResponseWriter, []byte) { panic(http.ErrAbortHandler) })
+}
+
+// testAskedAgain has one node drip its receipts for ever, and the other fail for a moment.
+func testAskedAgain(t *testing.T, fail func(w http.ResponseWriter, request []byte)) {
+	t.Parallel()
 	nodes, headers, want := twins(t, 2, 1)
 	dripping, _ := nodes[0].intercept(t, "Receipts", func(w http.ResponseWriter, _ *http.Request) {
 		for _, err := io.WriteString(w, `{"result":["0x`); err == nil; _, err = io.WriteString(w, "00") {
@@ -151,7 +163,7 @@ func TestANodeThatTrailedIsAskedAgainWhileAnotherDrips(t *testing.T) {
 		}
 		request, _ := io.ReadAll(r.Body)
 		time.AfterFunc(askAgainAfter/2, func() { caughtUp.Store(true) })
-		_, _ = w.Write(append(request[:bytes.Index(request, []byte(`"method"`))], `"result":null}`...))
+		fail(w, request)
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 // ErrNoAgreement is wrapped when too few of a chain's nodes give the same answer.
@@ -35,9 +36,14 @@ func (c *Chain) FinalHeader(ctx context.Context, number uint64, final api.Block)
 	})
 }
 
-// AgreedAt returns the header that enough nodes to agree show at a number.
+// AgreedAt returns the header that enough nodes to agree show at a number. If they differ, it asks once more, as some may only be trailing.
 func (c *Chain) AgreedAt(ctx context.Context, number uint64) (Header, error) {
-	return c.Nodes().concur(ctx, func(ctx context.Context, n *Node) (Header, error) { return n.headerAt(ctx, number) })
+	read := func(ctx context.Context, n *Node) (Header, error) { return n.headerAt(ctx, number) }
+	header, err := c.Nodes().concur(ctx, read)
+	if errors.Is(err, ErrNoAgreement) && sleep.For(ctx, askAgainAfter) {
+		return c.Nodes().concur(ctx, read)
+	}
+	return header, err
 }
 
 // Concurred returns the highest block that enough nodes to agree have reached, by a tag

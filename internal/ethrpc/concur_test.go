@@ -83,3 +83,20 @@ func TestTheConcurredHeadIsTheHighestThatAMajorityHold(t *testing.T) {
 		t.Errorf("with one node left of three: got %v", got.Block())
 	}
 }
+
+func TestANodeThatTrailsBesideADeadOneIsAskedAgain(t *testing.T) {
+	chain := chaintest.New("a", 901, 1)
+	newest := chain.Add()
+	reader, endpoints := threeEndpoints(t, chain)
+	endpoints[0].Tamper(chaintest.Everything, refuse)
+	endpoints[1].Lag(newest.Parent)
+	endpoints[1].Tamper(`"0x1"`, func(reply string) string {
+		if strings.Contains(reply, `"result":null`) {
+			endpoints[1].Lag(nil)
+		}
+		return reply
+	})
+	if got, err := reader.AgreedAt(t.Context(), 1); err != nil || got.Block() != newest.Block {
+		t.Errorf("got %v and %v, want %v", got.Block(), err, newest.Block)
+	}
+}
