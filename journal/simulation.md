@@ -133,23 +133,30 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 |---|---|---|---|---|---|
 | a4f0765 | 1700000 | 44,660 | 16 | 13 | 3 |
 | 5d8db25 | 2000000 | 55,580 | 20 | 15 | 5 |
+| 2c29bc1, with the narrower judge | 2200000 | 37,970 | 34 | 20 | 14 |
 
 | Cause | Seeds |
 |---|---|
 | A node counted as silent while the blocks under its head were read. | 1705820, 1724130, 1725526, 1733958 |
 | A misplaced hash was not looked for among the fallen blocks. | 1732575 |
-| Blocks built while astray counted as rolled back, though no notice had named them. | 1743513, 1753005, 2042717 |
+| Blocks built while astray counted as rolled back, though no notice had named them. | 1743513, 1753005, 2042717, 2220609 |
 | A log was called absent by nodes that held its block. | The same, and 1704828, 2152570 |
-| A new block did not bring its ancestors back, because it had been announced as dropped since. | 1704828, 2060045 |
+| A new block did not bring its ancestors back, because it had been announced as dropped since. | 1704828, 2060045, 2350276 |
 | A low head rolled back only the agreed blocks, and a replica brought them back under one that had been dropped with them. | 1751501 |
 | The allowance for support was added to the time for which settlement's nodes had been frozen. | 1714079, 2040575, 2073327 |
-| A rollback overtook a batch that had been seen, once settlement's node froze or died. | 1712387, 2040380 |
-| A late consumer of a source that had rewound and stopped was not refuted, as all its nodes counted as frozen. | 1704209, 2031997 |
-| Sending back, or refuting by a posted block, did not wait for slow settlement to move; or did, where the judge allowed no wait. | 2063579, 2063617, 2112457; 2073588 |
+| A rollback overtook a batch that had been seen, once settlement's node froze or died. | 1712387, 2040380, 2210955, 2241333, 2281500, 2300576 |
+| A late consumer of a source that had rewound and stopped was not refuted, as all its nodes counted as frozen. | 1704209, 2031997, 2210821, 2301016 |
+| Sending back, or refuting by a posted block, did not wait for slow settlement to move; or did, where the judge allowed no wait. | 2063579, 2063617, 2112457, 2221304; 2073588, 2343098 |
 | A restarted validator did not fetch the fallen block that would have spared it a wait. | 2142521 |
-| One lying settlement node held a rollback up for 5 s. | 2012556 |
-| Every witness of a node's last move had had its clock stopped. | 2030074 |
+| One lying settlement node held a rollback up for 5 s. | 2012556, 2311688 |
+| Every witness of a node's last move had had its clock stopped. | 2030074, 2260180 |
 | Every validator that had seen the sequencer's node show a block restarted before that was agreed. | 2082629 |
+| A record was held up, its blocks were posted or built on meanwhile, and it then felled consumers that had come since. | 2272105, 2290017, 2311238 |
+| A block known only from a dropped batch was rolled back only once its slow chain had moved. | 2201972 |
+| Blocks did not return under a tip that kept changing. | 2210462 |
+| A dead chain's posted forgery could not be read a second time, and its consumer outlasted the abandon. | 2260516 |
+| Nodes that had been cut off were not asked again while another dripped. | 2301108 |
+| A restore did not wait for a node that trailed. | 2340837 |
 
 ## Wrong guesses
 

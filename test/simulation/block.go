@@ -31,8 +31,9 @@ type block struct {
 	twins *[]*block
 	// declared has the blocks that its sequencer said it consumes from, but that it does not.
 	declared []*block
-	// batches are those of a settlement block.
-	batches [][]*block
+	// batches are those of a settlement block. batchesRead is set once a node has served them to a validator.
+	batches     [][]*block
+	batchesRead bool
 
 	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
 	madeUp, forged bool

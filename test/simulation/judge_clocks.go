@@ -132,6 +132,10 @@ func (w *world) earliestMoment(concerned ...*chain) time.Duration {
 	return max(0, w.clockRanSince(need, noticeWithin))
 }
 
+func (w *world) reachedSettlementAt(at time.Duration) bool {
+	return w.judge.settlementReached[min(int(at/tick), len(w.judge.settlementReached)-1)]
+}
+
 // settlementSeenUpTo returns a time such that Belay, at another, could see all that settlement then had.
 func (w *world) settlementSeenUpTo(at time.Duration) time.Duration {
 	k := min(int(at/tick), len(w.judge.settlementReached)-1)
@@ -225,7 +229,7 @@ func (w *world) concernedIn(doomed *block) concern {
 					continue
 				}
 				// "A message that names a posted block starts its clock once that block can be read."
-				k.needs |= c.is(readable | ordered | u.needsOfSource())
+				k.needs |= c.is(readable | ordered | u.needsOfSource(b))
 				// A log that a notice has undone is remembered, "even if the source never rebuilds". Any other must be called absent.
 				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe {
 					absent, k.needs = max(absent, c.waitToCallAbsent()), k.needs|c.is(punctual)
@@ -246,10 +250,10 @@ func (w *world) concernedIn(doomed *block) concern {
 }
 
 // needsOfSource returns what more it takes for a source's nodes to prove anything against a message that is yet to be matched.
-func (u *consumption) needsOfSource() (need needs) {
+func (u *consumption) needsOfSource(consumer *block) (need needs) {
 	c := u.source.chain
 	// Frozen nodes are not reached. A dip's "10 s run even if no other node is healthy", but only for the blocks that it drops.
-	if c.head.holds(u.source) {
+	if u.source.offSince > consumer.fallenSince {
 		need |= unfrozen
 	}
 	// "A message that names no existing block is wrong once the source's confirmed head has passed the message's timestamp."

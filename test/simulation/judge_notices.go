@@ -142,6 +142,10 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 		}
 		if w.askAll(f.first); f.on != nil {
 			w.tell(f.first)
+			// A chain may be astray from below its finalized head. To rebuild on the settled one, it drops those blocks too.
+			for _, b := range f.first.above(f.first.fork(f.on)) {
+				b.told = b.told || f.on.at(b.Number).mayBeFinal
+			}
 		}
 	}
 	w.reconsider()
@@ -280,7 +284,8 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 		slices.ContainsFunc(k.falls, func(f fall) bool {
 			return f.rolledBack && f.on != nil && len(f.on.at(f.first.Number).shownBy) < f.on.chain.agree()
 		})
-	for ; i > 0 && w.moments[i].at > seen; i-- {
+	unreached := ownFall && !w.reachedSettlementAt(m.at)
+	for ; i > 0 && (w.moments[i].at > seen || unreached && !w.moments[i].settlement.batchesRead); i-- {
 		if older := w.moments[i-1].settlement; older != m.settlement && (ownFall || hidden || present.holds(older)) {
 			m.settlement = older
 			variants = append(variants, m)
