@@ -35,6 +35,32 @@ The guess is gone from the core. The commands list those blocks, and an operator
 
 If a chain's nodes do not agree, `restore` stops rather than list nothing. `--skip` goes on, as one dead chain must not prevent a restore.
 
+## Several restores
+
+The property of restores lost the log only once. Once it lost it up to four times, and went back to a backup of any of those logs, three runs in four failed within 400 histories.
+
+Backup K has `A1`, linked to `B1`. The cluster goes down, `B1` gives way to `B1'` with the same log, and `A1` and `B1'` are posted and final. There are two worlds:
+
+1. K is restored. `A1` was reported cross-unsafe, so Containment wants it to fall with `B1`.
+2. An older backup is restored first. It never knew `B1`, so it must finalize `A1`. That log is lost too, and K is restored. Durability wants `A1` finalized.
+
+No chain got a notice, and K and the chains are the same in both. So one promise must give way. The first restore of world 2 has broken Containment's clause already, as any backup
+that is too old must, while nothing may ever take back a finalized block. The rule that we had missed: **a backup's links are not facts, as another log may have judged the same blocks by others.**
+
+| Option | |
+|---|---|
+| Tell operators never to go back to an earlier backup | What we had. It does not even cover world 2, where the second backup is the newer. |
+| Drop a link only when its source falls during the catch-up | Not built. It is a second kind of cascade, with its own conditions. |
+| **Forget every digest above the finalized heads** | It replaces the rule for declared links, and the guard against finalizing between two voids. |
+
+The price is that those blocks are fetched and digested again, which has not been timed under load. The posted blocks of a chain that is dead by then cannot be, and wait for an operator's void.
+A consumer whose log did not reappear still falls, as a late one.
+
+What a backup holds invalid stays so. A chain that returns to such a block, which a notice has named, has not obeyed. That includes a block that the notice only rolled back, and that was skipped when it was posted later.
+
+A second pair of worlds remains. A chain has posted `A1`, and now shows a rival. Either `A1` fell with a source that has since returned, or it was finalized and the chain has left it. Settlement and the nodes show the same in both, so only
+the operator can say, and `--yes` says the first. Where another chain still shows a posted consumer of `A1`, the command could warn. That needs a digester, and is not built.
+
 ## Notice numbers
 
 A restore cannot know how many notices were lost, and the same backup can be restored twice. So "the backup's latest, plus a lot" is not enough. Numbers go on from the time in microseconds, as the log's indexes
@@ -73,5 +99,5 @@ That is a short history, on loopback, with one voter. A week-old backup needs th
 ## What is left
 
 - The history below the anchors is trusted, forgeries included. So is a chain's own `finalized` tag, if it has never posted a batch.
-- `init` reads batches backward, and stops at the first that fits. A batch that skips blocks, or an old one posted again after its successors, can mislead it. The chain then settles nothing until a cluster is set up with an earlier anchor for settlement.
+- `init` reads batches backward, down to the time of the anchor's child. A batch that skips blocks can mislead it. The chain then settles nothing until a cluster is set up with an earlier anchor for settlement.
 - An unposted block that fell after the backup, and that its chain never left, is judged afresh. If its log has reappeared, it stands.

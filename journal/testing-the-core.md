@@ -47,9 +47,8 @@ A model can share a wrong rule with the core, and an earlier one did, through a 
 - They test the core. Their validators are stand-ins, which conclude only what the world bears out. `internal/verdict` has the real rule, and its own model.
 - A cause counts as true if it was true at any earlier time. Only the simulation of whole clusters has clocks.
 - Honest chains emit no log twice, and return to no branch, for there the promises allow either outcome. None of their posted blocks falls: the restore property has those.
-- **The log is lost once.** With two restores the promise can fail. A backup has `A1`, linked to `B1`. `A1` is rolled back, and `B1` gives way to a block with the same log. The cluster is recovered, which
-  forgets the links of gone blocks; `A1` returns, and is finalized. Restoring the *older* backup now makes `A1` invalid. Forgetting every link at a restore would mend this one, but a consumer
-  could then outlive a source that was rolled back during the outage. So take a new backup after a restore, and do not go back to an earlier one.
+- The property of restores now loses the log [several times](anchors-and-restores.md#several-restores). It goes back only to a backup whose notices the chains have obeyed: none is on a block that a notice there
+  has named, and that the backup holds invalid.
 
 ## What it found
 
@@ -142,7 +141,7 @@ abandon. The other four were found by reasoning about why the property should ho
 | A restored cluster decides before it is confirmed | caught | 1 | restores/posted-block-that-fell |
 | A block links to a stale branch | caught | 0 |  |
 | A restored chain shows its heads too soon | caught | 9 | restores/abandon-goes-on |
-| A backup's declarations still bind | missed | 1 | restores/declaration-has-lapsed |
+| A backup's declarations still bind (now: any of its links) | missed | 1 | restores/declaration-has-lapsed |
 | A backup's gone blocks keep their links | missed | 1 | restores/blocks-return-in-another-order |
 | A backup's abandon holds before settlement is read | caught | 3 | restores/abandon-goes-on |
 | A backup's abandon holds before its chain is read | caught | 2 | restores/abandon-waits-for-the-history |

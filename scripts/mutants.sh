@@ -104,7 +104,7 @@ mutant 'A finalized block is voided' void.go ', !found && !t.unconfirmed:' ', !f
 mutant 'A restored cluster decides before it is confirmed' state.go 's.unconfirmed && observes(record)' 'false'
 mutant 'A block links to a stale branch' digest.go ' || source.Stale' ''
 mutant 'A restored chain shows its heads too soon' restored.go 'if t.settlement.stale || ' 'if '
-mutant "A backup's declarations still bind" restored.go 'if c.at(n).Declared {' 'if false {'
+mutant "A backup's links still bind" restored.go 'n := c.final() + 1;' 'n := c.live() + 1;'
 mutant "A backup's gone blocks keep their links" restored.go 'len(b.Links) > 0' 'len(b.Links) < 0'
 mutant "A backup's abandon holds before settlement is read" abandon.go 'c.Stale && (t.settlement.stale || c.pending())' 't.unconfirmed'
 mutant "A backup's abandon holds before its chain is read" abandon.go 'if from.Behind &&' 'if false &&'

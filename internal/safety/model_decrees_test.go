@@ -143,12 +143,14 @@ func (m *model) seeRestored() {
 		c := &m.chains[i]
 		c.stale, c.behind, c.restoredWith = true, true, c.abandoned
 	}
-	// Only a digest of a live block still binds it. Any other link may have lapsed in the history that was lost.
+	// Whatever is not final is digested again. Any link may have lapsed in a history that was lost.
 	for id := range m.facts {
-		if f := &m.facts[id]; !f.canonical {
-			f.sources = nil
-		} else {
-			f.declared = nil
+		m.facts[id].sources, m.facts[id].declared = nil, nil
+	}
+	for i, c := range m.chains {
+		for b := c.top; b.number > m.final(i); b = b.parent {
+			f := m.of(b)
+			f.digested, f.matches, f.compared, f.inVain, f.waits = false, nil, 0, 0, nil
 		}
 	}
 }

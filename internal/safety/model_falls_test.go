@@ -102,11 +102,7 @@ func (m *model) finish() {
 		m.settle()
 	}
 	m.announce()
-	if m.unconfirmed {
-		m.before = m.levelsAfterFall() // Nothing is finalized before the last void.
-	} else {
-		m.before = m.levels()
-	}
+	m.before = m.levels()
 	if m.noteCaughtUp(); m.upholdAnAbandon() {
 		m.finish()
 	}

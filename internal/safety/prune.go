@@ -10,9 +10,6 @@ const goneBlocksKept = 2048
 
 // prune raises the finalized level, and forgets what lies below it.
 func (t *step) prune() {
-	if t.unconfirmed {
-		return // One void could finalize a block that the next was to void.
-	}
 	for i, height := range t.level(api.Finalized) {
 		c := &t.chains[i]
 		if height > c.final() {

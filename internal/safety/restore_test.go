@@ -14,33 +14,74 @@ import (
 
 // TestARestoredClusterFinalizesWhatWasFinalized takes a random history, has every chain obey its notices, and goes back
 // to any earlier state. The operator voids the posted blocks that the chains have left, and the cluster reads everything
-// again, in any order. It must finalize the same blocks, and until then show no finalized head. No history is set aside.
+// again, in any order. It must finalize the same blocks, and until then show no finalized head. Then the history goes on,
+// and the log is lost again, up to four times in all. The backup may be from any of those logs. No history is set aside.
 func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 	t.Parallel()
-	wanted := []string{"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone"}
-	checkHistories(t, *histories/2, wanted, func(t *rapid.T, counts map[string]int) {
+	wanted := []string{
+		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
+		"the backup is older than a restore", "the log was lost while catching up",
+	}
+	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
 		h.neverRestored = true
-		h.run(t)
-		h.counts = counts
-		h.obeyAndMoveOn()
-		from := h.backups[h.pick(len(h.backups))]
-		l := h.restore(t, from)
-		l.check = func() { l.keepsFinality(h.model, false) }
-		l.check()
-		l.learn(math.MaxInt)
-		l.keepsFinality(h.model, true)
-
-		h.count("the backup's settlement is gone", !h.settlement.extends(from.model.settlement))
-		for i, c := range from.model.chains {
-			final := h.model.before[i][api.Finalized]
-			h.count("the backup has an abandon", c.abandoned != nil)
-			h.count("finalized again", final.number > from.model.final(i))
-			h.count("finalized a replacement", slices.ContainsFunc(h.blocks, func(b *block) bool {
-				return b.chain == i && b.number <= final.number && l.model.of(b).voided
-			}))
+		for range 1 + h.pick(4) {
+			h.run(t)
+			h.counts = counts
+			h.obeyAndMoveOn()
+			h.loseTheLog(t)
+			h.counts = map[string]int{}
 		}
 	})
+}
+
+// loseTheLog restores a backup, perhaps several times over, and has the history go on from the cluster that catches up.
+func (h *history) loseTheLog(t *rapid.T) {
+	earlier, latestBase := []*model{h.model}, h.state.NoticeBase()
+	for {
+		obeyed := slices.DeleteFunc(slices.Clone(h.backups), h.disobeyed)
+		from := obeyed[h.pick(len(obeyed))]
+		h.count("the backup is older than a restore", from.state.NoticeBase() < latestBase)
+		l := h.restore(t, from)
+		l.check = func() {
+			l.keepsFinality(earlier, false)
+			if l.state != h.backups[len(h.backups)-1].state {
+				h.backups = append(h.backups, backup{l.state, l.model.clone()})
+			}
+		}
+		if l.check(); h.oneIn(5) {
+			l.learn(h.pick(20))
+			earlier = append(earlier, l.model)
+			h.count("the log was lost while catching up", true)
+			continue
+		}
+		l.learn(math.MaxInt)
+		l.keepsFinality(earlier, true)
+		h.countRestore(from, l)
+		h.state, h.model, h.restarted, h.sent, h.held = l.state, l.model, nil, nil, nil
+		return
+	}
+}
+
+// disobeyed reports whether a chain has gone back on a notice in a backup. A log that was restored from
+// an older backup may have let it. The promise is only for chains that obeyed their notices.
+func (h *history) disobeyed(from backup) bool { return slices.ContainsFunc(h.tips, from.model.forbids) }
+
+// forbids reports whether a branch has a block that a notice has named, and that is invalid.
+func (m *model) forbids(tip *block) bool {
+	return slices.ContainsFunc(tip.path(), func(b *block) bool { return m.of(b).voided || m.of(b).invalid && m.of(b).reported })
+}
+
+func (h *history) countRestore(from backup, l *learner) {
+	h.count("the backup's settlement is gone", !h.settlement.extends(from.model.settlement))
+	for i, c := range from.model.chains {
+		final := h.model.before[i][api.Finalized]
+		h.count("the backup has an abandon", c.abandoned != nil)
+		h.count("finalized again", final.number > from.model.final(i))
+		h.count("finalized a replacement", slices.ContainsFunc(h.blocks, func(b *block) bool {
+			return b.chain == i && b.number <= final.number && l.model.of(b).voided
+		}))
+	}
 }
 
 func TestNoCursorFromBeforeARestoreSkipsANotice(t *testing.T) {
@@ -68,10 +109,19 @@ func TestARestoredClusterStaysHaltedUntilItIsConfirmedAndResumed(t *testing.T) {
 }
 
 // obeyAndMoveOn gives settlement a new block, and each chain one on its settled head, or on a live block above that.
+// With no cluster watching, the chain may first go back to a branch that it left, or replace that block by one with the same logs.
 func (h *history) obeyAndMoveOn() {
 	h.settlement = h.build(settlementChain, h.settlement, 0)
 	for i := range h.tips {
 		on := h.model.liveHead(i).ancestor(h.model.settled(i).number + uint64(h.pick(3))).real()
+		if other := h.anyBlock(i); other.extends(h.model.settled(i)) && !h.model.forbids(other) && h.oneIn(3) {
+			on = other
+		}
+		if on.number > h.model.settled(i).number && h.oneIn(3) {
+			twin := h.build(i, on.parent, on.time)
+			twin.original, twin.logs = on.original, make([]*consumed, len(on.logs))
+			on = twin
+		}
 		h.tips[i] = h.build(i, on, on.time+1)
 	}
 }
@@ -96,12 +146,14 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	return l
 }
 
-// keepsFinality wants each chain that shows its heads, or else every chain, to have finalized what an earlier cluster did.
-func (l *learner) keepsFinality(earlier *model, everyChain bool) {
-	for i, levels := range earlier.before {
-		c, final := l.state.Chain(i), levels[api.Finalized]
-		if (everyChain || !c.Behind()) && !l.byName[nameOf(c.Heads().Finalized.Hash)].extends(final) {
-			l.t.Fatalf("%v was finalized, and the restored cluster has %q", final, describeChains(l.state))
+// keepsFinality wants each chain that shows its heads, or else every chain, to have finalized what earlier clusters did.
+func (l *learner) keepsFinality(earlier []*model, everyChain bool) {
+	for _, m := range earlier {
+		for i, levels := range m.before {
+			c, final := l.state.Chain(i), levels[api.Finalized]
+			if (everyChain || !c.Behind()) && !l.byName[nameOf(c.Heads().Finalized.Hash)].extends(final) {
+				l.t.Fatalf("%v was finalized, and the restored cluster has %q", final, describeChains(l.state))
+			}
 		}
 	}
 }

@@ -28,19 +28,21 @@ func (r *Restored) apply(t *step) error {
 	for i := range t.chains {
 		c := &t.chains[i]
 		c.Stale, c.Behind, c.LastNotice = true, true, r.NoticeBase
-		c.forgetLinksThatLapse()
+		c.forgetLinks()
 	}
 	return nil
 }
 
-// forgetLinksThatLapse drops the links that could fell a block which the lost history finalized. A declaration may
-// have given way to a digest. A gone block may have returned after its source did, and now be read before it.
-func (c *chain) forgetLinksThatLapse() {
-	for n := c.Matched + 1; n <= c.live(); n++ {
-		if c.at(n).Declared {
-			c.update(n, (*block).dropDeclaredLinks)
-		}
+// forgetLinks has every block that is not final digested again. A link could fell a block which a lost log finalized:
+// restored from an older backup, it may have found the same message in the source's rival. It also means
+// that nothing is finalized before the last void.
+func (c *chain) forgetLinks() {
+	for n := c.final() + 1; n <= c.live(); n++ {
+		c.update(n, func(b *block) {
+			*b = block{Block: b.Block, Time: b.Time, Messages: b.Messages, Shown: b.Shown, Lived: b.Lived}
+		})
 	}
+	c.Heads[api.CrossUnsafe], c.Heads[api.CrossSafe], c.Matched = c.final(), c.final(), c.final()
 	for it := c.gone.Iterator(); !it.Done(); {
 		if _, b, _ := it.Next(); len(b.Links) > 0 {
 			bare := *b

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config/provision"
 )
 
@@ -40,4 +41,22 @@ func TestInitAnchorsNoChainBelowItsFirstBatch(t *testing.T) {
 	n.S.Finalize(n.S.Add(post(c[1])))
 	v.shows("finalized", a[4], b[4], c[1])
 	v.told()
+}
+
+// A posts its first block a second time, as a batcher's retry would. That settles nothing.
+func TestInitIsNotMisledByARepeatedBatch(t *testing.T) {
+	n := newNetwork(t)
+	a := grow(n.A, 3)
+	n.S.Add(post(a...))
+	n.S.Add(post(a[0]))
+	b1 := n.B.Add(consume(a[2].Message(0)))
+	n.S.Finalize(n.S.Add(post(b1), post(n.C.Add())))
+	n.anchored().start().shows("finalized", b1, a[2])
+}
+
+func TestInitIsNotStoppedByABatchWithAnImpossibleNumber(t *testing.T) {
+	n := newNetwork(t)
+	n.S.Add(post(grow(n.A, 3)...), post(grow(n.B, 3)...), post(grow(n.C, 3)...))
+	n.S.Finalize(n.S.Add(junk(&block{Chain: n.A, Block: api.Block{Number: 1 << 63}}, 1)))
+	n.anchored().start().shows("finalized", n.A.Head(), n.B.Head(), n.C.Head())
 }

@@ -193,6 +193,34 @@ func TestARestoreVoidsABlockWhoseBatchWasFinalBeforeTheBackup(t *testing.T) {
 	v.neverShowsLess(a2, rebuilt)
 }
 
+// The later backup knows that B1 drew on A1. The cluster from the earlier one finds the same log in A1's rival.
+func TestASecondRestoreUndoesNothingThatTheFirstFinalized(t *testing.T) {
+	n, v := alone(t)
+	earlier := v.backUp()
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	later := v.backUp()
+	earlier()
+	rival := n.A.Move(a1.Parent.Child(hello))
+	n.S.Finalize(n.S.Add(post(rival), post(b1)))
+	v.confirm()
+	v.shows("finalized", rival, b1)
+	later()
+	v.confirm()
+	v.neverShowsLess(rival, b1)
+}
+
+// A's rollback comes while the cluster is down, and the log does not reappear.
+func TestAConsumerInTheBackupFallsWithASourceThatWasRolledBackSince(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.backUp()()
+	replace(a1)
+	v.confirm()
+	v.shows("invalid", b1)
+}
+
 // The backup is older than chain C, which was added while the cluster ran.
 func TestARestoreDoesNotUndoWhatConsumedFromAChainAddedSince(t *testing.T) {
 	for name, configured := range map[string]bool{"the operator adds it again": false, "the configuration names it": true} {

@@ -24,6 +24,8 @@ const (
 	blocksPerStep = 50
 	readsAtOnce   = 4
 	neverPosted   = math.MaxUint64
+	// highestBlock is far beyond any chain. A node calls a number of 64 bits an error, and not a block that it lacks.
+	highestBlock = 1 << 62
 )
 
 // posted is a batch, and the number of the settlement block that holds it.
@@ -97,7 +99,7 @@ func (s *settlementReader) read(ctx context.Context, newestFirst []ethrpc.Header
 	}
 	for i, header := range newestFirst {
 		for _, batch := range slices.Backward(found[i]) {
-			if batch.First > 0 && header.Number > 0 { // Nothing comes before a genesis.
+			if batch.First > 0 && batch.First < highestBlock && header.Number > 0 { // Nothing comes before a genesis.
 				s.batches[batch.ChainID] = append(s.batches[batch.ChainID], posted{batch, header.Number})
 			}
 		}
@@ -139,7 +141,25 @@ func (p poster) findBatch(ctx context.Context, untilTime uint64, wanted func(pos
 
 // firstBatchAbove finds the batch that posts the child of a block. If there is none yet, it finds the one that posts the block.
 func (p poster) firstBatchAbove(ctx context.Context, number, time uint64) (*posted, error) {
-	return p.findBatch(ctx, time, func(b posted) bool { return b.First <= number+1 })
+	first, err := p.findBatch(ctx, time, func(b posted) bool { return b.First <= number+1 })
+	if first == nil || err != nil {
+		return nil, err
+	}
+	child, err := p.AgreedAt(ctx, number+1)
+	if errors.Is(err, ethrpc.ErrNotFound) {
+		return first, nil
+	}
+	// That batch may be a repeat, which settles nothing. The one that counts is the oldest, and is no older than the child.
+	s := p.settlement
+	for err == nil && s.oldest.Number > 0 && s.oldest.Time >= child.Time {
+		err = s.readOlder(ctx, 0)
+	}
+	for _, b := range s.batches[p.Nodes().Config.ID] {
+		if k := child.Number - b.First; b.in < first.in && k < uint64(len(b.Hashes)) && b.Hashes[k] == child.Hash {
+			first = &b
+		}
+	}
+	return first, err
 }
 
 // stillShown returns the first hashes of a batch, as far as the chain's nodes show them. Any after those were invalid, or ignored.
