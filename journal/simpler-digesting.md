@@ -61,3 +61,8 @@ So the figures show only that nothing got much worse. All six runs were valid, w
 | Worst cascade, ms | 235, 174, 175 | 187, 179, 176 |
 | Cores, all validators | 1.75, 1.92, 2.29 | 1.88, 1.94, 2.29 |
 | Memory of one, MB | 239, 243, 242 | 259, 253, 248 |
+
+## The simulation
+
+400 seeds had no violation, before and after. 1,200 more, under a judge that had since become stricter, had two: a chain that rewound under its own batch was not told of its lowest doomed block.
+With only that fault, 300 seeds had 8 such violations, and 6 with the earlier digester in its place. So these changes are not the cause.
