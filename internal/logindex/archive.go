@@ -70,7 +70,7 @@ type archive struct {
 	failing atomic.Bool
 
 	// These are shared by all chains.
-	writers   chan struct{} // a token for each segment being written
+	writers   chan struct{} // a token for each segment being written; no chain takes them all
 	writePace *pace
 }
 
@@ -81,7 +81,7 @@ func (f *Filler) UseArchive(o ArchiveOptions) {
 		ArchiveOptions: o, format: f.index.format,
 		tables:    lru.NewCache[common.Hash, *table](cacheBytes / 2 / (tableBytes + cacheEntryBytes)),
 		arrived:   latest.NewPrompt(),
-		writers:   make(chan struct{}, int(math.Ceil(writersPerCore*cores))),
+		writers:   make(chan struct{}, 1+int(math.Ceil(writersPerCore*cores))),
 		writePace: newPace(cores),
 	}
 	pages := max(maxReadRequests, cacheBytes/2/int(classes)/(pageBytes+cacheEntryBytes))

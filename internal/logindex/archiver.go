@@ -212,10 +212,13 @@ func (w *archiver) archived(p *packed) (bool, error) {
 func (w *archiver) writeAll(firsts []uint64, damaged map[uint64]bool) error {
 	var writing sync.WaitGroup
 	results := make([]error, len(firsts))
+	// A chain's nodes decide how long its segments take, so it leaves a writer for the other chains.
+	own := make(chan struct{}, cap(w.writers)-1)
 	for i, first := range firsts {
+		own <- struct{}{}
 		w.writers <- struct{}{}
 		writing.Go(func() {
-			defer func() { <-w.writers }()
+			defer func() { <-w.writers; <-own }()
 			results[i] = w.writeSegment(w.chain, segmentID{w.chain.id, first}, damaged[first])
 		})
 	}

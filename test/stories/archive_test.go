@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -136,4 +137,19 @@ func (v *node) neverWrongAbout(b *block) {
 	if got := v.ask(checkOf(forged(b.Message(0)), api.Finalized)); strings.HasPrefix(got, "valid") {
 		v.t.Errorf("%s says %s of a forgery in %v", v.config.Name, got, b)
 	}
+}
+
+// A's history is served so slowly that each of its segments keeps a writer for over four minutes.
+func TestOneChainKeepsNoOtherOutOfTheArchive(t *testing.T) {
+	n, store := newNetwork(t), s3test.Start(t)
+	grow(n.A, 8*256+10)
+	v := n.configure("validator-0")
+	v.config.Archive = &store.Archive
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string {
+		time.Sleep(time.Second)
+		return reply
+	})
+	v.start().meetsFault(n.A, 12)
+	n.S.Finalize(n.S.Add(post(grow(n.C, 300)...)))
+	waitFor(t, "C's segment", func() bool { return len(store.Objects()) > 0 })
 }
