@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"sync/atomic"
 
 	"github.com/meridian-network/belay/internal/config"
@@ -12,6 +13,7 @@ import (
 // Node is one of a chain's nodes.
 type Node struct {
 	chain *Chain
+	id    uint32
 	life  context.Context
 	close context.CancelFunc
 
@@ -26,7 +28,7 @@ type Node struct {
 }
 
 func (c *Chain) newNode(id message.ChainID, url string) *Node {
-	n := &Node{chain: c}
+	n := &Node{chain: c, id: crc32.ChecksumIEEE([]byte(url)) | 1}
 	n.life, n.close = context.WithCancel(c.life)
 	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods}
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.limits.replies
@@ -39,6 +41,9 @@ func (c *Chain) newNode(id message.ChainID, url string) *Node {
 
 // Name returns the node's host and port. The rest of its URL often holds a key.
 func (n *Node) Name() string { return n.heads.host() }
+
+// ID is the same on every validator that has the node under the same URL. It is never 0.
+func (n *Node) ID() uint32 { return n.id }
 
 // Life returns a context that ends when the node is no longer configured, or its chain is closed.
 func (n *Node) Life() context.Context { return n.life }

@@ -26,7 +26,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		if b := c.at(n); n <= known || b.Fate != nil {
 			c.remember(&block{
 				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
-				Shown: b.Shown, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n),
+				Shown: b.Shown, ShownBy: b.ShownBy, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n),
 			})
 		}
 	}
@@ -36,7 +36,6 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 	}
 	c.fallTo(min(c.live(), first-1))
 	c.branch = c.branch.Slice(0, int(first-c.final()))
-	c.SequencerShown = min(c.SequencerShown, c.top())
 }
 
 // linksOf returns the blocks of other chains that a live block reaches, less those that are final or that its parent reaches.

@@ -54,9 +54,8 @@ type marks struct {
 	Owed     *api.Rebuild `rlp:"nil"`
 	// LastNotice is the latest notice that lists this chain.
 	LastNotice uint64
-	// SequencerShown is the highest block of the branch that the sequencer's own node has shown.
-	SequencerShown uint64
-	Abandoned      *abandonment `rlp:"nil"`
+	Unused     uint64       // It keeps its place in a checkpoint.
+	Abandoned  *abandonment `rlp:"nil"`
 	// These are explained in restored.go.
 	Stale, Behind bool
 	// Grown is the revision at which the branch last gained a block.
@@ -93,6 +92,8 @@ type block struct {
 	Links  []Link      `rlp:"optional"`
 	// Lived is set if the block is live, or was until its present fate.
 	Lived bool `rlp:"optional"`
+	// ShownBy lists the nodes that have [Reached] it.
+	ShownBy []uint32 `rlp:"optional"`
 }
 
 // fate says why a block is no longer live.
@@ -209,7 +210,7 @@ func (s *State) recall(c *chain, b api.Block) *block {
 	if gone == nil {
 		gone = new(block)
 	}
-	joining.Time, joining.Shown, joining.Messages = gone.Time, gone.Shown, gone.Messages
+	joining.Time, joining.Shown, joining.ShownBy, joining.Messages = gone.Time, gone.Shown, gone.ShownBy, gone.Messages
 	fallen := slices.IndexFunc(gone.Links, func(l Link) bool { return s.chains[l.Chain].fateOf(l.Block) != nil })
 	switch {
 	case gone.Fate != nil && gone.Fate.Invalid:

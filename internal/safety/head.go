@@ -3,6 +3,7 @@ package safety
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -17,7 +18,7 @@ func (h *Head) apply(t *step) error {
 	switch differs, shared := h.leaves(c); {
 	case h.astray(c) && c.sentBackFrom(h.block(differs)):
 		c.markShown(h, shared)
-		c.keepOut(fitting, differs, c.fateOfAstray(c.Owed.FirstReplaced, uint64(c.Owed.Notice)))
+		c.keepOut(fitting, differs, c.fateOfAstray(c.Owed.FirstReplaced, 0)) // No notice has named them, so they are new if the batch goes.
 		c.Stale = c.Stale && t.settlement.stale
 	case h.astray(c), differs < len(h.Headers) && shared < c.live():
 		return fmt.Errorf("%w: the head leaves a live block", ErrStale)
@@ -135,7 +136,11 @@ func (t *step) follow(i int, h *Head) {
 		}
 		shared, c.Stale = c.top(), false
 	}
-	c.SequencerShown = max(c.SequencerShown, min(h.SequencerShown, shared))
+	for _, r := range h.Reached {
+		for n := min(r.Number, shared); n > c.final() && !slices.Contains(c.at(n).ShownBy, r.Node); n-- {
+			c.update(n, func(b *block) { b.ShownBy = append(slices.Clip(b.ShownBy), r.Node) })
+		}
+	}
 }
 
 // markShown notes that a head holds the branch up to a height, with any blocks that were known only from a batch.

@@ -33,14 +33,16 @@ func TestAChainIsAddedWithTheBlocksThatItHasLeft(t *testing.T) {
 	s.same("why B1 is skipped", state.Explain(1, s.block("B1").ref()).Cause, api.CauseVoided)
 }
 
-func TestSequencerShownFallsWithItsBranch(t *testing.T) {
+func TestWhatANodeHasShownFallsWithItsBranch(t *testing.T) {
 	s := newScript(t, 1)
 	head := s.observeHead(s.block("A3")).record.(*safety.Head)
-	head.SequencerShown = 9
+	head.Reached = []safety.Reached{{Node: 0, Number: 9}, {Node: 7, Number: 1}}
 	s.same("the head's error", s.apply(head), nil)
-	s.same("what the sequencer has shown", s.state.Chain(0).SequencerShown(), uint64(3))
+	shown := func(node uint32, number uint64) bool { return s.state.Chain(0).ShownBy(node, number) }
+	s.same("what each node has shown", [...]bool{shown(0, 3), shown(7, 1), shown(7, 2), shown(8, 1)}, [...]bool{true, true, false, false})
 	s.same("the rewind's error", s.apply(s.observeRewind(s.block("A2"), s.block("A3")).record), nil)
-	s.same("what it has shown of the rest", s.state.Chain(0).SequencerShown(), uint64(1))
+	s.same("the rival's error", s.apply(s.observeHead(s.block("A2'")).record), nil)
+	s.same("what the first has shown of the new branch", [...]bool{shown(0, 1), shown(0, 2)}, [...]bool{true, false})
 }
 
 func TestNoticesAreDatedByTheirRecords(t *testing.T) {

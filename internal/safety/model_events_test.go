@@ -30,7 +30,7 @@ func (m *model) seeHead(tip *block) {
 	c := &m.chains[tip.chain]
 	c.abandoned = nil
 	if m.strayedAt(tip) != nil {
-		m.show(tip, true)
+		m.show(tip, false)
 		c.stale = c.stale && m.stale
 		return
 	}
@@ -53,7 +53,7 @@ func (m *model) seeHead(tip *block) {
 	m.remind(tip, top.number+1)
 }
 
-// show notes that a chain's nodes have shown a branch. If they were told to leave it, its blocks count as reported.
+// show notes that a chain's nodes have shown a branch. If a notice tells them to leave it, its blocks count as reported.
 func (m *model) show(tip *block, sentBack bool) {
 	for b := tip; b.number > m.final(tip.chain); b = b.parent {
 		f := m.of(b)

@@ -243,7 +243,7 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 	m, source := h.model, against.chain
 	record := &safety.Refutation{
 		Chain: uint32(b.chain), Block: b.ref(), Log: uint32(log), Reason: "no-such-log",
-		Source: idOf(source), Lost: lost.ref(), Messages: b.messages(),
+		Source: idOf(source), Lost: lost.ref(), Messages: b.messages(), Parent: b.parent.ref().Hash,
 	}
 	outdated := func() bool { return false }
 	if fixed := b.extends(against) || against.number <= m.final(source); !fixed || against.number < b.logs[log].from.number {

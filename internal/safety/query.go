@@ -100,8 +100,15 @@ func (v Chain) Owed() *api.Rebuild { return v.c.Owed }
 // LastNotice returns the number of the latest notice that lists the chain, or 0.
 func (v Chain) LastNotice() uint64 { return v.c.LastNotice }
 
-// SequencerShown returns the highest block of the branch that the sequencer's own node is known to have shown.
-func (v Chain) SequencerShown() uint64 { return v.c.SequencerShown }
+// ShownBy reports whether a node is known to have shown a block of the branch.
+func (v Chain) ShownBy(node uint32, number uint64) bool {
+	return slices.Contains(v.c.at(number).ShownBy, node)
+}
+
+// Rewinds returns the announcements that keep out blocks from a height, or from below it.
+func (v Chain) Rewinds(number uint64) []Rewind {
+	return slices.DeleteFunc(slices.Clone(v.c.rewinds), func(r Rewind) bool { return r.First.Number > number || v.c.has(r.First) })
+}
 
 // Abandoned reports whether the chain was abandoned or retired, and has not returned.
 func (v Chain) Abandoned() bool { return v.c.Abandoned != nil }

@@ -68,10 +68,16 @@ type Head struct {
 	// Base is on the chain's branch, or else is a rival of the finalized head.
 	Base    api.Block
 	Headers []Header
-	// SequencerShown is the highest block of this branch that the sequencer's own node had shown.
-	SequencerShown uint64
+	// Reached says how much of this branch some of the nodes had shown.
+	Reached []Reached
 	// Beyond is the chain's real head if Headers stop short of it, for a long branch takes several records.
 	Beyond api.Block
+}
+
+// Reached is the highest block that a node had shown. Only a node that has come down from a block can roll it back by staying low.
+type Reached struct {
+	Node   uint32
+	Number uint64
 }
 
 // Fall rolls back a chain's unposted blocks, from First up.
@@ -210,6 +216,8 @@ type Refutation struct {
 	Lost api.Block
 	// Messages counts the messages that the block consumes, for its notice.
 	Messages uint64
+	// Parent is from the block's header. It is judged only in its place.
+	Parent common.Hash `rlp:"optional"`
 }
 
 // Settlement reports the blocks that settlement's nodes show. Their head is the last of Blocks, or else Base.

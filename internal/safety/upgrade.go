@@ -53,7 +53,7 @@ func (old oldChain) restore(spec ChainSpec, version byte) chain {
 	m := old.Marks
 	c := savedChain{Branch: old.Branch, Gone: slices.Concat(old.Gone...), Rewinds: old.Rewinds, Marks: marks{
 		Heads: m.Heads, Matched: m.Matched, Posted: m.Heads[api.Finalized], Revision: m.Revision, Owed: m.Owed,
-		LastNotice: m.LastNotice, SequencerShown: m.SequencerShown, Abandoned: m.Abandoned,
+		LastNotice: m.LastNotice, Abandoned: m.Abandoned,
 	}}.restore(spec)
 	if c.Abandoned != nil {
 		c.Abandoned.Forced = c.Abandoned.Retired

@@ -77,10 +77,14 @@ func (a Agreed) Has(b api.Block) bool {
 	return b.Number >= a.Final && b.Number <= a.Top && a.At(b.Number) == b
 }
 
+// lacks reports whether a block is not on the branch, and could be.
+func (a Agreed) lacks(b api.Block) bool { return b.Number >= a.Final && !a.Has(b) }
+
 // isNew reports whether a block is above a chain's branch, and is not one that has fallen.
-func (a Agreed) isNew(b api.Block) bool {
-	return b.Number > a.Top && !a.dropped(b)
-}
+func (a Agreed) isNew(b api.Block) bool { return b.Number > a.Top && !a.dropped(b) }
+
+// astray reports whether the chain has been told to leave its own blocks for posted ones.
+func (a Agreed) astray() bool { return a.Owed != nil && a.Owed.FirstReplaced.Number <= a.Posted }
 
 // dropped reports whether a block is known to have left the branch.
 func (a Agreed) dropped(b api.Block) bool {

@@ -14,7 +14,7 @@ func (s *scene) heardForAnswers() bool {
 func TestANodeThatIsSeenForTheFirstTimeMayBeFrozen(t *testing.T) {
 	s := newScene(t, 1)
 	s.nodes.BlockTime = time.Second
-	s.nodes.Resume(s.agreed())
+	s.restart()
 	if s.shows(s.blocks[1], tick); s.heardForAnswers() || !s.nodes.Unsure(s.now) {
 		t.Error("it vouches for an answer, or is taken for silent")
 	}
@@ -26,7 +26,7 @@ func TestANodeThatIsSeenForTheFirstTimeMayBeFrozen(t *testing.T) {
 func TestAWitnessVouchesOnlyForItsHeadAndOnlyForFourBlockTimes(t *testing.T) {
 	s := newScene(t, 2)
 	s.nodes.BlockTime = time.Second
-	s.nodes.Resume(s.agreed())
+	s.restart()
 	s.shows(s.blocks[2], tick)
 	if s.nodes.Witnessed = (Move{s.blocks[1].Block(), s.now}); s.heardForAnswers() {
 		t.Error("a move to another head counts")
@@ -55,11 +55,11 @@ func TestAFrozenNodeRefutesNothingWhateverItsBlockTime(t *testing.T) {
 	for _, blockTime := range []time.Duration{250 * time.Millisecond, 2 * time.Second, 5 * time.Second, 12 * time.Second} {
 		s := newScene(t, 2)
 		s.nodes.BlockTime = blockTime
-		s.nodes.Resume(s.agreed())
+		s.restart()
 		for seen := s.now; s.now.Sub(seen) < time.Minute; {
 			s.poll(100*time.Millisecond, s.blocks[2])
 			c := s.state.Chain(0)
-			if (Finding{Outcome: Absent, Block: c.At(1)}).Refutes(c, &s.nodes, quietSettlement(s.state, s.now), seen, s.now) {
+			if (&Suspicion{Since: seen}).Refutes(Finding{Outcome: Absent, Block: c.At(1)}, c, &s.nodes, quietSettlement(s.state, s.now), s.now) {
 				t.Fatalf("with blocks %v apart, a head that never changed is taken for a sign of life", blockTime)
 			}
 		}
@@ -89,7 +89,7 @@ func TestAFreezeDoesNotShowThatThereWereNoMoreBlocks(t *testing.T) {
 // One node is dead, so the other two never concur on the news.
 func TestNewsThatDifferDoNotShowThatThereWereNoMoreBlocks(t *testing.T) {
 	s := newScene(t, 1)
-	s.nodes.Agree, s.nodes.Readings = 2, []*Reading{{}, {}, {}}
+	s.nodes.Agree, s.nodes.Readings = 2, unread(3)
 	s.poll(tick, s.blocks[1], s.blocks[1])
 	honest, madeUp := s.child(s.blocks[1], s.now), s.child(s.blocks[1], s.now)
 	for range 3 {
@@ -106,7 +106,7 @@ func TestADipThatBeganDuringAPauseMayHaveLastedForAllOfIt(t *testing.T) {
 	s.nodes.Sequencer = true
 	s.poll(10*time.Second, s.blocks[1])
 	left := s.child(s.blocks[1], s.now)
-	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: left.Block().Hash, Time: uint64(s.now.Unix())}}, SequencerShown: 2})
+	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: left.Block().Hash, Time: uint64(s.now.Unix())}}, Reached: []safety.Reached{{Number: 2}}})
 	if s.poll(tick, s.blocks[1]); s.nodes.undipped(s.agreed()) != 1 {
 		t.Error("the block still supports an answer")
 	}

@@ -12,9 +12,9 @@ import (
 //
 //  1. Suspect. The latest replies suggest a conclusion, and the time is noted. They prove nothing:
 //     they may be older than the agreed state, or one may be far older than another.
-//  2. Ask again. Only replies to requests sent after that time are evidence, which stays true through any
-//     pause and with any clock. Where a node may be trailing, it is asked MaxLag later. Where it may have
-//     frozen, its head must also change between two of those requests.
+//  2. Ask again. Only replies to requests sent after that time are evidence, which stays true through any pause and with
+//     any clock. Where a node may be trailing, it is asked MaxLag later. Where it may have frozen, its head must also
+//     move, if the promises leave time for that. Where several nodes must concur, they must do so twice.
 //  3. State the conclusion, with the revisions that it was judged on. The core applies that, or refuses it.
 //
 //	conclusion               its chain's nodes                    settlement's nodes
@@ -31,6 +31,8 @@ import (
 type Suspicion struct {
 	About api.Block
 	Since time.Time
+	// borneOut, unless zero, is when the nodes first concurred on it.
+	borneOut time.Time
 	// blind is how long it has waited for a settlement that says nothing either way.
 	blind Stopwatch
 }
@@ -45,19 +47,31 @@ func (s *Suspicion) note(about api.Block, now time.Time) {
 }
 
 // Due returns the time from which requests are evidence, if they must be sent some time late.
-func (s *Suspicion) Due(late time.Duration) time.Time { return s.Since.Add(late + time.Nanosecond) }
+func (s *Suspicion) Due(late time.Duration) time.Time {
+	return later(s.Since.Add(late), s.borneOut).Add(time.Nanosecond)
+}
 
 // evidence returns the window of the replies that count.
 func (s *Suspicion) evidence(late time.Duration, now time.Time) Window {
 	return Window{Since: later(s.Due(late), now.Add(-MaxLag)), Now: now}
 }
 
+// Proven is called when the evidence of some sources bears the suspicion out, and reports whether that is proof. The first
+// time it is not, if several nodes had to concur: the validator may have been suspended between two liars' replies.
+func (s *Suspicion) Proven(now time.Time, sources ...*Nodes) bool {
+	if !s.borneOut.IsZero() || !slices.ContainsFunc(sources, func(n *Nodes) bool { return n.Agree > 1 }) {
+		return true
+	}
+	s.borneOut = now
+	return false
+}
+
 // Settlement is what a validator knows of settlement.
 type Settlement struct {
 	*Nodes
 	Agreed Agreed
-	// Stalled, unless zero, is since when the nodes have had news for which the validator has no record to propose.
-	Stalled time.Time
+	// Recording is set while the validator has a record of settlement's blocks on its way to the agreed log.
+	Recording bool
 	// HeardElsewhere is set while another voter hears the nodes, and so may be about to record a batch.
 	HeardElsewhere bool
 }
@@ -73,18 +87,21 @@ const LookPace = 100 * time.Millisecond
 // Unposted reports whether blocks that the agreed state holds to be unposted may fall as such. A batch of them
 // may be on its way to the agreed log. That is waited for, but a rollback must be reported while settlement is down.
 func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
-	w := s.evidence(0, now)
+	w, agreed := s.evidence(0, now), settlement.Agreed
 	// One node may be the first to show the batch. If it is lying, that costs a second.
 	ahead := func(r *Reading) bool {
-		news := r.Tip.Number >= settlement.Agreed.Final && !settlement.Agreed.Has(r.Tip)
-		return news && settlement.heard(r, Lately(now)) && !settlement.hadNoMore(r, settlement.Agreed, w.Since)
+		return agreed.lacks(r.Tip) && settlement.heard(r, Lately(now)) && !settlement.hadNoMore(r, agreed, w)
 	}
-	switch {
-	case settlement.recorded(w) && !slices.ContainsFunc(settlement.Readings, ahead):
+	if settlement.recorded(w) && !slices.ContainsFunc(settlement.Readings, ahead) {
 		return true
-	case settlement.HasNews(settlement.Agreed, now):
-		return !settlement.Stalled.IsZero() && now.Sub(settlement.Stalled) >= settlementPatience
+	}
+	if settlement.Recording {
+		return false
 	}
 	s.blind.Look(now, 2*LookPace)
-	return s.blind.Total >= MaxLag && !settlement.HeardElsewhere || s.blind.Total >= settlementPatience
+	// What the nodes last showed is still news, though they have died or frozen since.
+	if settlement.HeardElsewhere || settlement.evenFrozen().hasNews(agreed, Window{}) {
+		return s.blind.Total >= settlementPatience
+	}
+	return s.blind.Total >= MaxLag
 }

@@ -9,7 +9,7 @@ import (
 // newSceneOfThree has three nodes, of which two must agree. The first is the sequencer's.
 func newSceneOfThree(t *testing.T, length int) *scene {
 	s := newScene(t, length)
-	s.nodes = Nodes{Agree: 2, Sequencer: true, Readings: []*Reading{{}, {}, {}}}
+	s.nodes = Nodes{Agree: 2, Sequencer: true, Readings: unread(3)}
 	s.eachShows(tick, s.blocks[length], s.blocks[length], s.blocks[length])
 	return s
 }
@@ -102,7 +102,7 @@ func TestBlocksAboveALowHeadOfUnknownAgeAreInDoubt(t *testing.T) {
 	if s.eachShows(dipLasts/2, s.blocks[1], next, next); through() != 2 {
 		t.Error("a node that has only just restarted behind causes a retry")
 	}
-	s.nodes.Resume(s.agreed())
+	s.restart()
 	if s.eachShows(tick, s.blocks[1], next, next); through() != 1 {
 		t.Error("the block is vouched for, though it may have been rolled back long ago")
 	}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -126,6 +127,10 @@ func (m *model) checkChainsClocks() {
 	if told := agreed.Owed != nil && m.published.holds(agreed.Owed.FirstReplaced); any && settled.holds(first) && !told {
 		m.await(cause{what: "a chain astray", block: m.published.at(first.Number).Block()}, cascadeTime+m.leftWait(first.Number), reachesBoth)
 	}
+	// While a conflict is agreed, the chain's blocks are about to fall, and are retry. That ends by the conflict's own clock, or the reorganization's.
+	if conflict, _ := m.state.Chain(0).Conflict(); conflict != (api.Block{}) {
+		return
+	}
 	if m.published.Number > agreed.Live && m.published.holds(agreed.At(agreed.Live)) {
 		if next := m.published.at(agreed.Live + 1); !agreed.Has(next.Block()) && !agreed.dropped(next.Block()) {
 			m.await(cause{what: "the chain's next block", block: next.Block()}, followTime, reachesChain)
@@ -146,7 +151,7 @@ func (m *model) checkLowHead() {
 	for _, v := range m.validators {
 		w := v.watches[ofChain]
 		low := func(n *node) bool {
-			shown := w.shown[n][first] || s.config.Sequencer && m.state.Chain(0).SequencerShown() >= first.Number
+			shown := w.shown[n][first] || m.state.Chain(0).ShownBy(uint32(slices.Index(s.nodes, n)), first.Number)
 			return n.fault == healthy && n.head == m.published && shown
 		}
 		if v.hears(ofChain) && m.now.After(v.started) && s.decide(low) {

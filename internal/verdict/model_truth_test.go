@@ -27,6 +27,8 @@ type judge struct {
 	// clock is the cascade's. It runs while a validator with a quorum reaches the chain and settlement.
 	clock  time.Duration
 	causes map[cause]*causeClock
+	// announcements are those that the core has taken.
+	announcements []*safety.Rewind
 }
 
 type moment struct {
@@ -69,11 +71,14 @@ func (m *model) isRight(c *consumer, settled *treeBlock) bool {
 	return c.foundIn(b) && b.sound() && (settled.holds(b.Block()) || !m.staysRolledBack(b))
 }
 
-// staysRolledBack reports whether a block has fallen, and is not shown by Agree nodes under a new one.
+// staysRolledBack reports whether a block has fallen, and is not shown by Agree nodes under a new one, above the last that was announced.
 func (m *model) staysRolledBack(b *treeBlock) bool {
 	c, s := m.state.Chain(0), m.sources[ofChain]
 	returned := func(n *node) bool {
-		return n.head.holds(b.Block()) && !n.head.born.IsZero() && !c.IsGone(n.head.Block())
+		announced := func(a *safety.Rewind) bool {
+			return b.holds(a.First) && c.IsGone(a.First) && n.head.Number <= a.Last.Number
+		}
+		return n.head.holds(b.Block()) && !n.head.born.IsZero() && !c.IsGone(n.head.Block()) && !slices.ContainsFunc(m.announcements, announced)
 	}
 	return c.IsGone(b.Block()) && s.count(returned) < s.config.Agree
 }
@@ -95,6 +100,9 @@ func (m *model) recent(named ...api.Block) []moment {
 
 func (m *model) checkRecord(before *safety.State, record safety.Record, p *proposal) {
 	m.checkBranches(before)
+	if a, ok := record.(*safety.Rewind); ok {
+		m.announcements = append(m.announcements, a)
+	}
 	notices, _ := m.state.Notices(before.LatestNotice())
 	for _, n := range notices {
 		m.trace("NOTICE %s, at %s", n.Cause, short(n.Fault.Block))

@@ -26,7 +26,7 @@ type validator struct {
 	replica *safety.State
 	watches [2]*watch
 	// seen has when it first saw each consumer.
-	seen      map[*consumer]time.Time
+	seen      map[*consumer]*Suspicion
 	announced []*announcement
 	// pending has its records that are on their way to the log. It has one at a time of each gate, consumer or announcement.
 	pending map[any]*proposal
@@ -82,14 +82,13 @@ func agreedOf(state *safety.State, of int) Agreed {
 // restart forgets everything. Records that it has sent may still be applied.
 func (v *validator) restart() {
 	v.started = v.now
-	v.replica, v.seen, v.announced, v.pending = v.state, map[*consumer]time.Time{}, nil, map[any]*proposal{}
+	v.replica, v.seen, v.announced, v.pending = v.state, map[*consumer]*Suspicion{}, nil, map[any]*proposal{}
 	for of, s := range v.sources {
 		w := &watch{source: s, view: s.config, polls: make([]poll, len(s.nodes)), shown: map[*node]map[*treeBlock]bool{}}
 		for _, n := range s.nodes {
 			w.shown[n] = map[*treeBlock]bool{}
 		}
-		w.view.Readings = make([]*Reading, len(s.nodes))
-		w.view.Resume(agreedOf(v.replica, of))
+		w.view.Readings = unread(len(s.nodes))
 		v.watches[of] = w
 	}
 }
@@ -221,7 +220,7 @@ func (v *validator) ask(w *watch) {
 }
 
 func (v *validator) settlementView() Settlement {
-	return Settlement{Nodes: &v.watches[ofSettlement].view, Agreed: AgreedSettlement(v.replica)}
+	return Settlement{Nodes: &v.watches[ofSettlement].view, Agreed: AgreedSettlement(v.replica), Recording: v.pending[v.watches[ofSettlement]] != nil}
 }
 
 func (v *validator) rule(w *watch) {
@@ -246,7 +245,7 @@ func (v *validator) rule(w *watch) {
 
 func (v *validator) announce() {
 	v.announced = slices.DeleteFunc(v.announced, func(a *announcement) bool {
-		passed := a.Unposted(v.settlementView(), v.readClock())
+		passed := a.Unposted(v.settlementView(), v.readClock()) && a.Proven(v.readClock(), v.settlementView().Nodes)
 		if passed {
 			v.propose(a, a.record)
 		}
@@ -259,8 +258,8 @@ func (v *validator) compare() {
 		if c == nil || v.pending[c] != nil || !v.replica.Chain(int(c.chain)).IsLive(c.Block()) {
 			continue
 		}
-		if v.seen[c].IsZero() {
-			v.seen[c] = v.readClock()
+		if v.seen[c] == nil {
+			v.seen[c] = &Suspicion{Since: v.readClock()}
 		}
 		source := v.replica.Chain(0)
 		f := v.logs.Compare(source, c.claim)
@@ -271,7 +270,7 @@ func (v *validator) compare() {
 			v.propose(c, c.digest())
 		case f.Outcome == Absent && f.Block.Level == api.Finalized && f.Unbuilt == 0:
 			v.propose(c, refutation)
-		case f.Refutes(source, &v.watches[ofChain].view, v.settlementView(), v.seen[c], v.readClock()):
+		case v.seen[c].Refutes(f, source, &v.watches[ofChain].view, v.settlementView(), v.readClock()):
 			refutation.Basis = new(v.replica.Basis(0))
 			v.propose(c, refutation)
 		}

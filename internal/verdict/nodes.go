@@ -22,8 +22,6 @@ type Nodes struct {
 	Readings  []*Reading
 	// Witnessed stands in for a move that this validator was not there to see.
 	Witnessed Move
-	// inherited is the branch that was agreed before this validator started.
-	inherited Branch
 }
 
 // Move says that a chain's nodes moved to a head no earlier than some time. A zero Head means whichever they have.
@@ -32,32 +30,27 @@ type Move struct {
 	After time.Time
 }
 
-// Resume gives the nodes their first readings, at a validator's start.
-func (n *Nodes) Resume(agreed Agreed) {
-	for k := range n.Readings {
-		n.Readings[k] = new(Reading)
-	}
-	n.inherited = agreed.upTo(agreed.Top)
-}
-
 // hadShown tells a node that has come down from an agreed block from one that never got as far.
-// The agreed state remembers that of the sequencer's node, for a validator that was not there to see it.
-func (n *Nodes) hadShown(r *Reading, agreed Agreed, number uint64) bool {
-	return r.peak.Has(agreed.At(number)) || n.Sequencer && r == n.Readings[0] && number <= agreed.chain.SequencerShown()
+// The agreed state remembers that too, for a validator that was not there to see it.
+func (r *Reading) hadShown(agreed Agreed, number uint64) bool {
+	return r.peak.Has(agreed.At(number)) || agreed.chain.ShownBy(r.Node, number)
 }
 
 // undipped returns the highest agreed block that the sequencer's node cannot yet have stayed below for long enough to roll it back.
 // The replicas still hold the blocks above it, and the proof counts only the time for which this validator watched.
 func (n *Nodes) undipped(agreed Agreed) uint64 {
 	if r := n.Readings[0]; n.Sequencer && r.top >= agreed.Top {
-		for _, d := range slices.Backward(r.dips) {
-			if r.Asked.Sub(d.after) >= dipLasts && d.to >= agreed.Posted && d.to < agreed.Top && n.hadShown(r, agreed, d.to+1) {
-				return d.to
-			}
+		// A dip begins again whenever the agreed head rises.
+		longest := func(d dip) time.Duration { return r.Asked.Sub(later(d.after, n.LastMove(r.Asked).After)) }
+		if first, any := r.dippedFrom(agreed, longest); any {
+			return first - 1
 		}
 	}
 	return agreed.Top
 }
+
+// evenFrozen returns the nodes as if none could freeze.
+func (n *Nodes) evenFrozen() *Nodes { return &Nodes{Agree: n.Agree, Readings: n.Readings} }
 
 // deciding returns the nodes that show a rewind with no rival: the sequencer's own, or with none marked, so many of all.
 // They count even if they look frozen.
@@ -82,9 +75,10 @@ type Window struct {
 // Lately is the window of the nodes that are heard now.
 func Lately(now time.Time) Window { return Window{Since: now.Add(-MaxLag), Now: now} }
 
-// moving narrows a window to the nodes whose heads have changed since a time, if they are meant to change.
-func (n *Nodes) moving(w Window, since time.Time) Window {
-	if n.BlockTime > 0 {
+// moving narrows a window to the nodes whose heads have changed since a time, if they are meant to change. Only that shows
+// that they have not just frozen. Unless the promises allow for the wait, it is made only where it fits in the cascade's 10 s.
+func (n *Nodes) moving(w Window, since time.Time, allowed bool) Window {
+	if n.BlockTime > 0 && (allowed || n.quick()) {
 		w.MovedSince = since
 	}
 	return w
@@ -97,14 +91,14 @@ func (n *Nodes) stoodStill(lasted time.Duration) bool {
 	return n.BlockTime > 0 && lasted >= max(frozenAfterBlocks*n.BlockTime, MaxLag)
 }
 
-// moved returns when a node's head last changed, or long ago if that is unknown. It may be MaxLag too late.
-func (n *Nodes) moved(r *Reading) time.Time {
-	at := r.stay.shown
-	if at.Sub(r.stay.moved) > MaxLag {
-		at = r.stay.moved
+// moved returns when a node's head last changed before a stay, or long ago if that is unknown. It may be MaxLag too late.
+func (n *Nodes) moved(s *stay) time.Time {
+	at := s.shown
+	if at.Sub(s.moved) > MaxLag {
+		at = s.moved
 	}
-	if n.Witnessed.Head == r.Tip || n.Witnessed.Head == (api.Block{}) {
-		return later(at, earlier(n.Witnessed.After, r.stay.shown)) // A witness's clock may have stood still since.
+	if n.Witnessed.Head == s.tip || n.Witnessed.Head == (api.Block{}) {
+		return later(at, earlier(n.Witnessed.After, s.shown)) // A witness's clock may have stood still since.
 	}
 	return at
 }
@@ -114,7 +108,7 @@ func (n *Nodes) heard(r *Reading, w Window) bool {
 		return false
 	}
 	if w.ForAnswer {
-		return !n.stoodStill(w.Now.Sub(n.moved(r)))
+		return !n.stoodStill(w.Now.Sub(n.moved(&r.stay)))
 	}
 	return !n.stoodStill(r.Asked.Sub(r.stay.shown))
 }
@@ -195,29 +189,41 @@ func (n *Nodes) Concurred(agreed Agreed, w Window) (longest Branch, any bool) {
 
 // Recorded reports whether an agreed branch holds every block that Agree nodes had at w.Since.
 func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
-	then := func(r *Reading) bool { return n.heard(r, w) && n.hadNoMore(r, agreed, w.Since) }
+	then := func(r *Reading) bool { return n.heard(r, w) && n.hadNoMore(r, agreed, w) }
+	if recorded := n.Concur(w, then); recorded || !w.ForAnswer {
+		return recorded
+	}
 	// One node gets each block first. Without this, the wait for the next node would be a retry whenever there is none to spare.
-	justBefore := func(r *Reading) bool { return n.hadNoMore(r, agreed, w.Since.Add(-MaxLag)) }
-	return n.Concur(w, then) || w.ForAnswer && n.Concur(w, justBefore) && slices.ContainsFunc(n.Readings, then) && !n.HasNews(agreed, w.Now)
+	before := Window{Since: w.Since.Add(-MaxLag), Now: w.Now, ForAnswer: true}
+	justBefore := func(r *Reading) bool { return n.hadNoMore(r, agreed, before) }
+	return n.Concur(w, justBefore) && slices.ContainsFunc(n.Readings, then) && !n.hasNews(agreed, Lately(w.Now))
 }
 
-// hadNoMore reports whether a node had only agreed blocks, and was not frozen, when it was asked at or after some time.
-func (n *Nodes) hadNoMore(r *Reading, agreed Agreed, at time.Time) bool {
-	if r.Tip == agreed.At(agreed.Top) && !r.Asked.Before(at) {
+// hadNoMore reports whether a node had only agreed blocks, and was not frozen, when it was asked at or after w.Since.
+func (n *Nodes) hadNoMore(r *Reading, agreed Agreed, w Window) bool {
+	if r.Tip == agreed.At(agreed.Top) && !r.Asked.Before(w.Since) {
 		return true
 	}
 	for s := range r.stays {
-		if !s.level.Before(at) && !n.stoodStill(at.Sub(s.shown)) && (agreed.Has(s.tip) || s.tip.Number < agreed.Final) {
+		if !s.level.Before(w.Since) && !agreed.lacks(s.tip) && !n.wasFrozen(s, w) {
 			return true
 		}
 	}
 	return false
 }
 
-// HasNews reports whether Agree nodes show a block that is not agreed.
-func (n *Nodes) HasNews(agreed Agreed, now time.Time) bool {
-	shown, any := n.Concurred(agreed, Lately(now))
-	return any && shown.Head().Number >= agreed.Final && !agreed.Has(shown.Head())
+// wasFrozen reports whether a node was frozen in a stay, at w.Since. An answer's allowance is not added to the time that this takes to show.
+func (n *Nodes) wasFrozen(s *stay, w Window) bool {
+	if age := w.Now.Sub(n.moved(s)); w.ForAnswer && age >= SupportAllowance {
+		return n.stoodStill(age)
+	}
+	return n.stoodStill(w.Since.Sub(s.shown))
+}
+
+// hasNews reports whether Agree nodes show a block that is not agreed.
+func (n *Nodes) hasNews(agreed Agreed, w Window) bool {
+	shown, any := n.Concurred(agreed, w)
+	return any && agreed.lacks(shown.Head())
 }
 
 // NewsSince returns when a node last began to show a head that is not agreed, or zero if none
@@ -238,15 +244,23 @@ func (n *Nodes) NewsSince(agreed Agreed) (since time.Time) {
 
 // young returns the lowest height that had not been published at w.Since, as far as the nodes show.
 func (n *Nodes) young(w Window) uint64 {
-	return n.lowest(w, func(r *Reading) (height uint64, any bool) {
+	return n.lowest(w, func(r *Reading) (uint64, bool) {
+		height := uint64(math.MaxUint64)
 		for s := range r.stays {
 			// A node that froze would seem to lack a block for long after its publication.
-			if !s.level.Before(w.Since) && (n.BlockTime == 0 || !s.moved.Add(n.BlockTime).Before(w.Since)) && (!any || s.tip.Number < height) {
-				height, any = s.tip.Number+1, true
+			overdue := n.BlockTime > 0 && s.moved.Add(n.BlockTime).Before(w.Since)
+			if !s.level.Before(w.Since) && !overdue {
+				height = min(height, s.tip.Number+1)
 			}
 		}
-		return height, any
+		return height, true
 	})
+}
+
+// everShowed reports whether any node is known to have shown an agreed block.
+func (n *Nodes) everShowed(agreed Agreed, number uint64, now time.Time) bool {
+	peaked := func(r *Reading) bool { return r.peak.Has(agreed.At(number)) }
+	return agreed.shown(number) || slices.ContainsFunc(n.Readings, peaked) || n.publishedBy(agreed, number, now).Before(now)
 }
 
 // publishedBy returns a time by which an agreed block had been published. latest is one that is known already.
@@ -264,8 +278,8 @@ func (n *Nodes) publishedBy(agreed Agreed, number uint64, latest time.Time) time
 // LastMove returns the latest move that Agree nodes are known to have made to their present head.
 func (n *Nodes) LastMove(now time.Time) (move Move) {
 	for _, one := range n.Readings {
-		at := n.moved(one)
-		alike := func(r *Reading) bool { return r.Tip == one.Tip && !n.moved(r).Before(at) }
+		at := n.moved(&one.stay)
+		alike := func(r *Reading) bool { return r.Tip == one.Tip && !n.moved(&r.stay).Before(at) }
 		if at.After(move.After) && n.Concur(Lately(now), alike) {
 			move = Move{one.Tip, at}
 		}
@@ -275,15 +289,14 @@ func (n *Nodes) LastMove(now time.Time) (move Move) {
 
 // State sums up one of the nodes, for an operator.
 func (n *Nodes) State(r *Reading, w Window) api.NodeState {
-	long := func(at time.Time) bool { return r.Asked.Sub(at) > MaxLag }
 	switch {
 	case r.Asked.Before(w.Since):
 		return api.NodeUnreachable
 	case !n.heard(r, w):
 		return api.NodeFrozen
-	case r.astray.value && long(r.astray.at), r.overFinal.value && long(r.overFinal.at) && !n.Silent(w):
+	case r.astray.lasts(r.Asked), r.overFinal.lasts(r.Asked) && !n.Silent(w):
 		return api.NodeDissenting
-	case r.lacks.value != 0 && long(r.lacks.at):
+	case r.lacks.lasts(r.Asked):
 		return api.NodeBehind
 	}
 	return api.NodeHealthy

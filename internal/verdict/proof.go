@@ -1,53 +1,39 @@
 package verdict
 
 import (
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// Refutes reports whether an absence proves that a block, first seen at some time, is invalid.
-//
-// The block may have drawn on source blocks that healthy nodes have yet to show, so they are asked late. Nodes
-// that have just frozen may hide such blocks for longer, so they must also move.
-func (f Finding) Refutes(c safety.Chain, nodes *Nodes, settlement Settlement, seen, now time.Time) bool {
-	s := Suspicion{Since: seen}
-	w, b := s.evidence(MaxLag, now), f.Block.Block
-	moving := func(n *Nodes) Window { return n.moving(w, s.Due(MaxLag)) }
-	switch {
-	case f.Outcome != Absent || f.Abandoned: // The core lets no block wait for an abandoned chain.
-		return false
-	case f.Unbuilt == 0 && b.Number <= c.Posted():
-		// A sign of life from either will do. There is no time to wait for slow settlement if the log is
-		// known to have fallen, or while a slow chain is on the block.
-		alive := settlement.stands(moving(settlement.Nodes)) || nodes.Stands(b, moving(nodes))
-		hurried := !settlement.quick() && (f.Lost != api.Block{} || !nodes.quick() && nodes.Stands(b, w))
-		return settlement.stands(w) && (alive || hurried)
-	case c.Pending() || !settlement.recorded(w):
-		return false // A batch may be about to bring the log.
-	case c.Owed() != nil && c.Owed().FirstReplaced.Number <= c.Posted() && settlement.quick() && !settlement.stands(moving(settlement.Nodes)):
-		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.
-	case f.Unbuilt > 0:
-		return f.staysUnbuilt(AgreedChain(c), nodes, w, moving(nodes))
-	case f.Lost != api.Block{} && !nodes.quick():
-		return nodes.Stands(b, w) // The clock of a rollback is not longer for a slow chain.
-	}
-	return nodes.Stands(b, moving(nodes))
+// Refutes reports whether an absence proves that a block is invalid. The suspicion dates from when that block was first seen.
+func (s *Suspicion) Refutes(f Finding, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time) bool {
+	// The core lets no block wait for an abandoned chain.
+	return f.Outcome == Absent && !f.Abandoned && s.showsAbsent(f, c, nodes, settlement, now) && s.Proven(now, nodes, settlement.Nodes)
 }
 
-// staysUnbuilt reports whether the nodes prove that no live block has replaced the fallen one which had a log.
-func (f Finding) staysUnbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
-	rewound := func(r *Reading) bool { return f.rewound(r, agreed) }
-	// If the chain has gone back to blocks that were rolled back, they are about to return under its next.
-	deciding := nodes.deciding(len(nodes.Readings))
-	left, back := deciding.Concur(w, rewound), deciding.Concur(w, func(r *Reading) bool { return r.Tip.Number >= f.Unbuilt })
-	return nodes.Concur(w, func(r *Reading) bool {
-		if f.disobeys(r, agreed) {
-			return left || nodes.heard(r, moving) // It may have frozen, and the chain have obeyed.
-		}
-		return rewound(r) || !back && r.Has(agreed.At(agreed.Live)) && agreed.dropped(r.Tip)
-	})
+// showsAbsent asks the nodes late, as the block may have drawn on source blocks that healthy ones have
+// yet to show. Nodes that have just frozen may hide such blocks for longer, so they must also move.
+func (s *Suspicion) showsAbsent(f Finding, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time) bool {
+	w, b, agreed := s.evidence(MaxLag, now), f.Block.Block, AgreedChain(c)
+	moving := func(n *Nodes, allowed bool) Window { return n.moving(w, s.Since.Add(MaxLag), allowed) }
+	posted := f.Unbuilt == 0 && b.Number <= c.Posted()
+	switch {
+	case posted && nodes.Stands(b, w):
+		// A sign of life from either will do.
+		return settlement.stands(moving(settlement.Nodes, nodes.quick())) || settlement.stands(w) && nodes.Stands(b, moving(nodes, true))
+	case posted:
+		return settlement.stands(moving(settlement.Nodes, nodes.everShowed(agreed, b.Number, now)))
+	case c.Pending() || !settlement.recorded(w):
+		return false // A batch may be about to bring the log.
+	case agreed.astray() && !settlement.stands(moving(settlement.Nodes, false)):
+		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.
+	case f.Unbuilt > 0:
+		return f.unbuilt(agreed, nodes, w, moving(nodes, true)) || f.dipLasts(agreed, nodes, w)
+	}
+	return nodes.Stands(b, moving(nodes, f.Lost == api.Block{})) // The clock of a rollback is not longer for a slow chain.
 }
 
 // confirmed reports whether the nodes of a finding's chain, and settlement's, bear it out well enough for an answer.
@@ -60,7 +46,7 @@ func (f Finding) confirmed(c safety.Chain, nodes *Nodes, settlement Settlement, 
 	case f.Abandoned:
 		shown = c.Forced() || nodes.Silent(Lately(w.Now))
 	case f.Unbuilt > 0:
-		shown = f.unbuilt(AgreedChain(c), nodes, w)
+		shown = f.unbuilt(AgreedChain(c), nodes, w, w)
 	case f.Block.Level == api.Finalized, f.Block.Number <= f.settled(c) && settlement.stands(w):
 		return true
 	default:
@@ -79,16 +65,31 @@ func (f Finding) settled(c safety.Chain) uint64 {
 }
 
 // unbuilt reports whether the nodes show that the fallen block which had a log has
-// neither been replaced, perhaps by one with the same log, nor been gone back to.
-func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w Window) bool {
+// neither been replaced, perhaps by one with the same log, nor returned.
+func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 	// Replicas keep a branch that the sequencer has left until it builds another.
-	sequencerLeft := nodes.Sequencer && nodes.heard(nodes.Readings[0], w) && f.rewound(nodes.Readings[0], agreed)
-	if shown, any := nodes.Concurred(agreed, Lately(w.Now)); any && agreed.isNew(shown.Head()) {
-		sequencerLeft = false // They have outvoted it, and the agreed log has yet to hear.
-	}
+	left := nodes.deciding(1).Concur(w, func(r *Reading) bool { return f.rewound(r, agreed) })
+	// If it has gone back to that branch instead, or seems to as its node has frozen, its announcement says nothing of the present.
+	back := nodes.deciding(len(nodes.Readings)).Concur(w, func(r *Reading) bool { return r.Tip.Number >= f.Unbuilt })
 	return nodes.Concur(w, func(r *Reading) bool {
-		return f.rewound(r, agreed) || f.disobeys(r, agreed) || sequencerLeft && r.Has(f.Lost)
+		announced := func(a safety.Rewind) bool { return r.Has(a.First) && r.Tip.Number <= a.Last.Number }
+		switch {
+		case f.disobeys(r, agreed):
+			return left || nodes.heard(r, moving) // It may have frozen, and the chain have obeyed.
+		case !r.Has(agreed.At(agreed.Live)):
+			return false
+		case left && agreed.chain.UndoneBy(r.Tip) > 0:
+			return true
+		}
+		return f.rewound(r, agreed) || !back && slices.ContainsFunc(agreed.chain.Rewinds(f.Unbuilt), announced)
 	})
+}
+
+// dipLasts reports whether the chain is still as low as when a dip rolls it back. Its nodes look frozen by then, and still count.
+func (f Finding) dipLasts(agreed Agreed, nodes *Nodes, w Window) bool {
+	shown, _ := nodes.Concurred(agreed, Lately(w.Now))
+	low := func(r *Reading) bool { return f.rewound(r, agreed) && r.Asked.Sub(r.stay.shown) >= dipLasts }
+	return !agreed.isNew(shown.Head()) && nodes.deciding(nodes.Agree).Concur(w, low)
 }
 
 // rewound reports whether a node has every live block, and none as high as the fallen one.
@@ -98,6 +99,8 @@ func (f Finding) rewound(r *Reading, agreed Agreed) bool {
 
 // disobeys reports whether a node is still on blocks that its chain has been told to leave, on which nothing can be live.
 func (f Finding) disobeys(r *Reading, agreed Agreed) bool {
-	sentBack := agreed.Owed != nil && agreed.Owed.FirstReplaced.Number <= agreed.Posted && r.Has(agreed.Owed.FirstReplaced)
-	return sentBack || f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)
+	if f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost) {
+		return true
+	}
+	return agreed.astray() && r.Has(agreed.Owed.FirstReplaced)
 }

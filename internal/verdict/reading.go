@@ -26,8 +26,10 @@ type Reply struct {
 }
 
 // Reading is what one node has shown one validator. It is immutable, and all its times are those of
-// the validator's own requests. The zero Reading is that of a node that has never answered.
+// the validator's own requests. One with only a Node is that of a node that has never answered.
 type Reading struct {
+	// Node names the node in the agreed log. The sequencer's own is 0, whatever its URL.
+	Node uint32
 	Reply
 	// Revision and top are the agreed branch's, as the validator held it before it asked.
 	Revision, top uint64
@@ -70,6 +72,9 @@ func (s since[T]) then(value T, at time.Time) since[T] {
 	return since[T]{value, at}
 }
 
+// lasts reports whether the value is not zero, and has held for longer than a healthy node trails.
+func (s since[T]) lasts(now time.Time) bool { return s.value != *new(T) && now.Sub(s.at) > MaxLag }
+
 // dip says for how long a node has been seen no higher than a block, without rising.
 type dip struct {
 	to     uint64
@@ -86,7 +91,8 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 		next.stay, next.earlier = stay{tip: reply.Tip, moved: r.Asked, shown: reply.Answered}, r.staysSince(reply.Asked.Add(-SupportAllowance))
 	}
 	// Where blocks come faster than a healthy node gets them, it never has the agreed head, but keeps reaching a recent one.
-	if reply.Tip.Number >= agreed.Top || r.lacks.value != 0 && reply.Tip.Number >= r.lacks.value && reply.Asked.Sub(r.lacks.at) < MaxLag {
+	keepsUp := r.lacks.value != 0 && reply.Tip.Number >= r.lacks.value && !r.lacks.lasts(reply.Asked)
+	if reply.Tip.Number >= agreed.Top || keepsUp {
 		next.stay.level = reply.Asked
 	}
 	if r.firstFinalized == nil && !reply.FinalityAsked.IsZero() && reply.Head() == reply.Tip {
@@ -127,8 +133,8 @@ func (r *Reading) stays(yield func(*stay) bool) {
 // timeDips counts only the time for which the node was watched. One that crashes twice
 // may well come back at the same old head, and have risen in between.
 func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
-	tip := r.Tip.Number
-	if agreed.settlement != nil || tip < agreed.Posted || tip >= agreed.Top || !agreed.Has(r.Tip) {
+	tip, low := r.Tip.Number, agreed.Has(r.Tip) && r.Tip.Number < agreed.Top
+	if agreed.settlement != nil || !low || tip < agreed.Posted {
 		return nil
 	}
 	var dips []dip
@@ -142,6 +148,28 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}, after: r.stay.moved})
 	}
 	return dips
+}
+
+// dippedFrom returns the first unposted block that the node had shown and has long stayed below, by some measure of a dip's length.
+func (r *Reading) dippedFrom(agreed Agreed, length func(dip) time.Duration) (first uint64, any bool) {
+	for _, d := range slices.Backward(r.dips) {
+		if unposted := d.to >= agreed.Posted && d.to < agreed.Top; unposted && length(d) >= dipLasts && r.hadShown(agreed, d.to+1) {
+			return d.to + 1, true
+		}
+	}
+	return 0, false
+}
+
+// reached returns the highest block of a branch that the node has shown. It may have left it again by the time that the others show it.
+func (r *Reading) reached(b Branch) uint64 {
+	peak, _ := r.peak.shares(b.first, b.Head().Number, b.At)
+	latest, _ := r.shares(b.first, b.Head().Number, b.At)
+	for s := range r.stays {
+		if b.Has(s.tip) {
+			latest = max(latest, s.tip.Number)
+		}
+	}
+	return max(peak, latest)
 }
 
 // InStep reports whether the node held every live block that was agreed when it was asked.

@@ -10,7 +10,7 @@ import (
 
 // Gate holds one validator's suspicions about one chain, or about settlement. The zero Gate is ready for use.
 type Gate struct {
-	news, absent, replaced, dipped, displaced, astray, final Suspicion
+	news, absent, dipped, displaced, astray, final Suspicion
 	// top is the agreed head, since a revision. absent and dipped lapse if it changes, other than by falling.
 	top      api.Block
 	revision uint64
@@ -52,10 +52,31 @@ func (n *Nodes) readSince(revision uint64) *Nodes {
 	current.Readings = slices.Clone(n.Readings)
 	for k, r := range current.Readings {
 		if r.Revision < revision {
-			current.Readings[k] = new(Reading)
+			current.Readings[k] = &Reading{Node: r.Node}
 		}
 	}
 	return &current
+}
+
+// ask has the nodes asked once a suspicion's evidence is due, and returns the window of that evidence.
+func (l *look) ask(of *[]time.Time, s *Suspicion, late time.Duration) Window {
+	*of = append(*of, s.Due(late))
+	return s.evidence(late, l.now)
+}
+
+// proven is [Suspicion.Proven], and has the nodes asked again if it is not.
+func (l *look) proven(s *Suspicion) bool {
+	if s.Proven(l.now, l.nodes, l.settlement.Nodes) {
+		return true
+	}
+	l.Ask, l.AskSettlement = append(l.Ask, s.Due(0)), append(l.AskSettlement, s.Due(0))
+	return false
+}
+
+// unposted reports whether a rollback that the chain's nodes bear out is proven.
+func (l *look) unposted(s *Suspicion, borneOut bool) bool {
+	l.ask(&l.AskSettlement, s, 0)
+	return s.Unposted(l.settlement, l.now) && borneOut && l.proven(s)
 }
 
 // Chain rules on the chain with an index.
@@ -85,11 +106,11 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 // Settlement rules on settlement. The blocks of its record have yet to be given their batches.
 func (g *Gate) Settlement(state *safety.State, nodes *Nodes, now time.Time) Ruling {
 	agreed := AgreedSettlement(state)
-	l := g.look(nodes, agreed, Settlement{}, now)
+	l := g.look(nodes, agreed, Settlement{Nodes: nodes}, now)
 	record := &safety.Settlement{Revision: agreed.Revision, Base: g.top}
 	shown, news := l.newBlocks()
-	if first := l.replacedFrom(agreed.Final); first != (api.Block{}) {
-		shown, _ = l.nodes.Concurred(agreed, Window{Since: later(l.absent.evidence(0, now).Since, l.replaced.Since), Now: now})
+	if first := l.replacedFrom(agreed.Final); first != (api.Block{}) && l.proven(&l.absent) {
+		shown, _ = l.nodes.Concurred(agreed, l.absent.evidence(0, now))
 		record.Replaces, record.Base = g.top, agreed.At(max(first.Number, agreed.Final+1)-1)
 		if rival := shown.rival(agreed); first.Number == agreed.Final && shown.Replaces(first) {
 			record.Base = rival // The nodes contradict finality.
@@ -116,28 +137,43 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 	w := Lately(l.now)
 	w.ForAnswer = l.agreed.settlement == nil && l.agreed.chain.Abandoned() // Frozen nodes must not bring it back.
 	shown, any := l.nodes.Concurred(l.agreed, w)
-	if !any || !l.agreed.Lacks(shown) {
+	if !any || !l.agreed.Lacks(shown) && !l.lateHolder(shown) {
 		l.news = Suspicion{}
 		return shown, false
 	}
 	// A made-up block would later have to be rolled back, so two liars' replies must not add up across a pause.
 	// And a node that shows blocks which have fallen may only be trailing.
-	late, base := time.Duration(0), shown.base(l.agreed, l.agreed.Top)
-	if base != shown.Head() && l.agreed.dropped(shown.At(base.Number+1)) {
-		late = MaxLag
-	} else if l.nodes.Agree == 1 {
-		l.news.note(shown.Head(), l.now)
+	suspected, base := l.news.About, shown.base(l.agreed, l.agreed.Top)
+	returning := base != shown.Head() && l.agreed.dropped(shown.At(base.Number+1))
+	if !returning && l.nodes.Agree == 1 {
 		return shown, true
 	}
-	suspected := l.news.About
-	confirmed = shown.Has(suspected) && l.nodes.Stands(suspected, l.news.evidence(late, l.now))
+	late := time.Duration(0)
+	if returning {
+		late = MaxLag
+	}
+	w = l.news.evidence(late, l.now)
+	if own := l.nodes.Readings[0]; returning && l.nodes.Sequencer && l.agreed.Has(own.Tip) {
+		w = l.nodes.moving(w, l.news.Since, true) // The sequencer has not gone back, so the replicas may only now have got its last old block.
+	}
+	confirmed = shown.Has(suspected) && l.nodes.Stands(suspected, w)
 	if confirmed || !shown.Has(suspected) || suspected.Number < base.Number {
 		l.news.note(shown.Head(), l.now)
 	}
-	if l.Ask = append(l.Ask, l.news.Due(late)); confirmed {
+	if l.ask(&l.Ask, &l.news, late); confirmed {
 		shown = shown.upTo(suspected.Number, l.agreed)
 	}
 	return shown, confirmed
+}
+
+// lateHolder reports whether a node whose dip would count has got the agreed head since that was recorded.
+func (l *look) lateHolder(shown Branch) bool {
+	c, top := l.agreed.chain, l.agreed.Top
+	unrecorded := func(r *Reading) bool { return r.Tip == l.top && !c.ShownBy(r.Node, top) }
+	if l.agreed.settlement != nil || top <= l.agreed.Posted {
+		return false
+	}
+	return shown.Head() == l.top && slices.ContainsFunc(l.nodes.deciding(0).Readings, unrecorded)
 }
 
 // head returns the record which says that a chain shows a branch.
@@ -148,16 +184,8 @@ func (l *look) head(chain uint32, shown Branch) *safety.Head {
 		headers, head.Beyond = headers[:maxNewBlocks], shown.Head()
 	}
 	head.Headers = slices.Clone(headers)
-	if r := l.nodes.Readings[0]; l.nodes.Sequencer {
-		peak, _ := r.peak.shares(shown.first, shown.Head().Number, shown.At)
-		latest, _ := r.shares(shown.first, shown.Head().Number, shown.At)
-		head.SequencerShown = max(peak, latest)
-		// It may have left a block again by the time that the replicas show it.
-		for s := range r.stays {
-			if shown.Has(s.tip) {
-				head.SequencerShown = max(head.SequencerShown, s.tip.Number)
-			}
-		}
+	for _, r := range l.nodes.deciding(0).Readings {
+		head.Reached = append(head.Reached, safety.Reached{Node: r.Node, Number: r.reached(shown)})
 	}
 	return head
 }
@@ -165,10 +193,7 @@ func (l *look) head(chain uint32, shown Branch) *safety.Head {
 // leftFrom returns the first of the unposted, live blocks that a chain has left for a rival, or 0.
 func (l *look) leftFrom() uint64 {
 	first := l.replacedFrom(l.agreed.Posted + 1)
-	if l.absent.Since.IsZero() {
-		return 0
-	}
-	if l.AskSettlement = append(l.AskSettlement, l.absent.Due(0)); !l.absent.Unposted(l.settlement, l.now) {
+	if l.absent.Since.IsZero() || !l.unposted(&l.absent, first != api.Block{}) {
 		return 0
 	}
 	return first.Number
@@ -197,18 +222,8 @@ func (l *look) replacedFrom(low uint64) api.Block {
 		return api.Block{}
 	}
 	l.absent.About = agreed.At(low)
-	l.Ask = append(l.Ask, l.absent.Due(RivalLasts), l.absent.Due(MaxLag))
 	left := func(r *Reading, rival api.Block) bool { return l.hasLeft(r, agreed.At(max(low, rival.Number)), rival) }
-	first := rivalFrom(l.absent.evidence(RivalLasts, l.now), left)
-	// These need not be the nodes that raised the suspicion, so each must also answer after the others have.
-	if first > agreed.Live || l.replaced.Since.Before(l.absent.Since) {
-		l.replaced = Suspicion{}
-	}
-	if first <= agreed.Live && l.nodes.Agree > 1 {
-		l.replaced.note(l.absent.About, l.now)
-		l.Ask = append(l.Ask, l.replaced.Due(0))
-		first = max(first, rivalFrom(l.replaced.evidence(0, l.now), left))
-	}
+	first := rivalFrom(l.ask(&l.Ask, &l.absent, RivalLasts), left)
 	if first > agreed.Live {
 		return api.Block{}
 	}
@@ -226,12 +241,12 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	if held && !older && !obeying {
 		return true
 	}
-	late := l.absent.evidence(MaxLag, l.now)
+	late := l.ask(&l.Ask, &l.absent, MaxLag)
 	if first := l.nodes.publishedBy(l.agreed, b.Number, l.now); first.Before(l.now) && r.stay.shown.Before(first) {
 		older = true // It had its head before any node had the block.
 	}
-	if !held && (older || !l.nodes.Stands(rival, late) || !l.agreed.shown(b.Number)) {
-		late = l.nodes.moving(late, l.absent.Due(MaxLag))
+	if mayBeFrozen := older || !l.nodes.Stands(rival, late) || !l.agreed.shown(b.Number); mayBeFrozen && !held {
+		late = l.nodes.moving(late, l.absent.Since.Add(MaxLag), true)
 	}
 	return l.nodes.heard(r, late)
 }
@@ -247,9 +262,7 @@ func (l *look) dippedFrom() uint64 {
 		}
 		l.dipped.note(l.agreed.At(first), l.now)
 	}
-	l.Ask = append(l.Ask, l.dipped.Due(0))
-	l.AskSettlement = append(l.AskSettlement, l.dipped.Due(0))
-	if !l.dipped.Unposted(l.settlement, l.now) || l.stayedBelow(l.dipped.evidence(0, l.now)) > first {
+	if !l.unposted(&l.dipped, l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0)) <= first) {
 		return 0
 	}
 	return first
@@ -257,22 +270,10 @@ func (l *look) dippedFrom() uint64 {
 
 // stayedBelow is the height for [look.dippedFrom] by the replies in a window. It is above every block if there is none.
 func (l *look) stayedBelow(w Window) uint64 {
-	below := func(deciding *Nodes, hadShown func(*Reading, uint64) bool) uint64 {
-		return deciding.lowest(w, func(r *Reading) (uint64, bool) {
-			for _, d := range slices.Backward(r.dips) {
-				if d.lasted.Total >= dipLasts && r.Tip.Number >= l.agreed.Posted && d.to < l.agreed.Top && hadShown(r, d.to+1) {
-					return d.to + 1, true
-				}
-			}
-			return 0, false
-		})
-	}
-	first := below(l.nodes.deciding(l.nodes.Agree), func(r *Reading, number uint64) bool { return l.nodes.hadShown(r, l.agreed, number) })
-	// Agree nodes had shown each block that was agreed before a restart. So if all are below it, it does not matter which.
-	all := &Nodes{Agree: len(l.nodes.Readings), Readings: l.nodes.Readings}
-	return min(first, below(all, func(_ *Reading, number uint64) bool {
-		return l.agreed.shown(number) && l.nodes.inherited.Has(l.agreed.At(number))
-	}))
+	return l.nodes.deciding(l.nodes.Agree).lowest(w, func(r *Reading) (uint64, bool) {
+		first, any := r.dippedFrom(l.agreed, func(d dip) time.Duration { return d.lasted.Total })
+		return first, any && r.Tip.Number >= l.agreed.Posted
+	})
 }
 
 // displacedFrom returns the first live block that a batch displaces, or 0.
@@ -281,11 +282,12 @@ func (l *look) stayedBelow(w Window) uint64 {
 // and nodes that trail or have frozen would still show it. Nearly always the block is old, and the nodes have
 // just moved to the batch. Otherwise their next block is awaited, if it comes soon or the chain has left the posted block.
 func (l *look) displacedFrom() uint64 {
-	posted, left := l.agreed.chain.Conflict()
+	posted, shown := l.agreed.chain.Conflict()
 	if l.displaced.note(posted, l.now); posted == (api.Block{}) {
 		return 0
 	}
-	if !l.stillPosted(&l.displaced, l.nodes.publishedBy(l.agreed, posted.Number, l.displaced.Since), left) {
+	left := shown && !l.nodes.Stands(posted, Lately(l.now))
+	if !l.stillPosted(&l.displaced, l.nodes.publishedBy(l.agreed, posted.Number, l.displaced.Since), left) || !l.proven(&l.displaced) {
 		return 0
 	}
 	return posted.Number
@@ -294,37 +296,32 @@ func (l *look) displacedFrom() uint64 {
 // sentBack returns the branch of a chain that has left its settled blocks and is to be told so, or nil.
 // Either it is astray, or it has followed a reorganization that Belay has yet to hear of.
 func (l *look) sentBack() *Branch {
-	shown, _ := l.nodes.Concurred(l.agreed, Lately(l.now))
-	rival := shown.rival(l.agreed)
-	if rival == (api.Block{}) || rival.Number > l.agreed.Posted || l.agreed.chain.SentBackFrom(rival) || l.agreed.chain.Forced() {
+	agreed := l.agreed
+	shown, _ := l.nodes.Concurred(agreed, Lately(l.now))
+	rival := shown.rival(agreed)
+	if astray := rival != (api.Block{}) && rival.Number <= agreed.Posted; !astray || agreed.chain.SentBackFrom(rival) || agreed.chain.Forced() {
 		l.astray = Suspicion{}
 		return nil
 	}
-	if l.astray.About != rival {
-		l.left = slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.peak.Has(l.agreed.At(rival.Number)) }) ||
-			l.nodes.publishedBy(l.agreed, rival.Number, l.now).Before(l.now)
-	}
+	l.left = l.left && l.astray.About == rival || l.nodes.everShowed(agreed, rival.Number, l.now)
 	l.astray.note(rival, l.now)
-	l.Ask = append(l.Ask, l.astray.Due(MaxLag))
-	w := l.astray.evidence(MaxLag, l.now)
-	if l.agreed.dropped(rival) && l.agreed.dropped(shown.Head()) || l.agreed.Owed != nil && l.agreed.Owed.FirstReplaced == rival {
-		w = l.nodes.moving(w, l.astray.Due(MaxLag)) // It has left that block before, or been told to, and the nodes may have frozen on it.
+	w := l.ask(&l.Ask, &l.astray, MaxLag)
+	// If it has left that block before, or been told to, the nodes may have frozen on it.
+	if told := agreed.astray() && agreed.Owed.FirstReplaced == rival; told || agreed.dropped(shown.Head()) {
+		w = l.nodes.moving(w, l.astray.Since.Add(MaxLag), told)
 	}
-	if !l.stillPosted(&l.astray, l.astray.Since, l.left || l.agreed.shown(rival.Number)) || !l.nodes.Stands(rival, w) || l.agreed.Live > l.agreed.Posted {
+	borneOut := l.stillPosted(&l.astray, l.astray.Since, l.left) && l.nodes.Stands(rival, w)
+	if !borneOut || agreed.Live > agreed.Posted || !l.proven(&l.astray) {
 		return nil
 	}
 	return &shown
 }
 
 // stillPosted reports whether settlement has held every agreed batch since a block was published.
-func (l *look) stillPosted(s *Suspicion, published time.Time, mustMove bool) bool {
-	late := max(0, published.Add(MaxLag).Sub(s.Since))
-	l.AskSettlement = append(l.AskSettlement, s.Due(late))
-	w := s.evidence(late, l.now)
-	if mustMove || l.settlement.quick() {
-		w = l.settlement.moving(w, published.Add(MaxLag))
-	}
-	return l.settlement.stands(w)
+// left is whether the chain has left a posted block, for which the promises allow a wait.
+func (l *look) stillPosted(s *Suspicion, published time.Time, left bool) bool {
+	w := l.ask(&l.AskSettlement, s, max(0, published.Add(MaxLag).Sub(s.Since)))
+	return l.settlement.stands(l.settlement.moving(w, published.Add(MaxLag), left))
 }
 
 // finalized returns an agreed block of settlement that has become final, or zero.
@@ -343,7 +340,7 @@ func (l *look) finalized() api.Block {
 		}
 		l.final.note(l.agreed.At(suggested), l.now)
 	}
-	if l.Ask = append(l.Ask, l.final.Due(0)); through(l.final.evidence(0, l.now)) < l.final.About.Number {
+	if through(l.ask(&l.Ask, &l.final, 0)) < l.final.About.Number {
 		return api.Block{}
 	}
 	return l.final.About

@@ -39,6 +39,17 @@ func (s *scene) grow(from *treeBlock, count int) []*treeBlock {
 	return blocks
 }
 
+// unread returns the readings of some nodes that have never answered.
+func unread(nodes int) (readings []*Reading) {
+	for k := range nodes {
+		readings = append(readings, &Reading{Node: uint32(k)})
+	}
+	return readings
+}
+
+// restart forgets what the nodes have shown.
+func (s *scene) restart() { s.nodes.Readings, s.gate = unread(len(s.nodes.Readings)), Gate{} }
+
 func (s *scene) agreed() Agreed { return AgreedChain(s.state.Chain(0)) }
 
 func (s *scene) apply(record safety.Record) {
@@ -200,12 +211,12 @@ func TestARestartDoesNotCreditANodeWithBlocksOfADroppedBatch(t *testing.T) {
 	s.want(unseen, 1)
 
 	// The node froze before it had the batch's last block.
-	s.nodes.Resume(s.agreed())
+	s.restart()
 	s.shows(s.blocks[2], 2*dipLasts)
 	s.want(unseen, 1)
 
 	// A block that it had shown is still missed.
-	s.nodes.Resume(s.agreed())
+	s.restart()
 	s.shows(s.blocks[1], 2*dipLasts)
 	s.want(s.blocks[1], 2)
 }
@@ -260,7 +271,7 @@ func TestARefutationWaitsUntilNoHealthyNodeCanTrail(t *testing.T) {
 	seen := s.now
 	refutes := func(settlement Settlement) bool {
 		c := s.state.Chain(0)
-		return Finding{Outcome: Absent, Block: c.At(1)}.Refutes(c, &s.nodes, settlement, seen, s.now)
+		return (&Suspicion{Since: seen}).Refutes(Finding{Outcome: Absent, Block: c.At(1)}, c, &s.nodes, settlement, s.now)
 	}
 	if s.shows(s.blocks[1], MaxLag); refutes(quietSettlement(s.state, s.now)) {
 		t.Error("it does not")

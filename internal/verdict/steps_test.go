@@ -87,7 +87,7 @@ func (s *stepScene) refutes(f Finding, seen time.Time) bool {
 		s.look()
 	}
 	f.Outcome = Absent
-	return f.Refutes(s.state.Chain(0), &s.nodes, s.settlement, seen, s.now)
+	return (&Suspicion{Since: seen}).Refutes(f, s.state.Chain(0), &s.nodes, s.settlement, s.now)
 }
 
 func (s *stepScene) rival(of int) *treeBlock { return s.child(s.blocks[of-1], s.now) }
@@ -275,10 +275,10 @@ func TestARollbackWaitsForSettlementsNewsButNotForEver(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStepScene(t, 0, 0)
-			s.head, s.settlementHead = head(s), s.child(s.settlementHead, s.now)
+			s.head, s.settlementHead, s.settlement.Recording = head(s), s.child(s.settlementHead, s.now), true
 			s.givesNothing(dipLasts+3*MaxLag, "while settlement's block is on its way to the log")
-			s.settlement.Stalled = s.now
-			s.givesNothing(settlementPatience-tick, "while that block may yet be read")
+			s.settlement.Recording = false
+			s.givesNothing(settlementPatience, "while that block may yet be read")
 			s.gives(tick)
 		})
 	}

@@ -44,10 +44,6 @@ func (*settlementSubject) upToDate(state *safety.State, r *verdict.Reading) bool
 }
 
 func (s *settlementSubject) rule(gate *verdict.Gate, state *safety.State, now time.Time) verdict.Ruling {
-	if s.Nodes().HasNews(s.agreed(state), now) {
-		s.stalled.CompareAndSwap(nil, &now)
-	} else {
-		s.stalled.Store(nil)
-	}
+	s.recording.Store(false)
 	return gate.Settlement(state, s.Nodes(), now)
 }

@@ -45,9 +45,7 @@ func (s *settlementSubject) complete(ctx context.Context, state *safety.State, r
 		}
 		record.Blocks = append(record.Blocks, fit(next.Hash, batches))
 	}
-	if len(record.Blocks) > 0 || record.Replaces != (api.Block{}) {
-		s.stalled.Store(nil)
-	}
+	s.recording.Store(len(record.Blocks) > 0 || record.Replaces != api.Block{})
 	return record, nil
 }
 

@@ -49,8 +49,8 @@ type Watcher struct {
 	tell, reconfigured latest.Prompt
 	// revision is the agreed branch's, as last given to Follow.
 	revision uint64
-	// stalled is as in [verdict.Settlement], or nil.
-	stalled        atomic.Pointer[time.Time]
+	// recording is as in [verdict.Settlement].
+	recording      atomic.Bool
 	heardElsewhere atomic.Pointer[time.Time]
 	// unrecordable is why the last news could not be reported, or nil.
 	unrecordable atomic.Pointer[error]
@@ -79,10 +79,8 @@ func newWatcher(shared *Shared, source *ethrpc.Chain, logger *slog.Logger, of su
 		Shared: shared, source: source, logger: logger, subject: of,
 		watched: latest.New(new(watched)), tell: latest.NewPrompt(), reconfigured: latest.NewPrompt(),
 	}
-	agreed := of.agreed(shared.Replica.Load().State)
-	w.revision = agreed.Revision
+	w.revision = of.agreed(shared.Replica.Load().State).Revision
 	w.adopt(source.Nodes())
-	w.Nodes().Resume(agreed)
 	return w
 }
 
@@ -121,12 +119,15 @@ func (w *Watcher) adopt(set *ethrpc.NodeSet) {
 	old := w.watched.Load()
 	next := &watched{Nodes: verdict.Nodes{Witnessed: old.Witnessed}}
 	next.Agree, next.BlockTime, next.Sequencer = set.Config.MustAgree(), set.Config.BlockTime, set.Config.Sequencer != ""
-	for _, node := range set.Nodes {
-		p, reading := newPoller(w, node), new(verdict.Reading)
+	for place, node := range set.Nodes {
+		p, reading := newPoller(w, node), verdict.Reading{}
 		if k := slices.IndexFunc(old.pollers, func(p *poller) bool { return p.node == node }); k >= 0 {
-			p, reading = old.pollers[k], old.Readings[k]
+			p, reading = old.pollers[k], *old.Readings[k]
 		}
-		next.pollers, next.Readings = append(next.pollers, p), append(next.Readings, reading)
+		if reading.Node = node.ID(); next.Sequencer && place == 0 {
+			reading.Node = 0
+		}
+		next.pollers, next.Readings = append(next.pollers, p), append(next.Readings, &reading)
 	}
 	w.watched.Store(next)
 }
@@ -145,7 +146,7 @@ func (w *Watcher) publish(p *poller, reading *verdict.Reading) {
 	defer w.mu.Unlock()
 	next := *w.watched.Load()
 	if k := slices.Index(next.pollers, p); k >= 0 {
-		next.Readings = slices.Clone(next.Readings)
+		next.Readings, reading.Node = slices.Clone(next.Readings), next.Readings[k].Node
 		next.Readings[k] = reading
 		w.watched.Store(&next)
 	}
@@ -175,11 +176,8 @@ func (w *Watcher) Nodes() *verdict.Nodes { return &w.watched.Load().Nodes }
 
 // Settlement returns what is known of settlement, beside a state.
 func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
-	s := verdict.Settlement{Nodes: w.settlement.Nodes(), Agreed: verdict.AgreedSettlement(state), HeardElsewhere: w.settlement.HeardElsewhere(time.Now())}
-	if since := w.settlement.stalled.Load(); since != nil {
-		s.Stalled = *since
-	}
-	return s
+	s := w.settlement
+	return verdict.Settlement{Nodes: s.Nodes(), Agreed: verdict.AgreedSettlement(state), Recording: s.recording.Load(), HeardElsewhere: s.HeardElsewhere(time.Now())}
 }
 
 // Follow tells the watcher of a new agreed state. After a revision, the nodes that showed
@@ -224,7 +222,7 @@ func (w *Watcher) AwaitUnposted(ctx context.Context) error {
 	for s := (verdict.Suspicion{Since: time.Now()}); ; {
 		_, read := w.watched.Watch()
 		snapshot, agreed := w.Replica.Watch()
-		if s.Unposted(w.Settlement(snapshot.State), time.Now()) {
+		if settlement, now := w.Settlement(snapshot.State), time.Now(); s.Unposted(settlement, now) && s.Proven(now, settlement.Nodes) {
 			return nil
 		}
 		select {
