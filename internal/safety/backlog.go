@@ -10,7 +10,7 @@ import (
 )
 
 // maxBacklog bounds the posted hashes that the core holds for one chain, beyond those of blocks
-// that are settled and matched. A chain can post any number, and none need be real. What does
+// that are settled and whose headers have been read. A chain can post any number, and none need be real. What does
 // not fit is left on settlement, and read again when there is room. Only that chain waits.
 const maxBacklog = 16384
 
@@ -90,7 +90,7 @@ func (b Batch) above(block api.Block) Batch {
 	return b
 }
 
-func (c *chain) hasRoom() bool { return c.held() < maxBacklog+min(c.Matched, c.Posted)-c.final() }
+func (c *chain) hasRoom() bool { return c.held() < maxBacklog+min(c.known(), c.Posted)-c.final() }
 
 // held counts the hashes of the batches, with any that were cut off as misplaced.
 func (c *chain) held() uint64 {

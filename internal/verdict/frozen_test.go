@@ -125,3 +125,14 @@ func TestARollbackWaitsLongerForSettlementWhileAnotherVoterHearsIt(t *testing.T)
 		}
 	}
 }
+
+// It froze for just under four block times, so it was heard throughout. Its news has yet to be recorded.
+func TestNoAllowanceIsAddedToTheTimeThatAFreezeTakesToShow(t *testing.T) {
+	s := newScene(t, 2)
+	s.nodes.BlockTime = 2 * time.Second
+	s.shows(s.blocks[2], 7*time.Second)
+	s.poll(4*time.Second, s.child(s.blocks[2], s.now))
+	if s.nodes.Recorded(s.agreed(), Window{Since: s.now.Add(-SupportAllowance), Now: s.now, ForAnswer: true}) {
+		t.Error("its old head counts 11 s after it froze")
+	}
+}

@@ -14,7 +14,7 @@ import (
 //     they may be older than the agreed state, or one may be far older than another.
 //  2. Ask again. Only replies to requests sent after that time are evidence, which stays true through any pause and with
 //     any clock. Where a node may be trailing, it is asked MaxLag later. Where it may have frozen, its head must also
-//     move, if the promises leave time for that. Where several nodes must concur, they must do so twice.
+//     move. Where several nodes must concur, they must do so twice.
 //  3. State the conclusion, with the revisions that it was judged on. The core applies that, or refuses it.
 //
 //	conclusion               its chain's nodes                    settlement's nodes
@@ -92,7 +92,8 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	ahead := func(r *Reading) bool {
 		return agreed.lacks(r.Tip) && settlement.heard(r, Lately(now)) && !settlement.hadNoMore(r, agreed, w)
 	}
-	if settlement.recorded(w) && !slices.ContainsFunc(settlement.Readings, ahead) {
+	recorded := settlement.recorded(w)
+	if recorded && !slices.ContainsFunc(settlement.Readings, ahead) {
 		return true
 	}
 	if settlement.Recording {
@@ -100,7 +101,7 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	}
 	s.blind.Look(now, 2*LookPace)
 	// What the nodes last showed is still news, though they have died or frozen since.
-	if settlement.HeardElsewhere || settlement.evenFrozen().hasNews(agreed, Window{}) {
+	if !recorded && (settlement.HeardElsewhere || settlement.evenFrozen().hasNews(agreed, Window{})) {
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -119,4 +120,47 @@ func TestALowHeadIsReportedThoughTheReplicasShowedTheBlockOnlyAfterItWasLeft(t *
 	s.want(rebuilt, 1)
 	s.eachShows(dipLasts, parent, rebuilt, rebuilt)
 	s.want(parent, 2)
+}
+
+// No node is marked as the sequencer's. The third gets the newest block only once it is agreed.
+func TestALowHeadIsReportedAfterEveryValidatorHasRestarted(t *testing.T) {
+	for name, thirdShowedIt := range map[string]bool{"two nodes came down": true, "one of them never got as far": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSceneOfThree(t, 1)
+			s.nodes.Sequencer = false
+			parent, top, notices := s.blocks[1], s.child(s.blocks[1], s.now), uint64(0)
+			want := top
+			if s.eachShows(tick, top, top, parent); thirdShowedIt {
+				s.eachShows(tick, top, top, top)
+				want, notices = parent, 1
+			}
+			s.restart()
+			s.eachShows(dipLasts+2*tick, top, parent, parent)
+			s.want(want, notices)
+		})
+	}
+}
+
+func TestASequencersNodeThatStaysBehindCastsNoDoubtWhileTheReplicasRise(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	for _, head := range s.grow(s.blocks[2], 12)[1:] {
+		s.eachShows(MaxLag, s.blocks[1], head, head)
+		if through := observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through; through != head.Number {
+			t.Fatalf("with block %d agreed, only %d is vouched for", head.Number, through)
+		}
+	}
+}
+
+// The sequencer's node had shown one more block than was agreed. The replicas get it after the notice.
+func TestBlocksDoNotReturnUnderOneThatTheSequencerDroppedWithThem(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	s.nodes.BlockTime = 12 * time.Second
+	last := s.child(s.blocks[3], s.now)
+	s.eachShows(tick, last, s.blocks[3], s.blocks[3])
+	s.eachShows(dipLasts+2*tick, s.blocks[1], s.blocks[3], s.blocks[3])
+	s.eachShows(3*MaxLag, s.blocks[1], last, last)
+	s.want(s.blocks[1], 1)
+	next := s.child(last, s.now)
+	s.eachShows(2*MaxLag, s.blocks[1], next, next)
+	s.want(next, 1)
 }

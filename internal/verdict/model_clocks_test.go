@@ -104,7 +104,7 @@ func (m *model) checkSettlementsClocks() {
 
 // leftWait is the wait for settlement's next block, which is allowed where the chain has left a posted block.
 func (m *model) leftWait(number uint64) time.Duration {
-	if posted := m.settlement.settled.at(number); posted.Number == number && posted.published && !m.published.holds(posted.Block()) {
+	if posted := m.settlement.settled.at(number); posted.Number == number && !m.published.holds(posted.Block()) {
 		return m.pace[ofSettlement]
 	}
 	return 0
@@ -113,7 +113,11 @@ func (m *model) leftWait(number uint64) time.Duration {
 func (m *model) checkChainsClocks() {
 	agreed, settled := AgreedChain(m.state.Chain(0)), m.settlement.settled
 	if first, any := firstReplaced(agreed, agreed.Final+1, settled); any {
-		m.await(cause{what: "a conflict", block: first}, cascadeTime+m.leftWait(first.Number), reachesSettlement)
+		limit := cascadeTime
+		if settled.at(first.Number).published {
+			limit += m.leftWait(first.Number)
+		}
+		m.await(cause{what: "a conflict", block: first}, limit, reachesSettlement)
 		return
 	}
 	first, any := firstReplaced(agreed, agreed.Final+1, m.published)

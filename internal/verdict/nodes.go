@@ -75,10 +75,9 @@ type Window struct {
 // Lately is the window of the nodes that are heard now.
 func Lately(now time.Time) Window { return Window{Since: now.Add(-MaxLag), Now: now} }
 
-// moving narrows a window to the nodes whose heads have changed since a time, if they are meant to change. Only that shows
-// that they have not just frozen. Unless the promises allow for the wait, it is made only where it fits in the cascade's 10 s.
-func (n *Nodes) moving(w Window, since time.Time, allowed bool) Window {
-	if n.BlockTime > 0 && (allowed || n.quick()) {
+// moving narrows a window to the nodes whose heads have changed since a time, if they are meant to change. Only that shows that they have not just frozen.
+func (n *Nodes) moving(w Window, since time.Time) Window {
+	if n.BlockTime > 0 {
 		w.MovedSince = since
 	}
 	return w
@@ -255,12 +254,6 @@ func (n *Nodes) young(w Window) uint64 {
 		}
 		return height, true
 	})
-}
-
-// everShowed reports whether any node is known to have shown an agreed block.
-func (n *Nodes) everShowed(agreed Agreed, number uint64, now time.Time) bool {
-	peaked := func(r *Reading) bool { return r.peak.Has(agreed.At(number)) }
-	return agreed.shown(number) || slices.ContainsFunc(n.Readings, peaked) || n.publishedBy(agreed, number, now).Before(now)
 }
 
 // publishedBy returns a time by which an agreed block had been published. latest is one that is known already.

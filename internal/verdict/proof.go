@@ -18,22 +18,23 @@ func (s *Suspicion) Refutes(f Finding, c safety.Chain, nodes *Nodes, settlement 
 // yet to show. Nodes that have just frozen may hide such blocks for longer, so they must also move.
 func (s *Suspicion) showsAbsent(f Finding, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time) bool {
 	w, b, agreed := s.evidence(MaxLag, now), f.Block.Block, AgreedChain(c)
-	moving := func(n *Nodes, allowed bool) Window { return n.moving(w, s.Since.Add(MaxLag), allowed) }
-	posted := f.Unbuilt == 0 && b.Number <= c.Posted()
-	switch {
-	case posted && nodes.Stands(b, w):
-		// A sign of life from either will do.
-		return settlement.stands(moving(settlement.Nodes, nodes.quick())) || settlement.stands(w) && nodes.Stands(b, moving(nodes, true))
-	case posted:
-		return settlement.stands(moving(settlement.Nodes, nodes.everShowed(agreed, b.Number, now)))
+	moving := func(n *Nodes) Window { return n.moving(w, s.Since.Add(MaxLag)) }
+	switch settled := settlement.stands(moving(settlement.Nodes)); {
+	case f.Unbuilt == 0 && b.Number <= c.Posted():
+		// A chain that is on the block can give the sign of life instead. If both are slow, there is no time to wait for one.
+		onIt := w
+		if nodes.quick() || settlement.quick() {
+			onIt = moving(nodes)
+		}
+		return settled || settlement.stands(w) && nodes.Stands(b, onIt)
 	case c.Pending() || !settlement.recorded(w):
 		return false // A batch may be about to bring the log.
-	case agreed.astray() && !settlement.stands(moving(settlement.Nodes, false)):
+	case agreed.astray() && !settled:
 		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.
 	case f.Unbuilt > 0:
-		return f.unbuilt(agreed, nodes, w, moving(nodes, true)) || f.dipLasts(agreed, nodes, w)
+		return f.unbuilt(agreed, nodes, w, moving(nodes)) || f.dipLasts(agreed, nodes, w)
 	}
-	return nodes.Stands(b, moving(nodes, f.Lost == api.Block{})) // The clock of a rollback is not longer for a slow chain.
+	return nodes.Stands(b, moving(nodes))
 }
 
 // confirmed reports whether the nodes of a finding's chain, and settlement's, bear it out well enough for an answer.
@@ -70,7 +71,7 @@ func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 	// Replicas keep a branch that the sequencer has left until it builds another.
 	left := nodes.deciding(1).Concur(w, func(r *Reading) bool { return f.rewound(r, agreed) })
 	// If it has gone back to that branch instead, or seems to as its node has frozen, its announcement says nothing of the present.
-	back := nodes.deciding(len(nodes.Readings)).Concur(w, func(r *Reading) bool { return r.Tip.Number >= f.Unbuilt })
+	back := nodes.deciding(len(nodes.Readings)).Concur(Lately(w.Now), func(r *Reading) bool { return r.Tip.Number >= f.Unbuilt })
 	return nodes.Concur(w, func(r *Reading) bool {
 		announced := func(a safety.Rewind) bool { return r.Has(a.First) && r.Tip.Number <= a.Last.Number }
 		switch {

@@ -14,8 +14,8 @@ type Gate struct {
 	// top is the agreed head, since a revision. absent and dipped lapse if it changes, other than by falling.
 	top      api.Block
 	revision uint64
-	// left is set if the nodes had shown the posted block just before astray arose, even if that was never agreed.
-	left bool
+	// strayed is the branch that the nodes showed when astray arose.
+	strayed Branch
 }
 
 // Ruling is what a validator should do next.
@@ -95,8 +95,8 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseSettlementConflict, First: l.agreed.At(posted.Number)}
 	case left > 0 && !c.MayBePosted(l.agreed.At(left)):
 		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseRollback, First: l.agreed.At(left), Last: g.top}
-	case sentBack != nil:
-		l.Record = &safety.SendBack{Head: *l.head(chain, *sentBack), Settlement: basis.Settlement, RebuildOn: l.agreed.At(l.agreed.Posted)}
+	case sentBack:
+		l.Record = &safety.SendBack{Head: *l.head(chain, g.strayed), Settlement: basis.Settlement, RebuildOn: l.agreed.At(l.agreed.Posted)}
 	case news && posted == api.Block{}: // A fall that is on its way would take them too, though its batch may be gone by then.
 		l.Record = l.head(chain, shown)
 	}
@@ -154,7 +154,7 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 	}
 	w = l.news.evidence(late, l.now)
 	if own := l.nodes.Readings[0]; returning && l.nodes.Sequencer && l.agreed.Has(own.Tip) {
-		w = l.nodes.moving(w, l.news.Since, true) // The sequencer has not gone back, so the replicas may only now have got its last old block.
+		w = l.nodes.moving(w, l.news.Since) // The sequencer has not gone back, so the replicas may only now have got its last old block.
 	}
 	confirmed = shown.Has(suspected) && l.nodes.Stands(suspected, w)
 	if confirmed || !shown.Has(suspected) || suspected.Number < base.Number {
@@ -246,7 +246,7 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 		older = true // It had its head before any node had the block.
 	}
 	if mayBeFrozen := older || !l.nodes.Stands(rival, late) || !l.agreed.shown(b.Number); mayBeFrozen && !held {
-		late = l.nodes.moving(late, l.absent.Since.Add(MaxLag), true)
+		late = l.nodes.moving(late, l.absent.Since.Add(MaxLag))
 	}
 	return l.nodes.heard(r, late)
 }
@@ -286,42 +286,38 @@ func (l *look) displacedFrom() uint64 {
 	if l.displaced.note(posted, l.now); posted == (api.Block{}) {
 		return 0
 	}
-	left := shown && !l.nodes.Stands(posted, Lately(l.now))
-	if !l.stillPosted(&l.displaced, l.nodes.publishedBy(l.agreed, posted.Number, l.displaced.Since), left) || !l.proven(&l.displaced) {
+	published := l.nodes.publishedBy(l.agreed, posted.Number, l.displaced.Since).Add(MaxLag)
+	w := l.ask(&l.AskSettlement, &l.displaced, max(0, published.Sub(l.displaced.Since)))
+	if left := shown && !l.nodes.Stands(posted, Lately(l.now)); left || l.settlement.quick() {
+		w = l.settlement.moving(w, published)
+	}
+	if !l.settlement.stands(w) || !l.proven(&l.displaced) {
 		return 0
 	}
 	return posted.Number
 }
 
-// sentBack returns the branch of a chain that has left its settled blocks and is to be told so, or nil.
-// Either it is astray, or it has followed a reorganization that Belay has yet to hear of.
-func (l *look) sentBack() *Branch {
+// sentBack reports whether the chain is to be told to leave strayed for its settled blocks. It may instead have
+// followed a reorganization that Belay has yet to hear of, so settlement must hold them after that branch was seen.
+func (l *look) sentBack() bool {
 	agreed := l.agreed
-	shown, _ := l.nodes.Concurred(agreed, Lately(l.now))
-	rival := shown.rival(agreed)
-	if astray := rival != (api.Block{}) && rival.Number <= agreed.Posted; !astray || agreed.chain.SentBackFrom(rival) || agreed.chain.Forced() {
-		l.astray = Suspicion{}
-		return nil
+	untold := func(shown Branch) bool {
+		rival := shown.rival(agreed)
+		return rival != api.Block{} && rival.Number <= agreed.Posted && !agreed.chain.SentBackFrom(rival)
 	}
-	l.left = l.left && l.astray.About == rival || l.nodes.everShowed(agreed, rival.Number, l.now)
-	l.astray.note(rival, l.now)
-	w := l.ask(&l.Ask, &l.astray, MaxLag)
-	// If it has left that block before, or been told to, the nodes may have frozen on it.
-	if told := agreed.astray() && agreed.Owed.FirstReplaced == rival; told || agreed.dropped(shown.Head()) {
-		w = l.nodes.moving(w, l.astray.Since.Add(MaxLag), told)
+	if shown, _ := l.nodes.Concurred(agreed, Lately(l.now)); !untold(shown) || agreed.chain.Forced() {
+		l.astray, l.strayed = Suspicion{}, Branch{}
+		return false
+	} else if !untold(l.strayed) {
+		l.astray, l.strayed = Suspicion{Since: l.now}, shown
 	}
-	borneOut := l.stillPosted(&l.astray, l.astray.Since, l.left) && l.nodes.Stands(rival, w)
-	if !borneOut || agreed.Live > agreed.Posted || !l.proven(&l.astray) {
-		return nil
+	w, late := l.ask(&l.Ask, &l.astray, MaxLag), l.astray.Since.Add(MaxLag)
+	if agreed.dropped(l.strayed.Head()) {
+		w = l.nodes.moving(w, late) // It has left that branch before, or been told to, and the nodes may have frozen on it.
 	}
-	return &shown
-}
-
-// stillPosted reports whether settlement has held every agreed batch since a block was published.
-// left is whether the chain has left a posted block, for which the promises allow a wait.
-func (l *look) stillPosted(s *Suspicion, published time.Time, left bool) bool {
-	w := l.ask(&l.AskSettlement, s, max(0, published.Add(MaxLag).Sub(s.Since)))
-	return l.settlement.stands(l.settlement.moving(w, published.Add(MaxLag), left))
+	shown, _ := l.nodes.Concurred(agreed, w)
+	borneOut := l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && untold(shown)
+	return borneOut && agreed.Live == agreed.Posted && l.proven(&l.astray)
 }
 
 // finalized returns an agreed block of settlement that has become final, or zero.

@@ -366,3 +366,58 @@ func TestTwoLiarsThatTakeTurnsDoNotAddUpUnderAnOlderSuspicion(t *testing.T) {
 		}
 	}
 }
+
+// The first liar shows a branch that the chain has left. The validator is suspended, and its clock with it, until the second tells the same lie.
+func TestTwoLiarsThatTakeTurnsRefuteNothing(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	suspicion, real := Suspicion{Since: s.now}, s.child(s.blocks[1], s.now)
+	refutes := func(heads ...*treeBlock) bool {
+		s.poll(tick, heads...)
+		c := s.state.Chain(0)
+		return suspicion.Refutes(Finding{Outcome: Absent, Block: c.At(2)}, c, &s.nodes, quietSettlement(s.state, s.now), s.now)
+	}
+	s.now = s.now.Add(MaxLag)
+	if refutes(real, real, s.blocks[2]) || refutes(real, s.blocks[2]) || refutes(real, s.blocks[2], real) {
+		t.Fatal("they do")
+	}
+	if !refutes(real, s.blocks[2], s.blocks[2]) {
+		t.Error("nodes that concur again do not")
+	}
+}
+
+func TestARollbackWaitsForNewsThatSettlementsNodeShowedBeforeItDied(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.settlementHead = s.child(s.settlementHead, s.now)
+	s.look()
+	s.head, s.settlementHead = s.rival(3), nil
+	s.givesNothing(settlementPatience, "while a record of that block may be on its way")
+	s.gives(tick)
+}
+
+func TestAChainThatKeepsChangingItsRivalOfAPostedBlockIsSentBack(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post(s.blocks[1:]...)
+	first := s.rival(3)
+	for s.head = first; s.now.Sub(epoch) < time.Minute; s.head = s.rival(2 + int(s.made%2)) {
+		if record := s.await(MaxLag / 4); record != nil {
+			// Only the first is known to have been published while the batch was on settlement.
+			if s.apply(record); s.agreed().Owed.FirstReplaced != first.Block() {
+				t.Errorf("it is told to replace %v", s.agreed().Owed.FirstReplaced)
+			}
+			return
+		}
+	}
+	t.Fatal("it is not")
+}
+
+func TestAChainThatNeverShowedAPostedBlockIsSentBackOnlyOnceSettlementHasMoved(t *testing.T) {
+	s := newStepScene(t, 0, 12*time.Second)
+	s.post(append(s.blocks[1:], s.child(s.blocks[3], s.now))...)
+	s.head = s.child(s.blocks[3], s.now)
+	s.givesNothing(12*time.Second, "while settlement's node may be frozen")
+	if s.refutes(Finding{Block: s.state.Chain(0).At(4)}, s.now) {
+		t.Error("the posted block refutes meanwhile")
+	}
+	s.post()
+	s.gives(tick)
+}
