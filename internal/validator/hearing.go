@@ -148,7 +148,7 @@ func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
 		for k, w := range watchers {
 			move, heard := witnessed(replies, k, asked)
 			if w.Witness(move); heard {
-				w.NoteHeardElsewhere(time.Now())
+				w.NoteHeardElsewhere()
 			}
 		}
 	}

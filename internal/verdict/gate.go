@@ -70,10 +70,10 @@ func (s *Suspicion) Proven(now time.Time, sources ...*Nodes) bool {
 type Settlement struct {
 	*Nodes
 	Agreed Agreed
-	// Recording is set while the validator has a record of settlement's blocks on its way to the agreed log.
+	// Recording is set while the validator gets on with reading settlement's blocks, or has a record of them on its way to the agreed log.
 	Recording bool
-	// HeardElsewhere is set while another voter hears the nodes, and so may be about to record a batch.
-	HeardElsewhere bool
+	// Answers is set if the nodes answer though no reading shows it, so that a batch may be about to be recorded: their blocks take long to read, or another voter hears them.
+	Answers bool
 }
 
 // stands reports whether the agreed head stands, and with it every posted block.
@@ -90,18 +90,16 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	w, agreed := s.evidence(0, now), settlement.Agreed
 	// One node may be the first to show the batch. If it is lying, that costs a second.
 	ahead := func(r *Reading) bool {
-		return agreed.lacks(r.Tip) && settlement.heard(r, Lately(now)) && !settlement.hadNoMore(r, agreed, w)
+		return agreed.lacks(r.Tip) && settlement.Heard(r, Lately(now)) && !settlement.hadNoMore(r, agreed, w)
 	}
-	recorded := settlement.recorded(w)
-	if recorded && !slices.ContainsFunc(settlement.Readings, ahead) {
-		return true
-	}
-	if settlement.Recording {
-		return false
-	}
-	s.blind.Look(now, 2*LookPace)
-	// What the nodes last showed is still news, though they have died or frozen since.
-	if !recorded && (settlement.HeardElsewhere || settlement.evenFrozen().hasNews(agreed, Window{})) {
+	switch s.blind.Look(now, 2*LookPace); {
+	case agreed.settlement.SettlementStale():
+		return false // After a restore any block may be posted, and no clock runs.
+	case settlement.recorded(w):
+		return !slices.ContainsFunc(settlement.Readings, ahead) || s.blind.Total >= MaxLag
+	case settlement.Recording:
+		s.blind = Stopwatch{}
+	case settlement.Answers, settlement.evenFrozen().hasNews(agreed, Window{}): // It is still news if they have died or frozen since.
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

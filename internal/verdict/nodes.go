@@ -102,7 +102,8 @@ func (n *Nodes) moved(s *stay) time.Time {
 	return at
 }
 
-func (n *Nodes) heard(r *Reading, w Window) bool {
+// Heard reports whether one of the nodes counts.
+func (n *Nodes) Heard(r *Reading, w Window) bool {
 	if r.Asked.IsZero() || r.Asked.Before(w.Since) || r.stay.moved.Before(w.MovedSince) {
 		return false
 	}
@@ -116,7 +117,7 @@ func (n *Nodes) heard(r *Reading, w Window) bool {
 func (n *Nodes) Concur(w Window, bearsOut func(*Reading) bool) bool {
 	count := 0
 	for _, r := range n.Readings {
-		if n.heard(r, w) && bearsOut(r) {
+		if n.Heard(r, w) && bearsOut(r) {
 			count++
 		}
 	}
@@ -150,7 +151,7 @@ func (n *Nodes) StandsThrough(agreed Agreed, w Window) (number uint64, any bool)
 func (n *Nodes) highest(w Window, height func(*Reading) (uint64, bool)) (uint64, bool) {
 	heights := make([]uint64, 0, 8)
 	for _, r := range n.Readings {
-		if n.heard(r, w) {
+		if n.Heard(r, w) {
 			if h, any := height(r); any {
 				heights = append(heights, h)
 			}
@@ -175,7 +176,7 @@ func (n *Nodes) lowest(w Window, height func(*Reading) (uint64, bool)) uint64 {
 // Concurred returns the longest branch that Agree nodes hold.
 func (n *Nodes) Concurred(agreed Agreed, w Window) (longest Branch, any bool) {
 	for _, one := range n.Readings {
-		if !n.heard(one, w) {
+		if !n.Heard(one, w) {
 			continue
 		}
 		number, concur := n.highest(w, func(r *Reading) (uint64, bool) { return r.shares(one.first, one.Head().Number, one.At) })
@@ -188,7 +189,7 @@ func (n *Nodes) Concurred(agreed Agreed, w Window) (longest Branch, any bool) {
 
 // Recorded reports whether an agreed branch holds every block that Agree nodes had at w.Since.
 func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
-	then := func(r *Reading) bool { return n.heard(r, w) && n.hadNoMore(r, agreed, w) }
+	then := func(r *Reading) bool { return n.Heard(r, w) && n.hadNoMore(r, agreed, w) }
 	if recorded := n.Concur(w, then); recorded || !w.ForAnswer {
 		return recorded
 	}
@@ -285,7 +286,7 @@ func (n *Nodes) State(r *Reading, w Window) api.NodeState {
 	switch {
 	case r.Asked.Before(w.Since):
 		return api.NodeUnreachable
-	case !n.heard(r, w):
+	case !n.Heard(r, w):
 		return api.NodeFrozen
 	case r.astray.lasts(r.Asked), r.overFinal.lasts(r.Asked) && !n.Silent(w):
 		return api.NodeDissenting

@@ -76,7 +76,7 @@ func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 		announced := func(a safety.Rewind) bool { return r.Has(a.First) && r.Tip.Number <= a.Last.Number }
 		switch {
 		case f.disobeys(r, agreed):
-			return left || nodes.heard(r, moving) // It may have frozen, and the chain have obeyed.
+			return left || nodes.Heard(r, moving) // It may have frozen, and the chain have obeyed.
 		case !r.Has(agreed.At(agreed.Live)):
 			return false
 		case left && agreed.chain.UndoneBy(r.Tip) > 0:

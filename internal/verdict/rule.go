@@ -180,6 +180,11 @@ func (l *look) lateHolder(shown Branch) bool {
 func (l *look) head(chain uint32, shown Branch) *safety.Head {
 	head := &safety.Head{Chain: chain, Revision: l.agreed.Revision, Base: shown.base(l.agreed, l.agreed.known)}
 	headers := shown.headers[head.Base.Number-shown.first+1:]
+	for k := 1; k < len(headers); k++ {
+		if headers[k].Time < headers[k-1].Time {
+			headers = headers[:k] // The core refuses the rest, and would refuse these with it.
+		}
+	}
 	if len(headers) > maxNewBlocks {
 		headers, head.Beyond = headers[:maxNewBlocks], shown.Head()
 	}
@@ -248,7 +253,7 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	if mayBeFrozen := older || !l.nodes.Stands(rival, late) || !l.agreed.shown(b.Number); mayBeFrozen && !held {
 		late = l.nodes.moving(late, l.absent.Since.Add(MaxLag))
 	}
-	return l.nodes.heard(r, late)
+	return l.nodes.Heard(r, late)
 }
 
 // dippedFrom returns the first unposted block that the sequencer's node, or with none marked

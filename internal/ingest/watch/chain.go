@@ -68,8 +68,8 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 	if posted != s.conflict.About {
 		s.conflict, s.placed = verdict.Suspicion{About: posted, Since: time.Now()}, false
 	}
-	// A chain can post any number of misplaced batches, and must not hold up its consumers with them.
-	if s.placed || posted == (api.Block{}) || s.run.Total > conflictsTimeout {
+	// A chain can post any number of misplaced batches, and must not hold up its consumers with them. After a restore no clock runs.
+	if s.placed || posted == (api.Block{}) || s.run.Total > conflictsTimeout && !state.Chain(s.index).Behind() {
 		return record, nil
 	}
 	late := time.Now().After(s.conflict.Due(verdict.MaxLag))

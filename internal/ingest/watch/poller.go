@@ -49,7 +49,7 @@ type poller struct {
 	// tip is the head in the node's last reply. walking is set while the blocks under a new one are read, and walked is when that last ended.
 	tip     api.Block
 	walking atomic.Bool
-	walked  atomic.Pointer[time.Time]
+	walked  lastTime
 	// roundTrip is a moving average, in nanoseconds.
 	roundTrip atomic.Int64
 }
@@ -63,19 +63,18 @@ type finalTag struct {
 // request prompts a goroutine to ask a node something.
 type request struct {
 	latest.Prompt
-	sent atomic.Pointer[time.Time]
+	sent lastTime
 }
 
 // begin notes that the node is being asked, and returns the time.
 func (r *request) begin() time.Time {
-	now := time.Now()
-	r.sent.Store(&now)
-	return now
+	r.sent.note()
+	return *r.sent.Load()
 }
 
 // since prompts, unless the node has been asked since a time.
 func (r *request) since(at time.Time) {
-	if sent := r.sent.Load(); sent == nil || sent.Before(at) {
+	if !r.sent.after(at) {
 		r.Send()
 	}
 }
@@ -182,7 +181,7 @@ func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.
 	if reply.Tip != p.tip {
 		p.tip = reply.Tip
 		p.walking.Store(true)
-		defer func() { p.walked.Store(new(time.Now())); p.walking.Store(false) }()
+		defer func() { p.walked.note(); p.walking.Store(false) }()
 	}
 
 	if horizon := agreed.Horizon(); head.Number > horizon {
@@ -241,17 +240,11 @@ func (w *Watcher) Silent(now time.Time) bool {
 	for k, p := range watched.pollers {
 		lately := verdict.Lately(now)
 		lately.Since = lately.Since.Add(-time.Duration(p.roundTrip.Load()))
-		if state := watched.State(watched.Readings[k], lately); state != api.NodeUnreachable && state != api.NodeFrozen || p.catchesUp(now) {
+		if watched.Heard(watched.Readings[k], lately) || p.walking.Load() || p.walked.lately(now) {
 			heard++
 		}
 	}
 	return heard < watched.Agree
-}
-
-// catchesUp reports whether the blocks under a new head of the node are being read, or lately were.
-func (p *poller) catchesUp(now time.Time) bool {
-	walking, walked := p.walking.Load(), p.walked.Load()
-	return walking || walked != nil && now.Sub(*walked) < verdict.MaxLag
 }
 
 // overdue returns when to stop waiting for a poll that was asked for at some time.

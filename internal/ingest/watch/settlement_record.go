@@ -149,6 +149,7 @@ func (s *settlementSubject) fetch(ctx context.Context, hash common.Hash, inbox c
 		return err
 	}
 	delete(s.failures, hash)
+	s.fetched.note()
 	if s.cachedBlocks > maxCachedBlocks || len(s.batches) > 2*maxRecordSettlementBlocks {
 		clear(s.batches)
 		s.cachedBlocks = 0

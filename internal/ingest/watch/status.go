@@ -25,7 +25,7 @@ func (w *Watcher) Source(state *safety.State, now time.Time) api.Source {
 	for k, r := range watched.Readings {
 		node := watched.pollers[k].node
 		status := api.NodeStatus{Name: node.Name(), Sequencer: watched.Sequencer && k == 0, State: watched.State(r, lately)}
-		if status.State != api.NodeUnreachable && status.State != api.NodeFrozen {
+		if watched.Heard(r, lately) {
 			heard++
 		}
 		if status.State == api.NodeHealthy {

@@ -49,12 +49,21 @@ type Watcher struct {
 	tell, reconfigured latest.Prompt
 	// revision is the agreed branch's, as last given to Follow.
 	revision uint64
-	// recording is as in [verdict.Settlement].
-	recording      atomic.Bool
-	heardElsewhere atomic.Pointer[time.Time]
+	// recording is set while a record of settlement's blocks is on its way. fetched is when one of them was last read.
+	recording               atomic.Bool
+	fetched, heardElsewhere lastTime
 	// unrecordable is why the last news could not be reported, or nil.
 	unrecordable atomic.Pointer[error]
 }
+
+// lastTime is when something last happened.
+type lastTime struct{ atomic.Pointer[time.Time] }
+
+func (t *lastTime) note() { t.Store(new(time.Now())) }
+
+func (t *lastTime) after(at time.Time) bool { return t.Load() != nil && t.Load().After(at) }
+
+func (t *lastTime) lately(now time.Time) bool { return t.after(now.Add(-verdict.MaxLag)) }
 
 // watched has a poller for each of the readings. It is immutable.
 type watched struct {
@@ -163,21 +172,21 @@ func (w *Watcher) Witness(move verdict.Move) {
 }
 
 // NoteHeardElsewhere says that some validator hears the nodes.
-func (w *Watcher) NoteHeardElsewhere(now time.Time) { w.heardElsewhere.Store(&now) }
+func (w *Watcher) NoteHeardElsewhere() { w.heardElsewhere.note() }
 
 // HeardElsewhere reports whether one has lately said so.
-func (w *Watcher) HeardElsewhere(now time.Time) bool {
-	at := w.heardElsewhere.Load()
-	return at != nil && now.Sub(*at) < verdict.MaxLag
-}
+func (w *Watcher) HeardElsewhere(now time.Time) bool { return w.heardElsewhere.lately(now) }
 
 // Nodes returns what the nodes have shown.
 func (w *Watcher) Nodes() *verdict.Nodes { return &w.watched.Load().Nodes }
 
 // Settlement returns what is known of settlement, beside a state.
 func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
-	s := w.settlement
-	return verdict.Settlement{Nodes: s.Nodes(), Agreed: verdict.AgreedSettlement(state), Recording: s.recording.Load(), HeardElsewhere: s.HeardElsewhere(time.Now())}
+	s, now := w.settlement, time.Now()
+	return verdict.Settlement{
+		Nodes: s.Nodes(), Agreed: verdict.AgreedSettlement(state), Recording: s.recording.Load() || s.fetched.lately(now),
+		Answers: s.HeardElsewhere(now) || !s.Silent(now) && s.Nodes().Silent(verdict.Lately(now)),
+	}
 }
 
 // Follow tells the watcher of a new agreed state. After a revision, the nodes that showed
