@@ -39,14 +39,14 @@ func (r *Reading) hadShown(agreed Agreed, number uint64) bool {
 // undipped returns the highest agreed block that the sequencer's node cannot yet have stayed below for long enough to roll it back.
 // The replicas still hold the blocks above it, and the proof counts only the time for which this validator watched.
 func (n *Nodes) undipped(agreed Agreed) uint64 {
-	if r := n.Readings[0]; n.Sequencer && r.top >= agreed.Top {
-		// A dip begins again whenever the agreed head rises.
-		longest := func(d dip) time.Duration { return r.Asked.Sub(later(d.after, n.LastMove(r.Asked).After)) }
-		if first, any := r.dippedFrom(agreed, longest); any {
-			return first - 1
-		}
+	own := n.Readings[0]
+	first, dipped := own.dippedFrom(agreed, func(d dip) time.Duration { return own.Asked.Sub(d.after) })
+	// A dip begins again whenever the agreed head rises.
+	rose := func(r *Reading) bool { return r.Tip.Number >= first && own.Asked.Sub(n.moved(&r.stay)) < dipLasts }
+	if !dipped || !n.Sequencer || n.Concur(Lately(own.Asked), rose) {
+		return agreed.Top
 	}
-	return agreed.Top
+	return first - 1
 }
 
 // evenFrozen returns the nodes as if none could freeze.

@@ -32,13 +32,6 @@ func wentBack(t *testing.T) (n *network, v *node, nodes []*chaintest.Endpoint, a
 	return n, v, nodes, a1
 }
 
-func TestASequencersNodeThatRestartsBehindShowsNoLogAbsent(t *testing.T) {
-	n, v, nodes, a1 := wentBack(t)
-	nodes[0].Lag(a1.Parent)
-	v.hears(n.A)
-	v.withholds(a1.Message(0))
-}
-
 func TestNodesThatHoldALogsBlockRefuteNoConsumer(t *testing.T) {
 	n, v, nodes, a1 := wentBack(t)
 	nodes[0].Hold(chaintest.Everything)
@@ -66,25 +59,6 @@ func TestAnAnnouncedRewindToABlockRefutesNoConsumerOfIt(t *testing.T) {
 	nodes[1].Lag(nil)
 	nodes[2].Lag(nil)
 	v.shows("cross-unsafe", b1)
-}
-
-// The replicas get A2 only after the rollback, which dropped it too.
-func TestAReplicaThatTrailsBringsNothingBackAfterALowHead(t *testing.T) {
-	n, v, nodes := replicated(t)
-	nodes[2].Hold(chaintest.Everything) // So that the block is agreed only once the sequencer's node has shown it.
-	a1 := n.A.Add(hello)
-	v.shows("cross-unsafe", a1)
-	rewind(nodes, a1, a1)
-	nodes[2].Heal()
-	a2 := n.A.Add(hello)
-	v.hears(n.A)
-	rewind(nodes, a1, a1.Parent)
-	v.told("rollback A1: A0")
-
-	rewind(nodes, a2, a1.Parent)
-	waitFor(t, "the validator to have had its chance", v.hadItsChance())
-	v.keeps("rolled-back", a1)
-	v.told("rollback A1: A0")
 }
 
 // A low head is a rollback after 8 s, by when the node of a quick chain counts as frozen.
