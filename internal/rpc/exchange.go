@@ -175,11 +175,12 @@ func (x *exchange) read(from io.Reader) error {
 // If it returns false, the reply is one error that refuses the whole request.
 func (x *exchange) answer(ctx context.Context) bool {
 	began := time.Now()
-	if !x.parse() {
+	if !x.parse(ctx) {
 		x.refuse(errOverloaded)
 		return false
 	}
 	if len(x.questions) > 0 {
+		x.takeTurn(ctx, true)
 		x.answers = slices.Grow(x.answers[:0], len(x.questions))[:len(x.questions)]
 		x.check(ctx, x.questions, x.answers)
 		x.server.metrics.checkSeconds.Observe(time.Since(began).Seconds())
@@ -202,16 +203,17 @@ func (x *exchange) dropBuffers() {
 }
 
 // parse reads the body, if there is the memory for that and for the reply.
-func (x *exchange) parse() bool {
+func (x *exchange) parse(ctx context.Context) bool {
 	// What is read from a body takes at most twice its size, or six times on the long way.
 	if x.refused || !x.cover(2*len(x.body)) {
 		return false
 	}
-	if !x.scan() {
+	if x.takeTurn(ctx, len(x.body) <= shortScanBytes); !x.scan() {
 		x.forgetCalls()
 		if elements := min(bytes.Count(x.body, []byte(",")), maxBatchCalls); !x.cover(6*len(x.body) + elements*responseBytes) {
 			return false
 		}
+		x.takeTurn(ctx, len(x.body) <= shortDecodeBytes)
 		x.decode()
 		x.paramBytes = len(x.body)
 	}
@@ -308,7 +310,7 @@ func (x *exchange) invoke(ctx context.Context, c *call) (result []byte, refusal 
 	if len(x.reply) > maxReplyBytes {
 		return nil, errReplyTooLarge
 	}
-	admit.TurnOf(ctx).Yield()
+	x.takeTurn(ctx, m.short && len(c.params) <= shortDecodeBytes)
 	if x.refused = x.refused || ctx.Err() != nil; x.refused {
 		return nil, errOverloaded
 	}

@@ -42,10 +42,11 @@ func tokenOf(authorization []byte) []byte {
 
 // keyholder is a key that has been used here. A key that is issued again, under the same name, is another.
 type keyholder struct {
-	hash    common.Hash
-	token   []byte
-	account *admit.Account
-	revoke  context.CancelFunc
+	hash  common.Hash
+	token []byte
+	// account has all that the key holds. aside only gives it turns, for work that may be long.
+	account, aside *admit.Account
+	revoke         context.CancelFunc
 }
 
 // accountOf returns the account that a caller is served on now, and its key if that is in force.
@@ -67,7 +68,7 @@ func (s *Server) holderOf(token []byte) *keyholder {
 	holder, known := s.keyholders.Load(hash)
 	if !known {
 		life, revoke := context.WithCancel(context.Background())
-		holder, _ = s.keyholders.LoadOrStore(hash, &keyholder{hash, bytes.Clone(token), s.classes.keyed.OpenUntil(life), revoke})
+		holder, _ = s.keyholders.LoadOrStore(hash, &keyholder{hash, bytes.Clone(token), s.classes.keyed.OpenUntil(life), s.classes.aside.Open(), revoke})
 	}
 	return holder.(*keyholder)
 }

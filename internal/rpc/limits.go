@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"context"
 	"reflect"
 	"runtime"
 	"sync"
@@ -36,7 +37,10 @@ const (
 	// The parts of the cores that the public has, and that strangers have.
 	publicShare, strangersShare = 1.0 / 2, 1.0 / 4
 	// keyShare is a key's slots for each core. With fewer, its calls queue while the cores have time, and queueing costs more than a check.
-	keyShare = 2
+	// asideShare is the same for its other work, whose turns may be long.
+	keyShare, asideShare = 2, 1.0 / 2
+	// A body is read in a short turn if it has at most shortScanBytes, or shortDecodeBytes where it must go the long way.
+	shortScanBytes, shortDecodeBytes = 1 << 20, 64 << 10
 )
 
 // What things take of memory, beside their buffers.
@@ -67,7 +71,9 @@ type Limits struct {
 
 // classes are the kinds of client. Whoever has passed the admin listener's guard is in none, and has no limits.
 type classes struct {
-	keyed, public *admit.Class
+	// keyed is for what a sequencer is promised: checks, the gate and notices. All its turns are short, so that
+	// keys take turns quickly however many flood. Whatever else a key asks for is done in aside.
+	keyed, aside, public *admit.Class
 	// strangers are connections that have yet to make a request, and probes ask only for
 	// /healthz, /readyz or /metrics. The admin listener has its own.
 	strangers, probes, adminStrangers, adminProbes *admit.Class
@@ -91,6 +97,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 4 * int64(c.room), admit.Connections: int64(c.room),
 	}}, registry)
+	c.aside = admit.NewClass("keyed-aside", admit.Size{Cores: cores * asideShare}, registry)
 	small := admit.Size{Cores: cores * strangersShare, Shared: true}
 	c.strangers = admit.NewClass("strangers", small, registry)
 	c.regulars = admit.NewClass("regulars", small, registry)
@@ -102,7 +109,16 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 
 // Overloaded reports whether clients, with keys or without, have lately offered more than they may have done.
 func (s *Server) Overloaded() bool {
-	return s.classes.public.Overloaded() || s.classes.keyed.Overloaded()
+	return s.classes.public.Overloaded() || s.classes.keyed.Overloaded() || s.classes.aside.Overloaded()
+}
+
+// takeTurn lets others go first, if the turn has been long. Unless the work to come is known to be short, it moves a key's turn aside.
+func (x *exchange) takeTurn(ctx context.Context, short bool) {
+	if short || x.key == nil {
+		admit.TurnOf(ctx).Move(x.account)
+	} else {
+		admit.TurnOf(ctx).Move(x.key.aside)
+	}
 }
 
 // cover borrows the memory that the exchange holds, and some that it is about to.

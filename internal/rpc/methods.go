@@ -27,6 +27,8 @@ type Method func(ctx context.Context, params Params) (result any, err error)
 type method struct {
 	run   Method
 	admin bool
+	// short is set for the few that a sequencer needs in order to seal. None may work for more than a few milliseconds.
+	short bool
 }
 
 // WithoutParams makes a method of a function that takes none.
@@ -50,10 +52,12 @@ func WithParam[P, R any](f func(context.Context, P) (R, error)) Method {
 	}
 }
 
+func (s *Server) handleShort(name string, m Method) { s.methods[name] = method{run: m, short: true} }
+
 // handleBelay adds Belay's own methods, but for belay_check, which an exchange handles.
 func (s *Server) handleBelay() {
 	s.Handle("belay_status", WithoutParams(s.backend.Status))
-	s.Handle("belay_gate", s.gate)
+	s.handleShort("belay_gate", s.gate)
 	s.Handle("belay_block", s.block)
 	s.Handle("belay_transaction", s.transaction)
 	s.Handle("belay_undone", s.undone)
@@ -61,9 +65,9 @@ func (s *Server) handleBelay() {
 	s.Handle("belay_notices", s.listNotices)
 	s.handleSubscriptions()
 	s.Handle("belay_halts", WithoutParams(s.halts))
-	s.Handle("belay_node", WithoutParams(s.node))
+	s.handleShort("belay_node", WithoutParams(s.node))
 	s.Handle("rpc.discover", WithoutParams(discover))
-	s.Handle("belay_announceRewind", s.announceRewind)
+	s.handleShort("belay_announceRewind", s.announceRewind)
 	s.Handle("belay_declareLinks", s.declareLinks)
 	s.handleDecrees()
 	s.HandleAdmin("admin_halt", WithParam(s.halt))

@@ -96,7 +96,7 @@ func (s *Server) handleOPStack() {
 	s.Handle("supervisor_crossSafe", WithParam(s.derived(func(c api.ChainStatus) *api.Block { return c.Heads.CrossSafe })))
 	s.Handle("supervisor_finalized", WithParam(s.headAt(api.Finalized)))
 	s.Handle("supervisor_finalizedL1", WithoutParams(s.finalizedL1))
-	s.Handle("admin_getFailsafeEnabled", WithoutParams(s.failsafeEnabled))
+	s.handleShort("admin_getFailsafeEnabled", WithoutParams(s.failsafeEnabled))
 	s.HandleAdmin("admin_setFailsafeEnabled", WithParam(s.setFailsafe))
 }
 

@@ -26,7 +26,7 @@ var errNeedsWebSocket = &api.Error{Code: api.CodeNoSuchMethod, Message: "subscri
 // handleSubscriptions adds them under Belay's namespace, and under eth, the only one in which viem can subscribe.
 func (s *Server) handleSubscriptions() {
 	for _, namespace := range []string{"belay", "eth"} {
-		s.Handle(namespace+"_subscribe", func(ctx context.Context, params Params) (any, error) { return s.subscribe(ctx, namespace, params) })
+		s.handleShort(namespace+"_subscribe", func(ctx context.Context, params Params) (any, error) { return s.subscribe(ctx, namespace, params) })
 		s.Handle(namespace+"_unsubscribe", WithParam(unsubscribe))
 	}
 }

@@ -48,7 +48,7 @@ func (q *inquiry) prefetch(turn *admit.Turn, questions []rpc.Question) {
 			if i, known := q.State.IndexOf(claim.ChainID); known {
 				q.Logs.Prefetch(q.State.Chain(i), claim)
 			}
+			turn.Yield()
 		}
-		turn.Yield()
 	}
 }

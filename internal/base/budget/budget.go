@@ -25,10 +25,14 @@ var (
 type Budget struct {
 	mu                    sync.Mutex
 	limitBytes, heldBytes int64
+	assuredBytes          int64
 }
 
 // New returns a budget of so many bytes.
 func New(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
+
+// Assure lets each party hold so much, even beyond the limit. It is for parties whose number is bounded, and is called before any borrows.
+func (b *Budget) Assure(bytes int64) { b.assuredBytes = bytes }
 
 // HeldBytes returns how much is lent.
 func (b *Budget) HeldBytes() int64 {
@@ -63,7 +67,7 @@ func (l *Loan) Grow(bytes int64) error {
 	if l.heldBytes+bytes > b.limitBytes/16*7 {
 		return ErrTooLarge
 	}
-	if bytes > 0 && l.account.heldBytes+bytes > b.limitBytes-b.heldBytes-bytes {
+	if bytes > 0 && l.account.heldBytes+bytes > max(b.limitBytes-b.heldBytes-bytes, b.assuredBytes) {
 		return ErrSpent
 	}
 	l.add(bytes)

@@ -47,6 +47,9 @@ const (
 	longWait, overloadLasts = 100 * time.Millisecond, time.Second
 	// lookupsEach is how many lookups an account may have under way. A silent node holds one for seconds.
 	lookupsEach = 3
+	// Whatever other keys hold, a key can have one part in assuredParts of a resource. Each of them may take
+	// half of what is left, so twenty would leave nothing. Only operators make keys, which bounds the excess.
+	assuredParts = 64
 )
 
 // Size is what a class has.
@@ -54,7 +57,7 @@ type Size struct {
 	// Cores, rounded up, is how many slots one account may hold. The class has one more.
 	Cores float64
 	// Shared makes Cores the limit of all its accounts together, too. That is for accounts which anyone can open.
-	// Otherwise nothing that one account spends is owed by another, and there are a few more slots for those that hold none.
+	// Otherwise nothing that one account spends is owed by another, and each is sure of a part of Holds.
 	Shared bool
 	Holds  map[Resource]int64
 }
@@ -87,6 +90,9 @@ func NewClass(name string, size Size, registry prometheus.Registerer) *Class {
 	}
 	for r, amount := range size.Holds {
 		c.pools[r] = budget.New(amount)
+		if !size.Shared {
+			c.pools[r].Assure(amount / assuredParts)
+		}
 		c.refused[r] = factory.NewCounter(watch(resourceNames[r], c.pools[r].HeldBytes))
 	}
 	factory.NewCounterFunc(watch("cpu", c.Waiting), func() float64 {
@@ -131,8 +137,8 @@ type Account struct {
 	holds         [resources]*budget.Account
 	// life is nil, or ends when the account's connections are to be closed.
 	life context.Context
-	// regular is a key's account among a gate's Regulars.
-	regular *Account
+	// regular is a key's place among a gate's Regulars.
+	regular *newcomer
 	opening sync.Once
 }
 

@@ -17,8 +17,8 @@ import (
 const (
 	// evictionSample is how many connections are compared, to choose one to close.
 	evictionSample = 16
-	// regularsKept is how many addresses are remembered for the key that they last showed.
-	regularsKept = 4096
+	// originsKept is how many addresses are remembered with what they have spent, and regularsKept with the key that they last showed.
+	originsKept, regularsKept = 8192, 4096
 )
 
 // Gate says how a listener admits connections.
@@ -50,25 +50,30 @@ type Listener struct {
 	ctx  context.Context
 	gate Gate
 	turn Turn
+	// crowdedAt is when the kernel's queue was last seen to be long.
+	crowdedAt time.Time
 
-	mu      sync.Mutex
-	origins map[netip.Addr]*origin
-	// regulars has the account, among the gate's Regulars, for an address's new connections.
-	regulars lru.BasicLRU[netip.Addr, *Account]
+	mu       sync.Mutex
+	origins  lru.BasicLRU[netip.Addr, *origin]
+	regulars lru.BasicLRU[netip.Addr, *newcomer]
 	// closable has the connections that may be closed to make room.
 	closable []*Conn
 }
 
-// origin is an address, or an IPv6 network of 64 bits, while it has connections.
+// origin is an address, or an IPv6 network of 64 bits. It outlives its connections, or hanging up would clear its debts.
 type origin struct {
-	address                  netip.Addr
-	stranger, probes, public *Account
-	open, closable           int
+	address        netip.Addr
+	stranger       *newcomer
+	probes, public *Account
+	closable       int
 }
 
 // Listen wraps a listener of sockets. When ctx ends, so do the contexts of its connections.
 func Listen(ctx context.Context, inner net.Listener, gate Gate) *Listener {
-	return &Listener{Listener: inner, ctx: ctx, gate: gate, origins: map[netip.Addr]*origin{}, regulars: lru.NewBasicLRU[netip.Addr, *Account](regularsKept)}
+	return &Listener{
+		Listener: inner, ctx: ctx, gate: gate,
+		origins: lru.NewBasicLRU[netip.Addr, *origin](originsKept), regulars: lru.NewBasicLRU[netip.Addr, *newcomer](regularsKept),
+	}
 }
 
 // Accept implements [net.Listener]. It waits out a shortage of file descriptors, which fasthttp would take for the end.
@@ -77,14 +82,17 @@ func (l *Listener) Accept() (net.Conn, error) {
 	l.turn.End()
 	for {
 		inner, err := l.Listener.Accept()
-		if err == nil {
+		switch {
+		case errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE):
+			time.Sleep(shortagePause)
+		case err != nil:
+			return nil, err
+		case l.hasTimeFor(addressOf(inner.RemoteAddr())):
 			l.turn.Take(l.ctx, l.gate.Accepting)
 			return l.add(inner)
+		default:
+			reset(inner)
 		}
-		if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
-			return nil, err
-		}
-		time.Sleep(shortagePause)
 	}
 }
 
@@ -103,31 +111,13 @@ func (l *Listener) add(inner net.Conn) (net.Conn, error) {
 	address := addressOf(inner.RemoteAddr())
 	l.move(c, address)
 	if !l.gate.Proxies.include(address) {
-		c.assign(l.newcomer(c.origin))
+		c.assign(l.newcomerAt(address).account)
 	} else if c.assign(l.gate.Proxy); l.gate.Proxies.Protocol {
 		c.preamble = bufio.NewReader(readerFunc(c.read))
 	} else {
 		c.viaProxy = true
 	}
 	return c, nil
-}
-
-// newcomer returns the account that pays until a connection has shown whose it is.
-func (l *Listener) newcomer(from *origin) *Account {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if regular, known := l.regulars.Get(from.address); known {
-		return regular
-	}
-	return from.stranger
-}
-
-// noteKey remembers that an address has shown a key. The caller has the lock.
-func (l *Listener) noteKey(from *origin, key *Account) {
-	if l.gate.Regulars != nil {
-		key.opening.Do(func() { key.regular = l.gate.Regulars.Open() })
-		l.regulars.Add(from.address, key.regular)
-	}
 }
 
 func addressOf(remote net.Addr) netip.Addr {
@@ -137,34 +127,30 @@ func addressOf(remote net.Addr) netip.Addr {
 	return netip.Addr{}
 }
 
-// move counts a connection among those of an address.
-func (l *Listener) move(c *Conn, address netip.Addr) {
+// originOf returns what is known of an address. The caller has the lock.
+func (l *Listener) originOf(address netip.Addr) *origin {
 	if address.Is6() {
 		address = netip.PrefixFrom(address, 64).Masked().Addr()
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if c.closed || c.origin != nil && c.origin.address == address {
-		return
-	}
-	defer l.setClosable(c, c.index >= 0)
-	if c.origin != nil {
-		l.leave(c)
-	}
-	if l.origins[address] == nil {
-		l.origins[address] = &origin{address: address, stranger: l.gate.Strangers.Open(), probes: l.gate.Probes.Open()}
+	from, known := l.origins.Get(address)
+	if !known {
+		from = &origin{address: address, stranger: newStranger(l.gate.Strangers), probes: l.gate.Probes.Open()}
 		if l.gate.Public != nil {
-			l.origins[address].public = l.gate.Public.Open()
+			from.public = l.gate.Public.Open()
 		}
+		l.origins.Add(address, from)
 	}
-	c.origin = l.origins[address]
-	c.origin.open++
+	return from
 }
 
-func (l *Listener) leave(c *Conn) {
-	l.setClosable(c, false)
-	if c.origin.open--; c.origin.open == 0 {
-		delete(l.origins, c.origin.address)
+// move counts a connection among those of an address.
+func (l *Listener) move(c *Conn, address netip.Addr) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if from := l.originOf(address); from != c.origin {
+		defer l.setClosable(c, c.index >= 0)
+		l.setClosable(c, false)
+		c.origin = from
 	}
 }
 
@@ -176,7 +162,7 @@ func (l *Listener) forget(c *Conn) {
 		c.closed = true
 		c.kept.Resize(0)
 		c.unwatch()
-		l.leave(c)
+		l.setClosable(c, false)
 	}
 }
 

@@ -64,7 +64,7 @@ func (c *Conn) readAfterPreamble(p []byte) (int, error) {
 		if client := addressOf(header.SourceAddr); client.IsValid() && header.Command.IsProxy() {
 			c.listener.move(c, client)
 		}
-		if !c.Serve(c.listener.newcomer(c.origin)) {
+		if !c.Serve(c.listener.newcomerAt(c.origin.address).account) {
 			return 0, c.ctx.Err()
 		}
 	}

@@ -11,24 +11,24 @@ const (
 	burst = 20 * time.Millisecond
 	// maxRest bounds what one turn can cost the others. A turn may have been long only because the process was paused.
 	maxRest = 250 * time.Millisecond
-	// spareSlots is how many lanes can each have a slot beside a greedy one. With no bound, 32 keys together delayed a halt by over a second.
-	spareSlots = 4
+	// headStart is how much time a modest lane may use before any greedy one has its next turn. Without it,
+	// each step of a handshake, or of a sequencer's burst, would wait for one turn of every attacker.
+	headStart = 20 * time.Millisecond
 )
 
 // queue shares a few slots among lanes. A free slot goes to the lane that has spent the least time in them
 // (start-time fair queueing). It is passive: it is told the time, and never waits.
 type queue struct {
-	// One lane may hold each slots at once, and there is one more. So no lane can keep another waiting, however long its turns.
+	// One lane may hold each slots at once, and there is one more. So no lane alone can keep another waiting, however long its turns.
 	each int
 	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
-	// If it is zero, there are spareSlots for the lanes that hold none, so that a few lanes together cannot keep another waiting either.
 	cores float64
 
 	running int
 	// restUntil is when all the time that has been spent will have been earned.
 	restUntil time.Time
-	// level is about what the busy lanes have spent. A lane that was idle starts from there, so it cannot save up.
-	level time.Duration
+	// floor is what a lane that was idle counts as having spent, so that it cannot save up. It trails the greedy lanes by headStart at most.
+	floor time.Duration
 	// ready has the lanes that have a waiter, and may hold another slot. waiting counts all waiters,
 	// and busy the lanes that have a waiter or a slot.
 	ready         laneHeap
@@ -46,8 +46,6 @@ type lane struct {
 	// index is its place among the ready lanes, if isReady.
 	index           int
 	isReady, isBusy bool
-	// mayUseSpare is set while it holds no slot, in a queue that has spare ones. It then goes first.
-	mayUseSpare bool
 }
 
 type waiter struct {
@@ -61,8 +59,8 @@ type waiter struct {
 // join returns nil if the lane has been given a slot at once.
 func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	if l.waiters.Len() == 0 {
-		l.spent = max(l.spent, q.level)
-		if l.running == 0 && q.hasSpare() || len(q.ready) == 0 && l.running < q.each && q.open(now) {
+		l.spent = max(l.spent, q.floor)
+		if len(q.ready) == 0 && l.running < q.each && q.open(now) {
 			q.start(l)
 			return nil
 		}
@@ -80,18 +78,16 @@ func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 
 func (q *queue) open(now time.Time) bool { return q.running <= q.each && !q.restUntil.After(now) }
 
-func (q *queue) hasSpare() bool { return q.cores == 0 && q.running < q.each+spareSlots }
-
 func (q *queue) start(l *lane) {
 	q.running++
 	l.running++
-	q.level = max(q.level, l.spent)
+	q.floor = max(q.floor, l.spent-headStart)
 	q.file(l)
 }
 
 // next gives a free slot to a waiter, and returns it, or nil.
 func (q *queue) next(now time.Time) *waiter {
-	if len(q.ready) == 0 || !q.open(now) && (!q.ready[0].mayUseSpare || !q.hasSpare()) {
+	if len(q.ready) == 0 || !q.open(now) {
 		return nil
 	}
 	w := q.ready[0].waiters.Front().Value.(*waiter)
@@ -123,8 +119,9 @@ func (q *queue) finish(l *lane, took time.Duration, now time.Time) {
 }
 
 func (q *queue) charge(l *lane, took time.Duration, now time.Time) {
-	// Without this, a stream of new addresses would hold the level still, and always go before those who wait.
-	q.level += took / time.Duration(max(q.busy, 1))
+	// Without this, a stream of new addresses would hold the floor still, and always go before those who wait.
+	// It rises at half the pace of the busy lanes, so that they draw away from it.
+	q.floor += took / time.Duration(2*max(q.busy, 1))
 	l.spent += took
 	q.file(l)
 	if q.cores > 0 {
@@ -141,7 +138,6 @@ func (q *queue) file(l *lane) {
 		q.busy++
 	}
 	was := l.isReady
-	l.mayUseSpare = q.cores == 0 && l.running == 0
 	switch l.isReady = l.waiters.Len() > 0 && l.running < q.each; {
 	case was && l.isReady:
 		heap.Fix(&q.ready, l.index)
@@ -156,12 +152,7 @@ type laneHeap []*lane
 
 func (h laneHeap) Len() int { return len(h) }
 
-func (h laneHeap) Less(i, j int) bool {
-	if h[i].mayUseSpare != h[j].mayUseSpare {
-		return h[i].mayUseSpare
-	}
-	return h[i].spent < h[j].spent
-}
+func (h laneHeap) Less(i, j int) bool { return h[i].spent < h[j].spent }
 
 func (h laneHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

@@ -158,6 +158,13 @@ func (t *Turn) Resume() {
 	}
 }
 
+// Move goes on with the work in one of another account's slots. It waits as [Turn.Resume] does.
+func (t *Turn) Move(account *Account) {
+	if t != nil {
+		t.take(nil, account, true)
+	}
+}
+
 type turnKey struct{}
 
 // In returns a context for the work that is done in this turn, and on its goroutine.

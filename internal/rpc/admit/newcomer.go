@@ -1,0 +1,70 @@
+package admit
+
+import (
+	"net"
+	"net/netip"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// The kernel's queue of new connections is served in order of arrival, so the only way to be fair is to keep it short.
+// Setting a connection up, and closing another for it, costs several times more than a reset. So for crowdLasts after
+// the queue was long, whoever connects faster than its pace is reset at once.
+const (
+	crowdLasts = time.Second
+	// The paces are in connections a second, and the bursts in connections.
+	strangerPace, strangerBurst = 8, 16
+	regularPace, regularBurst   = 64, 512
+)
+
+// newcomer is who a connection is taken for until it has shown whose it is: its address, or the key that this last showed.
+type newcomer struct {
+	account *Account
+	pace    *rate.Limiter
+}
+
+func newStranger(class *Class) *newcomer {
+	return &newcomer{class.Open(), rate.NewLimiter(strangerPace, strangerBurst)}
+}
+
+func (l *Listener) newcomerAt(address netip.Addr) *newcomer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from := l.originOf(address)
+	if regular, known := l.regulars.Get(from.address); known {
+		return regular
+	}
+	return from.stranger
+}
+
+// noteKey remembers that an address has shown a key. The caller has the lock.
+func (l *Listener) noteKey(from *origin, key *Account) {
+	if l.gate.Regulars != nil {
+		key.opening.Do(func() { key.regular = &newcomer{l.gate.Regulars.Open(), rate.NewLimiter(regularPace, regularBurst)} })
+		l.regulars.Add(from.address, key.regular)
+	}
+}
+
+// hasTimeFor reports whether to set up a new connection from an address.
+func (l *Listener) hasTimeFor(address netip.Addr) bool {
+	if l.gate.Proxies.include(address) || l.newcomerAt(address).pace.Allow() {
+		return true
+	}
+	if time.Since(l.crowdedAt) < crowdLasts {
+		return false
+	}
+	if !hasLongQueue(l.Listener) {
+		return true
+	}
+	l.crowdedAt = time.Now()
+	return false
+}
+
+// reset closes a connection so that the kernel keeps nothing of it.
+func reset(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	_ = conn.Close()
+}
