@@ -47,6 +47,8 @@ const (
 const (
 	connectionBytes = 64 << 10
 	exchangeBytes   = 8 << 10
+	// leastExchangeBytes covers a single check from start to end, so that it goes to the shared budget only once.
+	leastExchangeBytes = 16 << 10
 	// leastHeldBytes prices a request that waits by how often it is woken, more than by its size.
 	leastHeldBytes    = 32 << 10
 	subscriptionBytes = 128 << 10
@@ -91,11 +93,12 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	files := syscall.Rlimit{Cur: 1 << 20}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	c.room = int(min(uint64(third/connectionBytes), files.Cur/4))
-	c.public = admit.NewClass("public", admit.Size{Cores: cmp.Or(limits.PublicCores, cores*publicShare), Shared: true, Holds: map[admit.Resource]int64{
-		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 2 * third / subscriptionBytes,
-	}}, registry)
 	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 4 * int64(c.room), admit.Connections: int64(c.room),
+	}}, registry)
+	publicCores := cmp.Or(limits.PublicCores, cores*publicShare)
+	c.public = admit.NewClass("public", admit.Size{Cores: publicCores, Shared: true, YieldsTo: c.keyed, Holds: map[admit.Resource]int64{
+		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 2 * third / subscriptionBytes,
 	}}, registry)
 	c.aside = admit.NewClass("keyed-aside", admit.Size{Cores: cores * asideShare}, registry)
 	small := admit.Size{Cores: cores * strangersShare, Shared: true}
@@ -125,7 +128,7 @@ func (x *exchange) takeTurn(ctx context.Context, short bool) {
 func (x *exchange) cover(more int) bool {
 	x.bytes = exchangeBytes + bytesOf(x.body) + bytesOf(x.reply) + bytesOf(x.calls) + bytesOf(x.questions) +
 		bytesOf(x.answers) + bytesOf(x.claims) + bytesOf(x.entries) + x.unhashed.bytes() + x.paramBytes
-	return x.memory.Resize(x.bytes + more)
+	return x.memory.Resize(max(x.bytes+more, leastExchangeBytes))
 }
 
 func bytesOf[T any](s []T) int { return cap(s) * int(reflect.TypeFor[T]().Size()) }

@@ -59,7 +59,9 @@ type Size struct {
 	// Shared makes Cores the limit of all its accounts together, too. That is for accounts which anyone can open.
 	// Otherwise nothing that one account spends is owed by another, and each is sure of a part of Holds.
 	Shared bool
-	Holds  map[Resource]int64
+	// YieldsTo, if set, makes a Shared class's limit far lower while that other class is at work.
+	YieldsTo *Class
+	Holds    map[Resource]int64
 }
 
 // Class is a kind of client, and what all of that kind share.
@@ -77,6 +79,9 @@ func NewClass(name string, size Size, registry prometheus.Registerer) *Class {
 	c.work.queue.each, c.lookups.queue.each = int(math.Ceil(size.Cores)), lookupsEach
 	if size.Shared {
 		c.work.queue.cores, c.lookups.queue.cores = size.Cores, size.Cores
+	}
+	if size.YieldsTo != nil {
+		c.work.queue.yields = size.YieldsTo.atWork
 	}
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": name}, registry))
 	watch := func(limit string, inUse func() int64) prometheus.CounterOpts {
@@ -113,6 +118,12 @@ func (c *Class) Waiting() int64 {
 	c.work.mu.Lock()
 	defer c.work.mu.Unlock()
 	return int64(c.work.queue.waiting)
+}
+
+func (c *Class) atWork() bool {
+	c.work.mu.Lock()
+	defer c.work.mu.Unlock()
+	return c.work.queue.running > 0
 }
 
 // Spent sums the time that the class's accounts have been charged, lookups aside.

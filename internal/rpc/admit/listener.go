@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -50,8 +51,8 @@ type Listener struct {
 	ctx  context.Context
 	gate Gate
 	turn Turn
-	// crowdedAt is when the kernel's queue was last seen to be long.
-	crowdedAt time.Time
+	// spare is for the newcomers that connect faster than their own pace.
+	spare *rate.Limiter
 
 	mu       sync.Mutex
 	origins  lru.BasicLRU[netip.Addr, *origin]
@@ -71,7 +72,7 @@ type origin struct {
 // Listen wraps a listener of sockets. When ctx ends, so do the contexts of its connections.
 func Listen(ctx context.Context, inner net.Listener, gate Gate) *Listener {
 	return &Listener{
-		Listener: inner, ctx: ctx, gate: gate,
+		Listener: inner, ctx: ctx, gate: gate, spare: rate.NewLimiter(sparePace, spareBurst),
 		origins: lru.NewBasicLRU[netip.Addr, *origin](originsKept), regulars: lru.NewBasicLRU[netip.Addr, *newcomer](regularsKept),
 	}
 }

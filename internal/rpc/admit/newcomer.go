@@ -3,19 +3,18 @@ package admit
 import (
 	"net"
 	"net/netip"
-	"time"
 
 	"golang.org/x/time/rate"
 )
 
 // The kernel's queue of new connections is served in order of arrival, so the only way to be fair is to keep it short.
-// Setting a connection up, and closing another for it, costs several times more than a reset. So for crowdLasts after
-// the queue was long, whoever connects faster than its pace is reset at once.
+// Setting a connection up, and closing another for it, costs several times more than a reset. So each newcomer has a pace
+// of its own, there is a spare one for all, and a connection that is beyond both is reset at once.
+// Paces are in connections a second, and bursts in connections.
 const (
-	crowdLasts = time.Second
-	// The paces are in connections a second, and the bursts in connections.
 	strangerPace, strangerBurst = 8, 16
 	regularPace, regularBurst   = 64, 512
+	sparePace, spareBurst       = 1000, 2048
 )
 
 // newcomer is who a connection is taken for until it has shown whose it is: its address, or the key that this last showed.
@@ -48,17 +47,7 @@ func (l *Listener) noteKey(from *origin, key *Account) {
 
 // hasTimeFor reports whether to set up a new connection from an address.
 func (l *Listener) hasTimeFor(address netip.Addr) bool {
-	if l.gate.Proxies.include(address) || l.newcomerAt(address).pace.Allow() {
-		return true
-	}
-	if time.Since(l.crowdedAt) < crowdLasts {
-		return false
-	}
-	if !hasLongQueue(l.Listener) {
-		return true
-	}
-	l.crowdedAt = time.Now()
-	return false
+	return l.gate.Proxies.include(address) || l.newcomerAt(address).pace.Allow() || l.spare.Allow()
 }
 
 // reset closes a connection so that the kernel keeps nothing of it.

@@ -1,8 +1,9 @@
 package admit
 
 import (
+	"cmp"
 	"container/heap"
-	"container/list"
+	"sync"
 	"time"
 )
 
@@ -14,6 +15,8 @@ const (
 	// headStart is how much time a modest lane may use before any greedy one has its next turn. Without it,
 	// each step of a handshake, or of a sequencer's burst, would wait for one turn of every attacker.
 	headStart = 20 * time.Millisecond
+	// yieldFactor is how many times less a queue may spend while it yields.
+	yieldFactor = 8
 )
 
 // queue shares a few slots among lanes. A free slot goes to the lane that has spent the least time in them
@@ -23,6 +26,8 @@ type queue struct {
 	each int
 	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
 	cores float64
+	// yields, if set, reports whether more urgent work is under way. Rests are then longer.
+	yields func() bool
 
 	running int
 	// restUntil is when all the time that has been spent will have been earned.
@@ -38,11 +43,10 @@ type queue struct {
 // lane is one account's place in a queue. Its waiters are served in order, but those that have begun their work go first.
 // Otherwise every request of a burst would end only when the last did, and be decided twice, as the state moved meanwhile.
 type lane struct {
-	spent   time.Duration
-	running int
-	waiters list.List
-	// firstNew is the first waiter that has not begun, or nil.
-	firstNew *list.Element
+	spent        time.Duration
+	running      int
+	waiting      int
+	begun, fresh line
 	// index is its place among the ready lanes, if isReady.
 	index           int
 	isReady, isBusy bool
@@ -52,25 +56,56 @@ type waiter struct {
 	since   time.Time
 	granted chan struct{}
 	lane    *lane
-	// place is nil once it has its slot.
-	place *list.Element
+	// line is nil once it has its slot.
+	line          *line
+	ahead, behind *waiter
+}
+
+// A busy key's every request waits, so waiting must allocate nothing.
+var waiters = sync.Pool{New: func() any { return &waiter{granted: make(chan struct{}, 1)} }}
+
+// line has waiters in order of arrival.
+type line struct{ first, last *waiter }
+
+func (l *line) push(w *waiter) {
+	if w.ahead = l.last; l.last == nil {
+		l.first = w
+	} else {
+		l.last.behind = w
+	}
+	l.last = w
+}
+
+func (l *line) remove(w *waiter) {
+	if w.ahead == nil {
+		l.first = w.behind
+	} else {
+		w.ahead.behind = w.behind
+	}
+	if w.behind == nil {
+		l.last = w.ahead
+	} else {
+		w.behind.ahead = w.ahead
+	}
+	w.ahead, w.behind = nil, nil
 }
 
 // join returns nil if the lane has been given a slot at once.
 func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
-	if l.waiters.Len() == 0 {
+	if l.waiting == 0 {
 		l.spent = max(l.spent, q.floor)
 		if len(q.ready) == 0 && l.running < q.each && q.open(now) {
 			q.start(l)
 			return nil
 		}
 	}
-	w := &waiter{since: now, granted: make(chan struct{}), lane: l}
-	if begun && l.firstNew != nil {
-		w.place = l.waiters.InsertBefore(w, l.firstNew)
-	} else if w.place = l.waiters.PushBack(w); !begun && l.firstNew == nil {
-		l.firstNew = w.place
+	w := waiters.Get().(*waiter)
+	w.since, w.lane, w.line = now, l, &l.fresh
+	if begun {
+		w.line = &l.begun
 	}
+	w.line.push(w)
+	l.waiting++
 	q.waiting++
 	q.file(l)
 	return w
@@ -90,7 +125,7 @@ func (q *queue) next(now time.Time) *waiter {
 	if len(q.ready) == 0 || !q.open(now) {
 		return nil
 	}
-	w := q.ready[0].waiters.Front().Value.(*waiter)
+	w := cmp.Or(q.ready[0].begun.first, q.ready[0].fresh.first)
 	q.start(w.lane)
 	q.leave(w)
 	return w
@@ -98,14 +133,12 @@ func (q *queue) next(now time.Time) *waiter {
 
 // leave takes a waiter out of the queue, and reports whether it was still there.
 func (q *queue) leave(w *waiter) bool {
-	if w.place == nil {
+	if w.line == nil {
 		return false
 	}
-	if w.lane.firstNew == w.place {
-		w.lane.firstNew = w.place.Next()
-	}
-	w.lane.waiters.Remove(w.place)
-	w.place = nil
+	w.line.remove(w)
+	w.line = nil
+	w.lane.waiting--
 	q.waiting--
 	q.file(w.lane)
 	return true
@@ -124,6 +157,9 @@ func (q *queue) charge(l *lane, took time.Duration, now time.Time) {
 	q.floor += took / time.Duration(2*max(q.busy, 1))
 	l.spent += took
 	q.file(l)
+	if q.yields != nil && q.yields() {
+		took *= yieldFactor
+	}
 	if q.cores > 0 {
 		q.restUntil = now.Add(min(max(q.restUntil.Sub(now), -burst)+time.Duration(float64(took)/q.cores), maxRest))
 	}
@@ -134,11 +170,11 @@ func (q *queue) file(l *lane) {
 	if l.isBusy {
 		q.busy--
 	}
-	if l.isBusy = l.waiters.Len()+l.running > 0; l.isBusy {
+	if l.isBusy = l.waiting+l.running > 0; l.isBusy {
 		q.busy++
 	}
 	was := l.isReady
-	switch l.isReady = l.waiters.Len() > 0 && l.running < q.each; {
+	switch l.isReady = l.waiting > 0 && l.running < q.each; {
 	case was && l.isReady:
 		heap.Fix(&q.ready, l.index)
 	case was:

@@ -47,7 +47,7 @@ func (p *play) run(span time.Duration, floods ...*flood) {
 			p.begin(p.floods[w.lane])
 		}
 		for _, f := range floods {
-			for f.waiters.Len() < f.parallel {
+			for f.waiting < f.parallel {
 				p.add(f)
 			}
 		}

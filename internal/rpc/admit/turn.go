@@ -36,14 +36,19 @@ func (p *place) enter(giveUp <-chan struct{}, begun bool) bool {
 	if s.mu.Unlock(); w == nil {
 		return true
 	}
+	defer waiters.Put(w)
 	select {
 	case <-w.granted:
 		return true
 	case <-giveUp:
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return !s.queue.leave(w)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.queue.leave(w) {
+		return false
+	}
+	<-w.granted
+	return true
 }
 
 // exit frees a slot that has been held since some time.
@@ -68,9 +73,10 @@ func (p *place) charge(began time.Time) {
 // dispatch gives out the free slots. The caller has the lock.
 func (s *slots) dispatch(now time.Time) {
 	for w := s.queue.next(now); w != nil; w = s.queue.next(now) {
-		if close(w.granted); now.Sub(w.since) > longWait {
+		if now.Sub(w.since) > longWait {
 			s.delayed, s.delayedAt = s.delayed+1, now
 		}
+		w.granted <- struct{}{}
 	}
 	if s.queue.waiting > 0 && !s.alarmSet && s.queue.restUntil.After(now) {
 		s.alarmSet = true
