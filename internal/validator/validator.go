@@ -175,9 +175,20 @@ const confirmTimeout = time.Second
 // confirmed returns a snapshot to answer a question from, given that the confirmer's
 // Demand has been called since it arrived. ok is false if there is none to be had.
 func (v *Validator) confirmed(ctx context.Context, arrived time.Time) (snapshot *cluster.Snapshot, ok bool) {
-	defer admit.Pause(ctx).Resume()
-	ctx, cancel := context.WithDeadline(ctx, arrived.Add(confirmTimeout))
-	defer cancel()
-	snapshot, err := v.confirmer.Await(ctx, arrived)
+	// If the quorum has answered already, the caller keeps its turn.
+	snapshot, err := v.confirmer.Await(noWait, arrived)
+	if err != nil {
+		defer admit.Pause(ctx).Resume()
+		ctx, cancel := context.WithDeadline(ctx, arrived.Add(confirmTimeout))
+		defer cancel()
+		snapshot, err = v.confirmer.Await(ctx, arrived)
+	}
 	return snapshot, err == nil && snapshot.Network() != nil && !v.health.Diverged()
 }
+
+// noWait has ended, so that a wait with it only looks.
+var noWait = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
