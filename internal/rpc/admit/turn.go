@@ -32,8 +32,7 @@ func (p *place) enter(giveUp <-chan struct{}, begun bool) bool {
 	s, now := p.slots, time.Now()
 	s.mu.Lock()
 	w := s.queue.join(&p.lane, begun, now)
-	s.dispatch(now)
-	if s.mu.Unlock(); w == nil {
+	if s.dispatchAndUnlock(now); w == nil {
 		return true
 	}
 	defer waiters.Put(w)
@@ -43,22 +42,20 @@ func (p *place) enter(giveUp <-chan struct{}, begun bool) bool {
 	case <-giveUp:
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.queue.leave(w) {
-		return false
+	left := s.queue.leave(w)
+	if s.mu.Unlock(); !left {
+		<-w.granted
 	}
-	<-w.granted
-	return true
+	return !left
 }
 
 // exit frees a slot that has been held since some time.
 func (p *place) exit(began time.Time) {
 	s, now := p.slots, time.Now()
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.spent += now.Sub(began)
 	s.queue.finish(&p.lane, now.Sub(began), now)
-	s.dispatch(now)
+	s.dispatchAndUnlock(now)
 }
 
 // charge is for work that was done with no slot, since some time.
@@ -70,25 +67,30 @@ func (p *place) charge(began time.Time) {
 	s.queue.charge(&p.lane, now.Sub(began), now)
 }
 
-// dispatch gives out the free slots. The caller has the lock.
-func (s *slots) dispatch(now time.Time) {
+// dispatchAndUnlock gives out the free slots. It wakes their waiters only once it has unlocked: the kernel
+// often runs a woken thread in its waker's place, and every request would wait for the lock meanwhile.
+func (s *slots) dispatchAndUnlock(now time.Time) {
+	granted := make([]*waiter, 0, 4)
 	for w := s.queue.next(now); w != nil; w = s.queue.next(now) {
 		if now.Sub(w.since) > longWait {
 			s.delayed, s.delayedAt = s.delayed+1, now
 		}
-		w.granted <- struct{}{}
+		granted = append(granted, w)
 	}
 	if s.queue.waiting > 0 && !s.alarmSet && s.queue.restUntil.After(now) {
 		s.alarmSet = true
 		time.AfterFunc(s.queue.restUntil.Sub(now), s.wake)
 	}
+	s.mu.Unlock()
+	for _, w := range granted {
+		w.granted <- struct{}{}
+	}
 }
 
 func (s *slots) wake() {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.alarmSet = false
-	s.dispatch(time.Now())
+	s.dispatchAndUnlock(time.Now())
 }
 
 // Turn is one goroutine's hold on a slot. All the time from [Turn.Take] to [Turn.End] is charged, whatever
