@@ -18,14 +18,18 @@ func (s *Server) Public() *admit.Class { return s.classes.public }
 // Keyed returns the class of the clients with keys.
 func (s *Server) Keyed() *admit.Class { return s.classes.keyed }
 
+// Aside returns the class of the keys' work that may be long.
+func (s *Server) Aside() *admit.Class { return s.classes.aside }
+
 // Probes returns the class of the public listener's probes.
 func (s *Server) Probes() *admit.Class { return s.classes.probes }
 
 // Strangers returns the class of the connections that have made no request.
 func (s *Server) Strangers() *admit.Class { return s.classes.strangers }
 
-// KeySlots and StrangerSlots say how many slots one account of those classes may hold.
+// KeySlots, AsideSlots and StrangerSlots say how many slots one account of those classes may hold.
 func KeySlots() int64      { return int64(math.Ceil(cores * keyShare)) }
+func AsideSlots() int64    { return int64(math.Ceil(cores * asideShare)) }
 func StrangerSlots() int64 { return int64(math.Ceil(cores * strangersShare)) }
 
 // Room says how many connections the public may have.

@@ -111,8 +111,12 @@ func TestWorkOfAnyKindIsHeldToItsClientsSlots(t *testing.T) {
 		t.Run("a key's, by "+name, func(t *testing.T) {
 			s, w := newToil(t, rpc.Options{})
 			parts := append([][]byte{withHeader(parts[0], "Authorization: Bearer "+rpctest.EntryKey)}, parts[1:]...)
-			s.attack(s.URL, int(rpc.KeySlots())+8, true, parts...)
-			w.holds(s, s.Keyed(), rpc.KeySlots()+8, rpc.KeySlots())
+			class, slots := s.Aside(), rpc.AsideSlots()
+			if name == "a check" {
+				class, slots = s.Keyed(), rpc.KeySlots()
+			}
+			s.attack(s.URL, int(slots)+8, true, parts...)
+			w.holds(s, class, slots+8, slots)
 			s.serves()
 		})
 	}
@@ -120,12 +124,43 @@ func TestWorkOfAnyKindIsHeldToItsClientsSlots(t *testing.T) {
 
 func TestKeysThatFloodTogetherKeepNoOtherKeyWaiting(t *testing.T) {
 	s, w := newToil(t, rpc.Options{})
-	each := rpc.KeySlots() + 8
-	for k := range int64(3) {
-		s.attack(s.URL, int(each), true, withHeader(post(callOf("toil", "")), fmt.Sprint("Authorization: Bearer ", spareKey, k)))
-		w.holds(s, s.Keyed(), (k+1)*each, rpc.KeySlots()+k)
+	each := rpc.AsideSlots() + 1
+	for k := range int64(32) {
+		s.attack(s.URL, int(each), true, withSpareKey(post(callOf("toil", "")), k))
+		w.holds(s, s.Aside(), (k+1)*each, rpc.AsideSlots()+min(k, 1))
 	}
 	s.serves()
+}
+
+func withSpareKey(request []byte, number int64) []byte {
+	return withHeader(request, fmt.Sprint("Authorization: Bearer ", spareKey, number))
+}
+
+func TestALargeBodyIsReadAside(t *testing.T) {
+	s, _ := newToil(t, rpc.Options{Limits: rpc.Limits{MemoryBytes: 1 << 30}})
+	for range rpc.AsideSlots() + 1 {
+		turn := new(admit.Turn)
+		turn.Take(s.ctx, s.Aside().Open())
+		defer turn.End()
+	}
+	s.attack(s.URL, 1, true, withSpareKey(post(checkCall(true)+strings.Repeat(" ", 1<<20)), 0))
+	s.attack(s.URL, 1, true, withSpareKey(post(callOf("belay_gate", `"901"`)+strings.Repeat(" ", 64<<10)), 0))
+	s.until("both wait", func() bool { return s.Aside().Waiting() == 2 })
+	s.serves()
+}
+
+// Each key may take half of the memory that is left.
+func TestKeysThatFloodTogetherLeaveAnotherKeyMemory(t *testing.T) {
+	s, _ := newToil(t, rpc.Options{})
+	for range 32 {
+		loan := s.Keyed().Open().Borrow(admit.Memory)
+		for size := 1 << 10; loan.Resize(size); {
+			size += 1 << 10
+		}
+	}
+	if reply := overHTTP(t, s.URL, keyed(rpctest.SequencerKey), batchOf(100, checkCall(true))); reply != batchOf(100, validReply) {
+		t.Errorf("its checks got %.200s", reply)
+	}
 }
 
 func TestTLSIsHeldToTheStrangersSlots(t *testing.T) {

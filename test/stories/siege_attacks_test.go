@@ -39,6 +39,8 @@ func TestIsolationFromRangesOfAConsoleFile(t *testing.T) {
 	})
 }
 
+const toil = `{"jsonrpc":"2.0","id":1,"method":"test_toil"}`
+
 // This method knows nothing of the rationing, nor the rationing of it. It takes a few tenths of a second.
 func init() {
 	extensions = append(extensions, func(server *rpc.Server) {
@@ -55,7 +57,7 @@ func TestIsolationFromAMethodThatNobodyPriced(t *testing.T) {
 	fromEach(t, attackers, func(t *testing.T, who attacker) {
 		s := newSiege(t, who, nil, nil)
 		s.haltWithin = 250 * time.Millisecond
-		s.attack(256, s.repeat(postOf(s.key, `{"jsonrpc":"2.0","id":1,"method":"test_toil"}`)))
+		s.attack(256, s.repeat(postOf(s.key, toil)))
 		s.holdsFor(15 * time.Second)
 		if s.metric(s.targets[0], `belay_rpc_calls_total{code="0",method="test_toil"}`) == 0 {
 			t.Error("the method never ran")
@@ -66,31 +68,52 @@ func TestIsolationFromAMethodThatNobodyPriced(t *testing.T) {
 func TestIsolationFromTwoKeysTogether(t *testing.T) {
 	s := newSiege(t, anotherKey, nil, nil)
 	for _, key := range []string{s.key, s.issue("an accomplice", nil)} {
-		s.attack(64, s.repeat(postOf(key, `{"jsonrpc":"2.0","id":1,"method":"test_toil"}`)))
+		s.attack(64, s.repeat(postOf(key, toil)))
 	}
 	s.holdsFor(15 * time.Second)
+}
+
+func TestIsolationFromManyKeysTogether(t *testing.T) {
+	for name, body := range map[string]func(*siege) string{"toil": func(*siege) string { return toil }, "forgeries": (*siege).forgedBatch} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, anotherKey, nil, nil)
+			s.haltWithin = 250 * time.Millisecond
+			for _, key := range s.accomplices(32) {
+				s.attack(8, s.repeat(postOf(key, body(s))))
+			}
+			s.holdsFor(15 * time.Second)
+		})
+	}
+}
+
+func TestIsolationFromSeveralFloodsAtOnce(t *testing.T) {
+	s := newSiege(t, manyAddresses, nil, withTLS)
+	for _, request := range [][]byte{
+		postOf(s.accomplices(1)[0], toil), postOf("", toil), postOf("", batchOf(1000, "{}")), []byte("GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n"),
+	} {
+		s.attack(128, s.repeat(request))
+	}
+	s.shakeHands(256)
+	s.holdsFor(15 * time.Second)
+}
+
+func (s *siege) forgedBatch() string {
+	return batchOf(100, forgeries(1, s.sound.Time, func() message.Position { return s.sound.Message(0).Claim().Position }))
 }
 
 func TestIsolationFromBatchesOfForgeries(t *testing.T) {
 	fromEach(t, attackers, func(t *testing.T, who attacker) {
 		s := newSiege(t, who, nil, nil)
-		s.attack(256, s.repeat(postOf(s.key, batchOf(100, forgeries(1, s.sound.Time, func() message.Position { return s.sound.Message(0).Claim().Position })))))
+		s.attack(256, s.repeat(postOf(s.key, s.forgedBatch())))
 		s.holdsFor(15 * time.Second)
 	})
 }
 
-// The attackers have processes of their own. In this one, thousands of them would keep the sequencer from its turn.
 func TestIsolationFromHandshakes(t *testing.T) {
 	for _, atOnce := range []int{256, 3000} {
 		t.Run(strconv.Itoa(atOnce), func(t *testing.T) {
 			s := newSiege(t, manyAddresses, nil, withTLS)
-			for _, v := range s.targets {
-				attacker := exec.CommandContext(t.Context(), os.Args[0])
-				attacker.Env = []string{fmt.Sprintf("%s=%d %s", handshakesVariable, atOnce, v.config.Listen.RPC)}
-				proctest.Start(t, attacker, os.Stderr)
-				t.Cleanup(func() { _ = attacker.Wait() })
-			}
-			time.Sleep(3 * time.Second) // so that the sequencer subscribes to notices at the flood's height
+			s.shakeHands(atOnce)
 			before := s.metric(s.voters[0], strangersTime)
 			s.holdsFor(15 * time.Second)
 			if spent := s.metric(s.voters[0], strangersTime) - before; spent < 3 {
@@ -98,6 +121,17 @@ func TestIsolationFromHandshakes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// shakeHands gives the attackers processes of their own. In this one, thousands of them would keep the sequencer from its turn.
+func (s *siege) shakeHands(atOnce int) {
+	for _, v := range s.targets {
+		attacker := exec.CommandContext(s.t.Context(), os.Args[0])
+		attacker.Env = []string{fmt.Sprintf("%s=%d %s", handshakesVariable, atOnce, v.config.Listen.RPC)}
+		proctest.Start(s.t, attacker, os.Stderr)
+		s.t.Cleanup(func() { _ = attacker.Wait() })
+	}
+	time.Sleep(3 * time.Second) // so that the sequencer subscribes to notices at the flood's height
 }
 
 const (

@@ -76,27 +76,41 @@ func writeHistory(t *testing.T, v *node, segments uint64) {
 	}
 }
 
-// A claim that names a segment which is not open has 512 records read and indexed.
-// Four chains with 2 s blocks leave 4,725 segments in a week, and 1,024 stay open.
+// besiegeALongHistory returns a siege, and what draws a place in its history. A claim that names a segment which is
+// not open has 512 records read and indexed. Four chains with 2 s blocks leave 4,725 segments in a week, and 1,024 stay open.
+func besiegeALongHistory(t *testing.T, who attacker) (s *siege, anywhere func() message.Position) {
+	const segments = 4725
+	s = newSiege(t, who, func(n *network) {
+		n.A.Move((&block{Block: api.Block{Number: segments*256 + 1000, Hash: common.Hash{1}}, Chain: n.A, Time: genesisTime}).Child())
+	}, nil)
+	for _, v := range s.voters {
+		v.stop()
+		writeHistory(t, v, segments)
+	}
+	s.launchAll()
+	time.Sleep(3 * time.Second)
+	return s, func() message.Position {
+		return message.Position{ChainID: s.A.ID, BlockNumber: rand.Uint64N(segments * 256), Timestamp: genesisTime}
+	}
+}
+
 func TestIsolationFromChecksAllOverTheDisksHistory(t *testing.T) {
 	fromEach(t, attackers, func(t *testing.T, who attacker) {
-		const segments = 4725
-		s := newSiege(t, who, func(n *network) {
-			n.A.Move((&block{Block: api.Block{Number: segments*256 + 1000, Hash: common.Hash{1}}, Chain: n.A, Time: genesisTime}).Child())
-		}, nil)
-		for _, v := range s.voters {
-			v.stop()
-			writeHistory(t, v, segments)
-		}
-		s.launchAll()
-		time.Sleep(3 * time.Second)
+		s, anywhere := besiegeALongHistory(t, who)
 		var requests [][]byte
 		for range 64 {
-			requests = append(requests, postOf(s.key, forgeries(200, genesisTime+10, func() message.Position {
-				return message.Position{ChainID: s.A.ID, BlockNumber: rand.Uint64N(segments * 256), Timestamp: genesisTime}
-			})))
+			requests = append(requests, postOf(s.key, forgeries(200, genesisTime+10, anywhere)))
 		}
 		s.attack(256, func(ctx context.Context, v *node) { s.once(ctx, v, requests[rand.N(len(requests))]) })
 		s.holdsFor(15 * time.Second)
 	})
+}
+
+func TestIsolationFromVastChecksByManyKeys(t *testing.T) {
+	s, anywhere := besiegeALongHistory(t, anotherKey)
+	vast := forgeries(25_000, genesisTime+10, anywhere)
+	for _, key := range s.accomplices(8) {
+		s.attack(2, s.repeat(postOf(key, vast)))
+	}
+	s.holdsFor(15 * time.Second)
 }

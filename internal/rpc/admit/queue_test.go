@@ -62,9 +62,9 @@ func TestLanesShareByTimeWhateverTheirNumbersAndSizes(t *testing.T) {
 	if p.run(3*time.Second, many, large, third); !about(many.got, 600*time.Millisecond) || !about(large.got, 600*time.Millisecond) {
 		t.Errorf("of 1.8s they got %v, %v and %v", many.got, large.got, third.got)
 	}
-	// A lane that was idle has saved nothing up.
+	// A lane that was idle has saved nothing up but its head start, which the others give up in equal parts.
 	late := &flood{takes: 10 * step, parallel: 100}
-	if p.run(time.Second, many, large, third, late); !about(late.got, 150*time.Millisecond) {
+	if p.run(time.Second, many, large, third, late); !about(late.got, 150*time.Millisecond+headStart*3/4) {
 		t.Errorf("a fourth got %v", late.got)
 	}
 }
@@ -92,27 +92,29 @@ func TestALanesLongTurnsDelayNoOtherLaneUnlessTheCoresAreShared(t *testing.T) {
 	}
 }
 
-func TestSpareSlotsAreFewAndGoToLanesThatHoldNone(t *testing.T) {
-	q, now := queue{each: 2}, time.Unix(1, 0)
-	lanes := make([]lane, 4)
-	for k := range lanes {
-		for range 5 {
-			q.join(&lanes[k], false, now)
-		}
+// A handshake takes several turns, and so does a sequencer's burst of checks.
+func TestAModestLaneHasSeveralTurnsBeforeACrowdHasItsNext(t *testing.T) {
+	p, crowd := newPlay(1, 0), make([]*flood, 16)
+	for k := range crowd {
+		crowd[k] = &flood{takes: time.Millisecond, parallel: 2}
 	}
-	last := &lanes[len(lanes)-1]
-	if q.running != 5 || last.running != 1 {
-		t.Fatalf("%d slots are held, %d by the last to come", q.running, last.running)
+	p.run(time.Second, crowd...)
+	modest := &flood{takes: time.Millisecond, parallel: 1}
+	if p.run(12*time.Millisecond, append(crowd, modest)...); modest.got < 10*time.Millisecond {
+		t.Errorf("it had %v of 12 ms", modest.got)
 	}
-	q.finish(last, time.Hour, now)
-	if w := q.next(now); w == nil || w.lane != last || q.next(now) != nil {
-		t.Error("its slot did not go to its own next waiter alone")
+}
+
+func TestAQueueSpendsLessWhileItYields(t *testing.T) {
+	p, urgent := newPlay(1, 0.8), true
+	p.yields = func() bool { return urgent }
+	f := &flood{takes: 10 * step, parallel: 10}
+	if p.run(time.Second, f); !about(f.got, 100*time.Millisecond) {
+		t.Errorf("while it yielded, it spent %v", f.got)
 	}
-	for range 32 {
-		q.join(new(lane), false, now)
-	}
-	if q.next(now); q.running != q.each+spareSlots {
-		t.Errorf("a crowd holds %d slots", q.running)
+	urgent, f.got = false, 0
+	if p.run(time.Second, f); !about(f.got, 800*time.Millisecond) {
+		t.Errorf("afterwards it spent %v", f.got)
 	}
 }
 
