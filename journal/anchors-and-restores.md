@@ -33,7 +33,7 @@ The guess is gone from the core. The commands list those blocks, and an operator
 - **A hash in the wrong place is not voided.** A batch that is off by one posts a real block at a height where the nodes show another. A void goes by hash, and would undo that block where it belongs.
 - **The search begins at the oldest batch that the backup still holds,** not at its finalized settlement block. A batch can be final while its block waits for a source, and fall afterwards.
 
-If a chain's nodes do not agree, `restore` stops rather than list nothing. `--skip` goes on, as one dead chain must not prevent a restore.
+If a chain's nodes do not agree, or have yet to reach a height at which it posted two blocks, `restore` stops rather than list nothing. `--skip` goes on, as one dead chain must not prevent a restore.
 
 ## Several restores
 

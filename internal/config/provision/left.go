@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
@@ -56,7 +59,7 @@ func leftBy(ctx context.Context, chain config.Chain, newestFirst []posted, logge
 	}
 	nodes := ethrpc.New(chain, logger)
 	defer nodes.Close()
-	shown, err := branchDownTo(ctx, nodes, chain.Anchor.Number)
+	shown, err := branchPastForks(ctx, nodes, chain.Anchor.Number, newestFirst)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +92,26 @@ func leftBy(ctx context.Context, chain config.Chain, newestFirst []posted, logge
 // branch has the hash that a chain's nodes show at each number.
 type branch map[uint64]common.Hash
 
+// forkPatience is the time that a chain has to build its next block, or its nodes to catch up.
+const forkPatience = 30 * time.Second
+
+// branchPastForks waits until the nodes show a block wherever the chain has posted two.
+func branchPastForks(ctx context.Context, nodes *ethrpc.Chain, lowest uint64, batches []posted) (branch, error) {
+	for began := time.Now(); ; {
+		shown, err := branchDownTo(ctx, nodes, lowest)
+		if err != nil {
+			return nil, err
+		}
+		number, found := shown.forkAbove(batches)
+		if !found {
+			return shown, nil
+		}
+		if time.Since(began) > forkPatience || !sleep.For(ctx, time.Second) {
+			return nil, fmt.Errorf("it has posted two blocks %d, and its nodes show neither; try again once they have caught up", number)
+		}
+	}
+}
+
 func branchDownTo(ctx context.Context, nodes *ethrpc.Chain, lowest uint64) (branch, error) {
 	head, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
 	if err != nil {
@@ -107,6 +130,26 @@ func (s branch) hasRivalOf(b, parent api.Block) bool {
 	below, hasParent := s[parent.Number]
 	rival, reached := s[b.Number]
 	return hasParent && below == parent.Hash && reached && rival != b.Hash
+}
+
+// forkAbove finds a number, above the branch, at which the batches that extend it part. Nodes that are behind cannot say which way the chain went.
+func (s branch) forkAbove(batches []posted) (number uint64, found bool) {
+	top := slices.Max(slices.Collect(maps.Keys(s)))
+	childOf := map[api.Block]common.Hash{{Number: top, Hash: s[top]}: {}} // zero until one is posted
+	for _, batch := range slices.Backward(batches) {
+		parent := api.Block{Number: batch.First - 1, Hash: batch.Parent}
+		for _, hash := range batch.Hashes {
+			b := api.Block{Number: parent.Number + 1, Hash: hash}
+			switch child, extends := childOf[parent]; {
+			case extends && child == common.Hash{}:
+				childOf[parent], childOf[b] = hash, common.Hash{}
+			case extends && child != hash:
+				return b.Number, true
+			}
+			parent = b
+		}
+	}
+	return 0, false
 }
 
 // mayBeChild is false for a real block that a batch has put in the wrong place. Voiding its hash would undo it where it belongs.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
@@ -52,5 +53,25 @@ func TestOnlyPostedBranchesThatAChainHasLeftAreListed(t *testing.T) {
 	truthful.Restart(s)
 	if left, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err == nil {
 		t.Errorf("nodes that do not agree gave %v", left)
+	}
+}
+
+// If the list were empty, a restored cluster would finalize the first block, and undo the one that replaced it.
+func TestNodesThatAreBehindTwoPostedRivalsAreWaitedFor(t *testing.T) {
+	a, s := chaintest.New("A", 1, 0), chaintest.New("S", 900, 0)
+	a1, a2 := a.Add(), a.Add()
+	s.Add(chaintest.Post(a1, a2, a2.Child()))
+	s.Add(chaintest.Post(a.Add()))
+	node := a.Serve(t)
+	network := config.Network{
+		Settlement: config.Settlement{Chain: config.Chain{ID: s.ID, Nodes: []string{s.Serve(t).URL}}, Inbox: chaintest.BatchInbox},
+		Chains:     []config.Chain{{ID: a.ID, Nodes: []string{node.URL}}},
+	}
+	for _, head := range []*chaintest.Block{a1.Parent, a2} {
+		node.Lag(head)
+		time.AfterFunc(300*time.Millisecond, func() { node.Lag(nil) })
+		if left, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err != nil || len(left) != 1 {
+			t.Errorf("a node that was at %v gave %v and %v", head, left, err)
+		}
 	}
 }
