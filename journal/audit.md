@@ -153,6 +153,9 @@ Each sentence of the promises was set beside the rules. Three rules were too wid
 | Liars in turn | A false `finalized`, within six plays. The first version killed the first liar, and found nothing: its old lie counted only while it went on answering. |
 | `belay recover`; rejoining in 15 s; a block that has waited 8 s; the oversize alert; a key that talks nonsense; a flood of subscriptions | Not run. Only doctored records have failed them. |
 
+Two of these first proved nothing. The narrower rule on cross-unsafe would have rejected no block of a full audit, until a scene consumed a log after its notice. And the flood got 16 subscriptions, until
+its subscribers were given a start on its senders. They now reach the limit of 1,024, though most are closed once the senders come.
+
 One allowance is still wider than the words: a node counts as frozen a tick (300 ms) after its four block times, as no validator can date a block better than its poll.
 
 ## Old failures of the simulation

@@ -24,6 +24,8 @@ const (
 	mostSenders       = 3072
 	subscriptionsEach = 8
 	heldConnections   = 2500 // more than the public may have
+	// subscribersStart is their lead on the senders, behind whose requests few of them would get to subscribe.
+	subscribersStart = 3 * time.Second
 )
 
 // Plan is what to send, and where.
@@ -45,6 +47,9 @@ func Send() error {
 	}
 	go p.hoard()
 	go func() {
+		if p.Subscribe {
+			time.Sleep(subscribersStart)
+		}
 		var bitten atomic.Bool
 		via := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: mostSenders}}
 		for started := 0; started < mostSenders && !bitten.Load(); time.Sleep(600 * time.Millisecond) {

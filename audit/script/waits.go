@@ -8,12 +8,19 @@ import (
 	"github.com/meridian-network/belay/audit/world"
 )
 
-// waits are the scenes that must outlast one of the promised times.
+// waits are the scenes that wait for a notice, or outlast one of the promised times.
 var waits = []scene{
 	{"a message from a block that comes 10 s late", func(s *stage) {
 		arrive := s.world.LateTwin(a, b)
 		s.wait(34)
 		arrive()
+	}},
+	{"a log is consumed after the notice that undid it", func(s *stage) {
+		s.wait(2)
+		left := s.world.RollBack(world.Source, 3, world.Different)
+		s.wait(1)
+		s.calm()
+		s.world.ConsumeLate(a, left)
 	}},
 	{"two of settlement's nodes lie about finality in turn, while every validator is paused", (*stage).lieInTurn},
 	{"abandon_after counts no time in which settlement was unheard, or the voters paused; then it abandons a dead chain", (*stage).abandonUnattended},
