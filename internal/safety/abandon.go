@@ -25,8 +25,6 @@ func (a *Abandon) apply(t *step) error {
 	}
 	i, forced := int(a.Chain), a.Force || a.Retire
 	switch old := c.Abandoned; {
-	case len(a.By)+len(a.Reason) > maxActBytes:
-		return fmt.Errorf("%w: an abandon has at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	case t.unconfirmed:
 		return errUnconfirmed
 	case old != nil && (old.Retired || !a.Retire && (old.Forced || !forced)):

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"hash/fnv"
+	"iter"
 
 	"github.com/benbjohnson/immutable"
 	"github.com/ethereum/go-ethereum/common"
@@ -37,12 +38,12 @@ type savedState[C any] struct {
 	SettlementRevision uint64
 	Halts              []byte // JSON, as RLP has no times
 	Notices            []savedNotice
-	Keys               []key         `rlp:"optional"`
-	SettlementStale    bool          `rlp:"optional"`
-	Archive            []savedDigest `rlp:"optional"`
-	SettlementDropped  []api.Block   `rlp:"optional"`
-	NoticeBase         uint64        `rlp:"optional"`
-	Unconfirmed        bool          `rlp:"optional"`
+	Keys               []key       `rlp:"optional"`
+	SettlementStale    bool        `rlp:"optional"`
+	Archive            []Archived  `rlp:"optional"`
+	SettlementDropped  []api.Block `rlp:"optional"`
+	NoticeBase         uint64      `rlp:"optional"`
+	Unconfirmed        bool        `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -82,12 +83,15 @@ func (s *State) Checkpoint() []byte {
 		panic(err) // Act.wire keeps every time within what JSON can write.
 	}
 	saved := savedState[savedChain]{
-		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...), Archive: s.archive.save(),
+		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...),
 		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementStale: s.settlement.stale,
 		SettlementDropped: append([]api.Block{}, s.settlement.dropped...), NoticeBase: s.notices.base, Unconfirmed: s.unconfirmed,
 	}
 	for i := range s.chains {
 		saved.Chains = append(saved.Chains, s.chains[i].save())
+		for first, digest := range entries(s.chains[i].archived) {
+			saved.Archive = append(saved.Archive, Archived{Chain: uint32(i), First: first, Digest: digest})
+		}
 	}
 	for _, notice := range s.notices.kept {
 		falls := mapped(notice.Chains, func(f api.Fall) savedFall { return savedFall(f) })
@@ -99,8 +103,7 @@ func (s *State) Checkpoint() []byte {
 
 func (c *chain) save() savedChain {
 	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread), Voided: c.voided}
-	for it := c.gone.Iterator(); !it.Done(); {
-		_, b, _ := it.Next()
+	for _, b := range entries(c.gone) {
 		saved.Gone = append(saved.Gone, b)
 	}
 	return saved
@@ -131,7 +134,7 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 		return nil, fmt.Errorf("reading a checkpoint's halts: %w", err)
 	}
 	s := &State{
-		keys: newKeyRing(saved.Keys), archive: restoreArchive(saved.Archive), unconfirmed: saved.Unconfirmed,
+		keys: newKeyRing(saved.Keys), unconfirmed: saved.Unconfirmed,
 		notices: noticeLog{latest: saved.NoticeBase, base: saved.NoticeBase},
 		settlement: settlement{
 			blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, dropped: saved.SettlementDropped, stale: saved.SettlementStale,
@@ -141,6 +144,10 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 	s.setHalts(halts)
 	for i, c := range saved.Chains {
 		s.chains = append(s.chains, restoreChain(c, saved.Network.Chains[i]))
+	}
+	for _, object := range saved.Archive {
+		c := &s.chains[object.Chain]
+		c.archived = c.archived.Set(object.First, object.Digest)
 	}
 	for _, notice := range saved.Notices {
 		falls := mapped(notice.Falls, func(f savedFall) api.Fall { return api.Fall(f) })
@@ -179,14 +186,14 @@ func (s *State) Fingerprint() uint64 {
 	}
 	short := func(b api.Block) uint64 { return b.Number ^ binary.BigEndian.Uint64(b.Hash[:]) }
 	add(s.notices.latest, uint64(len(s.halts)), s.settlement.revision, short(s.settlement.head()), short(s.settlement.finalized()))
-	add(uint64(len(s.keys.all)), uint64(s.archive.digests().Len()))
+	add(uint64(len(s.keys.all)))
 	for _, halt := range s.inForce {
 		add(uint64(halt.Number))
 	}
 	for i := range s.chains {
 		c := &s.chains[i]
 		add(c.Heads[:]...)
-		add(c.Matched, c.Posted, c.Revision, c.undoubted(), uint64(len(c.voided)), short(c.at(c.top()).Block))
+		add(c.Matched, c.Posted, c.Revision, c.undoubted(), uint64(len(c.voided)), uint64(c.archived.Len()), short(c.at(c.top()).Block))
 		if c.Owed != nil {
 			add(short(c.Owed.FirstReplaced), short(c.Owed.RebuildOn))
 		}
@@ -201,6 +208,17 @@ func listed[T any](list *immutable.List[T]) []T {
 		items = append(items, item)
 	}
 	return items
+}
+
+// entries yields a map's keys and values, in order.
+func entries[K, V any](m *immutable.SortedMap[K, V]) iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
+		for it := m.Iterator(); !it.Done(); {
+			if key, value, _ := it.Next(); !yield(key, value) {
+				return
+			}
+		}
+	}
 }
 
 func mapped[T, U any](items []T, convert func(T) U) []U {

@@ -17,8 +17,8 @@ func (v Chain) Find(hash common.Hash) (api.Block, bool) {
 			return b.Block, true
 		}
 	}
-	for it := v.c.gone.Iterator(); !it.Done(); {
-		if b, _, _ := it.Next(); b.Hash == hash {
+	for b := range entries(v.c.gone) {
+		if b.Hash == hash {
 			return b, true
 		}
 	}

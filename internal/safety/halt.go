@@ -12,11 +12,13 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// maxActBytes bounds the text of a halt or a resume, as all are kept.
+// maxActBytes bounds the text of an [Act], as all are kept.
 const maxActBytes = 2048
 
 // BrokenFinality is the reason of the halt that the core begins by itself.
 const BrokenFinality = "settlement contradicts its own finality"
+
+func (a Act) textBytes() int { return len(a.By) + len(a.Reason) }
 
 func (a Act) wire() api.Act {
 	// Only what survives JSON is kept, so that a checkpoint restores it exactly.
@@ -27,7 +29,7 @@ func (h *Halt) apply(t *step) error {
 	if _, known := t.indexOf[h.ChainID]; !known && h.ChainID != (message.ChainID{}) {
 		return fmt.Errorf("%w: no chain %s", ErrInvalidRecord, h.ChainID)
 	}
-	if h.Key == "" || !utf8.ValidString(h.Key) || len(h.Key)+len(h.By)+len(h.Reason) > maxActBytes {
+	if h.Key == "" || !utf8.ValidString(h.Key) || len(h.Key)+h.textBytes() > maxActBytes {
 		return fmt.Errorf("%w: a halt needs a key, and at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	}
 	since := t.halts[min(h.After, uint64(len(t.halts))):]
@@ -58,8 +60,6 @@ func (r *Resume) apply(t *step) error {
 	switch {
 	case r.Halt == 0 || r.Halt > uint64(len(t.halts)):
 		return fmt.Errorf("%w: no halt %d", ErrInvalidRecord, r.Halt)
-	case len(r.By)+len(r.Reason) > maxActBytes:
-		return fmt.Errorf("%w: a resume has at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	case t.halts[r.Halt-1].Resumed != nil:
 		return ErrNoNews
 	case t.unconfirmed:

@@ -60,7 +60,7 @@ func (r *IssueKey) apply(t *step) error {
 		return ErrNoNews
 	case !known && r.ChainID != message.ChainID{}:
 		return fmt.Errorf("%w: no chain %s", ErrInvalidRecord, r.ChainID)
-	case r.Name == "" || len(r.Name) > maxKeyNameBytes || !utf8.ValidString(r.Name) || len(r.By)+len(r.Reason) > maxActBytes:
+	case r.Name == "" || len(r.Name) > maxKeyNameBytes || !utf8.ValidString(r.Name):
 		return fmt.Errorf("%w: a key needs a name of at most %d bytes", ErrInvalidRecord, maxKeyNameBytes)
 	case slices.ContainsFunc(t.keys.all, func(k key) bool { return k.Name == r.Name && k.Revoked == nil }):
 		return fmt.Errorf("%w: a key named %q is in force; revoke it, or choose another name", ErrInvalidRecord, r.Name)
@@ -74,8 +74,8 @@ func (r *IssueKey) apply(t *step) error {
 func (r *RevokeKey) apply(t *step) error {
 	i, issued := t.keys.indexOf[r.Hash]
 	switch {
-	case !issued || len(r.By)+len(r.Reason) > maxActBytes:
-		return fmt.Errorf("%w: no such key, or over %d bytes of text", ErrInvalidRecord, maxActBytes)
+	case !issued:
+		return fmt.Errorf("%w: no such key", ErrInvalidRecord)
 	case t.keys.all[i].Revoked != nil:
 		return ErrNoNews
 	}

@@ -42,8 +42,7 @@ func (c *chain) finalize(height uint64) {
 	c.branch = c.branch.Slice(int(height-c.final()), c.branch.Len())
 	c.Heads[api.Finalized] = height
 
-	for it := c.gone.Iterator(); !it.Done(); {
-		b, _, _ := it.Next()
+	for b := range entries(c.gone) {
 		if b.Number > height || height-b.Number <= goneBlocksKept {
 			break
 		}

@@ -62,7 +62,6 @@ type State struct {
 	keys       keyRing
 	// unconfirmed is set from a [Restored] record until [ConfirmChains].
 	unconfirmed bool
-	archive     archive
 	// forgotten describes the last step, and is in no checkpoint.
 	forgotten []api.ChainBlock
 }
@@ -96,6 +95,9 @@ func (s *State) Apply(record Record) (*State, error) {
 	}
 	if _, founding := record.(*Network); !founding && s.network == nil {
 		return s, fmt.Errorf("%w: no network yet", ErrInvalidRecord)
+	}
+	if act, ok := record.(interface{ textBytes() int }); ok && act.textBytes() > maxActBytes {
+		return s, fmt.Errorf("%w: who did it, and why, may take at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	}
 	if s.unconfirmed && observes(record) {
 		return s, errUnconfirmed

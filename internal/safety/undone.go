@@ -9,24 +9,18 @@ import (
 
 // Undone returns the blocks that are rolled back or invalid, and are still remembered: those of
 // the latest notice first, and of those the highest. It scans, so it is not for checks.
-func (v Chain) Undone() []api.Block {
-	type undone struct {
-		api.Block
-		notice uint64
+func (v Chain) Undone() (blocks []api.Block) {
+	notices := map[api.Block]uint64{}
+	for n := v.c.live() + 1; n <= v.Top(); n++ {
+		b := v.At(n).Block
+		blocks, notices[b] = append(blocks, b), v.UndoneBy(b)
 	}
-	var all []undone
-	for n := v.Height(api.LocalUnsafe) + 1; n <= v.Top(); n++ {
-		all = append(all, undone{v.At(n).Block, v.UndoneBy(v.At(n).Block)})
+	for b, gone := range entries(v.c.gone) {
+		blocks, notices[b] = append(blocks, b), gone.Fate.Notice
 	}
-	for it := v.c.gone.Iterator(); !it.Done(); {
-		b, _, _ := it.Next()
-		all = append(all, undone{b, v.UndoneBy(b)})
-	}
-	slices.SortFunc(all, func(a, b undone) int { return cmp.Or(cmp.Compare(b.notice, a.notice), cmp.Compare(b.Number, a.Number)) })
-	blocks := make([]api.Block, len(all))
-	for k, b := range all {
-		blocks[k] = b.Block
-	}
+	slices.SortFunc(blocks, func(a, b api.Block) int {
+		return cmp.Or(cmp.Compare(notices[b], notices[a]), cmp.Compare(b.Number, a.Number))
+	})
 	return blocks
 }
 

@@ -11,8 +11,8 @@ import (
 
 func (v *Void) apply(t *step) error {
 	i, known := t.indexOf[v.ChainID]
-	if !known || len(v.By)+len(v.Reason) > maxActBytes {
-		return fmt.Errorf("%w: a void needs a known chain, and at most %d bytes of text", ErrInvalidRecord, maxActBytes)
+	if !known {
+		return fmt.Errorf("%w: no chain %s", ErrInvalidRecord, v.ChainID)
 	}
 	c := &t.chains[i]
 	b, found := c.locate(v.Hash)

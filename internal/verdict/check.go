@@ -102,19 +102,10 @@ var foundUnvouched = api.Answer{Verdict: api.Retry}
 // weight orders the reasons for retry, when several messages have one. Unconfirmed
 // weighs most, as it is the one that a new reading may change.
 func weight(reason api.Reason) int {
-	switch reason {
-	case "":
-		return 0
-	case api.ReasonFetching:
-		return 1
-	case api.ReasonNotIndexed:
-		return 2
-	case api.ReasonHalted:
-		return 4
-	case api.ReasonUnconfirmed:
-		return 5
+	if reason == api.ReasonBelowLevel {
+		reason = api.ReasonNotSeen
 	}
-	return 3
+	return slices.Index([]api.Reason{api.ReasonFetching, api.ReasonNotIndexed, api.ReasonNotSeen, api.ReasonHalted, api.ReasonUnconfirmed}, reason)
 }
 
 func (e *Evidence) checkOne(q *Question, claim message.Claim) api.Answer {

@@ -96,10 +96,13 @@ func (n *Nodes) moved(s *stay) time.Time {
 	if at.Sub(s.moved) > MaxLag {
 		at = s.moved
 	}
-	if n.Witnessed.Head == s.tip || n.Witnessed.Head == (api.Block{}) {
-		return later(at, earlier(n.Witnessed.After, s.shown)) // A witness's clock may have stood still since.
+	switch witness := n.Witnessed; {
+	case witness.Head != s.tip && witness.Head != api.Block{}:
+		return at
+	case witness.After.After(s.shown):
+		return s.shown // The witness's clock has stood still since.
 	}
-	return at
+	return later(at, n.Witnessed.After)
 }
 
 // Heard reports whether one of the nodes counts.

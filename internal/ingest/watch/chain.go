@@ -20,15 +20,14 @@ const (
 
 // Chain returns a watcher of the chain with that index in the agreed network.
 func Chain(index int, from *ethrpc.Chain, settlement *Watcher, logger *slog.Logger) *Watcher {
-	s := &chainSubject{index: index}
-	s.Watcher = newWatcher(settlement.Shared, from, logger, s)
+	s := new(chainSubject)
+	s.Watcher = newWatcher(settlement.Shared, from, logger, index, s)
 	s.settlement = settlement
 	return s.Watcher
 }
 
 type chainSubject struct {
 	*Watcher
-	index int
 	// conflict is the last conflicting block, and when it was first seen. placed is set once its place is known, or taken on trust.
 	conflict verdict.Suspicion
 	placed   bool
@@ -36,12 +35,6 @@ type chainSubject struct {
 	run         verdict.Stopwatch
 	runRevision uint64
 }
-
-func (s *chainSubject) agreed(state *safety.State) verdict.Agreed {
-	return verdict.AgreedChain(state.Chain(s.index))
-}
-
-func (s *chainSubject) ticket() uint64 { return uint64(s.index) }
 
 func (s *chainSubject) upToDate(state *safety.State, r *verdict.Reading) bool {
 	agreed := s.agreed(state)
@@ -86,16 +79,13 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 
 // unlessMisplaced does the same for a batch that was taken before the chain showed its own blocks. The gate has waited already.
 func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State, back *safety.SendBack) safety.Record {
-	c := state.Chain(s.index)
-	for k, header := range back.Headers {
-		if b := (api.Block{Number: back.Base.Number + 1 + uint64(k), Hash: header.Hash}); !c.Has(b) {
-			if b.Number <= c.Known() || b.Number > c.Posted() {
-				break
-			}
-			if misplaced, _ := s.place(ctx, state, c.At(b.Number).Block); misplaced != nil {
-				return misplaced
-			}
-			break
+	c, first := state.Chain(s.index), back.Base.Number+1
+	for k := 0; k < len(back.Headers) && c.Has(api.Block{Number: first, Hash: back.Headers[k].Hash}); k++ {
+		first++
+	}
+	if first > c.Known() && first <= c.Posted() {
+		if misplaced, _ := s.place(ctx, state, c.At(first).Block); misplaced != nil {
+			return misplaced
 		}
 	}
 	return back

@@ -90,7 +90,7 @@ func (p *poller) run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(p.node.Life(), stop)()
-	if p.watcher.settlement == p.watcher {
+	if p.watcher.index == verdict.OfSettlement {
 		finality.Go(func() { p.keepReadingFinality(ctx) })
 	}
 
@@ -146,7 +146,7 @@ func (p *poller) logChange(err error) {
 func (p *poller) poll(ctx context.Context) error {
 	w := p.watcher
 	// The agreed branch is taken before the question, so that a slow reply is known for stale.
-	agreed, last := w.subject.agreed(w.Replica.Load().State), w.reading(p)
+	agreed, last := w.agreed(w.Replica.Load().State), w.reading(p)
 	reply, err := p.ask(ctx, last, agreed)
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (p *poller) poll(ctx context.Context) error {
 		p.readFinality.Send()
 	}
 	if state := w.Replica.Load().State; !w.subject.upToDate(state, reading) {
-		if w.tell.Send(); w.subject.agreed(state).Revision != agreed.Revision {
+		if w.tell.Send(); w.agreed(state).Revision != agreed.Revision {
 			p.prompt.Send()
 		}
 	}

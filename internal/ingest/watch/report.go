@@ -7,7 +7,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -63,19 +62,18 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	// Whoever first sees anything undone reports it. Finding that out by trying a record
 	// takes time for every chain, which is too much to spend on each new block.
 	_, ordinary := record.(*safety.Head)
-	urgent := false
-	if !ordinary {
-		after := r.try(ctx, state, record, err)
-		if after == nil {
-			return idlePace
-		}
-		urgent = after.LatestNotice() != state.LatestNotice()
+	after := state
+	if err == nil && !ordinary {
+		after, err = state.Apply(record)
 	}
-	agreed := r.subject.agreed(state)
+	if err != nil {
+		return r.refused(ctx, err)
+	}
+	agreed := r.agreed(state)
 	if on := [2]api.Block{agreed.At(agreed.Final), agreed.At(agreed.Top)}; on != r.newsOn {
 		r.newsSince, r.newsOn = time.Now(), on
 	}
-	if turn = r.turnWait() - time.Since(r.newsSince); turn > 0 && !urgent {
+	if turn = r.turnWait() - time.Since(r.newsSince); turn > 0 && after.LatestNotice() == state.LatestNotice() {
 		return turn
 	}
 	if ordinary {
@@ -84,8 +82,7 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 		err = r.Batcher.Append(ctx, record)
 	}
 	if safety.IsRefusal(err) {
-		r.takes(ctx, err)
-		return idlePace
+		return r.refused(ctx, err)
 	} else if err != nil {
 		r.logger.Debug("could not report a head", "error", err)
 		return failurePause
@@ -96,33 +93,18 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 
 func (w *Watcher) turnWait() time.Duration {
 	turn := max(minTurn, 3*w.Batcher.AppendTime())
-	return min(maxTurnWait, time.Duration(w.Rank(w.subject.ticket()))*turn)
+	return min(maxTurnWait, time.Duration(w.Rank(uint64(max(0, w.index))))*turn)
 }
 
-// try returns the state that a record would give, or nil if it holds no news or could not be made.
-func (w *Watcher) try(ctx context.Context, state *safety.State, record safety.Record, err error) (after *safety.State) {
-	if err == nil && record != nil {
-		after, err = state.Apply(record)
-		if err == nil && len(safety.Encode(record)) > raftlog.MaxRecordBytes {
-			err = errors.New("its record is too large for the agreed log")
-		}
-	}
-	if !w.takes(ctx, err) {
-		return nil
-	}
-	return after
-}
-
-// takes reports whether the core would take a record. It keeps any refusal that is not an everyday one for the operator.
-func (w *Watcher) takes(ctx context.Context, refusal error) bool {
-	switch {
-	case refusal == nil, errors.Is(refusal, safety.ErrNoNews), errors.Is(refusal, safety.ErrStale):
+// refused keeps any reason for having no record that is not an everyday one for the operator. It returns how soon to try again.
+func (w *Watcher) refused(ctx context.Context, reason error) time.Duration {
+	if errors.Is(reason, safety.ErrNoNews) || errors.Is(reason, safety.ErrStale) {
 		w.unrecordable.Store(nil)
-	case ctx.Err() == nil:
-		if w.unrecordable.Swap(&refusal) == nil {
-			w.logger.Warn("cannot report a head", "error", refusal)
-		}
-		sleep.For(ctx, pollPace)
+		return idlePace
 	}
-	return refusal == nil
+	if ctx.Err() == nil && w.unrecordable.Swap(&reason) == nil {
+		w.logger.Warn("cannot report a head", "error", reason)
+	}
+	sleep.For(ctx, pollPace)
+	return idlePace
 }

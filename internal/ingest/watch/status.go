@@ -16,7 +16,7 @@ const falseReplyMemory = time.Minute
 
 // Source describes each node, and whatever keeps the watcher from following them.
 func (w *Watcher) Source(state *safety.State, now time.Time) api.Source {
-	watched, agreed := w.watched.Load(), w.subject.agreed(state)
+	watched, agreed := w.watched.Load(), w.agreed(state)
 	// Nodes that this validator has not seen to move are taken for frozen, unless a voter says that it hears them.
 	lately := verdict.Lately(now)
 	lately.ForAnswer = watched.Unsure(now) && !w.HeardElsewhere(now)

@@ -39,6 +39,8 @@ type Watcher struct {
 	source  *ethrpc.Chain
 	logger  *slog.Logger
 	subject subject
+	// index is the chain's, or [verdict.OfSettlement].
+	index int
 	// settlement is settlement's watcher, which may be this one.
 	settlement *Watcher
 
@@ -73,9 +75,6 @@ type watched struct {
 
 // subject is how a chain and settlement differ.
 type subject interface {
-	agreed(*safety.State) verdict.Agreed
-	// ticket spreads the reporting of different chains over the validators.
-	ticket() uint64
 	// upToDate reports whether the state holds all that a node shows. It may err towards false.
 	upToDate(*safety.State, *verdict.Reading) bool
 	rule(*verdict.Gate, *safety.State, time.Time) verdict.Ruling
@@ -83,14 +82,21 @@ type subject interface {
 	complete(context.Context, *safety.State, safety.Record) (safety.Record, error)
 }
 
-func newWatcher(shared *Shared, source *ethrpc.Chain, logger *slog.Logger, of subject) *Watcher {
+func newWatcher(shared *Shared, source *ethrpc.Chain, logger *slog.Logger, index int, of subject) *Watcher {
 	w := &Watcher{
-		Shared: shared, source: source, logger: logger, subject: of,
+		Shared: shared, source: source, logger: logger, subject: of, index: index,
 		watched: latest.New(new(watched)), tell: latest.NewPrompt(), reconfigured: latest.NewPrompt(),
 	}
-	w.revision = of.agreed(shared.Replica.Load().State).Revision
+	w.revision = w.agreed(shared.Replica.Load().State).Revision
 	w.adopt(source.Nodes())
 	return w
+}
+
+func (w *Watcher) agreed(state *safety.State) verdict.Agreed {
+	if w.index == verdict.OfSettlement {
+		return verdict.AgreedSettlement(state)
+	}
+	return verdict.AgreedChain(state.Chain(w.index))
 }
 
 // Run watches until ctx ends.
@@ -192,7 +198,7 @@ func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
 // Follow tells the watcher of a new agreed state. After a revision, the nodes that showed
 // something else are read again. Only one goroutine may call it.
 func (w *Watcher) Follow(state *safety.State) {
-	revision := w.subject.agreed(state).Revision
+	revision := w.agreed(state).Revision
 	if revision == w.revision {
 		return
 	}
@@ -287,11 +293,11 @@ func (w *Watcher) Await(ctx context.Context, since time.Time, all bool) {
 // AwaitNews waits briefly if a node has just shown blocks that a state lacks, and
 // reports whether the agreed branch has changed since that state.
 func (w *Watcher) AwaitNews(ctx context.Context, state *safety.State) bool {
-	agreed := w.subject.agreed(state)
+	agreed := w.agreed(state)
 	ctx, cancel := context.WithDeadline(ctx, w.Nodes().NewsSince(agreed).Add(verdict.MaxLag))
 	defer cancel()
 	_, err := w.Replica.Await(ctx, func(s *cluster.Snapshot) bool {
-		now := w.subject.agreed(s.State)
+		now := w.agreed(s.State)
 		return now.At(now.Top) != agreed.At(agreed.Top)
 	})
 	return err == nil
