@@ -88,7 +88,7 @@ func (f *following) hearings() (all []hearing) {
 	now, silences := time.Now(), f.silences.Load()
 	for k, w := range f.watchers() {
 		move := w.Nodes().LastMove(now)
-		h := hearing{Silent: silences.listened(now) && f.silent(w, now), Head: move.Head, Moved: now.Sub(move.After)}
+		h := hearing{Silent: silences.listened(now) && f.silent(w, now), Head: move.Head, Moved: age(move.After, now)}
 		if h.Silent && k < len(silences.lasted) {
 			h.Silence = silences.lasted[k]
 		}
@@ -96,6 +96,14 @@ func (f *following) hearings() (all []hearing) {
 	}
 	return all
 }
+
+// age goes by whichever clock has run further, as the monotonic one stops while a machine is
+// suspended. A wall clock that is wrong can only make a move seem older, and that costs a retry.
+func age(then, now time.Time) time.Duration {
+	return max(now.Sub(then), wallSince(then, now))
+}
+
+func wallSince(then, now time.Time) time.Duration { return now.Round(0).Sub(then.Round(0)) }
 
 func (v *Validator) serveHearing(w http.ResponseWriter, _ *http.Request) {
 	var all []hearing

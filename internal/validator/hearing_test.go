@@ -3,6 +3,7 @@ package validator
 import (
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -37,4 +38,14 @@ func TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement(t *testing.T) 
 	want(4*time.Second, "once it has listened again")
 	listen(hearingPace, false, false)
 	want(0, "once it is heard")
+}
+
+func TestAWitnessCountsTheTimeForWhichItWasSuspended(t *testing.T) {
+	moved := time.Now()
+	woken := moved.Add(time.Minute)
+	// The package time offers no way to stop a monotonic clock. Its reading is a Time's second word.
+	(*[2]int64)(unsafe.Pointer(&woken))[1] -= int64(59 * time.Second)
+	if woken.Sub(moved) != time.Second || age(moved, woken) != time.Minute {
+		t.Errorf("the move is %v old, and %v by the monotonic clock", age(moved, woken), woken.Sub(moved))
+	}
 }
