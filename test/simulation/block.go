@@ -48,6 +48,8 @@ type block struct {
 	everPublished, everPosted bool
 	// shownBy has the nodes that have shown it to a validator, as their head or below it.
 	shownBy []*node
+	// shownTo has the validators to which the sequencer's node has shown it, less those that stopped before any had reported it.
+	shownTo []*machine
 	// disownedAt is when its chain last gave what counts as proof that it had dropped it, true or not.
 	disownedAt time.Duration
 	// announcedUntil is never from when its chain announces that it has dropped it, until it is built upon.

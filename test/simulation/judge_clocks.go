@@ -192,8 +192,9 @@ type concern struct {
 func (w *world) concernedIn(doomed *block) concern {
 	k := concern{needs: doomed.chain.is(sequencerReached), hiders: []*chain{w.settlement}, caused: never}
 	var absent, sendBack time.Duration
-	follows := func(c *chain) {
-		if k.needs |= c.is(reached); c.leftPostedUntil >= doomed.fallenSince {
+	// Nodes that are off a posted block have left it, even if they never showed it. But a batch's rollback of blocks that Belay has reported does not wait then.
+	follows := func(c *chain, displaced bool) {
+		if k.needs |= c.is(reached); c.leftPostedUntil >= doomed.fallenSince || !displaced && c.astrayAboveUntil >= doomed.fallenSince {
 			sendBack = w.waitToSendBack()
 		}
 	}
@@ -212,7 +213,7 @@ func (w *world) concernedIn(doomed *block) concern {
 		seen[b], todo = true, append(todo, b.parent)
 		// A consumer that Belay has matched falls without any of its chain's nodes.
 		if b.offSince != never || !b.matched {
-			follows(b.chain)
+			follows(b.chain, b.offSince == never || b.at(b.fork(b.chain.settled).Number+1).level > 0)
 		}
 		if b.offSince != never {
 			k.hiders = append(k.hiders, b.chain)
@@ -225,13 +226,14 @@ func (w *world) concernedIn(doomed *block) concern {
 			if c := u.source.chain; b.forged || u.source.fallen() {
 				if todo = append(todo, u.carriers()...); b.matched {
 					continue
-				} else if follows(c); c.surelyAbandoned {
+				} else if follows(c, false); c.surelyAbandoned {
 					continue
 				}
 				// "A message that names a posted block starts its clock once that block can be read."
 				k.needs |= c.is(readable | ordered | u.needsOfSource(b))
-				// A log that a notice has undone is remembered, "even if the source never rebuilds". Any other must be called absent.
-				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe {
+				// A log that a notice has undone is remembered, "even if the source never rebuilds". Any other
+				// must be called absent, and so must that one from an unposted block that has replaced its own.
+				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe || u.source.hasUnsettledRival(b.publishedAt) {
 					absent, k.needs = max(absent, c.waitToCallAbsent()), k.needs|c.is(punctual)
 				}
 			}
@@ -247,6 +249,12 @@ func (w *world) concernedIn(doomed *block) concern {
 		k.caused = doomed.fallenSince
 	}
 	return k
+}
+
+// hasUnsettledRival reports whether a block's chain is on another at its height, which was not cross-safe at some time.
+func (b *block) hasUnsettledRival(at time.Duration) bool {
+	rival := b.chain.head.at(b.Number)
+	return rival.Number == b.Number && rival != b && rival.safeSince > at
 }
 
 // needsOfSource returns what more it takes for a source's nodes to prove anything against a message that is yet to be matched.
