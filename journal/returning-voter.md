@@ -116,7 +116,8 @@ was one whose disk had been lost. The cluster rightly asked for an operator. Suc
 Once (seed 3267) it put back disks from before the founding, when no voter had a log. It now copies them only once the cluster has served.
 
 A review then found two premises of its own making. It changed the voters only while all had a log, and spared a disk that any pending list of voters needed. Both are gone: only the present voters count.
-Seeds 0 to 799 passed without them, with 866 changes of voters and 418 disks of another list. A name now votes once, so a seed has fewer changes than it had.
+Seeds 0 to 799 passed without them, with 866 changes of voters and 418 disks of another list. At 62a2792 so did seeds 800 to 2,099, with 1,388 and 535. The longest that a quorum had no leader was 6.3 timeouts.
+A name now votes once, so a seed has fewer changes than it had. A configuration that goes with an old disk still names the voters of a pending change too, since they may be the present ones by its next start.
 
 ## On etcd
 
