@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Disables the guards outside the safety core, one at a time, and fails unless a test notices each.
 # The sources are not touched: each mutant is a build overlay. An argument picks guards by name.
+# The gate's model is left out, as it notices a breakage only by chance.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 only=${1:-}
@@ -10,17 +11,17 @@ survivors=0
 
 # guard NAME FILE OLD NEW PACKAGE TESTS
 guard() {
-	[[ $1 == *"$only"* ]] || return 0
 	local source failed
 	source=$(<"internal/$2")
 	if [[ $source != *"$3"* ]]; then
 		echo "$1: $2 no longer has: $3" >&2
 		exit 1
 	fi
+	[[ $1 == *"$only"* ]] || return 0
 	printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/mutant.go"
 	printf '{"Replace": {"%s": "%s"}}' "$PWD/internal/$2" "$scratch/mutant.go" >"$scratch/overlay.json"
 	go test -c -vet=off -tags crashpoints -overlay "$scratch/overlay.json" -o "$scratch/tests" "./$5"
-	failed=$(cd "$5" && "$scratch/tests" -test.run "$6" -test.failfast 2>&1 | sed -n 's|^--- FAIL: \([^ ]*\) .*|\1|p' | head -1 || true)
+	failed=$(cd "$5" && "$scratch/tests" -test.run "$6" -test.skip AgreesWithItsModel -test.failfast 2>&1 | sed -n 's|^--- FAIL: \([^ ]*\) .*|\1|p' | head -1 || true)
 	printf '| %s | %s |\n' "$1" "${failed:-**none**}"
 	[[ -n $failed ]] || survivors=$((survivors + 1))
 }
@@ -61,44 +62,99 @@ guard 'A check may execute on an unknown chain' verdict/check.go 'e.State.IndexO
 guard 'Gate: replies from before the suspicion count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: replies of any age count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 's.Due(late)' internal/verdict .
 guard 'Gate: new blocks are not asked for again' verdict/rule.go 'l.nodes.Agree == 1' 'l.nodes.Agree > 0' internal/verdict .
-guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.evidence(0, l.now))' 'through(Lately(l.now))' internal/verdict .
+guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.ask(&l.Ask, &l.final, 0))' 'through(Lately(l.now))' internal/verdict .
 guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(w.Since)' '' internal/verdict .
-guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.stayedBelow(l.dipped.evidence(0, l.now))' 'l.stayedBelow(Lately(l.now))' internal/verdict .
-guard 'Gate: a rival is not asked for again' verdict/rule.go 'l.nodes.Agree > 1 {' 'false {' internal/verdict .
-guard 'Gate: a rival need not last' verdict/rule.go 'l.absent.evidence(RivalLasts, l.now)' 'l.absent.evidence(0, l.now)' internal/verdict .
+guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0))' 'l.stayedBelow(Lately(l.now))' internal/verdict .
+guard 'Gate: a rival is not asked for again' verdict/rule.go 'rivalFrom(l.ask(&l.Ask, &l.absent, RivalLasts), left)' 'rivalFrom(Lately(l.now), left)' internal/verdict .
+guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, RivalLasts)' '&l.absent, 0)' internal/verdict .
+
+# The gate: concurring twice.
+guard 'Gate: nodes need concur only once' verdict/gate.go 'n.Agree > 1' 'false' internal/verdict .
+guard 'Gate: the same replies concur twice' verdict/gate.go 'later(s.Since.Add(late), s.borneOut)' 's.Since.Add(late)' internal/verdict .
+guard 'Gate: once is enough for a rollback' verdict/rule.go ' && borneOut && l.proven(s)' ' && borneOut' internal/verdict .
+guard 'Gate: once is enough for a displacement' verdict/rule.go ' || !l.proven(&l.displaced)' '' internal/verdict .
+guard 'Gate: once is enough to send a chain back' verdict/rule.go ' && l.proven(&l.astray)' '' internal/verdict .
+guard 'Gate: once is enough for a reorganization' verdict/rule.go '(api.Block{}) && l.proven(&l.absent)' '(api.Block{})' internal/verdict .
+guard "Gate: once is enough for a chain's nodes" verdict/rule.go 's.Proven(l.now, l.nodes, l.settlement.Nodes)' 's.Proven(l.now, l.settlement.Nodes)' internal/verdict .
+guard "Gate: once is enough for settlement's nodes" verdict/rule.go 's.Proven(l.now, l.nodes, l.settlement.Nodes)' 's.Proven(l.now, l.nodes)' internal/verdict .
+guard "Gate: once is enough for a refutation, from its source's nodes" verdict/proof.go 's.Proven(now, nodes, settlement.Nodes)' 's.Proven(now, settlement.Nodes)' internal/verdict .
+guard "Gate: once is enough for a refutation, from settlement's nodes" verdict/proof.go 's.Proven(now, nodes, settlement.Nodes)' 's.Proven(now, nodes)' internal/verdict .
+guard 'Gate: once is enough for an announcement' ingest/watch/watcher.go ' && s.Proven(now, settlement.Nodes)' '' internal/ingest/watch .
 
 # The gate: asking late.
 guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older && !obeying {' 'if !obeying {' internal/verdict .
 guard 'Gate: a sibling of the block to rebuild on need not last' verdict/rule.go ' && !obeying {' ' && (!obeying || held) {' internal/verdict .
 guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
-guard 'Gate: a batch displaces before settlement is asked late' verdict/rule.go 'late := max(0, published.Add(MaxLag).Sub(s.Since))' \
-	'late := time.Duration(0)' internal/verdict .
-guard 'Gate: a chain is sent back before it is asked late' verdict/rule.go 'w := l.astray.evidence(MaxLag, l.now)' 'w := l.astray.evidence(0, l.now)' internal/verdict .
+guard 'Gate: a batch displaces before settlement is asked late' verdict/rule.go 'max(0, published.Sub(l.displaced.Since))' '0' internal/verdict .
+guard 'Gate: a chain is sent back before it is asked late' verdict/rule.go 'l.ask(&l.Ask, &l.astray, MaxLag)' 'l.ask(&l.Ask, &l.astray, 0)' internal/verdict .
 guard 'Gate: a refutation does not ask late' verdict/proof.go 's.evidence(MaxLag, now)' 's.evidence(0, now)' internal/verdict .
 
 # The gate: a sign of life.
 guard 'Gate: no sign of life is ever needed' verdict/nodes.go 'w.MovedSince = since' '_ = since' internal/verdict .
-guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'late = l.nodes.moving(late, l.absent.Due(MaxLag))' '' internal/verdict .
-guard 'Gate: frozen nodes of settlement bear out a batch' verdict/rule.go 'mustMove || l.settlement.quick()' 'mustMove' internal/verdict .
-guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'mustMove || l.settlement.quick()' 'l.settlement.quick()' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'l.agreed.dropped(rival) && l.agreed.dropped(shown.Head()) || l.agreed.Owed != nil && l.agreed.Owed.FirstReplaced == rival' 'false' internal/verdict .
+guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'late = l.nodes.moving(late, l.absent.Since.Add(MaxLag))' '' internal/verdict .
+guard 'Gate: frozen nodes of settlement bear out a batch' verdict/rule.go 'left || l.settlement.quick()' 'left' internal/verdict .
+guard 'Gate: frozen nodes of slow settlement bear out a batch that its chain has left' verdict/rule.go 'left || l.settlement.quick()' \
+	'left && false || l.settlement.quick()' internal/verdict .
+guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)' \
+	'l.ask(&l.AskSettlement, &l.astray, MaxLag)' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'agreed.dropped(l.strayed.Head())' 'false' internal/verdict .
+guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, g.strayed)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
+guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/rule.go '!untold(l.strayed)' 'shown.rival(agreed) != l.strayed.rival(agreed)' internal/verdict .
+guard 'Gate: blocks return under one that the sequencer dropped with them' verdict/rule.go 'w = l.nodes.moving(w, l.news.Since)' '' internal/verdict .
+guard 'Gate: blocks wait to return though no sequencer is marked' verdict/rule.go 'returning && l.nodes.Sequencer && ' 'returning && ' internal/verdict .
+guard 'Gate: blocks wait to return though the sequencer is on them' verdict/rule.go ' && l.agreed.Has(own.Tip)' ' && own != nil' internal/verdict .
 guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(b, moving(nodes))' 'return nodes.Stands(b, w)' internal/verdict .
-guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go '(alive || ' '(alive || true || ' internal/verdict .
-guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go '!settlement.stands(moving(settlement.Nodes))' 'false' internal/verdict .
+guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'onIt = moving(nodes)' '' internal/verdict .
+guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'false' internal/verdict .
 guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'r.stay.shown.Before(first)' 'false' internal/verdict .
-guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nodes.heard(r, moving)' 'left || true' internal/verdict .
+guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nodes.Heard(r, moving)' 'true' internal/verdict .
 
 # The gate: the wait for settlement.
-guard 'Gate: a rival does not wait for settlement' verdict/rule.go '!l.absent.Unposted(l.settlement, l.now)' 'false' internal/verdict .
-guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.dipped.Unposted(l.settlement, l.now) || ' '' internal/verdict .
+guard 'Gate: a rival does not wait for settlement' verdict/rule.go '!l.unposted(&l.absent, first != api.Block{})' 'first == (api.Block{}) || !l.proven(&l.absent)' internal/verdict .
+guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.unposted(&l.dipped, l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0)) <= first)' \
+	'l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0)) > first || !l.proven(&l.dipped)' internal/verdict .
 guard 'Gate: an announcement does not wait for settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' test/stories AnAnnouncementOfAPostedBlock
-guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.HasNews(settlement.Agreed, now):' 'case false:' internal/verdict .
-guard 'Gate: a block of settlement that cannot be read is waited for for ever' verdict/gate.go '!settlement.Stalled.IsZero() &&' 'false &&' internal/verdict .
-guard 'Gate: silent settlement is waited for for ever' verdict/gate.go 's.blind.Total >= MaxLag' 'false' internal/verdict .
+guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.Recording:' 'case false:' internal/verdict .
+guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
+guard 'Gate: nodes of settlement that answer are taken for silent' verdict/gate.go 'case settlement.Answers, ' 'case ' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have died" verdict/gate.go 'hasNews(agreed, Window{})' 'hasNews(agreed, Lately(now))' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 'settlement.evenFrozen().hasNews' 'settlement.hasNews' internal/verdict .
+guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!slices.ContainsFunc(settlement.Readings, ahead) ||' 'ahead != nil ||' internal/verdict .
+guard 'Gate: one node of settlement holds up a rollback for ever' verdict/gate.go ' || s.blind.Total >= MaxLag' '' internal/verdict .
+guard 'Gate: a block of settlement that cannot be read is waited for for ever' verdict/gate.go 's.blind.Total >= settlementPatience' 'false' internal/verdict .
+guard 'Gate: silent settlement is waited for for ever' verdict/gate.go 'return s.blind.Total >= MaxLag' 'return false' internal/verdict .
 guard 'Gate: a pause counts as waiting for settlement' verdict/gate.go 's.blind.Look(now, 2*LookPace)' 's.blind.Look(now, time.Hour)' internal/verdict .
-guard 'Gate: a batch need not still be posted' verdict/rule.go 'return l.settlement.stands(w)' 'return true' internal/verdict .
+guard 'Gate: a batch need not still be posted' verdict/rule.go '!l.settlement.stands(w) || ' '' internal/verdict .
 guard 'Gate: a refutation does not wait for settlement' verdict/proof.go 'c.Pending() || !settlement.recorded(w)' 'c.Pending()' internal/verdict .
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.Pending() || !settlement' '!settlement' internal/verdict .
+
+# The gate: an absent log.
+guard 'Absent: a posted block refutes though settlement is silent' verdict/proof.go 'settled || settlement.stands(w) && ' 'settled || ' internal/verdict .
+guard 'Absent: a posted block refutes though its chain is off it' verdict/proof.go ' && nodes.Stands(b, onIt)' ' && onIt == onIt' internal/verdict .
+guard "Absent: settlement's next block is not enough" verdict/proof.go 'return settled || ' 'return ' internal/verdict .
+guard 'Absent: a quick chain need not move' verdict/proof.go 'nodes.quick() || settlement.quick()' 'settlement.quick()' internal/verdict .
+guard 'Absent: quick settlement need not move' verdict/proof.go 'nodes.quick() || settlement.quick()' 'nodes.quick()' internal/verdict .
+guard 'Absent: a slow chain and slow settlement are waited for' verdict/proof.go 'nodes.quick() || settlement.quick()' 'true' internal/verdict .
+guard 'Absent: a posted block speaks for the height above it' verdict/proof.go 'f.Unbuilt == 0 && b.Number' 'b.Number' internal/verdict .
+guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go ' || f.dipLasts(agreed, nodes, w)' '' internal/verdict .
+guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
+guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
+guard 'Absent: a low head counts though the others have a new block' verdict/proof.go '!agreed.isNew(shown.Head()) && ' '(true || agreed.isNew(shown.Head())) && ' internal/verdict .
+guard "Absent: one low head is enough though none is the sequencer's" verdict/proof.go 'nodes.deciding(nodes.Agree)' 'nodes.deciding(1)' internal/verdict .
+guard 'Absent: replicas on a fallen branch count though no node has left it' verdict/proof.go 'case left && agreed' 'case agreed' internal/verdict .
+guard 'Absent: replicas on a fallen branch never count' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'false' internal/verdict .
+guard 'Absent: replicas count though they have built on a fallen branch' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'true' internal/verdict .
+guard 'Absent: a replica that trails shows that the sequencer has left' verdict/proof.go 'nodes.deciding(1).Concur' '(&Nodes{Agree: 1, Readings: nodes.Readings}).Concur' internal/verdict .
+guard 'Absent: replicas on an invalid block must move though the sequencer has left it' verdict/proof.go 'return left || nodes' 'return nodes' internal/verdict .
+guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
+guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
+guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
+guard 'Absent: a node that is far behind counts as rewound' verdict/proof.go 'f.Unbuilt && r.Has(agreed.At(agreed.Live))' 'f.Unbuilt' internal/verdict .
+guard 'Absent: a node counts as rewound however high it is' verdict/proof.go 'r.Tip.Number < f.Unbuilt && ' '' internal/verdict .
+guard 'Absent: an announcement shows nothing' verdict/proof.go '|| !back && ' '|| false && back && ' internal/verdict .
+guard 'Absent: an announcement counts though the sequencer is back' verdict/proof.go '|| !back && ' '|| (true || back) && ' internal/verdict .
+guard 'Absent: an announcement covers other branches' verdict/proof.go 'r.Has(a.First) && ' '' internal/verdict .
+guard 'Absent: an announcement covers blocks above its last' verdict/proof.go ' && r.Tip.Number <= a.Last.Number' '' internal/verdict .
 
 # The gate: the revision.
 guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision < revision' 'r.Revision < 0*revision' internal/verdict .
@@ -110,14 +166,26 @@ guard 'Gate: a refutation outlives its revisions' safety/refutation.go 'r.Basis 
 guard 'Clients can drive polls at any rate' ingest/watch/poller.go 'time.Sleep(time.Until(allowed))' '' test/stories FasterThanItsRate
 guard 'Nodes: one is enough' verdict/nodes.go 'return count >= n.Agree' 'return count >= 1' internal/verdict .
 guard 'Nodes: the highest decides the head' verdict/nodes.go 'heights[len(heights)-n.Agree]' 'heights[len(heights)-1]' internal/verdict .
-guard 'Nodes: a frozen one is heard' verdict/nodes.go 'return !n.stoodStill(w.Now.Sub(n.moved(r)))' 'return true' internal/verdict .
+guard 'Nodes: a frozen one is heard' verdict/nodes.go 'return !n.stoodStill(w.Now.Sub(n.moved(&r.stay)))' 'return true' internal/verdict .
 guard 'Nodes: a frozen one gives evidence' verdict/nodes.go 'return !n.stoodStill(r.Asked.Sub(r.stay.shown))' 'return true' internal/verdict .
-guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 'at.Sub(r.stay.moved) > MaxLag' 'false' internal/verdict .
-guard 'Nodes: a lower head is a rollback at once' verdict/rule.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0' internal/verdict .
+guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 'at.Sub(s.moved) > MaxLag' 'false' internal/verdict .
+guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'length(d) >= dipLasts' 'length(d) >= 0' internal/verdict .
 guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
 guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'lasted.Look(r.Asked, MaxLag)' 'lasted.Look(r.Asked, time.Hour)' internal/verdict .
-guard 'Nodes: one that never showed a block can roll it back' verdict/rule.go ' && hadShown(r, d.to+1)' '' internal/verdict .
-guard "Nodes: only one's own sight of the sequencer's head counts" verdict/nodes.go 'number <= agreed.chain.SequencerShown()' 'false' internal/verdict .
+guard 'Nodes: one that never showed a block can roll it back' verdict/reading.go ' && r.hadShown(agreed, d.to+1)' '' internal/verdict .
+guard "Nodes: only one's own sight of the sequencer's head counts" verdict/nodes.go ' || agreed.chain.ShownBy(r.Node, number)' '' internal/verdict .
+guard "Nodes: only the agreed log's word on who showed a block counts" verdict/nodes.go 'r.peak.Has(agreed.At(number)) || ' '' internal/verdict .
+guard 'Nodes: every one is recorded as having shown a block' verdict/rule.go 'r.reached(shown)' 'shown.Head().Number' internal/verdict .
+guard 'Nodes: one that gets the agreed head late is not recorded' verdict/rule.go ' && !l.lateHolder(shown)' '' internal/verdict .
+guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/rule.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
+guard 'Nodes: one that showed a block lately, and has left it, is not recorded' verdict/reading.go 'latest = max(latest, s.tip.Number)' '' internal/verdict .
+guard 'Nodes: one that showed a block long ago, and has left it, is not recorded' verdict/reading.go 'max(peak, latest)' 'max(0*peak, latest)' internal/verdict .
+guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.Concur(Lately(own.Asked), rose)' ' || rose == nil' internal/verdict .
+guard 'Nodes: replicas that have long stood still count as rising' verdict/nodes.go ' && own.Asked.Sub(n.moved(&r.stay)) < dipLasts' '' internal/verdict .
+guard 'Nodes: replicas that have come down count as rising' verdict/nodes.go 'r.Tip.Number >= first && ' '' internal/verdict .
+guard 'Nodes: a freeze shows that there were no more blocks' verdict/nodes.go 'return n.stoodStill(w.Since.Sub(s.shown))' 'return false' internal/verdict .
+guard 'Nodes: an allowance is added to the time that a freeze takes to show' verdict/nodes.go 'w.ForAnswer && age >= SupportAllowance' 'false' internal/verdict .
+guard 'Nodes: a timestamp that falls keeps out the blocks before it' verdict/rule.go 'headers[k].Time < headers[k-1].Time' 'false' internal/verdict .
 guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.Top, r.Finalized)' \
 	'min(l.agreed.Top, max(r.Finalized, l.nodes.Readings[0].Finalized))' internal/verdict .
 
@@ -137,4 +205,5 @@ guard 'A block is judged on another parent than its own' ingest/digest/block.go 
 
 # After a restore.
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
+guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/chain.go ' && !state.Chain(s.index).Behind()' '' internal/ingest/watch .
 exit "$survivors"

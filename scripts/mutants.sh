@@ -11,13 +11,13 @@ survivors=0 wanted=${1:-}
 
 # mutant NAME FILE OLD NEW
 mutant() {
-	[[ $1 =~ $wanted ]] || return 0
 	local source
 	source=$(<"$2")
 	if [[ $source != *"$3"* ]]; then
 		echo "$1: $2 no longer has: $3" >&2
 		exit 1
 	fi
+	[[ $1 =~ $wanted ]] || return 0
 	printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/mutant.go"
 	printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$scratch/mutant.go" >"$scratch/overlay.json"
 	go test -c -vet=off -overlay "$scratch/overlay.json" -o "$scratch/tests" .
@@ -59,6 +59,8 @@ mutant 'An announcement undoes what was built upon' rewind.go ' || c.builtUpon(r
 mutant 'An announcement undoes posted blocks' rewind.go 'r.First.Number <= c.Posted' 'r.First.Number <= c.final()'
 mutant 'An order outlives its settled head' batches.go 'c.reviewOwed()' ''
 mutant 'Batches overtake those not yet read' backlog.go ' || c.unread.Len() > 0' ''
+mutant 'Only matched blocks make room for batches' backlog.go 'min(c.known(), c.Posted)' 'min(c.Matched, c.Posted)'
+mutant 'Blocks that nobody has read make room for batches' backlog.go 'min(c.known(), c.Posted)' 'c.Posted'
 mutant "A halt's key works only once" halt.go 'min(h.After, uint64(len(t.halts)))' '0'
 mutant 'A resume lifts the newest halt' halt.go $'\tswitch {\n\tcase r.Halt == 0' $'\tswitch r = (&Resume{Halt: uint64(len(t.halts))}); {\n\tcase r.Halt == 0'
 mutant 'Invalid is not for ever' chain.go 'case gone.Fate != nil && gone.Fate.Invalid:' 'case false:'
@@ -71,10 +73,11 @@ mutant 'A block that has waited long is vouched for' cut.go ' || n < observed[i]
 mutant 'What a batch would displace is vouched for' cut.go 'min(w.Through, c.undoubted())' 'min(w.Through, c.live())'
 mutant 'Timestamps must rise' head.go 'header.Time < max(1, time)' 'header.Time <= time'
 mutant 'A head undoes live blocks' head.go 'case h.astray(c), differs < len(h.Headers) && shared < c.live():' 'case h.astray(c):'
-mutant 'A fall ignores its basis' fall.go 'f.Basis != t.Basis(i) || ' ''
-mutant "A fall ignores settlement's revision" fall.go 'f.Basis != t.Basis(i)' 'f.Basis.Chain != c.Revision'
+mutant 'A fall ignores its basis' fall.go 'f.Basis.Chain >= c.Grown && ' ''
+mutant 'A displacement ignores its basis' fall.go ' && f.Basis.Chain == c.Revision' ''
+mutant "A fall ignores settlement's revision" fall.go ' || f.Settlement != t.settlement.revision' ''
 mutant 'A fall undoes posted blocks' fall.go 'f.First.Number <= c.Posted' 'f.First.Number <= c.final()'
-mutant 'A fall undoes what was built upon' fall.go ' && f.Last == c.at(c.top()).Block' ''
+mutant 'A fall undoes what was built upon' fall.go ' && (c.top() < f.Last.Number || f.Last == c.at(c.top()).Block)' ''
 mutant 'A conflict needs no batch' fall.go ' && f.First.Number == c.Conflict.Number' ''
 mutant 'A displaced chain is not told where to go' fall.go 'c.Posted >= first.Number' 'false'
 mutant 'A batch displaces blocks without a fall' batches.go 'case b.Number <= min(c.live(), c.known()):' 'case false:'
@@ -84,11 +87,16 @@ mutant 'A batch may give a block another parent' batches.go 'case gone != nil &&
 mutant 'A misplaced block ends its whole batch' batches.go 'batch.Hashes[:m.Block.Number-batch.First]' 'batch.Hashes[:0]'
 mutant 'A block is read above one that is not' batches.go 'if c.known() < c.top() {' 'if false {'
 mutant 'A head that is astray shows nothing' rebuild.go 'c.markShown(&s.Head, shared)' '_ = shared'
+mutant 'Blocks built while astray count as named by the notice' head.go 'c.Owed.FirstReplaced, 0)' 'c.Owed.FirstReplaced, uint64(c.Owed.Notice))'
+mutant 'A node is taken to have shown every block' head.go 'min(r.Number, shared)' 'shared'
+mutant 'A node is taken to have shown only its highest block' head.go 'n > c.final() && !slices' 'n > c.final() && n >= r.Number && !slices'
+mutant 'A block that returns forgets who showed it' chain.go 'gone.Shown, gone.ShownBy, ' 'gone.Shown, nil, '
 mutant 'A chain is sent back whatever settlement did' rebuild.go 's.Settlement != t.settlement.revision || ' ''
 mutant 'A chain is sent back to an older settled head' rebuild.go ' || c.at(c.Posted).Block != s.RebuildOn' ''
 mutant 'Settlement is replaced by a record that only adds' settlement.go 'r.Replaces != (api.Block{}) && r.Base != s.head()' 'r.Base != s.head()'
 mutant 'A reorganization drops blocks that it never saw' settlement.go ' || r.Replaces != api.Block{} && r.Replaces != s.head()' ''
 mutant 'A refutation outlives its basis' refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false'
+mutant 'A block is refuted on another parent than its own' refutation.go 'r.Parent != c.at(c.known()).Hash' 'false'
 mutant 'An idle announcement changes the revision' rewind.go 'if c.has(r.First) {' 'if c.Revision++; c.has(r.First) {'
 mutant 'A declaration outlives the digest' digest.go 'b.Declared && b.complete()' 'false'
 mutant 'A declaration outlives the batch' batches.go 'c.Posted++; c.at(c.Posted).Declared' 'c.Posted++; false'

@@ -117,7 +117,7 @@ func TestARollbackWaitsLongerForSettlementWhileAnotherVoterHearsIt(t *testing.T)
 		s := newScene(t, 1)
 		unheard := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{{}}}, Agreed: AgreedSettlement(s.state), Answers: heard}
 		suspicion := Suspicion{Since: s.now}
-		for !suspicion.Unposted(unheard, s.now) {
+		for !suspicion.Unposted(unheard, s.now) && s.now.Sub(suspicion.Since) < time.Minute {
 			s.now = s.now.Add(LookPace)
 		}
 		if got := s.now.Sub(suspicion.Since); got != want {

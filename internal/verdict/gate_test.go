@@ -149,7 +149,7 @@ func TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing(t *testing.T) {
 func TestARollbackWaitsForABlockThatOneNodeOfSettlementShows(t *testing.T) {
 	s := newSettlementScene(t)
 	suspicion, next := Suspicion{Since: s.now}, s.child(s.head, s.now)
-	for passed := false; !passed; {
+	for passed := false; !passed && s.now.Sub(suspicion.Since) < time.Minute; {
 		s.now = s.now.Add(LookPace)
 		s.says(0, next, 0)
 		s.says(1, s.head, 0)
