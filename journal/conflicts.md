@@ -32,7 +32,7 @@ head decided. That was wrong for a chain that never obeyed, and could finalize t
 
 ## Junk
 
-A chain can post any number of hashes, and none need be real. The core holds 16,384 for each chain, beyond those of settled, matched blocks. For the rest it keeps the settlement block's name, and reads it when there is room.
+A chain can post any number of hashes, and none need be real. The core holds 16,384 for each chain, beyond those of settled blocks whose headers have been read. For the rest it keeps the settlement block's name, and reads it when there is room.
 
 That alone was not enough, as an independent attack showed. Junk that extends nothing is ignored, but stayed until the block before it was final. A real batch behind it was left unread, so its blocks counted as
 unposted: they could be rolled back, falsely, and if finality needed them it never came.

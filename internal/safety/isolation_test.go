@@ -165,3 +165,21 @@ func BenchmarkTangle(b *testing.B) {
 		})
 	}
 }
+
+// Chain 0's blocks are posted and their headers read, but none is digested, as if the first waited for a source.
+func TestBlocksThatWaitLeaveRoomForTheirChainsNextBatch(t *testing.T) {
+	t.Parallel()
+	l := newLoad(t, 1, 0)
+	for range 2 {
+		c := l.state.Chain(0)
+		head := &safety.Head{Revision: c.Revision(), Base: c.At(c.Top()).Block}
+		for len(head.Headers) < 16384 {
+			head.Headers = append(head.Headers, safety.Header{Hash: l.newHash(), Time: 1})
+		}
+		l.apply(head)
+		l.settle(false)
+	}
+	if c := l.state.Chain(0); c.Posted() != c.Top() {
+		t.Errorf("only %d of its %d blocks are posted", c.Posted(), c.Top())
+	}
+}

@@ -71,3 +71,13 @@ func TestAStalledChainSaysWhatItWaitsFor(t *testing.T) {
 	s.same("what A waits for now", s.state.WaitsFor(0, api.CrossSafe), &api.Wait{For: api.NeedPosting, ChainID: idOf(2), Number: 1})
 	s.same("what keeps A from cross-unsafe", s.state.WaitsFor(0, api.CrossUnsafe), (*api.Wait)(nil))
 }
+
+func TestABlockThatReturnsIsStillKnownToHaveBeenShown(t *testing.T) {
+	s := newScript(t, 1)
+	head := s.observeHead(s.block("A1")).record.(*safety.Head)
+	head.Reached = []safety.Reached{{Node: 7, Number: 1}}
+	s.same("the head's error", s.apply(head), nil)
+	s.same("the rewind's error", s.apply(s.observeRewind(s.block("A1"), s.block("A1")).record), nil)
+	s.same("the return's error", s.apply(s.observeHead(s.block("A2")).record), nil)
+	s.same("whether the node has shown it", s.state.Chain(0).ShownBy(7, 1), true)
+}

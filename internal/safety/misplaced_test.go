@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,4 +51,17 @@ func TestAKnownBlockOnAnUnreadOneHidesNoMisplacement(t *testing.T) {
 	s.state = mustApply(t, s.state, s.postAnywhere("A2", "A3"))
 	state := mustApply(t, s.state, &safety.Misplaced{Block: s.block("A2").ref(), Parent: s.block("A1'").ref().Hash})
 	s.same("the settled head", state.Chain(0).Posted(), uint64(1))
+}
+
+// A batch puts A2 on A1'. The refutation was judged while A2 stood on A1, where it belongs.
+func TestABlockIsRefutedOnlyOnItsOwnParent(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("block A2", "see A1'")
+	state := mustApply(t, s.state, s.postAnywhere("A0", "A1'", "A2"))
+	for parent, want := range map[string]error{"A1": safety.ErrStale, "A1'": nil} {
+		_, err := state.Apply(&safety.Refutation{Block: s.block("A2").ref(), Parent: s.block(parent).ref().Hash})
+		if !errors.Is(err, want) {
+			t.Errorf("with %s for its parent, the refutation gives %v", parent, err)
+		}
+	}
 }

@@ -136,3 +136,13 @@ func TestNoAllowanceIsAddedToTheTimeThatAFreezeTakesToShow(t *testing.T) {
 		t.Error("its old head counts 11 s after it froze")
 	}
 }
+
+func TestABriefFreezeDoesNotShowThatThereWereNoMoreBlocksEither(t *testing.T) {
+	s := newScene(t, 2)
+	s.nodes.BlockTime = MaxLag / frozenAfterBlocks
+	s.shows(s.blocks[2], 3*MaxLag)
+	s.poll(tick, s.child(s.blocks[2], s.now))
+	if s.nodes.Recorded(s.agreed(), Window{Since: s.now.Add(-BlockAllowance), Now: s.now, ForAnswer: true}) {
+		t.Error("once it has thawed, its old head counts for a second ago")
+	}
+}

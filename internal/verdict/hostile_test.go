@@ -164,3 +164,54 @@ func TestBlocksDoNotReturnUnderOneThatTheSequencerDroppedWithThem(t *testing.T) 
 	s.eachShows(2*MaxLag, s.blocks[1], next, next)
 	s.want(next, 1)
 }
+
+func TestBlocksReturnWithoutAFurtherOneUnlessTheSequencerIsKnownToBeOffThem(t *testing.T) {
+	for name, marked := range map[string]bool{"the sequencer is on them": true, "no node is marked as its own": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSceneOfThree(t, 2)
+			s.nodes.BlockTime, s.nodes.Sequencer = 12*time.Second, marked
+			s.apply(&safety.Rewind{First: s.blocks[2].Block(), Last: s.blocks[2].Block()})
+			first, next := s.blocks[1], s.child(s.blocks[2], s.now)
+			if marked {
+				first = next
+			}
+			s.eachShows(MaxLag+2*tick, first, next, next)
+			s.want(next, 1)
+		})
+	}
+}
+
+// The sequencer's node has been below the agreed head for long enough, and the replicas have had no new block meanwhile.
+func TestBlocksAboveALowHeadAreInDoubtUnlessEnoughReplicasRise(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	low, top := s.blocks[1], s.blocks[2]
+	through := func() uint64 { return observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
+	s.poll(tick, low, top, top)
+	if s.poll(dipLasts, low, top, top); through() != low.Number {
+		t.Error("replicas that stand still lift the doubt")
+	}
+	if s.poll(tick, s.blocks[0], s.child(top, s.now), top); through() != low.Number {
+		t.Error("one liar does, once the sequencer's node goes lower still")
+	}
+}
+
+// The sequencer's node shows a block and leaves it. Only then do the replicas get it, so that it is agreed.
+func TestANodeIsRecordedAsHavingShownABlockThatItHasLeft(t *testing.T) {
+	for name, leave := range map[string]func(*scene){
+		"for a longer branch": func(s *scene) { s.poll(tick, s.grow(s.blocks[1], 2)[2]) },
+		"longer ago than its heads are kept": func(s *scene) {
+			s.poll(tick, s.blocks[0])
+			s.poll(2*SupportAllowance, s.blocks[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSceneOfThree(t, 1)
+			left := s.child(s.blocks[1], s.now)
+			s.poll(tick, left)
+			leave(s)
+			if got := s.nodes.Readings[0].reached(read(new(Reading), left, s.agreed(), s.now).Branch); got != left.Number {
+				t.Errorf("it has reached only block %d", got)
+			}
+		})
+	}
+}

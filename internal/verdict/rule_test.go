@@ -380,3 +380,33 @@ func TestALowHeadIsTimedAfreshOnceItsBlockHasFallen(t *testing.T) {
 	s.shows(s.blocks[1], tick)
 	s.want(s.blocks[1], 2)
 }
+
+func TestATimestampThatFallsKeepsOutOnlyItsOwnBlockAndThoseAbove(t *testing.T) {
+	s := newScene(t, 1)
+	blocks := s.grow(s.blocks[1], 3)
+	blocks[2].Time--
+	s.shows(blocks[3], tick)
+	s.want(blocks[1], 0)
+}
+
+func TestANodeThatGetsTheAgreedHeadLateIsRecordedOnce(t *testing.T) {
+	s := newScene(t, 1)
+	next := s.child(s.blocks[1], s.now)
+	s.othersReport(next)
+	if s.apply(s.await(next)); !s.state.Chain(0).ShownBy(0, next.Number) {
+		t.Error("it is not recorded")
+	}
+	if s.poll(tick, next); s.rule().Record != nil {
+		t.Error("it is proposed again")
+	}
+}
+
+// The node comes down again before any record says that it had the block.
+func TestANodeThatWasSeenToShowABlockCanRollItBack(t *testing.T) {
+	s := newScene(t, 1)
+	next := s.child(s.blocks[1], s.now)
+	s.poll(tick, next)
+	s.othersReport(next)
+	s.shows(s.blocks[1], dipLasts+2*tick)
+	s.want(s.blocks[1], 1)
+}

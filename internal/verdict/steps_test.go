@@ -421,3 +421,31 @@ func TestAChainThatNeverShowedAPostedBlockIsSentBackOnlyOnceSettlementHasMoved(t
 	s.post()
 	s.gives(tick)
 }
+
+func TestABatchThatItsChainHasLeftDisplacesOnlyOnceSettlementHasMovedHoweverSlowItIs(t *testing.T) {
+	s := newStepScene(t, 0, 12*time.Second)
+	s.head = s.rival(3)
+	s.apply(s.gives(2 * RivalLasts))
+	s.givesNothing(tick, "for the new block")
+	s.post(s.blocks[1:]...)
+	s.givesNothing(12*time.Second, "while settlement's node may be frozen")
+	s.post()
+	s.gives(tick)
+}
+
+func TestARollbackWaitsForNewsThatSettlementsNodeShowedBeforeItFroze(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head, s.settlementHead, s.settlement.BlockTime = s.rival(3), s.child(s.settlementHead, s.now), MaxLag/frozenAfterBlocks
+	s.givesNothing(settlementPatience, "while a record of that block may be on its way")
+	s.gives(tick)
+}
+
+func TestAfterARestoreNoBlockIsUnpostedUntilSettlementHasBeenRead(t *testing.T) {
+	s := newScene(t, 1)
+	s.apply(&safety.Restored{NoticeBase: 1})
+	for suspicion := (Suspicion{Since: s.now}); s.now.Sub(suspicion.Since) < 2*settlementPatience; s.now = s.now.Add(LookPace) {
+		if suspicion.Unposted(quietSettlement(s.state, s.now), s.now) {
+			t.Fatalf("one is after %v", s.now.Sub(suspicion.Since))
+		}
+	}
+}

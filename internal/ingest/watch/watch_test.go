@@ -1,0 +1,91 @@
+package watch
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
+)
+
+// Watchers are mostly tested whole, in test/stories. These are the guards that a story could reach only by its timing.
+
+var (
+	quiet               = slog.New(slog.DiscardHandler)
+	settlement, genesis = api.Block{Hash: common.Hash{1}}, api.Block{Hash: common.Hash{2}}
+)
+
+// agreedOn returns what the watchers share once a network of one chain has had some records.
+func agreedOn(t *testing.T, records ...safety.Record) *Shared {
+	state, network := new(safety.State), &safety.Network{
+		Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(900), Anchor: settlement},
+		Chains:     []safety.ChainSpec{{ID: message.ChainIDFromUint64(1), Anchor: genesis}},
+	}
+	for _, record := range append([]safety.Record{network}, records...) {
+		var err error
+		if state, err = state.Apply(record); err != nil {
+			t.Fatal(err)
+		}
+	}
+	replica := cluster.NewReplica(nil, quiet, nil)
+	replica.Store(&cluster.Snapshot{State: state})
+	return &Shared{Replica: replica, PollsPerSecond: 1}
+}
+
+// uselessNodes returns a chain with two nodes, which serve nothing.
+func uselessNodes(t *testing.T) *ethrpc.Chain {
+	node := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(node.Close)
+	source := ethrpc.New(config.Chain{Nodes: []string{node.URL + "/a", node.URL + "/b"}}, quiet)
+	t.Cleanup(source.Close)
+	return source
+}
+
+func TestAnAnnouncementWaitsUntilSettlementsNodesConcurTwice(t *testing.T) {
+	source := uselessNodes(t)
+	synctest.Test(t, func(t *testing.T) {
+		w, done := Settlement(agreedOn(t), source, quiet), make(chan error, 1)
+		go func() { done <- w.AwaitUnposted(t.Context()) }()
+		for concurred := range 2 {
+			time.Sleep(time.Millisecond)
+			reply := verdict.Reply{Tip: settlement, Asked: time.Now(), Answered: time.Now()}
+			for _, p := range w.watched.Load().pollers {
+				w.publish(p, w.reading(p).Next(reply, w.agreed(w.Replica.Load().State)))
+			}
+			if synctest.Wait(); len(done) != concurred {
+				t.Fatalf("after %d rounds of replies, that it goes ahead is %v", concurred+1, len(done) > 0)
+			}
+		}
+	})
+}
+
+func TestNoRunOfConflictsIsTakenOnTrustWhileARestoreCatchesUp(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		batch := safety.Batch{First: 1, Parent: genesis.Hash, Hashes: []common.Hash{{4}}}
+		records := []safety.Record{
+			&safety.Head{Base: genesis, Headers: []safety.Header{{Hash: common.Hash{3}, Time: 1}}},
+			&safety.Settlement{Base: settlement, Blocks: []safety.SettlementBlock{{Hash: common.Hash{5}, Batches: []safety.Batch{batch}}}},
+		}
+		if restored {
+			records = append(records, &safety.Restored{NoticeBase: 1})
+		}
+		source := uselessNodes(t)
+		s := Chain(0, source, Settlement(agreedOn(t, records...), source, quiet), quiet).subject.(*chainSubject)
+		s.run.Total = 2 * conflictsTimeout
+		fall, _ := s.complete(t.Context(), s.Replica.Load().State, &safety.Fall{Cause: api.CauseSettlementConflict})
+		if held := fall == nil; held != restored {
+			t.Errorf("restored: %v. That the displacement is held back is %v", restored, held)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// fallenScene has three nodes, and a consumer of block 3, which has fallen with block 4.
+type fallenScene struct {
+	*scene
+	finding Finding
+	// heads has the blocks by name. "5" is new on top of the fallen ones, and "3'" is new in their place.
+	heads map[string]*treeBlock
+}
+
+func newFallenScene(t *testing.T, how func(*fallenScene)) *fallenScene {
+	s := &fallenScene{scene: newSceneOfThree(t, 4)}
+	b := s.blocks
+	s.heads = map[string]*treeBlock{"1": b[1], "2": b[2], "4": b[4], "5": s.child(b[4], s.now), "3'": s.child(b[2], s.now)}
+	s.finding = Finding{Outcome: Absent, Reason: api.ReasonRolledBack, Lost: b[3].Block(), Unbuilt: 3}
+	how(s)
+	return s
+}
+
+func (s *fallenScene) rollBack() {
+	s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: s.blocks[3].Block(), Last: s.blocks[4].Block()})
+}
+
+func (s *fallenScene) announce() {
+	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[4].Block()})
+}
+
+func (s *fallenScene) invalidate() {
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	s.finding.Reason, s.nodes.BlockTime = api.ReasonInvalidBlock, quickBlockTime
+}
+
+// show has each node show the head with a name, after some time. A node with none is dead.
+func (s *fallenScene) show(after time.Duration, names [3]string) {
+	s.now = s.now.Add(after)
+	for k, name := range names {
+		if head := s.heads[name]; head != nil {
+			s.nodes.Readings[k] = read(s.nodes.Readings[k], head, s.agreed(), s.now)
+		}
+	}
+}
+
+// refutes reports whether the consumer is refuted by nodes that keep some heads.
+func (s *fallenScene) refutes(names [3]string) bool {
+	suspicion, c := Suspicion{Since: s.now}, s.state.Chain(0)
+	s.show(tick, names)
+	s.show(MaxLag, names)
+	suspicion.Refutes(s.finding, c, &s.nodes, quietSettlement(s.state, s.now), s.now)
+	s.show(tick, names)
+	return suspicion.Refutes(s.finding, c, &s.nodes, quietSettlement(s.state, s.now), s.now)
+}
+
+func TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt(t *testing.T) {
+	rolledBack, announced, invalid := (*fallenScene).rollBack, (*fallenScene).announce, (*fallenScene).invalidate
+	twice := func(s *fallenScene) {
+		s.rollBack()
+		s.heads["2'"] = s.child(s.blocks[1], s.now)
+		s.othersReport(s.heads["2'"])
+	}
+	for name, c := range map[string]struct {
+		how     func(*fallenScene)
+		heads   [3]string
+		refutes bool
+	}{
+		"replicas keep what the sequencer has left":    {rolledBack, [3]string{"2", "4", "4"}, true},
+		"the sequencer has gone back":                  {rolledBack, [3]string{"4", "4", "4"}, false},
+		"a replica trails it":                          {rolledBack, [3]string{"4", "2", "4"}, false},
+		"its node has restarted behind":                {rolledBack, [3]string{"1", "4", "4"}, false},
+		"the replicas have a new block on top":         {rolledBack, [3]string{"2", "5", "5"}, false},
+		"the replicas have missed a later branch":      {twice, [3]string{"2'", "4", "4"}, false},
+		"an announcement speaks for a dead sequencer":  {announced, [3]string{"", "4", "4"}, true},
+		"it has gone back on its announcement":         {announced, [3]string{"4", "4", "4"}, false},
+		"it has built on the announced blocks":         {announced, [3]string{"", "5", "5"}, false},
+		"it has built in their place":                  {announced, [3]string{"", "3'", "3'"}, false},
+		"it has left an invalid block, as it was told": {invalid, [3]string{"2", "4", "4"}, true},
+	} {
+		if newFallenScene(t, c.how).refutes(c.heads) != c.refutes {
+			t.Errorf("%s: that it refutes should be %v", name, c.refutes)
+		}
+	}
+}
+
+// The nodes look frozen after 4 s. They may have frozen just before the chain built the log again.
+func TestAChainThatBuildsNothingRefutesOnceItHasStayedLowForAsLongAsARollbackTakes(t *testing.T) {
+	for name, c := range map[string]struct {
+		unmarked    bool
+		lasted      time.Duration
+		first, then [3]string
+		refutes     bool
+	}{
+		"the sequencer stays low":       {false, dipLasts, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, true},
+		"not for long enough":           {false, dipLasts / 2, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
+		"it stays on the fallen blocks": {false, dipLasts, [3]string{"4", "4", "4"}, [3]string{"4", "4", "4"}, false},
+		"the replicas get a new block":  {false, dipLasts, [3]string{"2", "4", "4"}, [3]string{"2", "5", "5"}, false},
+		"two unmarked nodes stay low":   {true, dipLasts, [3]string{"2", "2", "4"}, [3]string{"2", "2", "4"}, true},
+		"only one does":                 {true, dipLasts, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
+	} {
+		s := newFallenScene(t, (*fallenScene).rollBack)
+		s.nodes.BlockTime, s.nodes.Sequencer = time.Second, !c.unmarked
+		s.show(tick, c.first)
+		if s.show(c.lasted, c.first); s.refutes(c.then) != c.refutes {
+			t.Errorf("%s: that it refutes should be %v", name, c.refutes)
+		}
+	}
+}
+
+func TestAPostedBlockRefutesWithNoSignOfLifeOnlyIfNoneCouldComeInTime(t *testing.T) {
+	const quick, slow = quickBlockTime, 12 * time.Second
+	for blockTimes, want := range map[[2]time.Duration]bool{{quick, slow}: false, {slow, quick}: false, {slow, slow}: true} {
+		s := newStepScene(t, blockTimes[0], blockTimes[1])
+		if s.post(s.blocks[1:]...); s.refutes(Finding{Block: s.state.Chain(0).At(1)}, s.now) != want {
+			t.Errorf("with block times of %v, that it refutes should be %v", blockTimes, want)
+		}
+	}
+}
+
+func TestAPostedBlockRefutesNothingWhileSettlementIsSilent(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post(s.blocks[1:]...)
+	if s.settlementHead = nil; s.refutes(Finding{Block: s.state.Chain(0).At(1)}, s.now) {
+		t.Error("it does, though its batch may have been dropped")
+	}
+}
+
+func TestAPostedBlockDoesNotShowThatTheHeightAboveItIsUnbuilt(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+	s.post(s.blocks[1:3]...)
+	if s.head = s.rival(3); s.refutes(Finding{Block: s.state.Chain(0).At(2), Lost: s.blocks[3].Block(), Unbuilt: 3}, s.now) {
+		t.Error("it does, though the new block there may have the same log")
+	}
+}
