@@ -24,6 +24,8 @@ type block struct {
 	index int
 	// born is when it was made, and publishedAt when it last joined its sequencer's branch.
 	born, publishedAt time.Duration
+	// settledAt is when it last joined its chain's settled branch.
+	settledAt time.Duration
 
 	logs     ethrpc.Logs
 	consumed []*consumption
@@ -119,7 +121,12 @@ func (b *block) claim(log int) message.Claim {
 	return message.Claim{Position: at, Checksum: at.Checksum(b.logs.Hashes[log])}
 }
 
-// newBlock makes a block with one log. Its timestamp follows from its number, so the blocks of a quick chain share theirs.
+// timeOf returns a block's timestamp. That follows from its number, so the blocks of a quick chain share theirs.
+func (c *chain) timeOf(number uint64) uint64 {
+	return uint64(sched.Epoch.Add(time.Duration(number) * c.blockTime).Unix())
+}
+
+// newBlock makes a block with one log.
 func (w *world) newBlock(c *chain, parent *block) *block {
 	b := &block{chain: c, parent: parent, born: now(), history: newHistory}
 	if b.Hash = w.newHash(); parent != nil {
@@ -127,7 +134,7 @@ func (w *world) newBlock(c *chain, parent *block) *block {
 		b.madeUp, b.forged, b.backdated = parent.madeUp, parent.forged, parent.backdated
 		parent.children = append(parent.children, b)
 	}
-	b.Time = uint64(sched.Epoch.Add(time.Duration(b.Number) * c.blockTime).Unix())
+	b.Time = c.timeOf(b.Number)
 	b.logs.Hashes = []common.Hash{w.newHash()}
 	if w.byHash[b.Hash], w.byName[b.Block()] = b, b; c != w.settlement {
 		b.index, w.blocks = len(w.blocks), append(w.blocks, b)

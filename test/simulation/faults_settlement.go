@@ -25,22 +25,32 @@ func (w *world) stayAstray(c *chain) {
 	sched.At(d, func() { w.build(c) })
 }
 
-// postRival has a chain's next batch end in another block than it has published. It moves to that a while later, if it still counts.
+// postRival has a chain's next batch end in another block than it has published, or is about to. It moves to that a while later, if it still counts.
 func (w *world) postRival(c *chain, fill func(rival *block)) bool {
 	return w.postInstead(c, func() []*block {
-		if !c.steady() || c.head.backdated {
+		places := c.placesForRival()
+		if len(places) == 0 {
 			return nil
 		}
-		unposted := c.head.above(c.settled)
-		rival := w.rivalOf(pick(w, unposted[0], pick(w, unposted...)))
+		rival := w.rivalOn(pick(w, places[0], pick(w, places...)))
 		fill(rival)
 		return rival.above(c.settled)
 	})
 }
 
-func (w *world) rivalOf(displaced *block) *block {
-	c, rival := displaced.chain, w.newBlock(displaced.chain, displaced.parent)
-	w.note("%s posts %v in place of %v", c.name, rival, displaced)
+// placesForRival returns the blocks on which a chain could post one that it has not published: its settled head, and each above that.
+func (c *chain) placesForRival() []*block {
+	if now() < c.pausedUntil || !c.head.holds(c.settled) || c.head.backdated {
+		return nil
+	}
+	return append([]*block{c.settled}, c.head.above(c.settled)...)
+}
+
+func (w *world) rivalOn(parent *block) *block {
+	c, rival := parent.chain, w.newBlock(parent.chain, parent)
+	if w.note("%s posts %v, though its head is %v", c.name, rival, c.head); parent == c.head {
+		w.count("path: a batch comes before the block that it conflicts with")
+	}
 	w.beforeChange(c)
 	w.stayAstray(c)
 	return rival
@@ -57,31 +67,36 @@ func (w *world) unservedRival() bool {
 	return w.postRival(pick(w, w.chains...), func(rival *block) { rival.unserved, rival.lost = true, w.oneIn(2) })
 }
 
-// twoRivals has two chains post rivals of one timestamp at once. Each consumes from the block that the other displaces, or names a log that the other lacks.
+// twoRivals has two chains post rivals of one timestamp at once. Each forges a log of the other, or forges or consumes one of the block that the other displaces.
 func (w *world) twoRivals() bool {
 	one, other := w.chains[0], w.chains[1]
 	return w.postInstead(one, func() []*block {
-		if !one.steady() || !other.steady() || one.head.backdated || other.head.backdated {
+		var pairs [][2]*block
+		for _, a := range one.placesForRival() {
+			for _, b := range other.placesForRival() {
+				if one.timeOf(a.Number+1) == other.timeOf(b.Number+1) {
+					pairs = append(pairs, [2]*block{a, b})
+				}
+			}
+		}
+		if len(pairs) == 0 {
 			return nil
 		}
-		theirs := other.head.above(other.settled)
-		for _, a := range one.head.above(one.settled) {
-			k := slices.IndexFunc(theirs, func(b *block) bool { return b.Time == a.Time })
-			if k < 0 {
-				continue
+		parents := pick(w, pairs[0], pairs[len(pairs)-1])
+		first, second := w.rivalOn(parents[0]), w.rivalOn(parents[1])
+		draw := w.random.IntN(3)
+		for _, pair := range [][2]*block{{first, second}, {second, first}} {
+			switch rival, displaced := pair[0], pair[1].chain.head.at(pair[1].Number); {
+			case draw == 0 || displaced == pair[1].parent:
+				w.forge(rival, pair[1])
+			case draw == 1:
+				w.forge(rival, displaced)
+			default:
+				w.consumeFrom(rival, displaced, 0)
 			}
-			first, second := w.rivalOf(a), w.rivalOf(theirs[k])
-			if w.oneIn(2) {
-				w.forge(first, second)
-				w.forge(second, first)
-			} else {
-				w.consumeFrom(first, theirs[k], 0)
-				w.consumeFrom(second, a, 0)
-			}
-			other.nextBatch = func() []*block { return second.above(other.settled) }
-			return first.above(one.settled)
 		}
-		return nil
+		other.nextBatch = func() []*block { return second.above(other.settled) }
+		return first.above(one.settled)
 	})
 }
 

@@ -69,6 +69,7 @@ func (w *world) readClocks() {
 	w.countSilence()
 	for _, c := range w.chains {
 		w.judgeCascade(c)
+		w.noteSkipped(c)
 	}
 }
 
@@ -164,6 +165,26 @@ func (w *world) judgeCascade(c *chain) {
 	}
 }
 
+// noteSkipped takes a doomed block that its chain has posted, but does not show, to have been skipped once its clock has run out. A batch that differs is a
+// rollback "unless Belay finds first" that it is invalid, and that needs no notice. The chain then posts its own blocks again, and recovery demands that they rise.
+func (w *world) noteSkipped(c *chain) {
+	for _, b := range c.settled.above(c.settled.fork(c.head)) {
+		if !b.fallen() || now() < b.settledAt+cascadeWithin {
+			continue
+		}
+		if concern := w.concernedIn(b); w.clockRanSince(concern.needs, cascadeWithin+concern.longer) > max(concern.caused, b.settledAt) {
+			if b.taken {
+				w.violate("cascade", "a doomed block that displaced others is not reported", "%v, posted at %.4f", b, b.settledAt.Seconds())
+			}
+			w.note("%v must have been skipped by now", b)
+			w.count("path: a posted block is skipped with no notice")
+			b.invalidate()
+			w.reconsider()
+			return
+		}
+	}
+}
+
 // onBranchSince returns when a block was last published, or never while blocks below it have yet to return. Cascade: "for a block published after the
 // cause, the clock starts at its publication". Nodes: "blocks that a notice rolled back return only once they are posted, or agree nodes show a new block on top".
 func (b *block) onBranchSince() time.Duration {
@@ -242,7 +263,7 @@ func (w *world) concernedIn(doomed *block) concern {
 			k.needs |= b.chain.is(readable)
 		}
 		if b.offSince == never && !b.matched {
-			k.needs |= b.chain.is(ordered)
+			k.needs |= b.chain.is(ordered | unfrozen) // Belay must read it.
 		}
 	}
 	if k.longer = absent + sendBack; k.caused == never || k.caused < doomed.fallenSince {

@@ -85,7 +85,7 @@ func (m *machine) RoundTrip(request *http.Request) (*http.Response, error) {
 		request.Body = http.NoBody
 	}
 	var refused error
-	err := m.exchange(request.Context(), func() bool { return m.reaches(to) && to.reaches(m) }, func(reply func()) {
+	err := m.exchange(request.Context(), never, func() bool { return m.reaches(to) && to.reaches(m) }, func(reply func()) {
 		if to.requests == nil {
 			refused = errRefused
 			reply()
@@ -102,20 +102,29 @@ func (m *machine) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response.Result(), nil
 }
 
-// exchange waits while a request goes out, is served, and its reply comes back. Either may be lost.
-func (m *machine) exchange(ctx context.Context, connected func() bool, serve func(reply func())) error {
+// exchange waits while a request goes out, is served, and its reply comes back. Either may be lost, and the request is then sent again after a time, or never.
+func (m *machine) exchange(ctx context.Context, again time.Duration, connected func() bool, serve func(reply func())) error {
 	if !sched.Alive() || ctx.Err() != nil {
 		return context.Canceled
 	}
-	process, replied := m.process, make(chan struct{})
+	process, replied, over := m.process, make(chan struct{}), false
+	defer func() { over = true }()
+	var send func()
 	passes := func() bool {
 		if m.random.Float64() < m.weather.lost/10 {
 			m.lostAt = now()
-			return false
+		} else if connected() {
+			return true
 		}
-		return connected()
+		if again != never {
+			process.After(again, send)
+		}
+		return false
 	}
-	if passes() {
+	send = func() {
+		if over || !passes() {
+			return
+		}
 		sched.At(m.delay(), func() {
 			serve(func() {
 				if passes() {
@@ -124,6 +133,7 @@ func (m *machine) exchange(ctx context.Context, connected func() bool, serve fun
 			})
 		})
 	}
+	send()
 	stalled := sched.NewTimer(stallTimeout)
 	defer stalled.Stop()
 	switch sched.Select(false, sched.From(replied), sched.From(ctx.Done()), sched.From(stalled.C)) {

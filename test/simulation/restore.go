@@ -20,7 +20,9 @@ import (
 // the storm, for the promises about a restore hold only if the chains have obeyed their notices.
 type restoration struct {
 	backup []byte
-	begun  bool
+	// takenAt is when the backup was asked for.
+	takenAt time.Duration
+	begun   bool
 	// closed keeps clients out until the judge knows from which number the notices go on.
 	closed bool
 	// unconfirmed is set until an operator asks to confirm the chains.
@@ -32,6 +34,7 @@ type restoration struct {
 func (w *world) takeBackup() {
 	w.anyVoter().client(func(m *machine) {
 		reply := httptest.NewRecorder()
+		w.restoration.takenAt = now()
 		defer func() {
 			if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
 				panic(cause)
@@ -50,7 +53,7 @@ func (w *world) wantsRestore() bool {
 
 // restore stops every validator, and restores the backup on one voter. The others keep their disks, or lose them.
 func (w *world) restore() {
-	w.restoration = restoration{backup: w.restoration.backup, begun: true, closed: true, unconfirmed: true, waiting: true}
+	w.restoration = restoration{backup: w.restoration.backup, takenAt: w.restoration.takenAt, begun: true, closed: true, unconfirmed: true, waiting: true}
 	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+2*time.Second
 	w.storm.entriesLost = true
 	at := w.anyVoter()
@@ -84,7 +87,12 @@ func (w *world) restore() {
 // forgetSinceBackup lets go of what a restore may lose. What was finalized stays.
 func (w *world) forgetSinceBackup() {
 	w.judge.halts, w.judge.resumed, w.judge.misledUntil = nil, nil, 0
+	w.advice = nil
 	for _, b := range w.blocks {
+		// A restore lists a posted block only if its chain shows another at that height.
+		if b.invalid && b.everPosted && b.invalidAt >= w.restoration.takenAt && b.Number > b.chain.head.Number && b.holds(b.chain.head) {
+			b.said = said{}
+		}
 		if b.level < api.Finalized {
 			b.level, b.levelAt = 0, 0
 			b.unmatch()

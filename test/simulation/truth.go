@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -197,7 +198,11 @@ func (w *world) reconsider() {
 	may := w.readings(m, reading{may: true}, nil)
 	must := w.readings(evident, reading{}, may[0].unsound)
 	for _, c := range w.chains {
-		c.settled = must[0].settled[c.index]
+		settled := must[0].settled[c.index]
+		for _, b := range settled.above(settled.fork(cmp.Or(c.settled, settled))) {
+			b.settledAt = now()
+		}
+		c.settled = settled
 	}
 	for _, b := range w.blocks {
 		lasts(&b.doubtedUntil, may[0].fallen(b) || may[len(may)-1].fallen(b))

@@ -15,13 +15,14 @@ import (
 
 // nodes takes the place of JSON-RPC, and of checking each reply against its hash. A false one is an ErrBadReply.
 type nodes interface {
-	AskHeader(ctx context.Context, url, key string) (Header, error)
+	AskHeader(ctx context.Context, url, key string, again time.Duration) (Header, error)
 	AskReceipts(ctx context.Context, url string, block common.Hash) (*Logs, []Batch, error)
 	Subscribe(url string, pushed func())
 }
 
+// header, like the real call, races a request that gets no reply by another, on a new connection.
 func (n *Node) header(ctx context.Context, key string) (Header, error) {
-	return sched.Host[nodes]().AskHeader(ctx, n.heads.url, key)
+	return sched.Host[nodes]().AskHeader(ctx, n.heads.url, key, max(patience, redialInterval))
 }
 
 func (n *Node) headerAt(ctx context.Context, number uint64) (Header, error) {
