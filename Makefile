@@ -38,7 +38,8 @@ mutants:
 SEEDS ?= $(if $(SEED),1,1000)
 simulate:
 	go run ./test/simulation/build -o bin/simulate
-	bin/simulate -seed $(or $(SEED),0) -seeds $(SEEDS) $(SIMULATE)
+	mkdir -p runs
+	bin/simulate -seed $(or $(SEED),0) -seeds $(SEEDS) -failures runs/failed-simulations.jsonl $(SIMULATE)
 
 # The linter is pinned in a module of its own, so that Belay's users do not inherit its dependencies.
 bin/golangci-lint: tools/go.mod tools/go.sum

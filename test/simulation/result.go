@@ -11,8 +11,12 @@ import (
 	"time"
 )
 
+// commit is set by the build. A seed replays only at the commit where it ran.
+var commit string
+
 // result sums up some seeds.
 type result struct {
+	Commit         string
 	FirstSeed      uint64
 	Seeds          int
 	Simulated, CPU time.Duration
@@ -23,6 +27,7 @@ type result struct {
 
 // violation is a broken promise. Rule is the same words for all failures of one kind.
 type violation struct {
+	Commit        string
 	Seed          uint64
 	Promise, Rule string
 	AtSeconds     float64
@@ -42,10 +47,11 @@ func (v violation) record(path string) error {
 	if err != nil {
 		return err
 	}
+	v.Commit = commit
 	return errors.Join(json.NewEncoder(file).Encode(v), file.Close())
 }
 
-func newResult() *result { return &result{Counts: map[string]int{}} }
+func newResult() *result { return &result{Commit: commit, Counts: map[string]int{}} }
 
 func (r *result) add(other *result) {
 	r.Seeds, r.Simulated, r.CPU = r.Seeds+other.Seeds, r.Simulated+other.Simulated, r.CPU+other.CPU
@@ -64,7 +70,49 @@ func (r *result) save(path string) error {
 	return os.WriteFile(path, append(text, '\n'), 0o644)
 }
 
+// sumOf adds up the summaries of several machines, which must have run different seeds at one commit.
+func sumOf(paths []string) (*result, error) {
+	var all []result
+	for _, path := range paths {
+		var r result
+		text, err := os.ReadFile(path)
+		if err = errors.Join(err, json.Unmarshal(text, &r)); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		for k, other := range all {
+			if other.Commit != r.Commit {
+				return nil, fmt.Errorf("%s is of commit %s, and %s of %s", paths[k], other.Commit, path, r.Commit)
+			} else if other.FirstSeed < r.FirstSeed+uint64(r.Seeds) && r.FirstSeed < other.FirstSeed+uint64(other.Seeds) {
+				return nil, fmt.Errorf("%s and %s have seeds in common", paths[k], path)
+			}
+		}
+		all = append(all, r)
+	}
+	total := newResult()
+	for k, r := range all {
+		if total.add(&r); k == 0 || r.FirstSeed < total.FirstSeed {
+			total.Commit, total.FirstSeed = r.Commit, r.FirstSeed
+		}
+	}
+	return total, nil
+}
+
+// rarePaths are shown even if no seed reached them, and so is each fault.
+var rarePaths = []string{
+	"a backup is restored", "a batch comes before the block that it conflicts with", "a block that a notice rolled back returns",
+	"a block is reported invalid after its source has returned", "a block's links are declared", "a chain is added", "a chain is readmitted",
+	"a chain returns to a branch", "a check is held", "a checkpoint is written", "a halt is acknowledged", "a posted block is skipped with no notice",
+	"a restore voids a posted block that its chain has left", "a rollback is reported after its chain has taken it back", "an abandoned chain returns",
+	"an operator follows the advice to chains", "an operator follows the advice to void", "held records overtake one that makes a notice", "the voters change",
+}
+
 func (r *result) print(to io.Writer) {
+	for _, path := range rarePaths {
+		r.Counts["path: "+path] += 0
+	}
+	for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults) {
+		r.Counts["fault: "+f.name] += 0
+	}
 	for _, what := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(to, "%11d  %s\n", r.Counts[what], what)
 	}

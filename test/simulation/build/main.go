@@ -74,7 +74,8 @@ func build(output, defects string) error {
 	if err != nil {
 		return err
 	}
-	compile := exec.Command("go", "build", "-overlay", overlay, "-o", output, "./test/simulation")
+	commit, _ := exec.Command("git", "describe", "--always", "--dirty").Output() // Outside a checkout there is none.
+	compile := exec.Command("go", "build", "-overlay", overlay, "-ldflags", "-X main.commit="+strings.TrimSpace(string(commit)), "-o", output, "./test/simulation")
 	compile.Stdout, compile.Stderr = os.Stdout, os.Stderr
 	return compile.Run()
 }

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+func TestSummariesAddUpOnlyIfTheyAreOfOtherSeedsAtOneCommit(t *testing.T) {
+	saved := func(commit string, first uint64) string {
+		path := filepath.Join(t.TempDir(), "summary.json")
+		r := result{Commit: commit, FirstSeed: first, Seeds: 10, Counts: map[string]int{"path": 3}, Violations: []violation{{Seed: first}}}
+		if err := r.save(path); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	total, err := sumOf([]string{saved("a", 20), saved("a", 10)})
+	if err != nil || total.Seeds != 20 || total.FirstSeed != 10 || total.Counts["path"] != 6 || len(total.Violations) != 2 {
+		t.Errorf("the sum is %+v, %v", total, err)
+	}
+	for name, other := range map[string]string{"another commit": saved("b", 10), "shared seeds": saved("a", 11)} {
+		if _, err := sumOf([]string{saved("a", 20), other}); err == nil {
+			t.Errorf("a summary with %s is added", name)
+		}
+	}
+}
