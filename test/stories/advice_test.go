@@ -54,14 +54,6 @@ func (v *node) takesWayOut(against *chain, waiting *block) {
 	waitFor(v.t, "the advice to end", func() bool { return v.waysOut(against) == nil })
 }
 
-// servesHeadersSlowly makes each misplaced batch of a chain take a while to be skipped.
-func (v *node) servesHeadersSlowly(c *chain, delay time.Duration) {
-	v.endpoints[c].Tamper("eth_getBlockByHash", func(reply string) string {
-		time.Sleep(delay)
-		return reply
-	})
-}
-
 // misplacedBatches each put a real block, of a greater height, in the place of a given one.
 func misplacedBatches(b *block, count int) (batches []chaintest.Log) {
 	for range count {
@@ -75,7 +67,7 @@ func TestAWayOutOfBurstsOfMisplacedBatches(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
-	v.servesHeadersSlowly(n.A, 400*time.Millisecond)
+	delay(v.endpoints[n.A], "eth_getBlockByHash", 400*time.Millisecond)
 	waitFor(t, "a way out", func() bool {
 		if v.standing(b1) == "cross-unsafe" {
 			n.S.Add(misplacedBatches(a1, 7)...)
@@ -92,7 +84,7 @@ func TestAWayOutOfAForgeryBehindMisplacedBatches(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
-	v.servesHeadersSlowly(n.A, 250*time.Millisecond)
+	delay(v.endpoints[n.A], "eth_getBlockByHash", 250*time.Millisecond)
 	n.S.Add(misplacedBatches(a1, 300)...)
 	waitFor(t, "doubt", func() bool { return v.standing(a1) != "cross-unsafe" })
 	v.takesWayOut(n.A, n.B.Add(consume(forged(a1.Message(0)))))
@@ -218,10 +210,7 @@ func TestAWayOutOfHeadsThatHaveNoParents(t *testing.T) {
 // C is healthy, and a block of its is being read most of the time. Each of A's names, rightly, the one that C will build next.
 func TestAChainThatRunsAheadGetsNoSourceBlamed(t *testing.T) {
 	n, v := alone(t)
-	v.endpoints[n.C].Tamper(chaintest.Receipts, func(reply string) string {
-		time.Sleep(300 * time.Millisecond)
-		return reply
-	})
+	delay(v.endpoints[n.C], chaintest.Receipts, 300*time.Millisecond)
 	c, a := []*block{n.C.Head()}, n.A.Head()
 	for k := range 200 {
 		c = append(c, c[k].Child(hello))

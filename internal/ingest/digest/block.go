@@ -25,6 +25,8 @@ const (
 	// until it has waited long. Any other is looked at less and less often, down to every maxLookPace.
 	nearBlocks  = 16
 	maxLookPace = 250 * time.Millisecond
+	// nearLooks bounds a chain's looks at near blocks at once. Each rollback gives it new ones.
+	nearLooks = 2
 )
 
 var errMisplaced = errors.New("a batch has put the block where its header does not fit")
@@ -135,7 +137,9 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 			return errMisplaced // Another batch has moved it since it was read. The next try says so.
 		}
 		record, decisive := m.advance(snapshot.State)
-		endTurn()
+		if endTurn(); record == nil {
+			continue
+		}
 		worked, waited := time.Since(looked), time.Since(began)
 		news := len(m.unmatched) != m.reported || !c.At(t.block.Number).Digested
 		// After a notice, links are wanted at once: with them the block falls in the same notice as its sources.
@@ -143,6 +147,7 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		due := waited > shortWait || snapshot.LatestNotice() > m.notice || t.block.Number > c.Known()
 		var err error
 		if decisive || news && due {
+			d.note(t, func(q *queue) { q.enter(t, t.phase, len(m.unmatched)) })
 			if err = d.report(ctx, m, record); err == nil {
 				m.reported = len(m.unmatched)
 				continue
@@ -174,12 +179,25 @@ func (m *matching) near() bool {
 }
 
 // turns lets a chain's blocks do something one by one, so that however many it publishes, they cost others little.
-type turns struct{ byChain sync.Map }
+type turns struct {
+	// nearAtOnce is how many near blocks may do it beside those, or 0 for any number.
+	nearAtOnce int
+	byLane     sync.Map
+}
 
-// await waits for a turn, unless the block is exempt or ctx ends.
-func (t *turns) await(ctx context.Context, chain int, exempt bool) (end func()) {
-	if !exempt {
-		kept, _ := t.byChain.LoadOrStore(chain, make(chan struct{}, 1))
+type lane struct {
+	chain int
+	near  bool
+}
+
+// await waits for a turn, unless ctx ends.
+func (t *turns) await(ctx context.Context, chain int, near bool) (end func()) {
+	atOnce := 1
+	if near {
+		atOnce = t.nearAtOnce
+	}
+	if atOnce > 0 {
+		kept, _ := t.byLane.LoadOrStore(lane{chain, near}, make(chan struct{}, atOnce))
 		turn := kept.(chan struct{})
 		select {
 		case turn <- struct{}{}:
@@ -203,7 +221,7 @@ func (d *Digester) hold(t *task, m *matching, state *safety.State, reportErr err
 		if errors.Is(reportErr, safety.ErrInvalidRecord) || errors.Is(reportErr, errNoSecondReading) {
 			t.noteTrouble(reportErr, time.Now())
 		}
-		crowded = q.crowds(t, state)
+		crowded = q.crowds(t, state) && !m.awaitsProof()
 	})
 	return crowded
 }

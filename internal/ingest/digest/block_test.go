@@ -73,3 +73,38 @@ func TestANearBlockTakesTurnsOnceItHasWaitedLong(t *testing.T) {
 		}
 	})
 }
+
+// Each rollback gives a chain new near blocks.
+func TestOnlyAFewNearBlocksAreLookedAtAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var endTurn func()
+		lookedAt := waitingBlock(t, 1, func(d *Digester) {
+			for range nearLooks {
+				endTurn = d.looks.await(t.Context(), 0, true)
+			}
+		})
+		if lookedAt(0) {
+			t.Error("it was looked at beside all the others")
+		}
+		if endTurn(); !lookedAt(0) {
+			t.Error("it was not looked at in its turn")
+		}
+	})
+}
+
+// A block beyond a full queue is looked at only once. A refutation takes over a second.
+func TestABlockKeepsItsMessagesUntilOneThatLooksWrongIsProvenSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 1)
+		d, beyond := New(Options{}, http.NewServeMux()), &task{preview: true, seen: time.Now()}
+		d.planner.queues = w.validators[0].queues
+		m := d.newMatching(beyond, ethrpc.Header{}, new(ethrpc.Logs))
+		m.lacksProof = true
+		if time.Sleep(2 * verdict.MaxLag); d.hold(beyond, m, w.state, nil) {
+			t.Error("it lets go while the proof may come")
+		}
+		if time.Sleep(time.Minute); !d.hold(beyond, m, w.state, nil) {
+			t.Error("it never lets go")
+		}
+	})
+}

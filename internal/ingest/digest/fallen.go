@@ -2,25 +2,30 @@ package digest
 
 import (
 	"slices"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // fellUnder returns a refutation if a message's source block has fallen since this block was agreed. Had the digest come
 // sooner, the block would have fallen with its source. So it falls now, without the wait for the nodes that other refutations need.
-func (m *matching) fellUnder(c safety.Chain, consumed ethrpc.Consumed) *safety.Refutation {
+func (m *matching) fellUnder(c safety.Chain, consumed ethrpc.Consumed, rival api.Block) *safety.Refutation {
 	if c.LastNotice() <= m.notice {
 		return nil
 	}
-	n := consumed.BlockNumber
+	n, since := consumed.BlockNumber, m.notice
+	if rival.Number == n && c.IsGone(rival) {
+		since = 0
+	}
 	fallen := c.Gone(n)
 	if n > c.Height(api.LocalUnsafe) && n <= c.Top() {
 		fallen = append(fallen, c.At(n).Block)
 	}
-	for _, lost := range slices.DeleteFunc(fallen, func(b api.Block) bool { return !c.FellAfter(b, m.notice) }) {
+	for _, lost := range slices.DeleteFunc(fallen, func(b api.Block) bool { return !c.FellAfter(b, since) }) {
 		switch m.Logs.Index.Match(lost.Hash, consumed.Claim) {
 		case logindex.Matches:
 			return m.refutationByFall(c, consumed, lost)
@@ -30,6 +35,19 @@ func (m *matching) fellUnder(c safety.Chain, consumed ethrpc.Consumed) *safety.R
 		}
 	}
 	return nil
+}
+
+// noteRival notes a block that stood, at the highest height awaited of a source, so late that this block cannot have drawn on a later one.
+// If that falls too, a consumer of a fallen log is doomed whether or not the rival had it. Otherwise a chain could change rivals faster than they are read.
+func (m *matching) noteRival(state *safety.State, source int) {
+	s, c := m.sources[source], state.Chain(source)
+	if s.rival.About != (api.Block{}) || s.highest <= c.Posted() || s.highest > c.Height(api.LocalUnsafe) {
+		return
+	}
+	chains, rival := m.Chains(), verdict.Finding{Outcome: verdict.Absent, Block: c.At(s.highest)}
+	if source < len(chains) && s.rival.Refutes(rival, c, chains[source].Watcher.Nodes(), m.Settlement.Settlement(state), time.Now()) {
+		s.rival.About = rival.Block.Block
+	}
 }
 
 // refutationByFall says that a message matched a block that was live, and has fallen. It needs no second reading.

@@ -78,7 +78,7 @@ func (p *planner) plan(v view) (start []*task, w work) {
 		return cmp.Or(cmp.Compare(depth(a), depth(b)), cmp.Compare(a.time, b.time), cmp.Compare(b.logs, a.logs))
 	})
 	for _, t := range ours {
-		if t.digested && p.queues[t.chain].crowds(t, v.state) {
+		if !p.queues[t.chain].hasMemoryFor(t, v.state) {
 			continue
 		}
 		if all.hasRoom(t, maxFetches, maxLargeFetches) && byChain[t.chain].hasRoom(t, maxChainFetches, maxChainLargeFetches) {

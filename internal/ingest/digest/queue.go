@@ -113,6 +113,16 @@ func (q *queue) crowds(t *task, state *safety.State) bool {
 	return t.preview || q.heldClaims >= maxHeldClaims && t.block.Number > state.Chain(q.chain).Matched()+1
 }
 
+// hasMemoryFor reports whether a task may start. A block lets go of its messages only once its first digest is taken, which may be refused
+// or held up. So while too many are held, only the lowest block that has no digest is read: others may need its logs.
+func (q *queue) hasMemoryFor(t *task, state *safety.State) bool {
+	if t.digested {
+		return !q.crowds(t, state)
+	}
+	lower := func(other *task) bool { return other.onBranch && !other.digested && other.block.Number < t.block.Number }
+	return q.heldClaims < maxHeldClaims || !slices.ContainsFunc(q.tasks, lower)
+}
+
 // coming reports whether this validator is fetching a block, or knows that some validator will.
 func (q *queue) coming(id blockID, now time.Time) bool {
 	t := q.byID[id]

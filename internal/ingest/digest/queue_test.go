@@ -77,3 +77,22 @@ func TestAFullQueueReadsTheBlocksBeyondItOnceAndDecidesThemLater(t *testing.T) {
 		t.Errorf("with room for all, %d are taken in, or they may not keep their messages", len(beyond))
 	}
 }
+
+// No digest is taken above a posted block that has yet to be read, so those blocks cannot let go of their messages.
+func TestBlocksThatHaveNoDigestHoldFewMessages(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.publish(0, maxUndigested)
+	w.pass(time.Millisecond)
+	w.each(func(q *queue, task *task) bool {
+		if task.block.Number == 1 {
+			q.noteEnd(task, ethrpc.ErrNotFound, w.now)
+		} else {
+			q.enter(task, comparing, maxHeldClaims/2)
+		}
+		return true
+	})
+	w.pass(maxRetry)
+	if running := w.validators[0].running; len(running) != 1 || running[0].block.Number != 1 {
+		t.Errorf("%d blocks are being read, and not just the first", len(running))
+	}
+}

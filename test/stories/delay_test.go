@@ -1,0 +1,109 @@
+package stories
+
+import (
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// In these stories a node is slow at just the wrong moment, or a chain makes use of one that is.
+
+// delay has a node take a while over some of its replies.
+func delay(e *chaintest.Endpoint, calls chaintest.Calls, by time.Duration) {
+	e.Tamper(calls, func(reply string) string {
+		time.Sleep(by)
+		return reply
+	})
+}
+
+// The sequencer's node comes back one block lower, and stays there for longer than a dip. Both replicas keep rising.
+func TestASequencersNodeThatStaysBehindCausesNoRetry(t *testing.T) {
+	n, v, nodes := replicated(t)
+	a := grow(n.A, 2)
+	v.shows("cross-unsafe", a[1])
+	v.hears(n.A)
+	nodes[0].Lag(a[0])
+	defer n.keepProducing(n.A, time.Second)()
+	b1 := n.B.Add(consume(a[1].Message(0)))
+	time.Sleep(10 * time.Second)
+	v.says(b1.Message(0), "valid cross-unsafe")
+	v.told()
+}
+
+// Each rival of A1 is gone before its receipts have been read twice.
+func TestRivalsThatChangeFasterThanTheyAreReadHideNoLateConsumer(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	delay(v.endpoints[n.A], chaintest.Receipts, 600*time.Millisecond)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(500 * time.Millisecond) {
+			replace(a1)
+		}
+	}()
+	v.shows("rolled-back", a1)
+	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+}
+
+// X looks forged under Y. While it is read again, Y proves misplaced, and the next batch puts X on Q, where it is misplaced too.
+func TestABlockThatMovesDuringItsSecondReadingIsNotRefuted(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	z := a1.Parent.Child(emit("other"))
+	y, q := z.Child(), a1.Child()
+	x := y.Child(consume(z.Message(0)))
+	var reads atomic.Int64
+	rereading := make(chan struct{})
+	v.endpoints[n.A].Tamper(chaintest.Everything, func(reply string) string {
+		if strings.Contains(reply, `"hash":"`+y.Hash.Hex()) {
+			select {
+			case <-rereading:
+			case <-time.After(3 * time.Second): // There need be no second reading.
+			}
+		} else if strings.Contains(reply, `"blockHash":"`+x.Hash.Hex()) && reads.Add(1) == 2 {
+			close(rereading)
+			time.Sleep(1500 * time.Millisecond)
+		}
+		return reply
+	})
+	n.S.Add(post(a1), misnumbered(a1, y, x), misnumbered(a1, q, x))
+	v.shows("cross-safe", q)
+	time.Sleep(2 * time.Second)
+	v.keeps("cross-safe", q)
+	v.told()
+}
+
+// While the cluster is down, A1 is posted and becomes final, and A leaves it. Reading settlement up to that batch takes 8 s.
+func TestCatchingUpWithSettlementRollsBackNothingPosted(t *testing.T) {
+	for _, how := range []string{"a rival", "an announcement", "an announcement after a restore"} {
+		t.Run(how, func(t *testing.T) {
+			n, v := alone(t)
+			a1, b1 := n.pair()
+			v.shows("cross-unsafe", b1)
+			sequencer, backup := v.sequencerOf(n.A), filepath.Join(t.TempDir(), "backup")
+			v.saveBackup(backup)
+			v.kill()
+			grow(n.S, 200)
+			n.S.Finalize(n.S.Add(post(a1), post(b1)))
+			restored := strings.HasSuffix(how, "restore")
+			if restored {
+				v.restoreFrom(backup)
+			} else if how == "a rival" {
+				replace(a1)
+			}
+			delay(v.endpoints[n.S], chaintest.Everything, 40*time.Millisecond)
+			if v.start(); restored {
+				v.confirm()
+			}
+			if how != "a rival" {
+				_ = sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block) // It may be told to try again.
+			}
+			v.shows("finalized", b1, a1)
+		})
+	}
+}
