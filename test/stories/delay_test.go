@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -30,7 +31,13 @@ func TestASequencersNodeThatStaysBehindCausesNoRetry(t *testing.T) {
 	defer n.keepProducing(n.A, time.Second)()
 	b1 := n.B.Add(consume(a[1].Message(0)))
 	time.Sleep(10 * time.Second)
-	v.says(b1.Message(0), "valid cross-unsafe")
+	inARow := 0 // It used to be valid only for a moment after each new block.
+	waitFor(t, "a second of valid answers", func() bool {
+		if inARow++; v.ask(checkOf(b1.Message(0), api.LocalUnsafe)) != "valid cross-unsafe" {
+			inARow = 0
+		}
+		return inARow >= int(time.Second/lookPace)
+	})
 	v.told()
 }
 
