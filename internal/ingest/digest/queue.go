@@ -119,7 +119,9 @@ func (q *queue) hasMemoryFor(t *task, state *safety.State) bool {
 	if t.digested {
 		return !q.crowds(t, state)
 	}
-	lower := func(other *task) bool { return other.onBranch && !other.digested && other.block.Number < t.block.Number }
+	lower := func(other *task) bool {
+		return other.onBranch && !other.digested && other.block.Number < t.block.Number
+	}
 	return q.heldClaims < maxHeldClaims || !slices.ContainsFunc(q.tasks, lower)
 }
 
