@@ -3,6 +3,8 @@ package ethrpc
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
@@ -12,14 +14,16 @@ const headersPerBatch = 50
 
 // Ancestors is [Node.Ancestors], from the node that has most of them.
 func (c *Chain) Ancestors(ctx context.Context, of Header, n int) (most []Header, err error) {
-	for _, node := range c.Nodes().Nodes {
-		var ancestors []Header
-		if ancestors, err = node.Ancestors(ctx, of, n); err == nil {
-			return ancestors, nil
-		} else if len(ancestors) > len(most) {
+	var mu sync.Mutex
+	_, err = fromAny(ctx, c, of.Number, askAgainAfter, func(ctx context.Context, node *Node, _ func(time.Duration)) (struct{}, error) {
+		ancestors, err := node.Ancestors(ctx, of, n)
+		mu.Lock()
+		defer mu.Unlock()
+		if len(ancestors) > len(most) {
 			most = ancestors
 		}
-	}
+		return struct{}{}, err
+	})
 	return most, err
 }
 

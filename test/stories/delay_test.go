@@ -114,3 +114,25 @@ func TestCatchingUpWithSettlementRollsBackNothingPosted(t *testing.T) {
 		})
 	}
 }
+
+// Settlement's first node refuses batches of requests, and would take ten minutes over these headers.
+func TestOneSlowNodeHoldsUpNoRestore(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes, backup := n.threeNodes(n.S, v), filepath.Join(t.TempDir(), "backup")
+	v.start().saveBackup(backup)
+	v.stop()
+	grow(n.S, 300)
+	var served atomic.Int64
+	nodes[0].Tamper("eth_getBlockBy", func(reply string) string {
+		if reply[0] == '[' {
+			return ""
+		} else if served.Add(1) < 20 { // After that it hurries, so that a failure ends.
+			time.Sleep(2 * time.Second)
+		}
+		return reply
+	})
+	if v.restoreFrom(backup); served.Load() >= 300 {
+		t.Error("the restore read every header from the slow node")
+	}
+}
