@@ -78,7 +78,7 @@ func (v *Validator) confirmSilence(ctx context.Context, snapshot *cluster.Snapsh
 		}
 	}
 	err := settlement.AwaitUnposted(ctx)
-	if s := settlement.Settlement(v.replica.Load().State); err != nil || !s.Recorded(s.Agreed, verdict.Window{Since: suspected, Now: time.Now()}) {
+	if s := settlement.Settlement(v.replica.Load().State); err != nil || s.Unsure(time.Now()) || !s.Recorded(s.Agreed, verdict.Window{Since: suspected, Now: time.Now()}) {
 		return refused("settlement is not heard either, so nobody can tell which of chain %s's blocks are posted", id)
 	}
 	return nil

@@ -80,6 +80,7 @@ func (f *following) keepTimingSilence(ctx context.Context) {
 		for k, w := range f.watchers() {
 			silent = append(silent, f.silent(w, now) && (k == 0 || !w.HeardElsewhere(now)))
 		}
+		silent[0] = silent[0] || f.settlement.Nodes().Unsure(now) // Its nodes may be frozen.
 		f.silences.Store(f.silences.Load().next(silent, now))
 	}
 }

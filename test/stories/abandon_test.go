@@ -228,6 +228,21 @@ func TestAChainIsNotSilentWhileItsNewBlocksAreRead(t *testing.T) {
 	v.told()
 }
 
+// A validator that has just started cannot tell whether settlement's node is frozen, and hides A's batches.
+func TestNoChainIsAbandonedBeforeSettlementIsSeenToMove(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.S).BlockTime, v.config.AbandonAfter = time.Hour, 5*time.Second
+	v.start().hears(n.S)
+	n.S.Add(post(n.B.Add(hello)))
+	v.shows("cross-safe", n.B.Head())
+	v.kill()
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	v.start().refusesToAbandon(n.A, "settlement is not heard")
+	n.S.Add()
+	v.told("abandoned A0:")
+}
+
 func TestAForcedAbandonLastsUntilTheChainIsReadmitted(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()

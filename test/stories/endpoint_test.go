@@ -3,7 +3,9 @@ package stories
 import (
 	"encoding/hex"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
 )
@@ -85,4 +87,19 @@ func TestAnEndpointSilentFromTheStartStopsNoOtherChain(t *testing.T) {
 	v.start().says(c1.Message(0), "valid finalized")
 	v.withholds(a1.Message(0))
 	v.stop()
+}
+
+// Were the next poll to wait its 100 ms after the reply, a node 450 ms away would be unheard once in each round.
+func TestADistantNodeIsPolledAgainAsSoonAsItAnswers(t *testing.T) {
+	n, v := alone(t)
+	var answered, prompt atomic.Int64
+	v.endpoints[n.A].Tamper(chaintest.Heads, func(reply string) string {
+		if time.Since(time.Unix(0, answered.Load())) < 90*time.Millisecond {
+			prompt.Add(1)
+		}
+		time.Sleep(150 * time.Millisecond)
+		answered.Store(time.Now().UnixNano())
+		return reply
+	})
+	waitFor(t, "polls that follow at once", func() bool { return prompt.Load() >= 10 })
 }

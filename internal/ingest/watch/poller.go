@@ -116,7 +116,8 @@ func (p *poller) run(ctx context.Context) {
 			pace = pollPace
 			sleep.For(ctx, failurePause)
 		}
-		idle.Reset(pace)
+		// The pace runs from the request, or a distant node's reading would be old before the next came.
+		idle.Reset(pace - time.Since(*p.prompt.sent.Load()))
 	}
 }
 
