@@ -134,6 +134,7 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | a4f0765 | 1700000 | 44,660 | 16 | 13 | 3 |
 | 5d8db25 | 2000000 | 55,580 | 20 | 15 | 5 |
 | 2c29bc1, with the narrower judge | 2200000 | 37,970 | 34 | 20 | 14 |
+| c557235 with the gate's first cures, and a draft of the judge that gives their waits | 2400000 | 40,740 | 10 | 7 | 3 |
 
 | Cause | Seeds |
 |---|---|
@@ -151,12 +152,17 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | One lying settlement node held a rollback up for 5 s. | 2012556, 2311688 |
 | Every witness of a node's last move had had its clock stopped. | 2030074, 2260180 |
 | Every validator that had seen the sequencer's node show a block restarted before that was agreed. | 2082629 |
-| A record was held up, its blocks were posted or built on meanwhile, and it then felled consumers that had come since. | 2272105, 2290017, 2311238 |
+| A record was held up, its blocks were posted or built on meanwhile, and it then felled consumers that had come since. | 2272105, 2290017, 2311238, 2450795, 2451499 |
 | A block known only from a dropped batch was rolled back only once its slow chain had moved. | 2201972 |
 | Blocks did not return under a tip that kept changing. | 2210462 |
 | A dead chain's posted forgery could not be read a second time, and its consumer outlasted the abandon. | 2260516 |
 | Nodes that had been cut off were not asked again while another dripped. | 2301108 |
 | A restore did not wait for a node that trailed. | 2340837 |
+| A restarted validator counted a chain's silence while settlement was frozen. | 2470627 |
+| Behind a slow link each reading went stale for a moment, and a suspicion began again. | 2570125 |
+| The only voter restarted during a dip, and timed its 8 s afresh. | 2561202 |
+| A slow chain went back to a fallen block. Its rival was agreed only afterwards, and was rolled back only once the chain had moved. | 2410985 |
+| A chain dipped while it was abandoned by force. Once it was readmitted, its replicas brought the dropped blocks in. | 2531272 |
 
 ## Wrong guesses
 

@@ -83,10 +83,15 @@ func (w *world) mayBeUnreadable(misplaced *block) bool {
 func (m *machine) needsMet() (met needs) {
 	for _, c := range m.all() {
 		met |= c.is(reached.when(m.surelyReaches(c)) | sequencerReached.when(m.linkedTo(c) && !c.nodes[0].down) |
-			punctual.when(now() >= c.lateUntil) | readable.when(now() >= c.unreadableUntil) | ordered.when(!c.head.backdated) |
+			punctual.when(now() >= c.lateUntil) | readable.when(now() >= c.unreadableUntil) | ordered.when(c.showsOrder()) |
 			unfrozen.when(now() >= c.stoppedUntil) | onSettled.when(now() >= c.astrayAboveUntil))
 	}
 	return met
+}
+
+// showsOrder reports whether a chain's timestamps never fall. Replicas keep a branch on which they do until it builds another.
+func (c *chain) showsOrder() bool {
+	return !c.head.backdated && !c.agreeAre(func(n *node) bool { return n.head.backdated })
 }
 
 // discountShortLife is called as a validator stops. If it had not run for as long as rejoining may take, no clock has surely run for it.
@@ -253,8 +258,8 @@ func (w *world) concernedIn(doomed *block) concern {
 				// "A message that names a posted block starts its clock once that block can be read."
 				k.needs |= c.is(readable | ordered | u.needsOfSource(b))
 				// A log that a notice has undone is remembered, "even if the source never rebuilds". Any other
-				// must be called absent, and so must that one from an unposted block that has replaced its own.
-				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe || u.source.hasUnsettledRival(b.publishedAt) {
+				// must be called absent, and so must that one from an unposted block that has replaced its own, or may have.
+				if b.forged || !u.source.undone() || u.source.level < api.CrossUnsafe || u.source.mayHideRival(b.publishedAt) {
 					absent, k.needs = max(absent, c.waitToCallAbsent()), k.needs|c.is(punctual)
 				}
 			}
@@ -272,10 +277,11 @@ func (w *world) concernedIn(doomed *block) concern {
 	return k
 }
 
-// hasUnsettledRival reports whether a block's chain is on another at its height, which was not cross-safe at some time.
-func (b *block) hasUnsettledRival(at time.Duration) bool {
-	rival := b.chain.head.at(b.Number)
-	return rival.Number == b.Number && rival != b && rival.safeSince > at
+// mayHideRival reports whether a fallen block's chain shows a block at its height that was not cross-safe at some
+// time. That is a rival, or is the invalid block itself, on which the nodes may have frozen while the chain obeyed.
+func (b *block) mayHideRival(at time.Duration) bool {
+	shown := b.chain.head.at(b.Number)
+	return shown.Number == b.Number && shown != b && shown.safeSince > at || b.invalid && b.offSince > at+heardWithin
 }
 
 // needsOfSource returns what more it takes for a source's nodes to prove anything against a message that is yet to be matched.
