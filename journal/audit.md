@@ -156,6 +156,8 @@ Each sentence of the promises was set beside the rules. Three rules were too wid
 Two of these first proved nothing. The narrower rule on cross-unsafe would have rejected no block of a full audit, until a scene consumed a log after its notice. And the flood got 16 subscriptions, until
 its subscribers were given a start on its senders. They now reach the limit of 1,024, though most are closed once the senders come.
 
+A third, on the block that waits, examined nothing in seed 214, and so failed that audit. Its scene had left the checks to chance, and now aims them.
+
 One allowance is still wider than the words: a node counts as frozen a tick (300 ms) after its four block times, as no validator can date a block better than its poll.
 
 ## Old failures of the simulation

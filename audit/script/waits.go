@@ -12,7 +12,11 @@ import (
 var waits = []scene{
 	{"a message from a block that comes 10 s late", func(s *stage) {
 		arrive := s.world.LateTwin(a, b)
-		s.wait(34)
+		waiting := s.world.Now().Published[a]
+		s.wait(26)
+		ctx, stop := context.WithTimeout(s.ctx, 8*world.Tick)
+		defer stop()
+		s.clients.CheckOften(ctx, waiting)
 		arrive()
 	}},
 	{"a log is consumed after the notice that undid it", func(s *stage) {
