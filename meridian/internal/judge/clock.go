@@ -72,10 +72,13 @@ func (t *trial) ticked(f *fall, until moment) moment {
 }
 
 // refutable returns until when a fall's clock waits, because some log on the way to it must be found absent.
-// A log is not absent, but undone, if a notice has replaced its block.
+// A log is not absent, but undone, if a notice has replaced its block and no rival stands in its place.
 func (t *trial) refutable(f *fall) (until moment) {
 	for ; f != nil; f = f.because {
-		if f.lacks.chain != nil && t.byAbsence(f) && (f.because == nil || len(f.because.block.named) == 0) {
+		if f.lacks.chain == nil || !t.byAbsence(f) {
+			continue
+		}
+		if f.because == nil || len(f.because.block.named) == 0 || f.lacks.chain.heads[0].before(f.at+1).value.number >= f.lacks.number {
 			until = max(until, t.absentFrom(f.lacks, f.at))
 		}
 	}

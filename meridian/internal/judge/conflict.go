@@ -104,7 +104,8 @@ func (t *trial) dateConflict(c *cascade) {
 		return // No batch differs: the blocks were known only from one, and settlement has dropped it.
 	}
 	c.rivalBlock = branch(fork(first, settled), settled)[0]
-	if left := c.rivalBlock.published <= at; left {
+	// A chain has also left a posted block if it builds a rival afterwards. No validator can tell whether it ever had that block.
+	if c.rivalBlock.published <= at || c.rivalBlock.posted < first.published {
 		c.waitsUntil = t.settler.nextBlockSeen(max(at, first.seen()))
 	}
 	// "Where batches wait behind invalid ones, each one's clock starts at the notice for the one before."

@@ -115,10 +115,17 @@ var conflictPairs = []pair{
 		s.at(4).post()
 		s.at(either(bad, 14.1, 13.9)).conflict(rival, rival, a)
 	}},
-	{"one that never had the posted block is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
+	{"so is one that never had the posted block, and builds a rival afterwards", []rule{ruleChainTold}, func(s *story, bad bool) {
 		rival := s.next(chainA)
 		s.post(rival)
 		a := s.grow(chainA)
+		s.at(4).post()
+		s.at(either(bad, 14.1, 13.9)).conflict(a, a, rival)
+	}},
+	{"one whose block a batch displaces is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
+		rival := s.next(chainA)
+		a := s.grow(chainA)
+		s.post(rival)
 		s.at(4).post()
 		s.at(either(bad, 10.1, 9.9)).conflict(a, a, rival)
 	}},
@@ -189,7 +196,18 @@ var waitPairs = []pair{
 		b := s.forgeryOf(s.grow(chainA))
 		s.at(10.1).cascade(api.CauseInvalidMessage, b)
 	}},
-	{"and the block is not posted", []rule{ruleChainTold}, func(s *story, bad bool) {
+	{"a late consumer's is longer too, but only if a rival has the log's place", []rule{ruleChainTold}, func(s *story, bad bool) {
+		s.run.Chains[chainA].BlockTime = 6 * history.Second
+		a := s.grow(chainA)
+		s.rollBack(a)
+		s.cascade(api.CauseRollback, a)
+		if !bad {
+			s.grow(chainA)
+		}
+		b := s.grow(chainB, a.log(0))
+		s.at(15.9).cascade(api.CauseRollback, b)
+	}},
+	{"a forgery's is not longer if the block is posted", []rule{ruleChainTold}, func(s *story, bad bool) {
 		s.run.Chains[chainA].BlockTime = 6 * history.Second
 		a := s.grow(chainA)
 		s.post(either(bad, []*draft{a}, nil)...)
