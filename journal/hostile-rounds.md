@@ -86,3 +86,68 @@ Every finding came from reading the code, and none from the random runs. Most ha
 absent. Or work and waiting were bounded for one block or batch, and a chain can make thousands.
 
 Three first cures closed the attack as it was written, and left its cause. A fourth opened a new false notice. So a round should attack the cures too.
+
+## Round 2
+
+5 January 2027, 03:55 to 04:55 UTC, by someone new. It began on 1d54cbf, and followed the cures as they landed, up to 1387979. It found 26 faults, 7 of them in cures made during the hour.
+"Now" is as of the end of the hour.
+
+Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. Many need A's own nodes to serve slowly, or not at all, as in round 1.
+
+### What broke
+
+| Attack | What happened | Now |
+|---|---|---|
+| The cluster is down while A1 and B1 are posted and become final. Then leave A1, or announce it as dropped. Settlement's node is healthy, 40 ms away, and 200 or 1,900 blocks ahead. | **False notice.** A1 was rolled back while settlement was still being read, and B1 was invalid for ever. After a restore, that undid finality. With a gap of 10 blocks it held. | Mended, but see below |
+| Post 30 off-by-one batches 0.7 s apart, each of which is skipped. Headers take 200 ms. The cluster is later restored. | They came back as one run, one was taken on trust, and **finalized B1 was invalid.** | Mended, but see below |
+| Have a posted block voided, rebuild, and be finalized. Let the node be behind while `restore` runs. | Nothing was listed. **The voided block was finalized,** and finalized B1 was invalid. | Mended: the restore waits, and then refuses |
+| Show a rival of a finalized block while `restore` runs. | That block was listed as left, and voiding it made finalized B1 invalid. | **Not guarded:** see [anchors and restores](anchors-and-restores.md) |
+| Before `init`, post A1 to A3, and then A1 again. Later drop A3. | A3 and B1 never became cross-safe, and the diagnosis was empty. Then a **false notice** rolled back final A3. | Mended |
+| Before `init`, post a batch whose first number is above 2^63. | `init` failed for the whole network. | Mended |
+| Post X on a misplaced parent whose header is slow, and in the next batch on a real one. | **False notice.** X was refuted against a branch that it is not on. | Mended twice |
+| The sequencer's node, one of three, comes back a block lower and stays. The replicas go on rising. | From 8 s on, A's blocks and B's were retry: 209 of 389 looks. | Mended |
+| Post a block that names an unbuilt one. Then go silent, or stay on a forgery. | **B still waited after the advised abandon,** and nothing else was advised. Once A was retired, the diagnosis was empty. | Mended |
+| Forge a message of C, and serve that block's receipts only once. | The advice was to abandon C by force. | Mended |
+| Announce a rewind that ends at block 2^40, or return to a block that was rolled back. Stay on it. | A's blocks were kept out, it showed no problem, and the advice was to void B's block. | Mended |
+| Replace A1 by a posted rival, and send its second reading a space a second. B consumes old A1. | B still waited 20 s after the advised abandon. | Mended |
+| Have 4,100 blocks of one timestamp consume a log of the 4,101st. | No notice of the ring in 40 s. | Mended: 11 s, with the reading of all the blocks |
+| Show a new rival of A1 every 500 ms, and take 300 ms over its receipts. B consumes old A1. | No notice in 15 s. A forced abandon is advised. With a rival every 20 to 250 ms and quicker receipts, it took 1.3 s. | Mended: 1.8 s |
+| Post an unserved block, and above it 100 with 12,000 messages each that wait. | All were held: 170 MB of heap, against 70 with the first block served. Blocks may be 80 times as large. | Mended: 50 MB |
+| Flap 500 times. Then every 1.2 s publish a new branch of 16 blocks, each with 2,000 messages that wait for that height. Here B consumes from C. | On 2 cores, their cascade went from 0.15 s to 6.5 s, and was still growing. With one rival in place of 500, nothing changed. | Mended |
+| With a block time of 20 s, go back to a block that was left, while the only validator restarts. | No notice in 16 s. Without the restart, or with a new rival, it took 1.1 s. | **Open** |
+| Take 1 s over each block of a long history. | A's segments held every writer, and C's was not archived in 40 s. No answer was wrong. | Mended |
+| The first of settlement's three nodes refuses batches of calls, and takes 2 s over a header. | A restore over 300 blocks was not done in 40 s. With the third node so, it took 4 s. | Mended: 7 s |
+
+### What broke in the cures
+
+| Cure | Attack | What happened | Now |
+|---|---|---|---|
+| Wait for a settlement that is being read. | A gap of 1,900 blocks, with healthy nodes 150 ms away. Or one of 1,000, with one node stuck and one 300 ms away. | **The same false notice,** after 5 s in place of 1. | **Open** |
+| After a restore, take no run of conflicts on trust. | One off-by-one batch, whose header takes 600 ms after the restore. | **Finalized B1 was invalid.** | **Open** |
+| After a restore, digest again all that the backup had not finalized. | Die after A1 and B1 are cross-safe, and be abandoned as advised. The backup is from before they were finalized. | **B1 was not finalized again,** and the advice was to void finalized A1. Before that cure it took 0.1 s. | **Open** |
+| Compare a block's parent at each look. | Move X during its second reading. | **The same false notice.** | Mended: the core compares it |
+| Count a node as heard while its blocks are read, and advise a plain abandon of a silent chain. | Show heads whose parents are not served, or answer in 1.7 s. | B was retry, and the only command advised was refused each time. | Mended |
+| Add up a block's waits for one source. | Publish 150 blocks, each of which names the next that C will build. C is read in 200 ms. | After 20 s the advice was to abandon C by force. | Mended |
+| Read the blocks beyond a full queue once. | Forge a message behind 4,100 blocks that wait. | No notice in 15 s: that one look ends before a refutation's second has passed. A void is advised. | Mended |
+
+### What held
+
+| Attack | What happened |
+|---|---|
+| Six runs of a minute, on three voters and a reader, with block times. One node of C and one of settlement lagged, forked, hung, cut receipts or claimed finality. A forked, forged and posted junk. Validators were paused and killed, and the reader replaced a voter. | No notice touched B or C, and their blocks were finalized. Checks were not watched. |
+| Kill each of four members 5, 60 or 400 ms into the replacement of a voter, while A rolls back. | All 12 gave the one right notice, and went on. |
+| With a block time, freeze one node of three on a block that A drops, and restart the validator. Six ways. | B was told within 1.1 s, or in 8.1 s of a low head. A late consumer took at most 2.2 s. |
+| Of five voters, cut one off from settlement, and pause or kill three for 6 to 11 s. Post A1, and leave it. | The batch was recorded first, 28 times of 28. |
+| Be added to a running cluster with 250,000 unserved hashes posted. | C's cascades took at most 0.5 s, also after a restart. |
+| 500 unserved siblings, and a late consumer of what they displace. | The advised abandon freed it. |
+| Be readmitted on top of an old block, while one node of three stays below it. Four ways. | A new consumer of that block was cross-unsafe within 2.1 s. |
+
+Not tried: partitions between validators, a reader as the only one that hears a chain, the archive's contents and expiry, and nodes that share out the memory for replies among themselves.
+Declarations and short rings were only read. `init` was run through its search for anchors, and `chains add` through its admin method.
+
+### What it showed
+
+Again every finding came from reading the code, and none from the random runs. The worst have one shape: **a patience that suits a running cluster is used up by catching up,** and
+what has not been read is then taken to be absent. The tests' nodes answer at once and their gaps are short, so a story with 40 ms of delay and a gap of some hundred blocks is worth adding to each such wait.
+
+Three cures again closed the attack as it was written, and left its cause. Two that were each right made a freeze together.
