@@ -50,13 +50,13 @@ The diagnosis [has since been rebuilt](diagnosis.md#when-is-a-chain-stalled-and-
 |---|---|---|
 | Post seven slow misplaced batches whenever the last seven have been skipped. | **B's block was vouched for at 44 of 1,030 looks in 22 s,** and no command was advised. | A forced abandon of A is advised, and ends it. |
 | Post and publish an oversize block at once, and stay on it. B waits for it, and it is voided as advised. | B still waited after 14 s: nobody has read the block, so nothing shows that B drew on it. | The void is advised for A, and a forced abandon of A for B, which ends it. |
-| B forges a message of A1, behind 300 slow misplaced batches of A. | No notice in 30 s. Each in turn becomes A's unread head. | **Open:** no notice until the forced abandon that is advised. |
-| Post 16,384 real blocks above one that waits, then more, and roll back an unposted block. | No notice in 15 s, as its batch may be unread. Its consumer was never cross-unsafe. | **Open.** |
-| Post 40,000 unserved hashes, and be abandoned by force. The cluster is then restored. | A block that comes to wait for A does not fall. | **Open:** a void of the block that waits is advised. |
+| B forges a message of A1, behind 300 slow misplaced batches of A. | No notice in 30 s. Each in turn becomes A's unread head. | **Stays:** nobody can know that none of the unread batches has the log. A forced abandon is advised, and ends it. |
+| Post 16,384 real blocks above one that waits, then more, and roll back an unposted block. | No notice in 15 s, as its batch may be unread. Its consumer was never cross-unsafe. | Mended |
+| Post 40,000 unserved hashes, and be abandoned by force. The cluster is then restored. | A block that comes to wait for A does not fall. | **Stays:** no clock runs until a restored cluster has read every batch. A void of the block that waits is advised. |
 | Post one block every 4 s, while B rests on the 1,500th. | After 120 s B was not cross-safe, and the diagnosis was empty. | A is called late after three times its usual wait, and at least a minute. A validator that has just started allows 30 minutes. |
 | Name a block that C's nodes have pruned. | The advice was to abandon C by force. | A void of A's block is advised, and ends it. |
 | Post a finalized block's hash again higher up, and withhold its header. | `belay_block` of that hash gives the higher place, and `invalid` once it is voided as advised. Checks, and `belay_block` by number, stay right. | **Open:** Belay keeps no index of final blocks by hash. |
-| Leave a posted block for a new rival every 0.5 s. | A is not told to go back in 15 s. Its dependents are told. | **Open.** |
+| Leave a posted block for a new rival every 0.5 s. | A is not told to go back in 15 s. Its dependents are told. | Mended |
 
 ### What held
 

@@ -205,6 +205,17 @@ func TestAChainThatOwesARebuildIsThreatenedOnlyOnceOthersHaveWaited(t *testing.T
 	}
 }
 
+func TestAVoidComesWithAWarningAfterARestore(t *testing.T) {
+	w := newWorld(t)
+	w.Status.Chains[0].Problems = []api.Problem{{Kind: api.ProblemUnreadable, Block: new(api.Block), Detail: "block 1 cannot be read"}}
+	for _, w.Restoring = range []bool{true, false} {
+		w.run(time.Second)
+		if advice := w.want("unreadable 901 1 []")[0].Advice; strings.Contains(advice, "finalized before the restore") != w.Restoring {
+			t.Errorf("restoring is %t, and the advice is %q", w.Restoring, advice)
+		}
+	}
+}
+
 func TestAChainThatPostsOneBlockNowAndThenIsLate(t *testing.T) {
 	w := newWorld(t)
 	w.run(5*time.Minute, w.grow, w.every(12, w.post(0, 1, 2)), w.finalize)

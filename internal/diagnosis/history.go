@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -23,6 +24,8 @@ type Survey struct {
 	Status api.Status
 	// Self is what the validator knows of itself and its peers.
 	Self api.Node
+	// Restoring is set while a restored cluster may have yet to finalize all that it had.
+	Restoring bool
 	// WaitsFor says what keeps the head of the chain with an index from rising at a level, if anything.
 	WaitsFor func(chain int, level api.Level) *api.Wait
 	// Holds has what [Trace] finds for each chain. It is only called for a survey that is observed.
@@ -34,9 +37,10 @@ type Survey struct {
 // History is what one status cannot show: how long things have been as they are. It is
 // immutable, and its zero value has seen nothing.
 type History struct {
-	self     api.Node
-	chains   []progress
-	finality pace
+	self      api.Node
+	restoring bool
+	chains    []progress
+	finality  pace
 	// overdue has the troubles that only time shows.
 	overdue []api.Trouble
 	stalls  []stall
@@ -61,7 +65,7 @@ func keyOf(t api.Trouble) troubleKey { return troubleKey{t.Kind, t.ChainID, t.Na
 
 // Observe returns the history after one more survey.
 func (h *History) Observe(now time.Time, s Survey) *History {
-	next := &History{self: s.Self, chains: make([]progress, len(s.Status.Chains)), since: map[troubleKey]time.Time{}}
+	next := &History{self: s.Self, restoring: s.Restoring, chains: make([]progress, len(s.Status.Chains)), since: map[troubleKey]time.Time{}}
 	copy(next.chains, h.chains)
 	settlement := s.Status.Settlement
 	next.finality = h.finality.observe(now, settlement.Finalized.Number, min(settlement.Head.Number, settlement.Finalized.Number+1))
@@ -148,6 +152,9 @@ func (h *History) Explain(now time.Time, status *api.Status) {
 	for i := range troubles {
 		t := &troubles[i]
 		t.Since = h.began(*t, now).UTC().Truncate(time.Second)
+		if h.restoring && strings.Contains(t.Advice, "`belay void ") {
+			t.Advice += " Take care: that block may have been finalized before the restore."
+		}
 		if !t.Warning && t.Kind != api.TroubleHalted {
 			t.HoldsUp, waiting[t.ChainID] = waiting[t.ChainID], nil // A chain's first trouble is its likeliest cause.
 		}

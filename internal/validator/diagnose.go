@@ -36,6 +36,7 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	}
 	for i := range chains {
 		c := state.Chain(i)
+		survey.Restoring = survey.Restoring || c.Behind()
 		status.Chains = append(status.Chains, api.ChainStatus{
 			ChainID: c.ID(), Heads: c.Heads(), Posted: new(c.At(c.Posted()).Block), Rebuild: c.Owed(),
 			Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired(),
@@ -43,7 +44,7 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	}
 	f.describeSources(state, &status)
 	v.nameChains(&status)
-	survey = diagnosis.Survey{Status: status, Self: v.Node(), WaitsFor: state.WaitsFor}
+	survey.Status, survey.Self, survey.WaitsFor = status, v.Node(), state.WaitsFor
 	survey.Fell = func(chain int, b api.Block) bool {
 		c := state.Chain(chain)
 		return c.IsGone(b) || c.Has(b) && !c.IsLive(b)
