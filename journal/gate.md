@@ -88,22 +88,49 @@ An announcement now waits for one request to settlement's nodes. Without one, th
 `validator` grew too, from 2,827 to 3,353, of which about 160 are the voters' hearings. Trials, the guess in a replay, gathering and one batcher went. Voids, forced abandons, the steps of a restore, the archive's digests and
 the reading of old checkpoints came, and so did what the wider tests then found. Most of the long conditions say when a node may have frozen. The rule is one, but the evidence for it is still special to each conclusion.
 
+## A second pass
+
+At a4f0765, 16 of 44,660 simulated seeds still failed, and 16 of 3,000 histories of the gate's model. Traced one by one, most came from four rules that were missing or held only in part.
+
+**Ask again, for every conclusion.** A rollback asked its nodes once more after they had concurred, and a refutation did not, so two liars in turn could still refute. The step now belongs to the suspicion,
+and every conclusion that several nodes must bear out takes it. We first tried to do without state, by demanding that the nodes' last two replies overlap in time. A near node and a far one never do.
+
+**Wait only for what can be known.** Whether to wait for settlement's next block depended on whether the chain had ever shown the posted block. Belay forgets that, or never sees it, and three
+seeds then had a false notice. Now a chain that is off a posted block always waits, and a field and two special cases went. The price is a notice up to 12 s later for a chain that ignores a conflict.
+
+**Patience runs only while nothing is getting on.** A rollback waited 1 s for settlement's first reading and 5 s for its blocks. After a long outage both ran out while healthy nodes were serving the backlog, and a finalized
+block was rolled back. The wait now starts again with each block that is read.
+
+**Remember which nodes showed a block.** A low head counts only from a node that had shown more. After every validator had restarted, that was known only of the sequencer's.
+
+| | |
+|---|---|
+| Count it if all the nodes are low | As before. One replica that keeps the old branch hides the rollback for good. |
+| A file on each validator | It is lost with the disk, and must be synced for each block. |
+| **In the agreed log** | Four bytes for each node and block. With no sequencer marked, a node that gets a block late costs one more small record. |
+
+We also weighed dropping the voters' word on a node's last move, as it fails if all their clocks have stood still. That would have saved 90 lines, and cost each restart up to 12 s of retry. We kept it.
+
 ## What no design can do
 
-A node that froze a moment ago looks like a healthy one until its next block is due. With blocks of at most 4 s, Belay waits for that block wherever it matters.
-With slower ones the wait does not fit in 10 s, and in each case below two worlds look alike that need opposite answers.
+In each case a validator gets the same replies in two worlds, which need opposite answers. The promises say that only two decisions wait for a sign of life, and that a notice may trail as the nodes do.
+So in the first five Belay reports in time.
 
 | The nodes show | It may also be that | Belay |
 |---|---|---|
-| A batch of blocks that the chain never showed, in conflict with its own | settlement dropped the batch before those were published, and its nodes froze | reports in time |
+| A chain that has dropped an unposted block | its batch landed under 1 s ago, and all of settlement's nodes trail | reports in time |
+| A batch that conflicts with a chain's blocks | settlement dropped it just before the last of those was built, and its nodes trail | reports in time |
+| The same, where settlement is slow and the chain never showed the posted blocks | it was dropped before any was built, and the nodes froze | reports in time |
 | A posted block that lacks a log, on the chain and on settlement, which are both slow | both froze, across a reorganization | refutes in time |
+| A source that has rewound, and built nothing | the nodes froze, and it has built the same log again | refutes in time |
 | A branch that the chain had left, on nodes never seen to leave the present one | they froze on it | waits for their next block |
+| A source that is late with its next block | its nodes froze | waits for that block |
+| A chain that never took a posted block, and slow settlement | settlement dropped the batch, and its nodes froze | waits for settlement's next block |
+| A node that stays below a block, which only validators that have since died saw it show | it froze just before that block | gives no notice |
 
-One breach is a choice, and needs no frozen node: **a batch that landed less than a second before a rollback.** Healthy nodes of settlement may trail by that much, so only a request a second later rules it out. The gate may cost 5 ms, so it
-asks at once, and waits that second only if some node shows a block that is not agreed. If they all trail, the blocks fall as unposted, and return with their batch. Their consumers do not.
-
-One more is not about speed. After every validator has restarted, nobody remembers which node had shown which block, except the sequencer's. With none
-marked, a low head is then a rollback only if all the nodes have it.
+The first is the only one that needs no fault. Only a request a second later rules it out, which would add that second to every cascade, where the gate may add 5 ms. We considered waiting only while settlement's next block is due.
+With 12 s blocks that keeps the median, but makes one cascade in twelve take up to 1 s, and a reorganization can bring a block at any time. Belay asks at once, and waits only if some node shows a block that is not agreed.
+A chain gains nothing by it: had it dropped the block a second sooner, the same consumers would have fallen.
 
 ## Wrong guesses
 
