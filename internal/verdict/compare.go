@@ -72,6 +72,8 @@ type Logs struct {
 	Lacks func(message.ChainID, api.Block)
 	// Coming, unless nil, reports whether a block's digester is about to share its logs.
 	Coming func(message.ChainID, api.Block) bool
+	// Yield, unless nil, lets other clients go first. A client chooses how many claims there are, and each may read the disk.
+	Yield func()
 }
 
 // WantFallen has a block fetched that is no longer live. It may have fallen while
@@ -100,6 +102,9 @@ func (l Logs) Prefetch(c safety.Chain, claim message.Claim) {
 
 // Compare looks for a claim's log on its chain. It never waits for the network.
 func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
+	if l.Yield != nil {
+		l.Yield()
+	}
 	switch n := claim.BlockNumber; {
 	case n < c.Height(api.Finalized):
 		return l.compareFinal(c, claim)
