@@ -72,6 +72,10 @@ which those came back as retry. With one settlement node dead, a single late rep
 them in 47 s of `node-faults.yaml`, on a very busy machine. The promise allows none, so the shortcut is gone. Two nodes of three hide most
 of the slowness that it was there for.
 
+**Later, that became a second.** The promise calls a node healthy until then, and 250 ms only made the same breach rarer. `node-faults.yaml` gave three such retries in one run, and in another one in 1.5 million
+checks, after 317 ms. The judge was right. The price is paid when a node that is needed hangs: for that first second, a batch with a forged or cross-safe check waits with it. One run with the
+change had no violation, which proves little at that rate; the story does. Its check p99 was 107 ms against 103, and in the worst 10 s 527 against 395, on a machine too busy to tell those apart.
+
 ## Where the list of nodes lives
 
 | | For | Against |

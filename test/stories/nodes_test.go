@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -259,6 +260,26 @@ func TestOneFaultyNodeOfThreeChangesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Two healthy nodes are enough, and one that is late by under a second is healthy.
+func TestALateReplyBesideADeadNodeCausesNoRetry(t *testing.T) {
+	n, v, nodes := replicated(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", n.A.Add())
+	nodes[2].Hold(chaintest.Everything)
+
+	// This answer needs a new reading of both nodes, so it shows when they were last heard.
+	const want = "invalid no-such-log"
+	check, heard := checkOf(forged(a1.Message(0)), api.LocalUnsafe), time.Time{}
+	eventually(t, "the answer", want, func() string { heard = time.Now(); return v.ask(check) })
+
+	nodes[1].Hold(chaintest.Heads)
+	time.AfterFunc(verdict.MaxLag*6/10, nodes[1].Heal)
+	if got := v.ask(check); got != want && time.Since(heard) < verdict.MaxLag {
+		t.Fatalf("%s, only %v after both nodes were heard", got, time.Since(heard))
+	}
+	v.answers(check, want)
 }
 
 func TestALiarBesideADeadNodeMakesNothingValid(t *testing.T) {

@@ -28,9 +28,6 @@ const (
 	bytesPerPoll = 4 << 10
 	burstPolls   = 16
 
-	// patience is how long questions wait for a poll, beyond the usual round trips. With less, a
-	// healthy node that is late once would cause a retry whenever its chain has none to spare.
-	patience = 250 * time.Millisecond
 	// maxAncestors bounds one request for headers.
 	maxAncestors = 512
 )
@@ -248,11 +245,11 @@ func (w *Watcher) Silent(now time.Time) bool {
 	return heard < watched.Agree
 }
 
-// overdue returns when to stop waiting for a poll that was asked for at some time.
+// overdue returns when to stop waiting for a poll that was asked for at some time: once the node is not heard.
+// Any sooner, a healthy node that is late once would cause a retry whenever its chain has none to spare.
 func (p *poller) overdue(asked time.Time) time.Time {
-	if unanswered := p.unanswered.Load(); unanswered != nil && unanswered.Before(asked) {
+	if unanswered := p.unanswered.Load(); unanswered != nil {
 		asked = *unanswered
 	}
-	// One round trip for a poll that had already begun, and two for slack and our own.
-	return asked.Add(patience + 3*time.Duration(p.roundTrip.Load()))
+	return asked.Add(verdict.MaxLag)
 }

@@ -262,7 +262,7 @@ func (w *Watcher) Fresh(since time.Time) bool {
 	return !slices.ContainsFunc(w.Nodes().Readings, func(r *verdict.Reading) bool { return r.Asked.Before(since) })
 }
 
-// Await waits briefly for readings since a time. The caller has asked for a poll since then. Unless
+// Await waits for readings since a time. The caller has asked for a poll since then. Unless
 // it wants all, Await returns as soon as enough nodes hold the agreed branch. A node that is already
 // overdue is not waited for, so that a silent chain does not hold up the checks batched with one that concerns it.
 func (w *Watcher) Await(ctx context.Context, since time.Time, all bool) {
