@@ -61,7 +61,12 @@ func (v *Validator) judgeAbandon(ctx context.Context, request api.AbandonRequest
 		Force: request.Force, Retire: request.Retire, Act: act(request.By, request.Reason),
 	}
 	if request.Force {
-		err = v.following.Load().settlement.AwaitUnposted(ctx) // Blocks that have just been posted need not fall.
+		// Blocks that have just been posted need not fall. But a decree needs only a quorum, unless a restore has yet to read what was final.
+		brief, cancel := context.WithTimeout(ctx, 2*verdict.MaxLag)
+		defer cancel()
+		if v.following.Load().settlement.AwaitUnposted(brief) != nil && snapshot.SettlementStale() {
+			err = refused("the restored cluster has yet to read settlement, so nobody can tell which of chain %s's blocks are posted", c.ID())
+		}
 	} else if !c.Abandoned() {
 		err = v.confirmSilence(ctx, snapshot, i, silentFor, suspected)
 	}

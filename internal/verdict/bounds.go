@@ -26,6 +26,9 @@ const (
 	// settlementPatience is how long a rollback waits for a settlement block that cannot be read, in
 	// case it posts the blocks. It is half of the cascade's 10 s.
 	settlementPatience = 5 * time.Second
+	// backlogPatience is how long it waits for settlement's nodes to serve the headers that an outage has
+	// left unread. It has a bound only because a liar, beside a dead node, could make up any number.
+	backlogPatience = time.Minute
 	// AbandonedLogsPatience is how long the peers and the archive get to provide an abandoned
 	// chain's logs, before a block that needs them falls. It is also half of the 10 s.
 	AbandonedLogsPatience = 5 * time.Second

@@ -115,7 +115,7 @@ func TestADipThatBeganDuringAPauseMayHaveLastedForAllOfIt(t *testing.T) {
 func TestARollbackWaitsLongerForSettlementWhileAnotherVoterHearsIt(t *testing.T) {
 	for heard, want := range map[bool]time.Duration{false: MaxLag, true: settlementPatience} {
 		s := newScene(t, 1)
-		unheard := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{{}}}, Agreed: AgreedSettlement(s.state), Answers: heard}
+		unheard := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{{}}}, Agreed: AgreedSettlement(s.state), HeardElsewhere: heard}
 		suspicion := Suspicion{Since: s.now}
 		for !suspicion.Unposted(unheard, s.now) && s.now.Sub(suspicion.Since) < time.Minute {
 			s.now = s.now.Add(LookPace)

@@ -33,8 +33,8 @@ type Suspicion struct {
 	Since time.Time
 	// borneOut, unless zero, is when the nodes first concurred on it.
 	borneOut time.Time
-	// blind is how long it has waited for a settlement that says nothing either way.
-	blind Stopwatch
+	// waited is how long it has waited for settlement, and blind how long since anything got on.
+	waited, blind Stopwatch
 }
 
 // note keeps the suspicion if it is about the same block, and otherwise begins another, or none for a zero block.
@@ -72,8 +72,10 @@ type Settlement struct {
 	Agreed Agreed
 	// Recording is set while the validator gets on with reading settlement's blocks, or has a record of them on its way to the agreed log.
 	Recording bool
-	// Answers is set if the nodes answer though no reading shows it, so that a batch may be about to be recorded: their blocks take long to read, or another voter hears them.
-	Answers bool
+	// Backlog is set while enough nodes answer, and the headers under some node's head are being read.
+	Backlog bool
+	// HeardElsewhere is set while another voter hears the nodes, and so may be about to record a batch.
+	HeardElsewhere bool
 }
 
 // stands reports whether the agreed head stands, and with it every posted block.
@@ -92,14 +94,15 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	ahead := func(r *Reading) bool {
 		return agreed.lacks(r.Tip) && settlement.Heard(r, Lately(now)) && !settlement.hadNoMore(r, agreed, w)
 	}
+	s.waited.Look(now, 2*LookPace)
 	switch s.blind.Look(now, 2*LookPace); {
 	case agreed.settlement.SettlementStale():
 		return false // After a restore any block may be posted, and no clock runs.
 	case settlement.recorded(w):
 		return !slices.ContainsFunc(settlement.Readings, ahead) || s.blind.Total >= MaxLag
-	case settlement.Recording:
+	case settlement.Recording, settlement.Backlog && s.waited.Total < backlogPatience:
 		s.blind = Stopwatch{}
-	case settlement.Answers, settlement.evenFrozen().hasNews(agreed, Window{}): // It is still news if they have died or frozen since.
+	case settlement.HeardElsewhere, settlement.evenFrozen().hasNews(agreed, Window{}): // It is still news if they have died or frozen since.
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

@@ -179,7 +179,7 @@ func (m *model) checkConsumersClock(c *consumer) {
 			gap = m.ifNoBlockFor(m.pace[ofChain], gapStalledNext)
 		}
 		m.awaitInGap(cause{what: "a wrong message", block: c.Block()}, limit, reachesBoth, gap)
-	case compared.Number < n && m.fellWith(c) && m.published.holds(compared.Block()):
+	case max(compared.Number, source.Height(api.LocalUnsafe)) < n && m.fellWith(c) && m.published.holds(compared.Block()):
 		m.await(cause{what: "a late consumer", block: c.Block()}, cascadeTime, reachesBoth)
 	}
 }

@@ -73,10 +73,10 @@ func (l *look) proven(s *Suspicion) bool {
 	return false
 }
 
-// unposted reports whether a rollback that the chain's nodes bear out is proven.
-func (l *look) unposted(s *Suspicion, borneOut bool) bool {
+// unposted is [Suspicion.Unposted], and has settlement asked.
+func (l *look) unposted(s *Suspicion) bool {
 	l.ask(&l.AskSettlement, s, 0)
-	return s.Unposted(l.settlement, l.now) && borneOut && l.proven(s)
+	return s.Unposted(l.settlement, l.now)
 }
 
 // Chain rules on the chain with an index.
@@ -198,7 +198,10 @@ func (l *look) head(chain uint32, shown Branch) *safety.Head {
 // leftFrom returns the first of the unposted, live blocks that a chain has left for a rival, or 0.
 func (l *look) leftFrom() uint64 {
 	first := l.replacedFrom(l.agreed.Posted + 1)
-	if l.absent.Since.IsZero() || !l.unposted(&l.absent, first != api.Block{}) {
+	if l.absent.Since.IsZero() || !l.unposted(&l.absent) {
+		return 0
+	}
+	if first == (api.Block{}) || !l.proven(&l.absent) {
 		return 0
 	}
 	return first.Number
@@ -267,7 +270,8 @@ func (l *look) dippedFrom() uint64 {
 		}
 		l.dipped.note(l.agreed.At(first), l.now)
 	}
-	if !l.unposted(&l.dipped, l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0)) <= first) {
+	// The nodes have concurred for 8 s, which leaves no time for another round.
+	if w := l.ask(&l.Ask, &l.dipped, 0); !l.unposted(&l.dipped) || l.stayedBelow(w) > first {
 		return 0
 	}
 	return first
@@ -314,11 +318,12 @@ func (l *look) sentBack() bool {
 		l.astray, l.strayed = Suspicion{}, Branch{}
 		return false
 	} else if !untold(l.strayed) {
-		l.astray, l.strayed = Suspicion{Since: l.now}, shown
+		l.astray, l.strayed = Suspicion{About: agreed.At(agreed.Posted), Since: l.now}, shown
 	}
 	w, late := l.ask(&l.Ask, &l.astray, MaxLag), l.astray.Since.Add(MaxLag)
-	if agreed.dropped(l.strayed.Head()) {
-		w = l.nodes.moving(w, late) // It has left that branch before, or been told to, and the nodes may have frozen on it.
+	// The nodes may have frozen on a branch that the chain left long ago, or before it posted more.
+	if agreed.dropped(l.strayed.Head()) || l.astray.About != agreed.At(agreed.Posted) {
+		w = l.nodes.moving(w, late)
 	}
 	shown, _ := l.nodes.Concurred(agreed, w)
 	borneOut := l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && untold(shown)

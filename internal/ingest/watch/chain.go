@@ -61,8 +61,10 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 	if posted != s.conflict.About {
 		s.conflict, s.placed = verdict.Suspicion{About: posted, Since: time.Now()}, false
 	}
-	// A chain can post any number of misplaced batches, and must not hold up its consumers with them. After a restore no clock runs.
-	if s.placed || posted == (api.Block{}) || s.run.Total > conflictsTimeout && !state.Chain(s.index).Behind() {
+	// A chain can post any number of misplaced batches, and must not hold up its consumers with them.
+	// But after a restore no clock runs, and a mistake could undo what was final.
+	patient := state.Chain(s.index).Behind()
+	if s.placed || posted == (api.Block{}) || s.run.Total > conflictsTimeout && !patient {
 		return record, nil
 	}
 	late := time.Now().After(s.conflict.Due(verdict.MaxLag))
@@ -70,7 +72,7 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 	if misplaced != nil {
 		return misplaced, nil
 	}
-	s.placed = late || read
+	s.placed = read || late && !patient
 	if fall, falls := record.(*safety.Fall); falls && fall.Cause == api.CauseSettlementConflict && !s.placed {
 		return nil, nil
 	}
@@ -93,7 +95,11 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 
 // place asks for a posted block's header, and returns a record if the block does not belong where its batch put it.
 func (s *chainSubject) place(ctx context.Context, state *safety.State, posted api.Block) (misplaced *safety.Misplaced, read bool) {
-	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+	timeout := headerTimeout
+	if state.Chain(s.index).Behind() {
+		timeout = conflictsTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	header, _ := s.source.Header(ctx, posted.Hash)
 	return state.Misplaced(s.index, posted, header.Block(), header.Parent), header.Block() == posted

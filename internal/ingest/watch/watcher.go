@@ -189,9 +189,10 @@ func (w *Watcher) Nodes() *verdict.Nodes { return &w.watched.Load().Nodes }
 // Settlement returns what is known of settlement, beside a state.
 func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
 	s, now := w.settlement, time.Now()
+	walks := func(p *poller) bool { return p.walking.Load() }
 	return verdict.Settlement{
 		Nodes: s.Nodes(), Agreed: verdict.AgreedSettlement(state), Recording: s.recording.Load() || s.fetched.lately(now),
-		Answers: s.HeardElsewhere(now) || !s.Silent(now) && s.Nodes().Silent(verdict.Lately(now)),
+		Backlog: slices.ContainsFunc(s.watched.Load().pollers, walks) && !s.Silent(now), HeardElsewhere: s.HeardElsewhere(now),
 	}
 }
 
