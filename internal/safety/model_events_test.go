@@ -141,7 +141,7 @@ func (a *announcement) without(drop func(*announcement) bool) *announcement {
 
 func (m *model) seeRewind(first, last *block) {
 	c := &m.chains[first.chain]
-	builtUpon := c.top.extends(first) && c.top.number >= last.number && c.top != last
+	builtUpon := c.top.extends(first) && (c.top.number >= last.number && c.top != last || m.of(last).seen && !m.of(last).canonical)
 	repeated := c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
 	if first.number <= m.settled(first.chain).number || m.of(first).invalid || builtUpon || repeated {
 		return

@@ -30,8 +30,10 @@ func (r *Rewind) apply(t *step) error {
 }
 
 // builtUpon reports whether the branch has gone on from an announcement's blocks, with one that it does not name.
+// If the last of them has fallen without the first, the announcement is late, and the chain has gone back to the first since.
 func (c *chain) builtUpon(r *Rewind) bool {
-	return c.has(r.First) && c.top() >= r.Last.Number && c.at(c.top()).Block != r.Last
+	passed := c.top() >= r.Last.Number && c.at(c.top()).Block != r.Last
+	return c.has(r.First) && (passed || c.findGone(r.Last) != nil)
 }
 
 // returning counts the headers, from the first, that may join the branch. The first

@@ -102,7 +102,7 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 		return !slices.ContainsFunc(settlement.Readings, ahead) || s.blind.Total >= MaxLag
 	case settlement.Recording, settlement.Backlog && s.waited.Total < backlogPatience:
 		s.blind = Stopwatch{}
-	case settlement.HeardElsewhere, settlement.evenFrozen().hasNews(agreed, Window{}): // It is still news if they have died or frozen since.
+	case settlement.HeardElsewhere, settlement.evenFrozen().hasNews(agreed, lastReplies): // It is still news if they have died or frozen since.
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

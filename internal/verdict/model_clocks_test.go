@@ -170,18 +170,25 @@ func (m *model) checkConsumersClock(c *consumer) {
 	switch {
 	case m.isRight(c, m.settlement.settled) || !compared.readable() || !source.Has(compared.Block()):
 	case compared.Number == n && !c.foundIn(compared) && compared.sound():
-		limit, unposted := cascadeTime+m.leftWait(n), n > m.settlement.settled.Number
-		if unposted && m.pace[ofChain] > 4*time.Second {
+		m.awaitAbsence(c)
+	case max(compared.Number, source.Height(api.LocalUnsafe)) < n && m.fellWith(c) && m.published.holds(compared.Block()):
+		if compared.Time > c.claim.Timestamp || source.At(source.Top()).Time > c.claim.Timestamp {
+			m.awaitAbsence(c) // The chain has passed the message's time, so the log is called absent from what it has built since.
+		} else {
+			m.await(cause{what: "a late consumer", block: c.Block()}, cascadeTime, reachesBoth)
+		}
+	}
+}
+
+func (m *model) awaitAbsence(c *consumer) {
+	n, gap := c.claim.BlockNumber, ""
+	limit := cascadeTime + m.leftWait(n)
+	if n > m.settlement.settled.Number {
+		if gap = m.ifNoBlockFor(m.pace[ofChain], gapStalledNext); m.pace[ofChain] > 4*time.Second {
 			limit += m.pace[ofChain]
 		}
-		gap := ""
-		if unposted {
-			gap = m.ifNoBlockFor(m.pace[ofChain], gapStalledNext)
-		}
-		m.awaitInGap(cause{what: "a wrong message", block: c.Block()}, limit, reachesBoth, gap)
-	case max(compared.Number, source.Height(api.LocalUnsafe)) < n && m.fellWith(c) && m.published.holds(compared.Block()):
-		m.await(cause{what: "a late consumer", block: c.Block()}, cascadeTime, reachesBoth)
 	}
+	m.awaitInGap(cause{what: "a wrong message", block: c.Block()}, limit, reachesBoth, gap)
 }
 
 // fellWith reports whether a block that had a consumer's log is known to have fallen.

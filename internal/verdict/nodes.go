@@ -72,6 +72,9 @@ type Window struct {
 	ForAnswer bool
 }
 
+// lastReplies is the window of each node's last reply, however old. That is enough to keep a suspicion, as a slow node may be unheard between two replies.
+var lastReplies Window
+
 // Lately is the window of the nodes that are heard now.
 func Lately(now time.Time) Window { return Window{Since: now.Add(-MaxLag), Now: now} }
 

@@ -11,7 +11,7 @@ import (
 // Gate holds one validator's suspicions about one chain, or about settlement. The zero Gate is ready for use.
 type Gate struct {
 	news, absent, dipped, displaced, astray, final Suspicion
-	// top is the agreed head, since a revision. absent and dipped lapse if it changes, other than by falling.
+	// These are as of the last look. absent and dipped lapse if the agreed head changes, other than by falling, and news with the revision.
 	top      api.Block
 	revision uint64
 	// strayed is the branch that the nodes showed when astray arose.
@@ -37,12 +37,14 @@ type look struct {
 }
 
 func (g *Gate) look(nodes *Nodes, agreed Agreed, settlement Settlement, now time.Time) *look {
-	if top := agreed.At(agreed.Top); top != g.top {
-		if top.Number >= g.top.Number || agreed.grown > g.revision {
-			g.absent, g.dipped = Suspicion{}, Suspicion{}
-		}
-		g.top, g.revision = top, agreed.Revision
+	top := agreed.At(agreed.Top)
+	if top != g.top && (top.Number >= g.top.Number || agreed.grown > g.revision) {
+		g.absent, g.dipped = Suspicion{}, Suspicion{}
 	}
+	if agreed.Revision != g.revision {
+		g.news = Suspicion{}
+	}
+	g.top, g.revision = top, agreed.Revision
 	return &look{Gate: g, nodes: nodes.readSince(agreed.grown), agreed: agreed, settlement: settlement, now: now}
 }
 
@@ -138,7 +140,9 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 	w.ForAnswer = l.agreed.settlement == nil && l.agreed.chain.Abandoned() // Frozen nodes must not bring it back.
 	shown, any := l.nodes.Concurred(l.agreed, w)
 	if !any || !l.agreed.Lacks(shown) && !l.lateHolder(shown) {
-		l.news = Suspicion{}
+		if !l.nodes.Stands(l.news.About, lastReplies) {
+			l.news = Suspicion{}
+		}
 		return shown, false
 	}
 	// A made-up block would later have to be rolled back, so two liars' replies must not add up across a pause.
@@ -156,8 +160,8 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 	if own := l.nodes.Readings[0]; returning && l.nodes.Sequencer && l.agreed.Has(own.Tip) {
 		w = l.nodes.moving(w, l.news.Since) // The sequencer has not gone back, so the replicas may only now have got its last old block.
 	}
-	confirmed = shown.Has(suspected) && l.nodes.Stands(suspected, w)
-	if confirmed || !shown.Has(suspected) || suspected.Number < base.Number {
+	current := shown.Has(suspected) && (suspected.Number > base.Number || suspected == shown.Head())
+	if confirmed = current && l.nodes.Stands(suspected, w); confirmed || !current {
 		l.news.note(shown.Head(), l.now)
 	}
 	if l.ask(&l.Ask, &l.news, late); confirmed {
@@ -339,7 +343,7 @@ func (l *look) finalized() api.Block {
 		})
 		return number
 	}
-	suggested := through(Lately(l.now))
+	suggested := through(lastReplies)
 	if b := l.final.About; b.Number <= l.agreed.Final || b.Number > suggested || !l.agreed.Has(b) {
 		if l.final = (Suspicion{}); suggested <= l.agreed.Final {
 			return api.Block{}

@@ -448,4 +448,21 @@ func TestAfterARestoreNoBlockIsUnpostedUntilSettlementHasBeenRead(t *testing.T) 
 			t.Fatalf("one is after %v", s.now.Sub(suspicion.Since))
 		}
 	}
+// The second node takes 600 ms over each reply, so it is unheard for a while before the next. The third is behind.
+func TestANewBlockIsAgreedThoughASlowNodeIsNeeded(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	next := s.child(s.blocks[1], s.now)
+	for range 3 {
+		asked := s.now.Add(tick)
+		for range 6 {
+			if s.poll(LookPace, next); s.now.Sub(asked) > 5*LookPace {
+				s.nodes.Readings[1] = read(s.nodes.Readings[1], next, s.agreed(), asked)
+			}
+			s.nodes.Readings[2] = read(s.nodes.Readings[2], s.blocks[1], s.agreed(), s.now)
+			if s.rule().Record != nil {
+				return
+			}
+		}
+	}
+	t.Error("it is not")
 }
