@@ -30,12 +30,6 @@ type Move struct {
 	After time.Time
 }
 
-// hadShown tells a node that has come down from an agreed block from one that never got as far.
-// The agreed state remembers that too, for a validator that was not there to see it.
-func (r *Reading) hadShown(agreed Agreed, number uint64) bool {
-	return r.peak.Has(agreed.At(number)) || agreed.chain.ShownBy(r.Node, number)
-}
-
 // undipped returns the highest agreed block that the sequencer's node cannot yet have stayed below for long enough to roll it back.
 // The replicas still hold the blocks above it, and the proof counts only the time for which this validator watched.
 func (n *Nodes) undipped(agreed Agreed) uint64 {

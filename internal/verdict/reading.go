@@ -160,6 +160,17 @@ func (r *Reading) dippedFrom(agreed Agreed, length func(dip) time.Duration) (fir
 	return 0, false
 }
 
+// hadShown tells a node that has come down from an agreed block from one that never got as far.
+// The agreed state remembers that of a chain's nodes, for a validator that was not there to see it.
+func (r *Reading) hadShown(agreed Agreed, number uint64) bool {
+	for s := range r.stays {
+		if s.tip.Number >= number && agreed.Has(s.tip) {
+			return true
+		}
+	}
+	return r.peak.Has(agreed.At(number)) || agreed.settlement == nil && agreed.chain.ShownBy(r.Node, number)
+}
+
 // reached returns the highest block of a branch that the node has shown. It may have left it again by the time that the others show it.
 func (r *Reading) reached(b Branch) uint64 {
 	peak, _ := r.peak.shares(b.first, b.Head().Number, b.At)

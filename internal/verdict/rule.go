@@ -247,7 +247,7 @@ func (l *look) replacedFrom(low uint64) api.Block {
 // A node that never showed the block may only be trailing, on its way to it. It may even have frozen on
 // the way: if the rival is known to be the older, if the nodes do not concur on it, or if the block came only from a batch.
 func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
-	held, older := r.peak.Has(b), l.agreed.dropped(rival)
+	held, older := r.hadShown(l.agreed, b.Number), l.agreed.dropped(rival)
 	// A node that is told to rebuild may pass through a sibling of its target.
 	obeying := l.agreed.Owed != nil && r.Tip == rival && rival.Number == l.agreed.Owed.RebuildOn.Number
 	if held && !older && !obeying {
@@ -257,7 +257,8 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	if first := l.nodes.publishedBy(l.agreed, b.Number, l.now); first.Before(l.now) && r.stay.shown.Before(first) {
 		older = true // It had its head before any node had the block.
 	}
-	if mayBeFrozen := older || !l.nodes.Stands(rival, late) || !l.agreed.shown(b.Number); mayBeFrozen && !held {
+	fromBatch := !l.agreed.shown(b.Number) && l.nodes.quick() // With slower blocks there is no time to rule that out.
+	if mayBeFrozen := older || fromBatch || !l.nodes.Stands(rival, late); mayBeFrozen && !held {
 		late = l.nodes.moving(late, l.absent.Since.Add(MaxLag))
 	}
 	return l.nodes.Heard(r, late)
@@ -267,9 +268,9 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 // Agree nodes, had shown and has long stayed below, or 0. Such a node looks frozen by then, and still counts.
 func (l *look) dippedFrom() uint64 {
 	first := l.dipped.About.Number
-	if first <= l.agreed.Posted || first > l.agreed.Top || l.stayedBelow(Lately(l.now)) > first {
+	if first <= l.agreed.Posted || first > l.agreed.Top || l.stayedBelow(lastReplies) > first {
 		l.dipped = Suspicion{}
-		if first = l.stayedBelow(Lately(l.now)); first > l.agreed.Top {
+		if first = l.stayedBelow(lastReplies); first > l.agreed.Top {
 			return 0
 		}
 		l.dipped.note(l.agreed.At(first), l.now)
@@ -318,7 +319,7 @@ func (l *look) sentBack() bool {
 		rival := shown.rival(agreed)
 		return rival != api.Block{} && rival.Number <= agreed.Posted && !agreed.chain.SentBackFrom(rival)
 	}
-	if shown, _ := l.nodes.Concurred(agreed, Lately(l.now)); !untold(shown) || agreed.chain.Forced() {
+	if shown, _ := l.nodes.Concurred(agreed, lastReplies); !untold(shown) || agreed.chain.Forced() {
 		l.astray, l.strayed = Suspicion{}, Branch{}
 		return false
 	} else if !untold(l.strayed) {

@@ -448,6 +448,8 @@ func TestAfterARestoreNoBlockIsUnpostedUntilSettlementHasBeenRead(t *testing.T) 
 			t.Fatalf("one is after %v", s.now.Sub(suspicion.Since))
 		}
 	}
+}
+
 // The second node takes 600 ms over each reply, so it is unheard for a while before the next. The third is behind.
 func TestANewBlockIsAgreedThoughASlowNodeIsNeeded(t *testing.T) {
 	s := newSceneOfThree(t, 1)

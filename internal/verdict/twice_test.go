@@ -12,11 +12,10 @@ func twins(one *Nodes) *Nodes {
 	return &Nodes{Agree: 2, Readings: slices.Repeat(one.Readings, 2)}
 }
 
-// A second gate has the same replies from two nodes. When one node's are proof, the two must still answer once more.
+// A low head is left out, as its nodes have concurred for 8 s. A second gate has the same replies from two nodes. When one node's are proof, the two must still answer once more.
 func TestWhereSeveralNodesMustConcurEveryNoticeWaitsUntilTheyDoSoTwice(t *testing.T) {
 	for name, happen := range map[string]func(*stepScene){
 		"a rival":                   func(s *stepScene) { s.head = s.rival(3) },
-		"a low head":                func(s *stepScene) { s.head = s.blocks[2] },
 		"a displacement":            func(s *stepScene) { s.post(s.blocks[1], s.rival(2)) },
 		"a rival of a posted block": func(s *stepScene) { s.post(s.blocks[1:]...); s.head = s.rival(3) },
 	} {

@@ -176,7 +176,7 @@ func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.
 	}
 	reply.Tip, reply.Answered = head.Block(), time.Now()
 	p.roundTrip.Store((7*p.roundTrip.Load() + int64(reply.Answered.Sub(reply.Asked))) / 8)
-	if reply.Tip != p.tip {
+	if reply.Tip != p.tip && !agreed.Has(reply.Tip) {
 		p.tip = reply.Tip
 		p.walking.Store(true)
 		defer func() { p.walked.note(); p.walking.Store(false) }()

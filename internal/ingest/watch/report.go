@@ -3,6 +3,8 @@ package watch
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -29,9 +31,13 @@ type reporter struct {
 	// newsSince is when there was first something to report on top of newsOn.
 	newsSince time.Time
 	newsOn    [2]api.Block
+	// undoing is set while a record that gives a notice is on its way.
+	undoing atomic.Bool
+	workers sync.WaitGroup
 }
 
 func (r *reporter) run(ctx context.Context) {
+	defer r.workers.Wait()
 	for ctx.Err() == nil {
 		_, settlementRead := r.settlement.watched.Watch()
 		state, pause := r.Replica.Load().State, idlePace
@@ -69,11 +75,14 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	if err != nil {
 		return r.refused(ctx, err)
 	}
+	if after.LatestNotice() != state.LatestNotice() {
+		return r.undo(ctx, record)
+	}
 	agreed := r.agreed(state)
 	if on := [2]api.Block{agreed.At(agreed.Final), agreed.At(agreed.Top)}; on != r.newsOn {
 		r.newsSince, r.newsOn = time.Now(), on
 	}
-	if turn = r.turnWait() - time.Since(r.newsSince); turn > 0 && after.LatestNotice() == state.LatestNotice() {
+	if turn = r.turnWait() - time.Since(r.newsSince); turn > 0 {
 		return turn
 	}
 	if ordinary {
@@ -89,6 +98,21 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	}
 	r.unrecordable.Store(nil)
 	return 0
+}
+
+// undo proposes a record that gives a notice, unless one is on its way. It does not wait: if that
+// record is held up, the reporter must go on recording the news for which the core will refuse it.
+func (r *reporter) undo(ctx context.Context, record safety.Record) time.Duration {
+	if r.undoing.CompareAndSwap(false, true) {
+		r.workers.Go(func() {
+			if r.Batcher.Append(ctx, record) != nil {
+				sleep.For(ctx, failurePause)
+			}
+			r.undoing.Store(false)
+			r.tell.Send()
+		})
+	}
+	return verdict.LookPace
 }
 
 func (w *Watcher) turnWait() time.Duration {
