@@ -114,7 +114,7 @@ We also weighed dropping the voters' word on a node's last move, as it fails if 
 ## What no design can do
 
 In each case a validator gets the same replies in two worlds, which need opposite answers. The promises say that only two decisions wait for a sign of life, and that a notice may trail as the nodes do.
-So in the first five Belay reports in time.
+So in the first six Belay reports in time.
 
 | The nodes show | It may also be that | Belay |
 |---|---|---|
@@ -122,10 +122,12 @@ So in the first five Belay reports in time.
 | A batch that conflicts with a chain's blocks | settlement dropped it just before the last of those was built, and its nodes trail | reports in time |
 | The same, where settlement is slow and the chain never showed the posted blocks | it was dropped before any was built, and the nodes froze | reports in time |
 | A posted block that lacks a log, on the chain and on settlement, which are both slow | both froze, across a reorganization | refutes in time |
+| A rival of a block that only a dropped batch had, on a slow chain | the chain followed that batch, and its nodes froze | reports in time |
 | A source that has rewound, and built nothing | the nodes froze, and it has built the same log again | refutes in time |
 | A branch that the chain had left, on nodes never seen to leave the present one | they froze on it | waits for their next block |
 | A source that is late with its next block | its nodes froze | waits for that block |
 | A chain that never took a posted block, and slow settlement | settlement dropped the batch, and its nodes froze | waits for settlement's next block |
+| A head that is low, after the only validator that watched it has restarted | it rose and fell meanwhile | times the 8 s afresh |
 | A node that stays below a block, which only validators that have since died saw it show | it froze just before that block | gives no notice |
 
 The first is the only one that needs no fault. Only a request a second later rules it out, which would add that second to every cascade, where the gate may add 5 ms. We considered waiting only while settlement's next block is due.

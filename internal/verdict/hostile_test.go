@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -213,5 +214,32 @@ func TestANodeIsRecordedAsHavingShownABlockThatItHasLeft(t *testing.T) {
 				t.Errorf("it has reached only block %d", got)
 			}
 		})
+	}
+}
+
+// The second node has frozen on the dropped branch, and the first just after it rewound. The third has the same log again.
+func TestOneRewoundNodeShowsNoLogAbsentWhileAnotherHasANewBlock(t *testing.T) {
+	for name, marked := range map[string]bool{"none is the sequencer's": false, "the sequencer's has long been low": true} {
+		s := newSceneOfThree(t, 2)
+		s.nodes.Sequencer = marked
+		s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: s.blocks[2].Block(), Last: s.blocks[2].Block()})
+		suspicion, third := Suspicion{Since: s.now}, s.child(s.blocks[1], s.now)
+		refutes := func() (refuted bool) {
+			for range 2 * dipLasts / LookPace {
+				if s.poll(LookPace, s.blocks[1], s.blocks[2], third); marked {
+					s.nodes.Readings[1] = new(Reading)
+				}
+				c := s.state.Chain(0)
+				lost := Finding{Outcome: Absent, Block: c.At(1), Lost: s.blocks[2].Block(), Unbuilt: 2}
+				refuted = refuted || suspicion.Refutes(lost, c, &s.nodes, quietSettlement(s.state, s.now), s.now)
+			}
+			return refuted
+		}
+		if refutes() {
+			t.Errorf("%s: it does", name)
+		}
+		if third = s.blocks[2]; !refutes() {
+			t.Errorf("%s: it does not once the third has no new block", name)
+		}
 	}
 }

@@ -123,8 +123,8 @@ func (m *model) checkChainsClocks() {
 	first, any := firstReplaced(agreed, agreed.Final+1, m.published)
 	if unposted := max(first.Number, agreed.Posted+1, settled.Number+1); any && unposted <= min(agreed.Live, agreed.known) {
 		gap := ""
-		if !agreed.shown(unposted) {
-			gap = m.ifNoBlockFor(min(m.pace[ofChain], 4*time.Second), gapNeverShown)
+		if !agreed.shown(unposted) && m.pace[ofChain] <= 4*time.Second {
+			gap = m.ifNoBlockFor(m.pace[ofChain], gapNeverShown)
 		}
 		m.awaitInGap(cause{what: "a rival", block: agreed.At(unposted)}, cascadeTime, reachesChain, gap)
 	}

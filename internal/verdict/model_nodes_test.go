@@ -209,7 +209,7 @@ func (s *source) follow(k int, n *node) {
 			n.head = truth
 		}
 	case climbing:
-		if s.every(time.Second) && truth.holds(n.head.Block()) {
+		if s.every(time.Second) {
 			n.head = truth.at(n.head.Number + 1)
 		}
 	case slow:

@@ -17,7 +17,7 @@ const (
 	gapLastBlock      = "gap: a conflict that ended before the last block that it displaces was built"
 	gapRebuilt        = "gap: a consumer of a log that has reappeared falls, as frozen nodes show its source unbuilt"
 	gapSlowSettlement = "gap: a notice rests on a batch that slow settlement had dropped, behind frozen nodes"
-	gapNeverShown     = "gap: late, as a block that only a dropped batch had waits for its chain's next block"
+	gapNeverShown     = "gap: late, as a block that only a dropped batch had waits for the next block of a quick chain that has stalled"
 	gapStalledNext    = "gap: late, as a wrong message waits for the next block of a source that has stalled"
 )
 

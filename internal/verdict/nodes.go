@@ -226,6 +226,11 @@ func (n *Nodes) hasNews(agreed Agreed, w Window) bool {
 	return any && agreed.lacks(shown.Head())
 }
 
+// anyNew reports whether even one node that is heard shows a new block.
+func (n *Nodes) anyNew(agreed Agreed, now time.Time) bool {
+	return slices.ContainsFunc(n.Readings, func(r *Reading) bool { return n.Heard(r, Lately(now)) && agreed.lacks(r.Tip) && !agreed.dropped(r.Tip) })
+}
+
 // NewsSince returns when a node last began to show a head that is not agreed, or zero if none
 // shows one. If it is real, other nodes follow within MaxLag.
 func (n *Nodes) NewsSince(agreed Agreed) (since time.Time) {

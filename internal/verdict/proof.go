@@ -70,6 +70,7 @@ func (f Finding) settled(c safety.Chain) uint64 {
 func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 	// Replicas keep a branch that the sequencer has left until it builds another.
 	left := nodes.deciding(1).Concur(w, func(r *Reading) bool { return f.rewound(r, agreed) })
+	left = left && (nodes.Sequencer || !nodes.anyNew(agreed, w.Now)) // Any one may be the sequencer's, or may have frozen.
 	// If it has gone back to that branch instead, or seems to as its node has frozen, its announcement says nothing of the present.
 	back := nodes.deciding(len(nodes.Readings)).Concur(Lately(w.Now), func(r *Reading) bool { return r.Tip.Number >= f.Unbuilt })
 	return nodes.Concur(w, func(r *Reading) bool {
@@ -88,9 +89,8 @@ func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 
 // dipLasts reports whether the chain is still as low as when a dip rolls it back. Its nodes look frozen by then, and still count.
 func (f Finding) dipLasts(agreed Agreed, nodes *Nodes, w Window) bool {
-	shown, _ := nodes.Concurred(agreed, Lately(w.Now))
 	low := func(r *Reading) bool { return f.rewound(r, agreed) && r.Asked.Sub(r.stay.shown) >= dipLasts }
-	return !agreed.isNew(shown.Head()) && nodes.deciding(nodes.Agree).Concur(w, low)
+	return !nodes.anyNew(agreed, w.Now) && nodes.deciding(nodes.Agree).Concur(w, low)
 }
 
 // rewound reports whether a node has every live block, and none as high as the fallen one.

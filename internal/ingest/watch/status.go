@@ -18,8 +18,9 @@ const falseReplyMemory = time.Minute
 func (w *Watcher) Source(state *safety.State, now time.Time) api.Source {
 	watched, agreed := w.watched.Load(), w.agreed(state)
 	// Nodes that this validator has not seen to move are taken for frozen, unless a voter says that it hears them.
+	// Those that it has seen to move get a second for the poll that shows whether they have frozen.
 	lately := verdict.Lately(now)
-	lately.ForAnswer = watched.Unsure(now) && !w.HeardElsewhere(now)
+	lately.ForAnswer = watched.Unsure(now.Add(-verdict.MaxLag)) && !w.HeardElsewhere(now)
 	source := api.Source{Silent: watched.Silent(lately), Agree: hexutil.Uint64(watched.Agree)}
 	heard, inStep := 0, 0
 	for k, r := range watched.Readings {
