@@ -140,8 +140,9 @@ func TestNoAllowanceIsAddedToTheTimeThatAFreezeTakesToShow(t *testing.T) {
 func TestABriefFreezeDoesNotShowThatThereWereNoMoreBlocksEither(t *testing.T) {
 	s := newScene(t, 2)
 	s.nodes.BlockTime = MaxLag / frozenAfterBlocks
-	s.shows(s.blocks[2], 3*MaxLag)
-	s.poll(tick, s.child(s.blocks[2], s.now))
+	last := s.child(s.blocks[2], s.now)
+	s.shows(last, 3*MaxLag)
+	s.poll(tick, s.child(last, s.now))
 	if s.nodes.Recorded(s.agreed(), Window{Since: s.now.Add(-BlockAllowance), Now: s.now, ForAnswer: true}) {
 		t.Error("once it has thawed, its old head counts for a second ago")
 	}
