@@ -62,16 +62,22 @@ guard 'A check may execute on an unknown chain' verdict/check.go 'e.State.IndexO
 guard 'Gate: replies from before the suspicion count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: replies of any age count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 's.Due(late)' internal/verdict .
 guard 'Gate: new blocks are not asked for again' verdict/rule.go 'l.nodes.Agree == 1' 'l.nodes.Agree > 0' internal/verdict .
+guard 'Gate: new blocks are suspected afresh whenever a slow node is unheard' verdict/rule.go '!l.nodes.Stands(l.news.About, lastReplies)' 'true' internal/verdict .
+guard 'Gate: new blocks stay suspected after the nodes have left them' verdict/rule.go '!l.nodes.Stands(l.news.About, lastReplies)' 'false' internal/verdict .
+guard 'Gate: a block that is agreed already stays suspected' verdict/rule.go ' && (suspected.Number > base.Number || suspected == shown.Head())' '' internal/verdict .
+guard 'Gate: finality is suspected afresh whenever a slow node is unheard' verdict/rule.go 'through(lastReplies)' 'through(Lately(l.now))' internal/verdict .
+guard 'Gate: a low head is suspected afresh whenever a slow node is unheard' verdict/rule.go 'l.stayedBelow(lastReplies) > first' 'l.stayedBelow(Lately(l.now)) > first' internal/verdict .
+guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/rule.go 'Concurred(agreed, lastReplies)' 'Concurred(agreed, Lately(l.now))' internal/verdict .
 guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.ask(&l.Ask, &l.final, 0))' 'through(Lately(l.now))' internal/verdict .
 guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(w.Since)' '' internal/verdict .
-guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0))' 'l.stayedBelow(Lately(l.now))' internal/verdict .
+guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.ask(&l.Ask, &l.dipped, 0)' 'Lately(l.now)' internal/verdict .
 guard 'Gate: a rival is not asked for again' verdict/rule.go 'rivalFrom(l.ask(&l.Ask, &l.absent, RivalLasts), left)' 'rivalFrom(Lately(l.now), left)' internal/verdict .
 guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, RivalLasts)' '&l.absent, 0)' internal/verdict .
 
 # The gate: concurring twice.
 guard 'Gate: nodes need concur only once' verdict/gate.go 'n.Agree > 1' 'false' internal/verdict .
 guard 'Gate: the same replies concur twice' verdict/gate.go 'later(s.Since.Add(late), s.borneOut)' 's.Since.Add(late)' internal/verdict .
-guard 'Gate: once is enough for a rollback' verdict/rule.go ' && borneOut && l.proven(s)' ' && borneOut' internal/verdict .
+guard 'Gate: once is enough for a rollback' verdict/rule.go ' || !l.proven(&l.absent)' '' internal/verdict .
 guard 'Gate: once is enough for a displacement' verdict/rule.go ' || !l.proven(&l.displaced)' '' internal/verdict .
 guard 'Gate: once is enough to send a chain back' verdict/rule.go ' && l.proven(&l.astray)' '' internal/verdict .
 guard 'Gate: once is enough for a reorganization' verdict/rule.go '(api.Block{}) && l.proven(&l.absent)' '(api.Block{})' internal/verdict .
@@ -98,6 +104,7 @@ guard 'Gate: frozen nodes of slow settlement bear out a batch that its chain has
 guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)' \
 	'l.ask(&l.AskSettlement, &l.astray, MaxLag)' internal/verdict .
 guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'agreed.dropped(l.strayed.Head())' 'false' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/rule.go ' || l.astray.About != agreed.At(agreed.Posted)' '' internal/verdict .
 guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, g.strayed)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
 guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/rule.go '!untold(l.strayed)' 'shown.rival(agreed) != l.strayed.rival(agreed)' internal/verdict .
 guard 'Gate: blocks return under one that the sequencer dropped with them' verdict/rule.go 'w = l.nodes.moving(w, l.news.Since)' '' internal/verdict .
@@ -107,17 +114,20 @@ guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stan
 guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'onIt = moving(nodes)' '' internal/verdict .
 guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'false' internal/verdict .
 guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'r.stay.shown.Before(first)' 'false' internal/verdict .
+guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' 'false' internal/verdict .
+guard 'Gate: a slow chain must move to undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' '!l.agreed.shown(b.Number)' internal/verdict .
 guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nodes.Heard(r, moving)' 'true' internal/verdict .
 
 # The gate: the wait for settlement.
-guard 'Gate: a rival does not wait for settlement' verdict/rule.go '!l.unposted(&l.absent, first != api.Block{})' 'first == (api.Block{}) || !l.proven(&l.absent)' internal/verdict .
-guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.unposted(&l.dipped, l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0)) <= first)' \
-	'l.stayedBelow(l.ask(&l.Ask, &l.dipped, 0)) > first || !l.proven(&l.dipped)' internal/verdict .
+guard 'Gate: a rival does not wait for settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' internal/verdict .
+guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.unposted(&l.dipped) || ' '' internal/verdict .
 guard 'Gate: an announcement does not wait for settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' test/stories AnAnnouncementOfAPostedBlock
-guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.Recording:' 'case false:' internal/verdict .
+guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.Recording, ' 'case ' internal/verdict .
+guard "Gate: settlement's unread headers are not waited for" verdict/gate.go 'settlement.Backlog && ' 'false && ' internal/verdict .
+guard "Gate: settlement's unread headers are waited for for ever" verdict/gate.go ' && s.waited.Total < backlogPatience' '' internal/verdict .
 guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
-guard 'Gate: nodes of settlement that answer are taken for silent' verdict/gate.go 'case settlement.Answers, ' 'case ' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have died" verdict/gate.go 'hasNews(agreed, Window{})' 'hasNews(agreed, Lately(now))' internal/verdict .
+guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go 'case settlement.HeardElsewhere, ' 'case ' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have died" verdict/gate.go 'hasNews(agreed, lastReplies)' 'hasNews(agreed, Lately(now))' internal/verdict .
 guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 'settlement.evenFrozen().hasNews' 'settlement.hasNews' internal/verdict .
 guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!slices.ContainsFunc(settlement.Readings, ahead) ||' 'ahead != nil ||' internal/verdict .
 guard 'Gate: one node of settlement holds up a rollback for ever' verdict/gate.go ' || s.blind.Total >= MaxLag' '' internal/verdict .
@@ -139,12 +149,14 @@ guard 'Absent: a posted block speaks for the height above it' verdict/proof.go '
 guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go ' || f.dipLasts(agreed, nodes, w)' '' internal/verdict .
 guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
-guard 'Absent: a low head counts though the others have a new block' verdict/proof.go '!agreed.isNew(shown.Head()) && ' '(true || agreed.isNew(shown.Head())) && ' internal/verdict .
+guard 'Absent: a low head counts though the others have a new block' verdict/proof.go 'return !nodes.anyNew(agreed, w.Now) && ' 'return ' internal/verdict .
 guard "Absent: one low head is enough though none is the sequencer's" verdict/proof.go 'nodes.deciding(nodes.Agree)' 'nodes.deciding(1)' internal/verdict .
 guard 'Absent: replicas on a fallen branch count though no node has left it' verdict/proof.go 'case left && agreed' 'case agreed' internal/verdict .
 guard 'Absent: replicas on a fallen branch never count' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'false' internal/verdict .
 guard 'Absent: replicas count though they have built on a fallen branch' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'true' internal/verdict .
 guard 'Absent: a replica that trails shows that the sequencer has left' verdict/proof.go 'nodes.deciding(1).Concur' '(&Nodes{Agree: 1, Readings: nodes.Readings}).Concur' internal/verdict .
+guard 'Absent: any rewound node counts though another has a new block' verdict/proof.go 'nodes.Sequencer || !nodes.anyNew(agreed, w.Now)' 'true' internal/verdict .
+guard "Absent: one replica's new block outweighs the sequencer" verdict/proof.go 'nodes.Sequencer || ' '' internal/verdict .
 guard 'Absent: replicas on an invalid block must move though the sequencer has left it' verdict/proof.go 'return left || nodes' 'return nodes' internal/verdict .
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
@@ -173,8 +185,9 @@ guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'length(d) 
 guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
 guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'lasted.Look(r.Asked, MaxLag)' 'lasted.Look(r.Asked, time.Hour)' internal/verdict .
 guard 'Nodes: one that never showed a block can roll it back' verdict/reading.go ' && r.hadShown(agreed, d.to+1)' '' internal/verdict .
-guard "Nodes: only one's own sight of the sequencer's head counts" verdict/nodes.go ' || agreed.chain.ShownBy(r.Node, number)' '' internal/verdict .
-guard "Nodes: only the agreed log's word on who showed a block counts" verdict/nodes.go 'r.peak.Has(agreed.At(number)) || ' '' internal/verdict .
+guard "Nodes: only one's own sight of the sequencer's head counts" verdict/reading.go 'agreed.chain.ShownBy(r.Node, number)' 'false' internal/verdict .
+guard 'Nodes: a block under a head that is not agreed was never shown' verdict/reading.go 'r.peak.Has(agreed.At(number)) || ' '' internal/verdict .
+guard 'Nodes: a head that was left before it was agreed was never shown' verdict/reading.go 's.tip.Number >= number && agreed.Has(s.tip)' 's == nil' internal/verdict .
 guard 'Nodes: every one is recorded as having shown a block' verdict/rule.go 'r.reached(shown)' 'shown.Head().Number' internal/verdict .
 guard 'Nodes: one that gets the agreed head late is not recorded' verdict/rule.go ' && !l.lateHolder(shown)' '' internal/verdict .
 guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/rule.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
@@ -196,6 +209,7 @@ guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { ab
 guard 'Reading: an abandoned chain may drip it' ingest/digest/reread.go 's.Chain(source).Abandoned()' 'false' test/stories ToDripASecondReading
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
 guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
+guard 'Silence: it counts before settlement is seen to move' validator/abandon.go ' || s.Unsure(time.Now())' '' test/stories BeforeSettlementIsSeenToMove
 
 # One chain's waiting blocks.
 guard 'Turns: a block that has long waited takes none' ingest/digest/block.go ' && time.Since(began) < longWait' '' internal/ingest/digest Turn
@@ -209,5 +223,6 @@ guard 'A block is judged on another parent than its own' ingest/digest/block.go 
 
 # After a restore.
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
-guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/chain.go ' && !state.Chain(s.index).Behind()' '' internal/ingest/watch .
+guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/chain.go 'conflictsTimeout && !patient' 'conflictsTimeout' internal/ingest/watch .
+guard 'An old conflict is taken on trust while a restore catches up' ingest/watch/chain.go 'late && !patient' 'late' internal/ingest/watch .
 exit "$survivors"

@@ -56,6 +56,7 @@ mutant 'A circle cannot run through an earlier block' cycle.go 'block--' 'block-
 mutant 'Fallen blocks return with no new one' rewind.go 'gone != nil && gone.Fate.Notice > 0' 'gone != nil && false'
 mutant 'Announced blocks return below the last' rewind.go 'tip.Number <= r.Last.Number' 'tip == named'
 mutant 'An announcement undoes what was built upon' rewind.go ' || c.builtUpon(r)' ''
+mutant 'A late announcement undoes a return' rewind.go ' || c.findGone(r.Last) != nil' ''
 mutant 'An announcement undoes posted blocks' rewind.go 'r.First.Number <= c.Posted' 'r.First.Number <= c.final()'
 mutant 'An order outlives its settled head' batches.go 'c.reviewOwed()' ''
 mutant 'Batches overtake those not yet read' backlog.go ' || c.unread.Len() > 0' ''

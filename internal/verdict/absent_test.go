@@ -71,6 +71,7 @@ func TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt(t *testing.T
 		refutes bool
 	}{
 		"replicas keep what the sequencer has left":    {rolledBack, [3]string{"2", "4", "4"}, true},
+		"one of them has made up a block":              {rolledBack, [3]string{"2", "4", "5"}, true},
 		"the sequencer has gone back":                  {rolledBack, [3]string{"4", "4", "4"}, false},
 		"a replica trails it":                          {rolledBack, [3]string{"4", "2", "4"}, false},
 		"its node has restarted behind":                {rolledBack, [3]string{"1", "4", "4"}, false},

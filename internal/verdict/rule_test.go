@@ -401,12 +401,40 @@ func TestANodeThatGetsTheAgreedHeadLateIsRecordedOnce(t *testing.T) {
 	}
 }
 
-// The node comes down again before any record says that it had the block.
+// The node comes down again before any record says that it had the block, which was never its head.
 func TestANodeThatWasSeenToShowABlockCanRollItBack(t *testing.T) {
 	s := newScene(t, 1)
-	next := s.child(s.blocks[1], s.now)
-	s.poll(tick, next)
-	s.othersReport(next)
+	blocks := s.grow(s.blocks[1], 2)
+	s.poll(tick, blocks[2])
+	s.othersReport(blocks[1])
 	s.shows(s.blocks[1], dipLasts+2*tick)
 	s.want(s.blocks[1], 1)
+}
+
+// The chain goes back to a longer branch, and only then is the block that it has left agreed.
+func TestANodeThatLeftABlockBeforeItWasAgreedNeedNotMove(t *testing.T) {
+	s := newScene(t, 3)
+	s.nodes.BlockTime = 12 * time.Second
+	left := s.child(s.blocks[1], s.now)
+	s.poll(tick, left)
+	s.poll(tick, s.blocks[3])
+	s.othersReport(left)
+	if s.shows(s.blocks[3], MaxLag+2*tick); s.state.Chain(0).IsLive(left.Block()) {
+		t.Error("the block is still live")
+	}
+}
+
+// Settlement drops the batch. The node may have frozen on the rival before the chain built the posted block.
+func TestARivalUndoesABlockOfADroppedBatchWithNoSignOfLifeOnlyIfNoneCouldComeInTime(t *testing.T) {
+	for blockTime, falls := range map[time.Duration]bool{quickBlockTime: false, 12 * time.Second: true} {
+		s := newScene(t, 1)
+		s.nodes.BlockTime = blockTime
+		unseen := s.child(s.blocks[1], s.now)
+		s.apply(s.posting(s.blocks[1], unseen))
+		s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
+		s.reorganize()
+		if s.shows(s.child(s.blocks[1], s.now), 2*MaxLag); s.state.Chain(0).IsLive(unseen.Block()) == falls {
+			t.Errorf("with blocks %v apart, that it falls should be %v", blockTime, falls)
+		}
+	}
 }

@@ -70,7 +70,7 @@ func TestAnAnnouncementWaitsUntilSettlementsNodesConcurTwice(t *testing.T) {
 	})
 }
 
-func TestNoRunOfConflictsIsTakenOnTrustWhileARestoreCatchesUp(t *testing.T) {
+func TestNoConflictIsTakenOnTrustWhileARestoreCatchesUp(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		batch := safety.Batch{First: 1, Parent: genesis.Hash, Hashes: []common.Hash{{4}}}
 		records := []safety.Record{
@@ -82,7 +82,8 @@ func TestNoRunOfConflictsIsTakenOnTrustWhileARestoreCatchesUp(t *testing.T) {
 		}
 		source := uselessNodes(t)
 		s := Chain(0, source, Settlement(agreedOn(t, records...), source, quiet), quiet).subject.(*chainSubject)
-		s.run.Total = 2 * conflictsTimeout
+		posted, _ := s.Replica.Load().Chain(0).Conflict()
+		s.run.Total, s.conflict = 2*conflictsTimeout, verdict.Suspicion{About: posted, Since: time.Now().Add(-time.Minute)}
 		fall, _ := s.complete(t.Context(), s.Replica.Load().State, &safety.Fall{Cause: api.CauseSettlementConflict})
 		if held := fall == nil; held != restored {
 			t.Errorf("restored: %v. That the displacement is held back is %v", restored, held)
