@@ -52,10 +52,10 @@ type block struct {
 	shownBy []*node
 	// shownTo has the validators to which the sequencer's node has shown it, less those that stopped before any had reported it.
 	shownTo []*machine
-	// disownedAt is when its chain last gave what counts as proof that it had dropped it, true or not.
-	disownedAt time.Duration
-	// announcedUntil is never from when its chain announces that it has dropped it, until it is built upon.
-	announcedUntil time.Duration
+	// disownedSince and disownedAt are when its chain first and last gave what counts as proof that it had dropped it, true or not.
+	disownedSince, disownedAt time.Duration
+	// announcedUntil is never from when its chain announces that it has dropped it, until it is built upon. announcedSince is when it first did.
+	announcedSince, announcedUntil time.Duration
 
 	history
 	said

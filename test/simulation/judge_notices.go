@@ -193,7 +193,7 @@ func (w *world) momentOfTakenBack(k claim, earliest time.Duration) (standing, bo
 	for _, f := range k.falls {
 		firsts.from = max(firsts.from, f.first.born)
 	}
-	k.fault.disownedAt = max(k.fault.disownedAt, k.fault.builtUponAt())
+	k.fault.disownedSince, k.fault.disownedAt = 0, max(k.fault.disownedAt, k.fault.builtUponAt())
 	if _, found := w.momentOf(firsts, earliest); !found {
 		return standing{}, false
 	}
@@ -265,7 +265,8 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 	variants := []moment{m}
 	ownFall := (k.cause == api.CauseRollback || k.cause == api.CauseAbandoned) && k.fault.chain != w.settlement
 	// A rollback may rest on what counts as proof, whatever the truth.
-	if ownFall && k.fault.disownedAt >= m.at && k.fault.parent != nil {
+	lasted := i+1 == len(w.moments) || w.moments[i+1].at > k.fault.disownedSince
+	if ownFall && lasted && k.fault.disownedAt >= m.at && k.fault.parent != nil {
 		m.heads = slices.Clone(m.heads)
 		m.heads[k.fault.chain.index] = k.fault.parent
 		variants = append(variants, m)

@@ -100,7 +100,7 @@ func (w *world) read(m moment, r reading) standing {
 			b = s.settled[i]
 		}
 		for ; b != nil; b = b.parent {
-			s.off[b.index] = r.may && (m.at < b.undoneUntil || m.at < b.announcedUntil && b.Number > s.settled[i].Number)
+			s.off[b.index] = r.may && (m.at < b.undoneUntil || b.announcedSince <= m.at && m.at < b.announcedUntil && b.Number > s.settled[i].Number)
 		}
 	}
 	for _, b := range w.blocks {
