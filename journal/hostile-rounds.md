@@ -90,7 +90,7 @@ Three first cures closed the attack as it was written, and left its cause. A fou
 ## Round 2
 
 5 January 2027, 03:55 to 04:55 UTC, by someone new. It began on 1d54cbf, and followed the cures as they landed, up to 1387979. It found 26 faults, 7 of them in cures made during the hour.
-"Now" is as of the end of the hour.
+"Now" is as of the end of the hour, unless it says otherwise. The stories are in [`advice_test.go`](../test/stories/advice_test.go) and [`delay_test.go`](../test/stories/delay_test.go), and [Testing](../docs/testing.md) names each one's test.
 
 Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. Many need A's own nodes to serve slowly, or not at all, as in round 1.
 
@@ -114,7 +114,7 @@ Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. Man
 | Show a new rival of A1 every 500 ms, and take 300 ms over its receipts. B consumes old A1. | No notice in 15 s. A forced abandon is advised. With a rival every 20 to 250 ms and quicker receipts, it took 1.3 s. | Mended: 1.8 s |
 | Post an unserved block, and above it 100 with 12,000 messages each that wait. | All were held: 170 MB of heap, against 70 with the first block served. Blocks may be 80 times as large. | Mended: 50 MB |
 | Flap 500 times. Then every 1.2 s publish a new branch of 16 blocks, each with 2,000 messages that wait for that height. Here B consumes from C. | On 2 cores, their cascade went from 0.15 s to 6.5 s, and was still growing. With one rival in place of 500, nothing changed. | Mended |
-| With a block time of 20 s, go back to a block that was left, while the only validator restarts. | No notice in 16 s. Without the restart, or with a new rival, it took 1.1 s. | **Open** |
+| With a block time of 20 s, go back to a block that was left, while the only validator restarts. | No notice in 16 s. Without the restart, or with a new rival, it took 1.1 s. | Mended afterwards |
 | Take 1 s over each block of a long history. | A's segments held every writer, and C's was not archived in 40 s. No answer was wrong. | Mended |
 | The first of settlement's three nodes refuses batches of calls, and takes 2 s over a header. | A restore over 300 blocks was not done in 40 s. With the third node so, it took 4 s. | Mended: 7 s |
 
@@ -122,9 +122,9 @@ Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. Man
 
 | Cure | Attack | What happened | Now |
 |---|---|---|---|
-| Wait for a settlement that is being read. | A gap of 1,900 blocks, with healthy nodes 150 ms away. Or one of 1,000, with one node stuck and one 300 ms away. | **The same false notice,** after 5 s in place of 1. | **Open** |
-| After a restore, take no run of conflicts on trust. | One off-by-one batch, whose header takes 600 ms after the restore. | **Finalized B1 was invalid.** | **Open** |
-| After a restore, digest again all that the backup had not finalized. | Die after A1 and B1 are cross-safe, and be abandoned as advised. The backup is from before they were finalized. | **B1 was not finalized again,** and the advice was to void finalized A1. Before that cure it took 0.1 s. | **Open** |
+| Wait for a settlement that is being read. | A gap of 1,900 blocks, with healthy nodes 150 ms away. Or one of 1,000, with one node stuck and one 300 ms away. | **The same false notice,** after 5 s in place of 1. | Mended afterwards |
+| After a restore, take no run of conflicts on trust. | One off-by-one batch, whose header takes 600 ms after the restore. | **Finalized B1 was invalid.** | Mended afterwards |
+| After a restore, digest again all that the backup had not finalized. | Die after A1 and B1 are cross-safe, and be abandoned as advised. The backup is from before they were finalized. | **B1 was not finalized again,** and the advice was to void finalized A1. Before that cure it took 0.1 s. | **Stays:** a restore needs a node that serves those blocks, as [the promises](../docs/promises.md) say. The advice now warns of that. |
 | Compare a block's parent at each look. | Move X during its second reading. | **The same false notice.** | Mended: the core compares it |
 | Count a node as heard while its blocks are read, and advise a plain abandon of a silent chain. | Show heads whose parents are not served, or answer in 1.7 s. | B was retry, and the only command advised was refused each time. | Mended |
 | Add up a block's waits for one source. | Publish 150 blocks, each of which names the next that C will build. C is read in 200 ms. | After 20 s the advice was to abandon C by force. | Mended |

@@ -85,7 +85,7 @@ func TestABlockThatMovesDuringItsSecondReadingIsNotRefuted(t *testing.T) {
 	v.told()
 }
 
-// While the cluster is down, A1 is posted and becomes final, and A leaves it. Reading settlement up to that batch takes 8 s.
+// While the cluster is down, A1 is posted and becomes final, and A leaves it. Reading settlement up to that batch takes over 7 s.
 func TestCatchingUpWithSettlementRollsBackNothingPosted(t *testing.T) {
 	for _, how := range []string{"a rival", "an announcement", "an announcement after a restore"} {
 		t.Run(how, func(t *testing.T) {
@@ -95,7 +95,7 @@ func TestCatchingUpWithSettlementRollsBackNothingPosted(t *testing.T) {
 			sequencer, backup := v.sequencerOf(n.A), filepath.Join(t.TempDir(), "backup")
 			v.saveBackup(backup)
 			v.kill()
-			grow(n.S, 200)
+			grow(n.S, 255)
 			n.S.Finalize(n.S.Add(post(a1), post(b1)))
 			restored := strings.HasSuffix(how, "restore")
 			if restored {
@@ -103,7 +103,7 @@ func TestCatchingUpWithSettlementRollsBackNothingPosted(t *testing.T) {
 			} else if how == "a rival" {
 				replace(a1)
 			}
-			delay(v.endpoints[n.S], chaintest.Everything, 40*time.Millisecond)
+			delay(v.endpoints[n.S], chaintest.Receipts, 450*time.Millisecond)
 			if v.start(); restored {
 				v.confirm()
 			}
@@ -135,4 +135,54 @@ func TestOneSlowNodeHoldsUpNoRestore(t *testing.T) {
 	if v.restoreFrom(backup); served.Load() >= 300 {
 		t.Error("the restore read every header from the slow node")
 	}
+}
+
+// While the cluster is down, A1 is posted and becomes final, and A leaves it. Settlement's nodes are so far
+// away that the walk down from its head takes over 5 s. Reading its blocks one by one would take over a minute more.
+func TestALongWalkDownSettlementRollsBackNothingPosted(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.S, v)
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	v.kill()
+	grow(n.S, 500)
+	n.S.Finalize(n.S.Add(post(a1), post(b1)))
+	grow(n.S, 1400)
+	for _, e := range nodes {
+		delay(e, chaintest.Everything, 150*time.Millisecond)
+	}
+	replace(a1)
+	v.start().shows("cross-safe", b1)
+}
+
+// An off-by-one batch was skipped. After the restore, its header takes longer than a running cluster would wait.
+func TestASlowHeaderUndoesNoFinalityAfterARestore(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	restore, skipped := v.backUp(), a1.Child()
+	n.S.Add(misnumbered(a1.Parent, skipped))
+	n.S.Finalize(n.S.Add(post(a1), post(b1)))
+	v.shows("finalized", a1, b1)
+	restore()
+	delay(v.endpoints[n.A], chaintest.Calls(skipped.Hash.Hex()), 1500*time.Millisecond)
+	v.confirm()
+	v.shows("finalized", b1, a1)
+}
+
+// A goes back to a block that it had left, while the only validator is down. It makes no further block.
+func TestASlowChainsReturnIsReportedAfterARestart(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.A).BlockTime = time.Minute
+	v.start().hears(n.A)
+	old := n.A.Add(emit("old"))
+	v.shows("cross-unsafe", old)
+	n.A.Move(old.Parent)
+	_, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.kill()
+	n.A.Move(old)
+	v.start().shows("invalid", b1)
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,6 +28,8 @@ const (
 	maxCachedBlocks = 1 << 19
 	// unreadTimeout keeps one chain's old batches from delaying settlement's new blocks for long.
 	unreadTimeout = 2 * time.Second
+	// readAtOnce blocks are fetched side by side while catching up.
+	readAtOnce = 16
 )
 
 // Settlement returns a watcher of the settlement chain.
@@ -69,7 +72,10 @@ func (s *settlementSubject) complete(ctx context.Context, state *safety.State, r
 	}
 	shown, posted := record.Blocks[:min(len(record.Blocks), maxRecordSettlementBlocks)], 0
 	record.Blocks = nil
-	for _, next := range shown {
+	for k, next := range shown {
+		if k%readAtOnce == 0 && len(shown)-k >= readAtOnce {
+			s.readAhead(ctx, shown[k:k+readAtOnce], state.Network().Inbox)
+		}
 		batches, err := s.batchesIn(ctx, state, next.Hash)
 		if err != nil && len(record.Blocks) == 0 && record.Replaces == record.Finalized {
 			return nil, err // A reorganization, finality, or the blocks so far, would not wait for this one.
@@ -170,24 +176,60 @@ func (s *settlementSubject) fetch(ctx context.Context, hash common.Hash, inbox c
 	if _, cached := s.batches[hash]; cached {
 		return nil
 	}
-	header, err := s.source.Header(ctx, hash)
-	if err != nil {
-		return err
-	}
 	failures, _ := s.failures.Get(hash)
-	batches, err := s.source.Batches(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: failures}), header, inbox)
+	batches, err := s.read(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: failures}), hash, inbox)
 	if err != nil {
 		s.failures.Add(hash, failures+1)
 		return err
 	}
+	s.keep(hash, batches)
+	return nil
+}
+
+// readAhead only saves time. It tries each block once, and leaves any that is slow or large to fetch.
+func (s *settlementSubject) readAhead(ctx context.Context, blocks []safety.SettlementBlock, inbox common.Address) {
+	ctx, cancel := context.WithTimeout(ctx, unreadTimeout)
+	defer cancel()
+	var reading sync.WaitGroup
+	var keeping sync.Mutex
+	for _, b := range blocks {
+		if s.failures.Contains(b.Hash) {
+			continue
+		}
+		s.failures.Add(b.Hash, 0)
+		reading.Go(func() {
+			batches, err := s.read(ctx, b.Hash, inbox)
+			keeping.Lock()
+			defer keeping.Unlock()
+			if err == nil && sizeOf(batches) <= maxCachedBlocks/readAtOnce {
+				s.keep(b.Hash, batches)
+			}
+		})
+	}
+	reading.Wait()
+}
+
+func (s *settlementSubject) read(ctx context.Context, hash common.Hash, inbox common.Address) ([]ethrpc.Batch, error) {
+	header, err := s.source.Header(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	return s.source.Batches(ctx, header, inbox)
+}
+
+func (s *settlementSubject) keep(hash common.Hash, batches []ethrpc.Batch) {
 	s.fetched.note()
 	if s.cachedBlocks > maxCachedBlocks || len(s.batches) > 2*maxRecordSettlementBlocks {
 		clear(s.batches)
 		s.cachedBlocks = 0
 	}
 	s.batches[hash] = batches
+	s.cachedBlocks += sizeOf(batches)
+}
+
+func sizeOf(batches []ethrpc.Batch) (blocks int) {
 	for _, batch := range batches {
-		s.cachedBlocks += 1 + len(batch.Hashes)
+		blocks += 1 + len(batch.Hashes)
 	}
-	return nil
+	return blocks
 }
