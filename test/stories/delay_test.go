@@ -138,7 +138,7 @@ func TestOneSlowNodeHoldsUpNoRestore(t *testing.T) {
 }
 
 // While the cluster is down, A1 is posted and becomes final, and A leaves it. Settlement's nodes are so far
-// away that the walk down from its head takes over 5 s. Reading its blocks one by one would take over a minute more.
+// away that the walk down from its head takes over 5 s.
 func TestALongWalkDownSettlementRollsBackNothingPosted(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
@@ -146,14 +146,31 @@ func TestALongWalkDownSettlementRollsBackNothingPosted(t *testing.T) {
 	a1, b1 := n.pair()
 	v.start().shows("cross-unsafe", b1)
 	v.kill()
-	grow(n.S, 500)
 	n.S.Finalize(n.S.Add(post(a1), post(b1)))
-	grow(n.S, 1400)
+	grow(n.S, 1900)
 	for _, e := range nodes {
 		delay(e, chaintest.Everything, 150*time.Millisecond)
 	}
 	replace(a1)
 	v.start().shows("cross-safe", b1)
+}
+
+func TestSettlementsBlocksAreReadSideBySideAfterAnOutage(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	grow(n.S, 64)
+	var reading atomic.Int64
+	var together atomic.Bool
+	v.endpoints[n.S].Tamper(chaintest.Receipts, func(reply string) string {
+		defer reading.Add(-1)
+		if reading.Add(1) >= 4 {
+			together.Store(true)
+		}
+		time.Sleep(300 * time.Millisecond)
+		return reply
+	})
+	v.start()
+	waitFor(t, "several blocks to be read at once", together.Load)
 }
 
 // An off-by-one batch was skipped. After the restore, its header takes longer than a running cluster would wait.
