@@ -122,7 +122,9 @@ guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nod
 guard 'Gate: a rival does not wait for settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' internal/verdict .
 guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.unposted(&l.dipped) || ' '' internal/verdict .
 guard 'Gate: an announcement does not wait for settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' test/stories AnAnnouncementOfAPostedBlock
-guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.Recording, ' 'case ' internal/verdict .
+guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.Recording && ' 'case false && ' internal/verdict .
+guard 'Gate: a settlement that trails is taken for a backlog' verdict/gate.go ' && !s.caughtUp:' ':' internal/verdict .
+guard 'Gate: a rival from before a batch was dropped need not move' verdict/rule.go 'r.stay.shown.Add(MaxLag).Before(l.absent.Since)' 'false' internal/verdict .
 guard "Gate: settlement's unread headers are not waited for" verdict/gate.go 'settlement.Backlog && ' 'false && ' internal/verdict .
 guard "Gate: settlement's unread headers are waited for for ever" verdict/gate.go ' && s.waited.Total < backlogPatience' '' internal/verdict .
 guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
@@ -186,12 +188,11 @@ guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= 
 guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'lasted.Look(r.Asked, MaxLag)' 'lasted.Look(r.Asked, time.Hour)' internal/verdict .
 guard 'Nodes: one that never showed a block can roll it back' verdict/reading.go ' && r.hadShown(agreed, d.to+1)' '' internal/verdict .
 guard "Nodes: only one's own sight of the sequencer's head counts" verdict/reading.go 'agreed.chain.ShownBy(r.Node, number)' 'false' internal/verdict .
-guard 'Nodes: a block under a head that is not agreed was never shown' verdict/reading.go 'r.peak.Has(agreed.At(number)) || ' '' internal/verdict .
-guard 'Nodes: a head that was left before it was agreed was never shown' verdict/reading.go 's.tip.Number >= number && agreed.Has(s.tip)' 's == nil' internal/verdict .
-guard 'Nodes: every one is recorded as having shown a block' verdict/rule.go 'r.reached(shown)' 'shown.Head().Number' internal/verdict .
+guard 'Nodes: a block under a head that is not agreed was never shown' verdict/reading.go 'return max(peak, latest)' 'return max(0*peak, latest)' internal/verdict .
+guard 'Nodes: a head that was left before it was agreed was never shown' verdict/reading.go 'n <= high && at(n) == s.tip' 'false' internal/verdict .
+guard 'Nodes: every one is recorded as having shown a block' verdict/rule.go 'r.reached(shown.first, shown.Head().Number, shown.At)' 'shown.Head().Number' internal/verdict .
 guard 'Nodes: one that gets the agreed head late is not recorded' verdict/rule.go ' && !l.lateHolder(shown)' '' internal/verdict .
 guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/rule.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
-guard 'Nodes: one that showed a block lately, and has left it, is not recorded' verdict/reading.go 'latest = max(latest, s.tip.Number)' '' internal/verdict .
 guard 'Nodes: one that showed a block long ago, and has left it, is not recorded' verdict/reading.go 'max(peak, latest)' 'max(0*peak, latest)' internal/verdict .
 guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.Concur(Lately(own.Asked), rose)' ' || rose == nil' internal/verdict .
 guard 'Nodes: replicas that have long stood still count as rising' verdict/nodes.go ' && own.Asked.Sub(n.moved(&r.stay)) < dipLasts' '' internal/verdict .

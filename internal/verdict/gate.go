@@ -35,6 +35,8 @@ type Suspicion struct {
 	borneOut time.Time
 	// waited is how long it has waited for settlement, and blind how long since anything got on.
 	waited, blind Stopwatch
+	// caughtUp is set once all that settlement's nodes concurred on has been agreed. Their later blocks are no backlog.
+	caughtUp bool
 }
 
 // note keeps the suspicion if it is about the same block, and otherwise begins another, or none for a zero block.
@@ -94,15 +96,21 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	ahead := func(r *Reading) bool {
 		return agreed.lacks(r.Tip) && settlement.Heard(r, Lately(now)) && !settlement.hadNoMore(r, agreed, w)
 	}
+	news := settlement.evenFrozen().hasNews(agreed, lastReplies) // It is still news if they have died or frozen since.
+	if !news && !settlement.Silent(w) {
+		s.caughtUp = true
+	}
 	s.waited.Look(now, 2*LookPace)
 	switch s.blind.Look(now, 2*LookPace); {
 	case agreed.settlement.SettlementStale():
 		return false // After a restore any block may be posted, and no clock runs.
 	case settlement.recorded(w):
 		return !slices.ContainsFunc(settlement.Readings, ahead) || s.blind.Total >= MaxLag
-	case settlement.Recording, settlement.Backlog && s.waited.Total < backlogPatience:
+	case settlement.Backlog && s.waited.Total < backlogPatience:
+		s.blind, s.caughtUp = Stopwatch{}, false
+	case settlement.Recording && !s.caughtUp:
 		s.blind = Stopwatch{}
-	case settlement.HeardElsewhere, settlement.evenFrozen().hasNews(agreed, lastReplies): // It is still news if they have died or frozen since.
+	case settlement.HeardElsewhere, news:
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

@@ -210,7 +210,8 @@ func TestANodeIsRecordedAsHavingShownABlockThatItHasLeft(t *testing.T) {
 			left := s.child(s.blocks[1], s.now)
 			s.poll(tick, left)
 			leave(s)
-			if got := s.nodes.Readings[0].reached(read(new(Reading), left, s.agreed(), s.now).Branch); got != left.Number {
+			branch := read(new(Reading), left, s.agreed(), s.now).Branch
+			if got := s.nodes.Readings[0].reached(branch.first, left.Number, branch.At); got != left.Number {
 				t.Errorf("it has reached only block %d", got)
 			}
 		})

@@ -163,21 +163,16 @@ func (r *Reading) dippedFrom(agreed Agreed, length func(dip) time.Duration) (fir
 // hadShown tells a node that has come down from an agreed block from one that never got as far.
 // The agreed state remembers that of a chain's nodes, for a validator that was not there to see it.
 func (r *Reading) hadShown(agreed Agreed, number uint64) bool {
-	for s := range r.stays {
-		if s.tip.Number >= number && agreed.Has(s.tip) {
-			return true
-		}
-	}
-	return r.peak.Has(agreed.At(number)) || agreed.settlement == nil && agreed.chain.ShownBy(r.Node, number)
+	return r.reached(agreed.Final, agreed.Top, agreed.At) >= number || agreed.settlement == nil && agreed.chain.ShownBy(r.Node, number)
 }
 
-// reached returns the highest block of a branch that the node has shown. It may have left it again by the time that the others show it.
-func (r *Reading) reached(b Branch) uint64 {
-	peak, _ := r.peak.shares(b.first, b.Head().Number, b.At)
-	latest, _ := r.shares(b.first, b.Head().Number, b.At)
+// reached returns the highest block that the node has shown of a branch, which runs from low to high. It may have left it again by the time that the others show it.
+func (r *Reading) reached(low, high uint64, at func(uint64) api.Block) uint64 {
+	peak, _ := r.peak.shares(low, high, at)
+	latest, _ := r.shares(low, high, at)
 	for s := range r.stays {
-		if b.Has(s.tip) {
-			latest = max(latest, s.tip.Number)
+		if n := s.tip.Number; n >= max(low, latest) && n <= high && at(n) == s.tip {
+			latest = n
 		}
 	}
 	return max(peak, latest)

@@ -194,7 +194,7 @@ func (l *look) head(chain uint32, shown Branch) *safety.Head {
 	}
 	head.Headers = slices.Clone(headers)
 	for _, r := range l.nodes.deciding(0).Readings {
-		head.Reached = append(head.Reached, safety.Reached{Node: r.Node, Number: r.reached(shown)})
+		head.Reached = append(head.Reached, safety.Reached{Node: r.Node, Number: r.reached(shown.first, shown.Head().Number, shown.At)})
 	}
 	return head
 }
@@ -250,6 +250,10 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	held, older := r.hadShown(l.agreed, b.Number), l.agreed.dropped(rival)
 	// A node that is told to rebuild may pass through a sibling of its target.
 	obeying := l.agreed.Owed != nil && r.Tip == rival && rival.Number == l.agreed.Owed.RebuildOn.Number
+	// If the block has only now lost its batch, the node may have frozen while that still counted.
+	if l.nodes.quick() && r.stay.shown.Add(MaxLag).Before(l.absent.Since) {
+		held, older = false, true
+	}
 	if held && !older && !obeying {
 		return true
 	}

@@ -468,3 +468,38 @@ func TestANewBlockIsAgreedThoughASlowNodeIsNeeded(t *testing.T) {
 	}
 	t.Error("it is not")
 }
+
+// Both nodes of settlement are needed. The second is three blocks lower, and each block that it brings is recorded.
+func TestARollbackIsNotHeldUpByRecordsOfASettlementThatTrails(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	suspicion, nodes := Suspicion{Since: s.now}, &Nodes{Agree: 2, Readings: unread(2)}
+	for blocks := s.grow(s.settlementHead, 100); len(blocks) > 4; blocks = blocks[1:] {
+		head, _, revision := s.state.SettlementHeads()
+		s.apply(&safety.Settlement{Revision: revision, Base: head, Blocks: []safety.SettlementBlock{{Hash: blocks[1].Hash}}})
+		s.now = s.now.Add(2 * LookPace)
+		settlement := Settlement{Nodes: nodes, Agreed: AgreedSettlement(s.state), Recording: true}
+		for k, head := range []*treeBlock{blocks[len(blocks)-1], blocks[1]} {
+			nodes.Readings[k] = read(nodes.Readings[k], head, settlement.Agreed, s.now)
+		}
+		if suspicion.Unposted(settlement, s.now) {
+			return
+		} else if s.now.Sub(suspicion.Since) > 2*MaxLag {
+			break
+		}
+	}
+	t.Error("it is")
+}
+
+// The chain left a posted block, and its node froze. It may have gone back before settlement dropped the batch.
+func TestARivalFromBeforeABatchWasDroppedCountsOnlyIfItsNodeMoves(t *testing.T) {
+	s := newStepScene(t, quickBlockTime, 12*time.Second)
+	s.post(s.blocks[1:]...)
+	s.head = s.rival(3)
+	s.givesNothing(2*MaxLag, "while the block is posted")
+	s.reorganize()
+	s.settlementHead = &treeBlock{parent: s.settlementHead.parent, Header: s.settlementHead.Header}
+	s.settlementHead.Hash = s.state.SettlementAt(1).Hash
+	s.givesNothing(3*MaxLag, "while the node may be frozen")
+	s.head = s.child(s.head, s.now)
+	s.gives(2 * tick)
+}
