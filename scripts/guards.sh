@@ -128,7 +128,7 @@ guard 'Gate: a rival from before a batch was dropped need not move' verdict/rule
 guard "Gate: settlement's unread headers are not waited for" verdict/gate.go 'settlement.Backlog && ' 'false && ' internal/verdict .
 guard "Gate: settlement's unread headers are waited for for ever" verdict/gate.go ' && s.waited.Total < backlogPatience' '' internal/verdict .
 guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
-guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go 'case settlement.HeardElsewhere, ' 'case ' internal/verdict .
+guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go 'settlement.HeardElsewhere || ' '' internal/verdict .
 guard "Gate: settlement's news is forgotten once its nodes have died" verdict/gate.go 'hasNews(agreed, lastReplies)' 'hasNews(agreed, Lately(now))' internal/verdict .
 guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 'settlement.evenFrozen().hasNews' 'settlement.hasNews' internal/verdict .
 guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!slices.ContainsFunc(settlement.Readings, ahead) ||' 'ahead != nil ||' internal/verdict .
@@ -195,7 +195,7 @@ guard 'Nodes: one that gets the agreed head late is not recorded' verdict/rule.g
 guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/rule.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
 guard 'Nodes: one that showed a block long ago, and has left it, is not recorded' verdict/reading.go 'max(peak, latest)' 'max(0*peak, latest)' internal/verdict .
 guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.Concur(Lately(own.Asked), rose)' ' || rose == nil' internal/verdict .
-guard 'Nodes: replicas that have long stood still count as rising' verdict/nodes.go ' && own.Asked.Sub(n.moved(&r.stay)) < dipLasts' '' internal/verdict .
+guard 'Nodes: replicas that have long stood still count as rising' verdict/nodes.go ' && now.Sub(n.moved(&r.stay)) < dipLasts' '' internal/verdict .
 guard 'Nodes: replicas that have come down count as rising' verdict/nodes.go 'r.Tip.Number >= first && ' '' internal/verdict .
 guard 'Nodes: a freeze shows that there were no more blocks' verdict/nodes.go 'return n.stoodStill(w.Since.Sub(s.shown))' 'return false' internal/verdict .
 guard 'Nodes: an allowance is added to the time that a freeze takes to show' verdict/nodes.go 'w.ForAnswer && age >= SupportAllowance' 'false' internal/verdict .

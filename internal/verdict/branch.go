@@ -86,6 +86,12 @@ func (a Agreed) isNew(b api.Block) bool { return b.Number > a.Top && !a.dropped(
 // astray reports whether the chain has been told to leave its own blocks for posted ones.
 func (a Agreed) astray() bool { return a.Owed != nil && a.Owed.FirstReplaced.Number <= a.Posted }
 
+// risesTo reports whether a chain's branch is about to gain blocks that the nodes show. It gains none whose timestamp falls.
+func (a Agreed) risesTo(shown Branch) bool {
+	base := a.shares(shown)
+	return a.isNew(shown.Head()) && shown.spans(base+1) && shown.headers[base+1-shown.first].Time >= a.header(max(base, a.Final)).Time
+}
+
 // dropped reports whether a block is known to have left the branch.
 func (a Agreed) dropped(b api.Block) bool {
 	if a.settlement != nil {

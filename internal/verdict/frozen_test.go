@@ -107,8 +107,18 @@ func TestADipThatBeganDuringAPauseMayHaveLastedForAllOfIt(t *testing.T) {
 	s.poll(10*time.Second, s.blocks[1])
 	left := s.child(s.blocks[1], s.now)
 	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: left.Block().Hash, Time: uint64(s.now.Unix())}}, Reached: []safety.Reached{{Number: 2}}})
-	if s.poll(tick, s.blocks[1]); s.nodes.undipped(s.agreed()) != 1 {
+	if s.poll(tick, s.blocks[1]); s.nodes.undipped(s.agreed(), s.now) != 1 {
 		t.Error("the block still supports an answer")
+	}
+}
+
+func TestADipGoesOnForAnswersOnceItsNodeIsUnheard(t *testing.T) {
+	s := newScene(t, 2)
+	s.nodes.Sequencer = true
+	s.poll(time.Second, s.blocks[2])
+	s.poll(time.Second, s.blocks[1])
+	if s.nodes.undipped(s.agreed(), s.now) != 2 || s.nodes.undipped(s.agreed(), s.now.Add(dipLasts)) != 1 {
+		t.Error("the block does not support answers for just as long as a dip takes")
 	}
 }
 

@@ -37,6 +37,8 @@ type Suspicion struct {
 	waited, blind Stopwatch
 	// caughtUp is set once all that settlement's nodes concurred on has been agreed. Their later blocks are no backlog.
 	caughtUp bool
+	// overdue is set if most of the cascade's time went before it arose, as with a dip.
+	overdue bool
 }
 
 // note keeps the suspicion if it is about the same block, and otherwise begins another, or none for a zero block.
@@ -110,7 +112,7 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 		s.blind, s.caughtUp = Stopwatch{}, false
 	case settlement.Recording && !s.caughtUp:
 		s.blind = Stopwatch{}
-	case settlement.HeardElsewhere, news:
+	case !s.overdue && (settlement.HeardElsewhere || news):
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

@@ -32,11 +32,14 @@ type Move struct {
 
 // undipped returns the highest agreed block that the sequencer's node cannot yet have stayed below for long enough to roll it back.
 // The replicas still hold the blocks above it, and the proof counts only the time for which this validator watched.
-func (n *Nodes) undipped(agreed Agreed) uint64 {
+func (n *Nodes) undipped(agreed Agreed, now time.Time) uint64 {
 	own := n.Readings[0]
-	first, dipped := own.dippedFrom(agreed, func(d dip) time.Duration { return own.Asked.Sub(d.after) })
+	first, dipped := own.dippedFrom(agreed, func(d dip) time.Duration { return now.Sub(d.after) })
 	// A dip begins again whenever the agreed head rises.
-	rose := func(r *Reading) bool { return r.Tip.Number >= first && own.Asked.Sub(n.moved(&r.stay)) < dipLasts }
+	rose := func(r *Reading) bool {
+		cameBack := slices.ContainsFunc(r.earlier, func(s stay) bool { return s.tip == r.Tip })
+		return r.Tip.Number >= first && !cameBack && now.Sub(n.moved(&r.stay)) < dipLasts
+	}
 	if !dipped || !n.Sequencer || n.Concur(Lately(own.Asked), rose) {
 		return agreed.Top
 	}

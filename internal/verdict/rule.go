@@ -86,7 +86,7 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 	c, chain, basis := state.Chain(index), uint32(index), state.Basis(index)
 	l := g.look(nodes, AgreedChain(c), settlement, now)
 	left := l.leftFrom()
-	if shown, _ := l.nodes.Concurred(l.agreed, Lately(now)); left == 0 && !l.agreed.isNew(shown.Head()) {
+	if shown, _ := l.nodes.Concurred(l.agreed, Lately(now)); left == 0 && !l.agreed.risesTo(shown) {
 		left = l.dippedFrom()
 	}
 	l.nodes = nodes.readSince(l.agreed.Revision) // Only a rollback outlasts the fall of higher blocks.
@@ -112,7 +112,10 @@ func (g *Gate) Settlement(state *safety.State, nodes *Nodes, now time.Time) Ruli
 	record := &safety.Settlement{Revision: agreed.Revision, Base: g.top}
 	shown, news := l.newBlocks()
 	if first := l.replacedFrom(agreed.Final); first != (api.Block{}) && l.proven(&l.absent) {
-		shown, _ = l.nodes.Concurred(agreed, l.absent.evidence(0, now))
+		latest, _ := l.nodes.Concurred(agreed, Lately(now))
+		if shown, _ = l.nodes.Concurred(agreed, l.absent.evidence(0, now)); shown.Head().Number < latest.Head().Number {
+			return l.Ruling // A node that lags has answered first, and the blocks that it lacks may post the same batches again.
+		}
 		record.Replaces, record.Base = g.top, agreed.At(max(first.Number, agreed.Final+1)-1)
 		if rival := shown.rival(agreed); first.Number == agreed.Final && shown.Replaces(first) {
 			record.Base = rival // The nodes contradict finality.
@@ -277,7 +280,7 @@ func (l *look) dippedFrom() uint64 {
 		if first = l.stayedBelow(lastReplies); first > l.agreed.Top {
 			return 0
 		}
-		l.dipped.note(l.agreed.At(first), l.now)
+		l.dipped = Suspicion{About: l.agreed.At(first), Since: l.now, overdue: true}
 	}
 	// The nodes have concurred for 8 s, which leaves no time for another round.
 	if w := l.ask(&l.Ask, &l.dipped, 0); !l.unposted(&l.dipped) || l.stayedBelow(w) > first {

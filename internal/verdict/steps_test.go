@@ -269,16 +269,19 @@ func TestAnAnswerCallsALogAbsentOnlyIfSettlementHasNoNews(t *testing.T) {
 }
 
 func TestARollbackWaitsForSettlementsNewsButNotForEver(t *testing.T) {
-	for name, head := range map[string]func(*stepScene) *treeBlock{
-		"a rival":    func(s *stepScene) *treeBlock { return s.rival(3) },
-		"a low head": func(s *stepScene) *treeBlock { return s.blocks[2] },
+	for name, rollback := range map[string]struct {
+		head     func(*stepScene) *treeBlock
+		patience time.Duration
+	}{
+		"a rival":    {func(s *stepScene) *treeBlock { return s.rival(3) }, settlementPatience},
+		"a low head": {func(s *stepScene) *treeBlock { return s.blocks[2] }, MaxLag}, // It has used 8 s of the cascade's 10.
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStepScene(t, 0, 0)
-			s.head, s.settlementHead, s.settlement.Recording = head(s), s.child(s.settlementHead, s.now), true
+			s.head, s.settlementHead, s.settlement.Recording = rollback.head(s), s.child(s.settlementHead, s.now), true
 			s.givesNothing(dipLasts+3*MaxLag, "while settlement's block is on its way to the log")
 			s.settlement.Recording = false
-			s.givesNothing(settlementPatience, "while that block may yet be read")
+			s.givesNothing(rollback.patience, "while that block may yet be read")
 			s.gives(tick)
 		})
 	}
@@ -502,4 +505,82 @@ func TestARivalFromBeforeABatchWasDroppedCountsOnlyIfItsNodeMoves(t *testing.T) 
 	s.givesNothing(3*MaxLag, "while the node may be frozen")
 	s.head = s.child(s.head, s.now)
 	s.gives(2 * tick)
+}
+
+func TestADipWaitsOnlyASecondForASettlementThatAnotherVoterHears(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head, s.settlementHead, s.settlement.HeardElsewhere = s.blocks[1], nil, true
+	s.givesNothing(dipLasts, "while the node may yet rise")
+	s.gives(MaxLag + 4*tick)
+}
+
+// Each of settlement's blocks takes a moment to be recorded.
+func TestOneLyingSettlementNodeHoldsUpARollbackForASecondInAll(t *testing.T) {
+	s, anchor := newScene(t, 1), new(treeBlock)
+	anchor.Hash = s.state.SettlementAt(0).Hash
+	madeUp := s.child(anchor, s.now)
+	for suspicion := (Suspicion{Since: s.now}); ; s.now = s.now.Add(LookPace) {
+		settlement, waited := quietSettlement(s.state, s.now), s.now.Sub(suspicion.Since)
+		liar := read(new(Reading), madeUp, settlement.Agreed, s.now)
+		settlement.Nodes = &Nodes{Agree: 2, Readings: []*Reading{settlement.Readings[0], settlement.Readings[0], liar}}
+		if settlement.Recording = waited == MaxLag/2; settlement.Recording {
+			settlement.Readings[1] = liar
+		}
+		if suspicion.Unposted(settlement, s.now) {
+			if waited != MaxLag {
+				t.Errorf("it waits %v", waited)
+			}
+			return
+		}
+	}
+}
+
+func TestAReplicaThatOnlyCatchesUpAgainLiftsNoDoubt(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	low, top := s.blocks[1], s.blocks[2]
+	s.poll(tick, low, top, top)
+	s.poll(dipLasts/2, low, low, low)
+	if s.poll(dipLasts/2, low, top, top); s.nodes.undipped(s.agreed(), s.now) != low.Number {
+		t.Error("the block still supports an answer")
+	}
+}
+
+// The agreed head cannot rise to the replicas' block, so it does not put the rollback off.
+func TestADipIsReportedThoughTheReplicasKeepABackdatedBlock(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	backdated := s.child(s.blocks[2], s.now)
+	backdated.Time = s.blocks[2].Time - 1
+	for range (dipLasts + MaxLag) / tick {
+		s.poll(tick, s.blocks[1], backdated, backdated)
+		if _, falls := s.gate.Chain(s.state, 0, &s.nodes, quietSettlement(s.state, s.now), s.now).Record.(*safety.Fall); falls {
+			return
+		}
+	}
+	t.Error("it is not")
+}
+
+// Of three nodes, one lags and one is slow to answer again. The blocks that the first lacks may post the dropped batches again.
+func TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	anchor := s.settlementHead
+	s.post()
+	branch, agreed := s.grow(anchor, 2), AgreedSettlement(s.state)
+	nodes, gate := &Nodes{Agree: 2, Readings: unread(3)}, new(Gate)
+	answer := func(heads ...*treeBlock) safety.Record {
+		s.now = s.now.Add(RivalLasts + time.Millisecond)
+		for k, head := range heads {
+			nodes.Readings[k] = read(nodes.Readings[k], head, agreed, s.now)
+		}
+		return gate.Settlement(s.state, nodes, s.now).Record
+	}
+	answer(s.settlementHead, s.settlementHead, s.settlementHead)
+	answer(branch[1], branch[2], branch[2])
+	for range 4 {
+		if record := answer(branch[1], branch[2]); record != nil {
+			t.Fatalf("the gate gives %+v", record)
+		}
+	}
+	if record, _ := answer(branch[1], branch[2], branch[2]).(*safety.Settlement); record == nil || len(record.Blocks) != 2 {
+		t.Errorf("once all have answered, the gate gives %+v", record)
+	}
 }

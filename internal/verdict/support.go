@@ -94,7 +94,7 @@ func Observed(state *safety.State, readings Readings, now time.Time) (observed [
 
 func observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety.Observation) {
 	o.Through, _ = nodes.StandsThrough(AgreedChain(c), w)
-	o.Through = min(o.Through, nodes.undipped(AgreedChain(c)))
+	o.Through = min(o.Through, nodes.undipped(AgreedChain(c), w.Now))
 	if c.Matched() < c.Height(api.LocalUnsafe) {
 		o.Young = nodes.young(w)
 	}

@@ -44,6 +44,9 @@ func New(replica *cluster.Replica) *Batcher {
 // Submit appends a *[safety.Head], a *[safety.Digest] or a *[safety.Refutation], unless the core
 // would refuse it. It returns that refusal, or the log's failure. The core may yet refuse what was appended.
 func (b *Batcher) Submit(ctx context.Context, record safety.Record) error {
+	// The time in the queue counts. Until this returns, no other validator takes the block over.
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
 	done := make(chan error, 1)
 	select {
 	case b.waiting <- finding{record, done}:
@@ -53,7 +56,12 @@ func (b *Batcher) Submit(ctx context.Context, record safety.Record) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	return <-done
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // batch returns a finding, and those that are waiting behind it.
