@@ -41,7 +41,7 @@ const (
 // a notice may trail the truth by the lag of agree healthy nodes or, lacking those, of any that are heard".
 func (c *chain) trail(since time.Duration) time.Duration {
 	if since < c.trailingUntil {
-		return c.lag + c.frozenAfter()
+		return c.lag + max(c.frozenAfter(), c.restartedBehind)
 	}
 	return c.lag
 }

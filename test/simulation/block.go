@@ -66,8 +66,8 @@ type consumption struct {
 	// source is the block that the sequencer drew on, and log the index of the log there.
 	source *block
 	log    int
-	// forged: the claim is not of that log, nor of any other.
-	forged bool
+	// forged: the claim is not of that log, nor of any other. farAhead: it names a block far above that one.
+	forged, farAhead bool
 	// spared has those of the source's twins that a notice had undone by then.
 	spared []*block
 	// bound, unless nil, is the block against which Belay has been seen to match it, at boundAt.

@@ -148,7 +148,10 @@ func (w *world) forgery() bool {
 
 // forgeFarAhead names a block far beyond its source's head, with a timestamp that the source has passed.
 func (w *world) forgeFarAhead() bool {
-	return w.atNextBlock(pick(w, w.chains...), func(b *block) { w.forge(b, w.sourceFor(b).below(4)).BlockNumber += 1000 })
+	return w.atNextBlock(pick(w, w.chains...), func(b *block) {
+		w.forge(b, w.sourceFor(b).below(4)).BlockNumber += 1000
+		b.consumed[0].farAhead = true
+	})
 }
 
 // declareFalsely has a chain say that its next block consumes from another's head, which may then be rolled back.

@@ -43,7 +43,8 @@ func (c *chain) placesForRival() []*block {
 	if now() < c.pausedUntil || !c.head.holds(c.settled) || c.head.backdated {
 		return nil
 	}
-	return append([]*block{c.settled}, c.head.above(c.settled)...)
+	// It gets at most one block ahead of its time, or its nodes would be frozen for long after the storm.
+	return slices.DeleteFunc(append([]*block{c.settled}, c.head.above(c.settled)...), func(b *block) bool { return b.Number > c.due() })
 }
 
 func (w *world) rivalOn(parent *block) *block {
@@ -51,6 +52,8 @@ func (w *world) rivalOn(parent *block) *block {
 	if w.note("%s posts %v, though its head is %v", c.name, rival, c.head); parent == c.head {
 		w.count("path: a batch comes before the block that it conflicts with")
 	}
+	// A chain that is ahead of its time makes no block until that has passed, and that is part of the fault.
+	w.storm.endsAt = max(w.storm.endsAt, time.Duration(rival.Number)*c.blockTime)
 	w.beforeChange(c)
 	w.stayAstray(c)
 	return rival

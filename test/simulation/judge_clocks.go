@@ -164,7 +164,7 @@ func (w *world) judgeCascade(c *chain) {
 	for _, b := range slices.Backward(doomed) {
 		concern := w.concernedIn(b)
 		began := max(concern.caused, b.onBranchSince(), c.abandonedUntil)
-		if w.clockRanSince(concern.needs, cascadeWithin+concern.longer) > began {
+		if w.clockRanSince(concern.needs, cascadeWithin+concern.longer) > began && !w.dipWasTimedAfresh(concern) {
 			w.violate("cascade", "a chain is not told of a doomed block", "%v, doomed since %.4f by %v, on a clock that began at %.4f", b, b.fallenSince.Seconds(), concern.root, began.Seconds())
 		}
 	}
@@ -188,6 +188,30 @@ func (w *world) noteSkipped(c *chain) {
 			return
 		}
 	}
+}
+
+// dipWasTimedAfresh reports whether a cause shows only as a low head, a validator has restarted since, and none has yet watched it for the cascade's
+// time in one life. The node may have risen and fallen meanwhile, and then a notice is forbidden. No design can keep both promises.
+func (w *world) dipWasTimedAfresh(k concern) bool {
+	if k.root == nil || !k.root.chain.rewound || k.root.Number <= k.root.chain.head.Number || k.root.announcedUntil == never {
+		return false
+	}
+	restarted := false
+	for _, m := range w.machines {
+		var watched time.Duration
+		for _, met := range m.met[min(len(m.met), int(max(k.caused, m.startedAt)/tick)+1):] {
+			if met&k.needs == k.needs {
+				watched += tick
+			}
+		}
+		if restarted = restarted || m.process == nil || m.startedAt > k.caused; m.process != nil && watched > cascadeWithin+k.longer {
+			return false
+		}
+	}
+	if restarted {
+		w.count("path: a low head is timed afresh after a restart, in ticks")
+	}
+	return restarted
 }
 
 // onBranchSince returns when a block was last published, or never while blocks below it have yet to return. Cascade: "for a block published after the
@@ -293,7 +317,8 @@ func (u *consumption) needsOfSource(consumer *block) (need needs) {
 	}
 	// "A message that names no existing block is wrong once the source's confirmed head has passed the message's timestamp."
 	// A chain that is off its settled branch has no head above that.
-	if u.forged && c.astrayAbove != nil && u.source.Number > c.astrayAbove.Number && u.source.Time >= c.astrayAbove.Time {
+	// That goes for any block that no notice has named, as Belay may never have had it.
+	if top := c.astrayAbove; (u.forged || !u.source.undone()) && top != nil && (u.farAhead || u.source.Number > top.Number) && u.source.Time >= top.Time {
 		need |= onSettled
 	}
 	return need

@@ -117,6 +117,12 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 		w.count("path: a rollback is reported after its chain has taken it back")
 		s, found = w.momentOfTakenBack(k, earliest)
 	}
+	if !found && k.cause == api.CauseSettlementConflict {
+		// Such a batch "is a rollback", which settlement may take back too. What was built since on the blocks that it rightly fells goes with them.
+		if s, found = w.momentOf(k.firsts(), earliest); found {
+			w.count("path: a conflict is reported after its batch was dropped")
+		}
+	}
 	if !found && w.invalidateWhatWas(k, earliest) {
 		w.count("path: a block is reported invalid after its source has returned")
 		s, found = w.momentOf(k, earliest)
@@ -188,17 +194,23 @@ func (w *world) wasTakenBack(k claim, earliest time.Duration) bool {
 // momentOfTakenBack follows such a notice. Its blocks "return only once they are posted, or agree nodes show a new block on top of them". So it may fell no consumer
 // that came after either. What is built on a consumer that it rightly fells may be newer, but all of it must be true of a moment at which the blocks were unposted.
 func (w *world) momentOfTakenBack(k claim, earliest time.Duration) (standing, bool) {
-	firsts := k
-	firsts.from = 0
-	for _, f := range k.falls {
-		firsts.from = max(firsts.from, f.first.born)
-	}
 	k.fault.disownedSince, k.fault.disownedAt = 0, max(k.fault.disownedAt, k.fault.builtUponAt())
-	if _, found := w.momentOf(firsts, earliest); !found {
+	if _, found := w.momentOf(k.firsts(), earliest); !found {
 		return standing{}, false
 	}
 	k.fault.disownedAt = max(k.fault.disownedAt, now())
 	return w.momentOf(k, earliest)
+}
+
+// firsts leaves out of a claim what is built on the first block that each chain loses.
+func (k claim) firsts() claim {
+	k.from = 0
+	for _, f := range k.falls {
+		if k.from = max(k.from, f.first.born); f.on != nil {
+			k.from = max(k.from, f.on.born)
+		}
+	}
+	return k
 }
 
 // builtUponAt returns when agree nodes first showed a block on top of this one that was made after it was last published. If they have not, that is now.

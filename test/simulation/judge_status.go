@@ -80,7 +80,7 @@ func (w *world) judgeOwed(owed *api.Rebuild) {
 	switch c := first.chain; {
 	case !first.told && first.undoneUntil == 0 && first.doubtedUntil < w.earliestMoment(w.all()...):
 		w.violate("containment", "a chain is told to drop a canonical and sound block", "%v, by the status", first)
-	case c.head.holds(first) && !slices.Contains(c.drop, first):
+	case c.head.holds(first) && (!first.told || !slices.Contains(c.drop, first)):
 		if owed.RebuildOn == first.parent.Block() && c.settled.holds(first) && (first.fallen() || first.doubted() && !first.undone()) {
 			first.invalidate() // Belay has skipped its batch.
 			w.reconsider()
