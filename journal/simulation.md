@@ -163,6 +163,8 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | The only voter restarted during a dip, and timed its 8 s afresh. | 2561202 |
 | A slow chain went back to a fallen block. Its rival was agreed only afterwards, and was rolled back only once the chain had moved. | 2410985 |
 | A chain dipped while it was abandoned by force. Once it was readmitted, its replicas brought the dropped blocks in. | 2531272 |
+| The judge's: it put the lag of a node that had restarted behind at 2 s, where it was 2.3 and 2.9 s. | 3231055, 3281304 |
+| The simulation's: it let 700 announcements past the front door's ration after a pause, and took their work for a spin. | 3101642 |
 
 ## Wrong guesses
 

@@ -53,14 +53,14 @@ func (s *Server) announceRewind(ctx context.Context, params Params) (any, error)
 	return nil, s.backend.AnnounceRewind(ctx, chain, first, last)
 }
 
-// announcementsPerSecond is each chain's ration. Every announcement is a record in the agreed log, even
+// AnnouncementsPerSecond is each chain's ration. Every announcement is a record in the agreed log, even
 // one of blocks that nobody has seen, and so it costs all validators, and not just the one that is paid.
-const announcementsPerSecond = 50
+const AnnouncementsPerSecond = 50
 
-var errTooManyAnnouncements = &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("a chain may announce %d rewinds a second", announcementsPerSecond)}
+var errTooManyAnnouncements = &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("a chain may announce %d rewinds a second", AnnouncementsPerSecond)}
 
 func (s *Server) announcementsOf(chain message.ChainID) *rate.Limiter {
-	ration, _ := s.announcements.LoadOrStore(chain, rate.NewLimiter(announcementsPerSecond, announcementsPerSecond))
+	ration, _ := s.announcements.LoadOrStore(chain, rate.NewLimiter(AnnouncementsPerSecond, AnnouncementsPerSecond))
 	return ration.(*rate.Limiter)
 }
 

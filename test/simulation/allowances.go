@@ -40,10 +40,14 @@ const (
 // trail is how far what is said at some time, or later, may be behind the truth. Nodes: "an answer or
 // a notice may trail the truth by the lag of agree healthy nodes or, lacking those, of any that are heard".
 func (c *chain) trail(since time.Duration) time.Duration {
-	if since < c.trailingUntil {
-		return c.lag + max(c.frozenAfter(), c.restartedBehind)
+	if since >= c.trailingUntil {
+		return c.lag
 	}
-	return c.lag
+	most := c.frozenAfter()
+	for k := len(c.behind) - 1; k >= 0 && c.behind[k].at >= since; k-- {
+		most = max(most, c.behind[k].by)
+	}
+	return c.lag + most
 }
 
 func (c *chain) frozenAfter() time.Duration { return frozenAfterBlocks * c.blockTime }

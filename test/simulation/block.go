@@ -24,6 +24,8 @@ type block struct {
 	index int
 	// born is when it was made, and publishedAt when it last joined its sequencer's branch.
 	born, publishedAt time.Duration
+	// outgrownAt, unless zero, is when it last ceased to be the head because a block was built on it.
+	outgrownAt time.Duration
 	// settledAt is when it last joined its chain's settled branch.
 	settledAt time.Duration
 

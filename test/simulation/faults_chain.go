@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
@@ -104,9 +107,21 @@ func (w *world) announceIdly() bool {
 		w.note("%s announces made-up blocks for %v", c.name, d)
 		w.repeat(d, pick(w, 21*ms, 200*ms), func() {
 			madeUp := api.Block{Number: c.head.Number + 1, Hash: w.newHash()}
-			w.anyMachine().client(func(m *machine) { _ = m.validator.AnnounceRewind(context.Background(), c.id, madeUp, madeUp) })
+			w.anyMachine().client(func(m *machine) {
+				if m.admitsAnnouncement(c) {
+					_ = m.validator.AnnounceRewind(context.Background(), c.id, madeUp, madeUp)
+				}
+			})
 		})
 	})
+}
+
+// admitsAnnouncement is the front door's ration. It binds only after a pause, when all that were sent meanwhile arrive at once.
+func (m *machine) admitsAnnouncement(c *chain) bool {
+	if m.announcements[c] == nil {
+		m.announcements[c] = rate.NewLimiter(rpc.AnnouncementsPerSecond, rpc.AnnouncementsPerSecond)
+	}
+	return m.announcements[c].AllowN(time.Unix(0, 0).Add(m.clock()), 1)
 }
 
 // backdateRival has a chain roll back, and for a while build on a block whose timestamp is below its parent's.

@@ -15,8 +15,8 @@ type nodeTrouble struct {
 	faultyUntil, unhealthyUntil time.Duration
 	// trailingUntil is the same for one of those in which they go on answering, with an older head.
 	trailingUntil time.Duration
-	// restartedBehind is how far behind the last of those began, if it was a restart.
-	restartedBehind time.Duration
+	// behind has, for each time that the node was looked at in one of those that was a restart, how long before then its head had been the chain's.
+	behind []struct{ at, by time.Duration }
 	// lastLiar is the only node that may tell a lie for a second time.
 	lastLiar *node
 	// Until those times the chain had missed a block, and had missed so many that its nodes were frozen.
@@ -74,7 +74,7 @@ func (w *world) afflictFor(d time.Duration, nodes []*node, what string, begin fu
 	}
 	c := nodes[0].chain
 	if c.faultyUntil = now() + d; len(c.nodes)-len(nodes) < c.agree() {
-		c.unhealthyUntil, c.restartedBehind = c.faultyUntil, 0
+		c.unhealthyUntil = c.faultyUntil
 	}
 	for _, n := range nodes {
 		w.note("%s %s for %v", n.name, what, d)
@@ -118,13 +118,16 @@ func (w *world) nodeRestartsBehind() bool {
 	nodes := w.someNodes(c, 1)
 	return len(nodes) > 0 && w.afflictFor(w.duration(4*time.Second), nodes, "restarts behind", func(n *node, d time.Duration) {
 		began, behind := now(), pick(w, 1, 3, 40)
-		if c.unhealthyUntil > now() {
-			c.restartedBehind = time.Duration(behind+1) * c.blockTime
-		}
 		if n == c.nodes[0] {
 			w.pauseChain(c, d)
 		}
-		n.shows = func() *block { return n.head.below(max(0, behind-int(time.Duration(behind)*(now()-began)/d))) }
+		n.shows = func() *block {
+			b := n.head.below(max(0, behind-int(time.Duration(behind)*(now()-began)/d)))
+			if b != n.head && now() < c.unhealthyUntil {
+				c.behind = append(c.behind, struct{ at, by time.Duration }{now(), now() - max(b.born, b.outgrownAt)})
+			}
+			return b
+		}
 	})
 }
 
