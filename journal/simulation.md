@@ -105,23 +105,28 @@ sent 1 s after the block was seen, and no clock outlives a restart, so no life c
 
 ## What it found in the earlier design
 
-The wider simulation was written first, to see it find what had been found by hand. 
-562 of its first 2,650 seeds failed, many only because the rule on conflicting batches had changed. Each cause below was read from the trace.
+The wider simulation was written first, to see it find what had been found by hand. `scripts/simulate-earlier.sh` runs the simulation of 45f702c on the Belay of 3451a5b,
+which has none of the cures, and replays every row below. `scripts/simulate-earlier.sh -only FAULTS -seed N` prints one trace.
 
-| Defect, found earlier by hand | Seed | Found |
-|---|---|---|
-| A slow chain's nodes freeze for a moment, and a sound block is invalid for ever | 923, 934, 1772 | By the first version. |
-| A held record meets a batch that settlement has dropped | 1714 | By the first version. |
-| `abandon_after` counts Belay's own outage, or its pause | 14; 122 | By the first version, in one seed of 35. |
-| Two liars add up across a stopped clock, and a block is falsely finalized | 161, 999 | Only once that was aimed at. |
-| An announcement undoes a posted block | 1070 | Only once that was aimed at. The batch landed while the announcement was held. |
-| Settlement drops an abandoned chain's last batch, and its dependents wait for ever | 16 | Only once that was aimed at. |
-| One node that drips receipts stops its chain | 87 | In the second run. |
-| Two rivals wait for each other | 2, 5, 16, 26, 28 of 30 | Only with `-only 'two rival'`, once rivals were given one timestamp. Each consumed from the block that the other displaced. Two *forged* rivals that wait for ever were **not** seen. |
-| A slow wall clock makes a frozen head seem to have moved | | **Not found,** in 1,600 seeds after it was aimed at. |
+Each search began at seed 0, so a row's seed is also the most seeds that it took. With `-only`, a storm draws only the faults of that name, though the world and the aims are drawn as usual.
+With all faults, 219 of the first 1,000 seeds fail, many only because the rule on conflicting batches has changed. So each cause was read from the trace.
 
-The first three replay at 3451a5b, which still has the earlier core, with `make simulate SEED=N`. The others came from later versions of the simulation, copied onto that commit without
-restores, and no commit replays them. Aims were added with the causes known, so those rows show that the judge can see a defect, and not that a blind search would have met it.
+| Defect, found earlier by hand | `-only` | Seed | What the trace shows |
+|---|---|---|---|
+| A slow chain's nodes freeze, and a sound block is invalid for ever | `^rollback$` | 6 | A chain of 6 s rolls back behind frozen nodes, and a consumer of its new block is refuted. The seed passes if slow chains must show a sign of life too. |
+| The same for settlement's nodes | | 25 | They freeze as settlement drops a batch. The chain follows settlement, and is sent back to that batch. |
+| A rollback is applied as a conflict with a dropped batch | | 761 | A batch is read, dropped, and its record held for 8 s. The chain's rival is ruled on as unposted, and its record lands just after the batch's. |
+| A slow wall clock makes a frozen head seem to have moved | `^rollback$` | 460 | The clocks are 2 to 4 s slow. A restarted validator refutes a sound block on its first reading of frozen nodes. The seed passes with right clocks, and that notice is not given if only a move that was seen counts. |
+| Two liars add up across a stopped clock, and a block is falsely finalized | `about finality` | 19 | One node stops lying as a validator's clock stops for 1 s, and another begins as it goes on. |
+| `abandon_after` counts Belay's own outage | `every node` | 8 | All nodes are cut off for 16 s. A chain is abandoned 0.1 s after settlement's come back. |
+| Or its pause | | 956 | All voters are paused for 11.7 s, and abandon a chain as they wake. |
+| An announcement undoes a posted block | | 228 | The batch had been on settlement for 0.7 s. |
+| One node that drips receipts stops its chain | `drips` | 2 | A spare node drips for good, and its chain's cross-unsafe head stands for 40 s. The seed passes if a chain may have 400 fetches at once, and not 4. |
+| Two forged rivals wait for each other | `two rival` | 2 | Each forges a log of the other. After 11 s each is still its chain's posted head, and waits for the other. |
+| Settlement drops an abandoned chain's last batch, and its dependents wait for ever | `goes dark` | 77 | The batch is dropped 2 s after the abandon. Its consumer gets no notice, and waits for the dead chain. |
+
+Aims were added with the causes known, so the rows show that the judge can see each defect, and not that a search without hindsight would have met it. The first version of the wider
+simulation found only the freeze, the dropped batch and `abandon_after`. The slow wall clock was the last: 1,600 seeds with all faults had not met it.
 It also found a loop in the digester that never waits, which is why the scheduler now ends a run at one.
 
 ## Campaigns, and the cause of each failure
