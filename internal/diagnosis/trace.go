@@ -65,7 +65,8 @@ type tracer struct {
 // Trace returns each chain's hold, or nil. status has the chains' problems.
 func Trace(state *safety.State, readings verdict.Readings, status api.Status, now time.Time) []*Hold {
 	holds := make([]*Hold, len(status.Chains))
-	if status.AwaitsConfirmation || state.SettlementStale() {
+	// For a moment after a chain is added, it has no readings and no status.
+	if status.AwaitsConfirmation || state.SettlementStale() || len(holds) != len(state.Network().Chains) {
 		return holds
 	}
 	observed, recorded := verdict.Observed(state, readings, now)

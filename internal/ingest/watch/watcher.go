@@ -18,7 +18,6 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/internal/ingest/batcher"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -30,7 +29,14 @@ type Shared struct {
 	Rank func(ticket uint64) int
 	// PollsPerSecond bounds the requests for one node's head, however many questions ask for them.
 	PollsPerSecond int
-	Batcher        *batcher.Batcher
+	Batcher        Batcher
+}
+
+// Batcher appends to the agreed log. Package batcher has the real one.
+type Batcher interface {
+	Submit(context.Context, safety.Record) error
+	Append(context.Context, safety.Record) error
+	AppendTime() time.Duration
 }
 
 // Watcher follows one chain, or settlement, through its nodes.
