@@ -3,12 +3,15 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"github.com/meridian-network/belay/audit/cluster"
 	"github.com/meridian-network/belay/audit/flood"
@@ -46,7 +49,9 @@ func main() {
 	case *again != "":
 		err = readSaved(*again, *from, *to)
 	default:
-		err = run(o, *meridian)
+		if err = errors.Join(cluster.Enter(), os.MkdirAll(o.Dir, 0o755)); err == nil {
+			err = recordFailure(o, run(o, *meridian))
+		}
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
@@ -66,11 +71,22 @@ func readSaved(path string, from, to record.Time) error {
 	return rules.Check(os.Stdout, r)
 }
 
+// recordFailure appends a failure, unless it is nil, to a list beside the runs' folders. It returns the failure.
+func recordFailure(o script.Options, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(o.Dir, "failures.jsonl"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	commit, _ := exec.Command("git", "describe", "--always", "--dirty").Output() // Outside a checkout there is none.
+	line := map[string]any{"Commit": strings.TrimSpace(string(commit)), "Seed": o.Seed, "Arguments": os.Args[1:], "Failure": failure.Error()}
+	return errors.Join(failure, json.NewEncoder(file).Encode(line), file.Close())
+}
+
 // run keeps its folder, with the record and the validators' logs and data, if the audit fails.
 func run(o script.Options, meridian string) error {
-	if err := errors.Join(cluster.Enter(), os.MkdirAll(o.Dir, 0o755)); err != nil {
-		return err
-	}
 	dir, err := os.MkdirTemp(o.Dir, fmt.Sprintf("seed-%d-", o.Seed))
 	if err != nil {
 		return err

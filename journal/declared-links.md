@@ -20,8 +20,7 @@ The validator replies at once, holds the declaration until its block is agreed, 
 have made the client take the validator for a slow one.
 
 **What a lie can do.** A link only lowers cuts, so a false one harms the declared block and its consumers, which the sequencer could have rolled back anyway.
-A posted block takes no declaration. A digest that has matched all of a block's messages replaces the declared links, so the harm normally ends there. It
-does not if the block is completed by two partial digests from different validators.
+The declared links lapse once the block is posted, or once digests have matched all of its messages, so the harm ends there.
 
 **Links name hashes.** A block number would do for most, and the sequencer would not have to wait for a source of its own timestamp. But if that source has just been replaced,
 the number means one block to the sequencer and another to Belay, and a sound block would be invalid for ever. For the same reason a link to a block that has
@@ -30,5 +29,5 @@ already fallen is left to the digest: the log may have reappeared.
 **What it broke.** Blocks now fell before anyone had begun to fetch them. Checks still ask about their logs, so all twelve validators fetched each for itself,
 and checks took a second. A large block now stays with its digester for 5 s, whatever becomes of it (032085c).
 
-**Not done.** The core's model and the audit know nothing of declarations. They are tested by `go test ./internal/safety ./test/stories -run Declar`,
-and by the judge in every workload and chaos seed with `announce_rewinds`. No simulated sequencer declares falsely.
+**How it is tested.** By `go test ./internal/safety ./test/stories -run Declar`, and by the judge in every workload and chaos seed with `announce_rewinds`. The core's model and
+the simulation of whole clusters have true and false declarations. The audit declares only blocks that were made up.

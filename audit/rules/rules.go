@@ -89,8 +89,8 @@ func Check(out io.Writer, r *record.Record) error {
 	e := gather(r)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nRULE\tEXAMINED\tVIOLATIONS\tDOCTORED, CAUGHT\t")
-	var failures []string
-	all, failed := slices.Concat(support, order, cascade, containment, verdict, halt, durability, recovery, nodes, operator, isolation, waiting, wire, restore), 0
+	var failures, failed []string
+	all := slices.Concat(support, order, cascade, containment, verdict, halt, durability, recovery, nodes, operator, isolation, waiting, wire, restore)
 	unexamined := 0
 	for _, rule := range all {
 		t, before := rule.check(e), len(failures)
@@ -110,7 +110,9 @@ func Check(out io.Writer, r *record.Record) error {
 		case t.caught == 0:
 			failures = append(failures, rule.name+": no doctored record was caught")
 		}
-		failed += min(1, len(failures)-before)
+		if len(failures) > before {
+			failed = append(failed, rule.name)
+		}
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -120,9 +122,9 @@ func Check(out io.Writer, r *record.Record) error {
 	for _, f := range failures {
 		fmt.Fprintln(out, "FAIL", f)
 	}
-	fmt.Fprintf(out, "audit: %d passed, %d failed, %d not examined\n", len(all)-failed-unexamined, failed, unexamined)
-	if failed > 0 {
-		return fmt.Errorf("%d rules failed", failed)
+	fmt.Fprintf(out, "audit: %d passed, %d failed, %d not examined\n", len(all)-len(failed)-unexamined, len(failed), unexamined)
+	if len(failed) > 0 {
+		return fmt.Errorf("these rules failed: %q", failed)
 	}
 	return nil
 }

@@ -1,3 +1,3 @@
 // Package lint holds the project's house rules, as tests: who may import whom,
-// and that the safety core stays pure.
+// that the safety core stays pure, and that a bug which was found keeps its test.
 package lint

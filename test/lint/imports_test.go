@@ -60,6 +60,8 @@ func under(pkg string, folders ...string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(pkg+"/", folder+"/") })
 }
 
+var notSource = []string{".git", "node_modules", "testdata", "runs"}
+
 // tree holds each package's files, whatever their build tags.
 type tree map[string][]*ast.File
 
@@ -67,7 +69,7 @@ func parse(t *testing.T, root fs.FS) tree {
 	t.Helper()
 	packages := tree{}
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "node_modules", "testdata", "runs"}, entry.Name()) {
+		if err == nil && entry.IsDir() && slices.Contains(notSource, entry.Name()) {
 			return fs.SkipDir
 		}
 		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
