@@ -10,6 +10,9 @@ const (
 	noticeWithin = 10 * time.Second
 	// Terms: a quorum is of "voters that have finished rejoining", which "takes at most 15 s".
 	rejoinWithin = 15 * time.Second
+	// Nodes: a proof waits 1 s for nodes that trail, and then for a next block, which lengthens no clock unless its "block time is over 4 s".
+	quickBlockTime = 4 * time.Second
+	proofTakes     = time.Second + quickBlockTime
 	// Verdict: never valid "for an unposted log whose chain the validator has not heard from for 1 s".
 	heardWithin = time.Second
 	// Nodes: a node is "frozen once its head has not changed for four configured block times".
@@ -64,7 +67,7 @@ func (c *chain) validAfterRollback(at time.Duration) time.Duration {
 // waitToCallAbsent lengthens a cascade's clock. Nodes: "calling a log absent from an unposted
 // block waits for its source's next block; if that block time is over 4 s, the clock is longer by it".
 func (c *chain) waitToCallAbsent() time.Duration {
-	if c.blockTime > 4*time.Second {
+	if c.blockTime > quickBlockTime {
 		return c.blockTime
 	}
 	return 0

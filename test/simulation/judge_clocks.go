@@ -94,10 +94,10 @@ func (c *chain) showsOrder() bool {
 	return !c.head.backdated && !c.agreeAre(func(n *node) bool { return n.head.backdated })
 }
 
-// discountShortLife is called as a validator stops. If it had not run for as long as rejoining may take, no clock has surely run for it.
+// discountShortLife is called as a validator stops. If it had not run for as long as rejoining may take, the proofs that die with it count as part of that.
 func (m *machine) discountShortLife() {
 	if now() < m.startedAt+rejoinWithin {
-		clear(m.met[min(len(m.met), int(m.startedAt/tick)+1):])
+		clear(m.met[min(len(m.met), int(max(m.startedAt, now()-proofTakes)/tick)+1):])
 	}
 }
 
@@ -190,10 +190,13 @@ func (w *world) noteSkipped(c *chain) {
 	}
 }
 
-// dipWasTimedAfresh reports whether a cause shows only as a low head, a validator has restarted since, and none has yet watched it for the cascade's
-// time in one life. The node may have risen and fallen meanwhile, and then a notice is forbidden. No design can keep both promises.
+// dipWasTimedAfresh reports whether a cause shows only as a low head, its clock has stopped and a validator has restarted since, and none has yet watched it
+// for the cascade's time in one life. The node may have risen and fallen meanwhile, and then a notice is forbidden. No design can keep both promises.
 func (w *world) dipWasTimedAfresh(k concern) bool {
 	if k.root == nil || !k.root.chain.rewound || k.root.Number <= k.root.chain.head.Number || k.root.announcedUntil == never {
+		return false
+	}
+	if w.clockRanSince(k.needs, now()-k.caused) >= k.caused-2*tick {
 		return false
 	}
 	restarted := false
@@ -204,7 +207,7 @@ func (w *world) dipWasTimedAfresh(k concern) bool {
 				watched += tick
 			}
 		}
-		if restarted = restarted || m.process == nil || m.startedAt > k.caused; m.process != nil && watched > cascadeWithin+k.longer {
+		if restarted = restarted || max(m.startedAt, m.stoppedAt) > k.caused; m.process != nil && watched > cascadeWithin+k.longer {
 			return false
 		}
 	}
@@ -242,10 +245,12 @@ type concern struct {
 func (w *world) concernedIn(doomed *block) concern {
 	k := concern{needs: doomed.chain.is(sequencerReached), hiders: []*chain{w.settlement}, caused: never}
 	var absent, sendBack time.Duration
-	// Nodes that are off a posted block have left it, even if they never showed it. But a batch's rollback of blocks that Belay has reported does not wait then.
 	follows := func(c *chain, displaced bool) {
-		if k.needs |= c.is(reached); c.leftPostedUntil >= doomed.fallenSince || !displaced && c.astrayAboveUntil >= doomed.fallenSince {
+		if k.needs |= c.is(reached); c.leftPostedUntil >= doomed.fallenSince {
 			sendBack = w.waitToSendBack()
+		} else if !displaced && c.astrayAboveUntil >= doomed.fallenSince {
+			// It never took the posted block, so the promises give no wait. But slow settlement cannot be told in time from one that has frozen on a dropped batch.
+			sendBack = max(sendBack, w.settlement.waitToCallAbsent())
 		}
 	}
 	seen := map[*block]bool{}
@@ -317,8 +322,8 @@ func (u *consumption) needsOfSource(consumer *block) (need needs) {
 	}
 	// "A message that names no existing block is wrong once the source's confirmed head has passed the message's timestamp."
 	// A chain that is off its settled branch has no head above that.
-	// That goes for any block that no notice has named, as Belay may never have had it.
-	if top := c.astrayAbove; (u.forged || !u.source.undone()) && top != nil && (u.farAhead || u.source.Number > top.Number) && u.source.Time >= top.Time {
+	// That goes for any block that it has dropped and no notice has named, as Belay may never have had it.
+	if top := c.astrayAbove; (u.forged || !u.source.undone() && !c.head.holds(u.source)) && top != nil && (u.farAhead || u.source.Number > top.Number) && u.source.Time >= top.Time {
 		need |= onSettled
 	}
 	return need

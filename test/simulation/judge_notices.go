@@ -118,7 +118,7 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 		s, found = w.momentOfTakenBack(k, earliest)
 	}
 	if !found && k.cause == api.CauseSettlementConflict {
-		// Such a batch "is a rollback", which settlement may take back too. What was built since on the blocks that it rightly fells goes with them.
+		// Such a batch "is a rollback", which settlement may take back too. What was built since on the consumers that it rightly fells goes with them.
 		if s, found = w.momentOf(k.firsts(), earliest); found {
 			w.count("path: a conflict is reported after its batch was dropped")
 		}
@@ -202,12 +202,15 @@ func (w *world) momentOfTakenBack(k claim, earliest time.Duration) (standing, bo
 	return w.momentOf(k, earliest)
 }
 
-// firsts leaves out of a claim what is built on the first block that each chain loses.
+// firsts leaves out of a claim what is built on each chain's first invalid block. What is only rolled back stays in.
 func (k claim) firsts() claim {
 	k.from = 0
 	for _, f := range k.falls {
 		if k.from = max(k.from, f.first.born); f.on != nil {
 			k.from = max(k.from, f.on.born)
+		}
+		if f.rolledBack {
+			k.from = max(k.from, f.last.born)
 		}
 	}
 	return k
