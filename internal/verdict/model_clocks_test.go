@@ -102,9 +102,11 @@ func (m *model) checkSettlementsClocks() {
 	}
 }
 
-// leftWait is the wait for settlement's next block, which is allowed where the chain has left a posted block.
+// leftWait is the wait for settlement's next block, which is allowed where the chain has left a posted block. Where
+// it never took that block the promises give none, but slow settlement cannot be told in time from one that has frozen.
 func (m *model) leftWait(number uint64) time.Duration {
-	if posted := m.settlement.settled.at(number); posted.Number == number && !m.published.holds(posted.Block()) {
+	posted := m.settlement.settled.at(number)
+	if posted.Number == number && !m.published.holds(posted.Block()) && (posted.published || m.pace[ofSettlement] > 4*time.Second) {
 		return m.pace[ofSettlement]
 	}
 	return 0

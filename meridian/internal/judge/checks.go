@@ -162,7 +162,7 @@ func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.At
 // check that rests on a rollback, by a rewind or by a batch, the clock never stops. It may trail by
 // the lag of nodes that are heard, and nodes that freeze before they show it have their grace.
 func (t *trial) lateFor(validator int, f *fall, w window) (rule, bool) {
-	c, first, since := f.cascade, f.cascade.falls[0], max(f.at, f.cascade.waitsUntil)
+	c, first, since := f.cascade, f.cascade.falls[0], max(f.at, f.cascade.queuedUntil)
 	if w.from-since <= cascadeBound {
 		return ruleNoLateValid, false
 	}

@@ -49,7 +49,7 @@ func (c *cascade) proved() moment {
 // validator with a quorum can reach the source, a chain on the way from it, or the chain to be told.
 func (t *trial) ticked(f *fall, until moment) moment {
 	c := f.root()
-	from := max(f.at, f.block.seen(), c.declared, c.waitsUntil, t.refutable(f))
+	from := max(f.at, f.block.seen(), c.declared, c.queuedUntil, c.waitsUntil, t.refutable(f))
 	rest := t.restIsReached(f)
 	lasting := func(start, end moment, test func(*epoch) bool) moment {
 		return t.maybe.lasting(window{max(from, start), min(until, end)}, func(e *epoch) bool { return test(e) && rest(e) })

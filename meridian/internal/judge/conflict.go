@@ -104,12 +104,13 @@ func (t *trial) dateConflict(c *cascade) {
 		return // No batch differs: the blocks were known only from one, and settlement has dropped it.
 	}
 	c.rivalBlock = branch(fork(first, settled), settled)[0]
-	// A chain has also left a posted block if it builds a rival afterwards. No validator can tell whether it ever had that block.
-	if c.rivalBlock.published <= at || c.rivalBlock.posted < first.published {
+	// "Where batches wait behind invalid ones, each one's clock starts at the notice for the one before."
+	c.queuedUntil = t.waitsBehind(c.rivalBlock)
+	// The promises give no wait for a chain that never took the posted block, and builds a rival
+	// afterwards. But slow settlement cannot be told in time from one that has frozen on a dropped batch.
+	if c.rivalBlock.published <= at || c.rivalBlock.posted < first.published && t.settler.absenceWait() > 0 {
 		c.waitsUntil = t.settler.nextBlockSeen(max(at, first.seen()))
 	}
-	// "Where batches wait behind invalid ones, each one's clock starts at the notice for the one before."
-	c.waitsUntil = max(c.waitsUntil, t.waitsBehind(c.rivalBlock))
 }
 
 // waitsBehind returns when a notice last removed an invalid block that was posted ahead of b, in its place or an ancestor's.

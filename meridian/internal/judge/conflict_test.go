@@ -115,14 +115,32 @@ var conflictPairs = []pair{
 		s.at(4).post()
 		s.at(either(bad, 14.1, 13.9)).conflict(rival, rival, a)
 	}},
-	{"so is one that never had the posted block, and builds a rival afterwards", []rule{ruleChainTold}, func(s *story, bad bool) {
+	{"that wait keeps no check valid", []rule{ruleNoLateValid}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.post(a)
+		s.rollBack(a)
+		rival := s.grow(chainA)
+		s.at(4).post()
+		s.at(either(bad, 10.1, 9.9)).answer(unsafe, rival.log(0))
+		s.at(13.9).conflict(rival, rival, a)
+	}},
+	{"one that never had the posted block is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
 		rival := s.next(chainA)
 		s.post(rival)
 		a := s.grow(chainA)
 		s.at(4).post()
-		s.at(either(bad, 14.1, 13.9)).conflict(a, a, rival)
+		s.at(either(bad, 10.1, 9.9)).conflict(a, a, rival)
+	}},
+	{"unless settlement is slow", []rule{ruleChainTold}, func(s *story, bad bool) {
+		s.run.SettlementBlockTime = 6 * history.Second
+		rival := s.next(chainA)
+		s.post(rival)
+		a := s.grow(chainA)
+		s.at(6).post()
+		s.at(either(bad, 16.1, 15.9)).conflict(a, a, rival)
 	}},
 	{"one whose block a batch displaces is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
+		s.run.SettlementBlockTime = 6 * history.Second
 		rival := s.next(chainA)
 		a := s.grow(chainA)
 		s.post(rival)

@@ -42,9 +42,10 @@ type cascade struct {
 	// rivalBlock at rival. Each is never if it did not happen.
 	shownLow, announced, rival moment
 	rivalBlock                 *block
-	// In a conflict, rivalBlock is the first posted block that differs, and the clock waits until waitsUntil.
-	waitsUntil moment
-	flap       bool
+	// In a conflict, rivalBlock is the first posted block that differs. The clock waits behind invalid
+	// batches until queuedUntil, and for settlement's next block until waitsUntil, "with retry meanwhile".
+	queuedUntil, waitsUntil moment
+	flap                    bool
 	// needless says that a chain gave up sound blocks because it was told to.
 	needless bool
 }
