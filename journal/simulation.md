@@ -101,7 +101,7 @@ The first clock stopped during any fault of any validator, and counted only the 
 majority that works, and what each can reach. A doomed block's clock is the sum of the ticks that had all it needs. A slow link stops nothing. A lost message parts two validators for a tick.
 
 With a restarted validator counted from its first answer, 2 of 3,630 seeds failed in the same way. A lone voter was restarted about once a second, for half a minute, and its lives added up to 10 s. A refutation needs a request
-sent 1 s after the block was seen, and no clock outlives a restart, so no life could make one. The promises give rejoining up to 15 s. So a life that ends sooner than that is not counted. While it lasts, it is.
+sent 1 s after the block was seen, and no clock outlives a restart, so no life could make one. The promises give rejoining up to 15 s. So the last 5 s of a life that ends sooner than that, which is what a proof may take, are not counted.
 
 ## What it found in the earlier design
 
