@@ -16,6 +16,7 @@ type Member struct {
 }
 
 // Members lists the voters, and then the readers if this validator has rejoined.
+// A voter that is being removed is listed as one while its vote counts, for until then it must not be stopped.
 func (l *Log) Members() (members []Member) {
 	view := l.view.Load()
 	for _, v := range view.Membership.Voters {
@@ -23,7 +24,7 @@ func (l *Log) Members() (members []Member) {
 	}
 	for _, m := range view.Roster.Members {
 		if !view.Membership.HasVoter(m.Name) {
-			members = append(members, Member{Name: m.Name, Peer: m.Peer})
+			members = append(members, Member{Name: m.Name, Peer: m.Peer, Voter: m.Votes})
 		}
 	}
 	return members

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 // keepAppending returns a function that stops the load, and lists what was acknowledged.
@@ -39,6 +40,17 @@ func wantVoters(want string, nodes ...*node) {
 		}
 		if slices.Sort(names); strings.Join(names, " ") != want {
 			n.t.Fatalf("%s follows voters %v, want %s", n.cfg.Name, names, want)
+		}
+	}
+}
+
+// An operator may stop a reader at any time, and the cluster would stop with this one.
+func TestARemovedVoterIsListedAsOneWhileItStillVotes(t *testing.T) {
+	for _, votes := range []bool{true, false} {
+		var l Log
+		l.view.Store(protocol.View{Roster: protocol.Roster{Members: []protocol.Member{{Name: "removed", ID: 1, Votes: votes}}}})
+		if got := l.Members(); !slices.Equal(got, []Member{{Name: "removed", Voter: votes}}) {
+			t.Errorf("its vote counts: %t, and the members are %+v", votes, got)
 		}
 	}
 }

@@ -111,19 +111,25 @@ func (e *Engine) stop(reason string) {
 // deadlocked reports whether a bootstrap is both possible and needed, given that no voter has a leader.
 // A reader stops too, since the bootstrap needs its report if a configuration takes it for a voter.
 func (e *Engine) deadlocked() bool {
-	m, waiting := e.member, false
+	m, waiting, allHeardAt := e.member, false, e.now
 	for _, v := range e.state.Membership.Voters {
 		if s := e.heard(v.Name); s != nil {
 			waiting = waiting || s.Role == Waiting
+			if at := e.peer(v.Name).heardAt; at.Before(allHeardAt) {
+				allHeardAt = at
+			}
 		} else if v.Name != e.cfg.Name {
 			m.stuckSince = time.Time{}
 			return false
 		}
 	}
-	if m.stuckSince.IsZero() || !waiting {
+	quorum := m.roster.quorum(e.runs)
+	if m.stuckSince.IsZero() || quorum && !waiting {
 		m.stuckSince = e.now
 	}
-	return !m.roster.quorum(e.runs) || e.now.Sub(m.stuckSince) > stuckTimeouts*e.cfg.Timeout
+	// Each voter must say so again. After a pause all the statuses that have queued up come at once, and the cluster may since have come to need this vote.
+	stuck := allHeardAt.Sub(m.stuckSince)
+	return !quorum && stuck > e.cfg.Timeout/2 || stuck > stuckTimeouts*e.cfg.Timeout
 }
 
 func (e *Engine) serveIfReady() {

@@ -443,6 +443,33 @@ func TestAPauseIsNotTakenForAFailureToElect(t *testing.T) {
 	}
 }
 
+// The statuses that have queued up for a paused voter say that all are up, that none has a leader, and that the members of its roster are gone.
+func TestAVoterThatWakesDoesNotStopOnWhatOthersSaidWhileItSlept(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 5, 0)
+	leader, rest := w.leader()
+	sleeper := rest[0]
+	const sleep = 200 * timeout
+	sleeper.pause(sleep)
+	holdBack(func(m *protocol.Message) bool { return m.Status == nil && m.To == sleeper.name }, w) // so that its roster is old
+	for _, v := range rest[1:] {
+		kill(v)
+		start(v)
+		w.awaitServing(v)
+	}
+	holdBack(func(m *protocol.Message) bool { return m.Status == nil }, w) // so that for a moment none has a leader
+	kill(leader)
+	start(leader)
+	w.run(2 * timeout)
+	w.intercept = nil
+	w.awaitServing(leader)
+	kill(rest[1], rest[2]) // The sleeper's vote is now needed.
+	if w.run(sleep); w.counts["all must stop"] > 0 {
+		w.fail("a voter has stopped")
+	}
+	w.wantAll(leader, sleeper, rest[3])
+}
+
 func TestTheLastTwoVotersElectALeaderAsSoonAsTheirPartitionHeals(t *testing.T) {
 	t.Parallel()
 	w, v := serving(t, 3, 0)
