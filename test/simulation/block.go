@@ -50,12 +50,16 @@ type block struct {
 	unserved, lost bool
 	// everPublished and everPosted stay set whatever follows.
 	everPublished, everPosted bool
+	// endsBatch is set once it has been the last of a batch.
+	endsBatch bool
 	// shownBy has the nodes that have shown it to a validator, as their head or below it.
 	shownBy []*node
 	// shownTo has the validators to which the sequencer's node has shown it, less those that stopped before any had reported it.
 	shownTo []*machine
 	// disownedSince and disownedAt are when its chain first and last gave what counts as proof that it had dropped it, true or not.
 	disownedSince, disownedAt time.Duration
+	// dipEndedAt is when its chain last went on from a low head that had dropped it.
+	dipEndedAt time.Duration
 	// announcedUntil is never from when its chain announces that it has dropped it, until it is built upon. announcedSince is when it first did.
 	announcedSince, announcedUntil time.Duration
 

@@ -78,7 +78,7 @@ func (w *world) afflictFor(d time.Duration, nodes []*node, what string, begin fu
 	}
 	for _, n := range nodes {
 		w.note("%s %s for %v", n.name, what, d)
-		if n.faultyUntil = now() + d; n == c.nodes[0] && c.rewound && c.evident == c.head {
+		if n.faultyUntil = now() + d; n == c.nodes[0] && c.showsRewind() {
 			c.evident = c.left // It no longer shows the rewind.
 			w.reconsider()
 		}

@@ -192,14 +192,21 @@ func (w *world) noteSkipped(c *chain) {
 
 // dipWasTimedAfresh reports whether a cause shows only as a low head, its clock has stopped and a validator has restarted since, and none has yet watched it
 // for the cascade's time in one life. The node may have risen and fallen meanwhile, and then a notice is forbidden. No design can keep both promises.
+// If a rival comes after such a restart, the clock starts there, as for any rollback that nothing has shown.
 func (w *world) dipWasTimedAfresh(k concern) bool {
-	if k.root == nil || !k.root.chain.rewound || k.root.Number <= k.root.chain.head.Number || k.root.announcedUntil == never {
+	if k.root == nil || k.root.announcedUntil == never {
+		return false
+	}
+	ended := k.root.dipEndedAt
+	if c := k.root.chain; c.rewound && k.root.Number > c.head.Number {
+		ended = never
+	} else if ended < k.caused || w.clockRanSince(k.needs, cascadeWithin+k.longer) > ended {
 		return false
 	}
 	if w.clockRanSince(k.needs, now()-k.caused) >= k.caused-2*tick {
 		return false
 	}
-	restarted := false
+	restarted, whileLow := false, func(at time.Duration) bool { return k.caused < at && at < ended }
 	for _, m := range w.machines {
 		var watched time.Duration
 		for _, met := range m.met[min(len(m.met), int(max(k.caused, m.startedAt)/tick)+1):] {
@@ -207,7 +214,7 @@ func (w *world) dipWasTimedAfresh(k concern) bool {
 				watched += tick
 			}
 		}
-		if restarted = restarted || max(m.startedAt, m.stoppedAt) > k.caused; m.process != nil && watched > cascadeWithin+k.longer {
+		if restarted = restarted || whileLow(m.stoppedAt) || whileLow(m.startedAt); m.process != nil && watched > cascadeWithin+k.longer {
 			return false
 		}
 	}

@@ -147,6 +147,7 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 			b.taken = true
 		}
 		if w.askAll(f.first); f.on != nil {
+			w.noteSkippedAbove(f)
 			w.tell(f.first)
 			// A chain may be astray from below its finalized head. To rebuild on the settled one, it drops those blocks too.
 			for _, b := range f.first.above(f.first.fork(f.on)) {
@@ -155,6 +156,17 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 		}
 	}
 	w.reconsider()
+}
+
+// noteSkippedAbove follows an order to rebuild on a settled head that is in the middle of a batch. If
+// the next block is doomed, Belay has found that first and skipped it, and "the judge follows the notices".
+func (w *world) noteSkippedAbove(f fall) {
+	next := f.on.chain.settled.at(f.on.Number + 1)
+	if f.on != f.first.parent && !f.on.endsBatch && next.parent == f.on && next.fallen() && !next.taken {
+		w.note("%v has been skipped", next)
+		w.count("path: a notice shows that a posted block was skipped")
+		next.invalidate()
+	}
 }
 
 func (b *block) undo(notice uint64, from time.Duration) {
