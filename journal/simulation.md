@@ -170,6 +170,13 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | A chain dipped while it was abandoned by force. Once it was readmitted, its replicas brought the dropped blocks in. | 2531272 |
 | The judge's: it put the lag of a node that had restarted behind at 2 s, where it was 2.3 and 2.9 s. | 3231055, 3281304 |
 | The simulation's: it let 700 announcements past the front door's ration after a pause, and took their work for a spin. | 3101642 |
+| Blocks did not return, after an abandon, under a new block that was replaced every 300 ms. | 3122905 |
+| A batch landed while blocks waited to return, and their chain was sent back only at slow settlement's next block. | 3164143, 3203660 |
+| A voter woke from a pause, took old statuses for a deadlock, and gave up a vote that was needed. | 3184099 |
+| A removed voter was listed as a reader while its vote counted, and was stopped. | 3260882 |
+| The judge's: it took a move to the settled head for a rewind that a faulty node hides. | 3220762 |
+| The judge's: a low head that was timed afresh after a restart had no time left at the first rival. | 3183928 |
+| The judge's: it did not follow a notice which showed that a posted block had been skipped. | 3102962 |
 
 ## Wrong guesses
 
