@@ -177,6 +177,7 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | The judge's: it took a move to the settled head for a rewind that a faulty node hides. | 3220762 |
 | The judge's: a low head that was timed afresh after a restart had no time left at the first rival. | 3183928 |
 | The judge's: it did not follow a notice which showed that a posted block had been skipped. | 3102962 |
+| The judge's: it left out the source of a posted block that consumed what a doomed batch displaces. | 5000395, in a run between two campaigns |
 
 ## Wrong guesses
 

@@ -285,7 +285,8 @@ func (w *world) concernedIn(doomed *block) concern {
 			k.needs |= w.settlement.is(reached)
 		}
 		for _, u := range b.consumed {
-			if c := u.source.chain; b.forged || u.source.fallen() {
+			// A source that a doomed batch displaces need not have fallen, as that batch may be skipped. It is a cause all the same.
+			if c := u.source.chain; b.forged || u.source.fallen() || u.source.offSince != never {
 				if todo = append(todo, u.carriers()...); b.matched {
 					continue
 				} else if follows(c, false); c.surelyAbandoned {
