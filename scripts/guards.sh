@@ -65,11 +65,11 @@ guard 'Gate: new blocks are not asked for again' verdict/rule.go 'l.nodes.Agree 
 guard 'Gate: new blocks are suspected afresh whenever a slow node is unheard' verdict/rule.go '!l.nodes.Stands(l.news.About, lastReplies)' 'true' internal/verdict .
 guard 'Gate: new blocks stay suspected after the nodes have left them' verdict/rule.go '!l.nodes.Stands(l.news.About, lastReplies)' 'false' internal/verdict .
 guard 'Gate: a block that is agreed already stays suspected' verdict/rule.go ' && (suspected.Number > base.Number || suspected == shown.Head())' '' internal/verdict .
-guard 'Gate: finality is suspected afresh whenever a slow node is unheard' verdict/rule.go 'through(lastReplies)' 'through(Lately(l.now))' internal/verdict .
+guard 'Gate: finality is suspected afresh whenever a slow node is unheard' verdict/rule.go 'through(time.Time{})' 'through(l.now.Add(-MaxLag))' internal/verdict .
 guard 'Gate: a low head is suspected afresh whenever a slow node is unheard' verdict/rule.go 'l.stayedBelow(lastReplies) > first' 'l.stayedBelow(Lately(l.now)) > first' internal/verdict .
 guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/rule.go 'Concurred(agreed, lastReplies)' 'Concurred(agreed, Lately(l.now))' internal/verdict .
-guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.ask(&l.Ask, &l.final, 0))' 'through(Lately(l.now))' internal/verdict .
-guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(w.Since)' '' internal/verdict .
+guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' internal/verdict .
+guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(since)' '' internal/verdict .
 guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.ask(&l.Ask, &l.dipped, 0)' 'Lately(l.now)' internal/verdict .
 guard 'Gate: a rival is not asked for again' verdict/rule.go 'rivalFrom(l.ask(&l.Ask, &l.absent, RivalLasts), left)' 'rivalFrom(Lately(l.now), left)' internal/verdict .
 guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, RivalLasts)' '&l.absent, 0)' internal/verdict .
@@ -122,16 +122,16 @@ guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nod
 guard 'Gate: a rival does not wait for settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' internal/verdict .
 guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.unposted(&l.dipped) || ' '' internal/verdict .
 guard 'Gate: an announcement does not wait for settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' test/stories AnAnnouncementOfAPostedBlock
-guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case settlement.Recording && ' 'case false && ' internal/verdict .
-guard 'Gate: a settlement that trails is taken for a backlog' verdict/gate.go ' && !s.caughtUp:' ':' internal/verdict .
-guard 'Gate: a rival from before a batch was dropped need not move' verdict/rule.go 'r.stay.shown.Add(MaxLag).Before(l.absent.Since)' 'false' internal/verdict .
+guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case unread && settlement.Recording, ' 'case ' internal/verdict .
+guard 'Gate: a settlement that trails is taken for a backlog' verdict/gate.go 'case unread && settlement.Recording' 'case settlement.Recording' internal/verdict .
+guard 'Gate: a rival from before a batch was dropped need not move' verdict/rule.go 'r.stay.shown.Before(l.lostBatch)' 'false' internal/verdict .
 guard "Gate: settlement's unread headers are not waited for" verdict/gate.go 'settlement.Backlog && ' 'false && ' internal/verdict .
 guard "Gate: settlement's unread headers are waited for for ever" verdict/gate.go ' && s.waited.Total < backlogPatience' '' internal/verdict .
 guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
 guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go 'settlement.HeardElsewhere || ' '' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have died" verdict/gate.go 'hasNews(agreed, lastReplies)' 'hasNews(agreed, Lately(now))' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 'settlement.evenFrozen().hasNews' 'settlement.hasNews' internal/verdict .
-guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!slices.ContainsFunc(settlement.Readings, ahead) ||' 'ahead != nil ||' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/gate.go 'max(r.Tip.Number, r.peak.Head().Number)' 'r.Tip.Number' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 's.evenFrozen().highest' 's.highest' internal/verdict .
+guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!settlement.any(Lately(now), ahead) ||' 'ahead != nil ||' internal/verdict .
 guard 'Gate: one node of settlement holds up a rollback for ever' verdict/gate.go ' || s.blind.Total >= MaxLag' '' internal/verdict .
 guard 'Gate: a block of settlement that cannot be read is waited for for ever' verdict/gate.go 's.blind.Total >= settlementPatience' 'false' internal/verdict .
 guard 'Gate: silent settlement is waited for for ever' verdict/gate.go 'return s.blind.Total >= MaxLag' 'return false' internal/verdict .
@@ -172,7 +172,7 @@ guard 'Absent: an announcement covers blocks above its last' verdict/proof.go ' 
 
 # The gate: the revision.
 guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision < revision' 'r.Revision < 0*revision' internal/verdict .
-guard 'Gate: a suspicion outlives the head that it arose on' verdict/rule.go 'top.Number >= g.top.Number || agreed.grown > g.revision' 'false' internal/verdict .
+guard 'Gate: a suspicion outlives the head that it arose on' verdict/rule.go 'agreed.newest != g.newest || ' '' internal/verdict .
 guard "Gate: a fall outlives settlement's revision" safety/fall.go ' || f.Settlement != t.settlement.revision' '' internal/verdict .
 guard 'Gate: a refutation outlives its revisions' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false' internal/verdict .
 

@@ -75,7 +75,7 @@ defect 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != 
 defect 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false'
 defect 'A rollback does not ask settlement' verdict/rule.go ' || !l.unposted(&l.absent)' ''
 defect 'A chain is sent back without asking settlement' verdict/rule.go 'l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && ' ''
-defect 'Finality is not asked for again' verdict/rule.go 'through(l.ask(&l.Ask, &l.final, 0))' 'through(Lately(l.now))'
+defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))'
 
 # Wrong answers and stalls that an earlier version had, put back.
 defect 'A node that restarts behind shows a rollback' verdict/reading.go 'length(d) >= dipLasts' 'length(d) >= 0'

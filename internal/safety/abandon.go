@@ -73,7 +73,7 @@ func (t *step) upholdAbandon(i int) bool {
 	if c.Stale = c.Stale && (t.settlement.stale || c.pending()); c.Stale {
 		return false
 	}
-	if c.live() > c.Posted {
+	if c.live() > c.Posted && (c.Abandoned.Forced || !c.mayBePosted(c.at(c.Posted+1).Block)) {
 		if t.cause != "" {
 			t.announceSoFar() // A notice has one cause.
 		}

@@ -88,7 +88,7 @@ func (t *step) take(i int, b api.Block) bool {
 		if c.known() < c.top() {
 			joining.Time, joining.Shown = 0, false // Its parent may be misplaced, and then so is it.
 		}
-		c.extend(joining)
+		t.extend(c, joining)
 	}
 	if !c.isLive(b) {
 		return false

@@ -60,8 +60,8 @@ type marks struct {
 	Abandoned  *abandonment `rlp:"nil"`
 	// These are explained in restored.go.
 	Stale, Behind bool
-	// Grown is the revision at which the branch last gained a block.
-	Grown uint64 `rlp:"optional"`
+	// Newest is the Serial of the last block that joined the branch.
+	Newest uint64 `rlp:"optional"`
 }
 
 // block is immutable once it is part of a State.
@@ -96,6 +96,8 @@ type block struct {
 	Lived bool `rlp:"optional"`
 	// ShownBy lists the nodes that have [Reached] it.
 	ShownBy []uint32 `rlp:"optional"`
+	// Serial counts the blocks that had joined any chain's branch when this one did.
+	Serial uint64 `rlp:"optional"`
 }
 
 // fate says why a block is no longer live.
@@ -238,10 +240,11 @@ func (c *chain) rememberInvalid(b api.Block, f fate) {
 	c.remember(&invalid)
 }
 
-// extend adds a block to the top of the branch.
-func (c *chain) extend(b *block) {
+// extend adds a block to the top of a chain's branch.
+func (s *State) extend(c *chain, b *block) {
+	b.Serial = s.Newest() + 1
 	if c.live() == c.top() && b.Fate == nil {
 		c.Heads[api.LocalUnsafe], b.Lived = b.Number, true
 	}
-	c.branch, c.gone, c.Grown = c.branch.Append(b), c.gone.Delete(b.Block), c.Revision
+	c.branch, c.gone, c.Newest = c.branch.Append(b), c.gone.Delete(b.Block), b.Serial
 }

@@ -36,6 +36,12 @@ func TestCheckpointFormatIsPinned(t *testing.T) {
 	}
 }
 
+func TestACheckpointWithoutSerialNumbersIsRead(t *testing.T) {
+	if restoreFile(t, "testdata/checkpoint-v3-without-serials").Fingerprint() != busyScript(t).state.Fingerprint() {
+		t.Error("it holds another state")
+	}
+}
+
 func restoreFile(t *testing.T, path string) *safety.State {
 	t.Helper()
 	old, err := os.ReadFile(path)

@@ -12,19 +12,23 @@ func (f *Fall) apply(t *step) error {
 	if err != nil {
 		return err
 	}
-	i := int(f.Chain)
+	// That higher blocks have fallen meanwhile says nothing against a rollback, and a chain can make them fall one by one.
+	left := f.Cause == api.CauseRollback && c.Newest <= f.Newest && !c.mayBePosted(f.First)
+	displaced := f.Cause == api.CauseSettlementConflict && f.Basis.Chain == c.Revision && f.First.Number == c.Conflict.Number
 	if !c.has(f.First) || f.First.Number <= c.Posted || f.Settlement != t.settlement.revision {
 		return ErrStale
-	}
-	// That higher blocks have fallen meanwhile says nothing against a rollback, and a chain can make them fall one by one.
-	onlyShrunk := f.Basis.Chain >= c.Grown && (c.top() < f.Last.Number || f.Last == c.at(c.top()).Block)
-	switch {
-	case f.Cause == api.CauseRollback && onlyShrunk && !c.mayBePosted(f.First):
-		t.leave(i, f.First.Number, f.Cause)
-	case f.Cause == api.CauseSettlementConflict && f.Basis.Chain == c.Revision && f.First.Number == c.Conflict.Number:
-		t.displace(i, f.First)
-	default:
+	} else if !left && !displaced {
 		return fmt.Errorf("%w: the chain has built on those blocks, or no batch displaces them", ErrStale)
+	}
+	t.leave(int(f.Chain), f.First.Number, f.Cause)
+	for i, first := range t.replacedFrom {
+		if t.before.chains[i].at(first).Serial > f.Newest {
+			return fmt.Errorf("%w: a consumer has come since, perhaps after the blocks returned", ErrStale)
+		}
+	}
+	// A chain whose blocks are displaced rebuilds on its settled head. The posted block may have fallen with them, if it had consumed from one of their consumers.
+	if t.settle(); displaced && c.Posted >= f.First.Number {
+		c.Owed = &api.Rebuild{FirstReplaced: f.First, RebuildOn: c.at(c.Posted).Block}
 	}
 	return nil
 }
@@ -38,15 +42,13 @@ func (t *step) leave(i int, first uint64, cause api.Cause) {
 	t.rollBack(i, first, cause)
 }
 
-// displace rolls back the published blocks that conflict with a batch, and tells their chain to rebuild on the settled head.
-func (t *step) displace(i int, first api.Block) {
-	c := &t.chains[i]
-	t.leave(i, first.Number, api.CauseSettlementConflict)
-	// The posted block may have fallen with them, if it had consumed from one of their consumers.
-	if t.settle(); c.Posted >= first.Number {
-		c.Owed = &api.Rebuild{FirstReplaced: first, RebuildOn: c.at(c.Posted).Block}
+// Newest returns the serial number of the last block that joined any chain's branch.
+func (s *State) Newest() (serial uint64) {
+	for i := range s.chains {
+		serial = max(serial, s.chains[i].Newest)
 	}
+	return serial
 }
 
-// Grown returns the revision at which the chain's branch last gained a block. It has only lost blocks since.
-func (v Chain) Grown() uint64 { return v.c.Grown }
+// Newest returns that of the last which joined this chain's. It has only lost blocks since.
+func (v Chain) Newest() uint64 { return v.c.Newest }

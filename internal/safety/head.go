@@ -126,7 +126,7 @@ func (t *step) follow(i int, h *Head) {
 		for k := differs; k < joining; k++ {
 			b := t.recall(c, h.block(k))
 			b.Time, b.Shown = h.Headers[k].Time, true
-			c.extend(b)
+			t.extend(c, b)
 		}
 		c.forgetReturnedRewinds()
 		t.demandSoundTop(c, shared+1)

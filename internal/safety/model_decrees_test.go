@@ -41,7 +41,7 @@ func (m *model) upholdAnAbandon() bool {
 			continue
 		}
 		c.stale = false // Its nodes are not heard, so settlement speaks for it.
-		if settled := m.settled(i); settled != m.liveHead(i) {
+		if settled := m.settled(i); settled != m.liveHead(i) && (c.abandoned.forced || !m.mayBePosted(m.liveHead(i).ancestor(settled.number+1))) {
 			m.announce()
 			m.rollBack(settled, api.CauseAbandoned)
 			return true

@@ -33,7 +33,18 @@ func (m *model) join(b *block) {
 		seen: true, canonical: true, invalid: doomed || m.of(b.parent).invalid, condemned: doomed,
 		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources,
 	}
-	m.chains[b.chain].top, m.chains[b.chain].grown = b, m.chains[b.chain].upsets
+	m.joins++
+	m.chains[b.chain].top, m.chains[b.chain].grown, m.of(b).joined = b, m.joins, m.joins
+}
+
+// takesNewer reports whether a block's fall would take a chain's blocks from one that came after so many had joined.
+func (m *model) takesNewer(first *block, joins int) bool {
+	for i, head := range m.supported(func(b *block) bool { return b != first }) {
+		if live := m.liveHead(i); head != live && m.of(live.ancestor(head.number+1)).joined > joins {
+			return true
+		}
+	}
+	return false
 }
 
 // drop takes the blocks above one off the branch. No answer has named a block that is unread, so it is forgotten.

@@ -16,6 +16,8 @@ type model struct {
 	settlement, finalized *block
 	// upsets counts the events after which an earlier judgment of settlement may be wrong.
 	upsets int
+	// joins counts the times that a block has joined a branch.
+	joins int
 	// After a restore, the model is unconfirmed, and has yet to read settlement.
 	unconfirmed, stale bool
 
@@ -38,7 +40,7 @@ type model struct {
 
 type modelChain struct {
 	top *block
-	// upsets counts the events after which an earlier judgment of the chain may be wrong. grown is what it was when the branch last grew.
+	// upsets counts the events after which an earlier judgment of the chain may be wrong. grown is the model's joins when the branch last grew.
 	upsets, grown int
 	// conflict is the posted block that waits to displace a live one.
 	conflict  *block
@@ -73,6 +75,8 @@ type rebuild struct {
 // facts is what has been agreed about one block.
 type facts struct {
 	seen, canonical, invalid, voided bool
+	// joined is the model's joins when the block last joined its branch.
+	joined int
 	// read is whether its header is known, and shown whether its chain's nodes have shown it.
 	read, shown bool
 	// condemned is whether it was the first invalid block of a branch, and not merely built on one.

@@ -80,15 +80,14 @@ func (h *harness) observeHead(tip *block) observation {
 
 // observeRollback concludes that a chain has left its blocks from first up.
 func (h *harness) observeRollback(first *block) observation {
-	m, judged, settlement := h.model, h.model.chains[first.chain], h.model.upsets
-	last := judged.top
+	m, joins, settlement := h.model, h.model.joins, h.model.upsets
 	return observation{
-		what:   fmt.Sprintf("rollback of %v..%v", first, last),
-		record: &safety.Fall{Chain: uint32(first.chain), Basis: h.state.Basis(first.chain), Cause: api.CauseRollback, First: first.ref(), Last: last.ref()},
+		what:   fmt.Sprintf("rollback from %v", first),
+		record: &safety.Fall{Chain: uint32(first.chain), Basis: h.state.Basis(first.chain), Cause: api.CauseRollback, First: first.ref(), Newest: h.state.Newest()},
 		stale: func() bool {
 			c := m.chains[first.chain]
-			onlyShrunk := c.grown <= judged.upsets && last.extends(c.top) && c.top.extends(first)
-			return !onlyShrunk || m.upsets != settlement || m.settled(first.chain).extends(first) || m.mayBePosted(first)
+			onlyShrunk := c.grown <= joins && c.top.extends(first)
+			return !onlyShrunk || m.upsets != settlement || m.settled(first.chain).extends(first) || m.mayBePosted(first) || m.takesNewer(first, joins)
 		},
 		event: func() { m.seeRollback(first, api.CauseRollback) },
 	}
@@ -97,12 +96,14 @@ func (h *harness) observeRollback(first *block) observation {
 // observeConflict concludes that a batch displaces a chain's unposted blocks, of which there must be one.
 func (h *harness) observeConflict(chain int) observation {
 	m, posted, outdated := h.model, h.model.chains[chain].conflict, h.judge(chain)
-	first := m.chains[chain].top.ancestor(m.settled(chain).number + 1)
+	first, joins := m.chains[chain].top.ancestor(m.settled(chain).number+1), m.joins
 	return observation{
 		what:   fmt.Sprintf("%v displaces %v", posted, first),
-		record: &safety.Fall{Chain: uint32(chain), Basis: h.state.Basis(chain), Cause: api.CauseSettlementConflict, First: first.ref()},
-		stale:  func() bool { return outdated() || posted == nil || m.chains[chain].conflict != posted },
-		event:  func() { m.seeConflict(first) },
+		record: &safety.Fall{Chain: uint32(chain), Basis: h.state.Basis(chain), Cause: api.CauseSettlementConflict, First: first.ref(), Newest: h.state.Newest()},
+		stale: func() bool {
+			return outdated() || posted == nil || m.chains[chain].conflict != posted || m.takesNewer(first, joins)
+		},
+		event: func() { m.seeConflict(first) },
 	}
 }
 

@@ -86,9 +86,10 @@ type Fall struct {
 	Basis
 	// Cause is a rollback if the chain has left them, or a settlement conflict if a batch displaces them.
 	Cause api.Cause
-	// Last is the top of the branch for a rollback, as a chain that has built on it since has not left it.
-	// A rollback outlasts the chain's revision for as long as the branch only shrinks.
-	First, Last api.Block
+	First api.Block
+	// Newest is [State.Newest] as it was judged. The cause may since have been taken back, so a fall takes a newer block only
+	// if that is built on an older one which falls. A rollback outlasts its chain's revision, but not a new block there.
+	Newest uint64
 }
 
 // SendBack tells a chain whose Head has left its settled blocks to rebuild on the highest of those.

@@ -87,6 +87,7 @@ func (s *script) do(words []string) {
 		"digest":     each(s.digestOne),
 		"post":       s.post,
 		"reorg":      func(args []string) { s.settlement = s.block(args[0]); s.post(args[1:]) },
+		"reorg-omit": func(args []string) { s.settlement = s.block(args[0]); s.do(append([]string{"omit"}, args[1:]...)) },
 		"finalize":   each(func(b *block) { s.finalized = b; s.send(s.observeSettlement(s.settlement, b)) }),
 		"lagging":    each(func(b *block) { s.send(s.observeSettlement(b, b)) }),
 		"unfinalize": s.contradictFinality,

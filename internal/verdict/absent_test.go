@@ -26,7 +26,7 @@ func newFallenScene(t *testing.T, how func(*fallenScene)) *fallenScene {
 }
 
 func (s *fallenScene) rollBack() {
-	s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: s.blocks[3].Block(), Last: s.blocks[4].Block()})
+	s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: s.blocks[3].Block(), Newest: s.state.Newest()})
 }
 
 func (s *fallenScene) announce() {

@@ -21,8 +21,8 @@ const (
 	dipLasts = 8 * time.Second
 	// frozenAfterBlocks is how many block times a head may stand still.
 	frozenAfterBlocks = 4
-	// quickBlockTime is the longest for which a wait for the next block fits in the cascade's 10 s.
-	quickBlockTime = 4 * time.Second
+	// quickBlockTime is the longest for which a wait for the next block fits in the cascade's 10 s, with MaxLag before it and some slack.
+	quickBlockTime = 7 * time.Second
 	// settlementPatience is how long a rollback waits for a settlement block that cannot be read, in
 	// case it posts the blocks. It is half of the cascade's 10 s.
 	settlementPatience = 5 * time.Second

@@ -22,8 +22,8 @@ const (
 type Agreed struct {
 	// Final <= Posted <= Live <= Top. The blocks above Live are invalid.
 	Final, Posted, Live, Top uint64
-	// Since the revision grown, the branch has only lost blocks.
-	Revision, grown uint64
+	// newest changes whenever a chain's branch gains a block.
+	Revision, newest uint64
 	// Owed is the rebuild that the chain has been told to do, or nil.
 	Owed *api.Rebuild
 
@@ -38,14 +38,14 @@ type Agreed struct {
 func AgreedChain(c safety.Chain) Agreed {
 	return Agreed{
 		Final: c.Height(api.Finalized), Posted: c.Posted(), Live: c.Height(api.LocalUnsafe), Top: c.Top(),
-		Revision: c.Revision(), grown: c.Grown(), Owed: c.Owed(), known: c.Known(), chain: c,
+		Revision: c.Revision(), newest: c.Newest(), Owed: c.Owed(), known: c.Known(), chain: c,
 	}
 }
 
 // AgreedSettlement returns settlement's agreed branch.
 func AgreedSettlement(state *safety.State) Agreed {
 	head, final, revision := state.SettlementHeads()
-	return Agreed{Final: final.Number, Posted: final.Number, Live: head.Number, Top: head.Number, Revision: revision, grown: revision, known: head.Number, settlement: state}
+	return Agreed{Final: final.Number, Posted: final.Number, Live: head.Number, Top: head.Number, Revision: revision, known: head.Number, settlement: state}
 }
 
 func (a Agreed) header(number uint64) safety.Header {

@@ -35,8 +35,9 @@ type Suspicion struct {
 	borneOut time.Time
 	// waited is how long it has waited for settlement, and blind how long since anything got on.
 	waited, blind Stopwatch
-	// caughtUp is set once all that settlement's nodes concurred on has been agreed. Their later blocks are no backlog.
-	caughtUp bool
+	// needed is the height that settlement's nodes had reached, up to their first replies after it arose. noted is set by those.
+	needed uint64
+	noted  bool
 	// overdue is set if most of the cascade's time went before it arose, as with a dip.
 	overdue bool
 }
@@ -87,32 +88,39 @@ func (s Settlement) stands(w Window) bool { return s.Stands(s.Agreed.At(s.Agreed
 
 func (s Settlement) recorded(w Window) bool { return s.Recorded(s.Agreed, w) }
 
+// reached returns the height that enough nodes have shown, even if they have since died, frozen or come back behind.
+func (s Settlement) reached() uint64 {
+	number, _ := s.evenFrozen().highest(lastReplies, func(r *Reading) (uint64, bool) { return max(r.Tip.Number, r.peak.Head().Number), true })
+	return number
+}
+
+func (s Settlement) reorganizing() bool {
+	return s.evenFrozen().Concur(lastReplies, func(r *Reading) bool { return r.rival(s.Agreed) != api.Block{} })
+}
+
 // LookPace is how often a suspicion must be looked at.
 const LookPace = 100 * time.Millisecond
 
-// Unposted reports whether blocks that the agreed state holds to be unposted may fall as such. A batch of them
-// may be on its way to the agreed log. That is waited for, but a rollback must be reported while settlement is down.
+// Unposted reports whether blocks that the agreed state holds to be unposted may fall as such. A batch of them may be on its
+// way to the agreed log. The settlement blocks that the nodes had when the suspicion arose are waited for, as long as
+// their reading gets on. Later ones are not, as they never end, and a rollback must be reported while settlement is down.
 func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	w, agreed := s.evidence(0, now), settlement.Agreed
+	if !s.noted {
+		s.needed, s.noted = settlement.reached(), !settlement.evenFrozen().Silent(w)
+	}
 	// One node may be the first to show the batch. If it is lying, that costs a second.
-	ahead := func(r *Reading) bool {
-		return agreed.lacks(r.Tip) && settlement.Heard(r, Lately(now)) && !settlement.hadNoMore(r, agreed, w)
-	}
-	news := settlement.evenFrozen().hasNews(agreed, lastReplies) // It is still news if they have died or frozen since.
-	if !news && !settlement.Silent(w) {
-		s.caughtUp = true
-	}
+	ahead := func(r *Reading) bool { return agreed.lacks(r.Tip) && !settlement.hadNoMore(r, agreed, w) }
+	unread := agreed.Top < s.needed
 	s.waited.Look(now, 2*LookPace)
 	switch s.blind.Look(now, 2*LookPace); {
 	case agreed.settlement.SettlementStale():
 		return false // After a restore any block may be posted, and no clock runs.
-	case settlement.recorded(w):
-		return !slices.ContainsFunc(settlement.Readings, ahead) || s.blind.Total >= MaxLag
-	case settlement.Backlog && s.waited.Total < backlogPatience:
-		s.blind, s.caughtUp = Stopwatch{}, false
-	case settlement.Recording && !s.caughtUp:
+	case !unread && settlement.recorded(w):
+		return !settlement.any(Lately(now), ahead) || s.blind.Total >= MaxLag
+	case unread && settlement.Recording, settlement.Backlog && s.waited.Total < backlogPatience:
 		s.blind = Stopwatch{}
-	case !s.overdue && (settlement.HeardElsewhere || news):
+	case !s.overdue && (unread || settlement.HeardElsewhere || settlement.reorganizing()):
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

@@ -127,6 +127,11 @@ func (n *Nodes) Concur(w Window, bearsOut func(*Reading) bool) bool {
 	return count >= n.Agree
 }
 
+// any reports whether even one node that is heard bears something out.
+func (n *Nodes) any(w Window, bearsOut func(*Reading) bool) bool {
+	return slices.ContainsFunc(n.Readings, func(r *Reading) bool { return n.Heard(r, w) && bearsOut(r) })
+}
+
 // Silent reports whether too few nodes are heard for any block to stand.
 func (n *Nodes) Silent(w Window) bool { return !n.Concur(w, func(*Reading) bool { return true }) }
 
@@ -231,7 +236,7 @@ func (n *Nodes) hasNews(agreed Agreed, w Window) bool {
 
 // anyNew reports whether even one node that is heard shows a new block.
 func (n *Nodes) anyNew(agreed Agreed, now time.Time) bool {
-	return slices.ContainsFunc(n.Readings, func(r *Reading) bool { return n.Heard(r, Lately(now)) && agreed.lacks(r.Tip) && !agreed.dropped(r.Tip) })
+	return n.any(Lately(now), func(r *Reading) bool { return agreed.lacks(r.Tip) && !agreed.dropped(r.Tip) })
 }
 
 // NewsSince returns when a node last began to show a head that is not agreed, or zero if none

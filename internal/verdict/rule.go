@@ -11,9 +11,11 @@ import (
 // Gate holds one validator's suspicions about one chain, or about settlement. The zero Gate is ready for use.
 type Gate struct {
 	news, absent, dipped, displaced, astray, final Suspicion
-	// These are as of the last look. absent and dipped lapse if the agreed head changes, other than by falling, and news with the revision.
-	top      api.Block
-	revision uint64
+	// These are as of the last look. absent and dipped lapse if the branch gains a block, and news with the revision.
+	top                      api.Block
+	revision, newest, posted uint64
+	// lostBatch is when the settled head last fell.
+	lostBatch time.Time
 	// strayed is the branch that the nodes showed when astray arose.
 	strayed Branch
 }
@@ -38,14 +40,17 @@ type look struct {
 
 func (g *Gate) look(nodes *Nodes, agreed Agreed, settlement Settlement, now time.Time) *look {
 	top := agreed.At(agreed.Top)
-	if top != g.top && (top.Number >= g.top.Number || agreed.grown > g.revision) {
+	if agreed.newest != g.newest || agreed.settlement != nil && top != g.top {
 		g.absent, g.dipped = Suspicion{}, Suspicion{}
 	}
 	if agreed.Revision != g.revision {
 		g.news = Suspicion{}
 	}
-	g.top, g.revision = top, agreed.Revision
-	return &look{Gate: g, nodes: nodes.readSince(agreed.grown), agreed: agreed, settlement: settlement, now: now}
+	if agreed.Posted < g.posted {
+		g.lostBatch = now
+	}
+	g.top, g.revision, g.newest, g.posted = top, agreed.Revision, agreed.newest, agreed.Posted
+	return &look{Gate: g, nodes: nodes, agreed: agreed, settlement: settlement, now: now}
 }
 
 // readSince leaves out the readings from before a revision, which may be older than the one that caused it.
@@ -94,9 +99,9 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 	shown, news := l.newBlocks()
 	switch posted, _ := c.Conflict(); {
 	case displaced > 0, left > 0 && left == posted.Number && l.nodes.Stands(posted, Lately(now)):
-		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseSettlementConflict, First: l.agreed.At(posted.Number)}
+		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseSettlementConflict, First: l.agreed.At(posted.Number), Newest: state.Newest()}
 	case left > 0 && !c.MayBePosted(l.agreed.At(left)):
-		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseRollback, First: l.agreed.At(left), Last: g.top}
+		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseRollback, First: l.agreed.At(left), Newest: state.Newest()}
 	case sentBack:
 		l.Record = &safety.SendBack{Head: *l.head(chain, g.strayed), Settlement: basis.Settlement, RebuildOn: l.agreed.At(l.agreed.Posted)}
 	case news && posted == api.Block{}: // A fall that is on its way would take them too, though its batch may be gone by then.
@@ -108,13 +113,14 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 // Settlement rules on settlement. The blocks of its record have yet to be given their batches.
 func (g *Gate) Settlement(state *safety.State, nodes *Nodes, now time.Time) Ruling {
 	agreed := AgreedSettlement(state)
-	l := g.look(nodes, agreed, Settlement{Nodes: nodes}, now)
+	l := g.look(nodes.readSince(agreed.Revision), agreed, Settlement{Nodes: nodes}, now)
 	record := &safety.Settlement{Revision: agreed.Revision, Base: g.top}
 	shown, news := l.newBlocks()
 	if first := l.replacedFrom(agreed.Final); first != (api.Block{}) && l.proven(&l.absent) {
-		latest, _ := l.nodes.Concurred(agreed, Lately(now))
-		if shown, _ = l.nodes.Concurred(agreed, l.absent.evidence(0, now)); shown.Head().Number < latest.Head().Number {
-			return l.Ruling // A node that lags has answered first, and the blocks that it lacks may post the same batches again.
+		shown, _ = l.nodes.Concurred(agreed, l.absent.evidence(0, now))
+		further := func(r *Reading) bool { return r.Has(shown.Head()) && r.Tip != shown.Head() }
+		if l.nodes.any(Lately(now), further) && now.Sub(l.absent.Since) < MaxLag {
+			return l.Ruling // The blocks that the others lack may post the same batches again.
 		}
 		record.Replaces, record.Base = g.top, agreed.At(max(first.Number, agreed.Final+1)-1)
 		if rival := shown.rival(agreed); first.Number == agreed.Final && shown.Replaces(first) {
@@ -254,7 +260,7 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	// A node that is told to rebuild may pass through a sibling of its target.
 	obeying := l.agreed.Owed != nil && r.Tip == rival && rival.Number == l.agreed.Owed.RebuildOn.Number
 	// If the block has only now lost its batch, the node may have frozen while that still counted.
-	if l.nodes.quick() && r.stay.shown.Add(MaxLag).Before(l.absent.Since) {
+	if l.nodes.quick() && r.stay.shown.Before(l.lostBatch) {
 		held, older = false, true
 	}
 	if held && !older && !obeying {
@@ -299,15 +305,14 @@ func (l *look) stayedBelow(w Window) uint64 {
 
 // displacedFrom returns the first live block that a batch displaces, or 0.
 //
-// The batch must have been on settlement after that block was published. It may have been dropped before,
-// and nodes that trail or have frozen would still show it. Nearly always the block is old, and the nodes have
-// just moved to the batch. Otherwise their next block is awaited, if it comes soon or the chain has left the posted block.
+// The batch must have been on settlement after the last of those blocks was published. It may have been dropped before,
+// and nodes that trail or have frozen would still show it. So their next block is awaited, if it comes soon or the chain has left the posted block.
 func (l *look) displacedFrom() uint64 {
 	posted, shown := l.agreed.chain.Conflict()
 	if l.displaced.note(posted, l.now); posted == (api.Block{}) {
 		return 0
 	}
-	published := l.nodes.publishedBy(l.agreed, posted.Number, l.displaced.Since).Add(MaxLag)
+	published := l.nodes.publishedBy(l.agreed, l.agreed.Live, l.displaced.Since).Add(MaxLag)
 	w := l.ask(&l.AskSettlement, &l.displaced, max(0, published.Sub(l.displaced.Since)))
 	if left := shown && !l.nodes.Stands(posted, Lately(l.now)); left || l.settlement.quick() {
 		w = l.settlement.moving(w, published)
@@ -344,21 +349,22 @@ func (l *look) sentBack() bool {
 
 // finalized returns an agreed block of settlement that has become final, or zero.
 func (l *look) finalized() api.Block {
-	through := func(w Window) uint64 {
-		number, _ := l.nodes.highest(w, func(r *Reading) (uint64, bool) {
+	through := func(since time.Time) uint64 {
+		number, _ := l.nodes.highest(lastReplies, func(r *Reading) (uint64, bool) {
 			number, any := r.shares(l.agreed.Final, min(l.agreed.Top, r.Finalized), l.agreed.At)
-			return number, any && !r.FinalityAsked.Before(w.Since)
+			return number, any && !r.FinalityAsked.Before(since)
 		})
 		return number
 	}
-	suggested := through(lastReplies)
+	suggested := through(time.Time{})
 	if b := l.final.About; b.Number <= l.agreed.Final || b.Number > suggested || !l.agreed.Has(b) {
 		if l.final = (Suspicion{}); suggested <= l.agreed.Final {
 			return api.Block{}
 		}
 		l.final.note(l.agreed.At(suggested), l.now)
 	}
-	if through(l.ask(&l.Ask, &l.final, 0)) < l.final.About.Number {
+	// What is final stays so, and a reply never grows too old.
+	if l.ask(&l.Ask, &l.final, 0); through(l.final.Due(0)) < l.final.About.Number {
 		return api.Block{}
 	}
 	return l.final.About

@@ -559,7 +559,7 @@ func TestADipIsReportedThoughTheReplicasKeepABackdatedBlock(t *testing.T) {
 	t.Error("it is not")
 }
 
-// Of three nodes, one lags and one is slow to answer again. The blocks that the first lacks may post the dropped batches again.
+// Of three nodes, one lags and one shows as little. The blocks that they lack may post the dropped batches again.
 func TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	anchor := s.settlementHead
@@ -574,13 +574,69 @@ func TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt(t *testing.T)
 		return gate.Settlement(s.state, nodes, s.now).Record
 	}
 	answer(s.settlementHead, s.settlementHead, s.settlementHead)
-	answer(branch[1], branch[2], branch[2])
-	for range 4 {
-		if record := answer(branch[1], branch[2]); record != nil {
+	for range 6 {
+		if record := answer(branch[1], branch[2], branch[1]); record != nil {
 			t.Fatalf("the gate gives %+v", record)
 		}
 	}
 	if record, _ := answer(branch[1], branch[2], branch[2]).(*safety.Settlement); record == nil || len(record.Blocks) != 2 {
-		t.Errorf("once all have answered, the gate gives %+v", record)
+		t.Errorf("once two have them, the gate gives %+v", record)
 	}
+}
+
+func TestARollbackWaitsForABlockThatSettlementsNodeHadBeforeItCameBackBehind(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	agreed := s.settlementHead
+	s.settlementHead = s.child(agreed, s.now)
+	s.look()
+	s.head, s.settlementHead = s.rival(3), agreed
+	s.givesNothing(settlementPatience, "while that block may yet be recorded")
+	s.gives(MaxLag)
+}
+
+// Settlement's blocks come faster than they are read.
+func TestARollbackWaitsOnlyForTheSettlementBlocksThatCameBeforeIt(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	blocks := s.grow(s.settlementHead, 20)
+	s.head, s.settlement.Recording = s.rival(3), true
+	for k := 1; k <= 2; k++ {
+		s.settlementHead = blocks[2*k]
+		s.givesNothing(2*settlementPatience, "while they are being read")
+		head, _, revision := s.state.SettlementHeads()
+		s.apply(&safety.Settlement{Revision: revision, Base: head, Blocks: []safety.SettlementBlock{{Hash: blocks[k].Hash}}})
+	}
+	s.gives(MaxLag + tick)
+}
+
+func TestARivalThatTheSecondNodeShowsLateNeedNotMove(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	s.nodes.BlockTime = quickBlockTime
+	rival := s.child(s.blocks[1], s.now)
+	s.eachShows(MaxLag+2*tick, rival, s.blocks[2], s.blocks[2])
+	s.eachShows(4*RivalLasts, rival, rival, s.blocks[2])
+	s.want(rival, 1)
+}
+
+func TestFinalityIsAgreedThoughItsRepliesAreSlow(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post()
+	agreed, nodes := AgreedSettlement(s.state), s.settlement.Nodes
+	for range 3 {
+		reply := replyOf(nodes.Readings[0], s.settlementHead, agreed, s.now.Add(tick), s.now.Add(2*MaxLag))
+		reply.Finalized, reply.FinalityAsked, s.now = agreed.Top, reply.Asked, reply.Answered
+		nodes.Readings[0] = nodes.Readings[0].Next(reply, agreed)
+		if record, _ := s.gate.Settlement(s.state, nodes, s.now).Record.(*safety.Settlement); record != nil && record.Finalized == agreed.At(agreed.Top) {
+			return
+		}
+	}
+	t.Error("it is not")
+}
+
+func TestAConflictIsDatedFromTheLastBlockThatItDisplaces(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.child(s.head, s.now)
+	s.givesNothing(4*tick, "as the chain builds")
+	s.post(s.rival(1))
+	s.givesNothing(MaxLag-5*tick, "while settlement's node may trail a reorganization from before that block")
+	s.gives(4 * tick)
 }

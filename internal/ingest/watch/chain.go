@@ -11,12 +11,8 @@ import (
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-const (
-	// headerTimeout is how long a conflict waits for the posted block's header, which no node need have.
-	headerTimeout = 500 * time.Millisecond
-	// conflictsTimeout bounds the wait for all the headers of an unbroken run of conflicts.
-	conflictsTimeout = 4 * time.Second
-)
+// conflictsTimeout bounds the wait for all the headers of an unbroken run of conflicts.
+const conflictsTimeout = 4 * time.Second
 
 // Chain returns a watcher of the chain with that index in the agreed network.
 func Chain(index int, from *ethrpc.Chain, settlement *Watcher, logger *slog.Logger) *Watcher {
@@ -95,7 +91,7 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 
 // place asks for a posted block's header, and returns a record if the block does not belong where its batch put it.
 func (s *chainSubject) place(ctx context.Context, state *safety.State, posted api.Block) (misplaced *safety.Misplaced, read bool) {
-	timeout := headerTimeout
+	timeout := verdict.MaxLag // No node need have it.
 	if state.Chain(s.index).Behind() {
 		timeout = conflictsTimeout
 	}
