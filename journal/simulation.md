@@ -165,6 +165,9 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | A restore did not wait for a node that trailed. | 2340837 |
 | A restarted validator counted a chain's silence while settlement was frozen. | 2470627 |
 | Behind a slow link each reading went stale for a moment, and a suspicion began again. | 2570125 |
+| A witness dated a node's move by its first reply after a suspension. | 3231686 |
+| A block that the sequencer had long dropped was agreed from the replicas, and was valid until the next poll. | 3164287 |
+| Only validators that did not record a block had seen the sequencer's node show and leave it. | 3112603 |
 | The only voter restarted during a dip, and timed its 8 s afresh. | 2561202 |
 | A slow chain went back to a fallen block. Its rival was agreed only afterwards, and was rolled back only once the chain had moved. | 2410985 |
 | A chain dipped while it was abandoned by force. Once it was readmitted, its replicas brought the dropped blocks in. | 2531272 |

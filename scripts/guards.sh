@@ -182,8 +182,8 @@ guard 'Nodes: one is enough' verdict/nodes.go 'return count >= n.Agree' 'return 
 guard 'Nodes: the highest decides the head' verdict/nodes.go 'heights[len(heights)-n.Agree]' 'heights[len(heights)-1]' internal/verdict .
 guard 'Nodes: a frozen one is heard' verdict/nodes.go 'return !n.stoodStill(w.Now.Sub(n.moved(&r.stay)))' 'return true' internal/verdict .
 guard 'Nodes: a frozen one gives evidence' verdict/nodes.go 'return !n.stoodStill(r.Asked.Sub(r.stay.shown))' 'return true' internal/verdict .
-guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 'at.Sub(s.moved) > MaxLag' 'false' internal/verdict .
-guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'length(d) >= dipLasts' 'length(d) >= 0' internal/verdict .
+guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 's.shown.Sub(s.moved) <= MaxLag' 'true' internal/verdict .
+guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0' internal/verdict .
 guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
 guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'lasted.Look(r.Asked, MaxLag)' 'lasted.Look(r.Asked, time.Hour)' internal/verdict .
 guard 'Nodes: one that never showed a block can roll it back' verdict/reading.go ' && r.hadShown(agreed, d.to+1)' '' internal/verdict .

@@ -78,7 +78,7 @@ defect 'A chain is sent back without asking settlement' verdict/rule.go 'l.settl
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))'
 
 # Wrong answers and stalls that an earlier version had, put back.
-defect 'A node that restarts behind shows a rollback' verdict/reading.go 'length(d) >= dipLasts' 'length(d) >= 0'
+defect 'A node that restarts behind shows a rollback' verdict/reading.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0'
 defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >='
 defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)'

@@ -157,3 +157,47 @@ func TestABriefFreezeDoesNotShowThatThereWereNoMoreBlocksEither(t *testing.T) {
 		t.Error("once it has thawed, its old head counts for a second ago")
 	}
 }
+
+// The witness's clock may have stood still between two polls. Only a time from before that shows the gap on its wall clock.
+func TestAWitnessDatesAMoveByItsLastRequestBeforeIt(t *testing.T) {
+	s := newScene(t, 1)
+	before := s.nodes.Readings[0].Asked
+	if s.poll(tick, s.child(s.blocks[1], s.now)); s.nodes.LastMove(s.now).After != before {
+		t.Errorf("it dates the move %v later", s.nodes.LastMove(s.now).After.Sub(before))
+	}
+}
+
+// There was no quorum to record the blocks, which the replicas keep. The sequencer's node dropped them one at a time.
+func TestABlockThatIsAgreedLongAfterItWasDroppedSupportsNoAnswer(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	b := s.grow(s.blocks[1], 2)
+	s.poll(tick, b[2], b[2], b[2])
+	s.poll(tick, b[1], b[2], b[2])
+	s.poll(dipLasts/2, b[1], b[2], b[2])
+	s.poll(tick, b[0], b[2], b[2])
+	s.poll(dipLasts/2, b[0], b[2], b[2])
+	s.othersReport(b[1])
+	s.othersReport(b[2])
+	if got := s.nodes.undipped(s.agreed(), s.now); got != b[1].Number {
+		t.Errorf("before the next poll, answers may rest on block %d", got)
+	}
+	if s.poll(dipLasts/2, b[0], b[2], b[2]); s.nodes.undipped(s.agreed(), s.now) != b[0].Number {
+		t.Error("the lower block supports them for too long")
+	}
+}
+
+// The validator that records the block started after the sequencer's node had left it.
+func TestWhoeverSawANodeShowAndLeaveAnAgreedBlockRecordsThat(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	low, left := s.blocks[1], s.child(s.blocks[1], s.now)
+	s.poll(tick, left, left, left)
+	s.poll(tick, low, left, left)
+	s.othersReport(left)
+	s.eachShows(2*tick, low, left, left)
+	s.restart()
+	if s.eachShows(tick, low, left, left); s.nodes.undipped(s.agreed(), s.now) != low.Number {
+		t.Error("after a restart, the block supports an answer")
+	}
+	s.eachShows(dipLasts+2*tick, low, left, left)
+	s.want(low, 1)
+}

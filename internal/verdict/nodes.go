@@ -34,7 +34,7 @@ type Move struct {
 // The replicas still hold the blocks above it, and the proof counts only the time for which this validator watched.
 func (n *Nodes) undipped(agreed Agreed, now time.Time) uint64 {
 	own := n.Readings[0]
-	first, dipped := own.dippedFrom(agreed, func(d dip) time.Duration { return now.Sub(d.after) })
+	first, dipped := own.lowSince(agreed, now.Add(-dipLasts))
 	// A dip begins again whenever the agreed head rises.
 	rose := func(r *Reading) bool {
 		cameBack := slices.ContainsFunc(r.earlier, func(s stay) bool { return s.tip == r.Tip })
@@ -92,17 +92,21 @@ func (n *Nodes) stoodStill(lasted time.Duration) bool {
 
 // moved returns when a node's head last changed before a stay, or long ago if that is unknown. It may be MaxLag too late.
 func (n *Nodes) moved(s *stay) time.Time {
-	at := s.shown
-	if at.Sub(s.moved) > MaxLag {
-		at = s.moved
+	if s.shown.Sub(s.moved) <= MaxLag {
+		return s.shown
 	}
+	return n.movedAfter(s)
+}
+
+// movedAfter is the same, but never too late, even if the validator was suspended between two polls.
+func (n *Nodes) movedAfter(s *stay) time.Time {
 	switch witness := n.Witnessed; {
 	case witness.Head != s.tip && witness.Head != api.Block{}:
-		return at
+		return s.moved
 	case witness.After.After(s.shown):
 		return s.shown // The witness's clock has stood still since.
 	}
-	return later(at, n.Witnessed.After)
+	return later(s.moved, n.Witnessed.After)
 }
 
 // Heard reports whether one of the nodes counts.
@@ -285,8 +289,8 @@ func (n *Nodes) publishedBy(agreed Agreed, number uint64, latest time.Time) time
 // LastMove returns the latest move that Agree nodes are known to have made to their present head.
 func (n *Nodes) LastMove(now time.Time) (move Move) {
 	for _, one := range n.Readings {
-		at := n.moved(&one.stay)
-		alike := func(r *Reading) bool { return r.Tip == one.Tip && !n.moved(&r.stay).Before(at) }
+		at := n.movedAfter(&one.stay)
+		alike := func(r *Reading) bool { return r.Tip == one.Tip && !n.movedAfter(&r.stay).Before(at) }
 		if at.After(move.After) && n.Concur(Lately(now), alike) {
 			move = Move{one.Tip, at}
 		}

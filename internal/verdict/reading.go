@@ -79,8 +79,6 @@ func (s since[T]) lasts(now time.Time) bool { return s.value != *new(T) && now.S
 type dip struct {
 	to     uint64
 	lasted Stopwatch
-	// after is the earliest that it can have begun.
-	after time.Time
 }
 
 // Next returns the reading after one more reply. The validator held agreed before it asked.
@@ -145,16 +143,31 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 		}
 	}
 	if n := len(dips); n == 0 || tip < dips[n-1].to && n < maxDips {
-		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}, after: r.stay.moved})
+		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}})
 	}
 	return dips
 }
 
-// dippedFrom returns the first unposted block that the node had shown and has long stayed below, by some measure of a dip's length.
-func (r *Reading) dippedFrom(agreed Agreed, length func(dip) time.Duration) (first uint64, any bool) {
+// dippedFrom returns the first unposted block that the node had shown and was long watched to stay below.
+func (r *Reading) dippedFrom(agreed Agreed) (first uint64, any bool) {
 	for _, d := range slices.Backward(r.dips) {
-		if unposted := d.to >= agreed.Posted && d.to < agreed.Top; unposted && length(d) >= dipLasts && r.hadShown(agreed, d.to+1) {
+		if unposted := d.to >= agreed.Posted && d.to < agreed.Top; unposted && d.lasted.Total >= dipLasts && r.hadShown(agreed, d.to+1) {
 			return d.to + 1, true
+		}
+	}
+	return 0, false
+}
+
+// lowSince returns the first unposted block that the node had shown and may have stayed below, without rising, since a time.
+// It goes by the node's heads alone, for the block may have been agreed only since its last reply.
+func (r *Reading) lowSince(agreed Agreed, since time.Time) (first uint64, any bool) {
+	to := agreed.Posted
+	for s := range r.stays {
+		if s.tip.Number < to || !agreed.Has(s.tip) {
+			break
+		}
+		if to = s.tip.Number; !s.moved.After(since) {
+			return to + 1, to < agreed.Top && r.hadShown(agreed, to+1)
 		}
 	}
 	return 0, false

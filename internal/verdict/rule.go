@@ -179,10 +179,11 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 	return shown, confirmed
 }
 
-// lateHolder reports whether a node whose dip would count has got the agreed head since that was recorded.
+// lateHolder reports whether a node whose dip would count has shown the agreed head, and the agreed state does not say so.
+// It may have got it late, or have left it before the validator that recorded it could see that.
 func (l *look) lateHolder(shown Branch) bool {
 	c, top := l.agreed.chain, l.agreed.Top
-	unrecorded := func(r *Reading) bool { return r.Tip == l.top && !c.ShownBy(r.Node, top) }
+	unrecorded := func(r *Reading) bool { return r.hadShown(l.agreed, top) && !c.ShownBy(r.Node, top) }
 	if l.agreed.settlement != nil || top <= l.agreed.Posted {
 		return false
 	}
@@ -298,7 +299,7 @@ func (l *look) dippedFrom() uint64 {
 // stayedBelow is the height for [look.dippedFrom] by the replies in a window. It is above every block if there is none.
 func (l *look) stayedBelow(w Window) uint64 {
 	return l.nodes.deciding(l.nodes.Agree).lowest(w, func(r *Reading) (uint64, bool) {
-		first, any := r.dippedFrom(l.agreed, func(d dip) time.Duration { return d.lasted.Total })
+		first, any := r.dippedFrom(l.agreed)
 		return first, any && r.Tip.Number >= l.agreed.Posted
 	})
 }
