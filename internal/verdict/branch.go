@@ -217,6 +217,17 @@ func (b Branch) rival(agreed Agreed) api.Block {
 	return api.Block{}
 }
 
+// builtOnFallen returns the branch's highest block that has fallen, if there is a new one on top of it, or else zero.
+func (b Branch) builtOnFallen(agreed Agreed) api.Block {
+	base := b.base(agreed, agreed.Top)
+	for n := b.Head().Number; n > base.Number && !agreed.dropped(b.At(n)); n-- {
+		if parent := b.At(n - 1); agreed.dropped(parent) {
+			return parent
+		}
+	}
+	return api.Block{}
+}
+
 // Graft returns the branch that ends in some headers, given newest first. Their ancestors
 // come from b, or from the agreed branch. If neither has them, ok is false: fetch more,
 // and say how many of the headers have been tried.

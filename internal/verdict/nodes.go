@@ -286,6 +286,21 @@ func (n *Nodes) publishedBy(agreed Agreed, number uint64, latest time.Time) time
 	return latest
 }
 
+// heldSince returns the time since which Agree nodes have been seen to hold a block without a break, or latest if they do not hold it.
+func (n *Nodes) heldSince(b api.Block, w Window, latest time.Time) time.Time {
+	longer, _ := n.highest(w, func(r *Reading) (uint64, bool) {
+		since := latest
+		for s := range r.stays {
+			if s.tip.Number < b.Number || !r.Has(s.tip) {
+				break
+			}
+			since = s.shown
+		}
+		return uint64(max(0, latest.Sub(since))), r.Has(b)
+	})
+	return latest.Add(-time.Duration(longer))
+}
+
 // LastMove returns the latest move that Agree nodes are known to have made to their present head.
 func (n *Nodes) LastMove(now time.Time) (move Move) {
 	for _, one := range n.Readings {

@@ -18,6 +18,8 @@ type Gate struct {
 	lostBatch time.Time
 	// strayed is the branch that the nodes showed when astray arose.
 	strayed Branch
+	// returning is the highest fallen block under the new one that news is about, or zero.
+	returning api.Block
 }
 
 // Ruling is what a validator should do next.
@@ -171,7 +173,12 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 	}
 	current := shown.Has(suspected) && (suspected.Number > base.Number || suspected == shown.Head())
 	if confirmed = current && l.nodes.Stands(suspected, w); confirmed || !current {
-		l.news.note(shown.Head(), l.now)
+		since, under := l.news.Since, shown.builtOnFallen(l.agreed)
+		// The wait is for the fallen blocks, as the new one on top may keep changing. That one need only be asked about again.
+		if l.news.note(shown.Head(), l.now); !confirmed && !since.IsZero() && under != (api.Block{}) && under == l.returning {
+			l.news.Since, l.news.borneOut = since, l.now
+		}
+		l.returning = under
 	}
 	if l.ask(&l.Ask, &l.news, late); confirmed {
 		shown = shown.upTo(suspected.Number, l.agreed)
@@ -342,6 +349,10 @@ func (l *look) sentBack() bool {
 	// The nodes may have frozen on a branch that the chain left long ago, or before it posted more.
 	if agreed.dropped(l.strayed.Head()) || l.astray.About != agreed.At(agreed.Posted) {
 		w = l.nodes.moving(w, late)
+	}
+	// A batch that came while the chain was on this branch is a conflict, and cannot wait for a slow settlement's next block.
+	if rival := l.strayed.rival(agreed); !l.settlement.quick() && !agreed.shown(rival.Number) {
+		late = l.nodes.heldSince(rival, w, late)
 	}
 	shown, _ := l.nodes.Concurred(agreed, w)
 	borneOut := l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && untold(shown)

@@ -162,6 +162,29 @@ func TestBlocksThatHaveFallenReturnOnlyOnceNoHealthyNodeCanTrail(t *testing.T) {
 	s.want(s.head, 1)
 }
 
+func TestBlocksThatHaveFallenReturnUnderATipThatKeepsChanging(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+	for range 4 {
+		s.head = s.child(s.blocks[3], s.now)
+		s.givesNothing(MaxLag/4, "meanwhile")
+		s.want(s.blocks[2], 1)
+	}
+	s.givesNothing(2*tick, "as they return")
+	s.want(s.head, 1)
+}
+
+func TestABatchThatLandsWhileBlocksWaitToReturnDoesNotWaitForSlowSettlement(t *testing.T) {
+	s := newStepScene(t, 0, 12*time.Second)
+	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+	s.head = s.child(s.blocks[3], s.now)
+	s.givesNothing(MaxLag/2, "while they wait")
+	s.post(s.blocks[1], s.blocks[2], s.rival(3))
+	if record, sentBack := s.gives(2 * MaxLag).(*safety.SendBack); !sentBack {
+		t.Errorf("the gate gives %+v", record)
+	}
+}
+
 func TestABatchDisplacesANewBlockOnlyIfSettlementHasItLater(t *testing.T) {
 	displaceNewBlock := func(settlementBlockTime time.Duration) *stepScene {
 		s := newStepScene(t, 0, settlementBlockTime)
