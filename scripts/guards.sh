@@ -129,7 +129,7 @@ guard "Gate: settlement's unread headers are not waited for" verdict/gate.go 'se
 guard "Gate: settlement's unread headers are waited for for ever" verdict/gate.go ' && s.waited.Total < backlogPatience' '' internal/verdict .
 guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
 guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go 'settlement.HeardElsewhere || ' '' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/gate.go 'max(r.Tip.Number, r.peak.Head().Number)' 'r.Tip.Number' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/gate.go 'if r.peak.Has(r.Tip) &&' 'if false &&' internal/verdict .
 guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 's.evenFrozen().highest' 's.highest' internal/verdict .
 guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!settlement.any(Lately(now), ahead) ||' 'ahead != nil ||' internal/verdict .
 guard 'Gate: one node of settlement holds up a rollback for ever' verdict/gate.go ' || s.blind.Total >= MaxLag' '' internal/verdict .
@@ -174,7 +174,7 @@ guard 'Absent: an announcement covers blocks above its last' verdict/proof.go ' 
 guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision < revision' 'r.Revision < 0*revision' internal/verdict .
 guard 'Gate: a suspicion outlives the head that it arose on' verdict/rule.go 'agreed.newest != g.newest || ' '' internal/verdict .
 guard "Gate: a fall outlives settlement's revision" safety/fall.go ' || f.Settlement != t.settlement.revision' '' internal/verdict .
-guard 'Gate: a refutation outlives its revisions' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false' internal/verdict .
+guard 'Gate: a refutation outlives its revisions' safety/refutation.go 'r.Basis != nil && (r' 'false && (r' internal/verdict .
 
 # The rule for nodes.
 guard 'Clients can drive polls at any rate' ingest/watch/poller.go 'time.Sleep(time.Until(allowed))' '' test/stories FasterThanItsRate

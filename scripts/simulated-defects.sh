@@ -72,7 +72,7 @@ defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
 defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
 defect 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' ''
-defect 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && *r.Basis != t.before.Basis(i)' 'false'
+defect 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && (r' 'false && (r'
 defect 'A rollback does not ask settlement' verdict/rule.go ' || !l.unposted(&l.absent)' ''
 defect 'A chain is sent back without asking settlement' verdict/rule.go 'l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && ' ''
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))'

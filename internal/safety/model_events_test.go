@@ -139,9 +139,10 @@ func (a *announcement) without(drop func(*announcement) bool) *announcement {
 	return a
 }
 
-func (m *model) seeRewind(first, last *block) {
+func (m *model) seeRewind(first, last *block, joins int) {
 	c := &m.chains[first.chain]
-	builtUpon := c.top.extends(first) && (c.top.number >= last.number && c.top != last || m.of(last).seen && !m.of(last).canonical)
+	newer := joins > 0 && m.of(c.top).joined > joins
+	builtUpon := c.top.extends(first) && ((c.top.number >= last.number || newer) && c.top != last || m.of(last).seen && !m.of(last).canonical)
 	repeated := c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
 	if first.number <= m.settled(first.chain).number || m.of(first).invalid || builtUpon || repeated {
 		return

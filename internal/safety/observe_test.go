@@ -124,11 +124,12 @@ func (h *harness) observeAstray(tip *block) observation {
 
 // observeRewind is a sequencer's word that it has dropped some blocks.
 func (h *harness) observeRewind(first, last *block) observation {
+	joins := h.model.joins
 	return observation{
 		what:   fmt.Sprintf("announce %v..%v", first, last),
-		record: &safety.Rewind{Chain: uint32(first.chain), First: first.ref(), Last: last.ref()},
+		record: &safety.Rewind{Chain: uint32(first.chain), First: first.ref(), Last: last.ref(), Newest: h.state.Newest()},
 		stale:  func() bool { return h.model.mayBePosted(first) },
-		event:  func() { h.model.seeRewind(first, last) },
+		event:  func() { h.model.seeRewind(first, last, joins) },
 	}
 }
 
@@ -249,6 +250,12 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 	outdated := func() bool { return false }
 	if fixed := b.extends(against) || against.number <= m.final(source); !fixed || against.number < b.logs[log].from.number {
 		record.Basis, outdated = new(h.state.Basis(source)), h.judge(source)
+		if revised, settlement := outdated, m.upsets; against.number >= b.logs[log].from.number {
+			record.Against, outdated = against.ref(), func() bool {
+				doubted := m.taken(source).pending() && !m.settled(source).extends(against)
+				return m.upsets != settlement || revised() && (!m.live(against) || against.number < m.final(source) || doubted)
+			}
+		}
 	}
 	return observation{
 		what: "refutation " + b.name, record: record,

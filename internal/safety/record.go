@@ -111,6 +111,8 @@ type Header struct {
 type Rewind struct {
 	Chain       uint32
 	First, Last api.Block
+	// Newest, unless zero, is [State.Newest] as the announcement arrived.
+	Newest uint64 `rlp:"optional"`
 }
 
 // Abandon stops the waiting for a chain, until it returns. Meanwhile its unposted
@@ -219,6 +221,8 @@ type Refutation struct {
 	Messages uint64
 	// Parent is from the block's header. It is judged only in its place.
 	Parent common.Hash `rlp:"optional"`
+	// Against, unless zero, is the source block that lacks the log. The proof outlasts the source's revision for as long as that stays.
+	Against api.Block `rlp:"optional"`
 }
 
 // Settlement reports the blocks that settlement's nodes show. Their head is the last of Blocks, or else Base.

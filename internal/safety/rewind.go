@@ -12,12 +12,13 @@ const rewindsKept = 64
 
 func (r *Rewind) apply(t *step) error {
 	c, err := t.chain(r.Chain)
+	kept := Rewind{Chain: r.Chain, First: r.First, Last: r.Last}
 	switch {
 	case err != nil:
 		return err
 	case r.First.Number > r.Last.Number || r.First.Number == r.Last.Number && r.First != r.Last:
 		return fmt.Errorf("%w: %v is not an ancestor of %v", ErrInvalidRecord, r.First, r.Last)
-	case r.First.Number <= c.Posted || c.isInvalid(r.First) || c.builtUpon(r) || slices.Contains(c.rewinds, *r):
+	case r.First.Number <= c.Posted || c.isInvalid(r.First) || c.builtUpon(r) || slices.Contains(c.rewinds, kept):
 		return ErrNoNews
 	case c.mayBePosted(r.First):
 		return fmt.Errorf("%w: chain %s has batches that are yet to be taken", ErrStale, c.id)
@@ -25,14 +26,15 @@ func (r *Rewind) apply(t *step) error {
 	if c.has(r.First) {
 		t.leave(int(r.Chain), r.First.Number, api.CauseRollback)
 	}
-	c.rewinds = append(slices.Clip(c.rewinds[max(0, len(c.rewinds)+1-rewindsKept):]), *r)
+	c.rewinds = append(slices.Clip(c.rewinds[max(0, len(c.rewinds)+1-rewindsKept):]), kept)
 	return nil
 }
 
 // builtUpon reports whether the branch has gone on from an announcement's blocks, with one that it does not name.
-// If the last of them has fallen without the first, the announcement is late, and the chain has gone back to the first since.
+// It may also have gone back to the first of them, if the last has fallen without that, or another has come since the announcement did.
 func (c *chain) builtUpon(r *Rewind) bool {
-	passed := c.top() >= r.Last.Number && c.at(c.top()).Block != r.Last
+	top := c.at(c.top())
+	passed := top.Block != r.Last && (top.Number >= r.Last.Number || r.Newest > 0 && top.Serial > r.Newest)
 	return c.has(r.First) && (passed || c.findGone(r.Last) != nil)
 }
 

@@ -21,6 +21,7 @@ func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, f
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
+	newest := v.replica.Load().Newest()
 	// A batch of these blocks may be on settlement, and not yet agreed.
 	if f.settlement.AwaitUnposted(ctx) != nil {
 		return errNoQuorum
@@ -28,7 +29,7 @@ func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, f
 	// The cascade waits for this record, so it goes to the log before the quorum is asked anything.
 	snapshot := v.replica.Load()
 	if i, known := snapshot.IndexOf(chain); known {
-		record := &safety.Rewind{Chain: uint32(i), First: first, Last: last}
+		record := &safety.Rewind{Chain: uint32(i), First: first, Last: last, Newest: newest}
 		if _, err := snapshot.Apply(record); err == nil {
 			if _, err := v.replica.Propose(ctx, record); err != nil {
 				return errOutcomeUnknown
@@ -37,7 +38,7 @@ func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, f
 	}
 	_, i, err := v.readChain(ctx, chain)
 	if err == nil {
-		_, err = v.change(ctx, &safety.Rewind{Chain: uint32(i), First: first, Last: last})
+		_, err = v.change(ctx, &safety.Rewind{Chain: uint32(i), First: first, Last: last, Newest: newest})
 	}
 	return err
 }

@@ -62,6 +62,14 @@ type Finding struct {
 	Fetching bool
 }
 
+// Against returns the block on which alone an absence rests, or zero if it rests on what the chain has not built.
+func (f Finding) Against() api.Block {
+	if f.Unbuilt > 0 {
+		return api.Block{}
+	}
+	return f.Block.Block
+}
+
 // Logs is a validator's log index, and the means to fill it.
 type Logs struct {
 	Index  *logindex.Index

@@ -90,7 +90,12 @@ func (s Settlement) recorded(w Window) bool { return s.Recorded(s.Agreed, w) }
 
 // reached returns the height that enough nodes have shown, even if they have since died, frozen or come back behind.
 func (s Settlement) reached() uint64 {
-	number, _ := s.evenFrozen().highest(lastReplies, func(r *Reading) (uint64, bool) { return max(r.Tip.Number, r.peak.Head().Number), true })
+	number, _ := s.evenFrozen().highest(lastReplies, func(r *Reading) (uint64, bool) {
+		if r.peak.Has(r.Tip) && r.peak.Has(s.Agreed.At(s.Agreed.Top)) {
+			return r.peak.Head().Number, true
+		}
+		return r.Tip.Number, true
+	})
 	return number
 }
 
@@ -111,7 +116,7 @@ func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	}
 	// One node may be the first to show the batch. If it is lying, that costs a second.
 	ahead := func(r *Reading) bool { return agreed.lacks(r.Tip) && !settlement.hadNoMore(r, agreed, w) }
-	unread := agreed.Top < s.needed
+	unread := agreed.Top < min(s.needed, settlement.reached()) // Settlement may have reorganized since.
 	s.waited.Look(now, 2*LookPace)
 	switch s.blind.Look(now, 2*LookPace); {
 	case agreed.settlement.SettlementStale():

@@ -118,6 +118,7 @@ func (v *validator) reaches(of int) bool { return v.hears(of) && v.sources[of].h
 func (v *validator) hear(record *safety.Rewind) {
 	if !v.paused() {
 		v.trace("%s is told of the rewind", v.name)
+		record.Newest = v.replica.Newest()
 		v.announced = append(v.announced, &announcement{Suspicion{Since: v.readClock()}, record})
 	}
 }
@@ -271,7 +272,7 @@ func (v *validator) compare() {
 		case f.Outcome == Absent && f.Block.Level == api.Finalized && f.Unbuilt == 0:
 			v.propose(c, refutation)
 		case v.seen[c].Refutes(f, source, &v.watches[ofChain].view, v.settlementView(), v.readClock()):
-			refutation.Basis = new(v.replica.Basis(0))
+			refutation.Basis, refutation.Against = new(v.replica.Basis(0)), f.Against()
 			v.propose(c, refutation)
 		}
 	}

@@ -142,8 +142,8 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 			dips[k].lasted.Look(r.Asked, MaxLag)
 		}
 	}
-	if n := len(dips); n == 0 || tip < dips[n-1].to && n < maxDips {
-		dips = append(dips, dip{to: tip, lasted: Stopwatch{looked: r.Answered}})
+	if n := len(dips); n == 0 || tip < dips[n-1].to {
+		dips = append(dips[:min(n, maxDips-1)], dip{to: tip, lasted: Stopwatch{looked: r.Answered}})
 	}
 	return dips
 }

@@ -663,3 +663,14 @@ func TestAConflictIsDatedFromTheLastBlockThatItDisplaces(t *testing.T) {
 	s.givesNothing(MaxLag-5*tick, "while settlement's node may trail a reorganization from before that block")
 	s.gives(4 * tick)
 }
+
+func TestALowHeadIsReportedThoughItSinksInManySteps(t *testing.T) {
+	s := newScene(t, 2*maxDips)
+	for n := 2*maxDips - 1; n > 0; n-- {
+		s.shows(s.blocks[n], tick)
+	}
+	s.shows(s.blocks[1], dipLasts+MaxLag/2)
+	if top := s.agreed().Top; top != 1 {
+		t.Errorf("the agreed head is %d", top)
+	}
+}
