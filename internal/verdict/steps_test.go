@@ -674,3 +674,14 @@ func TestALowHeadIsReportedThoughItSinksInManySteps(t *testing.T) {
 		t.Errorf("the agreed head is %d", top)
 	}
 }
+
+// The batch may have been dropped before the last block was built, and settlement's node have frozen.
+func TestASignOfLifeIsAwaitedWheneverItFitsInACascade(t *testing.T) {
+	s := newStepScene(t, 0, 6*time.Second)
+	s.post(s.rival(1))
+	s.head = s.child(s.head, s.now)
+	s.gate, s.nodes.Readings = Gate{}, unread(1) // The validator restarts.
+	s.givesNothing(6*time.Second, "while settlement's node may be frozen")
+	s.post()
+	s.gives(2 * tick)
+}
