@@ -111,16 +111,38 @@ block was rolled back. The wait now starts again with each block that is read.
 
 We also weighed dropping the voters' word on a node's last move, as it fails if all their clocks have stood still. That would have saved 90 lines, and cost each restart up to 12 s of retry. We kept it.
 
+## A third pass
+
+At c0c3a22, 21 of 88,990 seeds failed, and a third attack with real processes found 17 faults. Three more rules came of them.
+
+**A fall takes no block that is newer than its evidence, unless it is built on one that falls.** A fall can wait seconds for a leader. Meanwhile its cause can be taken back, and a new, sound block consume from what it names.
+The revisions do not catch that if the new block reaches the log first. So every block gets a serial number as it joins a branch, and a fall states the newest that its proposer knew.
+
+| | |
+|---|---|
+| Refuse it for any newer block that it names | That is the letter of the promise. But a chain with 250 ms blocks would starve every cascade that reaches it, whenever the log is slow. |
+| Refuse a record that is over 1 s old | It needs a clock, and only makes the window smaller. |
+| Let the newer consumer wait, and refute it afresh | No record is refused, but that consumer's notice comes 1 s later. |
+| **Refuse it for a newer first block** | A chain has one first block to lose, and no check is valid meanwhile, so refusals end. Each costs one more append. |
+
+An announcement's consumers are not fenced in this way. It is the quickest path, where one more append would show, and its blocks do not return until they are posted or built on.
+The same number replaced two ways of telling that the chain itself had grown, which between them missed a block that came and fell again.
+
+**Wait for a height, and not for the present.** A rollback waited until the agreed log had all that settlement's nodes had shown a second ago. If settlement's blocks came as fast as they were read, that never happened, and each cure for it
+was a flag that some other case defeated. Now the height is noted once. A node that comes back behind still counts for what it had shown.
+
+**A proof lapses only with what it rests on.** A refutation was stale after any revision of its source, so a source could hide a forgery by dropping its top blocks one at a time. It now names the block that lacks the log. Rollbacks had had the same fault, and we had not asked what else did.
+
 ## What no design can do
 
 In each case a validator gets the same replies in two worlds, which need opposite answers. The promises say that only two decisions wait for a sign of life, and that a notice may trail as the nodes do.
-So in the first six Belay reports in time.
+So in the first six Belay reports in time. *Slow* means that blocks take over 7 s. We first drew that line at the promises' 4 s, but a wait of 7 s still fits in a cascade.
 
 | The nodes show | It may also be that | Belay |
 |---|---|---|
 | A chain that has dropped an unposted block | its batch landed under 1 s ago, and all of settlement's nodes trail | reports in time |
-| A batch that conflicts with a chain's blocks | settlement dropped it just before the last of those was built, and its nodes trail | reports in time |
-| The same, where settlement is slow and the chain never showed the posted blocks | it was dropped before any was built, and the nodes froze | reports in time |
+| A batch that conflicts with a chain's blocks, where settlement is slow, and no running validator saw the chain show the posted ones | it was dropped before they were built, and the nodes froze | reports in time |
+| A head that has been low for 8 s, and a block of settlement that cannot yet be read | that block posts what the chain has dropped | reports in time |
 | A posted block that lacks a log, on the chain and on settlement, which are both slow | both froze, across a reorganization | refutes in time |
 | A rival of a block that only a dropped batch had, on a slow chain | the chain followed that batch, and its nodes froze | reports in time |
 | A source that has rewound, and built nothing | the nodes froze, and it has built the same log again | refutes in time |
@@ -128,9 +150,10 @@ So in the first six Belay reports in time.
 | A source that is late with its next block | its nodes froze | waits for that block |
 | A chain that never took a posted block, and slow settlement | settlement dropped the batch, and its nodes froze | waits for settlement's next block |
 | A head that is low, after the only validator that watched it has restarted | it rose and fell meanwhile | times the 8 s afresh |
+| A sequencer's node that was low, and is then not heard | it has died, and dropped nothing | says retry |
 | A node that stays below a block, which only validators that have since died saw it show | it froze just before that block | gives no notice |
 
-The first is the only one that needs no fault. Only a request a second later rules it out, which would add that second to every cascade, where the gate may add 5 ms. We considered waiting only while settlement's next block is due.
+The first is a choice, and the only one that needs no fault. Only a request a second later rules it out, which would add that second to every cascade, where the gate may add 5 ms. We considered waiting only while settlement's next block is due.
 With 12 s blocks that keeps the median, but makes one cascade in twelve take up to 1 s, and a reorganization can bring a block at any time. Belay asks at once, and waits only if some node shows a block that is not agreed.
 A chain gains nothing by it: had it dropped the block a second sooner, the same consumers would have fallen.
 

@@ -134,10 +134,10 @@ In each of these the replies are the same in two worlds, until it is too late. E
 |---|---|---|
 | rolls back a block that was posted under 1 s before its chain left it | No batch was sent. Waiting 1 s for settlement would tell, but would add that to every cascade, so this one is a choice. | 15 |
 | refutes a consumer of a log that has reappeared, while frozen nodes show its source rewound | The source never rebuilds, and its late consumer must fall in 10 s. | 7 |
-| names, as the last block that a batch displaces, one built after settlement dropped that batch | Settlement's nodes were not trailing, and the block must fall with its parent. | 4 |
+| names, as the last block that a batch displaces, one built after settlement dropped that batch | Settlement's nodes were not trailing. That was no reason: a conflict can wait 1 s, and now does. | 4 |
 | is late to roll back a block that only a dropped batch had, as it waits for the chain's next block | The chain followed the batch behind frozen nodes, and the block is canonical. | 2 |
 | is late to refute, as an unposted source has missed its block time | The nodes have frozen, and hide the log. | 2 |
-| acts on a batch that settlement has dropped, where its blocks take over 4 s and its nodes are frozen | They are healthy, and the notice is due before their next block. | 3 |
+| acts on a batch that settlement has dropped, where its blocks take over 4 s (now 7 s) and its nodes are frozen | They are healthy, and the notice is due before their next block. | 3 |
 
 An independent review found that the third and fifth were at first drawn too widely, and hid seeds 1037 and 1443.
 
