@@ -86,6 +86,8 @@ type exchange struct {
 	bytes   int
 	// refused is set once the exchange is to do no more work.
 	refused bool
+	// aside is set while its turn is on its key's account for long work.
+	aside bool
 
 	body, reply []byte
 	// paramBytes counts the copies of the body that calls hold.
@@ -114,7 +116,7 @@ func (s *Server) newExchange(from caller) (x *exchange) {
 	} else {
 		x = exchanges.Get().(*exchange)
 	}
-	x.server, x.caller = s, from
+	x.server, x.caller, x.aside = s, from, false
 	x.account, x.key = s.accountOf(from)
 	x.memory = x.account.Borrow(admit.Memory)
 	x.refused = from.conn != nil && !from.conn.Serve(x.account)
@@ -180,7 +182,7 @@ func (x *exchange) answer(ctx context.Context) bool {
 		return false
 	}
 	if len(x.questions) > 0 {
-		x.takeTurn(ctx, true)
+		x.setAside(ctx, false)
 		x.answers = slices.Grow(x.answers[:0], len(x.questions))[:len(x.questions)]
 		x.check(ctx, x.questions, x.answers)
 		x.server.metrics.checkSeconds.Observe(time.Since(began).Seconds())
@@ -208,12 +210,12 @@ func (x *exchange) parse(ctx context.Context) bool {
 	if x.refused || !x.cover(2*len(x.body)) {
 		return false
 	}
-	if x.takeTurn(ctx, len(x.body) <= shortScanBytes); !x.scan() {
+	if x.setAside(ctx, len(x.body) > shortScanBytes); !x.scan() {
 		x.forgetCalls()
 		if elements := min(bytes.Count(x.body, []byte(",")), maxBatchCalls); !x.cover(6*len(x.body) + elements*responseBytes) {
 			return false
 		}
-		x.takeTurn(ctx, len(x.body) <= shortDecodeBytes)
+		x.setAside(ctx, len(x.body) > shortDecodeBytes)
 		x.decode()
 		x.paramBytes = len(x.body)
 	}
@@ -310,7 +312,8 @@ func (x *exchange) invoke(ctx context.Context, c *call) (result []byte, refusal 
 	if len(x.reply) > maxReplyBytes {
 		return nil, errReplyTooLarge
 	}
-	x.takeTurn(ctx, m.short && len(c.params) <= shortDecodeBytes)
+	x.setAside(ctx, !m.short || len(c.params) > shortDecodeBytes)
+	admit.TurnOf(ctx).Yield()
 	if x.refused = x.refused || ctx.Err() != nil; x.refused {
 		return nil, errOverloaded
 	}

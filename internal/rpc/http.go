@@ -79,7 +79,7 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 func (s *Server) servePage(request *fasthttp.RequestCtx, from caller, pages fasthttp.RequestHandler) {
 	x := s.newExchange(from)
 	if !x.refused && !request.IsOptions() { // A browser's question about its origin needs only the headers.
-		x.takeTurn(from.conn.Context(), false)
+		x.setAside(from.conn.Context(), true)
 		pages(request)
 		x.reply = append(x.reply, request.Response.Body()...)
 		request.Response.ReleaseBody(0)

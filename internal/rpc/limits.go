@@ -93,7 +93,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	files := syscall.Rlimit{Cur: 1 << 20}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	c.room = int(min(uint64(third/connectionBytes), files.Cur/4))
-	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
+	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, ShortTurns: true, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 4 * int64(c.room), admit.Connections: int64(c.room),
 	}}, registry)
 	publicCores := cmp.Or(limits.PublicCores, cores*publicShare)
@@ -115,12 +115,15 @@ func (s *Server) Overloaded() bool {
 	return s.classes.public.Overloaded() || s.classes.keyed.Overloaded() || s.classes.aside.Overloaded()
 }
 
-// takeTurn lets others go first, if the turn has been long. Unless the work to come is known to be short, it moves a key's turn aside.
-func (x *exchange) takeTurn(ctx context.Context, short bool) {
-	if short || x.key == nil {
-		admit.TurnOf(ctx).Move(x.account)
-	} else {
+// setAside moves a key's turn aside for work that may be long, or back for work that is known to be short.
+func (x *exchange) setAside(ctx context.Context, long bool) {
+	if x.key == nil || x.aside == long {
+		return
+	}
+	if x.aside = long; long {
 		admit.TurnOf(ctx).Move(x.key.aside)
+	} else {
+		admit.TurnOf(ctx).Move(x.account)
 	}
 }
 

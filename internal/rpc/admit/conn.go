@@ -2,11 +2,8 @@ package admit
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -116,63 +113,6 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return c.readAfterPreamble(p)
 	}
 	return c.read(p)
-}
-
-// read makes the system call itself, so that this too is in the turn, and only the wait is not.
-func (c *Conn) read(p []byte) (n int, err error) {
-	failure := c.raw.Read(func(fd uintptr) (done bool) {
-		if !c.take() {
-			err = net.ErrClosed
-		} else if n, err = transfer(syscall.Read, fd, p); errors.Is(err, syscall.EAGAIN) {
-			c.reader.End()
-			return false
-		}
-		return true
-	})
-	if n > 0 || len(p) == 0 {
-		return n, nil
-	}
-	c.reader.End()
-	return 0, cmp.Or(failure, err, io.EOF)
-}
-
-// transfer makes one system call, which does not block.
-func transfer(call func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
-	for {
-		if n, err := call(int(fd), p); !errors.Is(err, syscall.EINTR) { //nolint:gosec // A descriptor is small.
-			return max(n, 0), err
-		}
-	}
-}
-
-// Write never waits for a turn, since a reply that is ready only holds memory. If the writer has none, it is charged afterwards.
-func (c *Conn) Write(p []byte) (written int, err error) {
-	var stall chan struct{}
-	failure := c.raw.Write(func(fd uintptr) (done bool) {
-		if account := c.account.Load(); account != nil && !c.reader.held() && !c.sender.Load().held() {
-			defer account.work.charge(time.Now())
-		}
-		for err = nil; err == nil && written < len(p); {
-			var n int
-			n, err = transfer(syscall.Write, fd, p[written:])
-			written += n
-		}
-		if done = !errors.Is(err, syscall.EAGAIN); !done && stall == nil {
-			stall = make(chan struct{})
-			c.stall.Store(&stall)
-			c.reader.End()
-			c.sender.Load().End()
-		}
-		return done
-	})
-	if stall != nil {
-		c.stall.CompareAndSwap(&stall, nil)
-		close(stall)
-	}
-	if c.listener.gate.SleepsAfterWrites {
-		c.reader.End()
-	}
-	return written, cmp.Or(failure, err)
 }
 
 // Send is for a goroutine other than the reader. It calls write in that goroutine's turn, and for one of them

@@ -17,6 +17,7 @@ const (
 	headStart = 20 * time.Millisecond
 	// yieldFactor is how many times less a queue may spend while it yields.
 	yieldFactor = 8
+	spareSlots  = 4
 )
 
 // queue shares a few slots among lanes. A free slot goes to the lane that has spent the least time in them
@@ -26,6 +27,8 @@ type queue struct {
 	each int
 	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
 	cores float64
+	// shortTurns lets the lanes that have most of their head start left use spareSlots, so that a burst need not queue.
+	shortTurns bool
 	// yields, if set, reports whether more urgent work is under way. Rests are then longer.
 	yields func() bool
 
@@ -94,7 +97,7 @@ func (l *line) remove(w *waiter) {
 func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	if l.waiting == 0 {
 		l.spent = max(l.spent, q.floor)
-		if len(q.ready) == 0 && l.running < q.each && q.open(now) {
+		if len(q.ready) == 0 && l.running < q.each && q.open(l, now) {
 			q.start(l)
 			return nil
 		}
@@ -111,7 +114,13 @@ func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	return w
 }
 
-func (q *queue) open(now time.Time) bool { return q.running <= q.each && !q.restUntil.After(now) }
+// open reports whether there is a slot for a lane.
+func (q *queue) open(l *lane, now time.Time) bool {
+	if q.shortTurns && l.spent < q.floor+headStart/2 {
+		return q.running <= q.each+spareSlots
+	}
+	return q.running <= q.each && !q.restUntil.After(now)
+}
 
 func (q *queue) start(l *lane) {
 	q.running++
@@ -122,7 +131,7 @@ func (q *queue) start(l *lane) {
 
 // next gives a free slot to a waiter, and returns it, or nil.
 func (q *queue) next(now time.Time) *waiter {
-	if len(q.ready) == 0 || !q.open(now) {
+	if len(q.ready) == 0 || !q.open(q.ready[0], now) {
 		return nil
 	}
 	w := cmp.Or(q.ready[0].begun.first, q.ready[0].fresh.first)

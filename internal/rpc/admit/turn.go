@@ -27,19 +27,30 @@ type place struct {
 	lane  lane
 }
 
-// enter waits for a slot. It fails only if it has to wait, and giveUp is closed.
-func (p *place) enter(giveUp <-chan struct{}, begun bool) bool {
+// enter waits for a slot, and returns when it got it. That is zero if it had to wait, and ctx ended first.
+func (p *place) enter(ctx context.Context, begun bool) time.Time {
 	s, now := p.slots, time.Now()
 	s.mu.Lock()
 	w := s.queue.join(&p.lane, begun, now)
 	if s.dispatchAndUnlock(now); w == nil {
+		return now
+	}
+	if !s.await(ctx, w) {
+		return time.Time{}
+	}
+	return time.Now()
+}
+
+func (s *slots) await(ctx context.Context, w *waiter) (granted bool) {
+	defer waiters.Put(w)
+	if s.queue.shortTurns { // Then the wait is short too, and one that can be given up costs twice as much.
+		<-w.granted
 		return true
 	}
-	defer waiters.Put(w)
 	select {
 	case <-w.granted:
 		return true
-	case <-giveUp:
+	case <-ctx.Done():
 	}
 	s.mu.Lock()
 	left := s.queue.leave(w)
@@ -104,21 +115,20 @@ type Turn struct {
 }
 
 // Take waits for one of an account's slots, unless it took one only a moment ago. It fails if ctx ends first.
-func (t *Turn) Take(ctx context.Context, account *Account) bool {
-	return t.take(ctx.Done(), account, false)
-}
+func (t *Turn) Take(ctx context.Context, account *Account) bool { return t.take(ctx, account, false) }
 
-func (t *Turn) take(giveUp <-chan struct{}, account *Account, begun bool) bool {
-	if on, began := t.state(); on == account && !began.IsZero() && time.Since(began) < quantum {
-		return true
+func (t *Turn) take(ctx context.Context, account *Account, begun bool) bool {
+	if on, began := t.state(); !began.IsZero() {
+		if on == account && time.Since(began) < quantum {
+			return true
+		}
+		t.End()
 	}
-	t.End()
 	var began time.Time
 	if account != nil {
-		if !account.work.enter(giveUp, begun) {
+		if began = account.work.enter(ctx, begun); began.IsZero() {
 			return false
 		}
-		began = time.Now()
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -162,14 +172,14 @@ func (t *Turn) end() {
 // client could hang up on a thousand requests, and have them all finished at once.
 func (t *Turn) Resume() {
 	if account, _ := t.state(); account != nil {
-		t.take(nil, account, true)
+		t.take(context.Background(), account, true)
 	}
 }
 
 // Move goes on with the work in one of another account's slots. It waits as [Turn.Resume] does.
 func (t *Turn) Move(account *Account) {
 	if t != nil {
-		t.take(nil, account, true)
+		t.take(context.Background(), account, true)
 	}
 }
 
@@ -206,10 +216,11 @@ func Lookup(ctx context.Context, read func()) error {
 	t := Pause(ctx)
 	defer t.Resume()
 	if account, _ := t.state(); account != nil {
-		if !account.lookups.enter(ctx.Done(), false) {
+		began := account.lookups.enter(ctx, false)
+		if began.IsZero() {
 			return ctx.Err()
 		}
-		defer account.lookups.exit(time.Now())
+		defer account.lookups.exit(began)
 	}
 	read()
 	return nil
