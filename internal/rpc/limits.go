@@ -93,7 +93,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	files := syscall.Rlimit{Cur: 1 << 20}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	c.room = int(min(uint64(third/connectionBytes), files.Cur/4))
-	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, ShortTurns: true, Holds: map[admit.Resource]int64{
+	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 4 * int64(c.room), admit.Connections: int64(c.room),
 	}}, registry)
 	publicCores := cmp.Or(limits.PublicCores, cores*publicShare)
@@ -102,9 +102,10 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	}}, registry)
 	c.aside = admit.NewClass("keyed-aside", admit.Size{Cores: cores * asideShare}, registry)
 	small := admit.Size{Cores: cores * strangersShare, Shared: true}
-	c.strangers = admit.NewClass("strangers", small, registry)
-	c.regulars = admit.NewClass("regulars", small, registry)
-	c.adminStrangers = admit.NewClass("admin-strangers", small, registry)
+	newcomers := admit.Size{Cores: small.Cores, Shared: true, EvenTurns: true}
+	c.strangers = admit.NewClass("strangers", newcomers, registry)
+	c.regulars = admit.NewClass("regulars", newcomers, registry)
+	c.adminStrangers = admit.NewClass("admin-strangers", newcomers, registry)
 	c.probes = admit.NewClass("probes", small, registry)
 	c.adminProbes = admit.NewClass("admin-probes", small, registry)
 	c.accepting = admit.NewClass("accepting", small, registry)

@@ -59,8 +59,8 @@ type Size struct {
 	// Shared makes Cores the limit of all its accounts together, too. That is for accounts which anyone can open.
 	// Otherwise nothing that one account spends is owed by another, and each is sure of a part of Holds.
 	Shared bool
-	// ShortTurns says that all its work yields within a few milliseconds. It is not for a Shared class.
-	ShortTurns bool
+	// EvenTurns shares the slots by turns rather than by time. It is for work whose steps are all short.
+	EvenTurns bool
 	// YieldsTo, if set, makes a Shared class's limit far lower while that other class is at work.
 	YieldsTo *Class
 	Holds    map[Resource]int64
@@ -79,7 +79,7 @@ type Class struct {
 func NewClass(name string, size Size, registry prometheus.Registerer) *Class {
 	c := new(Class)
 	c.work.queue.each, c.lookups.queue.each = int(math.Ceil(size.Cores)), lookupsEach
-	if c.work.queue.shortTurns = size.ShortTurns; size.Shared {
+	if c.work.queue.evenTurns = size.EvenTurns; size.Shared {
 		c.work.queue.cores, c.lookups.queue.cores = size.Cores, size.Cores
 	}
 	if size.YieldsTo != nil {

@@ -3,6 +3,7 @@ package admit
 import (
 	"net"
 	"net/netip"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -12,9 +13,11 @@ import (
 // of its own, there is a spare one for all, and a connection that is beyond both is reset at once.
 // Paces are in connections a second, and bursts in connections.
 const (
-	strangerPace, strangerBurst = 8, 16
+	strangerPace, strangerBurst = 4, 16
 	regularPace, regularBurst   = 64, 512
 	sparePace, spareBurst       = 1000, 2048
+	// evictionCost is how much of the spare pace a connection takes if another must be closed for it.
+	evictionCost = 8
 )
 
 // newcomer is who a connection is taken for until it has shown whose it is: its address, or the key that this last showed.
@@ -47,7 +50,13 @@ func (l *Listener) noteKey(from *origin, key *Account) {
 
 // hasTimeFor reports whether to set up a new connection from an address.
 func (l *Listener) hasTimeFor(address netip.Addr) bool {
-	return l.gate.Proxies.include(address) || l.newcomerAt(address).pace.Allow() || l.spare.Allow()
+	if l.gate.Proxies.include(address) || l.newcomerAt(address).pace.Allow() {
+		return true
+	}
+	if l.victim() == nil {
+		return l.spare.Allow()
+	}
+	return l.spare.AllowN(time.Now(), evictionCost)
 }
 
 // reset closes a connection so that the kernel keeps nothing of it.

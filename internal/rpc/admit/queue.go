@@ -17,7 +17,6 @@ const (
 	headStart = 20 * time.Millisecond
 	// yieldFactor is how many times less a queue may spend while it yields.
 	yieldFactor = 8
-	spareSlots  = 4
 )
 
 // queue shares a few slots among lanes. A free slot goes to the lane that has spent the least time in them
@@ -27,8 +26,9 @@ type queue struct {
 	each int
 	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
 	cores float64
-	// shortTurns lets the lanes that have most of their head start left use spareSlots, so that a burst need not queue.
-	shortTurns bool
+	// evenTurns counts no turn as more than a quantum, in choosing who is next. A handshake has a few short steps,
+	// and should not go to the back because the kernel ran another thread during one.
+	evenTurns bool
 	// yields, if set, reports whether more urgent work is under way. Rests are then longer.
 	yields func() bool
 
@@ -97,7 +97,7 @@ func (l *line) remove(w *waiter) {
 func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	if l.waiting == 0 {
 		l.spent = max(l.spent, q.floor)
-		if len(q.ready) == 0 && l.running < q.each && q.open(l, now) {
+		if len(q.ready) == 0 && l.running < q.each && q.open(now) {
 			q.start(l)
 			return nil
 		}
@@ -114,13 +114,7 @@ func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 	return w
 }
 
-// open reports whether there is a slot for a lane.
-func (q *queue) open(l *lane, now time.Time) bool {
-	if q.shortTurns && l.spent < q.floor+headStart/2 {
-		return q.running <= q.each+spareSlots
-	}
-	return q.running <= q.each && !q.restUntil.After(now)
-}
+func (q *queue) open(now time.Time) bool { return q.running <= q.each && !q.restUntil.After(now) }
 
 func (q *queue) start(l *lane) {
 	q.running++
@@ -131,7 +125,7 @@ func (q *queue) start(l *lane) {
 
 // next gives a free slot to a waiter, and returns it, or nil.
 func (q *queue) next(now time.Time) *waiter {
-	if len(q.ready) == 0 || !q.open(q.ready[0], now) {
+	if len(q.ready) == 0 || !q.open(now) {
 		return nil
 	}
 	w := cmp.Or(q.ready[0].begun.first, q.ready[0].fresh.first)
@@ -161,10 +155,14 @@ func (q *queue) finish(l *lane, took time.Duration, now time.Time) {
 }
 
 func (q *queue) charge(l *lane, took time.Duration, now time.Time) {
+	counted := took
+	if q.evenTurns {
+		counted = min(took, quantum)
+	}
 	// Without this, a stream of new addresses would hold the floor still, and always go before those who wait.
 	// It rises at half the pace of the busy lanes, so that they draw away from it.
-	q.floor += took / time.Duration(2*max(q.busy, 1))
-	l.spent += took
+	q.floor += counted / time.Duration(2*max(q.busy, 1))
+	l.spent += counted
 	q.file(l)
 	if q.yields != nil && q.yields() {
 		took *= yieldFactor

@@ -43,10 +43,6 @@ func (p *place) enter(ctx context.Context, begun bool) time.Time {
 
 func (s *slots) await(ctx context.Context, w *waiter) (granted bool) {
 	defer waiters.Put(w)
-	if s.queue.shortTurns { // Then the wait is short too, and one that can be given up costs twice as much.
-		<-w.granted
-		return true
-	}
 	select {
 	case <-w.granted:
 		return true
