@@ -44,10 +44,13 @@ func (x *exchange) completeClaims() {
 			u.hashes[i] = position(i).Checksum(message.LogHash(u.origins[i], u.hashes[i]))
 		}
 	} else {
-		batch := hashing.NewBatch()
-		batch.LogHashes(u.origins, u.hashes)
-		batch.Checksums(u.hashes, position)
-		batch.Release()
+		for first := 0; first < len(u.hashes); first += stride {
+			batch, end := hashing.NewBatch(), min(first+stride, len(u.hashes))
+			batch.LogHashes(u.origins[first:end], u.hashes[first:end])
+			batch.Checksums(u.hashes[first:end], func(i int) message.Position { return position(first + i) })
+			batch.Release()
+			x.turn.Yield()
+		}
 	}
 	for i, claim := range u.claims {
 		x.claims[claim].Checksum = u.hashes[i]

@@ -86,7 +86,8 @@ type exchange struct {
 	bytes   int
 	// refused is set once the exchange is to do no more work.
 	refused bool
-	// aside is set while its turn is on its key's account for long work.
+	// turn is what it is answered in. aside is set while that is on its key's account for long work.
+	turn  *admit.Turn
 	aside bool
 
 	body, reply []byte
@@ -107,14 +108,20 @@ type exchange struct {
 	unanswered chan struct{}
 }
 
-var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+// A short request takes a small exchange. It may be held for long, and would pay all that time for buffers that another had left.
+var smallExchanges, largeExchanges = sync.Pool{New: newEmptyExchange}, sync.Pool{New: newEmptyExchange}
+
+func newEmptyExchange() any { return new(exchange) }
 
 // newExchange waits for the client's turn.
 func (s *Server) newExchange(from caller) (x *exchange) {
-	if from.session != nil && from.session.streams {
-		x = new(exchange) // It may be held for long, so it must not bring another's large buffers.
-	} else {
-		x = exchanges.Get().(*exchange)
+	switch {
+	case from.session != nil && from.session.streams:
+		x = new(exchange) // Its length is not known, and it is likely to be held.
+	case from.brief:
+		x = smallExchanges.Get().(*exchange)
+	default:
+		x = largeExchanges.Get().(*exchange)
 	}
 	x.server, x.caller, x.aside = s, from, false
 	x.account, x.key = s.accountOf(from)
@@ -131,9 +138,13 @@ func (x *exchange) release() {
 		return
 	}
 	x.forgetCalls()
-	x.server, x.caller, x.account, x.key = nil, caller{}, nil, nil
+	x.server, x.caller, x.account, x.key, x.turn = nil, caller{}, nil, nil, nil
 	x.body, x.reply, x.afterReply = x.body[:0], x.reply[:0], nil
-	exchanges.Put(x)
+	if x.bytes <= leastHeldBytes && cap(x.reply) <= leastHeldBytes {
+		smallExchanges.Put(x)
+	} else {
+		largeExchanges.Put(x)
+	}
 }
 
 // stepAside lets the exchange's WebSocket read another request in its place.
@@ -177,12 +188,12 @@ func (x *exchange) read(from io.Reader) error {
 // If it returns false, the reply is one error that refuses the whole request.
 func (x *exchange) answer(ctx context.Context) bool {
 	began := time.Now()
-	if !x.parse(ctx) {
+	if x.turn = admit.Hold(ctx); !x.parse() {
 		x.refuse(errOverloaded)
 		return false
 	}
 	if len(x.questions) > 0 {
-		x.setAside(ctx, false)
+		x.setAside(false)
 		x.answers = slices.Grow(x.answers[:0], len(x.questions))[:len(x.questions)]
 		x.check(ctx, x.questions, x.answers)
 		x.server.metrics.checkSeconds.Observe(time.Since(began).Seconds())
@@ -205,17 +216,17 @@ func (x *exchange) dropBuffers() {
 }
 
 // parse reads the body, if there is the memory for that and for the reply.
-func (x *exchange) parse(ctx context.Context) bool {
+func (x *exchange) parse() bool {
 	// What is read from a body takes at most twice its size, or six times on the long way.
 	if x.refused || !x.cover(2*len(x.body)) {
 		return false
 	}
-	if x.setAside(ctx, len(x.body) > shortScanBytes); !x.scan() {
+	if !x.scan() {
 		x.forgetCalls()
 		if elements := min(bytes.Count(x.body, []byte(",")), maxBatchCalls); !x.cover(6*len(x.body) + elements*responseBytes) {
 			return false
 		}
-		x.setAside(ctx, len(x.body) > shortDecodeBytes)
+		x.setAside(len(x.body) > shortDecodeBytes)
 		x.decode()
 		x.paramBytes = len(x.body)
 	}
@@ -312,8 +323,8 @@ func (x *exchange) invoke(ctx context.Context, c *call) (result []byte, refusal 
 	if len(x.reply) > maxReplyBytes {
 		return nil, errReplyTooLarge
 	}
-	x.setAside(ctx, !m.short || len(c.params) > shortDecodeBytes)
-	admit.TurnOf(ctx).Yield()
+	x.setAside(!m.short || len(c.params) > shortDecodeBytes)
+	x.turn.Yield()
 	if x.refused = x.refused || ctx.Err() != nil; x.refused {
 		return nil, errOverloaded
 	}

@@ -34,9 +34,9 @@ func (s *Server) publicHandler() fasthttp.RequestHandler {
 		case isProbe(request.Path()) && (length == 0 || length == noBody):
 			s.serveProbe(request, from)
 		case forbidden != "":
-			turnAway(request, http.StatusForbidden, forbidden)
+			s.turnAway(request, from, http.StatusForbidden, forbidden)
 		case length != 0 && length != noBody:
-			turnAway(request, http.StatusRequestEntityTooLarge, "only JSON-RPC takes a body")
+			s.turnAway(request, from, http.StatusRequestEntityTooLarge, "only JSON-RPC takes a body")
 		case root && header.ConnectionUpgrade():
 			s.hijackWebSocket(request, from)
 		default:
@@ -56,17 +56,37 @@ func (s *Server) publicHandler() fasthttp.RequestHandler {
 // noBody is the length that fasthttp gives a request that announces none.
 const noBody = -2
 
-// turnAway closes the connection too, so that another request costs its sender another.
-func turnAway(request *fasthttp.RequestCtx, status int, why string) {
+// turnAway refuses a request, in its client's turn.
+func (s *Server) turnAway(request *fasthttp.RequestCtx, from caller, status int, why string) {
+	account, _ := s.accountOf(from)
+	from.conn.Serve(account)
 	request.Error(why, status)
-	request.SetConnectionClose()
+	hangUp(request, from)
+}
+
+// hangUp closes a refused request's connection, so that another request costs its sender another. A proxy's
+// would cost the sender nothing, and the proxy's other clients a handshake. So there the body is skipped instead.
+func hangUp(request *fasthttp.RequestCtx, from caller) {
+	if !from.conn.ViaProxy() {
+		request.SetConnectionClose()
+	} else if _, err := io.CopyN(io.Discard, bodyOf(request), maxBodyBytes); !errors.Is(err, io.EOF) {
+		request.SetConnectionClose()
+	}
+}
+
+func bodyOf(request *fasthttp.RequestCtx) io.Reader {
+	return cmp.Or[io.Reader](request.RequestBodyStream(), http.NoBody)
 }
 
 func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
+	length := request.Request.Header.ContentLength()
+	from.brief = length >= 0 && length <= smallBytes
 	x, ctx := s.newExchange(from), from.conn.Context()
-	status := x.readBody(cmp.Or[io.Reader](request.RequestBodyStream(), http.NoBody))
-	if status != http.StatusOK {
+	status := x.readBody(bodyOf(request))
+	if status == http.StatusBadRequest {
 		request.SetConnectionClose()
+	} else if status != http.StatusOK {
+		hangUp(request, from)
 	} else if !x.answer(ctx) {
 		status = http.StatusServiceUnavailable
 	}
@@ -79,7 +99,8 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 func (s *Server) servePage(request *fasthttp.RequestCtx, from caller, pages fasthttp.RequestHandler) {
 	x := s.newExchange(from)
 	if !x.refused && !request.IsOptions() { // A browser's question about its origin needs only the headers.
-		x.setAside(from.conn.Context(), true)
+		x.turn = admit.Hold(from.conn.Context())
+		x.setAside(true)
 		pages(request)
 		x.reply = append(x.reply, request.Response.Body()...)
 		request.Response.ReleaseBody(0)

@@ -23,6 +23,8 @@ type caller struct {
 	// token is what was given to the public listener as a key. It may be none.
 	token []byte
 	conn  *admit.Conn
+	// brief is set if the request has said that its body is small.
+	brief bool
 	// session is nil over HTTP.
 	session *session
 }

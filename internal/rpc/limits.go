@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"context"
 	"reflect"
 	"runtime"
 	"sync"
@@ -39,8 +38,10 @@ const (
 	// keyShare is a key's slots for each core. With fewer, its calls queue while the cores have time, and queueing costs more than a check.
 	// asideShare is the same for its other work, whose turns may be long.
 	keyShare, asideShare = 2, 1.0 / 2
-	// A body is read in a short turn if it has at most shortScanBytes, or shortDecodeBytes where it must go the long way.
-	shortScanBytes, shortDecodeBytes = 1 << 20, 64 << 10
+	// shortDecodeBytes is how much encoding/json can read in a short turn. It cannot yield.
+	shortDecodeBytes = 64 << 10
+	// keyedSubscriptions is for all keys. A sequencer needs one, and a notice wakes them all at once.
+	keyedSubscriptions = 512
 )
 
 // What things take of memory, beside their buffers.
@@ -94,7 +95,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	c.room = int(min(uint64(third/connectionBytes), files.Cur/4))
 	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
-		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 4 * int64(c.room), admit.Connections: int64(c.room),
+		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: keyedSubscriptions, admit.Connections: int64(c.room),
 	}}, registry)
 	publicCores := cmp.Or(limits.PublicCores, cores*publicShare)
 	c.public = admit.NewClass("public", admit.Size{Cores: publicCores, Shared: true, YieldsTo: c.keyed, Holds: map[admit.Resource]int64{
@@ -117,14 +118,14 @@ func (s *Server) Overloaded() bool {
 }
 
 // setAside moves a key's turn aside for work that may be long, or back for work that is known to be short.
-func (x *exchange) setAside(ctx context.Context, long bool) {
+func (x *exchange) setAside(long bool) {
 	if x.key == nil || x.aside == long {
 		return
 	}
 	if x.aside = long; long {
-		admit.TurnOf(ctx).Move(x.key.aside)
+		x.turn.Move(x.key.aside)
 	} else {
-		admit.TurnOf(ctx).Move(x.account)
+		x.turn.Move(x.account)
 	}
 }
 

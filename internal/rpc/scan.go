@@ -19,6 +19,7 @@ func (x *exchange) scan() bool {
 		for more := s.open('[', ']'); more; more = s.next(']') {
 			s.require(len(x.calls) < maxBatchCalls)
 			x.scanCall(&s)
+			x.turn.Yield()
 		}
 	} else {
 		x.scanCall(&s)
@@ -96,6 +97,7 @@ func (x *exchange) scanCheck(s *scanner, q *Question) {
 			seen.add(s, 3)
 			for more := s.open('[', ']'); more; more = s.next(']') {
 				x.addMessage(scanMessage(s))
+				x.yieldAfter(len(x.claims))
 			}
 		case "wait":
 			seen.add(s, 4)
@@ -111,6 +113,16 @@ func (x *exchange) scanEntries(s *scanner) {
 	for more := s.open('[', ']'); more; more = s.next(']') {
 		x.entries = append(x.entries, common.Hash{})
 		s.bytes(x.entries[len(x.entries)-1][:])
+		x.yieldAfter(len(x.entries))
+	}
+}
+
+// stride is how many messages are read, or hashed, between two chances to yield.
+const stride = 256
+
+func (x *exchange) yieldAfter(count int) {
+	if count%stride == 0 {
+		x.turn.Yield()
 	}
 }
 

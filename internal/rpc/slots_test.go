@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -136,17 +138,48 @@ func withSpareKey(request []byte, number int64) []byte {
 	return withHeader(request, fmt.Sprint("Authorization: Bearer ", spareKey, number))
 }
 
-func TestALargeBodyIsReadAside(t *testing.T) {
+func TestALargeBodyThatIsNotAllChecksIsReadAside(t *testing.T) {
 	s, _ := newToil(t, rpc.Options{Limits: rpc.Limits{MemoryBytes: 1 << 30}})
 	for range rpc.AsideSlots() + 1 {
 		turn := new(admit.Turn)
 		turn.Take(s.ctx, s.Aside().Open())
 		defer turn.End()
 	}
-	s.attack(s.URL, 1, true, withSpareKey(post(checkCall(true)+strings.Repeat(" ", 1<<20)), 0))
+	s.attack(s.URL, 1, true, withSpareKey(post("{"+strings.Repeat(" ", 1<<20)), 0))
 	s.attack(s.URL, 1, true, withSpareKey(post(callOf("belay_gate", `"901"`)+strings.Repeat(" ", 64<<10)), 0))
 	s.until("both wait", func() bool { return s.Aside().Waiting() == 2 })
 	s.serves()
+}
+
+// The end of the socket's bytes ends a turn, and the body is a byte shorter than it said.
+func TestClosingHalfOfAConnectionGetsNobodyMoreSlots(t *testing.T) {
+	s, w := newToil(t, rpc.Options{})
+	request := post(callOf("toil", "") + strings.Repeat(" ", 9000))
+	for range 8 {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
+		must(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		_, err = conn.Write(request[:len(request)-1])
+		must(t, errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
+	}
+	w.holds(s, s.Public(), 8, 1)
+}
+
+func TestARefusalDoesNotCloseAProxysConnection(t *testing.T) {
+	s, _ := newToil(t, rpc.Options{Proxies: admit.Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
+	must(t, err)
+	defer conn.Close()
+	in, forbidden := bufio.NewReader(conn), withHeader(post(strings.Repeat(" ", 20_000)), "Origin: https://elsewhere.example")
+	for _, want := range []int{http.StatusForbidden, http.StatusOK} {
+		_, err = conn.Write(map[int][]byte{http.StatusForbidden: forbidden, http.StatusOK: post(checkCall(true))}[want])
+		must(t, err)
+		response, err := http.ReadResponse(in, nil)
+		must(t, err)
+		if must(t, response.Body.Close()); response.StatusCode != want {
+			t.Errorf("got %d, want %d", response.StatusCode, want)
+		}
+	}
 }
 
 // Each key may take half of the memory that is left.

@@ -39,7 +39,7 @@ type session struct {
 func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from caller) {
 	var r http.Request
 	if err := fasthttpadaptor.ConvertRequest(request, &r, true); err != nil {
-		turnAway(request, http.StatusBadRequest, err.Error())
+		s.turnAway(request, from, http.StatusBadRequest, err.Error())
 		return
 	}
 	from.token = bytes.Clone(from.token)
@@ -53,8 +53,26 @@ func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from caller) {
 		if wrapper, ok := conn.(interface{ UnsafeConn() net.Conn }); ok {
 			conn = wrapper.UnsafeConn()
 		}
-		s.serveWebSocket(&handshake{Conn: conn, header: http.Header{}}, &r, from)
+		s.serveWebSocket(&handshake{Conn: &yielding{conn, bufio.NewReader(conn), from.conn}, header: http.Header{}}, &r, from)
 	})
+}
+
+// framesBytes is how much of a WebSocket's frames is read between two chances to yield.
+// One record of TLS can hold 2,700 pings, and each is answered with a write.
+const framesBytes = 256
+
+// yielding lets other clients go first between reads, even those that do not reach the socket.
+type yielding struct {
+	net.Conn
+	in     *bufio.Reader
+	socket *admit.Conn
+}
+
+func (y *yielding) Read(p []byte) (int, error) {
+	if !y.socket.Yield() {
+		return 0, net.ErrClosed
+	}
+	return y.in.Read(p)
 }
 
 // handshake is as much of an [http.ResponseWriter] as a WebSocket's handshake needs.
@@ -74,7 +92,7 @@ func (h *handshake) WriteHeader(status int) {
 }
 
 func (h *handshake) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	return h.Conn, bufio.NewReadWriter(bufio.NewReader(h.Conn), bufio.NewWriter(h.Conn)), nil
+	return h.Conn, bufio.NewReadWriter(bufio.NewReaderSize(h.Conn, framesBytes), bufio.NewWriter(h.Conn)), nil
 }
 
 func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from caller) {

@@ -46,7 +46,7 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 		if f := v.following.Load(); f != nil && len(unindexed) > 0 {
 			indexed = f.logs.Index.Changed()
 		}
-		if ripe = v.changed(questions, last, candidates); len(ripe) > 0 {
+		if ripe = v.changed(admit.TurnOf(ctx), questions, last, candidates); len(ripe) > 0 {
 			return ripe
 		}
 		turn, woken := admit.Pause(ctx), false
@@ -109,7 +109,7 @@ func indexesOf(answers []api.Answer, picks func(api.Reason) bool) (indexes []int
 }
 
 // changed returns those of some questions that would get another answer now. It asks no quorum and no node.
-func (v *Validator) changed(questions []rpc.Question, last []api.Answer, candidates []int) (changed []int) {
+func (v *Validator) changed(turn *admit.Turn, questions []rpc.Question, last []api.Answer, candidates []int) (changed []int) {
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -117,6 +117,7 @@ func (v *Validator) changed(questions []rpc.Question, last []api.Answer, candida
 	if q == nil || !q.use(v.replica.Load()) {
 		return nil
 	}
+	q.Logs.Yield = turn.Yield
 	for _, k := range candidates {
 		if q.check(&questions[k]).Reason != last[k].Reason {
 			changed = append(changed, k)

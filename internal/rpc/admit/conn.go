@@ -67,7 +67,7 @@ func (c *Conn) Public() *Account { return c.origin.public }
 func (c *Conn) Serve(account *Account) bool {
 	c.activeAt.Store(time.Now().UnixNano())
 	c.assign(account)
-	return c.take()
+	return c.Yield()
 }
 
 // assign keeps the connection from being closed to make room, if the account has [Connections] to spare, or is nil.
@@ -96,7 +96,8 @@ func (c *Conn) assign(account *Account) {
 	}
 }
 
-func (c *Conn) take() bool {
+// Yield lets others go first, if the reader's turn has been long. Only the reader may call it. It fails if the connection is closed meanwhile.
+func (c *Conn) Yield() bool {
 	for c.reader.Take(c.ctx, c.account.Load()) {
 		stall := c.stall.Load()
 		if stall == nil {

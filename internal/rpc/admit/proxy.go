@@ -46,6 +46,9 @@ func parseAddress(text string) (netip.Addr, bool) {
 	return address.Unmap(), err == nil
 }
 
+// ViaProxy reports whether the connection is a proxy's, on which each request may be another client's.
+func (c *Conn) ViaProxy() bool { return c.viaProxy }
+
 // Answered ends a request over HTTP. A proxy's next may be anyone's, so reading it does not wait for this client's turn.
 func (c *Conn) Answered() {
 	if c.viaProxy {

@@ -163,7 +163,9 @@ func (q *queue) charge(l *lane, took time.Duration, now time.Time) {
 	// It rises at half the pace of the busy lanes, so that they draw away from it.
 	q.floor += counted / time.Duration(2*max(q.busy, 1))
 	l.spent += counted
-	q.file(l)
+	if q.file(l); q.busy == 0 {
+		q.floor = max(q.floor, l.spent) // It kept nobody waiting. Otherwise those that lay idle would have a head start on a steady client.
+	}
 	if q.yields != nil && q.yields() {
 		took *= yieldFactor
 	}

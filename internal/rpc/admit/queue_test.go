@@ -105,6 +105,17 @@ func TestAModestLaneHasSeveralTurnsBeforeACrowdHasItsNext(t *testing.T) {
 	}
 }
 
+func TestIdleLanesGainNothingOnOneThatKeepsNobodyWaiting(t *testing.T) {
+	q, steady, idle, now := queue{each: 1}, new(lane), new(lane), time.Unix(1, 0)
+	for range 100 {
+		q.join(steady, false, now)
+		q.finish(steady, time.Millisecond, now)
+	}
+	if q.join(idle, false, now); idle.spent != steady.spent {
+		t.Errorf("the idle one is %v ahead", steady.spent-idle.spent)
+	}
+}
+
 func TestAQueueSpendsLessWhileItYields(t *testing.T) {
 	p, urgent := newPlay(1, 0.8), true
 	p.yields = func() bool { return urgent }

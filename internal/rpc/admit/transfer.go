@@ -61,7 +61,7 @@ func (c *Conn) read(p []byte) (int, error) {
 }
 
 func (t *transfer) tryRead(fd uintptr) (over bool) {
-	if !t.conn.take() {
+	if !t.conn.Yield() {
 		t.err = net.ErrClosed
 		return true
 	}

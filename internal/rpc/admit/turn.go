@@ -192,6 +192,14 @@ func TurnOf(ctx context.Context) *Turn {
 	return nil
 }
 
+// Hold returns the caller's turn with a slot, even if that was given up along the way, as it is when a client closes its half of a connection.
+// Each piece of work begins with it, so that none is ever done without a slot.
+func Hold(ctx context.Context) *Turn {
+	t, _ := ctx.Value(turnKey{}).(*Turn)
+	t.Resume()
+	return t
+}
+
 // Yield lets others go first, if the turn has been long. A loop whose length a client chooses calls it, holding no lock.
 func (t *Turn) Yield() { t.Resume() }
 
