@@ -84,6 +84,17 @@ func TestScanHashesEachMessageOfALongBatch(t *testing.T) {
 	}
 }
 
+// Messages are hashed a few hundred at a time.
+func TestScanHashesEachMessageOfTheLongestBatch(t *testing.T) {
+	calls := make([]string, 1000)
+	for i := range calls {
+		calls[i] = strings.Replace(checkCall(false), `"logIndex":"0x7"`, fmt.Sprintf(`"logIndex":"%#x"`, i), 1)
+	}
+	if !requireSameMeaning(t, rpctest.NewServer(new(rpctest.Backend)), []byte("["+strings.Join(calls, ",")+"]")) {
+		t.Error("it misses the shortcut")
+	}
+}
+
 // FuzzAnswer demands a well-formed reply to anything, and no panic.
 func FuzzAnswer(f *testing.F) {
 	addRequests(f)
