@@ -27,9 +27,10 @@ func (s *Server) Probes() *admit.Class { return s.classes.probes }
 // Strangers returns the class of the connections that have made no request.
 func (s *Server) Strangers() *admit.Class { return s.classes.strangers }
 
-// KeySlots, AsideSlots and StrangerSlots say how many slots one account of those classes may hold.
+// KeySlots, AsideSlots, PublicSlots and StrangerSlots say how many slots one account of those classes may hold.
 func KeySlots() int64      { return int64(math.Ceil(cores * keyShare)) }
 func AsideSlots() int64    { return int64(math.Ceil(cores * asideShare)) }
+func PublicSlots() int64   { return int64(math.Ceil(cores * publicShare)) }
 func StrangerSlots() int64 { return int64(math.Ceil(cores * strangersShare)) }
 
 // Room says how many connections the public may have.

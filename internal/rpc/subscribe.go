@@ -53,14 +53,13 @@ func (s *Server) subscribe(ctx context.Context, namespace string, params Params)
 	if err != nil {
 		return nil, err
 	}
-	account := x.account
-	id, subscribed, err := c.addSubscription(account)
+	id, subscribed, err := c.addSubscription(x.account)
 	if err != nil {
 		return nil, err
 	}
 	x.afterReply = append(x.afterReply, func() {
 		defer c.removeSubscription(id)
-		c.push(subscribed, account, namespace, id, after, chain)
+		c.push(subscribed, namespace, id, after, chain)
 	})
 	return id, nil
 }
@@ -128,7 +127,7 @@ func (c *session) removeSubscription(id string) (found bool) {
 
 // push sends notices until ctx ends. A subscriber is only a cursor into the
 // backend's notices, so one that falls behind holds no queue.
-func (c *session) push(ctx context.Context, account *admit.Account, namespace, id string, after uint64, chain *message.ChainID) {
+func (c *session) push(ctx context.Context, namespace, id string, after uint64, chain *message.ChainID) {
 	var turn admit.Turn
 	ctx = turn.In(ctx)
 	opening := []byte(`{"jsonrpc":"2.0","method":"` + namespace + `_subscription","params":{"subscription":"` + id + `","result":`)
@@ -143,6 +142,8 @@ func (c *session) push(ctx context.Context, account *admit.Account, namespace, i
 			sleep.For(ctx, awaitInterval)
 			continue
 		}
+		// A validator that has just started may have learned of the key only since the subscription began.
+		account, _ := c.server.accountOf(c.caller)
 		for i := range notices {
 			// It waits for its turn, so that the public's subscribers cannot delay a sequencer's.
 			sent := turn.Take(ctx, account) && ctx.Err() == nil && c.pushOne(ctx, account, opening, c.server.notices.encode(&notices[i], chain))
