@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"reflect"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 
@@ -57,10 +56,6 @@ const (
 
 // cores is how many the process may use. It is read at the start, before GOMAXPROCS is raised.
 var cores = float64(runtime.GOMAXPROCS(0))
-
-// addProcessors lets the kernel, and not Go, choose between a client's long turn and the validator's own work.
-// Go looks at the network only every 10 ms while all its processors are busy, but the kernel runs a woken thread at once.
-var addProcessors = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 4) })
 
 var errOverloaded = &api.Error{Code: api.CodeRetry, Message: "overloaded: ask again, or ask another validator"}
 

@@ -184,11 +184,11 @@ func (s *Server) MountAdmin(pattern string, handler http.Handler) {
 // Serve serves until ctx ends or a listener fails. It then lets requests finish,
 // briefly, and closes the listeners and the connections.
 func (s *Server) Serve(ctx context.Context, public, admin net.Listener) error {
-	addProcessors()
+	admit.PrepareProcess()
 	group, ctx := errgroup.WithContext(ctx)
 	public = s.listen(ctx, public, admit.Gate{
 		Strangers: s.classes.strangers, Regulars: s.classes.regulars, Probes: s.classes.probes, Public: s.classes.public, Room: s.classes.room,
-		Proxies: s.proxies, Proxy: s.classes.keyed.OpenUntil(context.WithoutCancel(ctx)),
+		Proxies: s.proxies, Proxy: s.classes.keyed.OpenUntil(context.WithoutCancel(ctx)), ProxyOpens: s.classes.keyed.Open(),
 	})
 	admin = s.listen(ctx, admin, admit.Gate{Strangers: s.classes.adminStrangers, Probes: s.classes.adminProbes, Room: maxAdminConnections, SleepsAfterWrites: true})
 	publicServer, adminServer := s.newPublicServer(), s.newAdminServer()

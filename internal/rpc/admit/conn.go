@@ -87,7 +87,7 @@ func (c *Conn) assign(account *Account) {
 		keep = c.kept.Resize(1)
 	}
 	c.listener.setClosable(c, !keep)
-	if account != nil && account.holds[Connections] != nil && account != c.listener.gate.Proxy {
+	if gate := &c.listener.gate; account != nil && account.holds[Connections] != nil && account != gate.Proxy && account != gate.ProxyOpens {
 		c.listener.noteKey(c.origin, account)
 	}
 	if account != nil && account.life != nil {

@@ -40,9 +40,10 @@ type Gate struct {
 	Room int
 	// SleepsAfterWrites makes a write end the turn. net/http sleeps for half a second after it has refused a request.
 	SleepsAfterWrites bool
-	// Proxy pays for what Proxies send, until they have said whose it is.
-	Proxies Proxies
-	Proxy   *Account
+	// What Proxies send is paid for by ProxyOpens until they first say whose it is, and by Proxy between requests.
+	// Any of their clients can make them open connections, and that must not delay those that are open.
+	Proxies           Proxies
+	Proxy, ProxyOpens *Account
 }
 
 // Listener accepts a [Conn] at a time, no faster than its gate allows.
@@ -88,7 +89,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 			time.Sleep(shortagePause)
 		case err != nil:
 			return nil, err
-		case l.hasTimeFor(addressOf(inner.RemoteAddr())):
+		case l.hasTimeFor(l.gate.Proxies.behind(inner)):
 			l.turn.Take(l.ctx, l.gate.Accepting)
 			return l.add(inner)
 		default:
@@ -113,7 +114,7 @@ func (l *Listener) add(inner net.Conn) (net.Conn, error) {
 	l.move(c, address)
 	if !l.gate.Proxies.include(address) {
 		c.assign(l.newcomerAt(address).account)
-	} else if c.assign(l.gate.Proxy); l.gate.Proxies.Protocol {
+	} else if c.assign(l.gate.ProxyOpens); l.gate.Proxies.Protocol {
 		c.preamble = bufio.NewReader(readerFunc(c.read))
 	} else {
 		c.viaProxy = true

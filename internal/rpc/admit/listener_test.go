@@ -1,9 +1,11 @@
 package admit
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
@@ -67,5 +69,49 @@ func TestHangingUpClearsNoDebt(t *testing.T) {
 	}
 	if accounts[0] != accounts[1] {
 		t.Error("the address has a new account")
+	}
+}
+
+func TestAProxysClientThatConnectsTooFastIsResetAndAnotherIsNot(t *testing.T) {
+	const hasty, other = "192.0.2.1", "192.0.2.2"
+	// All three queue before the first is accepted, as in a flood.
+	_, accepted := newListener(t, func(l *Listener) {
+		l.gate.Proxies = Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, Protocol: true}
+		l.gate.ProxyOpens = l.gate.Strangers.Open()
+		l.newcomerAt(netip.MustParseAddr(hasty)).pace, l.spare = rate.NewLimiter(0, 1), rate.NewLimiter(0, 0)
+		for _, client := range []string{hasty, hasty, other} {
+			conn, err := net.Dial("tcp", l.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = conn.Close() })
+			_, _ = fmt.Fprintf(conn, "PROXY TCP4 %s 127.0.0.1 1000 443\r\nx", client)
+		}
+	})
+	for _, want := range []string{hasty, other} {
+		conn := <-accepted
+		if _, err := conn.Read(make([]byte, 1)); err != nil || conn.origin.address.String() != want {
+			t.Errorf("a connection for %s was set up, and not one for %s: %v", conn.origin.address, want, err)
+		}
+		_ = conn.Close()
+	}
+}
+
+func TestAProxysNewConnectionsDelayNoneThatIsOpen(t *testing.T) {
+	l, accepted := newListener(t, func(l *Listener) {
+		l.gate.Proxies = Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}
+		l.gate.Proxy, l.gate.ProxyOpens = l.gate.Strangers.Open(), l.gate.Strangers.Open()
+	})
+	for range 2 {
+		if err := dialFrom(t, l, "127.0.0.1"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	open, shaking := <-accepted, <-accepted
+	open.Answered()
+	shaking.Yield() // It keeps the only slot that its account may have.
+	defer time.AfterFunc(30*time.Second, open.abort).Stop()
+	if !open.Yield() {
+		t.Error("the open connection got no turn")
 	}
 }

@@ -1,9 +1,13 @@
 package admit
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 
 	"github.com/pires/go-proxyproto"
 )
@@ -56,17 +60,39 @@ func (c *Conn) Answered() {
 	}
 }
 
+// readPreamble returns the client that a header of the PROXY protocol names. A proxy's own health check names none.
+func readPreamble(in *bufio.Reader, proxy netip.Addr) (netip.Addr, error) {
+	header, err := proxyproto.Read(in)
+	if err != nil || !header.Command.IsProxy() {
+		return proxy, err
+	}
+	return cmp.Or(addressOf(header.SourceAddr), proxy), nil
+}
+
+// behind returns the address that a new connection is for, as far as that can be told without waiting or reading.
+// A proxy sends its header at once, so that is there whenever connections have had to queue.
+func (p Proxies) behind(conn net.Conn) netip.Addr {
+	const peekBytes = 256
+	address := addressOf(conn.RemoteAddr())
+	if !p.Protocol || !p.include(address) {
+		return address
+	}
+	arrived, n := make([]byte, peekBytes), 0
+	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), arrived, syscall.MSG_PEEK) }) //nolint:gosec // A descriptor is small.
+	}
+	address, _ = readPreamble(bufio.NewReaderSize(bytes.NewReader(arrived[:max(n, 0)]), peekBytes), address)
+	return address
+}
+
 // readAfterPreamble begins with the PROXY protocol's header, from which on the connection is the client's.
 func (c *Conn) readAfterPreamble(p []byte) (int, error) {
-	if c.account.Load() == c.listener.gate.Proxy {
-		header, err := proxyproto.Read(c.preamble)
+	if c.account.Load() == c.listener.gate.ProxyOpens {
+		client, err := readPreamble(c.preamble, c.origin.address)
 		if err != nil {
 			return 0, err
 		}
-		// A proxy's own health check names no client.
-		if client := addressOf(header.SourceAddr); client.IsValid() && header.Command.IsProxy() {
-			c.listener.move(c, client)
-		}
+		c.listener.move(c, client)
 		if !c.Serve(c.listener.newcomerAt(c.origin.address).account) {
 			return 0, c.ctx.Err()
 		}

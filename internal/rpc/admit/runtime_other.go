@@ -1,0 +1,7 @@
+//go:build !linux
+
+package admit
+
+import "time"
+
+func setTimeSlice(time.Duration) {}
