@@ -108,23 +108,23 @@ type exchange struct {
 	unanswered chan struct{}
 }
 
-// A short request takes a small exchange. It may be held for long, and would pay all that time for buffers that another had left.
+// A request pays for the buffers that another has left. So it takes a small exchange if it is short, as it may be held for long, or if memory is scarce.
 var smallExchanges, largeExchanges = sync.Pool{New: newEmptyExchange}, sync.Pool{New: newEmptyExchange}
 
 func newEmptyExchange() any { return new(exchange) }
 
 // newExchange waits for the client's turn.
 func (s *Server) newExchange(from caller) (x *exchange) {
+	account, key := s.accountOf(from)
 	switch {
 	case from.session != nil && from.session.streams:
 		x = new(exchange) // Its length is not known, and it is likely to be held.
-	case from.brief:
+	case from.brief || account.Scarce(admit.Memory):
 		x = smallExchanges.Get().(*exchange)
 	default:
 		x = largeExchanges.Get().(*exchange)
 	}
-	x.server, x.caller, x.aside = s, from, false
-	x.account, x.key = s.accountOf(from)
+	x.server, x.caller, x.account, x.key, x.aside = s, from, account, key, false
 	x.memory = x.account.Borrow(admit.Memory)
 	x.refused = from.conn != nil && !from.conn.Serve(x.account)
 	return x

@@ -182,9 +182,12 @@ func TestARefusalDoesNotCloseAProxysConnection(t *testing.T) {
 	}
 }
 
-// Each key may take half of the memory that is left.
+// Each key may take half of the memory that is left. A stranger has left large buffers in the pool.
 func TestKeysThatFloodTogetherLeaveAnotherKeyMemory(t *testing.T) {
 	s, _ := newToil(t, rpc.Options{})
+	for range 64 {
+		s.Answer(nil, []byte(checkCall(true)+strings.Repeat(" ", 700_000)))
+	}
 	for range 32 {
 		loan := s.Keyed().Open().Borrow(admit.Memory)
 		for size := 1 << 10; loan.Resize(size); {

@@ -70,6 +70,7 @@ type Size struct {
 type Class struct {
 	work, lookups slots
 	pools         [resources]*budget.Budget
+	holds         map[Resource]int64
 	refused       [resources]prometheus.Counter
 	// refusedAt is when memory was last refused.
 	refusedAt atomic.Pointer[time.Time]
@@ -77,7 +78,7 @@ type Class struct {
 
 // NewClass returns a class, and registers its metrics.
 func NewClass(name string, size Size, registry prometheus.Registerer) *Class {
-	c := new(Class)
+	c := &Class{holds: size.Holds}
 	c.work.queue.each, c.lookups.queue.each = int(math.Ceil(size.Cores)), lookupsEach
 	if c.work.queue.evenTurns = size.EvenTurns; size.Shared {
 		c.work.queue.cores, c.lookups.queue.cores = size.Cores, size.Cores
@@ -175,6 +176,9 @@ func (c *Class) OpenUntil(ctx context.Context) *Account {
 
 // Class returns the account's class.
 func (a *Account) Class() *Class { return a.class }
+
+// Scarce reports whether over half of what the account's class has of a resource is in use.
+func (a *Account) Scarce(r Resource) bool { return a != nil && 2*a.class.InUse(r) > a.class.holds[r] }
 
 // Loan is what one piece of work holds of a resource. The zero Loan has no limit.
 type Loan struct {
