@@ -27,7 +27,8 @@ type queue struct {
 	// cores, unless it is zero, bounds the time spent in all the slots together. They rest to keep to it.
 	cores float64
 	// evenTurns counts no turn as more than a quantum, in choosing who is next. A handshake has a few short steps,
-	// and should not go to the back because the kernel ran another thread during one.
+	// and should not go to the back because the kernel ran another thread during one. Turns that are only asked for count
+	// too: or when a crowd arrives at once, each of those steps would wait for one turn of every address.
 	evenTurns bool
 	// yields, if set, reports whether more urgent work is under way. Rests are then longer.
 	yields func() bool
@@ -46,7 +47,8 @@ type queue struct {
 // lane is one account's place in a queue. Its waiters are served in order, but those that have begun their work go first.
 // Otherwise every request of a burst would end only when the last did, and be decided twice, as the state moved meanwhile.
 type lane struct {
-	spent        time.Duration
+	// rank orders the ready lanes.
+	spent, rank  time.Duration
 	running      int
 	waiting      int
 	begun, fresh line
@@ -182,6 +184,9 @@ func (q *queue) file(l *lane) {
 	if l.isBusy = l.waiting+l.running > 0; l.isBusy {
 		q.busy++
 	}
+	if l.rank = l.spent; q.evenTurns {
+		l.rank += time.Duration(l.waiting) * quantum
+	}
 	was := l.isReady
 	switch l.isReady = l.waiting > 0 && l.running < q.each; {
 	case was && l.isReady:
@@ -197,7 +202,7 @@ type laneHeap []*lane
 
 func (h laneHeap) Len() int { return len(h) }
 
-func (h laneHeap) Less(i, j int) bool { return h[i].spent < h[j].spent }
+func (h laneHeap) Less(i, j int) bool { return h[i].rank < h[j].rank }
 
 func (h laneHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

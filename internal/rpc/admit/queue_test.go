@@ -171,3 +171,21 @@ func TestAStreamOfNewLanesStarvesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHandshakeGoesBeforeACrowdThatHasJustArrived(t *testing.T) {
+	now := time.Now()
+	q, newcomer := &queue{each: 1, evenTurns: true, restUntil: now.Add(time.Second)}, new(lane)
+	for range 200 {
+		address := new(lane)
+		for range 10 {
+			q.join(address, false, now)
+		}
+	}
+	for step := range 3 {
+		q.join(newcomer, false, now)
+		if now = now.Add(time.Second); q.next(now).lane != newcomer {
+			t.Fatalf("its step %d waits for the crowd", step)
+		}
+		q.finish(newcomer, quantum, now)
+	}
+}

@@ -19,7 +19,7 @@ const (
 )
 
 // ballast counts as live, and the collector lets the heap double. It is never touched, so it takes no memory itself.
-var ballast []byte
+var ballast []byte //nolint:unused // Only the collector looks at it.
 
 // PrepareProcess sets up Go's runtime, and the kernel, so that those who hold slots delay the rest of the process little.
 var PrepareProcess = sync.OnceFunc(func() {
