@@ -168,6 +168,7 @@ func TestFloodsOfWorkWaitForThePublicsTurn(t *testing.T) {
 }
 
 func liveBytes() int64 {
+	admit.PrepareProcess() // or its ballast might come between two samples
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.GC() // The first only sets pooled buffers aside.
