@@ -106,7 +106,7 @@ func (m *model) checkSettlementsClocks() {
 // it never took that block the promises give none, but slow settlement cannot be told in time from one that has frozen.
 func (m *model) leftWait(number uint64) time.Duration {
 	posted := m.settlement.settled.at(number)
-	if posted.Number == number && !m.published.holds(posted.Block()) && (posted.published || m.pace[ofSettlement] > 4*time.Second) {
+	if posted.Number == number && !m.published.holds(posted.Block()) && (posted.published || m.pace[ofSettlement] > timeToWait) {
 		return m.pace[ofSettlement]
 	}
 	return 0
@@ -125,7 +125,7 @@ func (m *model) checkChainsClocks() {
 	first, any := firstReplaced(agreed, agreed.Final+1, m.published)
 	if unposted := max(first.Number, agreed.Posted+1, settled.Number+1); any && unposted <= min(agreed.Live, agreed.known) {
 		gap := ""
-		if !agreed.shown(unposted) && m.pace[ofChain] <= 4*time.Second {
+		if !agreed.shown(unposted) && m.pace[ofChain] <= timeToWait {
 			gap = m.ifNoBlockFor(m.pace[ofChain], gapNeverShown)
 		}
 		m.awaitInGap(cause{what: "a rival", block: agreed.At(unposted)}, cascadeTime, reachesChain, gap)

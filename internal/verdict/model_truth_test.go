@@ -8,7 +8,11 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-const cascadeTime = 10 * time.Second
+const (
+	cascadeTime = 10 * time.Second
+	// timeToWait is the longest block time for which a wait for the next block fits in that.
+	timeToWait = 7 * time.Second
+)
 
 // In these cases a validator has seen the same in two worlds, and the promises ask for opposite things in them.
 // They are counted, and not failed. journal/nodes.md gives the two worlds of each.
@@ -192,7 +196,7 @@ func (m *model) slowSettlementHidAReorganization(before *safety.State, born time
 	agreed, nodes := AgreedSettlement(before), m.sources[ofSettlement]
 	head, settled := agreed.At(agreed.Top), before.Chain(0).At(before.Chain(0).Posted()).Block
 	holders := nodes.count(func(n *node) bool { return n.asOf(born.Add(MaxLag)).head.holds(head) })
-	return m.pace[ofSettlement] > 4*time.Second && !m.momentAt(born).settlement.settled.holds(settled) && holders >= nodes.config.Agree
+	return m.pace[ofSettlement] > timeToWait && !m.momentAt(born).settlement.settled.holds(settled) && holders >= nodes.config.Agree
 }
 
 // checkRollback demands that the chain left a block that was not posted, or that the exception for a low head applies.
@@ -225,7 +229,7 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	c, source := m.consumers[r.Chain-1], before.Chain(0)
 	wrong := c.wrong != nil && m.clock-*c.wrong <= cascadeTime+MaxLag
 	switch n := c.claim.BlockNumber; {
-	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].hideAllFrom(n, c.born.Add(MaxLag), p.judged):
+	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].showUnbuilt(source, n, c.born.Add(MaxLag), p.judged):
 		m.reached[gapRebuilt]++
 	case !wrong && m.slowSettlementHidAReorganization(before, c.born):
 		m.reached[gapSlowSettlement]++
