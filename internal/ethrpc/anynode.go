@@ -74,20 +74,23 @@ type nodeRead[T any] func(ctx context.Context, n *Node, wait func(time.Duration)
 // fromAny returns what the first node able to serve it gives. number is that of the block, or zero if unknown.
 func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.Duration, read nodeRead[T]) (T, error) {
 	nodes, progress := c.inOrder(number), progressOf(ctx)
-	errs, failed, ended := make([]error, len(nodes)), make([]atomic.Bool, len(nodes)), make(chan struct{}, len(nodes))
-	result, err := hedge.First(ctx, len(nodes)+1, patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
-		if k == len(nodes) {
-			return askAgain(ctx, nodes, failed, ended, read)
-		} else if k > 0 {
+	errs, allTried := make([]error, len(nodes)), make(chan struct{})
+	var tried atomic.Int64
+	result, err := hedge.First(ctx, len(nodes), patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
+		if k > 0 {
 			hedgesTotal.Inc()
 		}
 		nodes[k].reading.Add(1)
-		defer nodes[k].reading.Add(-1)
 		progress.expect(k, patience)
-		defer progress.end(k)
 		result, errs[k] = read(ctx, nodes[k], func(d time.Duration) { wait(d); progress.expect(k, d) })
-		failed[k].Store(mayPass(errs[k]))
-		ended <- struct{}{}
+		progress.end(k)
+		nodes[k].reading.Add(-1)
+		if tried.Add(1) == int64(len(nodes)) {
+			close(allTried)
+		} else if mayPass(errs[k]) {
+			wait(0)
+			return askAgain(ctx, nodes[k], allTried, read)
+		}
 		return result, errs[k]
 	})
 	// The nodes after the winner had less time, or were never asked.
@@ -100,33 +103,25 @@ func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.
 	return result, err
 }
 
-// mayPass reports whether a node that failed so may do better a moment later.
+// mayPass reports whether a node that failed so may do better a moment later. geth gives no receipts for a block that it has yet to get.
 func mayPass(err error) bool {
-	lasting := []error{ErrBadReply, errTooManyLogs, budget.ErrTooLarge, ErrRationed}
+	lasting := []error{errFalse, errTooManyLogs, ErrOversize, budget.ErrTooLarge, ErrRationed}
 	return err != nil && !slices.ContainsFunc(lasting, func(kind error) bool { return errors.Is(err, kind) })
 }
 
-// askAgain goes back to the nodes that failed, for as long as another is still being read. They may only
-// have been trailing or cut off, and the other may be sending its reply so slowly that it never ends.
-func askAgain[T any](ctx context.Context, nodes []*Node, failed []atomic.Bool, ended <-chan struct{}, read nodeRead[T]) (result T, err error) {
-	for reading := len(nodes); reading > 0; {
+// askAgain goes back to a node that failed, until all have had their first try. It may only have
+// been trailing or cut off, and another may be sending its reply so slowly that it never ends.
+func askAgain[T any](ctx context.Context, n *Node, allTried <-chan struct{}, read nodeRead[T]) (result T, err error) {
+	for err = ErrNotFound; mayPass(err); result, err = read(ctx, n, func(time.Duration) {}) {
 		select {
-		case <-ended:
-			reading--
+		case <-allTried:
+			return result, err
 		case <-ctx.Done():
 			return result, ctx.Err()
 		case <-time.After(askAgainAfter):
-			for k, n := range nodes {
-				if !failed[k].Load() {
-					continue
-				} else if result, err = read(ctx, n, func(time.Duration) {}); err == nil {
-					return result, nil
-				}
-				failed[k].Store(mayPass(err))
-			}
 		}
 	}
-	return result, ErrNotFound
+	return result, err
 }
 
 func (n *Node) noteFailure(err error, anotherServed bool) {

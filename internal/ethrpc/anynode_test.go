@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -138,6 +139,28 @@ func TestANodeThatIsBehindIsNotAskedAndIsNoLiar(t *testing.T) {
 func TestANodeThatTrailedIsAskedAgainWhileAnotherDrips(t *testing.T) {
 	testAskedAgain(t, func(w http.ResponseWriter, request []byte) {
 		_, _ = w.Write(append(request[:bytes.Index(request, []byte(`"method"`))], `"result":null}`...))
+	})
+}
+
+func TestANodeThatHadNoReceiptsYetIsAskedAgainWhileAnotherDrips(t *testing.T) {
+	testAskedAgain(t, func(w http.ResponseWriter, request []byte) {
+		_, _ = w.Write(append(request[:bytes.Index(request, []byte(`"method"`))], `"result":[]}`...)) // as geth does
+	})
+}
+
+// A liar has taught the reader that a gigabyte, at a megabyte a second, is usual.
+func TestTheNextNodeIsAskedHoweverUsualASlowReplyLooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, askedNext := &Chain{limits: NewLimits(config.Tuning{}, 0)}, false
+		c.megabyteTime.Store(int64(time.Second))
+		c.receiptsBytes.Store(1 << 30)
+		f := c.newFlow(time.Second, func(d time.Duration) { askedNext = askedNext || d <= 0 }, func(int) {})
+		reply := f.of(bytes.NewReader(make([]byte, 4<<20)))
+		for began := time.Now(); time.Since(began) < 2*maxReadAlone; time.Sleep(maxReadAlone / 3) {
+			if _, err := reply.Read(make([]byte, 512<<10)); err != nil || askedNext != (time.Since(began) > maxReadAlone) {
+				t.Fatalf("after %v the read gives %v, and that the next node has been asked is %v", time.Since(began), err, askedNext)
+			}
+		}
 	})
 }
 

@@ -16,6 +16,8 @@ const (
 	minMegabytePatience = 25 * time.Millisecond
 	// So it is if a reply grows past four times the largest of late, and this much more.
 	minPlausibleBytes = 32 << 20
+	// And in any case once a read has taken this long. A liar's own replies can teach us that any size or pace is usual.
+	maxReadAlone = 2 * time.Second
 	// A reply shares the link with others once this much of it has come.
 	largeBytes = 256 << 10
 	// By longBytes, those that were asked for at the same time have begun to come too.
@@ -60,7 +62,7 @@ func (f *flow) of(body io.Reader) io.Reader {
 }
 
 func (f *flow) Read(p []byte) (int, error) {
-	if f.bytes > f.plausibleBytes {
+	if f.bytes > f.plausibleBytes || time.Since(f.asked) > maxReadAlone {
 		f.wait(0)
 	}
 	// A node is not to blame for the time that other replies take of our link.
