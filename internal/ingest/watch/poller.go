@@ -203,7 +203,9 @@ func (p *poller) ask(ctx context.Context, last *verdict.Reading, agreed verdict.
 // the node's last branch or the agreed one, so a plain rollback needs no fetch.
 func (p *poller) walk(ctx context.Context, last verdict.Branch, head ethrpc.Header, agreed verdict.Agreed) (verdict.Branch, error) {
 	fresh := []ethrpc.Header{head} // newest first
-	for want, tried := 1, 0; ; want = min(4*want, maxAncestors) {
+	// All that a node has gained since its last poll is asked for at once. Each round trip ages the reading, and lets the node gain more.
+	gained := min(head.Number-min(head.Number, max(last.Head().Number, agreed.Top)+1), maxAncestors)
+	for want, tried := max(1, int(gained)), 0; ; want = min(4*want, maxAncestors) {
 		if branch, ok := last.Graft(fresh, tried, agreed); ok {
 			return branch, nil
 		}

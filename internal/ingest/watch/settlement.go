@@ -6,13 +6,12 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
@@ -26,30 +25,83 @@ const (
 	maxChainPostedBlocks      = 16384
 	// maxCachedBlocks bounds the cache of batches, to about 16 MB of hashes.
 	maxCachedBlocks = 1 << 19
-	// unreadTimeout keeps one chain's old batches from delaying settlement's new blocks for long.
-	unreadTimeout = 2 * time.Second
-	// readAtOnce blocks are fetched side by side while catching up.
+	// readAtOnce blocks are read side by side.
 	readAtOnce = 16
+	// reorgPatience is how long a reorganization waits for its new blocks, which may post the same batches again.
+	reorgPatience = 5 * time.Second
 )
 
 // Settlement returns a watcher of the settlement chain.
 func Settlement(shared *Shared, from *ethrpc.Chain, logger *slog.Logger) *Watcher {
-	s := &settlementSubject{failures: lru.NewBasicLRU[common.Hash, int](maxRecordSettlementBlocks), batches: map[common.Hash][]ethrpc.Batch{}}
+	s := &settlementSubject{blocks: map[common.Hash]*read{}, batches: map[common.Hash][]safety.Batch{}}
 	s.Watcher = newWatcher(shared, from, logger, verdict.OfSettlement, s)
 	s.settlement = s.Watcher
 	return s.Watcher
 }
 
+// settlementSubject waits only briefly for a node. A block that is slow to be read must not hide the news that it has been dropped.
 type settlementSubject struct {
 	*Watcher
-	// batches spares a second fetch while a report waits for its turn.
-	batches map[common.Hash][]ethrpc.Batch
-	// cachedBlocks counts the posted blocks in batches.
-	cachedBlocks int
-	// failures counts the failed fetches of each block, so that a node gets longer to serve a huge one.
-	failures lru.BasicLRU[common.Hash, int]
-	// lastRead is the chain whose unread batches were read last.
+	// blocks has the reads of the blocks that the gate last wanted recorded, when the network had so many chains.
+	blocks map[common.Hash]*read
+	chains int
+	// reorg is the head that a reorganization is about to replace, and since when.
+	reorg verdict.Suspicion
+
+	// unread, unless nil, is the read of an old block, for the chain after lastRead.
+	unread   *read
 	lastRead int
+	// batches has old blocks' batches, which may take many records. cachedBlocks counts the posted blocks in it.
+	batches      map[common.Hash][]safety.Batch
+	cachedBlocks int
+}
+
+// read is the reading of one settlement block's batches.
+type read struct {
+	hash   common.Hash
+	cancel context.CancelFunc
+	// failures counts the tries before this one, so that a node gets longer to serve a huge block.
+	failures int
+	// The rest is set once done is closed.
+	done  chan struct{}
+	block safety.SettlementBlock
+	ended time.Time
+	err   error
+}
+
+func (r *read) isDone() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// isDue reports whether a read, which may be nil, has yet to begin or should be tried again.
+func (r *read) isDue() bool {
+	return r == nil || r.isDone() && r.err != nil && time.Since(r.ended) >= pollPace
+}
+
+// begin reads a block in the background, in place of any earlier try. Unless it is wanted whole, only what fits in a record is kept.
+func (s *settlementSubject) begin(ctx context.Context, state *safety.State, hash common.Hash, earlier *read, whole bool) *read {
+	r := &read{hash: hash, done: make(chan struct{})}
+	if earlier != nil {
+		r.failures = earlier.failures + 1
+	}
+	ctx, r.cancel = context.WithCancel(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: r.failures}))
+	go func() {
+		defer r.cancel()
+		blocks := []safety.SettlementBlock{{Hash: hash}}
+		if blocks[0].Batches, r.err = s.batchesIn(ctx, state, hash); r.err == nil && !whole {
+			fit(blocks)
+			s.fetched.note()
+		}
+		r.block, r.ended = blocks[0], time.Now()
+		close(r.done)
+		s.tell.Send()
+	}()
+	return r
 }
 
 func (*settlementSubject) upToDate(state *safety.State, r *verdict.Reading) bool {
@@ -63,30 +115,85 @@ func (s *settlementSubject) rule(gate *verdict.Gate, state *safety.State, now ti
 	return gate.Settlement(state, s.Nodes(), now)
 }
 
-// complete gives the record's blocks their batches, and leaves out those that do not fit or cannot be read.
-// With no record, it reports batches that the core has yet to get.
+// complete gives the record's blocks their batches, and leaves out those that do not fit or have yet to be read.
+// With no such record, it reports batches that the core has yet to get.
 func (s *settlementSubject) complete(ctx context.Context, state *safety.State, ruled safety.Record) (safety.Record, error) {
+	if chains := len(state.Network().Chains); chains != s.chains {
+		s.chains, s.unread, s.cachedBlocks = chains, nil, 0
+		clear(s.batches)
+		s.keepReads(nil)
+	}
 	record, news := ruled.(*safety.Settlement)
 	if !news {
 		return s.postings(ctx, state)
 	}
-	shown, posted := record.Blocks[:min(len(record.Blocks), maxRecordSettlementBlocks)], 0
-	record.Blocks = nil
-	for k, next := range shown {
-		if k%readAtOnce == 0 && len(shown)-k >= readAtOnce {
-			s.readAhead(ctx, shown[k:k+readAtOnce], state.Network().Inbox)
-		}
-		batches, err := s.batchesIn(ctx, state, next.Hash)
-		if err != nil && len(record.Blocks) == 0 && record.Replaces == record.Finalized {
-			return nil, err // A reorganization, finality, or the blocks so far, would not wait for this one.
-		}
-		if posted += countPosted(batches); err != nil || posted > maxRecordPostedBlocks && len(record.Blocks) > 0 {
-			break
-		}
-		record.Blocks = append(record.Blocks, fit(next.Hash, batches))
+	shown := record.Blocks[:min(len(record.Blocks), maxRecordSettlementBlocks)]
+	ready, err := s.readBlocks(ctx, state, shown)
+	if len(ready) == 0 && len(shown) > 0 {
+		// If this record is let go, the gate may have to ask the nodes again for the next.
+		sleep.Unless(ctx, verdict.MaxLag, s.blocks[shown[0].Hash].done)
+		ready, err = s.readBlocks(ctx, state, shown)
 	}
+	if record.Replaces != s.reorg.About {
+		s.reorg = verdict.Suspicion{About: record.Replaces, Since: time.Now()}
+	}
+	switch reorg := record.Replaces != (api.Block{}); {
+	case reorg && len(ready) < len(shown) && time.Since(s.reorg.Since) < reorgPatience:
+		return nil, err
+	case reorg:
+		fit(ready)
+	case len(ready) > 0:
+		ready = ready[:fitting(ready)]
+	case err != nil && record.Finalized == api.Block{}:
+		return nil, err
+	case len(shown) > 0 && record.Finalized == api.Block{}:
+		return s.postings(ctx, state)
+	}
+	record.Blocks = ready
 	s.recording.Store(len(record.Blocks) > 0 || record.Replaces != api.Block{})
 	return record, nil
+}
+
+// readBlocks sees that some blocks are being read, and no others. It returns the first of them, as far as they have been, and why the next could not be.
+func (s *settlementSubject) readBlocks(ctx context.Context, state *safety.State, shown []safety.SettlementBlock) (ready []safety.SettlementBlock, err error) {
+	if len(shown) > 0 {
+		s.keepReads(shown)
+	}
+	unfinished := 0
+	for _, b := range shown {
+		r := s.blocks[b.Hash]
+		done := r != nil && r.isDone()
+		if done && unfinished == 0 {
+			if err = r.err; err == nil {
+				ready = append(ready, r.block)
+			}
+		}
+		if done && r.err == nil {
+			continue
+		}
+		if r.isDue() {
+			s.blocks[b.Hash] = s.begin(ctx, state, b.Hash, r, false)
+		}
+		if unfinished++; unfinished == readAtOnce {
+			break
+		}
+	}
+	return ready, err
+}
+
+// keepReads ends the reads of all blocks but some.
+func (s *settlementSubject) keepReads(of []safety.SettlementBlock) {
+	kept := make(map[common.Hash]*read, len(of))
+	for _, b := range of {
+		if r := s.blocks[b.Hash]; r != nil {
+			kept[b.Hash] = r
+			delete(s.blocks, b.Hash)
+		}
+	}
+	for _, r := range s.blocks {
+		r.cancel()
+	}
+	s.blocks = kept
 }
 
 func countPosted(batches []safety.Batch) (blocks int) {
@@ -96,21 +203,38 @@ func countPosted(batches []safety.Batch) (blocks int) {
 	return blocks
 }
 
-// fit returns a settlement block that fits in a record. The chains that posted
-// most are left out, so that one which posts without measure delays only itself.
-func fit(hash common.Hash, batches []safety.Batch) safety.SettlementBlock {
-	block, posted, total := safety.SettlementBlock{Hash: hash}, map[uint32]int{}, countPosted(batches)
-	for _, batch := range batches {
-		posted[batch.Chain] += len(batch.Hashes)
+// fitting counts the first blocks that fit in one record.
+func fitting(blocks []safety.SettlementBlock) int {
+	posted := 0
+	for k, b := range blocks {
+		if posted += countPosted(b.Batches); posted > maxRecordPostedBlocks {
+			return k
+		}
+	}
+	return len(blocks)
+}
+
+// fit makes some blocks fit in one record. The chains that posted most are
+// left out, so that one which posts without measure delays only itself.
+func fit(blocks []safety.SettlementBlock) {
+	posted, total := map[uint32]int{}, 0
+	for _, b := range blocks {
+		for _, batch := range b.Batches {
+			posted[batch.Chain], total = posted[batch.Chain]+len(batch.Hashes), total+len(batch.Hashes)
+		}
 	}
 	mostFirst := func(a, b uint32) int { return cmp.Or(cmp.Compare(posted[b], posted[a]), cmp.Compare(a, b)) }
 	for _, chain := range slices.SortedFunc(maps.Keys(posted), mostFirst) {
-		if total > maxRecordPostedBlocks || posted[chain] > maxChainPostedBlocks {
-			block.Omitted, total = append(block.Omitted, chain), total-posted[chain]
+		if total <= maxRecordPostedBlocks && posted[chain] <= maxChainPostedBlocks {
+			return
+		}
+		total -= posted[chain]
+		for k, b := range blocks {
+			if rest := slices.DeleteFunc(slices.Clone(b.Batches), func(b safety.Batch) bool { return b.Chain == chain }); len(rest) < len(b.Batches) {
+				blocks[k].Batches, blocks[k].Omitted = rest, append(slices.Clip(b.Omitted), chain)
+			}
 		}
 	}
-	block.Batches = slices.DeleteFunc(batches, func(b safety.Batch) bool { return slices.Contains(block.Omitted, b.Chain) })
-	return block
 }
 
 // nextUnread returns the first chain after one, going round, of which the core wants batches.
@@ -131,15 +255,16 @@ func (s *settlementSubject) postings(ctx context.Context, state *safety.State) (
 	if !found {
 		return nil, nil
 	}
-	s.lastRead = chain
 	in, skip, _ := state.Chain(chain).Unread()
-	ctx, cancel := context.WithTimeout(ctx, unreadTimeout)
-	defer cancel()
-	batches, err := s.batchesIn(ctx, state, in.Hash)
-	if err != nil {
+	batches, ready, err := s.oldBatches(ctx, state, in.Hash)
+	if !ready {
+		if err != nil {
+			s.lastRead = chain
+		}
 		return nil, err
 	}
-	batches = slices.DeleteFunc(batches, func(b safety.Batch) bool { return int(b.Chain) != chain })
+	s.lastRead = chain
+	batches = slices.DeleteFunc(slices.Clone(batches), func(b safety.Batch) bool { return int(b.Chain) != chain })
 	record, posted := &safety.Postings{Chain: uint32(chain), In: in, Skipped: skip}, 0
 	for _, batch := range batches[min(skip, uint64(len(batches))):] {
 		if posted += len(batch.Hashes); posted > maxChainPostedBlocks {
@@ -151,13 +276,46 @@ func (s *settlementSubject) postings(ctx context.Context, state *safety.State) (
 	return record, nil
 }
 
-// batchesIn returns a settlement block's batches of the network's chains.
+// oldBatches returns the batches of an agreed block once they have been read. One such block is read at a time.
+func (s *settlementSubject) oldBatches(ctx context.Context, state *safety.State, hash common.Hash) (_ []safety.Batch, ready bool, err error) {
+	if batches, cached := s.batches[hash]; cached {
+		return batches, true, nil
+	}
+	if s.unread != nil && s.unread.hash != hash {
+		s.unread.cancel()
+		s.unread = nil
+	}
+	r := s.unread
+	done := r != nil && r.isDone()
+	if done && r.err == nil {
+		if s.cachedBlocks > maxCachedBlocks || len(s.batches) > 2*maxRecordSettlementBlocks {
+			clear(s.batches)
+			s.cachedBlocks = 0
+		}
+		s.batches[hash], s.unread = r.block.Batches, nil
+		s.cachedBlocks += len(r.block.Batches) + countPosted(r.block.Batches)
+		return r.block.Batches, true, nil
+	}
+	if r.isDue() {
+		s.unread = s.begin(ctx, state, hash, r, true)
+	} else if done {
+		err = r.err
+	}
+	return nil, false, err
+}
+
+// batchesIn reads a settlement block's batches of the network's chains.
 // One that is too long for a record is cut into several.
 func (s *settlementSubject) batchesIn(ctx context.Context, state *safety.State, hash common.Hash) (batches []safety.Batch, err error) {
-	if err := s.fetch(ctx, hash, state.Network().Inbox); err != nil {
+	header, err := s.source.Header(ctx, hash)
+	if err != nil {
 		return nil, err
 	}
-	for _, whole := range s.batches[hash] {
+	all, err := s.source.Batches(ctx, header, state.Network().Inbox)
+	if err != nil {
+		return nil, err
+	}
+	for _, whole := range all {
 		index, known := state.IndexOf(whole.ChainID)
 		if !known {
 			continue
@@ -169,67 +327,4 @@ func (s *settlementSubject) batchesIn(ctx context.Context, state *safety.State, 
 		}
 	}
 	return batches, nil
-}
-
-// fetch puts a settlement block's batches in the cache.
-func (s *settlementSubject) fetch(ctx context.Context, hash common.Hash, inbox common.Address) error {
-	if _, cached := s.batches[hash]; cached {
-		return nil
-	}
-	failures, _ := s.failures.Get(hash)
-	batches, err := s.read(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: failures}), hash, inbox)
-	if err != nil {
-		s.failures.Add(hash, failures+1)
-		return err
-	}
-	s.keep(hash, batches)
-	return nil
-}
-
-// readAhead only saves time. It tries each block once, and leaves any that is slow or large to fetch.
-func (s *settlementSubject) readAhead(ctx context.Context, blocks []safety.SettlementBlock, inbox common.Address) {
-	ctx, cancel := context.WithTimeout(ctx, unreadTimeout)
-	defer cancel()
-	var reading sync.WaitGroup
-	var keeping sync.Mutex
-	for _, b := range blocks {
-		if s.failures.Contains(b.Hash) {
-			continue
-		}
-		s.failures.Add(b.Hash, 0)
-		reading.Go(func() {
-			batches, err := s.read(ctx, b.Hash, inbox)
-			keeping.Lock()
-			defer keeping.Unlock()
-			if err == nil && sizeOf(batches) <= maxCachedBlocks/readAtOnce {
-				s.keep(b.Hash, batches)
-			}
-		})
-	}
-	reading.Wait()
-}
-
-func (s *settlementSubject) read(ctx context.Context, hash common.Hash, inbox common.Address) ([]ethrpc.Batch, error) {
-	header, err := s.source.Header(ctx, hash)
-	if err != nil {
-		return nil, err
-	}
-	return s.source.Batches(ctx, header, inbox)
-}
-
-func (s *settlementSubject) keep(hash common.Hash, batches []ethrpc.Batch) {
-	s.fetched.note()
-	if s.cachedBlocks > maxCachedBlocks || len(s.batches) > 2*maxRecordSettlementBlocks {
-		clear(s.batches)
-		s.cachedBlocks = 0
-	}
-	s.batches[hash] = batches
-	s.cachedBlocks += sizeOf(batches)
-}
-
-func sizeOf(batches []ethrpc.Batch) (blocks int) {
-	for _, batch := range batches {
-		blocks += 1 + len(batch.Hashes)
-	}
-	return blocks
 }

@@ -195,11 +195,25 @@ func (w *Watcher) Nodes() *verdict.Nodes { return &w.watched.Load().Nodes }
 // Settlement returns what is known of settlement, beside a state.
 func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
 	s, now := w.settlement, time.Now()
-	walks := func(p *poller) bool { return p.walking.Load() }
+	agreed := verdict.AgreedSettlement(state)
 	return verdict.Settlement{
-		Nodes: s.Nodes(), Agreed: verdict.AgreedSettlement(state), Recording: s.recording.Load() || s.fetched.lately(now),
-		Backlog: slices.ContainsFunc(s.watched.Load().pollers, walks) && !s.Silent(now), HeardElsewhere: s.HeardElsewhere(now),
+		Nodes: s.Nodes(), Agreed: agreed, Recording: s.recording.Load() || s.fetched.lately(now),
+		Backlog: s.watched.Load().walksToNews(agreed) && !s.Silent(now), HeardElsewhere: s.HeardElsewhere(now),
 	}
+}
+
+// walksToNews reports whether the headers under some node's head are being read, and enough nodes are far enough from the
+// agreed head for that to bring news. A liar can always be walking, and the others are often a block or two ahead.
+func (w *watched) walksToNews(agreed verdict.Agreed) bool {
+	walks, far := false, 0
+	for k, p := range w.pollers {
+		r, walking := w.Readings[k], p.walking.Load()
+		astray := r.Tip.Number > agreed.Final && !agreed.Has(r.Tip) && !r.Has(agreed.At(agreed.Top))
+		if walking || astray || r.Tip.Number > agreed.Top+2 {
+			walks, far = walks || walking, far+1
+		}
+	}
+	return walks && far >= w.Agree
 }
 
 // Follow tells the watcher of a new agreed state. After a revision, the nodes that showed

@@ -1,0 +1,65 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// readAlready returns a subject that has read some blocks. Its nodes serve no other.
+func readAlready(t *testing.T, blocks ...safety.SettlementBlock) *settlementSubject {
+	s := Settlement(agreedOn(t), uselessNodes(t), quiet).subject.(*settlementSubject)
+	s.chains = 1
+	for _, b := range blocks {
+		r := &read{cancel: func() {}, done: make(chan struct{}), block: b}
+		close(r.done)
+		s.blocks[b.Hash] = r
+	}
+	return s
+}
+
+func posting(hash byte, chain uint32, count int) safety.SettlementBlock {
+	return safety.SettlementBlock{Hash: common.Hash{hash}, Batches: []safety.Batch{{Chain: chain, Hashes: make([]common.Hash, count)}}}
+}
+
+func (s *settlementSubject) completed(t *testing.T, replaces api.Block, shown ...safety.SettlementBlock) *safety.Settlement {
+	record, _ := s.complete(t.Context(), s.Replica.Load().State, &safety.Settlement{Replaces: replaces, Blocks: shown})
+	completed, _ := record.(*safety.Settlement)
+	return completed
+}
+
+func TestAReorganizationIsRecordedWholeHoweverMuchOneChainPosts(t *testing.T) {
+	blocks := []safety.SettlementBlock{posting(1, 7, maxChainPostedBlocks), posting(2, 7, maxChainPostedBlocks), posting(3, 0, 1)}
+	s := readAlready(t, blocks...)
+	if got := s.completed(t, settlement, blocks...).Blocks; len(got) != 3 || len(got[0].Omitted) != 1 || len(got[1].Batches) != 0 || len(got[2].Batches) != 1 {
+		t.Errorf("the reorganization has %d blocks, or the wrong chain's batches", len(got))
+	}
+	if got := s.completed(t, api.Block{}, blocks...).Blocks; len(got) != 2 || len(got[1].Batches) != 1 {
+		t.Errorf("an ordinary record has %d blocks, or has lost a batch", len(got))
+	}
+}
+
+func TestAReorganizationWaitsAWhileForABlockThatCannotBeRead(t *testing.T) {
+	first, second := posting(1, 0, 1), posting(2, 0, 1)
+	s := readAlready(t, first)
+	if s.completed(t, settlement, first, second) != nil {
+		t.Fatal("it did not wait")
+	}
+	s.reorg.Since = time.Now().Add(-reorgPatience)
+	if got := s.completed(t, settlement, first, second); got == nil || len(got.Blocks) != 1 {
+		t.Errorf("in the end the record is %v", got)
+	}
+}
+
+func TestTheReadOfADroppedSettlementBlockIsGivenUp(t *testing.T) {
+	rival, givenUp := posting(2, 0, 1), false
+	s := readAlready(t, rival)
+	s.blocks[common.Hash{1}] = &read{cancel: func() { givenUp = true }, done: make(chan struct{})}
+	if got := s.completed(t, api.Block{}, rival); got == nil || len(got.Blocks) != 1 || !givenUp {
+		t.Errorf("the record is %v, and that the read was given up is %v", got, givenUp)
+	}
+}
