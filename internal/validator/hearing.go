@@ -160,7 +160,22 @@ func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
 				w.NoteHeardElsewhere()
 			}
 		}
+		if now := time.Now(); f.settlement.Nodes().Silent(verdict.Lately(now)) {
+			if _, heard := witnessed(v.askVoters(ctx, v.readers(snapshot.Voters)), 0, now); heard {
+				f.settlement.NoteHeardElsewhere() // A reader records batches too.
+			}
+		}
 	}
+}
+
+// readers returns the addresses of the other live validators that do not vote.
+func (v *Validator) readers(voters []config.Voter) (readers []config.Voter) {
+	for _, address := range v.health.Peers() {
+		if !slices.ContainsFunc(voters, func(voter config.Voter) bool { return voter.Peer == address }) {
+			readers = append(readers, config.Voter{Peer: address})
+		}
+	}
+	return readers
 }
 
 // witnessed returns the last move of the nodes with an index, by the voters' replies to requests sent at some time, and whether any voter hears them.

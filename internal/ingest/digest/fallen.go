@@ -50,6 +50,16 @@ func (m *matching) noteRival(state *safety.State, source int) {
 	}
 }
 
+// lackedBy returns a refutation if such a rival has gone, and lacked a message's log. The
+// rival needs no second reading: had it had the log, this block would have fallen with it.
+func (m *matching) lackedBy(c safety.Chain, consumed ethrpc.Consumed, rival api.Block) *safety.Refutation {
+	if rival.Number != consumed.BlockNumber || !c.IsGone(rival) || m.Logs.Index.Match(rival.Hash, consumed.Claim) != logindex.Differs {
+		return nil
+	}
+	m.grounds = grounds{consumed: consumed, rereadConsumer: true}
+	return m.refutation(consumed, api.ReasonNoSuchLog)
+}
+
 // refutationByFall says that a message matched a block that was live, and has fallen. It needs no second reading.
 func (m *matching) refutationByFall(c safety.Chain, consumed ethrpc.Consumed, lost api.Block) *safety.Refutation {
 	m.grounds = grounds{}

@@ -219,6 +219,11 @@ func (m *matching) confirmAbsence(ctx context.Context) error {
 		_, _ = m.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.Chain(source).Abandoned() })
 	}()
 	q := question{uint32(source), m.grounds.compared, claim.LogIndex}
+	go func() {
+		// Honest nodes may forget a block that has gone, and leave only a liar to drip it.
+		defer cancel()
+		_, _ = m.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.Chain(source).IsGone(q.Block) })
+	}()
 	readings, err := m.reread(ctx, q)
 	if slices.ContainsFunc(readings, func(r reading) bool { return r.has(claim) }) {
 		return errors.Join(errIndexWrong, m.audit(ctx, q))
