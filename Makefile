@@ -1,4 +1,4 @@
-.PHONY: floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
+.PHONY: attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -57,6 +57,10 @@ regressions:
 floods: build
 	go test -tags floods -run Isolation -v -count 1 -timeout 30m ./test/stories
 	scripts/flood-run.sh runs/flood
+
+# Hostile chains and nodes, timed against the promises.
+attacks:
+	go test -tags floods -run TestAttack -count 1 ./test/stories
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
 audit: build

@@ -169,7 +169,8 @@ func TestABlockThatABatchMovesToAWrongParentIsNotRefuted(t *testing.T) {
 	v.told()
 }
 
-// Every announcement is true, and undoes one more block from the top, faster than the node answers.
+// Every announcement undoes one more block from the top, faster than the node answers. Each ends at a block that
+// Belay has never seen, since one whose last block has fallen already is taken for a late one, and does nothing.
 func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
 	for _, to := range []string{"a rival", "a branch that it had left", "a rival of a posted block", "a lower head"} {
 		t.Run(to, func(t *testing.T) {
@@ -197,7 +198,7 @@ func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
 					t.Fatal("the rollback was hidden until the announcements ran out")
 				}
 				calls.Go(func() {
-					_ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, a[len(a)-1].Block)
+					_ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, api.Block{Number: 5000, Hash: a[k].Hash})
 				})
 			}
 		})
