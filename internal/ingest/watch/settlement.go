@@ -45,8 +45,9 @@ type settlementSubject struct {
 	// blocks has the reads of the blocks that the gate last wanted recorded, when the network had so many chains.
 	blocks map[common.Hash]*read
 	chains int
-	// reorg is the head that a reorganization is about to replace, and since when.
-	reorg verdict.Suspicion
+	// replacing is the head that a reorganization is about to replace. reorg times the wait for its blocks, of which a pause is no part.
+	replacing api.Block
+	reorg     verdict.Stopwatch
 
 	// unread, unless nil, is the read of an old block, for the chain after lastRead.
 	unread   *read
@@ -134,11 +135,12 @@ func (s *settlementSubject) complete(ctx context.Context, state *safety.State, r
 		sleep.Unless(ctx, verdict.MaxLag, s.blocks[shown[0].Hash].done)
 		ready, err = s.readBlocks(ctx, state, shown)
 	}
-	if record.Replaces != s.reorg.About {
-		s.reorg = verdict.Suspicion{About: record.Replaces, Since: time.Now()}
+	if record.Replaces != s.replacing {
+		s.replacing, s.reorg = record.Replaces, verdict.Stopwatch{}
 	}
+	s.reorg.Look(time.Now(), verdict.MaxLag)
 	switch reorg := record.Replaces != (api.Block{}); {
-	case reorg && len(ready) < len(shown) && time.Since(s.reorg.Since) < reorgPatience:
+	case reorg && len(ready) < len(shown) && s.reorg.Total < reorgPatience:
 		return nil, err
 	case reorg:
 		fit(ready)

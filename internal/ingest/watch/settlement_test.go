@@ -2,7 +2,6 @@ package watch
 
 import (
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -49,7 +48,7 @@ func TestAReorganizationWaitsAWhileForABlockThatCannotBeRead(t *testing.T) {
 	if s.completed(t, settlement, first, second) != nil {
 		t.Fatal("it did not wait")
 	}
-	s.reorg.Since = time.Now().Add(-reorgPatience)
+	s.reorg.Total = reorgPatience
 	if got := s.completed(t, settlement, first, second); got == nil || len(got.Blocks) != 1 {
 		t.Errorf("in the end the record is %v", got)
 	}
