@@ -90,7 +90,7 @@ until one is found of which all of it is true. Then it becomes part of the truth
 - While a source shows timestamps that fall, or Belay cannot read what it has posted, no clock runs for a consumer that it has yet to match.
 - Nodes that freeze during a rewind look like a source that never rebuilds. So the consumer of a log that has reappeared behind them may fall.
 - A batch at the wrong heights may displace blocks only while some validator may be unable to read the block that contradicts it.
-- Where settlement is slower than 4 s and its nodes have frozen, a dropped batch may displace newer blocks, if the chain never showed the batch's own. [No design can do better](gate.md#what-no-design-can-do).
+- Where settlement is slower than 7 s and its nodes have frozen, a dropped batch may displace newer blocks, if Belay cannot know that the chain showed the batch's own. And a chain that slow, frozen on a rival, may lose a block of a dropped batch that it had followed. [No design can do better](gate.md#what-no-design-can-do).
 
 It does not judge whether a retry was needed, except at recovery. Meridian does.
 A restore comes only after the storm, with no faults of its own. Messages never expire, and every block is small.

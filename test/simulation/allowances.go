@@ -25,8 +25,8 @@ const (
 	recoveryWithin = 20 * time.Second
 )
 
-// Three cases that no design can meet are allowed too, where they arise: [world.variantsOf] has slow settlement frozen on a dropped batch,
-// [consumption.spares] a log that reappears behind frozen nodes, and [world.concernedIn] a forgery whose source is late with its next block.
+// Some cases that no design can meet are allowed too, where they arise: [world.variantsOf] has slow settlement frozen on a dropped batch, and a slow
+// chain frozen before it followed one. [consumption.spares] has a log that reappears behind frozen nodes, and [world.concernedIn] a forgery whose source is late with its next block.
 
 // These are no allowances of the promises, but say when the judge looks.
 const (
@@ -73,6 +73,9 @@ func (c *chain) waitToCallAbsent() time.Duration {
 	return 0
 }
 
-// waitToSendBack does too. Nodes: "where a chain's nodes have left a posted block, sending it back, or
+// slow reports whether a source's next block may come too late for a cascade's 10 s. Only then can no design tell in time whether its nodes have frozen.
+func (c *chain) slow() bool { return c.blockTime > 7*time.Second }
+
+// waitToSendBack lengthens a clock too. Nodes: "where a chain's nodes have left a posted block, sending it back, or
 // refuting a message by that block, waits for settlement's next block, and so does that clock".
 func (w *world) waitToSendBack() time.Duration { return w.settlement.blockTime }

@@ -52,8 +52,8 @@ type block struct {
 	everPublished, everPosted bool
 	// endsBatch is set once it has been the last of a batch.
 	endsBatch bool
-	// shownBy has the nodes that have shown it to a validator, as their head or below it.
-	shownBy []*node
+	// sightings has each node that has shown it to a validator, as its head or below that. Those of a validator go if it stops before any has reported the block.
+	sightings []sighting
 	// shownTo has the validators to which the sequencer's node has shown it, less those that stopped before any had reported it.
 	shownTo []*machine
 	// disownedSince and disownedAt are when its chain first and last gave what counts as proof that it had dropped it, true or not.
@@ -65,6 +65,18 @@ type block struct {
 
 	history
 	said
+}
+
+type sighting struct {
+	at *node
+	by *machine
+}
+
+// wasShown reports whether Belay can know that enough nodes to agree have shown the block.
+func (b *block) wasShown() bool {
+	return b.chain.agreeAre(func(n *node) bool {
+		return slices.ContainsFunc(b.sightings, func(s sighting) bool { return s.at == n })
+	})
 }
 
 // consumption is one message that a block consumes.

@@ -255,9 +255,9 @@ func (w *world) concernedIn(doomed *block) concern {
 	follows := func(c *chain, displaced bool) {
 		if k.needs |= c.is(reached); c.leftPostedUntil >= doomed.fallenSince {
 			sendBack = w.waitToSendBack()
-		} else if !displaced && c.astrayAboveUntil >= doomed.fallenSince {
+		} else if !displaced && c.astrayAboveUntil >= doomed.fallenSince && w.settlement.slow() {
 			// It never took the posted block, so the promises give no wait. But slow settlement cannot be told in time from one that has frozen on a dropped batch.
-			sendBack = max(sendBack, w.settlement.waitToCallAbsent())
+			sendBack = w.waitToSendBack()
 		}
 	}
 	seen := map[*block]bool{}

@@ -204,14 +204,14 @@ func (w *world) wasTakenBack(k claim, earliest time.Duration) bool {
 }
 
 // momentOfTakenBack follows such a notice. Its blocks "return only once they are posted, or agree nodes show a new block on top of them". So it may fell no consumer
-// that came after either. What is built on a consumer that it rightly fells may be newer, but all of it must be true of a moment at which the blocks were unposted.
+// that came after either. What is built on a consumer that it rightly fells may be newer: "invalid is for ever, for that hash and all built on it".
 func (w *world) momentOfTakenBack(k claim, earliest time.Duration) (standing, bool) {
 	k.fault.disownedSince, k.fault.disownedAt = 0, max(k.fault.disownedAt, k.fault.builtUponAt())
-	if _, found := w.momentOf(k.firsts(), earliest); !found {
-		return standing{}, false
+	s, found := w.momentOf(k.firsts(), earliest)
+	if found {
+		k.fault.disownedAt = max(k.fault.disownedAt, now())
 	}
-	k.fault.disownedAt = max(k.fault.disownedAt, now())
-	return w.momentOf(k, earliest)
+	return s, found
 }
 
 // firsts leaves out of a claim what is built on each chain's first invalid block. What is only rolled back stays in.
@@ -293,7 +293,7 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 	ownFall := (k.cause == api.CauseRollback || k.cause == api.CauseAbandoned) && k.fault.chain != w.settlement
 	// A rollback may rest on what counts as proof, whatever the truth.
 	lasted := i+1 == len(w.moments) || w.moments[i+1].at > k.fault.disownedSince
-	if ownFall && lasted && k.fault.disownedAt >= m.at && k.fault.parent != nil {
+	if ownFall && k.fault.parent != nil && (lasted && k.fault.disownedAt >= m.at || k.cause == api.CauseRollback && k.fault.hiddenByRival(m.at)) {
 		m.heads = slices.Clone(m.heads)
 		m.heads[k.fault.chain.index] = k.fault.parent
 		variants = append(variants, m)
@@ -308,10 +308,8 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 	}
 	// Nodes that have frozen on a dropped batch cannot be told from a slow settlement within a conflict's 10 s.
 	// Those are longer only if the chain's nodes have been seen to leave the posted block.
-	hidden := k.cause == api.CauseSettlementConflict && w.settlement.waitToCallAbsent() > 0 && m.at < w.settlement.trailingUntil &&
-		slices.ContainsFunc(k.falls, func(f fall) bool {
-			return f.rolledBack && f.on != nil && len(f.on.at(f.first.Number).shownBy) < f.on.chain.agree()
-		})
+	hidden := k.cause == api.CauseSettlementConflict && w.settlement.slow() && m.at < w.settlement.trailingUntil &&
+		slices.ContainsFunc(k.falls, func(f fall) bool { return f.rolledBack && f.on != nil && !f.on.at(f.first.Number).wasShown() })
 	unreached := ownFall && !w.reachedSettlementAt(m.at)
 	for ; i > 0 && (w.moments[i].at > seen || unreached && !w.moments[i].settlement.batchesRead); i-- {
 		if older := w.moments[i-1].settlement; older != m.settlement && (ownFall || hidden || present.holds(older)) {
@@ -320,6 +318,13 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 		}
 	}
 	return variants
+}
+
+// hiddenByRival reports whether Belay knows a block only from a batch, while its slow chain's nodes have frozen on a rival. Once the batch is
+// dropped, that cannot be told within the cascade's 10 s from a chain that never followed it.
+func (b *block) hiddenByRival(at time.Duration) bool {
+	return b.chain.slow() && b.publishedAt <= at && at < b.chain.trailingUntil && b.everPosted && !b.wasShown() &&
+		slices.ContainsFunc(b.parent.children, (*block).wasShown)
 }
 
 func (k claim) holdsIn(s standing, m moment) bool {

@@ -108,7 +108,7 @@ func (t *trial) dateConflict(c *cascade) {
 	c.queuedUntil = t.waitsBehind(c.rivalBlock)
 	// The promises give no wait for a chain that never took the posted block, and builds a rival
 	// afterwards. But slow settlement cannot be told in time from one that has frozen on a dropped batch.
-	if c.rivalBlock.published <= at || c.rivalBlock.posted < first.published && t.settler.absenceWait() > 0 {
+	if c.rivalBlock.published <= at || c.rivalBlock.posted < first.published && t.settler.slow() {
 		c.waitsUntil = t.settler.nextBlockSeen(max(at, first.seen()))
 	}
 }

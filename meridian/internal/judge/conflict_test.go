@@ -125,6 +125,7 @@ var conflictPairs = []pair{
 		s.at(13.9).conflict(rival, rival, a)
 	}},
 	{"one that never had the posted block is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
+		s.run.SettlementBlockTime = 7 * history.Second
 		rival := s.next(chainA)
 		s.post(rival)
 		a := s.grow(chainA)
@@ -132,15 +133,15 @@ var conflictPairs = []pair{
 		s.at(either(bad, 10.1, 9.9)).conflict(a, a, rival)
 	}},
 	{"unless settlement is slow", []rule{ruleChainTold}, func(s *story, bad bool) {
-		s.run.SettlementBlockTime = 6 * history.Second
+		s.run.SettlementBlockTime = 8 * history.Second
 		rival := s.next(chainA)
 		s.post(rival)
 		a := s.grow(chainA)
-		s.at(6).post()
-		s.at(either(bad, 16.1, 15.9)).conflict(a, a, rival)
+		s.at(8).post()
+		s.at(either(bad, 18.1, 17.9)).conflict(a, a, rival)
 	}},
 	{"one whose block a batch displaces is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
-		s.run.SettlementBlockTime = 6 * history.Second
+		s.run.SettlementBlockTime = 8 * history.Second
 		rival := s.next(chainA)
 		a := s.grow(chainA)
 		s.post(rival)
