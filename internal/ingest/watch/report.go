@@ -85,6 +85,8 @@ func (r *reporter) report(ctx context.Context, state *safety.State, ruled safety
 	if turn = r.turnWait() - time.Since(r.newsSince); turn > 0 {
 		return turn
 	}
+	r.proposed.note()
+	defer r.proposed.Store(nil)
 	if ordinary {
 		err = r.Batcher.Submit(ctx, record)
 	} else {

@@ -60,6 +60,8 @@ type Watcher struct {
 	// recording is set while a record of settlement's blocks is on its way. fetched is when one of them was last read.
 	recording               atomic.Bool
 	fetched, heardElsewhere lastTime
+	// proposed is when the reporter began to wait for the agreed log, if it is waiting.
+	proposed lastTime
 	// unrecordable is why the last news could not be reported, or nil.
 	unrecordable atomic.Pointer[error]
 }
@@ -197,7 +199,7 @@ func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
 	s, now := w.settlement, time.Now()
 	agreed := verdict.AgreedSettlement(state)
 	return verdict.Settlement{
-		Nodes: s.Nodes(), Agreed: agreed, Recording: s.recording.Load() || s.fetched.lately(now),
+		Nodes: s.Nodes(), Agreed: agreed, Recording: s.recording.Load() || s.fetched.lately(now) || s.heldUp(now),
 		Backlog: s.watched.Load().walksToNews(agreed) && !s.Silent(now), HeardElsewhere: s.HeardElsewhere(now),
 	}
 }
@@ -214,6 +216,12 @@ func (w *watched) walksToNews(agreed verdict.Agreed) bool {
 		}
 	}
 	return walks && far >= w.Agree
+}
+
+// heldUp reports whether a record has long been on its way, even one that has no blocks. Until it arrives, no other is proposed.
+func (w *Watcher) heldUp(now time.Time) bool {
+	since := w.proposed.Load()
+	return since != nil && now.Sub(*since) > verdict.MaxLag/2
 }
 
 // Follow tells the watcher of a new agreed state. After a revision, the nodes that showed
