@@ -285,5 +285,6 @@ func (s *source) showUnbuilt(c safety.Chain, number uint64, earliest, at time.Ti
 	count := func(is func(timedHead) bool) int { return s.count(func(n *node) bool { return had(n, is) }) }
 	left := had(s.nodes[0], low) || !s.config.Sequencer && count(low) > 0 || len(c.Rewinds(number)) > 0
 	longLow := func(h timedHead) bool { return low(h) && at.Sub(h.at) >= dipLasts }
-	return count(low) >= s.config.Agree || left && count(lowOrKept) >= s.config.Agree || s.config.Sequencer && had(s.nodes[0], longLow)
+	rose := s.count(func(n *node) bool { return n.fault == healthy && !had(n, lowOrKept) }) >= s.config.Agree
+	return count(low) >= s.config.Agree || left && count(lowOrKept) >= s.config.Agree || s.config.Sequencer && had(s.nodes[0], longLow) && !rose
 }
