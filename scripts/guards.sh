@@ -116,7 +116,7 @@ guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'a
 guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'r.stay.shown.Before(first)' 'false' internal/verdict .
 guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' 'false' internal/verdict .
 guard 'Gate: a slow chain must move to undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' '!l.agreed.shown(b.Number)' internal/verdict .
-guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go 'left || nodes.Heard(r, moving)' 'true' internal/verdict .
+guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go ' && nodes.Heard(r, moving)' '' internal/verdict .
 
 # The gate: the wait for settlement.
 guard 'Gate: a rival does not wait for settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' internal/verdict .
@@ -153,13 +153,13 @@ guard 'Absent: a head that has just come down counts though it is frozen' verdic
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
 guard 'Absent: a low head counts though the others have a new block' verdict/proof.go 'return !nodes.anyNew(agreed, w.Now) && ' 'return ' internal/verdict .
 guard "Absent: one low head is enough though none is the sequencer's" verdict/proof.go 'nodes.deciding(nodes.Agree)' 'nodes.deciding(1)' internal/verdict .
-guard 'Absent: replicas on a fallen branch count though no node has left it' verdict/proof.go 'case left && agreed' 'case agreed' internal/verdict .
+guard 'Absent: replicas on a fallen branch count though no node has left it' verdict/proof.go 'case left && (' 'case (' internal/verdict .
 guard 'Absent: replicas on a fallen branch never count' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'false' internal/verdict .
 guard 'Absent: replicas count though they have built on a fallen branch' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'true' internal/verdict .
 guard 'Absent: a replica that trails shows that the sequencer has left' verdict/proof.go 'nodes.deciding(1).Concur' '(&Nodes{Agree: 1, Readings: nodes.Readings}).Concur' internal/verdict .
 guard 'Absent: any rewound node counts though another has a new block' verdict/proof.go 'nodes.Sequencer || !nodes.anyNew(agreed, w.Now)' 'true' internal/verdict .
 guard "Absent: one replica's new block outweighs the sequencer" verdict/proof.go 'nodes.Sequencer || ' '' internal/verdict .
-guard 'Absent: replicas on an invalid block must move though the sequencer has left it' verdict/proof.go 'return left || nodes' 'return nodes' internal/verdict .
+guard 'Absent: replicas on an invalid block must move though the sequencer has left it' verdict/proof.go 'f.disobeys(r, agreed) || ' '' internal/verdict .
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .

@@ -139,3 +139,33 @@ func TestAPostedBlockDoesNotShowThatTheHeightAboveItIsUnbuilt(t *testing.T) {
 		t.Error("it does, though the new block there may have the same log")
 	}
 }
+
+// The chain may have obeyed, and built the same log again. A healthy replica would have followed it to the posted rival.
+func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
+	s := newFallenScene(t, func(s *fallenScene) {
+		s.heads["2'"] = s.child(s.blocks[1], s.now)
+		s.apply(s.posting(s.blocks[1], s.heads["2'"]))
+		s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseSettlementConflict, First: s.blocks[2].Block(), Newest: s.state.Newest()})
+		s.nodes.BlockTime = quickBlockTime
+	})
+	if s.refutes([3]string{"2'", "4", "4"}) {
+		t.Error("they do though they stand still")
+	}
+	if !s.refutes([3]string{"2'", "2'", "4"}) {
+		t.Error("those that have obeyed do not")
+	}
+}
+
+// Both nodes must agree, so the replica's block is never agreed, and no notice names it.
+func TestAReplicaThatKeepsABlockWhichTheSequencerDroppedHoldsUpNoRefutation(t *testing.T) {
+	s := newFallenScene(t, (*fallenScene).rollBack)
+	s.nodes.Readings = s.nodes.Readings[:2]
+	s.show(tick, [3]string{"3'", "2"})
+	s.show(tick, [3]string{"2", "3'"})
+	if s.refutes([3]string{"2", "3'"}) {
+		t.Error("it refutes while the sequencer's node may only have restarted behind")
+	}
+	if s.show(dipLasts, [3]string{"2", "3'"}); !s.refutes([3]string{"2", "3'"}) {
+		t.Error("it does not once that node has stayed low for long enough")
+	}
+}

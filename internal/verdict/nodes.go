@@ -238,9 +238,10 @@ func (n *Nodes) hasNews(agreed Agreed, w Window) bool {
 	return any && agreed.lacks(shown.Head())
 }
 
-// anyNew reports whether even one node that is heard shows a new block.
+// anyNew reports whether even one node that is heard shows a new block. One that the sequencer's node had shown is not: a dip rolls that back too.
 func (n *Nodes) anyNew(agreed Agreed, now time.Time) bool {
-	return n.any(Lately(now), func(r *Reading) bool { return agreed.lacks(r.Tip) && !agreed.dropped(r.Tip) })
+	old := func(b api.Block) bool { return agreed.dropped(b) || n.Sequencer && n.Readings[0].showed(b) }
+	return n.any(Lately(now), func(r *Reading) bool { return agreed.lacks(r.Tip) && !old(r.Tip) })
 }
 
 // NewsSince returns when a node last began to show a head that is not agreed, or zero if none

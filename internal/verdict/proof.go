@@ -76,11 +76,11 @@ func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 	return nodes.Concur(w, func(r *Reading) bool {
 		announced := func(a safety.Rewind) bool { return r.Has(a.First) && r.Tip.Number <= a.Last.Number }
 		switch {
-		case f.disobeys(r, agreed):
-			return left || nodes.Heard(r, moving) // It may have frozen, and the chain have obeyed.
+		case f.disobeys(r, agreed) && nodes.Heard(r, moving): // Otherwise it may have frozen, and the chain have obeyed.
+			return true
 		case !r.Has(agreed.At(agreed.Live)):
 			return false
-		case left && agreed.chain.UndoneBy(r.Tip) > 0:
+		case left && (f.disobeys(r, agreed) || agreed.chain.UndoneBy(r.Tip) > 0):
 			return true
 		}
 		return f.rewound(r, agreed) || !back && slices.ContainsFunc(agreed.chain.Rewinds(f.Unbuilt), announced)

@@ -191,5 +191,10 @@ func (r *Reading) reached(low, high uint64, at func(uint64) api.Block) uint64 {
 	return max(peak, latest)
 }
 
+// showed reports whether the node is remembered to have shown a block.
+func (r *Reading) showed(b api.Block) bool {
+	return r.reached(b.Number, b.Number, func(uint64) api.Block { return b }) == b.Number
+}
+
 // InStep reports whether the node held every live block that was agreed when it was asked.
 func (r *Reading) InStep() bool { return r.lacks.value == 0 && !r.astray.value }
