@@ -103,10 +103,10 @@ guard 'Gate: frozen nodes of slow settlement bear out a batch that its chain has
 	'left && false || l.settlement.quick()' internal/verdict .
 guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)' \
 	'l.ask(&l.AskSettlement, &l.astray, MaxLag)' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'agreed.dropped(l.strayed.Head())' 'false' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'agreed.dropped(latest.Head())' 'false' internal/verdict .
 guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/rule.go ' || l.astray.About != agreed.At(agreed.Posted)' '' internal/verdict .
 guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, g.strayed)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
-guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/rule.go '!untold(l.strayed)' 'shown.rival(agreed) != l.strayed.rival(agreed)' internal/verdict .
+guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/rule.go '!untold(l.strayed)' 'latest.rival(agreed) != l.strayed.rival(agreed)' internal/verdict .
 guard 'Gate: blocks return under one that the sequencer dropped with them' verdict/rule.go 'w = l.nodes.moving(w, l.news.Since)' '' internal/verdict .
 guard 'Gate: blocks wait to return though no sequencer is marked' verdict/rule.go 'returning && l.nodes.Sequencer && ' 'returning && ' internal/verdict .
 guard 'Gate: blocks wait to return though the sequencer is on them' verdict/rule.go ' && l.agreed.Has(own.Tip)' ' && own != nil' internal/verdict .

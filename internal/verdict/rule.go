@@ -339,15 +339,16 @@ func (l *look) sentBack() bool {
 		rival := shown.rival(agreed)
 		return rival != api.Block{} && rival.Number <= agreed.Posted && !agreed.chain.SentBackFrom(rival)
 	}
-	if shown, _ := l.nodes.Concurred(agreed, lastReplies); !untold(shown) || agreed.chain.Forced() {
+	latest, _ := l.nodes.Concurred(agreed, lastReplies)
+	if !untold(latest) || agreed.chain.Forced() {
 		l.astray, l.strayed = Suspicion{}, Branch{}
 		return false
 	} else if !untold(l.strayed) {
-		l.astray, l.strayed = Suspicion{About: agreed.At(agreed.Posted), Since: l.now}, shown
+		l.astray, l.strayed = Suspicion{About: agreed.At(agreed.Posted), Since: l.now}, latest
 	}
 	w, late := l.ask(&l.Ask, &l.astray, MaxLag), l.astray.Since.Add(MaxLag)
 	// The nodes may have frozen on a branch that the chain left long ago, or before it posted more.
-	if agreed.dropped(l.strayed.Head()) || l.astray.About != agreed.At(agreed.Posted) {
+	if agreed.dropped(latest.Head()) || l.astray.About != agreed.At(agreed.Posted) {
 		w = l.nodes.moving(w, late)
 	}
 	// A batch that came while the chain was on this branch is a conflict, and cannot wait for a slow settlement's next block.

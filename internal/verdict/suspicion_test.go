@@ -87,3 +87,17 @@ func TestARollbackWaitsForSettlementsUnreadHeadersButNotForEver(t *testing.T) {
 	s.givesNothing(backlogPatience, "while they are being read")
 	s.gives(MaxLag + 2*tick)
 }
+
+// The nodes go back to a block that had fallen, and at once build on it. That shows that they have not frozen on it.
+func TestAChainThatBuildsOnAFallenRivalOfAPostedBlockIsSentBackInTime(t *testing.T) {
+	s := newStepScene(t, 12*time.Second, 0)
+	posted := s.rival(3)
+	s.head = posted
+	s.apply(s.gives(2 * RivalLasts))
+	s.givesNothing(tick, "for the new block")
+	s.post(s.blocks[1], s.blocks[2], posted)
+	s.head = s.blocks[3]
+	s.givesNothing(MaxLag/2, "while its node may be trailing")
+	s.head = s.child(s.head, s.now)
+	s.gives(2 * MaxLag)
+}
