@@ -113,7 +113,7 @@ guard 'Gate: blocks wait to return though the sequencer is on them' verdict/rule
 guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(b, moving(nodes))' 'return nodes.Stands(b, w)' internal/verdict .
 guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'onIt = moving(nodes)' '' internal/verdict .
 guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'false' internal/verdict .
-guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'r.stay.shown.Before(first)' 'false' internal/verdict .
+guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'isTip).Before(first)' 'isTip).IsZero()' internal/verdict .
 guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' 'false' internal/verdict .
 guard 'Gate: a slow chain must move to undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' '!l.agreed.shown(b.Number)' internal/verdict .
 guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go ' && nodes.Heard(r, moving)' '' internal/verdict .

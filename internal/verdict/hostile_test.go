@@ -244,3 +244,16 @@ func TestOneRewoundNodeShowsNoLogAbsentWhileAnotherHasANewBlock(t *testing.T) {
 		}
 	}
 }
+
+// The second node trails. It gets a block that the others have just left, and freezes on it. The third lies.
+func TestALiarAndANodeThatFrozeJustAfterItGotAnOlderRivalUndoNothing(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	s.nodes.BlockTime = quickBlockTime
+	older, b := s.child(s.blocks[1], s.now), s.child(s.blocks[1], s.now)
+	s.poll(tick, older, s.blocks[1], s.blocks[1])
+	s.eachShows(MaxLag/2, b, s.blocks[1], b)
+	s.eachShows(tick, b, older, b)
+	s.want(b, 0)
+	s.eachShows(3*MaxLag, b, older, older)
+	s.want(b, 0)
+}

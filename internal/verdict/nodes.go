@@ -277,9 +277,14 @@ func (n *Nodes) young(w Window) uint64 {
 
 // publishedBy returns a time by which an agreed block had been published. latest is one that is known already.
 func (n *Nodes) publishedBy(agreed Agreed, number uint64, latest time.Time) time.Time {
+	return n.firstShown(latest, func(head api.Block) bool { return head.Number >= number && agreed.Has(head) })
+}
+
+// firstShown returns when any node first showed such a head, or latest if that is earlier.
+func (n *Nodes) firstShown(latest time.Time, such func(head api.Block) bool) time.Time {
 	for _, r := range n.Readings {
 		for s := range r.stays {
-			if s.tip.Number >= number && agreed.Has(s.tip) && s.shown.Before(latest) {
+			if such(s.tip) && s.shown.Before(latest) {
 				latest = s.shown
 			}
 		}

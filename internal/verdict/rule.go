@@ -274,9 +274,9 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	if held && !older && !obeying {
 		return true
 	}
-	late := l.ask(&l.Ask, &l.absent, MaxLag)
-	if first := l.nodes.publishedBy(l.agreed, b.Number, l.now); first.Before(l.now) && r.stay.shown.Before(first) {
-		older = true // It had its head before any node had the block.
+	late, isTip := l.ask(&l.Ask, &l.absent, MaxLag), func(head api.Block) bool { return head == r.Tip }
+	if first := l.nodes.publishedBy(l.agreed, b.Number, l.now); first.Before(l.now) && l.nodes.firstShown(first, isTip).Before(first) {
+		older = true // Some node had this one's head before any had the block.
 	}
 	fromBatch := !l.agreed.shown(b.Number) && l.nodes.quick() // With slower blocks there is no time to rule that out.
 	if mayBeFrozen := older || fromBatch || !l.nodes.Stands(rival, late); mayBeFrozen && !held {
