@@ -31,8 +31,8 @@ type Reading struct {
 	// Node names the node in the agreed log. The sequencer's own is 0, whatever its URL.
 	Node uint32
 	Reply
-	// Revision and top are the agreed branch's, as the validator held it before it asked.
-	Revision, top uint64
+	// Revision and newest are the agreed branch's, as the validator held it before it asked.
+	Revision, newest uint64
 
 	// stay is the node's time at Tip. earlier has those before it, for the last SupportAllowance, oldest first.
 	stay    stay
@@ -84,7 +84,7 @@ type dip struct {
 // Next returns the reading after one more reply. The validator held agreed before it asked.
 func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	next := *r
-	next.Reply, next.Revision, next.top = reply, agreed.Revision, agreed.Top
+	next.Reply, next.Revision, next.newest = reply, agreed.Revision, agreed.newest
 	if reply.Tip != r.Tip {
 		next.stay, next.earlier = stay{tip: reply.Tip, moved: r.Asked, shown: reply.Answered}, r.staysSince(reply.Asked.Add(-SupportAllowance))
 	}
@@ -136,7 +136,7 @@ func (r *Reading) timeDips(last *Reading, agreed Agreed) []dip {
 		return nil
 	}
 	var dips []dip
-	if tip <= last.Tip.Number && agreed.Top <= last.top {
+	if tip <= last.Tip.Number && agreed.newest == last.newest {
 		dips = slices.DeleteFunc(slices.Clone(last.dips), func(d dip) bool { return d.to >= agreed.Top })
 		for k := range dips {
 			dips[k].lasted.Look(r.Asked, MaxLag)

@@ -101,3 +101,16 @@ func TestAChainThatBuildsOnAFallenRivalOfAPostedBlockIsSentBackInTime(t *testing
 	s.head = s.child(s.head, s.now)
 	s.gives(2 * MaxLag)
 }
+
+// The validator is cut off from the node, which meanwhile shows a new block and restarts behind it.
+func TestTheTimeOfADipDoesNotCountAgainstABlockThatCameSince(t *testing.T) {
+	s := newScene(t, 2)
+	for range dipLasts/tick + 2 {
+		s.poll(tick, s.blocks[1])
+	}
+	s.apply(&safety.Rewind{First: s.blocks[2].Block(), Last: s.blocks[2].Block()})
+	next := s.child(s.blocks[1], s.now)
+	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: s.blocks[1].Block(), Headers: []safety.Header{{Hash: next.Hash, Time: next.Time}}, Reached: []safety.Reached{{Number: 2}}})
+	s.shows(s.blocks[1], dipLasts/2)
+	s.want(next, 1)
+}
