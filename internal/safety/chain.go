@@ -231,10 +231,11 @@ func (s *State) recall(c *chain, b api.Block) *block {
 }
 
 // rememberInvalid makes a block that is not on the branch invalid. Nothing rests on it, so nothing falls.
+// A notice that only rolled it back has not reported this: its chain may go back to it once it is posted.
 func (c *chain) rememberInvalid(b api.Block, f fate) {
 	invalid := block{Block: b}
 	if gone := c.findGone(b); gone != nil {
-		invalid, f.Notice = *gone, cmp.Or(f.Notice, gone.Fate.Notice)
+		invalid = *gone
 	}
 	invalid.Fate, invalid.Links, invalid.Lived = &f, nil, false
 	c.remember(&invalid)
