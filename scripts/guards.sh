@@ -128,11 +128,11 @@ guard 'Gate: a rival from before a batch was dropped need not move' verdict/rule
 guard "Gate: settlement's unread headers are not waited for" verdict/gate.go 'settlement.Backlog && ' 'false && ' internal/verdict .
 guard "Gate: settlement's unread headers are waited for for ever" verdict/gate.go ' && s.waited.Total < backlogPatience' '' internal/verdict .
 guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
-guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go 'settlement.HeardElsewhere || ' '' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/gate.go 'if r.peak.Has(r.Tip) &&' 'if false &&' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 's.evenFrozen().highest' 's.highest' internal/verdict .
+guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go ' || settlement.HeardElsewhere' '' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/gate.go 'if r.peak.Has(r.Tip) {' 'if false {' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 'nodes := settlement.evenFrozen()' 'nodes := new(*settlement.Nodes)' internal/verdict .
 guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!settlement.any(Lately(now), ahead) ||' 'ahead != nil ||' internal/verdict .
-guard 'Gate: one node of settlement holds up a rollback for ever' verdict/gate.go ' || s.blind.Total >= MaxLag' '' internal/verdict .
+guard 'Gate: one node of settlement holds up a rollback for ever' verdict/gate.go ' || s.waited.Total >= MaxLag' '' internal/verdict .
 guard 'Gate: a block of settlement that cannot be read is waited for for ever' verdict/gate.go 's.blind.Total >= settlementPatience' 'false' internal/verdict .
 guard 'Gate: silent settlement is waited for for ever' verdict/gate.go 'return s.blind.Total >= MaxLag' 'return false' internal/verdict .
 guard 'Gate: a pause counts as waiting for settlement' verdict/gate.go 's.blind.Look(now, 2*LookPace)' 's.blind.Look(now, time.Hour)' internal/verdict .

@@ -35,8 +35,8 @@ type Suspicion struct {
 	borneOut time.Time
 	// waited is how long it has waited for settlement, and blind how long since anything got on.
 	waited, blind Stopwatch
-	// needed is the height that settlement's nodes had reached, up to their first replies after it arose. noted is set by those.
-	needed uint64
+	// needed is the branch that settlement's nodes had concurred on by MaxLag after it arose. noted is set from then on.
+	needed Branch
 	noted  bool
 	// overdue is set if most of the cascade's time went before it arose, as with a dip.
 	overdue bool
@@ -88,19 +88,25 @@ func (s Settlement) stands(w Window) bool { return s.Stands(s.Agreed.At(s.Agreed
 
 func (s Settlement) recorded(w Window) bool { return s.Recorded(s.Agreed, w) }
 
-// reached returns the height that enough nodes have shown, even if they have since died, frozen or come back behind.
-func (s Settlement) reached() uint64 {
-	number, _ := s.evenFrozen().highest(lastReplies, func(r *Reading) (uint64, bool) {
-		if r.peak.Has(r.Tip) && r.peak.Has(s.Agreed.At(s.Agreed.Top)) {
-			return r.peak.Head().Number, true
+// need notes the settlement blocks that a suspicion waits for. They stay needed if the nodes die, freeze or fall behind, but not if they show others.
+func (s *Suspicion) need(settlement Settlement, w Window) {
+	nodes := settlement.evenFrozen()
+	if nodes.Concur(lastReplies, func(r *Reading) bool { return !s.needed.Has(r.Tip) && !r.Has(s.needed.Head()) }) {
+		s.needed, s.noted = Branch{}, false
+	}
+	if s.noted {
+		return
+	}
+	s.noted = w.Now.Sub(s.Since) >= MaxLag && nodes.Concur(w, func(r *Reading) bool { return r.Head() == r.Tip })
+	nodes.Readings = slices.Clone(nodes.Readings)
+	for k, r := range nodes.Readings {
+		if r.peak.Has(r.Tip) {
+			nodes.Readings[k] = &Reading{Reply: Reply{Branch: r.peak, Asked: r.Asked}}
 		}
-		return r.Tip.Number, true
-	})
-	return number
-}
-
-func (s Settlement) reorganizing() bool {
-	return s.evenFrozen().Concur(lastReplies, func(r *Reading) bool { return r.rival(s.Agreed) != api.Block{} })
+	}
+	if shown, _ := nodes.Concurred(settlement.Agreed, lastReplies); shown.Head().Number >= s.needed.Head().Number {
+		s.needed = shown
+	}
 }
 
 // LookPace is how often a suspicion must be looked at.
@@ -111,21 +117,19 @@ const LookPace = 100 * time.Millisecond
 // their reading gets on. Later ones are not, as they never end, and a rollback must be reported while settlement is down.
 func (s *Suspicion) Unposted(settlement Settlement, now time.Time) bool {
 	w, agreed := s.evidence(0, now), settlement.Agreed
-	if !s.noted {
-		s.needed, s.noted = settlement.reached(), !settlement.evenFrozen().Silent(w)
-	}
+	s.need(settlement, w)
 	// One node may be the first to show the batch. If it is lying, that costs a second.
 	ahead := func(r *Reading) bool { return agreed.lacks(r.Tip) && !settlement.hadNoMore(r, agreed, w) }
-	unread := agreed.Top < min(s.needed, settlement.reached()) // Settlement may have reorganized since.
+	unread := s.needed.Head() != api.Block{} && agreed.lacks(s.needed.Head())
 	s.waited.Look(now, 2*LookPace)
 	switch s.blind.Look(now, 2*LookPace); {
 	case agreed.settlement.SettlementStale():
 		return false // After a restore any block may be posted, and no clock runs.
 	case !unread && settlement.recorded(w):
-		return !settlement.any(Lately(now), ahead) || s.blind.Total >= MaxLag
+		return !settlement.any(Lately(now), ahead) || s.waited.Total >= MaxLag
 	case unread && settlement.Recording, settlement.Backlog && s.waited.Total < backlogPatience:
 		s.blind = Stopwatch{}
-	case !s.overdue && (unread || settlement.HeardElsewhere || settlement.reorganizing()):
+	case !s.overdue && (unread || settlement.HeardElsewhere):
 		return s.blind.Total >= settlementPatience
 	}
 	return s.blind.Total >= MaxLag

@@ -539,16 +539,15 @@ func TestADipWaitsOnlyASecondForASettlementThatAnotherVoterHears(t *testing.T) {
 
 // Each of settlement's blocks takes a moment to be recorded.
 func TestOneLyingSettlementNodeHoldsUpARollbackForASecondInAll(t *testing.T) {
-	s, anchor := newScene(t, 1), new(treeBlock)
-	anchor.Hash = s.state.SettlementAt(0).Hash
-	madeUp := s.child(anchor, s.now)
+	s := newStepScene(t, 0, 0)
+	madeUp := s.grow(s.settlementHead, 3)[3]
 	for suspicion := (Suspicion{Since: s.now}); ; s.now = s.now.Add(LookPace) {
-		settlement, waited := quietSettlement(s.state, s.now), s.now.Sub(suspicion.Since)
-		liar := read(new(Reading), madeUp, settlement.Agreed, s.now)
-		settlement.Nodes = &Nodes{Agree: 2, Readings: []*Reading{settlement.Readings[0], settlement.Readings[0], liar}}
-		if settlement.Recording = waited == MaxLag/2; settlement.Recording {
-			settlement.Readings[1] = liar
+		waited, agreed := s.now.Sub(suspicion.Since), AgreedSettlement(s.state)
+		if waited == MaxLag/2 {
+			s.post() // The validator's own state has it from the next look on.
 		}
+		honest, liar := read(new(Reading), s.settlementHead, agreed, s.now), read(new(Reading), madeUp, agreed, s.now)
+		settlement := Settlement{Nodes: &Nodes{Agree: 2, Readings: []*Reading{honest, honest, liar}}, Agreed: agreed, Recording: waited == MaxLag/2}
 		if suspicion.Unposted(settlement, s.now) {
 			if waited != MaxLag {
 				t.Errorf("it waits %v", waited)
@@ -684,4 +683,37 @@ func TestASignOfLifeIsAwaitedWheneverItFitsInACascade(t *testing.T) {
 	s.givesNothing(6*time.Second, "while settlement's node may be frozen")
 	s.post()
 	s.gives(2 * tick)
+}
+
+// Of settlement's three nodes, the one that trails answers before the second that has the block.
+func TestARollbackWaitsForABlockThatSettlementsFirstRepliesDidNotBothHave(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	suspicion, old := Suspicion{Since: s.now}, s.settlementHead
+	next, settlement := s.child(old, s.now), Settlement{Nodes: &Nodes{Agree: 2, Readings: unread(3)}, Agreed: AgreedSettlement(s.state)}
+	for heads := []*treeBlock{next, old}; s.now.Sub(suspicion.Since) < settlementPatience; heads = []*treeBlock{next, next, next} {
+		s.now = s.now.Add(LookPace)
+		for k, head := range heads {
+			settlement.Readings[k] = read(settlement.Readings[k], head, settlement.Agreed, s.now)
+		}
+		if suspicion.Unposted(settlement, s.now) {
+			t.Fatalf("it waits only %v", s.now.Sub(suspicion.Since))
+		}
+	}
+}
+
+// Both of settlement's nodes are needed. They show a reorganization, and one then goes back to the agreed branch.
+func TestARollbackWaitsForAReorganizationThatOneNodeNoLongerShows(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	rival := s.grow(s.settlementHead, 2)[2]
+	s.post()
+	suspicion, settlement := Suspicion{Since: s.now}, Settlement{Nodes: &Nodes{Agree: 2, Readings: unread(2)}, Agreed: AgreedSettlement(s.state)}
+	for heads := []*treeBlock{rival, rival}; s.now.Sub(suspicion.Since) < settlementPatience; heads[1] = s.settlementHead {
+		s.now = s.now.Add(LookPace)
+		for k, head := range heads {
+			settlement.Readings[k] = read(settlement.Readings[k], head, settlement.Agreed, s.now)
+		}
+		if suspicion.Unposted(settlement, s.now) {
+			t.Fatalf("it waits only %v", s.now.Sub(suspicion.Since))
+		}
+	}
 }
