@@ -164,6 +164,26 @@ func TestTheNextNodeIsAskedHoweverUsualASlowReplyLooks(t *testing.T) {
 	})
 }
 
+// The first reply comes while the call that races it is still connecting.
+func TestADistantNodeKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	nodes, _, _ := twins(t, 1, 1)
+	var away atomic.Bool
+	distant, _ := nodes[0].intercept(t, "", func(w http.ResponseWriter, r *http.Request) {
+		if away.Load() {
+			time.Sleep(2 * patience)
+		}
+		nodes[0].ServeHTTP(w, r)
+	})
+	n := follow(t, "http", distant).Nodes().Nodes[0]
+	for range 2 {
+		if _, err := n.HeaderAt(t.Context(), 0); err != nil || len(n.headers.idle) == 0 {
+			t.Fatalf("the call gave %v, and left %d connections", err, len(n.headers.idle))
+		}
+		away.Store(true)
+	}
+}
+
 func TestANodeThatWasCutOffIsAskedAgainWhileAnotherDrips(t *testing.T) {
 	testAskedAgain(t, func(http.ResponseWriter, []byte) { panic(http.ErrAbortHandler) })
 }

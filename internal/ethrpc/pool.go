@@ -57,7 +57,12 @@ func (p *pool) rationFor(ctx context.Context) *ration {
 
 // do runs calls on a connection of their own. If that had been idle and turns
 // out dead, they run again on a new one.
-func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
+func (p *pool) do(ctx context.Context, calls func(*conn) error) error {
+	return p.doOn(ctx, p.idle, calls)
+}
+
+// doOn is do, with only a new connection if idle is nil.
+func (p *pool) doOn(ctx context.Context, idle <-chan *conn, calls func(*conn) error) (err error) {
 	defer func() {
 		if err == nil || Answered(err) {
 			p.unanswered.Store(nil)
@@ -76,7 +81,7 @@ func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
 	}
 	p.unanswered.CompareAndSwap(nil, new(time.Now()))
 	select {
-	case c := <-p.idle:
+	case c := <-idle:
 		err := p.run(ctx, c, calls)
 		if err == nil || Answered(err) || tooLarge(err) || ctx.Err() != nil {
 			return err
@@ -87,7 +92,7 @@ func (p *pool) do(ctx context.Context, calls func(*conn) error) (err error) {
 		}
 	default:
 	}
-	c, err := p.await(ctx)
+	c, err := p.await(ctx, idle)
 	if err != nil {
 		return err
 	}
@@ -104,7 +109,7 @@ func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error 
 
 // await dials, or takes a connection that comes free first. The dial outlives
 // the caller, or a hasty caller on a slow link would never get a connection.
-func (p *pool) await(ctx context.Context) (*conn, error) {
+func (p *pool) await(ctx context.Context, idle <-chan *conn) (*conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	dialed, failed := make(chan *conn), make(chan error, 1)
@@ -127,7 +132,7 @@ func (p *pool) await(ctx context.Context) (*conn, error) {
 			go dial()
 		case c := <-dialed:
 			return c, nil
-		case c := <-p.idle:
+		case c := <-idle:
 			return c, nil
 		case err := <-failed:
 			return nil, err
@@ -169,10 +174,13 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 		err    error
 	}
 	first, err := hedge.First(ctx, 2, patience, func(ctx context.Context, k int, _ func(time.Duration)) (o outcome, _ error) {
+		idle := p.idle
 		if k > 0 {
+			// It must not take the first's connection as that comes free. It would be cut short at once, and close it.
 			p.closeIdle()
+			idle = nil
 		}
-		o.err = p.do(ctx, func(c *conn) (err error) {
+		o.err = p.doOn(ctx, idle, func(c *conn) (err error) {
 			o.result, err = call(c)
 			return err
 		})

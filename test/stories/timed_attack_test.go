@@ -344,3 +344,102 @@ func TestAttackAReorganizationPostsAnAbandonedChainsBatchAgain(t *testing.T) {
 		})
 	}
 }
+
+// Settlement's node is far away, or slow over its finalized tag.
+func TestAttackFinalityIsSlowToBeRead(t *testing.T) {
+	for _, c := range []struct {
+		calls chaintest.Calls
+		away  time.Duration
+	}{{"", 600}, {`"finalized"`, 1100}} {
+		t.Run(fmt.Sprint(c.calls, int(c.away)), func(t *testing.T) {
+			n, v := alone(t)
+			a1, b1 := n.pair()
+			s := n.S.Add(post(a1), post(b1))
+			v.shows("cross-safe", b1)
+			delay(v.endpoints[n.S], c.calls, c.away*time.Millisecond)
+			time.Sleep(2 * time.Second)
+			n.S.Finalize(s)
+			v.within(20*time.Second, "finalized", b1)
+		})
+	}
+}
+
+// One replica trails by nearly a second, the other stays, and the next block is late.
+func TestAttackOneRivalAndATrailingReplica(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.A, v)
+	v.follows(n.A).BlockTime = 4 * time.Second
+	v.start()
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	nodes[1].Lag(a1)
+	nodes[2].Lag(a1)
+	delay(nodes[1], chaintest.Heads, 150*time.Millisecond)
+	replace(a1)
+	time.Sleep(980 * time.Millisecond)
+	nodes[1].Lag(nil)
+	v.within(cascadeBound-time.Second, "invalid", b1)
+}
+
+// They are more than a reading times.
+func TestAttackAHeadSinksInManySteps(t *testing.T) {
+	n, v := alone(t)
+	a := grow(n.A, 30)
+	b1 := n.B.Add(consume(a[1].Message(0)))
+	v.shows("cross-unsafe", b1, a[29])
+	v.hears(n.A)
+	for k := 28; k >= 0; k-- {
+		n.A.Move(a[k])
+		time.Sleep(150 * time.Millisecond)
+	}
+	v.within(cascadeBound, "invalid", b1)
+}
+
+// A1 is posted throughout, so the abandon must not touch it.
+func TestAttackAReorganizationSeemsToDropAnAbandonedChainsBatch(t *testing.T) {
+	for _, how := range []string{"beside its own junk", "and a liar shows only the first block"} {
+		t.Run(how, func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := n.threeNodes(n.S, v)
+			a1, b1 := n.pair()
+			s0 := n.S.Head()
+			old := n.S.Add(post(a1), post(b1))
+			v.start().shows("cross-safe", b1)
+			v.abandonsOnceSilent(n.A)
+			c1 := n.C.Add(hello)
+			if how == "beside its own junk" {
+				n.S.Move(s0.Child(post(c1), post(a1), junk(a1.Child(), 20000), post(b1)))
+			} else {
+				head := s0.Child().Child(post(c1), post(a1), post(b1))
+				nodes[1].Lag(old)
+				nodes[2].Lag(head.Parent)
+				n.S.Move(head)
+				time.Sleep(600 * time.Millisecond)
+				nodes[1].Lag(nil)
+			}
+			v.shows("cross-safe", c1)
+			v.keeps("cross-safe", b1)
+		})
+	}
+}
+
+// Two of each three nodes are healthy, and about 400 ms away.
+func TestAttackAForgeryAmongDistantNodes(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := append(n.threeNodes(n.S, v), n.threeNodes(n.A, v)...)
+	v.follows(n.A).BlockTime, v.follows(n.S).BlockTime = 2*time.Second, 2*time.Second
+	a1 := n.A.Add(hello)
+	v.start().shows("cross-unsafe", a1)
+	for k, e := range nodes {
+		if delay(e, chaintest.Everything, time.Duration(330+20*k)*time.Millisecond); k%3 == 2 {
+			dead(e)
+		}
+	}
+	defer n.keepProducing(n.S, 2*time.Second)()
+	defer n.keepProducing(n.A, 2*time.Second)()
+	time.Sleep(3 * time.Second)
+	v.within(cascadeBound, "invalid", n.C.Add(consume(forged(a1.Message(0)))))
+}
