@@ -131,7 +131,7 @@ The same number replaced two ways of telling that the chain itself had grown, wh
 **Wait for a block, and not for the present.** A rollback waited until the agreed log had all that settlement's nodes had shown a second ago. If settlement's blocks came as fast as they were read, that never happened, and each cure for it
 was a flag that some other case defeated. Now the branch that they have within the first second is noted. We first noted only a height, at the first replies, and two seeds in 92,000 showed each of those wrong. A node that comes back behind still counts for what it had shown.
 
-**A proof lapses only with what it rests on.** A refutation was stale after any revision of its source, so a source could hide a forgery by dropping its top blocks one at a time. It now names the block that lacks the log. Rollbacks had had the same fault, and we had not asked what else did.
+**A proof lapses only with what it rests on.** A refutation was stale after any revision of its source, so a source could hide a forgery by dropping its top blocks one at a time. It now names the block that lacks the log. Rollbacks had had the same fault, and we had not asked what else did: conflicts had it too.
 
 ## What no design can do
 

@@ -12,15 +12,16 @@ func (f *Fall) apply(t *step) error {
 	if err != nil {
 		return err
 	}
-	// That higher blocks have fallen meanwhile says nothing against a rollback, and a chain can make them fall one by one.
-	left := f.Cause == api.CauseRollback && c.Newest <= f.Newest && !c.mayBePosted(f.First)
-	displaced := f.Cause == api.CauseSettlementConflict && f.Basis.Chain == c.Revision && f.First.Number == c.Conflict.Number
-	if !c.has(f.First) || f.First.Number <= c.Posted || f.Settlement != t.settlement.revision {
+	cause, displaced := api.CauseRollback, f.Posted != api.Block{}
+	switch {
+	case !c.has(f.First) || f.First.Number <= c.Posted || f.Settlement != t.settlement.revision || c.Newest > f.Newest:
 		return ErrStale
-	} else if !left && !displaced {
-		return fmt.Errorf("%w: the chain has built on those blocks, or no batch displaces them", ErrStale)
+	case displaced && f.Posted == c.Conflict && f.First.Number == f.Posted.Number:
+		cause = api.CauseSettlementConflict
+	case displaced || c.mayBePosted(f.First):
+		return fmt.Errorf("%w: those blocks may be posted, or that batch does not displace them", ErrStale)
 	}
-	t.leave(int(f.Chain), f.First.Number, f.Cause)
+	t.leave(int(f.Chain), f.First.Number, cause)
 	for i, first := range t.replacedFrom {
 		if t.before.chains[i].at(first).Serial > f.Newest {
 			return fmt.Errorf("%w: a consumer has come since, perhaps after the blocks returned", ErrStale)

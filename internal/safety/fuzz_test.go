@@ -137,8 +137,8 @@ func (l liar) record() safety.Record {
 		in, skip, _ := c.Unread()
 		return &safety.Postings{Chain: chain, In: in, Skipped: skip, Batches: several(l, func() safety.Batch { return l.batch(chain) }), More: l.pick(3) == 1}
 	case 7:
-		cause := [...]api.Cause{api.CauseRollback, api.CauseSettlementConflict}[l.pick(2)]
-		return &safety.Fall{Chain: chain, Basis: basis, Cause: cause, First: b.Block, Newest: l.state.Newest()}
+		conflict, _ := c.Conflict()
+		return &safety.Fall{Chain: chain, Settlement: basis.Settlement, First: b.Block, Posted: [...]api.Block{{}, conflict, b.Block}[l.pick(3)], Newest: l.state.Newest()}
 	case 9:
 		return &safety.SendBack{Head: *l.head(chain, b), Settlement: basis.Settlement, RebuildOn: c.At(c.Posted()).Block}
 	case 10:

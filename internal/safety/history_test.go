@@ -261,7 +261,7 @@ func (h *history) countSettlement(record safety.Record, before *model) {
 	m := h.model
 	switch r := record.(type) {
 	case *safety.Fall:
-		h.count("batch displaced published blocks", r.Cause == api.CauseSettlementConflict)
+		h.count("batch displaced published blocks", r.Posted != api.Block{})
 	case *safety.SendBack:
 		h.count("chain sent back", true)
 	case *safety.Misplaced:

@@ -87,7 +87,7 @@ func (l *load) digest(i int, links []safety.Link) *safety.Digest {
 // rollback returns the fall that takes some blocks off a chain.
 func (l *load) rollback(i int, depth uint64) *safety.Fall {
 	c := l.state.Chain(i)
-	return &safety.Fall{Chain: uint32(i), Basis: l.state.Basis(i), Cause: api.CauseRollback, First: c.At(c.Top() - depth + 1).Block, Newest: l.state.Newest()}
+	return &safety.Fall{Chain: uint32(i), Settlement: l.state.Basis(i).Settlement, First: c.At(c.Top() - depth + 1).Block, Newest: l.state.Newest()}
 }
 
 // rebuild has every chain obey its notice, and then build a block.

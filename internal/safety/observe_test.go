@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -83,7 +84,7 @@ func (h *harness) observeRollback(first *block) observation {
 	m, joins, settlement := h.model, h.model.joins, h.model.upsets
 	return observation{
 		what:   fmt.Sprintf("rollback from %v", first),
-		record: &safety.Fall{Chain: uint32(first.chain), Basis: h.state.Basis(first.chain), Cause: api.CauseRollback, First: first.ref(), Newest: h.state.Newest()},
+		record: &safety.Fall{Chain: uint32(first.chain), Settlement: h.state.Basis(first.chain).Settlement, First: first.ref(), Newest: h.state.Newest()},
 		stale: func() bool {
 			c := m.chains[first.chain]
 			onlyShrunk := c.grown <= joins && c.top.extends(first)
@@ -95,13 +96,14 @@ func (h *harness) observeRollback(first *block) observation {
 
 // observeConflict concludes that a batch displaces a chain's unposted blocks, of which there must be one.
 func (h *harness) observeConflict(chain int) observation {
-	m, posted, outdated := h.model, h.model.chains[chain].conflict, h.judge(chain)
+	m, posted, settlement := h.model, h.model.chains[chain].conflict, h.model.upsets
 	first, joins := m.chains[chain].top.ancestor(m.settled(chain).number+1), m.joins
 	return observation{
 		what:   fmt.Sprintf("%v displaces %v", posted, first),
-		record: &safety.Fall{Chain: uint32(chain), Basis: h.state.Basis(chain), Cause: api.CauseSettlementConflict, First: first.ref(), Newest: h.state.Newest()},
+		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Posted: cmp.Or(posted, first).ref(), Newest: h.state.Newest()},
 		stale: func() bool {
-			return outdated() || posted == nil || m.chains[chain].conflict != posted || m.takesNewer(first, joins)
+			c := m.chains[chain]
+			return m.upsets != settlement || posted == nil || c.conflict != posted || c.grown > joins || m.takesNewer(first, joins)
 		},
 		event: func() { m.seeConflict(first) },
 	}

@@ -83,12 +83,12 @@ type Reached struct {
 // Fall rolls back a chain's unposted blocks, from First up.
 type Fall struct {
 	Chain uint32
-	Basis
-	// Cause is a rollback if the chain has left them, or a settlement conflict if a batch displaces them.
-	Cause api.Cause
-	First api.Block
+	// Settlement is settlement's part of the [Basis]. That the chain's higher blocks fall meanwhile changes nothing, and it can make them fall one by one.
+	Settlement uint64
+	// Posted is the block of a batch that displaces First. It is zero if the chain has left First.
+	First, Posted api.Block
 	// Newest is [State.Newest] as it was judged. The cause may since have been taken back, so a fall takes a newer block only
-	// if that is built on an older one which falls. A rollback outlasts its chain's revision, but not a new block there.
+	// if that is built on an older one which falls, and is on another chain.
 	Newest uint64
 }
 

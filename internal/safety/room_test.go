@@ -28,7 +28,7 @@ func TestAChainCannotFillMemoryWithBlocksThatItNeverPosts(t *testing.T) {
 	}
 	rollBack := func() error {
 		c := state.Chain(0)
-		return apply(&Fall{Basis: state.Basis(0), Cause: api.CauseRollback, First: c.At(1).Block, Newest: state.Newest()})
+		return apply(&Fall{Settlement: state.Basis(0).Settlement, First: c.At(1).Block, Newest: state.Newest()})
 	}
 	want := func(err error, top, notices uint64) {
 		t.Helper()

@@ -26,7 +26,7 @@ func newFallenScene(t *testing.T, how func(*fallenScene)) *fallenScene {
 }
 
 func (s *fallenScene) rollBack() {
-	s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: s.blocks[3].Block(), Newest: s.state.Newest()})
+	s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: s.blocks[3].Block(), Newest: s.state.Newest()})
 }
 
 func (s *fallenScene) announce() {
@@ -145,7 +145,8 @@ func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
 	s := newFallenScene(t, func(s *fallenScene) {
 		s.heads["2'"] = s.child(s.blocks[1], s.now)
 		s.apply(s.posting(s.blocks[1], s.heads["2'"]))
-		s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseSettlementConflict, First: s.blocks[2].Block(), Newest: s.state.Newest()})
+		posted, _ := s.state.Chain(0).Conflict()
+		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: s.blocks[2].Block(), Posted: posted, Newest: s.state.Newest()})
 		s.nodes.BlockTime = quickBlockTime
 	})
 	if s.refutes([3]string{"2'", "4", "4"}) {

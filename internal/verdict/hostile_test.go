@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -223,7 +222,7 @@ func TestOneRewoundNodeShowsNoLogAbsentWhileAnotherHasANewBlock(t *testing.T) {
 	for name, marked := range map[string]bool{"none is the sequencer's": false, "the sequencer's has long been low": true} {
 		s := newSceneOfThree(t, 2)
 		s.nodes.Sequencer = marked
-		s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: s.blocks[2].Block(), Newest: s.state.Newest()})
+		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: s.blocks[2].Block(), Newest: s.state.Newest()})
 		suspicion, third := Suspicion{Since: s.now}, s.child(s.blocks[1], s.now)
 		refutes := func() (refuted bool) {
 			for range 2 * dipLasts / LookPace {

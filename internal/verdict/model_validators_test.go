@@ -362,7 +362,7 @@ func describe(record safety.Record) string {
 	case *safety.SendBack:
 		return fmt.Sprintf("send back: %d on %s, to %s", len(r.Headers), short(r.Base), short(r.RebuildOn))
 	case *safety.Fall:
-		return fmt.Sprintf("fall: %s from %s", r.Cause, short(r.First))
+		return fmt.Sprintf("fall: from %s, for %s", short(r.First), short(r.Posted))
 	case *safety.Rewind:
 		return fmt.Sprintf("rewind: %s to %s", short(r.First), short(r.Last))
 	case *safety.Settlement:

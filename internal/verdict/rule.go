@@ -101,9 +101,9 @@ func (g *Gate) Chain(state *safety.State, index int, nodes *Nodes, settlement Se
 	shown, news := l.newBlocks()
 	switch posted, _ := c.Conflict(); {
 	case displaced > 0, left > 0 && left == posted.Number && l.nodes.Stands(posted, Lately(now)):
-		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseSettlementConflict, First: l.agreed.At(posted.Number), Newest: state.Newest()}
+		l.Record = &safety.Fall{Chain: chain, Settlement: basis.Settlement, First: l.agreed.At(posted.Number), Posted: posted, Newest: state.Newest()}
 	case left > 0 && !c.MayBePosted(l.agreed.At(left)):
-		l.Record = &safety.Fall{Chain: chain, Basis: basis, Cause: api.CauseRollback, First: l.agreed.At(left), Newest: state.Newest()}
+		l.Record = &safety.Fall{Chain: chain, Settlement: basis.Settlement, First: l.agreed.At(left), Newest: state.Newest()}
 	case sentBack:
 		l.Record = &safety.SendBack{Head: *l.head(chain, g.strayed), Settlement: basis.Settlement, RebuildOn: l.agreed.At(l.agreed.Posted)}
 	case news && posted == api.Block{}: // A fall that is on its way would take them too, though its batch may be gone by then.

@@ -120,7 +120,7 @@ func (s *scene) reorganize() {
 // othersReport has another validator, with other nodes, report a block in place of any that were there.
 func (s *scene) othersReport(b *treeBlock) {
 	if agreed := s.agreed(); b.Number <= agreed.Top {
-		s.apply(&safety.Fall{Basis: s.state.Basis(0), Cause: api.CauseRollback, First: agreed.At(b.Number), Newest: s.state.Newest()})
+		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: agreed.At(b.Number), Newest: s.state.Newest()})
 	}
 	s.apply(&safety.Head{Revision: s.agreed().Revision, Base: b.parent.Block(), Headers: []safety.Header{{Hash: b.Hash, Time: b.Time}}})
 }

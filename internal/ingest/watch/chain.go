@@ -69,7 +69,7 @@ func (s *chainSubject) complete(ctx context.Context, state *safety.State, record
 		return misplaced, nil
 	}
 	s.placed = read || late && !patient
-	if fall, falls := record.(*safety.Fall); falls && fall.Cause == api.CauseSettlementConflict && !s.placed {
+	if fall, falls := record.(*safety.Fall); falls && fall.Posted == posted && !s.placed {
 		return nil, nil
 	}
 	return record, nil

@@ -39,7 +39,7 @@ func TestNewsIsReportedWhileARollbackIsHeldUp(t *testing.T) {
 		log := heldLog{make(chan safety.Record, 2), make(chan safety.Record, 2)}
 		shared.Batcher, shared.Rank = log, func(uint64) int { return 0 }
 		r, state := &reporter{Watcher: Chain(0, source, Settlement(shared, source, quiet), quiet)}, shared.Replica.Load().State
-		rollback := &safety.Fall{Basis: state.Basis(0), Cause: api.CauseRollback, First: top, Newest: state.Newest()}
+		rollback := &safety.Fall{Settlement: state.Basis(0).Settlement, First: top, Newest: state.Newest()}
 		news := &safety.Head{Revision: state.Chain(0).Revision(), Base: top, Headers: []safety.Header{{Hash: common.Hash{4}, Time: 2}}}
 		go func() {
 			for _, record := range []safety.Record{rollback, rollback, news} {

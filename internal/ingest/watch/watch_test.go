@@ -84,7 +84,7 @@ func TestNoConflictIsTakenOnTrustWhileARestoreCatchesUp(t *testing.T) {
 		s := Chain(0, source, Settlement(agreedOn(t, records...), source, quiet), quiet).subject.(*chainSubject)
 		posted, _ := s.Replica.Load().Chain(0).Conflict()
 		s.run.Total, s.conflict = 2*conflictsTimeout, verdict.Suspicion{About: posted, Since: time.Now().Add(-time.Minute)}
-		fall, _ := s.complete(t.Context(), s.Replica.Load().State, &safety.Fall{Cause: api.CauseSettlementConflict})
+		fall, _ := s.complete(t.Context(), s.Replica.Load().State, &safety.Fall{Posted: posted})
 		if held := fall == nil; held != restored {
 			t.Errorf("restored: %v. That the displacement is held back is %v", restored, held)
 		}

@@ -49,7 +49,7 @@ func (s *story) build(chain int, replaced, seconds uint64) {
 	s.hashes++
 	header := safety.Header{Hash: common.Hash{byte(s.hashes), byte(s.hashes >> 8)}, Time: base.Time + seconds}
 	if replaced > 0 {
-		s.apply(&safety.Fall{Chain: uint32(chain), Basis: s.state.Basis(chain), Cause: api.CauseRollback, First: c.At(base.Number + 1).Block, Newest: s.state.Newest()})
+		s.apply(&safety.Fall{Chain: uint32(chain), Settlement: s.state.Basis(chain).Settlement, First: c.At(base.Number + 1).Block, Newest: s.state.Newest()})
 	}
 	s.apply(&safety.Head{Chain: uint32(chain), Revision: s.state.Chain(chain).Revision(), Base: base.Block, Headers: []safety.Header{header}})
 }
