@@ -23,7 +23,7 @@ func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, f
 	defer cancel()
 	newest := v.replica.Load().Newest()
 	// A batch of these blocks may be on settlement, and not yet agreed.
-	if f.settlement.AwaitUnposted(ctx) != nil {
+	if f.settlement.AwaitUnposted(ctx) != nil || f.settlement.SeenPosted(v.replica.Load().State, first.Hash) {
 		return errNoQuorum
 	}
 	// The cascade waits for this record, so it goes to the log before the quorum is asked anything.

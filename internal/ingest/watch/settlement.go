@@ -135,6 +135,9 @@ func (s *settlementSubject) complete(ctx context.Context, state *safety.State, r
 		sleep.Unless(ctx, verdict.MaxLag, s.blocks[shown[0].Hash].done)
 		ready, err = s.readBlocks(ctx, state, shown)
 	}
+	if len(ready) > 0 {
+		s.noteSeen(record.Base, ready)
+	}
 	if record.Replaces != s.replacing {
 		s.replacing, s.reorg = record.Replaces, verdict.Stopwatch{}
 	}

@@ -2,11 +2,14 @@ package watch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // readAlready returns a subject that has read some blocks. Its nodes serve no other.
@@ -60,5 +63,32 @@ func TestTheReadOfADroppedSettlementBlockIsGivenUp(t *testing.T) {
 	s.blocks[common.Hash{1}] = &read{cancel: func() { givenUp = true }, done: make(chan struct{})}
 	if got := s.completed(t, api.Block{}, rival); got == nil || len(got.Blocks) != 1 || !givenUp {
 		t.Errorf("the record is %v, and that the read was given up is %v", got, givenUp)
+	}
+}
+
+// The batch's record is lost, and then settlement's nodes are not heard.
+func TestABlockWhoseBatchHasBeenReadIsNotRolledBack(t *testing.T) {
+	posted, other := api.Block{Number: 1, Hash: common.Hash{3}}, api.Block{Number: 1, Hash: common.Hash{4}}
+	in := posting(5, 0, 1)
+	in.Batches[0].Hashes[0] = posted.Hash
+	s := readAlready(t, in)
+	state, chain := s.Replica.Load().State, Chain(0, s.source, s.Watcher, quiet).subject
+	show := func(hash common.Hash) {
+		head, agreed := ethrpc.Header{Number: 1, Hash: hash, Parent: settlement.Hash}, s.agreed(state)
+		branch, _ := verdict.Branch{}.Graft([]ethrpc.Header{head}, 0, agreed)
+		for _, p := range s.watched.Load().pollers {
+			s.publish(p, s.reading(p).Next(verdict.Reply{Branch: branch, Tip: head.Block(), Asked: time.Now().Add(-time.Minute)}, agreed))
+		}
+	}
+	falls := func(b api.Block) bool {
+		record, _ := chain.complete(t.Context(), state, &safety.Fall{First: b})
+		return record != nil
+	}
+	show(in.Hash)
+	if s.completed(t, api.Block{}, in); falls(posted) || !falls(other) {
+		t.Errorf("that it falls is %v, and that another does is %v", falls(posted), falls(other))
+	}
+	if show(common.Hash{6}); !falls(posted) {
+		t.Error("it does not fall once the nodes have dropped the batch")
 	}
 }

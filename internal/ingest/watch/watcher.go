@@ -62,6 +62,8 @@ type Watcher struct {
 	fetched, heardElsewhere lastTime
 	// proposed is when the reporter began to wait for the agreed log, if it is waiting.
 	proposed lastTime
+	// seen has the batches that settlement's watcher last read.
+	seen atomic.Pointer[[]seenBatch]
 	// unrecordable is why the last news could not be reported, or nil.
 	unrecordable atomic.Pointer[error]
 }
