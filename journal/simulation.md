@@ -168,6 +168,11 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | A witness dated a node's move by its first reply after a suspension. | 3231686 |
 | A block that the sequencer had long dropped was agreed from the replicas, and was valid until the next poll. | 3164287 |
 | Only validators that did not record a block had seen the sequencer's node show and leave it. | 3112603 |
+| A slow link put off the moment at which a node counted as frozen. | 3481810 |
+| A batch had been read, its record was refused, and settlement was then cut off. Its block fell as unposted. | 3491363 |
+| An announcement still spoke for nodes that showed a new block in place of its last. | 3550470 |
+| The judge's: it began a dip's 8 s again when the node fell further. | 3545486 |
+| The judge's: it allowed no lag to a node that had restarted 0.3 s behind. | 3406010 |
 | The only voter restarted during a dip, and timed its 8 s afresh. | 2561202 |
 | A slow chain went back to a fallen block. Its rival was agreed only afterwards, and was rolled back only once the chain had moved. | 2410985 |
 | A chain dipped while it was abandoned by force. Once it was readmitted, its replicas brought the dropped blocks in. | 2531272 |

@@ -17,6 +17,8 @@ const (
 	heardWithin = time.Second
 	// Nodes: a node is "frozen once its head has not changed for four configured block times".
 	frozenAfterBlocks = 4
+	// Nodes: one is healthy that is honest, heard, and "has shown every block published over 1 s ago".
+	healthyWithin = time.Second
 	// Nodes: those "that lie in turn count together only if their lies are under 1 s apart".
 	liesApart = time.Second
 	// Nodes: a sequencer's node that "stays for 8 s, without rising, below a head that it had shown" shows a rollback.
@@ -51,6 +53,16 @@ func (c *chain) trail(since time.Duration) time.Duration {
 		most = max(most, c.behind[k].by)
 	}
 	return c.lag + most
+}
+
+type lagSeen struct{ at, by time.Duration }
+
+// healthyLag is that of a node of settlement which has a fault, but was still healthy when it answered the validator since some time.
+func (m *machine) healthyLag(since time.Duration) time.Duration {
+	if m.lagged.at >= since {
+		return m.lagged.by
+	}
+	return 0
 }
 
 func (c *chain) frozenAfter() time.Duration { return frozenAfterBlocks * c.blockTime }
