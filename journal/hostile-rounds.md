@@ -151,3 +151,77 @@ Again every finding came from reading the code, and none from the random runs. T
 what has not been read is then taken to be absent. The tests' nodes answer at once and their gaps are short, so a story with 40 ms of delay and a gap of some hundred blocks is worth adding to each such wait.
 
 Three cures again closed the attack as it was written, and left its cause. Two that were each right made a freeze together.
+
+## Round 3
+
+5 January 2027, 06:13 to 07:13 UTC, by someone new. It began on c0c3a22, and followed the cures as they landed, up to 2daad2c. **It found 24 faults, of which 6 are open.**
+It was not a whole hour of attack: the attacker wrote many of the cures within it, and was interrupted for several minutes.
+The stories of what is mended are in [`timed_attack_test.go`](../test/stories/timed_attack_test.go), which `make attacks` runs. [Testing](../docs/testing.md) names each one's test.
+
+Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. "Away" is a round trip. Voters that are "apart" talked through a proxy with that delay each way.
+That needed a build without the check that a voter listens on its own address, so those stories were not kept.
+
+### What broke, and is mended
+
+| Attack | What happened | Afterwards |
+|---|---|---|
+| A is abandoned, with A1 posted. One reorganization posts A1 again, beside 40,000 hashes of C's junk. Or one read of its receipts fails. | **False notice.** Only part of the new branch was recorded, so A1 was rolled back, and cross-safe B1 was invalid. | B1 stands |
+| The same, beside 20,000 hashes of A's own junk. | **The same false notice,** while its batch was unread. | B1 stands. A forced abandon does not wait |
+| The same, where one of settlement's three nodes shows only the first new block, and another trails by 600 ms. | **The same false notice.** | B1 stands |
+| Only a reader hears settlement, and takes 2.5 s over the receipts that post A1. A then leaves A1. | **False notice.** The voters waited 1 s. | B1 is cross-safe |
+| One of three nodes pads true receipts with white space, ever more slowly, and then sends 30 MB in 24 s. | As a node of settlement, it had **124 of 396 checks retry.** As A's, it held a block up for 24 s. | No retry. A's sequencer's node can still cost each block 2 s |
+| A's sequencer's node drips its receipts. The replicas trail by 600 ms, and meanwhile answer with no receipts, as geth does. | B still waited after 30 s, and the advice was to void A1. | 2.5 s for the whole story |
+| One node of three drips a block that is then dropped, and that the others forget. | For a block of settlement, **168 of 248 checks were retry.** For a source's rival, a late consumer had no notice in 30 s. | No retry, and 1.8 s |
+| Have A's junk shed, and then needed again. Its settlement block takes 2.3 s to read. | **A and B were still frozen after 40 s.** Each try had 2 s. | 2.5 s |
+| Settlement's receipts take 1.2 s, with 1 s blocks. Or 2.2 s, with 2 s blocks. | A rollback had no notice in 30 s. | 1.2 and 2.3 s |
+| Of settlement's three nodes one is dead, and one drips a made-up branch. | A rollback had no notice in 30 s. | 1.1 s, but see below |
+| A makes a block every 250 ms, and its node is 350 ms away. Or every 20 ms, and 200 ms away. | It was never heard, and its rollback had no notice in 30 s. | 3.7 and 1.9 s, but see below |
+| Two of three nodes of A and of settlement are healthy, and 330 to 410 ms away. | A forgery had no notice in 30 s, and a rollback took 7.5 s. Each poll closed its own connection. With settlement 300 ms away and a liar ahead of it, a low head took 10.5 to 17 s. | 7.1 and 2.6 s. The low head was in time in its one run |
+| Settlement's node is 600 ms away, or takes 1.1 s over its finalized tag. | Nothing was finalized in 40 s. At 450 ms it took 18 s. | Finalized in about 6 s at most |
+| Show a new rival of A1 every 500 ms, and take 300 ms over its receipts. B *forges* a message of it. | No notice in 30 s. Round 2's cure covered only a late consumer. | 3.6 s |
+| Announce the top block as dropped every 21 ms, with voters 20 ms apart. C forges a message of an old block, or is a late consumer. | No notice for 27 s, until the blocks ran out. Every refutation was stale. | Within 10 s |
+| The same stream, with voters 20 to 70 ms apart, and a batch that conflicts. | Ten runs took 0.6 to 8.7 s, and one 21 s. | 1.4 to 2.6 s in six runs, just after the hour |
+| With a block time of 4 s, show one rival and no more. One replica follows after 980 ms, and the other stays. | No notice in 30 s. This came from a cure made five minutes before the round. | 1 s |
+| Lower the only node's head in 29 steps. | The notice came 11.9 s after the last. | Within 10 s |
+
+The story of the stream of announcements, from round 1, had been testing nothing since faf613c: all but its first announcement were ignored. It is mended, and passes.
+
+### What is open
+
+| Attack | What happened | Why it stays |
+|---|---|---|
+| The sequencer's node comes back a block lower, and then dies. Both replicas are healthy, and the chain is idle. | From 8 s on, every check was retry, with no notice. A forced abandon is advised. | A node that is dead looks like one that is cut off and still low. Belay says retry. |
+| A1 is posted 6 s into a low head's 8 s, and those receipts take 4 s. | **Posted A1 was rolled back,** and B1 invalid. | Waiting for them would miss the 10 s, had they lacked the batch. |
+| The dead node and the liar again, once settlement's honest node is four blocks ahead. | No notice in 30 s. The wait's bound is a minute. | It looks like a backlog after an outage. The wait could be bounded by the honest node's lead. |
+| A batch conflicts with a chain that is building. Settlement has 6 s blocks, and misses one. | The notice took 12.1 s. | Since a cure made during the hour, it waits for settlement's next block. |
+| Show a new rival branch, 300 blocks deep, every 700 ms, from a node 100 ms away. | No notice in 30 s. At 30 blocks deep it took 0.8 s. | Each poll walks down the whole branch, and is too old by then. |
+| A's node is 150 ms away, refuses batches of calls, and is 20 blocks ahead, with 250 ms blocks. | The rollback took 10.7 s. | The same, at one round trip for each header. |
+
+### What held
+
+| Attack | What happened |
+|---|---|
+| Settlement makes a block every 250 ms, and is 100 or 150 ms away. Or every second, and 400 ms away. | A rollback took at most 1.4 s, and a forgery 4.4 s. |
+| One of its three nodes takes ever longer over receipts, up to 900 ms, with 250 ms blocks. | It was overtaken, and a rollback took 0.2 s. |
+| A1 is posted behind a block whose receipts take 4 s, and A leaves it. | B1 was cross-safe. |
+| 100,000 hashes of junk every second, with voters 25 ms apart. | C's block took 0.3 s, and A's rollback 0.7 s. |
+| The stream of announcements, while two of three voters run for 10 ms in every 90. | A forgery took 1.2 s, and a conflict 0.7 s. |
+| A new tip every 50 ms, on three nodes 80 ms away, above a block that is not yet agreed. | Its consumer took 0.4 s, and a forgery of it 1.4 s. |
+| Show a rival and its parent in turn, every 40 ms. Or an old branch and its parent, every 600 ms. | B was told in 1.1 and 1.3 s. |
+| A low head while older blocks are posted one by one. While settlement is dead. | 8.2 and 9.9 s. With all nodes about 400 ms away it took 10.2 s, which is within their lag. |
+| B replaces its consumer of A1 every 150 ms, to keep A's rollback stale. Voters are 30 ms apart. | C was told in 0.6 s. |
+| Only a reader hears A. Or only a reader hears settlement, and is then paused, or does not hear A. | A rollback took 0.2, 1.1 and 5.1 s. |
+| Three liars, of A, B and settlement, hold what memory they can with replies that never end. | C's blocks of 40,000 logs took at most 0.8 s. |
+| A restore over 40 blocks of junk, with a node that pads. | The same blocks were finalized, in 1.4 s. |
+| A's old batches cannot be read, while C has some too. | C's block was cross-safe in 0.2 s. |
+| Void a posted block whose only node drips it, as advised. | B was told at once. |
+| Three runs of 30 rounds on three voters, after the cures. C was abandoned, one node of A dripped and one of settlement padded, the others were up to 250 ms away, voters were paused and killed, and 44 reorganizations posted the same batches again. | No block was rolled back or invalid, and the last was finalized. Checks were not watched. |
+
+Not tried: partitions between validators, the archive, `init`, changes of voters, and real geth. Declarations and rings were only read.
+
+### What it showed
+
+Nearly every finding again came from reading the code. Most need no hostile chain at all, only **a node that is honest but slow or far away.** A reply counts for 1 s from its request,
+so anything that takes a few round trips is too old when it arrives. The simulation and the stories had few such nodes. A liar's best tool was likewise time, and not false data.
+
+Two of the cures' own bounds were again what broke, and two faults came from cures that were minutes old.
