@@ -168,7 +168,7 @@ guard 'Absent: a node counts as rewound however high it is' verdict/proof.go 'r.
 guard 'Absent: an announcement shows nothing' verdict/proof.go '|| !back && ' '|| false && back && ' internal/verdict .
 guard 'Absent: an announcement counts though the sequencer is back' verdict/proof.go '|| !back && ' '|| (true || back) && ' internal/verdict .
 guard 'Absent: an announcement covers other branches' verdict/proof.go 'r.Has(a.First) && ' '' internal/verdict .
-guard 'Absent: an announcement covers blocks above its last' verdict/proof.go ' && r.Tip.Number <= a.Last.Number' '' internal/verdict .
+guard 'Absent: an announcement covers blocks above its last' verdict/proof.go 'r.Tip == a.Last' 'true' internal/verdict .
 
 # The gate: the revision.
 guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision < revision' 'r.Revision < 0*revision' internal/verdict .

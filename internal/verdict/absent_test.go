@@ -12,14 +12,14 @@ import (
 type fallenScene struct {
 	*scene
 	finding Finding
-	// heads has the blocks by name. "5" is new on top of the fallen ones, and "3'" is new in their place.
+	// heads has the blocks by name. "5" is new on top of the fallen ones, "4'" on the first of them, and "3'" in their place.
 	heads map[string]*treeBlock
 }
 
 func newFallenScene(t *testing.T, how func(*fallenScene)) *fallenScene {
 	s := &fallenScene{scene: newSceneOfThree(t, 4)}
 	b := s.blocks
-	s.heads = map[string]*treeBlock{"1": b[1], "2": b[2], "4": b[4], "5": s.child(b[4], s.now), "3'": s.child(b[2], s.now)}
+	s.heads = map[string]*treeBlock{"1": b[1], "2": b[2], "4": b[4], "5": s.child(b[4], s.now), "3'": s.child(b[2], s.now), "4'": s.child(b[3], s.now)}
 	s.finding = Finding{Outcome: Absent, Reason: api.ReasonRolledBack, Lost: b[3].Block(), Unbuilt: 3}
 	how(s)
 	return s
@@ -80,6 +80,7 @@ func TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt(t *testing.T
 		"an announcement speaks for a dead sequencer":  {announced, [3]string{"", "4", "4"}, true},
 		"it has gone back on its announcement":         {announced, [3]string{"4", "4", "4"}, false},
 		"it has built on the announced blocks":         {announced, [3]string{"", "5", "5"}, false},
+		"it has built on the first of them":            {announced, [3]string{"", "4'", "4'"}, false},
 		"it has built in their place":                  {announced, [3]string{"", "3'", "3'"}, false},
 		"it has left an invalid block, as it was told": {invalid, [3]string{"2", "4", "4"}, true},
 	} {

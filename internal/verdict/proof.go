@@ -74,7 +74,7 @@ func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 	// If it has gone back to that branch instead, or seems to as its node has frozen, its announcement says nothing of the present.
 	back := nodes.deciding(len(nodes.Readings)).Concur(Lately(w.Now), func(r *Reading) bool { return r.Tip.Number >= f.Unbuilt })
 	return nodes.Concur(w, func(r *Reading) bool {
-		announced := func(a safety.Rewind) bool { return r.Has(a.First) && r.Tip.Number <= a.Last.Number }
+		announced := func(a safety.Rewind) bool { return r.Has(a.First) && (r.Tip.Number < a.Last.Number || r.Tip == a.Last) }
 		switch {
 		case f.disobeys(r, agreed) && nodes.Heard(r, moving): // Otherwise it may have frozen, and the chain have obeyed.
 			return true
