@@ -256,3 +256,21 @@ func TestALiarAndANodeThatFrozeJustAfterItGotAnOlderRivalUndoNothing(t *testing.
 	s.eachShows(3*MaxLag, b, older, older)
 	s.want(b, 0)
 }
+
+// The chain flaps, and the second node freezes on the branch that it then leaves. The third lies, and the first is right.
+func TestALiarAndANodeThatFrozeWhileTheChainWasAwayUndoNothing(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		s := newSceneOfThree(t, 2)
+		s.nodes.BlockTime = quickBlockTime
+		b, away := s.blocks[2], s.child(s.blocks[1], s.now)
+		s.poll(tick, away, away, away)
+		if s.eachShows(3*MaxLag, b, away, b); restart {
+			s.restart()
+		}
+		s.eachShows(3*MaxLag, b, away, away)
+		s.want(b, 0)
+		next := s.child(away, s.now)
+		s.eachShows(2*RivalLasts, b, next, next)
+		s.want(next, 1)
+	}
+}

@@ -268,7 +268,9 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	// A node that is told to rebuild may pass through a sibling of its target.
 	obeying := l.agreed.Owed != nil && r.Tip == rival && rival.Number == l.agreed.Owed.RebuildOn.Number
 	// If the block has only now lost its batch, the node may have frozen while that still counted.
-	if l.nodes.quick() && r.stay.shown.Before(l.lostBatch) {
+	// So may one that had its head well before the suspicion arose, while another still holds the block.
+	disputed := l.nodes.moved(&r.stay).Add(2*MaxLag).Before(l.absent.Since) && l.nodes.any(Lately(l.now), func(r *Reading) bool { return r.Has(b) })
+	if l.nodes.quick() && (disputed || r.stay.shown.Before(l.lostBatch)) {
 		held, older = false, true
 	}
 	if held && !older && !obeying {
