@@ -186,6 +186,9 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | The judge's: a low head that was timed afresh after a restart had no time left at the first rival. | 3183928 |
 | The judge's: it did not follow a notice which showed that a posted block had been skipped. | 3102962 |
 | The judge's: it left out the source of a posted block that consumed what a doomed batch displaces. | 5000395, in a run between two campaigns |
+| Settlement's node restarted behind, and its old head showed that there were no more batches. | 3493829 |
+| The doubt of a long dip ended at the sequencer's rival, before the replicas had that. | 5020999, in an aimed run |
+| Blocks did not return while the nodes got each changing tip in turn. | 3481362 |
 
 ## Wrong guesses
 

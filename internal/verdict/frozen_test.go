@@ -214,3 +214,42 @@ func TestWhoeverSawANodeShowAndLeaveAnAgreedBlockRecordsThat(t *testing.T) {
 	s.eachShows(dipLasts+2*tick, low, left, left)
 	s.want(low, 1)
 }
+
+func TestANodeThatComesBackBehindDoesNotShowThatThereWereNoMoreBlocks(t *testing.T) {
+	s := newScene(t, 2)
+	s.poll(tick, s.child(s.blocks[2], s.now))
+	s.poll(SupportAllowance, s.blocks[2])
+	if s.nodes.Recorded(s.agreed(), Window{Since: s.now.Add(-tick), Now: s.now, ForAnswer: true}) {
+		t.Error("it does, though it has shown one that is not agreed")
+	}
+}
+
+func TestADipGoesOnForAnswersUntilTheReplicasCanHaveTheRival(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	low, top := s.blocks[1], s.blocks[2]
+	s.poll(tick, low, top, top)
+	s.poll(dipLasts, low, top, top)
+	rival := s.child(low, s.now)
+	if s.poll(tick, rival, top, top); s.nodes.undipped(s.agreed(), s.now) != low.Number {
+		t.Error("the dropped block supports an answer again")
+	}
+	if s.poll(MaxLag, rival, top, top); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+		t.Error("one node's rival causes a retry for ever")
+	}
+}
+
+func TestBlocksReturnThoughTheNodesGetEachNewTipInTurn(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	fallen := s.blocks[2]
+	s.apply(&safety.Rewind{First: fallen.Block(), Last: fallen.Block()})
+	tip := s.child(fallen, s.now)
+	for began := s.now; s.agreed().Top < fallen.Number; {
+		if s.now.Sub(began) > 2*MaxLag {
+			t.Fatal("they have not")
+		}
+		next := s.child(fallen, s.now)
+		s.eachShows(tick, next, tip, s.blocks[1])
+		s.eachShows(tick, next, next, s.blocks[1])
+		tip = next
+	}
+}

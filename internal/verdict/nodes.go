@@ -217,16 +217,22 @@ func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 
 // hadNoMore reports whether a node had only agreed blocks, and was not frozen, when it was asked at or after w.Since.
 func (n *Nodes) hadNoMore(r *Reading, agreed Agreed, w Window) bool {
-	if r.Tip == agreed.At(agreed.Top) && !r.Asked.Before(w.Since) {
+	if r.Tip == agreed.At(agreed.Top) && !r.Asked.Before(w.Since) && !w.distrusts(&r.stay) {
 		return true
 	}
 	for s := range r.stays {
+		if w.distrusts(s) {
+			continue
+		}
 		if !s.level.Before(w.Since) && !agreed.lacks(s.tip) && !n.wasFrozen(s, w) {
 			return true
 		}
 	}
 	return false
 }
+
+// distrusts reports whether a stay is no sign that there were no more blocks, as the node had shown some. They may have been made up, so no notice waits for them.
+func (w Window) distrusts(s *stay) bool { return w.ForAnswer && s.behind }
 
 // wasFrozen reports whether a node was frozen in a stay, at w.Since. An answer's allowance is not added to the time that this takes to show.
 func (n *Nodes) wasFrozen(s *stay, w Window) bool {

@@ -56,6 +56,8 @@ type stay struct {
 	moved, shown time.Time
 	// level is when the node was last asked and was keeping up with the agreed head, or zero.
 	level time.Time
+	// behind is set if the node had already shown blocks on top of tip.
+	behind bool
 }
 
 // since is a value, and the time from which it holds.
@@ -98,6 +100,7 @@ func (r *Reading) Next(reply Reply, agreed Agreed) *Reading {
 	}
 	// The last reply is tried again, as its blocks may have been agreed only since.
 	next.peak = agreed.longer(agreed.longer(r.peak, r.Branch), reply.Branch)
+	next.stay.behind = next.peak.Has(reply.Tip) && next.peak.Head() != reply.Tip
 	shared := agreed.shares(reply.Branch)
 	next.dips = next.timeDips(r, agreed)
 
@@ -163,6 +166,9 @@ func (r *Reading) dippedFrom(agreed Agreed) (first uint64, any bool) {
 func (r *Reading) lowSince(agreed Agreed, since time.Time) (first uint64, any bool) {
 	to := agreed.Posted
 	for s := range r.stays {
+		if !agreed.Has(s.tip) && r.Asked.Sub(s.shown) < MaxLag && r.rival(agreed) != (api.Block{}) {
+			continue // It has built a rival, which the replicas have yet to get.
+		}
 		if s.tip.Number < to || !agreed.Has(s.tip) {
 			break
 		}

@@ -172,7 +172,9 @@ func (l *look) newBlocks() (shown Branch, confirmed bool) {
 		w = l.nodes.moving(w, l.news.Since) // The sequencer has not gone back, so the replicas may only now have got its last old block.
 	}
 	current := shown.Has(suspected) && (suspected.Number > base.Number || suspected == shown.Head())
-	if confirmed = current && l.nodes.Stands(suspected, w); confirmed || !current {
+	// Between two tips the nodes concur only on the fallen blocks, though each has a new one on top.
+	between := shown.Head() == l.returning && l.nodes.Concur(Lately(l.now), func(r *Reading) bool { return r.builtOnFallen(l.agreed) == l.returning })
+	if confirmed = current && l.nodes.Stands(suspected, w); confirmed || !current && !between {
 		since, under := l.news.Since, shown.builtOnFallen(l.agreed)
 		// The wait is for the fallen blocks, as the new one on top may keep changing. That one need only be asked about again.
 		if l.news.note(shown.Head(), l.now); !confirmed && !since.IsZero() && under != (api.Block{}) && under == l.returning {
