@@ -77,16 +77,22 @@ func (v *Validator) judgeAbandon(ctx context.Context, request api.AbandonRequest
 // all its batches are known. A voter that does not answer may be dead, and must not prevent this.
 func (v *Validator) confirmSilence(ctx context.Context, snapshot *cluster.Snapshot, chain int, silentFor time.Duration, suspected time.Time) error {
 	id, settlement := snapshot.Chain(chain).ID(), v.following.Load().settlement
-	for k, all := range v.askVoters(ctx, snapshot.Voters) {
-		if 1+chain < len(all) && (!all[1+chain].Silent || all[1+chain].Silence < silentFor) {
-			return refused("chain %s is not silent: %s hears it. To abandon it all the same, use force", id, snapshot.Voters[k].Name)
+	stillSilent := func() error {
+		for k, all := range v.askVoters(ctx, snapshot.Voters) {
+			if 1+chain < len(all) && (!all[1+chain].Silent || all[1+chain].Silence < silentFor) {
+				return refused("chain %s is not silent: %s hears it. To abandon it all the same, use force", id, snapshot.Voters[k].Name)
+			}
 		}
+		return nil
+	}
+	if err := stillSilent(); err != nil {
+		return err
 	}
 	err := settlement.AwaitUnposted(ctx)
 	if s := settlement.Settlement(v.replica.Load().State); err != nil || s.Unsure(time.Now()) || !s.Recorded(s.Agreed, verdict.Window{Since: suspected, Now: time.Now()}) {
 		return refused("settlement is not heard either, so nobody can tell which of chain %s's blocks are posted", id)
 	}
-	return nil
+	return stillSilent() // The wait for settlement may have outlasted an outage of both.
 }
 
 // abandonWhenSilent abandons each chain that has been silent for as long as the configuration

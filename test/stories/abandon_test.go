@@ -258,3 +258,21 @@ func TestAForcedAbandonLastsUntilTheChainIsReadmitted(t *testing.T) {
 	v.shows("cross-unsafe", a1, a2)
 	wantCode(t, v.admin.ReadmitChain(t.Context(), api.ReadmitRequest{ChainID: n.A.ID}), api.CodeRefused)
 }
+
+// The request waits for settlement. By the time that is heard, so is the chain.
+func TestAnAbandonIsRefusedIfItsChainIsHeardAgainWhileItWaits(t *testing.T) {
+	n, v := alone(t)
+	for _, c := range []*chain{n.A, n.S} {
+		v.endpoints[c].Hold(chaintest.Everything)
+		v.sees(c, "unreachable; silent")
+	}
+	refusal := make(chan error)
+	go func() { refusal <- v.abandon(n.A) }()
+	time.Sleep(100 * time.Millisecond)
+	v.endpoints[n.A].Heal()
+	v.sees(n.A, "healthy")
+	v.endpoints[n.S].Heal()
+	if <-refusal == nil {
+		t.Error("it was abandoned")
+	}
+}

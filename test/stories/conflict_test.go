@@ -376,3 +376,18 @@ func TestABatchThatIsOffByOneWaitsForANodeThatTrails(t *testing.T) {
 	v.shows("cross-safe", a2)
 	v.told()
 }
+
+func TestAForgeryFallsThoughOneVoterReadsItsChainAndAnotherSettlement(t *testing.T) {
+	n, voters := threeVoters(t)
+	a1 := n.A.Add(hello)
+	voters[0].shows("cross-unsafe", a1)
+	for k, unheard := range [][]*chain{{n.B}, {n.S}, {n.B, n.S}} {
+		for _, c := range unheard {
+			voters[k].endpoints[c].Hold(chaintest.Everything)
+		}
+	}
+	voters[0].sees(n.B, "unreachable; silent")
+	voters[1].sees(n.S, "unreachable; silent")
+	n.B.Add(consume(forged(a1.Message(0))))
+	voters[0].told("invalid-message B1: B0")
+}

@@ -106,11 +106,16 @@ func (d *Digester) ownReading(ctx context.Context, q question) (reading, error) 
 func (d *Digester) peerReading(ctx context.Context, q question) (reading, error) {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
+	return askPeers[reading](ctx, d, readingPath, q, maxMessageBytes)
+}
+
+// askPeers returns the first reply of any other validator to a question.
+func askPeers[T any](ctx context.Context, d *Digester, path string, q question, maxBytes int64) (T, error) {
 	body, _ := rlp.EncodeToBytes(&q) // RLP can express all these types.
 	peers := d.Health.Peers()
 	first := rand.IntN(max(1, len(peers)))
-	return hedge.First(ctx, len(peers), readingPatience, func(ctx context.Context, k int, _ func(time.Duration)) (r reading, err error) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.Transport.URL(peers[(first+k)%len(peers)], readingPath), bytes.NewReader(body))
+	return hedge.First(ctx, len(peers), readingPatience, func(ctx context.Context, k int, _ func(time.Duration)) (r T, err error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, d.Transport.URL(peers[(first+k)%len(peers)], path), bytes.NewReader(body))
 		if err != nil {
 			return r, err
 		}
@@ -119,12 +124,17 @@ func (d *Digester) peerReading(ctx context.Context, q question) (reading, error)
 			return r, err
 		}
 		defer response.Body.Close()
-		err = rlp.Decode(io.LimitReader(response.Body, maxMessageBytes), &r) // A refusal has no body.
+		err = rlp.Decode(io.LimitReader(response.Body, maxBytes), &r) // A refusal has no body.
 		return r, err
 	})
 }
 
 func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {
+	d.answer(w, r, func(q question) (any, error) { return d.ownReading(r.Context(), q) })
+}
+
+// answer replies to a peer's question with what this validator's nodes show.
+func (d *Digester) answer(w http.ResponseWriter, r *http.Request, read func(question) (any, error)) {
 	var q question
 	if rlp.Decode(io.LimitReader(r.Body, maxMessageBytes), &q) != nil || q.Chain >= uint32(len(d.Chains())) {
 		w.WriteHeader(http.StatusBadRequest)
@@ -135,12 +145,12 @@ func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
-	found, err := d.ownReading(r.Context(), q)
+	found, err := read(q)
 	if err != nil {
 		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
-	_ = rlp.Encode(w, &found) // The asker notices a short body.
+	_ = rlp.Encode(w, found) // The asker notices a short body.
 }
 
 // reread has a block read afresh, here and by another validator at once. Either alone could be the
