@@ -189,6 +189,11 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | Settlement's node restarted behind, and its old head showed that there were no more batches. | 3493829 |
 | The doubt of a long dip ended at the sequencer's rival, before the replicas had that. | 5020999, in an aimed run |
 | Blocks did not return while the nodes got each changing tip in turn. | 3481362 |
+| An abandon rested on a silence that had ended while it waited for settlement. | 3534311 |
+| One validator could read a forger's block, and only another heard settlement. | 3450020 |
+| The judge's: it counted moves of a node's head while that node was down. | 3533431 |
+| A held record of a reorganization named blocks built since, on consumers of an abandoned chain. It is now allowed, as for a rollback. | 3436295 |
+| Slow settlement froze on a dropped batch, whose blocks only validators that had since restarted had seen. It is now allowed. | 3400603 |
 
 ## Wrong guesses
 

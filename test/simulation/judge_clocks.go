@@ -355,7 +355,7 @@ type silence struct {
 
 // hears reports whether a running validator could hear a source.
 func (m *machine) hears(c *chain) bool {
-	return !m.cutFrom(c) && c.agreeAre(func(n *node) bool { return !n.down && (c.unsteady || now() < n.movedAt+c.frozenAfter()) })
+	return !m.cutFrom(c) && c.agreeAre(func(n *node) bool { return !n.down && (c.unsteady || now() < n.servedMovedAt+c.frozenAfter()) })
 }
 
 // mayNotHearYet is so after a start, until the chain's next block shows that it is not frozen, and while a lost request has yet to stall.

@@ -117,10 +117,11 @@ func (w *world) judgeNewNotice(notice api.Notice) {
 		w.count("path: a rollback is reported after its chain has taken it back")
 		s, found = w.momentOfTakenBack(k, earliest)
 	}
-	if !found && k.cause == api.CauseSettlementConflict {
-		// Such a batch "is a rollback", which settlement may take back too. What was built since on the consumers that it rightly fells goes with them.
+	if !found && (k.cause == api.CauseSettlementConflict || k.cause == api.CauseAbandoned && k.fault.everPosted) {
+		// Such a batch "is a rollback", which settlement may take back too, as it may the loss of an abandoned chain's batch.
+		// What was built since on the consumers that it rightly fells goes with them.
 		if s, found = w.momentOf(k.firsts(), earliest); found {
-			w.count("path: a conflict is reported after its batch was dropped")
+			w.count("path: a fall is reported after settlement has taken back its cause")
 		}
 	}
 	if !found && w.invalidateWhatWas(k, earliest) {
