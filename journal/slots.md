@@ -6,7 +6,7 @@ file, headers in one-byte TLS records, checks spread over the disk's history, an
 ## Two designs
 
 - **Slots** (ee03299, kept). A goroutine that works for a client holds one of a few slots, from its read of the socket until it has to wait. Its account is charged that time.
-  So TLS, the parser, a page, the disk and any later method are covered with no word from them. An account may hold all of its class's slots but one, or among keys, but four.
+  So TLS, the parser, a page, the disk and any later method are covered with no word from them. An account may hold all of its class's slots but one.
 - **An idle process** (f68ae10, removed). A reader at `SCHED_IDLE`, with 2 GB at most, shares each voter's cores and serves the public. Nothing is rationed. It was a rough build.
 
 `make floods` gives three voters a core each. Each cell is the p99 of a sequencer's checks, and then the slowest halt, in ms. They are single runs of 15 s, several at a time on an
@@ -38,20 +38,23 @@ port and a second copy of the state. Under `flood.yaml`, sequencers' p99 was ove
 
 ## `flood.yaml`
 
-Three runs of `scripts/flood-run.sh`, with each validator on 2 cores. All were valid, with no violation, and the only election was for the killed leader. The busiest validator took 861 to 930 MB.
-Halts took 4 to 24 ms; the workload has them only in the floods of reads and of connections. Notices took 56 to 92 ms.
+Three runs of `scripts/flood-run.sh` at 1c34208, with each validator on 2 cores and the rest on 10. The other half of the machine was busy with other work. All were valid, with no violation,
+and the only election was for the killed leader. The busiest validator took 673, 630 and 641 MB. Outside floods, sequencers' p99 was 12 to 13 ms. Figures are in ms, for each run.
 
-| Flood | Sequencers' p99, ms | Slowest `/metrics` on a new connection to the public port, ms |
-|---|---|---|
-| Checks | 40, 29, 20 | 54 |
-| Reads | 23, 19, 13 | 40 |
-| Subscriptions, with the leader killed | **104, 60, 114** | 318 |
-| Connections | 21, 14, 19 | 251 |
-| Junk | 26, 29, 36 | 49 |
+| Flood | Sequencers' p99 | Halt | Notice | Slowest `/metrics`, on a new connection to the public port |
+|---|---|---|---|---|
+| Checks | 22, 15, 19 | | 58, 53, 56 | 32, 23, 24 |
+| Reads | 10, 9, 12 | 4, 3, 3 | 55, 55, 53 | 13, 22, 23 |
+| Subscriptions, with the leader killed | 20, 17, 28 | | 74, 67, 65 | 78, 51, 23 |
+| Connections | 15, 19, 12 | 3, 5, 9 | | 151, 168, 150 |
+| Junk | 27, 32, 35 | | 57, 57, 55 | 17, 23, 13 |
 
-**The aim of 50 ms is still missed where the leader is killed inside a flood**, and the cause is not known. These runs, and the table above, are from just before probes got slots of their own.
+The workload halts in only two of its floods.
 
-## The price: a quarter to a third of one key's capacity
+Earlier builds did worse. Just before [the second attack](#a-second-independent-attack)'s last cures, junk gave 45 ms. With the first slots, on another machine, sequencers' p99 was **104, 60 and 114 ms** with the leader killed.
+A later run had **97 ms** under junk, and `/metrics` took **2.5 s** under connections. The machines differ, so we cannot say how much of the gain is Belay's.
+
+## What the first slots cost
 
 `meridian capacity` with a key, on 4 cores under peak's ingest. Old and new ran side by side, on halves of the machine, once for each row. The new builds also have every other change since aadf8e7.
 
@@ -66,7 +69,7 @@ once a key's slots are full, each call is parked and woken, which took about 10 
 
 ## An independent attack
 
-Someone who wrote none of this attacked three voters of one core each, for 10 s at a time. Each attack had five cores of a quiet machine, and ran twice. Cells give the range, in ms.
+This round was against the first slots. Its misses have since been mended, but for capacity, and the spare slots are gone. Someone who wrote none of this attacked three voters of one core each, for 10 s at a time. Each attack had five cores of a quiet machine, and ran twice. Cells give the range, in ms.
 Only the flood by two keys was kept as a test.
 
 | Attack | Checks' p99 | Slowest halt | Slowest notice | `/readyz`, new connection |
@@ -108,6 +111,52 @@ the middle three rows did not run beside the others.
 
 None was kept: none matches prices, and lending slots lends them to an attacker too. Even with no limit the validator took about 3.2 cores at 32,000, against 2.9, so queueing is not the whole loss.
 
+## A second independent attack
+
+After the first, a key's long work got slots apart from its checks, modest clients got a head start, the public came to yield to keys, and each address got a pace of new connections.
+Someone else who wrote none of it then attacked again. All those attacks are kept, in `test/stories/siege_*_test.go`.
+
+| What broke | Before | The cure |
+|---|---|---|
+| A body cut short, and half of the connection closed | It was served with no slot | Each piece of work takes a slot as it begins. |
+| Many keys, with pings, large checks or thousands of subscriptions | None of these gave way | They yield, and keys have 512 subscriptions in all. |
+| Refusals through a proxy | Each closed the proxy's connection | The body is skipped instead. |
+| Buffers that a stranger left in the pool | A key's checks paid for them | Short requests take small ones, and so do all while memory is scarce. |
+| Handshakes behind the PROXY protocol | A new connection took 5.7 s | The header is looked at before the connection is set up, so the client has its own pace. |
+| WebSockets through a proxy that ends TLS | p99 80 ms | A proxy's new connections have an account apart from its open ones. |
+| Empty fragments, and pings | p99 219 and 54 ms | See below. |
+| 1,900 connections at once | A new connection took 1.5 s | Among newcomers, turns that are only asked for count too. |
+
+**Fragments showed two costs that are in no slot.** They make garbage, and with a small heap Go collected it twenty times a second. And the kernel ran each thread that held a slot for 3 ms,
+so each step of a check waited for all of them. In one run of each, the p99 was 104 ms, 37 with 64 MB between collections, 27 with slices of 0.3 ms, and 18 with both. A validator takes 65 to 165 MB more for it.
+Giving the threads that digest their long slices back made no difference that we could measure.
+
+All 28 tests then passed at 1c34208, once each, two at a time, with one core for each voter and five for the attackers and the sequencer. There was no election. A cell has the worst of its cases, in ms.
+*New* is a keyed check on a new connection, from an address that no validator has seen.
+
+| Attack | Checks' p99 | New | Slowest halt | Slowest notice | MB |
+|---|---|---|---|---|---|
+| None | 1 | 3 | 4 | 127 | 57 |
+| Ranges of a file | 6 | 46 | 25 | 113 | 149 |
+| Tiny TLS records | 3 | 147 | 9 | 161 | 79 |
+| Checks all over the disk | 20 | 107 | 57 | 137 | 358 |
+| The method of 3 million hashes | 7 | 12 | 8 | 101 | 74 |
+| The same, or forgeries, by 32 keys | 16 | 122 | 19 | 134 | 164 |
+| Vast checks by many keys | 27 | 41 | 24 | 135 | 650 |
+| Hanging up with debt | 4 | 27 | 3 | 97 | 232 |
+| Five floods at once | 23 | 419 | 38 | 107 | 163 |
+| 3,000 handshakes | 11 | 242 | 22 | 158 | 180 |
+| The same behind the PROXY protocol | 6 | 253 | 22 | 105 | 184 |
+| Requests or WebSockets through a proxy | 9 | 37 | 14 | 130 | 244 |
+| Tiny frames | 20 | 266 | 29 | 115 | 298 |
+| All the subscriptions there may be | 23 | 21 | 44 | 175 | 184 |
+| Keys that all send 1 MB at one moment | 33 | 166 | 14 | 86 | 331 |
+| Another sequencer's announcements and links | 14 | 26 | 32 | 86 | 141 |
+| Bodies that never end, at 970 MB a second | 48 | 773 | 58 | 147 | 1,500 |
+
+**The last row has little room.** Two earlier builds failed it, with a p99 of 65 and 61 ms. There the attackers share the sequencer's process, whose own timers ran 13 ms late.
+With thirteen cores for that process, the p99 was 12 to 21 ms in four runs. Where an attack is on one validator, the sequencer's client may also get its answer from another.
+
 ## Wrong guesses
 
 - **That a few slots are enough for Go.** With none to spare of its processors, Go looks at the network every 10 ms. Under the new method from 200 addresses, checks took 70 ms and a halt 178. With four more processors, 13 and 22.
@@ -117,7 +166,7 @@ None was kept: none matches prices, and lending slots lends them to an attacker 
 
 ## Size
 
-There is one mechanism where there were four, but no less code: `internal/rpc` went from about 3,640 lines to 3,900, with proxies, revocation and Basic credentials.
+There is one mechanism where there were four, but no less code: `internal/rpc` went from about 3,640 lines to 4,400, with proxies, revocation and Basic credentials.
 
 ## What is not measured
 
