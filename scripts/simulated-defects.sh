@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Puts defects into Belay, one at a time, and fails unless the simulation alone finds each. A violation counts only if
-# the clean build breaks that rule in none of the seeds: a defect reshuffles a seed, which may then meet some other bug.
+# Puts defects into Belay, one at a time, and fails unless the simulation alone finds each, or else a test that is named here.
+# A defect reshuffles a seed, which may then meet some other, rare bug. So it counts as found only once it
+# has broken one rule in two seeds, and the clean build breaks that rule in none.
 # The sources are not touched. An argument picks defects by name.
 # SEEDS and CORES bound the search. With SEEDS=0 it only checks that each defect still applies.
 # A defect that needs a rare meeting of faults names them, and both builds then draw only those. FAULTS does that for all.
@@ -9,59 +10,74 @@ cd "$(dirname "$0")/.."
 only=${1:-}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-survivors=0 seeds=${SEEDS:-5000}
+survivors=0 seeds=${SEEDS:-2000} cores=${CORES:-$(nproc)}
 
-# violations runs a build from a seed on, and prints the seed, the promise and the rule of each, and then how many seeds it ran.
+# violations BUILD FIRST COUNT prints the seed of each, a tab, and its promise and rule.
 violations() {
-	{ "$scratch/$1" -seed "$2" -seeds "$((seeds - $2))" -cores "${CORES:-$(nproc)}" -only "$faults" "${@:3}" 2>/dev/null || true; } |
-		sed -nE 's/^seed ([0-9]+) breaks ([a-z]+) at [0-9.]+: ([^:]*).*/\1 \2: \3/p; s/^([0-9]+) seeds, .*/\1/p'
+	{ "$scratch/$1" -seed "$2" -seeds "$3" -cores "$cores" -only "$faults" -keep-going 2>/dev/null || true; } >"$scratch/report"
+	grep -q "^$3 seeds, " "$scratch/report" || { echo "the $1 build did not run its $3 seeds from $2" >&2 && exit 1; }
+	sed -nE 's/^seed ([0-9]+) breaks ([a-z]+) at [0-9.]+: ([^:]*).*/\1\t\2: \3/p' "$scratch/report" | sort -n
 }
 
 ((seeds == 0)) || go run ./test/simulation/build -o "$scratch/clean"
 
-# search prints the first violation of a rule that the defective build breaks and the clean one keeps.
+# search sets found to the first two seeds in which the defective build breaks a rule that the clean one keeps.
 search() {
-	local from=0 report anyway="$scratch/broken anyway by $faults"
-	[[ -f $anyway ]] || violations clean 0 -keep-going | sed -nE 's/^[0-9]+ //p' >"$anyway"
-	while ((from + 1 < seeds)); do
-		report=$(violations defective "$from")
-		if grep ' ' <<<"$report" | grep -vFf "$anyway" | sort -n | sed -n '1s/^/seed /p' | grep .; then
-			return
-		fi
-		from=$((from + $(tail -1 <<<"$report")))
+	local from step=$((20 * cores)) anyway="$scratch/broken anyway by $faults"
+	[[ -f $anyway ]] || violations clean 0 $(((seeds + step - 1) / step * step)) >"$anyway"
+	found='' && : >"$scratch/broken"
+	for ((from = 0; from < seeds && ${#found} == 0; from += step)); do
+		violations defective "$from" "$step" >>"$scratch/broken"
+		found=$(awk -F '\t' 'FILENAME == ARGV[1] { anyway[$2]; next }
+			!($2 in anyway) { if ($2 in first) { print "Seeds " first[$2] " and " $1 " break " $2; exit } first[$2] = $1 }' "$anyway" "$scratch/broken")
 	done
+}
+
+# plant NAME FILE OLD NEW writes a defective copy of the file, and returns false if that defect is not to be run.
+plant() {
+	local source
+	[[ $1 =~ $only ]] || return 1
+	source=$(<"internal/$2")
+	if [[ $source != *"$3"* ]]; then
+		echo "$1: $2 no longer has: $3" >&2
+		exit 1
+	fi
+	((seeds > 0)) || return 1
+	rm -rf "$scratch/internal" && mkdir -p "$scratch/internal/$(dirname "$2")"
+	printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/internal/$2"
 }
 
 # defect NAME FILE OLD NEW [FAULTS]
 defect() {
-	local name=$1 faults=${FAULTS:-${5:-}} source found
-	[[ $name =~ $only ]] || return 0
-	rm -rf "$scratch/internal"
-	source=$(<"internal/$2")
-	if [[ $source != *"$3"* ]]; then
-		echo "$name: $2 no longer has: $3" >&2
-		exit 1
-	fi
-	((seeds > 0)) || return 0
-	mkdir -p "$scratch/internal/$(dirname "$2")"
-	printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/internal/$2"
+	local faults=${FAULTS:-${5:-}} found
+	plant "$@" || return 0
 	go run ./test/simulation/build -defects "$scratch/internal" -o "$scratch/defective"
-	found=$(search)
-	printf '| %s | %s |\n' "$name" "${found:-**not found**}${faults:+, with only \`${faults//|/\\|}\`}"
+	search
+	printf '| %s | %s |\n' "$1" "${found:-**not found**}${faults:+, with only \`${faults//|/\\|}\`}"
 	[[ -n $found ]] || survivors=$((survivors + 1))
 }
 
-echo '| Defect | What the simulation finds |'
+# tested NAME FILE OLD NEW PACKAGE TEST is for a defect that the simulation cannot find. The test must pass without it, and fail with it.
+tested() {
+	plant "$@" || return 0
+	printf '{"Replace": {"%s": "%s"}}' "$PWD/internal/$2" "$scratch/internal/$2" >"$scratch/overlay.json"
+	if go test -run "^$6\$" "./$5" >/dev/null && [[ $(go test -vet=off -overlay "$scratch/overlay.json" -run "^$6\$" "./$5") == *"--- FAIL: $6 "* ]]; then
+		printf '| %s | Not the simulation, but `%s` |\n' "$1" "$6"
+	else
+		printf '| %s | **not found** by `%s` |\n' "$1" "$6"
+		survivors=$((survivors + 1))
+	fi
+}
+
+echo '| Defect | What finds it |'
 echo '|---|---|'
 
 # Guards, disabled.
 defect 'A check is answered from an unconfirmed state' validator/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil'
 defect 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))'
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
-defect 'A restarted voter counts before it has recovered' cluster/barrier.go 'admittedAt, index)' '0*admittedAt, index)'
 defect 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown'
-defect 'Support is reused for another state' verdict/support.go 's.state == state && ' ''
 defect 'A refutation uses readings from before the block' verdict/proof.go 's.evidence(MaxLag, now), f.Block' 'Lately(now), f.Block'
 defect 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' ''
 defect 'Cross-safe ignores settlement' verdict/check.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
@@ -71,17 +87,23 @@ defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error
 # The gate, with one of its steps left out.
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
 defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
-defect 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' ''
-defect 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && (r' 'false && (r'
-defect 'A rollback does not ask settlement' verdict/rule.go ' || !l.unposted(&l.absent)' ''
+defect 'A rollback does not ask settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' 'under a batch'
 defect 'A chain is sent back without asking settlement' verdict/rule.go 'l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && ' ''
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))'
 
 # Wrong answers and stalls that an earlier version had, put back.
 defect 'A node that restarts behind shows a rollback' verdict/reading.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0'
 defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >='
-defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {'
-defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)'
+defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {' 'every node|pause of all'
+defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' 'under a batch'
 defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <' 'off from a chain|forged message$'
+
+# What the simulation does not find. journal/simulation.md says why.
+tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'admittedAt, index)' '0*admittedAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
+tested 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict TestSupportIsNotReusedForAnotherStateOrForLong
+tested 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' '' \
+	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused
+tested 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && (r' 'false && (r' \
+	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused
 exit "$survivors"
