@@ -218,7 +218,7 @@ guard 'Turns: a block far ahead takes none at first' ingest/digest/block.go 'm.n
 guard 'Turns: any number of near blocks at once' ingest/digest/digester.go 'nearAtOnce: nearLooks' '' internal/ingest/digest AFewNear
 guard 'Blocks that have no digest hold any number of messages' ingest/digest/queue.go 'q.heldClaims < maxHeldClaims ||' 'true ||' internal/ingest/digest HoldFew
 guard 'A block lets go before its refutation' ingest/digest/block.go ' && !m.awaitsProof()' '' internal/ingest/digest LooksWrong
-guard 'A rival that stood and fell proves nothing' ingest/digest/fallen.go 'rival.Number == n && ' 'false && ' test/stories FasterThanTheyAreRead
+guard 'A rival that stood and fell proves nothing' ingest/digest/fallen.go 'rival.Number == n && ' 'false && ' test/stories ThatAreNeverRead
 guard 'A full queue reads no later block' ingest/digest/queue.go 'takeIn(b, true)' '' internal/ingest/digest AFullQueue
 guard 'A block is judged on another parent than its own' ingest/digest/block.go 'c.At(t.block.Number-1).Hash != m.header.Parent' 'false' test/stories MovesToAWrongParent
 

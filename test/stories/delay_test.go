@@ -56,6 +56,21 @@ func TestRivalsThatChangeFasterThanTheyAreReadHideNoLateConsumer(t *testing.T) {
 	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
 }
 
+// No rival of A1 can be read at all, so only A1's own fall can doom its consumer.
+func TestRivalsThatAreNeverReadHideNoLateConsumer(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	v.endpoints[n.A].Hold(chaintest.Receipts)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(500 * time.Millisecond) {
+			replace(a1)
+		}
+	}()
+	v.shows("rolled-back", a1)
+	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+}
+
 // X looks forged under Y. While it is read again, Y proves misplaced, and the next batch puts X on Q, where it is misplaced too.
 func TestABlockThatMovesDuringItsSecondReadingIsNotRefuted(t *testing.T) {
 	n, v := alone(t)
