@@ -148,6 +148,7 @@ guard 'Absent: a quick chain need not move' verdict/proof.go 'nodes.quick() || s
 guard 'Absent: quick settlement need not move' verdict/proof.go 'nodes.quick() || settlement.quick()' 'nodes.quick()' internal/verdict .
 guard 'Absent: a slow chain and slow settlement are waited for' verdict/proof.go 'nodes.quick() || settlement.quick()' 'true' internal/verdict .
 guard 'Absent: a posted block speaks for the height above it' verdict/proof.go 'f.Unbuilt == 0 && b.Number' 'b.Number' internal/verdict .
+guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go 'c.OnlyPosted(f.Lost) &&' 'false &&' internal/verdict .
 guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go ' || f.dipLasts(agreed, nodes, w)' '' internal/verdict .
 guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .

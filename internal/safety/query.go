@@ -177,3 +177,9 @@ func (c *chain) levelOf(number uint64) api.Level {
 	}
 	return level
 }
+
+// OnlyPosted reports whether a block that is gone was known only from a batch.
+func (v Chain) OnlyPosted(b api.Block) bool {
+	gone := v.c.findGone(b)
+	return gone != nil && !gone.Shown
+}

@@ -31,6 +31,8 @@ func (s *Suspicion) showsAbsent(f Finding, c safety.Chain, nodes *Nodes, settlem
 		return false // A batch may be about to bring the log.
 	case agreed.astray() && !settled:
 		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.
+	case f.Unbuilt > 0 && c.OnlyPosted(f.Lost) && nodes.quick():
+		return f.unbuilt(agreed, nodes, moving(nodes), moving(nodes)) // They may have frozen before it, and not come down from it.
 	case f.Unbuilt > 0:
 		return f.unbuilt(agreed, nodes, w, moving(nodes)) || f.dipLasts(agreed, nodes, w)
 	}

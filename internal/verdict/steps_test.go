@@ -717,3 +717,21 @@ func TestARollbackWaitsForAReorganizationThatOneNodeNoLongerShows(t *testing.T) 
 		}
 	}
 }
+
+// The node may have frozen before the block was built, and the chain have built the same log again.
+func TestALogThatOnlyABatchBroughtIsAbsentOnlyOnceItsNodeMoves(t *testing.T) {
+	s := newStepScene(t, quickBlockTime, 0)
+	posted := s.grow(s.head, 2)
+	s.post(s.blocks[1], s.blocks[2], s.blocks[3], posted[1], posted[2])
+	s.apply(&safety.Void{ChainID: s.state.Chain(0).ID(), Hash: posted[2].Hash})
+	seen, absent := s.now, Finding{Reason: api.ReasonRolledBack, Lost: posted[2].Block(), Unbuilt: 5}
+	s.head = posted[1]
+	if s.refutes(absent, seen) {
+		t.Fatal("it is absent before that")
+	}
+	s.head = s.blocks[3]
+	s.look()
+	if s.head = posted[1]; !s.refutes(absent, seen) {
+		t.Error("it is not, even then")
+	}
+}
