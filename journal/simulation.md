@@ -194,6 +194,12 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | The judge's: it counted moves of a node's head while that node was down. | 3533431 |
 | A held record of a reorganization named blocks built since, on consumers of an abandoned chain. It is now allowed, as for a rollback. | 3436295 |
 | Slow settlement froze on a dropped batch, whose blocks only validators that had since restarted had seen. It is now allowed. | 3400603 |
+| The same two causes as 3450020 and 3533431, before their cures. | 3793167, 3763412 |
+| The judge's: it timed the consumers of a chain whose next posted block was misplaced, and served by no node. | 3710368, 3752990 |
+| The judge's: it let the void of a misplaced hash undo the finalized block that has it. | 5030206, in an aimed run |
+| Only one validator heard a chain that had left a posted block, and it did not hear settlement. None could send the chain back. | 3833481 |
+| A chain followed a reorganization, built a rival and stopped. The reorganization's record was held up, so the rollback waited for a later move. | 3780678 |
+| Two of settlement's five nodes were down and one lied, so a reorganization was recorded without its last block. That posted an abandoned chain's batch again. | 3732396 |
 
 ## Wrong guesses
 

@@ -26,6 +26,8 @@ type block struct {
 	born, publishedAt time.Duration
 	// outgrownAt, unless zero, is when it last ceased to be the head because a block was built on it.
 	outgrownAt time.Duration
+	// headerReadAt is when a node last gave a validator its header.
+	headerReadAt time.Duration
 	// settledAt is when it last joined its chain's settled branch.
 	settledAt time.Duration
 

@@ -55,6 +55,7 @@ func (w *world) readClocks() {
 	for _, c := range w.all() {
 		c.sampleNodes()
 	}
+	w.noteMisleading()
 	withQuorum := w.withQuorum()
 	for _, m := range w.machines {
 		if m.met = append(m.met, 0); slices.Contains(withQuorum, m) && !m.recordsHeld() {
@@ -70,6 +71,21 @@ func (w *world) readClocks() {
 	for _, c := range w.chains {
 		w.judgeCascade(c)
 		w.noteSkipped(c)
+	}
+}
+
+// noteMisleading finds the chains whose next posted block is misplaced, where nobody can tell: Belay never had that block, and no node has served it since
+// its batch, nor does now. It is then like any other that no node serves, and "a message that names a posted block starts its clock once that block can be read".
+func (w *world) noteMisleading() {
+	for _, first := range w.misplaced {
+		actual := w.byHash[first.Hash]
+		if actual.level > 0 || actual.headerReadAt >= first.born || actual.served() {
+			continue
+		}
+		if c := first.chain; w.settledBy(w.settlement.head, reading{misled: true})[c.index].holds(first) {
+			c.unreadableUntil = now() + tick
+			w.count("path: a misplaced block cannot be read, in ticks")
+		}
 	}
 }
 
@@ -428,5 +444,8 @@ func (w *world) judgeVoid(b *block) {
 		w.violate("containment", "a block is voided that no operator named, or that is finalized", "%v", b)
 	}
 	b.invalidate()
-	w.byHash[b.Hash].invalidate()
+	// A batch may have put a final block's hash in another place. Only that place is voided.
+	if actual := w.byHash[b.Hash]; actual.level < api.Finalized {
+		actual.invalidate()
+	}
 }
