@@ -39,6 +39,9 @@ type queue struct {
 	previewed uint64
 	// sightedOn is the parent of the last block that was taken in before it was agreed.
 	sightedOn api.Block
+	// rival is the last posted block that had to wait for the published ones to fall, and rivalSeen when it began to.
+	rival     api.Block
+	rivalSeen time.Time
 
 	heldClaims      int
 	unreadableUntil time.Time
@@ -49,6 +52,9 @@ func newQueue(chain int) *queue { return &queue{chain: chain, byID: map[blockID]
 // follow drops the tasks that need no more work, and takes in new ones.
 func (q *queue) follow(v view) {
 	c, undigested := v.state.Chain(q.chain), 0
+	if posted, _ := c.Conflict(); posted != (api.Block{}) && posted != q.rival {
+		q.rival, q.rivalSeen = posted, v.now
+	}
 	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool {
 		needed := t.follow(c, v)
 		if !needed && !t.running() {
@@ -92,6 +98,9 @@ func (q *queue) add(c safety.Chain, b api.Block, timestamp uint64, now time.Time
 	t := &task{
 		chain: q.chain, block: b, parent: parent.Block, time: timestamp,
 		logs: weigh(c), ticket: ticket(q.chain, b.Number, timestamp, parent.Time), seen: now,
+	}
+	if b == q.rival {
+		t.seen = q.rivalSeen // The settlement block that its conflict waited for then serves a refutation too.
 	}
 	q.tasks, q.byID[t.id()] = append(q.tasks, t), t
 	return t

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -94,5 +97,20 @@ func TestBlocksThatHaveNoDigestHoldFewMessages(t *testing.T) {
 	w.pass(maxRetry)
 	if running := w.validators[0].running; len(running) != 1 || running[0].block.Number != 1 {
 		t.Errorf("%d blocks are being read, and not just the first", len(running))
+	}
+}
+
+// Both the conflict and a refutation wait for settlement's next block. Two such waits would not fit in a cascade's time.
+func TestAPostedRivalCountsAsSeenFromWhenItsBatchWas(t *testing.T) {
+	w, rival := newWorld(t, 1, 1), api.Block{Number: 1, Hash: common.Hash{9}}
+	w.publish(0, 1)
+	batch := safety.Batch{First: 1, Parent: blockOf(0, 0).Hash, Hashes: []common.Hash{rival.Hash}}
+	w.apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: common.Hash{8}, Batches: []safety.Batch{batch}}}})
+	posted := w.now
+	w.pass(6 * time.Second)
+	w.apply(&safety.Fall{First: blockOf(0, 1), Posted: rival, Newest: w.state.Newest()})
+	w.pass(time.Second)
+	if seen := w.validators[0].queues[0].byID[idOf(0, rival)].seen; seen != posted {
+		t.Errorf("it counts as seen %v later", seen.Sub(posted))
 	}
 }
