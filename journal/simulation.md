@@ -206,6 +206,9 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | Only one validator heard a chain that had left a posted block, and it did not hear settlement. None could send the chain back. | 3833481 |
 | A chain followed a reorganization, built a rival and stopped. The reorganization's record was held up, so the rollback waited for a later move. | 3780678 |
 | Two of settlement's five nodes were down and one lied, so a reorganization was recorded without its last block. That posted an abandoned chain's batch again. | 3732396 |
+| The judge's: a batch counted as seen, though every validator that had read it had restarted. | 3700051 |
+| With settlement not reached, a reorganization was recorded without the block that posted a batch again. It is now allowed, as is 3732396. | 3852327 |
+| A log reappeared behind nodes that had frozen on blocks announced as dropped. It is now allowed. | 3730598 |
 
 ## Wrong guesses
 

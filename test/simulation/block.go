@@ -37,9 +37,10 @@ type block struct {
 	twins *[]*block
 	// declared has the blocks that its sequencer said it consumes from, but that it does not.
 	declared []*block
-	// batches are those of a settlement block. batchesRead is set once a node has served them to a validator.
-	batches     [][]*block
-	batchesRead bool
+	// batches are those of a settlement block. readBy has the running validators to which a node has served them, and recorded is set once a status has shown the block.
+	batches  [][]*block
+	readBy   []*machine
+	recorded bool
 
 	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
 	madeUp, forged bool
@@ -80,6 +81,9 @@ func (b *block) wasShown() bool {
 		return slices.ContainsFunc(b.sightings, func(s sighting) bool { return s.at == n })
 	})
 }
+
+// seen reports whether Belay has a settlement block's batches.
+func (b *block) seen() bool { return b.recorded || len(b.readBy) > 0 }
 
 // consumption is one message that a block consumes.
 type consumption struct {

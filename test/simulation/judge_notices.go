@@ -312,9 +312,16 @@ func (w *world) variantsOf(m moment, i int, k claim) []moment {
 	hidden := k.cause == api.CauseSettlementConflict && w.settlement.slow() && m.at < w.settlement.trailingUntil &&
 		slices.ContainsFunc(k.falls, func(f fall) bool { return f.rolledBack && f.on != nil && !f.on.at(f.first.Number).wasShown() })
 	unreached := ownFall && !w.reachedSettlementAt(m.at)
-	for ; i > 0 && (w.moments[i].at > seen || unreached && !w.moments[i].settlement.batchesRead); i-- {
+	for ; i > 0 && (w.moments[i].at > seen || unreached && !w.moments[i].settlement.seen()); i-- {
 		if older := w.moments[i-1].settlement; older != m.settlement && (ownFall || hidden || present.holds(older)) {
 			m.settlement = older
+			variants = append(variants, m)
+		}
+	}
+	// A batch that a reorganization posts again is a new one, which it may not have seen either.
+	for s := present; unreached && s.parent != nil; s = s.parent {
+		if len(s.batches) > 0 && !s.seen() {
+			m.settlement = s.parent
 			variants = append(variants, m)
 		}
 	}

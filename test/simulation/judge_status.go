@@ -22,6 +22,11 @@ func (m *machine) readStatus() (api.Status, error) {
 	if m.judgeAnyAnswer(known.sent); uint64(status.Notice) < known.notices {
 		m.violate("order", "an answer names an older notice than had been received", "%s's status has notice %d", m.name, status.Notice)
 	}
+	if head := status.Settlement.Head; head != nil {
+		for s := m.byName[*head]; s != nil && !s.recorded; s = s.parent {
+			s.recorded = true
+		}
+	}
 	before = append(before, make([]said, len(m.blocks)-len(before))...)
 	for _, reported := range status.Chains {
 		c := m.chainWith(reported.ChainID)
