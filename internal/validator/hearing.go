@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -33,6 +34,8 @@ type hearing struct {
 	// Unless Head is zero, they moved to it no longer ago than Moved.
 	Head  api.Block
 	Moved time.Duration
+	// CatchingUp is set, for settlement, while it reads a backlog that may post any block.
+	CatchingUp bool
 }
 
 // silences times how long each chain has gone unheard. It is immutable.
@@ -85,7 +88,7 @@ func (f *following) keepTimingSilence(ctx context.Context) {
 	}
 }
 
-func (f *following) hearings() (all []hearing) {
+func (f *following) hearings(state *safety.State) (all []hearing) {
 	now, silences := time.Now(), f.silences.Load()
 	for k, w := range f.watchers() {
 		move := w.Nodes().LastMove(now)
@@ -93,6 +96,7 @@ func (f *following) hearings() (all []hearing) {
 		if h.Silent && k < len(silences.lasted) {
 			h.Silence = silences.lasted[k]
 		}
+		h.CatchingUp = w == f.settlement && w.CatchingUp(state, now)
 		all = append(all, h)
 	}
 	return all
@@ -109,7 +113,7 @@ func wallSince(then, now time.Time) time.Duration { return now.Round(0).Sub(then
 func (v *Validator) serveHearing(w http.ResponseWriter, _ *http.Request) {
 	var all []hearing
 	if f := v.following.Load(); f != nil {
-		all = f.hearings()
+		all = f.hearings(v.replica.Load().State)
 	}
 	_ = json.NewEncoder(w).Encode(all) // The asker notices a short body.
 }
@@ -117,7 +121,7 @@ func (v *Validator) serveHearing(w http.ResponseWriter, _ *http.Request) {
 // askHearings returns a voter's hearings, or none if it does not give them in time.
 func (v *Validator) askHearings(ctx context.Context, voter config.Voter) (all []hearing) {
 	if voter.Name == v.config.Name {
-		return v.following.Load().hearings()
+		return v.following.Load().hearings(v.replica.Load().State)
 	}
 	ctx, cancel := context.WithTimeout(ctx, hearingTimeout)
 	defer cancel()
@@ -161,8 +165,12 @@ func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
 			}
 		}
 		if now := time.Now(); f.settlement.Nodes().Silent(verdict.Lately(now)) {
-			if _, heard := witnessed(v.askVoters(ctx, v.readers(snapshot.Voters)), 0, now); heard {
+			readers := v.askVoters(ctx, v.readers(snapshot.Voters))
+			if _, heard := witnessed(readers, 0, now); heard {
 				f.settlement.NoteHeardElsewhere() // A reader records batches too.
+			}
+			if slices.ContainsFunc(append(replies, readers...), func(all []hearing) bool { return len(all) > 0 && all[0].CatchingUp }) {
+				f.settlement.NoteBacklogElsewhere()
 			}
 		}
 	}

@@ -22,8 +22,9 @@ func (v *Validator) AnnounceRewind(ctx context.Context, chain message.ChainID, f
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
 	newest := v.replica.Load().Newest()
+	index, _ := v.replica.Load().IndexOf(chain)
 	// A batch of these blocks may be on settlement, and not yet agreed.
-	if f.settlement.AwaitUnposted(ctx) != nil || f.settlement.SeenPosted(v.replica.Load().State, first.Hash) {
+	if f.settlement.AwaitUnposted(ctx) != nil || f.settlement.SeenPosted(v.replica.Load().State, index, first.Hash) {
 		return errNoQuorum
 	}
 	// The cascade waits for this record, so it goes to the log before the quorum is asked anything.

@@ -85,6 +85,15 @@ func TestAnAbandonedChainThatReturnsOnItsOldBranchCarriesOn(t *testing.T) {
 	v.told("abandoned A1: B0")
 }
 
+// Blocks that fell return only after a second, and the consumer is read sooner.
+func TestAConsumerOfAChainThatIsReturningDoesNotFall(t *testing.T) {
+	n, v, _ := abandoned(t)
+	a2 := n.A.Add(hello)
+	v.endpoints[n.A].Heal()
+	v.hears(n.A)
+	v.shows("cross-unsafe", n.C.Add(consume(a2.Message(0))))
+}
+
 func TestAnAbandonedChainsLateBatchBringsItsBlocksBack(t *testing.T) {
 	n, v, a1 := abandoned(t)
 	n.S.Add(post(a1))

@@ -151,7 +151,7 @@ func (d *Digester) decide(ctx context.Context, t *task, m *matching) error {
 		// A block that is known only from a batch is nobody's source until its first digest.
 		due := waited > shortWait || snapshot.LatestNotice() > m.notice || t.block.Number > c.Known()
 		var err error
-		if decisive || news && due {
+		if decisive || news && due && !m.awaitsReturn(snapshot.State) {
 			d.note(t, func(q *queue) { q.enter(t, t.phase, len(m.unmatched)) })
 			if err = d.report(ctx, m, record); err == nil {
 				m.reported = len(m.unmatched)

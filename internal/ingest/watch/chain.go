@@ -44,7 +44,7 @@ func (s *chainSubject) rule(gate *verdict.Gate, state *safety.State, now time.Ti
 // complete holds a conflict back until the posted block's header has been read. A batch that is only off by one then
 // displaces nothing. If no node has the header, though a healthy one would by now, its place is taken on trust.
 func (s *chainSubject) complete(ctx context.Context, state *safety.State, record safety.Record) (safety.Record, error) {
-	if fall, falls := record.(*safety.Fall); falls && fall.Posted == (api.Block{}) && s.SeenPosted(state, fall.First.Hash) {
+	if fall, falls := record.(*safety.Fall); falls && fall.Posted == (api.Block{}) && s.SeenPosted(state, s.index, fall.First.Hash) {
 		record = nil
 	}
 	if back, sends := record.(*safety.SendBack); sends {
@@ -100,6 +100,6 @@ func (s *chainSubject) place(ctx context.Context, state *safety.State, posted ap
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	header, _ := s.source.Header(ctx, posted.Hash)
+	header, _ := s.source.HeaderAtOnce(ctx, posted.Hash) // A liar must not use up the time.
 	return state.Misplaced(s.index, posted, header.Block(), header.Parent), header.Block() == posted
 }

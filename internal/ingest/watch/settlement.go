@@ -45,6 +45,8 @@ type settlementSubject struct {
 	// blocks has the reads of the blocks that the gate last wanted recorded, when the network had so many chains.
 	blocks map[common.Hash]*read
 	chains int
+	// readThrough is the block up to which they have all been read.
+	readThrough common.Hash
 	// replacing is the head that a reorganization is about to replace. reorg times the wait for its blocks, of which a pause is no part.
 	replacing api.Block
 	reorg     verdict.Stopwatch
@@ -96,7 +98,6 @@ func (s *settlementSubject) begin(ctx context.Context, state *safety.State, hash
 		blocks := []safety.SettlementBlock{{Hash: hash}}
 		if blocks[0].Batches, r.err = s.batchesIn(ctx, state, hash); r.err == nil && !whole {
 			fit(blocks)
-			s.fetched.note()
 		}
 		r.block, r.ended = blocks[0], time.Now()
 		close(r.done)
@@ -137,6 +138,11 @@ func (s *settlementSubject) complete(ctx context.Context, state *safety.State, r
 	}
 	if len(ready) > 0 {
 		s.noteSeen(record.Base, ready)
+		// Blocks behind one that cannot be read are no progress, and settlement never stops making them.
+		if last := ready[len(ready)-1].Hash; last != s.readThrough {
+			s.readThrough = last
+			s.fetched.note()
+		}
 	}
 	if record.Replaces != s.replacing {
 		s.replacing, s.reorg = record.Replaces, verdict.Stopwatch{}

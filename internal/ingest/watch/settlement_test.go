@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -88,7 +89,45 @@ func TestABlockWhoseBatchHasBeenReadIsNotRolledBack(t *testing.T) {
 	if s.completed(t, api.Block{}, in); falls(posted) || !falls(other) {
 		t.Errorf("that it falls is %v, and that another does is %v", falls(posted), falls(other))
 	}
+	if s.SeenPosted(state, 1, posted.Hash) {
+		t.Error("one chain's batch speaks for another")
+	}
 	if show(common.Hash{6}); !falls(posted) {
 		t.Error("it does not fall once the nodes have dropped the batch")
+	}
+}
+
+func TestOnlyTheReadingOfTheNextSettlementBlockIsProgress(t *testing.T) {
+	first, second := posting(1, 0, 1), posting(2, 0, 1)
+	s := readAlready(t, second)
+	if s.completed(t, api.Block{}, first, second); s.fetched.Load() != nil {
+		t.Error("a block behind one that cannot be read counts")
+	}
+	if s.completed(t, api.Block{}, second); s.fetched.Load() == nil {
+		t.Error("the next block does not count")
+	}
+}
+
+func TestALiarsWalkIsNoBacklogWhileTheOthersConcur(t *testing.T) {
+	agreed, headers := verdict.AgreedSettlement(agreedOn(t).Replica.Load().State), []ethrpc.Header{{Number: 1, Hash: common.Hash{9, 1}, Parent: settlement.Hash}}
+	for number := uint64(2); number <= 5; number++ {
+		headers = slices.Insert(headers, 0, ethrpc.Header{Number: number, Hash: common.Hash{9, byte(number)}, Parent: headers[0].Hash})
+	}
+	branch, _ := verdict.Branch{}.Graft(headers, 0, agreed)
+	ahead, unread := new(verdict.Reading).Next(verdict.Reply{Branch: branch, Tip: branch.Head(), Asked: time.Now()}, agreed), new(verdict.Reading)
+	w := &watched{Nodes: verdict.Nodes{Agree: 2, Readings: []*verdict.Reading{unread, ahead, ahead}}, pollers: []*poller{{}, {}, {}}}
+	if w.pollers[0].walking.Store(true); w.walksToNews(agreed) {
+		t.Error("it is one")
+	}
+	if w.Readings[2] = unread; !w.walksToNews(agreed) {
+		t.Error("it is none, though it may bear out the only other node")
+	}
+}
+
+func TestAnotherValidatorsBacklogIsWaitedForButNotPassedOn(t *testing.T) {
+	s := readAlready(t)
+	state := s.Replica.Load().State
+	if s.NoteBacklogElsewhere(); !s.Settlement(state).Backlog || s.CatchingUp(state, time.Now()) {
+		t.Errorf("that there is a backlog is %v, and that it is this validator's is %v", s.Settlement(state).Backlog, s.CatchingUp(state, time.Now()))
 	}
 }

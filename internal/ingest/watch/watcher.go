@@ -57,9 +57,11 @@ type Watcher struct {
 	tell, reconfigured latest.Prompt
 	// revision is the agreed branch's, as last given to Follow.
 	revision uint64
-	// recording is set while a record of settlement's blocks is on its way. fetched is when one of them was last read.
+	// recording is set while a record of settlement's blocks is on its way. fetched is when the next of them was last read.
 	recording               atomic.Bool
 	fetched, heardElsewhere lastTime
+	// backlogElsewhere is when another validator last said that it was catching up with settlement.
+	backlogElsewhere lastTime
 	// proposed is when the reporter began to wait for the agreed log, if it is waiting.
 	proposed lastTime
 	// seen has the batches that settlement's watcher last read.
@@ -190,6 +192,9 @@ func (w *Watcher) Witness(move verdict.Move) {
 // NoteHeardElsewhere says that some validator hears the nodes.
 func (w *Watcher) NoteHeardElsewhere() { w.heardElsewhere.note() }
 
+// NoteBacklogElsewhere says that some validator is [Watcher.CatchingUp].
+func (w *Watcher) NoteBacklogElsewhere() { w.backlogElsewhere.note() }
+
 // HeardElsewhere reports whether one has lately said so.
 func (w *Watcher) HeardElsewhere(now time.Time) bool { return w.heardElsewhere.lately(now) }
 
@@ -201,19 +206,36 @@ func (w *Watcher) Settlement(state *safety.State) verdict.Settlement {
 	s, now := w.settlement, time.Now()
 	agreed := verdict.AgreedSettlement(state)
 	return verdict.Settlement{
-		Nodes: s.Nodes(), Agreed: agreed, Recording: s.recording.Load() || s.fetched.lately(now) || s.heldUp(now),
-		Backlog: s.watched.Load().walksToNews(agreed) && !s.Silent(now), HeardElsewhere: s.HeardElsewhere(now),
+		Nodes: s.Nodes(), Agreed: agreed, Recording: s.getsOn(now),
+		Backlog: s.walks(agreed, now) || s.backlogElsewhere.lately(now), HeardElsewhere: s.HeardElsewhere(now),
 	}
 }
 
-// walksToNews reports whether the headers under some node's head are being read, and enough nodes are far enough from the
-// agreed head for that to bring news. A liar can always be walking, and the others are often a block or two ahead.
+// CatchingUp reports whether settlement's watcher is reading a long run of blocks that a state lacks, or their headers.
+func (w *Watcher) CatchingUp(state *safety.State, now time.Time) bool {
+	agreed := verdict.AgreedSettlement(state)
+	shown, _ := w.Nodes().Concurred(agreed, verdict.Window{})
+	return w.walks(agreed, now) || w.getsOn(now) && shown.Head().Number > agreed.Top+readAtOnce
+}
+
+func (w *Watcher) getsOn(now time.Time) bool {
+	return w.recording.Load() || w.fetched.lately(now) || w.heldUp(now)
+}
+
+func (w *Watcher) walks(agreed verdict.Agreed, now time.Time) bool {
+	return w.watched.Load().walksToNews(agreed) && !w.Silent(now)
+}
+
+// walksToNews reports whether the headers under some node's head are being read, and enough nodes are far enough from the agreed
+// head, and from what they concur on already, for that to bring news. A liar can always be walking, and the others are often a block or two ahead.
 func (w *watched) walksToNews(agreed verdict.Agreed) bool {
+	shown, _ := w.Concurred(agreed, verdict.Window{})
 	walks, far := false, 0
 	for k, p := range w.pollers {
 		r, walking := w.Readings[k], p.walking.Load()
 		astray := r.Tip.Number > agreed.Final && !agreed.Has(r.Tip) && !r.Has(agreed.At(agreed.Top))
-		if walking || astray || r.Tip.Number > agreed.Top+2 {
+		concurs := r.Has(shown.Head()) && r.Tip.Number <= shown.Head().Number+2
+		if walking || !concurs && (astray || r.Tip.Number > agreed.Top+2) {
 			walks, far = walks || walking, far+1
 		}
 	}

@@ -1,0 +1,181 @@
+//go:build floods
+
+package stories
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// These attack the waits that keep a posted block from falling. `make attacks` runs them.
+
+func TestAttackOneVoterIsCutOffWhileTheOthersReadABacklog(t *testing.T) {
+	n, voters := threeVoters(t)
+	a1, b1 := n.pair()
+	for _, v := range voters {
+		v.shows("cross-unsafe", b1)
+	}
+	for _, v := range voters {
+		v.kill()
+		delay(v.endpoints[n.S], chaintest.Everything, 100*time.Millisecond)
+	}
+	dead(voters[0].endpoints[n.S])
+	grow(n.S, 1000)
+	n.S.Finalize(n.S.Add(post(a1), post(b1)))
+	replace(a1)
+	start(voters...)
+	voters[1].shows("finalized", b1)
+}
+
+func TestAttackOneLiarMakesUpABacklogBesideSlowReceipts(t *testing.T) {
+	for _, liar := range []bool{false, true} {
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := n.threeNodes(n.S, v)
+			a1, b1 := n.pair()
+			v.start().shows("cross-unsafe", b1)
+			if liar {
+				fake := n.S.Head()
+				for range 2000 {
+					fake = fake.Child()
+				}
+				nodes[2].Lag(fake)
+				nodes[2].Tamper(chaintest.Everything, func(reply string) string {
+					if strings.HasPrefix(reply, "[") || strings.Contains(reply, `"logs"`) {
+						return ""
+					}
+					time.Sleep(100 * time.Millisecond)
+					return reply
+				})
+			} else {
+				dead(nodes[2])
+			}
+			delay(nodes[0], chaintest.Receipts, 1300*time.Millisecond)
+			delay(nodes[1], chaintest.Receipts, 1300*time.Millisecond)
+			defer n.keepProducing(n.S, 500*time.Millisecond)()
+			time.Sleep(4 * time.Second)
+			replace(a1)
+			v.within(cascadeBound, "invalid", b1)
+		})
+	}
+}
+
+// The blocks after it are.
+func TestAttackOneSettlementBlockIsNeverServed(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	s1 := n.S.Head().Child()
+	forgets(v.endpoints[n.S], s1, func() {})
+	n.S.Move(s1)
+	defer n.keepProducing(n.S, 2*time.Second)()
+	time.Sleep(time.Second)
+	replace(a1)
+	v.within(cascadeBound, "invalid", b1)
+}
+
+func TestAttackOneLiarHoldsBackMisplacedHeaders(t *testing.T) {
+	for _, count := range []int{1, 20} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := n.threeNodes(n.A, v)
+			var slow atomic.Int64
+			v.follows(n.A).Nodes[2] = proxy(t, nodes[2].URL, func(w http.ResponseWriter, request, reply []byte) {
+				if bytes.Contains(request, []byte("ByHash")) {
+					time.Sleep(time.Duration(slow.Load()))
+				}
+				_, _ = w.Write(reply)
+			})
+			a1, b1 := n.pair()
+			v.start().shows("cross-unsafe", b1)
+			// The liar is quick, and overtakes the others.
+			delay(nodes[0], chaintest.Everything, 100*time.Millisecond)
+			delay(nodes[1], chaintest.Everything, 100*time.Millisecond)
+			for range 6 {
+				v.shows("cross-unsafe", n.A.Add(hello))
+			}
+			// It then teaches that a header takes long.
+			slow.Store(int64(600 * time.Millisecond))
+			nodes[2].Lag(n.A.Head().Child().Child())
+			time.Sleep(1500 * time.Millisecond)
+			nodes[2].Lag(nil)
+			slow.Store(int64(3 * time.Second))
+			n.S.Add(misplacedBatches(a1, count)...)
+			time.Sleep(time.Second)
+			v.keeps("cross-unsafe", b1)
+		})
+	}
+}
+
+// Only one voter reads C's batch. Its record is lost, unless that voter leads, and settlement then dies.
+func TestAttackAnotherChainPostsTheHashOfABlockThatIsDropped(t *testing.T) {
+	for k := range 3 {
+		t.Run(fmt.Sprint(k), func(t *testing.T) {
+			n, voters := threeVoters(t)
+			a1, b1 := n.pair()
+			for _, v := range voters {
+				v.shows("cross-unsafe", b1)
+			}
+			for j, v := range voters {
+				if j != k {
+					dead(v.endpoints[n.S])
+					v.pause()
+				}
+			}
+			time.Sleep(2 * time.Second)
+			n.S.Add(post(&block{Chain: n.C, Parent: a1, Block: api.Block{Number: 7, Hash: a1.Hash}}))
+			time.Sleep(time.Second)
+			dead(voters[k].endpoints[n.S])
+			time.Sleep(7 * time.Second)
+			for j, v := range voters {
+				if j != k {
+					dead(v.endpoints[n.A])
+					v.wake()
+				}
+			}
+			time.Sleep(3 * time.Second)
+			replace(a1)
+			voters[k].within(cascadeBound, "invalid", b1)
+		})
+	}
+}
+
+// Until its next block, its node may be frozen.
+func TestAttackAnAbandonedChainReturnsBetweenTwoBlocks(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.A).BlockTime = 4 * time.Second
+	v.start().shows("cross-unsafe", n.A.Add(hello))
+	v.abandonsOnceSilent(n.A)
+	time.Sleep(17 * time.Second)
+	a2 := n.A.Add(hello)
+	v.endpoints[n.A].Heal()
+	time.Sleep(2500 * time.Millisecond)
+	b1 := n.B.Add(consume(a2.Message(0)))
+	time.Sleep(1500 * time.Millisecond)
+	defer n.keepProducing(n.A, 4*time.Second)()
+	v.shows("cross-unsafe", b1)
+}
+
+func TestAttackAnAbandonedChainsFrozenNodeAnswersAgain(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.A).BlockTime = 12 * time.Second
+	v.start().shows("cross-unsafe", n.A.Add(hello))
+	v.abandonsOnceSilent(n.A)
+	v.kill()
+	a2 := n.A.Add(hello)
+	v.endpoints[n.A].Heal()
+	v.start().hears(n.A)
+	v.within(cascadeBound, "invalid", n.B.Add(consume(a2.Child(hello).Message(0))))
+}
