@@ -35,9 +35,9 @@ type Suspicion struct {
 	borneOut time.Time
 	// waited is how long it has waited for settlement, and blind how long since anything got on.
 	waited, blind Stopwatch
-	// needed is the branch that settlement's nodes had concurred on by MaxLag after it arose. noted is set from then on.
+	// had has each of settlement's nodes' first whole branch from MaxLag after it arose, or nil. needed is what they concur on.
+	had    []*Reading
 	needed Branch
-	noted  bool
 	// overdue is set if most of the cascade's time went before it arose, as with a dip.
 	overdue bool
 }
@@ -92,16 +92,23 @@ func (s Settlement) recorded(w Window) bool { return s.Recorded(s.Agreed, w) }
 func (s *Suspicion) need(settlement Settlement, w Window) {
 	nodes := settlement.evenFrozen()
 	if nodes.Concur(lastReplies, func(r *Reading) bool { return !s.needed.Has(r.Tip) && !r.Has(s.needed.Head()) }) {
-		s.needed, s.noted = Branch{}, false
+		s.needed, s.had = Branch{}, nil
 	}
-	if s.noted {
-		return
+	if len(s.had) != len(nodes.Readings) {
+		s.had = make([]*Reading, len(nodes.Readings))
 	}
-	s.noted = w.Now.Sub(s.Since) >= MaxLag && nodes.Concur(w, func(r *Reading) bool { return r.Head() == r.Tip })
 	nodes.Readings = slices.Clone(nodes.Readings)
 	for k, r := range nodes.Readings {
+		if s.had[k] != nil {
+			nodes.Readings[k] = s.had[k]
+			continue
+		}
 		if r.peak.Has(r.Tip) {
 			nodes.Readings[k] = &Reading{Reply: Reply{Branch: r.peak, Asked: r.Asked}}
+		}
+		// Each node is noted in its own time. One that is stuck answers long before one that has a backlog.
+		if w.Now.Sub(s.Since) >= MaxLag && nodes.Heard(r, w) && r.Head() == r.Tip {
+			s.had[k] = nodes.Readings[k]
 		}
 	}
 	if shown, _ := nodes.Concurred(settlement.Agreed, lastReplies); shown.Head().Number >= s.needed.Head().Number {

@@ -16,6 +16,8 @@ type Gate struct {
 	revision, newest, posted uint64
 	// lostBatch is when the settled head last fell.
 	lostBatch time.Time
+	// lastLeft is when the nodes last bore absent out.
+	lastLeft time.Time
 	// strayed is the branch that the nodes showed when astray arose.
 	strayed Branch
 	// returning is the highest fallen block under the new one that news is about, or zero.
@@ -221,6 +223,12 @@ func (l *look) head(chain uint32, shown Branch) *safety.Head {
 // leftFrom returns the first of the unposted, live blocks that a chain has left for a rival, or 0.
 func (l *look) leftFrom() uint64 {
 	first := l.replacedFrom(l.agreed.Posted + 1)
+	if first != (api.Block{}) {
+		l.lastLeft = l.now
+	} else if l.now.Sub(later(l.absent.Since, l.lastLeft)) >= SupportAllowance {
+		// The chain may have gone back unheard, and posted the block. What settlement had so long ago says nothing.
+		l.absent = Suspicion{About: l.absent.About, Since: l.absent.Since}
+	}
 	if l.absent.Since.IsZero() || !l.unposted(&l.absent) {
 		return 0
 	}

@@ -735,3 +735,40 @@ func TestALogThatOnlyABatchBroughtIsAbsentOnlyOnceItsNodeMoves(t *testing.T) {
 		t.Error("it is not, even then")
 	}
 }
+
+// After an outage one node is stuck, one is near, and one is far away and is read last.
+func TestABatchIsWaitedForThoughOnlyTheLastNodeToBeReadBearsItOut(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	head := s.grow(s.settlementHead, 9)[9]
+	for suspicion := (Suspicion{Since: s.now}); s.now.Sub(suspicion.Since) < SupportAllowance; s.now = s.now.Add(LookPace) {
+		agreed, walking := AgreedSettlement(s.state), s.now.Sub(suspicion.Since) < 2*MaxLag
+		readings := []*Reading{read(new(Reading), s.settlementHead, agreed, s.now), read(new(Reading), head, agreed, s.now), new(Reading)}
+		if !walking {
+			readings[2] = readings[1]
+		}
+		if suspicion.Unposted(Settlement{Nodes: &Nodes{Agree: 2, Readings: readings}, Agreed: agreed, Backlog: walking, Recording: !walking}, s.now) {
+			t.Fatalf("after %v, the blocks count as unposted", s.now.Sub(suspicion.Since))
+		}
+	}
+}
+
+// The node shows a rival once, and is then not heard. The chain may go back, post the block, and leave it again.
+func TestAnOldSuspicionWaitsForTheSettlementBlocksThatCameSince(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	rival := s.rival(len(s.blocks) - 1)
+	s.nodes.Readings[0] = read(s.nodes.Readings[0], rival, s.agreed(), s.now)
+	for began := s.now; s.now.Sub(began) < 2*SupportAllowance; s.now = s.now.Add(LookPace) {
+		s.gate.Chain(s.state, 0, &s.nodes, quietSettlement(s.state, s.now), s.now)
+	}
+	head := s.child(s.settlementHead, s.now)
+	for began := s.now; s.now.Sub(began) < settlementPatience/2; s.now = s.now.Add(LookPace) {
+		agreed := AgreedSettlement(s.state)
+		if s.now.Sub(began) > MaxLag {
+			s.nodes.Readings[0] = read(s.nodes.Readings[0], rival, s.agreed(), s.now)
+		}
+		unread := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{read(new(Reading), head, agreed, s.now)}}, Agreed: agreed}
+		if record := s.gate.Chain(s.state, 0, &s.nodes, unread, s.now).Record; record != nil {
+			t.Fatalf("after %v, the gate gives %T", s.now.Sub(began), record)
+		}
+	}
+}

@@ -17,6 +17,29 @@ import (
 
 // These attack the waits that keep a posted block from falling. `make attacks` runs them.
 
+// A1 was posted and finalized at the end of an outage.
+func TestAttackAStuckNodeAnswersLongBeforeOneWithABacklog(t *testing.T) {
+	for _, gap := range []int{1000, 1500} {
+		t.Run(fmt.Sprint(gap), func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := n.threeNodes(n.S, v)
+			a1, b1 := n.pair()
+			v.start().shows("cross-unsafe", b1)
+			v.stop()
+			nodes[0].Lag(n.S.Head())
+			delay(nodes[1], chaintest.Everything, 50*time.Millisecond)
+			delay(nodes[2], chaintest.Everything, 200*time.Millisecond)
+			for range gap {
+				n.S.Add()
+			}
+			n.S.Finalize(n.S.Add(post(a1), post(b1)))
+			replace(a1)
+			v.start().shows("finalized", b1)
+		})
+	}
+}
+
 func TestAttackOneVoterIsCutOffWhileTheOthersReadABacklog(t *testing.T) {
 	n, voters := threeVoters(t)
 	a1, b1 := n.pair()
@@ -33,6 +56,44 @@ func TestAttackOneVoterIsCutOffWhileTheOthersReadABacklog(t *testing.T) {
 	replace(a1)
 	start(voters...)
 	voters[1].shows("finalized", b1)
+}
+
+// One voter sees a rival for one poll, and then does not hear A. Much later A1 is posted, and A leaves it.
+func TestAttackARivalWasSeenOnceLongAgo(t *testing.T) {
+	n, voters := threeVoters(t)
+	a1, b1 := n.pair()
+	v := voters[0]
+	v.shows("cross-unsafe", b1)
+	e := v.endpoints[n.A]
+	rival := a1.Parent.Child()
+	var shown atomic.Bool
+	e.Tamper(chaintest.Everything, func(reply string) string {
+		if shown.Load() {
+			return ""
+		}
+		if strings.Contains(reply, rival.Hash.Hex()) {
+			shown.Store(true)
+			n.A.Move(a1)
+		}
+		return reply
+	})
+	for _, other := range voters[1:] {
+		other.endpoints[n.A].Lag(a1)
+	}
+	n.A.Move(rival)
+	waitFor(t, "one poll", shown.Load)
+	for _, other := range voters[1:] {
+		other.endpoints[n.A].Lag(nil)
+	}
+	time.Sleep(13 * time.Second)
+	for _, v := range voters {
+		delay(v.endpoints[n.S], chaintest.Receipts, 3*time.Second)
+	}
+	n.S.Add(post(a1), post(b1))
+	time.Sleep(1500 * time.Millisecond)
+	n.A.Move(rival)
+	e.Heal()
+	v.shows("cross-safe", b1)
 }
 
 func TestAttackOneLiarMakesUpABacklogBesideSlowReceipts(t *testing.T) {
