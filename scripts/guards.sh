@@ -137,7 +137,8 @@ guard 'Gate: a block of settlement that cannot be read is waited for for ever' v
 guard 'Gate: silent settlement is waited for for ever' verdict/gate.go 'return s.blind.Total >= MaxLag' 'return false' internal/verdict .
 guard 'Gate: a pause counts as waiting for settlement' verdict/gate.go 's.blind.Look(now, 2*LookPace)' 's.blind.Look(now, time.Hour)' internal/verdict .
 guard 'Gate: a batch need not still be posted' verdict/rule.go '!l.settlement.stands(w) || ' '' internal/verdict .
-guard 'Gate: a refutation does not wait for settlement' verdict/proof.go 'c.Pending() || !settlement.recorded(w)' 'c.Pending()' internal/verdict .
+guard 'Gate: a refutation does not wait for settlement' verdict/proof.go 'c.Pending() || !settlement.recorded(earlier)' 'c.Pending() || earlier.Now.IsZero()' internal/verdict .
+guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(-settlementPatience)' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.Pending() || !settlement' '!settlement' internal/verdict .
 
 # The gate: an absent log.

@@ -19,6 +19,8 @@ func (s *Suspicion) Refutes(f Finding, c safety.Chain, nodes *Nodes, settlement 
 func (s *Suspicion) showsAbsent(f Finding, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time) bool {
 	w, b, agreed := s.evidence(MaxLag, now), f.Block.Block, AgreedChain(c)
 	moving := func(n *Nodes) Window { return n.moving(w, s.Since.Add(MaxLag)) }
+	// Settlement's blocks may come faster than they are recorded. Those that came well after the consumer need not be.
+	earlier := Window{Since: later(s.Due(MaxLag), now.Add(-settlementPatience)), Now: now}
 	switch settled := settlement.stands(moving(settlement.Nodes)); {
 	case f.Unbuilt == 0 && b.Number <= c.Posted():
 		// A chain that is on the block can give the sign of life instead. If both are slow, there is no time to wait for one.
@@ -27,7 +29,7 @@ func (s *Suspicion) showsAbsent(f Finding, c safety.Chain, nodes *Nodes, settlem
 			onIt = moving(nodes)
 		}
 		return settled || settlement.stands(w) && nodes.Stands(b, onIt)
-	case c.Pending() || !settlement.recorded(w):
+	case c.Pending() || !settlement.recorded(earlier):
 		return false // A batch may be about to bring the log.
 	case agreed.astray() && !settled:
 		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.

@@ -772,3 +772,20 @@ func TestAnOldSuspicionWaitsForTheSettlementBlocksThatCameSince(t *testing.T) {
 		}
 	}
 }
+
+// Settlement makes a block every second, and each is recorded two seconds later.
+func TestAForgeryIsRefutedThoughSettlementIsNeverAllRecorded(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	blocks, seen := s.grow(s.settlementHead, 8), s.now
+	for k := 1; k < len(blocks); k++ {
+		s.settlementHead = blocks[k]
+		if s.givesNothing(time.Second, "as settlement goes on"); k > 2 {
+			head, _, revision := s.state.SettlementHeads()
+			s.apply(&safety.Settlement{Revision: revision, Base: head, Blocks: []safety.SettlementBlock{{Hash: blocks[k-2].Hash}}})
+		}
+		// A second after the consumer, the node still showed the first of them.
+		if refuted := s.refutes(Finding{Block: s.state.Chain(0).At(1)}, seen); refuted != (k >= 3) {
+			t.Fatalf("with %d blocks shown, that it is refuted is %v", k, refuted)
+		}
+	}
+}
