@@ -209,6 +209,7 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | The judge's: a batch counted as seen, though every validator that had read it had restarted. | 3700051 |
 | With settlement not reached, a reorganization was recorded without the block that posted a batch again. It is now allowed, as is 3732396. | 3852327 |
 | A log reappeared behind nodes that had frozen on blocks announced as dropped. It is now allowed. | 3730598 |
+| The only voter's clock stood still while settlement's node moved and froze. It took that move for new, and abandoned a dead chain after 2.4 s of the 5 s that should count. Not mended. | 4221370 |
 
 ## Wrong guesses
 
