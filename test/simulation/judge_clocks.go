@@ -219,7 +219,7 @@ func (w *world) dipWasTimedAfresh(k concern) bool {
 	} else if ended < k.caused || w.clockRanSince(k.needs, cascadeWithin+k.longer) > ended {
 		return false
 	}
-	if w.clockRanSince(k.needs, now()-k.caused) >= k.caused-2*tick {
+	if w.clockRanSince(k.needs, now()-k.caused) >= k.caused-2*tick && !w.allRestartedSince(k.caused) {
 		return false
 	}
 	restarted, whileLow := false, func(at time.Duration) bool { return k.caused < at && at < ended }
@@ -238,6 +238,17 @@ func (w *world) dipWasTimedAfresh(k concern) bool {
 		w.count("path: a low head is timed afresh after a restart, in ticks")
 	}
 	return restarted
+}
+
+// allRestartedSince reports whether every running validator has started since a time, and none saw out another's restart. That may take less than a tick, but they cannot know it.
+func (w *world) allRestartedSince(at time.Duration) bool {
+	lastStop, firstStart := at, never
+	for _, m := range w.machines {
+		if m.process != nil {
+			lastStop, firstStart = max(lastStop, m.stoppedAt), min(firstStart, m.startedAt)
+		}
+	}
+	return at < firstStart && lastStop < firstStart+tick
 }
 
 // onBranchSince returns when a block was last published, or never while blocks below it have yet to return. Cascade: "for a block published after the
