@@ -232,3 +232,17 @@ func TestIsolationOfHeldChecksFromAStrangersBuffers(t *testing.T) {
 		})
 	}
 }
+
+// A single check is so short that queueing it costs a good part of what it does.
+func TestIsolationFromSingleChecksOnManyConnections(t *testing.T) {
+	for _, connections := range []int{500, 2000} {
+		t.Run(fmt.Sprint(connections), func(t *testing.T) {
+			s := newSiege(t, anotherKey, nil, nil)
+			s.haltWithin = 250 * time.Millisecond
+			check, _ := json.Marshal(checkOf(s.sound.Message(0), api.CrossUnsafe))
+			s.attack(connections, s.repeat(postOf(s.key, fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"belay_check","params":[%s]}`, check))))
+			time.Sleep(2 * time.Second)
+			s.holdsFor(8 * time.Second)
+		})
+	}
+}
