@@ -12,7 +12,8 @@ const (
 	spareProcessors = 4
 	// timeSlice is how long the kernel runs a thread while another waits for the core. By default that is 3 ms, which each
 	// step of a check, and each pause of the collector, would wait for every slot that is held.
-	timeSlice = 300 * time.Microsecond
+	// That is for fewCores at most. With more, there are fewer slots to each, and short slices cost checks more than they save.
+	timeSlice, fewCores = 300 * time.Microsecond, 2
 	// leastGarbageBytes is how much is allocated between two collections, at least. Collecting is in no slot, and
 	// with a small heap, a client that made garbage could have it done twenty times a second.
 	leastGarbageBytes = 64 << 20
@@ -25,5 +26,7 @@ var ballast []byte //nolint:unused // Only the collector looks at it.
 var PrepareProcess = sync.OnceFunc(func() {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareProcessors)
 	ballast = make([]byte, leastGarbageBytes)
-	setTimeSlice(timeSlice)
+	if runtime.NumCPU() <= fewCores {
+		setTimeSlice(timeSlice)
+	}
 })
