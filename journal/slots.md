@@ -49,10 +49,33 @@ and the only election was for the killed leader. The busiest validator took 673,
 | Connections | 15, 19, 12 | 3, 5, 9 | | 151, 168, 150 |
 | Junk | 27, 32, 35 | | 57, 57, 55 | 17, 23, 13 |
 
-The workload halts in only two of its floods.
+The workload halts in only two of its floods, so two shorter runs had three halts in each of the five. Those took 7 to 29 ms. In the first, the simulator asked for the leader with no key,
+and had no answer in time until the junk had ended, so it sent those halts late. The second, at 3e18200, had junk alone, and named no follower.
 
 Earlier builds did worse. Just before [the second attack](#a-second-independent-attack)'s last cures, junk gave 45 ms. With the first slots, on another machine, sequencers' p99 was **104, 60 and 114 ms** with the leader killed.
 A later run had **97 ms** under junk, and `/metrics` took **2.5 s** under connections. The machines differ, so we cannot say how much of the gain is Belay's.
+
+## With no flood: still worse than prices
+
+**The aim was to be no worse than aadf8e7, and it is missed** for single calls. Old and new took turns on 16 cores, each with its own simulator. The other 16 were busy with other work, and the runs are noisy.
+
+`meridian capacity` with one key, against one validator of 4 cores under peak's ingest. Each figure is one run's median p99 of three steps, in ms.
+
+| Checks a second | aadf8e7 | 1c34208 |
+|---|---|---|
+| 60,000 single calls | 17, 31, 22 | **34, 92, 102** |
+| 70,000 | 28, 25, 29 | **129, 150, 172** |
+| 80,000 | 49, 34, 69 | **160, 265, 460** |
+| 500,000 in batches | 30, 23 | 17, 23 |
+| 650,000 | 38, 36 | 29, **99** |
+| 700,000 | 211 | 36 |
+| 950,000 | over 1% unanswered, three times | 363, 200, 196 |
+
+**The cause is the queue for slots.** Once a key's are full, each call is parked and woken twice: to be read, and after its wait for the nodes. In a profile of an overloaded validator, a call took a fifth more time than with no limit.
+So the backlog that each block's digest leaves drains more slowly. In one run of each, at 70,000 a second, aadf8e7 had a p99 of 39 ms, and the slots 170. With the kernel's own time slices they had 149, with no limit on slots 77, and with both changes 45.
+
+So short slices are now for one or two cores only. With three cores for each voter and the kernel's slices, tiny frames, many keys and five floods at once left a p99 of 26 ms at most, and halts within 39.
+The limit stays, since it is what keeps one key from delaying a halt. Letting begun work skip the queue gained nothing that we could measure. Nor did skipping it while turns average under 60 µs, and under a flood of single checks that took a halt from 18 to 84 ms.
 
 ## What the first slots cost
 
@@ -128,7 +151,7 @@ Someone else who wrote none of it then attacked again. All those attacks are kep
 | 1,900 connections at once | A new connection took 1.5 s | Among newcomers, turns that are only asked for count too. |
 
 **Fragments showed two costs that are in no slot.** They make garbage, and with a small heap Go collected it twenty times a second. And the kernel ran each thread that held a slot for 3 ms,
-so each step of a check waited for all of them. In one run of each, the p99 was 104 ms, 37 with 64 MB between collections, 27 with slices of 0.3 ms, and 18 with both. A validator takes 65 to 165 MB more for it.
+so each step of a check waited for all of them. In one run of each, the p99 was 104 ms, 37 with 64 MB between collections, 27 with slices of 0.3 ms, and 18 with both. A validator takes about 65 MB more for it when idle, and 90 to 165 more at peak.
 Giving the threads that digest their long slices back made no difference that we could measure.
 
 All 28 tests then passed at 1c34208, once each, two at a time, with one core for each voter and five for the attackers and the sequencer. There was no election. A cell has the worst of its cases, in ms.
@@ -155,7 +178,9 @@ All 28 tests then passed at 1c34208, once each, two at a time, with one core for
 | Bodies that never end, at 970 MB a second | 48 | 773 | 58 | 147 | 1,500 |
 
 **The last row has little room.** Two earlier builds failed it, with a p99 of 65 and 61 ms. There the attackers share the sequencer's process, whose own timers ran 13 ms late.
-With thirteen cores for that process, the p99 was 12 to 21 ms in four runs. Where an attack is on one validator, the sequencer's client may also get its answer from another.
+With thirteen cores for that process, the p99 was 12 to 21 ms in four runs. A new connection took 1,535 and 1,403 ms in those before the last cure, and 596 and 871 after it. Where an attack is on one validator, the sequencer's client may also get its answer from another.
+
+The audit's seed 302, replayed up to its floods at 64d089e, twice had a notice take 4 to 6 s, on 8 cores that other work was filling. At 1c34208, on 16 such cores, it passed.
 
 ## Wrong guesses
 
