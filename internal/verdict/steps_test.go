@@ -789,3 +789,12 @@ func TestAForgeryIsRefutedThoughSettlementIsNeverAllRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestARefutationNeedsALateReplyOfTheChainAsWellAsOfSettlement(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	seen := s.now
+	s.givesNothing(MaxLag-tick, "while the node may trail")
+	if s.head = nil; s.refutes(Finding{Block: s.state.Chain(0).At(1)}, seen) {
+		t.Error("a reply from before that is enough")
+	}
+}
