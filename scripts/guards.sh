@@ -110,7 +110,7 @@ guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/r
 guard 'Gate: blocks return under one that the sequencer dropped with them' verdict/rule.go 'w = l.nodes.moving(w, l.news.Since)' '' internal/verdict .
 guard 'Gate: blocks wait to return though no sequencer is marked' verdict/rule.go 'returning && l.nodes.Sequencer && ' 'returning && ' internal/verdict .
 guard 'Gate: blocks wait to return though the sequencer is on them' verdict/rule.go ' && l.agreed.Has(own.Tip)' ' && own != nil' internal/verdict .
-guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(b, moving(nodes))' 'return nodes.Stands(b, w)' internal/verdict .
+guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(f.Block.Block, moving)' 'return nodes.Stands(f.Block.Block, w)' internal/verdict .
 guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'onIt = moving(nodes)' '' internal/verdict .
 guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'false' internal/verdict .
 guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'isTip).Before(first)' 'isTip).IsZero()' internal/verdict .

@@ -33,6 +33,8 @@ type Suspicion struct {
 	Since time.Time
 	// borneOut, unless zero, is when the nodes first concurred on it.
 	borneOut time.Time
+	// shownSince, unless zero, is from when a source's nodes have shown a log absent without a break.
+	shownSince time.Time
 	// waited is how long it has waited for settlement, and blind how long since anything got on.
 	waited, blind Stopwatch
 	// had has each of settlement's nodes' first whole branch from MaxLag after it arose, or nil. needed is what they concur on.

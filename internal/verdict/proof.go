@@ -19,8 +19,13 @@ func (s *Suspicion) Refutes(f Finding, c safety.Chain, nodes *Nodes, settlement 
 func (s *Suspicion) showsAbsent(f Finding, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time) bool {
 	w, b, agreed := s.evidence(MaxLag, now), f.Block.Block, AgreedChain(c)
 	moving := func(n *Nodes) Window { return n.moving(w, s.Since.Add(MaxLag)) }
-	// Settlement's blocks may come faster than they are recorded. Those that came well after the consumer need not be.
-	earlier := Window{Since: later(s.Due(MaxLag), now.Add(-settlementPatience)), Now: now}
+	if !f.shown(c, nodes, w, moving(nodes)) {
+		s.shownSince = time.Time{}
+	} else if s.shownSince.IsZero() {
+		s.shownSince = w.Since
+	}
+	// Settlement's blocks may come faster than they are recorded. Those that came after the nodes began to show the absence need not be.
+	earlier := Window{Since: later(later(s.shownSince, s.Due(MaxLag)), now.Add(-settlementPatience)), Now: now}
 	switch settled := settlement.stands(moving(settlement.Nodes)); {
 	case f.Unbuilt == 0 && b.Number <= c.Posted():
 		// A chain that is on the block can give the sign of life instead. If both are slow, there is no time to wait for one.
@@ -33,12 +38,19 @@ func (s *Suspicion) showsAbsent(f Finding, c safety.Chain, nodes *Nodes, settlem
 		return false // A batch may be about to bring the log.
 	case agreed.astray() && !settled:
 		return false // Only a batch keeps the chain's own blocks out, and it may have been dropped.
-	case f.Unbuilt > 0 && c.OnlyPosted(f.Lost) && nodes.quick():
-		return f.unbuilt(agreed, nodes, moving(nodes), moving(nodes)) // They may have frozen before it, and not come down from it.
-	case f.Unbuilt > 0:
-		return f.unbuilt(agreed, nodes, w, moving(nodes)) || f.dipLasts(agreed, nodes, w)
 	}
-	return nodes.Stands(b, moving(nodes))
+	return !s.shownSince.IsZero()
+}
+
+// shown reports whether a chain's own nodes bear out an absence.
+func (f Finding) shown(c safety.Chain, nodes *Nodes, w, moving Window) bool {
+	switch agreed := AgreedChain(c); {
+	case f.Unbuilt > 0 && c.OnlyPosted(f.Lost) && nodes.quick():
+		return f.unbuilt(agreed, nodes, moving, moving) // They may have frozen before it, and not come down from it.
+	case f.Unbuilt > 0:
+		return f.unbuilt(agreed, nodes, w, moving) || f.dipLasts(agreed, nodes, w)
+	}
+	return nodes.Stands(f.Block.Block, moving)
 }
 
 // confirmed reports whether the nodes of a finding's chain, and settlement's, bear it out well enough for an answer.

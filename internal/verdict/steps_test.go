@@ -776,7 +776,7 @@ func TestAnOldSuspicionWaitsForTheSettlementBlocksThatCameSince(t *testing.T) {
 // Settlement makes a block every second, and each is recorded two seconds later.
 func TestAForgeryIsRefutedThoughSettlementIsNeverAllRecorded(t *testing.T) {
 	s := newStepScene(t, 0, 0)
-	blocks, seen := s.grow(s.settlementHead, 8), s.now
+	blocks, suspicion := s.grow(s.settlementHead, 8), Suspicion{Since: s.now}
 	for k := 1; k < len(blocks); k++ {
 		s.settlementHead = blocks[k]
 		if s.givesNothing(time.Second, "as settlement goes on"); k > 2 {
@@ -784,7 +784,7 @@ func TestAForgeryIsRefutedThoughSettlementIsNeverAllRecorded(t *testing.T) {
 			s.apply(&safety.Settlement{Revision: revision, Base: head, Blocks: []safety.SettlementBlock{{Hash: blocks[k-2].Hash}}})
 		}
 		// A second after the consumer, the node still showed the first of them.
-		if refuted := s.refutes(Finding{Block: s.state.Chain(0).At(1)}, seen); refuted != (k >= 3) {
+		if refuted := s.stillRefutes(&suspicion); refuted != (k >= 3) {
 			t.Fatalf("with %d blocks shown, that it is refuted is %v", k, refuted)
 		}
 	}
@@ -796,5 +796,24 @@ func TestARefutationNeedsALateReplyOfTheChainAsWellAsOfSettlement(t *testing.T) 
 	s.givesNothing(MaxLag-tick, "while the node may trail")
 	if s.head = nil; s.refutes(Finding{Block: s.state.Chain(0).At(1)}, seen) {
 		t.Error("a reply from before that is enough")
+	}
+}
+
+// stillRefutes looks once more, and reports whether a log's absence from the first block is proof.
+func (s *stepScene) stillRefutes(suspicion *Suspicion) bool {
+	s.look()
+	return suspicion.Refutes(Finding{Outcome: Absent, Block: s.state.Chain(0).At(1)}, s.state.Chain(0), &s.nodes, s.settlement, s.now)
+}
+
+// While it was not heard, the chain may have published the log, and posted it.
+func TestARefutationWaitsForTheSettlementBlocksFromBeforeItsSourceWasHeard(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	suspicion, head := Suspicion{Since: s.now}, s.head
+	s.head = nil
+	s.givesNothing(3*MaxLag, "while the chain is not heard")
+	s.settlementHead = s.child(s.settlementHead, s.now)
+	s.givesNothing(2*MaxLag, "while settlement's block is read")
+	if s.head = head; s.stillRefutes(&suspicion) {
+		t.Error("it does not wait")
 	}
 }

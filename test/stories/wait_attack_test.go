@@ -240,3 +240,20 @@ func TestAttackAnAbandonedChainsFrozenNodeAnswersAgain(t *testing.T) {
 	v.start().hears(n.A)
 	v.within(cascadeBound, "invalid", n.B.Add(consume(a2.Child(hello).Message(0))))
 }
+
+// While A is not heard it replaces A1, and B consumes from the rival. A posts that, and is then heard on A1 again.
+func TestAttackARivalIsPostedWhileItsChainIsNotHeard(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	dead(v.endpoints[n.A])
+	rival := n.A.Move(a1.Parent.Child(emit("other")))
+	b1 := n.B.Add(consume(rival.Message(0)))
+	time.Sleep(3 * time.Second)
+	delay(v.endpoints[n.S], chaintest.Receipts, 3*time.Second)
+	n.S.Add(post(rival), post(b1))
+	time.Sleep(1500 * time.Millisecond)
+	n.A.Move(a1)
+	v.endpoints[n.A].Heal()
+	v.shows("cross-safe", b1)
+}
