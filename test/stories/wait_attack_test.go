@@ -257,3 +257,27 @@ func TestAttackARivalIsPostedWhileItsChainIsNotHeard(t *testing.T) {
 	v.endpoints[n.A].Heal()
 	v.shows("cross-safe", b1)
 }
+
+// A's rival was posted for a moment. Much later its source has the log, on a node that trails, and A publishes it.
+func TestAttackADroppedRivalIsPublishedMuchLater(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.S).BlockTime = 4 * time.Second
+	a0, c0, s0 := n.A.Head(), n.C.Head(), n.S.Head()
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	v.start().shows("cross-unsafe", a1, c1)
+	rival := c0.Child(emit("other"))
+	x := a0.Child(consume(rival.Message(0)))
+	n.S.Add(post(x))
+	time.Sleep(600 * time.Millisecond)
+	n.S.Move(s0.Child())
+	defer n.keepProducing(n.S, 4*time.Second)()
+	time.Sleep(13 * time.Second)
+	v.shows("cross-unsafe", a1)
+	v.endpoints[n.C].Lag(c1)
+	n.C.Move(rival)
+	n.A.Move(x)
+	time.Sleep(800 * time.Millisecond)
+	v.endpoints[n.C].Lag(nil)
+	v.shows("cross-unsafe", x)
+}

@@ -52,7 +52,9 @@ func newQueue(chain int) *queue { return &queue{chain: chain, byID: map[blockID]
 // follow drops the tasks that need no more work, and takes in new ones.
 func (q *queue) follow(v view) {
 	c, undigested := v.state.Chain(q.chain), 0
-	if posted, _ := c.Conflict(); posted != (api.Block{}) && posted != q.rival {
+	if posted, _ := c.Conflict(); posted == (api.Block{}) {
+		defer func() { q.rival = api.Block{} }() // It has joined the branch by now, or its batch was dropped.
+	} else if posted != q.rival {
 		q.rival, q.rivalSeen = posted, v.now
 	}
 	q.tasks = slices.DeleteFunc(q.tasks, func(t *task) bool {

@@ -114,3 +114,20 @@ func TestAPostedRivalCountsAsSeenFromWhenItsBatchWas(t *testing.T) {
 		t.Errorf("it counts as seen %v later", seen.Sub(posted))
 	}
 }
+
+func TestARivalWhoseBatchWasDroppedIsSeenAfresh(t *testing.T) {
+	w, rival, in := newWorld(t, 1, 1), api.Block{Number: 1, Hash: common.Hash{9}}, api.Block{Number: 1, Hash: common.Hash{8}}
+	w.publish(0, 1)
+	batch := safety.Batch{First: 1, Parent: blockOf(0, 0).Hash, Hashes: []common.Hash{rival.Hash}}
+	w.apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: in.Hash, Batches: []safety.Batch{batch}}}})
+	w.pass(time.Second)
+	w.apply(&safety.Settlement{Replaces: in, Blocks: []safety.SettlementBlock{{Hash: common.Hash{7}}}})
+	w.pass(time.Minute)
+	w.apply(&safety.Fall{First: blockOf(0, 1), Settlement: 1, Newest: w.state.Newest()})
+	published := w.now
+	w.apply(&safety.Head{Revision: w.state.Chain(0).Revision(), Base: blockOf(0, 0), Headers: []safety.Header{{Hash: rival.Hash, Time: 1}}})
+	w.pass(time.Second)
+	if seen := w.validators[0].queues[0].byID[idOf(0, rival)].seen; seen.Before(published) {
+		t.Errorf("it counts as seen %v earlier", published.Sub(seen))
+	}
+}
