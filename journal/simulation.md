@@ -129,6 +129,20 @@ Aims were added with the causes known, so the rows show that the judge can see e
 simulation found only the freeze, the dropped batch and `abandon_after`. The slow wall clock was the last: 1,600 seeds with all faults had not met it.
 It also found a loop in the digester that never waits, which is why the scheduler now ends a run at one.
 
+## Planted defects
+
+`scripts/simulated-defects.sh` puts 23 defects into the present Belay, one at a time. [Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the seeds that each took. Six need a rare meeting
+of faults, and are searched for with only those. Four it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
+
+| Defect | Why the simulation does not find it | Not found in | The test that does |
+|---|---|---|---|
+| A restarted voter counts before it has recovered | A voter rejoins through the others, so by then they have the entries that it had been told of. The asker would have to store those and not apply them, for the whole of that rejoin. Applying takes no simulated time. | 1,600 seeds | `TestNothingOlderIsShownAfterwards`, which stalls the two apart |
+| Support is reused for another state | It is reused for 5 ms, and no promise is as tight as that. It showed only as a panic, in one seed. | 400 aimed seeds | `TestSupportIsNotReusedForAnotherStateOrForLong` |
+| A fall, or a refutation, is applied on another basis | The record was true when it was made, and the promises allow a notice that was true up to 10 s before. The guard is stricter than they are, and the judge holds Belay only to them. | 1,600 seeds each | `TestARecordThatIsHeldUpAcrossAReorganizationIsRefused` |
+
+Those reasons are from reading the code and the judge, and a longer search may yet prove one wrong. One seed did fail with the fall's guard removed, and passed without the defect. But its trace showed
+a bug of the clean build, which the defect had only made likelier: `rollbacks/posted-after-its-source-fell`, among the core's scripts.
+
 ## Campaigns, and the cause of each failure
 
 A seed replays only at its own commit. Each cause was read from the trace, and most were then confirmed by prints or by replaying the seed with the cure.
@@ -225,9 +239,9 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 - The wider model's first failures on the new core were often its own. It timed a fall from an earlier cause that had since ended. It let a batch be skipped after a notice had
   taken it. It called a rolled-back block invalid if it could have been either. And its operator, retrying late, added back the voter that it had just removed.
 - At 4268754, 41,000 seeds gave 91 failures. Replayed under the mended model, about 25 were left for Belay to answer. So read a trace before changing either side.
-- A planted defect first counted as found if the clean build passed the same seed. But a defect reshuffles the seed, which may then meet another bug. Now the clean build must break
-  that rule in no seed of the range. A bug rarer than that can still pass for a find, and one of the model's own did, in a run with few kinds of fault.
-- It also hid a bug. It excused a batch at the wrong heights whenever any validator had been in trouble, and a restore counts as trouble. So a false notice after a restore
+- A planted defect first counted as found if the clean build passed the same seed. But a defect reshuffles the seed, which may then meet another bug. Then the clean build had to break
+  that rule in no seed of the range. A rarer bug could still pass for a find, and one of the model's own did. So the defect must now break the rule in two seeds.
+- The judge also hid a bug. It excused a batch at the wrong heights whenever any validator had been in trouble, and a restore counts as trouble. So a false notice after a restore
   showed only as a stall, 20 s later.
 
 [Testing](../docs/testing.md) has the results, and the bugs that it found.

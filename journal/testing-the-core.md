@@ -68,7 +68,7 @@ abandon. The other four were found by reasoning about why the property should ho
 
 ## Breaking it on purpose
 
-`make mutants`, with the core's own audits off. Each of the 74 is caught. The rows are from three runs, between e658074 and 7315dbc:
+`make mutants`, with the core's own audits off. At 1647032 there were 86, and each was caught. These rows are from three earlier runs, between e658074 and 7315dbc:
 
 | Breakage | Random histories | Scripts, or else other tests, that fail | The first of them |
 |---|---|---|---|

@@ -89,7 +89,7 @@ defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since
 defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
 defect 'A rollback does not ask settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' 'under a batch'
 defect 'A chain is sent back without asking settlement' verdict/rule.go 'l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && ' ''
-defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))'
+defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
 defect 'A node that restarts behind shows a rollback' verdict/reading.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0'
