@@ -32,7 +32,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 ## Following the chains
 
 - [One gate](gate.md): the evidence for all that cannot be taken back.
-- [Hostile rounds](hostile-rounds.md): two attacks of an hour each by one chain, what they broke, what held, and what is still open.
+- [Hostile rounds](hostile-rounds.md): four attacks of about an hour each, what they broke, what held, and what is still open.
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
 - [Announcing and abandoning](announcing.md): what it is worth to be told of a rewind, and to stop waiting for a dead chain.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.

@@ -225,3 +225,72 @@ Nearly every finding again came from reading the code. Most need no hostile chai
 so anything that takes a few round trips is too old when it arrives. The simulation and the stories had few such nodes. A liar's best tool was likewise time, and not false data.
 
 Two of the cures' own bounds were again what broke, and two faults came from cures that were minutes old.
+
+## Round 4
+
+5 January 2027, 07:18 to 08:11 UTC, by someone new. It began on 8d95d6c, and followed the cures as they landed, up to 95f7880. **It found 20 faults, of which 8 are open.**
+It was not a whole hour of attack: it was ended seven minutes early, and the attacker wrote most of the cures within it. Nothing found after 08:00 was mended.
+The stories of what is mended are in [`wait_attack_test.go`](../test/stories/wait_attack_test.go) and [`return_attack_test.go`](../test/stories/return_attack_test.go), which `make attacks` runs.
+
+Each attack ran once or twice, on one voter unless the row names more, on a shared machine. "Away" is a round trip. In an *outage*, every validator is down while settlement goes on.
+
+### What broke, and is mended
+
+| Attack | What happened | Afterwards |
+|---|---|---|
+| An outage of 1,000 or 1,500 settlement blocks, of which the last posts A1 and is final. A leaves A1. One of settlement's nodes is stuck, and the others are 50 and 200 ms away. | **False notice.** A1 was rolled back, and B1 invalid for ever. The stuck node and the near one had fixed what to wait for. | B1 is finalized |
+| The same outage, with healthy nodes, and one voter of three that does not hear settlement. | **The same false notice,** from that voter, while the others were reading. | B1 is finalized, but see below |
+| One voter of three sees a rival of A1 for one poll, and then does not hear A for 13 s. A1 is posted, those receipts take 3 s, and A leaves it. | **False notice.** The old suspicion waited for no newer block. | B1 is cross-safe |
+| Post 20 off-by-one batches. One node of three was quick, and now holds back each header. | **False notice.** It was asked first, and used up the 4 s. With one batch it held. | No notice |
+| Abandoned A comes back with a new block, and has a block time of 4 s. B consumes that block 2.5 s later. | **False notice.** B1 fell before the return was agreed. | B1 stands, but see below |
+| One of settlement's three nodes drips a made-up branch. The others take 1.3 s over receipts, with 500 ms blocks. | A rollback had no notice in 60 s. With that node dead it took about 6 s. | About 6 s |
+| No node serves one settlement block's receipts, and a further block comes every 2 s. | A rollback had no notice in 60 s. | About 7 s, at a price: see below |
+| C posts A1's hash. One voter reads that, its record is lost, and settlement dies. Only that voter hears A. | A's rollback had no notice in 60 s. | In time |
+| Settlement's receipts take 2.2 s, with 1 s blocks. | A forgery, or a late consumer, had no notice in 35 s. | In time |
+
+### What broke in the cures
+
+All three are mended.
+
+| Cure | Attack | What happened |
+|---|---|---|
+| Hold a consumer's digest while its abandoned source is heard again. This was the attacker's own. | A returns during an outage, 200 ms away. Or only another voter hears it. | **The same false notice.** |
+| Let a refutation do without settlement's last 5 s. | While A is not heard it publishes a rival, which B consumes and A posts. A is then heard on A1 again. | **False notice.** Settlement's word was older than A's. |
+| Date a posted rival from its batch. | The batch is dropped. 13 s later A publishes the block, and its source's node trails by 0.8 s. | **False notice.** The block counted as long seen. |
+
+### What is open
+
+| Attack | What happened | The cause |
+|---|---|---|
+| A1 is posted during an outage, and A leaves it. One of settlement's nodes is stuck, one near, and one 400 or 700 ms away. The validator restarts. | **False notice,** before the far node had first answered. | One node's word holds a rollback up for only 1 s. A wait of 5 s cured 400 ms and not 700, and broke another test. |
+| The block that posts A1 is not served for 8 s, and A leaves A1. | **False notice** after 5 s. | That is the wait for a block that cannot be read. It was so before with 12 s blocks. **With 2 s blocks it is new,** and the price of the cure above. |
+| The voter that does not hear settlement again, with a backlog that takes the others 75 s. | **False notice** after a minute. | It waits no longer for another's backlog than for headers. |
+| A is abandoned with A1 posted. One reorganization posts A1 again, in its 301st block. | **False notice.** | A record has at most 256 blocks, and the abandon acts on that part. |
+| Abandoned A comes back just after a block, with a block time of 6 s. B consumes that block. | **False notice** after 5 s. | Until their next block its nodes may be frozen, and a block that waits must fall within 10 s. |
+| A head stays low, while settlement's receipts take 2.2 s, with 1 s blocks. | The notice took 13.2 s. | The wait for settlement begins only after the 8 s. |
+| Settlement replaces its newest block every 300 ms, and its receipts take 500 ms. | A rollback, or a conflict, had no notice in 45 s. With quick receipts both took about a second at most. | Inferred: each block that is recorded has been dropped already, and each reorganization renews the wait. |
+| Settlement makes a block every 250 ms, is 250 ms away, and takes 1.2 s over receipts. | A rollback had no notice in 45 s. | Inferred: every poll reads headers, which counts as a backlog for up to a minute. |
+
+### What held
+
+| Attack | What happened |
+|---|---|
+| Settlement's only node is 200 to 650 ms away after a restart or a pause, in which A1 was posted and left. | B1 was cross-safe, ten times of ten. |
+| After the cures, an outage with: a reorganization in it; 2,600 blocks; a liar that creeps up the true branch; two liars of five that drip; a restore beside a stuck node. | B1 was finalized. One run of 4,500 blocks, before the cures for it were whole, was not done in 45 s. |
+| The voter that does not hear settlement, while: the others are 300 or 550 ms away; voters are paused or killed in turn; A announces A1 as dropped to it. | B1 was finalized. |
+| That voter alone hears a real rollback, and the others' receipts trail. | B was told within 7 s. |
+| One replica stays on A1 and the validator restarts, with block times of 2, 4 and 7 s. | B was told at A's next block. |
+| Only a voter that cannot hear A hears settlement, and must borrow A's block. One lender holds its receipts back. | A forgery fell within 5 s, and a right message stood. |
+| A block waits for an abandoned chain, while: its digester is killed; its other source falls; it is only posted; 500 more follow it; the chain's node answers but may be frozen. | It fell in time. |
+| Off-by-one batches, with a liar and healthy nodes 250 or 450 ms away. | No notice. |
+| A forgery, with three nodes each, A's 300 ms away, and settlement's receipts trailing. Or while settlement replaces its newest block every 300 ms. | It fell in time. |
+| One `meridian run` of 100 s, with an abandon, lying and frozen nodes, reorganizations, a partition, a pause and an empty disk. | No violation. Check p99 was 884 ms, with nodes 300 ms behind. |
+
+Not tried: the archive, `init`, changes of voters, real geth, and delay between voters. Declarations, rings and voids were only read.
+
+### What it showed
+
+Every finding came from reading the code. Nearly all are in one rule: **how long a fall waits for a batch that nobody has read.** That wait has bounds of 1 s, 5 s and a minute, and
+each is a false notice on one side and a late one on the other. Every false rollback here needs a chain that leaves a block which it has posted.
+
+Three cures again broke within minutes of landing.
