@@ -77,6 +77,17 @@ So the backlog that each block's digest leaves drains more slowly. In one run of
 So short slices are now for one or two cores only. With three cores for each voter and the kernel's slices, tiny frames, many keys and five floods at once left a p99 of 26 ms at most, and halts within 39.
 The limit stays, since it is what keeps one key from delaying a halt. Letting begun work skip the queue gained nothing that we could measure. Nor did skipping it while turns average under 60 µs, and under a flood of single checks that took a halt from 18 to 84 ms.
 
+At 3e18200, with that change, 60,000 single calls had a p99 of **72, 72 and 46 ms**, against 36, 33 and 28 for aadf8e7 in turn with it.
+
+`peak.yaml` ran on the same 16 cores, with no validator pinned. Every run was valid, with no violation. The busiest validator took 615 to 676 MB, against 496 to 534.
+
+| Check p99, ms | aadf8e7, in turn with it | The build |
+|---|---|---|
+| 1c34208, with short slices | 14.8, 24.6, 18.6 | **20.1, 26.9, 27.1** |
+| 3e18200 | 20.1, 19.5, 18.1 | 19.7, 17.3, **24.1** |
+
+Other work may have been on those cores in the last run: the machine's load had gone from 9 to 90.
+
 ## What the first slots cost
 
 `meridian capacity` with a key, on 4 cores under peak's ingest. Old and new ran side by side, on halves of the machine, once for each row. The new builds also have every other change since aadf8e7.
