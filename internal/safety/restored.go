@@ -39,7 +39,7 @@ func (r *Restored) apply(t *step) error {
 func (c *chain) forgetLinks() {
 	for n := c.final() + 1; n <= c.live(); n++ {
 		c.update(n, func(b *block) {
-			*b = block{Block: b.Block, Time: b.Time, Messages: b.Messages, Shown: b.Shown, Lived: b.Lived}
+			*b = block{Block: b.Block, Time: b.Time, Messages: b.Messages, Shown: b.Shown, Lived: b.Lived, Serial: b.Serial}
 		})
 	}
 	c.Heads[api.CrossUnsafe], c.Heads[api.CrossSafe], c.Matched = c.final(), c.final(), c.final()
