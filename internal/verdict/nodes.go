@@ -212,7 +212,9 @@ func (n *Nodes) Recorded(agreed Agreed, w Window) bool {
 	// One node gets each block first. Without this, the wait for the next node would be a retry whenever there is none to spare.
 	before := Window{Since: w.Since.Add(-MaxLag), Now: w.Now, ForAnswer: true}
 	justBefore := func(r *Reading) bool { return n.hadNoMore(r, agreed, before) }
-	return n.Concur(w, justBefore) && slices.ContainsFunc(n.Readings, then) && !n.hasNews(agreed, Lately(w.Now))
+	// A node that has yet to answer may be the second to have it.
+	awaited := n.any(Lately(w.Now), func(r *Reading) bool { return r.Asked.Before(w.Since) })
+	return n.Concur(w, justBefore) && slices.ContainsFunc(n.Readings, then) && !awaited && !n.hasNews(agreed, Lately(w.Now))
 }
 
 // hadNoMore reports whether a node had only agreed blocks, and was not frozen, when it was asked at or after w.Since.

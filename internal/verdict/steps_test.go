@@ -817,3 +817,22 @@ func TestARefutationWaitsForTheSettlementBlocksFromBeforeItsSourceWasHeard(t *te
 		t.Error("it does not wait")
 	}
 }
+
+// One node shows a new block, and one does not. The third decides whether the first is early or the second is late.
+func TestSettlementIsNotTakenForRecordedBeforeItsThirdNodeHasAnswered(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	nodes, agreed, old := &Nodes{Agree: 2, Readings: unread(3)}, AgreedSettlement(s.state), s.settlementHead
+	answer := func(heads ...*treeBlock) bool {
+		s.now = s.now.Add(tick)
+		for k, head := range heads {
+			nodes.Readings[k] = read(nodes.Readings[k], head, agreed, s.now)
+		}
+		return nodes.Recorded(agreed, Window{Since: s.now, Now: s.now, ForAnswer: true})
+	}
+	answer(old, old, old)
+	if next := s.child(old, s.now); answer(next, old) {
+		t.Error("it is")
+	} else if !answer(next, old, old) {
+		t.Error("it is not, even then")
+	}
+}
