@@ -40,19 +40,6 @@ func TestAWitnessVouchesOnlyForItsHeadAndOnlyForFourBlockTimes(t *testing.T) {
 	}
 }
 
-func TestASlowLinkDoesNotPutOffTheFreezeOfANode(t *testing.T) {
-	s := newScene(t, 1)
-	s.nodes.BlockTime = time.Second
-	head := s.child(s.blocks[1], s.now) // It comes just after the last request, and is seen late.
-	s.poll(MaxLag/2, head)
-	if s.poll(3*time.Second, head); !s.heardForAnswers() {
-		t.Error("it is frozen too soon")
-	}
-	if s.poll(MaxLag/2+tick, head); s.heardForAnswers() {
-		t.Error("it is heard four block times after its move")
-	}
-}
-
 // A head that changed during a long gap may have changed at its start.
 func TestAMoveThatWasNotWatchedIsNotTakenForRecent(t *testing.T) {
 	s := newScene(t, 1)

@@ -115,10 +115,6 @@ func (n *Nodes) Heard(r *Reading, w Window) bool {
 		return false
 	}
 	if w.ForAnswer {
-		// Over a slow link a move is seen late. A node whose next block is overdue does not get the benefit of that doubt.
-		if r.Asked.Sub(r.stay.shown) > n.BlockTime && n.stoodStill(w.Now.Sub(n.movedAfter(&r.stay))) {
-			return false
-		}
 		return !n.stoodStill(w.Now.Sub(n.moved(&r.stay)))
 	}
 	return !n.stoodStill(r.Asked.Sub(r.stay.shown))

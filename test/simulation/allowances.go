@@ -48,7 +48,8 @@ func (c *chain) trail(since time.Duration) time.Duration {
 	if since >= c.trailingUntil {
 		return c.lag
 	}
-	most := c.frozenAfter()
+	// A validator sees a head change up to a second late, and may not say retry before the node is frozen. Nodes: "or four block times and 2 s".
+	most := c.frozenAfter() + heardWithin
 	for k := len(c.behind) - 1; k >= 0 && c.behind[k].at >= since; k-- {
 		most = max(most, c.behind[k].by)
 	}
