@@ -99,7 +99,8 @@ func (f Finding) unbuilt(agreed Agreed, nodes *Nodes, w, moving Window) bool {
 		case left && (f.disobeys(r, agreed) || agreed.chain.UndoneBy(r.Tip) > 0):
 			return true
 		}
-		return f.rewound(r, agreed) || !back && slices.ContainsFunc(agreed.chain.Rewinds(f.Unbuilt), announced)
+		// With its sequencer unheard, the chain may have gone back. An answer can be retry, as a late consumer cannot.
+		return f.rewound(r, agreed) || !back && !w.ForAnswer && slices.ContainsFunc(agreed.chain.Rewinds(f.Unbuilt), announced)
 	})
 }
 

@@ -281,3 +281,14 @@ func TestAttackADroppedRivalIsPublishedMuchLater(t *testing.T) {
 	v.endpoints[n.C].Lag(nil)
 	v.shows("cross-unsafe", x)
 }
+
+// A announces A1 as dropped, goes back to it, and its sequencer dies. The replicas show the same as if it had not gone back.
+func TestAttackAnAnnouncementIsTakenBackAndTheSequencerDies(t *testing.T) {
+	n, v, nodes := replicated(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	dead(nodes[0])
+	time.Sleep(1500 * time.Millisecond)
+	v.withholds(a1.Message(0))
+}
