@@ -48,12 +48,20 @@ func (c *chain) trail(since time.Duration) time.Duration {
 	if since >= c.trailingUntil {
 		return c.lag
 	}
-	// A validator sees a head change up to a second late, and may not say retry before the node is frozen. Nodes: "or four block times and 2 s".
-	most := c.frozenAfter() + heardWithin
+	most := c.frozenAfter()
 	for k := len(c.behind) - 1; k >= 0 && c.behind[k].at >= since; k-- {
 		most = max(most, c.behind[k].by)
 	}
 	return c.lag + most
+}
+
+// validTrail is the same for a valid answer. A validator sees a head change up to a second late, and may not say retry before
+// the node is frozen. Nodes: "frozen nodes keep no check valid for more than ... four block times and 2 s".
+func (c *chain) validTrail(since time.Duration) time.Duration {
+	if since >= c.trailingUntil {
+		return c.lag
+	}
+	return max(c.trail(since), c.lag+c.frozenAfter()+heardWithin)
 }
 
 type lagSeen struct{ at, by time.Duration }
