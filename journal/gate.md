@@ -133,6 +133,17 @@ was a flag that some other case defeated. Now the branch that they have within t
 
 **A proof lapses only with what it rests on.** A refutation was stale after any revision of its source, so a source could hide a forgery by dropping its top blocks one at a time. It now names the block that lacks the log. Rollbacks had had the same fault, and we had not asked what else did: conflicts had it too.
 
+**The code grew again.** At e876d9b, counted as above but for three lengths of time that this count misses in `ingest`:
+
+| | aadf8e7 | e876d9b |
+|---|---|---|
+| `safety` | 3,588; 1; 15 | 4,052; 1; 20 |
+| `verdict` | 1,389; 6; 6 | 2,088; 11; 11 |
+| `ingest` | 3,411; 44; 15 | 3,391; 28; 7 |
+| Together | 8,388; 51; 36 | 9,531; 40; 38 |
+
+`validator` has 3,412 lines, and had 2,826. There are fewer timers, but no fewer special cases. The core's three rules each replaced something. Most cures in `verdict` did not: each says when one more kind of node may have frozen.
+
 ## What no design can do
 
 In each case a validator gets the same replies in two worlds, which need opposite answers. The promises say that only two decisions wait for a sign of life, and that a notice may trail as the nodes do.
@@ -169,3 +180,6 @@ A chain gains nothing by it: had it dropped the block a second sooner, the same 
 - **I let any head that a node had kept show that settlement had no more.** Nodes that thawed after 15 s counted at once, with the whole of their freeze, and a displaced block was valid again until the backlog was read.
 - **I had every undoing restart the gate's suspicions,** and thought that only growth could starve it. A sequencer announced its top block as dropped every 22 ms, and hid a deeper rollback for 26 s.
   Refusing such announcements was a guard, and the attacker had four ways round it in ten minutes. The rule was wrong: that higher blocks fall says nothing against a rollback. It now outlasts any revision in which the branch only shrank.
+- **I took a cure because the simulation asked for it.** It dated a node's last move from the poll before, so that no answer trailed a frozen node by a moment too long. With real processes that gave retry
+  a moment too soon, in 28 of 300 chaos seeds. A move is known only to within a poll, and the promise leaves slack on one side. The simulation does not judge needless retries, so it could not say which.
+- **I let a refutation use settlement's word of up to 5 s ago,** to end a wait that never did. Within minutes an attacker had a false refutation from it: that word must be no older than the source's own.

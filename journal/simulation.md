@@ -155,6 +155,10 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | 2c29bc1, with the narrower judge | 2200000 | 37,970 | 34 | 20 | 14 |
 | c557235 with the gate's first cures, and a draft of the judge that gives their waits | 2400000 | 40,740 | 10 | 7 | 3 |
 
+[Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the later ones. The rate has only halved, from one seed in 4,000 to one in 7,000, while each campaign's failures were mended or explained.
+Few causes came twice, and several were the price of the cure before. So the tail is long, and mending seed by seed will not reach 200,000 clean ones. About two thirds of what is left is a notice that is late because
+several waits, each within its own bound, follow each other. Nothing yet budgets them against the cascade's one clock.
+
 | Cause | Seeds |
 |---|---|
 | A node counted as silent while the blocks under its head were read. | 1705820, 1724130, 1725526, 1733958 |

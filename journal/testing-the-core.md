@@ -15,7 +15,9 @@ blocks of an ignored batch can still be voided. It knows nothing of halts, and i
 
     go test -tags invariants ./internal/safety -run TestAgreesWithModel -v -timeout 0 -histories 167000
 
-Six at once, at commit bb00007: **no disagreement** in 1,002,000 histories and about 60 million records, in 11 minutes on a busy machine. `make test` runs 2,000. They held:
+At 4fa8931 one history in about a million disagreed: a recovery forgot the blocks' serial numbers. With that mended, at 3a54911, there was **no disagreement in 1,008,000**.
+
+The first such run was six at once, at commit bb00007: **no disagreement** in 1,002,000 histories and about 60 million records, in 11 minutes on a busy machine. `make test` runs 2,000. They held:
 
 | Notices | | Other events | |
 |---|---|---|---|
