@@ -81,6 +81,7 @@ func (v *Validator) Command(args ...string) error {
 	fmt.Fprintf(log, "--- belay %s, at %.3f s\n", strings.Join(args, " "), v.recorder.Now().Seconds())
 	command := exec.Command(v.belay, append(args, "--config", filepath.Join(v.dir, "belay.yaml"))...)
 	command.Stdout, command.Stderr = log, log
+	command.Stdin = strings.NewReader("yes\n") // A restore asks in person about blocks whose batch is final. These chains obey their notices.
 	if err = v.StartBeside(command); err == nil {
 		err = command.Wait()
 	}

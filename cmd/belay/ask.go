@@ -33,11 +33,17 @@ func addYesFlag(cmd *cobra.Command, usage string) { cmd.Flags().BoolP("yes", "y"
 
 // ask shows what a command is about to do, and returns nil only if the operator agrees, or has given --yes.
 func ask(cmd *cobra.Command, action string, describe func(*output)) error {
+	yes, _ := cmd.Flags().GetBool("yes")
+	return askUnless(yes, cmd, action, describe)
+}
+
+// askUnless is ask, for a question that may have been answered beforehand.
+func askUnless(agreed bool, cmd *cobra.Command, action string, describe func(*output)) error {
 	question := &output{cmd: cmd, aside: true}
 	if err := question.show(nil, func() { describe(question) }); err != nil {
 		return err
 	}
-	if yes, _ := cmd.Flags().GetBool("yes"); yes {
+	if agreed {
 		return nil
 	}
 	cmd.PrintErrf("To %s, type yes: ", action)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
@@ -74,15 +75,18 @@ func voidWhatWasLeft(cmd *cobra.Command, network *config.Network, logger *slog.L
 		chain := network.Find(l.ChainID)
 		chain.Voided = append(chain.Voided, l.First.Hash)
 	}
-	return askToVoid(cmd, left)
+	return askToVoid(cmd, left, false)
 }
 
 // askToVoid lists the posted blocks that chains have left, and asks. If there are none, it does neither.
-func askToVoid(cmd *cobra.Command, left []provision.Left) error {
+// If a cluster has run before, it may have finalized one whose batch is final, so --yes is no answer for that.
+func askToVoid(cmd *cobra.Command, left []provision.Left, restoring bool) error {
 	if len(left) == 0 {
 		return nil
 	}
-	return ask(cmd, "void them", func(o *output) {
+	yes, _ := cmd.Flags().GetBool("yes")
+	doubtful := slices.DeleteFunc(slices.Clone(left), func(l provision.Left) bool { return !restoring || !l.Final })
+	return askUnless(yes && len(doubtful) == 0, cmd, "void them", func(o *output) {
 		o.line("These blocks are posted, but their chains' nodes show others in their place:")
 		o.row("CHAIN", "BLOCKS", "THE FIRST", "IN SETTLEMENT BLOCK")
 		for _, l := range left {
@@ -90,5 +94,11 @@ func askToVoid(cmd *cobra.Command, left []provision.Left) error {
 		}
 		o.line("A chain leaves posted blocks when it is told that they are invalid. Unless they are voided, Belay takes them")
 		o.line("for settled, and undoes what replaced them. If a chain had no right to leave them, have it go back first.")
+		for _, l := range doubtful {
+			o.line("Block %d of chain %v MAY HAVE BEEN FINALIZED, as its batch is final. Make sure that its chain was told to leave it.", l.First.Number, l.ChainID)
+		}
+		if yes && len(doubtful) > 0 {
+			o.line("Voiding a finalized block makes all its consumers invalid for ever, so --yes does not answer this.")
+		}
 	})
 }

@@ -44,6 +44,7 @@ type savedState[C any] struct {
 	SettlementDropped  []api.Block `rlp:"optional"`
 	NoticeBase         uint64      `rlp:"optional"`
 	Unconfirmed        bool        `rlp:"optional"`
+	Stamps             []Stamp     `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -86,6 +87,7 @@ func (s *State) Checkpoint() []byte {
 		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...),
 		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementStale: s.settlement.stale,
 		SettlementDropped: append([]api.Block{}, s.settlement.dropped...), NoticeBase: s.notices.base, Unconfirmed: s.unconfirmed,
+		Stamps: append([]Stamp{}, s.notices.stamps...),
 	}
 	for i := range s.chains {
 		saved.Chains = append(saved.Chains, s.chains[i].save())
@@ -155,6 +157,8 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 			Number: notice.Number, Time: timeOf(notice.UnixMilli), Cause: notice.Cause, Fault: notice.Fault, Ring: notice.Ring, Chains: falls,
 		}), uint64(notice.Number)
 	}
+	s.notices.stamps = make([]Stamp, len(saved.Notices))
+	copy(s.notices.stamps, saved.Stamps)
 	return s, nil
 }
 

@@ -23,18 +23,20 @@ const maxClockSkew = time.Minute
 // noticeLog holds the newest notices.
 type noticeLog struct {
 	kept   []api.Notice
+	stamps []Stamp // one for each that is kept
 	latest uint64
 	// base is the NoticeBase of the last [Restored], or 0.
 	base uint64
 }
 
-func (l noticeLog) with(notice api.Notice) noticeLog {
+func (l noticeLog) with(notice api.Notice, stamp Stamp) noticeLog {
 	start, falls := len(l.kept), len(notice.Chains)
 	for start > 0 && len(l.kept)-start < noticesKept-1 && falls < fallsKept {
 		start--
 		falls += len(l.kept[start].Chains)
 	}
 	l.kept, l.latest = append(slices.Clip(l.kept[start:]), notice), uint64(notice.Number)
+	l.stamps = append(slices.Clip(l.stamps[start:]), stamp)
 	return l
 }
 
@@ -44,7 +46,7 @@ func (t *step) announce() {
 		return
 	}
 	number, falls := hexutil.Uint64(t.nextNotice()), t.falls()
-	t.notices = t.notices.with(api.Notice{Number: number, Time: t.noticeTime(), Cause: t.cause, Fault: t.origin, Ring: t.ring, Chains: falls})
+	t.notices = t.notices.with(api.Notice{Number: number, Time: t.noticeTime(), Cause: t.cause, Fault: t.origin, Ring: t.ring, Chains: falls}, t.before.stamp())
 	for _, fall := range falls {
 		t.chains[t.indexOf[fall.ChainID]].LastNotice = uint64(number)
 	}

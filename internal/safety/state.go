@@ -177,7 +177,7 @@ func (a *AddChain) apply(t *step) error {
 		c.receive([]Batch{p.Batch}, p.In, places[p.In])
 		places[p.In]++
 	}
-	c.Stale, c.Behind = t.unconfirmed, t.unconfirmed
+	c.Stale, c.Behind = s.stale, s.stale
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil

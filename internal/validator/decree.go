@@ -83,6 +83,10 @@ func (v *Validator) ConfirmChains(ctx context.Context, request api.ConfirmReques
 	if record == nil {
 		return refused("the cluster is not waiting for its chains to be confirmed")
 	}
+	if lost := lostChains(v.config.Network, snapshot.State); len(lost) > 0 {
+		return refused("%s's configuration names chain %s, which the backup lacks, so every block that consumed from it would be invalid for ever. "+
+			"Add it with `belay chains add`, or take it out of that file and restart the validator", v.config.Name, lost[0])
+	}
 	if _, err = v.change(ctx, record); err == nil {
 		v.logger.Warn("the chains have been confirmed", "by", request.By, "reason", request.Reason)
 	}

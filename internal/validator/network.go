@@ -50,7 +50,7 @@ func (v *Validator) join(ctx context.Context) (snapshot *cluster.Snapshot, found
 		}
 		cancel()
 		if err == nil && snapshot.Network() != nil {
-			return snapshot, founded, sameNetwork(v.config.Network, snapshot.Network())
+			return snapshot, founded, sameNetwork(withoutLostChains(v.config.Network, snapshot.State), snapshot.Network())
 		}
 		time.Sleep(joinPause)
 	}

@@ -1,0 +1,18 @@
+package ethrpc
+
+import (
+	"errors"
+	"strings"
+)
+
+// codeUnknownBlock is the standard error for a tag that names no block yet.
+const codeUnknownBlock = -39001
+
+// NothingFinal reports whether an error of [Node.Finalized] says that the node has no finalized block. Any other, such as a rate limit, says nothing.
+func NothingFinal(err error) bool {
+	if refused, is := errors.AsType[*refusal](err); is && refused.Code < 0 && refused.Code != codeNoSuchMethod {
+		text := strings.ToLower(refused.Message)
+		return refused.Code == codeUnknownBlock || strings.Contains(text, "block not found") || strings.Contains(text, "unknown block")
+	}
+	return errors.Is(err, ErrNotFound)
+}

@@ -1,0 +1,61 @@
+package verdict
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// rereading finds out when a restored cluster has read settlement as far as any lost log had found it final.
+//
+// What a node said before the confirmation proves nothing: it may have been behind, and this validator may have run through
+// the restore. So each node is first seen to move, and is then asked what is final. That is its goal. It is asked
+// only once, as finality may rise faster than it is recorded.
+type rereading struct {
+	// base is the restore's NoticeBase, and since when this validator first saw it confirmed.
+	base  uint64
+	since time.Time
+	// floor is what was final by then. A node that calls less final is behind.
+	floor uint64
+	goals map[uint32]*goal
+}
+
+// goal is one node's. moved is when the node was seen to have moved, and final is nil until it has been asked since.
+type goal struct {
+	moved time.Time
+	final *uint64
+}
+
+// whole reports whether the agreed finality has reached the goals of Agree nodes, if a restored cluster waits for that.
+func (r *rereading) whole(state *safety.State, nodes *Nodes, now time.Time) bool {
+	if !state.SettlementStale() {
+		return false
+	}
+	_, final, _ := state.SettlementHeads()
+	if r.base != state.NoticeBase() {
+		*r = rereading{base: state.NoticeBase(), since: now, goals: map[uint32]*goal{}}
+		if final != state.Network().Settlement.Anchor { // The anchor is final only by the configuration's word.
+			r.floor = final.Number
+		}
+	}
+	return nodes.Concur(nodes.moving(Lately(now), r.since), func(reading *Reading) bool {
+		wanted, known := r.goalOf(reading, now)
+		return known && wanted <= final.Number
+	})
+}
+
+// goalOf is given the reading of a node that has moved.
+func (r *rereading) goalOf(reading *Reading, now time.Time) (final uint64, known bool) {
+	g := r.goals[reading.Node]
+	if g == nil || g.final == nil && reading.stay.behind {
+		g = &goal{moved: now}
+		r.goals[reading.Node] = g
+	}
+	if g.final == nil && reading.FinalityAsked.After(g.moved) && reading.CallsFinal >= r.floor {
+		g.final = new(reading.CallsFinal)
+	}
+	if g.final == nil {
+		return 0, false
+	}
+	return *g.final, true
+}
