@@ -95,7 +95,7 @@ func (s *State) ceiling(c *chain, level api.Level) uint64 {
 	case api.CrossSafe:
 		return min(c.Heads[api.CrossUnsafe], c.Posted)
 	default:
-		return min(c.Heads[api.CrossSafe], c.postedBy(s.settlement.finalized().Number))
+		return min(c.Heads[api.CrossSafe], s.postedForGood(c))
 	}
 }
 

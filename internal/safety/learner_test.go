@@ -23,7 +23,11 @@ type learner struct {
 	held []observation
 	// check is called after each record.
 	check func()
+	// dead has a bit for each chain whose nodes do not answer, and whose logs no validator has.
+	dead uint64
 }
+
+func (l *learner) isDead(chain int) bool { return l.dead&(1<<chain) != 0 }
 
 func newLearner(t *rapid.T, w world, from backup) *learner {
 	return &learner{harness: &harness{world: w, t: t, state: from.state, model: from.model.clone()}, t: t, check: func() {}}
@@ -86,6 +90,7 @@ func (l *learner) hearSettlement() bool {
 func (l *learner) readBatches(chain int) bool {
 	conflict, settled := l.model.chains[chain].conflict, l.model.settled(chain)
 	switch {
+	case l.isDead(chain): // No header can be read.
 	case settled.real() != settled:
 		return l.send(l.observeMisplaced(settled.ancestor(settled.real().number + 1)))
 	case conflict != nil && conflict.misplaced:
@@ -99,7 +104,7 @@ func (l *learner) readBatches(chain int) bool {
 func (l *learner) hearChain(chain int) bool {
 	o := l.observeChain(l.now.tips[chain])
 	_, onlyAdds := o.record.(*safety.Head)
-	return (onlyAdds || l.settlementStands()) && l.send(o)
+	return !l.isDead(chain) && (onlyAdds || l.settlementStands()) && l.send(o)
 }
 
 // digestNext digests one of a chain's blocks. It calls a log missing only from a block that is really posted, or else once the source has no more to say.
@@ -111,7 +116,8 @@ func (l *learner) digestNext(chain int) bool {
 		source := top.ancestor(from.number)
 		found := source.original == from.original && !msg.forged && m.live(source)
 		posted := l.settlementStands() && from.number <= t.head.number
-		return !found && !posted && (m.settlement != l.now.settlement || t.pending() || top != l.now.tips[from.chain])
+		return l.isDead(from.chain) || !found && !posted && (m.settlement != l.now.settlement || t.pending() || top != l.now.tips[from.chain])
 	}
-	return slices.ContainsFunc(m.liveHead(chain).path(), func(b *block) bool { return m.readable(b) && l.send(l.observeLogs(b, unproven)) })
+	l.lacksLogs = l.dead != 0
+	return !l.isDead(chain) && slices.ContainsFunc(m.liveHead(chain).path(), func(b *block) bool { return m.readable(b) && l.send(l.observeLogs(b, unproven)) })
 }

@@ -114,7 +114,9 @@ func (m *model) finish() {
 	}
 	m.announce()
 	m.before = m.levels()
-	if m.noteCaughtUp(); m.upholdAnAbandon() {
+	if m.noteCompared() {
+		m.finish()
+	} else if m.noteCaughtUp(); m.upholdAnAbandon() {
 		m.finish()
 	}
 }

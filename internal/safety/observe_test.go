@@ -61,7 +61,7 @@ func (h *harness) head(tip *block) (record *safety.Head, outdated func() bool) {
 	}
 	return record, func() bool {
 		c := m.chains[tip.chain]
-		return upsets != c.upsets || base.number < m.final(tip.chain) || c.abandoned != nil && c.abandoned.forced
+		return upsets != c.upsets || base.number < m.final(tip.chain) || c.uncompared || c.abandoned != nil && c.abandoned.forced
 	}
 }
 
@@ -88,7 +88,8 @@ func (h *harness) observeRollback(first *block) observation {
 		stale: func() bool {
 			c := m.chains[first.chain]
 			onlyShrunk := c.grown <= joins && c.top.extends(first)
-			return !onlyShrunk || m.upsets != settlement || m.settled(first.chain).extends(first) || m.mayBePosted(first) || m.takesNewer(first, joins)
+			return !onlyShrunk || m.upsets != settlement || m.settled(first.chain).extends(first) || m.mayBePosted(first) || m.takesNewer(first, joins) ||
+				c.uncompared && m.stale
 		},
 		event: func() { m.seeRollback(first, api.CauseRollback) },
 	}
@@ -103,7 +104,8 @@ func (h *harness) observeConflict(chain int) observation {
 		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Posted: cmp.Or(posted, first).ref(), Newest: h.state.Newest()},
 		stale: func() bool {
 			c := m.chains[chain]
-			return m.upsets != settlement || posted == nil || c.conflict != posted || c.grown > joins || m.takesNewer(first, joins)
+			return m.upsets != settlement || posted == nil || c.conflict != posted || c.grown > joins || m.takesNewer(first, joins) ||
+				c.uncompared && (m.stale || m.mayBePosted(first))
 		},
 		event: func() { m.seeConflict(first) },
 	}
@@ -118,7 +120,8 @@ func (h *harness) observeAstray(tip *block) observation {
 		record: &safety.SendBack{Head: *head, Settlement: h.state.Basis(tip.chain).Settlement, RebuildOn: settled.ref()},
 		stale: func() bool {
 			first := m.strayedAt(tip)
-			return outdated() || upset() || first == nil || m.sentBackFrom(first) || m.settled(tip.chain) != settled || m.liveHead(tip.chain) != settled
+			return outdated() || upset() || first == nil || m.sentBackFrom(first) || m.settled(tip.chain) != settled || m.liveHead(tip.chain) != settled ||
+				m.chains[tip.chain].behind && m.mayHaveRivals(tip.chain)
 		},
 		event: func() { m.seeAstray(tip) },
 	}

@@ -16,11 +16,16 @@ import (
 // to any earlier state. The operator voids the posted blocks that the chains have left, and the cluster reads everything
 // again, in any order. It must finalize the same blocks, and until then show no finalized head. Then the history goes on,
 // and the log is lost again, up to four times in all. The backup may be from any of those logs. No history is set aside.
+//
+// Meanwhile chains may be dead, and any chain may be abandoned. Nothing that was final may fall for that, and what the backup held
+// cross-safe must be finalized without them.
 func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 	t.Parallel()
 	wanted := []string{
 		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
 		"the backup is older than a restore", "the log was lost while catching up",
+		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
+		"an order is withheld", "voided one of two rivals",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -45,21 +50,103 @@ func (h *history) loseTheLog(t *rapid.T) {
 		l := h.restore(t, from)
 		l.check = func() {
 			l.keepsFinality(earlier, false)
+			h.undoesNothingFinal(l, earlier)
 			if l.state != h.backups[len(h.backups)-1].state {
 				h.backups = append(h.backups, backup{l.state, l.model.clone()})
 			}
 		}
-		if l.check(); h.oneIn(5) {
+		if l.check(); l.dead != 0 || h.oneIn(2) {
+			h.catchUpInTrouble(l, from)
+		}
+		if h.oneIn(5) {
 			l.learn(h.pick(20))
 			earlier = append(earlier, l.model)
+			h.returnToWhatIsFinal(l.model)
 			h.count("the log was lost while catching up", true)
 			continue
 		}
-		l.learn(math.MaxInt)
+		h.catchUpWholly(l)
 		l.keepsFinality(earlier, true)
 		h.countRestore(from, l)
 		h.state, h.model, h.restarted, h.sent, h.held = l.state, l.model, nil, nil, nil
 		return
+	}
+}
+
+// catchUpInTrouble has some chains dead, and some abandoned, until nothing more can be learned. Then all is well again.
+func (h *history) catchUpInTrouble(l *learner, from backup) {
+	l.dead |= uint64(h.pick(1 << len(h.tips)))
+	var forced []int
+	for range h.pick(4) {
+		l.learn(h.pick(12))
+		chain := h.anyChain()
+		force := !l.isDead(chain) || h.oneIn(2)
+		if behind, stale := l.state.Chain(chain).Behind(), l.model.stale; l.deliverNow(l.observeSilence(chain, force, false)) {
+			h.count("abandoned while catching up", behind)
+			h.count("abandoned before settlement was read", stale)
+			forced = append(forced, chain)
+		}
+	}
+	l.learn(math.MaxInt)
+	h.finalizesWhatWasCrossSafe(l, from)
+	l.dead = 0
+	for _, chain := range forced {
+		l.deliverNow(l.observeReadmit(chain))
+	}
+}
+
+// finalizesWhatWasCrossSafe wants those blocks final again that needed only settlement's finality when the backup was taken.
+func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
+	old := from.model
+	shared := fork(old.settlement, h.finalized)
+	wasFinalized := func(b *block) bool {
+		return old.wasCrossSafe(b) && !(l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)) && old.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
+	}
+	for i, want := range old.supported(wasFinalized) {
+		if !l.model.before[i][api.Finalized].extends(want) {
+			l.t.Fatalf("%v was cross-safe in the backup and has been finalized, and with the dead chains %b the cluster has %q", want, l.dead, describeChains(l.state))
+		}
+		h.count("finalized again while dead", l.isDead(i) && want.number > old.final(i))
+	}
+}
+
+// undoesNothingFinal wants no block that earlier clusters finalized to be invalid, or named as replaced, and no chain told to rebuild below one.
+func (h *history) undoesNothingFinal(l *learner, earlier []*model) {
+	notices, _ := l.state.Notices(l.state.NoticeBase())
+	for _, m := range earlier {
+		for i, levels := range m.before {
+			c, final := l.state.Chain(i), levels[api.Finalized]
+			isFinal := func(b api.Block) bool { return final.ancestor(b.Number).ref() == b }
+			for _, b := range final.path() {
+				if l.model.of(b).invalid {
+					l.t.Fatalf("%v was finalized, and is invalid", b)
+				}
+				waits := func(msg *consumed) bool { return l.model.chains[msg.from.chain].abandoned != nil }
+				h.count("a finalized block waits for an abandoned chain", l.model.of(b).digested && slices.ContainsFunc(l.model.awaited(b), waits))
+			}
+			for _, n := range notices {
+				for _, fall := range n.Chains {
+					if fall.ChainID == idOf(i) && fall.FirstReplaced != nil && isFinal(*fall.FirstReplaced) {
+						l.t.Fatalf("%v was finalized, and is undone by\n%s", final, describeNotices([]api.Notice{n}))
+					}
+				}
+			}
+			order := l.state.Order(i)
+			if order != nil && order.RebuildOn.Number < final.number {
+				l.t.Fatalf("%v was finalized, and its chain is told to rebuild on %s: %q", final, nameOf(order.RebuildOn.Hash), describeChain(c))
+			}
+			h.count("an order is withheld", order != c.Owed())
+		}
+	}
+}
+
+// returnToWhatIsFinal has a chain that was not compared go back to a posted block that it had left, and that is now finalized.
+// An operator who is asked whether to void a finalized block says no, and has that done first.
+func (h *history) returnToWhatIsFinal(m *model) {
+	for i, levels := range m.before {
+		if final := levels[api.Finalized]; !h.tips[i].extends(final) {
+			h.tips[i] = h.build(i, final, final.time+1)
+		}
 	}
 }
 
@@ -135,15 +222,44 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	for i := len(l.model.chains); i < len(h.tips); i++ {
 		h.count("added a chain", l.deliverNow(l.observeNewChain(h.tips[i].ancestor(0))))
 	}
+	if h.oneIn(2) {
+		l.dead = uint64(h.pick(1 << len(h.tips)))
+	}
 	for _, in := range h.settlement.path() {
 		for _, b := range slices.Concat(in.batches...) {
-			if tip := h.tips[b.chain]; tip.extends(b.parent) && !tip.extends(b) && !b.misplaced {
+			if h.hasLeft(b) && !l.isDead(b.chain) {
 				h.count("voided a block", l.deliverNow(l.observeVoid(b)))
 			}
 		}
 	}
+	for i := range h.tips {
+		if l.isDead(i) {
+			l.state, l.model.chains[i].uncompared = l.state.WithUncompared(i), true
+		}
+	}
 	l.deliverNow(l.observeConfirmation())
 	return l
+}
+
+func (h *history) hasLeft(posted *block) bool {
+	tip := h.tips[posted.chain]
+	return tip.extends(posted.parent) && !tip.extends(posted) && !posted.misplaced
+}
+
+// catchUpWholly has the operator choose between the rivals of each chain that was not compared, when the cluster can learn no more.
+func (h *history) catchUpWholly(l *learner) {
+	for more := true; more; {
+		l.learn(math.MaxInt)
+		more = false
+		for i, tip := range h.tips {
+			for _, rival := range l.state.Rivals(i) {
+				if b := l.byName[nameOf(rival.Hash)]; !more && !tip.extends(b) {
+					more = l.deliverNow(l.observeVoid(b))
+					h.count("voided one of two rivals", more)
+				}
+			}
+		}
+	}
 }
 
 // keepsFinality wants each chain that shows its heads, or else every chain, to have finalized what earlier clusters did.
