@@ -34,7 +34,7 @@ const (
 	TroubleAbandoned      TroubleKind = "abandoned"
 	TroubleValidatorDown  TroubleKind = "validator-down"
 	TroubleArchiveFailing TroubleKind = "archive-failing"
-	// TroubleRestored: the cluster waits for admin_confirmChains.
+	// TroubleRestored: the cluster waits for admin_confirmChains, or for an operator to void one of two posted blocks.
 	TroubleRestored TroubleKind = "restored"
 	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.
 	TroubleStalled TroubleKind = "stalled"

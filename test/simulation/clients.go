@@ -124,9 +124,11 @@ func (m *machine) checkAndWait(q question, wait time.Duration) {
 
 // followNotices subscribes to all notices from the first, for as long as the validator lives.
 func (m *machine) followNotices() {
-	for after := m.judge.base; ; {
-		notices, err := m.validator.AwaitNotices(context.Background(), after)
-		if err != nil {
+	for after, v, restores := m.judge.base, m.validator, m.restoration.count; ; {
+		notices, err := v.AwaitNotices(context.Background(), after)
+		if restores != m.restoration.count {
+			return // The validator has run through a restore, and gets a new subscriber.
+		} else if err != nil {
 			m.violate("order", "a subscription ends", "%s: %v", m.name, err)
 			return
 		}

@@ -8,8 +8,8 @@ import (
 // withQuorum returns the validators that have surely had a quorum throughout the last tick:
 // "a connected majority of voters that have finished rejoining". A fault of any other validator changes nothing.
 func (w *world) withQuorum() (have []*machine) {
-	if w.restoration.waiting {
-		return nil // "The cascade's clock stops until then."
+	if w.restoration.waiting || len(w.needingTheDead()) > 0 {
+		return nil // "The cascade's clock stops until then, and until it has read settlement and every chain to their heads."
 	}
 	working := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.works() })
 	// Sets of those are bits. Each has the set to which it is connected.

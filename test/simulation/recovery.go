@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -94,15 +95,23 @@ func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 	switch {
 	case c.dead() && !reported.Abandoned:
 		return &lack{"a dead chain is not abandoned", c.name}
-	case c.dead():
+	case slices.Contains(w.needingTheDead(), c):
+		w.count("path: bug A21: after a restore, a chain waits for the logs of a dead one, in looks")
 		return nil
+	case c.dead():
+		return w.compareHeads(c, c.settled, reported, api.CrossSafe)
 	case c.stuck():
 		return &lack{"the diagnosis does not lead past a posted block that no node serves", c.settled.String()}
 	case c.head.fallen() || reported.Rebuild != nil || reported.Abandoned:
 		return &lack{"a chain is doomed, owes a rebuild, or stays abandoned", fmt.Sprintf("%v owes %+v; abandoned: %t", c.head, reported.Rebuild, reported.Abandoned)}
 	}
-	for level := api.LocalUnsafe; level <= api.Finalized; level++ {
-		want := c.head
+	return w.compareHeads(c, c.head, reported, api.LocalUnsafe)
+}
+
+// compareHeads holds a chain's heads, from a level up, against the branch that ends in top.
+func (w *world) compareHeads(c *chain, top *block, reported api.ChainStatus, lowest api.Level) *lack {
+	for level := lowest; level <= api.Finalized; level++ {
+		want := top
 		for want.Number > 0 && want.reached(level) == never {
 			want = want.parent
 		}

@@ -19,10 +19,12 @@ import (
 // restoration is a seed's return to a backup. It comes once the cluster has recovered from
 // the storm, for the promises about a restore hold only if the chains have obeyed their notices.
 type restoration struct {
-	backup []byte
-	// takenAt is when the backup was asked for.
-	takenAt time.Duration
-	begun   bool
+	// backups has all that were taken, and from is the last that was restored.
+	backups []backup
+	from    backup
+	// count is how many restores have begun, and again is set if another is to follow.
+	count int
+	again bool
 	// closed keeps clients out until the judge knows from which number the notices go on.
 	closed bool
 	// unconfirmed is set until an operator asks to confirm the chains.
@@ -34,7 +36,7 @@ type restoration struct {
 func (w *world) takeBackup() {
 	w.anyVoter().client(func(m *machine) {
 		reply := httptest.NewRecorder()
-		w.restoration.takenAt = now()
+		taken := backup{takenAt: now(), final: w.reportedHeads(api.Finalized), safe: w.reportedHeads(api.CrossSafe)}
 		defer func() {
 			if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
 				panic(cause)
@@ -42,23 +44,31 @@ func (w *world) takeBackup() {
 		}()
 		if m.pages["GET /backup"].ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/backup", nil)); reply.Code == http.StatusOK {
 			w.note("%s gives a backup", m.name)
-			w.restoration.backup = reply.Body.Bytes()
+			taken.data = reply.Body.Bytes()
+			w.restoration.backups = append(w.restoration.backups, taken)
 		}
 	})
 }
 
 func (w *world) wantsRestore() bool {
-	return w.restoration.backup != nil && !w.restoration.begun && !slices.ContainsFunc(w.chains, (*chain).dead)
+	return len(w.restoration.backups) > 0 && (w.restoration.count == 0 || w.restoration.again)
 }
 
-// restore stops every validator, and restores the backup on one voter. The others keep their disks, or lose them.
+// restore stops every voter, and restores any backup on one. The others keep their disks, or lose them. A reader may be left running.
 func (w *world) restore() {
-	w.restoration = restoration{backup: w.restoration.backup, takenAt: w.restoration.takenAt, begun: true, closed: true, unconfirmed: true, waiting: true}
+	r := &w.restoration
+	r.from, r.count, r.again = pick(w, r.backups...), r.count+1, r.count < 2 && w.oneIn(3)
+	if r.closed, r.unconfirmed, r.waiting = true, true, true; r.count > 1 {
+		w.count("path: a restored cluster is restored")
+	}
 	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+2*time.Second
 	w.storm.entriesLost = true
 	at := w.anyVoter()
 	for _, m := range w.machines {
-		if m.stop(); m == at || w.oneIn(2) {
+		if !m.voter && m.process != nil && w.oneIn(2) {
+			w.count("path: a reader runs through a restore")
+			m.validator = nil
+		} else if m.stop(); m == at || w.oneIn(2) {
 			m.disk = disk{}
 		}
 		if last := w.chains[len(w.chains)-1]; len(m.config.Network.Chains) < len(w.chains) {
@@ -69,8 +79,8 @@ func (w *world) restore() {
 	w.note("%s restores the backup", at.name)
 	at.newProcess()
 	at.process.Go(func() {
-		r := validator.Restoration{Config: at.configured(), Logger: slog.New(tracer{m: at}), Approve: w.approveVoids}
-		if err := r.FromBackup(context.Background(), bytes.NewReader(w.restoration.backup)); err != nil {
+		r := validator.Restoration{Config: at.configured(), Logger: slog.New(tracer{m: at}), Approve: w.approveVoids, Skipped: w.deadChains()}
+		if err := r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data)); err != nil {
 			w.violate("durability", "a backup cannot be restored: "+gist(err), "%q", err)
 		}
 		sched.At(0, func() {
@@ -90,7 +100,7 @@ func (w *world) forgetSinceBackup() {
 	w.advice = nil
 	for _, b := range w.blocks {
 		// A restore lists a posted block only if its chain shows another at that height.
-		if b.invalid && b.everPosted && b.invalidAt >= w.restoration.takenAt && b.Number > b.chain.head.Number && b.holds(b.chain.head) {
+		if b.invalid && b.everPosted && b.invalidAt >= w.restoration.from.takenAt && b.Number > b.chain.head.Number && b.holds(b.chain.head) {
 			b.said = said{}
 		}
 		if b.level < api.Finalized {
@@ -170,6 +180,9 @@ func (w *world) confirmChains() {
 		w.note("the chains are confirmed")
 		w.count("path: a backup is restored")
 		w.restoration.waiting, w.storm.clusterTroubledUntil, w.storm.endsAt = false, now(), now()
+		if w.troubleCatchingUp(); w.restoration.again {
+			sched.At(w.between(0, quietLasts), w.takeBackup)
+		}
 		for _, halt := range w.judge.halts {
 			sched.At(w.between(0, time.Second), func() { w.resume(halt) })
 		}

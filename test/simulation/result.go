@@ -104,6 +104,7 @@ var rarePaths = []string{
 	"a chain returns to a branch", "a check is held", "a checkpoint is written", "a halt is acknowledged", "a posted block is skipped with no notice",
 	"a restore voids a posted block that its chain has left", "a rollback is reported after its chain has taken it back", "an abandoned chain returns",
 	"an operator follows the advice to chains", "an operator follows the advice to void", "held records overtake one that makes a notice", "the voters change",
+	"a restored cluster has a dead chain", "a restored cluster is restored", "a reader runs through a restore", "a chain is out of reach while a restored cluster catches up",
 }
 
 func (r *result) print(to io.Writer) {

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// abandonActsWithin is long enough for an abandon to fell all that it will, even what waits for logs that cannot be had.
+const abandonActsWithin = 8 * time.Second
+
+// backup is a saved log, and what it surely holds.
+type backup struct {
+	data []byte
+	// takenAt is when it was asked for. By then each chain had been reported final, and cross-safe, up to these blocks.
+	takenAt     time.Duration
+	final, safe []*block
+}
+
+func (w *world) reportedHeads(level api.Level) (heads []*block) {
+	for _, c := range w.chains {
+		b := c.settled
+		for b.parent != nil && (b.level < level || b.level < api.Finalized && b.levelAt != w.judge.latest()) {
+			b = b.parent
+		}
+		heads = append(heads, b)
+	}
+	return heads
+}
+
+// kept reports whether a restored cluster need not read a block again.
+func (w *world) kept(b *block) bool {
+	k, i := w.restoration.from, b.chain.index
+	return k.final[i].holds(b) || k.safe[i].holds(b) && b.safeSince <= k.takenAt && !w.reorganizedSince(k.takenAt-cascadeWithin)
+}
+
+func (w *world) reorganizedSince(at time.Duration) bool {
+	for i := len(w.moments) - 1; i > 0 && w.moments[i].at >= at; i-- {
+		if !w.moments[i].settlement.holds(w.moments[i-1].settlement) {
+			return true
+		}
+	}
+	return false
+}
+
+// needingTheDead returns the chains with a block that a restored cluster can judge only by a dead chain's logs, which no simulated
+// validator keeps through a restart. They wait for ever. That is bug A21, and the judge demands only that they say nothing wrong.
+func (w *world) needingTheDead() (stalled []*chain) {
+	if w.restoration.count == 0 {
+		return nil
+	}
+	for more := slices.ContainsFunc(w.chains, (*chain).dead); more; {
+		more = false
+		lost := func(source *block) bool { return source.chain.dead() || slices.Contains(stalled, source.chain) }
+		needs := func(b *block) bool { return !w.kept(b) && (b.chain.dead() || slices.ContainsFunc(b.sources(), lost)) }
+		for _, c := range w.chains {
+			blocks := c.settled.above(c.anchor)
+			if !c.dead() {
+				blocks = append(blocks, c.head.above(c.anchor)...)
+			}
+			if !slices.Contains(stalled, c) && (slices.ContainsFunc(blocks, needs) || c.dead() && w.hasPostedRivals(c)) {
+				stalled, more = append(stalled, c), true
+			}
+		}
+	}
+	return stalled
+}
+
+// hasPostedRivals reports whether a chain has posted any block that is not settled. Only its nodes could show that such a one is misplaced.
+func (w *world) hasPostedRivals(c *chain) bool {
+	for _, s := range w.settlement.head.above(w.settlement.anchor) {
+		if slices.ContainsFunc(slices.Concat(s.batches...), func(b *block) bool { return b.chain == c && !c.settled.holds(b) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) deadChains() (ids []message.ChainID) {
+	for _, c := range w.chains {
+		if c.dead() {
+			ids = append(ids, c.id)
+		}
+	}
+	return ids
+}
+
+// troubleCatchingUp follows the confirmation. The operator abandons each dead chain again, and another may be out of reach, or abandoned by force.
+func (w *world) troubleCatchingUp() {
+	for _, c := range w.chains {
+		if c.dead() {
+			w.count("path: a restored cluster has a dead chain")
+			w.abandonAgain(c)
+		}
+	}
+	if c := pick(w, w.chains...); w.oneIn(2) && !c.dead() && now() >= c.faultyUntil+liesApart {
+		w.count("path: a chain is out of reach while a restored cluster catches up")
+		d := w.between(2*time.Second, 15*time.Second)
+		w.afflictFor(d, c.nodes, "is down", goDown)
+		c.dark, c.darkSince, w.storm.endsAt = true, now(), max(w.storm.endsAt, now()+d)
+		sched.At(d, func() { c.dark = false; w.mayReturn(c) })
+		w.repeat(d, w.between(time.Second, 4*time.Second), func() { w.abandon(c) })
+	}
+}
+
+func (w *world) abandonAgain(c *chain) {
+	w.storm.endsAt = max(w.storm.endsAt, now()+abandonActsWithin)
+	w.insist(func(m *machine) error {
+		status, err := m.readStatus()
+		if err != nil || status.Chains[c.index].Abandoned {
+			return err
+		}
+		c.askedToAbandon = true
+		_, err = m.validator.Abandon(context.Background(), api.AbandonRequest{ChainID: c.id, Reason: "it is still dead"})
+		return err
+	}, func() { w.storm.endsAt = max(w.storm.endsAt, now()+abandonActsWithin) })
+}
+
+// chooseBetweenRivals has the operator ask a dead chain's people which of two posted blocks it left, and void that.
+func (w *world) chooseBetweenRivals(trouble api.Trouble) {
+	for word := range strings.FieldsSeq(strings.ReplaceAll(trouble.Text, ",", "")) {
+		if b := w.byHash[common.HexToHash(word)]; trouble.Kind == api.TroubleRestored && common.IsHexHash(word) && b != nil && !b.chain.settled.holds(b) {
+			w.takeAdvice("`belay void " + word)
+			w.void(b)
+		}
+	}
+}
