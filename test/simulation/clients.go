@@ -15,7 +15,7 @@ import (
 // client makes a request of a validator, if that is up. The request counts as sent when the validator gets it, and
 // as answered when the validator returns. No real client could judge it more strictly.
 func (m *machine) client(request func(*machine)) {
-	if m.validator != nil {
+	if m.validator != nil && !m.restoration.closed {
 		m.process.Go(func() { request(m) })
 	}
 }

@@ -36,7 +36,9 @@ type restoration struct {
 func (w *world) takeBackup() {
 	w.anyVoter().client(func(m *machine) {
 		reply := httptest.NewRecorder()
-		taken := backup{takenAt: now(), final: w.reportedHeads(api.Finalized), safe: w.reportedHeads(api.CrossSafe)}
+		taken := backup{takenAt: now()}
+		status, _ := m.readStatus() // With no answer, nothing is known to be in the backup.
+		taken.final, taken.safe = w.headsIn(status, api.Finalized), w.headsIn(status, api.CrossSafe)
 		defer func() {
 			if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
 				panic(cause)
@@ -67,7 +69,6 @@ func (w *world) restore() {
 	for _, m := range w.machines {
 		if !m.voter && m.process != nil && w.oneIn(2) {
 			w.count("path: a reader runs through a restore")
-			m.validator = nil
 		} else if m.stop(); m == at || w.oneIn(2) {
 			m.disk = disk{}
 		}

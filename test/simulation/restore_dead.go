@@ -19,18 +19,17 @@ const abandonActsWithin = 8 * time.Second
 // backup is a saved log, and what it surely holds.
 type backup struct {
 	data []byte
-	// takenAt is when it was asked for. By then each chain had been reported final, and cross-safe, up to these blocks.
+	// takenAt is when it was asked for. Just before, its validator had shown these finalized and cross-safe heads.
 	takenAt     time.Duration
 	final, safe []*block
 }
 
-func (w *world) reportedHeads(level api.Level) (heads []*block) {
-	for _, c := range w.chains {
-		b := c.settled
-		for b.parent != nil && (b.level < level || b.level < api.Finalized && b.levelAt != w.judge.latest()) {
-			b = b.parent
+// headsIn returns the heads that a status gives at a level, or else the anchors.
+func (w *world) headsIn(status api.Status, level api.Level) (heads []*block) {
+	for k, c := range w.chains {
+		if heads = append(heads, c.anchor); k < len(status.Chains) && status.Chains[k].Heads.At(level) != nil {
+			heads[k] = w.named(*status.Chains[k].Heads.At(level))
 		}
-		heads = append(heads, b)
 	}
 	return heads
 }
