@@ -62,12 +62,12 @@ type Fall struct {
 }
 
 // Heads is a chain's highest block at each level. In a [Status], a head that the
-// validator cannot vouch for is nil.
+// validator cannot vouch for is nil. In a [Fall], Finalized is nil while a restored cluster catches up.
 type Heads struct {
 	LocalUnsafe *Block `json:"local-unsafe"`
 	CrossUnsafe *Block `json:"cross-unsafe"`
 	CrossSafe   *Block `json:"cross-safe"`
-	Finalized   *Block `json:"finalized"`
+	Finalized   *Block `json:"finalized" rlp:"nil"`
 }
 
 // At returns the head at a level.

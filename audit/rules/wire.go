@@ -170,6 +170,9 @@ func (e *evidence) addsUp(fall record.Fall) finding {
 		return demand(false, "replaces from %v to %v", first, last)
 	}
 	for level, head := range fall.New {
+		if level == record.Finalized && head.Null() && e.earlier != nil {
+			continue // A restored cluster withholds it, until it is as high as it was.
+		}
 		if b := e.block(head); b == nil || b.Covers(first) {
 			return demand(false, "the new %v head is %v, though %v is replaced", level, b, first)
 		}

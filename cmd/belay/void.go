@@ -41,7 +41,12 @@ Give the block's hash, its number, or both as the other commands print them.`,
 			return err
 		}
 		block := fmt.Sprintf("%v of chain %s", request.Hash, d.status.Label(chain.ChainID))
-		return d.ifAgreed("void it", func(o *output) { o.loss("Voiding block "+block, exposure) }, func(ctx context.Context) error {
+		describe := func(o *output) {
+			if o.loss("Voiding block "+block, exposure); chain.Heads.Finalized == nil {
+				o.line("Take care: the cluster is catching up after a restore, so any of these blocks may have been finalized before.")
+			}
+		}
+		return d.ifAgreed("void it", describe, func(ctx context.Context) error {
 			notice, err := d.admin.VoidBlock(ctx, request)
 			if err != nil {
 				return err

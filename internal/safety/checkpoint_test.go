@@ -42,6 +42,13 @@ func TestACheckpointWithoutSerialNumbersIsRead(t *testing.T) {
 	}
 }
 
+func TestACheckpointWithoutStampsIsRead(t *testing.T) {
+	state := restoreFile(t, "testdata/checkpoint-v3-without-stamps")
+	if state.Fingerprint() != busyScript(t).state.Fingerprint() || state.StampOf(state.LatestNotice()).ChainTime != 0 {
+		t.Error("it holds another state")
+	}
+}
+
 func restoreFile(t *testing.T, path string) *safety.State {
 	t.Helper()
 	old, err := os.ReadFile(path)

@@ -150,6 +150,9 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 	for i, old := range m.before {
 		c := m.chains[i]
 		fall := api.Fall{ChainID: idOf(i), Old: old.heads(), New: now[i].heads()}
+		if c.behind {
+			fall.Old.Finalized, fall.New.Finalized = nil, nil
+		}
 		if replaced := m.replaced(old); len(replaced) > 0 {
 			fall.FirstReplaced, fall.LastReplaced, fall.RebuildOn = new(replaced[0].ref()), new(replaced[len(replaced)-1].ref()), new(replaced[0].parent.ref())
 			for _, b := range replaced {

@@ -101,6 +101,9 @@ func (t *step) falls() []api.Fall {
 			continue
 		}
 		fall := api.Fall{ChainID: c.id, Old: old.heads(), New: c.heads()}
+		if c.Behind {
+			fall.Old.Finalized, fall.New.Finalized = nil, nil // They may be lower than was shown before a restore.
+		}
 		if replaced {
 			fall.FirstReplaced, fall.RebuildOn = new(old.at(from).Block), new(old.at(from-1).Block)
 			// A block whose header is unread may not be built on the others at all.

@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -126,6 +127,9 @@ func (h *history) undoesNothingFinal(l *learner, earlier []*model) {
 			}
 			for _, n := range notices {
 				for _, fall := range n.Chains {
+					if head := fall.New.Finalized; fall.ChainID == idOf(i) && head != nil && head.Number < final.number {
+						l.t.Fatalf("%v was finalized, and notice %d gives %s", final, n.Number, nameOf(head.Hash))
+					}
 					if fall.ChainID == idOf(i) && fall.FirstReplaced != nil && isFinal(*fall.FirstReplaced) {
 						l.t.Fatalf("%v was finalized, and is undone by\n%s", final, describeNotices([]api.Notice{n}))
 					}
@@ -181,6 +185,28 @@ func TestNoCursorFromBeforeARestoreSkipsANotice(t *testing.T) {
 	}
 }
 
+// A validator that runs through a restore may still hold them. The backup is from before any revision, and so are they.
+func TestNoConclusionOfALostLogCountsAfterARestore(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("see A1", "backup", "hold fall head A1'", "hold whole settlement", "restore", "confirm")
+	for name, o := range s.held {
+		if err := s.apply(o.record); !errors.Is(err, safety.ErrStale) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+func TestABlockThatTheBackupHoldsRolledBackMayHaveReturned(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("see A1", "see A1'")
+	mayHave := func() bool { return s.state.MayHaveReturned(0, s.block("A1").ref()) }
+	s.same("whether it may before a restore", mayHave(), false)
+	s.run("restore", "confirm")
+	s.same("whether it may after one", mayHave(), true)
+	s.run("settlement", "see A2'")
+	s.same("whether it may once all is read", mayHave(), false)
+}
+
 func TestARestoredClusterStaysHaltedUntilItIsConfirmedAndResumed(t *testing.T) {
 	s := newScript(t, 2)
 	s.run("restore", "hold early confirm", "restore")
@@ -234,11 +260,16 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	}
 	for i := range h.tips {
 		if l.isDead(i) {
-			l.state, l.model.chains[i].uncompared = l.state.WithUncompared(i), true
+			l.skip(i)
 		}
 	}
 	l.deliverNow(l.observeConfirmation())
 	return l
+}
+
+// skip says that a restore has not compared a chain with its batches.
+func (h *harness) skip(chain int) {
+	h.state, h.restarted, h.model.chains[chain].uncompared = h.state.WithUncompared(chain), nil, true
 }
 
 func (h *history) hasLeft(posted *block) bool {

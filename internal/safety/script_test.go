@@ -106,6 +106,8 @@ func (s *script) do(words []string) {
 		"void":       each(func(b *block) { s.send(s.observeVoid(b)) }),
 		"backup":     func([]string) { s.backup = backup{s.state, s.model.clone()} },
 		"restore":    s.restore,
+		"skip":       func(args []string) { s.skip(chainNamed(args[0])) },
+		"orders":     s.orders,
 		"confirm":    func([]string) { s.send(s.observeConfirmation()) },
 		"settlement": func([]string) { s.showSettlement(0) },
 		"halt":       s.halt,
@@ -259,6 +261,15 @@ func (s *script) restore([]string) {
 		s.state, s.restarted, *s.model = s.backup.state, nil, *s.backup.model.clone()
 	}
 	s.send(s.observeRestored())
+}
+
+// orders prints what each chain would be told to do.
+func (s *script) orders([]string) {
+	for i := range s.model.chains {
+		if order := s.state.Order(i); order != nil {
+			s.printf("%c is told to rebuild on %s\n", 'A'+i, nameOf(order.RebuildOn.Hash))
+		}
+	}
 }
 
 // announce takes the blocks that a sequencer has dropped, such as A2..A4.

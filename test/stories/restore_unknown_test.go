@@ -1,0 +1,156 @@
+package stories
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// restoreWithoutA has A's node die, and restores a backup with `--skip A`.
+func (v *node) restoreWithoutA(backup string) {
+	v.stop()
+	v.endpoints[v.A].Tamper(chaintest.Everything, func(string) string { return "" })
+	must(v.t, os.RemoveAll(v.config.DataDir))
+	restore := exec.Command(os.Args[0], backup, v.configPath)
+	restore.Env = []string{skipVariable + "=1"}
+	if said, err := restore.CombinedOutput(); err != nil {
+		v.t.Fatalf("%v: %s", err, said)
+	}
+	v.start().confirm()
+}
+
+// A1 is final in the backup, but its logs went with the disk. B1 consumed one later, and was finalized.
+func TestAnAbandonAfterARestoreSparesTheConsumerOfLogsThatWereLost(t *testing.T) {
+	n, v := alone(t)
+	a1, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
+	n.S.Finalize(n.S.Add(post(a1)))
+	v.shows("finalized", a1)
+	v.saveBackup(backup)
+	b1 := n.B.Add(consume(a1.Message(0)))
+	n.S.Finalize(n.S.Add(post(b1)))
+	v.shows("finalized", b1)
+
+	v.restoreWithoutA(backup)
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	for until := time.Now().Add(2 * verdict.AbandonedLogsPatience); time.Now().Before(until); time.Sleep(lookPace) {
+		if v.standing(b1) == "invalid" {
+			t.Fatal("B1 was finalized, and is now invalid")
+		}
+	}
+	v.endpoints[n.A].Heal()
+	v.shows("finalized", b1)
+}
+
+// A1 is cross-safe in the backup. It was voided, and its rival was finalized.
+func TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
+	n, v := alone(t)
+	a1, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
+	n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+	v.saveBackup(backup)
+	void := func() {
+		_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: a1.Hash, Reason: "a story"})
+		must(t, err)
+	}
+	void()
+	rival := replace(a1)
+	n.S.Finalize(n.S.Add(post(rival)))
+	v.shows("finalized", rival)
+
+	v.restoreWithoutA(backup)
+	v.endpoints[n.A].Heal()
+	waitFor(t, "the question", func() bool {
+		status := v.status()
+		if head := status.Chains[0].Heads.Finalized; head != nil {
+			t.Fatalf("%v was finalized, and now the finalized head is %s", rival, n.A.NameOf(*head))
+		}
+		return slices.ContainsFunc(status.Diagnosis, func(trouble api.Trouble) bool { return strings.Contains(trouble.Text, rival.Hash.Hex()) })
+	})
+	void()
+	v.neverShowsLess(rival)
+}
+
+// The backup is older than A1, and no node serves it. For all that the cluster can tell, B1 consumed a log that never was.
+func TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer(t *testing.T) {
+	if known.Bug(t, "A21", `B1 is "[^"]*", and not finalized`) {
+		return
+	}
+	v, b1 := withDeadSource(t, "empty", 0)
+	v.reachesIn(20*time.Second, "finalized", b1)
+}
+
+// `belay chains add` writes only one validator's file, and the backup is restored for another.
+func TestAValidatorWhoseFileNamesAChainThatTheBackupLacksStarts(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	all, backup := v.config.Network.Chains, filepath.Join(t.TempDir(), "backup")
+	v.config.Network.Chains = all[:2]
+	v.start().saveBackup(backup)
+	v.stop()
+	v.restoreFrom(backup)
+	v.config.Network.Chains = all
+	if !v.start().status().AwaitsConfirmation {
+		t.Fatal("the cluster does not wait for its chains to be confirmed")
+	}
+	if err := v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}); err == nil || !strings.Contains(err.Error(), "belay chains add") {
+		t.Fatalf("confirming the chains without C gives %v", err)
+	}
+	anchor := n.anchors[n.C]
+	must(t, v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{
+		ChainID: n.C.ID, Endpoints: []string{v.endpoints[n.C].URL}, Anchor: anchor.Block, AnchorTimestamp: hexutil.Uint64(anchor.Time),
+	}))
+	v.confirm()
+	v.shows("cross-unsafe", n.C.Add(hello))
+}
+
+// A1 is rolled back in the backup. It returned, and was finalized.
+func TestARestoredClusterReportsNothingOfWhatItHasYetToRead(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	rival := replace(a1)
+	v.shows("cross-unsafe", rival)
+	restore := v.backUp()
+	n.S.Finalize(n.S.Add(post(a1, n.A.Move(a1.Child()))))
+	v.shows("finalized", a1)
+
+	restore()
+	_, block := v.client.BlockByHash(t.Context(), n.A.ID, a1.Hash)
+	_, settlement := v.client.BlockByHash(t.Context(), n.S.ID, n.S.Head().Hash)
+	_, exposure := v.client.Exposure(t.Context(), n.A.ID, rival.Number)
+	for what, err := range map[string]error{"A1": block, "settlement's finalized block": settlement, "the exposure of A1's height": exposure} {
+		if failure, _ := errors.AsType[*api.Error](err); failure == nil || failure.Code != api.CodeRetry {
+			t.Errorf("asking about %s gives the error %v, and not retry", what, err)
+		}
+	}
+	v.confirm()
+	v.shows("finalized", a1)
+}
+
+// The node limits the rate of that one request, for longer than any patience.
+func TestARestoreWaitsForAsLongAsSettlementsNodeWillNotSayWhatIsFinal(t *testing.T) {
+	n, v := alone(t)
+	restore, a1 := v.backUp(), n.A.Add(hello)
+	n.S.Finalize(n.S.Add(post(a1)))
+	v.shows("finalized", a1)
+	restore()
+	v.stop()
+	v.endpoints[n.S].Tamper(chaintest.Calls("finalized"), func(string) string {
+		return `{"jsonrpc":"2.0","id":1,"error":{"code":-32005,"message":"rate limit exceeded"}}`
+	})
+	v.start().confirm()
+	defer time.AfterFunc(8*time.Second, v.endpoints[n.S].Heal).Stop()
+	v.neverShowsLess(a1)
+}
