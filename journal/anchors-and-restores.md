@@ -56,6 +56,7 @@ that is too old must, while nothing may ever take back a finalized block. The ru
 With that, 15,000 histories passed at 62a2792. In one run of 5,000, the backup was older than an earlier restore 4,038 times, and the log was lost again during the catch-up 3,399 times.
 
 The price is that those blocks are fetched and digested again, which has not been timed under load. The posted blocks of a chain that is dead by then cannot be, and wait for an operator's void.
+[Cross-safe digests are now kept](bug-a21-dead-chain-after-a-restore.md).
 A consumer whose log did not reappear still falls, as a late one.
 
 What a backup holds invalid stays so. A chain that returns to such a block, which a notice has named, has not obeyed. That includes a block that the notice only rolled back, and that was skipped when it was posted later.

@@ -121,7 +121,8 @@ func TestEachCommandThatReadsHistoryAsksToVoidWhatAChainHasLeft(t *testing.T) {
 	outcome{0, "comes up HALTED"}.of(t, with("restore %s --skip 902", file)...) // It finds nothing, so it does not ask.
 	c.loseDisk(name)
 	n.b.endpoint.Restart(n.b.Chain)
-	outcome{0, "comes up HALTED"}.of(t, with("restore %s --yes", file)...)
+	outcome{exitFailed, "--yes does not answer this"}.of(t, with("restore %s --yes", file)...)
+	outcome{0, "comes up HALTED"}.answering(t, "yes", with("restore %s --yes", file)...)
 	restart()
 	finalizes(b)
 }
