@@ -8,7 +8,7 @@
 
 - Before anything is listed, the chain's nodes must rise, and are read again. Settlement's must too, if a chain's head is over four of its block times newer: frozen, they would hide the batches to compare.
 - A block whose batch is final may have been finalized. Either it fell and its chain obeyed, or it was finalized and its chain has left it. The backup, the nodes and settlement are the same in both worlds.
-  So `restore` and `recover` say that, ask in spite of `--yes`, and with no answer change nothing.
+  So `restore`, `recover`, and `chains add` after either, say that, ask in spite of `--yes`, and with no answer change nothing.
 - With `--skip`, the cluster took the first of two posted rivals unless the operator remembered to void it. Now such a chain is *uncompared* (`internal/safety/uncompared.go`): it finalizes nothing until its
   final batches are all read and hold no rivals. `belay status` names both blocks. A retired chain is treated alike.
 
@@ -16,6 +16,7 @@
 the script `restores/rivals-of-a-skipped-chain`, and the property of restores.
 
 **Cost.** Most restores that list a block now need a person, and take one block of that chain longer. A person can still answer wrongly. A checkpoint's chain has one more optional field.
+A skipped chain that has posted more blocks than the core can hold needs another restore, without `--skip`, once its nodes are back.
 
 ## Tests that were replaced
 

@@ -18,3 +18,5 @@
 ## Tests that were replaced
 
 The core's model had the same rule (`restoredWith`), and now has the new one. The property of restores, which does not rest on that rule, checks that no finalized block is invalid or named by a notice.
+
+In the simulation, the cascade's clock stands still while a restored cluster has yet to read a chain, as the promise says. No earlier run had such a chain.

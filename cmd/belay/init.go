@@ -78,7 +78,7 @@ func (f initFlags) run(cmd *cobra.Command, dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := voidWhatWasLeft(cmd, &network, out.logger()); err != nil {
+	if err := voidWhatWasLeft(cmd, &network, false, out.logger()); err != nil {
 		return err
 	}
 	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/message"
@@ -71,7 +72,7 @@ func (d decree) hashOf(ctx context.Context, chain message.ChainID, text string) 
 const voidWithoutAsking = "void any posted blocks that a chain has left, without being asked"
 
 // voidWhatWasLeft notes in a new chain's configuration the posted blocks that it has left, if the operator agrees.
-func voidWhatWasLeft(cmd *cobra.Command, network *config.Network, logger *slog.Logger) error {
+func voidWhatWasLeft(cmd *cobra.Command, network *config.Network, restoring bool, logger *slog.Logger) error {
 	left, err := provision.FindLeft(cmd.Context(), *network, logger)
 	if err != nil {
 		return err
@@ -80,7 +81,13 @@ func voidWhatWasLeft(cmd *cobra.Command, network *config.Network, logger *slog.L
 		chain := network.Find(l.ChainID)
 		chain.Voided = append(chain.Voided, l.First.Hash)
 	}
-	return askToVoid(cmd, left, false)
+	return askToVoid(cmd, left, restoring)
+}
+
+// mayBeRestored is false only if the cluster says that it waits for no confirmation. Otherwise a chain that is added may be one that it has lost.
+func mayBeRestored(ctx context.Context, admin *client.Admin) bool {
+	var status api.Status
+	return admin.Call(ctx, &status, "belay_status") != nil || status.AwaitsConfirmation
 }
 
 // askToVoid lists the posted blocks that chains have left, and asks. If there are none, it does neither.

@@ -31,7 +31,7 @@ func (m *model) seeHead(tip *block) {
 	c.abandoned = nil
 	if m.strayedAt(tip) != nil {
 		m.show(tip, false)
-		c.stale = c.stale && m.stale
+		c.stale = c.stale && m.stale || c.uncompared
 		return
 	}
 	if m.show(tip, false); c.top.extends(tip) && tip != c.top {
@@ -45,7 +45,7 @@ func (m *model) seeHead(tip *block) {
 	for _, b := range top.path()[c.top.number+1:] {
 		m.join(b)
 	}
-	c.stale, c.announced = false, c.announced.without(func(a *announcement) bool {
+	c.stale, c.announced = c.uncompared, c.announced.without(func(a *announcement) bool {
 		final := m.final(tip.chain)
 		return a.last.number <= final || top.extends(a.first) && a.first.number >= final && top.number > a.last.number
 	})

@@ -61,7 +61,7 @@ func (h *harness) head(tip *block) (record *safety.Head, outdated func() bool) {
 	}
 	return record, func() bool {
 		c := m.chains[tip.chain]
-		return upsets != c.upsets || base.number < m.final(tip.chain) || c.uncompared || c.abandoned != nil && c.abandoned.forced
+		return upsets != c.upsets || base.number < m.final(tip.chain) || c.abandoned != nil && c.abandoned.forced
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"pgregory.net/rapid"
 
 	"github.com/meridian-network/belay/api"
@@ -101,7 +102,8 @@ func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
 	old := from.model
 	shared := fork(old.settlement, h.finalized)
 	wasFinalized := func(b *block) bool {
-		return old.wasCrossSafe(b) && !(l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)) && old.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
+		hasRivals := l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)
+		return old.wasCrossSafe(b) && !hasRivals && old.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
 	}
 	for i, want := range old.supported(wasFinalized) {
 		if !l.model.before[i][api.Finalized].extends(want) {
@@ -302,5 +304,36 @@ func (l *learner) keepsFinality(earlier []*model, everyChain bool) {
 				l.t.Fatalf("%v was finalized, and the restored cluster has %q", final, describeChains(l.state))
 			}
 		}
+	}
+}
+
+// The backup is so old that the chain's batches do not all fit until its nodes are back, and have shown their headers.
+func TestASkippedChainWithALongBacklogIsFollowedWhenItReturns(t *testing.T) {
+	const blocks, inOneBatch = 30_000, 10_000
+	s := newScript(t, 1)
+	s.run("see A1", "restore", "skip A", "confirm")
+	state, anchor := s.state, s.block("A0").ref()
+	head, batches := &safety.Head{Base: anchor}, []safety.Batch{}
+	for n, parent := uint64(1), anchor.Hash; n <= blocks; n++ {
+		if n%inOneBatch == 1 {
+			batches = append(batches, safety.Batch{First: n, Parent: parent})
+		}
+		parent = common.Hash{0xff, byte(n), byte(n >> 8)}
+		batches[len(batches)-1].Hashes = append(batches[len(batches)-1].Hashes, parent)
+		head.Headers = append(head.Headers, safety.Header{Hash: parent, Time: n})
+	}
+	posts := &safety.Settlement{Revision: state.Basis(0).Settlement, Base: state.SettlementAt(0), Whole: true}
+	for k := range batches {
+		posts.Blocks = append(posts.Blocks, safety.SettlementBlock{Hash: common.Hash{0xfe, byte(k)}, Batches: batches[k : k+1]})
+	}
+	state = mustApply(t, state, posts)
+	conflict, _ := state.Chain(0).Conflict()
+	state = mustApply(t, state, &safety.Fall{Settlement: posts.Revision, First: s.block("A1").ref(), Posted: conflict, Newest: state.Newest()})
+	head.Revision = state.Chain(0).Revision()
+	state = mustApply(t, state, head)
+	in, _, _ := state.Chain(0).Unread()
+	state = mustApply(t, mustApply(t, state, &safety.Postings{In: in, Batches: batches[2:]}), head)
+	if c := state.Chain(0); c.Stale() || c.Posted() != blocks {
+		t.Errorf("the chain is posted to %d; stale: %v", c.Posted(), c.Stale())
 	}
 }

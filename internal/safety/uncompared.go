@@ -7,7 +7,7 @@ import (
 )
 
 // Settlement does not say which of two posted rivals fell, so a restore asks the chain's nodes. Where it could not, the chain is
-// Uncompared. It then stays Stale, follows no head and finalizes nothing, until all its batches are known and hold no rivals.
+// Uncompared. It then stays Stale and finalizes nothing, until all its batches are known and hold no rivals.
 // If they do hold some, the operator voids the one that the chain left.
 
 // WithUncompared returns a state that has just been restored, with one more chain whose nodes were not compared with its batches.
@@ -34,6 +34,16 @@ func (s *State) anyUncompared() bool {
 // mayHaveRivals reports whether a restored chain may have posted two blocks for one place.
 func (s *State) mayHaveRivals(c *chain) bool {
 	return s.settlement.stale || c.unread.Len() > 0 || s.postedRivals(c) != nil
+}
+
+// mayBeARival reports whether an uncompared chain may have posted a block after one that conflicts with it.
+// Batches for which there is no room are not waited for, as the conflict is what keeps them out.
+func (s *State) mayBeARival(c *chain, b api.Block) bool {
+	held := *c
+	if !c.hasRoom() {
+		held.unread = c.unread.Slice(0, 0)
+	}
+	return c.Uncompared && (s.settlement.stale || held.mayBePosted(b))
 }
 
 // postedRivals returns the first block that the batches settle, and one in a later batch that would count if it were invalid, or else nil.

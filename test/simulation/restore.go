@@ -31,6 +31,8 @@ type restoration struct {
 	unconfirmed bool
 	// waiting is set until they are confirmed.
 	waiting bool
+	// unreadUntil is when a chain comes within reach that has been out of it since then.
+	unreadUntil time.Duration
 }
 
 func (w *world) takeBackup() {

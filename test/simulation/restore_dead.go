@@ -104,6 +104,7 @@ func (w *world) troubleCatchingUp() {
 		d := w.between(2*time.Second, 15*time.Second)
 		w.afflictFor(d, c.nodes, "is down", goDown)
 		c.dark, c.darkSince, w.storm.endsAt = true, now(), max(w.storm.endsAt, now()+d)
+		w.restoration.unreadUntil = now() + d
 		sched.At(d, func() { c.dark = false; w.mayReturn(c) })
 		w.repeat(d, w.between(time.Second, 4*time.Second), func() { w.abandon(c) })
 	}
