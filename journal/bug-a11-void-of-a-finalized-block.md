@@ -12,7 +12,7 @@
 - With `--skip`, the cluster took the first of two posted rivals unless the operator remembered to void it. Now such a chain is *uncompared* (`internal/safety/uncompared.go`): it finalizes nothing until its
   final batches are all read and hold no rivals. `belay status` names both blocks. A retired chain is treated alike.
 
-**Tests.** `TestARestoreVoidsNothingOnTheWordOfAFrozenNode`, `TestNothingIsListedByAFrozenSettlement`, `TestYesVoidsNoBlockThatMayHaveBeenFinalized`, `TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept`,
+**Tests.** `TestARestoreVoidsNothingOnTheWordOfAFrozenNode`, `TestARestoreStopsAtAFrozenSettlement`, `TestYesVoidsNoBlockThatMayHaveBeenFinalized`, `TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept`,
 the script `restores/rivals-of-a-skipped-chain`, and the property of restores.
 
 **Cost.** Most restores that list a block now need a person, and take one block of that chain longer. A person can still answer wrongly. A checkpoint's chain has one more optional field.

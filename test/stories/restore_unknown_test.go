@@ -154,3 +154,23 @@ func TestARestoreWaitsForAsLongAsSettlementsNodeWillNotSayWhatIsFinal(t *testing
 	defer time.AfterFunc(8*time.Second, v.endpoints[n.S].Heal).Stop()
 	v.neverShowsLess(a1)
 }
+
+// The frozen node hides both batches, so nothing would be voided. The cluster would then finalize the first, and undo its rival.
+func TestARestoreStopsAtAFrozenSettlement(t *testing.T) {
+	n, v := alone(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	v.stop()
+	v.endpoints[n.S].Lag(n.S.Head())
+	left := n.A.Head().Child()
+	n.S.Finalize(n.S.Add(post(left), post(n.A.Move(left.Parent.ChildAt(left.Time+600)))))
+
+	v.follows(n.S).BlockTime = 250 * time.Millisecond
+	v.writeConfig()
+	must(t, os.RemoveAll(v.config.DataDir))
+	restore := exec.Command(os.Args[0], "restore", backup, "--config", v.configPath)
+	restore.Env = []string{restoreVariable + "=1"}
+	if said, err := restore.CombinedOutput(); err == nil || !strings.Contains(string(said), "frozen") {
+		t.Fatalf("the restore ends with %v, having said: %s", err, said)
+	}
+}

@@ -38,9 +38,9 @@ func awaitRise(ctx context.Context, chain config.Chain, logger *slog.Logger) err
 	return fmt.Errorf("its nodes are frozen at block %d; try again once they follow the chain", lowest)
 }
 
-// awaitSettlement fails if settlement's nodes are frozen, and so may hide the batches that replaced others. They are watched
+// AwaitSettlement fails if settlement's nodes are frozen, and so may hide the batches that replaced others. They are watched
 // only if some chain's head is far newer than theirs: a batch that is newer than a frozen head by less is not yet final.
-func awaitSettlement(ctx context.Context, network config.Network, logger *slog.Logger) error {
+func AwaitSettlement(ctx context.Context, network config.Network, logger *slog.Logger) error {
 	settlement := network.Settlement.Chain
 	if settlement.BlockTime == 0 {
 		return nil

@@ -2,28 +2,12 @@ package provision
 
 import (
 	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
 )
-
-// The frozen node hides both batches. A restored cluster would then take the first, and undo the block that replaced it.
-func TestNothingIsListedByAFrozenSettlement(t *testing.T) {
-	a, s := chaintest.New("A", 1, 0), chaintest.New("S", 900, 0)
-	frozen, left := s.Serve(t), a.Head().Child()
-	frozen.Lag(s.Head())
-	s.Finalize(s.Add(chaintest.Post(left), chaintest.Post(a.Move(a.Head().ChildAt(1000)))))
-	network := config.Network{
-		Settlement: config.Settlement{Chain: config.Chain{ID: s.ID, Nodes: []string{frozen.URL}, BlockTime: 250 * time.Millisecond}, Inbox: chaintest.BatchInbox},
-		Chains:     []config.Chain{{ID: a.ID, Nodes: []string{a.Serve(t).URL}}},
-	}
-	if left, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "frozen") {
-		t.Errorf("got %v and %v", left, err)
-	}
-}
 
 func TestABlockIsListedOnceItsChainsNodesHaveRisen(t *testing.T) {
 	a, s := chaintest.New("A", 1, 0), chaintest.New("S", 900, 0)
