@@ -1,6 +1,10 @@
 package api
 
-import "github.com/meridian-network/belay/message"
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/message"
+)
 
 // KeyRequest is the parameter of admin_issueKey, and of admin_revokeKey, which needs only the name.
 type KeyRequest struct {
@@ -10,6 +14,8 @@ type KeyRequest struct {
 	// point's key, which gives reserved capacity and nothing else.
 	ChainID message.ChainID `json:"chainID,omitzero"`
 	By      string          `json:"by,omitempty"`
+	// Hash, in a revocation, says which key of that name is meant, so that a late copy of the request cannot end the next one.
+	Hash common.Hash `json:"hash,omitzero"`
 }
 
 // IssuedKey is the result of admin_issueKey.
@@ -24,6 +30,8 @@ type IssuedKey struct {
 type Key struct {
 	Name    string          `json:"name"`
 	ChainID message.ChainID `json:"chainID,omitzero"`
-	Issued  Act             `json:"issued"`
-	Revoked *Act            `json:"revoked,omitempty"`
+	// Hash is the SHA-256 of the secret. It tells the keys of one name apart.
+	Hash    common.Hash `json:"hash"`
+	Issued  Act         `json:"issued"`
+	Revoked *Act        `json:"revoked,omitempty"`
 }

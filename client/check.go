@@ -178,7 +178,7 @@ func (b *batch) prepare(v *validator) func() (outcomes, showing) {
 		defer bodies.Put(body)
 		said := make([]outcome, len(calls))
 		sent := time.Now()
-		err := v.post(c.options.Timeout, *body, func(reply []byte) error { return v.answers.decode(reply, said) })
+		err := v.post(v.pool, c.options.Timeout, *body, func(reply []byte) error { return v.answers.decode(reply, said) })
 		received, did := time.Now(), fit
 		for i, call := range calls {
 			if err != nil {

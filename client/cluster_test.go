@@ -23,6 +23,8 @@ type validator struct {
 	// unsureOfOdd makes it unsure of every log with an odd index, and cutOff of everything.
 	unsureOfOdd, cutOff atomic.Bool
 	delay, holding      atomic.Int64
+	// unknownGates is how many more times the gate is to know no chain.
+	unknownGates atomic.Int64
 
 	mu      sync.Mutex
 	batches []int
@@ -72,6 +74,9 @@ func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []
 func (v *validator) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
 	if v.wait(); v.cutOff.Load() {
 		return api.Gate{}, &api.Error{Code: api.CodeRetry, Message: "no quorum"}
+	}
+	if v.unknownGates.Add(-1) >= 0 {
+		return api.Gate{}, &api.Error{Code: api.CodeUnknownChain, Message: "unknown chain"}
 	}
 	return v.Backend.Gate(ctx, chain, sources...)
 }

@@ -35,7 +35,7 @@ func TestRequestsShareAnOpenConnectionWhileNoNewOneCanBeMade(t *testing.T) {
 	var requests sync.WaitGroup
 	for range 8 {
 		requests.Go(func() {
-			if err := v.post(time.Minute, nil, func([]byte) error { return nil }); err != nil {
+			if err := v.post(v.pool, time.Minute, nil, func([]byte) error { return nil }); err != nil {
 				t.Error(err)
 			}
 		})
@@ -52,7 +52,7 @@ func TestAConnectionThatWasClosedWhileIdleFailsNoRequest(t *testing.T) {
 	}
 	defer v.pool.close()
 	for range 3 {
-		if err := v.post(time.Minute, nil, func([]byte) error { return nil }); err != nil {
+		if err := v.post(v.pool, time.Minute, nil, func([]byte) error { return nil }); err != nil {
 			t.Fatal(err)
 		}
 		server.CloseClientConnections()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,10 +22,16 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 
 // Gate returns what a sequencer must know before it seals. [Client.BeforeSeal] interprets it.
 func (c *Client) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
-	if len(sources) == 0 {
-		return read[api.Gate](ctx, c, "belay_gate", chain)
+	params := []any{chain}
+	if len(sources) > 0 {
+		params = append(params, sources)
 	}
-	return read[api.Gate](ctx, c, "belay_gate", chain, sources)
+	gate, err := read[api.Gate](ctx, c, "belay_gate", params...)
+	// A validator always lists the halts. Without that list, a reply such as null would read as "nothing is halted".
+	if err != nil || gate.Halts == nil {
+		return api.Gate{}, cmp.Or(err, errBadReply)
+	}
+	return gate, nil
 }
 
 // BlockByNumber says where a chain's block of that number stands, and why.
@@ -139,8 +146,12 @@ func (r *request) absorb(got returned) bool {
 }
 
 func (v *validator) call(timeout time.Duration, body []byte) returned {
+	return v.callThrough(v.pool, timeout, body)
+}
+
+func (v *validator) callThrough(connections *pool, timeout time.Duration, body []byte) returned {
 	var r response
-	err := v.post(timeout, body, func(reply []byte) error {
+	err := v.post(connections, timeout, body, func(reply []byte) error {
 		if json.Unmarshal(reply, &r) != nil || r.Error == nil && r.Result == nil {
 			return fmt.Errorf("%w: %.200s", errBadReply, reply)
 		}

@@ -33,6 +33,7 @@ func TestBeforeSeal(t *testing.T) {
 		"all is halted":             {halt(message.ChainID{}), client.LeaveOut, both},
 		"this chain is halted":      {halt(rpctest.Chain), client.LeaveOut, both},
 		"one source is halted":      {halt(b), client.LeaveOut, both[1:]},
+		"a halt, and a notice":      {func(c *cluster) { halt(b)(c); c.Publish(api.Fall{ChainID: a}) }, client.Recheck, both[1:]},
 		"another chain is halted":   {halt(other), client.Seal, nil},
 		"a rebuild is owed":         {owe(99), client.Rebuild, nil},
 		"it has already obeyed":     {owe(98), client.Seal, nil},

@@ -66,7 +66,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 }
 
 // post sends a request's body, and lends the reply's to read.
-func (v *validator) post(timeout time.Duration, body []byte, read func(reply []byte) error) error {
+func (v *validator) post(connections *pool, timeout time.Duration, body []byte, read func(reply []byte) error) error {
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
@@ -81,7 +81,7 @@ func (v *validator) post(timeout time.Duration, body []byte, read func(reply []b
 		}
 		request.Header.Set(fasthttp.HeaderAuthorization, "Bearer "+token)
 	}
-	if err := v.pool.do(request, response, time.Now().Add(timeout)); err != nil {
+	if err := connections.do(request, response, time.Now().Add(timeout)); err != nil {
 		return &UnreachableError{v.host, err}
 	}
 	if status := response.StatusCode(); status != fasthttp.StatusOK {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -16,12 +17,19 @@ import (
 // declined is the code with which a validator says to ask again.
 const declined = -321401
 
+// declinedForAHalt is that code, if the error's text blames a halt. Any validator may decline for other reasons.
+const declinedForAHalt = "-321401, halted"
+
+func blamesAHalt(err error) bool {
+	return code(err) == declined && strings.HasSuffix(err.Error(), "halted")
+}
+
 // exchange records a call's result, or its error code, beside what the API promises.
 func (c *client) exchange(ctx context.Context, name, want string, via *rpc.Client, method string, params ...any) {
 	var raw json.RawMessage
 	call, err := c.timed(ctx, func(ctx context.Context) error {
 		for ; ; time.Sleep(50 * time.Millisecond) { // A validator may decline, but not for ever.
-			if err := via.CallContext(ctx, &raw, method, params...); code(err) != declined || want == fmt.Sprint(declined) {
+			if err := via.CallContext(ctx, &raw, method, params...); code(err) != declined || want == fmt.Sprint(declined) || blamesAHalt(err) {
 				return err
 			}
 		}
@@ -29,6 +37,9 @@ func (c *client) exchange(ctx context.Context, name, want string, via *rpc.Clien
 	got := string(raw)
 	if refusal, ok := errors.AsType[rpc.Error](err); ok {
 		got = fmt.Sprint(refusal.ErrorCode())
+		if blamesAHalt(err) {
+			got = declinedForAHalt
+		}
 	} else if refusal, ok := errors.AsType[rpc.HTTPError](err); ok {
 		got = fmt.Sprint("HTTP ", refusal.StatusCode)
 	} else if err != nil {
@@ -51,6 +62,23 @@ func (cs *Clients) TryWire(ctx context.Context) {
 		cs.everywhere(func(c *client) {
 			c.exchange(ctx, "the failsafe reads as it was set", fmt.Sprint(is), c.public, "admin_getFailsafeEnabled")
 			c.exchange(ctx, "a check without chain or timeout follows any halt", code, c.public, op, list, "finalized", executing)
+			c.exchange(ctx, "an empty list follows any halt too", code, c.public, op, []any{}, "finalized", executing)
+		})
+	}
+	// lastHalted wants the failsafe's code only on the chain that is halted, since op-reth then stops all messages.
+	lastHalted := func() {
+		halted(false, declinedForAHalt) // The halt covers a check that names no executing chain, but not altogether.
+		on := func(chain record.ChainID) object {
+			return object{"chainID": chain, "timestamp": executing["timestamp"]}
+		}
+		fromLast := about(cs.world.Now().Level[record.Finalized][record.LastChain])
+		later := object{"chainID": record.FirstChain, "timestamp": fmt.Sprintf("%#x", fromLast.Time)}
+		cs.everywhere(func(c *client) {
+			c.exchange(ctx, "a message to the halted chain", "-320602", c.public, op, list, "finalized", on(record.LastChain))
+			c.exchange(ctx, "an empty list on the halted chain", "-320602", c.public, op, []any{}, "finalized", on(record.LastChain))
+			c.exchange(ctx, "a message from the halted chain", declinedForAHalt, c.public, op, accessList(fromLast), "finalized", later)
+			c.exchange(ctx, "a message between other chains", "null", c.public, op, list, "finalized", on(record.FirstChain))
+			c.exchange(ctx, "an empty list on another chain", "null", c.public, op, []any{}, "finalized", on(record.FirstChain))
 		})
 	}
 	halted(false, "null")
@@ -95,13 +123,13 @@ func (cs *Clients) TryWire(ctx context.Context) {
 	first.exchange(ctx, "all chains are halted", "done", first.admin, "admin_halt", object{"reason": "all chains"})
 	halted(true, "-320602")
 	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)
-	halted(false, "-320602") // The chain's halt is left, and covers a check that names no executing chain.
+	lastHalted() // The chain's halt is left.
 	first.exchange(ctx, "the chain is resumed", "done", first.admin, "admin_resume", object{"halt": number})
 	halted(false, "null")
 
 	// The key is used again: after its resume, and then for every chain.
 	first.exchange(ctx, "an old key is acknowledged", "done", first.admin, "admin_halt", request)
-	halted(false, "-320602")
+	lastHalted()
 	first.exchange(ctx, "a key of another halt is acknowledged", "done", first.admin, "admin_halt", object{"reason": "all chains", "key": "once"})
 	halted(true, "-320602")
 	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -111,11 +112,24 @@ var halt = []rule{
 	neverValid("halt: no check that a halt covers is valid until the resume", halted),
 
 	each("halt: no check is refused for a halt that does not cover it", checks, func(e *evidence, c *record.Check) finding {
-		if c.Code != -320602 && c.Reason != "halted" || c.Sent < e.operatorsBegan() {
+		if c.Code != -320602 && !strings.HasSuffix(c.Reason, "halted") || c.Sent < e.operatorsBegan() {
 			return irrelevant
 		}
 		return demand(slices.ContainsFunc(e.halts, func(s span) bool { return s.possibly(c.Call) && s.covers(c) }), "halted: %v", c.Question)
 	}, func(_ *evidence, c *record.Check) { c.Chain, c.Messages = 0, nil }),
+
+	each("halt: the failsafe's code goes to a chain that is halted altogether, and to no other", checks, func(e *evidence, c *record.Check) finding {
+		if !c.OPStack || c.Code != -320602 && !strings.HasSuffix(c.Reason, "halted") || c.Sent < e.operatorsBegan() {
+			return irrelevant
+		}
+		altogether := func(when func(span, record.Call) bool) bool {
+			return slices.ContainsFunc(e.halts, func(s span) bool { return when(s, c.Call) && (s.ChainID == 0 || s.ChainID == c.Chain) })
+		}
+		if c.Code == -320602 {
+			return demand(altogether(span.possibly), "code %d: %v", c.Code, c.Question)
+		}
+		return demand(!altogether(span.certainly), "code %d: %v", c.Code, c.Question)
+	}, func(_ *evidence, c *record.Check) { c.Code, c.Chain = -320602, 0 }),
 
 	each("halt: a sequencer's gate shows every halt, and the latest notice", gates,
 		func(e *evidence, g *record.Gate) finding {

@@ -40,8 +40,15 @@ func (h *Halt) apply(t *step) error {
 	return nil
 }
 
-func (t *step) beginHalt(h *Halt) {
-	halt := api.Halt{Number: hexutil.Uint64(len(t.halts) + 1), ChainID: h.ChainID, Key: h.Key, Act: h.wire()}
+func (t *step) beginHalt(h *Halt) { t.beginHaltFrom(0, h) }
+
+// beginHaltFrom gives a halt the next number, or a higher one.
+func (t *step) beginHaltFrom(number uint64, h *Halt) {
+	var last uint64
+	if n := len(t.halts); n > 0 {
+		last = uint64(t.halts[n-1].Number)
+	}
+	halt := api.Halt{Number: hexutil.Uint64(max(number, last+1)), ChainID: h.ChainID, Key: h.Key, Act: h.wire()}
 	t.setHalts(append(slices.Clip(t.halts), halt))
 }
 
@@ -57,16 +64,17 @@ func (t *step) haltForBrokenFinality() error {
 }
 
 func (r *Resume) apply(t *step) error {
+	k := slices.IndexFunc(t.halts, func(h api.Halt) bool { return uint64(h.Number) == r.Halt })
 	switch {
-	case r.Halt == 0 || r.Halt > uint64(len(t.halts)):
+	case k < 0:
 		return fmt.Errorf("%w: no halt %d", ErrInvalidRecord, r.Halt)
-	case t.halts[r.Halt-1].Resumed != nil:
+	case t.halts[k].Resumed != nil:
 		return ErrNoNews
 	case t.unconfirmed:
 		return errUnconfirmed
 	}
 	halts := slices.Clone(t.halts)
-	halts[r.Halt-1].Resumed = new(r.wire())
+	halts[k].Resumed = new(r.wire())
 	t.setHalts(halts)
 	return nil
 }
@@ -100,4 +108,9 @@ func (s *State) Halted(from, to message.ChainID) bool {
 		}
 	}
 	return false
+}
+
+// HaltedAltogether reports whether a halt covers every message to a chain. For a chain of zero, only a halt of all does.
+func (s *State) HaltedAltogether(chain message.ChainID) bool {
+	return slices.ContainsFunc(s.inForce, func(h api.Halt) bool { return h.ChainID == chain || h.ChainID == message.ChainID{} })
 }

@@ -85,7 +85,7 @@ func (r *RevokeKey) apply(t *step) error {
 }
 
 func (k key) wire() api.Key {
-	described := api.Key{Name: k.Name, ChainID: k.ChainID, Issued: k.Act.wire()}
+	described := api.Key{Name: k.Name, ChainID: k.ChainID, Hash: k.Hash, Issued: k.Act.wire()}
 	if k.Revoked != nil {
 		described.Revoked = new(k.Revoked.wire())
 	}

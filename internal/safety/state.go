@@ -56,7 +56,7 @@ type State struct {
 	indexOf    map[message.ChainID]int
 	chains     []chain
 	settlement settlement
-	halts      []api.Halt // all that ever were; halt n is halts[n-1]
+	halts      []api.Halt // all that ever were, in order
 	inForce    []api.Halt // those not resumed
 	notices    noticeLog
 	keys       keyRing

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -48,6 +49,9 @@ func (v *Validator) revokeKey(ctx context.Context, request api.KeyRequest) error
 	if !found {
 		return refused("no key is named %.64q", request.Name)
 	}
-	_, err = v.change(ctx, &safety.RevokeKey{Hash: hash, Act: act(request.By, "")})
+	if key, inForce := snapshot.KeyInForce(request.Hash); inForce && key.Name != request.Name {
+		return refused("the key with that hash is named %q", key.Name)
+	}
+	_, err = v.change(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: act(request.By, "")})
 	return err
 }

@@ -51,11 +51,12 @@ func (p past) move(voided ...*block) {
 
 // resumeBoth demands that the old cluster's second halt is in force beside the restore's, and lifts them.
 func (p past) resumeBoth() {
-	if halts := p.voters[0].status().Halts; len(halts) != 2 || halts[0].Number != 2 {
+	halts := p.voters[0].status().Halts
+	if len(halts) != 2 || halts[0].Number != 2 {
 		p.t.Fatalf("want the old cluster's second halt and the restore's, got %+v", halts)
 	}
 	p.voters[0].resume(api.ResumeRequest{Halt: 2})
-	p.voters[0].resume(api.ResumeRequest{Halt: 3})
+	p.voters[0].resume(api.ResumeRequest{Halt: halts[1].Number})
 }
 
 // d5541dd was the last release that kept the log in etcd.

@@ -1,15 +1,15 @@
 // A viem client for a cluster of Belay's validators. It fails closed: where it has no answer,
 // it gives the verdict retry, and tells a sequencer to leave messages out.
-import { createClient, createTransport, type EIP1193RequestFn, type Transport } from 'viem'
+import { createClient, createTransport, type EIP1193RequestFn, rpcSchema, type Transport } from 'viem'
 import { check } from './check.js'
 import { Cluster, type Options } from './cluster.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
-import { announceRewind, beforeSeal, type Draft, gate, type Rewind } from './seal.js'
+import { announceRewind, beforeSeal, type Declaration, declareLinks, type Draft, gate, type Rewind } from './seal.js'
 import { type Check, decode, type Notice } from './wire.js'
 
 export { toMessage } from './wire.js'
 export type { Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
-export type { Decision, Draft, Rewind } from './seal.js'
+export type { Decision, Declaration, Draft, Rewind } from './seal.js'
 export type { FollowNotices, FollowRebuilds, Options }
 
 /** Belay's actions, for `extend` on any viem client. They go to the validators at `urls`, and not through that client's transport. */
@@ -18,12 +18,15 @@ export function belayActions(urls: string[], options?: Options) {
   return () => actions(cluster)
 }
 
+/** Without this, viem's types would let `request` call only Ethereum's methods. */
+type AnyMethod = [{ Method: string; Parameters?: any; ReturnType: unknown }]
+
 /** A viem client with Belay's actions. Its `request` calls any other method of the API, with the same failover. */
 export function createBelayClient(urls: string[], options?: Options) {
   const cluster = new Cluster(urls, options)
   const request = (({ method, params }) => cluster.call(method, params)) as EIP1193RequestFn
   const transport: Transport = () => createTransport({ key: 'belay', name: 'Belay', type: 'belay', request, retryCount: 0 })
-  return createClient({ transport }).extend(() => actions(cluster))
+  return createClient({ transport, rpcSchema: rpcSchema<AnyMethod>() }).extend(() => actions(cluster))
 }
 
 function actions(cluster: Cluster) {
@@ -36,15 +39,18 @@ function actions(cluster: Cluster) {
     getGate: ({ chainID, sources }: { chainID: bigint; sources?: bigint[] }) => gate(cluster, chainID, sources),
     /** Tells Belay that the sequencer has dropped some blocks. It needs that chain's key. */
     announceRewind: (rewind: Rewind) => announceRewind(cluster, rewind),
+    /** Tells Belay which blocks a block that has just been published consumes from. It needs that chain's key, and no second try. */
+    declareLinks: (declaration: Declaration) => declareLinks(cluster, declaration),
     /** Returns the next few notices after a number. There are more until it returns none. */
     getNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_notices', [after])),
     /**
      * Calls `onNotice` with every notice after a number: in order, once each, and one at a time, whichever validators
-     * come and go. It returns when the signal aborts. It throws if the handler does, or if the cursor is too old.
+     * come and go. It returns when the signal aborts. It throws if the handler does, if the cursor is too old, or if the
+     * cluster has lost the last notice that was handled.
      */
     followNotices: (following: FollowNotices) => followNotices(cluster, following),
     /**
-     * Calls `onRebuild` with each rebuild that a chain is told to do, starting with any that it owes now. It needs no cursor.
+     * Calls `onRebuild` with the rebuild that a chain owes: at the start, after each notice that touches it, and every second while it is owed.
      * One that was obeyed may come again, so rewind only if `firstReplaced` is still on the branch.
      */
     followRebuilds: (following: FollowRebuilds) => followRebuilds(cluster, following),

@@ -99,6 +99,9 @@ func (b *Backend) Check(_ context.Context, questions []rpc.Question, answers []a
 	for i, q := range questions {
 		if answers[i] = b.decide(q); len(gate.Halts) > 0 {
 			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted}
+			answers[i].HaltedAltogether = slices.ContainsFunc(gate.Halts, func(halt api.Halt) bool {
+				return halt.ChainID == q.Executing.ChainID || halt.ChainID == message.ChainID{}
+			})
 		} else if answers[i].Verdict == api.Valid {
 			answers[i].Notice = gate.Notice
 		}

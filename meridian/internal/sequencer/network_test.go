@@ -41,6 +41,8 @@ type scriptedBelay struct {
 	notices []api.Notice
 	gate    api.Gate
 	cutOff  bool
+	// owed has the rebuild that each chain was last told of.
+	owed [2]*api.Rebuild
 }
 
 func (b *scriptedBelay) set(change func()) {
@@ -50,11 +52,18 @@ func (b *scriptedBelay) set(change func()) {
 	b.gate.Notice = hexutil.Uint64(len(b.notices))
 }
 
+// tell gives a notice of a rebuild, which is then owed.
 func (b *scriptedBelay) tell(chain int, replaced, rebuildOn api.Block) {
-	fall := api.Fall{ChainID: traffic.ChainID(chain), FirstReplaced: &replaced, RebuildOn: &rebuildOn}
 	b.set(func() {
-		b.notices = append(b.notices, api.Notice{Number: b.gate.Notice + 1, Cause: api.CauseRollback, Chains: []api.Fall{fall}})
+		b.owed[chain] = &api.Rebuild{FirstReplaced: replaced, RebuildOn: rebuildOn, Notice: b.gate.Notice + 1}
+		b.notify(chain, replaced, rebuildOn)
 	})
+}
+
+// notify needs b.mu.
+func (b *scriptedBelay) notify(chain int, replaced, rebuildOn api.Block) {
+	fall := api.Fall{ChainID: traffic.ChainID(chain), FirstReplaced: &replaced, RebuildOn: &rebuildOn}
+	b.notices = append(b.notices, api.Notice{Number: b.gate.Notice + 1, Cause: api.CauseRollback, Chains: []api.Fall{fall}})
 }
 
 func (b *scriptedBelay) Check(_ context.Context, _ []rpc.Question, answers []api.Answer) {
@@ -65,14 +74,19 @@ func (b *scriptedBelay) Check(_ context.Context, _ []rpc.Question, answers []api
 	}
 }
 
-func (b *scriptedBelay) Gate(context.Context, message.ChainID, ...message.ChainID) (api.Gate, error) {
+func (b *scriptedBelay) Gate(_ context.Context, id message.ChainID, _ ...message.ChainID) (api.Gate, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.cutOff {
 		return api.Gate{}, context.DeadlineExceeded
 	}
 	gate := b.gate
-	gate.SourcesNotice = gate.Notice
+	gate.SourcesNotice, gate.Halts = gate.Notice, append([]api.Halt{}, gate.Halts...)
+	for chain, owed := range b.owed {
+		if owed != nil && id == traffic.ChainID(chain) {
+			gate.Rebuild = owed
+		}
+	}
 	return gate, nil
 }
 
@@ -184,8 +198,9 @@ type facts struct {
 	// branch holds each chain's published blocks, by number.
 	branch     [2][]*history.Block
 	settlement []*history.Settlement
-	told       [2]int
-	offered    int
+	// told is the latest notice that each chain has had.
+	told    [2]uint64
+	offered int
 }
 
 func (n *network) read() *facts {
@@ -202,7 +217,7 @@ func (n *network) read() *facts {
 			case *history.Offered:
 				f.offered += r.Messages
 			case *history.Told:
-				f.told[r.Chain]++
+				f.told[r.Chain] = max(f.told[r.Chain], r.Notice)
 			}
 		}
 	}

@@ -94,11 +94,12 @@ type sequencer struct {
 	waiting        map[uint64]*submission
 	// punctualAt is when a block was last published on time.
 	punctualAt time.Time
-	// heard is the latest notice received, and touched the latest that named this chain.
-	// unheeded are the rebuilds not yet acted on.
-	heard, touched uint64
-	unheeded       []rebuild
-	flapping       flapping
+	// touched is the latest notice that named this chain, and conflict the latest of those that settlement's batches caused.
+	touched, conflict uint64
+	// unheeded is set if a rebuild was owed while notices were ignored.
+	unheeded bool
+	askGate  chan struct{}
+	flapping flapping
 }
 
 // Run runs a chain until ctx ends, and then returns nil.
@@ -148,7 +149,7 @@ func (s *sequencer) resume(ctx context.Context) (err error) {
 		return err
 	}
 	head := s.node.Head()
-	s.heard = s.state.Heeded
+	s.askGate = make(chan struct{}, 1)
 	s.offeredThrough = head.Number
 	if s.node.Attempts(head.Number+1) > 0 {
 		s.rewoundAt = time.Now()
@@ -201,7 +202,7 @@ func (s *sequencer) sequence(ctx context.Context) error {
 	s.punctualAt = later(o.Start, time.Now())
 	close(s.running)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{s.produce, s.intake, s.followNotices, s.postBatches, s.attend, s.flap, s.announceRewinds} {
+	for _, task := range []func(context.Context) error{s.produce, s.intake, s.followNotices, s.followRebuilds, s.postBatches, s.attend, s.flap, s.announceRewinds} {
 		group.Go(func() error { return task(ctx) })
 	}
 	return group.Wait()

@@ -55,11 +55,31 @@ func TestNoticeRewindsEvenPostedBlocksOnce(t *testing.T) {
 	n := startNetwork(t, "")
 	old := n.await("a batch", func(f *facts) bool { return f.settled(1) >= 3 }).branch[1]
 	n.belay.tell(1, ref(old[3]), ref(old[2]))
+	n.await("a rewind", func(f *facts) bool { return f.move(1, history.Obey) != nil })
 	n.belay.tell(1, ref(old[3]), ref(old[1])) // Block 3 is no longer on the branch.
 	f := n.await("the new branch settled", func(f *facts) bool { return f.told[1] == 2 && f.settled(1) >= 4 && f.branch[1][3].Hash != old[3].Hash })
 	if f.branch[1][2].Hash != old[2].Hash || len(f.branch[1][3].Consumed) > 0 || f.move(0, history.Obey) != nil {
 		t.Errorf("rewound too far, consumed in the first new block, or rewound the wrong chain: %+v", f.moves)
 	}
+}
+
+// A notice that comes late may name blocks to which the chain has returned since.
+func TestANoticeOfARebuildThatIsNoLongerOwedIsNotObeyed(t *testing.T) {
+	n := startNetwork(t, "")
+	old := n.awaitBlock(3).branch[1]
+	n.belay.set(func() { n.belay.notify(1, ref(old[3]), ref(old[2])) })
+	told := n.await("the notice", func(f *facts) bool { return f.told[1] == 1 })
+	if obeyed := n.awaitBlock(told.head(1).Number+2).move(1, history.Obey); obeyed != nil {
+		t.Errorf("rewound to %v", obeyed.Block)
+	}
+}
+
+// A chain that consumes nothing does not ask the gate before it seals.
+func TestARebuildThatIsOwedIsDoneThoughNoNoticeComes(t *testing.T) {
+	n := startNetwork(t, "", func(w *workload.Workload) { w.Traffic.MessagesPerSecond = 0 })
+	old := n.awaitBlock(3).branch[0]
+	n.belay.set(func() { n.belay.gate.Rebuild = &api.Rebuild{FirstReplaced: ref(old[3]), RebuildOn: ref(old[2])} })
+	n.await("a rewind", func(f *facts) bool { return f.move(0, history.Obey) != nil })
 }
 
 func TestGateCanOrderARebuild(t *testing.T) {

@@ -20,7 +20,7 @@ const keptOutcomes = 16
 // state is what a sequencer must remember through kill -9, beyond its blocks. It names blocks by
 // hash, and means their fork point with the present branch, so a rewind need not touch it.
 type state struct {
-	// Heeded is the last notice acted on. It may lag on disk: obeying twice does nothing.
+	// Heeded is the last notice received. It may lag on disk: a notice that comes again only has the gate asked.
 	Heeded uint64
 	// Posted is the highest block ever sent to settlement.
 	Posted common.Hash
