@@ -86,7 +86,7 @@ func ExampleClient_BeforeSeal() {
 	// Output: seal with 2 messages
 }
 
-// A sequencer follows notices, to rebuild at once and not only at its next seal.
+// An indexer follows notices, to learn which blocks have fallen. A sequencer needs [client.Client.FollowRebuilds] instead.
 func ExampleClient_FollowNotices() {
 	belay, stop := exampleClient()
 	defer stop()
@@ -96,14 +96,14 @@ func ExampleClient_FollowNotices() {
 	err := belay.FollowNotices(ctx, 0, func(notice api.Notice) {
 		for _, fall := range notice.Chains {
 			if fall.ChainID == rpctest.Chain && fall.RebuildOn != nil {
-				fmt.Println(notice.Cause, "- rebuild on block", fall.RebuildOn.Number)
+				fmt.Println(notice.Cause, "- fell back to block", fall.RebuildOn.Number)
 				cancel()
 			}
 		}
 	})
 	fmt.Println(err)
 	// Output:
-	// rollback - rebuild on block 98
+	// rollback - fell back to block 98
 	// context canceled
 }
 

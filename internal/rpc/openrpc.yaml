@@ -134,7 +134,7 @@ methods:
     result: { name: document, schema: {} }
 
   - name: admin_halt
-    summary: Stops valid answers, and returns the halt's number once it is durable. The same key gives the same halt.
+    summary: Stops valid answers, and returns the halt's number once it is durable. The same key gives the same halt, and with after, never a second.
     tags: [{ name: admin }]
     paramStructure: by-position
     params:
@@ -147,6 +147,7 @@ methods:
             chainID: { $ref: "#/components/schemas/ChainID" }
             by: { type: string }
             key: { type: string }
+            after: { $ref: "#/components/schemas/Quantity" }
     result: { name: halt, schema: { $ref: "#/components/schemas/Quantity" } }
   - name: admin_resume
     summary: Lifts one halt. It is safe to repeat.
@@ -253,10 +254,11 @@ methods:
           properties:
             name: { type: string }
             chainID: { $ref: "#/components/schemas/ChainID" }
+            hash: { $ref: "#/components/schemas/Hash" }
             issued: { $ref: "#/components/schemas/Act" }
             revoked: { $ref: "#/components/schemas/Act" }
   - name: admin_revokeKey
-    summary: Ends the key of that name, on every validator. It is safe to repeat.
+    summary: Ends the key of that name, on every validator. With the key's hash, it is safe to repeat at any time.
     tags: [{ name: admin }]
     paramStructure: by-position
     params: [{ $ref: "#/components/contentDescriptors/keyRequest" }]
@@ -327,7 +329,7 @@ methods:
     errors: &accessListErrors
       - { code: -320600, message: invalid }
       - { code: -320501, message: unknown chain }
-      - { code: -320602, message: halted }
+      - { code: -320602, message: the executing chain is halted altogether }
       - { code: -321401, message: retry }
       - { code: -32602, message: malformed }
   - name: supervisor_checkAccessList
@@ -409,6 +411,7 @@ components:
           name: { type: string }
           chainID: { $ref: "#/components/schemas/ChainID" }
           by: { type: string }
+          hash: { $ref: "#/components/schemas/Hash" }
     nothing: { name: nothing, schema: { type: "null" } }
   schemas:
     Quantity: { type: string, pattern: "^0x(0|[1-9a-fA-F][0-9a-fA-F]{0,15})$" }
