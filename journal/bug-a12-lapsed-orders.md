@@ -21,3 +21,5 @@ Their scripted validators gave a notice of a rebuild while their gates owed none
 - TypeScript's "rebuilds start with what is owed, and go back to the gate when notices were missed": the gate follows the notices, and repeats of an order count once. It wants the same three orders, and the same cursor.
 - In Meridian's sequencer, `tell` also makes the rebuild owed. `TestNoticeRewindsEvenPostedBlocksOnce` gives its second order after the first was obeyed, since the gate has one at a time,
   and waits for notice 2 where it counted two.
+
+`TestSettleOtherBlocks` panicked once on a busy machine, for a reason of its own: the tests' `read` could see a head, and not yet its block, which is in another file. It now reads the blocks again.

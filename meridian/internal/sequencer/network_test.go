@@ -225,11 +225,25 @@ func (n *network) read() *facts {
 		if len(moves) == 0 {
 			continue
 		}
-		for b := f.blocks[moves[len(moves)-1].Block.Hash]; b != nil; b = f.blocks[b.Parent] {
+		head := moves[len(moves)-1].Block.Hash
+		if f.blocks[head] == nil {
+			n.readBlocks(f) // They have a file of their own, which was read a moment before this head was written.
+		}
+		for b := f.blocks[head]; b != nil; b = f.blocks[b.Parent] {
 			f.branch[chain] = slices.Insert(f.branch[chain], 0, b)
 		}
 	}
 	return f
+}
+
+func (n *network) readBlocks(f *facts) {
+	for _, file := range must(history.Find(history.Facts, n.dir)) {
+		for record, err := range file.Records() {
+			if b, ok := must(record, err).(*history.Block); ok {
+				f.blocks[b.Hash] = b
+			}
+		}
+	}
 }
 
 func (n *network) await(what string, holds func(*facts) bool) *facts {
