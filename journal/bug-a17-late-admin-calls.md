@@ -26,3 +26,4 @@ those of `test/stories/late_copy_test.go`, `TestACallThatIsMadeOnceIsNotSentAgai
 ## Tests that were replaced
 
 `resumeBoth`, in `test/stories/migration_test.go`, resumed the restore's halt as number 3. It now reads that number from the status.
+Two drills of `TestDrills` lifted the restore's halt by `belay resume 2`, the number of the halt that was lost. They now want that refused, and then lift it by its own number.

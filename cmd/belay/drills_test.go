@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -52,8 +53,9 @@ func firstMessage(t *testing.T, chain config.Chain) string {
 	return string(text)
 }
 
-// wantHaltedUntil confirms the chains, and has every voter follow the chains while it answers nothing valid, until these halts are resumed.
-func (d drill) wantHaltedUntil(t *testing.T, c *cluster, halts ...string) {
+// wantHaltedUntil confirms the chains, and has every voter follow the chains while it answers nothing valid, until
+// halt 1 and the restore's are resumed. Halt 2 was lost, so its resume must lift nothing.
+func (d drill) wantHaltedUntilResumed(t *testing.T, c *cluster) {
 	t.Helper()
 	outcome{exitAttention, "belay chains confirm"}.eventuallyOf(t, c.at("v0", "status")...)
 	outcome{exitFailed, "follows these 3 chains"}.answering(t, "no", c.at("v0", "chains", "confirm")...)
@@ -64,7 +66,9 @@ func (d drill) wantHaltedUntil(t *testing.T, c *cluster, halts ...string) {
 		outcome{exitRetry, "retry: halted"}.eventuallyOf(t, c.at(name, "check", d.message)...)
 	}
 	c.awaitFinality("v1", len(d.network.Chains))
-	for _, halt := range halts {
+	outcome{exitFailed, "no halt 2"}.of(t, c.at("v1", "resume", "2")...)
+	halts := c.awaitStatus("v1", func(s api.Status) bool { return len(s.Halts) == 2 }).Halts
+	for _, halt := range []string{"1", fmt.Sprint(uint64(halts[1].Number))} {
 		outcome{0, "is lifted"}.of(t, c.at("v1", "resume", halt)...)
 	}
 	for _, name := range c.voters {
@@ -97,7 +101,7 @@ func (d drill) backupAndRestore(t *testing.T) {
 	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "restore", file)...)
 	c.start(c.voters...)
 	c.awaitHalts("v2", "saved", "restored from a backup")
-	d.wantHaltedUntil(t, c, "1", "2")
+	d.wantHaltedUntilResumed(t, c)
 }
 
 func (d drill) recoverFromALostMajority(t *testing.T) {
@@ -119,7 +123,7 @@ func (d drill) recoverFromALostMajority(t *testing.T) {
 	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "recover", "--confirm", "drill")...)
 	c.start(c.voters...)
 	c.awaitHalts("v2", "held by all", "recovered from a lost majority")
-	d.wantHaltedUntil(t, c, "1", "2")
+	d.wantHaltedUntilResumed(t, c)
 }
 
 func (d drill) addChain(t *testing.T) {
