@@ -27,8 +27,7 @@ const (
 	recoveryWithin = 20 * time.Second
 )
 
-// Some cases that no design can meet are allowed too, where they arise: [world.variantsOf] has slow settlement frozen on a dropped batch, and a slow
-// chain frozen before it followed one. [consumption.spares] has a log that reappears behind frozen nodes, and [world.concernedIn] a forgery whose source is late with its next block.
+// [world.concernedIn] also allows for a forgery whose source is late with its next block. What the promises do not give is in [excuses].
 
 // These are no allowances of the promises, but say when the judge looks.
 const (

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// excuses are what the judge lets pass though the promises do not. Each hides a bug, and goes when that is cured.
+var excuses = map[string]string{
+	"justposted":  "a notice takes a block for unposted because settlement's nodes trail",
+	"justposted2": "so does a check",
+	"repost":      "a batch that a reorganization posts again counts as never seen",
+	"forgetbatch": "so does one whose readers have restarted",
+	"rival":       "a slow chain's nodes are frozen on a rival of a block that only a dropped batch had",
+	"slowsettle":  "slow settlement's nodes are frozen on a dropped batch",
+	"reappear":    "frozen nodes hide a log that has reappeared",
+	"newer":       "a notice names blocks that are newer than its moment",
+	"newer2":      "a block is reported invalid after its source has returned",
+	"afresh":      "a low head is timed again after a restart",
+	"forgetshown": "a low head is not timed at all, if all who saw the higher one have restarted",
+	"shortlife":   "the last 5 s of a validator's short life are not on the clock",
+	"nevertook":   "a chain that never took a posted block is sent back only at settlement's next block",
+	"belowfork":   "a refutation waits for settlement's next block, though its source has left only later posted blocks",
+	"stillshown":  "a late consumer waits for a next block while the nodes show its invalid source",
+
+	"misled":        "a misplaced batch displaces blocks whenever any validator has any fault",
+	"lost":          "one lost request stops a validator's clock for 5 s, and not 1 s",
+	"everabandoned": "a chain that was once abandoned needs settlement for every later cascade",
+	"everforced":    "no abandon of a chain is judged once an operator has ever forced one",
+	"everasked":     "abandon_after is not judged once an operator has ever asked for an abandon",
+	"trouble":       "a voter that hears a chain has no say while any validator has any fault",
+	"everposted":    "a log whose batch was dropped needs no word from its chain",
+}
+
+// refusedExcuses is the value of -strict.
+type refusedExcuses map[string]bool
+
+var refused = refusedExcuses{}
+
+func init() {
+	usage := "make none of these `excuses`, with commas between. With \"all\" it makes none at all, but for any that follow a minus, as in all,-newer"
+	for _, name := range slices.Sorted(maps.Keys(excuses)) {
+		usage += fmt.Sprintf("\n  %-14s%s", name, excuses[name])
+	}
+	flag.Var(refused, "strict", usage)
+}
+
+// strict reports whether the judge must do without an excuse.
+func strict(excuse string) bool { return refused[excuse] }
+
+func (r refusedExcuses) String() string { return strings.Join(slices.Sorted(maps.Keys(r)), ",") }
+
+func (r refusedExcuses) Set(list string) error {
+	for _, word := range strings.FieldsFunc(list, func(c rune) bool { return c == ',' }) {
+		switch name, kept := strings.CutPrefix(word, "-"); {
+		case word == "all":
+			for name := range excuses {
+				r[name] = true
+			}
+		case excuses[name] == "":
+			return fmt.Errorf("there is no excuse called %q", name)
+		case kept:
+			delete(r, name)
+		default:
+			r[name] = true
+		}
+	}
+	return nil
+}
