@@ -30,10 +30,18 @@ const showVariable = "BELAY_SHOW_BUGS"
 // The build fails if the test passes, or fails in another way.
 func Bug(t *testing.T, name, failure string) (done bool) {
 	t.Helper()
+	if os.Getenv(showVariable) == "" {
+		t.Parallel()
+	}
+	return BugAlone(t, name, failure)
+}
+
+// BugAlone is [Bug] for a test that must not run beside others, such as a heavy story. It does not make t parallel.
+func BugAlone(t *testing.T, name, failure string) (done bool) {
+	t.Helper()
 	if os.Getenv(showVariable) != "" {
 		return false
 	}
-	t.Parallel()
 	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run", exactly(t.Name()), "-test.timeout", flag.Lookup("test.timeout").Value.String())
 	again.Env = append(os.Environ(), showVariable+"=1")
 	var said bytes.Buffer
@@ -45,6 +53,19 @@ func Bug(t *testing.T, name, failure string) (done bool) {
 		t.Logf("failed as expected: bug %s is open", name)
 	}
 	return true
+}
+
+// Table marks some subtests of one test, by their names. Write it inside that test, where test/lint looks for it:
+//
+//	open := known.Table{"split-forgery": {Bug: "C1", Failure: `no notice within 10 s`}}
+type Table map[string]struct{ Bug, Failure string }
+
+// Bug is [Bug] for a subtest that the table names. It leaves any other as it is.
+func (table Table) Bug(t *testing.T) (done bool) {
+	t.Helper()
+	_, subtest, _ := strings.Cut(t.Name(), "/")
+	mark, marked := table[subtest]
+	return marked && Bug(t, mark.Bug, mark.Failure)
 }
 
 func asExpected(failed bool, said string, failure *regexp.Regexp) error {

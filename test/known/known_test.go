@@ -34,3 +34,30 @@ func TestAMarkAcceptsOnlyTheFailureThatItNames(t *testing.T) {
 		}
 	}
 }
+
+func TestATableMarksOnlyTheSubtestsThatItNames(t *testing.T) {
+	table := Table{"marked": {Bug: "X1", Failure: `the right reason`}}
+	t.Run("marked", func(t *testing.T) {
+		if !table.Bug(t) {
+			t.Error("the right reason")
+		}
+	})
+	t.Run("other", func(t *testing.T) {
+		if table.Bug(t) {
+			t.Error("it was taken for marked")
+		}
+	})
+}
+
+func TestAMarkCanKeepItsTestAlone(t *testing.T) {
+	ended := false
+	t.Run("marked", func(t *testing.T) {
+		if !BugAlone(t, "X1", `the right reason`) {
+			t.Error("the right reason")
+		}
+		ended = true
+	})
+	if !ended {
+		t.Error("the subtest was made parallel")
+	}
+}
