@@ -53,6 +53,7 @@ type savedChain struct {
 	Rewinds      []Rewind
 	Unread       []api.Block
 	Voided       []common.Hash
+	Waiting      []Rewind `rlp:"optional"`
 }
 
 type savedNotice struct {
@@ -103,6 +104,7 @@ func (s *State) Checkpoint() []byte {
 
 func (c *chain) save() savedChain {
 	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread), Voided: c.voided}
+	saved.Waiting = append([]Rewind{}, c.waiting...)
 	for _, b := range entries(c.gone) {
 		saved.Gone = append(saved.Gone, b)
 	}
@@ -162,6 +164,7 @@ func (saved savedChain) restore(spec ChainSpec) chain {
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
 	c.rewinds, c.unread, c.voided = saved.Rewinds, immutable.NewList(saved.Unread...), saved.Voided
+	c.waiting = saved.Waiting
 	for _, b := range saved.Gone {
 		c.remember(b)
 	}

@@ -7,6 +7,7 @@
 // then the largest consistent cut under some ceiling; see cut.go.
 //
 //	head.go                             what a chain has published
+//	announce.go                         what its sequencer says that it has dropped
 //	fall.go, rewind.go, abandon.go      what it has dropped, or will no longer be waited for
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
@@ -113,6 +114,7 @@ func (s *State) Apply(record Record) (*State, error) {
 func (t *step) finish() {
 	t.settle()
 	t.upholdAbandons()
+	t.reviewAnnouncements()
 	t.promote()
 	t.announce()
 	t.prune()

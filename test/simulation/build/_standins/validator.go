@@ -3,7 +3,6 @@ package validator
 import (
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
 func doorOptions(*config.Config) (rpc.Options, error) { return rpc.Options{}, nil }
@@ -21,13 +19,6 @@ func listen(addresses ...string) ([]net.Listener, error) {
 }
 
 func closeAll([]net.Listener) {}
-
-// A simulated time has only the monotonic clock's reading.
-func wallSince(then, now time.Time) time.Duration {
-	return sched.Host[interface {
-		WithStalls(time.Duration) time.Duration
-	}]().WithStalls(min(now.Sub(then), time.Hour))
-}
 
 // Diverge spoils the state, as a flipped bit would.
 func (v *Validator) Diverge() {

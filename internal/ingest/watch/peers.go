@@ -1,0 +1,194 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// Validators tell each other how well they hear each source. One that hears it worse than a peer has that peer ask the
+// nodes, and goes by those replies for whatever cannot be taken back. They also pass on how long they have watched a low head.
+
+const (
+	// lendPatience is how long a lender waits for the last of its nodes, once enough have answered.
+	lendPatience = 200 * time.Millisecond
+	// loanTimeout has room for a distant lender, whose nodes are distant too.
+	loanTimeout = 4 * time.Second
+	// wantedFor is how long after evidence was last wanted a validator goes on borrowing it.
+	wantedFor = 2 * idlePace
+)
+
+// Hearing says how well a validator hears a source.
+type Hearing uint8
+
+const (
+	deaf Hearing = iota
+	// answered: enough nodes answer, but they have frozen, or do not keep up with each other.
+	answered
+	// reached: enough nodes may be healthy.
+	reached
+)
+
+// Word is what one validator tells another of a source.
+type Word struct {
+	Hearing Hearing
+	Lows    []verdict.Low `json:",omitempty"`
+}
+
+// lenders has what the peers last said of their hearing, in the order in which they are tried.
+type lenders struct {
+	mu  sync.Mutex
+	all []lender
+}
+
+type lender struct {
+	peer    string
+	hearing Hearing
+	said    time.Time
+}
+
+func (l *lenders) note(said lender) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = slices.DeleteFunc(l.all, func(old lender) bool { return said.said.Sub(old.said) > loanTimeout })
+	if k := slices.IndexFunc(l.all, func(old lender) bool { return old.peer == said.peer }); k >= 0 {
+		l.all[k] = said
+	} else {
+		l.all = append(l.all, said)
+	}
+}
+
+func (l *lenders) forget(peer string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = slices.DeleteFunc(l.all, func(old lender) bool { return old.peer == peer })
+}
+
+// best returns the peer that hears best, which is deaf if there is none.
+func (l *lenders) best(now time.Time) (best lender) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, one := range l.all {
+		if one.hearing > best.hearing && now.Sub(one.said) <= loanTimeout {
+			best = one
+		}
+	}
+	return best
+}
+
+// lent is what the nodes have shown a lender on this validator's behalf. It is immutable.
+type lent struct {
+	*verdict.Nodes
+	hearing Hearing
+	at      time.Time
+}
+
+// hearing is of the validator's own requests. Behind a slow link a reading is old as it comes, and a node still counts.
+func (w *Watcher) hearing(now time.Time) Hearing {
+	var heard []*verdict.Reading
+	var walks []api.Block
+	watched, answering := w.watched.Load(), 0
+	for k, p := range watched.pollers {
+		r, lately, walk := watched.Readings[k], p.lately(now), p.walking.Load()
+		switch {
+		case !r.Asked.Before(lately.Since) || walk == nil && p.walked.after(now.Add(-verdict.MaxLag)):
+			if answering++; watched.Heard(r, verdict.Window{}) {
+				heard = append(heard, r)
+			}
+		case walk != nil:
+			answering, walks = answering+1, append(walks, *walk)
+		}
+	}
+	switch {
+	case answering < watched.Agree:
+		return deaf
+	case verdict.Reaches(heard, walks, watched.Agree, w.agreed(w.Replica.Load().State)):
+		return reached
+	}
+	return answered
+}
+
+// Reaches reports whether enough of the nodes may be healthy.
+func (w *Watcher) Reaches(now time.Time) bool { return w.hearing(now) == reached }
+
+// Word returns what the validator has to tell its peers.
+func (w *Watcher) Word(now time.Time) Word {
+	return Word{Hearing: w.hearing(now), Lows: w.Nodes().Lows(now)}
+}
+
+// NeedsWord reports whether the peers may know something of the nodes that this validator needs.
+func (w *Watcher) NeedsWord(now time.Time) bool {
+	return w.wanted.after(now.Add(-wantedFor)) && !w.Reaches(now) || w.Nodes().Dips(w.agreed(w.Replica.Load().State))
+}
+
+// TakeWord takes in what a peer has said, which was asked and answered at some times.
+func (w *Watcher) TakeWord(peer string, word Word, asked, answered time.Time) {
+	w.lenders.note(lender{peer, word.Hearing, answered})
+	if len(word.Lows) > 0 {
+		w.change(func(next *watched) { next.Nodes = *next.WatchedBy(word.Lows, asked, answered) })
+	}
+}
+
+// Evidence returns what the nodes have shown this validator, or else a peer that hears them better. No answer may rest on it.
+func (w *Watcher) Evidence() *verdict.Nodes {
+	w.wanted.note()
+	watched, now := w.watched.Load(), time.Now()
+	if lent := watched.lent; lent.Nodes != nil && now.Sub(lent.at) <= loanTimeout && lent.hearing > w.hearing(now) {
+		return lent.Nodes
+	}
+	return &watched.Nodes
+}
+
+// HeardBetterElsewhere reports whether a peer has said so. [Watcher.Evidence] may have yet to show what it hears.
+func (w *Watcher) HeardBetterElsewhere(now time.Time) bool {
+	return w.lenders.best(now).hearing > w.hearing(now)
+}
+
+func (w *Watcher) keepBorrowing(ctx context.Context) {
+	for pause := pollPace; sleep.For(ctx, pause); {
+		asked := time.Now()
+		if from := w.lenders.best(asked); from.hearing > deaf && w.wanted.after(asked.Add(-wantedFor)) && from.hearing > w.hearing(asked) {
+			w.borrow(ctx, from, asked)
+		}
+		pause = max(failurePause, pollPace-time.Since(asked))
+	}
+}
+
+func (w *Watcher) borrow(ctx context.Context, from lender, asked time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, loanTimeout)
+	defer cancel()
+	agreed := w.agreed(w.Replica.Load().State)
+	loan, err := w.Borrow(ctx, from.peer, w.index)
+	if err != nil {
+		w.lenders.forget(from.peer) // If it speaks again, it is tried last.
+		return
+	}
+	now := time.Now()
+	w.change(func(next *watched) { next.lent = lent{next.lent.Borrow(loan, asked, now, agreed), from.hearing, now} })
+}
+
+// Lend asks the nodes for another validator. It fails if too few of them answer before ctx ends.
+func (w *Watcher) Lend(ctx context.Context) (verdict.Loan, error) {
+	since := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, loanTimeout)
+	defer cancel()
+	w.Poll()
+	replied := func(enough func(*watched) int) func(*watched) bool {
+		return func(now *watched) bool {
+			old := func(r *verdict.Reading) bool { return r.Asked.Before(since) }
+			return len(slices.DeleteFunc(slices.Clone(now.Readings), old)) >= enough(now)
+		}
+	}
+	if _, err := w.watched.Await(ctx, replied(func(now *watched) int { return now.Agree })); err != nil {
+		return verdict.Loan{}, err
+	}
+	ctx, cancel = context.WithTimeout(ctx, lendPatience)
+	defer cancel()
+	w.Await(ctx, since, true)
+	return w.Nodes().Lend(w.agreed(w.Replica.Load().State), since), nil
+}

@@ -1,0 +1,86 @@
+package safety
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// A sequencer's announcement proves that it has dropped some blocks. It does not prove that they are unposted:
+// their batch may have landed a moment ago. So it takes two records. An [Announce] puts the blocks in doubt on every
+// validator, and waits. A [Rewind] fells them, once some validator's gate has settlement's word.
+
+// maxWaitingAnnouncements bounds a chain's announcements that wait. Each usually waits for a second.
+const maxWaitingAnnouncements = 64
+
+func (a *Announce) apply(t *step) error {
+	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest}
+	c, err := r.validate(t)
+	switch {
+	case err != nil:
+		return err
+	case slices.Contains(c.waiting, r.bare()):
+		return ErrNoNews
+	case len(c.waiting) >= maxWaitingAnnouncements:
+		return fmt.Errorf("%w: chain %s has %d announcements that wait for settlement", ErrStale, c.id, len(c.waiting))
+	}
+	c.waiting = append(slices.Clip(c.waiting), r.bare())
+	return nil
+}
+
+// reviewAnnouncements follows every record. An announcement of blocks that prove posted, invalid or built upon is dropped for good.
+// One of blocks that a notice has rolled back need not wait for settlement, as that notice did.
+func (t *step) reviewAnnouncements() {
+	for i := range t.chains {
+		c := &t.chains[i]
+		for _, r := range c.waiting {
+			switch {
+			case c.needless(&r):
+				c.stopWaiting(r)
+				if c.has(r.First) {
+					c.Revision++ // A Rewind may be on its way.
+				}
+			case c.reportedGone(r.First) && !c.mayBePosted(r.First):
+				c.keep(r)
+			}
+		}
+	}
+}
+
+func (c *chain) stopWaiting(r Rewind) {
+	c.waiting = slices.DeleteFunc(slices.Clone(c.waiting), func(other Rewind) bool { return other == r })
+}
+
+// belowAnnounced returns the highest block of the branch that is under every announced one, of those above a height.
+func (c *chain) belowAnnounced(above uint64) uint64 {
+	top := c.top()
+	for _, r := range c.waiting {
+		if r.First.Number > above && c.has(r.First) {
+			top = min(top, r.First.Number-1)
+		}
+	}
+	return top
+}
+
+// unannounced counts the headers, of the first count, that no waiting announcement names. The first shared of them are on the branch.
+// Replicas that trail go on showing the others. If those joined the branch, the chain would seem to have built on what it has dropped.
+func (c *chain) unannounced(h *Head, shared, count int) int {
+	tip := cmp.Or(h.Beyond, h.block(len(h.Headers)-1))
+	for _, r := range c.waiting {
+		if tip != r.Last && tip.Number >= r.Last.Number {
+			continue
+		}
+		if c.has(r.First) && r.First.Number <= h.block(shared-1).Number {
+			return shared
+		}
+		for _, k := range []int{h.index(r.First), h.index(r.Last)} {
+			if k >= shared {
+				count = min(count, k)
+			}
+		}
+	}
+	return count
+}
+
+// Announcements returns the announcements that wait for settlement, oldest first. The caller must not change them.
+func (v Chain) Announcements() []Rewind { return v.c.waiting }

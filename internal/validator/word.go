@@ -1,0 +1,195 @@
+package validator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// This file carries what validators tell each other for the gate. Packages watch and verdict say what it means.
+
+const (
+	// wordPath gives a [word]. loanPath, with a source's place in [following.watchers], gives a [verdict.Loan].
+	wordPath, loanPath = "/word", "/loan/"
+	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
+	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
+	maxPeerReplyBytes           = 64 << 20
+)
+
+// errPeerGone is for a peer that gave no answer, and sends no heartbeats. It may be dead, and must hold nothing up.
+// One that is alive and has not answered has not agreed to anything.
+var errPeerGone = errors.New("the peer sends no heartbeats")
+
+// word is one validator's. It has no sources until the validator follows the chains.
+type word struct {
+	// Sources is in the order of [following.watchers].
+	Sources    []watch.Word
+	Settlement verdict.Testimony
+	// Seen is [watch.Watcher.SeenThrough].
+	Seen []uint64
+}
+
+// listener is a [verdict.Listener] that goroutines can share.
+type listener struct {
+	mu sync.Mutex
+	verdict.Listener
+}
+
+func (l *listener) with(use func(*verdict.Listener, time.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	use(&l.Listener, time.Now())
+}
+
+func (v *Validator) word() (said word) {
+	f := v.following.Load()
+	if f == nil {
+		return said
+	}
+	for _, w := range f.watchers() {
+		said.Sources = append(said.Sources, w.Word(time.Now()))
+	}
+	f.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
+	said.Seen = f.settlement.SeenThrough(v.replica.Load().State)
+	return said
+}
+
+func (v *Validator) serveWord(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(v.word()) // The asker notices a short body.
+}
+
+func (v *Validator) serveLoan(w http.ResponseWriter, r *http.Request) {
+	place, err := strconv.Atoi(r.PathValue("source"))
+	f := v.following.Load()
+	if err != nil || f == nil || place < 0 || place >= len(f.watchers()) {
+		w.WriteHeader(http.StatusNotFound)
+		return
+	}
+	loan, err := f.watchers()[place].Lend(r.Context())
+	if err != nil {
+		w.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(loan)
+}
+
+func (v *Validator) borrow(ctx context.Context, peer string, index int) (loan verdict.Loan, err error) {
+	err = v.askPeer(ctx, peer, loanPath+strconv.Itoa(index-verdict.OfSettlement), &loan)
+	return loan, err
+}
+
+func (v *Validator) alive(peer string) bool { return slices.Contains(v.health.Peers(), peer) }
+
+// askPeer reads the JSON that a peer serves at a path.
+func (v *Validator) askPeer(ctx context.Context, peer, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ok := sleep.For(ctx, briefPatience); ok && v.alive(peer); {
+			ok = sleep.For(ctx, hearingPace)
+		}
+	}()
+	err := v.getJSON(ctx, v.transport.URL(peer, path), into)
+	if err != nil && !v.alive(peer) {
+		return errPeerGone
+	}
+	return err
+}
+
+func (v *Validator) getJSON(ctx context.Context, url string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	reply, err := v.transport.Client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("the peer says %s", reply.Status)
+	}
+	return json.NewDecoder(io.LimitReader(reply.Body, maxPeerReplyBytes)).Decode(into)
+}
+
+// keepListening times for how long settlement has been out of this validator's reach.
+func (f *following) keepListening(ctx context.Context) {
+	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+		reaches := f.settlement.Reaches(time.Now())
+		f.listener.with(func(l *verdict.Listener, now time.Time) { l.Look(reaches, now) })
+	}
+}
+
+// keepAskingForWord asks every live validator, for as long as any watcher needs that.
+func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
+	for sleep.For(ctx, hearingPace) {
+		now := time.Now()
+		if f.settlement.Reaches(now) {
+			f.settlement.NoteOutage(watch.Outage{})
+			if !slices.ContainsFunc(f.watchers(), func(w *watch.Watcher) bool { return w.NeedsWord(now) }) {
+				continue
+			}
+		}
+		f.settlement.NoteOutage(v.askForWord(ctx, f))
+	}
+}
+
+// askForWord asks them once, and returns what they say of an outage of settlement.
+func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
+	asked, peers := time.Now(), v.health.Peers()
+	words, errs := make([]word, len(peers)), make([]error, len(peers))
+	var asking sync.WaitGroup
+	for k, peer := range peers {
+		asking.Go(func() {
+			if errs[k] = v.askPeer(ctx, peer, wordPath, &words[k]); errs[k] == nil {
+				f.takeWord(peer, words[k], asked)
+			}
+		})
+	}
+	asking.Wait()
+	if slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errPeerGone) }) {
+		return watch.Outage{}
+	}
+	all := v.replica.Load().Voters
+	var voters, readers []verdict.Testimony
+	outage := watch.Outage{Seen: make([]uint64, len(f.chains()))}
+	count := func(said word, votes func(config.Voter) bool) {
+		if len(said.Sources) == 0 {
+			return
+		} else if slices.ContainsFunc(all, votes) {
+			voters = append(voters, said.Settlement)
+		} else {
+			readers = append(readers, said.Settlement)
+		}
+		for i := range min(len(said.Seen), len(outage.Seen)) {
+			outage.Seen[i] = max(outage.Seen[i], said.Seen[i])
+		}
+	}
+	count(v.word(), func(voter config.Voter) bool { return voter.Name == v.config.Name })
+	for k, peer := range peers {
+		count(words[k], func(voter config.Voter) bool { return voter.Peer == peer })
+	}
+	outage.Outage = verdict.OutageOf(asked, voters, readers, len(all)/2+1)
+	return outage
+}
+
+func (f *following) takeWord(peer string, said word, asked time.Time) {
+	watchers := f.watchers()
+	for k := range min(len(watchers), len(said.Sources)) {
+		watchers[k].TakeWord(peer, said.Sources[k], asked, time.Now())
+	}
+	f.listener.with(func(l *verdict.Listener, now time.Time) { l.Hear(said.Settlement, now) })
+}

@@ -1,0 +1,85 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// A chain and its batches can differ in two ways: a batch may displace blocks that are agreed, or the chain may be off blocks
+// that are settled. Either way the batch may have been dropped since, and nodes of settlement that trail or have frozen would
+// still show it. So settlement must hold the batch, late and moving, however slow its next block is.
+
+// displacedFrom returns the first live block that a batch displaces, or 0.
+func (l *look) displacedFrom() uint64 {
+	posted, _ := l.agreed.chain.Conflict()
+	if l.displaced.note(posted, l.now); posted == (api.Block{}) {
+		return 0
+	}
+	// Only the block that has the batch need stand. Settlement may keep replacing those above it.
+	in := l.agreed.chain.ConflictIn()
+	if final := l.settlement.Agreed.Final; in.Number < final {
+		in = l.settlement.Agreed.At(final)
+	}
+	if !l.settlement.Stands(in, l.settlementLive(&l.displaced)) || !l.proven(&l.displaced, l.settlement.Nodes) {
+		l.noteWait(&l.displaced)
+		return 0
+	}
+	return posted.Number
+}
+
+// settlementLive has settlement asked, and returns the window of its nodes that have moved since they could no longer trail a suspicion.
+func (l *look) settlementLive(s *Suspicion) Window {
+	return l.settlement.moving(l.ask(&l.AskSettlement, s, MaxLag), s.Since.Add(MaxLag))
+}
+
+// stray is a branch that the nodes showed in place of posted blocks. About is the settled head of that time.
+type stray struct {
+	Suspicion
+	Branch
+}
+
+// sentBack returns the branch that the chain is to be told to leave for its settled blocks, or nil.
+//
+// A sequencer ignores a notice of a branch that it has left, so the present one is named if that is proven. If it is not,
+// the oldest is, or a chain that keeps changing its rival would never be told.
+func (l *look) sentBack() *stray {
+	agreed := l.agreed
+	latest, any := l.nodes.Concurred(agreed, lastReplies)
+	if !any {
+		return nil // There is no reply since the last fall. That says nothing, and must not begin the wait for settlement again.
+	}
+	if !l.untold(latest) || agreed.chain.Forced() {
+		l.strays = nil
+		return nil
+	}
+	l.strays = slices.DeleteFunc(l.strays, func(s *stray) bool { return !l.untold(s.Branch) })
+	if !slices.ContainsFunc(l.strays, func(s *stray) bool { return s.Has(latest.rival(agreed)) }) {
+		l.strays = append(l.strays[:min(1, len(l.strays))], &stray{Suspicion{About: agreed.At(agreed.Posted), Since: l.now}, latest})
+	}
+	var proven *stray
+	for _, s := range l.strays {
+		if l.stillAstray(s, latest) && (proven == nil || s.Has(latest.rival(agreed))) {
+			proven = s
+		}
+	}
+	return proven
+}
+
+// untold reports whether a branch has a rival of a posted block, from which the chain has not been sent back.
+func (l *look) untold(shown Branch) bool {
+	rival := shown.rival(l.agreed)
+	return rival != api.Block{} && rival.Number <= l.agreed.Posted && !l.agreed.chain.SentBackFrom(rival)
+}
+
+// stillAstray reports whether settlement held the posted blocks after a stray branch was seen, and the chain is still off them.
+func (l *look) stillAstray(s *stray, latest Branch) bool {
+	agreed, w := l.agreed, l.ask(&l.Ask, &s.Suspicion, MaxLag)
+	// The nodes may have frozen on a branch that the chain left long ago, or before it posted more.
+	if agreed.dropped(latest.Head()) || s.About != agreed.At(agreed.Posted) {
+		w = l.nodes.moving(w, s.Since.Add(MaxLag))
+	}
+	shown, _ := l.nodes.Concurred(agreed, w)
+	borneOut := l.settlement.stands(l.settlementLive(&s.Suspicion)) && l.untold(shown)
+	return borneOut && agreed.Live == agreed.Posted && l.proven(&s.Suspicion, l.nodes, l.settlement.Nodes)
+}

@@ -1,0 +1,128 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A rollback has two parts: the chain has dropped some blocks, and they are unposted. This file keeps the first part, once it is
+// proven, while the second waits for settlement. It holds until the block stands again. The rival need not last, nor the head stay low.
+
+// maxDrops bounds how many depths of one chain wait at once. Each has its own wait, or a chain could put a notice off by going ever deeper.
+const maxDrops = 16
+
+// drop is the proof that a chain has dropped its blocks from About up. A dip's is overdue.
+type drop struct {
+	Suspicion
+	// The nodes were seen to lack the block without a break from Since to last. newest is [safety.State.Newest] as of last.
+	last   time.Time
+	newest uint64
+}
+
+// dropped returns the deepest drop whose blocks may fall, or nil.
+func (l *look) dropped() (deepest *drop) {
+	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return !l.holds(d) })
+	if first := l.replacedFrom(l.agreed.Posted + 1); first != (api.Block{}) && l.proven(&l.absent, l.nodes) {
+		l.noteDrop(Suspicion{About: first, Since: l.now})
+	}
+	shown, _ := l.nodes.Concurred(l.agreed, Lately(l.now))
+	rises := l.agreed.risesTo(shown)
+	if !rises {
+		l.noteDrop(l.dip())
+	}
+	for _, d := range l.drops {
+		// Replicas that have built on the block are about to make a low head harmless.
+		if l.unposted(&d.Suspicion) && !(rises && shown.Has(d.About)) && (deepest == nil || d.About.Number < deepest.About.Number) {
+			deepest = d
+		}
+	}
+	return deepest
+}
+
+// noteDrop begins the wait for settlement, unless those blocks have one already.
+func (l *look) noteDrop(proven Suspicion) {
+	covers := func(d *drop) bool { return d.About.Number <= proven.About.Number && d.last.Equal(l.now) }
+	if proven.Since.IsZero() || slices.ContainsFunc(l.drops, covers) {
+		return
+	}
+	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return l.now.Sub(d.last) > maxBreak })
+	if len(l.drops) < maxDrops {
+		l.drops = append(l.drops, &drop{Suspicion: proven, last: l.now, newest: l.state.Newest()})
+	}
+}
+
+// holds brings a drop up to date, and reports whether it is still proof.
+func (l *look) holds(d *drop) bool {
+	nodes, first, top := l.nodes.evenFrozen(), max(d.About.Number, l.agreed.Posted+1), l.agreed.Live
+	if d.overdue {
+		nodes, top = l.nodes.deciding(l.nodes.Agree), l.agreed.Top
+	}
+	if through, any := nodes.StandsThrough(l.agreed, Lately(l.now)); any {
+		first = max(first, through+1)
+	}
+	// A rival also replaces the blocks above one that is posted, or stands. A node that is low then shows only that it is behind.
+	if first > top || d.overdue && first != d.About.Number {
+		return false
+	}
+	d.About = l.agreed.At(first)
+	lacks := func(r *Reading) bool { return !r.Has(d.About) }
+	if l.Ask = append(l.Ask, d.Since); l.now.Sub(d.last) <= maxBreak && nodes.Concur(Lately(l.now), lacks) {
+		d.last, d.newest = l.now, l.state.Newest()
+	}
+	return l.now.Sub(d.last) <= momentAge // The chain may have gone back unheard, and posted the block.
+}
+
+// announcement is one that waits in the agreed state, and since when this validator has known of it.
+type announcement struct {
+	safety.Rewind
+	wait Suspicion
+}
+
+// announced returns the record for the deepest announcement whose blocks may fall, or nil. One that fells blocks comes before any that does not.
+func (l *look) announced() *safety.Rewind {
+	c, known := l.agreed.chain, l.announcements
+	l.announcements = nil
+	var ready *safety.Rewind
+	for _, r := range c.Announcements() {
+		a := &announcement{r, Suspicion{About: r.First, Since: l.now}}
+		if k := slices.IndexFunc(known, func(a *announcement) bool { return a.Rewind == r }); k >= 0 {
+			a = known[k]
+		}
+		l.announcements = append(l.announcements, a)
+		if !l.unposted(&a.wait) || c.MayBePosted(r.First) {
+			continue
+		}
+		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
+			r.Basis = new(l.state.Basis(l.index))
+			ready = &r
+		}
+	}
+	return ready
+}
+
+// lostItsBatch returns an abandoned chain's first block that may fall for that, or zero.
+func (l *look) lostItsBatch() api.Block {
+	if l.unsettled.note(l.agreed.chain.Unsettled(), l.now); l.unsettled.Since.IsZero() || !l.unposted(&l.unsettled) {
+		return api.Block{}
+	}
+	return l.unsettled.About
+}
+
+// unposted is [Suspicion.Unposted], and has settlement asked.
+func (l *look) unposted(s *Suspicion) bool {
+	unposted := s.Unposted(l.index, l.settlement, l.now)
+	if l.AskSettlement = append(l.AskSettlement, s.Due(MaxLag)); !unposted {
+		l.noteWait(s)
+	}
+	return unposted
+}
+
+// noteWait tells the operator of the suspicion that has waited longest for settlement.
+func (l *look) noteWait(s *Suspicion) {
+	if l.Waiting.Since.IsZero() || s.Since.Before(l.Waiting.Since) {
+		l.Waiting = Suspicion{About: s.About, Since: s.Since}
+	}
+}

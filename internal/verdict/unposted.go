@@ -1,0 +1,178 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// A chain that leaves a posted block has not rolled it back, and a batch may be on settlement long before it is agreed.
+// So blocks fall as unposted on one of two facts, and never because time has passed:
+//
+//   - Settlement was read. Agree of its nodes were asked MaxLag after the blocks were dropped, and the agreed log has all that they showed.
+//   - Settlement is unreached. Every live validator says so, and none has seen a batch of the blocks. The promises count those as unposted.
+//
+// Settlement that answers but is slow is neither. The blocks then stay in doubt for as long as that lasts.
+
+// Settlement is what a validator knows of settlement.
+type Settlement struct {
+	*Nodes
+	Agreed Agreed
+	Outage Outage
+	// Seen, unless nil, reports whether some validator has read a batch of a chain's block that is not agreed.
+	Seen func(chain int, b api.Block) bool
+}
+
+// Outage is the word of every live validator that none of them reaches settlement. The zero Outage is no such word.
+type Outage struct {
+	// Asked is when they were asked, and Lasted for how long it had been so.
+	Asked  time.Time
+	Lasted time.Duration
+}
+
+// stands reports whether the agreed head stands, and with it every posted block.
+func (s Settlement) stands(w Window) bool { return s.Stands(s.Agreed.At(s.Agreed.Top), w) }
+
+func (s Settlement) recorded(w Window) bool { return s.Recorded(s.Agreed, w) }
+
+// Unposted reports whether a chain's blocks may fall as unposted, from the one that the suspicion is about. They were dropped by its time.
+func (s *Suspicion) Unposted(chain int, settlement Settlement, now time.Time) bool {
+	if settlement.Agreed.settlement.SettlementStale() || settlement.Seen != nil && settlement.Seen(chain, s.About) {
+		return false // After a restore any block may be posted, and no clock runs.
+	}
+	patience, outage := unreachedLasts, settlement.Outage
+	if s.overdue {
+		patience = overdueUnreachedLasts
+	}
+	return s.Read(settlement, now) || outage.Lasted >= patience && !outage.Asked.Before(s.settlementDue(now))
+}
+
+// Read reports whether the agreed log has every batch that was on settlement at the suspicion's time.
+func (s *Suspicion) Read(settlement Settlement, now time.Time) bool {
+	return !settlement.readAt(settlement.Agreed).Before(s.settlementDue(now)) && s.Proven(now, settlement.Nodes)
+}
+
+// settlementDue returns the time from which settlement's replies count. Later blocks of settlement do not move it. It moves only
+// so that a notice is true of a recent moment.
+func (s *Suspicion) settlementDue(now time.Time) time.Time {
+	return later(s.Due(MaxLag), now.Add(MaxLag-momentAge))
+}
+
+// readAt returns the latest time at which Agree of settlement's nodes were asked, and showed only blocks that an agreed branch has.
+func (n *Nodes) readAt(agreed Agreed) time.Time {
+	times := make([]time.Time, len(n.Readings))
+	for k, r := range n.Readings {
+		if r.Tip == agreed.At(agreed.Top) && !r.stay.behind && n.Heard(r, lastReplies) {
+			times[k] = r.Asked
+		}
+		for s := range r.stays {
+			if !s.behind && !agreed.lacks(s.tip) && !n.stoodStill(s.level.Sub(s.shown)) {
+				times[k] = later(times[k], s.level)
+			}
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)-n.Agree]
+}
+
+// Reaches reports whether Agree of settlement's nodes may be healthy. heard has the readings of those that answer.
+// reading has the heads of any others that have answered, and whose branches are still being read.
+//
+// Healthy nodes keep up with each other. So one that is honest, beside one that is dead, is not made up for by one that lies or trails.
+func Reaches(heard []*Reading, reading []api.Block, agree int, agreed Agreed) bool {
+	heard = slices.DeleteFunc(slices.Clone(heard), func(r *Reading) bool {
+		return r.stay.behind || r.lacks.lasts(r.Asked) && !agreed.lacks(r.Tip)
+	})
+	return len(reading) >= agree || slices.ContainsFunc(heard, func(one *Reading) bool {
+		count := 0
+		for _, r := range heard {
+			if r.keepsUpWith(one) && one.keepsUpWith(r) {
+				count++
+			}
+		}
+		for _, head := range reading {
+			if one.Has(head) {
+				count++
+			}
+		}
+		return count >= agree
+	})
+}
+
+// keepsUpWith reports whether a node has any of the heads that another showed in the MaxLag before it was asked, or since.
+func (r *Reading) keepsUpWith(other *Reading) bool {
+	if r.Head() != r.Tip && other.Head() != other.Tip {
+		return r.Has(other.Head()) || other.Has(r.Head()) // Both are further ahead than is read at once.
+	}
+	for s := range other.stays {
+		if r.Has(s.tip) {
+			return true
+		} else if r.Asked.Sub(s.shown) > MaxLag {
+			return false
+		}
+	}
+	return true
+}
+
+// Listener times for how long one validator has tried in vain to reach settlement. The zero Listener has yet to begin.
+type Listener struct {
+	// It has run without a pause from awake to looked. reached is when it, or a peer, last reached settlement.
+	awake, looked, reached time.Time
+	reaches                bool
+}
+
+// Testimony is what a validator tells the others of that. It has no times, only their lengths.
+type Testimony struct {
+	// Reaches is set if it reaches settlement itself.
+	Reaches bool
+	// Unreached is for how long it has known of no validator that does. It has been able to tell for Listened.
+	Unreached, Listened time.Duration
+}
+
+// Look notes whether the validator reaches settlement. It is called at least every LookPace.
+func (l *Listener) Look(reaches bool, now time.Time) {
+	if l.looked.IsZero() || Age(l.looked, now) > MaxLag {
+		l.awake = now.Add(firstContact)
+	}
+	if l.looked, l.reaches = now, reaches; reaches {
+		l.awake, l.reached = earlier(l.awake, now), now
+	}
+}
+
+// Hear notes a peer's testimony. That passes it on to any validator which cannot ask that peer.
+func (l *Listener) Hear(t Testimony, now time.Time) {
+	if t.Reaches {
+		l.reached = now
+	}
+}
+
+// Testify returns what the validator has to say.
+func (l *Listener) Testify(now time.Time) Testimony {
+	t := Testimony{Reaches: l.reaches, Unreached: min(now.Sub(l.reached), time.Hour)}
+	if l.reaches {
+		t.Unreached = 0
+	}
+	if !l.looked.IsZero() && Age(l.looked, now) <= MaxLag {
+		t.Listened = max(0, now.Sub(l.awake))
+	}
+	return t
+}
+
+// OutageOf sums up what every live validator said when it was asked. Most voters must have listened throughout, so that a
+// validator which is cut off decides nothing. The rest need not, so that one which keeps restarting holds nothing up.
+func OutageOf(asked time.Time, voters, readers []Testimony, quorum int) Outage {
+	if len(voters) < quorum {
+		return Outage{}
+	}
+	var listened []time.Duration
+	for _, t := range voters {
+		listened = append(listened, t.Listened)
+	}
+	slices.Sort(listened)
+	outage := Outage{Asked: asked, Lasted: listened[len(listened)-quorum]}
+	for _, t := range slices.Concat(voters, readers) {
+		outage.Lasted = min(outage.Lasted, t.Unreached)
+	}
+	return outage
+}
