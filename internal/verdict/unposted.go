@@ -100,13 +100,13 @@ func Reaches(heard []*Reading, reading []api.Block, agree int, agreed Agreed) bo
 	})
 }
 
-// keepsUpWith reports whether a node has any of the heads that another showed in the MaxLag before it was asked, or since.
+// keepsUpWith reports whether a node has shown any of the heads that another showed in the MaxLag before it was asked, or since.
 func (r *Reading) keepsUpWith(other *Reading) bool {
 	if r.Head() != r.Tip && other.Head() != other.Tip {
 		return r.Has(other.Head()) || other.Has(r.Head()) // Both are further ahead than is read at once.
 	}
 	for s := range other.stays {
-		if r.Has(s.tip) {
+		if r.showed(s.tip) {
 			return true
 		} else if r.Asked.Sub(s.shown) > MaxLag {
 			return false
