@@ -104,7 +104,7 @@ func (s *State) Checkpoint() []byte {
 
 func (c *chain) save() savedChain {
 	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread), Voided: c.voided}
-	saved.Waiting = append([]Rewind{}, c.waiting...)
+	saved.Waiting = append([]Rewind(nil), c.waiting...) // nil, and so left out, if there is none
 	for _, b := range entries(c.gone) {
 		saved.Gone = append(saved.Gone, b)
 	}

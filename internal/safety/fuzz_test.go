@@ -130,6 +130,9 @@ func (l liar) record() safety.Record {
 	c, basis := l.state.Chain(int(chain)), l.state.Basis(int(chain))
 	switch l.pick(17) {
 	case 4:
+		if l.pick(2) == 1 {
+			return &safety.Announce{Chain: chain, First: b.Block, Last: l.block(chain).Block}
+		}
 		return &safety.Rewind{Chain: chain, First: b.Block, Last: l.block(chain).Block}
 	case 5:
 		return &safety.Abandon{Chain: chain, Basis: basis, Last: b.Block, Force: l.pick(4) == 1, Retire: l.pick(8) == 1}

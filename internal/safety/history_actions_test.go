@@ -117,7 +117,11 @@ func (h *history) announceRewind() {
 	h.count("announcement of unseen blocks", !h.model.of(first).seen)
 	h.moveTo(last)
 	h.moveTo(first.parent)
-	h.send(h.observeRewind(first, last))
+	if h.oneIn(2) {
+		h.send(h.observeRewind(first, last))
+	} else {
+		h.send(h.observeAnnouncement(first, last))
+	}
 	if h.oneIn(2) {
 		h.show(h.below(last, 2))
 	}
@@ -288,6 +292,12 @@ func (h *history) resolve() {
 			h.sendTwice(h.observeMisplaced(posted.ancestor(posted.real().number + 1)))
 		} else if conflict != nil && !h.oneIn(4) {
 			h.send(h.observeConflict(i))
+		}
+		if first := h.model.lostItsBatch(i); first != nil {
+			h.count("an abandoned chain's lost batch fell", h.send(h.observeLostBatch(first)))
+		}
+		if waiting := h.model.chains[i].waiting; len(waiting) > 0 {
+			h.count("an announcement that waited was taken", h.send(h.observeUnposted(waiting[h.pick(len(waiting))])))
 		}
 	}
 }

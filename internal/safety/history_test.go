@@ -22,6 +22,7 @@ var mustOccur = []string{
 	"notice: abandoned", "abandoned chain returned", "announcement of unseen blocks", "fallen blocks kept out",
 	"notice: voided", "batch displaced published blocks", "chain sent back", "misplaced block ended a batch", "batch read late",
 	"abandon upheld later", "chain readmitted", "block fell by its declaration", "block returned to a fallen source", "restored chain caught up",
+	"an abandoned chain's lost batch fell", "an announcement that waited was taken",
 	"order withdrawn", "cycle through two blocks of one chain",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
@@ -33,7 +34,7 @@ var mustOccur = []string{
 func heldRecords() (kinds []string) {
 	for _, record := range []safety.Record{
 		&safety.Head{}, &safety.Fall{}, &safety.SendBack{}, &safety.Digest{}, &safety.Refutation{}, &safety.Settlement{}, &safety.Postings{},
-		&safety.Misplaced{}, &safety.Abandon{}, &safety.Readmit{}, &safety.Void{}, &safety.Rewind{}, &safety.ConfirmChains{},
+		&safety.Misplaced{}, &safety.Abandon{}, &safety.Readmit{}, &safety.Void{}, &safety.Announce{}, &safety.Rewind{}, &safety.ConfirmChains{},
 	} {
 		kinds = append(kinds, heldRecord(record, true), heldRecord(record, false))
 	}

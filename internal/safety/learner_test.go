@@ -92,6 +92,8 @@ func (l *learner) readBatches(chain int) bool {
 		return l.send(l.observeMisplaced(conflict))
 	case conflict != nil && l.settlementStands():
 		return l.send(l.observeConflict(chain))
+	case l.model.lostItsBatch(chain) != nil && l.settlementStands():
+		return l.send(l.observeLostBatch(l.model.lostItsBatch(chain)))
 	}
 	return l.firstUnread(chain) != nil && l.send(l.observePosting(chain))
 }

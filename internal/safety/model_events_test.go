@@ -34,6 +34,7 @@ func (m *model) seeHead(tip *block) {
 		c.stale = c.stale && m.stale
 		return
 	}
+	unshown := m.clone()
 	if m.show(tip, false); c.top.extends(tip) && tip != c.top {
 		return // The nodes are behind.
 	}
@@ -42,6 +43,10 @@ func (m *model) seeHead(tip *block) {
 		top = top.parent
 	}
 	m.drop(fork(top, c.top))
+	kept, top := top, m.unannounced(top, tip)
+	for b := kept; b != top; b = b.parent {
+		*m.of(b) = *unshown.of(b) // It is left until its announcement has been decided.
+	}
 	for _, b := range top.path()[c.top.number+1:] {
 		m.join(b)
 	}
@@ -50,7 +55,7 @@ func (m *model) seeHead(tip *block) {
 		return a.last.number <= final || top.extends(a.first) && a.first.number >= final && top.number > a.last.number
 	})
 	m.demandSoundTop(c)
-	m.remind(tip, top.number+1)
+	m.remind(tip, kept.number+1)
 }
 
 // show notes that a chain's nodes have shown a branch. If a notice tells them to leave it, its blocks count as reported.
@@ -141,16 +146,13 @@ func (a *announcement) without(drop func(*announcement) bool) *announcement {
 
 func (m *model) seeRewind(first, last *block, joins int) {
 	c := &m.chains[first.chain]
-	newer := joins > 0 && m.of(c.top).joined > joins
-	builtUpon := c.top.extends(first) && ((c.top.number >= last.number || newer) && c.top != last || m.of(last).seen && !m.of(last).canonical)
-	repeated := c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
-	if first.number <= m.settled(first.chain).number || m.of(first).invalid || builtUpon || repeated {
+	if m.needless(first, last, joins) {
 		return
 	}
 	if c.top.extends(first) {
 		m.seeRollback(first, api.CauseRollback)
 	}
-	c.announced = &announcement{first, last, c.announced}
+	m.keep(dropped{first, last})
 }
 
 // mayLink reports whether news of a block's sources can still count.

@@ -112,6 +112,7 @@ func (m *model) finish() {
 	for m.upholdAnAbandon() {
 		m.settle()
 	}
+	m.reviewAnnouncements()
 	m.announce()
 	m.before = m.levels()
 	if m.noteCaughtUp(); m.upholdAnAbandon() {

@@ -124,7 +124,7 @@ func (h *harness) observeAstray(tip *block) observation {
 	}
 }
 
-// observeRewind is a sequencer's word that it has dropped some blocks.
+// observeRewind fells blocks that a sequencer has dropped, with no wait before it.
 func (h *harness) observeRewind(first, last *block) observation {
 	joins := h.model.joins
 	return observation{

@@ -101,6 +101,8 @@ func (s *script) do(words []string) {
 		"omit":       func(args []string) { s.addBatches(args); s.showSettlement(1 << chainNamed(args[0])) },
 		"read":       func(args []string) { s.send(s.observePosting(chainNamed(args[0]))) },
 		"announce":   s.announce,
+		"doubt":      s.doubt,
+		"unposted":   s.unposted,
 		"abandon":    s.abandon,
 		"readmit":    func(args []string) { s.send(s.observeReadmit(chainNamed(args[0]))) },
 		"void":       each(func(b *block) { s.send(s.observeVoid(b)) }),
@@ -265,6 +267,21 @@ func (s *script) restore([]string) {
 func (s *script) announce(args []string) {
 	ends := strings.Split(args[0], "..")
 	s.send(s.observeRewind(s.block(ends[0]), s.block(ends[len(ends)-1])))
+}
+
+// doubt takes the same, and has the announcement wait.
+func (s *script) doubt(args []string) {
+	ends := strings.Split(args[0], "..")
+	s.send(s.observeAnnouncement(s.block(ends[0]), s.block(ends[len(ends)-1])))
+}
+
+// unposted fells the blocks of a chain's oldest announcement that waits, or else those that have lost their batch.
+func (s *script) unposted(args []string) {
+	if chain := chainNamed(args[0]); len(s.model.chains[chain].waiting) > 0 {
+		s.send(s.observeUnposted(s.model.chains[chain].waiting[0]))
+	} else {
+		s.send(s.observeLostBatch(s.model.lostItsBatch(chain)))
+	}
 }
 
 func (s *script) contradictFinality([]string) {

@@ -45,7 +45,7 @@ func TestAWitnessCountsTheTimeForWhichItWasSuspended(t *testing.T) {
 	woken := moved.Add(time.Minute)
 	// The package time offers no way to stop a monotonic clock. Its reading is a Time's second word.
 	(*[2]int64)(unsafe.Pointer(&woken))[1] -= int64(59 * time.Second)
-	if woken.Sub(moved) != time.Second || age(moved, woken) != time.Minute {
-		t.Errorf("the move is %v old, and %v by the monotonic clock", age(moved, woken), woken.Sub(moved))
+	if woken.Sub(moved) != time.Second || verdict.Age(moved, woken) != time.Minute {
+		t.Errorf("the move is %v old, and %v by the monotonic clock", verdict.Age(moved, woken), woken.Sub(moved))
 	}
 }

@@ -114,16 +114,6 @@ func TestAChainThatBuildsNothingRefutesOnceItHasStayedLowForAsLongAsARollbackTak
 	}
 }
 
-func TestAPostedBlockRefutesWithNoSignOfLifeOnlyIfNoneCouldComeInTime(t *testing.T) {
-	const quick, slow = quickBlockTime, 12 * time.Second
-	for blockTimes, want := range map[[2]time.Duration]bool{{quick, slow}: false, {slow, quick}: false, {slow, slow}: true} {
-		s := newStepScene(t, blockTimes[0], blockTimes[1])
-		if s.post(s.blocks[1:]...); s.refutes(Finding{Block: s.state.Chain(0).At(1)}, s.now) != want {
-			t.Errorf("with block times of %v, that it refutes should be %v", blockTimes, want)
-		}
-	}
-}
-
 func TestAPostedBlockRefutesNothingWhileSettlementIsSilent(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.post(s.blocks[1:]...)
@@ -169,5 +159,15 @@ func TestAReplicaThatKeepsABlockWhichTheSequencerDroppedHoldsUpNoRefutation(t *t
 	}
 	if s.show(dipLasts, [3]string{"2", "3'"}); !s.refutes([3]string{"2", "3'"}) {
 		t.Error("it does not once that node has stayed low for long enough")
+	}
+}
+
+func TestAPostedBlockRefutesNothingWithNoSignOfLifeHoweverSlowItsSourcesAre(t *testing.T) {
+	const quick, slow = quickBlockTime, 12 * time.Second
+	for _, blockTimes := range [][2]time.Duration{{quick, slow}, {slow, quick}, {slow, slow}} {
+		s := newStepScene(t, blockTimes[0], blockTimes[1])
+		if s.post(s.blocks[1:]...); s.refutes(Finding{Block: s.state.Chain(0).At(1)}, s.now) {
+			t.Errorf("with block times of %v, it refutes", blockTimes)
+		}
 	}
 }

@@ -21,7 +21,7 @@ func (l *look) displacedFrom() uint64 {
 	if final := l.settlement.Agreed.Final; in.Number < final {
 		in = l.settlement.Agreed.At(final)
 	}
-	if !l.settlement.Stands(in, l.settlementLive(&l.displaced)) || !l.proven(&l.displaced, l.settlement.Nodes) {
+	if !l.settlement.Stands(in, l.settlementLive(&l.displaced)) || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes) {
 		l.noteWait(&l.displaced)
 		return 0
 	}

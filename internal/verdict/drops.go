@@ -75,8 +75,8 @@ func (l *look) holds(d *drop) bool {
 	return l.now.Sub(d.last) <= momentAge // The chain may have gone back unheard, and posted the block.
 }
 
-// announcement is one that waits in the agreed state, and since when this validator has known of it.
-type announcement struct {
+// awaited is an announcement that waits in the agreed state, and since when this validator has known of it.
+type awaited struct {
 	safety.Rewind
 	wait Suspicion
 }
@@ -87,8 +87,8 @@ func (l *look) announced() *safety.Rewind {
 	l.announcements = nil
 	var ready *safety.Rewind
 	for _, r := range c.Announcements() {
-		a := &announcement{r, Suspicion{About: r.First, Since: l.now}}
-		if k := slices.IndexFunc(known, func(a *announcement) bool { return a.Rewind == r }); k >= 0 {
+		a := &awaited{r, Suspicion{About: r.First, Since: l.now}}
+		if k := slices.IndexFunc(known, func(a *awaited) bool { return a.Rewind == r }); k >= 0 {
 			a = known[k]
 		}
 		l.announcements = append(l.announcements, a)

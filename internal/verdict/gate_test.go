@@ -130,13 +130,16 @@ func TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing(t *testing.T) {
 	s := newSettlementScene(t)
 	s.nodes.Readings = s.nodes.Readings[:2]
 	suspicion := Suspicion{Since: s.now}
-	for branch := s.grow(s.head, 12); s.now.Sub(suspicion.Since) < 2*MaxLag; s.now = s.now.Add(LookPace) {
+	var listener Listener
+	for branch := s.grow(s.head, 12); s.now.Sub(suspicion.Since) < MaxLag+unreachedLasts+2*LookPace; s.now = s.now.Add(LookPace) {
 		if s.now.Sub(suspicion.Since)/LookPace%3 == 0 {
 			branch = append(branch[1:], s.child(branch[len(branch)-1], s.now))
 		}
 		s.says(0, branch[len(branch)-1], 0)
 		record := s.says(1, branch[0], 0)
-		if suspicion.Unposted(Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}, s.now) {
+		settlement := Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}
+		listener.Look(reaches(settlement, s.now), s.now)
+		if settlement.Outage = OutageOf(s.now, []Testimony{listener.Testify(s.now)}, nil, 1); suspicion.Unposted(0, settlement, s.now) {
 			return
 		}
 		if record != nil {
@@ -154,7 +157,7 @@ func TestARollbackWaitsForABlockThatOneNodeOfSettlementShows(t *testing.T) {
 		s.says(0, next, 0)
 		s.says(1, s.head, 0)
 		s.says(2, s.head, 0)
-		passed = suspicion.Unposted(Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}, s.now)
+		passed = suspicion.Unposted(0, Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}, s.now)
 	}
 	if waited := s.now.Sub(suspicion.Since); waited < MaxLag || waited > MaxLag+2*LookPace {
 		t.Errorf("it waits %v for the others to follow", waited)

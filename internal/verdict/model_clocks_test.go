@@ -42,7 +42,7 @@ func (m *model) awaitInGap(c cause, limit time.Duration, able func(*validator) b
 		return
 	}
 	if clock.lasted += step; gap != "" {
-		clock.excused, clock.gap = clock.excused+step, gap
+		clock.excused, clock.gap = min(clock.excused+step, gapLimit(m, gap)), gap
 	}
 	switch over := clock.lasted - clock.limit; {
 	case over > clock.excused:
@@ -50,6 +50,14 @@ func (m *model) awaitInGap(c cause, limit time.Duration, able func(*validator) b
 	case over > 0 && over <= step:
 		m.reached[clock.gap]++
 	}
+}
+
+// gapLimit bounds the time that a gap can take. A conflict waits for one block of settlement, and no more.
+func gapLimit(m *model, gap string) time.Duration {
+	if gap == gapConflict {
+		return m.pace[ofSettlement]
+	}
+	return historySpan
 }
 
 // ifNoBlockFor returns a gap if the chain's next block has been awaited for longer than some time.
@@ -60,9 +68,19 @@ func (m *model) ifNoBlockFor(span time.Duration, gap string) string {
 	return ""
 }
 
+// ifSettlementIsSlow returns a gap if settlement's next block may not come within a cascade.
+func (m *model) ifSettlementIsSlow(gap string) string {
+	if m.pace[ofSettlement] > timeToWait {
+		return gap
+	}
+	return ""
+}
+
 func reachesChain(v *validator) bool      { return v.reaches(ofChain) }
 func reachesSettlement(v *validator) bool { return v.reaches(ofSettlement) }
-func reachesBoth(v *validator) bool       { return v.reaches(ofChain) && v.reaches(ofSettlement) }
+
+// reachesBoth lets another validator be the one that reaches settlement.
+func reachesBoth(v *validator) bool { return v.reaches(ofChain) && v.anyValidator(reachesSettlement) }
 
 // firstReplaced returns the lowest agreed block, from a height to the last live one, that a head replaces.
 func firstReplaced(agreed Agreed, from uint64, head *treeBlock) (first api.Block, any bool) {
@@ -84,10 +102,8 @@ func (m *model) checkClocks() {
 			m.checkConsumersClock(c)
 		}
 	}
-	for _, v := range m.validators {
-		for _, a := range v.announced {
-			m.await(cause{"an announcement", a.record.First, v}, cascadeTime, func(other *validator) bool { return other == v && v.well() })
-		}
+	for _, a := range m.state.Chain(0).Announcements() {
+		m.await(cause{what: "an announcement", block: a.First}, cascadeTime, (*validator).well)
 	}
 }
 
@@ -119,7 +135,11 @@ func (m *model) checkChainsClocks() {
 		if settled.at(first.Number).published {
 			limit += m.leftWait(first.Number)
 		}
-		m.await(cause{what: "a conflict", block: first}, limit, reachesSettlement)
+		gap := ""
+		if !m.published.holds(settled.at(first.Number).Block()) || !m.anyValidator(reachesChain) {
+			gap = m.ifSettlementIsSlow(gapConflict)
+		}
+		m.awaitInGap(cause{what: "a conflict", block: first}, limit, reachesSettlement, gap)
 		return
 	}
 	first, any := firstReplaced(agreed, agreed.Final+1, m.published)

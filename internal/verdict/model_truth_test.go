@@ -17,12 +17,10 @@ const (
 // In these cases a validator has seen the same in two worlds, and the promises ask for opposite things in them.
 // They are counted, and not failed. journal/nodes.md gives the two worlds of each.
 const (
-	gapJustPosted     = "gap: a rollback of a block that was posted under MaxLag before the chain left it"
-	gapLastBlock      = "gap: a conflict that ended before the last block that it displaces was built"
-	gapRebuilt        = "gap: a consumer of a log that has reappeared falls, as frozen nodes show its source unbuilt"
-	gapSlowSettlement = "gap: a notice rests on a batch that slow settlement had dropped, behind frozen nodes"
-	gapNeverShown     = "gap: late, as a block that only a dropped batch had waits for the next block of a quick chain that has stalled"
-	gapStalledNext    = "gap: late, as a wrong message waits for the next block of a source that has stalled"
+	gapRebuilt     = "gap: a consumer of a log that has reappeared falls, as frozen nodes show its source unbuilt"
+	gapConflict    = "gap: late, as a conflict that its chain does not follow waits for the next block of slow settlement"
+	gapNeverShown  = "gap: late, as a block that only a dropped batch had waits for the next block of a quick chain that has stalled"
+	gapStalledNext = "gap: late, as a wrong message waits for the next block of a source that has stalled"
 )
 
 type judge struct {
@@ -48,7 +46,7 @@ func (m *model) anyValidator(is func(*validator) bool) bool {
 }
 
 func (m *model) keepMoment() {
-	if m.anyValidator(func(v *validator) bool { return v.reaches(ofChain) && v.reaches(ofSettlement) }) {
+	if m.anyValidator(reachesBoth) {
 		m.clock += step
 	}
 	blind := !m.anyValidator(func(v *validator) bool { return v.reaches(ofSettlement) })
@@ -104,8 +102,8 @@ func (m *model) recent(named ...api.Block) []moment {
 
 func (m *model) checkRecord(before *safety.State, record safety.Record, p *proposal) {
 	m.checkBranches(before)
-	if a, ok := record.(*safety.Rewind); ok {
-		m.announcements = append(m.announcements, a)
+	if a, ok := record.(*safety.Announce); ok {
+		m.announcements = append(m.announcements, &safety.Rewind{First: a.First, Last: a.Last})
 	}
 	notices, _ := m.state.Notices(before.LatestNotice())
 	for _, n := range notices {
@@ -172,31 +170,9 @@ func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety
 	switch {
 	case slices.ContainsFunc(m.recent(first, last, on), conflicts):
 		m.reached[map[bool]string{true: "sent back", false: "displaced by a batch"}[sentBack]]++
-	case slices.ContainsFunc(m.recent(first, on), conflicts) && m.settlementShowedSince(m.blocks[last.Hash].born, func(settled *treeBlock) bool { return settled.holds(on) }):
-		m.reached[gapLastBlock]++
-	case m.slowSettlementHidAReorganization(before, m.blocks[first.Hash].born):
-		m.reached[gapSlowSettlement]++
 	default:
 		m.fail("false conflict by %T: %s to %s, rebuild on %s", record, short(first), short(last), short(on))
 	}
-}
-
-// settlementShowedSince reports whether Agree nodes of settlement had such a settled head, each at some time or later. With fewer, a validator could have known better.
-func (m *model) settlementShowedSince(at time.Time, is func(settled *treeBlock) bool) bool {
-	nodes := m.sources[ofSettlement]
-	return nodes.count(func(n *node) bool {
-		since := n.asOf(at).at
-		return slices.ContainsFunc(n.changes, func(c timedHead) bool { return !c.at.Before(since) && (c.head.born.IsZero() || is(c.head.settled)) })
-	}) >= nodes.config.Agree
-}
-
-// slowSettlementHidAReorganization reports whether the agreed settled head was no longer settled when a block was
-// published, though Agree nodes of settlement said so for longer than healthy ones can. Their next block would have come too late to wait for.
-func (m *model) slowSettlementHidAReorganization(before *safety.State, born time.Time) bool {
-	agreed, nodes := AgreedSettlement(before), m.sources[ofSettlement]
-	head, settled := agreed.At(agreed.Top), before.Chain(0).At(before.Chain(0).Posted()).Block
-	holders := nodes.count(func(n *node) bool { return n.asOf(born.Add(MaxLag)).head.holds(head) })
-	return m.pace[ofSettlement] > timeToWait && !m.momentAt(born).settlement.settled.holds(settled) && holders >= nodes.config.Agree
 }
 
 // checkRollback demands that the chain left a block that was not posted, or that the exception for a low head applies.
@@ -215,11 +191,6 @@ func (m *model) checkRollback(before *safety.State, fall api.Fall, record safety
 		m.reached["rollback: a rival"]++
 	case slices.ContainsFunc(recent, func(t moment) bool { return left(t) && t.blind }):
 		m.reached["rollback: settlement is out of reach"]++
-	case slices.ContainsFunc(recent, func(t moment) bool {
-		unposted := func(settled *treeBlock) bool { return !settled.holds(first.Block()) }
-		return left(t) && unposted(m.momentAt(t.at.Add(-MaxLag)).settlement.settled) && m.settlementShowedSince(t.at, unposted)
-	}):
-		m.reached[gapJustPosted]++
 	default:
 		m.fail("false rollback by %T, left %t: %v to %s", record, slices.ContainsFunc(recent, left), first, short(*fall.LastReplaced))
 	}
@@ -231,8 +202,6 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	switch n := c.claim.BlockNumber; {
 	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].showUnbuilt(source, n, c.born.Add(MaxLag), p.judged):
 		m.reached[gapRebuilt]++
-	case !wrong && m.slowSettlementHidAReorganization(before, c.born):
-		m.reached[gapSlowSettlement]++
 	case !wrong:
 		m.fail("false refutation of %v, with %s lost", c, short(r.Lost))
 	case n <= source.Posted():

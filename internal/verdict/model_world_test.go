@@ -178,7 +178,7 @@ func (m *model) rewind(to, floor *treeBlock) {
 	m.publish("rewinds to", to)
 	m.due[ofChain] = m.now.Add(oneOf(m, step, 100*time.Millisecond, m.pace[ofChain], 12*time.Second))
 	if m.chance(0.25) {
-		oneOf(m, m.validators...).hear(&safety.Rewind{First: last.at(to.Number + 1).Block(), Last: last.Block()})
+		oneOf(m, m.validators...).hear(&safety.Announce{First: last.at(to.Number + 1).Block(), Last: last.Block()})
 	}
 }
 

@@ -60,9 +60,15 @@ func (s *scene) apply(record safety.Record) {
 	}
 }
 
+// rule tests only the chain's part of a rollback. unposted_test.go has settlement's.
 func (s *scene) rule() Ruling {
-	return s.gate.Chain(s.state, 0, &s.nodes, quietSettlement(s.state, s.now), s.now)
+	settlement := quietSettlement(s.state, s.now)
+	settlement.Outage = noWait(s.now)
+	return s.gate.Chain(s.state, 0, &s.nodes, settlement, s.now)
 }
+
+// noWait is a word from the future, on which any block that is not agreed to be posted may fall at once.
+func noWait(now time.Time) Outage { return Outage{Asked: now.Add(time.Hour), Lasted: time.Hour} }
 
 // poll has each node show a head, after some time.
 func (s *scene) poll(after time.Duration, heads ...*treeBlock) {
@@ -185,7 +191,7 @@ func TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise(t *testing.T) {
 	s.shows(s.blocks[2], dipLasts-time.Second)
 	s.shows(s.blocks[3], dipLasts/2)
 	s.now = s.now.Add(time.Minute)
-	s.shows(s.blocks[3], time.Second)
+	s.shows(s.blocks[3], dipLasts/2+time.Second)
 	s.want(s.blocks[9], 0)
 
 	// It comes down further. That is timed by itself.
@@ -411,30 +417,21 @@ func TestANodeThatWasSeenToShowABlockCanRollItBack(t *testing.T) {
 	s.want(s.blocks[1], 1)
 }
 
-// The chain goes back to a longer branch, and only then is the block that it has left agreed.
-func TestANodeThatLeftABlockBeforeItWasAgreedNeedNotMove(t *testing.T) {
-	s := newScene(t, 3)
-	s.nodes.BlockTime = 12 * time.Second
-	left := s.child(s.blocks[1], s.now)
-	s.poll(tick, left)
-	s.poll(tick, s.blocks[3])
-	s.othersReport(left)
-	if s.shows(s.blocks[3], MaxLag+2*tick); s.state.Chain(0).IsLive(left.Block()) {
-		t.Error("the block is still live")
-	}
-}
-
 // Settlement drops the batch. The node may have frozen on the rival before the chain built the posted block.
-func TestARivalUndoesABlockOfADroppedBatchWithNoSignOfLifeOnlyIfNoneCouldComeInTime(t *testing.T) {
-	for blockTime, falls := range map[time.Duration]bool{quickBlockTime: false, 12 * time.Second: true} {
+func TestARivalUndoesABlockOfADroppedBatchOnlyAfterASignOfLife(t *testing.T) {
+	for _, blockTime := range []time.Duration{quickBlockTime, 12 * time.Second} {
 		s := newScene(t, 1)
 		s.nodes.BlockTime = blockTime
 		unseen := s.child(s.blocks[1], s.now)
 		s.apply(s.posting(s.blocks[1], unseen))
 		s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
 		s.reorganize()
-		if s.shows(s.child(s.blocks[1], s.now), 2*MaxLag); s.state.Chain(0).IsLive(unseen.Block()) == falls {
-			t.Errorf("with blocks %v apart, that it falls should be %v", blockTime, falls)
+		rival := s.child(s.blocks[1], s.now)
+		if s.shows(rival, 2*MaxLag); !s.state.Chain(0).IsLive(unseen.Block()) {
+			t.Errorf("with blocks %v apart, it falls with none", blockTime)
+		}
+		if s.shows(s.child(rival, s.now), tick); s.state.Chain(0).IsLive(unseen.Block()) {
+			t.Errorf("with blocks %v apart, it does not fall with one", blockTime)
 		}
 	}
 }

@@ -16,6 +16,10 @@ import (
 const (
 	tick           = 10 * time.Millisecond
 	modelBlockTime = 2 * time.Second
+	// quickBlockTime is the longest for which a wait for the next block fits in a cascade.
+	quickBlockTime = 7 * time.Second
+	// forEver is longer than any wait that has an end.
+	forEver = 2 * time.Minute
 )
 
 var epoch = time.Unix(1_700_000_000, 0)

@@ -1,0 +1,71 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALoanHasOnlyRepliesThatWereAskedForAfterItsQuestion(t *testing.T) {
+	s := newSceneOfThree(t, 40)
+	asked, rival := s.now.Add(tick), s.grow(s.blocks[30], 3)[3]
+	s.poll(2*tick, rival, s.blocks[40])
+	lent := (*Nodes)(nil).Borrow(s.nodes.Lend(s.agreed(), asked), epoch, epoch, s.agreed())
+	if r := lent.Readings; !r[0].Has(s.blocks[1].Block()) || r[0].Head() != rival.Block() || r[1].Tip != s.blocks[40].Block() || !r[2].Asked.IsZero() {
+		t.Errorf("the borrower has %v, %v and %v", r[0].Head(), r[1].Head(), r[2].Head())
+	} else if !r[0].Asked.Equal(epoch) {
+		t.Error("a reply is not dated by the borrower's question")
+	}
+}
+
+func TestANodeThatIsFrozenForALenderIsSoForItsBorrower(t *testing.T) {
+	s := newScene(t, 1)
+	s.nodes.BlockTime = time.Second
+	s.shows(s.blocks[1], (frozenAfterBlocks+1)*time.Second)
+	if lent := (*Nodes)(nil).Borrow(s.nodes.Lend(s.agreed(), s.now), s.now, s.now, s.agreed()); !lent.Silent(Lately(s.now)) {
+		t.Error("it is heard")
+	}
+}
+
+func TestAMalformedLoanChangesNothing(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	for name, spoil := range map[string]func(*Loan){
+		"too few must agree":  func(l *Loan) { l.Agree = 1 },
+		"too many must":       func(l *Loan) { l.Agree = 4 },
+		"headers with a hole": func(l *Loan) { l.Replies[0].Headers[1].Number, l.Replies[1].Headers[1].Number = 7, 7 },
+	} {
+		loan := s.nodes.Lend(s.agreed(), epoch)
+		spoil(&loan)
+		if lent := (*Nodes)(nil).Borrow(loan, s.now, s.now, s.agreed()); lent != nil && !lent.Silent(Lately(s.now)) {
+			t.Errorf("%s: it counts", name)
+		}
+	}
+}
+
+func TestALowHeadCountsForAsLongAsSomeValidatorWatchedIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The peer is asked so long before this validator's own watch begins. A block may be agreed in between.
+		unwatched time.Duration
+		newer     uint64
+		falls     bool
+	}{"without a break": {falls: true}, "with one": {unwatched: MaxLag}, "under an older head": {newer: 1}} {
+		s := newSceneOfThree(t, 2)
+		heads := []*treeBlock{s.blocks[1], s.blocks[2], s.blocks[2]}
+		s.eachShows(dipLasts-MaxLag, heads...)
+		lows := s.nodes.Lows(s.now)
+		lows[0].Newest -= c.newer
+		s.restart()
+		s.poll(tick, heads...)
+		s.nodes = *s.nodes.WatchedBy(lows, s.now.Add(-c.unwatched), s.now)
+		if s.eachShows(MaxLag+4*tick, heads...); (s.state.LatestNotice() == 1) != c.falls {
+			t.Errorf("%s: that it is a rollback should be %v", name, c.falls)
+		}
+	}
+}
+
+func TestAValidatorTellsOfNoLowHeadThatItHasStoppedWatching(t *testing.T) {
+	s := newScene(t, 2)
+	s.shows(s.blocks[1], MaxLag)
+	if len(s.nodes.Lows(s.now)) != 1 || len(s.nodes.Lows(s.now.Add(2*MaxLag))) != 0 {
+		t.Error("it does, or tells of none")
+	}
+}

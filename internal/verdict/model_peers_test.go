@@ -1,0 +1,80 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+)
+
+// What validators tell each other. In the product, packages watch and validator carry it.
+
+// loan is a question to a peer that is on its way.
+type loan struct {
+	from *validator
+	// asked is by the borrower's clock, and arrived by the lender's.
+	asked, arrived time.Time
+	agreed         Agreed
+}
+
+// reachesNow is what the validator believes, where reaches is the truth.
+func (v *validator) reachesNow(w *watch) bool {
+	heard := slices.DeleteFunc(slices.Clone(w.view.Readings), func(r *Reading) bool { return !w.view.Heard(r, Lately(v.clock)) })
+	return Reaches(heard, nil, w.view.Agree, agreedOf(v.replica, w.of))
+}
+
+// confer has the validator listen for settlement, and ask its live peers.
+func (v *validator) confer() {
+	for _, w := range v.watches {
+		w.reached = v.reachesNow(w)
+	}
+	v.listener.Look(v.watches[ofSettlement].reached, v.clock)
+	if !v.every(4 * step) {
+		return
+	}
+	asked := v.readClock()
+	var said []Testimony
+	for _, other := range v.validators {
+		if other.paused() {
+			continue
+		}
+		said = append(said, other.listener.Testify(other.clock))
+		v.listener.Hear(said[len(said)-1], v.clock)
+		if chain := &v.watches[ofChain].view; other != v {
+			*chain = *chain.WatchedBy(other.watches[ofChain].view.Lows(other.clock), asked, v.readClock())
+		}
+	}
+	// The model's log needs no majority, so one validator is a quorum.
+	v.outage = OutageOf(asked, said, nil, 1)
+	for _, w := range v.watches {
+		v.borrow(w)
+	}
+}
+
+func (v *validator) borrow(w *watch) {
+	lends := func(other *validator) bool { return !other.paused() && other.watches[w.of].reached }
+	if l := w.loan; l != nil && lends(l.from) {
+		theirs := &l.from.watches[w.of].view
+		if theirs.evenFrozen().Silent(Window{Since: l.arrived}) {
+			return
+		}
+		w.lent, w.lentAt = w.lent.Borrow(theirs.Lend(agreedOf(l.from.replica, w.of), l.arrived), l.asked, v.readClock(), l.agreed), v.clock
+		w.news = true
+	}
+	w.loan = nil
+	if k := slices.IndexFunc(v.validators, lends); k >= 0 && !w.reached {
+		from := v.validators[k]
+		w.loan = &loan{from, v.readClock(), from.readClock(), agreedOf(v.replica, w.of)}
+		from.watches[w.of].lendsFrom = from.clock
+	}
+}
+
+// evidence returns the readings that the gate and the refutations go by.
+func (v *validator) evidence(of int) *Nodes {
+	if w := v.watches[of]; !w.reached && w.lent != nil && v.clock.Sub(w.lentAt) < MaxLag {
+		return w.lent
+	}
+	return &v.watches[of].view
+}
+
+func (v *validator) settlementView() Settlement {
+	return Settlement{Nodes: v.evidence(ofSettlement), Agreed: AgreedSettlement(v.replica), Outage: v.outage}
+}

@@ -1,0 +1,286 @@
+package verdict
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// unpostedFalls has each way in which blocks fall as unposted. Each begins one, and returns how long its chain's part takes.
+var unpostedFalls = map[string]func(*stepScene) time.Duration{
+	"a rival":    func(s *stepScene) time.Duration { s.head = s.rival(3); return RivalLasts },
+	"a low head": func(s *stepScene) time.Duration { s.head = s.blocks[2]; return dipLasts },
+	"an announcement": func(s *stepScene) time.Duration {
+		s.apply(&safety.Announce{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+		return 0
+	},
+	"an abandoned chain's lost batch": func(s *stepScene) time.Duration {
+		s.post(s.blocks[1:]...)
+		s.apply(&safety.Abandon{Force: true})
+		s.reorganize()
+		replaced := *s.settlementHead
+		replaced.Hash, s.settlementHead = s.state.SettlementAt(replaced.Number).Hash, &replaced
+		return 0
+	},
+}
+
+func eachUnpostedFall(t *testing.T, test func(s *stepScene, chainsPart time.Duration)) {
+	for name, begin := range unpostedFalls {
+		t.Run(name, func(t *testing.T) {
+			s := newStepScene(t, 0, 0)
+			test(s, begin(s))
+		})
+	}
+}
+
+func TestSettlementIsAskedASecondAfterTheBlocksWereDropped(t *testing.T) {
+	eachUnpostedFall(t, func(s *stepScene, chainsPart time.Duration) {
+		s.givesNothing(chainsPart+MaxLag, "while settlement's node may trail a batch")
+		s.gives(4 * tick)
+	})
+}
+
+func TestARollbackWaitsForSettlementsNewsForAsLongAsItsNodesAnswer(t *testing.T) {
+	eachUnpostedFall(t, func(s *stepScene, _ time.Duration) {
+		s.settlementHead = s.child(s.settlementHead, s.now)
+		s.givesNothing(forEver, "while that block is unread")
+		s.record(s.settlementHead)
+		s.gives(tick)
+	})
+}
+
+func TestARollbackWaitsForSettlementWhileAnotherValidatorReachesIt(t *testing.T) {
+	eachUnpostedFall(t, func(s *stepScene, _ time.Duration) {
+		s.settlementHead, s.peer = nil, []Testimony{{Reaches: true, Listened: time.Hour}}
+		s.givesNothing(forEver, "while it does")
+		s.peer = []Testimony{{Unreached: unreachedLasts}}
+		s.gives(tick)
+	})
+}
+
+func TestABlockWhoseBatchHasBeenSeenIsNotUnposted(t *testing.T) {
+	eachUnpostedFall(t, func(s *stepScene, _ time.Duration) {
+		s.settlementHead, s.settlement.Seen = nil, func(int, api.Block) bool { return true }
+		s.givesNothing(forEver, "while its record is lost")
+		s.settlement.Seen = nil
+		s.gives(tick)
+	})
+}
+
+// Settlement's node shows a block that is never recorded, and then fails.
+func TestARollbackIsReportedOnceSettlementHasBeenUnreachedForAWhile(t *testing.T) {
+	for name, fail := range map[string]func(*stepScene) (noticedAfter time.Duration){
+		"it dies":              func(s *stepScene) time.Duration { s.settlementHead = nil; return MaxLag },
+		"it freezes":           func(s *stepScene) time.Duration { s.settlement.BlockTime = MaxLag / frozenAfterBlocks; return MaxLag },
+		"it comes back behind": func(s *stepScene) time.Duration { s.settlementHead = s.settlementHead.parent; return 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStepScene(t, 0, 0)
+			s.settlementHead = s.child(s.settlementHead, s.now)
+			s.look()
+			s.head = s.rival(3)
+			s.givesNothing(fail(s)+unreachedLasts-2*tick, "while the node may only be restarting")
+			s.gives(3 * tick)
+		})
+	}
+}
+
+func TestAPauseIsNoPartOfAnOutage(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head, s.settlementHead = s.rival(3), nil
+	s.givesNothing(MaxLag/4, "at first")
+	s.now = s.now.Add(time.Minute)
+	s.givesNothing(firstContact+unreachedLasts, "just after a pause")
+	s.gives(tick)
+}
+
+func TestALowHeadIsReportedInTimeThoughSettlementHasJustDied(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.blocks[2]
+	s.givesNothing(dipLasts, "while the node may yet rise")
+	s.settlementHead = nil
+	s.givesNothing(MaxLag+overdueUnreachedLasts-tick, "while settlement may yet answer")
+	s.gives(2 * tick)
+}
+
+func TestAnOutageNeedsMostVotersToHaveListened(t *testing.T) {
+	long, young, reaching := Testimony{Unreached: time.Minute, Listened: time.Minute}, Testimony{Unreached: time.Hour}, Testimony{Reaches: true}
+	for name, c := range map[string]struct {
+		voters, readers []Testimony
+		lasted          time.Duration
+	}{
+		"one is cut off from the others": {voters: []Testimony{long}, readers: []Testimony{long}},
+		"two have only just started":     {voters: []Testimony{long, young, young}},
+		"one keeps restarting":           {voters: []Testimony{long, long, young}, readers: []Testimony{young}, lasted: time.Minute},
+		"a reader reaches settlement":    {voters: []Testimony{long, long, long}, readers: []Testimony{reaching}},
+	} {
+		if got := OutageOf(epoch, c.voters, c.readers, 2).Lasted; got != c.lasted {
+			t.Errorf("%s: the outage has lasted %v", name, got)
+		}
+	}
+}
+
+func TestAValidatorPassesOnThatAPeerReachesSettlement(t *testing.T) {
+	var l Listener
+	now := epoch
+	for ; now.Sub(epoch) < time.Minute; now = now.Add(LookPace) {
+		l.Look(false, now)
+	}
+	if l.Hear(Testimony{Reaches: true}, now); l.Testify(now).Unreached != 0 || l.Testify(now).Reaches {
+		t.Errorf("it says %+v", l.Testify(now))
+	}
+}
+
+func TestOnlyNodesThatKeepUpWithEachOtherMayBeHealthy(t *testing.T) {
+	for name, c := range map[string]struct {
+		trails  time.Duration
+		madeUp  bool
+		reaches bool
+	}{"it trails a little": {trails: MaxLag - LookPace, reaches: true}, "it trails far": {trails: 2 * MaxLag}, "it lies": {madeUp: true}} {
+		s := newStepScene(t, 0, 0)
+		settlement := Settlement{Nodes: &Nodes{Agree: 2, Readings: unread(3)}, Agreed: AgreedSettlement(s.state)}
+		honest, second := s.grow(s.settlementHead, 100), s.grow(s.settlementHead, 100)
+		if !c.madeUp {
+			second = honest
+		}
+		for k := range 100 {
+			s.now = s.now.Add(LookPace)
+			for node, head := range []*treeBlock{honest[k], second[max(0, k-int(c.trails/LookPace))]} {
+				settlement.Readings[node] = read(settlement.Readings[node], head, settlement.Agreed, s.now)
+			}
+		}
+		if reaches(settlement, s.now) != c.reaches {
+			t.Errorf("%s: that settlement is reached should be %v", name, c.reaches)
+		}
+	}
+}
+
+func TestABranchThatIsBeingReadCountsOnlyIfAnotherNodeMayHaveIt(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	agreed, head, madeUp := AgreedSettlement(s.state), s.grow(s.settlementHead, 9)[9], s.grow(s.settlementHead, 9)[9]
+	honest := []*Reading{read(new(Reading), head, agreed, s.now)}
+	if !Reaches(honest, []api.Block{head.parent.Block()}, 2, agreed) || !Reaches(nil, []api.Block{head.Block(), madeUp.Block()}, 2, agreed) {
+		t.Error("settlement is not reached while a backlog is read")
+	}
+	if Reaches(honest, []api.Block{madeUp.Block()}, 2, agreed) {
+		t.Error("a liar can feign a backlog")
+	}
+}
+
+// Settlement's blocks come faster than they are read.
+func TestARollbackWaitsOnlyForTheSettlementBlocksThatCameBeforeIt(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	blocks := s.grow(s.settlementHead, 20)
+	s.head, s.settlementHead = s.rival(3), blocks[2]
+	s.givesNothing(2*MaxLag, "while they are being read")
+	s.settlementHead = blocks[20]
+	s.record(blocks[1])
+	s.givesNothing(2*MaxLag, "while the last of them is")
+	s.record(blocks[2])
+	s.gives(tick)
+}
+
+// A batch may have landed since.
+func TestWhatSettlementHadLongAgoFellsNothing(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	blocks := s.grow(s.settlementHead, 2)
+	s.head, s.settlementHead = s.rival(3), blocks[1]
+	s.givesNothing(2*MaxLag, "while its block is read")
+	s.settlementHead = blocks[2]
+	s.givesNothing(momentAge-MaxLag, "while its next one is")
+	s.record(blocks[1])
+	s.givesNothing(forEver, "once only the first is agreed")
+}
+
+func TestARivalNeedNotOutlastTheWaitForSettlement(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.rival(3)
+	s.givesNothing(2*RivalLasts, "at first")
+	s.head = s.blocks[2]
+	s.gives(MaxLag)
+}
+
+func TestAProofLapsesOnceItsBlockStandsAgain(t *testing.T) {
+	for _, name := range []string{"a rival", "a low head"} {
+		s := newStepScene(t, 0, 0)
+		s.givesNothing(unpostedFalls[name](s)+MaxLag/2, "at first")
+		s.head = s.blocks[3]
+		s.givesNothing(forEver, "after "+name)
+	}
+}
+
+func TestABatchThatLandsAsALowHeadEndsLeavesNoRollback(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.blocks[1]
+	s.givesNothing(dipLasts+MaxLag/2, "at first")
+	s.post(s.blocks[1:3]...)
+	s.givesNothing(forEver, "once the node is below the settled head")
+}
+
+func TestAChainCannotPutItsNoticeOffByGoingDeeper(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.rival(3)
+	s.givesNothing(MaxLag/2, "at first")
+	s.head = s.rival(2)
+	s.apply(s.gives(MaxLag/2 + 2*RivalLasts))
+	s.want(s.blocks[2], 1)
+	s.apply(s.gives(MaxLag/2 + tick))
+	s.want(s.blocks[1], 2)
+}
+
+// The validator is cut off from the chain, which may have gone back to the block.
+func TestAProofFellsNoConsumerThatCameAfterTheChainWasLastHeard(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.apply(&safety.AddChain{ChainSpec: safety.ChainSpec{ID: message.ChainIDFromUint64(2), Anchor: s.blocks[0].Block(), AnchorTime: 1}, Through: s.state.SettlementAt(0)})
+	next := s.child(s.settlementHead, s.now)
+	s.head, s.settlementHead = s.rival(3), next
+	s.givesNothing(2*RivalLasts, "at first")
+	s.head = nil
+	s.givesNothing(2*MaxLag, "while settlement's block is read")
+	consumer := s.child(s.blocks[0], s.now)
+	s.apply(&safety.Head{Chain: 1, Base: s.blocks[0].Block(), Headers: []safety.Header{{Hash: consumer.Hash, Time: consumer.Time}}})
+	s.apply(&safety.Digest{Chain: 1, Block: consumer.Block(), Parent: consumer.Parent, Time: consumer.Time, Messages: 1, Links: []safety.Link{{Block: s.blocks[3].Block()}}})
+	s.record(next)
+	s.givesNothing(forEver, "with a newer consumer")
+}
+
+func TestAnAnnouncementThatIsHeldUpAcrossAReorganizationIsRefused(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post()
+	unpostedFalls["an announcement"](s)
+	held := s.gives(MaxLag + 2*tick)
+	s.reorganize()
+	if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestTheDeepestAnnouncementFallsFirst(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.apply(&safety.Announce{First: api.Block{Number: 9}, Last: api.Block{Number: 9}})
+	for _, b := range []*treeBlock{s.blocks[3], s.blocks[2]} {
+		s.apply(&safety.Announce{First: b.Block(), Last: b.Block()})
+	}
+	s.apply(s.gives(MaxLag + 2*tick))
+	s.want(s.blocks[1], 1)
+}
+
+func TestAnnouncedBlocksSupportNoAnswerWhileTheyWait(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	for _, b := range s.blocks[1:] {
+		s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
+	}
+	unpostedFalls["an announcement"](s)
+	s.look()
+	e := &Evidence{State: s.state, Readings: readingsOf{0: &s.nodes, OfSettlement: s.settlement.Nodes}, Arrived: s.now, Supports: new(Supports)}
+	if c := s.state.Chain(0); e.Vouches(0, c.At(3)) || !e.Vouches(0, c.At(2)) {
+		t.Error("the doubt does not begin just at the announced block")
+	}
+	if s.refutes(Finding{Block: s.state.Chain(0).At(3)}, s.now) {
+		t.Error("an announced block refutes")
+	}
+}
