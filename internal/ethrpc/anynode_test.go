@@ -184,20 +184,6 @@ func TestADistantNodeKeepsItsConnection(t *testing.T) {
 	}
 }
 
-// The node whose turn it is holds its reply back for as long as has seemed usual.
-func TestAHeaderCanBeAskedOfAllNodesAtOnce(t *testing.T) {
-	nodes, headers, _ := twins(t, 2, 1)
-	holding, _ := nodes[0].intercept(t, "ByHash", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-	c := follow(t, "http", holding, nodes[1])
-	c.Nodes().Nodes[1].lastSlow.Store(new(time.Now()))
-	c.headerTime.Store(int64(time.Hour))
-	ctx, cancel := context.WithTimeout(t.Context(), c.headerTime.patience(0))
-	defer cancel()
-	if _, err := c.HeaderAtOnce(ctx, headers[0].Hash); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestANodeThatWasCutOffIsAskedAgainWhileAnotherDrips(t *testing.T) {
 	testAskedAgain(t, func(http.ResponseWriter, []byte) { panic(http.ErrAbortHandler) })
 }

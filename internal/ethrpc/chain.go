@@ -56,6 +56,8 @@ type Chain struct {
 	onHead  atomic.Pointer[func(Header)]
 	// turn moves the reads by hash from node to node.
 	turn atomic.Uint32
+	// spooling has a token while a block's logs are read through a [spool].
+	spooling chan struct{}
 	// What is usual of late: the wait for a header, for the first of a block's
 	// receipts and for each megabyte of them, and their size.
 	headerTime, receiptsTime, megabyteTime, receiptsBytes estimate
@@ -75,9 +77,10 @@ func New(chain config.Chain, logger *slog.Logger) *Chain {
 // New returns a reader of the chain that keeps to the limits. Close releases its connections.
 func (l *Limits) New(chain config.Chain, logger *slog.Logger) *Chain {
 	c := &Chain{
-		limits:  l,
-		logger:  logger.With("chain", chain.ID.String()),
-		headers: lru.NewCache[common.Hash, Header](cachedHeaders),
+		limits:   l,
+		logger:   logger.With("chain", chain.ID.String()),
+		headers:  lru.NewCache[common.Hash, Header](cachedHeaders),
+		spooling: make(chan struct{}, 1),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	c.nodes.Store(new(NodeSet))

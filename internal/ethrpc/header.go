@@ -85,21 +85,20 @@ func plainFields(block *jsontext.Decoder) ([]byte, error) {
 
 // Header returns the header with a hash, from any node.
 func (c *Chain) Header(ctx context.Context, hash common.Hash) (Header, error) {
-	return c.headerFromAny(ctx, hash, c.headerTime.patience(minHeaderPatience))
-}
-
-// HeaderAtOnce is [Chain.Header], but asks all nodes at once.
-func (c *Chain) HeaderAtOnce(ctx context.Context, hash common.Hash) (Header, error) {
-	return c.headerFromAny(ctx, hash, 0)
-}
-
-func (c *Chain) headerFromAny(ctx context.Context, hash common.Hash, patience time.Duration) (Header, error) {
 	if header, ok := c.headers.Get(hash); ok {
 		return header, nil
 	}
-	return fromAny(ctx, c, 0, patience, func(ctx context.Context, n *Node, _ func(time.Duration)) (Header, error) {
+	return fromAny(ctx, c, 0, c.headerTime.patience(minHeaderPatience), func(ctx context.Context, n *Node, _ func(time.Duration)) (Header, error) {
 		return n.headerByHash(ctx, hash)
 	})
+}
+
+// Header is [Chain.Header], but asks only this node.
+func (n *Node) Header(ctx context.Context, hash common.Hash) (Header, error) {
+	if header, ok := n.chain.headers.Get(hash); ok {
+		return header, nil
+	}
+	return n.headerByHash(ctx, hash)
 }
 
 func (n *Node) headerByHash(ctx context.Context, hash common.Hash) (Header, error) {

@@ -30,6 +30,8 @@ type Limits struct {
 	clientReads, clientReadBytes int
 	// flows counts the large replies that are arriving, and so share the validator's link.
 	flows atomic.Int64
+	// spooledBytes is what all spools together take of the disk.
+	spooledBytes atomic.Int64
 	// lists and receipts remember what clients have lately asked about transactions.
 	lists    *hashLists
 	receipts *lru.Cache[receiptKey, Receipt]

@@ -20,6 +20,8 @@ const (
 	patience = 200 * time.Millisecond
 	// askTimeout bounds a small call.
 	askTimeout = 5 * time.Second
+	// farRoundTrip is about the longest that a healthy node takes to reply.
+	farRoundTrip = time.Second
 )
 
 // pool keeps idle connections to one endpoint, for one kind of traffic.
@@ -92,9 +94,15 @@ func (p *pool) doOn(ctx context.Context, idle <-chan *conn, calls func(*conn) er
 		}
 	default:
 	}
+	began := time.Now()
 	c, err := p.await(ctx, idle)
 	if err != nil {
 		return err
+	}
+	// A call that times out closes its connection. If each new one were spent so, a distant node would never be heard.
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < min(time.Since(began), farRoundTrip) {
+		p.release(c)
+		return fmt.Errorf("connecting: %w", os.ErrDeadlineExceeded)
 	}
 	return p.run(ctx, c, calls)
 }

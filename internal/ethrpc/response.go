@@ -71,5 +71,5 @@ func Answered(err error) bool {
 // tooLarge reports whether a reply was cut short by one of the limits. Asking again would only cost as much again.
 func tooLarge(err error) bool {
 	_, tooLong := errors.AsType[*http.MaxBytesError](err)
-	return tooLong || errors.Is(err, errTooManyLogs) || errors.Is(err, budget.ErrSpent)
+	return tooLong || errors.Is(err, errTooManyLogs) || errors.Is(err, budget.ErrSpent) || errors.Is(err, errNoRoom)
 }

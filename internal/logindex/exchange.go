@@ -125,16 +125,20 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-// pull calls replying when the peer has begun to send the block.
-func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying func()) (*packed, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
+func (f *Filler) askFor(ctx context.Context, addr string, id blockID) (*http.Response, error) {
 	path := fmt.Sprintf("%s/%s/%d/%s", blocksPath, id.chain, id.number, id.hash)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.transport.URL(addr, path), nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := f.transport.Client.Do(request)
+	return f.transport.Client.Do(request)
+}
+
+// pull calls replying when the peer has begun to send the block.
+func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying func()) (*packed, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	response, err := f.askFor(ctx, addr, id)
 	if err != nil {
 		return nil, err
 	}

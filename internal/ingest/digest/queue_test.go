@@ -131,3 +131,83 @@ func TestARivalWhoseBatchWasDroppedIsSeenAfresh(t *testing.T) {
 		t.Errorf("it counts as seen %v earlier", published.Sub(seen))
 	}
 }
+
+// The first batch is forged. The second waits until that is proven.
+func TestABlockBehindAnInvalidBatchCountsAsSeenFromWhenItsOwnWas(t *testing.T) {
+	w, first, second := newWorld(t, 1, 1), api.Block{Number: 1, Hash: common.Hash{8}}, api.Block{Number: 1, Hash: common.Hash{9}}
+	batchOf := func(b api.Block) []safety.Batch {
+		return []safety.Batch{{First: 1, Parent: blockOf(0, 0).Hash, Hashes: []common.Hash{b.Hash}}}
+	}
+	in := api.Block{Number: 1, Hash: common.Hash{6}}
+	w.apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: in.Hash, Batches: batchOf(first)}}})
+	w.pass(time.Second)
+	w.apply(&safety.Settlement{Base: in, Blocks: []safety.SettlementBlock{{Hash: common.Hash{7}, Batches: batchOf(second)}}})
+	posted := w.now
+	w.pass(6 * time.Second)
+	w.apply(&safety.Refutation{Block: first, Parent: blockOf(0, 0).Hash, Reason: api.ReasonMalformed})
+	w.pass(time.Second)
+	if seen := w.validators[0].queues[0].byID[idOf(0, second)].seen; seen != posted {
+		t.Errorf("it counts as seen %v later", seen.Sub(posted))
+	}
+}
+
+// Its goroutine may be waiting for a record that is held up.
+func TestABlockThatHasLongLookedWrongIsPassedOn(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	w.publish(0, 1)
+	w.pass(time.Second)
+	w.each(func(q *queue, task *task) bool { q.noteFetched(task); task.looksWrong = true; return false })
+	w.pass(time.Second)
+	w.wantRunning(1, "while the proof may come")
+	w.pass(2 * time.Second)
+	w.wantRunning(2, "once it is overdue")
+}
+
+// A message that waited may be forged, or its source may be rolled back.
+func TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves(t *testing.T) {
+	for name, crowd := range map[string]func(*queue) (blocks uint64){
+		"too many blocks":   func(*queue) uint64 { return maxTasks + 1 },
+		"too many messages": func(q *queue) uint64 { q.heldClaims = maxHeldClaims; return 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 3)
+			v := w.validators[0]
+			last := crowd(v.queues[0])
+			w.publish(0, int(last))
+			var all safety.Findings
+			for n := uint64(1); n <= last; n++ {
+				all.Digests = append(all.Digests, safety.Digest{Block: blockOf(0, n), Parent: blockOf(0, n-1).Hash, Time: n, Messages: 1, Waits: []safety.Wait{{Chain: 2, Number: 1}}})
+			}
+			all.Digests[last-1].Waits[0].Chain = 1
+			w.apply(&all)
+			v.queues[0].follow(view{state: w.state, now: w.now})
+			for _, lower := range v.queues[0].tasks[:last-1] {
+				lower.phase = comparing
+			}
+			wantReadings := func(want int, when string) {
+				t.Helper()
+				got := 0
+				for range 20 {
+					w.pass(time.Millisecond)
+					w.each(func(q *queue, task *task) bool {
+						if task.chain == 0 {
+							got++
+							q.noteFetched(task)
+							q.noteEnd(task, nil, w.now)
+						}
+						return true
+					})
+				}
+				if got != want {
+					t.Errorf("%s it is read %d times", when, got)
+				}
+			}
+			wantReadings(0, "while nothing happens")
+			w.publish(1, 1)
+			w.apply(&safety.Digest{Chain: 1, Block: blockOf(1, 1), Parent: blockOf(1, 0).Hash, Time: 1})
+			wantReadings(1, "once its source has come")
+			w.apply(&safety.Rewind{Chain: 1, First: blockOf(1, 1), Last: blockOf(1, 1)})
+			wantReadings(1, "once that is rolled back")
+		})
+	}
+}

@@ -180,34 +180,30 @@ func (d *Digester) reread(ctx context.Context, q question) ([]reading, error) {
 	return readings, nil
 }
 
-// confirm has the last refutation's grounds read again. A refutation is for ever, and one flipped
+// confirm has a refutation's grounds read again. A refutation is for ever, and one flipped
 // bit, in the consumer's claim or in the source's fingerprint, would make a right message look wrong.
-func (m *matching) confirm(ctx context.Context) error {
-	if m.grounds == m.confirmed {
+func (m *matching) confirm(ctx context.Context, g grounds) error {
+	if g == (grounds{}) {
 		return nil
 	}
 	near := m.near()
-	defer m.secondReadings.await(ctx, m.chain, near)()
+	defer m.secondReadings.awaitIn(ctx, lane{m.chain, near, g.source})()
 	if !near && !m.Replica.Load().Chain(m.chain).IsLive(m.header.Block()) {
 		return safety.ErrStale
 	}
 	absence := make(chan error, 1)
-	go func() { absence <- m.confirmAbsence(ctx) }()
-	if err := errors.Join(m.confirmConsumed(ctx), <-absence); err != nil {
-		return err
-	}
-	m.confirmed = m.grounds
-	return nil
+	go func() { absence <- m.confirmAbsence(ctx, g) }()
+	return errors.Join(m.confirmConsumed(ctx, g), <-absence)
 }
 
 // confirmConsumed checks that the block consumes the message that was read from it.
-func (m *matching) confirmConsumed(ctx context.Context) error {
-	if !m.grounds.rereadConsumer {
+func (m *matching) confirmConsumed(ctx context.Context, g grounds) error {
+	if !g.rereadConsumer {
 		return nil
 	}
-	q := question{uint32(m.chain), m.header.Block(), m.grounds.consumed.LogIndex}
+	q := question{uint32(m.chain), m.header.Block(), g.consumed.LogIndex}
 	readings, err := m.reread(ctx, q)
-	if slices.ContainsFunc(readings, func(r reading) bool { return r.Consumed != m.grounds.consumed }) {
+	if slices.ContainsFunc(readings, func(r reading) bool { return r.Consumed != g.consumed }) {
 		m.alarm(q, "its messages were misread")
 		return errMisread
 	}
@@ -215,20 +211,20 @@ func (m *matching) confirmConsumed(ctx context.Context) error {
 }
 
 // confirmAbsence checks that the source block that was compared, if any, lacks the log.
-func (m *matching) confirmAbsence(ctx context.Context) error {
-	if m.grounds.compared == (api.Block{}) {
+func (m *matching) confirmAbsence(ctx context.Context, g grounds) error {
+	if g.compared == (api.Block{}) {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	source, claim := m.grounds.source, m.grounds.consumed.Claim
+	source, claim := g.source, g.consumed.Claim
 	go func() {
 		// An abandoned chain must hold nobody up, and could drip its reply.
 		defer cancel()
 		sleep.For(ctx, verdict.AbandonedLogsPatience)
 		_, _ = m.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.Chain(source).Abandoned() })
 	}()
-	q := question{uint32(source), m.grounds.compared, claim.LogIndex}
+	q := question{uint32(source), g.compared, claim.LogIndex}
 	go func() {
 		// Honest nodes may forget a block that has gone, and leave only a liar to drip it.
 		defer cancel()

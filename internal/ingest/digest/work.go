@@ -33,9 +33,11 @@ type work struct {
 	// Busy has the chains of which it has more blocks in hand than it lists, running or waiting for room.
 	// Unreadable has those whose nodes do not serve it at present.
 	Busy, Unreadable []uint32
+	// Returning has the abandoned chains whose nodes show it a new block.
+	Returning []uint32 `rlp:"optional"`
 }
 
-// Each of the four lists has a quarter of a heartbeat. A block takes at most 15 bytes, and a chain 3.
+// Each of the first four lists has a quarter of a heartbeat, and the last fits in what they leave. A block takes at most 15 bytes, and a chain 3.
 const (
 	maxListed       = cluster.MaxWorkBytes / 4 / 16
 	maxListedChains = cluster.MaxWorkBytes / 4 / 4
@@ -48,6 +50,7 @@ func (w work) encode() []byte {
 	slices.Sort(w.Busy)
 	w.Claimed, w.Passed = atMost(maxListed, w.Claimed), atMost(maxListed, w.Passed)
 	w.Busy, w.Unreadable = atMost(maxListedChains, slices.Compact(w.Busy)), atMost(maxListedChains, w.Unreadable)
+	w.Returning = atMost(maxListedChains/2, w.Returning)
 	encoded, _ := rlp.EncodeToBytes(&w) // RLP can express all these types.
 	return encoded
 }
@@ -62,6 +65,7 @@ type member struct {
 	said             []byte
 	claimed, passed  map[blockID]bool
 	busy, unreadable map[uint32]bool
+	returning        []uint32
 	index            uint64
 }
 
@@ -69,7 +73,7 @@ type member struct {
 func newMember(encoded []byte) member {
 	var w work
 	_ = rlp.DecodeBytes(encoded, &w)
-	return member{said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy), unreadable: setOf(w.Unreadable), index: w.Index}
+	return member{said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy), unreadable: setOf(w.Unreadable), returning: w.Returning, index: w.Index}
 }
 
 func setOf[T comparable](list []T) map[T]bool {

@@ -1,0 +1,119 @@
+package digest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// trialPatience is how long one source's trial runs alone. A block may have a forgery of every chain, and each trial reads that block again.
+const trialPatience = 500 * time.Millisecond
+
+// attempt is something that a block's goroutine has left to another, as it may take long.
+type attempt struct {
+	began time.Time
+	// outcome is nil until it has ended. Until then the failure of the attempt before, if any, stands.
+	outcome atomic.Pointer[error]
+	earlier error
+}
+
+func (d *Digester) begin(before *attempt, do func() error) *attempt {
+	a := &attempt{began: time.Now()}
+	if before != nil {
+		a.earlier = before.failure()
+	}
+	d.workers.Go(func() { a.outcome.Store(new(do())) })
+	return a
+}
+
+func (a *attempt) ended() bool { return a.outcome.Load() != nil }
+
+func (a *attempt) failure() error {
+	if err := a.outcome.Load(); err != nil {
+		return *err
+	}
+	return a.earlier
+}
+
+// charge is a refutation that needs a second reading of its source.
+type charge struct {
+	refutation *safety.Refutation
+	grounds    grounds
+}
+
+// trial has a charge's grounds read again, and then reports it.
+type trial struct {
+	*attempt
+	grounds   grounds
+	confirmed *atomic.Bool
+}
+
+// holdTrials follows a look. It sees that each source's charge is tried in its turn, and returns why the last trials failed.
+func (m *matching) holdTrials(ctx context.Context, state *safety.State) (trouble error) {
+	var next *sourceMatch
+	busy := false
+	for _, i := range slices.Sorted(maps.Keys(m.sources)) {
+		s := m.sources[i]
+		if s.charge == nil {
+			continue
+		}
+		if last := s.trial; last != nil {
+			if trouble = errors.Join(trouble, last.failure()); !last.ended() {
+				busy = busy || time.Since(last.began) < trialPatience
+				continue
+			}
+			if errors.Is(last.failure(), errNoSecondReading) && last.grounds == s.charge.grounds {
+				m.giveUpOn(state, i)
+			}
+		}
+		if next == nil || s.lastTried().Before(next.lastTried()) {
+			next = s
+		}
+	}
+	if next != nil && !busy && !next.inVain && !errors.Is(trouble, errMisread) {
+		next.trial = m.beginTrial(ctx, *next.charge, next.trial)
+	}
+	return trouble
+}
+
+func (s *sourceMatch) lastTried() time.Time {
+	if s.trial == nil {
+		return time.Time{}
+	}
+	return s.trial.began
+}
+
+func (m *matching) beginTrial(ctx context.Context, c charge, last *trial) *trial {
+	confirmed := new(atomic.Bool)
+	var before *attempt
+	if last != nil {
+		before = last.attempt
+		confirmed.Store(last.grounds == c.grounds && last.confirmed.Load())
+	}
+	return &trial{grounds: c.grounds, confirmed: confirmed, attempt: m.begin(before, func() error {
+		if !confirmed.Load() {
+			if err := m.confirm(ctx, c.grounds); err != nil {
+				sleep.For(ctx, maxLookPace)
+				return err
+			}
+			confirmed.Store(true)
+		}
+		return m.submit(ctx, c.refutation)
+	})}
+}
+
+// onTrial reports whether some charge has yet to be tried to its end.
+func (m *matching) onTrial() bool {
+	for _, s := range m.sources {
+		if s.charge != nil && (s.trial == nil || s.trial.failure() == nil || errors.Is(s.trial.failure(), safety.ErrStale)) {
+			return true
+		}
+	}
+	return false
+}

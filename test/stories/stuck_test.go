@@ -1,0 +1,184 @@
+package stories
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// Nothing that is stuck keeps a block, and nothing falls only because it was stuck.
+
+// withPausedChain begins a story in which a forgery of C cannot be proven, as C's only node is paused.
+func withPausedChain(t *testing.T) (n *network, v *node, unprovable chaintest.Log) {
+	n, v = alone(t)
+	c1 := n.C.Add(hello)
+	n.S.Finalize(n.S.Add(post(c1)))
+	v.says(c1.Message(0), "valid finalized")
+	v.endpoints[n.C].Hold(chaintest.Everything)
+	return n, v, consume(forged(c1.Message(0)))
+}
+
+func TestAForgeryFallsThoughAnEarlierOneInItsBlockCannotBeProven(t *testing.T) {
+	n, v, unprovable := withPausedChain(t)
+	a1 := n.A.Add(hello)
+	v.shows("invalid", n.B.Add(unprovable, consume(forged(a1.Message(0)))))
+}
+
+func TestABlockWithAForgeryThatCannotBeProvenFallsWithASourceThatCameLater(t *testing.T) {
+	n, v, unprovable := withPausedChain(t)
+	a1 := n.A.Head().Child(hello)
+	b1 := n.B.Add(unprovable, consume(a1.Message(0)))
+	v.hears(n.B)
+	v.shows("cross-unsafe", n.A.Move(a1))
+	replace(a1)
+	v.shows("invalid", b1)
+}
+
+// A's node shows a new block. It has either returned or frozen, and only its next block will tell.
+func TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.A).BlockTime = time.Hour
+	v.start().shows("cross-unsafe", n.A.Add(hello))
+	v.abandonsDead(n.A)
+	v.kill()
+	a2, c1 := n.A.Add(hello), n.C.Add(hello)
+	v.endpoints[n.A].Heal()
+	v.start().shows("cross-unsafe", c1)
+	b1 := n.B.Add(consume(a2.Message(0)), consume(c1.Message(0)))
+	v.outlasts(6*time.Second, b1)
+	replace(c1)
+	v.told("abandoned A1:", "rollback C1: B0")
+}
+
+// withLogsUnread begins a story in which no voter has read an old block of A.
+func withLogsUnread(t *testing.T) (n *network, voters []*node, old *block) {
+	n = newNetwork(t)
+	old = grow(n.A, 2)[0]
+	voters = n.found(3)
+	for _, v := range voters {
+		refusesAll(v.endpoints[n.A])
+	}
+	start(voters...)
+	return n, voters, old
+}
+
+// consumesOnceAbandoned abandons an old block's chain, and publishes its consumer.
+func (v *node) consumesOnceAbandoned(old *block) *block {
+	waitFor(v.t, "the abandon", func() bool {
+		_, err := v.admin.AbandonChain(v.t.Context(), api.AbandonRequest{ChainID: old.Chain.ID, Reason: "a story", Force: true})
+		return err == nil || strings.Contains(err.Error(), "already abandoned")
+	})
+	return v.B.Move(v.B.Head().ChildAt(old.Time, consume(old.Message(0))))
+}
+
+func TestNoFalseNoticeWhileTheOnlyVoterWithTheLogsIsPaused(t *testing.T) {
+	n, voters, old := withLogsUnread(t)
+	v, keeper := voters[0], voters[2]
+	v.pause()
+	voters[1].pause()
+	keeper.endpoints[n.A].Heal()
+	keeper.hasFilled()
+	keeper.pause()
+	refusesAll(keeper.endpoints[n.A])
+	v.wake()
+	voters[1].wake()
+	b1 := v.consumesOnceAbandoned(old)
+	v.outlasts(10*time.Second, b1)
+	waitFor(t, "the status to name the voter", func() bool {
+		return strings.Contains(fmt.Sprint(v.status().Diagnosis), keeper.config.Listen.Peer+" may have them")
+	})
+	keeper.wake()
+	v.shows("cross-unsafe", b1)
+}
+
+func TestNoBlockWaitsForOldLogsThatEveryVoterLacks(t *testing.T) {
+	_, voters, old := withLogsUnread(t)
+	voters[0].shows("invalid", voters[0].consumesOnceAbandoned(old))
+}
+
+// The others see just what they do while the only voter with the logs is paused.
+func TestNoBlockWaitsForLostLogsWhileAVoterIsDown(t *testing.T) {
+	if known.Bug(t, "C-lost-logs", `10 s after its publication, B1 is not invalid`) {
+		return
+	}
+	_, voters, old := withLogsUnread(t)
+	voters[2].kill()
+	b1 := voters[0].consumesOnceAbandoned(old)
+	if time.Sleep(10 * time.Second); voters[0].standing(b1) != "invalid" {
+		t.Errorf("10 s after its publication, %v is not invalid", b1)
+	}
+}
+
+// A's node says that it has no such block, and that is true until it has caught up.
+func TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeCatchesUp(t *testing.T) {
+	n, v := alone(t)
+	early := grow(n.A, 40)
+	last, b1 := n.A.Head(), n.B.Head()
+	b1 = n.B.Move(b1.ChildAt(last.Time, consume(last.Message(0))))
+	v.shows("cross-unsafe", b1)
+	e, next := v.endpoints[n.A], last.Child(hello)
+	e.Lag(early[0])
+	e.Tamper(chaintest.Calls(next.Hash.Hex()), notFound)
+	v.hears(n.A)
+	n.S.Add(misnumbered(n.anchors[n.A], next), post(early...), post(b1))
+	for _, b := range early[1:36] {
+		e.Lag(b)
+		v.outlasts(250*time.Millisecond, b1)
+	}
+	e.Heal()
+	e.Lag(nil)
+	v.shows("cross-safe", b1)
+	v.told()
+}
+
+func TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	rival := a1.Parent.Child(emit("other"))
+	v.endpoints[n.A].Hold(chaintest.Calls(rival.Hash.Hex()))
+	n.S.Add(post(rival))
+	v.told("settlement-conflict A1': A1 B0")
+}
+
+// The batch is agreed while A's node is down. That then shows its own block, and is slow with the posted one's header.
+func TestNoChainIsSentBackToAMisplacedBatchWhoseHeaderIsSlow(t *testing.T) {
+	n, v := alone(t)
+	refusesAll(v.endpoints[n.A])
+	a1 := n.A.Add(hello)
+	a2 := a1.Child(hello)
+	n.S.Add(misnumbered(a1.Parent, a2))
+	v.shows("needs receipts A1", a2)
+	delay(v.endpoints[n.A], chaintest.Calls(a2.Hash.Hex()), 3*time.Second)
+	v.shows("cross-unsafe", a1)
+	v.told()
+}
+
+// Only the last node has the block, and the others deny it or keep silent.
+func TestOneNodesHeaderShowsThatABatchIsOffByOne(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.A, v)
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	a2 := a1.Child(hello)
+	itsHeader := chaintest.Calls(a2.Hash.Hex())
+	nodes[0].Hold(itsHeader)
+	nodes[1].Tamper(itsHeader, notFound)
+	delay(nodes[2], itsHeader, 1500*time.Millisecond)
+	n.S.Add(misnumbered(a1.Parent, a2), post(a1), post(b1))
+	v.shows("cross-safe", b1)
+	v.told()
+}
+
+// notFound turns a reply into that of a node which lacks the block.
+func notFound(reply string) string {
+	envelope, _, _ := strings.Cut(reply, `"result"`)
+	return envelope + `"result":null}`
+}
