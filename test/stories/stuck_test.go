@@ -53,7 +53,7 @@ func TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource(t *testing.T) {
 	b1 := n.B.Add(consume(a2.Message(0)), consume(c1.Message(0)))
 	v.outlasts(6*time.Second, b1)
 	replace(c1)
-	v.told("abandoned A1:", "rollback C1: B0")
+	v.told("abandoned A1:", "rollback C1: B0 C0")
 }
 
 // withLogsUnread begins a story in which no voter has read an old block of A.
@@ -144,7 +144,7 @@ func TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader(t *testing.
 	rival := a1.Parent.Child(emit("other"))
 	v.endpoints[n.A].Hold(chaintest.Calls(rival.Hash.Hex()))
 	n.S.Add(post(rival))
-	v.told("settlement-conflict A1': A1 B0")
+	v.told("settlement-conflict A1: A1' B0")
 }
 
 // The batch is agreed while A's node is down. That then shows its own block, and is slow with the posted one's header.

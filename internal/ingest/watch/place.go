@@ -50,11 +50,10 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 	if s.run.Total > conflictsTimeout && !patient {
 		return record
 	}
-	if s.inquiry == nil {
+	if s.timeRun(c, time.Now()); s.inquiry == nil {
 		s.inquiry = s.inquire(ctx, posted)
 	}
 	header, denied := s.inquiry.header(), s.denied(c, time.Now())
-	s.timeRun(c, time.Now())
 	if misplaced := state.Misplaced(s.index, posted, header.Block(), header.Parent); misplaced != nil {
 		return misplaced
 	}
