@@ -25,14 +25,6 @@ var excuses = map[string]string{
 	"nevertook":   "a chain that never took a posted block is sent back only at settlement's next block",
 	"belowfork":   "a refutation waits for settlement's next block, though its source has left only later posted blocks",
 	"stillshown":  "a late consumer waits for a next block while the nodes show its invalid source",
-
-	"misled":        "a misplaced batch displaces blocks whenever any validator has any fault",
-	"lost":          "one lost request stops a validator's clock for 5 s, and not 1 s",
-	"everabandoned": "a chain that was once abandoned needs settlement for every later cascade",
-	"everforced":    "no abandon of a chain is judged once an operator has ever forced one",
-	"everasked":     "abandon_after is not judged once an operator has ever asked for an abandon",
-	"trouble":       "a voter that hears a chain has no say while any validator has any fault",
-	"everposted":    "a log whose batch was dropped needs no word from its chain",
 }
 
 // refusedExcuses is the value of -strict.
