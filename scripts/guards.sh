@@ -226,11 +226,11 @@ guard 'A block is judged on another parent than its own' ingest/digest/block.go 
 
 # Reporting.
 guard 'News waits for a rollback that is held up' ingest/watch/report.go 'r.workers.Go(func() {' 'func(f func()) { f() }(func() {' internal/ingest/watch WhileARollback
-guard 'A chain is sent back to a batch that nobody has read' ingest/watch/chain.go 'return s.unlessMisplaced(ctx, state, back), nil' 'return back, nil' internal/ingest/watch SentBack
+guard 'A chain is sent back to a batch that nobody has read' ingest/watch/place.go 'record.(*safety.SendBack); sends' 'record.(*safety.SendBack); sends && false' internal/ingest/watch SentBack
 guard 'A chain that is not yet followed is traced' diagnosis/trace.go ' || len(holds) != len(state.Network().Chains)' '' internal/diagnosis NotYetFollowed
 
 # After a restore.
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
-guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/chain.go 'conflictsTimeout && !patient' 'conflictsTimeout' internal/ingest/watch .
-guard 'An old conflict is taken on trust while a restore catches up' ingest/watch/chain.go 'late && !patient' 'late' internal/ingest/watch .
+guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/place.go 'conflictsTimeout && !patient' 'conflictsTimeout' internal/ingest/watch .
+guard 'An old conflict is taken on trust while a restore catches up' ingest/watch/place.go 'denied && !patient' 'denied' test/stories DeniedHeaderUndoesNoFinality
 exit "$survivors"

@@ -182,3 +182,20 @@ func notFound(reply string) string {
 	envelope, _, _ := strings.Cut(reply, `"result"`)
 	return envelope + `"result":null}`
 }
+
+// An off-by-one batch was skipped. After the restore, the node says at first that it lacks the header.
+func TestADeniedHeaderUndoesNoFinalityAfterARestore(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	restore, skipped := v.backUp(), a1.Child()
+	n.S.Add(misnumbered(a1.Parent, skipped))
+	n.S.Finalize(n.S.Add(post(a1), post(b1)))
+	v.shows("finalized", a1, b1)
+	restore()
+	v.endpoints[n.A].Tamper(chaintest.Calls(skipped.Hash.Hex()), notFound)
+	v.confirm()
+	v.meetsFault(n.A, 60) // for some seconds
+	v.endpoints[n.A].Heal()
+	v.shows("finalized", b1, a1)
+}

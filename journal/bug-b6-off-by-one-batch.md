@@ -1,0 +1,24 @@
+# B6: a batch that is off by one displaced sound blocks
+
+**How it showed.** A batcher skipped a block while its chain's node restarted, or the node took 1.5 s over that header. The published blocks were rolled back, and their consumers were invalid for ever.
+
+**Cause.** After a second, an error or a timeout counted as "no node has that header". So did the word of a node that was catching up. Sending a chain back had the same flaw.
+
+**Cure.** `watch/place.go` asks every node until one serves the header. The batch is believed without it only on one of two facts.
+
+- Every node that is heard has said that it lacks the block, a second after the batch was seen, and `agree` of them have caught up.
+- Nodes that are heard have withheld it for 7 s. That time stops while they are not heard, and begins again while they catch up. A run of misplaced batches shares it.
+
+The second is a timer that leads to a notice. The promises demand it: a conflict's "10 s run from when it is on settlement, whether or not its blocks can be read".
+It can still displace sound blocks, but only if every node that has the header withholds it for 7 s while it answers for its head. The chain could undo the same blocks with a sound rival.
+
+**Tests.** `TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeRestarts`, `…AndItsHeaderIsSlow` and `…WhileItsChainsNodeCatchesUp`, `TestNoChainIsSentBackToAMisplacedBatchWhoseHeaderIsSlow`
+and `TestOneNodesHeaderShowsThatABatchIsOffByOne`. `TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader` shows that the wait ends.
+
+**Cost.** A conflict whose header is withheld, even by one node while the others lack it, takes 7 s and not 2. A stream of misplaced batches takes 7 s and not 4. A validator that does not hear a chain reports no conflict of it
+unless it has the header.
+
+## Tests that were replaced
+
+`TestAHeaderCanBeAskedOfAllNodesAtOnce` tested `HeaderAtOnce`, which is gone. `TestOneNodesHeaderShowsThatABatchIsOffByOne` has the same node that holds its reply, and one that denies the block too.
+The guard for a denial after a restore now has its own story, `TestADeniedHeaderUndoesNoFinalityAfterARestore`.

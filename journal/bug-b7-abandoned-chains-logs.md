@@ -1,0 +1,24 @@
+# B7: an abandoned chain's consumer fell for want of something that was only late
+
+**How it showed.** A sound consumer became invalid for ever in three ways. The archive that had its source's logs was down for 5 s. The only voter that had them was paused for 5 s.
+Or the chain had returned, and its next block, which proves that, took over 5 s, or over 3 s if only another voter heard it.
+
+**Cause.** A digest that tells of a wait for an abandoned chain makes its block fall. A timer decided when to report one.
+
+**Cure.** In `digest/abandoned.go`:
+
+- Logs count as lost only once the archive, every voter and every live reader has said that it lacks them. A place that does not answer has not said so. `belay status` names it.
+- No wait is reported while `agree` nodes show any validator a new block of the chain, and are not seen to be frozen. Heartbeats pass that on. A validator that has just started or woken listens for 2 s first.
+- Meanwhile the block's links are recorded, so it still falls with its other sources.
+
+With no sign of a return, a block still falls after 3 to 5 s. The promises demand that: "whatever comes to wait for it falls within 10 s".
+
+**Tests.** `TestNoFalseNoticeWhileTheArchiveIsDown`, `TestNoFalseNoticeWhileTheOnlyVoterWithTheLogsIsPaused`, `TestNoFalseNoticeForAConsumerOfAChainThatHasReturned` and
+`TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource`. `TestNoBlockWaitsForOldLogsThatEveryVoterLacks` shows that the wait ends.
+
+**Cost.** A heartbeat's work has one more list, which is optional. Nodes that come back frozen on a new block put the fall off by four block times, until they count as frozen.
+
+## What stays open: C-lost-logs
+
+A voter is down, and the others lack the logs. In one world that voter has them, and the consumer is sound. In the other nobody has, and it must fall within 10 s. The others get the same replies in both, so Belay waits.
+The same holds for an archive that is down. `TestNoBlockWaitsForLostLogsWhileAVoterIsDown` is expected to fail.

@@ -1,0 +1,11 @@
+# C11: forged batches in a row outlasted Recovery's 20 s
+
+**How it showed.** Behind twenty forged batches, a chain's real block took 40 s to be cross-safe.
+
+**Cause.** A refutation waits for a sign of life from after its block was seen. Each block counted as seen only once it joined the branch, so each waited for its own.
+
+**Cure.** A posted block has existed since its batch. It now counts as seen from when that settlement block was agreed (`digest/settled.go`), so all share one wait. This replaces the same rule for a conflict's block alone.
+
+**Tests.** `TestAttackLateTwentyForgedBatchesInARow`, which now takes 2 s, and `TestABlockBehindAnInvalidBatchCountsAsSeenFromWhenItsOwnWas`.
+
+**Cost.** None. Each forged block is still read twice and has its own notice, one after the other, so many hundreds of them can take over 20 s.

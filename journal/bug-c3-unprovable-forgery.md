@@ -1,0 +1,13 @@
+# C3: a forgery that could not be proven hid its block's other messages
+
+**How it showed.** A block forged a message of a chain whose nodes were down, and consumed a true one of a healthy chain. That chain rolled back, and the block never fell.
+
+**Cause.** The comparison stopped at the first refutation, and the block's goroutine tried its second reading for ever. No link was recorded.
+
+**Cure.** A refutation that needs its source read again is set aside, one for each source, and another goroutine tries it (`digest/trial.go`). The comparison goes on meanwhile. So links are recorded,
+a source that comes later is matched, and a forgery of another chain is proven. A block that has looked wrong for 3 s is passed to the next validator by the planner, even if its own goroutine is held up.
+
+**Tests.** `TestABlockFallsWithItsSourceThoughItsForgeryOfADeadChainCannotBeProven`, `TestAttackLateAForgeryThatCannotBeReadAgainHidesARollback`, `TestAForgeryFallsThoughAnEarlierOneInItsBlockCannotBeProven`,
+`TestABlockWithAForgeryThatCannotBeProvenFallsWithASourceThatCameLater` and `TestABlockThatHasLongLookedWrongIsPassedOn`.
+
+**Cost.** A forged block is compared to its end. Its trials begin half a second apart, so each source that does not answer can put off another's by that much.

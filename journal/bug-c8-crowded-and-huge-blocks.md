@@ -1,0 +1,29 @@
+# C8: a block beyond a full queue, or with a huge receipt, missed its cascade
+
+## A full queue
+
+**How it showed.** With 4,096 blocks or 262,144 messages waiting, a later block was read once, just before its source came. That source was rolled back, and the block never fell.
+
+**Cause.** A block that had let go of its messages was not looked at again until there was room.
+
+**Cure.** It is read again whenever a chain that it waits for has a notice, or has got far enough to decide its messages (`digest/revisit.go`). It also keeps its messages for up to 8 s while its source's logs are fetched.
+
+**Tests.** `TestABlockBeyondAFullQueueFallsWithItsSource` and `TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves`.
+
+**Cost.** Only a crowded chain pays: each validator may read its waiting blocks again, within the usual four fetches at once. If thousands wait for the chain that has a notice, the last of them can take over 10 s.
+
+## A huge receipt
+
+**How it showed.** A block of two logs, one of them 36 MB long, counted as oversize, and had no links.
+
+**Cause.** A receipt is held whole, and only settlement's blocks could be read through a file.
+
+**Cure.** A chain's can too, one at a time. The logs are counted and paid for as they are hashed, and long data is hashed where it lies. All such files together take no more of the disk than they leave free.
+
+**Tests.** `TestABlockWithAHugeReceiptButFewLogsMissesNoCascade` and `TestSpoolsLeaveAsMuchOfTheDiskFreeAsTheyTake`.
+
+**Cost.** Such a block is fetched twice, and takes disk meanwhile. A reply of over 4 GB is still not read. Settlement's files have the same bound on the disk, which they lacked.
+
+## Tests that were replaced
+
+`TestALongReceiptIsHeldOnceAndOneThatCanNeverFitIsOversize` pinned the bug. As `…IsSpooled` it demands the right hashes, and that the block is still oversize with one log too many, or with no memory for its hashes.

@@ -1,0 +1,84 @@
+//go:build floods
+
+package stories
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// slowStore begins a story with one validator, whose disk has none of A's past. The store has it, and takes some time over each
+// read. A's node is healthy. It returns 8,184 old messages, no two from one page.
+func slowStore(t *testing.T, delay time.Duration) (*network, *node, []message.Message) {
+	n, store := newNetwork(heavy(t)), s3test.Start(t)
+	var old []message.Message
+	logs := make([]chaintest.Log, 8*32)
+	for k := range logs {
+		logs[k] = hello
+	}
+	for range 4*256 - 1 {
+		b := n.A.Add(logs...)
+		for page := range uint32(8) {
+			old = append(old, b.Message(32*page))
+		}
+	}
+	grow(n.A, 10)
+	n.B.Move(n.B.Head().ChildAt(n.A.Head().Time))
+
+	target, err := url.Parse(store.Archive.Endpoint)
+	must(t, err)
+	var slow atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slow.Load() {
+			time.Sleep(delay)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	archive := store.Archive
+	archive.Endpoint = front.URL
+
+	v := n.configure("validator-0")
+	v.config.Archive = &archive
+	v.start().hasFilled()
+	v.stop()
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))      // as the disk's budget would in time
+	v.endpoints[n.A].Hold(chaintest.Calls(n.A.Head().Parent.Hash.Hex())) // so that the past is not simply read back at once
+	v.start().hears(n.A)
+	slow.Store(true)
+	return n, v, old
+}
+
+// A store that answers nothing is passed over for the nodes. One that answers just in time is not.
+func TestASlowStoreDelaysNoForgerysNotice(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"quick": 30 * time.Millisecond, "slow": time.Second, "silent": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n, v, old := slowStore(t, delay)
+			logs := make([]chaintest.Log, len(old))
+			for k, m := range old {
+				if k == len(old)*17/32 { // Pages are read from both ends, so this one is among the last.
+					m = forged(m)
+				}
+				logs[k] = consume(m)
+			}
+			consumer, published := n.B.Add(logs...), time.Now()
+			v.shows("invalid", consumer)
+			if t.Log("the notice took", time.Since(published)); time.Since(published) > 10*time.Second {
+				t.Error("it is late")
+			}
+		})
+	}
+}
