@@ -102,7 +102,7 @@ func (p *pool) doOn(ctx context.Context, idle <-chan *conn, calls func(*conn) er
 	// A call that times out closes its connection. If each new one were spent so, a distant node would never be heard.
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < min(time.Since(began), farRoundTrip) {
 		p.release(c)
-		return fmt.Errorf("connecting: %w", os.ErrDeadlineExceeded)
+		return fmt.Errorf("connecting: %w", context.DeadlineExceeded)
 	}
 	return p.run(ctx, c, calls)
 }
