@@ -17,7 +17,7 @@ func (l *look) displacedFrom() uint64 {
 		return 0
 	}
 	// Only the block that has the batch need stand. Settlement may keep replacing those above it.
-	in := l.agreed.chain.ConflictIn()
+	in := l.agreed.chain.PostedIn(posted)
 	if final := l.settlement.Agreed.Final; in.Number < final {
 		in = l.settlement.Agreed.At(final)
 	}
