@@ -66,8 +66,8 @@ guard 'Gate: new blocks are suspected afresh whenever a slow node is unheard' ve
 guard 'Gate: new blocks stay suspected after the nodes have left them' verdict/rule.go '!l.nodes.Stands(l.news.About, lastReplies)' 'false' internal/verdict .
 guard 'Gate: a block that is agreed already stays suspected' verdict/rule.go ' && (suspected.Number > base.Number || suspected == shown.Head())' '' internal/verdict .
 guard 'Gate: finality is suspected afresh whenever a slow node is unheard' verdict/rule.go 'through(time.Time{})' 'through(l.now.Add(-MaxLag))' internal/verdict .
-guard 'Gate: a low head is suspected afresh whenever a slow node is unheard' verdict/rule.go 'l.stayedBelow(lastReplies) > first' 'l.stayedBelow(Lately(l.now)) > first' internal/verdict .
-guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/rule.go 'Concurred(agreed, lastReplies)' 'Concurred(agreed, Lately(l.now))' internal/verdict .
+guard 'Gate: a low head is suspected afresh whenever a slow node is unheard' verdict/rule.go 'l.stayedBelow(lastReplies) != first' 'l.stayedBelow(Lately(l.now)) != first' internal/verdict .
+guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/astray.go 'Concurred(agreed, lastReplies)' 'Concurred(agreed, Lately(l.now))' internal/verdict .
 guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' internal/verdict .
 guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(since)' '' internal/verdict .
 guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.ask(&l.Ask, &l.dipped, 0)' 'Lately(l.now)' internal/verdict .
@@ -77,79 +77,85 @@ guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, RivalLasts)' '&l
 # The gate: concurring twice.
 guard 'Gate: nodes need concur only once' verdict/gate.go 'n.Agree > 1' 'false' internal/verdict .
 guard 'Gate: the same replies concur twice' verdict/gate.go 'later(s.Since.Add(late), s.borneOut)' 's.Since.Add(late)' internal/verdict .
-guard 'Gate: once is enough for a rollback' verdict/rule.go ' || !l.proven(&l.absent)' '' internal/verdict .
-guard 'Gate: once is enough for a displacement' verdict/rule.go ' || !l.proven(&l.displaced)' '' internal/verdict .
-guard 'Gate: once is enough to send a chain back' verdict/rule.go ' && l.proven(&l.astray)' '' internal/verdict .
-guard 'Gate: once is enough for a reorganization' verdict/rule.go '(api.Block{}) && l.proven(&l.absent)' '(api.Block{})' internal/verdict .
-guard "Gate: once is enough for a chain's nodes" verdict/rule.go 's.Proven(l.now, l.nodes, l.settlement.Nodes)' 's.Proven(l.now, l.settlement.Nodes)' internal/verdict .
-guard "Gate: once is enough for settlement's nodes" verdict/rule.go 's.Proven(l.now, l.nodes, l.settlement.Nodes)' 's.Proven(l.now, l.nodes)' internal/verdict .
+guard 'Gate: once is enough for a rollback' verdict/drops.go ' && l.proven(&l.absent, l.nodes)' '' internal/verdict .
+guard 'Gate: once is enough for a displacement' verdict/astray.go ' || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes)' '' internal/verdict .
+guard 'Gate: once is enough to send a chain back' verdict/astray.go ' && l.proven(&s.Suspicion, l.nodes, l.settlement.Nodes)' '' internal/verdict .
+guard 'Gate: once is enough for a reorganization' verdict/rule.go ' && l.proven(&l.absent, nodes)' '' internal/verdict .
+guard "Gate: once is enough for a chain's nodes" verdict/astray.go 'l.proven(&s.Suspicion, l.nodes, ' 'l.proven(&s.Suspicion, ' internal/verdict .
+guard "Gate: once is enough for settlement's nodes" verdict/astray.go '&s.Suspicion, l.nodes, l.settlement.Nodes)' '&s.Suspicion, l.nodes)' internal/verdict .
 guard "Gate: once is enough for a refutation, from its source's nodes" verdict/proof.go 's.Proven(now, nodes, settlement.Nodes)' 's.Proven(now, settlement.Nodes)' internal/verdict .
 guard "Gate: once is enough for a refutation, from settlement's nodes" verdict/proof.go 's.Proven(now, nodes, settlement.Nodes)' 's.Proven(now, nodes)' internal/verdict .
-guard 'Gate: once is enough for an announcement' ingest/watch/watcher.go ' && s.Proven(now, settlement.Nodes)' '' internal/ingest/watch .
+guard 'Gate: once is enough for settlement to count as read' verdict/unposted.go ' && s.Proven(now, settlement.Nodes)' '' internal/verdict .
 
 # The gate: asking late.
 guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older && !obeying {' 'if !obeying {' internal/verdict .
 guard 'Gate: a sibling of the block to rebuild on need not last' verdict/rule.go ' && !obeying {' ' && (!obeying || held) {' internal/verdict .
 guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
-guard 'Gate: a batch displaces before settlement is asked late' verdict/rule.go 'max(0, published.Sub(l.displaced.Since))' '0' internal/verdict .
-guard 'Gate: a chain is sent back before it is asked late' verdict/rule.go 'l.ask(&l.Ask, &l.astray, MaxLag)' 'l.ask(&l.Ask, &l.astray, 0)' internal/verdict .
+guard 'Gate: a batch displaces before settlement is asked late' verdict/astray.go 'l.ask(&l.AskSettlement, s, MaxLag)' 'l.ask(&l.AskSettlement, s, 0)' internal/verdict .
+guard 'Gate: a chain is sent back before it is asked late' verdict/astray.go 'l.ask(&l.Ask, &s.Suspicion, MaxLag)' 'l.ask(&l.Ask, &s.Suspicion, 0)' internal/verdict .
 guard 'Gate: a refutation does not ask late' verdict/proof.go 's.evidence(MaxLag, now)' 's.evidence(0, now)' internal/verdict .
 
 # The gate: a sign of life.
 guard 'Gate: no sign of life is ever needed' verdict/nodes.go 'w.MovedSince = since' '_ = since' internal/verdict .
 guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'late = l.nodes.moving(late, l.absent.Since.Add(MaxLag))' '' internal/verdict .
-guard 'Gate: frozen nodes of settlement bear out a batch' verdict/rule.go 'left || l.settlement.quick()' 'left' internal/verdict .
-guard 'Gate: frozen nodes of slow settlement bear out a batch that its chain has left' verdict/rule.go 'left || l.settlement.quick()' \
-	'left && false || l.settlement.quick()' internal/verdict .
-guard 'Gate: frozen nodes of settlement send a chain back' verdict/rule.go 'l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)' \
-	'l.ask(&l.AskSettlement, &l.astray, MaxLag)' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/rule.go 'agreed.dropped(latest.Head())' 'false' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/rule.go ' || l.astray.About != agreed.At(agreed.Posted)' '' internal/verdict .
-guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, g.strayed)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
-guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/rule.go '!untold(l.strayed)' 'latest.rival(agreed) != l.strayed.rival(agreed)' internal/verdict .
+guard 'Gate: frozen nodes of settlement bear out a batch' verdict/astray.go 'l.settlementLive(&l.displaced)' 'l.ask(&l.AskSettlement, &l.displaced, MaxLag)' internal/verdict .
+guard 'Gate: any move of settlement is a sign of life' verdict/astray.go 's, MaxLag), s.Since.Add(MaxLag))' 's, MaxLag), s.Since.Add(-3600*MaxLag))' internal/verdict .
+guard 'Gate: frozen nodes of settlement send a chain back' verdict/astray.go 'l.settlementLive(&s.Suspicion)' 'l.ask(&l.AskSettlement, &s.Suspicion, MaxLag)' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/astray.go 'agreed.dropped(latest.Head())' 'false' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/astray.go ' || s.About != agreed.At(agreed.Posted)' '' internal/verdict .
+guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, astray.Branch)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
+guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/astray.go 'l.strays[:min(1, len(l.strays))]' 'l.strays[:0]' internal/verdict .
+guard 'Gate: a chain is sent back from a rival that it has left' verdict/astray.go '(proven == nil || s.Has(latest.rival(agreed)))' 'proven == nil' internal/verdict .
+guard 'Gate: a fall begins the sending back again' verdict/astray.go 'if !any {' 'if false && any {' internal/verdict .
 guard 'Gate: blocks return under one that the sequencer dropped with them' verdict/rule.go 'w = l.nodes.moving(w, l.news.Since)' '' internal/verdict .
 guard 'Gate: blocks wait to return though no sequencer is marked' verdict/rule.go 'returning && l.nodes.Sequencer && ' 'returning && ' internal/verdict .
 guard 'Gate: blocks wait to return though the sequencer is on them' verdict/rule.go ' && l.agreed.Has(own.Tip)' ' && own != nil' internal/verdict .
 guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(f.Block.Block, moving)' 'return nodes.Stands(f.Block.Block, w)' internal/verdict .
-guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'onIt = moving(nodes)' '' internal/verdict .
+guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'nodes.Stands(b, moving(nodes))' 'nodes.Stands(b, w)' internal/verdict .
 guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'false' internal/verdict .
 guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'isTip).Before(first)' 'isTip).IsZero()' internal/verdict .
-guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' 'false' internal/verdict .
-guard 'Gate: a slow chain must move to undo a block that came only from a batch' verdict/rule.go '!l.agreed.shown(b.Number) && l.nodes.quick()' '!l.agreed.shown(b.Number)' internal/verdict .
+guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go ' || !l.agreed.shown(b.Number)' '' internal/verdict .
+guard 'Gate: a node on a head that has fallen need not move' verdict/rule.go ' || l.agreed.dropped(r.Tip)' '' internal/verdict .
 guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go ' && nodes.Heard(r, moving)' '' internal/verdict .
 
 # The gate: the wait for settlement.
-guard 'Gate: a rival does not wait for settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' internal/verdict .
-guard 'Gate: a low head does not wait for settlement' verdict/rule.go '!l.unposted(&l.dipped) || ' '' internal/verdict .
-guard 'Gate: an announcement does not wait for settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' test/stories AnAnnouncementOfAPostedBlock
-guard 'Gate: a batch on its way to the log is not waited for' verdict/gate.go 'case unread && settlement.Recording, ' 'case ' internal/verdict .
-guard 'Gate: a settlement that trails is taken for a backlog' verdict/gate.go 'case unread && settlement.Recording' 'case settlement.Recording' internal/verdict .
+guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'if l.unposted(&d.Suspicion) &&' 'if (l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
+guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'if l.unposted(&d.Suspicion) &&' 'if (l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
+guard 'Gate: an announcement does not wait for settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' internal/verdict .
+guard "Gate: an abandoned chain's lost batch does not wait for settlement" verdict/drops.go ' || !l.unposted(&l.unsettled)' '' internal/verdict .
+guard 'Gate: settlement is asked at once' verdict/unposted.go 's.Due(MaxLag), now' 's.Due(0), now' internal/verdict .
 guard 'Gate: a rival from before a batch was dropped need not move' verdict/rule.go 'r.stay.shown.Before(l.lostBatch)' 'false' internal/verdict .
-guard "Gate: settlement's unread headers are not waited for" verdict/gate.go 'settlement.Backlog && ' 'false && ' internal/verdict .
-guard "Gate: settlement's unread headers are waited for for ever" verdict/gate.go ' && s.waited.Total < backlogPatience' '' internal/verdict .
-guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/gate.go 'case agreed.settlement.SettlementStale():' 'case false:' internal/verdict .
-guard 'Gate: settlement is taken for silent though another voter hears it' verdict/gate.go ' || settlement.HeardElsewhere' '' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/gate.go 'if r.peak.Has(r.Tip) {' 'if false {' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have frozen" verdict/gate.go 'nodes := settlement.evenFrozen()' 'nodes := new(*settlement.Nodes)' internal/verdict .
-guard 'Gate: a block that one node of settlement shows is not waited for' verdict/gate.go '!settlement.any(Lately(now), ahead) ||' 'ahead != nil ||' internal/verdict .
-guard 'Gate: one node of settlement holds up a rollback for ever' verdict/gate.go ' || s.waited.Total >= MaxLag' '' internal/verdict .
-guard 'Gate: a block of settlement that cannot be read is waited for for ever' verdict/gate.go 's.blind.Total >= settlementPatience' 'false' internal/verdict .
-guard 'Gate: silent settlement is waited for for ever' verdict/gate.go 'return s.blind.Total >= MaxLag' 'return false' internal/verdict .
-guard 'Gate: a pause counts as waiting for settlement' verdict/gate.go 's.blind.Look(now, 2*LookPace)' 's.blind.Look(now, time.Hour)' internal/verdict .
-guard 'Gate: a batch need not still be posted' verdict/rule.go '!l.settlement.stands(w) || ' '' internal/verdict .
-guard 'Gate: a refutation does not wait for settlement' verdict/proof.go 'c.Pending() || !settlement.recorded(earlier)' 'c.Pending() || earlier.Now.IsZero()' internal/verdict .
-guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(-settlementPatience)' 'now.Add(-MaxLag)' internal/verdict .
+guard "Gate: settlement's unread headers are not waited for" verdict/unposted.go 'len(reading) >= agree || ' '' internal/verdict .
+guard 'Gate: a liar can feign a backlog' verdict/unposted.go 'if one.Has(head) {' 'if head == head {' internal/verdict .
+guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/unposted.go 'settlement.Agreed.settlement.SettlementStale() || ' '' internal/verdict .
+guard 'Gate: settlement is taken for silent though another voter hears it' verdict/unposted.go 'min(outage.Lasted, t.Unreached)' 'min(outage.Lasted, max(t.Unreached, time.Hour))' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/unposted.go '!s.behind && ' '' internal/verdict .
+guard 'Gate: frozen nodes of settlement count as read' verdict/unposted.go ' && !n.stoodStill(s.level.Sub(s.shown))' '' internal/verdict .
+guard "Gate: one of settlement's nodes is enough for it to count as read" verdict/unposted.go 'times[len(times)-n.Agree]' 'times[len(times)-1]' internal/verdict .
+guard 'Gate: one node of settlement holds up a rollback for ever' verdict/unposted.go 'times[len(times)-n.Agree]' 'times[0]' internal/verdict .
+guard "Gate: settlement's word counts however old it is" verdict/unposted.go 'now.Add(MaxLag-momentAge)' 'now.Add(-time.Hour)' internal/verdict .
+guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.Lasted >= patience' 'patience < 0' internal/verdict .
+guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go ' || Age(l.looked, now) > MaxLag {' ' {' internal/verdict .
+guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.Lasted >= patience' 'outage.Lasted > 0*patience' internal/verdict .
+guard 'Gate: a validator that is cut off declares an outage' verdict/unposted.go 'listened[len(listened)-quorum]' 'listened[len(listened)-1]' internal/verdict .
+guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 'settlement.Seen != nil &&' 'false &&' internal/verdict .
+guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'r.Asked.Sub(s.shown) > MaxLag' 'false' internal/verdict .
+guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
+guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.overdue && first != d.About.Number' '' internal/verdict .
+guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest, fall' 'left.About, fall.Newest, fall' internal/verdict .
+guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
+guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .
+guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(in, l.settlementLive(&l.displaced))' 'l.settlement.Stands(in, l.settlementLive(&l.displaced)) && false' internal/verdict .
+guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !settlement.recorded(before)' ' || before.Now.IsZero()' internal/verdict .
+guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(MaxLag-momentAge)' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.Pending() || !settlement' '!settlement' internal/verdict .
 
 # The gate: an absent log.
 guard 'Absent: a posted block refutes though settlement is silent' verdict/proof.go 'settled || settlement.stands(w) && ' 'settled || ' internal/verdict .
-guard 'Absent: a posted block refutes though its chain is off it' verdict/proof.go ' && nodes.Stands(b, onIt)' ' && onIt == onIt' internal/verdict .
+guard 'Absent: a posted block refutes though its chain is off it' verdict/proof.go ' && nodes.Stands(b, moving(nodes))' '' internal/verdict .
 guard "Absent: settlement's next block is not enough" verdict/proof.go 'return settled || ' 'return ' internal/verdict .
-guard 'Absent: a quick chain need not move' verdict/proof.go 'nodes.quick() || settlement.quick()' 'settlement.quick()' internal/verdict .
-guard 'Absent: quick settlement need not move' verdict/proof.go 'nodes.quick() || settlement.quick()' 'nodes.quick()' internal/verdict .
-guard 'Absent: a slow chain and slow settlement are waited for' verdict/proof.go 'nodes.quick() || settlement.quick()' 'true' internal/verdict .
 guard 'Absent: a posted block speaks for the height above it' verdict/proof.go 'f.Unbuilt == 0 && b.Number' 'b.Number' internal/verdict .
-guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go 'c.OnlyPosted(f.Lost) &&' 'false &&' internal/verdict .
+guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go '&& c.OnlyPosted(f.Lost)' '&& false' internal/verdict .
 guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go ' || f.dipLasts(agreed, nodes, w)' '' internal/verdict .
 guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
@@ -185,9 +191,9 @@ guard 'Nodes: the highest decides the head' verdict/nodes.go 'heights[len(height
 guard 'Nodes: a frozen one is heard' verdict/nodes.go 'return !n.stoodStill(w.Now.Sub(n.moved(&r.stay)))' 'return true' internal/verdict .
 guard 'Nodes: a frozen one gives evidence' verdict/nodes.go 'return !n.stoodStill(r.Asked.Sub(r.stay.shown))' 'return true' internal/verdict .
 guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 's.shown.Sub(s.moved) <= MaxLag' 'true' internal/verdict .
-guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0' internal/verdict .
+guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'r.Asked.Sub(d.since) >= dipLasts' 'true' internal/verdict .
 guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
-guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'lasted.Look(r.Asked, MaxLag)' 'lasted.Look(r.Asked, time.Hour)' internal/verdict .
+guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'unwatched <= maxUnwatched' 'unwatched >= 0' internal/verdict .
 guard 'Nodes: one that never showed a block can roll it back' verdict/reading.go ' && r.hadShown(agreed, d.to+1)' '' internal/verdict .
 guard "Nodes: only one's own sight of the sequencer's head counts" verdict/reading.go 'agreed.chain.ShownBy(r.Node, number)' 'false' internal/verdict .
 guard 'Nodes: a block under a head that is not agreed was never shown' verdict/reading.go 'return max(peak, latest)' 'return max(0*peak, latest)' internal/verdict .
@@ -212,7 +218,7 @@ guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { ab
 guard 'Reading: an abandoned chain may drip it' ingest/digest/reread.go 's.Chain(source).Abandoned()' 'false' test/stories ToDripASecondReading
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
 guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
-guard 'Silence: it counts before settlement is seen to move' validator/abandon.go ' || s.Unsure(time.Now())' '' test/stories BeforeSettlementIsSeenToMove
+guard 'Silence: it counts before settlement is seen to move' validator/abandon.go ' || settlement.Nodes().Unsure(time.Now())' '' test/stories BeforeSettlementIsSeenToMove
 
 # One chain's waiting blocks.
 guard 'Turns: a block that has long waited takes none' ingest/digest/block.go ' && time.Since(began) < longWait' '' internal/ingest/digest Turn

@@ -87,16 +87,16 @@ defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error
 # The gate, with one of its steps left out.
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
 defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
-defect 'A rollback does not ask settlement' verdict/rule.go ' || !l.unposted(&l.absent)' '' 'under a batch'
-defect 'A chain is sent back without asking settlement' verdict/rule.go 'l.settlement.stands(l.settlement.moving(l.ask(&l.AskSettlement, &l.astray, MaxLag), late)) && ' ''
+defect 'A rollback does not ask settlement' verdict/drops.go 'l.unposted(&d.Suspicion) && ' '' 'under a batch'
+defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.settlement.stands(l.settlementLive(&s.Suspicion)) && ' ''
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
-defect 'A node that restarts behind shows a rollback' verdict/reading.go 'd.lasted.Total >= dipLasts' 'd.lasted.Total >= 0'
+defect 'A node that restarts behind shows a rollback' verdict/reading.go 'r.Asked.Sub(d.since) >= dipLasts' 'true'
 defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >='
 defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {' 'every node|pause of all'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
-defect 'An announcement does not ask settlement' validator/rewind.go 'f.settlement.AwaitUnposted(ctx) != nil' 'false' 'under a batch'
+defect 'An announcement does not ask settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' 'under a batch'
 defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <' 'off from a chain|forged message$'
 
 # What the simulation does not find. journal/simulation.md says why.
