@@ -78,7 +78,9 @@ const (
 	ProblemOversize ProblemKind = "oversize"
 	// ProblemBacklog: the chain has posted so many blocks that cannot be read that its later batches must wait.
 	ProblemBacklog ProblemKind = "backlog"
+	// ProblemAwaitsSettlement: a block is about to fall, and settlement has yet to show whether it is posted, or displaced.
+	ProblemAwaitsSettlement ProblemKind = "awaits-settlement"
 )
 
 // ProblemKinds lists the kinds of problem.
-var ProblemKinds = [...]ProblemKind{ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog}
+var ProblemKinds = [...]ProblemKind{ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog, ProblemAwaitsSettlement}

@@ -101,7 +101,9 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemUnrecordable: "see the validator's log, and ask the chain's operator about its newest blocks",
 	api.ProblemUnreadable:   "`belay doctor` shows which nodes serve receipts. Add one with `belay nodes add CHAIN URL`",
 	api.ProblemOversize:     "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
-	api.ProblemBacklog:      "see that its posted blocks can be read, and that settlement finalizes",
+	api.ProblemAwaitsSettlement: "see that settlement makes blocks, and that its nodes serve their receipts, which `belay doctor` tests. " +
+		"Until then Belay cannot see whether the block is posted",
+	api.ProblemBacklog: "see that its posted blocks can be read, and that settlement finalizes",
 }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.

@@ -22,7 +22,7 @@ func (l *look) displacedFrom() uint64 {
 		in = l.settlement.Agreed.At(final)
 	}
 	if !l.settlement.Stands(in, l.settlementLive(&l.displaced)) || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes) {
-		l.noteWait(&l.displaced)
+		l.noteWait(&Suspicion{About: l.agreed.At(posted.Number), Since: l.displaced.Since})
 		return 0
 	}
 	return posted.Number
