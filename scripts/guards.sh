@@ -85,7 +85,7 @@ guard "Gate: once is enough for a chain's nodes" verdict/astray.go 'l.proven(&s.
 guard "Gate: once is enough for settlement's nodes" verdict/astray.go '&s.Suspicion, l.nodes, l.settlement.Nodes)' '&s.Suspicion, l.nodes)' internal/verdict .
 guard "Gate: once is enough for a refutation, from its source's nodes" verdict/proof.go 's.Proven(now, nodes, settlement.Nodes)' 's.Proven(now, settlement.Nodes)' internal/verdict .
 guard "Gate: once is enough for a refutation, from settlement's nodes" verdict/proof.go 's.Proven(now, nodes, settlement.Nodes)' 's.Proven(now, nodes)' internal/verdict .
-guard 'Gate: once is enough for settlement to count as read' verdict/unposted.go ' && s.Proven(now, settlement.Nodes)' '' internal/verdict .
+guard 'Gate: once is enough for settlement to count as read' verdict/unposted.go 'settlement.Agree == 1 || ' 'true || ' internal/verdict .
 
 # The gate: asking late.
 guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older && !obeying {' 'if !obeying {' internal/verdict .
@@ -129,10 +129,10 @@ guard "Gate: settlement's unread headers are not waited for" verdict/unposted.go
 guard 'Gate: a liar can feign a backlog' verdict/unposted.go 'if one.Has(head) {' 'if head == head {' internal/verdict .
 guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/unposted.go 'settlement.Agreed.settlement.SettlementStale() || ' '' internal/verdict .
 guard 'Gate: settlement is taken for silent though another voter hears it' verdict/unposted.go 'min(outage.Lasted, t.Unreached)' 'min(outage.Lasted, max(t.Unreached, time.Hour))' internal/verdict .
-guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/unposted.go '!s.behind && ' '' internal/verdict .
-guard 'Gate: frozen nodes of settlement count as read' verdict/unposted.go ' && !n.stoodStill(s.level.Sub(s.shown))' '' internal/verdict .
-guard "Gate: one of settlement's nodes is enough for it to count as read" verdict/unposted.go 'times[len(times)-n.Agree]' 'times[len(times)-1]' internal/verdict .
-guard 'Gate: one node of settlement holds up a rollback for ever' verdict/unposted.go 'times[len(times)-n.Agree]' 'times[0]' internal/verdict .
+guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/unposted.go '!stay.behind && ' '' internal/verdict .
+guard 'Gate: frozen nodes of settlement count as read' verdict/unposted.go ' && !s.stoodStill(stay.level.Sub(stay.shown))' '' internal/verdict .
+guard "Gate: one of settlement's nodes is enough for it to count as read" verdict/unposted.go 'count >= settlement.Agree' 'count >= 1' internal/verdict .
+guard 'Gate: one node of settlement holds up a rollback for ever' verdict/unposted.go 'count >= settlement.Agree' 'count >= len(read)' internal/verdict .
 guard "Gate: settlement's word counts however old it is" verdict/unposted.go 'now.Add(MaxLag-momentAge)' 'now.Add(-time.Hour)' internal/verdict .
 guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.Lasted >= patience' 'patience < 0' internal/verdict .
 guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go ' || Age(l.looked, now) > MaxLag {' ' {' internal/verdict .

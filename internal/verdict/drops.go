@@ -114,7 +114,7 @@ func (l *look) lostItsBatch() api.Block {
 // unposted is [Suspicion.Unposted], and has settlement asked.
 func (l *look) unposted(s *Suspicion) bool {
 	unposted := s.Unposted(l.index, l.settlement, l.now)
-	if l.AskSettlement = append(l.AskSettlement, s.Due(MaxLag)); !unposted {
+	if l.AskSettlement = append(l.AskSettlement, s.ReadDue()); !unposted {
 		l.noteWait(s)
 	}
 	return unposted

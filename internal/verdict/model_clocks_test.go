@@ -103,7 +103,9 @@ func (m *model) checkClocks() {
 		}
 	}
 	for _, a := range m.state.Chain(0).Announcements() {
-		m.await(cause{what: "an announcement", block: a.First}, cascadeTime, (*validator).well)
+		if !m.state.Chain(0).MayBePosted(a.First) {
+			m.await(cause{what: "an announcement", block: a.First}, cascadeTime, (*validator).well)
+		}
 	}
 }
 
@@ -156,6 +158,12 @@ func (m *model) checkChainsClocks() {
 	// While a conflict is agreed, the chain's blocks are about to fall, and are retry. That ends by the conflict's own clock, or the reorganization's.
 	if conflict, _ := m.state.Chain(0).Conflict(); conflict != (api.Block{}) {
 		return
+	}
+	// Announced blocks return only under a new one, above the last.
+	for _, a := range m.state.Chain(0).Announcements() {
+		if m.published.holds(a.First) && m.published.Number <= a.Last.Number {
+			return
+		}
 	}
 	if m.published.Number > agreed.Live && m.published.holds(agreed.At(agreed.Live)) {
 		if next := m.published.at(agreed.Live + 1); !agreed.Has(next.Block()) && !agreed.dropped(next.Block()) {

@@ -49,8 +49,37 @@ func (s *Suspicion) Unposted(chain int, settlement Settlement, now time.Time) bo
 }
 
 // Read reports whether the agreed log has every batch that was on settlement at the suspicion's time.
+//
+// Where several nodes must concur, each must answer again after the others have: the validator may have been suspended between
+// two liars' replies. Only the second replies need be in the log. A node that showed more at first has come back behind, and does not count.
 func (s *Suspicion) Read(settlement Settlement, now time.Time) bool {
-	return !settlement.readAt(settlement.Agreed).Before(s.settlementDue(now)) && s.Proven(now, settlement.Nodes)
+	if len(s.answered) != len(settlement.Readings) {
+		s.answered = make([]time.Time, len(settlement.Readings))
+	}
+	read := make([]time.Time, len(settlement.Readings))
+	for k, r := range settlement.Readings {
+		if read[k] = settlement.readAt(r); s.answered[k].IsZero() && !r.Asked.Before(s.Due(MaxLag)) {
+			s.answered[k] = now
+		}
+	}
+	return slices.ContainsFunc(s.answered, func(first time.Time) bool {
+		count := 0
+		for k, at := range read {
+			if !at.Before(s.settlementDue(now)) && (settlement.Agree == 1 || !s.answered[k].After(first) && at.After(first)) {
+				count++
+			}
+		}
+		return count >= settlement.Agree
+	})
+}
+
+// ReadDue returns the time at or after which [Suspicion.Read] wants settlement's nodes asked.
+func (s *Suspicion) ReadDue() time.Time {
+	due := s.Due(MaxLag)
+	for _, at := range s.answered {
+		due = later(due, at.Add(time.Nanosecond))
+	}
+	return due
 }
 
 // settlementDue returns the time from which settlement's replies count. Later blocks of settlement do not move it. It moves only
@@ -59,21 +88,17 @@ func (s *Suspicion) settlementDue(now time.Time) time.Time {
 	return later(s.Due(MaxLag), now.Add(MaxLag-momentAge))
 }
 
-// readAt returns the latest time at which Agree of settlement's nodes were asked, and showed only blocks that an agreed branch has.
-func (n *Nodes) readAt(agreed Agreed) time.Time {
-	times := make([]time.Time, len(n.Readings))
-	for k, r := range n.Readings {
-		if r.Tip == agreed.At(agreed.Top) && !r.stay.behind && n.Heard(r, lastReplies) {
-			times[k] = r.Asked
-		}
-		for s := range r.stays {
-			if !s.behind && !agreed.lacks(s.tip) && !n.stoodStill(s.level.Sub(s.shown)) {
-				times[k] = later(times[k], s.level)
-			}
+// readAt returns the latest time at which a node was asked, and showed only blocks that are agreed.
+func (s Settlement) readAt(r *Reading) (at time.Time) {
+	if r.Tip == s.Agreed.At(s.Agreed.Top) && !r.stay.behind && s.Heard(r, lastReplies) {
+		return r.Asked
+	}
+	for stay := range r.stays {
+		if !stay.behind && !s.Agreed.lacks(stay.tip) && !s.stoodStill(stay.level.Sub(stay.shown)) {
+			at = later(at, stay.level)
 		}
 	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[len(times)-n.Agree]
+	return at
 }
 
 // Reaches reports whether Agree of settlement's nodes may be healthy. heard has the readings of those that answer.

@@ -358,8 +358,10 @@ func TestARewindThatOnlyTheSequencersNodeShowsIsReportedThoughNoRivalComes(t *te
 				v.start()
 			}
 			v.told("rollback A1: A0 B0")
-			v.says(a1.Message(0), "invalid rolled-back")
+			v.withholds(a1.Message(0)) // The replicas still show it, and the sequencer's node may only be behind.
 			v.shows("invalid", n.C.Add(consume(a1.Message(0))))
+			nodes[1].Lag(a1.Parent)
+			v.says(a1.Message(0), "invalid rolled-back")
 		})
 	}
 }
