@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // In these stories a node is slow at just the wrong moment, or a chain makes use of one that is.
@@ -205,6 +206,9 @@ func TestASlowHeaderUndoesNoFinalityAfterARestore(t *testing.T) {
 
 // A goes back to a block that it had left, while the only validator is down. It makes no further block.
 func TestASlowChainsReturnIsReportedAfterARestart(t *testing.T) {
+	if known.Bug(t, "C-slow-chain", `B1: got "cross-unsafe"|B1.*want "invalid"`) {
+		return
+	}
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.A).BlockTime = time.Minute

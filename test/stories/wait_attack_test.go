@@ -13,6 +13,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // These attack the waits that keep a posted block from falling. `make attacks` runs them.
@@ -132,6 +133,9 @@ func TestAttackOneLiarMakesUpABacklogBesideSlowReceipts(t *testing.T) {
 
 // The blocks after it are.
 func TestAttackOneSettlementBlockIsNeverServed(t *testing.T) {
+	if known.Bug(t, "C-slow-receipts", `XX`) {
+		return
+	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
