@@ -13,6 +13,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -24,7 +25,11 @@ const maxUnreadSettlementBlocks = 16384
 func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	spec, err := v.verifyChain(ctx, request)
+	finalizedTime, err := v.finalizedTime(ctx)
+	if err != nil {
+		return err
+	}
+	spec, err := v.verifyChain(ctx, request, uint64(finalizedTime))
 	if err != nil {
 		return refused("chain %s: %v", request.ChainID, err)
 	}
@@ -47,7 +52,7 @@ func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) erro
 }
 
 // finalizedTime returns the earliest timestamp among the chains' finalized heads. A new chain's history is
-// trusted, and before that time it can have consumed only what is finalized. A retired chain holds nothing back.
+// trusted, and before that time it can have consumed only what is finalized. A retired chain holds nothing back, once its last blocks are finalized.
 func (v *Validator) finalizedTime(ctx context.Context) (hexutil.Uint64, error) {
 	snapshot, err := v.read(ctx)
 	if err != nil {
@@ -55,15 +60,15 @@ func (v *Validator) finalizedTime(ctx context.Context) (hexutil.Uint64, error) {
 	}
 	earliest := uint64(math.MaxUint64)
 	for i := range snapshot.Network().Chains {
-		if c := snapshot.Chain(i); !c.Retired() {
+		if c := snapshot.Chain(i); !c.Retired() || c.Height(api.CrossSafe) > c.Height(api.Finalized) {
 			earliest = min(earliest, c.At(c.Height(api.Finalized)).Time)
 		}
 	}
 	return hexutil.Uint64(earliest), nil
 }
 
-// verifyChain makes sure that the request's nodes serve that chain, with that anchor.
-func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (safety.ChainSpec, error) {
+// verifyChain makes sure that the request's nodes serve that chain, with that anchor, and that the anchor rests only on what is finalized.
+func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest, finalizedTime uint64) (safety.ChainSpec, error) {
 	spec := safety.ChainSpec{
 		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints, Voided: request.Voided,
 		Name: request.Name, Sequencer: request.Sequencer, Agree: uint64(request.Agree), BlockTimeMS: uint64(request.BlockTimeMS),
@@ -76,7 +81,14 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest) (
 	}
 	nodes := ethrpc.New(chainOf(spec), v.logger)
 	defer nodes.Close()
-	return spec, nodes.Verify(ctx)
+	if err := nodes.Verify(ctx); err != nil {
+		return spec, err
+	}
+	anchor, err := nodes.Header(ctx, spec.Anchor.Hash)
+	if err != nil {
+		return spec, err
+	}
+	return spec, provision.RestsOnFinal(ctx, nodes, anchor, finalizedTime, []config.Chain{chainOf(spec)}, finalizedTime)
 }
 
 // specWithNodes reverses [chainOf].

@@ -2,28 +2,25 @@ package provision
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
-	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
 )
 
 const (
-	// searchBlocks is how far below its finalized block settlement is searched for a batch of unknown
+	// searchBlocks is how far below its anchor settlement is searched for a batch of unknown
 	// age. It is several hours of a chain like Ethereum.
 	searchBlocks  = 2000
 	blocksPerStep = 50
 	readsAtOnce   = 4
-	neverPosted   = math.MaxUint64
 	// highestBlock is far beyond any chain. A node calls a number of 64 bits an error, and not a block that it lacks.
 	highestBlock = 1 << 62
 )
@@ -36,12 +33,14 @@ type posted struct {
 
 func (b *posted) last() uint64 { return b.First + uint64(len(b.Hashes)) - 1 }
 
-// since returns the settlement block before the batch's, or neverPosted if there is no batch.
-func (b *posted) since() uint64 {
-	if b == nil {
-		return neverPosted
+func (b *posted) parent() api.Block { return api.Block{Number: b.First - 1, Hash: b.Parent} }
+
+// continues reports whether the batch has a child of a block. A cluster that is anchored there takes it from that child on.
+func (b *posted) continues(anchor api.Block) bool {
+	if anchor.Number < b.First {
+		return b.parent() == anchor
 	}
-	return b.in - 1
+	return anchor.Number < b.last() && b.Hashes[anchor.Number-b.First] == anchor.Hash
 }
 
 // settlementReader reads settlement's batches backward from its head, as far as they are wanted.
@@ -108,75 +107,16 @@ func (s *settlementReader) read(ctx context.Context, newestFirst []ethrpc.Header
 	return nil
 }
 
-// poster compares a chain's batches with what its nodes show.
-type poster struct {
-	*ethrpc.Chain
-	settlement *settlementReader
-}
-
-// findBatch returns the chain's newest batch that is wanted, or else the oldest that it saw, or nil. It goes back
-// for searchBlocks, and on to a time if that is earlier. It sees only those blocks of a batch that the chain still has.
-func (p poster) findBatch(ctx context.Context, untilTime uint64, wanted func(posted) bool) (oldest *posted, err error) {
-	s, id := p.settlement, p.Nodes().Config.ID
-	for k := 0; ; k++ {
-		for k == len(s.batches[id]) {
-			if s.oldest.Number == 0 || s.oldest.Number+searchBlocks <= s.final.Number && s.oldest.Time < untilTime {
-				return oldest, nil
-			}
-			if err := s.readOlder(ctx, 0); err != nil {
-				return nil, err
-			}
-		}
-		batch := s.batches[id][k]
-		if batch.Hashes, err = p.stillShown(ctx, batch.Batch); err != nil {
-			return nil, err
-		}
-		if len(batch.Hashes) > 0 {
-			if oldest = &batch; wanted(batch) {
-				return oldest, nil
-			}
-		}
-	}
-}
-
-// firstBatchAbove finds the batch that posts the child of a block. If there is none yet, it finds the one that posts the block.
-func (p poster) firstBatchAbove(ctx context.Context, number, time uint64) (*posted, error) {
-	first, err := p.findBatch(ctx, time, func(b posted) bool { return b.First <= number+1 })
-	if first == nil || err != nil {
-		return nil, err
-	}
-	child, err := p.AgreedAt(ctx, number+1)
-	if errors.Is(err, ethrpc.ErrNotFound) {
-		return first, nil
-	}
-	// That batch may be a repeat, which settles nothing. The one that counts is the oldest, and is no older than the child.
-	s := p.settlement
-	for err == nil && s.oldest.Number > 0 && s.oldest.Time >= child.Time {
+// readEnough reads further back if need be, and reports whether it had read enough already: searchBlocks
+// below a block, and down to a time. It reads only so much at once, since what it finds may change what is asked.
+func (s *settlementReader) readEnough(ctx context.Context, below, untilTime uint64) (had bool, err error) {
+	lowest := below - min(below, searchBlocks)
+	enough := func() bool { return s.oldest.Number == 0 || s.oldest.Number <= lowest && s.oldest.Time < untilTime }
+	had = enough()
+	for from := s.oldest.Number; err == nil && !enough() && (s.oldest.Number > lowest || from-s.oldest.Number < searchBlocks); {
 		err = s.readOlder(ctx, 0)
 	}
-	for _, b := range s.batches[p.Nodes().Config.ID] {
-		if k := child.Number - b.First; b.in < first.in && k < uint64(len(b.Hashes)) && b.Hashes[k] == child.Hash {
-			first = &b
-		}
-	}
-	return first, err
-}
-
-// stillShown returns the first hashes of a batch, as far as the chain's nodes show them. Any after those were invalid, or ignored.
-func (p poster) stillShown(ctx context.Context, batch ethrpc.Batch) ([]common.Hash, error) {
-	var failure error
-	gone := func(i int) bool {
-		header, err := p.AgreedAt(ctx, batch.First+uint64(i))
-		if err != nil && !errors.Is(err, ethrpc.ErrNotFound) {
-			failure = err
-		}
-		return header.Hash != batch.Hashes[i]
-	}
-	if !gone(len(batch.Hashes) - 1) {
-		return batch.Hashes, nil
-	}
-	shown := sort.Search(len(batch.Hashes)-1, gone)
-	return batch.Hashes[:shown], failure
+	return had, err
 }
 
 // walkBack visits a header and so many of its ancestors, newest first, until visit is done or fails.
