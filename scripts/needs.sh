@@ -6,7 +6,7 @@ tools=$PWD/bin/tools
 PATH=$PATH:$tools
 
 # Each command, and the package that has it.
-declare -A installed=([gcc]=build-essential [curl]=curl [spin]=spin [node]=nodejs [npm]=npm)
+declare -A installed=([gcc]=build-essential [curl]=curl [spin]=spin [node]=nodejs [npm]=npm [strace]=strace)
 # Without dbus-x11, apt gives Chromium a session bus by installing systemd and a system bus.
 installed[chromium]="chromium dbus-x11"
 # Installing Prometheus would also start it, now and at every boot. So its programs are only unpacked, into bin/tools.

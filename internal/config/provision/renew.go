@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -105,14 +106,7 @@ func readCertificate(path string) (*x509.Certificate, error) {
 // replaceCertificate writes a file all at once, as a running validator may read it. It is no secret,
 // and is left readable by all, since the validator may run as another user than this command.
 func replaceCertificate(path string, c *x509.Certificate) error {
-	draft, err := os.CreateTemp(filepath.Dir(path), ".certificate-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	err = pem.Encode(draft, &pem.Block{Type: "CERTIFICATE", Bytes: c.Raw})
-	if err := errors.Join(err, draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
+	return durable.Replace(path, func(draft *os.File) error {
+		return errors.Join(pem.Encode(draft, &pem.Block{Type: "CERTIFICATE", Bytes: c.Raw}), draft.Chmod(0o644))
+	})
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
@@ -56,7 +57,7 @@ type Folder struct {
 
 // Open locks a folder, and changes nothing in it. It refuses one that belongs to another owner.
 func Open(path string, owner Owner, logger *slog.Logger) (*Folder, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MkdirAll(path); err != nil {
 		return nil, err
 	}
 	handle, err := os.Open(path)

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/test/proctest"
+)
+
+// systemCall matches a line of strace's: the call's name, its arguments, and the file that it opened, if any.
+var (
+	systemCall = regexp.MustCompile(`(?m)^\d+ +(\w+)\((.*)\) += \d+(?:<(.*)>)?$`)
+	descriptor = regexp.MustCompile(`^\d+<([^>]*)>`)
+	quoted     = regexp.MustCompile(`"([^"]*)"`)
+)
+
+// atRisk replays a trace on a disk that keeps only what was synced, as POSIX allows: a file's content once the file is, and its
+// name once its folder is. It returns how many changes there were under root, and what a loss of power could still take.
+func atRisk(trace, root string) (changes int, risks []string) {
+	unsynced := map[string]bool{}
+	change := func(path string) {
+		if strings.HasPrefix(path, root) {
+			changes, unsynced[path] = changes+1, true
+		}
+	}
+	for _, call := range systemCall.FindAllStringSubmatch(trace, -1) {
+		file, paths := descriptor.FindStringSubmatch(call[2]), quoted.FindAllStringSubmatch(call[2], -1)
+		switch call[1] {
+		case "openat":
+			if strings.Contains(call[2], "O_CREAT") {
+				change(filepath.Dir(call[3]))
+			}
+		case "mkdirat":
+			change(filepath.Dir(paths[0][1]))
+		case "renameat", "renameat2":
+			if unsynced[paths[0][1]] {
+				risks = append(risks, paths[1][1]+" (put in place before it was synced)")
+			}
+			change(filepath.Dir(paths[1][1]))
+		case "write", "pwrite64":
+			change(file[1])
+		case "fsync", "fdatasync":
+			delete(unsynced, file[1])
+		}
+	}
+	return changes, append(risks, slices.Sorted(maps.Keys(unsynced))...)
+}
+
+// durably runs a command, which must succeed, write under root, and leave nothing there that a loss of power could take.
+func durably(t *testing.T, root string, args ...string) {
+	t.Helper()
+	p, log := prepare(nil, args...), filepath.Join(t.TempDir(), "trace")
+	traced := exec.Command("strace", append([]string{
+		"--follow-forks", "--successful-only", "--decode-fds=path", "--string-limit=0", "--output=" + log,
+		"--trace=openat,mkdirat,?renameat,renameat2,write,pwrite64,fsync,fdatasync",
+	}, p.Args...)...)
+	traced.Env = p.Env
+	proctest.Start(t, traced, &p.said)
+	if err := traced.Wait(); err != nil {
+		t.Fatalf("belay %v: %v\n%s", args, err, p.said.String())
+	}
+	trace, err := os.ReadFile(log)
+	must(t, err)
+	if changes, risks := atRisk(string(trace), root); changes == 0 || len(risks) > 0 {
+		t.Errorf("belay %v made %d changes, and a loss of power could undo those in %q", args[:2], changes, risks)
+	}
+}
+
+func TestWhatACommandSaysIsWrittenOutlastsALossOfPower(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	root, err := filepath.EvalSymlinks(filepath.Dir(filepath.Dir(path))) // It holds all of this test's folders.
+	must(t, err)
+	dir, backup := filepath.Join(root, "cluster"), filepath.Join(root, "belay.backup")
+	durably(t, root, n.initArgs(dir+"/")...)
+	durably(t, root, "init", "member", dir, "reader", "127.0.0.1")
+	durably(t, root, "certs", "renew", dir)
+	durably(t, root, "nodes", "add", "901", n.a.Serve(t).URL, "--config", path)
+
+	moveData := func(path string, to ...string) {
+		cfg, err := config.Load(path)
+		must(t, err)
+		cfg.DataDir = filepath.Join(append([]string{root}, to...)...)
+		save(t, path, cfg)
+	}
+	voter := provision.ConfigPath(dir, "validator-0")
+	moveData(voter, "several", "new", "folders")
+	durably(t, root, "found", "--config", voter)
+
+	validator := launch(t, "serve", "--config", path)
+	outcome{0, "All is well"}.eventuallyOf(t, "status", "--config", path)
+	durably(t, root, "chains", "add", newChain(t, 903).endpoint.URL, "--config", path)
+	durably(t, root, "backup", backup, "--config", path)
+	must(t, validator.Process.Kill())
+	validator.wait()
+	durably(t, root, "recover", "--confirm", load(t, path).Cluster, "--config", path)
+	moveData(path, "other", "new", "folders")
+	durably(t, root, "restore", backup, "--config", path)
+}
