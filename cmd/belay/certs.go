@@ -22,7 +22,7 @@ func renewCommand() *cobra.Command {
 		Short: "Give members certificates for two more years",
 		Long: `Give members certificates for two more years. DIR is the folder that "belay init" made.
 
-It renews each member whose folder is in DIR, or else those whose configuration files you name.
+It renews each member that was set up in DIR, even if its folder has been moved, or else those whose configuration files you name.
 Then copy the files that it lists to each member's machine, in any order. None is secret,
 and a running validator takes them up with no restart.`,
 		Example: "  belay certs renew cluster\n  belay certs renew cluster /var/lib/belay/belay.yaml",

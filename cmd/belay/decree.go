@@ -64,6 +64,14 @@ func (o *output) loss(deed string, exposure api.Exposure) {
 	o.line("%s undoes no block that stands now.", deed)
 }
 
+// unseen says what a preview cannot show.
+func (o *output) unseen(status api.Status) {
+	o.line("Belay cannot see the consumers in blocks that it has yet to read, so more may fall than is shown.")
+	if s := status.Settlement; s.Head == nil || len(s.Problems) > 0 {
+		o.line("BELAY CANNOT SEE SETTLEMENT NOW. Blocks that this undoes may be posted, or even final there. Unless it is urgent, mend that first.")
+	}
+}
+
 // decreed shows what was done, and by which notice.
 func (o *output) decreed(done string, notice uint64) error {
 	return o.show(map[string]hexutil.Uint64{"notice": hexutil.Uint64(notice)}, func() {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -122,7 +123,11 @@ func networkProbes(network *config.Network) []probe {
 		}
 		for _, url := range chain.URLs() {
 			all = append(all, probe{subject + " at " + config.NodeName(url), func(ctx context.Context) (string, error) {
-				return provision.ProbeNode(ctx, network, *chain, url)
+				detail, err := provision.ProbeNode(ctx, network, *chain, url)
+				if err == nil || errors.As(err, new(provision.Warning)) {
+					err = cmp.Or(provision.ProbeMoving(ctx, *chain, url), err)
+				}
+				return detail, err
 			}})
 		}
 		all = append(all, probe{subject + " block time", func(ctx context.Context) (string, error) { return provision.ProbeBlockTime(ctx, *chain) }})

@@ -53,6 +53,9 @@ func resumeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := notYetLifted(ctx, admin, number); err != nil {
+			return err
+		}
 		if err := admin.Resume(ctx, api.ResumeRequest{Halt: hexutil.Uint64(number), Reason: *reason, By: *by}); err != nil {
 			return err
 		}
@@ -60,6 +63,18 @@ func resumeCommand() *cobra.Command {
 			r.line("Halt %d is lifted. `belay status` shows any other in force.", number)
 		})
 	})
+}
+
+// notYetLifted fails for a halt that is over. To the cluster that is a repeat, but an operator has more likely given the wrong number.
+func notYetLifted(ctx context.Context, admin *client.Admin, number uint64) error {
+	var halts []api.Halt
+	_ = admin.Call(ctx, &halts, "belay_halts") // If the cluster cannot be asked, the resume says so.
+	for _, halt := range halts {
+		if uint64(halt.Number) == number && halt.Resumed != nil {
+			return fmt.Errorf("halt %d was lifted at %s, so this would do nothing; `belay halts` shows those in force", number, actText(*halt.Resumed))
+		}
+	}
+	return nil
 }
 
 func byFlag(cmd *cobra.Command) *string {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -106,22 +107,43 @@ func (f initFlags) discover(ctx context.Context, logger *slog.Logger) (network c
 	if err := f.apply(ctx, network.All(), logger); err != nil {
 		return network, err
 	}
+	if _, err := provision.ProbeInbox(ctx, &network); err != nil && !errors.As(err, new(provision.Warning)) {
+		return network, fmt.Errorf("--inbox: %w", err)
+	}
 	err = provision.FindAnchors(ctx, &network, provision.AnyTime, logger)
 	return network, err
 }
 
 func initMemberCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "member DIR NAME HOST",
-		Short:   "Write a later member's folder, beside those that init wrote",
+		Use:   "member DIR NAME HOST",
+		Short: "Write a later member's folder, beside those that init wrote",
+		Long: `Write a later member's folder, beside those that init wrote.
+
+Its configuration follows the newest in DIR. If the voters or the nodes have changed since,
+give a copy of a running voter's file with --like.`,
 		Example: "  belay init member cluster reader-3 10.0.0.7\n  belay init member cluster validator-3 10.0.0.4 --voter",
 		Args:    cobra.ExactArgs(3),
 	}
 	voter := cmd.Flags().Bool("voter", false, "it is to be a voter")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	likePath := cmd.Flags().String("like", "", "a voter's present configuration `FILE`, to take the voters and the nodes from")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var like *config.Config
+		if *likePath != "" {
+			if like, err = config.Load(*likePath); err != nil {
+				return err
+			}
+		}
 		m := provision.Member{Name: args[1], Host: args[2], Voter: *voter}
-		if _, err := provision.Join(args[0], m); err != nil {
+		joined, err := provision.Join(args[0], m, like)
+		if _, unwritten := errors.AsType[provision.UnloadableError](err); unwritten && like == nil {
+			return fmt.Errorf("%w\nIf the voters have changed, give a copy of a running voter's file with --like", err)
+		} else if err != nil {
 			return err
+		}
+		var voters []string
+		for _, v := range joined.Voters {
+			voters = append(voters, v.Name)
 		}
 		out, path := &output{cmd: cmd}, provision.ConfigPath(args[0], m.Name)
 		return out.show(nil, func() {
@@ -129,6 +151,7 @@ func initMemberCommand() *cobra.Command {
 			if m.Voter {
 				out.line("It works as a reader until the cluster makes it a voter:\n  belay members add %s", m.Name)
 			}
+			out.line("Its file lists the voters %s. Take out any that has been replaced.", strings.Join(voters, ", "))
 		})
 	}
 	return cmd

@@ -94,7 +94,7 @@ func (c nodeChange) apply(chain *config.Chain) error {
 		}
 	}
 	listed := slices.ContainsFunc(chain.Nodes, func(url string) bool { return config.SameNode(url, c.add) })
-	if listed && !c.sequencer {
+	if listed && (!c.sequencer || config.SameNode(chain.Sequencer, c.add)) {
 		return fmt.Errorf("%s is already a node of chain %v", config.NodeName(c.add), chain.ID)
 	}
 	if c.add != "" && !listed {

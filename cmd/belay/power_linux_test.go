@@ -15,12 +15,29 @@ import (
 	"github.com/meridian-network/belay/test/proctest"
 )
 
-// systemCall matches a line of strace's: the call's name, its arguments, and the file that it opened, if any.
+// systemCall matches the line of a call that succeeded: the call's name, its arguments, and the file that it opened, if any.
 var (
 	systemCall = regexp.MustCompile(`(?m)^\d+ +(\w+)\((.*)\) += \d+(?:<(.*)>)?$`)
 	descriptor = regexp.MustCompile(`^\d+<([^>]*)>`)
 	quoted     = regexp.MustCompile(`"([^"]*)"`)
 )
+
+// rejoined puts each call on one line, where it ended. strace splits one that another thread's has interrupted.
+func rejoined(trace string) string {
+	var whole strings.Builder
+	begun := map[string]string{}
+	for line := range strings.Lines(trace) {
+		thread, _, _ := strings.Cut(line, " ")
+		if start, split := strings.CutSuffix(line, " <unfinished ...>\n"); split {
+			begun[thread] = start
+		} else if _, end, resumed := strings.Cut(line, " resumed>"); resumed {
+			whole.WriteString(begun[thread] + end)
+		} else {
+			whole.WriteString(line)
+		}
+	}
+	return whole.String()
+}
 
 // atRisk replays a trace on a disk that keeps only what was synced, as POSIX allows: a file's content once the file is, and its
 // name once its folder is. It returns how many changes there were under root, and what a loss of power could still take.
@@ -31,7 +48,7 @@ func atRisk(trace, root string) (changes int, risks []string) {
 			changes, unsynced[path] = changes+1, true
 		}
 	}
-	for _, call := range systemCall.FindAllStringSubmatch(trace, -1) {
+	for _, call := range systemCall.FindAllStringSubmatch(rejoined(trace), -1) {
 		file, paths := descriptor.FindStringSubmatch(call[2]), quoted.FindAllStringSubmatch(call[2], -1)
 		switch call[1] {
 		case "openat":
@@ -39,7 +56,7 @@ func atRisk(trace, root string) (changes int, risks []string) {
 				change(filepath.Dir(call[3]))
 			}
 		case "mkdirat":
-			change(filepath.Dir(paths[0][1]))
+			change(filepath.Dir(filepath.Clean(paths[0][1])))
 		case "renameat", "renameat2":
 			if unsynced[paths[0][1]] {
 				risks = append(risks, paths[1][1]+" (put in place before it was synced)")
@@ -59,7 +76,7 @@ func durably(t *testing.T, root string, args ...string) {
 	t.Helper()
 	p, log := prepare(nil, args...), filepath.Join(t.TempDir(), "trace")
 	traced := exec.Command("strace", append([]string{
-		"--follow-forks", "--successful-only", "--decode-fds=path", "--string-limit=0", "--output=" + log,
+		"--follow-forks", "--signal=none", "--decode-fds=path", "--string-limit=0", "--output=" + log,
 		"--trace=openat,mkdirat,?renameat,renameat2,write,pwrite64,fsync,fdatasync",
 	}, p.Args...)...)
 	traced.Env = p.Env

@@ -40,7 +40,10 @@ Give the block's hash, its number, or both as the other commands print them.`,
 			return err
 		}
 		block := fmt.Sprintf("%v of chain %s", request.Hash, d.status.Label(chain.ChainID))
-		return d.ifAgreed("void it", func(o *output) { o.loss("Voiding block "+block, exposure) }, func(ctx context.Context) error {
+		return d.ifAgreed("void it", func(o *output) {
+			o.loss("Voiding block "+block, exposure)
+			o.unseen(d.status)
+		}, func(ctx context.Context) error {
 			notice, err := d.admin.VoidBlock(ctx, request)
 			if err != nil {
 				return err

@@ -86,11 +86,17 @@ func noteStall(stalls []stall, id message.ChainID, cause Cause, since time.Time)
 }
 
 // addTo tells of the stall, and of its way out. If its root has another trouble, that is likely the reason, and they go together.
-func (s stall) addTo(all []api.Trouble, status api.Status) []api.Trouble {
+func (s stall) addTo(all []api.Trouble, status api.Status, blind, busy bool) []api.Trouble {
 	text, first, command := s.words(status)
+	switch {
+	case blind:
+		command = ""
+	case busy && s.Lacks == Receipts:
+		first, command = "This validator is overloaded, so the wait may be its own. Ask another.", ""
+	}
 	quoted := "`" + command + "`"
 	wayOut := quoted + " ends the wait of " + s.whoWaits(status)
-	if k := slices.IndexFunc(all, func(t api.Trouble) bool { return strings.Contains(t.Advice, quoted) }); k >= 0 {
+	if k := slices.IndexFunc(all, func(t api.Trouble) bool { return command != "" && strings.Contains(t.Advice, quoted) }); k >= 0 {
 		all[k].Advice = strings.Replace(all[k].Advice, quoted, wayOut+", and", 1)
 		return all
 	}

@@ -24,7 +24,8 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 	for _, halt := range status.Halts {
 		all = append(all, halted(name, halt))
 	}
-	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source)...)
+	blind := h.blind(status)
+	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source, blind)...)
 	for _, c := range status.Chains {
 		switch {
 		case c.Retired:
@@ -33,20 +34,24 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 			all = append(all, abandoned(name, c))
 			for _, problem := range c.Problems {
 				if problem.Block != nil { // It is posted, so the abandon leaves it.
-					all = append(all, cannotFollow(name, c.ChainID, c.Source, problem))
+					all = append(all, cannotFollow(name, c.ChainID, c.Source, problem, blind))
 				}
 			}
 		default:
-			all = append(all, sourceTroubles(name, c.ChainID, c.Source)...)
+			all = append(all, sourceTroubles(name, c.ChainID, c.Source, blind)...)
 		}
 		if c.Rebuild != nil {
 			all = append(all, rebuildOwed(name, c))
 		}
 	}
 	for _, s := range h.stalls {
-		all = s.addTo(all, status)
+		all = s.addTo(all, status, blind, h.busy)
 	}
-	all = append(all, h.overdue...)
+	for _, t := range h.overdue {
+		if !blind || t.Kind != api.TroubleNotPosting { // The status may be a second newer than the last survey.
+			all = append(all, t)
+		}
+	}
 	if !slices.ContainsFunc(all, func(t api.Trouble) bool { return !t.Warning && t.Kind != api.TroubleHalted }) {
 		all = append(all, unconfirmed(name, status)...)
 	}
@@ -95,6 +100,34 @@ func halted(name names, halt api.Halt) api.Trouble {
 	}
 }
 
+// NoteIgnoredHalt adds to a diagnosis that a chain has consumed some messages, if any, while a halt forbade it.
+func NoteIgnoredHalt(status *api.Status, id message.ChainID, messages uint64) {
+	k := slices.IndexFunc(status.Diagnosis, func(t api.Trouble) bool {
+		return t.Kind == api.TroubleHalted && (t.ChainID == id || t.ChainID == message.ChainID{})
+	})
+	if k >= 0 && messages > 0 {
+		t, chain := &status.Diagnosis[k], namesIn(*status)(id)
+		t.Text += " " + sentence("%s ignores it, and has consumed %s since", chain, count(messages, "message"))
+		t.Advice = sentence("have the operator of %s stop its sequencer", chain) + " " + t.Advice
+	}
+}
+
+// Excuse returns a source as it is to be shown while the agreed log stands still, after a restore or without
+// a quorum. If enough nodes to agree differ from that log, the chain has moved on, and they have done no wrong.
+func Excuse(source api.Source) api.Source {
+	dissenting := func(node api.NodeStatus) bool { return node.State == api.NodeDissenting }
+	if others := slices.DeleteFunc(slices.Clone(source.Nodes), dissenting); len(source.Nodes)-len(others) < int(source.Agree) {
+		return source
+	}
+	for k, node := range source.Nodes {
+		if dissenting(node) {
+			source.Nodes[k].State = api.NodeHealthy
+		}
+	}
+	source.Problems = slices.DeleteFunc(source.Problems, func(p api.Problem) bool { return p.Kind == api.ProblemNoAgreement })
+	return source
+}
+
 var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemSilent:       "repair its nodes, which `belay doctor` tests, or `belay nodes replace CHAIN OLD URL`",
 	api.ProblemNoAgreement:  "compare their heads in `belay nodes`, and repair or replace those that are wrong",
@@ -105,9 +138,9 @@ var problemAdvice = map[api.ProblemKind]string{
 }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
-func sourceTroubles(name names, id message.ChainID, source api.Source) (all []api.Trouble) {
+func sourceTroubles(name names, id message.ChainID, source api.Source, blind bool) (all []api.Trouble) {
 	for _, problem := range source.Problems {
-		all = append(all, cannotFollow(name, id, source, problem))
+		all = append(all, cannotFollow(name, id, source, problem, blind))
 	}
 	for _, node := range source.Nodes {
 		// A silent chain's own trouble names its nodes, but a liar among them needs its own entry.
@@ -118,7 +151,7 @@ func sourceTroubles(name names, id message.ChainID, source api.Source) (all []ap
 	return all
 }
 
-func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem) api.Trouble {
+func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem, blind bool) api.Trouble {
 	text := sentence("Belay cannot follow %s: %s", name(id), problem.Detail)
 	advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
 	if problem.Kind == api.ProblemSilent {
@@ -127,7 +160,7 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 		}
 	}
 	switch {
-	case name(id) == "settlement":
+	case name(id) == "settlement" || blind:
 	case problem.Kind == api.ProblemSilent:
 		advice += fmt.Sprintf(". If the chain itself is dead, `%s` frees those that wait for its unposted blocks", abandonCommand(id, false))
 	case problem.Block != nil:
@@ -195,9 +228,8 @@ func rebuildOwed(name names, c api.ChainStatus) api.Trouble {
 func notPosting(name names, c api.ChainStatus, p pace) api.Trouble {
 	return api.Trouble{
 		Kind: api.TroubleNotPosting, ChainID: c.ChainID, Since: p.since,
-		Text: sentence("%s is late in posting blocks %d to %d on settlement%s", name(c.ChainID), c.Posted.Number+1, p.goal, usually(p)),
-		Advice: sentence("have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address. "+
-			"Failing that, `%s` frees those that wait for it", abandonCommand(c.ChainID, true)),
+		Text:   sentence("%s is late in posting blocks %d to %d on settlement%s", name(c.ChainID), c.Posted.Number+1, p.goal, usually(p)),
+		Advice: "Have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address.",
 	}
 }
 

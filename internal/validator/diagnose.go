@@ -7,6 +7,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/diagnosis"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 const surveyInterval = time.Second
@@ -42,9 +43,10 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 			Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired(),
 		})
 	}
-	f.describeSources(state, &status)
+	survey.Self, survey.Busy = v.Node(), v.health.Overloaded != nil && v.health.Overloaded()
+	f.describeSources(state, &status, status.AwaitsConfirmation || !survey.Self.Ready)
 	v.nameChains(&status)
-	survey.Status, survey.Self, survey.WaitsFor = status, v.Node(), state.WaitsFor
+	survey.Status, survey.WaitsFor = status, state.WaitsFor
 	survey.Fell = func(chain int, b api.Block) bool {
 		c := state.Chain(chain)
 		return c.IsGone(b) || c.Has(b) && !c.IsLive(b)
@@ -60,9 +62,12 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 }
 
 // diagnose adds the chains' names to a status, and what is wrong.
-func (v *Validator) diagnose(status *api.Status) {
+func (v *Validator) diagnose(state *safety.State, status *api.Status) {
 	v.nameChains(status)
 	v.history.Load().Explain(time.Now(), status)
+	for i, c := range status.Chains {
+		diagnosis.NoteIgnoredHalt(status, c.ChainID, consumedWhileHalted(state.Chain(i), status.Halts))
+	}
 }
 
 func (v *Validator) nameChains(status *api.Status) {

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
@@ -19,6 +20,9 @@ const (
 	slowHead = 50 * time.Millisecond
 	// staleHead is an age that suggests a node that is stuck or still syncing.
 	staleHead = 5 * time.Minute
+	// A node is frozen after so many block times. It is watched for that long, but no longer than one block of Ethereum takes.
+	frozenBlockTimes        = 4
+	longestWatch, watchPace = 13 * time.Second, 100 * time.Millisecond
 	// inboxSearchTime bounds the search for a batch, which reads each settlement block's receipts.
 	inboxSearchTime = 5 * time.Second
 )
@@ -56,6 +60,29 @@ func ProbeNode(ctx context.Context, network *config.Network, chain config.Chain,
 		return "", Warnf("%s", detail)
 	}
 	return detail, nil
+}
+
+// ProbeMoving fails if a node is frozen: its head does not change for four of its chain's block times.
+// Where that is too long to watch, the head's timestamp must show the rest.
+func ProbeMoving(ctx context.Context, chain config.Chain, url string) error {
+	frozenAfter := frozenBlockTimes * chain.BlockTime
+	if frozenAfter == 0 {
+		return nil
+	}
+	alone := ethrpc.New(config.Chain{ID: chain.ID, Nodes: []string{url}}, slog.Default())
+	defer alone.Close()
+	node := alone.Nodes().Nodes[0]
+	first, err := node.Head(ctx)
+	age := time.Since(time.Unix(int64(first.Time), 0))
+	if err != nil || age < frozenAfter {
+		return err
+	}
+	for began := time.Now(); time.Since(began) < min(frozenAfter, longestWatch) && sleep.For(ctx, watchPace); {
+		if head, err := node.Head(ctx); err != nil || head != first {
+			return err
+		}
+	}
+	return fmt.Errorf("it is frozen: its head %v is %v old and does not change, though the block time is %v", first.Block(), age.Round(time.Second), chain.BlockTime)
 }
 
 // timeHead returns the best of a few polls, since the first also connects.

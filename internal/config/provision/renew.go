@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/durable"
@@ -24,12 +25,15 @@ type Renewal struct {
 }
 
 // Renew gives members new certificates from the authority in dir. With no members given, it
-// renews those whose folders are in dir. Their keys stay, so nothing secret needs to be copied.
+// renews all that dir knows. Their keys stay, so nothing secret needs to be copied.
 // If the authority would expire before a new certificate, its own is renewed too, likewise.
 func Renew(dir string, members []*config.Config) (renewals []Renewal, err error) {
 	if len(members) == 0 {
 		if members, err = loadMembers(dir); err != nil {
 			return nil, err
+		}
+		if name := unknownVoter(members); name != "" {
+			return nil, fmt.Errorf("nothing was renewed, as %s has neither the folder of %s nor a record of it: %s, or name the configurations to renew", dir, name, copyBack(dir))
 		}
 	}
 	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, caFile), filepath.Join(dir, caKeyFile))
@@ -52,6 +56,16 @@ func Renew(dir string, members []*config.Config) (renewals []Renewal, err error)
 		renewals = append(renewals, renewal)
 	}
 	return renewals, nil
+}
+
+// unknownVoter returns a voter that the newest configuration lists, and that is not among the members, if there is one.
+func unknownVoter(members []*config.Config) string {
+	for _, voter := range members[len(members)-1].Voters {
+		if !slices.ContainsFunc(members, func(m *config.Config) bool { return m.Name == voter.Name }) {
+			return voter.Name
+		}
+	}
+	return ""
 }
 
 func renewMember(member *config.Config, authority tls.Certificate) (r Renewal, err error) {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -17,11 +18,15 @@ type Config struct {
 	Voters []config.Voter
 	// Timeout is how long voters wait for a silent leader. Every other wait is a multiple of it.
 	Timeout time.Duration
+	// MaxMembers bounds the roster. Only tests set it.
+	MaxMembers int
 	// ReaderMay reports whether a reader may append a record.
 	ReaderMay func(record []byte) bool
 	Random    *rand.Rand
 	Logger    *slog.Logger
 }
+
+func (c Config) maxMembers() int { return cmp.Or(c.MaxMembers, maxMembers) }
 
 // TickInterval is how often [Engine.Tick] must be called.
 func (c Config) TickInterval() time.Duration { return c.Timeout / 10 }

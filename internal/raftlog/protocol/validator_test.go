@@ -62,6 +62,8 @@ func start(validators ...*validator) {
 			Name: v.name, Peer: v.name, Voters: v.configured(), Timeout: timeout, Logger: slog.New(tracer{v: v}),
 			Random:    rand.New(rand.NewPCG(v.random.Uint64(), 0)),
 			ReaderMay: func(record []byte) bool { return string(record) != "resume" },
+
+			MaxMembers: v.maxMembers,
 		}, v.disk.state)
 		v.machine = &machine{validator: v, kept: math.MaxUint64}
 		v.cursor, v.waiters, v.pausedUntil = raftlog.Cursor{Machine: v.machine}, map[protocol.RequestID]func(protocol.Result){}, 0

@@ -34,6 +34,7 @@ type world struct {
 	scheduled  int
 	voters     []config.Voter // the founders
 	validators []*validator
+	maxMembers int // zero for the real bound
 
 	maxDelay          time.Duration
 	lossRate, dupRate float64
