@@ -21,7 +21,7 @@ Nothing below an anchor may have consumed from above one.
 The time is strictly before the earliest of the chains' last final blocks, because blocks may share a timestamp. An added chain is cut before every finalized head, which `admin_finalizedTime` gives.
 
 I first took this for a change to `init` alone. But a batch had to extend the anchor exactly, and a cut by time falls inside batches. So the core now takes the rest of a batch that
-holds the anchor. And a chain whose batcher began late has blocks that will never be posted, so it is never anchored below its first batch, even if that is after the cut.
+holds the anchor. And a chain whose batcher began late has blocks that will never be posted, so it is never anchored below its first batch, even if that is after the cut. The blocks in between [are then read](bug-a2-late-anchor.md).
 
 The price is that the slowest chain sets everyone's anchor, and the new cluster reads all of them from there.
 
@@ -101,5 +101,5 @@ That is a short history, on loopback, with one voter. A week-old backup needs th
 ## What is left
 
 - The history below the anchors is trusted, forgeries included. So is a chain's own `finalized` tag, if it has never posted a batch.
-- `init` reads batches backward, down to the time of the anchor's child. A batch that skips blocks can mislead it. The chain then settles nothing until a cluster is set up with an earlier anchor for settlement.
+- `init` believes the oldest batch of a chain that it finds, 2,000 settlement blocks or more below the anchors. [A later entry](bug-a3-stray-batches.md) has the reason.
 - An unposted block that fell after the backup, and that its chain never left, is judged afresh. If its log has reappeared, it stands.

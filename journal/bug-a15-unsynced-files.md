@@ -1,0 +1,12 @@
+# A15: files that a command had confirmed were lost with the power
+
+**How it showed.** After "The backup is in FILE" and a power cut, there was no FILE. After `init` and a cut, every key and configuration was empty.
+
+**Cause.** `init` synced nothing. `backup`, `certs renew`, `nodes` and `chains add` synced the file, and not its folder. `found` and `restore` synced only two of the folders that they may make.
+
+**Cure.** All of them, and the secret that `serve` creates, go through `internal/base/durable`.
+
+**Test.** `TestWhatACommandSaysIsWrittenOutlastsALossOfPower` runs each command under `strace`, and replays its calls on a disk that keeps only what was synced. That is stricter than a cut of ext4,
+where one sync often saves other files too, and it needs no root.
+
+**Cost.** A few dozen syncs in `init`. `make test` needs `strace`.

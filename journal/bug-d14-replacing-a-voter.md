@@ -1,0 +1,12 @@
+# D14: a replacement that stopped halfway
+
+**How it showed.** `members replace OLD NEW`, given to OLD, said "refused", and left two voters. If it was interrupted, `members add NEW` seemed to finish it, and the dead voter was never revoked.
+
+**Cause.** OLD made itself a reader, which can add no voter. The revocation came last, and nothing showed that it was owed. Every error was called a refusal.
+
+**Cure.** OLD refuses before it changes anything. A dead voter is revoked before its successor is added, and no voter is added while a former one is stopped and not revoked. The same command finishes a replacement.
+An error after a change says how far it got, and is no longer a refusal.
+
+**Tests.** `TestAVoterThatIsAskedToReplaceItselfLeavesThreeVoters`, `TestADeadVoterIsShutOutThoughItsReplacementFailsHalfway`, `TestAReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter`.
+
+**Cost.** A dead voter's successor votes 3 s later. A former voter that goes on as a reader must be running, or removed, when a voter is added.

@@ -1,0 +1,10 @@
+# D9: honest nodes were accused, and faults were passed over
+
+| How it showed | Cause | Cure | Test |
+|---|---|---|---|
+| After a restore, or without a quorum, every settlement node "may have been broken into". So had a chain's, after a rollback. | Nodes were compared with an agreed log that stood still. | A node's finality is not held against it if `agree` nodes are ahead too. While the log stands still, nor is its branch. | `TestARestoredClusterDoesNotAccuseSettlementsNodes`, `TestAValidatorWithoutAQuorumDoesNotAccuseSettlementsNodes`, `TestARestoredClusterDoesNotAccuseAChainsNodes` |
+| `doctor` passed frozen nodes. | It warned only of a head five minutes old. | It watches a head that is over four block times old, and fails the node if that does not change. | `TestDoctorFailsAFrozenNode` |
+| `status` omitted a chain that ignored a halt. | Only the metric counted its messages. | The halt's entry names the chain. | `TestStatusNamesAChainThatIgnoresAHalt` |
+| `init` said "ready" with a wrong inbox. | Only `doctor` looked. | `init` fails where `doctor` would. | `TestInitRefusesAnInboxThatTheChainsDoNotUse` |
+
+**Cost.** `doctor` may take 13 s longer, and `init` 5 s. `status` is still one validator's view: it does not show a node that only another has caught lying.
