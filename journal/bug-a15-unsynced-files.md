@@ -4,7 +4,7 @@
 
 **Cause.** `init` synced nothing. `backup`, `certs renew`, `nodes` and `chains add` synced the file, and not its folder. `found` and `restore` synced only two of the folders that they may make.
 
-**Cure.** All of them, and the secret that `serve` creates, go through `internal/base/durable`.
+**Cure.** Each syncs the file and its folder, as does `serve` for the secret that it creates. `internal/base/durable` does it, except in `internal/config`, which the simulator imports and so may import nothing else of Belay's.
 
 **Test.** `TestWhatACommandSaysIsWrittenOutlastsALossOfPower` runs each command under `strace`, and replays its calls on a disk that keeps only what was synced. That is stricter than a cut of ext4,
 where one sync often saves other files too, and it needs no root.

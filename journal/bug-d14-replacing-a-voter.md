@@ -10,3 +10,7 @@ An error after a change says how far it got, and is no longer a refusal.
 **Tests.** `TestAVoterThatIsAskedToReplaceItselfLeavesThreeVoters`, `TestADeadVoterIsShutOutThoughItsReplacementFailsHalfway`, `TestAReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter`.
 
 **Cost.** A dead voter's successor votes 3 s later. A former voter that goes on as a reader must be running, or removed, when a voter is added.
+
+## Tests that were replaced
+
+The simulation's operator removes a running voter, and then stops it. It already did as a refused removal told it, "remove X first". It now does the same when an addition is refused. The judge is unchanged.

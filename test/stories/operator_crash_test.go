@@ -40,7 +40,7 @@ func TestAReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter(t *testing.T
 	start(asked, voters[1])
 	heard()
 	err := asked.admin.Call(t.Context(), nil, "admin_addVoter", api.VoterRequest{Name: next.config.Name})
-	if err == nil || !strings.Contains(err.Error(), "belay members remove validator-2") {
+	if err == nil || !strings.Contains(err.Error(), "remove validator-2 first") {
 		t.Fatalf("adding the new voter gave %v", err)
 	}
 	waitFor(t, "the reader to have rejoined", func() bool {
