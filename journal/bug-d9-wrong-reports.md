@@ -8,3 +8,9 @@
 | `init` said "ready" with a wrong inbox. | Only `doctor` looked. | `init` fails where `doctor` would. | `TestInitRefusesAnInboxThatTheChainsDoNotUse` |
 
 **Cost.** `doctor` may take 13 s longer, and `init` 5 s. `status` is still one validator's view: it does not show a node that only another has caught lying.
+
+## Tests that were replaced
+
+`TestDoctorFailsAWrongInboxAndANodeWithoutReceipts` relied on `init` taking a wrong inbox. It now demands that `init` refuses it, and then edits it into the file. What it asks of `doctor` is the same.
+
+`TestAnOperatorFollowsACascadeOnOneValidator` failed whenever the tests before it took over 200 s, as `doctor` rightly warned of its old blocks. Its chains now begin when it does.

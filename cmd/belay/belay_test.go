@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -37,7 +38,7 @@ func (n network) initArgs(dir string, more ...string) []string {
 // shortFile writes the configuration of a validator on its own, as a person would.
 func (n network) shortFile(t *testing.T) string {
 	entry := func(c *chain) string {
-		return fmt.Sprintf("id: %s, rpc: %q, anchor: {hash: %v, timestamp: %d}", c.ID, c.endpoint.URL, c.genesis.Hash, genesisTime)
+		return fmt.Sprintf("id: %s, rpc: %q, anchor: {hash: %v, timestamp: %d}", c.ID, c.endpoint.URL, c.genesis.Hash, c.genesis.Time)
 	}
 	host := ownHost(0)
 	text := fmt.Sprintf("listen: {rpc: %q, admin: %q, peer: %q}\nnetwork:\n  settlement: {%s, inbox: %v}\n  chains: [{%s}, {%s}]\n",
@@ -72,7 +73,9 @@ func TestMisuseIsExplained(t *testing.T) {
 
 func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t)
+	// This runs after every test that is not parallel. By then genesisTime may be so long ago that doctor warns of it.
+	begun := uint64(time.Now().Unix()) - 100
+	n := network{newChainAt(t, 900, begun), newChainAt(t, 901, begun), newChainAt(t, 902, begun)}
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
 	// A poll that the machine delays earns a warning, so doctor may be run again.

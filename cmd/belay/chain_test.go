@@ -18,8 +18,10 @@ type chain struct {
 	endpoint *chaintest.Endpoint
 }
 
-func newChain(t *testing.T, id uint64) *chain {
-	c := chaintest.New(strconv.FormatUint(id, 10)+"/", id, genesisTime)
+func newChain(t *testing.T, id uint64) *chain { return newChainAt(t, id, genesisTime) }
+
+func newChainAt(t *testing.T, id, begun uint64) *chain {
+	c := chaintest.New(strconv.FormatUint(id, 10)+"/", id, begun)
 	return &chain{c, c.Head(), c.Serve(t)}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
 )
 
 // batchInbox is where the user's first transaction on settlement puts the reference inbox.
@@ -104,7 +105,22 @@ func TestDoctorFailsAWrongInboxAndANodeWithoutReceipts(t *testing.T) {
 	n := newNetwork(t)
 	// This node's proxy, like Hardhat 2, knows neither method for receipts. Its chain has only empty blocks.
 	proxy := withoutMethods(t, n.two.httpURL(), "debug_getRawReceipts", "eth_getBlockReceipts")
-	sure(run(n.program("belay", "init", n.dir, "--inbox", common.Address{1}, "--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL()+","+proxy)))
+	initWith := func(inbox common.Address) error {
+		_, err := run(n.program("belay", "init", n.dir, "--inbox", inbox, "--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL()+","+proxy))
+		return err
+	}
+	wrong := common.Address{1}
+	if err := initWith(wrong); err == nil || !strings.Contains(err.Error(), "there is no contract at") {
+		t.Fatalf("init with a wrong inbox gave %v", err)
+	}
+	// So it gets into the file only by hand.
+	err := initWith(batchInbox)
+	if err == nil {
+		err = config.EditNetwork(n.config(0), func(network *config.Network) error { network.Settlement.Inbox = wrong; return nil })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	n.command(exitAttention, "failed inbox there is no contract at … chain 901 at … it offers receipts … failed chain 902 at … it serves no usable receipts", "doctor")
 }
 
