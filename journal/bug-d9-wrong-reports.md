@@ -3,7 +3,7 @@
 | How it showed | Cause | Cure | Test |
 |---|---|---|---|
 | After a restore, or without a quorum, every settlement node "may have been broken into". So had a chain's, after a rollback. | Nodes were compared with an agreed log that stood still. | A node's finality is not held against it if `agree` nodes are ahead too. While the log stands still, nor is its branch. | `TestARestoredClusterDoesNotAccuseSettlementsNodes`, `TestAValidatorWithoutAQuorumDoesNotAccuseSettlementsNodes`, `TestARestoredClusterDoesNotAccuseAChainsNodes` |
-| `doctor` passed frozen nodes. | It warned only of a head five minutes old. | It watches a head that is over four block times old, and fails the node if that does not change. | `TestDoctorFailsAFrozenNode` |
+| `doctor` passed frozen nodes. | It warned only of a head five minutes old. | It watches a head that is over four block times old, and fails the node if that does not change. If no other node is further, it warns instead: the chain may have yet to launch. | `TestDoctorFailsAFrozenNode` |
 | `status` omitted a chain that ignored a halt. | Only the metric counted its messages. | The halt's entry names the chain. | `TestStatusNamesAChainThatIgnoresAHalt` |
 | `init` said "ready" with a wrong inbox. | Only `doctor` looked. | `init` fails where `doctor` would. | `TestInitRefusesAnInboxThatTheChainsDoNotUse` |
 

@@ -53,6 +53,8 @@ func TestDoctorFailsAFrozenNode(t *testing.T) {
 	if strings.Count(said, "it is frozen") != 1 || !strings.Contains(said, "failed chain 901 at "+config.NodeName(frozen.URL)+" it is frozen") {
 		t.Errorf("one node of two is frozen, and doctor said: %s", said)
 	}
+	n.a.rewind(1)
+	outcome{0, "No other node is further, so the chain may have stopped"}.of(t, "doctor", "--config", path)
 }
 
 func TestInitRefusesAnInboxThatTheChainsDoNotUse(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -63,7 +65,7 @@ func ProbeNode(ctx context.Context, network *config.Network, chain config.Chain,
 }
 
 // ProbeMoving fails if a node is frozen: its head does not change for four of its chain's block times.
-// Where that is too long to watch, the head's timestamp must show the rest.
+// Where that is too long to watch, the head's timestamp must show the rest. If the whole chain stands still, it is a [Warning].
 func ProbeMoving(ctx context.Context, chain config.Chain, url string) error {
 	frozenAfter := frozenBlockTimes * chain.BlockTime
 	if frozenAfter == 0 {
@@ -82,7 +84,27 @@ func ProbeMoving(ctx context.Context, chain config.Chain, url string) error {
 			return err
 		}
 	}
-	return fmt.Errorf("it is frozen: its head %v is %v old and does not change, though the block time is %v", first.Block(), age.Round(time.Second), chain.BlockTime)
+	frozen := fmt.Errorf("it is frozen: its head %v is %v old and does not change, though the block time is %v", first.Block(), age.Round(time.Second), chain.BlockTime)
+	if !anyNodeIsAbove(ctx, chain, first.Number) {
+		return Warnf("%w. No other node is further, so the chain may have stopped, or have yet to launch", frozen)
+	}
+	return frozen
+}
+
+func anyNodeIsAbove(ctx context.Context, chain config.Chain, number uint64) bool {
+	all := ethrpc.New(chain, slog.Default())
+	defer all.Close()
+	var above atomic.Bool
+	var asking sync.WaitGroup
+	for _, node := range all.Nodes().Nodes {
+		asking.Go(func() {
+			if head, err := node.Head(ctx); err == nil && head.Number > number {
+				above.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return above.Load()
 }
 
 // timeHead returns the best of a few polls, since the first also connects.
