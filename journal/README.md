@@ -5,6 +5,8 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 [The first version](baseline.md) is what later ones are measured against.
 
+Each file named `bug-…` is one bug: how it showed, its cause, its cure, its test, and what the cure cost.
+
 ## The core
 
 - [The graph's shape](graph-shape.md): why a block keeps its reach, and not its messages or its links.
@@ -32,6 +34,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 ## Following the chains
 
 - [One gate](gate.md): the evidence for all that cannot be taken back.
+- [Read, or unreached](read-or-unreached.md): why no wait ends in a guess, the timers that are left, and where Belay is late instead.
 - [Hostile rounds](hostile-rounds.md): four attacks of about an hour each, what they broke, what held, and what is still open.
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
 - [Announcing and abandoning](announcing.md): what it is worth to be told of a rewind, and to stop waiting for a dead chain.

@@ -1,5 +1,7 @@
 # One gate for all that cannot be taken back
 
+The waits that are described here had bounds, and those are gone. [A later entry](read-or-unreached.md) has the present rules, and replaces the last column of [the table below](#what-no-design-can-do).
+
 ## The problem
 
 At aadf8e7 Belay had fourteen ways to decide something for ever. Each gathered its own evidence, with its own timers, and the core could not tell

@@ -1,0 +1,11 @@
+# B12: an announcement had no basis, and died with its call
+
+**How it showed.** It was found by reading. A record that was held up across a reorganization could fell a posted block. While settlement was slow, each call timed out and the next began the wait again.
+
+**Cause.** The validator that took the call did the waiting, and then proposed a record that named no revision.
+
+**Cure.** Rule 4 of [the gate's rules](read-or-unreached.md). The announcement is recorded at once, and its blocks get retry on every validator. Any validator's gate then fells them, with a basis.
+
+**Tests.** `TestAnAnnouncementOutlivesItsCallAndItsValidator`, `TestAnAnnouncementOfABlockThatProvesPostedIsDroppedForGood`, `TestAnAnnouncementThatIsHeldUpAcrossAReorganizationIsRefused`, and the scripts `nodes/announcement-waits` and `nodes/announcement-is-dropped-for-good`.
+
+**Cost.** The call takes about a second. There is a new record, `Announce`, and checkpoints have a new field. At most 64 announcements of one chain wait at once.

@@ -1,0 +1,59 @@
+# Read, or unreached: no timer decides for ever
+
+[The gate](gate.md) gave each wait a bound, and acted when it ran out. So a slow node turned doubt into a notice, and a sound block became invalid for ever.
+Mending that seed by seed only halved the failures. Independent reviews found fifteen ways to a false notice and nine to a late one, and most had that one cause.
+
+## The rules
+
+1. **Blocks fall as unposted on one of two facts.** Either settlement was *read*: `agree` of its nodes were asked a second after the drop was seen, and the agreed log has all that they showed.
+   Or it is *unreached*: every live validator says so, and none has read a batch of the block. Settlement that answers but is slow is neither. See [`unposted.go`](../internal/verdict/unposted.go).
+2. **A validator that does not hear a source has a peer ask for it.** The gate and the refutations use those replies. Checks never do. See [`loan.go`](../internal/verdict/loan.go).
+3. **What is proven stays proven,** until the block stands again. A low head counts for as long as some validator watched it without a break. See [`drops.go`](../internal/verdict/drops.go).
+4. **The core undoes nothing on part of the news.** An announcement, and an abandoned chain's lost batch, are doubts in the agreed state. They fall by rule 1, with a basis.
+5. **A rollback needs one header:** a rival that names the agreed parent. See [`walk.go`](../internal/ingest/watch/walk.go).
+6. **A sign of life is always awaited,** however slow the source is.
+
+Gone are the waits of 1 s, 5 s and a minute for settlement, the two waits of a reorganization, the half second after which a voter's silence was consent, and every special case for a source with blocks of over 7 s.
+
+## Choices
+
+**Settlement is reached if `agree` nodes may be healthy:** they answer, are not frozen or behind, and each has shown what the others showed a second before.
+To count any `agree` that answer would let one liar, beside one dead node, hold every rollback for good.
+
+**Most voters must have listened, and none may reach settlement.** If every validator had to have listened for 3 s, one that keeps restarting would hold every rollback. If none had to, one that is cut off would decide alone.
+
+**Of settlement's two rounds of replies, only the second need be in the log.** We first waited for both. With two nodes 0.9 s apart each round took that long, and a low head was late.
+
+**An announcement holds back the blocks that it names.** Replicas go on showing them while it waits. If those joined the branch, the chain would seem to have built on them, and the announcement would be dropped.
+
+## The timers that are left
+
+Each of these can lead to a record that cannot be taken back. The quotations are from [the promises](../docs/promises.md).
+
+| Timer | Leads to | What demands it |
+|---|---|---|
+| 8 s of a low head | a rollback | "That is a rollback, whatever the truth." |
+| 3 s in which no validator reaches settlement, or 0.5 s after a low head | a rollback | "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted", and that rollback's clock does not stop. |
+| 1 s before nodes are asked | any notice | A healthy node "has shown every block that was published over 1 s ago". |
+| 50 ms of a rival | a rollback | None. It only delays a notice that is proven. |
+| Four block times of one head | an outage, or an abandon | The definition of *frozen*. |
+| `abandon_after` | an abandon | "`abandon_after` counts only time in which the voters were running, and heard settlement." |
+| 0.4 s without a heartbeat | an outage, or an abandon, without that peer's word | A dead validator may not stop a cascade's clock, which "stops only while there is no quorum". |
+| 7 s in which nodes that are heard withhold a posted header | a conflict | "Its 10 s run from when it is on settlement, whether or not its blocks can be read." |
+| 3 to 5 s in which an abandoned chain shows no sign of a return | the fall of a block that waits for it | "Whatever waits for it, or loses its batch, falls within 10 s." |
+| 2 s for settlement before a forced abandon | an abandon | It needs "only a quorum". |
+| 2 s for a peer's second reading | a refutation on one validator's two readings | A forged message has 10 s, also when that peer is cut off. |
+
+## Where Belay is now late
+
+In each row the replies are the same in both worlds. Belay says retry and waits. Each is a known issue in the README, with a test that is expected to fail.
+
+| Bug | The nodes show | A notice is due if | It would be false if |
+|---|---|---|---|
+| C-slow-receipts | a block of settlement that cannot be read yet | it has no batch of the dropped block | it has one |
+| C-slow-settlement | a batch that the chain does not follow, and no later block of settlement | the batch stands | it was dropped before the last of the blocks was built, and settlement's nodes have just frozen |
+| C-slow-chain | a slow chain on an old or disputed branch, with no new block | the chain is there | its nodes froze there, or came back from an old disk |
+| C-restart | a low head, or a chain off its posted block, after every validator has restarted | it was so throughout | it rose and fell meanwhile, or settlement's nodes froze |
+
+One row keeps the risk of a false notice, B9. A source's nodes show that it has rewound and built nothing, and a consumer of the dropped log arrives. The promises demand its notice at once,
+"even if the source never rebuilds". But the nodes may have frozen just then, and the source have built the same log again. To wait could take for ever.
