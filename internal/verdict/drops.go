@@ -35,7 +35,8 @@ func (l *look) dropped() (deepest *drop) {
 	}
 	for _, d := range l.drops {
 		// Replicas that have built on the block are about to make a low head harmless.
-		if l.unposted(&d.Suspicion) && !(rises && shown.Has(d.About)) && (deepest == nil || d.About.Number < deepest.About.Number) {
+		builtOn := rises && shown.Has(d.About)
+		if l.unposted(&d.Suspicion) && !builtOn && (deepest == nil || d.About.Number < deepest.About.Number) {
 			deepest = d
 		}
 	}
