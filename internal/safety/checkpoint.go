@@ -165,6 +165,7 @@ func (saved savedChain) restore(spec ChainSpec) chain {
 	for _, b := range saved.Gone {
 		c.remember(b)
 	}
+	c.reindex()
 	return c
 }
 

@@ -60,12 +60,7 @@ func (c *chain) firstOutside(cut Cut, low, high uint64) (first uint64, found boo
 		fit := sort.Search(int(matched-low-1), func(k int) bool { return outside(low + 1 + uint64(k)) })
 		return low + 1 + uint64(fit), true
 	}
-	for n := matched + 1; n <= high; n++ {
-		if outside(n) {
-			return n, true
-		}
-	}
-	return 0, false
+	return c.unmatched.find(matched, high, func(u *unmatched) bool { return cut.escape(u.reach) >= 0 })
 }
 
 // Support returns the smallest consistent cut that holds a live block: all that

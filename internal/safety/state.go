@@ -106,6 +106,7 @@ func (s *State) Apply(record Record) (*State, error) {
 		return s, err
 	}
 	t.finish()
+	t.audit()
 	return t.State, nil
 }
 
@@ -120,7 +121,6 @@ func (t *step) finish() {
 		t.announced = t.clone()
 		t.finish() // An abandon may have waited for that.
 	}
-	t.audit()
 }
 
 func (s *State) begin() *step {

@@ -1,0 +1,118 @@
+package safety
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+func madeUp(chain uint32, number uint64) api.Block {
+	b := api.Block{Number: number, Hash: common.Hash{1, byte(chain)}}
+	binary.BigEndian.PutUint64(b.Hash[2:], number)
+	return b
+}
+
+func headOf(s *State, chain uint32, blocks uint64) *Head {
+	top := s.chains[chain].top()
+	head := &Head{Chain: chain, Revision: s.chains[chain].Revision, Base: madeUp(chain, top)}
+	for n := top + 1; n <= top+blocks; n++ {
+		head.Headers = append(head.Headers, Header{Hash: madeUp(chain, n).Hash, Time: 1})
+	}
+	return head
+}
+
+func digestOf(chain uint32, number uint64, links []Link, waits ...Wait) *Digest {
+	return &Digest{Chain: chain, Block: madeUp(chain, number), Parent: madeUp(chain, number-1).Hash, Time: 1, Links: links, Waits: waits}
+}
+
+// unaudited applies records without the audit of invariants, which reads every block.
+func unaudited(t *testing.T, s *State, records ...Record) *State {
+	t.Helper()
+	for _, record := range records {
+		step := s.begin()
+		if err := record.apply(step); err != nil {
+			t.Fatalf("%T: %v", record, err)
+		}
+		step.finish()
+		s = step.State
+	}
+	return s
+}
+
+// Chain A has a backlog, all but the ends of which is then made unreadable: to look at one of those blocks is to panic.
+// That holds the work to a bound on any machine. B depends on nothing, and C has been retired.
+func TestNoRecordReadsAChainsBacklog(t *testing.T) {
+	const a, b, c, backlog = 0, 1, 2, 1000
+	network := &Network{Settlement: ChainSpec{ID: message.ChainIDFromUint64(900)}}
+	for chain := range uint32(3) {
+		network.Chains = append(network.Chains, ChainSpec{ID: message.ChainIDFromUint64(uint64(chain) + 1), Anchor: madeUp(chain, 0)})
+	}
+	s := unaudited(t, new(State), network)
+	s = unaudited(t, s, headOf(s, a, backlog), headOf(s, b, 2), digestOf(b, 1, nil), &Abandon{Chain: c, Force: true, Retire: true})
+	for n := uint64(1); n < backlog; n++ {
+		s = unaudited(t, s, digestOf(a, n, []Link{{Chain: b, Block: madeUp(b, 1)}}, Wait{Chain: b, Number: 1 << 40}))
+	}
+	for k := 3; k < backlog-2; k++ {
+		s.chains[a].branch = s.chains[a].branch.Set(k, nil)
+	}
+	top := madeUp(a, backlog)
+	for what, record := range map[string]Record{
+		"a halt":                        &Halt{Key: "drill"},
+		"B's head":                      headOf(s, b, 1),
+		"B's rollback":                  &Fall{Chain: b, First: madeUp(b, 2), Newest: s.Newest()},
+		"A's head":                      headOf(s, a, 1),
+		"A's digest":                    digestOf(a, backlog, nil),
+		"A's block that waits for C":    digestOf(a, backlog, nil, Wait{Chain: c, Number: 1}),
+		"A's idle announcement":         &Rewind{Chain: a, First: madeUp(a, 1<<40), Last: madeUp(a, 1<<40)},
+		"A's rollback of its top block": &Fall{Chain: a, First: top, Newest: s.Newest()},
+	} {
+		t.Run(what, func(t *testing.T) {
+			defer func() {
+				if recover() != nil {
+					t.Error("it read the backlog")
+				}
+			}()
+			unaudited(t, s, record)
+		})
+	}
+}
+
+func TestTheIndexOfUnmatchedBlocksAgreesWithAScanAndLooksAtFewNodes(t *testing.T) {
+	const span = 4096
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, base := range []uint64{0, 1<<40 - span/2, highestAnchor} {
+		var index *unmatched
+		blocks := make([]*block, span+2)
+		for range 4 * span {
+			k := 1 + random.Uint64N(span)
+			blocks[k] = &block{Block: api.Block{Number: base + k}, Digested: random.IntN(8) > 0, Reach: []uint64{random.Uint64N(span)}}
+			index = index.with(base+k, leafOf(blocks[k]))
+			if random.IntN(span) == 0 {
+				clear(blocks[:k/4+1])
+				clear(blocks[k+1:])
+				index = index.within(base+k/4, base+k)
+			}
+
+			low, high, cut, looked := random.Uint64N(span), random.Uint64N(span), Cut{span - random.Uint64N(20)}, 0
+			got, found := index.find(base+low, base+high, func(u *unmatched) bool { looked++; return cut.escape(u.reach) >= 0 })
+			want := low + 1
+			for want <= high && (blocks[want] == nil || cut.escape(blocks[want].Reach) < 0) {
+				want++
+			}
+			if found != (want <= high) || found && got != base+want || looked > 80 {
+				t.Fatalf("above %d and up to %d it gives %d, %v, after %d looks; want %d", low, high, got-base, found, looked, want)
+			}
+			for want = low; blocks[want+1] != nil && blocks[want+1].Digested; {
+				want++
+			}
+			if got := index.digestedAbove(base + low); got != base+want {
+				t.Fatalf("the digests above %d end at %d, want %d", low, got-base, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package safety
+
+import (
+	"math"
+	"math/bits"
+)
+
+// unmatched is an index of a chain's live blocks above Matched. There can be hundreds of thousands of those, and
+// every cascade and every abandon must find the first that needs some block. To read them all would let one chain
+// slow down every record. It is derived from the branch, and is in no checkpoint.
+//
+// It is an immutable binary trie on the blocks' numbers, in which each node sums up the blocks under it.
+// A block with no digest and no links is left out. The nil index is empty.
+type unmatched struct {
+	first, last uint64
+	// reach and waits have, for each chain, the highest block that any of them links to, or waits for.
+	reach, waits []uint64
+	// digested is set if every block from first to last has a digest.
+	digested  bool
+	low, high *unmatched
+}
+
+// index notes a block that has joined the branch, or has changed.
+func (c *chain) index(b *block) {
+	if b.Number > c.Matched && b.Number <= c.live() {
+		c.unmatched = c.unmatched.with(b.Number, leafOf(b))
+	}
+}
+
+// reindex is for a branch that has been read from a checkpoint, or whose blocks have lost their digests.
+func (c *chain) reindex() {
+	c.unmatched = nil
+	for n := c.Matched + 1; n <= c.live(); n++ {
+		c.index(c.at(n))
+	}
+}
+
+func leafOf(b *block) *unmatched {
+	if !b.Digested && len(b.Reach) == 0 {
+		return nil
+	}
+	leaf := &unmatched{first: b.Number, last: b.Number, reach: b.Reach, digested: b.Digested}
+	for _, w := range b.Waits {
+		if w.InVain {
+			w.Number = math.MaxUint64 // No block will do.
+		}
+		leaf.waits = higher(leaf.waits, append(make([]uint64, w.Chain), w.Number))
+	}
+	return leaf
+}
+
+func joined(low, high *unmatched) *unmatched {
+	switch {
+	case low == nil:
+		return high
+	case high == nil:
+		return low
+	}
+	return &unmatched{
+		first: low.first, last: high.last, reach: higher(low.reach, high.reach), waits: higher(low.waits, high.waits),
+		digested: low.digested && high.digested && low.last+1 == high.first, low: low, high: high,
+	}
+}
+
+// with gives a block a new leaf, or none.
+func (u *unmatched) with(number uint64, leaf *unmatched) *unmatched {
+	if u == nil || u.first == number && u.last == number {
+		return leaf
+	}
+	// The numbers under u differ only in their lowest bits, and the highest of those parts low from high.
+	differing := bits.Len64(u.first ^ u.last)
+	switch {
+	case number>>differing < u.first>>differing:
+		return joined(leaf, u)
+	case number>>differing > u.first>>differing:
+		return joined(u, leaf)
+	case number>>(differing-1)&1 == 0:
+		return joined(u.low.with(number, leaf), u.high)
+	}
+	return joined(u.low, u.high.with(number, leaf))
+}
+
+// within keeps the blocks above low, and up to high.
+func (u *unmatched) within(low, high uint64) *unmatched {
+	switch {
+	case u == nil || u.last <= low || u.first > high:
+		return nil
+	case u.first > low && u.last <= high:
+		return u
+	}
+	return joined(u.low.within(low, high), u.high.within(low, high))
+}
+
+// find returns the first block above low, and up to high, that passes a test. A node must pass if any block under it does.
+func (u *unmatched) find(low, high uint64, test func(*unmatched) bool) (number uint64, found bool) {
+	switch {
+	case u == nil || u.last <= low || u.first > high || !test(u):
+		return 0, false
+	case u.first == u.last:
+		return u.first, true
+	}
+	if number, found = u.low.find(low, high, test); found {
+		return number, true
+	}
+	return u.high.find(low, high, test)
+}
+
+// digestedAbove returns the last of the blocks that follow a height, without a gap, and have a digest. With none, it is that height.
+func (u *unmatched) digestedAbove(height uint64) uint64 {
+	switch {
+	case u == nil || u.last <= height || u.first > height+1:
+		return height
+	case u.digested:
+		return u.last
+	}
+	return u.high.digestedAbove(u.low.digestedAbove(height))
+}
