@@ -88,6 +88,19 @@ func (c *Chain) Header(ctx context.Context, hash common.Hash) (Header, error) {
 	return c.headerFromAny(ctx, hash, c.headerTime.patience(minHeaderPatience))
 }
 
+// AgreeOnAbsence reports whether an error of [Chain.Header] holds the word of enough nodes to agree that they lack the block.
+func (c *Chain) AgreeOnAbsence(err error) bool {
+	lacking := 0
+	if all, joined := err.(interface{ Unwrap() []error }); joined { //nolint:errorlint // It has one error for each node.
+		for _, one := range all.Unwrap() {
+			if errors.Is(one, ErrNotFound) {
+				lacking++
+			}
+		}
+	}
+	return lacking >= c.Nodes().Config.MustAgree()
+}
+
 // HeaderAtOnce is [Chain.Header], but asks all nodes at once.
 func (c *Chain) HeaderAtOnce(ctx context.Context, hash common.Hash) (Header, error) {
 	return c.headerFromAny(ctx, hash, 0)

@@ -116,7 +116,7 @@ type checkJSON struct {
 	MinLevel   api.Level
 	Wait       milliseconds
 	Executing  struct {
-		ChainID   message.ChainID
+		ChainID   *message.ChainID
 		Timestamp *hexutil.Uint64
 		Timeout   hexutil.Uint64
 	}
@@ -174,8 +174,14 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 		return malformed("a check needs a known minimum level")
 	case check.Executing.Timestamp == nil:
 		return malformed("a check needs an executing timestamp")
+	case check.Executing.ChainID == nil:
+	case *check.Executing.ChainID == message.ChainID{}:
+		x.calls = append(x.calls, call{id: id, dialect: dialect, malformed: true, onChainZero: true})
+		return nil
+	default:
+		q.Executing.ChainID = *check.Executing.ChainID
 	}
-	q.Executing = api.Executing{ChainID: check.Executing.ChainID, Timestamp: *check.Executing.Timestamp, Timeout: check.Executing.Timeout}
+	q.Executing.Timestamp, q.Executing.Timeout = *check.Executing.Timestamp, check.Executing.Timeout
 	firstClaim := len(x.claims)
 	for _, m := range check.Messages {
 		x.claims = append(x.claims, message.Message(m).Claim())

@@ -26,6 +26,8 @@ func appendError(b, id []byte, refusal *api.Error) []byte {
 // appendAnswer relies on verdicts, levels and reasons needing no escapes.
 func appendAnswer(b, id []byte, dialect dialect, answer api.Answer) []byte {
 	switch {
+	case dialect == belayCheck && answer == panickedAnswer:
+		return appendError(b, id, errPanicked)
 	case dialect == belayCheck && answer.Verdict == api.Valid:
 		b = append(appendOpening(b, id), `,"result":{"verdict":"valid","level":"`...)
 		b = append(append(b, answer.Level.String()...), `","notice":"0x`...)

@@ -59,7 +59,7 @@ func (x *exchange) hold(ctx context.Context, arrived time.Time) {
 		}
 		soonest := slices.MinFunc(h.questions, func(a, b Question) int { return int(a.Wait - b.Wait) }).Wait
 		waiting, cancel := context.WithDeadline(ctx, arrived.Add(soonest))
-		if ripe := x.server.backend.Await(waiting, h.questions, h.last); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
+		if ripe := x.await(waiting, &h); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
 			turn := admit.Pause(ctx)
 			sleep.For(waiting, fruitlessPause)
 			turn.Resume()
@@ -74,8 +74,19 @@ func (x *exchange) hold(ctx context.Context, arrived time.Time) {
 	}
 }
 
+// await returns the held checks that are worth making again. If the backend panics, it releases them all.
+func (x *exchange) await(ctx context.Context, h *held) (ripe []int) {
+	if !x.server.survive(belayCheckMethod, func() { ripe = x.server.backend.Await(ctx, h.questions, h.last) }) {
+		x.turn.Resume()
+		for _, i := range h.calls {
+			x.calls[i].held, x.answers[x.calls[i].question] = false, panickedAnswer
+		}
+	}
+	return ripe
+}
+
 func worthHolding(answer api.Answer) bool {
-	return answer.Verdict == api.Retry && answer.Reason != api.ReasonOverloaded
+	return answer.Verdict == api.Retry && answer.Reason != api.ReasonOverloaded && answer != panickedAnswer
 }
 
 // checkAgain checks some of the held questions, and reports whether it released any.

@@ -21,7 +21,7 @@ const contentType = "application/json"
 
 // publicHandler keeps POST / on fasthttp, and hands pages to net/http's kind of handler.
 func (s *Server) publicHandler() fasthttp.RequestHandler {
-	pages := fasthttpadaptor.NewFastHTTPHandler(s.publicPages)
+	pages := fasthttpadaptor.NewFastHTTPHandlerFunc(s.survivingPages)
 	return func(request *fasthttp.RequestCtx) {
 		header := &request.Request.Header
 		from := caller{token: tokenOf(header.Peek(fasthttp.HeaderAuthorization)), conn: admit.ConnOf(request.Conn())}

@@ -14,6 +14,7 @@ type metrics struct {
 	valid        prometheus.Counter
 	checkSeconds prometheus.Histogram
 	calls        *prometheus.CounterVec
+	panics       *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -29,7 +30,11 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		calls: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "belay_rpc_calls_total", Help: "Calls other than checks, by JSON-RPC error code, or 0 for a result.",
 		}, []string{"method", "code"}),
+		panics: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "belay_rpc_panics_total", Help: "Calls that met a bug, and got an internal error.",
+		}, []string{"method"}),
 	}
+	m.panics.WithLabelValues(belayCheckMethod) // so that a healthy validator shows the metric too
 	m.valid = m.checks.WithLabelValues(string(api.Valid), "")
 	return m
 }

@@ -139,6 +139,7 @@ func scanExecuting(s *scanner, executing *api.Executing) {
 		case "chainID":
 			seen.add(s, 2)
 			executing.ChainID = s.chainID()
+			s.require(executing.ChainID != message.ChainID{})
 		default:
 			s.fail()
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/benbjohnson/immutable"
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
@@ -114,5 +115,32 @@ func TestTheIndexOfUnmatchedBlocksAgreesWithAScanAndLooksAtFewNodes(t *testing.T
 				t.Fatalf("the digests above %d end at %d, want %d", low, got-base, want)
 			}
 		}
+	}
+}
+
+// Chain 0 posts and shows a branch, whose first block then proves invalid, again and again. Most of those rounds are skipped.
+func TestPostedBlocksThatProveInvalidTakeBoundedRoom(t *testing.T) {
+	t.Parallel()
+	const blocks, rounds = 100, 10
+	network := &Network{Settlement: ChainSpec{ID: message.ChainIDFromUint64(900)}, Chains: []ChainSpec{{ID: message.ChainIDFromUint64(1), Anchor: madeUp(0, 0)}}}
+	s := unaudited(t, new(State), network)
+	earlier, fallen := immutable.NewSortedMapBuilder[api.Block, *block](blockOrder{}), &block{Fate: &fate{Invalid: true}}
+	for n := range uint64(maxGoneBlocks - 3*blocks) {
+		earlier.Set(api.Block{Number: 1<<20 + n}, fallen)
+	}
+	s.chains[0].gone = earlier.Map()
+	for round := uint32(1); round <= rounds; round++ {
+		batch, head := Batch{First: 1, Parent: madeUp(0, 0).Hash}, &Head{Base: madeUp(0, 0)}
+		for n := range uint64(blocks) {
+			batch.Hashes = append(batch.Hashes, madeUp(round, n).Hash)
+			head.Headers = append(head.Headers, Header{Hash: batch.Hashes[n], Time: 1})
+		}
+		s = unaudited(t, s, &Settlement{Base: s.settlement.head(), Blocks: []SettlementBlock{{Hash: madeUp(round, 1<<30).Hash, Batches: []Batch{batch}}}})
+		if head.Revision = s.chains[0].Revision; s.chains[0].Posted > 0 {
+			s = unaudited(t, s, head, &Refutation{Block: api.Block{Number: 1, Hash: batch.Hashes[0]}})
+		}
+	}
+	if gone := s.chains[0].gone.Len(); gone != maxGoneBlocks {
+		t.Errorf("%d blocks are remembered, and there is room for %d", gone, maxGoneBlocks)
 	}
 }

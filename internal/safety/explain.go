@@ -12,14 +12,23 @@ const maxPathBlocks = 4096
 
 // Find returns the block with that hash, on the branch or gone. It scans, so it is not for checks.
 func (v Chain) Find(hash common.Hash) (api.Block, bool) {
-	for it := v.c.branch.Iterator(); !it.Done(); {
-		if _, b := it.Next(); b.Hash == hash {
+	return v.c.find(func(b *block) bool { return b.Hash == hash })
+}
+
+// FindRead is [Chain.Find], for a block whose header has been read. Any other has its number only on a batch's word.
+func (v Chain) FindRead(hash common.Hash) (api.Block, bool) {
+	return v.c.find(func(b *block) bool { return b.Hash == hash && v.c.wasRead(b.Block) })
+}
+
+func (c *chain) find(match func(*block) bool) (api.Block, bool) {
+	for it := c.branch.Iterator(); !it.Done(); {
+		if _, b := it.Next(); match(b) {
 			return b.Block, true
 		}
 	}
-	for b := range entries(v.c.gone) {
-		if b.Hash == hash {
-			return b, true
+	for _, b := range entries(c.gone) {
+		if match(b) {
+			return b.Block, true
 		}
 	}
 	return api.Block{}, false

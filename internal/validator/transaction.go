@@ -161,7 +161,6 @@ func (q *inquiry) explainTransaction(i int, found located, report *api.Transacti
 	if err != nil {
 		return err
 	}
-	addFalls(&block, q.State.Chain(i))
 	block.ParentHash, block.Timestamp = found.header.Parent, hexutil.Uint64(found.header.Time)
 	report.Block, report.Standing, report.Messages = &block, block.Standing, report.Messages[:0]
 	for _, log := range found.receipt.Logs {

@@ -1,0 +1,71 @@
+package stories
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// Callers ask about a block without a pause, so that some call is under way at the moment when it falls.
+func TestABlockIsNeverReportedFallenWithoutItsNotice(t *testing.T) {
+	n, v := alone(t)
+	var asked atomic.Pointer[block]
+	asked.Store(n.A.Add())
+	ctx, stop := context.WithCancel(t.Context())
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer stop()
+	for range 16 {
+		asking.Go(func() {
+			for ctx.Err() == nil {
+				b := asked.Load()
+				if report, err := v.client.BlockByHash(ctx, n.A.ID, b.Hash); err == nil && report.Standing == api.RolledBack && report.Notice == 0 {
+					t.Errorf("%v is rolled back, by no notice", b)
+					return
+				}
+			}
+		})
+	}
+	for range 4 {
+		b := n.A.Add(hello)
+		v.shows("cross-unsafe", b)
+		asked.Store(b)
+		replace(b)
+		v.shows("rolled-back", b)
+	}
+}
+
+// Of A's three nodes one has lost its old blocks, and the other two are out of order.
+func TestOneNodeOfThreeCannotCallAFinalizedBlockUnknown(t *testing.T) {
+	n, v, nodes := replicated(t)
+	a := grow(n.A, 2)
+	n.S.Finalize(n.S.Add(post(a...)))
+	v.shows("finalized", a...)
+	v.stop()
+	nodes[0].Tamper(chaintest.Calls(a[0].Hash.Hex()), withoutResult)
+	for _, node := range nodes[1:] {
+		node.Tamper(chaintest.Everything, func(string) string { return "" })
+	}
+	v.start().shows("finalized", a[1])
+	report, err := v.client.BlockByHash(t.Context(), n.A.ID, a[0].Hash)
+	if failure, ok := errors.AsType[*api.Error](err); report.Level != api.Finalized && (!ok || failure.Code != api.CodeRetry) {
+		t.Errorf("finalized A1 is %q, with error %v", report.Standing, err)
+	}
+
+	nodes[1].Heal()
+	waitFor(t, "the word of two nodes on a block that was never published", func() bool {
+		report, err := v.client.BlockByHash(t.Context(), n.A.ID, a[1].Child().Hash)
+		return err == nil && report.Standing == api.Unknown
+	})
+}
+
+func withoutResult(reply string) string {
+	id := reply[strings.Index(reply, `"id"`):]
+	return `{` + id[:strings.Index(id, ",")] + `,"result":null}`
+}
