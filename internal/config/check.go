@@ -29,7 +29,7 @@ type problems []error
 
 func (p *problems) require(holds bool, field, format string, args ...any) {
 	if !holds {
-		*p = append(*p, fmt.Errorf("%s: %s", field, fmt.Sprintf(format, args...)))
+		*p = append(*p, fmt.Errorf("%s: %s", field, hideURLs(fmt.Sprintf(format, args...))))
 	}
 }
 

@@ -75,3 +75,8 @@ var credentials = regexp.MustCompile(`://\S*@`)
 
 // HidePasswords takes the user and the password out of each URL in a text, even one that cannot be parsed.
 func HidePasswords(text string) string { return credentials.ReplaceAllString(text, "://...@") }
+
+var afterHost = regexp.MustCompile(`(://[^\s/?#"]*)[/?#][^\s"]*`)
+
+// hideURLs also takes out what follows each host, where providers put an API key. It is for a message that quotes a file.
+func hideURLs(text string) string { return afterHost.ReplaceAllString(HidePasswords(text), "$1/...") }

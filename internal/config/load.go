@@ -83,7 +83,7 @@ func decode(text []byte, options ...yaml.DecodeOption) (*Config, error) {
 	options = append(options, yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID]())
 	if err := yaml.UnmarshalWithOptions(text, c, options...); err != nil {
 		// The parser would quote the lines around the mistake, and a node's URL often holds a secret.
-		return nil, errors.New(HidePasswords(yaml.FormatError(err, false, false)))
+		return nil, errors.New(hideURLs(yaml.FormatError(err, false, false)))
 	}
 	return c, nil
 }
@@ -96,6 +96,9 @@ func verbatim[T any, P interface {
 	return yaml.CustomUnmarshaler(func(to *T, text []byte) error {
 		text, _, _ = bytes.Cut(text, []byte("#"))
 		text = bytes.Trim(text, "\"' \t\r\n")
+		if bytes.Contains(text, []byte("://")) { // The type's own error might quote a piece of it, which nothing would know for a URL.
+			return fmt.Errorf("%s is a URL, where a number, a hash or an address belongs", text)
+		}
 		if err := P(to).UnmarshalText(text); err != nil {
 			return fmt.Errorf("%s: %w", text, err)
 		}

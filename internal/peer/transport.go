@@ -11,9 +11,11 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/config"
@@ -31,7 +33,6 @@ const (
 	exchangeTimeout  = 30 * time.Second
 	idleTimeout      = time.Minute
 
-	maxConnections     = 4096
 	maxIdleConnections = 64 // to each peer
 	maxHeaderBytes     = 16 << 10
 	maxBodyBytes       = 64 << 20
@@ -42,6 +43,8 @@ type Transport struct {
 	// Client sends requests to a [Transport.URL]. An exchange may last 30 s,
 	// unless its context ends it sooner.
 	Client *http.Client
+	// Hosts are the names by which peers may call this validator without TLS, beside localhost and any IP address. "*" allows all.
+	Hosts []string
 
 	cluster     string
 	credentials *credentials           // nil without TLS
@@ -82,7 +85,7 @@ func (t *Transport) URL(addr, path string) string {
 // Serve answers peers until ctx ends, and then returns nil. It closes the
 // listener. Requests' contexts and accepted streams end with ctx.
 func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	listener = netutil.LimitListener(impatientListener{listener}, maxConnections)
+	listener = newRooms(impatientListener{listener})
 	if t.credentials != nil {
 		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			settings, _ := t.credentials.current()
@@ -92,6 +95,7 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler ht
 	server := &http.Server{
 		Handler:           t.membersOnly(http.MaxBytesHandler(handler, maxBodyBytes)),
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, servingKey{}, ctx) },
+		ConnContext:       withGuest,
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       exchangeTimeout,
 		WriteTimeout:      exchangeTimeout,
@@ -115,8 +119,25 @@ func (t *Transport) membersOnly(handler http.Handler) http.Handler {
 			http.Error(w, errRemoved.Error(), http.StatusForbidden)
 			return
 		}
+		if r.TLS == nil && t.mayBeAWebPages(r) {
+			http.Error(w, "this validator is not known by that name: use its address, or add the name to listen.hosts", http.StatusBadRequest)
+			return
+		}
+		if g := r.Context().Value(guestKey{}).(*guest); r.TLS != nil {
+			g.admit(nameIn(r.TLS))
+		} else {
+			g.admit(originOf(g.RemoteAddr()))
+		}
 		handler.ServeHTTP(w, r)
 	})
+}
+
+// mayBeAWebPages reports whether a browser may have sent a request. A page can point a name of its own at this port, and then set any header but Host.
+func (t *Transport) mayBeAWebPages(r *http.Request) bool {
+	name := (&url.URL{Host: r.Host}).Hostname()
+	_, notAnAddress := netip.ParseAddr(name)
+	known := name == "localhost" || slices.ContainsFunc(t.Hosts, func(host string) bool { return host == "*" || strings.EqualFold(host, name) })
+	return notAnAddress != nil && !known || r.Header.Get("Origin") != ""
 }
 
 // namedRequests puts the cluster's name on each request.

@@ -2,6 +2,7 @@ package safety
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -142,5 +143,19 @@ func TestPostedBlocksThatProveInvalidTakeBoundedRoom(t *testing.T) {
 	}
 	if gone := s.chains[0].gone.Len(); gone != maxGoneBlocks {
 		t.Errorf("%d blocks are remembered, and there is room for %d", gone, maxGoneBlocks)
+	}
+}
+
+// A reader may append either. At the size of a record, one would keep every validator busy for minutes or hours, and again after each restart.
+func TestListsWhoseWorkIsQuadraticAreShort(t *testing.T) {
+	network := &Network{Settlement: ChainSpec{ID: message.ChainIDFromUint64(900)}, Chains: []ChainSpec{{ID: message.ChainIDFromUint64(1), Anchor: madeUp(0, 0)}}}
+	s := unaudited(t, new(State), network)
+	s = unaudited(t, s, headOf(s, 0, 1))
+	head := headOf(s, 0, 1)
+	head.Reached = make([]Reached, 1000)
+	for _, record := range []Record{head, digestOf(0, 1, nil, make([]Wait, 1000)...)} {
+		if _, err := s.Apply(record); !errors.Is(err, ErrInvalidRecord) {
+			t.Errorf("a %T with a list of 1,000 gives %v", record, err)
+		}
 	}
 }

@@ -64,9 +64,14 @@ func (e *Engine) hear(name string, s *Status) {
 		return
 	}
 	p.status, p.heardAt, p.beat, e.news = s, e.now, s.Beat, true
-	if e.trusts(name) || e.configured(name) {
+	if e.trusts(name) || e.configured(name) && !e.followsRemovalOf(name) {
 		e.learn(s.Membership)
 	}
+}
+
+// followsRemovalOf reports whether the log that this validator follows has made a reader of a voter. Its configuration may still list that one.
+func (e *Engine) followsRemovalOf(name string) bool {
+	return e.member != nil && e.member.admitted() && slices.Contains(e.member.roster.Membership.Removed, name)
 }
 
 func (e *Engine) configured(name string) bool {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -29,6 +30,11 @@ type request struct {
 	proposal *Proposal // nil for a read
 	sentAt   time.Time
 	sentTerm uint64
+}
+
+// appends reports whether a request, which may be nil, is for a record. Its ID is no proof: a reader can propose under any.
+func (r *request) appends(record []byte) bool {
+	return r != nil && r.proposal != nil && r.proposal.Change == nil && bytes.Equal(r.proposal.Record, record)
 }
 
 // Append adds a record to the log. Its result has the record's index, once it is committed.
@@ -92,7 +98,7 @@ func (e *Engine) sendRequest(id RequestID) {
 // considerProposal is the leader's side of a request. One that it drops is sent again.
 func (e *Engine) considerProposal(from string, p *Proposal) {
 	m := e.member
-	if !m.leads() || m.roster.Bootstrapping || m.proposed[p.ID] {
+	if !m.leads() || m.roster.Bootstrapping || m.proposed[p.ID] == from {
 		return
 	}
 	var refused string
@@ -104,7 +110,7 @@ func (e *Engine) considerProposal(from string, p *Proposal) {
 	case p.Change != nil:
 		refused = e.considerChange(p.ID, *p.Change)
 	case m.raft.Propose(recordData(p.ID, p.Record)) == nil:
-		m.proposed[p.ID] = true // so a log that is slow is not sent the same again
+		m.proposed[p.ID] = from // so a log that is slow is not sent the same again
 	}
 	if refused != "" && from == e.cfg.Name {
 		e.finish(Result{ID: p.ID, Refused: refused})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
@@ -78,9 +79,14 @@ func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
 	return r.logs, err
 }
 
-func (c *Chain) Batches(ctx context.Context, header Header, _ common.Address) ([]Batch, error) {
+func (c *Chain) SomeBatches(ctx context.Context, header Header, _ common.Address, wanted func(message.ChainID) int) ([]Batch, error) {
 	r, err := c.simulatedReceipts(ctx, header)
-	return r.batches, err
+	all := &batchesPart{wanted: wanted, counted: map[message.ChainID]int{}, kept: map[message.ChainID]int{}}
+	for _, batch := range r.batches {
+		batch.Hashes = batch.Hashes[:min(len(batch.Hashes), all.room(batch.ChainID))]
+		all.keep(batch)
+	}
+	return all.batches, err
 }
 
 func (d dialer) dial(context.Context) (*conn, error) {
