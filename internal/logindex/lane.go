@@ -2,6 +2,7 @@ package logindex
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ const (
 // Asker is who waits for a final block.
 type Asker struct {
 	class class
-	// account tells keys apart. The other classes have one account each.
+	// account tells keys apart, and the chains whose blocks consume.
 	account common.Hash
 }
 
@@ -28,6 +29,16 @@ var Public, Digest = Asker{class: public}, Asker{class: digests}
 
 // Keyed returns the asker of the checks that come with a key, given its hash.
 func Keyed(account common.Hash) Asker { return Asker{keyed, account} }
+
+// DigestOf returns the asker of one chain's new blocks. The chains take turns, so that one block's many old messages delay no other chain's.
+func DigestOf(chain int) (asker Asker) {
+	asker.class = digests
+	binary.BigEndian.PutUint64(asker.account[:], uint64(chain)+1) //nolint:gosec // It is an index.
+	return asker
+}
+
+// Digests reports whether the asker is a new block.
+func (a Asker) Digests() bool { return a.class == digests }
 
 // class is a kind of asker. Each has lanes of its own, so that none can hold up another.
 type class int

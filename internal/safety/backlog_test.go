@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/known"
 )
 
 func madeUp(chain uint32, number uint64) api.Block {
@@ -74,12 +75,9 @@ func TestNoRecordReadsAChainsBacklog(t *testing.T) {
 		"A's rollback of its top block": &Fall{Chain: a, First: top, Newest: s.Newest()},
 	} {
 		t.Run(what, func(t *testing.T) {
-			defer func() {
-				if recover() != nil {
-					t.Error("it read the backlog")
-				}
-			}()
-			unaudited(t, s, record)
+			if readsTheBacklog(t, s, record) {
+				t.Error("it read the backlog")
+			}
 		})
 	}
 }
@@ -157,5 +155,51 @@ func TestListsWhoseWorkIsQuadraticAreShort(t *testing.T) {
 		if _, err := s.Apply(record); !errors.Is(err, ErrInvalidRecord) {
 			t.Errorf("a %T with a list of 1,000 gives %v", record, err)
 		}
+	}
+}
+
+// tangled gives chains 0 and 1 many blocks of one timestamp, each consuming from the other's next. The last is not digested, so
+// none can rise. All are then made unreadable, but for the ends.
+func tangled(t *testing.T, blocks uint64) *State {
+	network := &Network{Settlement: ChainSpec{ID: message.ChainIDFromUint64(900)}}
+	for chain := range uint32(3) {
+		network.Chains = append(network.Chains, ChainSpec{ID: message.ChainIDFromUint64(uint64(chain) + 1), Anchor: madeUp(chain, 0)})
+	}
+	s := unaudited(t, new(State), network)
+	s = unaudited(t, s, headOf(s, 0, blocks+1), headOf(s, 1, blocks+1), headOf(s, 2, 1))
+	for n := uint64(1); n <= blocks; n++ {
+		s = unaudited(t, s, digestOf(0, n, []Link{{Chain: 1, Block: madeUp(1, n)}}), digestOf(1, n, []Link{{Chain: 0, Block: madeUp(0, n+1)}}))
+	}
+	for k := 3; k < int(blocks)-2; k++ {
+		s.chains[0].branch, s.chains[1].branch = s.chains[0].branch.Set(k, nil), s.chains[1].branch.Set(k, nil)
+	}
+	return s
+}
+
+func readsTheBacklog(t *testing.T, s *State, record Record) (read bool) {
+	defer func() { read = recover() != nil }()
+	unaudited(t, s, record)
+	return false
+}
+
+func TestNoOtherRecordReadsATangleOfTwoChains(t *testing.T) {
+	s := tangled(t, 100)
+	for _, record := range []Record{
+		&Halt{Key: "drill"}, digestOf(2, 1, nil), &Fall{Chain: 2, First: madeUp(2, 1), Newest: s.Newest()},
+		headOf(s, 0, 1), &Rewind{First: madeUp(0, 1<<40), Last: madeUp(0, 1<<40)},
+	} {
+		if readsTheBacklog(t, s, record) {
+			t.Errorf("a %T read the tangle", record)
+		}
+	}
+}
+
+func TestADigestDoesNotReadTheWholeTangleThatItAddsTo(t *testing.T) {
+	if known.Bug(t, "D-tangle", `the digest read the tangle`) {
+		return
+	}
+	const blocks = 100
+	if readsTheBacklog(t, tangled(t, blocks), digestOf(0, blocks+1, []Link{{Chain: 1, Block: madeUp(1, blocks+1)}})) {
+		t.Error("the digest read the tangle")
 	}
 }

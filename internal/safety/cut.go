@@ -95,8 +95,15 @@ func (s *State) ceiling(c *chain, level api.Level) uint64 {
 }
 
 // level returns the cut at a level, given the heads of the level below.
-func (s *State) level(level api.Level) Cut {
+func (t *step) level(level api.Level) Cut {
+	s := t.State
 	cut := s.cutOf(func(c *chain) uint64 { return s.ceiling(c, level) })
+	next := lowering{ceiling: slices.Clone(cut), result: cut, serials: make([]uint64, len(cut))}
+	for i, height := range cut {
+		next.serials[i] = s.chains[i].at(height).Serial
+	}
+	s.lowered[level].keepStuck(s, cut, next.serials)
+	s.lowered[level] = next
 	floor := s.cutOf(func(c *chain) uint64 { return c.Heads[level] })
 	if cut.escape(floor) >= 0 {
 		floor = s.cutOf((*chain).final)

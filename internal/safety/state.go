@@ -64,6 +64,8 @@ type State struct {
 	unconfirmed bool
 	// forgotten describes the last step, and is in no checkpoint.
 	forgotten []api.ChainBlock
+	// lowered is indexed by level.
+	lowered [api.Finalized + 1]lowering
 }
 
 // step is a State under construction, while one record is applied. It shares

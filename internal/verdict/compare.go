@@ -92,9 +92,15 @@ func (l Logs) WantFallen(c safety.Chain, b api.Block) {
 	}
 }
 
+// ConsumedBy returns the logs as the new blocks of one chain ask for them.
+func (l Logs) ConsumedBy(chain int) Logs {
+	l.Asker = logindex.DigestOf(chain)
+	return l
+}
+
 // want has a block fetched.
 func (l Logs) want(c safety.Chain, b api.Block) {
-	if l.Asker == logindex.Digest {
+	if l.Asker.Digests() {
 		l.Filler.Need(c.ID(), b.Number, b.Hash)
 	} else {
 		l.Filler.Want(c.ID(), b.Number, b.Hash)

@@ -18,8 +18,8 @@ import (
 const (
 	// evictionSample is how many connections are compared, to choose one to close.
 	evictionSample = 16
-	// originsKept is how many addresses are remembered with what they have spent, and regularsKept with the key that they last showed.
-	originsKept, regularsKept = 8192, 4096
+	// originsKept is how many addresses are remembered with what they have spent, and regularsKept with each key that they last showed.
+	originsKept, regularsKept = 8192, 1024
 )
 
 // Gate says how a listener admits connections.
@@ -57,7 +57,7 @@ type Listener struct {
 
 	mu       sync.Mutex
 	origins  lru.BasicLRU[netip.Addr, *origin]
-	regulars lru.BasicLRU[netip.Addr, *newcomer]
+	regulars map[netip.Addr]*newcomer
 	// closable has the connections that may be closed to make room.
 	closable []*Conn
 }
@@ -74,7 +74,7 @@ type origin struct {
 func Listen(ctx context.Context, inner net.Listener, gate Gate) *Listener {
 	return &Listener{
 		Listener: inner, ctx: ctx, gate: gate, spare: rate.NewLimiter(sparePace, spareBurst),
-		origins: lru.NewBasicLRU[netip.Addr, *origin](originsKept), regulars: lru.NewBasicLRU[netip.Addr, *newcomer](regularsKept),
+		origins: lru.NewBasicLRU[netip.Addr, *origin](originsKept), regulars: map[netip.Addr]*newcomer{},
 	}
 }
 

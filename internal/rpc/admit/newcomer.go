@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
 )
 
@@ -24,17 +25,19 @@ const (
 type newcomer struct {
 	account *Account
 	pace    *rate.Limiter
+	// addresses are the last that have shown a key. Each key has room of its own, so that none can push out another's.
+	addresses *lru.BasicLRU[netip.Addr, struct{}]
 }
 
 func newStranger(class *Class) *newcomer {
-	return &newcomer{class.Open(), rate.NewLimiter(strangerPace, strangerBurst)}
+	return &newcomer{account: class.Open(), pace: rate.NewLimiter(strangerPace, strangerBurst)}
 }
 
 func (l *Listener) newcomerAt(address netip.Addr) *newcomer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	from := l.originOf(address)
-	if regular, known := l.regulars.Get(from.address); known {
+	if regular, known := l.regulars[from.address]; known {
 		return regular
 	}
 	return from.stranger
@@ -42,9 +45,15 @@ func (l *Listener) newcomerAt(address netip.Addr) *newcomer {
 
 // noteKey remembers that an address has shown a key. The caller has the lock.
 func (l *Listener) noteKey(from *origin, key *Account) {
-	if l.gate.Regulars != nil {
-		key.opening.Do(func() { key.regular = &newcomer{l.gate.Regulars.Open(), rate.NewLimiter(regularPace, regularBurst)} })
-		l.regulars.Add(from.address, key.regular)
+	if l.gate.Regulars == nil {
+		return
+	}
+	key.opening.Do(func() {
+		key.regular = &newcomer{l.gate.Regulars.Open(), rate.NewLimiter(regularPace, regularBurst), new(lru.NewBasicLRU[netip.Addr, struct{}](regularsKept))}
+	})
+	l.regulars[from.address] = key.regular
+	if oldest, _, full := key.regular.addresses.Add3(from.address, struct{}{}); full && l.regulars[oldest] == key.regular {
+		delete(l.regulars, oldest)
 	}
 }
 
