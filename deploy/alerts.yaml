@@ -98,6 +98,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The state of {{ $labels.instance }} differs from its peers'."
+      - alert: BelayMethodPanicked
+        expr: belay_rpc_panics_total > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A call of {{ $labels.method }} on {{ $labels.instance }} met a bug."
       - alert: BelayEndpointSilent
         expr: belay_chain_silent == 1 and on (cluster, chain) min by (cluster, chain) (belay_chain_silent) == 0
         for: 5m

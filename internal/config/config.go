@@ -61,7 +61,7 @@ type Listen struct {
 	// TLS makes the RPC and Admin listeners serve HTTPS.
 	TLS *ListenTLS `yaml:"tls,omitempty"`
 	// Hosts are the names by which clients call those two, beside localhost, any IP address,
-	// and the names in the three addresses above. "*" allows any.
+	// and the names in the three addresses above. "*" allows any. Peers without TLS may use these names too.
 	Hosts []string `yaml:"hosts,omitempty"`
 	// Origins are the web sites whose pages may call them, beside the console. "*" allows any.
 	Origins []string `yaml:"origins,omitempty"`

@@ -14,30 +14,34 @@ import (
 
 // Callers ask about a block without a pause, so that some call is under way at the moment when it falls.
 func TestABlockIsNeverReportedFallenWithoutItsNotice(t *testing.T) {
-	n, v := alone(t)
+	n, voters := threeVoters(t)
+	v := voters[0]
 	var asked atomic.Pointer[block]
-	asked.Store(n.A.Add())
+	b := n.A.Add(hello)
+	asked.Store(b)
 	ctx, stop := context.WithCancel(t.Context())
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer stop()
-	for range 16 {
+	for range 8 {
 		asking.Go(func() {
 			for ctx.Err() == nil {
 				b := asked.Load()
-				if report, err := v.client.BlockByHash(ctx, n.A.ID, b.Hash); err == nil && report.Standing == api.RolledBack && report.Notice == 0 {
-					t.Errorf("%v is rolled back, by no notice", b)
+				if report, err := v.client.BlockByHash(ctx, n.A.ID, b.Hash); err == nil && report.Standing == api.InvalidBlock && report.Notice == 0 {
+					t.Errorf("%v is invalid, by no notice", b)
 					return
 				}
 			}
 		})
 	}
-	for range 4 {
-		b := n.A.Add(hello)
+	for range 20 {
 		v.shows("cross-unsafe", b)
 		asked.Store(b)
-		replace(b)
-		v.shows("rolled-back", b)
+		waitFor(t, "the void", func() bool {
+			_, _ = voters[1].admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: b.Hash, Reason: "a drill"})
+			return v.standing(b) == "invalid"
+		})
+		b = replace(b)
 	}
 }
 

@@ -46,9 +46,14 @@ func TestABlocksManyOldMessagesDelayNoOtherChains(t *testing.T) {
 	}
 	network.ExpiryWindowSeconds = message.DefaultExpiryWindowSeconds
 	state, err := new(safety.State).Apply(network)
+	for chain := uint32(greedy); chain <= modest && err == nil; chain++ {
+		state, err = state.Apply(&safety.Head{Chain: chain, Base: network.Chains[chain].Anchor, Headers: []safety.Header{{Hash: common.Hash{2}, Time: anchor + 1}}})
+	}
+	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
+	replica.Store(&cluster.Snapshot{State: state})
 	index, err := logindex.Open(t.TempDir(), logindex.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -60,7 +65,6 @@ func TestABlocksManyOldMessagesDelayNoOtherChains(t *testing.T) {
 	defer tell()
 	filler.AddChain(network.Chains[source].ID, slowSource{awaited: awaited, asked: tell})
 	filler.SetFinal(network.Chains[source].ID, network.Chains[source].Anchor, anchor)
-	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
 	d := New(Options{Replica: replica, Logs: verdict.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
 
 	consume := func(chain int, first, last uint64) {

@@ -1,0 +1,18 @@
+# D8: `belay_block` gave wrong reports, and a check on chain 0 could be valid
+
+| How it showed | Cause | Cure | Test |
+|---|---|---|---|
+| A finalized block, asked for by hash, was at another number, and after a void invalid. | A batch had posted its hash again, and the report believed the batch. | The place of a block whose header is unread counts only if no node and no final mark in the log index says otherwise. | `TestAFinalizedBlockIsNeverReportedAtAnotherPlaceOrAsInvalid` |
+| It was `unknown` while its node was down. | Any failure of the lookup gave `unknown`. | That needs the word of `agree` nodes. Anything less is retry. | `TestAFinalizedBlockIsNotCalledUnknownWhileItsNodeIsDown`, `TestOneNodeOfThreeCannotCallAFinalizedBlockUnknown` |
+| A ring's path named a block that was not consumed from. | Each member led straight to the one that is blamed. | Each leads to the block at which the search for cycles left it. | `TestThePathFromAMemberOfARingFollowsItsMessages` |
+| A fallen block had no notice. | The notice came from an older snapshot than the status. | The whole report is from one. | `TestABlockIsNeverReportedFallenWithoutItsNotice` |
+| A check that executes on chain 0 was valid. | Zero stood for a chain that is left out. | It is `invalid unknown-chain`. | `TestACheckThatExecutesOnChainZeroIsNeverValid` |
+
+**What is left.** If the nodes withhold a final block's header and the log index no longer has it either, nothing can tell its hash from a made-up one, and the batch's word is reported.
+
+**Cost.** Asking by hash for a posted block that no node serves reads that chain's final marks, in the caller's own share of the time. An unknown hash of a chain with no nodes is retry for ever. A ring's notice may have `via`,
+which validators of the last version do not give.
+
+## Tests that were replaced
+
+The scripts `cycles/last-member-closes-the-circle` and `cycles/through-two-blocks-of-one-chain` pinned the wrong path. Three lines of their output were written again, and no command changed.
