@@ -67,3 +67,25 @@ func TestAChainsBatchesInOneBlockAreBounded(t *testing.T) {
 		t.Errorf("got %v", counted)
 	}
 }
+
+func TestTheBatchesOfManyChainsNeedNotFitInMemoryTogether(t *testing.T) {
+	const chains, hashes, kept = 8, 8192, 10
+	inbox, n := common.Address{0xb0}, newNode(t)
+	var receipts []testReceipt
+	var want []Batch
+	for chain := range uint64(chains) {
+		receipts = append(receipts, testReceipt{logs: []*types.Log{batchLog(inbox, junkBatch(chain, hashes)), batchLog(inbox, junkBatch(chain, 1))}})
+		want = append(want, junkBatch(chain, kept))
+	}
+	header := n.add(receipts...)
+	limits := NewLimits(config.Tuning{}, chains*hashes*common.HashLength)
+	limits.SpoolDir = t.TempDir()
+	c := limits.New(follow(t, "http", n).Nodes().Config, slog.New(slog.DiscardHandler))
+	defer c.Close()
+	if _, err := c.Batches(t.Context(), header, inbox); err == nil {
+		t.Fatal("they all fit, so this test shows nothing")
+	}
+	if got, err := c.SomeBatches(t.Context(), header, inbox, func(message.ChainID) int { return kept }); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %d batches, and %v", len(got), err)
+	}
+}
