@@ -13,9 +13,11 @@ the scan in every cascade, and in each of the chain's own records.
 A sibling: two chains can tie many blocks of one timestamp into a *tangle*, each consuming from the other's next. If the last cannot rise, finding a level takes a step for each
 block, and did so after every record. The core now remembers how it last found each level, and leaves alone the chains that cannot have risen since (`stuck.go`).
 
+Another: an announcement that waited for a batch had all its chain's waiting batches searched after every record. That is now done only when they change (`TestNoOtherRecordSearchesTheBatchesThatAnAnnouncementWaitsFor`).
+
 **Still open, as D-tangle.** A digest that adds to a tangle reads all of it, to find the level and to look for a cycle. That takes two chains that collude. A cure needs a search that goes on from where the last one stopped.
 
 **Tests.** `TestNoOtherRecordReadsATangleOfTwoChains`. `TestNoRecordReadsAChainsBacklog` makes a backlog unreadable, and applies eight kinds of record. It does not depend on the machine's speed. The audit of invariants holds the index against the branch after every record.
 `TestAChainWithALongBacklogStallsNobodyByItsAnnouncements` is the first case, with real validators. It is built only without the tag `invariants`, whose audit reads every block.
 
-**Cost.** About 200 bytes for each block that is digested but not matched, and a few allocations for each change to one. No format changes: the index is rebuilt from a checkpoint.
+**Cost.** About 200 bytes for each block that is digested but not matched, and about a fifth more allocations for each block in `BenchmarkCore`. No format changes: the index is rebuilt from a checkpoint.

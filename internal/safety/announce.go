@@ -40,11 +40,19 @@ func (t *step) reviewAnnouncements() {
 				if c.has(r.First) {
 					c.Revision++ // A Rewind may be on its way.
 				}
-			case c.reportedGone(r.First) && !c.mayBePosted(r.First):
+			case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
 				c.keep(r)
 			}
 		}
 	}
+}
+
+// worthReviewing spares other records a search of a chain's batches, of which thousands may wait behind a conflict.
+// After the last record an announcement was still waiting, so it goes on waiting unless its block or those batches have changed.
+func (t *step) worthReviewing(i int, r Rewind) bool {
+	was, c := &t.before.chains[i], &t.chains[i]
+	same := c.batches == was.batches && c.Taken == was.Taken && c.unread == was.unread
+	return !same || !was.reportedGone(r.First) || !slices.Contains(was.waiting, r)
 }
 
 func (c *chain) stopWaiting(r Rewind) {

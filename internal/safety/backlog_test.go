@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/benbjohnson/immutable"
@@ -201,5 +202,20 @@ func TestADigestDoesNotReadTheWholeTangleThatItAddsTo(t *testing.T) {
 	const blocks = 100
 	if readsTheBacklog(t, tangled(t, blocks), digestOf(0, blocks+1, []Link{{Chain: 1, Block: madeUp(1, blocks+1)}})) {
 		t.Error("the digest read the tangle")
+	}
+}
+
+// A block has fallen, and is announced while its batch waits behind a conflict and many other batches.
+func TestNoOtherRecordSearchesTheBatchesThatAnAnnouncementWaitsFor(t *testing.T) {
+	network := &Network{Settlement: ChainSpec{ID: message.ChainIDFromUint64(900)}, Chains: []ChainSpec{{ID: message.ChainIDFromUint64(1), Anchor: madeUp(0, 0)}}}
+	s, fallen := unaudited(t, new(State), network), madeUp(0, 2)
+	s = unaudited(t, s, headOf(s, 0, 2))
+	batches := slices.Repeat([]Batch{{First: 1, Parent: madeUp(0, 0).Hash, Hashes: []common.Hash{{0xdd}}}}, 100)
+	batches = append(batches, Batch{First: 2, Hashes: []common.Hash{fallen.Hash}})
+	s = unaudited(t, s, &Fall{First: fallen, Newest: s.Newest()},
+		&Settlement{Blocks: []SettlementBlock{{Hash: common.Hash{9}, Batches: batches}}}, &Announce{First: fallen, Last: fallen})
+	s.chains[0].batches = s.chains[0].batches.Set(90, nil)
+	if len(s.chains[0].waiting) != 1 || readsTheBacklog(t, s, &Halt{Key: "drill"}) {
+		t.Errorf("%d announcements wait; if one does, a halt searched the batches", len(s.chains[0].waiting))
 	}
 }
