@@ -1,0 +1,152 @@
+//go:build floods
+
+package stories
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// Settlement's node is healthy, 300 ms away, and slow over the receipts of A1's batch. A never drops A1: its sequencer's node
+// only stays a block lower. The voter is paused for 0.9 s now and then.
+func TestAttackAShortPauseIsNoOutageOfSettlement(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, slowly(300*time.Millisecond, 0))
+	nodes := n.threeNodes(n.A, v)
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	v.hears(n.A)
+	nodes[0].Lag(a1.Parent)
+	time.Sleep(5 * time.Second)
+	v.endpoints[n.S].Hold(chaintest.Receipts)
+	n.S.Add(post(a1), post(b1))
+	v.outlasts(5*time.Second, b1)
+	for range 3 {
+		v.pause()
+		time.Sleep(900 * time.Millisecond)
+		v.wake()
+		v.outlasts(time.Second, b1)
+	}
+	v.endpoints[n.S].Heal()
+	v.shows("cross-safe", b1)
+}
+
+// A never drops A1. Its sequencer's node is a block lower twice, for 5 s each time. Two voters see it catch up in between.
+func TestAttackALowHeadRoseWhileOneVoterWasBrieflyPaused(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	nodes := n.threeNodes(n.A, voters...)
+	start(voters...)
+	a1, b1 := n.pair()
+	for _, v := range voters {
+		v.shows("cross-unsafe", b1)
+	}
+	time.Sleep(time.Second)
+	nodes[0].Lag(a1.Parent)
+	time.Sleep(5 * time.Second)
+	voters[0].pause()
+	nodes[0].Lag(nil)
+	time.Sleep(900 * time.Millisecond)
+	nodes[0].Lag(a1.Parent)
+	voters[0].wake()
+	voters[1].outlasts(5*time.Second, b1)
+}
+
+// The node is not healthy, as its replies are over a second old. So settlement is not reached.
+func TestAttackLateSettlementIsTooFarAwayToBeRecorded(t *testing.T) {
+	for _, away := range []time.Duration{700, 1100, 1800} {
+		t.Run(fmt.Sprint(int(away), " ms"), func(t *testing.T) {
+			n, v := alone(t)
+			a1, b1 := n.pair()
+			v.shows("cross-unsafe", b1)
+			delay(v.endpoints[n.S], chaintest.Everything, away*time.Millisecond)
+			time.Sleep(5 * time.Second)
+			n.S.Add()
+			replace(a1)
+			v.fellsInTime(b1, time.Now())
+		})
+	}
+}
+
+// One of settlement's nodes is dead. One shows the true head and a made-up block on top of it in turn.
+func TestAttackLateOneLiarFlickersBesideADeadNode(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.S, v)
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	dead(nodes[1])
+	go func(fake *block) {
+		for ; t.Context().Err() == nil; time.Sleep(400 * time.Millisecond) {
+			nodes[2].Lag(fake)
+			time.Sleep(400 * time.Millisecond)
+			nodes[2].Lag(nil)
+		}
+	}(n.S.Head().Child())
+	time.Sleep(2 * time.Second)
+	replace(a1)
+	v.fellsInTime(b1, time.Now())
+}
+
+// Settlement's only node comes back from an old disk, on a block that a reorganization has dropped, and stays there.
+func TestAttackLateSettlementsNodeIsStuckOnADroppedBlock(t *testing.T) {
+	p := newPaced(t, 1).run()
+	v := p.validators[0]
+	var dropped *block
+	p.do(func() { dropped = p.S.Add() })
+	v.hears(p.S)
+	p.do(func() { replace(dropped) })
+	waitFor(t, "the reorganization", func() bool { head := v.status().Settlement.Head; return head != nil && *head == p.S.Head().Block })
+	a, b := p.source()
+	v.endpoints[p.S].Lag(dropped)
+	v.fellsInTime(b, p.rebuilds(a))
+}
+
+// A rewinds, and builds a rival late or never. Settlement's node hangs shortly before it would have been read.
+func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		rival bool
+		hangs time.Duration
+	}{"no rival": {false, 8900 * time.Millisecond}, "a rival": {true, 8 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			p := newPaced(t, 1).run()
+			a, b := p.source()
+			cause := p.rewinds(a)
+			if c.rival {
+				time.Sleep(7500 * time.Millisecond)
+				p.rebuilds(a)
+			}
+			time.Sleep(time.Until(cause.Add(c.hangs)))
+			cut(p.S, p.validators...)
+			p.validators[0].fellsInTime(b, cause)
+		})
+	}
+}
+
+// Settlement is dead, and so is one voter. Another is paused for 1.2 s in every 6.
+func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
+	n, voters := threeVoters(t)
+	a1, b1 := n.pair()
+	for _, v := range voters {
+		v.shows("cross-unsafe", b1)
+		dead(v.endpoints[n.S])
+	}
+	voters[2].kill()
+	var running time.Duration
+	for round := 0; voters[0].standing(b1) != "invalid"; round++ {
+		if running > 2*cascadeBound {
+			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
+		}
+		voters[1].pause()
+		time.Sleep(1200 * time.Millisecond)
+		if voters[1].wake(); round == 0 {
+			replace(a1)
+		}
+		time.Sleep(4800 * time.Millisecond)
+		running += 4800 * time.Millisecond
+	}
+}
