@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -163,4 +165,31 @@ func TestARollbackIsReportedAfterSettlementHasBrokenItsFinality(t *testing.T) {
 	waitFor(t, "the halt", func() bool { return v.ask(checkOf(a1.Message(0), api.LocalUnsafe)) == "retry halted" })
 	replace(a1)
 	v.shows("invalid", b1)
+}
+
+// A leaves A1, and settlement's newest block is slow to read. The next one posts A1, and only then does C consume it.
+// There is no moment after C1's publication at which A1 was unposted.
+func TestARollbackFellsNoConsumerThatCameAfterTheBatch(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	first := n.S.Head().Child(hello)
+	batch, served := first.Child(post(a1)), new(atomic.Bool)
+	v.endpoints[n.S].Tamper(chaintest.Receipts, func(reply string) string {
+		if !served.Load() || strings.Contains(reply, batch.Hash.Hex()) {
+			return ""
+		}
+		return reply
+	})
+	n.S.Move(first)
+	replace(a1)
+	time.Sleep(2 * time.Second)
+	n.S.Move(batch)
+	time.Sleep(1200 * time.Millisecond)
+	c1 := n.C.Add(consume(a1.Message(0)))
+	v.hears(n.C)
+	served.Store(true)
+	v.outlasts(2*time.Second, c1)
+	v.endpoints[n.S].Heal()
+	v.shows("cross-unsafe", c1)
 }

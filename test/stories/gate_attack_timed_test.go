@@ -3,10 +3,14 @@
 package stories
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -148,5 +152,37 @@ func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
 		}
 		time.Sleep(4800 * time.Millisecond)
 		running += 4800 * time.Millisecond
+	}
+}
+
+// A partition swallows the requests to settlement, in which A1 is posted. It has healed when A leaves A1.
+func TestAttackARequestThatAPartitionSwallowedIsNoOutage(t *testing.T) {
+	for _, lead := range []time.Duration{100, 600} {
+		t.Run(fmt.Sprint(int(lead), " ms"), func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			var parted atomic.Bool
+			swallowed := make(chan time.Time, 1000)
+			v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, func(w http.ResponseWriter, request, reply []byte) {
+				if parted.Load() {
+					if bytes.Contains(request, []byte(chaintest.Heads)) {
+						swallowed <- time.Now()
+					}
+					sleep.For(t.Context(), 3*time.Second)
+					return
+				}
+				_, _ = w.Write(reply)
+			})
+			a1, b1 := n.pair()
+			v.start().shows("cross-unsafe", b1)
+			parted.Store(true)
+			n.S.Add(post(a1), post(b1))
+			for began := time.Now(); (<-swallowed).Sub(began) < 5500*time.Millisecond; {
+			}
+			time.Sleep(lead * time.Millisecond)
+			parted.Store(false)
+			replace(a1)
+			v.shows("cross-safe", b1)
+		})
 	}
 }
