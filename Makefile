@@ -1,4 +1,4 @@
-.PHONY: attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
+.PHONY: timed backlog scenes promises attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -15,17 +15,24 @@ demo: build
 
 test: needs lint examples/viem/node_modules contracts/node_modules clients/typescript/dist
 	npm test --prefix clients/typescript
-	go test -race -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
+	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
 	go -C tools/image test ./...
 	spec/check.sh --quick
 	$(MAKE) audit AUDIT=-short
+	$(MAKE) timed
+
+# The tests that are timed against the promises. They come last, one kind at a time, as a busy machine would fail them.
+TIMED_CORES := 16
+timed:
+	@if [ $$(nproc) -ge $(TIMED_CORES) ]; then $(MAKE) -j1 backlog attacks scenes; else \
+		echo "Left out the timed tests (make backlog attacks scenes): they need $(TIMED_CORES) cores, and this machine has $$(nproc)."; fi
 
 # Gets the programs that the tests run, or says at once how to.
 needs:
 	@scripts/needs.sh
 
 lint: bin/golangci-lint
-	go vet -tags $(TAGS),floods ./...
+	go vet -tags $(TAGS),floods,twoworlds,scenes ./...
 	bin/golangci-lint run
 	cd audit && ../bin/golangci-lint run
 
@@ -61,6 +68,20 @@ floods: build
 # Hostile chains and nodes, timed against the promises.
 attacks:
 	go test -tags floods -run TestAttack -count 1 ./test/stories
+
+# The story that cannot run with the core's audits, as they are the very cost that it is about.
+backlog:
+	go test -run TestAChainWithALongBacklog -count 1 ./test/stories
+
+# The scenes of meridian/strict. Each takes a minute or two, and half a core.
+scenes:
+	go test -tags scenes -count 1 -timeout 30m ./meridian/strict
+
+# Holds real processes, under load and faults, to docs/promises-checked.md, with new seeds. See meridian/strict/README.md.
+# SEED=7 repeats a run's seeds, SIZE=3 plays three times as many, and CORES=12 sets how much runs at once.
+promises: build
+	go build -o bin/ ./meridian/strict
+	bin/strict all $(if $(SEED),-seed $(SEED)) $(if $(SIZE),-size $(SIZE)) $(if $(CORES),-cores $(CORES)) $(if $(ONLY),-only '$(ONLY)')
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
 audit: build

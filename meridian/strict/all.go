@@ -1,0 +1,335 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// These paths are from the project's root, where `make promises` runs.
+const (
+	listFile  = "docs/promises-checked.md"
+	workloads = "meridian/strict/workloads"
+)
+
+const promiseCount = 69
+
+// What each kind of run takes, in tenths of a core.
+const sceneCost, operatorCost, chaosCost, workloadCost, peakCost = 6, 7, 20, 27, 80
+
+// A job plays one run into a folder, and judges it.
+type job struct {
+	name string
+	cost int64
+	play func(dir string, log io.Writer) (findings, error)
+}
+
+type campaign struct {
+	bin, out string
+	seed     uint64
+
+	mu      sync.Mutex
+	results map[string]findings
+	failed  []string // the jobs that gave no record to judge
+}
+
+func all(args []string) error {
+	c := &campaign{bin: filepath.Dir(must(os.Executable())), results: map[string]findings{}}
+	flags := flag.NewFlagSet("strict all", flag.ExitOnError)
+	flags.Uint64Var(&c.seed, "seed", 1_000_000+rand.Uint64N(900_000_000), "the first seed; by default a new one")
+	size := flags.Int("size", 1, "how many times over to play the runs that are drawn from a seed")
+	cores := flags.Int64("cores", int64(runtime.NumCPU()), "how many cores to keep busy")
+	only := flags.String("only", "", "a regular expression for the names of the runs to play")
+	flags.StringVar(&c.out, "out", "", "a new folder for the records (default runs/promises-SEED)")
+	if err := flags.Parse(args); err != nil {
+		return err
+	}
+	chosen, err := regexp.Compile(*only)
+	if err != nil {
+		return err
+	}
+	titles, err := readPromises(listFile)
+	if err != nil {
+		return err
+	}
+	c.out = cmp.Or(c.out, fmt.Sprint("runs/promises-", c.seed))
+	if err := errors.Join(os.MkdirAll(filepath.Dir(c.out), 0o755), os.Mkdir(c.out, 0o755)); err != nil {
+		return err
+	}
+	jobs := slices.DeleteFunc(c.jobs(*size, *cores), func(j job) bool { return !chosen.MatchString(j.name) })
+	if len(jobs) == 0 {
+		return errors.New("no run has such a name")
+	}
+	fmt.Printf("Playing %d runs on %d cores, from seed %d, into %s.\n", len(jobs), *cores, c.seed, c.out)
+	c.playAll(jobs, 10*max(1, *cores))
+	report := must(os.Create(filepath.Join(c.out, "report.txt")))
+	defer report.Close()
+	out := io.MultiWriter(os.Stdout, report)
+	planted := c.plantLies(*only == "", out)
+	return errors.Join(planted, c.report(titles, out))
+}
+
+// jobs lists the runs, the longest first. Each seed is used once for each kind.
+func (c *campaign) jobs(size int, cores int64) (jobs []job) {
+	seeds := func(count int, add func(seed uint64)) {
+		for i := range count * size {
+			add(c.seed + uint64(i))
+		}
+	}
+	if 10*cores >= peakCost {
+		jobs = append(jobs, c.workload("peak-faults", c.seed, peakCost))
+	}
+	seeds(1, func(seed uint64) {
+		jobs = append(jobs, c.workload("validators", seed, workloadCost), c.workload("settlement", seed, workloadCost), c.workload("five", seed, workloadCost))
+	})
+	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("operations-", seed), operatorCost)) })
+	seeds(6, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("storm-", seed), sceneCost)) })
+	seeds(3, func(seed uint64) {
+		jobs = append(jobs, job{fmt.Sprint("chaos-", seed), chaosCost, func(dir string, log io.Writer) (findings, error) {
+			return c.meridian(dir, log, "chaos", "--seed", fmt.Sprint(seed))
+		}})
+	})
+	jobs = append(jobs, job{"probes", sceneCost, c.probes})
+	for _, s := range operatorScenes {
+		jobs = append(jobs, c.scene(s.name, operatorCost))
+	}
+	for _, s := range scenes {
+		jobs = append(jobs, c.scene(s.name, sceneCost))
+	}
+	return jobs
+}
+
+func (c *campaign) command(log io.Writer, program string, args ...string) *exec.Cmd {
+	command := exec.Command(filepath.Join(c.bin, program), args...)
+	if belay := os.Getenv("BELAY_BIN"); belay != "" && program == "meridian" {
+		command.Args = append(command.Args, "--belay", belay)
+	}
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+func (c *campaign) scene(name string, cost int64) job {
+	return job{name, cost, func(dir string, log io.Writer) (findings, error) {
+		if err := c.command(log, "strict", "play", name, dir).Run(); err != nil {
+			return nil, err
+		}
+		return judgeFolder(dir, log)
+	}}
+}
+
+// reseed copies a workload to beside a run's folder, with another seed.
+func reseed(workload string, seed uint64, dir string) (path string, err error) {
+	text, err := os.ReadFile(filepath.Join(workloads, workload+".yaml"))
+	if err != nil {
+		return "", err
+	}
+	return dir + ".yaml", os.WriteFile(dir+".yaml", regexp.MustCompile(`(?m)^seed: .*`).ReplaceAll(text, fmt.Append(nil, "seed: ", seed)), 0o644)
+}
+
+func (c *campaign) workload(name string, seed uint64, cost int64) job {
+	return job{fmt.Sprint(name, "-", seed), cost, func(dir string, log io.Writer) (findings, error) {
+		path, err := reseed(name, seed, dir)
+		if err != nil {
+			return nil, err
+		}
+		return c.meridian(dir, log, "run", path)
+	}}
+}
+
+// meridian has both its own judge and this checker judge a run. A run that is not valid counts for what it broke, and then fails.
+func (c *campaign) meridian(dir string, log io.Writer, args ...string) (findings, error) {
+	_ = c.command(log, "meridian", append(args, "--out", dir)...).Run() // Its report says what went wrong, if it got that far.
+	f, err := judgeFolder(dir, log)
+	if err != nil {
+		return nil, err
+	}
+	return f, f.addReport(filepath.Join(dir, "report.json"))
+}
+
+// judgesRules gives the promises that each rule of meridian's judge tests, as the list has them.
+var judgesRules = map[string]string{
+	"safe-only-if-posted": "P1 P15", "cross-unsafe-only-if-supported": "P9 P16", "finalized-never-falls": "P2", "fall-has-notice": "P3 P26",
+	"notices-same-and-gapless": "P18", "notices-served": "P17", "notice-has-a-time": "P18", "chain-told": "P4 P20 P21", "fall-reported": "P4",
+	"no-late-valid": "P22", "not-valid-after-waiting": "P32", "only-fallen-blocks": "P8", "true-of-one-moment": "P24", "rebuild-point": "P8",
+	"reappeared-log": "P19 P25", "valid-only-if-true": "P27", "not-valid-after-notice": "P11 P28", "not-valid-if-cut-off": "P5",
+	"not-valid-if-chain-silent": "P29", "invalid-only-if-false": "P30", "agreed-level": "P11 P31", "not-valid-while-halted": "P34",
+	"no-seal-while-halted": "P6", "halt-reported": "P7", "survives-restart": "P7 P13", "agrees-with-truth": "P38", "keeps-up": "P9 P35 P38",
+	"valid-only-if-nodes-concur": "P46", "level-only-if-nodes-concur": "P46", "made-up-log-never-valid": "P46", "no-false-notice": "P45 P47",
+	"no-retry-for-a-spare-node": "P45", "frozen-nodes-keep-nothing-valid": "P22", "void-only-if-asked": "P52", "abandon-only-if-silent": "P51",
+	"no-rebuild-for-an-abandon": "P51", "halt-in-a-flood": "P53", "notice-in-a-flood": "P53", "sequencers-checks-in-a-flood": "P53",
+	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54",
+}
+
+const ruleSpeed = "P10 check p99 is at most 50 ms at the brief's load"
+
+func (f findings) addReport(path string) error {
+	var report struct {
+		Name           string
+		InvalidBecause []string `json:"invalid_because"`
+		SpeedKept      bool     `json:"speed_kept"`
+		Promises       map[string]struct {
+			Rules map[string]struct{ Examined, Violations int64 }
+		}
+	}
+	text, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(text, &report)); err != nil {
+		return err
+	}
+	for _, promise := range report.Promises {
+		for name, counts := range promise.Rules {
+			t := f.of(cmp.Or(judgesRules[name], "P12") + " meridian's judge: " + name)
+			t.examined, t.broken = counts.Examined, counts.Violations
+		}
+	}
+	if report.Name == "peak-faults" {
+		f.broke(ruleSpeed, report.SpeedKept)
+	}
+	if len(report.InvalidBecause) > 0 {
+		return fmt.Errorf("the run is not valid: %s", strings.Join(report.InvalidBecause, "; "))
+	}
+	return nil
+}
+
+// probes runs probes.py against a small network, and reads its lines, such as "held   P36 a resume lifts it".
+func (c *campaign) probes(dir string, log io.Writer) (findings, error) {
+	path, err := reseed("probes", c.seed, dir)
+	if err != nil {
+		return nil, err
+	}
+	up := c.command(log, "meridian", "up", path, "--dir", dir)
+	if err := up.Start(); err != nil {
+		return nil, err
+	}
+	defer func() { _, _ = up.Process.Signal(os.Interrupt), up.Wait() }()
+	for range 600 {
+		if _, err := os.Stat(filepath.Join(dir, "endpoints.json")); err == nil {
+			break
+		}
+		time.Sleep(100 * ms)
+	}
+	time.Sleep(20 * sec) // until the chains have blocks with messages
+	said, err := exec.Command("meridian/strict/probes.py", dir, filepath.Join(c.bin, "meridian")).CombinedOutput()
+	fmt.Fprintf(log, "%s", said)
+	f := findings{}
+	for _, line := range regexp.MustCompile(`(?m)^(held|BROKEN) +((?:P\d+ )+)`).FindAllSubmatch(said, -1) {
+		f.broke(string(line[2])+"probes.py", string(line[1]) == "held")
+	}
+	if !bytes.Contains(said, []byte("All probes were made.")) {
+		return f, fmt.Errorf("probes.py did not finish: %w", err)
+	}
+	return f, nil
+}
+
+func (c *campaign) playAll(jobs []job, budget int64) {
+	free := semaphore.NewWeighted(budget)
+	var group sync.WaitGroup
+	for _, j := range jobs {
+		must(0, free.Acquire(context.Background(), min(j.cost, budget)))
+		group.Go(func() {
+			defer free.Release(min(j.cost, budget))
+			c.playOne(j)
+		})
+		time.Sleep(300 * ms) // Starting is what costs most.
+	}
+	group.Wait()
+}
+
+func (c *campaign) playOne(j job) {
+	dir := filepath.Join(c.out, j.name)
+	log := must(os.Create(dir + ".txt"))
+	defer log.Close()
+	f, err := j.play(dir, log)
+	f.print(log)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.results[j.name] = f; err != nil {
+		c.failed = append(c.failed, j.name)
+	}
+	outcome := "held"
+	if err = errors.Join(err, f.failure()); err != nil {
+		outcome = strings.ReplaceAll(err.Error(), "\n", "; ")
+	}
+	fmt.Printf("%s  %-26s %s\n", time.Now().Format(time.TimeOnly), j.name, outcome)
+}
+
+// plantLies shows that the rules can fail. It needs the records of a whole campaign.
+func (c *campaign) plantLies(whole bool, out io.Writer) error {
+	if !whole {
+		return nil
+	}
+	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed))}
+	for _, s := range operatorScenes {
+		if !slices.Contains(c.failed, s.name) {
+			dirs = append(dirs, filepath.Join(c.out, s.name))
+		}
+	}
+	fmt.Fprintln(out, "\nLies that were planted in these records:")
+	return plant(dirs, out)
+}
+
+// readPromises returns the text of each promise, from P1.
+func readPromises(path string) (texts []string, err error) {
+	page, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, found := range regexp.MustCompile(`(?m)^\d+\. \*\*P\d+\*\* (.*)`).FindAllSubmatch(page, -1) {
+		texts = append(texts, string(found[1]))
+	}
+	if len(texts) != promiseCount {
+		return nil, fmt.Errorf("%s has %d promises, and not %d", path, len(texts), promiseCount)
+	}
+	return texts, nil
+}
+
+func (c *campaign) report(titles []string, out io.Writer) (failure error) {
+	sum := findings{}
+	for _, f := range c.results {
+		sum.add(f)
+	}
+	fmt.Fprintln(out)
+	sum.print(out)
+	fmt.Fprintln(out)
+	for i, title := range titles {
+		word, detail := "not examined", ""
+		if t := sum.about(i + 1); t.broken > 0 {
+			word, detail = "BROKEN", fmt.Sprintf("%d of %d, in %s", t.broken, t.examined, strings.Join(c.breakers(i+1), ", "))
+		} else if t.examined > 0 {
+			word, detail = "held", fmt.Sprint(t.examined, " times")
+		}
+		fmt.Fprintf(out, "P%-3d %-13s %-60.60s  %s\n", i+1, word, title, detail)
+	}
+	fmt.Fprintf(out, "\nThe seeds began at %d. The evidence is in %s.\n", c.seed, c.out)
+	if len(c.failed) > 0 {
+		failure = fmt.Errorf("these runs failed: %s", strings.Join(c.failed, ", "))
+	}
+	return errors.Join(failure, sum.failure())
+}
+
+func (c *campaign) breakers(promise int) (names []string) {
+	for name, f := range c.results {
+		if f.about(promise).broken > 0 {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
