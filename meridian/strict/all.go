@@ -128,10 +128,9 @@ func (c *campaign) command(log io.Writer, program string, args ...string) *exec.
 
 func (c *campaign) scene(name string, cost int64) job {
 	return job{name, cost, func(dir string, log io.Writer) (findings, error) {
-		if err := c.command(log, "strict", "play", name, dir).Run(); err != nil {
-			return nil, err
-		}
-		return judgeFolder(dir, log)
+		played := c.command(log, "strict", "play", name, dir).Run()
+		f, err := judgeFolder(dir, log)
+		return f, errors.Join(played, err)
 	}}
 }
 

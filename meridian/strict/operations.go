@@ -121,7 +121,7 @@ var operatorScenes = []scene{
 		o.restore(backup, restoration{})
 	}},
 	{name: "restore-added-chain", about: "a restore, which the reader runs through, loses a chain; it is added again before the confirmation", operate: func(o *operator) {
-		o.do(func() { o.D.unknown = true })
+		o.leaveOut(o.D)
 		o.warmUp()
 		backup := o.backUp()
 		o.addChain(o.D, o.seats[1])
@@ -169,7 +169,7 @@ var operatorScenes = []scene{
 		o.expectNoStart(1, "another member's folder", `(?m)^data_dir: .*`, "data_dir: "+other)
 		o.expectNoStart(1, "another cluster's name", `(?m)^cluster: .*`, "cluster: another")
 		o.expectNoStart(1, "another inbox", `(?i)00b0\b`, "00b1")
-		o.expectNoStart(1, "another expiry window", `expiry_window: .*`, "expiry_window: 1h")
+		o.expectNoStart(1, "another expiry window", `(?m)^network:$`, "network:\n  expiry_window: 1h")
 		back()
 		o.awaitReady(ruleAdmin, 1)
 		o.insist(ruleTLS, "belay certs renew", func() error { return o.run("certs", "renew", o.cluster()) })
@@ -236,7 +236,8 @@ var operatorScenes = []scene{
 		o.instant("C begins to post", func() { o.C.withholding = false })
 	}},
 	{name: "add-chain", about: "D is added while a voter is dead; it has posted nothing, and calls final a block that consumed an unposted log", operate: func(o *operator) {
-		o.do(func() { o.D.unknown, o.D.withholding, o.D.source = true, true, o.A })
+		o.leaveOut(o.D)
+		o.do(func() { o.D.withholding, o.D.source = true, o.A })
 		o.blindly(func() { o.init(); o.awaitFinality() })
 		o.do(func() { o.D.source = nil })
 		o.declareFinal(o.D)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -38,6 +39,7 @@ type operator struct {
 	away       map[string]func() // ends the absence of a validator or chain
 	spare      int               // the next validator to join
 	count      int               // makes names unique
+	stuck      error
 
 	// The world's lock guards these.
 	halts, keys []string
@@ -45,7 +47,7 @@ type operator struct {
 }
 
 // operate plays a scene, lets the cluster recover, and asks it for old logs.
-func operate(w *world, s scene) {
+func operate(w *world, s scene) error {
 	o := &operator{
 		world: w, scene: s, seats: []int{0, 1, 2}, spare: reader + 1, away: map[string]func(){},
 		deeds: must(os.Create(filepath.Join(w.dir, deedsFile))), log: must(os.Create(filepath.Join(w.dir, "operator.log"))),
@@ -66,6 +68,7 @@ func operate(w *world, s scene) {
 		w.do(func() { delete(w.commands, name) })
 		end()
 	}
+	return o.stuck
 }
 
 func (o *operator) write(d deed) { must(o.deeds.Write(append(must(json.Marshal(d)), '\n'))) }
@@ -203,10 +206,13 @@ func (o *operator) node(v int) api.Node {
 	return api.Node{}
 }
 
-// await waits for the chains to do something that takes only time.
+// await waits for the chains to do something that takes only time. A wrong notice may keep them from it, and the scene then fails.
 func (o *operator) await(happened func() bool) {
-	for done := false; !done; time.Sleep(50 * ms) {
-		o.do(func() { done = happened() })
+	for done, deadline := false, time.Now().Add(2*patience); !done; time.Sleep(50 * ms) {
+		if o.do(func() { done = happened() }); !done && time.Now().After(deadline) {
+			o.stuck = errors.New("the scene was cut short, as the chains never did what it waited for")
+			runtime.Goexit()
+		}
 	}
 }
 
@@ -232,7 +238,7 @@ func (o *operator) askForOldLogs() {
 		var final *built
 		o.do(func() { final = o.finalHead(c).below(1) })
 		// A restore on empty disks, of a chain that has no node, is a total loss of its logs.
-		if o.away[c.nodes[0]] != nil && o.restored.Load() {
+		if c.unknown || o.away[c.nodes[0]] != nil && o.restored.Load() {
 			continue
 		}
 		for _, v := range o.running() {

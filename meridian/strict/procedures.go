@@ -220,10 +220,19 @@ func (o *operator) expectNoStart(v int, what, pattern, replacement string) {
 	o.expect(ruleRefuses, "a start with "+what+" is refused", err != nil && ctx.Err() == nil, true)
 }
 
+// leaveOut keeps a chain from init, and from the clients, until it is added.
+func (o *operator) leaveOut(c *chain) {
+	o.away[c.nodes[0]] = o.begin(history.Event{Do: absent, Node: c.nodes[0]}, func() { c.unknown = true }, func() { c.unknown = false })
+}
+
 // addChain has a voter add a chain. Only that voter's file then names it.
 func (o *operator) addChain(c *chain, via int) {
-	o.during(history.Event{Do: "add a chain"}, func() {}, func() { c.unknown = false }, func() {
+	o.during(history.Event{Do: "add a chain"}, func() {}, func() {}, func() {
 		o.command(ruleAdds, via, "chains", "add", c.urls[0], "--sequencer", c.urls[0], "--block-time", fmt.Sprint(c.id(), "=", blockTime), "--yes")
+		if end := o.away[c.nodes[0]]; end != nil {
+			delete(o.away, c.nodes[0])
+			end()
+		}
 	})
 }
 
