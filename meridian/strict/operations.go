@@ -179,10 +179,10 @@ var operatorScenes = []scene{
 		o.awaitReady(ruleTLS, 0, 1, 2, reader)
 		o.resumeAll()
 	}},
-	{name: "disks-retired-chain", about: "A is retired, with 2,200 final blocks and no node; each disk is replaced in turn", operate: func(o *operator) {
+	{name: "disks-retired-chain", about: "A is retired, with 4,000 final blocks and no node; each disk is replaced in turn", operate: func(o *operator) {
 		o.init()
-		o.burst(o.A, 2200)
-		time.Sleep(4 * sec)
+		o.burst(o.A, 4000)
+		time.Sleep(8 * sec)
 		o.retireA()
 		o.await(func() bool { return o.finalHead(o.A) == o.A.head })
 		time.Sleep(2 * sec)

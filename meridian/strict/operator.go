@@ -79,9 +79,10 @@ func (o *operator) expect(rule, what string, got, want any) {
 
 // insist repeats something until it works. If it never does, that breaks the rule, and the operator does no more.
 func (o *operator) insist(rule, what string, try func() error) {
-	err := try()
+	err, pause := try(), 20*ms
 	for deadline := time.Now().Add(patience); err != nil && time.Now().Before(deadline); err = try() {
-		time.Sleep(sec)
+		time.Sleep(pause)
+		pause = min(pause*3/2, sec)
 	}
 	if o.expect(rule, what, err, nil); err != nil {
 		runtime.Goexit()
