@@ -347,6 +347,6 @@ func (o *operator) drawProcedure(r *rand.Rand, backups []string) {
 		o.awaitReady(ruleAdmin, o.seats...)
 		o.resumeAll()
 	default:
-		o.paused(o.names[v], func() { o.leaveMarks(); time.Sleep(time.Duration(r.IntN(15)) * sec) })
+		o.paused(o.names[v], func() { o.leaveMarks(other, v); time.Sleep(time.Duration(r.IntN(15)) * sec) })
 	}
 }

@@ -153,7 +153,12 @@ func (o *operator) kill(validators ...int) (back func()) {
 		name := o.names[v]
 		ends = append(ends, o.begin(history.Event{Do: "kill", Node: name}, func() { o.stop(name) }, func() { o.start(name) }))
 	}
-	time.Sleep(200 * ms) // until they have let go of their folders and ports
+	for _, v := range validators {
+		var exit chan struct{}
+		o.do(func() { exit = o.exits[o.names[v]] })
+		<-exit
+	}
+	time.Sleep(200 * ms)
 	return func() {
 		for _, end := range ends {
 			end()
@@ -339,8 +344,9 @@ func (o *operator) revoke(a *client.Admin, name, key string) {
 }
 
 // leaveMarks gives the cluster something to lose: a key, a revoked key, and a halt that was resumed.
-func (o *operator) leaveMarks() {
-	a := o.admin()
+// The client asks only the first validator for a key, so that one must be running.
+func (o *operator) leaveMarks(via ...int) {
+	a := o.admin(via...)
 	defer a.Close()
 	o.issue(a, o.unique("kept"))
 	name := o.unique("revoked")
