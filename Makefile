@@ -67,7 +67,7 @@ floods: build
 
 # Hostile chains and nodes, timed against the promises.
 attacks:
-	go test -tags floods -run TestAttack -count 1 ./test/stories
+	go test -tags floods -run 'TestAttack|TestASlowStore' -count 1 ./test/stories
 
 # The story that cannot run with the core's audits, as they are the very cost that it is about.
 backlog:

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -23,12 +25,15 @@ type Renewal struct {
 }
 
 // Renew gives members new certificates from the authority in dir. With no members given, it
-// renews those whose folders are in dir. Their keys stay, so nothing secret needs to be copied.
+// renews all that dir knows. Their keys stay, so nothing secret needs to be copied.
 // If the authority would expire before a new certificate, its own is renewed too, likewise.
 func Renew(dir string, members []*config.Config) (renewals []Renewal, err error) {
 	if len(members) == 0 {
 		if members, err = loadMembers(dir); err != nil {
 			return nil, err
+		}
+		if name := unknownVoter(members); name != "" {
+			return nil, fmt.Errorf("nothing was renewed, as %s has neither the folder of %s nor a record of it: %s, or name the configurations to renew", dir, name, copyBack(dir))
 		}
 	}
 	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, caFile), filepath.Join(dir, caKeyFile))
@@ -51,6 +56,16 @@ func Renew(dir string, members []*config.Config) (renewals []Renewal, err error)
 		renewals = append(renewals, renewal)
 	}
 	return renewals, nil
+}
+
+// unknownVoter returns a voter that the newest configuration lists, and that is not among the members, if there is one.
+func unknownVoter(members []*config.Config) string {
+	for _, voter := range members[len(members)-1].Voters {
+		if !slices.ContainsFunc(members, func(m *config.Config) bool { return m.Name == voter.Name }) {
+			return voter.Name
+		}
+	}
+	return ""
 }
 
 func renewMember(member *config.Config, authority tls.Certificate) (r Renewal, err error) {
@@ -105,14 +120,7 @@ func readCertificate(path string) (*x509.Certificate, error) {
 // replaceCertificate writes a file all at once, as a running validator may read it. It is no secret,
 // and is left readable by all, since the validator may run as another user than this command.
 func replaceCertificate(path string, c *x509.Certificate) error {
-	draft, err := os.CreateTemp(filepath.Dir(path), ".certificate-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	err = pem.Encode(draft, &pem.Block{Type: "CERTIFICATE", Bytes: c.Raw})
-	if err := errors.Join(err, draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
+	return durable.Replace(path, func(draft *os.File) error {
+		return errors.Join(pem.Encode(draft, &pem.Block{Type: "CERTIFICATE", Bytes: c.Raw}), draft.Chmod(0o644))
+	})
 }
