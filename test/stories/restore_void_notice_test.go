@@ -4,14 +4,10 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // B1 was posted after the backup, and fell. The restore voids it, and that gives a notice like any other.
 func TestTheNoticeOfABlockThatARestoreVoidsHasATimeAndNamesTheBlock(t *testing.T) {
-	if known.Bug(t, "D-restore-void", `the notice has no time|the notice blames`) {
-		return
-	}
 	n, v := alone(t)
 	restore := v.backUp()
 	a1, b1 := n.pair()
