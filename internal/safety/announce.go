@@ -90,5 +90,13 @@ func (c *chain) unannounced(h *Head, shared, count int) int {
 	return count
 }
 
+// announced reports whether a block of the branch waits to be rolled back.
+func (c *chain) announced(number uint64) bool {
+	return len(c.waiting) > 0 && number > c.belowAnnounced(c.Posted)
+}
+
+// Announced reports that. No consumer is linked to such a block: it may have come after the chain went back, and the [Rewind] would fell it.
+func (v Chain) Announced(number uint64) bool { return v.c.announced(number) }
+
 // Announcements returns the announcements that wait for settlement, oldest first. The caller must not change them.
 func (v Chain) Announcements() []Rewind { return v.c.waiting }

@@ -32,7 +32,7 @@ func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 		source := &s.chains[link.Chain]
 		if !source.isLive(link.Block) {
 			early = early || source.mayYetGet(link.Block)
-		} else if n := link.Block.Number; n > source.final() && n <= source.known() && source.at(n).Time <= b.Time && link.Chain != d.Chain {
+		} else if n := link.Block.Number; n > source.final() && n <= source.known() && source.at(n).Time <= b.Time && link.Chain != d.Chain && !source.announced(n) {
 			links = append(links, link)
 		}
 	}

@@ -17,9 +17,34 @@ const maxDrops = 16
 // drop is the proof that a chain has dropped its blocks from About up. A dip's is overdue.
 type drop struct {
 	Suspicion
-	// The nodes were seen to lack the block without a break from Since to last. newest is [safety.State.Newest] as of last.
-	last   time.Time
+	// The nodes were seen to lack the block without a break from Since to last.
+	last time.Time
+	// samples has [safety.State.Newest] as it changed in that time, oldest first.
+	samples []sample
+}
+
+type sample struct {
+	at     time.Time
 	newest uint64
+}
+
+// lacked notes that the nodes still lack the block.
+func (d *drop) lacked(newest uint64, now time.Time) {
+	if d.last = now; len(d.samples) == 0 || d.samples[len(d.samples)-1].newest != newest {
+		d.samples = append(d.samples, sample{now, newest})
+	}
+	for len(d.samples) > 1 && now.Sub(d.samples[1].at) > momentAge {
+		d.samples = d.samples[1:]
+	}
+}
+
+// newest returns the last block that may fall with the dropped ones, if they were unposted at a time. A later one may have come after their batch.
+func (d *drop) newest(unposted time.Time) uint64 {
+	k := len(d.samples) - 1
+	for k > 0 && d.samples[k].at.After(unposted) {
+		k--
+	}
+	return d.samples[k].newest
 }
 
 // dropped returns the deepest drop whose blocks may fall, or nil.
@@ -51,7 +76,9 @@ func (l *look) noteDrop(proven Suspicion) {
 	}
 	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return l.now.Sub(d.last) > maxBreak })
 	if len(l.drops) < maxDrops {
-		l.drops = append(l.drops, &drop{Suspicion: proven, last: l.now, newest: l.state.Newest()})
+		d := &drop{Suspicion: proven}
+		d.lacked(l.state.Newest(), l.now)
+		l.drops = append(l.drops, d)
 	}
 }
 
@@ -71,7 +98,7 @@ func (l *look) holds(d *drop) bool {
 	d.About = l.agreed.At(first)
 	lacks := func(r *Reading) bool { return !r.Has(d.About) }
 	if l.Ask = append(l.Ask, d.Since); l.now.Sub(d.last) <= maxBreak && nodes.Concur(Lately(l.now), lacks) {
-		d.last, d.newest = l.now, l.state.Newest()
+		d.lacked(l.state.Newest(), l.now)
 	}
 	return l.now.Sub(d.last) <= momentAge // The chain may have gone back unheard, and posted the block.
 }

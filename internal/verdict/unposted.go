@@ -88,6 +88,19 @@ func (s *Suspicion) settlementDue(now time.Time) time.Time {
 	return later(s.Due(MaxLag), now.Add(MaxLag-momentAge))
 }
 
+// knownAsOf returns the latest time of which settlement has been read, or at which it was unreached.
+func (s Settlement) knownAsOf() time.Time {
+	read := make([]time.Time, len(s.Readings))
+	for k, r := range s.Readings {
+		read[k] = s.readAt(r)
+	}
+	slices.SortFunc(read, time.Time.Compare)
+	if s.Outage.Lasted < overdueUnreachedLasts {
+		return read[len(read)-s.Agree]
+	}
+	return later(read[len(read)-s.Agree], s.Outage.Asked)
+}
+
 // readAt returns the latest time at which a node was asked, and showed only blocks that are agreed.
 func (s Settlement) readAt(r *Reading) (at time.Time) {
 	if r.Tip == s.Agreed.At(s.Agreed.Top) && !r.stay.behind && s.Heard(r, lastReplies) {
