@@ -90,13 +90,25 @@ func (c *chain) unannounced(h *Head, shared, count int) int {
 	return count
 }
 
-// announced reports whether a block of the branch waits to be rolled back.
 func (c *chain) announced(number uint64) bool {
 	return len(c.waiting) > 0 && number > c.belowAnnounced(c.Posted)
 }
 
-// Announced reports that. No consumer is linked to such a block: it may have come after the chain went back, and the [Rewind] would fell it.
+// Announced reports whether a block of the branch waits to be rolled back.
 func (v Chain) Announced(number uint64) bool { return v.c.announced(number) }
+
+// Announced returns the first such block of each chain that has any, by the chain's index.
+func (s *State) Announced() (first map[int]uint64) {
+	for i := range s.chains {
+		if c := &s.chains[i]; c.announced(c.top()) {
+			if first == nil {
+				first = map[int]uint64{}
+			}
+			first[i] = c.belowAnnounced(c.Posted) + 1
+		}
+	}
+	return first
+}
 
 // Announcements returns the announcements that wait for settlement, oldest first. The caller must not change them.
 func (v Chain) Announcements() []Rewind { return v.c.waiting }

@@ -117,10 +117,10 @@ func (s Settlement) readAt(r *Reading) (at time.Time) {
 // Reaches reports whether Agree of settlement's nodes may be healthy. heard has the readings of those that answer.
 // reading has the heads of any others that have answered, and whose branches are still being read.
 //
-// Healthy nodes keep up with each other. So one that is honest, beside one that is dead, is not made up for by one that lies or trails.
+// One that contradicts finality can never be recorded. Healthy nodes keep up with each other. So one that is honest, beside one that is dead, is not made up for by one that lies or trails.
 func Reaches(heard []*Reading, reading []api.Block, agree int, agreed Agreed) bool {
 	heard = slices.DeleteFunc(slices.Clone(heard), func(r *Reading) bool {
-		return r.stay.behind || r.lacks.lasts(r.Asked) && !agreed.lacks(r.Tip)
+		return r.stay.behind || r.Replaces(agreed.At(agreed.Final)) || r.lacks.lasts(r.Asked) && !agreed.lacks(r.Tip)
 	})
 	return len(reading) >= agree || slices.ContainsFunc(heard, func(one *Reading) bool {
 		count := 0

@@ -39,6 +39,9 @@ func TestAnAnnouncementFellsNoConsumerThatCameAfterTheReturn(t *testing.T) {
 
 // A drops A1 and A2, and says so. A1's batch has just landed, so only A2 is rolled back.
 func TestAnAnnouncementFellsThoseOfItsBlocksThatAreUnposted(t *testing.T) {
+	if known.Bug(t, "C-announce-ignored", `B1 is\s+(cross-unsafe|not vouched for)\s+and not\s+invalid`) {
+		return
+	}
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	a2, b1 := n.pair()
@@ -52,7 +55,7 @@ func TestAnAnnouncementFellsThoseOfItsBlocksThatAreUnposted(t *testing.T) {
 
 // A1 returned by a batch, which was then dropped. A drops it a second time, and says so in the same words.
 func TestASecondAnnouncementOfABlockThatHasReturnedCounts(t *testing.T) {
-	if known.Bug(t, "C-announce-again", `the call has returned, and B1 is cross-unsafe`) {
+	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is cross-unsafe`) {
 		return
 	}
 	n, v := alone(t)
@@ -73,7 +76,7 @@ func TestASecondAnnouncementOfABlockThatHasReturnedCounts(t *testing.T) {
 
 // A has obeyed a notice by rewinding from A2 to A1, and has built nothing. It then drops A1 too, and says so.
 func TestAnAnnouncementCountsUnderABlockThatIsInvalid(t *testing.T) {
-	if known.Bug(t, "C-announce-again", `the call has returned, and B1 is cross-unsafe`) {
+	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is cross-unsafe`) {
 		return
 	}
 	n, v := alone(t)

@@ -32,6 +32,8 @@ func TestAnAnnouncementOutlivesItsCallAndItsValidator(t *testing.T) {
 	voters[0].kill()
 	for _, v := range voters[1:] {
 		v.withholds(a1.Message(0), b1.Message(0))
+	}
+	for _, v := range voters[1:] {
 		v.endpoints[n.S].Heal()
 	}
 	voters[1].told("rollback A1: A0 B0")
