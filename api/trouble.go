@@ -34,6 +34,8 @@ const (
 	TroubleAbandoned      TroubleKind = "abandoned"
 	TroubleValidatorDown  TroubleKind = "validator-down"
 	TroubleArchiveFailing TroubleKind = "archive-failing"
+	// TroubleListedInVain: the validator's configuration lists a voter that is none.
+	TroubleListedInVain TroubleKind = "listed-in-vain"
 	// TroubleRestored: the cluster waits for admin_confirmChains.
 	TroubleRestored TroubleKind = "restored"
 	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.

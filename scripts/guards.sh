@@ -33,7 +33,7 @@ echo '|---|---|'
 guard 'A check is answered from an unconfirmed state' validator/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil' test/stories AWokenValidator
 guard 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))' internal/cluster .
 guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil' internal/cluster .
-guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'admittedAt, index)' '0*admittedAt, index)' internal/cluster .
+guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
 guard 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' test/stories AHaltIsNotAcknowledged
 guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \

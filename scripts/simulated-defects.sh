@@ -100,7 +100,7 @@ defect 'An announcement does not ask settlement' validator/rewind.go 'f.settleme
 defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <' 'off from a chain|forged message$'
 
 # What the simulation does not find. journal/simulation.md says why.
-tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'admittedAt, index)' '0*admittedAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
+tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
 tested 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict TestSupportIsNotReusedForAnotherStateOrForLong
 tested 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' '' \
 	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused

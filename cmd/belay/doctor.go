@@ -21,6 +21,8 @@ import (
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/diagnosis"
+	"github.com/meridian-network/belay/internal/validator"
 )
 
 const (
@@ -103,7 +105,7 @@ func probes(cfg *config.Config) (all []probe) {
 	}
 	for _, voter := range cfg.Voters {
 		if voter.Name != cfg.Name {
-			add("voter "+voter.Name, func(ctx context.Context) (string, error) { return probeVoter(ctx, voter) })
+			add("voter "+voter.Name, func(ctx context.Context) (string, error) { return probeVoter(ctx, cfg, voter) })
 		}
 	}
 	return append(all, networkProbes(&cfg.Network)...)
@@ -197,10 +199,14 @@ func probeCertificate(cfg *config.Config) (string, error) {
 	return detail, nil
 }
 
-func probeVoter(ctx context.Context, voter config.Voter) (string, error) {
+func probeVoter(ctx context.Context, cfg *config.Config, voter config.Voter) (string, error) {
+	if validator.IsNoVoter(ctx, cfg, voter.Name) {
+		trouble := diagnosis.ListedInVain(voter.Name)
+		return "", provision.Warnf("%s %s", trouble.Text, trouble.Advice)
+	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", voter.Peer)
 	if err != nil {
-		return "", provision.Warnf("not running, or out of reach: %w", err)
+		return "", provision.Warnf("not running, or out of reach: %w. If it was removed, take it out of `voters`", err)
 	}
 	return "listening at " + voter.Peer, conn.Close()
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/meridian-network/belay/client"
 )
 
+const unlist = "Now take %s out of `voters` in each configuration that lists it. Until then, if every voter stops, the cluster waits for it."
+
 func addVoterCommand() *cobra.Command {
 	return addingVoter(&cobra.Command{
 		Use:   "add NAME",
@@ -48,6 +50,7 @@ func addingVoter(cmd *cobra.Command) *cobra.Command {
 		return r.show(request, func() {
 			if request.Replaces != "" {
 				r.line("%s is no longer a voter. If it is running, it goes on as a reader; if not, it is refused from now on.", request.Replaces)
+				r.line(unlist, request.Replaces)
 			}
 			r.line("%s is a voter. Bring the voters in each configuration up to date; no restart is needed.", request.Name)
 		})
@@ -71,6 +74,7 @@ The cluster refuses the name and certificates of a stopped member that is remove
 		}
 		return r.show(map[string]string{"removed": args[0]}, func() {
 			r.line("%s is removed. If it is running, it goes on as a reader; if not, it is refused from now on.", args[0])
+			r.line(unlist, args[0])
 		})
 	}))
 }

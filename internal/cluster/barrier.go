@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/raftlog"
 )
 
 const (
@@ -38,14 +38,19 @@ const (
 //
 // A mark is an index of one generation of the log, and is neither raised nor read by an asker
 // of another. Every voter has left a generation before the next begins, so nothing more is confirmed in it.
+//
+// A voter may be started again elsewhere while its first process is only paused. Then two majorities could meet in a name, and
+// not in a mark. So a reply counts only from the process that the snapshot has for that voter, and a mark is never below the
+// latest roster that its voter has applied. The second process counts once it is promoted, by a quorum that has applied
+// its admission. Any majority has one of those, whose mark makes the asker learn of that admission too.
 type Barrier struct {
 	name string
 	// admission is [raftlog.Log.Admission].
-	admission func() (generation, index uint64)
+	admission func() raftlog.Admission
 	send      func(to string, m BarrierMessage)
 
 	// The mark is kept in memory only, for a disk may come back old. So it starts from the voter's
-	// admission: only committed indexes are ever told, and that is beyond all that were told to an earlier life.
+	// roster: only committed indexes are ever told, and that is beyond all that were told to an earlier life.
 	mark, generation uint64
 
 	snapshot *Snapshot
@@ -55,10 +60,10 @@ type Barrier struct {
 	owed     uint64 // the highest mark that a question may be waiting for
 }
 
-// BarrierMessage is a request, with the asker's generation and index, or its reply, with the voter's mark.
+// BarrierMessage is a request, with the asker's generation and index, or its reply, with the voter's mark and raft ID.
 type BarrierMessage struct {
-	Reply                 bool
-	ID, Generation, Index uint64
+	Reply                        bool
+	ID, Generation, Index, Voter uint64
 }
 
 // voterLink is what has been asked of one voter, and what it last replied.
@@ -76,26 +81,27 @@ type exchange struct {
 	began time.Time
 	sent  *Snapshot
 	mark  uint64
+	voter uint64 // the raft ID that replied
 }
 
 // NewBarrier returns the named validator's barrier. firstID is random, so that no reply
 // to an earlier life of the validator is taken for one to this.
-func NewBarrier(name string, firstID uint64, admission func() (generation, index uint64), send func(to string, m BarrierMessage)) *Barrier {
+func NewBarrier(name string, firstID uint64, admission func() raftlog.Admission, send func(to string, m BarrierMessage)) *Barrier {
 	return &Barrier{name: name, lastID: firstID, admission: admission, send: send, snapshot: new(Snapshot)}
 }
 
 // raise lifts the mark to an index, unless it is higher, and returns what this voter may reply.
 // It counts only while it serves the log: voters that could commit no halt must not keep the answers flowing.
-func (b *Barrier) raise(generation, index uint64) uint64 {
-	serving, admittedAt := b.admission()
-	if serving == 0 || serving != generation {
-		return markUnknown
+func (b *Barrier) raise(generation, index uint64) (mark, voter uint64) {
+	serving := b.admission()
+	if serving.Generation == 0 || serving.Generation != generation {
+		return markUnknown, 0
 	}
-	if b.generation != serving {
-		b.generation, b.mark = serving, 0
+	if b.generation != generation {
+		b.generation, b.mark = generation, 0
 	}
-	b.mark = max(b.mark, admittedAt, index)
-	return b.mark
+	b.mark = max(b.mark, serving.RosterAt, index)
+	return b.mark, serving.ID
 }
 
 // Applied takes this validator's newest snapshot.
@@ -159,7 +165,8 @@ func (b *Barrier) Holding() bool {
 // Receive takes another validator's request or reply.
 func (b *Barrier) Receive(now time.Time, from string, m BarrierMessage) {
 	if !m.Reply {
-		b.send(from, BarrierMessage{Reply: true, ID: m.ID, Index: b.raise(m.Generation, m.Index)})
+		mark, voter := b.raise(m.Generation, m.Index)
+		b.send(from, BarrierMessage{Reply: true, ID: m.ID, Index: mark, Voter: voter})
 		return
 	}
 	for _, l := range b.voters {
@@ -167,7 +174,7 @@ func (b *Barrier) Receive(now time.Time, from string, m BarrierMessage) {
 			continue
 		}
 		if k := slices.IndexFunc(l.inFlight, func(e exchange) bool { return e.id == m.ID }); k >= 0 {
-			l.replied, l.replied.mark = l.inFlight[k], m.Index
+			l.replied, l.replied.mark, l.replied.voter = l.inFlight[k], m.Index, m.Voter
 			l.inFlight = slices.Delete(l.inFlight, 0, k+1)
 			b.count(now)
 		}
@@ -177,15 +184,26 @@ func (b *Barrier) Receive(now time.Time, from string, m BarrierMessage) {
 // Tally returns what the latest replies prove.
 func (b *Barrier) Tally() Tally { return b.tally }
 
+// replyOf returns a voter's latest reply. This validator's own needs no request.
+func (b *Barrier) replyOf(now time.Time, name string) exchange {
+	for _, l := range b.voters {
+		if l.name == name {
+			return l.replied
+		}
+	}
+	own := exchange{began: now, sent: b.snapshot}
+	own.mark, own.voter = b.raise(b.snapshot.Generation, b.snapshot.Index)
+	return own
+}
+
 // count tallies the latest replies. While a question may be waiting for a mark to
 // reach a majority, it tells the voters of each index that this validator applies.
 func (b *Barrier) count(now time.Time) {
 	replies := make([]exchange, 0, 8)
-	if slices.ContainsFunc(b.snapshot.Voters, func(v config.Voter) bool { return v.Name == b.name }) {
-		replies = append(replies, exchange{began: now, sent: b.snapshot, mark: b.raise(b.snapshot.Generation, b.snapshot.Index)})
-	}
-	for _, l := range b.voters {
-		replies = append(replies, l.replied)
+	for i, v := range b.snapshot.Voters {
+		if r := b.replyOf(now, v.Name); r.voter == b.snapshot.IDs[i] {
+			replies = append(replies, r)
+		}
 	}
 	if t, ok := countReplies(replies, b.snapshot); ok {
 		b.tally, b.owed = t, max(b.owed, t.mark)

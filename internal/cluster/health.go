@@ -102,13 +102,14 @@ func (p *Health) survey() {
 	s := &standing{workers: 1}
 	agree, differ, unburdened := 1, 0, 0
 	var highest uint64
+	own := p.Replica.Load()
 	for _, l := range *p.links.Load() {
 		heard := l.heard.Load()
 		if !heard.alive() {
 			continue
 		}
 		s.peers = append(s.peers, l.addr)
-		if heard.Working {
+		if heard.Working && heard.Generation == own.Generation {
 			if !heard.Overloaded {
 				unburdened++
 			}
@@ -128,7 +129,7 @@ func (p *Health) survey() {
 	}
 	s.overloaded = p.Overloaded != nil && p.Overloaded()
 	// Only a minority may give up its share, or a flood could push all the work onto a few.
-	s.resting = p.lag.observe(p.Replica.Load().Index, highest) || s.overloaded && 2*unburdened > len(s.peers)+1
+	s.resting = p.lag.observe(own.Index, highest) || s.overloaded && 2*unburdened > len(s.peers)+1
 	// In a tie nobody knows who is right, so both sides stop until a third is heard.
 	s.disputed = differ >= agree
 	if differ > agree && !p.outvoted.Swap(true) {

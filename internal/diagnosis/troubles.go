@@ -55,6 +55,9 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 			all = append(all, validatorDown(member))
 		}
 	}
+	for _, name := range h.self.ListedInVain {
+		all = append(all, ListedInVain(name))
+	}
 	// The chains share one store, so the first failure stands for all.
 	if k := slices.IndexFunc(h.self.History, func(c api.History) bool { return c.ArchiveProblem != "" }); k >= 0 {
 		all = append(all, api.Trouble{
@@ -235,6 +238,15 @@ func unconfirmed(name names, status api.Status) (all []api.Trouble) {
 		}
 	}
 	return all
+}
+
+// ListedInVain is the trouble with a configuration that lists a voter which is none.
+func ListedInVain(name string) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleListedInVain, Warning: true, Name: name,
+		Text:   sentence("this validator's configuration lists %s as a voter, and it is none. If every voter stops, the cluster waits for it", name),
+		Advice: sentence("take %s out of `voters` in every validator's file; no restart is needed", name),
+	}
 }
 
 func validatorDown(member api.Member) api.Trouble {

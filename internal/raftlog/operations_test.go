@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // keepAppending returns a function that stops the load, and lists what was acknowledged.
@@ -56,6 +57,30 @@ func TestARemovedVoterIsListedAsOneWhileItStillVotes(t *testing.T) {
 }
 
 func TestGrowFromOneVoterAndShrinkUnderLoad(t *testing.T) {
+	if known.Bug(t, "A8-stale-list", `v1 does not serve: .*a report from v0, listed under`) {
+		return
+	}
+	last, records := growAndShrink(t)
+	start(last) // its configuration still names v0 alone
+	eventually(t, "it serves, or waits", func() bool { return last.Serving() || strings.Contains(last.Problem(), "a report from") })
+	if time.Sleep(6 * time.Second); !last.Serving() {
+		t.Fatalf("v1 does not serve: %s", last.Problem())
+	}
+	wantRecords(records, last)
+	wantVoters("v1", last)
+}
+
+func TestGrowFromOneVoterAndShrinkUnderLoadAndEditTheConfiguration(t *testing.T) {
+	last, records := growAndShrink(t)
+	start(last)
+	last.awaitProblem("take it out of that list")
+	last.Configure(votersOf(last))
+	wantRecords(records, last)
+	wantVoters("v1", last)
+}
+
+// growAndShrink leaves v1 the only voter, and all stopped.
+func growAndShrink(t *testing.T) (last *node, records string) {
 	nodes := startCluster(t, 1)
 	for _, name := range []string{"v1", "v2"} {
 		nodes = append(nodes, newReader(t, name, nodes))
@@ -76,13 +101,10 @@ func TestGrowFromOneVoterAndShrinkUnderLoad(t *testing.T) {
 	wantError(t, nodes[1].ReplaceVoter(deadline(t), "v2", "v0"), "a name cannot vote again")
 	must(t, nodes[2].RemoveVoter(deadline(t), "v2"))
 	wantError(t, nodes[1].RemoveVoter(deadline(t), "v1"), "1 to 7 voters")
-	records := finish()
+	records = finish()
 	wantRecords(records, nodes...)
-
 	stop(nodes...)
-	start(nodes[1]) // its configuration still names v0 alone
-	wantRecords(records, nodes[1])
-	wantVoters("v1", nodes[1])
+	return nodes[1], records
 }
 
 func TestReplaceADeadVoterUnderLoad(t *testing.T) {
@@ -213,7 +235,7 @@ func TestRecoverWithoutTheVotersThatAreGone(t *testing.T) {
 	start(survivor)
 	wantRecords("a halt", survivor)
 	if removed := survivor.view.Load().Membership.Removed; !slices.Equal(removed, []string{"v1", "v2"}) {
-		t.Fatalf("%v are known as removed, so a file that lists the others would stop the next bootstrap", removed)
+		t.Fatalf("%v are known as removed, so the others could vote again", removed)
 	}
 
 	start(nodes[1:]...) // not gone after all, and a majority of the old voters

@@ -691,6 +691,7 @@ components:
               voter: { type: boolean }
               alive: { type: boolean }
               applied: { $ref: "#/components/schemas/Quantity" }
+        listedInVain: { type: array, items: { type: string } }
         backfill:
           type: array
           items:

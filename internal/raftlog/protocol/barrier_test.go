@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 // confirmer runs the real read barrier over a simulated validator's log.
@@ -20,12 +21,7 @@ type question struct {
 }
 
 func newConfirmer(v *validator) confirmer {
-	admission := func() (generation, index uint64) {
-		if view := v.engine.View(); view.Serving {
-			return view.Roster.Generation, view.AdmittedAt
-		}
-		return 0, 0
-	}
+	admission := func() protocol.Admission { return v.engine.View().Admission() }
 	send := func(to string, m cluster.BarrierMessage) {
 		v.carry(v.name, to, func(other *validator) {
 			other.step(func(now time.Time) { other.barrier.Receive(now, v.name, m) })

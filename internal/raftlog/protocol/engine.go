@@ -37,6 +37,8 @@ type State struct {
 	// Restored is the operator's word that this voter's log may bootstrap the cluster,
 	// though most voters have none. It is cleared likewise.
 	Restored bool
+	// Memory may also be kept elsewhere, where it outlasts the disk.
+	Memory Memory `json:",omitzero"`
 }
 
 // Effects are what an engine asks of its shell.
@@ -177,13 +179,6 @@ func (e *Engine) decide() {
 		e.resendRequests()
 	}
 	e.sendStatus()
-}
-
-// learn takes a membership that is known to be agreed, if it is newer.
-func (e *Engine) learn(m Membership) {
-	if m.Version > e.state.Membership.Version {
-		e.state.Membership, e.disk.stateChanged, e.news = m, true, true
-	}
 }
 
 func (e *Engine) enter(stage string) {

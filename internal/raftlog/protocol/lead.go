@@ -22,7 +22,7 @@ func (e *Engine) lead() {
 	switch former := m.roster.formerVoter(); {
 	case m.roster.Bootstrapping:
 		if next := m.roster; m.mayChangeRoster() && next.Membership.majority(func(name string) bool { return next.Named(name).Votes }) {
-			next.Bootstrapping = false
+			next.Bootstrapping, next.Membership.History, next.Earlier = false, History{next.Generation, next.Earlier}, nil
 			m.changeRoster(next)
 		}
 	case former.ID == m.id: // the others still need its vote, until one of them leads and demotes it

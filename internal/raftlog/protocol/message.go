@@ -86,6 +86,9 @@ type Report struct {
 	Founding, Restored bool
 	// Granted is the claim that it last agreed to in this wait, with the claimant's Wait.
 	Granted Claim
+	// History is its log's, and Memory is all that it knew of when it read that.
+	History History
+	Memory  Memory
 }
 
 // Claim is the term in which a voter means to bootstrap, and the wait that it concerns.

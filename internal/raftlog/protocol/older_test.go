@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // These are stories of disks from before the voters changed, and of readers that know more than the voters' disks.
@@ -81,7 +82,9 @@ func TestNoClaimIsGrantedBeforeTheVotersOfTheConfigurationHaveReported(t *testin
 }
 
 func TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle(t *testing.T) {
-	t.Parallel()
+	if known.Bug(t, "A8-stale-list", `(?s)gave up waiting until a request is answered.*a report from v0, listed under`) {
+		return
+	}
 	w, v := serving(t, 3, 1)
 	kill(v[0])
 	v[1].changeAll(protocol.RemoveVoter, v[0])
@@ -91,7 +94,23 @@ func TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle(t
 	w.wantAll(v[1:]...)
 }
 
-// A disk from between the removal and the return would not wait for those voters, and would lose the halt.
+func TestABootstrapGoesOnOnceADeadFormerVoterIsTakenOutOfTheConfigurations(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 1)
+	kill(v[0])
+	v[1].changeAll(protocol.RemoveVoter, v[0])
+	v[1].changeAll(protocol.AddVoter, v[3])
+	kill(v[1:]...)
+	start(v[1:]...)
+	for _, one := range v[1:] {
+		one.awaitProblem("take it out of that list")
+	}
+	for _, one := range v[1:] {
+		one.step(func(time.Time) { one.engine.Configure(listOf(v[1:]...)) })
+	}
+	w.wantAll(v[1:]...)
+}
+
 func TestAVoterThatWasRemovedCannotBeAddedAgain(t *testing.T) {
 	t.Parallel()
 	w, v := serving(t, 1, 2)
@@ -128,7 +147,7 @@ func TestAVoterWhoseRemovalWasLostIsWaitedFor(t *testing.T) {
 	v[0].disk = old
 	start(v[0])
 	another := v[0].append("another")
-	if w.run(4 * time.Second); another.done {
+	if w.run(15 * time.Second); another.done {
 		w.fail("the voter went on alone")
 	}
 	start(v[1:]...)

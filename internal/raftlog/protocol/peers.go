@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/meridian-network/belay/internal/config"
 )
 
 const (
@@ -49,9 +51,7 @@ func (e *Engine) setTime(now time.Time) {
 		for _, p := range e.peers {
 			p.heardAt = p.heardAt.Add(slept)
 		}
-		if w := e.wait; w != nil {
-			w.began = w.began.Add(slept)
-		} else if m := e.member; !m.stuckSince.IsZero() {
+		if m := e.member; m != nil && !m.stuckSince.IsZero() {
 			m.stuckSince = m.stuckSince.Add(slept) // the others may have lacked nothing but its vote
 		}
 	}
@@ -65,13 +65,16 @@ func (e *Engine) hear(name string, s *Status) {
 	}
 	p.status, p.heardAt, p.beat, e.news = s, e.now, s.Beat, true
 	if e.trusts(name) || e.configured(name) {
-		e.learn(s.Membership)
+		e.learnFrom(s.Membership)
 	}
 }
 
 func (e *Engine) configured(name string) bool {
 	return Membership{Voters: e.cfg.Voters}.HasVoter(name)
 }
+
+// Configure takes the voters of a configuration that has been edited.
+func (e *Engine) Configure(voters []config.Voter) { e.cfg.Voters, e.news = voters, true }
 
 // Closed says that a peer's stream has closed, which shows a dead process sooner than silence.
 func (e *Engine) Closed(now time.Time, name string) {

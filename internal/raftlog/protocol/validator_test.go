@@ -24,6 +24,9 @@ type validator struct {
 	writeTime  time.Duration
 	loadError  error
 	clockAhead time.Duration // set only while it is down
+	// memory is the file beside its configuration, which outlasts its disk unless it is forgetful.
+	memory    protocol.Memory
+	forgetful bool
 
 	// These are lost in a crash.
 	engine      *protocol.Engine // nil while it is down
@@ -58,11 +61,13 @@ func (d disk) copy() disk {
 func start(validators ...*validator) {
 	for _, v := range validators {
 		v.note("%s starts", v.name)
+		state := v.disk.state
+		state.Memory = protocol.Merge(v.memory, state.Memory)
 		v.engine = protocol.New(v.clock(), protocol.Config{
 			Name: v.name, Peer: v.name, Voters: v.configured(), Timeout: timeout, Logger: slog.New(tracer{v: v}),
 			Random:    rand.New(rand.NewPCG(v.random.Uint64(), 0)),
 			ReaderMay: func(record []byte) bool { return string(record) != "resume" },
-		}, v.disk.state)
+		}, state)
 		v.machine = &machine{validator: v, kept: math.MaxUint64}
 		v.cursor, v.waiters, v.pausedUntil = raftlog.Cursor{Machine: v.machine}, map[protocol.RequestID]func(protocol.Result){}, 0
 		v.confirmer = newConfirmer(v)
@@ -177,7 +182,9 @@ func (v *validator) useDisk(effects protocol.Effects) {
 
 func (v *validator) persist(w *protocol.Write) {
 	if w.State != nil {
-		v.disk.state = *w.State
+		if v.disk.state = *w.State; !v.forgetful {
+			v.memory = w.State.Memory
+		}
 	}
 	if w.Replace != nil {
 		v.disk.log = &protocol.Log{Checkpoint: w.Replace}

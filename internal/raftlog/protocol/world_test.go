@@ -20,7 +20,7 @@ const (
 	timeout = 100 * ms
 )
 
-// epoch is before 1970, so that the wall clock orders no bootstraps unless a test sets it.
+// epoch is before 1970. No decision may rest on the wall clock.
 var epoch = time.Unix(-1e6, 0)
 
 // world is a cluster of engines in one goroutine, with a simulated clock, network and disks.

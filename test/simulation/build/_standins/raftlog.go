@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
@@ -14,3 +15,9 @@ type courier interface {
 func (l *Log) Append(ctx context.Context, data []byte) (uint64, error) {
 	return sched.Host[courier]().Append(ctx, data, l.originalAppend)
 }
+
+// memoryFile takes the place of the file beside the configuration.
+type memoryFile interface{ Memory() *protocol.Memory }
+
+func (Config) recall() protocol.Memory         { return *sched.Host[memoryFile]().Memory() }
+func (Config) remember(memory protocol.Memory) { *sched.Host[memoryFile]().Memory() = memory }
