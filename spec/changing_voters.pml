@@ -2,7 +2,8 @@
  * Changes of the voters, and readers (internal/raftlog/protocol/bootstrap.go, internal/cluster/barrier.go).
  * Run spec/check.sh. Each -DWITHOUT_... takes one guard away, and must break a property.
  *
- * Three validators may be made voters and readers, one change at a time. A fourth is always a reader,
+ * Three validators may be made voters and readers, one change at a time. One that was removed
+ * may vote again, as it does when a backup from before its removal is restored. A fourth is always a reader,
  * and may fall behind by any amount. Any of the three may crash, and come back with an empty disk, or with
  * the one that it had at some moment. All may do so together. Its configuration then names the present
  * voters, and perhaps others. Nobody else's is ever brought up to date.
@@ -14,7 +15,8 @@
  *
  * returning_voter.pml shows that a rejoin and a bootstrap are safe through crashes at every step,
  * so here each is one step. So is a change of the voters, with its promotion or demotion.
- * Left out: liveness, and a disk that comes back after the cluster has gone on from its loss.
+ * Left out: liveness, and a disk that comes back after the cluster has gone on from its loss. The
+ * histories that then part are left to TestSimulatedHistoriesLoseNothingThatADiskHolds.
  */
 
 #ifndef FOUNDERS
@@ -90,24 +92,19 @@ byte me, set;
 /* An empty disk takes the voters from the configuration. */
 #define votersOf(i) (disk[i].known.version > 0 -> disk[i].known.voters : file[i])
 
-/* A former voter is waited for only for a while, so here it is not waited for at all. */
-#ifdef WITHOUT_CONFIGURATION
+/* Every voter of the configuration is waited for, even one that the disk takes for removed. */
+#if defined(WITHOUT_CONFIGURATION)
 #define unknownTo(i) 0
-#else
+#elif defined(WITHOUT_REMOVED)
 #define unknownTo(i) (file[i] & ~votersOf(i) & ~disk[i].known.removed)
+#else
+#define unknownTo(i) (file[i] & ~votersOf(i))
 #endif
 #define reports(i) (member[i] == 0 && disk[i].known.version == disk[me].known.version)
 #define reporters (reports(0) | reports(1) << 1 | reports(2) << 2)
 #define grants(i) (reports(i) && within(unknownTo(i), reporters))
 #define knowsBetter(i) (has(votersOf(me) | file[me], i) && disk[i].known.version > disk[me].known.version)
 #define beats(i) (position(i) > position(me))
-
-/* That is safe only because a name that was removed cannot vote again. */
-#ifdef WITHOUT_REFUSAL
-#define mayAdd(i) true
-#else
-#define mayAdd(i) (!has(present.removed, i))
-#endif
 
 #ifdef WITHOUT_GENERATIONS
 #define answersReader(i) (member[i] != 0)
@@ -180,7 +177,7 @@ active proctype Cluster() {
 		/* It changes the voters, or admits a validator that waits. */
 		:: quorum(set) -> anyone();
 			if
-			:: d_step { changes < CHANGES && !has(present.voters, me) && runs(me) && mayAdd(me) -> changeVoters() }
+			:: d_step { changes < CHANGES && !has(present.voters, me) && runs(me) -> changeVoters() }
 			:: d_step { changes < CHANGES && has(present.voters, me) && majority(set & ~bit(me), present.voters & ~bit(me)) -> changeVoters() }
 			:: d_step { member[me] == 0 -> each(set, store); admit(me) }
 			:: else

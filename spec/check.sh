@@ -56,6 +56,7 @@ check "no majority gate" replicated -DWITHOUT_MAJORITY_GATE -DBOOTSTRAPS=1
 model=changing_voters.pml
 if [[ ${1-} == --quick ]]; then
 	check "changes" holds -DREADER=0 -DWRONG_DISKS=1
+	check "from two" holds -DREADER=0 -DWRONG_DISKS=1 -DFOUNDERS=3
 	check "a reader" holds -DCHANGES=0 -DWRITES=3 -DWRONG_DISKS=1
 else
 	check "from one voter" holds -DREADER=0
@@ -68,7 +69,7 @@ else
 fi
 optimize=-O0 # these end sooner than the compiler would
 check "no configuration" durable -DWITHOUT_CONFIGURATION -DREADER=0 -DWRONG_DISKS=1
-check "no refusal" durable -DWITHOUT_REFUSAL -DREADER=0 -DWRONG_DISKS=1 -DFOUNDERS=3
+check "not the removed" durable -DWITHOUT_REMOVED -DREADER=0 -DWRONG_DISKS=1 -DFOUNDERS=3
 check "no generations" fresh -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=3 -DWRONG_DISKS=1 -DIGNORE_STUCK
 check "no generations" unstuck -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=2 -DWRONG_DISKS=1
 check "no admission" fresh -DWITHOUT_ADMISSION -DFOUNDERS=7 -DCHANGES=0 -DWRONG_DISKS=0

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -99,6 +100,31 @@ func TestRequestsAndStreams(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The versions up to baa0000 give only the cluster's name, and ask for no more.
+func TestAnEarlierVersionIsRefusedWhicheverEndCalls(t *testing.T) {
+	ours := must(New("a", nil))
+	earlier := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Upgrade") != "" {
+			w.WriteHeader(http.StatusSwitchingProtocols)
+		}
+	}))
+	defer earlier.Close()
+	_, requestErr := hello(ours, earlier.Listener.Addr().String())
+	_, streamErr := ours.Dial(t.Context(), "", earlier.Listener.Addr().String(), "/echo")
+	if !errors.Is(requestErr, ErrOtherVersion) || !errors.Is(streamErr, ErrOtherVersion) {
+		t.Errorf("a request gave %v, and a stream %v", requestErr, streamErr)
+	}
+
+	addr, _ := serve(t.Context(), ours)
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, ours.URL(addr, "/hello"), nil))
+	request.Header.Set(clusterHeader, "a")
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusPreconditionFailed {
+		t.Errorf("its request gave %s", response.Status)
 	}
 }
 

@@ -1,12 +1,18 @@
 package stories
 
 import (
+	"errors"
 	"flag"
+	"io/fs"
+	"maps"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
 )
 
 var remakeBackup = flag.Bool("remake-backup", false, "make a story's backup again, with the earlier build that BELAY_BIN names")
@@ -17,6 +23,8 @@ type past struct {
 	*network
 	voters []*node
 	backup string
+	// folder, if set, keeps the first voter's log too.
+	folder string
 }
 
 func (p past) then(step func(v *node)) {
@@ -39,6 +47,9 @@ func (p past) fillACheckpoint() {
 func (p past) move(voided ...*block) {
 	p.then(func(v *node) {
 		v.saveBackup(p.backup)
+		if v.kill(); p.folder != "" {
+			must(p.t, errors.Join(os.RemoveAll(p.folder), os.CopyFS(p.folder, os.DirFS(filepath.Join(v.config.DataDir, "log")))))
+		}
 		p.t.Fatal("the backup is made; now run the test without the flag")
 	})
 	for _, v := range p.voters {
@@ -62,7 +73,7 @@ func (p past) resumeBoth() {
 func TestAClusterMovesFromEtcdByBackupAndRestore(t *testing.T) {
 	n := newNetwork(t)
 	voters := n.found(3) // Their files still give raft and etcd addresses.
-	old := past{n, voters, "testdata/d5541dd.backup"}
+	old := past{network: n, voters: voters, backup: "testdata/d5541dd.backup"}
 	old.then(func(*node) { start(voters...) })
 	a1, b1 := n.pair()
 	old.then(func(v *node) { v.shows("cross-unsafe", b1) })
@@ -90,7 +101,7 @@ func TestAClusterMovesFromEtcdByBackupAndRestore(t *testing.T) {
 func TestAClusterMovesFromTrialsByBackupAndRestore(t *testing.T) {
 	n := newNetwork(t)
 	voters := n.found(3)
-	old := past{n, voters, "testdata/aadf8e7.backup"}
+	old := past{n, voters, "testdata/aadf8e7.backup", "testdata/aadf8e7.folder"}
 	skipABatch := func() (skipped *block, replacements [2]*block) {
 		source, consumer := n.pair()
 		n.S.Add(post(consumer))
@@ -132,4 +143,106 @@ func TestAClusterMovesFromTrialsByBackupAndRestore(t *testing.T) {
 	voters[0].shows("cross-unsafe", consumer)
 	replace(source)
 	voters[1].owes(n.B, "B2'")
+}
+
+// movedFromBaa0000 gives a cluster that has just moved, and the finalized heads that it had. Both before and after
+// the old one's checkpoint there is a cascade, and keys and halts come and go. B has yet to obey the second notice.
+func movedFromBaa0000(t *testing.T) (old past, finalized []*block, fallen *block) {
+	n := newNetwork(t)
+	old = past{n, n.found(3), "testdata/baa0000.backup", "testdata/baa0000.folder"}
+	cascade := func() (consumer *block) {
+		source, consumer := n.pair()
+		old.then(func(v *node) { v.shows("cross-unsafe", consumer) })
+		replace(source)
+		old.then(func(v *node) { v.shows("invalid", consumer) })
+		return consumer
+	}
+	old.then(func(v *node) {
+		start(old.voters...)
+		v.issueKey("kept", n.A.ID)
+		v.issueKey("revoked", n.B.ID)
+		v.resume(v.halt("lifted"))
+	})
+	b1 := replace(cascade())
+	old.fillACheckpoint()
+	finalized = []*block{n.A.Head(), b1, n.C.Head()}
+	n.S.Finalize(n.S.Add(post(finalized[0]), post(b1)))
+	old.then(func(v *node) { v.shows("finalized", finalized...) })
+	fallen = cascade()
+	old.then(func(v *node) {
+		must(t, v.admin.RevokeKey(t.Context(), api.KeyRequest{Name: "revoked"}))
+		v.issueKey("late", n.C.ID)
+		v.halt("in force")
+	})
+	old.move()
+	return old, finalized, fallen
+}
+
+// baa0000 was the last release whose histories had no names. This one would make something else of some of its records.
+func TestAClusterMovesFromBaa0000ByBackupAndRestore(t *testing.T) {
+	old, finalized, fallen := movedFromBaa0000(t)
+	for _, v := range old.voters {
+		v.neverShowsLess(finalized...)
+		v.says(finalized[2].Message(0), "retry halted")
+		v.shows("invalid", fallen)
+		v.owes(old.B, "B1'")
+	}
+	v := old.voters[0]
+	keys, err := v.admin.Keys(t.Context())
+	if must(t, err); len(keys) != 3 || keys[0].Revoked != nil || keys[1].Revoked == nil || keys[2].Name != "late" {
+		t.Errorf("the keys are %+v", keys)
+	}
+	old.resumeBoth()
+	v.says(finalized[2].Message(0), "valid finalized")
+
+	v.shows("cross-unsafe", replace(fallen))
+	next := v.cascadeOnB()
+	for cursor := range uint64(3) {
+		v.wantNoGap(cursor, next)
+	}
+}
+
+func TestAClusterThatMovesFromBaa0000StillServesItsNotices(t *testing.T) {
+	if known.Bug(t, "A-move-notices", `the old cluster's two notices are now \[\] .*no longer kept`) {
+		return
+	}
+	old, _, _ := movedFromBaa0000(t)
+	if notices, err := old.voters[0].client.Notices(t.Context(), 0); len(notices) < 2 {
+		t.Fatalf("the old cluster's two notices are now %v (%v)", notices, err)
+	}
+}
+
+func filesIn(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var content []byte
+			content, err = os.ReadFile(filepath.Join(dir, path))
+			files[path] = string(content)
+		}
+		return err
+	}))
+	return files
+}
+
+// The two others would make a cluster with it. The earlier version must still be able to take the backup.
+func TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched(t *testing.T) {
+	for _, version := range []string{"aadf8e7", "baa0000"} {
+		t.Run(version, func(t *testing.T) {
+			voters := newNetwork(t).found(3)
+			v := voters[0]
+			must(t, os.RemoveAll(v.config.DataDir))
+			must(t, os.CopyFS(filepath.Join(v.config.DataDir, "log"), os.DirFS("testdata/"+version+".folder")))
+			before := filesIn(t, v.config.DataDir)
+			for _, one := range voters {
+				one.launch()
+			}
+			if v.exitCode() == 0 || !strings.Contains(v.said.String(), "Run `belay backup` with that version") {
+				t.Error("it does not say how to move the cluster")
+			}
+			if !maps.Equal(filesIn(t, v.config.DataDir), before) {
+				t.Error("the folder has changed")
+			}
+		})
+	}
 }

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
@@ -71,4 +72,26 @@ func (v *validator) confirm() {
 		}
 		return s != nil
 	})
+}
+
+// The read barrier rests on this. A majority with a voter's replaced process in it must also have one that knows of the new process.
+func TestAVoterServesOnlyOnceEveryMajorityKnowsItsProcess(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, 3+int(seed%2)*2, 0)
+		start(w.validators...)
+		w.awaitServing(w.validators...)
+		w.lossRate, w.maxDelay = 0.1, 20*ms
+		v, others := w.validators[0], w.validators[1:]
+		v.losePower()
+		start(v)
+		w.awaitServing(v)
+		unaware := slices.DeleteFunc(slices.Clone(others), func(other *validator) bool {
+			view := other.engine.View()
+			return !view.Serving || view.Roster.Named(v.name).ID == v.engine.View().ID
+		})
+		if 2*(len(unaware)+1) > len(w.validators) {
+			w.fail("%d voters would make a majority with the process that %s has replaced", len(unaware), v.name)
+		}
+	}
 }

@@ -14,7 +14,7 @@ const maxHistories = 256
 // a disk of the time that was lost turns up. Its numbers may be higher or lower, and so may its clock have been.
 // So one history is the later only if it lists the other. If neither does they have parted, and an operator must choose.
 type History struct {
-	// Name is random. It is 0 before a cluster's founding, and in the logs of versions up to baa0000.
+	// Name is random. It is 0 until a new cluster serves, and in what versions up to baa0000 wrote.
 	Name uint64
 	// Earlier names the histories that were known when this one began, newest first. It continues them, or has given them up.
 	Earlier []uint64

@@ -152,6 +152,7 @@ func TestARestoredVoterDoesNotJoinAClusterThatLacksItsRestore(t *testing.T) {
 	backup := v[0].backUp()
 	w.result(v[0].append("a mistake"))
 	kill(v[0])
+	w.run(time.Second)
 	v[0].restore(backup, 1<<51)
 	start(v[0])
 	v[0].awaitProblem("leads a cluster that lacks this voter's restore")
@@ -245,7 +246,7 @@ func (s *saga) serve(record string) []byte {
 	s.run(time.Second)
 	present := s.validators[0].engine.View().Membership
 	s.voters = slices.DeleteFunc(slices.Clone(s.validators), func(v *validator) bool { return !present.HasVoter(v.name) })
-	if len(s.voters) > 1 && s.random.IntN(3) == 0 {
+	if len(s.voters) > 2 && s.random.IntN(3) == 0 {
 		s.random.Shuffle(len(s.voters), func(i, k int) { s.voters[i], s.voters[k] = s.voters[k], s.voters[i] })
 		s.voters[1].changeAll(protocol.RemoveVoter, s.voters[0])
 		s.voters = s.voters[1:]

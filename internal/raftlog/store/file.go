@@ -84,13 +84,17 @@ func readRecords(file []byte) (payloads [][]byte, err error) {
 	}
 }
 
+// logFormat rises when records come to mean something else. The logs of versions up to baa0000 give none.
+const logFormat = 1
+
 type checkpointHeader struct {
 	Position protocol.Position
 	Roster   protocol.Roster
+	Format   uint64 `rlp:"optional"`
 }
 
 func (w *writer) writeCheckpoint(c *protocol.Checkpoint) error {
-	header, err := rlp.EncodeToBytes(&checkpointHeader{c.Position, c.Roster})
+	header, err := rlp.EncodeToBytes(&checkpointHeader{c.Position, c.Roster, logFormat})
 	if err != nil {
 		return err
 	}
@@ -109,6 +113,13 @@ func (w *writer) writeEntries(entries []*raftpb.Entry) error {
 func Encode(to io.Writer, log *protocol.Log) error {
 	w := newWriter(to)
 	return errors.Join(w.writeCheckpoint(log.Checkpoint), w.writeEntries(log.Entries))
+}
+
+// outdated reports whether a file begins as the log of an earlier version does.
+func outdated(file []byte) bool {
+	var header checkpointHeader
+	records, err := readRecords(file)
+	return err == nil && rlp.DecodeBytes(records[0], &header) == nil && header.Format < logFormat
 }
 
 // Decode reads a log's file. Any error is an [ErrDamaged].

@@ -5,7 +5,7 @@
 //	draft-*   files that are being written, to be renamed to one of those
 //
 // The log is one file, so that a copy taken at any moment is a valid log, only older.
-// It is read only for a bootstrap or a recovery, and is never appended to after a restart.
+// It is used only for a bootstrap or a recovery, and is never appended to after a restart.
 package store
 
 import (
@@ -110,6 +110,12 @@ func (f *Folder) has(name string) bool {
 
 // HasLog reports whether the folder has a log, whole or not.
 func (f *Folder) HasLog() bool { return f.has(logFile) }
+
+// Outdated reports whether the folder's log was written by an earlier version.
+func (f *Folder) Outdated() bool {
+	file, _ := os.ReadFile(filepath.Join(f.path, logFile)) // [Folder.Load] reports an error, if the log is needed.
+	return outdated(file)
+}
 
 // Used reports whether a validator has had this folder before.
 func (f *Folder) Used() bool { return f.HasLog() || f.has(stateFile) || f.has(etcdFile) }
