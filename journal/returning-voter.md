@@ -12,7 +12,7 @@ log *bootstraps* the cluster. The code is `rejoin.go` and `bootstrap.go` in `int
 | Bootstrap only when all voters have reported | a lost write | `TestWriteHeldByTwoSurvivesAnOldDisk` |
 | Those of the configuration too | a lost write | `TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration` |
 | Grant no claim before they have | needs four voters, and the model has three | `TestNoClaimIsGrantedBeforeTheVotersOfTheConfigurationHaveReported` |
-| A removed name never votes again | a lost write | `TestAVoterThatWasRemovedCannotBeAddedAgain` |
+| Even those that the disk takes for removed | a lost write | `TestAVoterWhoseRemovalWasLostIsWaitedFor` |
 | Commit the whole log first | a lost write | |
 | Every voter promises the new term | a lost write | `TestAnAbandonedBootstrapCannotWinLater` |
 | Keep the old log until the new one holds all | a lost write | `TestARejoiningVoterKeepsItsOldLogUntilTheNewOneHoldsAll` |
@@ -35,6 +35,8 @@ no disk for the log, but had trusted it for *who must report*. This entry used t
 Only the configuration is not on that disk. So a voter now neither claims nor grants a bootstrap until everyone whom its configuration names has reported. If one of them knows a later list, all take that.
 
 ## A name that was removed
+
+The 5 s below proved to lose a halt, and [a bootstrap now waits for ever](bug-a8-removed-voters.md).
 
 A configuration may also be stale, and name a voter that is gone for good. The log therefore remembers who was removed. But on
 an old disk, a voter that was removed and later added again looks exactly like one that is gone.
@@ -74,6 +76,8 @@ it was ever told. The linearizable read that used to restore the mark is gone. T
 The same reader could exit with nothing lost. The promotion that ended a bootstrap was committed by one disk alone, and readers served from then on. The end is now an entry of its own.
 
 ## A disk that turns up again
+
+The clock below has since given way to [histories with names](bug-a9-parted-histories.md).
 
 The voters go on from older disks, and acknowledge a halt. Then one gets back a disk from the time that was lost. The two logs have parted, and nothing on any disk says which is the later.
 The one with more bootstraps won, or else the luckier. A bootstrap's term is now at least a reading of the wall clock, so the later log wins unless that clock was wrong by more than the time between them.

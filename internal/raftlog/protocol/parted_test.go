@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // These are stories of histories that have parted: by a restore, or because every disk went back.
@@ -72,9 +73,9 @@ func forgetful(t *testing.T, voters, readers int) (*world, []*validator) {
 	return w, w.validators
 }
 
-// The clocks were ahead in the time that was lost, and are right again when the halt is acknowledged.
-func TestNoClockChoosesBetweenHistoriesThatHaveParted(t *testing.T) {
-	t.Parallel()
+// startParted starts v0 on a disk of a history that was lost, beside two that hold a later halt.
+// The clocks were ahead in the time that was lost, and were right again when the halt was acknowledged.
+func startParted(t *testing.T) (*world, []*validator) {
 	w, v := forgetful(t, 3, 0)
 	runFrom := func(disks []disk, clockAhead time.Duration, record string) []disk {
 		w.goBackTo(disks)
@@ -94,6 +95,21 @@ func TestNoClockChoosesBetweenHistoriesThatHaveParted(t *testing.T) {
 
 	v[0].disk = lost[0]
 	start(v...)
+	return w, v
+}
+
+// The same folders could be two old ones beside the only one that holds a halt.
+func TestVotersWhoseHistoriesHavePartedStartWithoutAnOperator(t *testing.T) {
+	if known.Bug(t, "A9-parted", `(?s)gave up waiting until all serve.*histories that have parted`) {
+		return
+	}
+	w, v := startParted(t)
+	w.awaitServing(v...)
+}
+
+func TestNoClockChoosesBetweenHistoriesThatHaveParted(t *testing.T) {
+	t.Parallel()
+	w, v := startParted(t)
 	w.wantNoAnswer(v...)
 	v[1].awaitProblem("the folders of v0 and v1 are from histories that have parted")
 	kill(v[0])

@@ -52,6 +52,7 @@ func simulate(t *testing.T, seed uint64) *world {
 	}
 	for i, v := range s.validators {
 		v.clockAhead = time.Duration((seed+uint64(i))%3) * 1e6 * time.Second // they are weeks apart
+		v.forgetful = seed%5 != 0
 		s.copyDisk(v)
 	}
 	start(s.validators...)

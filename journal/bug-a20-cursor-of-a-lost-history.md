@@ -1,0 +1,15 @@
+# A20, the validator's part: a cursor from a lost history
+
+**How it showed.** Every disk went back, and notices were numbered again from there. A running sequencer's cursor was ahead. It got no error, and no notice until the numbers had passed it.
+
+**The cause.** A cursor above the latest notice was refused only after a restore.
+
+**The cure.** The snapshot is confirmed, so such a cursor is always from a lost history, and gets -32010. No subscription lasts from one history into another, since [its validator starts afresh](bug-a19-readers-ahead.md).
+
+**Tests.** The stories `TestASequencerIsToldOfARebuildAfterEveryDiskWentBack`, `TestAChainIsToldToRebuildAfterEveryVoterCameBackOnAnOldDisk` and `TestACursorThatIsAheadAfterEveryDiskWentBackGetsAnError`.
+
+**Cost.** None.
+
+**The open bug A20-bare-cursor.** A subscriber may return only when the new notices have reached its number. Its request is then the same as that of one which holds the new notice of that number, and must be served.
+The numbers could jump whenever disks may have gone back. But an old disk looks like a normal restart, so they would jump at each, and notices are promised to have no gaps.
+A subscriber that keeps its last notice can tell, [by asking from one number before it](../docs/api.md).
