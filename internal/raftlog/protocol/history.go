@@ -82,9 +82,15 @@ func (m Membership) revoking(names []string) Membership {
 	return m
 }
 
-// SameAs reports whether two memberships are one.
+// SameAs reports whether two memberships have one version of one history.
 func (m Membership) SameAs(other Membership) bool {
 	return m.History.Name == other.History.Name && m.Version == other.Version
+}
+
+// equal compares every field. It takes a nil list for an empty one, as the state file and the log give different ones.
+func (m Membership) equal(other Membership) bool {
+	return m.SameAs(other) && slices.Equal(m.Voters, other.Voters) && slices.Equal(m.Revoked, other.Revoked) &&
+		slices.Equal(m.Removed, other.Removed) && slices.Equal(m.Familiar, other.Familiar)
 }
 
 // laterThan reports whether a membership is known to replace another.

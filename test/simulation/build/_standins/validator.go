@@ -1,12 +1,14 @@
 package validator
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -27,6 +29,13 @@ func wallSince(then, now time.Time) time.Duration {
 	return sched.Host[interface {
 		WithStalls(time.Duration) time.Duration
 	}]().WithStalls(min(now.Sub(then), time.Hour))
+}
+
+// The file is read twice before it counts.
+func (v *Validator) keepRereadingVoters(ctx context.Context) {
+	for sleep.For(ctx, 2*rereadPace) {
+		v.log.Configure(sched.Host[interface{ ConfiguredVoters() []config.Voter }]().ConfiguredVoters())
+	}
 }
 
 // Diverge spoils the state, as a flipped bit would.
