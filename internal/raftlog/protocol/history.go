@@ -130,7 +130,7 @@ func (e *Engine) learnFrom(theirs Membership) {
 func (e *Engine) awaitsItsRestore(guide *Status) bool {
 	theirs, ours := guide.Membership.History, e.state.Membership.History
 	// One that has no vote may yet have to learn which history it is joining.
-	return e.state.Restored && !(guide.Votes && (theirs.Name == ours.Name || theirs.Follows(ours)))
+	return e.state.Restored && (!guide.Votes || theirs.Name != ours.Name && !theirs.Follows(ours))
 }
 
 // partedVoter names a voter whose membership neither replaces this validator's, nor is replaced by it.
@@ -144,10 +144,10 @@ func (e *Engine) partedVoter() string {
 	return ""
 }
 
-// parted says what to do about two voters' folders.
+// parted says what to do about two voters' folders. All must stop, or one on an empty folder could learn the wrong history from another.
 func parted(one, other string) string {
 	return "the folders of " + min(one, other) + " and " + max(one, other) + " are from histories that have parted, and nothing shows which is the later; " +
-		"stop each voter whose folder is out of date, move its data folder away, and start it again. After a restore that is every voter but the restored one"
+		"stop every voter, move away each data folder that is out of date, and start them again. After a restore that is every folder but the restored one"
 }
 
 // compare orders two voters' logs. ok is false if they have parted.
