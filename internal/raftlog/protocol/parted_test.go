@@ -118,6 +118,17 @@ func TestNoClockChoosesBetweenHistoriesThatHaveParted(t *testing.T) {
 	w.wantAll(v...)
 }
 
+// The voters agree on who they are, so only their logs show that they have parted.
+func TestALogOfALostHistoryWinsNothingBesideAStateOfThePresentOne(t *testing.T) {
+	t.Parallel()
+	w, v := startParted(t)
+	w.stopAll()
+	v[0].disk.state = v[1].disk.state
+	start(v...)
+	w.wantNoAnswer(v...)
+	v[0].awaitProblem("histories that have parted")
+}
+
 // The disk takes the two others for removed and revoked, and has the higher version. They must not believe it.
 func TestADiskOfALostHistoryDoesNotChangeTheVotersOfAClusterThatServes(t *testing.T) {
 	t.Parallel()
