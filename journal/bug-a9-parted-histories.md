@@ -7,6 +7,7 @@ Even a cluster that was serving took its list of voters from that disk.
 
 **The cure** is in `internal/raftlog/protocol/history.go`. When a bootstrapped cluster begins to serve, its history takes a random name, and lists every name that any voter reported. So does a restore.
 Versions and terms order only what has one name. Across names, the later is the one that lists the other. If neither does, the voters stop and say what to do. The clock's part in a term is gone.
+A history that a validator has only heard of stops nothing, once all of its voters have reported without a log of it. Seed 40716 of the engine's simulation found that needless stop.
 
 A folder that is replaced takes its history's name with it. So each validator also keeps the names in a file beside its configuration. That file holds only facts that stay true, so an old copy does no harm, and losing it can only cause a stop.
 

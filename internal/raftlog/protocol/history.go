@@ -2,7 +2,10 @@ package protocol
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+
+	"github.com/meridian-network/belay/internal/config"
 )
 
 // maxHistories bounds a list of names. A history that has been forgotten counts as one that has parted.
@@ -133,6 +136,31 @@ func (e *Engine) awaitsItsRestore(guide *Status) bool {
 	return e.state.Restored && (!guide.Votes || theirs.Name != ours.Name && !theirs.Follows(ours))
 }
 
+// dropHearsay takes the membership of a history that has parted from this validator's, if it has only heard of
+// its own, and all of that one's voters have reported without a log of it. There is then nothing to choose between.
+func (e *Engine) dropHearsay() {
+	ours, reports := e.state.Membership, map[string]*Report{e.cfg.Name: e.report()}
+	var rivals []Membership
+	for _, name := range append(names(ours.Voters), e.unknownVoters()...) {
+		if s := e.heard(name); s != nil && s.Report != nil {
+			reports[name], rivals = s.Report, append(rivals, s.Membership)
+		}
+	}
+	held := func(h History) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *Report) bool { return r.History.Name == h.Name || r.History.Follows(h) })
+	}
+	if held(ours.History) || slices.ContainsFunc(ours.Voters, func(v config.Voter) bool { return reports[v.Name] == nil }) {
+		return
+	}
+	for _, m := range rivals {
+		// Of two that no log is of, either will do, so long as all take the same.
+		if m.History.Parted(ours.History) && (held(m.History) || m.History.Name > ours.History.Name) {
+			e.take(m)
+			return
+		}
+	}
+}
+
 // partedVoter names a voter whose membership neither replaces this validator's, nor is replaced by it.
 func (e *Engine) partedVoter() string {
 	ours := e.state.Membership
@@ -144,7 +172,7 @@ func (e *Engine) partedVoter() string {
 	return ""
 }
 
-// parted says what to do about two voters' folders. All must stop, or one on an empty folder could learn the wrong history from another.
+// parted says what to do about two voters' folders.
 func parted(one, other string) string {
 	return "the folders of " + min(one, other) + " and " + max(one, other) + " are from histories that have parted, and nothing shows which is the later; " +
 		"stop every voter, move away each data folder that is out of date, and start them again. After a restore that is every folder but the restored one"

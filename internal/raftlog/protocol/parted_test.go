@@ -118,6 +118,16 @@ func TestNoClockChoosesBetweenHistoriesThatHaveParted(t *testing.T) {
 	w.wantAll(v...)
 }
 
+// v0 has only heard of the history that was lost. No log is of it, so there is nothing for an operator to choose.
+func TestAStateOfALostHistoryStopsNothingOnceNoLogIsOfIt(t *testing.T) {
+	t.Parallel()
+	w, v := startParted(t)
+	w.stopAll()
+	v[0].disk.log = nil
+	start(v...)
+	w.wantAll(v...)
+}
+
 // The voters agree on who they are, so only their logs show that they have parted.
 func TestALogOfALostHistoryWinsNothingBesideAStateOfThePresentOne(t *testing.T) {
 	t.Parallel()
