@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -23,13 +22,6 @@ func listen(addresses ...string) ([]net.Listener, error) {
 }
 
 func closeAll([]net.Listener) {}
-
-// A simulated time has only the monotonic clock's reading.
-func wallSince(then, now time.Time) time.Duration {
-	return sched.Host[interface {
-		WithStalls(time.Duration) time.Duration
-	}]().WithStalls(min(now.Sub(then), time.Hour))
-}
 
 // The file is read twice before it counts.
 func (v *Validator) keepRereadingVoters(ctx context.Context) {
