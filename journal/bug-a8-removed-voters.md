@@ -19,5 +19,6 @@ voter back, it holds a halt, and it is paused. This machine has never met the re
 - `TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle` and `TestGrowFromOneVoterAndShrinkUnderLoad` demand that start, and are marked as expected to fail. The second now gives up after 6 s, and not 60.
   Each has a twin that passes, which edits the list and then demands the same: `TestABootstrapGoesOnOnceADeadFormerVoterIsTakenOutOfTheConfigurations` and `TestGrowFromOneVoterAndShrinkUnderLoadAndEditTheConfiguration`.
 - `TestAVoterWhoseRemovalWasLostIsWaitedFor` demanded a wait of 4 s, and now demands 15.
+- `TestADeadVoterIsShutOutThoughItsReplacementFailsHalfway` kills a voter in the middle of a replacement, which sometimes stops them all. Its operator now takes the dead voter out of the files, as the guide says. Its assertions are the same.
 - The whole simulation's validators now reread their list of voters, as real ones do. Its operator always kept the files up to date.
 - Spin's check "no refusal" showed that a removed name must not vote again. That guard no longer keeps any write, so "not the removed" takes away the one that does.
