@@ -1,11 +1,13 @@
 package safety_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"pgregory.net/rapid"
 
 	"github.com/meridian-network/belay/api"
@@ -16,11 +18,16 @@ import (
 // to any earlier state. The operator voids the posted blocks that the chains have left, and the cluster reads everything
 // again, in any order. It must finalize the same blocks, and until then show no finalized head. Then the history goes on,
 // and the log is lost again, up to four times in all. The backup may be from any of those logs. No history is set aside.
+//
+// Meanwhile chains may be dead, and any chain may be abandoned. Nothing that was final may fall for that, and what the backup held
+// cross-safe must be finalized without them.
 func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 	t.Parallel()
 	wanted := []string{
 		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
 		"the backup is older than a restore", "the log was lost while catching up",
+		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
+		"an order is withheld", "voided one of two rivals",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -45,21 +52,107 @@ func (h *history) loseTheLog(t *rapid.T) {
 		l := h.restore(t, from)
 		l.check = func() {
 			l.keepsFinality(earlier, false)
+			h.undoesNothingFinal(l, earlier)
 			if l.state != h.backups[len(h.backups)-1].state {
 				h.backups = append(h.backups, backup{l.state, l.model.clone()})
 			}
 		}
-		if l.check(); h.oneIn(5) {
+		if l.check(); l.dead != 0 || h.oneIn(2) {
+			h.catchUpInTrouble(l, from)
+		}
+		if h.oneIn(5) {
 			l.learn(h.pick(20))
 			earlier = append(earlier, l.model)
+			h.returnToWhatIsFinal(l.model)
 			h.count("the log was lost while catching up", true)
 			continue
 		}
-		l.learn(math.MaxInt)
+		h.catchUpWholly(l)
 		l.keepsFinality(earlier, true)
 		h.countRestore(from, l)
 		h.state, h.model, h.restarted, h.sent, h.held = l.state, l.model, nil, nil, nil
 		return
+	}
+}
+
+// catchUpInTrouble has some chains dead, and some abandoned, until nothing more can be learned. Then all is well again.
+func (h *history) catchUpInTrouble(l *learner, from backup) {
+	l.dead |= uint64(h.pick(1 << len(h.tips)))
+	var forced []int
+	for range h.pick(4) {
+		l.learn(h.pick(12))
+		chain := h.anyChain()
+		force := !l.isDead(chain) || h.oneIn(2)
+		if behind, stale := l.state.Chain(chain).Behind(), l.model.stale; l.deliverNow(l.observeSilence(chain, force, false)) {
+			h.count("abandoned while catching up", behind)
+			h.count("abandoned before settlement was read", stale)
+			forced = append(forced, chain)
+		}
+	}
+	l.learn(math.MaxInt)
+	h.finalizesWhatWasCrossSafe(l, from)
+	l.dead = 0
+	for _, chain := range forced {
+		l.deliverNow(l.observeReadmit(chain))
+	}
+}
+
+// finalizesWhatWasCrossSafe wants those blocks final again that needed only settlement's finality when the backup was taken.
+func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
+	old := from.model
+	shared := fork(old.settlement, h.finalized)
+	wasFinalized := func(b *block) bool {
+		hasRivals := l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)
+		return old.wasCrossSafe(b) && !hasRivals && old.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
+	}
+	for i, want := range old.supported(wasFinalized) {
+		if !l.model.before[i][api.Finalized].extends(want) {
+			l.t.Fatalf("%v was cross-safe in the backup and has been finalized, and with the dead chains %b the cluster has %q", want, l.dead, describeChains(l.state))
+		}
+		h.count("finalized again while dead", l.isDead(i) && want.number > old.final(i))
+	}
+}
+
+// undoesNothingFinal wants no block that earlier clusters finalized to be invalid, or named as replaced, and no chain told to rebuild below one.
+func (h *history) undoesNothingFinal(l *learner, earlier []*model) {
+	notices, _ := l.state.Notices(l.state.NoticeBase())
+	for _, m := range earlier {
+		for i, levels := range m.before {
+			c, final := l.state.Chain(i), levels[api.Finalized]
+			isFinal := func(b api.Block) bool { return final.ancestor(b.Number).ref() == b }
+			for _, b := range final.path() {
+				if l.model.of(b).invalid {
+					l.t.Fatalf("%v was finalized, and is invalid", b)
+				}
+				waits := func(msg *consumed) bool { return l.model.chains[msg.from.chain].abandoned != nil }
+				h.count("a finalized block waits for an abandoned chain", l.model.of(b).digested && slices.ContainsFunc(l.model.awaited(b), waits))
+			}
+			for _, n := range notices {
+				for _, fall := range n.Chains {
+					if head := fall.New.Finalized; fall.ChainID == idOf(i) && head != nil && head.Number < final.number {
+						l.t.Fatalf("%v was finalized, and notice %d gives %s", final, n.Number, nameOf(head.Hash))
+					}
+					if fall.ChainID == idOf(i) && fall.FirstReplaced != nil && isFinal(*fall.FirstReplaced) {
+						l.t.Fatalf("%v was finalized, and is undone by\n%s", final, describeNotices([]api.Notice{n}))
+					}
+				}
+			}
+			order := l.state.Order(i)
+			if order != nil && order.RebuildOn.Number < final.number {
+				l.t.Fatalf("%v was finalized, and its chain is told to rebuild on %s: %q", final, nameOf(order.RebuildOn.Hash), describeChain(c))
+			}
+			h.count("an order is withheld", order != c.Owed())
+		}
+	}
+}
+
+// returnToWhatIsFinal has a chain that was not compared go back to a posted block that it had left, and that is now finalized.
+// An operator who is asked whether to void a finalized block says no, and has that done first.
+func (h *history) returnToWhatIsFinal(m *model) {
+	for i, levels := range m.before {
+		if final := levels[api.Finalized]; !h.tips[i].extends(final) {
+			h.tips[i] = h.build(i, final, final.time+1)
+		}
 	}
 }
 
@@ -92,6 +185,28 @@ func TestNoCursorFromBeforeARestoreSkipsANotice(t *testing.T) {
 			t.Errorf("after %d: %d notices, kept %v", after, len(notices), kept)
 		}
 	}
+}
+
+// A validator that runs through a restore may still hold them. The backup is from before any revision, and so are they.
+func TestNoConclusionOfALostLogCountsAfterARestore(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("see A1", "backup", "hold fall head A1'", "hold whole settlement", "restore", "confirm")
+	for name, o := range s.held {
+		if err := s.apply(o.record); !errors.Is(err, safety.ErrStale) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+func TestABlockThatTheBackupHoldsRolledBackMayHaveReturned(t *testing.T) {
+	s := newScript(t, 1)
+	s.run("see A1", "see A1'")
+	mayHave := func() bool { return s.state.MayHaveReturned(0, s.block("A1").ref()) }
+	s.same("whether it may before a restore", mayHave(), false)
+	s.run("restore", "confirm")
+	s.same("whether it may after one", mayHave(), true)
+	s.run("settlement", "see A2'")
+	s.same("whether it may once all is read", mayHave(), false)
 }
 
 func TestARestoredClusterStaysHaltedUntilItIsConfirmedAndResumed(t *testing.T) {
@@ -135,15 +250,49 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	for i := len(l.model.chains); i < len(h.tips); i++ {
 		h.count("added a chain", l.deliverNow(l.observeNewChain(h.tips[i].ancestor(0))))
 	}
+	if h.oneIn(2) {
+		l.dead = uint64(h.pick(1 << len(h.tips)))
+	}
 	for _, in := range h.settlement.path() {
 		for _, b := range slices.Concat(in.batches...) {
-			if tip := h.tips[b.chain]; tip.extends(b.parent) && !tip.extends(b) && !b.misplaced {
+			if h.hasLeft(b) && !l.isDead(b.chain) {
 				h.count("voided a block", l.deliverNow(l.observeVoid(b)))
 			}
 		}
 	}
+	for i := range h.tips {
+		if l.isDead(i) {
+			l.skip(i)
+		}
+	}
 	l.deliverNow(l.observeConfirmation())
 	return l
+}
+
+// skip says that a restore has not compared a chain with its batches.
+func (h *harness) skip(chain int) {
+	h.state, h.restarted, h.model.chains[chain].uncompared = h.state.WithUncompared(chain), nil, true
+}
+
+func (h *history) hasLeft(posted *block) bool {
+	tip := h.tips[posted.chain]
+	return tip.extends(posted.parent) && !tip.extends(posted) && !posted.misplaced
+}
+
+// catchUpWholly has the operator choose between the rivals of each chain that was not compared, when the cluster can learn no more.
+func (h *history) catchUpWholly(l *learner) {
+	for more := true; more; {
+		l.learn(math.MaxInt)
+		more = false
+		for i, tip := range h.tips {
+			for _, rival := range l.state.Rivals(i) {
+				if b := l.byName[nameOf(rival.Hash)]; !more && !tip.extends(b) {
+					more = l.deliverNow(l.observeVoid(b))
+					h.count("voided one of two rivals", more)
+				}
+			}
+		}
+	}
 }
 
 // keepsFinality wants each chain that shows its heads, or else every chain, to have finalized what earlier clusters did.
@@ -155,5 +304,36 @@ func (l *learner) keepsFinality(earlier []*model, everyChain bool) {
 				l.t.Fatalf("%v was finalized, and the restored cluster has %q", final, describeChains(l.state))
 			}
 		}
+	}
+}
+
+// The backup is so old that the chain's batches do not all fit until its nodes are back, and have shown their headers.
+func TestASkippedChainWithALongBacklogIsFollowedWhenItReturns(t *testing.T) {
+	const blocks, inOneBatch = 30_000, 10_000
+	s := newScript(t, 1)
+	s.run("see A1", "restore", "skip A", "confirm")
+	state, anchor := s.state, s.block("A0").ref()
+	head, batches := &safety.Head{Base: anchor}, []safety.Batch{}
+	for n, parent := uint64(1), anchor.Hash; n <= blocks; n++ {
+		if n%inOneBatch == 1 {
+			batches = append(batches, safety.Batch{First: n, Parent: parent})
+		}
+		parent = common.Hash{0xff, byte(n), byte(n >> 8)}
+		batches[len(batches)-1].Hashes = append(batches[len(batches)-1].Hashes, parent)
+		head.Headers = append(head.Headers, safety.Header{Hash: parent, Time: n})
+	}
+	posts := &safety.Settlement{Revision: state.Basis(0).Settlement, Base: state.SettlementAt(0), Whole: true}
+	for k := range batches {
+		posts.Blocks = append(posts.Blocks, safety.SettlementBlock{Hash: common.Hash{0xfe, byte(k)}, Batches: batches[k : k+1]})
+	}
+	state = mustApply(t, state, posts)
+	conflict, _ := state.Chain(0).Conflict()
+	state = mustApply(t, state, &safety.Fall{Settlement: posts.Revision, First: s.block("A1").ref(), Posted: conflict, Newest: state.Newest()})
+	head.Revision = state.Chain(0).Revision()
+	state = mustApply(t, state, head)
+	in, _, _ := state.Chain(0).Unread()
+	state = mustApply(t, mustApply(t, state, &safety.Postings{In: in, Batches: batches[2:]}), head)
+	if c := state.Chain(0); c.Stale() || c.Posted() != blocks {
+		t.Errorf("the chain is posted to %d; stale: %v", c.Posted(), c.Stale())
 	}
 }

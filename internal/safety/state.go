@@ -65,6 +65,8 @@ type State struct {
 	unconfirmed bool
 	// forgotten describes the last step, and is in no checkpoint.
 	forgotten []api.ChainBlock
+	// lowered is indexed by level.
+	lowered [api.Finalized + 1]lowering
 }
 
 // step is a State under construction, while one record is applied. It shares
@@ -107,6 +109,7 @@ func (s *State) Apply(record Record) (*State, error) {
 		return s, err
 	}
 	t.finish()
+	t.audit()
 	return t.State, nil
 }
 
@@ -122,7 +125,6 @@ func (t *step) finish() {
 		t.announced = t.clone()
 		t.finish() // An abandon may have waited for that.
 	}
-	t.audit()
 }
 
 func (s *State) begin() *step {
@@ -179,7 +181,7 @@ func (a *AddChain) apply(t *step) error {
 		c.receive([]Batch{p.Batch}, p.In, places[p.In])
 		places[p.In]++
 	}
-	c.Stale, c.Behind = t.unconfirmed, t.unconfirmed
+	c.Stale, c.Behind = s.stale, s.stale
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil
