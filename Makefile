@@ -71,7 +71,7 @@ attacks:
 
 # The story that cannot run with the core's audits, as they are the very cost that it is about.
 backlog:
-	go test -run TestAChainWithALongBacklog -count 1 ./test/stories
+	go test -run 'TestAChainWithALongBacklog|VastBatches' -count 1 ./test/stories
 
 # The scenes of meridian/strict. Each takes a minute or two, and half a core.
 scenes:

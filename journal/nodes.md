@@ -109,7 +109,7 @@ The 3,000 take 7 minutes of one core. They were run twice, before and after af6e
 | Lies told in turn across a stopped clock | 6,465 | 6,491 |
 | **Histories that failed** | **12** | **4** |
 
-At a4f0765, 16 of the same 3,000 fail: see [the open failures](../docs/testing.md#open-failures). Eight of those come from the cure for the false conflict below, as no block is agreed while a conflict waits.
+At a4f0765, 16 of the same 3,000 fail: see [the failures](failures-at-baa0000.md). Eight of those come from the cure for the false conflict below, as no block is agreed while a conflict waits.
 
 In neither of the first two was anything final too soon, or a made-up block agreed. A seed replays only on the same code, so one that has stopped failing proves nothing. Only the last of these causes is known to have a cure.
 
