@@ -53,7 +53,28 @@ In each row the replies are the same in both worlds. Belay says retry and waits.
 | C-slow-receipts | a block of settlement that cannot be read yet | it has no batch of the dropped block | it has one |
 | C-slow-settlement | a batch that the chain does not follow, and no later block of settlement | the batch stands | it was dropped before the last of the blocks was built, and settlement's nodes have just frozen |
 | C-slow-chain | a slow chain on an old or disputed branch, with no new block | the chain is there | its nodes froze there, or came back from an old disk |
+| C-settlement-hangs | settlement's node silent for a second, as a low head's 8 s end | it has died | it is only slow, and has the batch |
+| C-announce-ignored | an announcement of blocks that the chain has since built on, or gone back to | it is new | it is a late copy of an old one |
 | C-restart | a low head, or a chain off its posted block, after every validator has restarted | it was so throughout | it rose and fell meanwhile, or settlement's nodes froze |
 
 One row keeps the risk of a false notice, B9. A source's nodes show that it has rewound and built nothing, and a consumer of the dropped log arrives. The promises demand its notice at once,
 "even if the source never rebuilds". But the nodes may have frozen just then, and the source have built the same log again. To wait could take for ever.
+
+## What an independent review found
+
+It attacked these rules with real processes. The tests are in `test/stories/gate_attack_test.go` and `gate_attack_timed_test.go`.
+
+| What showed | The cause | The cure |
+|---|---|---|
+| A rollback was never reported. | A batch that had been read stayed "seen" after the log had dropped it. | It is forgotten once the log has gone another way. |
+| A posted block was rolled back. | A batch that had been read was forgotten when settlement's node came back behind. | Only a rival shows that it was dropped. |
+| A consumer that came after the batch fell with the block. | The chain's part of the proof was renewed, and settlement's was not. | Only blocks from before the time of which settlement has been read may fall. |
+| A consumer that came after its source had gone back fell. | It was linked while the announcement waited. | Such a block waits, and only the nodes can refute it, as after a notice. |
+| A rollback was never reported while settlement was 1.1 s away. | Its node counted as reached, and its replies were too old to record. | Settlement's replies may be older by the distance of their node. |
+| A rollback was never reported after settlement broke its finality. | Its nodes counted as reached, and can never be recorded. | They do not count. |
+
+## Tests that were replaced
+
+The gate's model let six kinds of gap pass. Three were false notices, and now fail it: a block that was just posted, a conflict that had ended, and a batch that slow settlement had dropped.
+It gained one, C-slow-settlement, for at most one block of settlement. It now times a conclusion even when different validators hear the chain and settlement, and an announcement on every validator.
+The core's model has an announcement as two records.

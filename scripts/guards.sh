@@ -142,7 +142,7 @@ guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'r.Asked.Sub(s.shown) > MaxLag' 'false' internal/verdict .
 guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
 guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.overdue && first != d.About.Number' '' internal/verdict .
-guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest, fall' 'left.About, fall.Newest, fall' internal/verdict .
+guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest(settlement.knownAsOf()), fall' 'left.About, fall.Newest, fall' internal/verdict .
 guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
 guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .
 guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(in, l.settlementLive(&l.displaced))' 'l.settlement.Stands(in, l.settlementLive(&l.displaced)) && false' internal/verdict .

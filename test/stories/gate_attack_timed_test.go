@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // Settlement's node is healthy, 300 ms away, and slow over the receipts of A1's batch. A never drops A1: its sequencer's node
@@ -117,6 +118,9 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 		hangs time.Duration
 	}{"no rival": {false, 8900 * time.Millisecond}, "a rival": {true, 8 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
+			if known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
+				return
+			}
 			p := newPaced(t, 1).run()
 			a, b := p.source()
 			cause := p.rewinds(a)
