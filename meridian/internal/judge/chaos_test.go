@@ -55,6 +55,23 @@ var chaosPairs = []pair{
 			s.show(api.Finalized, a)
 		}
 	}},
+	{"a readmitted chain is told of what fell meanwhile, though no voter hears it", []rule{ruleAbandonedRebuild, ruleOnlyFallen, ruleNoFalseNotice}, func(s *story, bad bool) {
+		source := s.grow(chainB)
+		a := s.grow(chainA, either(bad, nil, []history.Message{source.log(0)})...)
+		readmitted := s.at(3).now + 2*history.Second
+		s.out.Write(&history.Abandon{Sent: s.tick(), Force: true, ReadmitSent: readmitted, ReadmitAcked: readmitted})
+		s.abandonNotice(a)
+		s.rollBack(source)
+		s.twin(source)
+		s.cascade(api.CauseRollback, source)
+		above := s.grow(chainA)
+		s.at(4).kill(sequencerA, 5)
+		lost := replacing(a)
+		lost.LastReplaced = above.ref()
+		fault := api.ChainBlock{ChainID: idOf(chainB), Block: *source.ref()}
+		s.at(5.5).push(api.Notice{Number: s.latest() + 1, Time: storyTime, Cause: api.CauseRollback, Fault: fault, Chains: []api.Fall{lost}})
+		s.tell(chainA)
+	}},
 	{"an abandoned block is replaced for the sake of a settled rival", []rule{ruleAbandonedRebuild}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.kill(sequencerA, 5)

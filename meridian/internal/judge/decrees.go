@@ -58,14 +58,14 @@ func (t *trial) silence(c *chain, at moment) moment {
 	})
 }
 
-// abandon keeps a chain at its settled head until a validator may hear it again, or it may have been
-// readmitted. For a while after that, Belay may not yet know that it is back.
+// abandon keeps a chain at its settled head until a validator may hear it again. A forced one "lasts until the chain
+// is readmitted", whether or not it is then heard. For a while after that, Belay may not yet know that it is back.
 func (r *replay) abandon(a *cascade) {
-	from, surelyFrom := r.now, r.now
+	surelyFrom := r.now
+	a.silentUntil = r.surely.first(window{r.now, never}, func(e *epoch) bool { return e.voterHears(a.chain) })
 	if forced := r.forcedBy(a.chain, r.now); forced != nil {
-		a.forced, from, surelyFrom = true, orNever(forced.ReadmitSent), orNever(forced.ReadmitAcked)
+		a.forced, a.silentUntil, surelyFrom = true, max(r.now, orNever(forced.ReadmitSent)), orNever(forced.ReadmitAcked)
 	}
-	a.silentUntil = r.surely.first(window{max(from, r.now), never}, func(e *epoch) bool { return e.voterHears(a.chain) })
 	a.excusedUntil = evidenceAge + r.maybe.first(window{max(a.silentUntil, surelyFrom), never}, func(e *epoch) bool { return e.reaches(a.chain) })
 	a.chain.abandon = a
 	r.schedule(a.silentUntil, func() { r.rebranch(a.chain, a) })
