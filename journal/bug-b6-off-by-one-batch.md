@@ -10,7 +10,7 @@
 - Nodes that are heard have withheld it for 7 s. That time stops while they are not heard, and begins again while they catch up. A run of misplaced batches shares it.
 
 The second is a timer that leads to a notice. The promises demand it: a conflict's "10 s run from when it is on settlement, whether or not its blocks can be read".
-It can still displace sound blocks, but only if every node that has the header withholds it for 7 s while it answers for its head. The chain could undo the same blocks with a sound rival.
+It can still displace sound blocks, but only if every node that has the header withholds it for 7 s while it answers for its head, or if no node has it any more. The chain could undo the same blocks with a sound rival.
 
 **Tests.** `TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeRestarts`, `…AndItsHeaderIsSlow` and `…WhileItsChainsNodeCatchesUp`, `TestNoChainIsSentBackToAMisplacedBatchWhoseHeaderIsSlow`
 and `TestOneNodesHeaderShowsThatABatchIsOffByOne`. `TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader` shows that the wait ends.

@@ -8,4 +8,5 @@
 
 **Tests.** `TestAttackLateTwentyForgedBatchesInARow`, which now takes 2 s, and `TestABlockBehindAnInvalidBatchCountsAsSeenFromWhenItsOwnWas`.
 
-**Cost.** None. Each forged block is still read twice and has its own notice, one after the other, so many hundreds of them can take over 20 s.
+**Cost.** None. Each forged block is still read twice and has its own notice, one after the other, so enough of them take over 20 s.
+That stays open as C-many-forged-batches: a chain can post more than any validator reads in that time.

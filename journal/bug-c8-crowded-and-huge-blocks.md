@@ -11,6 +11,7 @@
 **Tests.** `TestABlockBeyondAFullQueueFallsWithItsSource` and `TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves`.
 
 **Cost.** Only a crowded chain pays: each validator may read its waiting blocks again, within the usual four fetches at once. If thousands wait for the chain that has a notice, the last of them can take over 10 s.
+That stays open as C-crowded-chain: a chain can publish more waiting messages than a validator can either hold or read in that time.
 
 ## A huge receipt
 

@@ -199,3 +199,22 @@ func TestADeniedHeaderUndoesNoFinalityAfterARestore(t *testing.T) {
 	v.endpoints[n.A].Heal()
 	v.shows("finalized", b1, a1)
 }
+
+// Each is known to be forged only once the one before has been skipped, and it has been read.
+func TestAHundredForgedBatchesOnADistantNodeEndInTime(t *testing.T) {
+	if known.Bug(t, "C-many-forged-batches", `20 s after its batch, the real block is not cross-safe`) {
+		return
+	}
+	n, v := alone(t)
+	source, genesis := n.C.Add(hello), n.A.Head()
+	delay(v.endpoints[n.A], chaintest.Receipts, 250*time.Millisecond)
+	var batches []chaintest.Log
+	for range 100 {
+		batches = append(batches, post(genesis.Child(consume(forged(source.Message(0))))))
+	}
+	sound := genesis.Child(hello)
+	n.S.Add(append(batches, post(sound))...)
+	if time.Sleep(20 * time.Second); v.standing(sound) != "cross-safe" {
+		t.Error("20 s after its batch, the real block is not cross-safe")
+	}
+}

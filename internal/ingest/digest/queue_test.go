@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 func TestAFetchThatOnlyWaitedIsTriedAgainSoon(t *testing.T) {
@@ -209,5 +210,37 @@ func TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves(t *testing.T
 			w.apply(&safety.Rewind{Chain: 1, First: blockOf(1, 1), Last: blockOf(1, 1)})
 			wantReadings(1, "once that is rolled back")
 		})
+	}
+}
+
+// Each reading takes a tenth of a second. Any of the blocks may be the one that consumed what fell.
+func TestAThousandBlocksBeyondAFullQueueAreReadAgainInTime(t *testing.T) {
+	if known.Bug(t, "C-crowded-chain", `10 s after the notice, \d+ of them have been read again`) {
+		return
+	}
+	const beyond = 1000
+	w := newWorld(t, 1, 2)
+	w.publish(1, 1)
+	w.publish(0, maxTasks+beyond)
+	all := safety.Findings{Digests: []safety.Digest{{Chain: 1, Block: blockOf(1, 1), Parent: blockOf(1, 0).Hash, Time: 1}}}
+	for n := uint64(1); n <= maxTasks+beyond; n++ {
+		all.Digests = append(all.Digests, safety.Digest{Block: blockOf(0, n), Parent: blockOf(0, n-1).Hash, Time: n, Messages: 1, Waits: []safety.Wait{{Chain: 1, Number: 2}}})
+	}
+	w.apply(&all)
+	q := w.validators[0].queues[0]
+	q.follow(view{state: w.state, now: w.now})
+	for _, held := range q.tasks {
+		held.phase = comparing
+	}
+	w.apply(&safety.Rewind{Chain: 1, First: blockOf(1, 1), Last: blockOf(1, 1)})
+	read := 0
+	for range 100 {
+		w.pass(100 * time.Millisecond)
+		w.each(func(q *queue, task *task) bool { read++; q.noteFetched(task); q.noteEnd(task, nil, w.now); return true })
+	}
+	if read == 0 {
+		t.Error("none is read again")
+	} else if read < beyond {
+		t.Errorf("10 s after the notice, %d of them have been read again", read)
 	}
 }
