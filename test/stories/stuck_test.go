@@ -218,3 +218,16 @@ func TestAHundredForgedBatchesOnADistantNodeEndInTime(t *testing.T) {
 		t.Error("20 s after its batch, the real block is not cross-safe")
 	}
 }
+
+func TestANodeThatReplacesADeadOneIsAskedForAMisplacedHeader(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	refusesAll(v.endpoints[n.A])
+	n.S.Add(misnumbered(a1.Parent, a1.Child(hello)), post(a1), post(b1))
+	v.outlasts(2*time.Second, b1)
+	v.follows(n.A).RPC = n.A.Serve(t).URL
+	v.writeConfig()
+	v.shows("cross-safe", b1)
+	v.told()
+}

@@ -183,7 +183,7 @@ func TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves(t *testing.T
 			w.apply(&all)
 			v.queues[0].follow(view{state: w.state, now: w.now})
 			for _, lower := range v.queues[0].tasks[:last-1] {
-				lower.phase = comparing
+				lower.phase, lower.revisiting = comparing, lower.block.Number == 1
 			}
 			wantReadings := func(want int, when string) {
 				t.Helper()

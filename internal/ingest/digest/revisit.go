@@ -104,9 +104,9 @@ func (q *queue) findRevisits(v view) {
 	}
 }
 
-// hasMemoryToRevisit lets one block at a time be read again while too many messages are held.
-func (q *queue) hasMemoryToRevisit() bool {
+// hasMemoryToRevisit lets one block at a time be read again while too many messages are held. The lowest does not count, as it never lets go.
+func (q *queue) hasMemoryToRevisit(state *safety.State) bool {
 	return q.heldClaims < maxHeldClaims || !slices.ContainsFunc(q.tasks, func(t *task) bool {
-		return t.revisiting || t.revisit && (t.phase == fetching || t.phase == stalled)
+		return (t.revisiting || t.revisit && (t.phase == fetching || t.phase == stalled)) && q.crowds(t, state)
 	})
 }

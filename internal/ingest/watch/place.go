@@ -37,8 +37,10 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 	c := state.Chain(s.index)
 	posted, rests := s.doubted(c, record)
 	if posted != s.conflict.About {
-		s.inquiry.end()
-		s.conflict, s.placed, s.inquiry = verdict.Suspicion{About: posted, Since: time.Now()}, false, nil
+		s.conflict, s.placed = verdict.Suspicion{About: posted, Since: time.Now()}, false
+		s.endInquiry()
+	} else if s.inquiry != nil && s.inquiry.nodes != s.source.Nodes() {
+		s.endInquiry() // An operator has changed them.
 	}
 	if posted == (api.Block{}) || s.placed {
 		s.run = verdict.Stopwatch{}
@@ -48,6 +50,7 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 	conflicting, _ := c.Conflict()
 	patient := c.Behind() && posted == conflicting
 	if s.run.Total > conflictsTimeout && !patient {
+		s.endInquiry()
 		return record
 	}
 	if s.timeRun(c, time.Now()); s.inquiry == nil {
@@ -58,7 +61,7 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 		return misplaced
 	}
 	if s.placed = header.Block() == posted || denied && !patient; s.placed {
-		s.inquiry.end()
+		s.endInquiry()
 	} else if rests {
 		return nil
 	}
@@ -144,7 +147,8 @@ func staysLow(c safety.Chain, nodes *verdict.Nodes, now time.Time) bool {
 
 // inquiry asks each node for one header, again and again, until one serves it.
 type inquiry struct {
-	stop context.CancelFunc
+	nodes *ethrpc.NodeSet
+	stop  context.CancelFunc
 
 	mu    sync.Mutex
 	found ethrpc.Header
@@ -155,7 +159,8 @@ type inquiry struct {
 // inquire begins an inquiry, and waits a little for the first replies.
 func (s *chainSubject) inquire(ctx context.Context, posted api.Block) *inquiry {
 	ctx, stop := context.WithCancel(ctx)
-	q, nodes := &inquiry{stop: stop, denials: map[*ethrpc.Node]time.Time{}}, s.source.Nodes().Nodes
+	q := &inquiry{nodes: s.source.Nodes(), stop: stop, denials: map[*ethrpc.Node]time.Time{}}
+	nodes := q.nodes.Nodes
 	replied := make(chan struct{}, len(nodes))
 	for _, node := range nodes {
 		go func() {
@@ -203,8 +208,9 @@ func (q *inquiry) deniedAt(node *ethrpc.Node) time.Time {
 	return q.denials[node]
 }
 
-func (q *inquiry) end() {
-	if q != nil {
-		q.stop()
+func (p *placing) endInquiry() {
+	if p.inquiry != nil {
+		p.inquiry.stop()
+		p.inquiry = nil
 	}
 }
