@@ -60,7 +60,7 @@ floods: build
 
 # Hostile chains and nodes, timed against the promises.
 attacks:
-	go test -tags floods -run 'TestAttack|TestASlowStore' -count 1 ./test/stories
+	go test -tags floods -run 'TestAttack|TestASlowStore|TestABlockBeyondAFullQueue' -count 1 ./test/stories
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
 audit: build

@@ -28,3 +28,5 @@ That stays open as C-crowded-chain: a chain can publish more waiting messages th
 ## Tests that were replaced
 
 `TestALongReceiptIsHeldOnceAndOneThatCanNeverFitIsOversize` pinned the bug. As `…IsSpooled` it demands the right hashes, and that the block is still oversize with one log too many, or with no memory for its hashes.
+
+`TestABlockBeyondAFullQueueFallsWithItsSource` has moved unchanged to `make attacks`, with the other timed tests. Under the race detector, on a busy machine, it took 53 s, and its waits end at 60.

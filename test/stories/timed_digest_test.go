@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/s3test"
@@ -81,4 +82,25 @@ func TestASlowStoreDelaysNoForgerysNotice(t *testing.T) {
 			}
 		})
 	}
+}
+
+// B's first blocks wait for a block that C has yet to build, and fill the queue. The next is read a moment before its source.
+func TestABlockBeyondAFullQueueFallsWithItsSource(t *testing.T) {
+	n, v := alone(heavy(t))
+	awaited, tip := consume(n.C.Head().Foresee(0, hello)), n.B.Head()
+	for range 4096 {
+		tip = tip.ChildAt(genesisTime+1, awaited)
+	}
+	n.B.Move(tip)
+	digested := func(b *block) func() bool {
+		return func() bool { return v.ask(checkOf(b.Message(0), api.CrossUnsafe)) == "retry below-level" }
+	}
+	waitFor(t, "the queue to fill", digested(tip))
+
+	a1 := n.A.Head().Child(hello)
+	consumer := n.B.Move(tip.Child().Child(consume(a1.Message(0))))
+	waitFor(t, "the consumer to be read", digested(consumer))
+	v.shows("cross-unsafe", n.A.Move(a1))
+	replace(a1)
+	v.fallsInTime(consumer)
 }
