@@ -8,7 +8,7 @@ Or the chain had returned, and its next block, which proves that, took over 5 s,
 **Cure.** In `digest/abandoned.go`:
 
 - Logs count as lost only once the archive, every voter and every live reader has said that it lacks them. A place that does not answer has not said so. `belay status` names it.
-- No wait is reported while `agree` nodes show any validator a new block of the chain, and are not seen to be frozen. Heartbeats pass that on. A validator that has just started or woken listens for 2 s first.
+- No wait is reported while `agree` nodes show any validator a new block of the chain, at least as high as the one awaited, and are not seen to be frozen. Heartbeats pass that on. A validator that has just started or woken listens for 2 s first.
 - Meanwhile the block's links are recorded, so it still falls with its other sources.
 
 With no sign of a return, a block still falls after 3 to 5 s. The promises demand that: "whatever comes to wait for it falls within 10 s".
@@ -16,9 +16,15 @@ With no sign of a return, a block still falls after 3 to 5 s. The promises deman
 **Tests.** `TestNoFalseNoticeWhileTheArchiveIsDown`, `TestNoFalseNoticeWhileTheOnlyVoterWithTheLogsIsPaused`, `TestNoFalseNoticeForAConsumerOfAChainThatHasReturned` and
 `TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource`. `TestNoBlockWaitsForOldLogsThatEveryVoterLacks` shows that the wait ends.
 
-**Cost.** A heartbeat's work has one more list, which is optional. Nodes that come back frozen on a new block put the fall off by four block times, until they count as frozen.
+**Cost.** A heartbeat's work has one more list, which is optional. Nodes that come back frozen on the new block that is awaited put the fall off by four block times, until they count as frozen.
+That is C-frozen-return, below.
 
 ## What stays open: C-lost-logs
 
 A voter is down, and the others lack the logs. In one world that voter has them, and the consumer is sound. In the other nobody has, and it must fall within 10 s. The others get the same replies in both, so Belay waits.
 The same holds for an archive that is down. `TestNoBlockWaitsForLostLogsWhileAVoterIsDown` is expected to fail.
+
+## What stays open: C-frozen-return
+
+An abandoned chain's nodes answer again, with a new block that another chain consumes. In one world the chain has returned, and the consumer is sound. In the other they are frozen, and it must fall within 10 s.
+Only their next block tells, so Belay is late if blocks take over 2 s. `TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows` is expected to fail.

@@ -231,3 +231,23 @@ func TestANodeThatReplacesADeadOneIsAskedForAMisplacedHeader(t *testing.T) {
 	v.shows("cross-safe", b1)
 	v.told()
 }
+
+// The validator sees just what it does if the chain has returned, and its next block is on time.
+func TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows(t *testing.T) {
+	if known.Bug(t, "C-frozen-return", `10 s after its publication, B1 is not invalid`) {
+		return
+	}
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.A).BlockTime = 12 * time.Second
+	v.start().shows("cross-unsafe", n.A.Add(hello))
+	v.abandonsDead(n.A)
+	v.kill()
+	a2 := n.A.Add(hello)
+	v.endpoints[n.A].Heal()
+	v.start().hears(n.A)
+	b1 := n.B.Add(consume(a2.Message(0)))
+	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
+		t.Errorf("10 s after its publication, %v is not invalid", b1)
+	}
+}

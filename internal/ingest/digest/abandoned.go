@@ -18,53 +18,70 @@ import (
 )
 
 // The core lets no block wait for an abandoned chain, so a digest that tells of such a wait makes its block
-// invalid for ever. None is reported while there is a sign of the chain's return, or while anyone may have the logs.
+// invalid for ever. None is reported while the chain's nodes show the block, or while anyone may have the logs.
 
 var errLogsOutOfReach = errors.New("it needs logs of an abandoned chain that are out of reach")
 
 // returns is what is known of the abandoned chains that may be coming back.
 type returns struct {
-	// signs has, by chain, when some validator last saw a new block of it.
-	signs map[int]time.Time
+	// signs has, by chain, the highest new block that some validator has lately seen.
+	signs map[uint32]sign
 	// This validator has watched for signs without a pause from awake to looked.
 	awake, looked time.Time
 }
 
-// noteReturns looks for signs, here and in the heartbeats. It returns the chains that show one here. The caller holds the lock.
-func (d *Digester) noteReturns(state *safety.State, chains []Chain, now time.Time) (returning []uint32) {
+type sign struct {
+	number uint64
+	seen   time.Time
+}
+
+func (s sign) shows(number uint64, now time.Time) bool {
+	return s.number >= number && now.Sub(s.seen) < longWait
+}
+
+// noteReturns looks for signs, here and in the heartbeats. It returns those that it sees here. The caller holds the lock.
+func (d *Digester) noteReturns(state *safety.State, chains []Chain, now time.Time) (own []newHead) {
 	r := &d.returns
 	if now.Sub(r.looked) > verdict.MaxLag {
-		r.awake, r.signs = now, map[int]time.Time{}
+		r.awake, r.signs = now, map[uint32]sign{}
 	}
 	r.looked = now
 	for i := range d.planner.queues {
-		c := state.Chain(i)
-		if !c.Abandoned() || c.Forced() {
-			continue
-		}
-		toldOf := func(m member) bool { return slices.Contains(m.returning, uint32(i)) }
-		if showsNewBlock(c, chains[i].Watcher.Nodes(), now) {
-			returning, r.signs[i] = append(returning, uint32(i)), now
-		} else if slices.ContainsFunc(d.team, toldOf) || slices.ContainsFunc(d.resting, toldOf) {
-			r.signs[i] = now
+		if number, shown := newBlockOf(state.Chain(i), chains[i], now); shown {
+			own = append(own, newHead{uint32(i), number})
 		}
 	}
-	return returning
+	r.note(own, now)
+	for _, m := range slices.Concat(d.team, d.resting) {
+		r.note(m.returning, now)
+	}
+	return own
 }
 
-// showsNewBlock reports whether a chain's nodes have either returned or frozen on such a block. Their next block, or its absence, will tell which.
-func showsNewBlock(c safety.Chain, nodes *verdict.Nodes, now time.Time) bool {
-	shown, any := nodes.Concurred(verdict.AgreedChain(c), verdict.Lately(now))
-	head := shown.Head()
-	return any && head.Number > c.Height(api.Finalized) && !c.Has(head) && !c.IsGone(head)
+func (r *returns) note(heads []newHead, now time.Time) {
+	for _, head := range heads {
+		if !r.signs[head.Chain].shows(head.Number+1, now) {
+			r.signs[head.Chain] = sign{head.Number, now}
+		}
+	}
 }
 
-// mayBeReturning reports whether there has lately been a sign of a chain's return, or one may have been missed.
-func (d *Digester) mayBeReturning(chain int, now time.Time) bool {
+// newBlockOf returns the height of a new block on which an abandoned chain's nodes have either returned or frozen. Their next block, or its absence, will tell which.
+func newBlockOf(c safety.Chain, of Chain, now time.Time) (number uint64, shown bool) {
+	if !c.Abandoned() || c.Forced() {
+		return 0, false
+	}
+	branch, any := of.Watcher.Nodes().Concurred(verdict.AgreedChain(c), verdict.Lately(now))
+	head := branch.Head()
+	return head.Number, any && head.Number > c.Height(api.Finalized) && !c.Has(head) && !c.IsGone(head)
+}
+
+// mayReturnWith reports whether a chain has lately shown a new block that high, or such a sign may have been missed.
+func (d *Digester) mayReturnWith(chain int, number uint64, now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r := &d.returns
-	return now.Sub(r.looked) > verdict.MaxLag || now.Sub(r.awake) < longWait || now.Sub(r.signs[chain]) < longWait
+	return now.Sub(r.looked) > verdict.MaxLag || now.Sub(r.awake) < longWait || r.signs[uint32(chain)].shows(number, now)
 }
 
 // awaitsReturn reports whether the block waits for an abandoned chain whose return may be about to be agreed.
@@ -78,7 +95,7 @@ func (m *matching) awaitsReturn(state *safety.State) bool {
 		if chains := m.Chains(); i < len(chains) && !chains[i].Watcher.Silent(time.Now()) {
 			patience = verdict.AbandonedLogsPatience
 		}
-		if time.Since(m.suspicion.Since) < patience || m.mayBeReturning(i, time.Now()) {
+		if time.Since(m.suspicion.Since) < patience || m.mayReturnWith(i, s.highest, time.Now()) {
 			return true
 		}
 	}

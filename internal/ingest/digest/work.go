@@ -34,7 +34,13 @@ type work struct {
 	// Unreadable has those whose nodes do not serve it at present.
 	Busy, Unreadable []uint32
 	// Returning has the abandoned chains whose nodes show it a new block.
-	Returning []uint32 `rlp:"optional"`
+	Returning []newHead `rlp:"optional"`
+}
+
+// newHead is the height of such a block. It takes at most 13 bytes.
+type newHead struct {
+	Chain  uint32
+	Number uint64
 }
 
 // Each of the first four lists has a quarter of a heartbeat, and the last fits in what they leave. A block takes at most 15 bytes, and a chain 3.
@@ -50,7 +56,7 @@ func (w work) encode() []byte {
 	slices.Sort(w.Busy)
 	w.Claimed, w.Passed = atMost(maxListed, w.Claimed), atMost(maxListed, w.Passed)
 	w.Busy, w.Unreadable = atMost(maxListedChains, slices.Compact(w.Busy)), atMost(maxListedChains, w.Unreadable)
-	w.Returning = atMost(maxListedChains/2, w.Returning)
+	w.Returning = atMost(maxListedChains/8, w.Returning)
 	encoded, _ := rlp.EncodeToBytes(&w) // RLP can express all these types.
 	return encoded
 }
@@ -65,7 +71,7 @@ type member struct {
 	said             []byte
 	claimed, passed  map[blockID]bool
 	busy, unreadable map[uint32]bool
-	returning        []uint32
+	returning        []newHead
 	index            uint64
 }
 
