@@ -7,5 +7,6 @@
     make simulate SEED=0 SEEDS=1000 SIMULATE="-harder -strict all"
 
 Seven are gone for good: `misled`, `lost`, `everabandoned`, `everforced`, `everasked`, `trouble` and `everposted`. Without them, no seed failed of 1,200 at baa0000, 1,200 more in the harder world, and 1,200 after the cure of B6.
+With every excuse refused but `justposted` and `justposted2`, none failed of 1,500 in the harder world. The others hide rarer cases than that.
 
 **Cost.** None. The default world draws the same runs from its seeds as before.
