@@ -37,9 +37,9 @@ type block struct {
 	twins *[]*block
 	// declared has the blocks that its sequencer said it consumes from, but that it does not.
 	declared []*block
-	// batches are those of a settlement block. readBy has the running validators to which a node has served them, and recorded is set once a status has shown the block.
+	// batches are those of a settlement block. read is set once a node has served them to a validator, and recorded is set once a status has shown the block.
 	batches  [][]*block
-	readBy   []*machine
+	read     bool
 	recorded bool
 
 	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
@@ -75,15 +75,8 @@ type sighting struct {
 	by *machine
 }
 
-// wasShown reports whether Belay can know that enough nodes to agree have shown the block.
-func (b *block) wasShown() bool {
-	return b.chain.agreeAre(func(n *node) bool {
-		return slices.ContainsFunc(b.sightings, func(s sighting) bool { return s.at == n })
-	})
-}
-
 // seen reports whether Belay has a settlement block's batches.
-func (b *block) seen() bool { return b.recorded || len(b.readBy) > 0 }
+func (b *block) seen() bool { return b.recorded || b.read }
 
 // consumption is one message that a block consumes.
 type consumption struct {

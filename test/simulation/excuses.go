@@ -10,12 +10,6 @@ import (
 
 // excuses are what the judge lets pass though the promises do not. Each hides a bug, and goes when that is cured.
 var excuses = map[string]string{
-	"justposted":  "a notice takes a block for unposted because settlement's nodes trail",
-	"justposted2": "so does a check",
-	"repost":      "a batch that a reorganization posts again counts as never seen",
-	"forgetbatch": "so does one whose readers have restarted",
-	"rival":       "a slow chain's nodes are frozen on a rival of a block that only a dropped batch had",
-	"slowsettle":  "slow settlement's nodes are frozen on a dropped batch",
 	"reappear":    "frozen nodes hide a log that has reappeared",
 	"newer":       "a notice names blocks that are newer than its moment",
 	"newer2":      "a block is reported invalid after its source has returned",
