@@ -125,6 +125,8 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
+var errNotHeld = errors.New("it does not hold the block")
+
 // pull calls replying when the peer has begun to send the block.
 func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying func()) (*packed, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
@@ -139,7 +141,9 @@ func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying fun
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("%s: %w", addr, errNotHeld)
+	} else if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", addr, response.Status)
 	}
 	replying()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -59,6 +60,26 @@ func (d agreedDigests) Replace(ctx context.Context, chain message.ChainID, first
 		return errors.New("another validator's came first")
 	}
 	return err
+}
+
+// unserved reports whether a chain's nodes may never serve its blocks again: it is abandoned, or none of them answers.
+func (v *Validator) unserved(chain message.ChainID) bool {
+	f, snapshot := v.following.Load(), v.replica.Load()
+	i, known := snapshot.IndexOf(chain)
+	if f == nil || known && i >= len(f.chains()) {
+		return true // Its nodes have yet to be asked.
+	}
+	return known && (snapshot.Chain(i).Abandoned() || !f.Nodes(i).Answering(time.Now()))
+}
+
+// stillCopying says, if it is so, that this validator lacks logs which only its peers have. None of their disks may be replaced meanwhile.
+func (v *Validator) stillCopying() string {
+	for _, spec := range v.replica.Load().Network().Chains {
+		if v.following.Load().logs.Filler.Copying(spec.ID) {
+			return fmt.Sprintf("it is still copying the logs of chain %s from its peers, which may have the only copies", spec.ID)
+		}
+	}
+	return ""
 }
 
 // noteRetired lets the history of retired chains expire.

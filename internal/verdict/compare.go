@@ -2,7 +2,10 @@ package verdict
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/logindex"
@@ -101,6 +104,25 @@ func (l Logs) want(c safety.Chain, b api.Block) {
 	}
 }
 
+// FinalAt returns the hash of a chain's final block at a height. If the index lacks it, it is asked for.
+func (l Logs) FinalAt(chain message.ChainID, number uint64) (hash common.Hash, known bool) {
+	at := message.Position{ChainID: chain, BlockNumber: number}
+	if hash, known = l.Index.FinalAt(at); !known {
+		l.Filler.WantFinal(at, logindex.Public)
+	}
+	return hash, known
+}
+
+// Fallen returns the gone blocks with a number, in the order of their notices. If there are more than the
+// core lists at once, it is another part of them each time, so that whoever keeps asking sees them all.
+func Fallen(c safety.Chain, number uint64) []api.Block {
+	fallen := c.Gone(number)
+	if len(fallen) < safety.MaxSiblings {
+		return fallen
+	}
+	return c.GoneAround(number, rand.Uint64())
+}
+
 // Prefetch says that a claim is about to be compared, among others. It only saves time.
 func (l Logs) Prefetch(c safety.Chain, claim message.Claim) {
 	if claim.BlockNumber+recentBlocks < c.Top() {
@@ -181,7 +203,7 @@ func (l Logs) compareWith(c safety.Chain, b safety.Block, claim message.Claim) F
 // absent returns the finding that a block lacks a log, and looks for a gone block that had it.
 func (l Logs) absent(c safety.Chain, against safety.Block, claim message.Claim) Finding {
 	finding := Finding{Outcome: Absent, Block: against, Reason: api.ReasonNoSuchLog}
-	for _, gone := range slices.Backward(c.Gone(claim.BlockNumber)) {
+	for _, gone := range slices.Backward(Fallen(c, claim.BlockNumber)) {
 		switch l.Index.Match(gone.Hash, claim) {
 		case logindex.Matches:
 			finding.Reason, finding.Lost = api.ReasonRolledBack, gone

@@ -1,0 +1,39 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A sequencer that comes back from an old disk builds in place of final blocks. The core has forgotten those, so its head
+// looks like that of a node which is only behind. The log index tells the two apart. One such head is no proof, as the node
+// may have come back on a block that was rolled back since. So a branch counts as forked only once it has grown.
+
+// Forked reports whether the branch is one that [Branch.Fork] gave.
+func (b Branch) Forked() bool { return b.forked }
+
+// Fork returns the branch after its node has built some blocks on its head, of which the newest, given first, is a rival of a final block.
+func (b Branch) Fork(fresh []ethrpc.Header, agreed Agreed) Branch {
+	if !b.forked {
+		b, fresh = Branch{first: fresh[0].Number, forked: true}, fresh[:1]
+	}
+	b = Branch{first: b.first, headers: slices.Clip(b.headers), forked: true}
+	for _, h := range slices.Backward(fresh) {
+		b.headers = append(b.headers, safety.Header{Hash: h.Hash, Time: h.Time})
+	}
+	return b.upTo(fresh[0].Number, agreed)
+}
+
+func (b Branch) forkedBelow(agreed Agreed) bool { return b.forked && b.Head().Number < agreed.Final }
+
+// rivalOfFinal names the fork. Each validator first saw it at another block, so the
+// one that the chain has been told to leave is preferred, or it would be told again and again.
+func (b Branch) rivalOfFinal(agreed Agreed) api.Block {
+	if owed := agreed.Owed; owed != nil && (b.Has(owed.FirstReplaced) || owed.FirstReplaced.Number < b.first) {
+		return owed.FirstReplaced
+	}
+	return b.At(b.first)
+}
