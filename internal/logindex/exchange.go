@@ -141,7 +141,8 @@ func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying fun
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotFound {
+	// A peer that has yet to open its index also says "not found", but in words.
+	if response.StatusCode == http.StatusNotFound && response.Header.Get("Content-Type") == "" {
 		return nil, fmt.Errorf("%s: %w", addr, errNotHeld)
 	} else if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", addr, response.Status)

@@ -46,15 +46,12 @@ func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id b
 	defer leavePeers()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	var failures, lacks atomic.Int64
+	var failures atomic.Int64
 	asking, peersFailed := context.WithCancel(ctx)
 	defer peersFailed()
 	got, err := hedge.First(ctx, len(peers)+1, replyPatience, func(ctx context.Context, k int, wait func(time.Duration)) (got fetched, err error) {
 		if k < len(peers) {
 			got, err = f.fromPeer(ctx, peers[k], id, func() { wait(transferPatience) })
-			if purpose == backfilling && (err == nil || errors.Is(err, errNotHeld) && lacks.Add(1) == int64(len(peers))) {
-				c.backfill.peersLack.Store(err != nil)
-			}
 			if (err != nil || !got.answers(id)) && failures.Add(1) == int64(len(peers)) {
 				peersFailed()
 			}

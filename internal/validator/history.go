@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -74,12 +77,46 @@ func (v *Validator) unserved(chain message.ChainID) bool {
 
 // stillCopying says, if it is so, that this validator lacks logs which only its peers have. None of their disks may be replaced meanwhile.
 func (v *Validator) stillCopying() string {
+	f := v.following.Load()
+	if f == nil {
+		return "it has yet to open its log index"
+	}
 	for _, spec := range v.replica.Load().Network().Chains {
-		if v.following.Load().logs.Filler.Copying(spec.ID) {
+		if f.logs.Filler.Copying(spec.ID) {
 			return fmt.Sprintf("it is still copying the logs of chain %s from its peers, which may have the only copies", spec.ID)
 		}
 	}
 	return ""
+}
+
+// copyingPath gives a validator's stillCopying, as text.
+const copyingPath = "/history/copying"
+
+func (v *Validator) serveCopying(w http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(w, v.stillCopying()) // The asker notices a short body.
+}
+
+// checkCopied refuses a new voter that lacks logs which cannot be fetched again. The voter that it replaces will take its copy away.
+func (v *Validator) checkCopied(ctx context.Context, member api.Member) error {
+	network := v.replica.Load().Network()
+	if network == nil || !slices.ContainsFunc(network.Chains, func(c safety.ChainSpec) bool { return v.unserved(c.ID) }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, v.transport.URL(member.Peer, copyingPath), nil)
+	if err != nil {
+		return err
+	}
+	response, err := v.transport.Client.Do(request)
+	if err != nil {
+		return refused("%s did not say whether it has copied every chain's logs; try again: %v", member.Name, err)
+	}
+	defer response.Body.Close()
+	if problem, err := io.ReadAll(io.LimitReader(response.Body, 1<<10)); err != nil || len(problem) > 0 {
+		return refused("%s is not ready: %s; try again once its /readyz is", member.Name, problem)
+	}
+	return nil
 }
 
 // noteRetired lets the history of retired chains expire.

@@ -49,6 +49,7 @@ func now() time.Duration { return sched.Elapsed() }
 func simulate(seed uint64, trace io.Writer) *result {
 	w := &world{seed: seed, random: sched.Begin(seed), trace: trace, result: newResult(), weather: calm}
 	w.takeAim()
+	w.drawHorizons()
 	w.foundChains()
 	w.foundCluster()
 	w.beginStorm()

@@ -6,7 +6,7 @@
 //
 //   - goroutines, channels, timers, contexts and random numbers are those of package sched, and
 //   - the few functions that touch a socket or a file give way to those of the same name in _standins.
-//     A stand-in for F can still call the product's own, as originalF.
+//     A stand-in for F can still call the product's own, as originalF. So may a variable take the place of a constant.
 package main
 
 import (

@@ -61,7 +61,7 @@ func rewrite(source []byte, replaced map[string]bool, scheduled bool) ([]byte, e
 	return []byte(text), r.err
 }
 
-// declaredIn returns the names of a file's functions, methods and constants.
+// declaredIn returns the names of a file's functions, methods, constants and variables.
 func declaredIn(source []byte) (map[string]bool, error) {
 	file, err := parse(source)
 	if err != nil {
@@ -71,8 +71,10 @@ func declaredIn(source []byte) (map[string]bool, error) {
 	for _, decl := range file.Decls {
 		if f, ok := decl.(*ast.FuncDecl); ok {
 			names[nameOf(f)] = true
-		} else if d := decl.(*ast.GenDecl); d.Tok == token.CONST {
-			names[d.Specs[0].(*ast.ValueSpec).Names[0].Name] = true
+		} else if d := decl.(*ast.GenDecl); d.Tok == token.CONST || d.Tok == token.VAR {
+			for _, spec := range d.Specs {
+				names[spec.(*ast.ValueSpec).Names[0].Name] = true
+			}
 		}
 	}
 	return names, nil
@@ -118,7 +120,7 @@ func (r *rewriter) twin(n ast.Node) string {
 		}
 	case *ast.ValueSpec:
 		if r.replaced[n.Names[0].Name] {
-			return "_" + r.between(n.Names[0].End(), n.End())
+			return "original" + r.between(n.Names[0].Pos(), n.End())
 		}
 	}
 	if r.scheduled {

@@ -86,3 +86,9 @@ func (c *Chain) Batches(ctx context.Context, header Header, _ common.Address) ([
 func (d dialer) dial(context.Context) (*conn, error) {
 	panic("a request to a node has no stand-in")
 }
+
+var cachedHeaders int
+
+func init() {
+	sched.Horizon(&cachedHeaders, originalcachedHeaders, 8)
+}
