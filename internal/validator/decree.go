@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/safety"
@@ -62,11 +64,25 @@ func (v *Validator) Void(ctx context.Context, request api.VoidRequest) (uint64, 
 
 // PreviewVoid returns what [Validator.Void] would undo.
 func (v *Validator) PreviewVoid(ctx context.Context, request api.VoidRequest) (api.Exposure, error) {
-	snapshot, _, err := v.readChain(ctx, request.ChainID)
+	snapshot, i, err := v.readChain(ctx, request.ChainID)
 	if err != nil {
 		return api.Exposure{}, err
 	}
+	if v.belowFinality(ctx, snapshot, i, request.Hash) {
+		return api.Exposure{}, refused("chain %s has no block %v above its finalized head", request.ChainID, request.Hash)
+	}
 	return preview(snapshot, voidOf(request), refused("block %v is already invalid, so that would do nothing", request.Hash))
+}
+
+// belowFinality reports whether a chain's nodes put a block below its finalized head. The core has forgotten
+// those, and after a restore it would take one for a block that it has yet to see.
+func (v *Validator) belowFinality(ctx context.Context, snapshot *cluster.Snapshot, i int, hash common.Hash) bool {
+	chains := v.following.Load().chains()
+	if snapshot.Confirmation() == nil || i >= len(chains) {
+		return false
+	}
+	header, err := lookUp(ctx, chains[i].Source, hash)
+	return err == nil && header.Number < snapshot.Chain(i).Height(api.Finalized)
 }
 
 func voidOf(request api.VoidRequest) *safety.Void {
