@@ -39,6 +39,12 @@ The real `Serve` runs. A function with a namesake in `build/_standins` gives way
 The log's own simulation stays, for it changes the voters and scripts scenarios. This one runs the log's real shell, and shares with it only the
 idea of a disk, and the premise under which one may be swapped.
 
+### Small horizons
+
+A run lasts a minute, and would never reach what Belay forgets or caps. So in every fourth seed, stand-ins make those bounds small: no gone block is kept below finality, a record has 5 headers,
+a chain 12 posted hashes and 4 announcements, a piece of a digest one edge, and the log 4 entries before a checkpoint. Those seeds have one more fault. One validator alone reads a chain, and is paused
+with a match in hand while its source is rolled back. That finds [A1](bug-a1-forgotten-match.md) within 200 seeds, where chance took 1,610.
+
 ## What it costs the product
 
 Under `internal`, do not range over a channel, pass arguments in a `go` statement, or import `time` by another name. A test in `test/simulation/build` enforces that.
@@ -131,7 +137,7 @@ It also found a loop in the digester that never waits, which is why the schedule
 
 ## Planted defects
 
-`scripts/simulated-defects.sh` puts 23 defects into the present Belay, one at a time. [Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the seeds that each took. Six need a rare meeting
+`scripts/simulated-defects.sh` puts 24 defects into the present Belay, one at a time. [Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the seeds that each took. Seven need a rare meeting
 of faults, and are searched for with only those. Four it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
 
 | Defect | Why the simulation does not find it | Not found in | The test that does |

@@ -23,12 +23,11 @@ const (
 func (x *Index) isUnserved(chain message.ChainID) bool { return x.unserved != nil && x.unserved(chain) }
 
 // onlyCopy reports whether a segment could be had from nowhere but the validators' disks.
-func (x *Index) onlyCopy(id segmentID) bool {
-	if !x.isUnserved(id.chain) {
-		return false
-	}
+func (x *Index) onlyCopy(id segmentID) bool { return x.isUnserved(id.chain) && !x.archived(id) }
+
+func (x *Index) archived(id segmentID) bool {
 	s, archiving := x.shelves.Load(id.chain)
-	return !archiving || !s.(*shelf).holds(id.first) || !x.archive.vouchedFor(id)
+	return archiving && s.(*shelf).holds(id.first) && x.archive.vouchedFor(id)
 }
 
 // holds reports whether the bucket had a segment when it was last listed, and that has not been found damaged.
@@ -47,39 +46,42 @@ func (f *Filler) Copying(chain message.ChainID) bool {
 // keepCopying copies a chain's final blocks from the peers whenever its nodes are gone. The backfill
 // is not enough: it ends at the first block that nobody has, and where other chains have filled the budget.
 func (f *Filler) keepCopying(c *chainFiller) {
-	for lowest := uint64(0); ; {
-		switch final, started := c.backfill.finalHead(); {
-		case !f.index.isUnserved(c.id):
-			c.copied.Store(true)
-		case started && final.Number >= lowest && f.copyDown(c, final, lowest):
-			lowest = final.Number + 1
-			c.copied.Store(true)
+	var walk copyWalk
+	for ok := true; ok; ok = sleep.For(f.ctx, copyPause) {
+		if final, started := c.backfill.finalHead(); started && !walk.underWay && final.Number >= walk.end {
+			walk = copyWalk{underWay: true, next: final, lowest: walk.end, end: final.Number + 1}
 		}
-		if !sleep.For(f.ctx, copyPause) {
-			return
+		for walk.underWay && f.index.isUnserved(c.id) && f.copyNext(c, &walk) {
+		}
+		if !f.index.isUnserved(c.id) || walk.end > 0 && !walk.underWay {
+			c.copied.Store(true)
 		}
 	}
 }
 
-// copyDown reports whether it has got all that the peers have, from a final block down to a number.
-func (f *Filler) copyDown(c *chainFiller, next api.Block, lowest uint64) (done bool) {
-	for missed := 0; missed < maxHole; next.Number-- {
-		id := blockID{height{c.id, next.Number}, next.Hash}
-		if next.Hash = (common.Hash{}); !f.index.onlyCopy(id.segment()) {
-			next.Number = id.segment().first
-		} else if b, err := f.copyOne(c, id); errors.Is(err, errNotHeld) {
-			missed++
-		} else if err != nil {
-			return false
-		} else if missed, next.Hash = 0, b.Parent; f.index.expiry.passed(c.id, b.Time) {
-			break
-		}
-		if !f.index.isUnserved(c.id) {
-			return false
-		} else if next.Number <= lowest {
-			break
-		}
+// copyWalk goes down through the final blocks that are below end, as far as lowest.
+type copyWalk struct {
+	underWay    bool
+	lowest, end uint64
+	// next has no hash if the block above it was not to be had. missed counts such blocks in a row.
+	next   api.Block
+	missed int
+}
+
+// copyNext takes one step, and reports false if that must be tried again later.
+func (f *Filler) copyNext(c *chainFiller, w *copyWalk) bool {
+	id, expired := blockID{height{c.id, w.next.Number}, w.next.Hash}, false
+	if f.index.archived(id.segment()) {
+		w.next = api.Block{Number: id.segment().first}
+	} else if b, err := f.copyOne(c, id); errors.Is(err, errNotHeld) {
+		w.next.Hash, w.missed = common.Hash{}, w.missed+1
+	} else if err != nil {
+		return false
+	} else {
+		w.next.Hash, w.missed, expired = b.Parent, 0, f.index.expiry.passed(c.id, b.Time)
 	}
+	w.underWay = w.next.Number > w.lowest && w.missed < maxHole && !expired
+	w.next.Number--
 	return true
 }
 
@@ -89,7 +91,9 @@ func (f *Filler) copyOne(c *chainFiller, id blockID) (Block, error) {
 	}
 	id = f.index.resolve(id)
 	b, held := f.index.header(id)
-	if !held {
+	if held {
+		f.copyPace.pay(f.ctx, lookupCost)
+	} else {
 		got, err := f.fromAnyPeer(id)
 		if f.copyPace.pay(f.ctx, max(got.cost, peerCost(0))); err != nil {
 			return b, err

@@ -51,7 +51,7 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	}
 	survey.Holds = func() []*diagnosis.Hold {
 		// Without a quorum nothing rises, and no chain is to blame.
-		if !survey.Self.Ready {
+		if v.problem() != "" {
 			return make([]*diagnosis.Hold, len(chains))
 		}
 		return diagnosis.Trace(state, f, status, time.Now())

@@ -29,10 +29,10 @@ func (b Branch) Fork(fresh []ethrpc.Header, agreed Agreed) Branch {
 
 func (b Branch) forkedBelow(agreed Agreed) bool { return b.forked && b.Head().Number < agreed.Final }
 
-// rivalOfFinal names the fork. Each validator first saw it at another block, so the
-// one that the chain has been told to leave is preferred, or it would be told again and again.
+// rivalOfFinal names the fork. Each validator first saw it at another block, so the one that the chain has been told to
+// leave is preferred, or it would be told again and again. If the branch does not reach down to that, it may be another fork.
 func (b Branch) rivalOfFinal(agreed Agreed) api.Block {
-	if owed := agreed.Owed; owed != nil && (b.Has(owed.FirstReplaced) || owed.FirstReplaced.Number < b.first) {
+	if owed := agreed.Owed; owed != nil && b.Has(owed.FirstReplaced) {
 		return owed.FirstReplaced
 	}
 	return b.At(b.first)

@@ -37,6 +37,7 @@ func TestSimulation(t *testing.T) {
 			"logged: agreed log: starting over: no voter has a quorum, and all must stop for a bootstrap",
 			"notice: abandoned", "notice: voided", "fault: records are held", "fault: a log reappears", "path: a check is held", "path: a block's links are declared",
 			"path: a block that a notice rolled back returns", "path: a chain is added", "path: the voters change", "path: a backup is restored",
+			"path: the horizons are small", "fault: one validator alone reads a chain",
 		}
 		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults) {
 			wanted = append(wanted, "fault: "+f.name)

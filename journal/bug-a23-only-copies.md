@@ -1,0 +1,22 @@
+# A23: a dead chain's finalized logs were lost for good
+
+**How it showed.** A chain had died. Its last final logs were deleted when other chains filled the disk's budget, even with an archive, which takes only whole segments.
+Or every disk was replaced in turn, each once the one before was ready. A sound block that consumed one of those logs then became invalid.
+
+**Cause.** The log index was treated as a cache. Once a chain's nodes are gone, it is the only copy of whatever the archive lacks.
+
+**Cure.** A chain is *unserved* if it is abandoned, or if none of its nodes answers. `internal/logindex/onlycopy.go` has the rules for such a chain.
+
+- Its segments make room for nothing, unless the archive has them. That holds with no archive too.
+- Each validator copies from its peers all the final blocks that they have of it. It steps over a hole of up to 255 blocks, where the backfill would stop.
+- A validator that has just started is not ready until it has done so. It answers meanwhile. Once it has been ready, no chain's death makes it unready.
+- `belay members replace` refuses a new voter that is still copying.
+
+**Tests.** `TestADeadChainsLastFinalLogsOutlastTheDisksBudget`, `TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs`, `TestANewDiskIsReadyOnlyWithTheLogsOfAChainThatIsDeadAndNotAbandoned`,
+`TestNoVoterIsReplacedByOneThatLacksADeadChainsLogs`, `TestTheOnlyCopyOfADeadChainMakesRoomForNothing` and `TestANewDiskCopiesAllThatThePeersHaveOfADeadChain`.
+
+**Cost.** A dead chain keeps its part of the budget until it returns, or is retired and expires. While a validator hears no chain's nodes and its budget is full, it writes no new block to disk.
+While a chain is unserved, `/readyz` comes later after each start: by the pacing, 1.5 s for a week of 2 s blocks that the disk has, and at least a minute for a week that it must copy.
+Validators have a new request between them, `GET /history/copying`.
+
+**What it does not cover.** Logs that had left every disk while the chain was alive, with no archive, and the loss of every disk at once: the archive still lacks the last 255 blocks or fewer.
