@@ -3,7 +3,9 @@ package s3test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -65,8 +67,9 @@ func Start(t testing.TB) *Server {
 }
 
 // freeAddress is on a loopback address that connections do not come from, so none takes the port while the server is down.
+// Each server has its own, or two that start together could be given one port, and a test would use the other's bucket.
 func freeAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.3:0")
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.3.%d.%d:0", rand.IntN(256), 1+rand.IntN(254)))
 	if err != nil {
 		t.Fatal(err)
 	}
