@@ -12,8 +12,8 @@ Or every disk was replaced in turn, each once the one before was ready. A sound 
 - A validator that has just started is not ready until it has done so. It answers meanwhile. Once it has been ready, no chain's death makes it unready.
 - `belay members replace` refuses a new voter that is still copying.
 
-**Tests.** `TestADeadChainsLastFinalLogsOutlastTheDisksBudget`, `TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs`, `TestANewDiskIsReadyOnlyWithTheLogsOfAChainThatIsDeadAndNotAbandoned`,
-`TestNoVoterIsReplacedByOneThatLacksADeadChainsLogs`, `TestTheOnlyCopyOfADeadChainMakesRoomForNothing` and `TestANewDiskCopiesAllThatThePeersHaveOfADeadChain`.
+**Tests.** `TestADeadChainsLastFinalLogsOutlastTheDisksBudget`, `TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs`, `TestNewDisksAndNewVotersCopyTheLogsOfAChainThatIsDeadAndNotAbandoned`,
+`TestTheOnlyCopyOfADeadChainMakesRoomForNothing` and `TestANewDiskCopiesAllThatThePeersHaveOfADeadChain`.
 
 **Cost.** A dead chain keeps its part of the budget until it returns, or is retired and expires. While a validator hears no chain's nodes and its budget is full, it writes no new block to disk.
 While a chain is unserved, `/readyz` comes later after each start: by the pacing, 1.5 s for a week of 2 s blocks that the disk has, and at least a minute for a week that it must copy.

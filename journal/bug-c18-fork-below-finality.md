@@ -11,4 +11,4 @@ From there the gate treats it like any other rival. The order names a block of t
 **Tests.** `TestAChainThatForksBelowItsFinalizedHeadIsSentBack`, `TestAForkBelowFinalityIsToldOnceThoughItsNodesShowDifferentHeads`, and `TestANodeThatIsBehindFinalityShowsNoFork`, which guards against a false notice.
 
 **Cost.** A validator must see the fork grow, which may take one block time after it starts. The chain is told again when it can no longer be seen to be on the block that it was told to leave:
-after a restart, and after each 256 blocks. An optional field in a head, `Forked`. A fork at a height whose final block no validator, archive or node has any more is still taken for a node that is behind.
+about once in 256 blocks. An optional field in a head, `Forked`. A fork at a height whose final block no validator, archive or node has any more is still taken for a node that is behind.

@@ -15,10 +15,10 @@ import (
 // Forked reports whether the branch is one that [Branch.Fork] gave.
 func (b Branch) Forked() bool { return b.forked }
 
-// Fork returns the branch after its node has built some blocks on its head, of which the newest, given first, is a rival of a final block.
+// Fork returns a forked branch that ends in some rivals of final blocks, given newest first. If b is forked already, they are built on it.
 func (b Branch) Fork(fresh []ethrpc.Header, agreed Agreed) Branch {
 	if !b.forked {
-		b, fresh = Branch{first: fresh[0].Number, forked: true}, fresh[:1]
+		b = Branch{first: fresh[len(fresh)-1].Number}
 	}
 	b = Branch{first: b.first, headers: slices.Clip(b.headers), forked: true}
 	for _, h := range slices.Backward(fresh) {

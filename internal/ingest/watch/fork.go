@@ -26,7 +26,30 @@ func (p *poller) followFork(ctx context.Context, last verdict.Branch, head ethrp
 	if fresh[len(fresh)-1].Parent != from.Hash {
 		return last, false, nil
 	}
+	if !last.Forked() {
+		fresh = p.rivalsUnder(ctx, head)
+	}
 	return last.Fork(fresh, agreed), true, nil
+}
+
+// rivalsUnder returns a fork's head, and its latest blocks before that, newest first. Other
+// nodes and validators may have found the fork at any of those, and the chain is to be told only once.
+func (p *poller) rivalsUnder(ctx context.Context, head ethrpc.Header) []ethrpc.Header {
+	rivals := []ethrpc.Header{head}
+	for want := 1; len(rivals) < maxAncestors/2; want = min(4*want, maxAncestors/2) {
+		lowest := rivals[len(rivals)-1]
+		older, _ := p.node.Ancestors(ctx, lowest, int(min(uint64(want), lowest.Number))) // With fewer, it may be told twice.
+		for _, h := range older {
+			if !p.rivalsFinal(h.Block()) {
+				return rivals
+			}
+			rivals = append(rivals, h)
+		}
+		if len(older) == 0 {
+			break
+		}
+	}
+	return rivals
 }
 
 // rivalsFinal reports whether another block is known to be final at a block's height. One that
