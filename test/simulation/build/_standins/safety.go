@@ -4,9 +4,9 @@ import "github.com/meridian-network/belay/test/simulation/sched"
 
 var (
 	goneBlocksKept uint64
-	maxBacklog uint64
-	rewindsKept int
-	pieceEdges int
+	maxBacklog     uint64
+	rewindsKept    int
+	pieceEdges     int
 )
 
 func init() {

@@ -1,9 +1,20 @@
 package verdict
 
-import "github.com/meridian-network/belay/test/simulation/sched"
+import (
+	"time"
+
+	"github.com/meridian-network/belay/test/simulation/sched"
+)
+
+// A simulated time has only the monotonic clock's reading.
+func wallSince(then, now time.Time) time.Duration {
+	return sched.Host[interface {
+		WithStalls(time.Duration) time.Duration
+	}]().WithStalls(min(now.Sub(then), time.Hour))
+}
 
 var (
-	maxNewBlocks uint64
+	maxNewBlocks      uint64
 	branchSlackBlocks uint64
 )
 
