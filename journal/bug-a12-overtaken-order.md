@@ -4,7 +4,7 @@
 
 **Cause.** Only a head from the chain's nodes ends an order.
 
-**Cure.** No order is served whose block to rebuild on is below the chain's cross-safe head (`Chain.Order`). The core keeps it, so it is served again if that head falls.
+**Cure.** No order is served whose block to rebuild on is below the chain's cross-safe head (`State.Order`). The core keeps it, so it is served again if that head falls.
 
 **Tests.** `TestNoChainIsToldToRebuildBelowItsFinalizedHead` and `TestNoChainIsToldToRebuildBelowItsCrossSafeHead`.
 

@@ -8,7 +8,7 @@ import (
 )
 
 func (m *model) addChain(anchor *block) {
-	m.chains = append(m.chains, modelChain{top: anchor, stale: m.unconfirmed, behind: m.unconfirmed})
+	m.chains = append(m.chains, modelChain{top: anchor, stale: m.stale, behind: m.stale})
 	*m.of(anchor) = facts{seen: true, canonical: true, read: true, shown: true, digested: true}
 }
 
@@ -31,7 +31,7 @@ func (m *model) seeHead(tip *block) {
 	c.abandoned = nil
 	if m.strayedAt(tip) != nil {
 		m.show(tip, false)
-		c.stale = c.stale && m.stale
+		c.stale = c.stale && m.stale || c.uncompared
 		return
 	}
 	unshown := m.clone()
@@ -50,7 +50,7 @@ func (m *model) seeHead(tip *block) {
 	for _, b := range top.path()[c.top.number+1:] {
 		m.join(b)
 	}
-	c.stale, c.announced = false, c.announced.without(func(a *announcement) bool {
+	c.stale, c.announced = c.uncompared, c.announced.without(func(a *announcement) bool {
 		final := m.final(tip.chain)
 		return a.last.number <= final || top.extends(a.first) && a.first.number >= final && top.number > a.last.number
 	})
