@@ -20,3 +20,8 @@ While a chain is unserved, `/readyz` comes later after each start: by the pacing
 Validators have a new request between them, `GET /history/copying`.
 
 **What it does not cover.** Logs that had left every disk while the chain was alive, with no archive, and the loss of every disk at once: the archive still lacks the last 255 blocks or fewer.
+
+## Tests that were replaced
+
+`TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` made its 10,000 blocks at once. Under the race detector on 2 cores they were not finalized in a minute, so the story never began.
+It now finalizes them a hundred at a time. The blocks, the faults and the assertions are the same.
