@@ -60,12 +60,7 @@ func (c *chain) firstOutside(cut Cut, low, high uint64) (first uint64, found boo
 		fit := sort.Search(int(matched-low-1), func(k int) bool { return outside(low + 1 + uint64(k)) })
 		return low + 1 + uint64(fit), true
 	}
-	for n := matched + 1; n <= high; n++ {
-		if outside(n) {
-			return n, true
-		}
-	}
-	return 0, false
+	return c.unmatched.find(matched, high, func(u *unmatched) bool { return cut.escape(u.reach) >= 0 })
 }
 
 // Support returns the smallest consistent cut that holds a live block: all that
@@ -100,8 +95,15 @@ func (s *State) ceiling(c *chain, level api.Level) uint64 {
 }
 
 // level returns the cut at a level, given the heads of the level below.
-func (s *State) level(level api.Level) Cut {
+func (t *step) level(level api.Level) Cut {
+	s := t.State
 	cut := s.cutOf(func(c *chain) uint64 { return s.ceiling(c, level) })
+	next := lowering{ceiling: slices.Clone(cut), result: cut, serials: make([]uint64, len(cut))}
+	for i, height := range cut {
+		next.serials[i] = s.chains[i].at(height).Serial
+	}
+	s.lowered[level].keepStuck(s, cut, next.serials)
+	s.lowered[level] = next
 	floor := s.cutOf(func(c *chain) uint64 { return c.Heads[level] })
 	if cut.escape(floor) >= 0 {
 		floor = s.cutOf((*chain).final)
