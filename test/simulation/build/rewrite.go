@@ -7,6 +7,7 @@ import (
 	"go/parser"
 	"go/token"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -118,6 +119,10 @@ func (r *rewriter) twin(n ast.Node) string {
 		if r.replaced[nameOf(n)] {
 			return r.between(n.Pos(), n.Name.Pos()) + "original" + splice[ast.Node](r, n.Name.Pos(), n.End(), signatureAndBody(n)...)
 		}
+	case *ast.GenDecl:
+		if n.Tok == token.CONST {
+			return identifier.ReplaceAllStringFunc(splice(r, n.Pos(), n.End(), n.Specs...), r.original)
+		}
 	case *ast.ValueSpec:
 		if r.replaced[n.Names[0].Name] {
 			return "original" + r.between(n.Names[0].Pos(), n.End())
@@ -127,6 +132,16 @@ func (r *rewriter) twin(n ast.Node) string {
 		return r.scheduledTwin(n)
 	}
 	return ""
+}
+
+var identifier = regexp.MustCompile(`\.?\w+`)
+
+// original gives a name as a constant must use it: one that a variable has replaced would be no constant.
+func (r *rewriter) original(name string) string {
+	if r.replaced[name] && !token.IsExported(name) {
+		return "original" + name
+	}
+	return name
 }
 
 func signatureAndBody(f *ast.FuncDecl) []ast.Node {
