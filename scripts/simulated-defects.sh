@@ -101,7 +101,7 @@ defect 'Only the first two validators look at a block' ingest/digest/planner.go 
 defect 'A match with a forgotten block counts as final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' 'alone reads'
 
 # What the simulation does not find. journal/simulation.md says why.
-tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'admittedAt, index)' '0*admittedAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
+tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
 tested 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict TestSupportIsNotReusedForAnotherStateOrForLong
 tested 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' '' \
 	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused

@@ -2,9 +2,11 @@ package protocol_test
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 // confirmer runs the real read barrier over a simulated validator's log.
@@ -20,12 +22,7 @@ type question struct {
 }
 
 func newConfirmer(v *validator) confirmer {
-	admission := func() (generation, index uint64) {
-		if view := v.engine.View(); view.Serving {
-			return view.Roster.Generation, view.AdmittedAt
-		}
-		return 0, 0
-	}
+	admission := func() protocol.Admission { return v.engine.View().Admission() }
 	send := func(to string, m cluster.BarrierMessage) {
 		v.carry(v.name, to, func(other *validator) {
 			other.step(func(now time.Time) { other.barrier.Receive(now, v.name, m) })
@@ -75,4 +72,26 @@ func (v *validator) confirm() {
 		}
 		return s != nil
 	})
+}
+
+// The read barrier rests on this. A majority with a voter's replaced process in it must also have one that knows of the new process.
+func TestAVoterServesOnlyOnceEveryMajorityKnowsItsProcess(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, 3+int(seed%2)*2, 0)
+		start(w.validators...)
+		w.awaitServing(w.validators...)
+		w.lossRate, w.maxDelay = 0.1, 20*ms
+		v, others := w.validators[0], w.validators[1:]
+		v.losePower()
+		start(v)
+		w.awaitServing(v)
+		unaware := slices.DeleteFunc(slices.Clone(others), func(other *validator) bool {
+			view := other.engine.View()
+			return !view.Serving || view.Roster.Named(v.name).ID == v.engine.View().ID
+		})
+		if 2*(len(unaware)+1) > len(w.validators) {
+			w.fail("%d voters would make a majority with the process that %s has replaced", len(unaware), v.name)
+		}
+	}
 }
