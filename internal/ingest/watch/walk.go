@@ -18,6 +18,9 @@ const (
 // branch returns the branch that ends in a header. If that cannot be read in time, and the node has left a live block, it
 // ends at that block's rival instead. A rollback needs no more, and the rest is read once the rollback is agreed.
 func (p *poller) branch(ctx context.Context, last verdict.Branch, head ethrpc.Header, agreed verdict.Agreed) (verdict.Branch, error) {
+	if fork, forked, err := p.followFork(ctx, last, head, agreed); forked || err != nil {
+		return fork, err
+	}
 	if branch, ok := last.Graft([]ethrpc.Header{head}, 0, agreed); ok {
 		return branch, nil
 	}
