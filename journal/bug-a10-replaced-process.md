@@ -12,3 +12,13 @@ Any majority has one of them, whose mark makes the asker catch up, and so drop t
 `TestAVoterServesOnlyOnceEveryMajorityKnowsItsProcess` holds the real engine to what the second part rests on.
 
 **Cost.** A reply uses a field that was empty. When a member joins, questions wait until their validator has applied that entry, as they do for any record.
+
+## What an independent review found
+
+Two of three voters were paused, and started at new addresses on copies of their folders. With the third they began a new history, and acknowledged a halt. The first processes woke, and said valid.
+They heard the third voter, and ignored it, as a cluster with a leader gave way to nothing. Their streams could also take the place of their namesakes', and the third voter then left the later history to join them.
+
+A bootstrap needs every voter's report. So a voter that hears of a running history which follows its own, and has its name among the voters, was started twice. It now stops. And no member leaves its history for one that it follows.
+`TestAVoterThatWasStartedTwiceStopsWhenItHearsOfTheLaterHistory` and `TestAVoterDoesNotGoBackToAHistoryThatWakes` show each.
+
+**The open bug A10-most-voters** is the time until they hear it. To each other they are a majority that has slept while the third is down, and that must answer. The two worlds look the same.

@@ -15,3 +15,11 @@ The stories `TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched` and `TestA
 **Cost.** The log is read once more at each start. A revocation is still lost if every folder and memory file that knew of it is.
 
 **The open bug A-move-notices.** A cluster at baa0000 must move by backup and restore, and a restore forgets the notices. Its backup holds records and not notices, so this version cannot be sure to give the same ones again.
+
+## What an independent review found
+
+It recorded what baa0000 agreed in seeds of its own simulation, and applied those records with this version. Of the first 60 logs, 6 came out differently.
+At baa0000 an abandoned chain's blocks fell as they lost their batch, and now that takes a record of its own. So they stayed, and most later records were refused as stale. The move lost falls, heads and an operator's readmit.
+
+A restore now applies an earlier version's records with that one old rule. The logs then give the same heads and the same count of notices, record by record.
+`TestAMoveFromBaa0000KeepsWhatFollowedAnAbandonedChainsLostBatch` keeps one of them.

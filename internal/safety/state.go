@@ -85,14 +85,22 @@ type step struct {
 	astray api.Block
 	// unixMilli is the record's date, or zero if it has none.
 	unixMilli uint64
+	// earlier says that the record is from a log of baa0000; see [State.ApplyEarlier].
+	earlier bool
 }
 
 // Apply returns the state after a record. If the record is refused, it returns s
 // itself and the reason. As s is untouched either way, Apply also serves to ask
 // whether a record is worth appending.
-func (s *State) Apply(record Record) (*State, error) {
+func (s *State) Apply(record Record) (*State, error) { return s.apply(record, false) }
+
+// ApplyEarlier is Apply for a record that baa0000 wrote. There an abandoned chain's blocks fell as they lost their batch, with no [Fall].
+// Left standing, they would make every later record stale, and an operator's voids and readmits with them.
+func (s *State) ApplyEarlier(record Record) (*State, error) { return s.apply(record, true) }
+
+func (s *State) apply(record Record, earlier bool) (*State, error) {
 	t := s.begin()
-	t.forgotten = nil
+	t.forgotten, t.earlier = nil, earlier
 	if dated, ok := record.(*Dated); ok {
 		record, t.unixMilli = dated.Record, dated.UnixMilli
 	}

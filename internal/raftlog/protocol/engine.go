@@ -87,6 +87,8 @@ type Engine struct {
 
 	requests    map[RequestID]*request
 	lastRequest RequestID
+	// followed is the last generation whose log held all that the validator had applied, or 0 if nothing follows the log.
+	followed uint64
 }
 
 // New returns the engine of a validator that has just started, with the state on its disk.

@@ -115,18 +115,24 @@ func (e *Engine) take(m Membership) {
 }
 
 // learnFrom takes the membership of a voter's status, if it is the later.
-func (e *Engine) learnFrom(theirs Membership) {
-	ours := e.state.Membership
+func (e *Engine) learnFrom(s *Status) {
+	ours, theirs := e.state.Membership, s.Membership
 	if !theirs.laterThan(ours) {
 		return
 	}
 	if m := e.member; m != nil && m.admitted() && theirs.History.Name != ours.History.Name && theirs.History.Name != m.generation {
-		if e.led() {
-			return // A cluster that serves is replaced by nothing.
+		if e.led() && !s.startedWith(e.cfg.Name) {
+			return // A cluster that serves is replaced by no disk.
 		}
 		e.stop("a voter knows of a later history")
 	}
 	e.take(theirs)
+}
+
+// startedWith reports whether a validator runs in the generation that began its history, and has a voter of that name.
+// A bootstrap needs every voter's report. So if that voter is still in an earlier history, it was started twice.
+func (s *Status) startedWith(voter string) bool {
+	return s.Role != Waiting && s.Generation == s.Membership.History.Name && s.Membership.HasVoter(voter)
 }
 
 // awaitsItsRestore reports whether this voter holds a restored log that it would lose by following a guide.

@@ -65,7 +65,7 @@ func (e *Engine) hear(name string, s *Status) {
 	}
 	p.status, p.heardAt, p.beat, e.news = s, e.now, s.Beat, true
 	if e.trusts(name) || e.configured(name) && !e.followsRemovalOf(name) {
-		e.learnFrom(s.Membership)
+		e.learnFrom(s)
 	}
 }
 

@@ -84,6 +84,9 @@ func (e *Engine) sendRequest(id RequestID) {
 	if m == nil || !m.serving || e.nameOf(m.state.Lead) == "" || r.sentTerm == m.term && e.now.Sub(r.sentAt) < resendTimeouts*e.cfg.Timeout {
 		return
 	}
+	if r.proposal != nil && e.followed != 0 && e.followed != m.generation {
+		return // It may have been drawn from entries that this generation has lost.
+	}
 	r.sentAt, r.sentTerm = e.now, m.term
 	switch {
 	case r.proposal == nil:
