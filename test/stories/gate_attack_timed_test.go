@@ -3,7 +3,6 @@
 package stories
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -157,18 +156,14 @@ func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
 
 // A partition swallows the requests to settlement, in which A1 is posted. It has healed when A leaves A1.
 func TestAttackARequestThatAPartitionSwallowedIsNoOutage(t *testing.T) {
-	for _, lead := range []time.Duration{100, 600} {
-		t.Run(fmt.Sprint(int(lead), " ms"), func(t *testing.T) {
+	for _, lasts := range []time.Duration{5500, 6000, 6500, 7000} {
+		t.Run(fmt.Sprint(int(lasts), " ms"), func(t *testing.T) {
 			n := newNetwork(t)
 			v := n.configure("validator-0")
 			var parted atomic.Bool
-			swallowed := make(chan time.Time, 1000)
-			v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, func(w http.ResponseWriter, request, reply []byte) {
+			v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, func(w http.ResponseWriter, _, reply []byte) {
 				if parted.Load() {
-					if bytes.Contains(request, []byte(chaintest.Heads)) {
-						swallowed <- time.Now()
-					}
-					sleep.For(t.Context(), 3*time.Second)
+					sleep.For(t.Context(), time.Minute)
 					return
 				}
 				_, _ = w.Write(reply)
@@ -177,9 +172,7 @@ func TestAttackARequestThatAPartitionSwallowedIsNoOutage(t *testing.T) {
 			v.start().shows("cross-unsafe", b1)
 			parted.Store(true)
 			n.S.Add(post(a1), post(b1))
-			for began := time.Now(); (<-swallowed).Sub(began) < 5500*time.Millisecond; {
-			}
-			time.Sleep(lead * time.Millisecond)
+			time.Sleep(lasts * time.Millisecond)
 			parted.Store(false)
 			replace(a1)
 			v.shows("cross-safe", b1)
