@@ -101,6 +101,19 @@ func (n *Node) Header(ctx context.Context, hash common.Hash) (Header, error) {
 	return n.headerByHash(ctx, hash)
 }
 
+// AgreeOnAbsence reports whether an error of [Chain.Header] holds the word of enough nodes to agree that they lack the block.
+func (c *Chain) AgreeOnAbsence(err error) bool {
+	lacking := 0
+	if all, joined := err.(interface{ Unwrap() []error }); joined { //nolint:errorlint // It has one error for each node.
+		for _, one := range all.Unwrap() {
+			if errors.Is(one, ErrNotFound) {
+				lacking++
+			}
+		}
+	}
+	return lacking >= c.Nodes().Config.MustAgree()
+}
+
 func (n *Node) headerByHash(ctx context.Context, hash common.Hash) (Header, error) {
 	began := time.Now()
 	header, err := n.header(ctx, hash.Hex())

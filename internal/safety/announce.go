@@ -40,11 +40,19 @@ func (t *step) reviewAnnouncements() {
 				if c.has(r.First) {
 					c.Revision++ // A Rewind may be on its way.
 				}
-			case c.reportedGone(r.First) && !c.mayBePosted(r.First):
+			case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
 				c.keep(r)
 			}
 		}
 	}
+}
+
+// worthReviewing spares other records a search of a chain's batches, of which thousands may wait behind a conflict.
+// After the last record an announcement was still waiting, so it goes on waiting unless its block or those batches have changed.
+func (t *step) worthReviewing(i int, r Rewind) bool {
+	was, c := &t.before.chains[i], &t.chains[i]
+	same := c.batches == was.batches && c.Taken == was.Taken && c.unread == was.unread
+	return !same || !was.reportedGone(r.First) || !slices.Contains(was.waiting, r)
 }
 
 func (c *chain) stopWaiting(r Rewind) {
@@ -80,6 +88,26 @@ func (c *chain) unannounced(h *Head, shared, count int) int {
 		}
 	}
 	return count
+}
+
+func (c *chain) announced(number uint64) bool {
+	return len(c.waiting) > 0 && number > c.belowAnnounced(c.Posted)
+}
+
+// Announced reports whether a block of the branch waits to be rolled back.
+func (v Chain) Announced(number uint64) bool { return v.c.announced(number) }
+
+// Announced returns the first such block of each chain that has any, by the chain's index.
+func (s *State) Announced() (first map[int]uint64) {
+	for i := range s.chains {
+		if c := &s.chains[i]; c.announced(c.top()) {
+			if first == nil {
+				first = map[int]uint64{}
+			}
+			first[i] = c.belowAnnounced(c.Posted) + 1
+		}
+	}
+	return first
 }
 
 // Announcements returns the announcements that wait for settlement, oldest first. The caller must not change them.

@@ -117,7 +117,7 @@ func (h *harness) observeLostBatch(first *block) observation {
 		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Newest: h.state.Newest(), Abandon: notice},
 		stale: func() bool {
 			c := m.chains[chain]
-			return c.abandoned == nil || c.abandoned != abandoned || c.grown > joins || m.upsets != settlement || m.lostItsBatch(chain) != first
+			return c.abandoned == nil || c.abandoned != abandoned || c.grown > joins || m.upsets != settlement || m.lostItsBatch(chain) != first || m.mayHaveBeenFinal(first)
 		},
 		event: func() { m.rollBack(first.parent, api.CauseAbandoned) },
 	}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -17,11 +18,15 @@ type Config struct {
 	Voters []config.Voter
 	// Timeout is how long voters wait for a silent leader. Every other wait is a multiple of it.
 	Timeout time.Duration
+	// MaxMembers bounds the roster. Only tests set it.
+	MaxMembers int
 	// ReaderMay reports whether a reader may append a record.
 	ReaderMay func(record []byte) bool
 	Random    *rand.Rand
 	Logger    *slog.Logger
 }
+
+func (c Config) maxMembers() int { return cmp.Or(c.MaxMembers, maxMembers) }
 
 // TickInterval is how often [Engine.Tick] must be called.
 func (c Config) TickInterval() time.Duration { return c.Timeout / 10 }
@@ -37,6 +42,8 @@ type State struct {
 	// Restored is the operator's word that this voter's log may bootstrap the cluster,
 	// though most voters have none. It is cleared likewise.
 	Restored bool
+	// Memory may also be kept elsewhere, where it outlasts the disk.
+	Memory Memory `json:",omitzero"`
 }
 
 // Effects are what an engine asks of its shell.
@@ -177,13 +184,6 @@ func (e *Engine) decide() {
 		e.resendRequests()
 	}
 	e.sendStatus()
-}
-
-// learn takes a membership that is known to be agreed, if it is newer.
-func (e *Engine) learn(m Membership) {
-	if m.Version > e.state.Membership.Version {
-		e.state.Membership, e.disk.stateChanged, e.news = m, true, true
-	}
 }
 
 func (e *Engine) enter(stage string) {

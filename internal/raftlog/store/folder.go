@@ -5,7 +5,7 @@
 //	draft-*   files that are being written, to be renamed to one of those
 //
 // The log is one file, so that a copy taken at any moment is a valid log, only older.
-// It is read only for a bootstrap or a recovery, and is never appended to after a restart.
+// It is used only for a bootstrap or a recovery, and is never appended to after a restart.
 package store
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
@@ -56,7 +57,7 @@ type Folder struct {
 
 // Open locks a folder, and changes nothing in it. It refuses one that belongs to another owner.
 func Open(path string, owner Owner, logger *slog.Logger) (*Folder, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MkdirAll(path); err != nil {
 		return nil, err
 	}
 	handle, err := os.Open(path)
@@ -110,6 +111,12 @@ func (f *Folder) has(name string) bool {
 
 // HasLog reports whether the folder has a log, whole or not.
 func (f *Folder) HasLog() bool { return f.has(logFile) }
+
+// Outdated reports whether the folder's log was written by an earlier version.
+func (f *Folder) Outdated() bool {
+	file, _ := os.ReadFile(filepath.Join(f.path, logFile)) // [Folder.Load] reports an error, if the log is needed.
+	return outdated(file)
+}
 
 // Used reports whether a validator has had this folder before.
 func (f *Folder) Used() bool { return f.HasLog() || f.has(stateFile) || f.has(etcdFile) }

@@ -1,15 +1,18 @@
 package validator
 
 import (
+	"context"
 	"fmt"
 	"net"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
 func doorOptions(*config.Config) (rpc.Options, error) { return rpc.Options{}, nil }
@@ -19,6 +22,13 @@ func listen(addresses ...string) ([]net.Listener, error) {
 }
 
 func closeAll([]net.Listener) {}
+
+// The file is read twice before it counts.
+func (v *Validator) keepRereadingVoters(ctx context.Context) {
+	for sleep.For(ctx, 2*rereadPace) {
+		v.log.Configure(sched.Host[interface{ ConfiguredVoters() []config.Voter }]().ConfiguredVoters())
+	}
+}
 
 // Diverge spoils the state, as a flipped bit would.
 func (v *Validator) Diverge() {
