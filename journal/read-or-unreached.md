@@ -33,7 +33,7 @@ Each of these can lead to a record that cannot be taken back. The quotations are
 | Timer | Leads to | What demands it |
 |---|---|---|
 | 8 s of a low head | a rollback | "That is a rollback, whatever the truth." |
-| 3 s in which no validator reaches settlement, or 0.5 s after a low head | a rollback | "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted", and that rollback's clock does not stop. |
+| 3 s in which no validator reaches settlement, or 0.5 s once most of the 10 s are gone | a rollback | "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted", and that rollback's clock does not stop. |
 | 1 s before nodes are asked | any notice | A healthy node "has shown every block that was published over 1 s ago". |
 | 50 ms of a rival | a rollback | None. It only delays a notice that is proven. |
 | Four block times of one head | an outage, or an abandon | The definition of *frozen*. |
@@ -72,6 +72,11 @@ It attacked these rules with real processes. The tests are in `test/stories/gate
 | A consumer that came after its source had gone back fell. | It was linked while the announcement waited. | Such a block waits, and only the nodes can refute it, as after a notice. |
 | A rollback was never reported while settlement was 1.1 s away. | Its node counted as reached, and its replies were too old to record. | Settlement's replies may be older by the distance of their node. |
 | A rollback was never reported after settlement broke its finality. | Its nodes counted as reached, and can never be recorded. | They do not count. |
+| A posted block was rolled back just after a partition from settlement had healed. | "Unreached" rested on a request that the partition had swallowed. | It needs one that was sent after the drop, and failed. A node that hangs is tried afresh four times a second. |
+| The same, after a pause of 0.9 s. | The pause counted as an outage. | Only time in which the validator ran counts, and no request that spans a pause. |
+| A low head that had risen for 0.9 s was reported. | One voter was paused and missed that, and the others took its date. | Whoever saw the node higher outweighs whoever did not. |
+| One liar beside a dead node of settlement held a rollback for good. | It seemed healthy for a moment in each second. | A node that was behind in the last second is not. |
+| A rival that came after a long wait was late if settlement then failed. | It was given the full 3 s to come back. | It gets the 0.5 s of a low head. |
 
 ## Tests that were replaced
 

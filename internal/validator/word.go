@@ -128,8 +128,9 @@ func (v *Validator) getJSON(ctx context.Context, url string, into any) error {
 // keepListening times for how long settlement has been out of this validator's reach.
 func (f *following) keepListening(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+		tried := f.settlement.Tried(time.Now())
 		reaches := f.settlement.Reaches(time.Now())
-		f.listener.with(func(l *verdict.Listener, now time.Time) { l.Look(reaches, now) })
+		f.listener.with(func(l *verdict.Listener, now time.Time) { l.Look(reaches, tried, now) })
 	}
 }
 

@@ -14,9 +14,11 @@ import (
 // maxDrops bounds how many depths of one chain wait at once. Each has its own wait, or a chain could put a notice off by going ever deeper.
 const maxDrops = 16
 
-// drop is the proof that a chain has dropped its blocks from About up. A dip's is overdue.
+// drop is the proof that a chain has dropped its blocks from About up.
 type drop struct {
 	Suspicion
+	// dip is set if the proof is a low head, and not a rival.
+	dip bool
 	// The nodes were seen to lack the block without a break from Since to last.
 	last time.Time
 	// samples has [safety.State.Newest] as it changed in that time, oldest first.
@@ -51,12 +53,12 @@ func (d *drop) newest(unposted time.Time) uint64 {
 func (l *look) dropped() (deepest *drop) {
 	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return !l.holds(d) })
 	if first := l.replacedFrom(l.agreed.Posted + 1); first != (api.Block{}) && l.proven(&l.absent, l.nodes) {
-		l.noteDrop(Suspicion{About: first, Since: l.now})
+		l.noteDrop(Suspicion{About: first, Since: l.now, overdue: l.rivalCameLate()}, false)
 	}
 	shown, _ := l.nodes.Concurred(l.agreed, Lately(l.now))
 	rises := l.agreed.risesTo(shown)
 	if !rises {
-		l.noteDrop(l.dip())
+		l.noteDrop(l.dip(), true)
 	}
 	for _, d := range l.drops {
 		// Replicas that have built on the block are about to make a low head harmless.
@@ -68,15 +70,23 @@ func (l *look) dropped() (deepest *drop) {
 	return deepest
 }
 
+// rivalCameLate reports whether most of the cascade's time went on a sign of life, or on a low head before the rival.
+func (l *look) rivalCameLate() bool {
+	return l.now.Sub(l.absent.Since) > overdueAfter || l.nodes.deciding(l.nodes.Agree).Concur(lastReplies, func(r *Reading) bool {
+		k := len(r.earlier) - 1
+		return k >= 0 && r.earlier[k].behind && r.stay.shown.Sub(r.earlier[k].shown) > overdueAfter
+	})
+}
+
 // noteDrop begins the wait for settlement, unless those blocks have one already.
-func (l *look) noteDrop(proven Suspicion) {
+func (l *look) noteDrop(proven Suspicion, dip bool) {
 	covers := func(d *drop) bool { return d.About.Number <= proven.About.Number && d.last.Equal(l.now) }
 	if proven.Since.IsZero() || slices.ContainsFunc(l.drops, covers) {
 		return
 	}
 	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return l.now.Sub(d.last) > maxBreak })
 	if len(l.drops) < maxDrops {
-		d := &drop{Suspicion: proven}
+		d := &drop{Suspicion: proven, dip: dip}
 		d.lacked(l.state.Newest(), l.now)
 		l.drops = append(l.drops, d)
 	}
@@ -85,14 +95,14 @@ func (l *look) noteDrop(proven Suspicion) {
 // holds brings a drop up to date, and reports whether it is still proof.
 func (l *look) holds(d *drop) bool {
 	nodes, first, top := l.nodes.evenFrozen(), max(d.About.Number, l.agreed.Posted+1), l.agreed.Live
-	if d.overdue {
+	if d.dip {
 		nodes, top = l.nodes.deciding(l.nodes.Agree), l.agreed.Top
 	}
 	if through, any := nodes.StandsThrough(l.agreed, Lately(l.now)); any {
 		first = max(first, through+1)
 	}
 	// A rival also replaces the blocks above one that is posted, or stands. A node that is low then shows only that it is behind.
-	if first > top || d.overdue && first != d.About.Number {
+	if first > top || d.dip && first != d.About.Number {
 		return false
 	}
 	d.About = l.agreed.At(first)

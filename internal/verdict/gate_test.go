@@ -138,7 +138,7 @@ func TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing(t *testing.T) {
 		s.says(0, branch[len(branch)-1], 0)
 		record := s.says(1, branch[0], 0)
 		settlement := Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}
-		listener.Look(reaches(settlement, s.now), s.now)
+		listener.Look(reaches(settlement, s.now), s.now, s.now)
 		if settlement.Outage = OutageOf(s.now, []Testimony{listener.Testify(s.now)}, nil, 1); suspicion.Unposted(0, settlement, s.now) {
 			return
 		}

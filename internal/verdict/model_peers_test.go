@@ -26,7 +26,7 @@ func (v *validator) confer() {
 	for _, w := range v.watches {
 		w.reached = v.reachesNow(w)
 	}
-	v.listener.Look(v.watches[ofSettlement].reached, v.clock)
+	v.listener.Look(v.watches[ofSettlement].reached, v.clock, v.clock)
 	if !v.every(4 * step) {
 		return
 	}

@@ -26,10 +26,13 @@ type Settlement struct {
 
 // Outage is the word of every live validator that none of them reaches settlement. The zero Outage is no such word.
 type Outage struct {
-	// Asked is when they were asked, and Lasted for how long it had been so.
-	Asked  time.Time
-	Lasted time.Duration
+	// Asked is when they were asked, and Lasted for how long it had been so. Age is the greatest [Testimony.Age].
+	Asked       time.Time
+	Lasted, Age time.Duration
 }
+
+// tried returns the time at or after which each of them asked settlement in vain.
+func (o Outage) tried() time.Time { return o.Asked.Add(-o.Age) }
 
 // stands reports whether the agreed head stands, and with it every posted block.
 func (s Settlement) stands(w Window) bool { return s.Stands(s.Agreed.At(s.Agreed.Top), w) }
@@ -45,7 +48,8 @@ func (s *Suspicion) Unposted(chain int, settlement Settlement, now time.Time) bo
 	if s.overdue {
 		patience = overdueUnreachedLasts
 	}
-	return s.Read(settlement, now) || outage.Lasted >= patience && !outage.Asked.Before(s.settlementDue(now))
+	due := s.settlementDue(now)
+	return s.Read(settlement, now) || outage.Lasted >= patience && !outage.Asked.Before(due) && !outage.tried().Before(due.Add(-MaxLag))
 }
 
 // Read reports whether the agreed log has every batch that was on settlement at the suspicion's time.
@@ -98,7 +102,7 @@ func (s Settlement) knownAsOf() time.Time {
 	if s.Outage.Lasted < overdueUnreachedLasts {
 		return read[len(read)-s.Agree]
 	}
-	return later(read[len(read)-s.Agree], s.Outage.Asked)
+	return later(read[len(read)-s.Agree], s.Outage.tried())
 }
 
 // readAt returns the latest time at which a node was asked, and showed only blocks that are agreed.
@@ -120,7 +124,7 @@ func (s Settlement) readAt(r *Reading) (at time.Time) {
 // One that contradicts finality can never be recorded. Healthy nodes keep up with each other. So one that is honest, beside one that is dead, is not made up for by one that lies or trails.
 func Reaches(heard []*Reading, reading []api.Block, agree int, agreed Agreed) bool {
 	heard = slices.DeleteFunc(slices.Clone(heard), func(r *Reading) bool {
-		return r.stay.behind || r.Replaces(agreed.At(agreed.Final)) || r.lacks.lasts(r.Asked) && !agreed.lacks(r.Tip)
+		return r.wasBehind() || r.Replaces(agreed.At(agreed.Final)) || r.lacks.lasts(r.Asked) && !agreed.lacks(r.Tip)
 	})
 	return len(reading) >= agree || slices.ContainsFunc(heard, func(one *Reading) bool {
 		count := 0
@@ -136,6 +140,16 @@ func Reaches(heard []*Reading, reading []api.Block, agree int, agreed Agreed) bo
 		}
 		return count >= agree
 	})
+}
+
+// wasBehind reports whether a node has been below a head of its own in the last MaxLag. A liar could otherwise seem healthy for a moment, again and again.
+func (r *Reading) wasBehind() bool {
+	for s := range r.stays {
+		if s.behind || r.Asked.Sub(s.shown) > MaxLag {
+			return s.behind
+		}
+	}
+	return false
 }
 
 // keepsUpWith reports whether a node has shown any of the heads that another showed in the MaxLag before it was asked, or since.
@@ -155,9 +169,11 @@ func (r *Reading) keepsUpWith(other *Reading) bool {
 
 // Listener times for how long one validator has tried in vain to reach settlement. The zero Listener has yet to begin.
 type Listener struct {
-	// It has run without a pause from awake to looked. reached is when it, or a peer, last reached settlement.
-	awake, looked, reached time.Time
-	reaches                bool
+	// Pauses are no part of these. unreached runs from when it, or a peer, last reached settlement.
+	listened, unreached Stopwatch
+	// It has run without a pause since awake. tried is as in [Listener.Look].
+	awake, tried time.Time
+	reaches      bool
 }
 
 // Testimony is what a validator tells the others of that. It has no times, only their lengths.
@@ -166,33 +182,45 @@ type Testimony struct {
 	Reaches bool
 	// Unreached is for how long it has known of no validator that does. It has been able to tell for Listened.
 	Unreached, Listened time.Duration
+	// Age is that of the requests on which its word rests.
+	Age time.Duration
 }
 
 // Look notes whether the validator reaches settlement. It is called at least every LookPace.
-func (l *Listener) Look(reaches bool, now time.Time) {
-	if l.looked.IsZero() || Age(l.looked, now) > MaxLag {
-		l.awake = now.Add(firstContact)
+// Each node has been sent a request at tried, or later, that has been answered or has failed.
+func (l *Listener) Look(reaches bool, tried, now time.Time) {
+	if l.listened.looked.IsZero() {
+		l.unreached.Total = time.Hour
 	}
-	if l.looked, l.reaches = now, reaches; reaches {
-		l.awake, l.reached = earlier(l.awake, now), now
+	if l.paused(now) {
+		l.awake = now
+	}
+	if Age(l.listened.looked, now) > MaxLag {
+		l.listened = Stopwatch{} // Its connections may be gone.
+	}
+	l.listened.Look(now, maxLookGap)
+	l.unreached.Look(now, maxLookGap)
+	if l.tried, l.reaches = tried, reaches; reaches {
+		l.listened.Total, l.unreached.Total = max(l.listened.Total, firstContact), 0
 	}
 }
+
+func (l *Listener) paused(now time.Time) bool { return Age(l.listened.looked, now) > maxLookGap }
 
 // Hear notes a peer's testimony. That passes it on to any validator which cannot ask that peer.
 func (l *Listener) Hear(t Testimony, now time.Time) {
 	if t.Reaches {
-		l.reached = now
+		l.unreached = Stopwatch{looked: now}
 	}
 }
 
-// Testify returns what the validator has to say.
+// Testify returns what the validator has to say. A request that was under way during a pause may have failed only for that.
 func (l *Listener) Testify(now time.Time) Testimony {
-	t := Testimony{Reaches: l.reaches, Unreached: min(now.Sub(l.reached), time.Hour)}
-	if l.reaches {
-		t.Unreached = 0
-	}
-	if !l.looked.IsZero() && Age(l.looked, now) <= MaxLag {
-		t.Listened = max(0, now.Sub(l.awake))
+	t := Testimony{Reaches: l.reaches, Unreached: l.unreached.Total}
+	if l.listened.looked.IsZero() {
+		t.Unreached = time.Hour
+	} else if !l.paused(now) && !l.tried.Before(l.awake) {
+		t.Listened, t.Age = max(0, l.listened.Total-firstContact), now.Sub(l.tried)
 	}
 	return t
 }
@@ -210,7 +238,7 @@ func OutageOf(asked time.Time, voters, readers []Testimony, quorum int) Outage {
 	slices.Sort(listened)
 	outage := Outage{Asked: asked, Lasted: listened[len(listened)-quorum]}
 	for _, t := range slices.Concat(voters, readers) {
-		outage.Lasted = min(outage.Lasted, t.Unreached)
+		outage.Lasted, outage.Age = min(outage.Lasted, t.Unreached), max(outage.Age, t.Age)
 	}
 	return outage
 }

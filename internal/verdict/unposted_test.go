@@ -128,7 +128,7 @@ func TestAValidatorPassesOnThatAPeerReachesSettlement(t *testing.T) {
 	var l Listener
 	now := epoch
 	for ; now.Sub(epoch) < time.Minute; now = now.Add(LookPace) {
-		l.Look(false, now)
+		l.Look(false, now, now)
 	}
 	if l.Hear(Testimony{Reaches: true}, now); l.Testify(now).Unreached != 0 || l.Testify(now).Reaches {
 		t.Errorf("it says %+v", l.Testify(now))

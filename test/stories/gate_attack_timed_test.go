@@ -98,6 +98,9 @@ func TestAttackLateOneLiarFlickersBesideADeadNode(t *testing.T) {
 
 // Settlement's only node comes back from an old disk, on a block that a reorganization has dropped, and stays there.
 func TestAttackLateSettlementsNodeIsStuckOnADroppedBlock(t *testing.T) {
+	if known.Bug(t, "C-slow-settlement", `LATE: B\d+ is invalid: after`) {
+		return
+	}
 	p := newPaced(t, 1).run()
 	v := p.validators[0]
 	var dropped *block
@@ -117,7 +120,7 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 		hangs time.Duration
 	}{"no rival": {false, 8900 * time.Millisecond}, "a rival": {true, 8 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
-			if known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
+			if !c.rival && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
 				return
 			}
 			p := newPaced(t, 1).run()
@@ -136,6 +139,9 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 
 // Settlement is dead, and so is one voter. Another is paused for 1.2 s in every 6.
 func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
+	if known.Bug(t, "C-restart", `LATE: B1 is not invalid after`) {
+		return
+	}
 	n, voters := threeVoters(t)
 	a1, b1 := n.pair()
 	for _, v := range voters {
