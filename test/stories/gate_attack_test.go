@@ -203,3 +203,53 @@ func TestARollbackFellsNoConsumerThatCameAfterTheBatch(t *testing.T) {
 	v.endpoints[n.S].Heal()
 	v.shows("cross-unsafe", c1)
 }
+
+// A drops A1 to A3, and says so. It then goes back to A1 and builds on it. Only then does C consume B1, which had drawn on A1.
+func TestAnAnnouncementFellsNoIndirectConsumerThatCameAfterTheReturn(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	above := grow(n.A, 2)
+	v.shows("cross-unsafe", b1, above[1])
+	v.endpoints[n.S].Hold(chaintest.Receipts) // Only so that a busy machine keeps the order.
+	n.S.Add()
+	n.A.Move(a1.Parent)
+	v.announces(a1, above[1])
+	replace(above[0])
+	v.hears(n.A)
+	c1 := n.C.Add(consume(b1.Message(0)))
+	v.hears(n.C)
+	v.endpoints[n.S].Heal()
+	v.outlasts(4*time.Second, c1)
+}
+
+// A takes its announcement back at once, and builds on A1, which its node shows throughout a wait of 12 s for settlement.
+func TestAnAnnouncementThatWasTakenBackLongAgoFellsNothingThatStands(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	above := grow(n.A, 2)
+	v.shows("cross-unsafe", b1, above[1])
+	v.endpoints[n.S].Hold(chaintest.Receipts)
+	n.S.Add()
+	n.A.Move(a1.Parent)
+	v.announces(a1, above[1])
+	replace(above[0])
+	defer n.keepProducing(n.A, 2*time.Second)()
+	v.outlasts(12*time.Second, b1)
+	v.endpoints[n.S].Heal()
+	v.outlasts(3*time.Second, b1)
+}
+
+// C consumes A1 while its announcement waits. A1 then proves posted.
+func TestAConsumerThatCameDuringAnAnnouncementRisesOnceItIsDropped(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	v.endpoints[n.S].Hold(chaintest.Receipts)
+	n.S.Add(post(a1))
+	v.announces(a1, a1)
+	c1 := n.C.Add(consume(a1.Message(0)))
+	v.withholds(c1.Message(0))
+	v.endpoints[n.S].Heal()
+	v.shows("cross-unsafe", c1)
+	v.told()
+}

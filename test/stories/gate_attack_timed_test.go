@@ -20,6 +20,7 @@ func TestAttackAShortPauseIsNoOutageOfSettlement(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, slowly(300*time.Millisecond, 0))
+	t.Cleanup(v.endpoints[n.S].Heal) // The proxy cannot close while a reply is held.
 	nodes := n.threeNodes(n.A, v)
 	a1, b1 := n.pair()
 	v.start().shows("cross-unsafe", b1)
@@ -180,6 +181,39 @@ func TestAttackARequestThatAPartitionSwallowedIsNoOutage(t *testing.T) {
 			parted.Store(false)
 			replace(a1)
 			v.shows("cross-safe", b1)
+		})
+	}
+}
+
+// Each poll finds several new blocks, whose headers take a second round trip.
+func TestAttackLateSettlementIsQuickAndTooFarAway(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	delay(v.endpoints[n.S], chaintest.Everything, 1200*time.Millisecond)
+	defer n.keepProducing(n.S, 500*time.Millisecond)()
+	time.Sleep(8 * time.Second)
+	replace(a1)
+	v.within(2*cascadeBound, "invalid", b1)
+}
+
+// C consumes A1 while its announcement waits. A builds nothing, and its replicas keep the old branch.
+func TestAttackLateAConsumerComesWhileAnAnnouncementWaits(t *testing.T) {
+	for _, sequencer := range []string{"is low", "dies"} {
+		t.Run("the sequencer's node "+sequencer, func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := n.threeNodes(n.A, v)
+			v.follows(n.A).BlockTime = chainPace
+			v.start()
+			a1 := n.A.Add(hello)
+			v.shows("cross-unsafe", a1)
+			if nodes[0].Lag(a1.Parent); sequencer == "dies" {
+				dead(nodes[0])
+			}
+			v.announces(a1, a1)
+			c1 := n.C.Add(consume(a1.Message(0)))
+			v.within(cascadeBound, "invalid", c1)
 		})
 	}
 }
