@@ -194,7 +194,7 @@ func TestAttackLateSettlementIsQuickAndTooFarAway(t *testing.T) {
 	defer n.keepProducing(n.S, 500*time.Millisecond)()
 	time.Sleep(8 * time.Second)
 	replace(a1)
-	v.within(2*cascadeBound, "invalid", b1)
+	v.fellsInTime(b1, time.Now())
 }
 
 // C consumes A1 while its announcement waits. A builds nothing, and its replicas keep the old branch.
