@@ -77,6 +77,7 @@ It attacked these rules with real processes. The tests are in `test/stories/gate
 | A low head that had risen for 0.9 s was reported. | One voter was paused and missed that, and the others took its date. | Whoever saw the node higher outweighs whoever did not. |
 | One liar beside a dead node of settlement held a rollback for good. | It seemed healthy for a moment in each second. | A node that was behind in the last second is not. |
 | A rival that came after a long wait was late if settlement then failed. | It was given the full 3 s to come back. | It gets the 0.5 s of a low head. |
+| An announcement that its chain had taken back felled its blocks. | The new block on top could not be recorded while the old one was live. | If the nodes show such a rival, its rollback comes first, and ends the announcement. |
 
 ## Tests that were replaced
 

@@ -135,13 +135,13 @@ guard "Gate: one of settlement's nodes is enough for it to count as read" verdic
 guard 'Gate: one node of settlement holds up a rollback for ever' verdict/unposted.go 'count >= settlement.Agree' 'count >= len(read)' internal/verdict .
 guard "Gate: settlement's word counts however old it is" verdict/unposted.go 'now.Add(MaxLag-momentAge)' 'now.Add(-time.Hour)' internal/verdict .
 guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.Lasted >= patience' 'patience < 0' internal/verdict .
-guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go ' || Age(l.looked, now) > MaxLag {' ' {' internal/verdict .
+guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go 'if Age(l.listened.looked, now) > MaxLag {' 'if false {' internal/verdict .
 guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.Lasted >= patience' 'outage.Lasted > 0*patience' internal/verdict .
 guard 'Gate: a validator that is cut off declares an outage' verdict/unposted.go 'listened[len(listened)-quorum]' 'listened[len(listened)-1]' internal/verdict .
 guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 'settlement.Seen != nil &&' 'false &&' internal/verdict .
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'r.Asked.Sub(s.shown) > MaxLag' 'false' internal/verdict .
 guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
-guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.overdue && first != d.About.Number' '' internal/verdict .
+guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.dip && first != d.About.Number' '' internal/verdict .
 guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest(settlement.knownAsOf()), fall' 'left.About, fall.Newest, fall' internal/verdict .
 guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
 guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .

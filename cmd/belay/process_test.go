@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -118,5 +119,11 @@ func freeAddress(t *testing.T, host string) string {
 		t.Fatal(err)
 	}
 	defer listener.Close()
+	if _, given := addressesGiven.LoadOrStore(listener.Addr().String(), true); given {
+		return freeAddress(t, host)
+	}
 	return listener.Addr().String()
 }
+
+// addressesGiven keeps two tests from being given one port before either listens on it.
+var addressesGiven sync.Map

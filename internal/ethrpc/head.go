@@ -25,6 +25,16 @@ func (n *Node) Head(ctx context.Context) (Header, error) {
 	})
 }
 
+// Probe asks for the head on a connection that is made for that alone, so that it shows whether the node can be reached now.
+// The others, and the dials for them, may still hang from a partition that has healed.
+func (n *Node) Probe(ctx context.Context) error {
+	fresh := &pool{dialer: n.headers.dialer, life: ctx, dials: make(chan struct{}, 1), memory: n.heads.memory}
+	return fresh.do(ctx, func(conn *conn) error {
+		_, err := n.readHead(conn)
+		return err
+	})
+}
+
 // TakeRepeatedHeads returns how often [Node.Head] has had to ask again, since the last call.
 func (n *Node) TakeRepeatedHeads() int { return int(n.repeatedHeads.Swap(0)) }
 

@@ -72,9 +72,12 @@ func (l *look) dropped() (deepest *drop) {
 
 // rivalCameLate reports whether most of the cascade's time went on a sign of life, or on a low head before the rival.
 func (l *look) rivalCameLate() bool {
-	return l.now.Sub(l.absent.Since) > overdueAfter || l.nodes.deciding(l.nodes.Agree).Concur(lastReplies, func(r *Reading) bool {
-		k := len(r.earlier) - 1
-		return k >= 0 && r.earlier[k].behind && r.stay.shown.Sub(r.earlier[k].shown) > overdueAfter
+	return l.nodes.deciding(l.nodes.Agree).Concur(lastReplies, func(r *Reading) bool {
+		since := l.absent.Since
+		if k := len(r.earlier) - 1; k >= 0 && r.earlier[k].behind {
+			since = earlier(since, r.earlier[k].shown)
+		}
+		return r.stay.shown.Sub(since) > overdueAfter
 	})
 }
 
@@ -130,7 +133,7 @@ func (l *look) announced() *safety.Rewind {
 			a = known[k]
 		}
 		l.announcements = append(l.announcements, a)
-		if !l.unposted(&a.wait) || c.MayBePosted(r.First) {
+		if !l.unposted(&a.wait) || c.MayBePosted(r.First) || l.wentBackTo(r) {
 			continue
 		}
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
@@ -139,6 +142,15 @@ func (l *look) announced() *safety.Rewind {
 		}
 	}
 	return ready
+}
+
+// wentBackTo reports whether the nodes show a new block on top of an announcement's first, in place of a later one.
+// That one's rollback comes first, and shows the core that the chain has gone back.
+func (l *look) wentBackTo(a safety.Rewind) bool {
+	return l.nodes.deciding(l.nodes.Agree).Concur(Lately(l.now), func(r *Reading) bool {
+		rival := r.rival(l.agreed)
+		return r.Has(a.First) && !r.Has(a.Last) && rival.Number > a.First.Number && rival.Number <= l.agreed.Live && !l.agreed.dropped(rival)
+	})
 }
 
 // lostItsBatch returns an abandoned chain's first block that may fall for that, or zero.
