@@ -42,6 +42,11 @@ func (n *Node) Head(ctx context.Context) (Header, error) {
 	return header, err
 }
 
+func (n *Node) Probe(ctx context.Context) error {
+	_, err := n.Head(ctx)
+	return err
+}
+
 func (n *Node) Prompts(context.Context) <-chan struct{} {
 	prompts := latest.NewPrompt()
 	sched.Host[nodes]().Subscribe(n.heads.url, prompts.Send)
