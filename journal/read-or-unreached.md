@@ -84,3 +84,6 @@ It attacked these rules with real processes. The tests are in `test/stories/gate
 The gate's model let six kinds of gap pass. Three were false notices, and now fail it: a block that was just posted, a conflict that had ended, and a batch that slow settlement had dropped.
 It gained one, C-slow-settlement, for at most one block of settlement. It now times a conclusion even when different validators hear the chain and settlement, and an announcement on every validator.
 The core's model has an announcement as two records.
+
+Any change to Belay draws other runs from the same seeds, so CI's 200 simulated seeds can hide a failure that they once showed. Two did so while the gate was rebuilt, both at 0856020.
+Seed 1 was [a bug in the status](bug-d-quick-finality.md). Seed 135 is C-restart: the only validator restarted while it waited for a posted header that no node served.
