@@ -23,6 +23,9 @@ those of `test/stories/late_copy_test.go`, `TestACallThatIsMadeOnceIsNotSentAgai
 **What is left.** A call that was never answered may still take effect, as its error says: if its record was proposed before the caller left, or if a proxy keeps the connection open.
 `admin_setFailsafeEnabled(false)` has no room to name its halts. If every voter goes back to an old disk, nothing knows that halts were lost, and their numbers are used again.
 
+An independent review added the test of that last case, which is open as `A17-old-disks`: `TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack`.
+Nothing that is left knows of the lost halt, so only numbers that never repeat would cure it. Every halt would then have a long random number, and `belay resume 1` would be gone.
+
 ## Tests that were replaced
 
 `resumeBoth`, in `test/stories/migration_test.go`, resumed the restore's halt as number 3. It now reads that number from the status.

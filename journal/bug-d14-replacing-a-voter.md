@@ -11,6 +11,12 @@ An error after a change says how far it got, and is no longer a refusal.
 
 **Cost.** A dead voter's successor votes 3 s later. A former voter that goes on as a reader must be running, or removed, when a voter is added.
 
+## What an independent review found
+
+Since the same command finishes a replacement, `members replace` took any former voter's name, even one replaced long ago. It then added a fourth voter, and reported success.
+Now it finishes one only while the number of voters is even, and otherwise refuses. `TestAVoterThatWasReplacedCannotBeReplacedAgain` shows it.
+In a cluster that had an even number to begin with, `members add` finishes it instead.
+
 ## Tests that were replaced
 
 The simulation's operator removes a running voter, and then stops it. It already did as a refused removal told it, "remove X first". It now does the same when an addition is refused. The judge is unchanged.

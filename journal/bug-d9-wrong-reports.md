@@ -9,6 +9,8 @@
 
 **Cost.** `doctor` may take 13 s longer, and `init` 5 s. `status` is still one validator's view: it does not show a node that only another has caught lying.
 
+That last part is open as `D9-one-view`, with the test `TestEveryStatusNamesANodeThatOneValidatorCaughtLying`. A cure needs validators to tell each other about nodes, which each lists for itself.
+
 ## Tests that were replaced
 
 `TestDoctorFailsAWrongInboxAndANodeWithoutReceipts` relied on `init` taking a wrong inbox. It now demands that `init` refuses it, and then edits it into the file. What it asks of `doctor` is the same.

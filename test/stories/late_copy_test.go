@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // In these stories an operator's request arrives long after it was sent.
@@ -106,5 +107,24 @@ func TestAResumeOfALostHaltLiftsNoHaltOfARestoredCluster(t *testing.T) {
 	v.resume(lost[len(lost)-2])
 	if halts := v.status().Halts; len(halts) > 0 {
 		t.Errorf("%+v cannot be resumed", halts)
+	}
+}
+
+// No disk remembers the first halt, so the second gets its number.
+func TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack(t *testing.T) {
+	if known.Bug(t, "A17-old-disks", `the resume of a lost halt lifted another`) {
+		return
+	}
+	_, v := alone(t)
+	v.status()
+	v.kill()
+	putBack := keepDisks(t, v)
+	saved := v.start().halt("a drill")
+	v.kill()
+	putBack()
+	v.start().halt("an incident")
+	err := v.admin.Resume(t.Context(), saved)
+	if len(v.status().Halts) == 0 {
+		t.Errorf("the resume of a lost halt lifted another, and gave %v", err)
 	}
 }

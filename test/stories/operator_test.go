@@ -1,11 +1,16 @@
 package stories
 
 import (
+	"encoding/hex"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // The validator has seen none of the old branch in this life. Nodes that are merely behind must not be taken for a contradiction.
@@ -50,5 +55,43 @@ func TestARestoredClusterDoesNotAccuseAChainsNodes(t *testing.T) {
 		if trouble.Kind == api.TroubleKind(api.ProblemNoAgreement) || strings.Contains(trouble.Text, "dissents") {
 			t.Errorf("every node is honest and up to date, but the status says: %s %s", trouble.Text, trouble.Advice)
 		}
+	}
+}
+
+// The node lies once, so only the validator that had asked it knows.
+func TestEveryStatusNamesANodeThatOneValidatorCaughtLying(t *testing.T) {
+	if known.Bug(t, "D9-one-view", `only [12] of 3 validators name the node that lied`) {
+		return
+	}
+	n := newNetwork(t)
+	voters := n.found(3)
+	nodes := n.threeNodes(n.A, voters...)
+	start(voters...)
+	var lied atomic.Bool
+	truth, lie := hex.EncodeToString([]byte("a secret")), hex.EncodeToString([]byte("a rumour"))
+	for _, node := range nodes {
+		node.Tamper(chaintest.Receipts, func(reply string) string {
+			if strings.Contains(reply, truth) && !lied.Swap(true) {
+				return strings.ReplaceAll(reply, truth, lie)
+			}
+			return reply
+		})
+	}
+	naming := func() (count int) {
+		for _, v := range voters {
+			if slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool { return strings.Contains(t.Text, "dissents") }) {
+				count++
+			}
+		}
+		return count
+	}
+	waitFor(t, "a lie to be caught", func() bool { // A slow reply may be overtaken by another node's, and never read.
+		lied.Store(false)
+		voters[0].shows("cross-unsafe", n.A.Add(chaintest.Emit("a secret")))
+		time.Sleep(2 * time.Second)
+		return naming() > 0
+	})
+	if count := naming(); count < len(voters) {
+		t.Errorf("only %d of 3 validators name the node that lied", count)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // history is two chains and their settlement, and the batches in each block of that.
@@ -161,5 +162,68 @@ func TestAChainWhoseNodesAreBehindItsBatchesIsNotTakenForNew(t *testing.T) {
 	h.blocks[0][0].Chain.Move(h.blocks[0][2])
 	if err := h.findAnchors(); err == nil || !strings.Contains(err.Error(), "once they have caught up") {
 		t.Errorf("the anchor is %d, which no batch follows: %v", h.network.Chains[0].Anchor.Number, err)
+	}
+}
+
+// In each history chain 0 has settled its blocks up to 3, and no more. That batch is older than the search goes.
+func TestNoUnpostedBlockIsAnchoredHoweverOldTheLastBatchThatCounted(t *testing.T) {
+	if known.Bug(t, "A3-old-gap", `(?s)skips blocks: the anchor is .*calls unposted blocks finalized: the anchor is `) {
+		return
+	}
+	for _, c := range []struct {
+		name string
+		then func(*history)
+	}{
+		{"its next batch skips blocks", func(h *history) { h.post(0, 6, 9) }},
+		{"its node calls unposted blocks finalized", func(h *history) { h.blocks[0][0].Chain.Finalize(h.blocks[0][9]) }},
+	} {
+		h := newHistory(t, 20)
+		h.post(0, 1, 3)
+		h.idle(searchBlocks + 2*blocksPerStep)
+		c.then(h)
+		h.post(1, 1, 20)
+		h.finalize()
+		if err := h.findAnchors(); err == nil && h.network.Chains[0].Anchor.Number > 3 {
+			t.Errorf("%s: the anchor is %d", c.name, h.network.Chains[0].Anchor.Number)
+		}
+	}
+}
+
+// The nodes have dropped their oldest blocks, so the first batch that can be compared with them need not be the first that counted.
+func TestAGapIsFoundAmongBatchesThatAreOlderThanTheNodesHistory(t *testing.T) {
+	pruned := func(batches ...[2]int) *history {
+		h := newHistory(t, 20)
+		for _, b := range batches {
+			h.post(0, b[0], b[1])
+		}
+		h.post(1, 1, 20)
+		h.finalize()
+		h.blocks[0][0].Chain.Forget(h.blocks[0][:8]...)
+		return h
+	}
+	pruned([2]int{1, 3}, [2]int{6, 7}, [2]int{4, 9}, [2]int{10, 12}, [2]int{1, 3}).want([2]int{12, 20}, [2]int{12, 20})
+	for _, h := range []*history{pruned([2]int{1, 3}, [2]int{10, 12}), pruned([2]int{1, 3}, [2]int{6, 9}, [2]int{10, 12})} {
+		if err := h.findAnchors(); err == nil || !strings.Contains(err.Error(), "nodes lack") {
+			t.Errorf("block 4 was never posted, and the anchor is %d: %v", h.network.Chains[0].Anchor.Number, err)
+		}
+	}
+}
+
+// Chain 0 has left block 2, which was sound and final. Had an operator voided it, settlement and the nodes would show just the same.
+func TestNoRivalOfASoundFinalBlockIsAnchored(t *testing.T) {
+	if known.Bug(t, "A3-left-below", `the anchor is \d+, on the rival branch`) {
+		return
+	}
+	h := newHistory(t, 20)
+	h.post(0, 1, 3)
+	h.finalize()
+	for k := 2; k <= 20; k++ {
+		h.blocks[0][k] = h.blocks[0][0].Chain.Move(h.blocks[0][k-1].Child())
+	}
+	h.post(0, 2, 9)
+	h.post(1, 1, 20)
+	h.finalize()
+	if err := h.findAnchors(); err == nil && h.network.Chains[0].Anchor.Number > 1 {
+		t.Errorf("the anchor is %d, on the rival branch", h.network.Chains[0].Anchor.Number)
 	}
 }

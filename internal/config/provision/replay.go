@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,30 @@ func (p *poster) replay(ctx context.Context) error {
 		}
 		return nil
 	}
-	return p.believeOneOf(ways)
+	return cmp.Or(p.believeOneOf(ways), p.followsUnshown())
+}
+
+// followsUnshown fails if there are earlier batches, of blocks that the nodes no longer have, and those do not lead to the origin.
+// The first batch that can be compared with the nodes may then have skipped blocks.
+func (p *poster) followsUnshown() error {
+	var first uint64
+	reached := map[api.Block]bool{}
+	for _, b := range p.batches {
+		if b.counted {
+			break
+		}
+		if _, shown := p.shown[b.First-1]; first == 0 && !shown && b.First <= p.origin.Number {
+			first, reached[b.parent()] = b.First, true
+		}
+		for k := 0; reached[b.parent()] && k < len(b.Hashes); k++ {
+			reached[api.Block{Number: b.First + uint64(k), Hash: b.Hashes[k]}] = true
+		}
+	}
+	if first > 0 && !reached[p.origin] {
+		return fmt.Errorf("its batches from block %d on do not lead to its block %d, and its nodes lack the blocks to compare them with. Give nodes that have them",
+			first, p.origin.Number)
+	}
+	return nil
 }
 
 // believeOneOf takes the way that settles most, unless the chain has since posted on another.
