@@ -11,6 +11,9 @@
 
 That last part is open as `D9-one-view`, with the test `TestEveryStatusNamesANodeThatOneValidatorCaughtLying`. A cure needs validators to tell each other about nodes, which each lists for itself.
 
+An independent review found a new false accusation. If a backup held a halt that was later resumed, the restored cluster said that every chain had ignored it, and advised stopping their sequencers.
+Such a halt now counts only from the restore, for the alert too. `TestARestoredClusterAccusesNoChainOfIgnoringAHaltThatMayHaveBeenOver` shows it.
+
 ## Tests that were replaced
 
 `TestDoctorFailsAWrongInboxAndANodeWithoutReceipts` relied on `init` taking a wrong inbox. It now demands that `init` refuses it, and then edits it into the file. What it asks of `doctor` is the same.

@@ -66,7 +66,7 @@ func (v *Validator) diagnose(state *safety.State, status *api.Status) {
 	v.nameChains(status)
 	v.history.Load().Explain(time.Now(), status)
 	for i, c := range status.Chains {
-		diagnosis.NoteIgnoredHalt(status, c.ChainID, consumedWhileHalted(state.Chain(i), status.Halts))
+		diagnosis.NoteIgnoredHalt(status, c.ChainID, consumedWhileHalted(state, i))
 	}
 }
 

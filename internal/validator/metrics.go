@@ -96,20 +96,22 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		for _, level := range api.Levels {
 			g.set(headDesc, chain.Heads.At(level).Number, chain.ChainID.String(), level.String())
 		}
-		g.set(defiantDesc, consumedWhileHalted(snapshot.Chain(i), snapshot.HaltsInForce()), chain.ChainID.String())
+		g.set(defiantDesc, consumedWhileHalted(snapshot.State, i), chain.ChainID.String())
 	}
 }
 
 // consumedWhileHalted counts the messages that a chain consumed later than a halt allows: one
 // block time after it began, and a little for the clocks. The state does not say
 // where a block's messages came from, so another chain's halt is not held against it.
-func consumedWhileHalted(c safety.Chain, inForce []api.Halt) (messages uint64) {
+// A halt that a backup held may have been resumed in the log that was lost, so it counts only from the restore.
+func consumedWhileHalted(state *safety.State, chain int) (messages uint64) {
 	const slackSeconds = 2
+	c, inForce := state.Chain(chain), state.HaltsInForce()
 	k := slices.IndexFunc(inForce, func(h api.Halt) bool { return h.ChainID == c.ID() || h.ChainID == message.ChainID{} })
 	if k < 0 {
 		return 0
 	}
-	began := uint64(inForce[k].At.Unix()) + slackSeconds
+	began := uint64(max(inForce[k].At.Unix(), state.RestoredAt().Unix())) + slackSeconds
 	for n := c.Top(); n > c.Height(api.Finalized); n-- {
 		if c.At(n-1).Time > began {
 			messages += c.At(n).Messages

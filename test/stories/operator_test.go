@@ -95,3 +95,34 @@ func TestEveryStatusNamesANodeThatOneValidatorCaughtLying(t *testing.T) {
 		t.Errorf("only %d of 3 validators name the node that lied", count)
 	}
 }
+
+// The backup holds a halt that was resumed in the lost log. B went on only after that resume.
+func TestARestoredClusterAccusesNoChainOfIgnoringAHaltThatMayHaveBeenOver(t *testing.T) {
+	n, v := alone(t)
+	halt := v.halt("a drill")
+	restore := v.backUp()
+	v.resume(halt)
+	consumeAfter := func(seconds uint64) *block {
+		at := uint64(time.Now().Unix()) + seconds
+		source := n.A.Move(n.A.Head().ChildAt(at, hello))
+		n.B.Move(n.B.Head().ChildAt(at))
+		return n.B.Add(consume(source.Message(0)))
+	}
+	accusation := func(of *block) string {
+		v.shows("cross-unsafe", of)
+		text := v.status().Diagnosis[0].Text
+		_, accusation, _ := strings.Cut(text, "ignores it")
+		return accusation
+	}
+	lawful := consumeAfter(3) // A chain is allowed 2 s for its clock.
+	time.Sleep(2 * time.Second)
+	restore()
+	v.confirm()
+	n.S.Add()
+	if said := accusation(lawful); said != "" {
+		t.Errorf("the status says that B ignores the halt%s", said)
+	}
+	if said := accusation(consumeAfter(10)); !strings.Contains(said, "consumed 1 message since") {
+		t.Errorf("B has consumed a message since the restore, and the status says %q", said)
+	}
+}

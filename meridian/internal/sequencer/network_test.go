@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -43,6 +44,8 @@ type scriptedBelay struct {
 	cutOff  bool
 	// owed has the rebuild that each chain was last told of.
 	owed [2]*api.Rebuild
+	// askedAt has the latest notice that each chain has seen at the gate.
+	askedAt [2]hexutil.Uint64
 }
 
 func (b *scriptedBelay) set(change func()) {
@@ -83,8 +86,8 @@ func (b *scriptedBelay) Gate(_ context.Context, id message.ChainID, _ ...message
 	gate := b.gate
 	gate.SourcesNotice, gate.Halts = gate.Notice, append([]api.Halt{}, gate.Halts...)
 	for chain, owed := range b.owed {
-		if owed != nil && id == traffic.ChainID(chain) {
-			gate.Rebuild = owed
+		if id == traffic.ChainID(chain) {
+			gate.Rebuild, b.askedAt[chain] = cmp.Or(owed, gate.Rebuild), gate.Notice
 		}
 	}
 	return gate, nil

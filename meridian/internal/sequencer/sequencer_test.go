@@ -82,6 +82,22 @@ func TestARebuildThatIsOwedIsDoneThoughNoNoticeComes(t *testing.T) {
 	n.await("a rewind", func(f *facts) bool { return f.move(0, history.Obey) != nil })
 }
 
+// The gate is also asked every second. By that alone, these notices would take half a minute.
+func TestANoticeHasTheGateAskedAtOnce(t *testing.T) {
+	const notices = 30
+	n := startNetwork(t, "", func(w *workload.Workload) { w.Traffic.MessagesPerSecond = 0 })
+	n.awaitBlock(1)
+	deadline := time.Now().Add(notices * time.Second / 2)
+	for k := range notices {
+		n.belay.set(func() { n.belay.notify(0, api.Block{Number: 2}, api.Block{Number: 1}) })
+		for asked := false; !asked; time.Sleep(5 * time.Millisecond) {
+			if n.belay.set(func() { asked = int(n.belay.askedAt[0]) > k }); time.Now().After(deadline) {
+				t.Fatalf("the gate has been asked after only %d notices", k)
+			}
+		}
+	}
+}
+
 func TestGateCanOrderARebuild(t *testing.T) {
 	n := startNetwork(t, "")
 	old := n.awaitBlock(3).branch[0]
