@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
@@ -22,13 +23,9 @@ func (c Config) recall() (memory protocol.Memory) {
 }
 
 func (c Config) remember(memory protocol.Memory) {
-	draft, err := os.Create(c.MemoryFile + ".draft")
-	if err == nil {
-		err = errors.Join(json.MarshalWrite(draft, memory), draft.Sync(), draft.Close())
-	}
-	if err == nil {
-		err = os.Rename(draft.Name(), c.MemoryFile)
-	}
+	err := durable.Replace(c.MemoryFile, func(draft *os.File) error {
+		return errors.Join(json.MarshalWrite(draft, memory), draft.Chmod(0o644)) // A restore may be run by another user than the validator.
+	})
 	if err != nil {
 		c.Logger.Warn("cannot note the log's history beside the configuration; after a restore here, the other voters' data folders may have to be moved away", "error", err)
 	}
