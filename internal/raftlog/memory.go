@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"errors"
 	"os"
 
 	"github.com/go-json-experiment/json"
@@ -23,9 +22,7 @@ func (c Config) recall() (memory protocol.Memory) {
 }
 
 func (c Config) remember(memory protocol.Memory) {
-	err := durable.Replace(c.MemoryFile, func(draft *os.File) error {
-		return errors.Join(json.MarshalWrite(draft, memory), draft.Chmod(0o644)) // A restore may be run by another user than the validator.
-	})
+	err := durable.Replace(c.MemoryFile, func(draft *os.File) error { return json.MarshalWrite(draft, memory) })
 	if err != nil {
 		c.Logger.Warn("cannot note the log's history beside the configuration; after a restore here, the other voters' data folders may have to be moved away", "error", err)
 	}

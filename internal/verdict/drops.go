@@ -14,9 +14,11 @@ import (
 // maxDrops bounds how many depths of one chain wait at once. Each has its own wait, or a chain could put a notice off by going ever deeper.
 const maxDrops = 16
 
-// drop is the proof that a chain has dropped its blocks from About up. A dip's is overdue.
+// drop is the proof that a chain has dropped its blocks from About up.
 type drop struct {
 	Suspicion
+	// dip is set if the proof is a low head, and not a rival.
+	dip bool
 	// The nodes were seen to lack the block without a break from Since to last.
 	last time.Time
 	// samples has [safety.State.Newest] as it changed in that time, oldest first.
@@ -51,12 +53,12 @@ func (d *drop) newest(unposted time.Time) uint64 {
 func (l *look) dropped() (deepest *drop) {
 	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return !l.holds(d) })
 	if first := l.replacedFrom(l.agreed.Posted + 1); first != (api.Block{}) && l.proven(&l.absent, l.nodes) {
-		l.noteDrop(Suspicion{About: first, Since: l.now})
+		l.noteDrop(Suspicion{About: first, Since: l.now, overdue: l.rivalCameLate()}, false)
 	}
 	shown, _ := l.nodes.Concurred(l.agreed, Lately(l.now))
 	rises := l.agreed.risesTo(shown)
 	if !rises {
-		l.noteDrop(l.dip())
+		l.noteDrop(l.dip(), true)
 	}
 	for _, d := range l.drops {
 		// Replicas that have built on the block are about to make a low head harmless.
@@ -68,15 +70,26 @@ func (l *look) dropped() (deepest *drop) {
 	return deepest
 }
 
+// rivalCameLate reports whether most of the cascade's time went on a sign of life, or on a low head before the rival.
+func (l *look) rivalCameLate() bool {
+	return l.nodes.deciding(l.nodes.Agree).Concur(lastReplies, func(r *Reading) bool {
+		since := l.absent.Since
+		if k := len(r.earlier) - 1; k >= 0 && r.earlier[k].behind {
+			since = earlier(since, r.earlier[k].shown)
+		}
+		return r.stay.shown.Sub(since) > overdueAfter
+	})
+}
+
 // noteDrop begins the wait for settlement, unless those blocks have one already.
-func (l *look) noteDrop(proven Suspicion) {
+func (l *look) noteDrop(proven Suspicion, dip bool) {
 	covers := func(d *drop) bool { return d.About.Number <= proven.About.Number && d.last.Equal(l.now) }
 	if proven.Since.IsZero() || slices.ContainsFunc(l.drops, covers) {
 		return
 	}
 	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return l.now.Sub(d.last) > maxBreak })
 	if len(l.drops) < maxDrops {
-		d := &drop{Suspicion: proven}
+		d := &drop{Suspicion: proven, dip: dip}
 		d.lacked(l.state.Newest(), l.now)
 		l.drops = append(l.drops, d)
 	}
@@ -85,14 +98,14 @@ func (l *look) noteDrop(proven Suspicion) {
 // holds brings a drop up to date, and reports whether it is still proof.
 func (l *look) holds(d *drop) bool {
 	nodes, first, top := l.nodes.evenFrozen(), max(d.About.Number, l.agreed.Posted+1), l.agreed.Live
-	if d.overdue {
+	if d.dip {
 		nodes, top = l.nodes.deciding(l.nodes.Agree), l.agreed.Top
 	}
 	if through, any := nodes.StandsThrough(l.agreed, Lately(l.now)); any {
 		first = max(first, through+1)
 	}
 	// A rival also replaces the blocks above one that is posted, or stands. A node that is low then shows only that it is behind.
-	if first > top || d.overdue && first != d.About.Number {
+	if first > top || d.dip && first != d.About.Number {
 		return false
 	}
 	d.About = l.agreed.At(first)
@@ -120,7 +133,7 @@ func (l *look) announced() *safety.Rewind {
 			a = known[k]
 		}
 		l.announcements = append(l.announcements, a)
-		if !l.unposted(&a.wait) || c.MayBePosted(r.First) {
+		if !l.unposted(&a.wait) || c.MayBePosted(r.First) || l.wentBackTo(r) {
 			continue
 		}
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
@@ -129,6 +142,15 @@ func (l *look) announced() *safety.Rewind {
 		}
 	}
 	return ready
+}
+
+// wentBackTo reports whether the nodes show a new block on top of an announcement's first, in place of a later one.
+// That one's rollback comes first, and shows the core that the chain has gone back.
+func (l *look) wentBackTo(a safety.Rewind) bool {
+	return l.nodes.deciding(l.nodes.Agree).Concur(Lately(l.now), func(r *Reading) bool {
+		rival := r.rival(l.agreed)
+		return r.Has(a.First) && !r.Has(a.Last) && rival.Number > a.First.Number && rival.Number <= l.agreed.Live && !l.agreed.dropped(rival)
+	})
 }
 
 // lostItsBatch returns an abandoned chain's first block that may fall for that, or zero.
