@@ -55,7 +55,9 @@ func TestAgreesWithModel(t *testing.T) {
 func checkHistories(t *testing.T, times int, mustOccur []string, property func(t *rapid.T, counts map[string]int)) {
 	const rapidChecks = 100 // rapid's default for one call of Check
 	counts := map[string]int{}
-	for n := 0; n < times && !t.Failed(); n += rapidChecks {
+	// The rarest kinds come only a few times in a run, so by chance not at all. More histories are then drawn, and checked like the others.
+	missing := func(kind string) bool { return counts[kind] == 0 }
+	for n := 0; (n < times || n < 6*times && slices.ContainsFunc(mustOccur, missing)) && !t.Failed(); n += rapidChecks {
 		rapid.Check(t, func(t *rapid.T) { property(t, counts) })
 	}
 	for _, kind := range slices.Sorted(maps.Keys(counts)) {
