@@ -21,5 +21,5 @@ The stories `TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched` and `TestA
 It recorded what baa0000 agreed in seeds of its own simulation, and applied those records with this version. Of the first 60 logs, 6 came out differently.
 At baa0000 an abandoned chain's blocks fell as they lost their batch, and now that takes a record of its own. So they stayed, and most later records were refused as stale. The move lost falls, heads and an operator's readmit.
 
-A restore now applies an earlier version's records with that one old rule. The logs then give the same heads and the same count of notices, record by record.
+A restore now applies an earlier version's records with that one old rule. All of 400 logs then give the same heads and the same count of notices, record by record.
 `TestAMoveFromBaa0000KeepsWhatFollowedAnAbandonedChainsLostBatch` keeps one of them.
