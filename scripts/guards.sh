@@ -67,7 +67,8 @@ guard 'Gate: new blocks stay suspected after the nodes have left them' verdict/r
 guard 'Gate: a block that is agreed already stays suspected' verdict/rule.go ' && (suspected.Number > base.Number || suspected == shown.Head())' '' internal/verdict .
 guard 'Gate: finality is suspected afresh whenever a slow node is unheard' verdict/rule.go 'through(time.Time{})' 'through(l.now.Add(-MaxLag))' internal/verdict .
 guard 'Gate: a low head is suspected afresh whenever a slow node is unheard' verdict/rule.go 'l.stayedBelow(lastReplies) != first' 'l.stayedBelow(Lately(l.now)) != first' internal/verdict .
-guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/astray.go 'Concurred(agreed, lastReplies)' 'Concurred(agreed, Lately(l.now))' internal/verdict .
+guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/astray.go $'Concurred(agreed, lastReplies)\n\tif !any {' \
+	$'Concurred(agreed, Lately(l.now))\n\tif !any {\n\t\tl.strays = nil' internal/verdict .
 guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' internal/verdict .
 guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(since)' '' internal/verdict .
 guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.ask(&l.Ask, &l.dipped, 0)' 'Lately(l.now)' internal/verdict .
@@ -112,7 +113,7 @@ guard 'Gate: blocks wait to return though no sequencer is marked' verdict/rule.g
 guard 'Gate: blocks wait to return though the sequencer is on them' verdict/rule.go ' && l.agreed.Has(own.Tip)' ' && own != nil' internal/verdict .
 guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(f.Block.Block, moving)' 'return nodes.Stands(f.Block.Block, w)' internal/verdict .
 guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'nodes.Stands(b, moving(nodes))' 'nodes.Stands(b, w)' internal/verdict .
-guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'false' internal/verdict .
+guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'agreed.astray() && false' internal/verdict .
 guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'isTip).Before(first)' 'isTip).IsZero()' internal/verdict .
 guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go ' || !l.agreed.shown(b.Number)' '' internal/verdict .
 guard 'Gate: a node on a head that has fallen need not move' verdict/rule.go ' || l.agreed.dropped(r.Tip)' '' internal/verdict .
@@ -148,7 +149,33 @@ guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && 
 guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(in, l.settlementLive(&l.displaced))' 'l.settlement.Stands(in, l.settlementLive(&l.displaced)) && false' internal/verdict .
 guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !settlement.recorded(before)' ' || before.Now.IsZero()' internal/verdict .
 guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(MaxLag-momentAge)' 'now.Add(-MaxLag)' internal/verdict .
-guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.Pending() || !settlement' '!settlement' internal/verdict .
+guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || c.Pending() || ' '' internal/verdict .
+guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || ' '' internal/verdict .
+guard 'Gate: a proof fells a consumer that came after settlement was read' verdict/rule.go 'settlement.knownAsOf()' 'now' internal/verdict .
+guard 'Gate: a consumer that comes during an outage holds its source up' verdict/unposted.go 's.Outage.Lasted < overdueUnreachedLasts' 'true' internal/verdict .
+guard 'Gate: distant settlement is never recorded' verdict/rule.go 'read.distant = true' '' internal/verdict .
+guard 'Gate: one pause makes a node distant' verdict/reading.go 'next.distance = min(' 'next.distance = max(' internal/verdict .
+guard "Gate: a distant node's replies from before the suspicion count" verdict/nodes.go 'later(w.due, w.Now.Add(-MaxLag-r.distance))' 'w.Now.Add(-MaxLag - r.distance)' internal/verdict .
+guard 'Gate: nodes that contradict finality are waited for' verdict/unposted.go ' || r.Replaces(agreed.At(agreed.Final))' '' internal/verdict .
+guard 'Gate: a low head waits as long as a rival for an outage' verdict/unposted.go 'patience = overdueUnreachedLasts' '' internal/verdict .
+
+# The gate: batches that have been read, and consumers of announced blocks.
+guard 'Gate: a batch stays seen after the log has dropped it' ingest/watch/seen.go '!awaited && state.SettlementDropped(b.in())' '!awaited && false' internal/ingest/watch .
+guard 'Gate: a batch stays seen after the log has replaced a block under it' ingest/watch/seen.go 'b.in()) || !slices.Contains(b.way, top)' 'b.in())' internal/ingest/watch .
+guard 'Gate: a batch stays seen beside an agreed rival' ingest/watch/seen.go 'return agreed.Revision == b.revision && ' 'return false && ' internal/ingest/watch .
+guard "Gate: a reorganization's batch is not seen" ingest/watch/seen.go ' && top != b.replaces' '' internal/ingest/watch .
+guard 'Gate: a batch that was once dropped is not seen again' ingest/watch/seen.go '!awaited && ' '(true || awaited) && ' internal/ingest/watch .
+guard 'Gate: a batch is forgotten once its nodes are behind' ingest/watch/seen.go 'slices.ContainsFunc(b.way, r.Replaces)' '!r.Has(b.in())' internal/ingest/watch .
+guard 'Gate: a batch stays seen under a lower rival' ingest/watch/seen.go 'slices.ContainsFunc(b.way, r.Replaces)' 'r.Replaces(b.in())' internal/ingest/watch .
+guard 'Gate: a batch is forgotten as its nodes catch up' ingest/watch/settlement.go 'seen = append(seen, old)' '' internal/ingest/watch .
+guard 'Gate: a batch that is read late is not seen' ingest/watch/settlement.go $'if !news {\n\t\ts.noteSeen(state)' 'if !news {' internal/ingest/watch .
+guard 'Gate: a reorganization is recorded before its blocks are read' ingest/watch/settlement.go 'wanted = len(shown)' '' internal/ingest/watch .
+guard 'Gate: an abandon asks settlement at once' ingest/watch/watcher.go 'verdict.Suspicion{Since: time.Now()}' 'verdict.Suspicion{Since: time.Now().Add(-verdict.MaxLag)}' internal/ingest/watch .
+guard 'Gate: a late consumer is linked to an announced block' ingest/digest/matching.go ' && c.Announced(finding.Block.Number)' ' && false' internal/ingest/digest Announce
+guard 'Gate: a late consumer waits for an announcement that was dropped' ingest/digest/matching.go ' && c.Announced(finding.Block.Number)' '' internal/ingest/digest Announce
+guard 'Gate: a late consumer falls under an announced block' ingest/digest/fallen.go 'else if m.cameAfterAnnouncement(source, consumed)' 'else if false' internal/ingest/digest Announce
+guard 'Gate: an early consumer outlives an announced block' ingest/digest/fallen.go 'return announced && ' 'return true || announced && ' internal/ingest/digest Announce
+guard 'Gate: a link is declared to an announced block' safety/declaration.go ' && !source.announced(n)' '' internal/ingest/digest Announce
 
 # The gate: an absent log.
 guard 'Absent: a posted block refutes though settlement is silent' verdict/proof.go 'settled || settlement.stands(w) && ' 'settled || ' internal/verdict .

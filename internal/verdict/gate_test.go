@@ -127,11 +127,21 @@ func TestABlockIsVouchedForOnlyBrieflyWhileItWaits(t *testing.T) {
 
 // Neither of settlement's two nodes can be spared. One is always ahead of the agreed head, and the other keeps bringing news.
 func TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing(t *testing.T) {
+	withEachPatience(t, besideANodeThatKeepsTrailing)
+}
+
+// withEachPatience runs a test for a rival, and for a low head, which has only 2 s of the cascade's 10 left.
+func withEachPatience(t *testing.T, test func(t *testing.T, overdue bool, limit time.Duration)) {
+	t.Run("a rival", func(t *testing.T) { test(t, false, MaxLag+unreachedLasts+2*LookPace) })
+	t.Run("a low head", func(t *testing.T) { test(t, true, 2*MaxLag) })
+}
+
+func besideANodeThatKeepsTrailing(t *testing.T, overdue bool, limit time.Duration) {
 	s := newSettlementScene(t)
 	s.nodes.Readings = s.nodes.Readings[:2]
-	suspicion := Suspicion{Since: s.now}
+	suspicion := Suspicion{Since: s.now, overdue: overdue}
 	var listener Listener
-	for branch := s.grow(s.head, 12); s.now.Sub(suspicion.Since) < MaxLag+unreachedLasts+2*LookPace; s.now = s.now.Add(LookPace) {
+	for branch := s.grow(s.head, 12); s.now.Sub(suspicion.Since) < limit; s.now = s.now.Add(LookPace) {
 		if s.now.Sub(suspicion.Since)/LookPace%3 == 0 {
 			branch = append(branch[1:], s.child(branch[len(branch)-1], s.now))
 		}

@@ -69,3 +69,23 @@ func TestAValidatorTellsOfNoLowHeadThatItHasStoppedWatching(t *testing.T) {
 		t.Error("it does, or tells of none")
 	}
 }
+
+// The validator hears the chain, and only a peer hears settlement.
+func TestALowHeadIsReportedInTimeThoughOnlyAPeerHearsSettlement(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	lender, head := &Nodes{Agree: 1, Readings: unread(1)}, s.settlementHead
+	s.head, s.settlementHead, s.peer = s.blocks[1], nil, []Testimony{{Reaches: true, Listened: time.Hour}}
+	s.settlement.Nodes = &Nodes{Agree: 1, Readings: unread(1)}
+	for began := s.now; s.now.Sub(began) < dipLasts+MaxLag+4*LookPace; {
+		agreed := AgreedSettlement(s.state)
+		lender.Readings[0] = read(lender.Readings[0], head, agreed, s.now)
+		s.settlement.Nodes = s.settlement.Borrow(lender.Lend(agreed, s.now), s.now, s.now, agreed)
+		if s.await(LookPace) != nil {
+			if waited := s.now.Sub(began); waited < dipLasts+MaxLag {
+				t.Errorf("it is after only %v", waited)
+			}
+			return
+		}
+	}
+	t.Error("it is not")
+}

@@ -102,9 +102,7 @@ func (m *model) recent(named ...api.Block) []moment {
 
 func (m *model) checkRecord(before *safety.State, record safety.Record, p *proposal) {
 	m.checkBranches(before)
-	if a, ok := record.(*safety.Announce); ok {
-		m.announcements = append(m.announcements, &safety.Rewind{First: a.First, Last: a.Last})
-	}
+	m.noteAnnouncements(before, record)
 	notices, _ := m.state.Notices(before.LatestNotice())
 	for _, n := range notices {
 		m.trace("NOTICE %s, at %s", n.Cause, short(n.Fault.Block))
@@ -116,6 +114,19 @@ func (m *model) checkRecord(before *safety.State, record safety.Record, p *propo
 	}
 	if _, ok := record.(*safety.Digest); ok && p != nil {
 		m.reached["a right message is found"]++
+	}
+}
+
+// noteAnnouncements keeps those whose blocks have fallen. One that was dropped for good excuses no later refutation.
+func (m *model) noteAnnouncements(before *safety.State, record safety.Record) {
+	c, waited := m.state.Chain(0), before.Chain(0).Announcements()
+	if a, ok := record.(*safety.Announce); ok {
+		waited = append(slices.Clip(waited), safety.Rewind{First: a.First, Last: a.Last})
+	}
+	for _, a := range waited {
+		if slices.Contains(c.Rewinds(a.First.Number), a) {
+			m.announcements = append(m.announcements, &a)
+		}
 	}
 }
 

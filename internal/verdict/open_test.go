@@ -4,11 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/test/known"
 )
 
-// In each of these a notice is due before the next block of a slow source. In a twin with the same replies
+// In each of the first four a notice is due before the next block of a slow source. In a twin with the same replies
 // it would be false, so the gate waits for that block. journal/gate.md has both worlds.
 
 func TestABatchThatLandsWhileBlocksWaitToReturnDoesNotWaitForSlowSettlement(t *testing.T) {
@@ -69,5 +70,67 @@ func TestANodeThatLeftABlockBeforeItWasAgreedNeedNotMove(t *testing.T) {
 	s.othersReport(left)
 	if s.shows(s.blocks[3], MaxLag+2*tick); s.state.Chain(0).IsLive(left.Block()) {
 		t.Error("the block is still live")
+	}
+}
+
+// The batch lands just after the chain has left the block, and a consumer draws on it. Settlement's node is healthy, and trails by 0.9 s.
+func TestARollbackFellsNoConsumerThatCameJustAfterTheBatch(t *testing.T) {
+	if known.Bug(t, "B-consumer-after-batch", `a consumer that came after the batch has fallen`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	s.addConsumingChain()
+	s.head = s.rival(3)
+	s.givesNothing(MaxLag/2, "at first")
+	s.spares(s.consume(), MaxLag-LookPace)
+}
+
+// Settlement drops the batch, in a block that is followed by one which is slow to be read. The next posts it again, and a consumer comes after that.
+func TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn(t *testing.T) {
+	if known.Bug(t, "B-consumer-after-batch", `a consumer that came after the batch has fallen`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	s.addConsumingChain()
+	unpostedFalls["an abandoned chain's lost batch"](s)
+	blocks := s.grow(s.settlementHead, 2)
+	s.settlementHead = blocks[1]
+	s.givesNothing(2*MaxLag, "while the first is read")
+	s.settlementHead = blocks[2]
+	s.givesNothing(MaxLag+tick, "while both are")
+	consumer := s.consume()
+	s.record(blocks[1])
+	s.spares(consumer, MaxLag)
+}
+
+// Settlement reorganizes, and the second of its new blocks posts the batch again. Two nodes are healthy, of which one gets both blocks half a second late.
+func TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt(t *testing.T) {
+	if known.Bug(t, "C-reorg-in-part", `the third node has had cross-safe fall`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	branch := s.grow(s.settlementHead, 2)
+	for _, b := range s.blocks[1:] {
+		s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
+	}
+	s.post(s.blocks[1:]...)
+	agreed, nodes, gate := AgreedSettlement(s.state), &Nodes{Agree: 2, Readings: unread(3)}, new(Gate)
+	answer := func(heads ...*treeBlock) safety.Record {
+		s.now = s.now.Add(LookPace)
+		for k, head := range heads {
+			nodes.Readings[k] = read(nodes.Readings[k], head, agreed, s.now)
+		}
+		return gate.Settlement(s.state, nodes, s.now).Record
+	}
+	answer(s.settlementHead, s.settlementHead, s.settlementHead)
+	for range 5 {
+		if record := answer(branch[2], s.settlementHead, branch[1]); record != nil {
+			if s.apply(record); s.state.Chain(0).Height(api.CrossSafe) < 3 {
+				t.Fatalf("the third node has had cross-safe fall, with %d notice", s.state.LatestNotice())
+			}
+		}
+	}
+	if record, _ := answer(branch[2], branch[2], branch[1]).(*safety.Settlement); record == nil || len(record.Blocks) != 2 {
+		t.Errorf("once two have them, the gate gives %+v", record)
 	}
 }

@@ -232,18 +232,39 @@ func TestAChainCannotPutItsNoticeOffByGoingDeeper(t *testing.T) {
 	s.want(s.blocks[1], 2)
 }
 
+func (s *stepScene) addConsumingChain() {
+	s.apply(&safety.AddChain{ChainSpec: safety.ChainSpec{ID: message.ChainIDFromUint64(2), Anchor: s.blocks[0].Block(), AnchorTime: 1}, Through: s.state.SettlementAt(0)})
+}
+
+// consume has that chain's first block consume from the other's third.
+func (s *stepScene) consume() api.Block {
+	consumer := s.child(s.blocks[0], s.now)
+	s.apply(&safety.Head{Chain: 1, Base: s.blocks[0].Block(), Headers: []safety.Header{{Hash: consumer.Hash, Time: consumer.Time}}})
+	s.apply(&safety.Digest{Chain: 1, Block: consumer.Block(), Parent: consumer.Parent, Time: consumer.Time, Messages: 1, Links: []safety.Link{{Block: s.blocks[3].Block()}}})
+	return consumer.Block()
+}
+
+// spares applies whatever the gate gives for some time, and demands that a consumer is still live.
+func (s *stepScene) spares(consumer api.Block, span time.Duration) {
+	s.Helper()
+	if record := s.await(span); record != nil {
+		s.apply(record)
+	}
+	if !s.state.Chain(1).IsLive(consumer) {
+		s.Fatal("a consumer that came after the batch has fallen")
+	}
+}
+
 // The validator is cut off from the chain, which may have gone back to the block.
 func TestAProofFellsNoConsumerThatCameAfterTheChainWasLastHeard(t *testing.T) {
 	s := newStepScene(t, 0, 0)
-	s.apply(&safety.AddChain{ChainSpec: safety.ChainSpec{ID: message.ChainIDFromUint64(2), Anchor: s.blocks[0].Block(), AnchorTime: 1}, Through: s.state.SettlementAt(0)})
+	s.addConsumingChain()
 	next := s.child(s.settlementHead, s.now)
 	s.head, s.settlementHead = s.rival(3), next
 	s.givesNothing(2*RivalLasts, "at first")
 	s.head = nil
 	s.givesNothing(2*MaxLag, "while settlement's block is read")
-	consumer := s.child(s.blocks[0], s.now)
-	s.apply(&safety.Head{Chain: 1, Base: s.blocks[0].Block(), Headers: []safety.Header{{Hash: consumer.Hash, Time: consumer.Time}}})
-	s.apply(&safety.Digest{Chain: 1, Block: consumer.Block(), Parent: consumer.Parent, Time: consumer.Time, Messages: 1, Links: []safety.Link{{Block: s.blocks[3].Block()}}})
+	s.consume()
 	s.record(next)
 	s.givesNothing(forEver, "with a newer consumer")
 }
@@ -282,5 +303,138 @@ func TestAnnouncedBlocksSupportNoAnswerWhileTheyWait(t *testing.T) {
 	}
 	if s.refutes(Finding{Block: s.state.Chain(0).At(3)}, s.now) {
 		t.Error("an announced block refutes")
+	}
+}
+
+// Settlement's node shows a block that is slow to be read, and later one that may have the batch. A consumer comes after that.
+func TestAProofFellsNoConsumerThatCameAfterSettlementWasLastRead(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.addConsumingChain()
+	blocks := s.grow(s.settlementHead, 2)
+	s.head, s.settlementHead = s.rival(3), blocks[1]
+	s.givesNothing(2*MaxLag, "while the first is read")
+	s.settlementHead = blocks[2]
+	s.givesNothing(MaxLag+tick, "while both are")
+	consumer := s.consume()
+	s.givesNothing(tick, "for the consumer")
+	s.record(blocks[1])
+	s.spares(consumer, 2*MaxLag)
+	s.record(blocks[2])
+	if s.apply(s.gives(tick)); s.state.Chain(1).IsLive(consumer) {
+		t.Error("the consumer does not fall, though the second block has no batch either")
+	}
+}
+
+func TestAConsumerThatComesDuringAnOutageFallsWithItsSource(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.addConsumingChain()
+	s.head, s.settlementHead = s.rival(3), nil
+	s.givesNothing(MaxLag, "at first")
+	consumer := s.consume()
+	if s.apply(s.gives(unreachedLasts + tick)); s.state.Chain(1).IsLive(consumer) {
+		t.Error("it does not")
+	}
+}
+
+// Each reply takes longer than a reading of a chain counts for.
+func TestDistantSettlementIsRecorded(t *testing.T) {
+	for name, c := range map[string]struct {
+		took     []time.Duration
+		recorded bool
+	}{
+		"every reply is slow":       {[]time.Duration{MaxLag + LookPace, MaxLag + LookPace}, true},
+		"the validator paused once": {[]time.Duration{tick, time.Minute}, false},
+	} {
+		s := newStepScene(t, 0, 0)
+		agreed, nodes, head := AgreedSettlement(s.state), s.settlement.Nodes, s.child(s.settlementHead, s.now)
+		for _, took := range c.took {
+			last := nodes.Readings[0]
+			nodes.Readings[0], s.now = last.Next(replyOf(last, head, agreed, s.now, s.now.Add(took)), agreed), s.now.Add(took)
+		}
+		if recorded := new(Gate).Settlement(s.state, nodes, s.now).Record != nil; recorded != c.recorded {
+			t.Errorf("%s: that its block is recorded is %v", name, recorded)
+		}
+	}
+}
+
+// The validator is suspended between the two lies, and the liars are slow so as to seem distant.
+func TestTwoDistantLiarsThatTakeTurnsHaveNoBlockRecorded(t *testing.T) {
+	s := newSettlementScene(t)
+	agreed, madeUp := AgreedSettlement(s.state), s.child(s.head, s.now)
+	for _, node := range []int{0, 0, 1, 1, 1} {
+		last := s.nodes.Readings[node]
+		s.now = s.now.Add(tick)
+		s.nodes.Readings[node] = last.Next(replyOf(last, madeUp, agreed, s.now, s.now.Add(MaxLag/2)), agreed)
+		if record := s.gate.Settlement(s.state, &s.nodes, s.now.Add(MaxLag/2)).Record; record != nil {
+			t.Fatalf("the gate gives %+v", record)
+		}
+	}
+}
+
+func TestARollbackDoesNotWaitForNodesThatContradictFinality(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	rival := s.child(s.settlementHead, s.now)
+	s.post()
+	head, _, revision := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Revision: revision, Base: head, Finalized: head})
+	s.head, s.settlementHead = s.rival(3), rival
+	s.gives(unreachedLasts + 2*tick)
+}
+
+// It stood still before the block was dropped, and so says nothing of a batch.
+func TestAFrozenNodeOfSettlementHasNotBeenRead(t *testing.T) {
+	s := newStepScene(t, 0, MaxLag/frozenAfterBlocks)
+	s.head, s.peer = s.rival(3), []Testimony{{Reaches: true, Listened: time.Hour}}
+	s.givesNothing(forEver, "while a peer reaches settlement")
+}
+
+func TestNoLogIsAbsentFromABlockThatABatchWaitsToDisplace(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post(s.rival(1))
+	if s.refutes(Finding{Block: s.state.Chain(0).At(3)}, s.now) {
+		t.Error("it is")
+	}
+}
+
+// The node is heard for a moment after each reply.
+func TestAChainIsSentBackThoughItsNodeIsSlow(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post(s.blocks[1:]...)
+	rival := s.rival(3)
+	s.head = nil
+	for range 4 {
+		last, asked := s.nodes.Readings[0], s.now
+		s.givesNothing(MaxLag-LookPace, "while the node is asked")
+		s.nodes.Readings[0] = last.Next(replyOf(last, rival, s.agreed(), asked, s.now), s.agreed())
+		if s.await(tick) != nil {
+			return
+		}
+	}
+	t.Error("it is not")
+}
+
+// The chain has left a posted block. Settlement reorganizes, and only the first of its new blocks is agreed. The second may post it again.
+func TestNoBlockFallsWhileAReorganizationIsRecordedInPart(t *testing.T) {
+	for _, name := range []string{"a rival", "a low head", "an announcement", "an abandon"} {
+		s := newStepScene(t, 0, 12*time.Second)
+		branch := s.grow(s.settlementHead, 2)
+		s.post(s.blocks[1:]...)
+		if name == "an abandon" {
+			s.apply(&safety.Abandon{Force: true})
+		} else if name != "an announcement" {
+			unpostedFalls[name](s)
+		}
+		s.givesNothing(dipLasts+2*MaxLag, "while it is posted")
+		head, _, revision := s.state.SettlementHeads()
+		s.apply(&safety.Settlement{Revision: revision, Replaces: head, Base: branch[0].Block(), Blocks: []safety.SettlementBlock{{Hash: branch[1].Hash}}})
+		if name == "an announcement" {
+			unpostedFalls[name](s)
+		}
+		s.settlementHead = branch[1]
+		s.givesNothing(MaxLag-tick, "for "+name+", while settlement's node trails")
+		s.settlementHead = branch[2]
+		s.givesNothing(dipLasts+2*MaxLag, "for "+name+", while the rest is read")
+		s.record(branch[2])
+		s.gives(2 * tick)
 	}
 }

@@ -79,10 +79,22 @@ func (v *node) answers(check api.Check, want string) {
 	})
 }
 
-// hadItsChance returns a test of whether the validator has had every chance to go wrong since now.
+// hadItsChance returns a test of whether the validator has had every chance to give a wrong notice since now.
+// A rollback waits for its chain's nodes, and then as long again for settlement's.
+func (v *node) hadItsChance() func() bool {
+	forChain, forSettlement := v.waitedForNodes(), (func() bool)(nil)
+	return func() bool {
+		if forSettlement == nil && forChain() {
+			forSettlement = v.waitedForNodes()
+		}
+		return forSettlement != nil && forSettlement()
+	}
+}
+
+// waitedForNodes returns a test of whether the validator has had every chance to give a wrong answer since now.
 // That goes by its own progress, so that a slow machine does not make a test easier: the longest
 // that it waits for a node has passed, and after that it has read each sound node several times.
-func (v *node) hadItsChance() func() bool {
+func (v *node) waitedForNodes() func() bool {
 	began, polls := time.Now(), map[*chaintest.Endpoint]int64{}
 	return func() bool {
 		if time.Since(began) < verdict.MaxLag {
@@ -106,7 +118,7 @@ func (v *node) hadItsChance() func() bool {
 // nothing else, until it has had its chance. One that does not answer fails.
 func (v *node) withholds(messages ...message.Message) {
 	v.t.Helper()
-	done, answered := v.hadItsChance(), 0
+	done, answered := v.waitedForNodes(), 0
 	waitFor(v.t, v.config.Name+" to say retry", func() bool {
 		v.t.Helper()
 		over := done()

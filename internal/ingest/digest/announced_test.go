@@ -1,0 +1,107 @@
+package digest
+
+import (
+	"log/slog"
+	"net/http"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
+)
+
+// announcedScene has a source of two blocks, of which the second is announced as dropped, and another chain's block that consumes from one.
+type announcedScene struct {
+	*world
+	*matching
+}
+
+var announcement = safety.Announce{First: blockOf(0, 2), Last: blockOf(0, 2)}
+
+func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedScene {
+	index, err := logindex.Open(t.TempDir(), logindex.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(index.Close)
+	filler := logindex.NewFiller(index, nil, func() []string { return nil })
+	t.Cleanup(filler.Close)
+	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
+	d := New(Options{Replica: replica, Logs: verdict.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
+
+	w, consumer, logHash := newWorld(t, 1, 2), &task{chain: 1, block: blockOf(1, 1)}, common.Hash{7}
+	w.publish(0, 2)
+	w.apply(&safety.Head{Chain: 1, Base: blockOf(1, 0), Headers: []safety.Header{{Hash: consumer.block.Hash, Time: 2}}})
+	if cameFirst {
+		consumer.noteAgreed(w.state, w.index)
+	}
+	w.apply(new(announcement))
+	consumer.noteAgreed(w.state, w.index)
+
+	at := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: consumes, Timestamp: consumes}
+	filler.Share(logindex.Block{Chain: at.ChainID, Number: consumes, Hash: blockOf(0, consumes).Hash, Parent: blockOf(0, consumes-1).Hash, Time: consumes}, []common.Hash{logHash})
+	header := ethrpc.Header{Number: 1, Hash: consumer.block.Hash, Parent: blockOf(1, 0).Hash, Time: 2}
+	logs := &ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}}
+	return announcedScene{w, d.newMatching(consumer, header, logs)}
+}
+
+// look applies what a look at the consumer finds, and reports whether that decides it.
+func (s announcedScene) look() bool {
+	record, decisive := s.advance(s.state)
+	if record != nil {
+		s.state, _ = s.state.Apply(record)
+	}
+	return decisive
+}
+
+// One that came later may have come after the chain went back.
+func TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt(t *testing.T) {
+	for _, cameFirst := range []bool{false, true} {
+		for _, digested := range []bool{false, true} {
+			s := newAnnouncedScene(t, 2, cameFirst)
+			if digested {
+				s.look()
+			}
+			s.apply(&safety.Rewind{First: announcement.First, Last: announcement.Last})
+			if s.state.Chain(1).IsLive(blockOf(1, 1)) {
+				s.look()
+			}
+			if falls := !s.state.Chain(1).IsLive(blockOf(1, 1)); falls != cameFirst {
+				t.Errorf("it came first: %v. It was digested in time: %v. That it falls is %v", cameFirst, digested, falls)
+			}
+		}
+	}
+}
+
+func TestAnAnnouncementHoldsUpNoConsumerOfALowerBlock(t *testing.T) {
+	if !newAnnouncedScene(t, 1, false).look() {
+		t.Error("it does")
+	}
+}
+
+func TestAConsumerIsMatchedOnceAnAnnouncementIsDropped(t *testing.T) {
+	s := newAnnouncedScene(t, 2, false)
+	if s.look() {
+		t.Fatal("it is matched while the announcement waits")
+	}
+	batch := safety.Batch{First: 1, Parent: blockOf(0, 0).Hash, Hashes: []common.Hash{blockOf(0, 1).Hash, blockOf(0, 2).Hash}}
+	s.apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: common.Hash{9}, Batches: []safety.Batch{batch}}}})
+	if !s.look() || !s.state.Chain(1).IsLive(blockOf(1, 1)) {
+		t.Error("it is not, once the block is posted")
+	}
+}
+
+func TestNoLinkIsDeclaredToAnAnnouncedBlock(t *testing.T) {
+	s := newAnnouncedScene(t, 2, false)
+	for number, want := range map[uint64]bool{1: true, 2: false} {
+		declared := safety.Declaration{Chain: 1, Block: blockOf(1, 1), Messages: 1, Links: []safety.Link{{Block: blockOf(0, number)}}}
+		if digest, _ := declared.Digest(s.state); (digest != nil) != want {
+			t.Errorf("that a link to block %d is recorded should be %v", number, want)
+		}
+	}
+}
