@@ -125,6 +125,8 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
+var errNotHeld = errors.New("it does not hold the block")
+
 func (f *Filler) askFor(ctx context.Context, addr string, id blockID) (*http.Response, error) {
 	path := fmt.Sprintf("%s/%s/%d/%s", blocksPath, id.chain, id.number, id.hash)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.transport.URL(addr, path), nil)
@@ -143,7 +145,10 @@ func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying fun
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	// A peer that has yet to open its index also says "not found", but in words.
+	if response.StatusCode == http.StatusNotFound && response.Header.Get("Content-Type") == "" {
+		return nil, fmt.Errorf("%s: %w", addr, errNotHeld)
+	} else if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", addr, response.Status)
 	}
 	replying()

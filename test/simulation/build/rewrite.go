@@ -7,6 +7,7 @@ import (
 	"go/parser"
 	"go/token"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -61,7 +62,7 @@ func rewrite(source []byte, replaced map[string]bool, scheduled bool) ([]byte, e
 	return []byte(text), r.err
 }
 
-// declaredIn returns the names of a file's functions, methods and constants.
+// declaredIn returns the names of a file's functions, methods, constants and variables.
 func declaredIn(source []byte) (map[string]bool, error) {
 	file, err := parse(source)
 	if err != nil {
@@ -71,8 +72,10 @@ func declaredIn(source []byte) (map[string]bool, error) {
 	for _, decl := range file.Decls {
 		if f, ok := decl.(*ast.FuncDecl); ok {
 			names[nameOf(f)] = true
-		} else if d := decl.(*ast.GenDecl); d.Tok == token.CONST {
-			names[d.Specs[0].(*ast.ValueSpec).Names[0].Name] = true
+		} else if d := decl.(*ast.GenDecl); d.Tok == token.CONST || d.Tok == token.VAR {
+			for _, spec := range d.Specs {
+				names[spec.(*ast.ValueSpec).Names[0].Name] = true
+			}
 		}
 	}
 	return names, nil
@@ -116,15 +119,29 @@ func (r *rewriter) twin(n ast.Node) string {
 		if r.replaced[nameOf(n)] {
 			return r.between(n.Pos(), n.Name.Pos()) + "original" + splice[ast.Node](r, n.Name.Pos(), n.End(), signatureAndBody(n)...)
 		}
+	case *ast.GenDecl:
+		if n.Tok == token.CONST {
+			return identifier.ReplaceAllStringFunc(splice(r, n.Pos(), n.End(), n.Specs...), r.original)
+		}
 	case *ast.ValueSpec:
 		if r.replaced[n.Names[0].Name] {
-			return "_" + r.between(n.Names[0].End(), n.End())
+			return "original" + r.between(n.Names[0].Pos(), n.End())
 		}
 	}
 	if r.scheduled {
 		return r.scheduledTwin(n)
 	}
 	return ""
+}
+
+var identifier = regexp.MustCompile(`\.?\w+`)
+
+// original gives a name as a constant must use it: one that a variable has replaced would be no constant.
+func (r *rewriter) original(name string) string {
+	if r.replaced[name] && !token.IsExported(name) {
+		return "original" + name
+	}
+	return name
 }
 
 func signatureAndBody(f *ast.FuncDecl) []ast.Node {

@@ -12,3 +12,13 @@ func wallSince(then, now time.Time) time.Duration {
 		WithStalls(time.Duration) time.Duration
 	}]().WithStalls(min(now.Sub(then), time.Hour))
 }
+
+var (
+	maxNewBlocks      uint64
+	branchSlackBlocks uint64
+)
+
+func init() {
+	sched.Horizon(&maxNewBlocks, originalmaxNewBlocks, 5)
+	sched.Horizon(&branchSlackBlocks, originalbranchSlackBlocks, 1)
+}
