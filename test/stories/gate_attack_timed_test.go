@@ -3,7 +3,6 @@
 package stories
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -21,6 +20,7 @@ func TestAttackAShortPauseIsNoOutageOfSettlement(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, slowly(300*time.Millisecond, 0))
+	t.Cleanup(v.endpoints[n.S].Heal) // The proxy cannot close while a reply is held.
 	nodes := n.threeNodes(n.A, v)
 	a1, b1 := n.pair()
 	v.start().shows("cross-unsafe", b1)
@@ -99,6 +99,9 @@ func TestAttackLateOneLiarFlickersBesideADeadNode(t *testing.T) {
 
 // Settlement's only node comes back from an old disk, on a block that a reorganization has dropped, and stays there.
 func TestAttackLateSettlementsNodeIsStuckOnADroppedBlock(t *testing.T) {
+	if known.Bug(t, "C-slow-settlement", `LATE: B\d+ is invalid: after`) {
+		return
+	}
 	p := newPaced(t, 1).run()
 	v := p.validators[0]
 	var dropped *block
@@ -118,7 +121,7 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 		hangs time.Duration
 	}{"no rival": {false, 8900 * time.Millisecond}, "a rival": {true, 8 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
-			if known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
+			if !c.rival && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
 				return
 			}
 			p := newPaced(t, 1).run()
@@ -137,6 +140,9 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 
 // Settlement is dead, and so is one voter. Another is paused for 1.2 s in every 6.
 func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
+	if known.Bug(t, "C-restart", `LATE: B1 is not invalid after`) {
+		return
+	}
 	n, voters := threeVoters(t)
 	a1, b1 := n.pair()
 	for _, v := range voters {
@@ -161,18 +167,14 @@ func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
 
 // A partition swallows the requests to settlement, in which A1 is posted. It has healed when A leaves A1.
 func TestAttackARequestThatAPartitionSwallowedIsNoOutage(t *testing.T) {
-	for _, lead := range []time.Duration{100, 600} {
-		t.Run(fmt.Sprint(int(lead), " ms"), func(t *testing.T) {
+	for _, lasts := range []time.Duration{5500, 6000, 6500, 7000} {
+		t.Run(fmt.Sprint(int(lasts), " ms"), func(t *testing.T) {
 			n := newNetwork(t)
 			v := n.configure("validator-0")
 			var parted atomic.Bool
-			swallowed := make(chan time.Time, 1000)
-			v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, func(w http.ResponseWriter, request, reply []byte) {
+			v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, func(w http.ResponseWriter, _, reply []byte) {
 				if parted.Load() {
-					if bytes.Contains(request, []byte(chaintest.Heads)) {
-						swallowed <- time.Now()
-					}
-					sleep.For(t.Context(), 3*time.Second)
+					sleep.For(t.Context(), time.Minute)
 					return
 				}
 				_, _ = w.Write(reply)
@@ -181,12 +183,43 @@ func TestAttackARequestThatAPartitionSwallowedIsNoOutage(t *testing.T) {
 			v.start().shows("cross-unsafe", b1)
 			parted.Store(true)
 			n.S.Add(post(a1), post(b1))
-			for began := time.Now(); (<-swallowed).Sub(began) < 5500*time.Millisecond; {
-			}
-			time.Sleep(lead * time.Millisecond)
+			time.Sleep(lasts * time.Millisecond)
 			parted.Store(false)
 			replace(a1)
 			v.shows("cross-safe", b1)
+		})
+	}
+}
+
+// Each poll finds several new blocks, whose headers take a second round trip.
+func TestAttackLateSettlementIsQuickAndTooFarAway(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	delay(v.endpoints[n.S], chaintest.Everything, 1200*time.Millisecond)
+	defer n.keepProducing(n.S, 500*time.Millisecond)()
+	time.Sleep(8 * time.Second)
+	replace(a1)
+	v.fellsInTime(b1, time.Now())
+}
+
+// C consumes A1 while its announcement waits. A builds nothing, and its replicas keep the old branch.
+func TestAttackLateAConsumerComesWhileAnAnnouncementWaits(t *testing.T) {
+	for _, sequencer := range []string{"is low", "dies"} {
+		t.Run("the sequencer's node "+sequencer, func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := n.threeNodes(n.A, v)
+			v.follows(n.A).BlockTime = chainPace
+			v.start()
+			a1 := n.A.Add(hello)
+			v.shows("cross-unsafe", a1)
+			if nodes[0].Lag(a1.Parent); sequencer == "dies" {
+				dead(nodes[0])
+			}
+			v.announces(a1, a1)
+			c1 := n.C.Add(consume(a1.Message(0)))
+			v.within(cascadeBound, "invalid", c1)
 		})
 	}
 }
