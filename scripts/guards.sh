@@ -155,7 +155,7 @@ guard 'Gate: a proof fells a consumer that came after settlement was read' verdi
 guard 'Gate: a consumer that comes during an outage holds its source up' verdict/unposted.go 's.Outage.Lasted < overdueUnreachedLasts' 'true' internal/verdict .
 guard 'Gate: distant settlement is never recorded' verdict/rule.go 'read.distant = true' '' internal/verdict .
 guard 'Gate: one pause makes a node distant' verdict/reading.go 'next.distance = min(' 'next.distance = max(' internal/verdict .
-guard "Gate: a distant node's replies from before the suspicion count" verdict/nodes.go 'later(w.due, w.Now.Add(-MaxLag-r.distance))' 'w.Now.Add(-MaxLag - r.distance)' internal/verdict .
+guard "Gate: a distant node's replies from before the suspicion count" verdict/nodes.go 'later(w.due, w.Now.Add(-MaxLag-readingTrips*r.distance))' 'w.Now.Add(-MaxLag - readingTrips*r.distance)' internal/verdict .
 guard 'Gate: nodes that contradict finality are waited for' verdict/unposted.go ' || r.Replaces(agreed.At(agreed.Final))' '' internal/verdict .
 guard 'Gate: a low head waits as long as a rival for an outage' verdict/unposted.go 'patience = overdueUnreachedLasts' '' internal/verdict .
 
