@@ -140,7 +140,7 @@ guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go 'if A
 guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.Lasted >= patience' 'outage.Lasted > 0*patience' internal/verdict .
 guard 'Gate: a validator that is cut off declares an outage' verdict/unposted.go 'listened[len(listened)-quorum]' 'listened[len(listened)-1]' internal/verdict .
 guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 'settlement.Seen != nil &&' 'false &&' internal/verdict .
-guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'r.Asked.Sub(s.shown) > MaxLag' 'false' internal/verdict .
+guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'else if r.Asked.Sub(s.shown) > MaxLag' 'else if false' internal/verdict .
 guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
 guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.dip && first != d.About.Number' '' internal/verdict .
 guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest(settlement.knownAsOf()), fall' 'left.About, fall.Newest, fall' internal/verdict .
