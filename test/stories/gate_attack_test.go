@@ -55,7 +55,7 @@ func TestAnAnnouncementFellsThoseOfItsBlocksThatAreUnposted(t *testing.T) {
 
 // A1 returned by a batch, which was then dropped. A drops it a second time, and says so in the same words.
 func TestASecondAnnouncementOfABlockThatHasReturnedCounts(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is cross-unsafe`) {
+	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is (cross-unsafe|not vouched for)`) {
 		return
 	}
 	n, v := alone(t)
@@ -76,7 +76,7 @@ func TestASecondAnnouncementOfABlockThatHasReturnedCounts(t *testing.T) {
 
 // A has obeyed a notice by rewinding from A2 to A1, and has built nothing. It then drops A1 too, and says so.
 func TestAnAnnouncementCountsUnderABlockThatIsInvalid(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is cross-unsafe`) {
+	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is (cross-unsafe|not vouched for)`) {
 		return
 	}
 	n, v := alone(t)
