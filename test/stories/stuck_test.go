@@ -199,3 +199,55 @@ func TestADeniedHeaderUndoesNoFinalityAfterARestore(t *testing.T) {
 	v.endpoints[n.A].Heal()
 	v.shows("finalized", b1, a1)
 }
+
+// Each is known to be forged only once the one before has been skipped, and it has been read.
+func TestAHundredForgedBatchesOnADistantNodeEndInTime(t *testing.T) {
+	if known.Bug(t, "C-many-forged-batches", `20 s after its batch, the real block is not cross-safe`) {
+		return
+	}
+	n, v := alone(t)
+	source, genesis := n.C.Add(hello), n.A.Head()
+	delay(v.endpoints[n.A], chaintest.Receipts, 250*time.Millisecond)
+	var batches []chaintest.Log
+	for range 100 {
+		batches = append(batches, post(genesis.Child(consume(forged(source.Message(0))))))
+	}
+	sound := genesis.Child(hello)
+	n.S.Add(append(batches, post(sound))...)
+	if time.Sleep(20 * time.Second); v.standing(sound) != "cross-safe" {
+		t.Error("20 s after its batch, the real block is not cross-safe")
+	}
+}
+
+func TestANodeThatReplacesADeadOneIsAskedForAMisplacedHeader(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	refusesAll(v.endpoints[n.A])
+	n.S.Add(misnumbered(a1.Parent, a1.Child(hello)), post(a1), post(b1))
+	v.outlasts(2*time.Second, b1)
+	v.follows(n.A).RPC = n.A.Serve(t).URL
+	v.writeConfig()
+	v.shows("cross-safe", b1)
+	v.told()
+}
+
+// The validator sees just what it does if the chain has returned, and its next block is on time.
+func TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows(t *testing.T) {
+	if known.Bug(t, "C-frozen-return", `10 s after its publication, B1 is not invalid`) {
+		return
+	}
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.A).BlockTime = 12 * time.Second
+	v.start().shows("cross-unsafe", n.A.Add(hello))
+	v.abandonsDead(n.A)
+	v.kill()
+	a2 := n.A.Add(hello)
+	v.endpoints[n.A].Heal()
+	v.start().hears(n.A)
+	b1 := n.B.Add(consume(a2.Message(0)))
+	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
+		t.Errorf("10 s after its publication, %v is not invalid", b1)
+	}
+}
