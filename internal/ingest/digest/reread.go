@@ -36,6 +36,7 @@ const (
 
 var (
 	errNoSecondReading = errors.New("a refutation needs a second reading")
+	errNotRepeated     = errors.New("it was asked for once")
 	errMisread         = errors.New("a second reading of the block differs from the first")
 	errIndexWrong      = errors.New("a second reading of the source has the log")
 )
@@ -94,12 +95,35 @@ func (d *Digester) readAgain(ctx context.Context, q question, purpose string) (e
 	return header, logs, err
 }
 
+// ownReading asks once more if the chain is heard again after an outage, in which the request may
+// have been lost. It does not give up the first, or a chain that is heard only at times would never be read.
 func (d *Digester) ownReading(ctx context.Context, q question) (reading, error) {
-	header, logs, err := d.readAgain(ctx, q, "second_reading")
-	if err != nil {
-		return reading{}, err
+	underWay, end := context.WithCancel(ctx)
+	defer end()
+	return hedge.First(ctx, 2, pace, func(ctx context.Context, k int, _ func(time.Duration)) (reading, error) {
+		if k == 0 {
+			defer end()
+		} else if !d.awaitEndOfOutage(underWay, int(q.Chain)) {
+			return reading{}, errNotRepeated
+		}
+		header, logs, err := d.readAgain(ctx, q, "second_reading")
+		if err != nil {
+			return reading{}, err
+		}
+		return readingOf(header, logs, q.Log), nil
+	})
+}
+
+// awaitEndOfOutage reports whether a chain went silent and was heard again, before ctx ended.
+func (d *Digester) awaitEndOfOutage(ctx context.Context, chain int) bool {
+	for wasSilent := false; sleep.For(ctx, pace); {
+		silent := d.Chains()[chain].Watcher.Nodes().Silent(verdict.Lately(time.Now()))
+		if wasSilent && !silent {
+			return true
+		}
+		wasSilent = silent
 	}
-	return readingOf(header, logs, q.Log), nil
+	return false
 }
 
 // peerReading returns the reading of whichever other validator gives one in time.

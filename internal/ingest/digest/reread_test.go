@@ -95,3 +95,20 @@ func TestTheTwoSecondReadingsOfARefutationRunSideBySide(t *testing.T) {
 		t.Errorf("one reading waited for the other: %v", err)
 	}
 }
+
+// Validators that are cut off from a chain get its block in turn, so their waits would add up.
+// No try can be sooner than stallAfter unless that wait is left out. A busy machine may need several.
+func TestAValidatorThatHearsNoNodePassesABlockOnWithoutWaiting(t *testing.T) {
+	d, _ := digesterAlone(t, func(ctx context.Context, _ int) { <-ctx.Done() })
+	d.planner.queues = []*queue{newQueue(0)}
+	for range 10 {
+		ctx, cancel := context.WithTimeout(t.Context(), stallAfter)
+		fetched := &task{block: blockOf(0, 1), phase: fetching}
+		_, _, _ = d.fetch(ctx, fetched) // It fails.
+		cancel()
+		if d.workers.Wait(); fetched.phase == stalled {
+			return
+		}
+	}
+	t.Error("it keeps the block")
+}

@@ -20,11 +20,13 @@ func (t *trial) trailing(validator int, c *chain, w window) window {
 	if !t.knows(validator) {
 		return w
 	}
-	enough := t.maybe.always(window{w.from - healthyLag, w.from}, func(e *epoch) bool { return e.views[validator].reaches[c.index] })
+	// A validator that is paused takes the question, and hears the nodes, as it wakes.
+	at := min(w.to, t.surely.first(w, func(e *epoch) bool { return !e.ails(e.views[validator].node, doPause) }))
+	enough := t.maybe.always(window{at - healthyLag, at}, func(e *epoch) bool { return e.views[validator].reaches[c.index] })
 	from := w.from - t.leastLag(c)
 	for _, n := range c.nodes {
-		seen := n.views.before(w.from).value
-		if seen != nil && seen.superseded != 0 && t.mayHear(validator, n, window{w.from, w.from}) && (!enough || w.from <= seen.outdated+healthyLag) {
+		seen := n.views.before(at).value
+		if seen != nil && seen.superseded != 0 && t.mayHear(validator, n, window{at, at}) && (!enough || at <= seen.outdated+healthyLag) {
 			from = min(from, seen.superseded-t.run.ClockError)
 		}
 	}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -78,6 +79,20 @@ var evidencePairs = []pair{
 			s.post(a)
 		}
 		s.show(api.LocalUnsafe, a)
+	}},
+	{"a validator that was paused may trail as the nodes do when it wakes", []rule{ruleNotInvalid}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		a := s.grow(chainA)
+		s.stick(replica0, replica1)
+		s.rollBack(a)
+		rival := s.grow(chainA)
+		s.at(2).event(history.Event{Do: doPause, Node: fmt.Sprint("validator-", s.via)}, 1)
+		q := s.at(2.1).check(invalid, rival.log(0))
+		if s.at(2.5); bad {
+			s.view(rival, replica0, replica1)
+		}
+		q.Done, q.Attempts[0].Received = s.at(3.1).now, s.now
+		s.out.Write(q)
 	}},
 	{"a frozen node is not heard", []rule{ruleSilentChain}, func(s *story, bad bool) {
 		s.threeNodes(2)

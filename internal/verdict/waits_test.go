@@ -1,0 +1,131 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// Each of these is played twice. The first time nothing is in the way and the notice is in time, which shows that the scene can give it.
+
+// The replicas' word gets the block agreed. The sequencer's node then shows it too, and rewinds at once.
+func TestALowHeadIsReportedThoughOnlyAValidatorThatHasDiedSawItHigher(t *testing.T) {
+	if known.Bug(t, "C16-lost-witness", `after a restart, the rollback is not reported`) {
+		return
+	}
+	reported := func(restart bool) bool {
+		s := newSceneOfThree(t, 1)
+		parent, top := s.blocks[1], s.child(s.blocks[1], s.now)
+		s.eachShows(tick, parent, top, top)
+		if s.poll(tick, top, top, top); restart {
+			s.restart()
+		}
+		s.eachShows(cascadeTime, parent, top, top)
+		return s.state.LatestNotice() > 0
+	}
+	if !reported(false) {
+		t.Fatal("it is not reported even by the validator that saw it")
+	}
+	if !reported(true) {
+		t.Error("after a restart, the rollback is not reported")
+	}
+}
+
+// The chain's blocks are 12 s apart, and settlement's 2 s. The chain has just left a posted block when another batch lands.
+func TestAFurtherBatchDoesNotMakeASendingBackWaitForASlowChain(t *testing.T) {
+	if known.Bug(t, "C13-further-batch", `with a further batch, the chain is not sent back`) {
+		return
+	}
+	sentBack := func(further bool) bool {
+		s := newStepScene(t, 12*time.Second, quickBlockTime)
+		s.post(s.blocks[1:]...)
+		s.head = s.rival(3)
+		if s.givesNothing(MaxLag/2, "while the nodes may trail"); further {
+			s.post(s.child(s.blocks[3], s.now))
+		}
+		for range (cascadeTime + quickBlockTime) / quickBlockTime {
+			if _, sent := s.await(quickBlockTime).(*safety.SendBack); sent {
+				return true
+			}
+			s.post()
+		}
+		return false
+	}
+	if !sentBack(false) {
+		t.Fatal("it is not sent back even with none")
+	}
+	if !sentBack(true) {
+		t.Error("with a further batch, the chain is not sent back in time")
+	}
+}
+
+// timeToRefute applies all that the gate gives, until a consumer that is seen now can be refuted. The scene changes at the given times since then.
+func (s *stepScene) timeToRefute(finding func(safety.Chain) Finding, changes map[time.Duration]func()) time.Duration {
+	began, suspicion := s.now, Suspicion{Since: s.now}
+	for s.now.Sub(began) < time.Minute {
+		if change := changes[s.now.Sub(began)]; change != nil {
+			change()
+		}
+		if record := s.look(); record != nil {
+			s.state, _ = s.state.Apply(record)
+		}
+		if c := s.state.Chain(0); suspicion.Refutes(finding(c), c, &s.nodes, s.settlement, s.now) {
+			break
+		}
+	}
+	return s.now.Sub(began)
+}
+
+// Block 3 has been rolled back, and its late consumer comes. The source then rewinds twice more, and builds nothing.
+func TestALateConsumerDoesNotWaitForAFurtherLowHeadOfItsSource(t *testing.T) {
+	if known.Bug(t, "C13-waits-in-a-row", `with further rewinds, it is refuted after 1\d`) {
+		return
+	}
+	took := func(further bool) time.Duration {
+		s := newStepScene(t, 0, 0)
+		s.head = s.blocks[2]
+		s.apply(s.gives(cascadeTime))
+		changes := map[time.Duration]func(){}
+		if further {
+			changes[MaxLag/2] = func() { s.head = s.blocks[1] }
+			changes[7*time.Second] = func() { s.head = s.blocks[0] }
+		}
+		return s.timeToRefute(func(c safety.Chain) Finding {
+			return Finding{Outcome: Absent, Block: c.At(c.Top()), Reason: api.ReasonRolledBack, Lost: s.blocks[3].Block(), Unbuilt: 3}
+		}, changes)
+	}
+	if alone := took(false); alone > cascadeTime {
+		t.Fatalf("even with none, it takes %v", alone)
+	}
+	if with := took(true); with > cascadeTime {
+		t.Errorf("with further rewinds, it is refuted after %v", with)
+	}
+}
+
+// The source's blocks are 4 s apart, and settlement's 6 s. Just before the source's sign of life, a batch displaces the block that lacks the log.
+func TestAForgeryDoesNotWaitForItsSourceAndThenForAConflict(t *testing.T) {
+	if known.Bug(t, "C13-waits-in-a-row", `with a conflict, it is refuted after 10\.`) {
+		return
+	}
+	took := func(conflict bool) time.Duration {
+		s := newStepScene(t, 4*time.Second, 6*time.Second)
+		var batch []*treeBlock
+		if conflict {
+			batch = []*treeBlock{s.blocks[1], s.blocks[2], s.rival(3)}
+		}
+		grow := func() { s.head = s.child(s.head, s.now) }
+		return s.timeToRefute(func(c safety.Chain) Finding { return Finding{Outcome: Absent, Block: c.At(3)} }, map[time.Duration]func(){
+			800 * time.Millisecond: grow, 4800 * time.Millisecond: grow, 8800 * time.Millisecond: grow,
+			4500 * time.Millisecond: func() { s.post(batch...) }, 10500 * time.Millisecond: func() { s.post() },
+		})
+	}
+	if alone := took(false); alone > cascadeTime {
+		t.Fatalf("even with none, it takes %v", alone)
+	}
+	if with := took(true); with > cascadeTime {
+		t.Errorf("with a conflict, it is refuted after %v", with)
+	}
+}
