@@ -88,6 +88,19 @@ func (s *Suspicion) settlementDue(now time.Time) time.Time {
 	return later(s.Due(MaxLag), now.Add(MaxLag-momentAge))
 }
 
+// knownAsOf returns the latest time of which settlement has been read, or at which it was unreached.
+func (s Settlement) knownAsOf() time.Time {
+	read := make([]time.Time, len(s.Readings))
+	for k, r := range s.Readings {
+		read[k] = s.readAt(r)
+	}
+	slices.SortFunc(read, time.Time.Compare)
+	if s.Outage.Lasted < overdueUnreachedLasts {
+		return read[len(read)-s.Agree]
+	}
+	return later(read[len(read)-s.Agree], s.Outage.Asked)
+}
+
 // readAt returns the latest time at which a node was asked, and showed only blocks that are agreed.
 func (s Settlement) readAt(r *Reading) (at time.Time) {
 	if r.Tip == s.Agreed.At(s.Agreed.Top) && !r.stay.behind && s.Heard(r, lastReplies) {
@@ -104,10 +117,10 @@ func (s Settlement) readAt(r *Reading) (at time.Time) {
 // Reaches reports whether Agree of settlement's nodes may be healthy. heard has the readings of those that answer.
 // reading has the heads of any others that have answered, and whose branches are still being read.
 //
-// Healthy nodes keep up with each other. So one that is honest, beside one that is dead, is not made up for by one that lies or trails.
+// One that contradicts finality can never be recorded. Healthy nodes keep up with each other. So one that is honest, beside one that is dead, is not made up for by one that lies or trails.
 func Reaches(heard []*Reading, reading []api.Block, agree int, agreed Agreed) bool {
 	heard = slices.DeleteFunc(slices.Clone(heard), func(r *Reading) bool {
-		return r.stay.behind || r.lacks.lasts(r.Asked) && !agreed.lacks(r.Tip)
+		return r.stay.behind || r.Replaces(agreed.At(agreed.Final)) || r.lacks.lasts(r.Asked) && !agreed.lacks(r.Tip)
 	})
 	return len(reading) >= agree || slices.ContainsFunc(heard, func(one *Reading) bool {
 		count := 0
