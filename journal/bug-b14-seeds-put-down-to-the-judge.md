@@ -13,7 +13,7 @@ Each was run again at baa0000, or where that says so at 4fa8931, and traced with
 | 4510823, 4543208 | The judge | The clock was rightly stopped while the source was off its settled branch, and had not run for 10 s. The source then posted another rival, and the judge counted all the earlier time by that new settled head. | Not changed. |
 | 4710551 | The judge | Two batches were misplaced. Belay read and skipped the first, and no node had the second's block, so no clock ran. The judge takes all misplaced batches at their word or none, so it missed that. | Not changed. |
 | 4551430 | The judge | It was traced before: the same all or none, for doubtful blocks. | Not changed. |
-| Chaos 460148 | Not known | Its history was not kept, and it did not fail when it was run again. | |
+| Chaos 460148 | The judge | [A later entry](bug-b14-chaos-460148.md) has the run. | Mended. |
 
 ## Tests that were replaced
 

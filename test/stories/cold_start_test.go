@@ -56,13 +56,13 @@ func TestSpareNodesThatHangKeepNoOldMessageFromBeingRead(t *testing.T) {
 	}
 }
 
-// Each old block takes at least two round trips, and four are read at once. So a busy machine can only make these times longer.
+// Each old block takes at least two round trips, four are read at once, and each node has a ration. So a busy machine can only make these times longer.
 func TestChecksOfManyOldMessagesAreQuickAfterAStart(t *testing.T) {
 	if known.Bug(t, "E5", `half of the checks took over \d+\.?\d*s,`) {
 		return
 	}
 	v, oldest := coldStart(t, 0)
-	v.client = v.sequencerOf(v.B) // Checks with no key have a smaller ration of old blocks.
+	v.client = v.sequencerOf(v.B)
 	began, times := time.Now(), make(chan time.Duration, len(oldest))
 	for _, b := range oldest {
 		go func() {

@@ -1,0 +1,13 @@
+# C17: retry for old messages, just after a start (open)
+
+**How it shows.** Five nodes to a chain, some minutes of history, and spare nodes down. Seconds after the start, old messages get `not-indexed`, and Meridian's judge reports `no-retry-for-a-spare-node`.
+
+**Cause: the start, and not the nodes.** A validator is ready once it has a quorum. It reads the history newest first, in the background, and an old block on demand. Meanwhile it says retry.
+The test gives the same answer with every node healthy. In a run where only chain 0 had nodes down, the oldest blocks of chains 1 and 3 got it too.
+The judge blames the spare nodes, as it applies that rule whenever one is down, and does not count the first start as a disturbance. It was left as it is.
+
+**Why it stays.** A validator that waited to be ready until it had a week of history would answer nothing meanwhile. To read the history sooner is work on speed.
+
+**Tests.** `TestAValidatorThatIsReadyAnswersForOldMessages`, expected to fail. `TestSpareNodesThatHangKeepNoOldMessageFromBeingRead` passes.
+
+**Not traced.** An independent review also saw ten retries under that rule, nine of them within 32 ms of the moment at which a chain's nodes count as frozen.
