@@ -100,10 +100,13 @@ func TestTheTwoSecondReadingsOfARefutationRunSideBySide(t *testing.T) {
 // No try can be sooner than stallAfter unless that wait is left out. A busy machine may need several.
 func TestAValidatorThatHearsNoNodePassesABlockOnWithoutWaiting(t *testing.T) {
 	d, _ := digesterAlone(t, func(ctx context.Context, _ int) { <-ctx.Done() })
+	w := newWorld(t, 1, 2)
+	w.publish(0, 1)
+	d.Replica.Store(&cluster.Snapshot{State: w.state})
 	d.planner.queues = []*queue{newQueue(0)}
 	for range 10 {
 		ctx, cancel := context.WithTimeout(t.Context(), stallAfter)
-		fetched := &task{block: blockOf(0, 1), phase: fetching}
+		fetched := &task{block: blockOf(0, 1), onBranch: true, phase: fetching}
 		_, _, _ = d.fetch(ctx, fetched) // It fails.
 		cancel()
 		if d.workers.Wait(); fetched.phase == stalled {
