@@ -15,7 +15,8 @@ demo: build
 
 test: needs lint examples/viem/node_modules contracts/node_modules clients/typescript/dist
 	npm test --prefix clients/typescript
-	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
+	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v '/test/stories$$')
+	scripts/stories.sh -race -tags $(TAGS),twoworlds -timeout 90m
 	go -C tools/image test ./...
 	spec/check.sh --quick
 	$(MAKE) audit AUDIT=-short
