@@ -60,6 +60,35 @@ In each row the replies are the same in both worlds. Belay says retry and waits.
 One row keeps the risk of a false notice, B9. A source's nodes show that it has rewound and built nothing, and a consumer of the dropped log arrives. The promises demand its notice at once,
 "even if the source never rebuilds". But the nodes may have frozen just then, and the source have built the same log again. To wait could take for ever.
 
+## What it costs
+
+**Speed.** A rollback is reported a second later, announced or not. Each cell is the range of three runs at baa0000, then of three at 44e57f7, which has other cures too. Times are in ms.
+The commits took turns on one quiet virtual AMD EPYC machine of 32 cores. The three workloads ran side by side: `peak.yaml` on 24 cores with `--validator-cores 4`, and the others on 4 each.
+All 18 runs were valid, with no violation, and each rollback took one notice.
+
+| | `cascades.yaml`, announced | The same, unannounced | `peak.yaml`, unannounced |
+|---|---|---|---|
+| Median cascade | 10–12 → **1,028–1,030** | 193–195 → **1,197–1,202** | 165 → **1,173–1,205** |
+| Worst cascade | 16–17 → **1,033–1,052** | 201–203 → **1,205–1,214** | 232–248 → **1,248–1,280** |
+| Worst `resume_ms` | 232–296 → 1,310–1,372 | 404–462 → 1,461–1,519 | 897–978 → 1,894–1,988 |
+| Blocks undone for a rollback, on average | 7 → 12 | 7 → 12 | 42 → 52 |
+| `check_ms` p99 | 8–11 → 18–24 | 8–12 → **85–93** | 11–13 → 24–28 |
+| The share that it leaves out | 27–28% → 33–34% | 28–29% → 34–35% | 22–23% → 25% |
+| `wait_ms` p99 | 16–28 → 910–919 | 24–38 → 976–986 | 222–308 → 1,057–1,067 |
+| Checks answered within a second | 100% → 99.7–99.8% | 100% → 99.2% | 100% → 98.8% |
+
+More blocks fall because chains go on building while the notice waits. None of them consumed a doomed message, and Belay undid no more than the judge found had to go.
+These workloads roll back a second before the next blocks are due, so the wait always spans them.
+
+The check's p99 has doubled at peak, where it keeps the promised 50 ms. With an unannounced rollback every 4 s it is well over that, even under a light load.
+That is probably from checks of the new branch, which wait for the notice; we did not trace it.
+
+**Availability.** While a rollback waits, its blocks and all that depend on them get retry. At peak, 2.6% fewer messages ended in blocks that stood.
+In the cases of [the table above](#where-belay-is-now-late) the retry lasts beyond the promised 10 s, and in some until a node or an operator acts. Those were not timed here.
+
+**Formats and protocol.** The agreed log has a new record, `Announce`, and two new optional fields, `Fall.Abandon` and `Rewind.Basis`. Peers serve `/word` and `/loan/`.
+A cluster at baa0000 [moves by backup and restore](../docs/operations.md#moving-from-an-earlier-version). A node of settlement that hangs is probed four times a second by each validator, each time on a new connection.
+
 ## What an independent review found
 
 It attacked these rules with real processes. The tests are in `test/stories/gate_attack_test.go` and `gate_attack_timed_test.go`.
