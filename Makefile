@@ -69,9 +69,9 @@ floods: build
 attacks:
 	go test -tags floods -run 'TestAttack|TestASlowStore' -count 1 ./test/stories
 
-# The story that cannot run with the core's audits, as they are the very cost that it is about.
+# The story that cannot run with the core's audits, as they are the very cost that it is about, and the one that is too large for the race detector.
 backlog:
-	go test -run TestAChainWithALongBacklog -count 1 ./test/stories
+	go test -run 'TestAChainWithALongBacklog|TestVastBatches' -count 1 ./test/stories
 
 # The scenes of meridian/strict. Each takes a minute or two, and half a core.
 scenes:

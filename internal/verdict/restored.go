@@ -59,3 +59,10 @@ func (r *rereading) goalOf(reading *Reading, now time.Time) (final uint64, known
 	}
 	return *g.final, true
 }
+
+// awaitsBatches reports whether it is too soon to record what a restored chain's nodes show. They may have come back on a branch that fell
+// long ago, and blocks that were finalized would then be linked to it, and fall with it. Only the chain's batches can show that.
+func awaitsBatches(state *safety.State, c safety.Chain) bool {
+	_, _, unread := c.Unread()
+	return c.Stale() && (state.SettlementStale() || unread)
+}

@@ -174,3 +174,31 @@ func TestARestoreStopsAtAFrozenSettlement(t *testing.T) {
 		t.Fatalf("the restore ends with %v, having said: %s", err, said)
 	}
 }
+
+// A1 fell after the backup, and B1 consumed the same log from its rival. After the restore A's node restarts on its old head,
+// and shows A1 while the batch of the rival is still being read.
+func TestANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	restore := v.backUp()
+	rival := n.A.Move(a1.Parent.Child(hello, hello))
+	v.shows("cross-unsafe", rival)
+	b1 := n.B.Add(consume(rival.Message(0)))
+	batch := n.S.Add(post(rival), post(b1))
+	n.S.Finalize(batch)
+	v.shows("finalized", rival, b1)
+
+	restore()
+	v.endpoints[n.A].Lag(a1)
+	v.endpoints[n.S].Hold(chaintest.Calls(batch.Hash.Hex()))
+	v.confirm()
+	time.Sleep(2 * time.Second) // Time enough to link B1 to A1, if that is allowed.
+	v.endpoints[n.S].Heal()
+	waitFor(t, "the fall of A1", func() bool { return v.standing(a1) == "rolled-back" })
+	if v.standing(b1) == "invalid" {
+		t.Fatal("B1 was finalized, and is now invalid")
+	}
+	v.endpoints[n.A].Lag(nil)
+	v.neverShowsLess(rival, b1)
+}
