@@ -33,7 +33,7 @@ echo '|---|---|'
 guard 'A check is answered from an unconfirmed state' validator/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil' test/stories AWokenValidator
 guard 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))' internal/cluster .
 guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil' internal/cluster .
-guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'admittedAt, index)' '0*admittedAt, index)' internal/cluster .
+guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
 guard 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' test/stories AHaltIsNotAcknowledged
 guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
@@ -142,7 +142,7 @@ guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'r.Asked.Sub(s.shown) > MaxLag' 'false' internal/verdict .
 guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
 guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.overdue && first != d.About.Number' '' internal/verdict .
-guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest, fall' 'left.About, fall.Newest, fall' internal/verdict .
+guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest(settlement.knownAsOf()), fall' 'left.About, fall.Newest, fall' internal/verdict .
 guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
 guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .
 guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(in, l.settlementLive(&l.displaced))' 'l.settlement.Stands(in, l.settlementLive(&l.displaced)) && false' internal/verdict .
