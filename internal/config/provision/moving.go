@@ -38,24 +38,33 @@ func awaitRise(ctx context.Context, chain config.Chain, logger *slog.Logger) err
 	return fmt.Errorf("its nodes are frozen at block %d; try again once they follow the chain", lowest)
 }
 
-// AwaitSettlement fails if settlement's nodes are frozen, and so may hide the batches that replaced others. They are watched
-// only if some chain's head is far newer than theirs: a batch that is newer than a frozen head by less is not yet final.
+// AwaitSettlement fails if settlement's nodes are frozen, and so may hide the batches that replaced others.
 func AwaitSettlement(ctx context.Context, network config.Network, logger *slog.Logger) error {
 	settlement := network.Settlement.Chain
-	if settlement.BlockTime == 0 {
+	if settlement.BlockTime == 0 || keepsUp(ctx, settlement, network.Chains, logger) {
 		return nil
 	}
-	latest := headTime(ctx, settlement, logger) + uint64(frozenAfterBlocks*settlement.BlockTime/time.Second)
-	for _, chain := range network.Chains {
-		if headTime(ctx, chain, logger) <= latest {
-			continue
-		}
-		if err := awaitRise(ctx, settlement, logger); err != nil {
-			return fmt.Errorf("reading settlement: %w", err)
-		}
-		break
+	if err := awaitRise(ctx, settlement, logger); err != nil {
+		return fmt.Errorf("reading settlement: %w", err)
 	}
 	return nil
+}
+
+// keepsUp spares the wait for settlement's next block, if no chain's head is far newer than its own: a batch that is newer
+// than a frozen head by less is not yet final. The newest chain must be seen to move, as all nodes may have frozen together.
+func keepsUp(ctx context.Context, settlement config.Chain, chains []config.Chain, logger *slog.Logger) bool {
+	latest := headTime(ctx, settlement, logger) + uint64(frozenAfterBlocks*settlement.BlockTime/time.Second)
+	var witness config.Chain
+	var newest uint64
+	for _, chain := range chains {
+		switch at := headTime(ctx, chain, logger); {
+		case at > latest:
+			return false
+		case at >= newest && chain.BlockTime > 0:
+			witness, newest = chain, at
+		}
+	}
+	return awaitRise(ctx, witness, logger) == nil
 }
 
 // headTime returns the timestamp of a chain's head, or zero if its nodes do not say.
