@@ -18,6 +18,13 @@ the script `restores/rivals-of-a-skipped-chain`, and the property of restores.
 **Cost.** Most restores that list a block now need a person, and take one block of that chain longer. A person can still answer wrongly. A checkpoint's chain has one more optional field.
 A skipped chain that has posted more blocks than the core can hold needs another restore, without `--skip`, once its nodes are back.
 
+## What an independent review found
+
+- **A second restore finalized the wrong rival.** A cluster that waited to be told which of two rivals fell had read both batches as final. Restoring its backup, or recovering it, ended that wait
+  and finalized the first, before the chain was compared. Now nothing is finalized before the confirmation, and the model says so too. Tests: the script `restores/rivals-outlast-a-second-restore` and `TestASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem`.
+- **Nodes that had all frozen together were believed,** since no chain was newer than settlement. Now the newest chain must be seen to move, or else settlement. A restore takes one block of that chain longer.
+  Test: `TestASettlementThatFrozeTogetherWithTheChainsIsNotBelieved`.
+
 ## Tests that were replaced
 
 `TestEachCommandThatReadsHistoryAsksToVoidWhatAChainHasLeft` wanted `--yes` to void such a block. It now wants that refused, and then the same outcome after a typed yes. The audit's operator types yes too.

@@ -17,6 +17,11 @@ The simulation now restores with dead chains, and compares their heads.
 The backup may be older than B1, with A's logs gone from every node, peer and archive. In one world B1 consumed a real log, and was finalized. In another it consumed a forged one, and was posted while nobody watched. The backup, settlement
 and B's nodes are the same in both. So Belay waits, which `TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer` shows. The simulation counts such chains as this bug, and judges only that they say nothing wrong.
 
+## What an independent review found
+
+While one skipped chain waited for an operator, a void or a reorganization of settlement forgot every chain's links, though the others had caught up. So a voided block's consumers did not fall with it, and stood if the log reappeared.
+Links are now forgotten only if a chain that has yet to catch up loses a cross-safe block, and the model says so too. Test: the script `restores/skipped-chain-stops-no-other-cascade`.
+
 ## Tests that were replaced
 
 The scripts `restores/abandoned-chain-is-stale` and `restores/chain-is-no-longer-astray` now show A1 cross-safe after the restore, and its fall from there in the notice. Their ends are the same.

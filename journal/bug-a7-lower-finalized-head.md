@@ -19,6 +19,10 @@ The same mistake had siblings:
 
 **Cost.** Catching up takes up to one block of settlement longer. If settlement has nothing final, and its nodes say so in words that Belay does not know, it waits until something is.
 
+## What an independent review found
+
+The audit accepted a null finalized head at any time after a restore. It now does so only until a status has shown that chain's.
+
 ## Tests that were replaced
 
 The audit demanded all four new heads of every notice. It now accepts a null finalized head, but only of a restored cluster. The core's model says exactly when it is null.

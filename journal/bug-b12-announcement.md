@@ -9,3 +9,8 @@
 **Tests.** `TestAnAnnouncementOutlivesItsCallAndItsValidator`, `TestAnAnnouncementOfABlockThatProvesPostedIsDroppedForGood`, `TestAnAnnouncementThatIsHeldUpAcrossAReorganizationIsRefused`, and the scripts `nodes/announcement-waits` and `nodes/announcement-is-dropped-for-good`.
 
 **Cost.** The call takes about a second. There is a new record, `Announce`, and checkpoints have a new field. At most 64 announcements of one chain wait at once.
+
+## A gap in the core's model
+
+About one random history in 60,000 failed `TestAgreesWithModel`. Two announcements can leave a block known as shown, and its parent unknown. When both are posted, the core reads the child's header again, as the parent
+may be misplaced. The model lacked that rule, and now has it. The script `settlement/shown-block-above-an-unread-one` fails without it.

@@ -29,6 +29,9 @@ func (m *model) doomed(b *block) bool {
 // join puts a child of the top on the branch. One that returns keeps its sources, and is digested again.
 func (m *model) join(b *block) {
 	f, doomed := *m.of(b), m.doomed(b)
+	if !m.of(b.parent).read {
+		f.read, f.shown = false, false // Its parent may be misplaced, and then so is it.
+	}
 	*m.of(b) = facts{
 		seen: true, canonical: true, invalid: doomed || m.of(b.parent).invalid, condemned: doomed,
 		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources,

@@ -53,19 +53,19 @@ func TestAnAbandonAfterARestoreSparesTheConsumerOfLogsThatWereLost(t *testing.T)
 	v.shows("finalized", b1)
 }
 
-// A1 is cross-safe in the backup. It was voided, and its rival was finalized.
-func TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
+// askedAboutRivals returns a restored cluster that waits to be told whether A1 fell. A1 is cross-safe in the backup. It was voided, and its rival was finalized.
+func askedAboutRivals(t *testing.T) (v *node, a1, rival *block, void func()) {
 	n, v := alone(t)
 	a1, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
 	n.S.Add(post(a1))
 	v.shows("cross-safe", a1)
 	v.saveBackup(backup)
-	void := func() {
+	void = func() {
 		_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: a1.Hash, Reason: "a story"})
 		must(t, err)
 	}
 	void()
-	rival := replace(a1)
+	rival = replace(a1)
 	n.S.Finalize(n.S.Add(post(rival)))
 	v.shows("finalized", rival)
 
@@ -78,7 +78,19 @@ func TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
 		}
 		return slices.ContainsFunc(status.Diagnosis, func(trouble api.Trouble) bool { return strings.Contains(trouble.Text, rival.Hash.Hex()) })
 	})
+	return v, a1, rival, void
+}
+
+func TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
+	v, _, rival, void := askedAboutRivals(t)
 	void()
+	v.neverShowsLess(rival)
+}
+
+func TestASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem(t *testing.T) {
+	v, a1, rival, _ := askedAboutRivals(t)
+	v.backUp()(a1)
+	v.confirm()
 	v.neverShowsLess(rival)
 }
 
