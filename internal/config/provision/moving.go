@@ -17,25 +17,35 @@ const frozenAfterBlocks = 4
 // awaitRise returns once a chain's nodes show a higher head than they did at the call, and fails if they are frozen.
 // The nodes of a chain with no block time never are.
 func awaitRise(ctx context.Context, chain config.Chain, logger *slog.Logger) error {
+	return watchForRise(ctx, chain, logger)()
+}
+
+// watchForRise is [awaitRise] in two steps, so that the waits for several chains overlap. It notes the head, and returns the wait.
+func watchForRise(ctx context.Context, chain config.Chain, logger *slog.Logger) (await func() error) {
 	if chain.BlockTime == 0 {
-		return nil
+		return func() error { return nil }
 	}
-	nodes := ethrpc.New(chain, logger)
-	defer nodes.Close()
-	first, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
-	lowest, pace := first.Number, min(chain.BlockTime/4, time.Second)
-	// Polls are counted, and not time, as this process may be paused.
-	for polls := max(frozenAfterBlocks*chain.BlockTime, time.Second) / pace; err == nil && polls > 0 && sleep.For(ctx, pace); polls-- {
-		var head ethrpc.Header
-		if head, err = nodes.Concurred(ctx, (*ethrpc.Node).Head); err == nil && head.Number > lowest {
-			return nil
+	lowest, err := headOf(ctx, chain, logger)
+	return func() error {
+		pace := min(chain.BlockTime/4, time.Second)
+		// Polls are counted, and not time, as this process may be paused.
+		for polls := max(frozenAfterBlocks*chain.BlockTime, time.Second) / pace; err == nil; polls-- {
+			var head ethrpc.Header
+			if head, err = headOf(ctx, chain, logger); err != nil || head.Number > lowest.Number {
+				break
+			}
+			if lowest = head; polls == 0 || !sleep.For(ctx, pace) {
+				return fmt.Errorf("its nodes are frozen at block %d; try again once they follow the chain", head.Number)
+			}
 		}
-		lowest = head.Number
-	}
-	if err != nil {
 		return err
 	}
-	return fmt.Errorf("its nodes are frozen at block %d; try again once they follow the chain", lowest)
+}
+
+func headOf(ctx context.Context, chain config.Chain, logger *slog.Logger) (ethrpc.Header, error) {
+	nodes := ethrpc.New(chain, logger)
+	defer nodes.Close()
+	return nodes.Concurred(ctx, (*ethrpc.Node).Head)
 }
 
 // AwaitSettlement fails if settlement's nodes are frozen, and so may hide the batches that replaced others.
@@ -69,8 +79,6 @@ func keepsUp(ctx context.Context, settlement config.Chain, chains []config.Chain
 
 // headTime returns the timestamp of a chain's head, or zero if its nodes do not say.
 func headTime(ctx context.Context, chain config.Chain, logger *slog.Logger) uint64 {
-	nodes := ethrpc.New(chain, logger)
-	defer nodes.Close()
-	head, _ := nodes.Concurred(ctx, (*ethrpc.Node).Head)
+	head, _ := headOf(ctx, chain, logger)
 	return head.Time
 }
