@@ -21,8 +21,4 @@ The same mistake had siblings:
 
 ## What an independent review found
 
-The audit accepted a null finalized head at any time after a restore. It now does so only until a status has shown that chain's.
-
-## Tests that were replaced
-
-The audit demanded all four new heads of every notice. It now accepts a null finalized head, but only of a restored cluster. The core's model says exactly when it is null.
+The audit had been made to accept a null finalized head after a restore. It does not hold such a record against that rule at all, so the exception was taken out again. The core's model says exactly when the head is null.

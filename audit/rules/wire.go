@@ -28,7 +28,7 @@ var wire = []rule{
 
 	each("wire: a notice's range, heads and lost messages add up", notices, func(e *evidence, n *notice) finding {
 		for _, fall := range n.Chains {
-			if f := e.addsUp(fall, func(s record.Status) bool { return s.Notice < n.Number }); f != fine {
+			if f := e.addsUp(fall); f != fine {
 				return demand(false, "notice %d: %s", n.Number, f.wrong)
 			}
 		}
@@ -156,20 +156,7 @@ func drawsOn(b, source *truth.Block) bool {
 	return slices.Contains(reached, source)
 }
 
-// catchingUp tells whether a restored cluster has shown a chain's finalized head in none of some statuses.
-func (e *evidence) catchingUp(chain record.ChainID, among func(record.Status) bool) bool {
-	for _, s := range e.Statuses {
-		for _, c := range s.Chains {
-			if c.ChainID == chain && !c.Heads[record.Finalized].Null() && among(s) {
-				return false
-			}
-		}
-	}
-	return e.earlier != nil
-}
-
-// addsUp is told which statuses are surely older than the fall.
-func (e *evidence) addsUp(fall record.Fall, older func(record.Status) bool) finding {
+func (e *evidence) addsUp(fall record.Fall) finding {
 	if fall.Old[record.Finalized] != fall.New[record.Finalized] {
 		if old, now := e.block(fall.Old[record.Finalized]), e.block(fall.New[record.Finalized]); now == nil || !now.Covers(old) {
 			return demand(false, "finalized goes from %v to %v", old, now)
@@ -183,9 +170,6 @@ func (e *evidence) addsUp(fall record.Fall, older func(record.Status) bool) find
 		return demand(false, "replaces from %v to %v", first, last)
 	}
 	for level, head := range fall.New {
-		if level == record.Finalized && head.Null() && e.catchingUp(fall.ChainID, older) {
-			continue // A restored cluster withholds it, until it is as high as it was.
-		}
 		if b := e.block(head); b == nil || b.Covers(first) {
 			return demand(false, "the new %v head is %v, though %v is replaced", level, b, first)
 		}
@@ -220,7 +204,7 @@ func exposed(e *evidence, x *record.Exposure) finding {
 		}
 	}
 	for _, fall := range x.Chains {
-		if f := e.addsUp(fall, func(s record.Status) bool { return s.Received < x.Sent }); f != fine {
+		if f := e.addsUp(fall); f != fine {
 			return f
 		}
 		if !fall.RebuildOn.Null() {
