@@ -17,51 +17,68 @@ const frozenAfterBlocks = 4
 // awaitRise returns once a chain's nodes show a higher head than they did at the call, and fails if they are frozen.
 // The nodes of a chain with no block time never are.
 func awaitRise(ctx context.Context, chain config.Chain, logger *slog.Logger) error {
-	if chain.BlockTime == 0 {
-		return nil
-	}
-	nodes := ethrpc.New(chain, logger)
-	defer nodes.Close()
-	first, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
-	lowest, pace := first.Number, min(chain.BlockTime/4, time.Second)
-	// Polls are counted, and not time, as this process may be paused.
-	for polls := max(frozenAfterBlocks*chain.BlockTime, time.Second) / pace; err == nil && polls > 0 && sleep.For(ctx, pace); polls-- {
-		var head ethrpc.Header
-		if head, err = nodes.Concurred(ctx, (*ethrpc.Node).Head); err == nil && head.Number > lowest {
-			return nil
-		}
-		lowest = head.Number
-	}
-	if err != nil {
-		return err
-	}
-	return fmt.Errorf("its nodes are frozen at block %d; try again once they follow the chain", lowest)
+	return watchForRise(ctx, chain, logger)()
 }
 
-// AwaitSettlement fails if settlement's nodes are frozen, and so may hide the batches that replaced others. They are watched
-// only if some chain's head is far newer than theirs: a batch that is newer than a frozen head by less is not yet final.
+// watchForRise is [awaitRise] in two steps, so that the waits for several chains overlap. It notes the head, and returns the wait.
+func watchForRise(ctx context.Context, chain config.Chain, logger *slog.Logger) (await func() error) {
+	if chain.BlockTime == 0 {
+		return func() error { return nil }
+	}
+	lowest, err := headOf(ctx, chain, logger)
+	return func() error {
+		pace := min(chain.BlockTime/4, time.Second)
+		// Polls are counted, and not time, as this process may be paused.
+		for polls := max(frozenAfterBlocks*chain.BlockTime, time.Second) / pace; err == nil; polls-- {
+			var head ethrpc.Header
+			if head, err = headOf(ctx, chain, logger); err != nil || head.Number > lowest.Number {
+				break
+			}
+			if lowest = head; polls == 0 || !sleep.For(ctx, pace) {
+				return fmt.Errorf("its nodes are frozen at block %d; try again once they follow the chain", head.Number)
+			}
+		}
+		return err
+	}
+}
+
+func headOf(ctx context.Context, chain config.Chain, logger *slog.Logger) (ethrpc.Header, error) {
+	nodes := ethrpc.New(chain, logger)
+	defer nodes.Close()
+	return nodes.Concurred(ctx, (*ethrpc.Node).Head)
+}
+
+// AwaitSettlement fails if settlement's nodes are frozen, and so may hide the batches that replaced others.
 func AwaitSettlement(ctx context.Context, network config.Network, logger *slog.Logger) error {
 	settlement := network.Settlement.Chain
-	if settlement.BlockTime == 0 {
+	if settlement.BlockTime == 0 || keepsUp(ctx, settlement, network.Chains, logger) {
 		return nil
 	}
-	latest := headTime(ctx, settlement, logger) + uint64(frozenAfterBlocks*settlement.BlockTime/time.Second)
-	for _, chain := range network.Chains {
-		if headTime(ctx, chain, logger) <= latest {
-			continue
-		}
-		if err := awaitRise(ctx, settlement, logger); err != nil {
-			return fmt.Errorf("reading settlement: %w", err)
-		}
-		break
+	if err := awaitRise(ctx, settlement, logger); err != nil {
+		return fmt.Errorf("reading settlement: %w", err)
 	}
 	return nil
 }
 
+// keepsUp spares the wait for settlement's next block, if no chain's head is far newer than its own: a batch that is newer
+// than a frozen head by less is not yet final. The newest chain must be seen to move, as all nodes may have frozen together.
+func keepsUp(ctx context.Context, settlement config.Chain, chains []config.Chain, logger *slog.Logger) bool {
+	latest := headTime(ctx, settlement, logger) + uint64(frozenAfterBlocks*settlement.BlockTime/time.Second)
+	var witness config.Chain
+	var newest uint64
+	for _, chain := range chains {
+		switch at := headTime(ctx, chain, logger); {
+		case at > latest:
+			return false
+		case at >= newest && chain.BlockTime > 0:
+			witness, newest = chain, at
+		}
+	}
+	return awaitRise(ctx, witness, logger) == nil
+}
+
 // headTime returns the timestamp of a chain's head, or zero if its nodes do not say.
 func headTime(ctx context.Context, chain config.Chain, logger *slog.Logger) uint64 {
-	nodes := ethrpc.New(chain, logger)
-	defer nodes.Close()
-	head, _ := nodes.Concurred(ctx, (*ethrpc.Node).Head)
+	head, _ := headOf(ctx, chain, logger)
 	return head.Time
 }
