@@ -53,19 +53,19 @@ func TestAnAbandonAfterARestoreSparesTheConsumerOfLogsThatWereLost(t *testing.T)
 	v.shows("finalized", b1)
 }
 
-// A1 is cross-safe in the backup. It was voided, and its rival was finalized.
-func TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
+// askedAboutRivals returns a restored cluster that waits to be told whether A1 fell. A1 is cross-safe in the backup. It was voided, and its rival was finalized.
+func askedAboutRivals(t *testing.T) (v *node, a1, rival *block, void func()) {
 	n, v := alone(t)
 	a1, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
 	n.S.Add(post(a1))
 	v.shows("cross-safe", a1)
 	v.saveBackup(backup)
-	void := func() {
+	void = func() {
 		_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: a1.Hash, Reason: "a story"})
 		must(t, err)
 	}
 	void()
-	rival := replace(a1)
+	rival = replace(a1)
 	n.S.Finalize(n.S.Add(post(rival)))
 	v.shows("finalized", rival)
 
@@ -78,7 +78,19 @@ func TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
 		}
 		return slices.ContainsFunc(status.Diagnosis, func(trouble api.Trouble) bool { return strings.Contains(trouble.Text, rival.Hash.Hex()) })
 	})
+	return v, a1, rival, void
+}
+
+func TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
+	v, _, rival, void := askedAboutRivals(t)
 	void()
+	v.neverShowsLess(rival)
+}
+
+func TestASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem(t *testing.T) {
+	v, a1, rival, _ := askedAboutRivals(t)
+	v.backUp()(a1)
+	v.confirm()
 	v.neverShowsLess(rival)
 }
 
@@ -173,4 +185,32 @@ func TestARestoreStopsAtAFrozenSettlement(t *testing.T) {
 	if said, err := restore.CombinedOutput(); err == nil || !strings.Contains(string(said), "frozen") {
 		t.Fatalf("the restore ends with %v, having said: %s", err, said)
 	}
+}
+
+// A1 fell after the backup, and B1 consumed the same log from its rival. After the restore A's node restarts on its old head,
+// and shows A1 while the batch of the rival is still being read.
+func TestANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	restore := v.backUp()
+	rival := n.A.Move(a1.Parent.Child(hello, hello))
+	v.shows("cross-unsafe", rival)
+	b1 := n.B.Add(consume(rival.Message(0)))
+	batch := n.S.Add(post(rival), post(b1))
+	n.S.Finalize(batch)
+	v.shows("finalized", rival, b1)
+
+	restore()
+	v.endpoints[n.A].Lag(a1)
+	v.endpoints[n.S].Hold(chaintest.Calls(batch.Hash.Hex()))
+	v.confirm()
+	time.Sleep(2 * time.Second) // Time enough to link B1 to A1, if that is allowed.
+	v.endpoints[n.S].Heal()
+	waitFor(t, "the fall of A1", func() bool { return v.standing(a1) == "rolled-back" })
+	if v.standing(b1) == "invalid" {
+		t.Fatal("B1 was finalized, and is now invalid")
+	}
+	v.endpoints[n.A].Lag(nil)
+	v.neverShowsLess(rival, b1)
 }
