@@ -71,3 +71,20 @@ func TestANodeThatLeftABlockBeforeItWasAgreedNeedNotMove(t *testing.T) {
 		t.Error("the block is still live")
 	}
 }
+
+// A move that was not watched is dated from the last reply before it. The chain builds nothing more, as when its sequencer dies.
+func TestANodeThatReturnsOnANewBlockIsNotFrozenBeforeThatBlockIsOld(t *testing.T) {
+	if known.Bug(t, "C-returned-node", `it counts as frozen 3s after its head was built`) {
+		return
+	}
+	s := newScene(t, 1)
+	s.nodes.BlockTime = 2 * time.Second
+	s.now = s.now.Add(5 * time.Second)
+	head := s.child(s.blocks[1], s.now)
+	if s.shows(head, 2*time.Second); !s.heardForAnswers() {
+		t.Fatal("it is not heard on its return")
+	}
+	if s.shows(head, time.Second+tick); !s.heardForAnswers() {
+		t.Error("it counts as frozen 3s after its head was built")
+	}
+}
