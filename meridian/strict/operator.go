@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -89,16 +90,39 @@ func (o *operator) insist(rule, what string, try func() error) {
 	}
 }
 
-// run runs the belay command.
+// run runs the belay command. Asked whether to void posted blocks, it says yes only if their chains were told to leave them all.
 func (o *operator) run(args ...string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	said, err := exec.CommandContext(ctx, o.belay, args...).CombinedOutput()
-	fmt.Fprintf(o.log, "%s $ belay %s\n%s%v\n\n", time.Now().Format(time.StampMilli), strings.Join(args, " "), said, err)
+	said, err := o.runTyping("", args)
+	if err != nil && strings.Contains(said, "To void them, type yes") && o.wereToldToLeave(said) {
+		said, err = o.runTyping("yes\n", args)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, said[max(0, len(said)-300):])
 	}
 	return nil
+}
+
+func (o *operator) runTyping(typed string, args []string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	command := exec.CommandContext(ctx, o.belay, args...)
+	command.Stdin = strings.NewReader(typed)
+	said, err := command.CombinedOutput()
+	fmt.Fprintf(o.log, "%s $ belay %s\n%s%s%v\n\n", time.Now().Format(time.StampMilli), strings.Join(args, " "), said, typed, err)
+	return string(said), err
+}
+
+// wereToldToLeave reports whether each block that a question lists was left because a notice said so.
+func (o *operator) wereToldToLeave(question string) (told bool) {
+	listed := regexp.MustCompile(`0x[0-9a-f]{64}`).FindAllString(question, -1)
+	o.do(func() {
+		told = len(listed) > 0
+		for _, hash := range listed {
+			b := o.blocks[common.HexToHash(hash)]
+			told = told && slices.ContainsFunc(o.chains, func(c *chain) bool { return slices.ContainsFunc(c.toldToLeave, b.covers) })
+		}
+	})
+	return told
 }
 
 func (o *operator) runFor(v int, args ...string) error {
