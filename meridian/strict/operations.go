@@ -181,8 +181,9 @@ var operatorScenes = []scene{
 	}},
 	{name: "disks-retired-chain", about: "A is retired, with 4,000 final blocks and no node; each disk is replaced in turn", operate: func(o *operator) {
 		o.init()
-		o.burst(o.A, 4000)
+		tip := o.burst(o.A, 4000)
 		time.Sleep(8 * sec)
+		o.awaitRead(o.A, tip)
 		o.retireA()
 		o.await(func() bool { return o.finalHead(o.A) == o.A.head })
 		time.Sleep(2 * sec)
@@ -282,6 +283,18 @@ func (o *operator) burst(c *chain, count int) (tip *built) {
 		o.move(c, tip, history.Publish)
 	})
 	return tip
+}
+
+// awaitRead waits until a block is cross-unsafe. If its only node died before that, nobody would ever have its logs.
+func (o *operator) awaitRead(c *chain, b *built) {
+	o.insist(ruleOldLogs, "a burst of blocks is read", func() error {
+		if status := o.status(o.seats[0]); status != nil {
+			if head := status.Chains[c.index].Heads.CrossUnsafe; head != nil && head.Number >= b.Number {
+				return nil
+			}
+		}
+		return fmt.Errorf("chain-%d's block %d is not cross-unsafe", c.index, b.Number)
+	})
 }
 
 // obeyGate has a chain that was deaf rebuild as a status says, and returns its first new block.
