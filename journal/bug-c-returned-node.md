@@ -1,0 +1,14 @@
+# C-returned-node: a node that has just returned counts as frozen too soon (open)
+
+**How it shows.** In `chaos-8140502`, at 44e57f7, a chain had three nodes. A replica was down from 53.4 s to 58.4 s, and returned on a block that was built at 58.0 s. The sequencer died at 60 s.
+Both replicas were healthy until 66 s, yet the chain's unposted logs were retry from 61.4 s. That breaks **nodes**: while `agree` nodes are healthy, nothing that the others do causes a retry.
+
+**Cause.** A validator knows only that a node's head changed between two replies. If those are over a second apart, `Nodes.moved`, in `internal/verdict/nodes.go`, takes the earlier one,
+unless a later move is known from a witness. So the replica's four block times ran from the start of its outage. The function was the same at baa0000.
+
+**What it costs.** Retry, at most four block times too soon, and only if the chain builds nothing after the node's return. The date is used where an answer needs a node that is known not to be frozen, and errs towards retry.
+
+**Why it stays.** It was found late, and no cure was tried. To take the later reply would be wrong: the node may have frozen just after its outage began, and would then keep a log valid for too long after a rollback.
+A cure could date the move by the last time at which a healthy node still lacked that block.
+
+**Test.** `TestANodeThatReturnsOnANewBlockIsNotFrozenBeforeThatBlockIsOld`, expected to fail.
