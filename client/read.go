@@ -86,11 +86,16 @@ func read[T any](ctx context.Context, c *Client, method string, params ...any) (
 // Call calls any method that is safe to repeat, and decodes its result into
 // result, unless that is nil.
 func (c *Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	return c.callWithin(ctx, c.options.Timeout, result, method, params...)
+}
+
+// callWithin is Call, with a time for each validator to answer.
+func (c *Client) callWithin(ctx context.Context, timeout time.Duration, result any, method string, params ...any) error {
 	body, err := encodeRequest(method, params...)
 	if err != nil {
 		return err
 	}
-	r := request{body: body, timeout: c.options.Timeout}
+	r := request{body: body, timeout: timeout}
 	if err := run(ctx, c, &c.readPace, &r); err != nil {
 		return err
 	}

@@ -108,6 +108,9 @@ It attacked these rules with real processes. The tests are in `test/stories/gate
 | A rival that came after a long wait was late if settlement then failed. | It was given the full 3 s to come back. | It gets the 0.5 s of a low head. |
 | An announcement that its chain had taken back felled its blocks. | The new block on top could not be recorded while the old one was live. | If the nodes show such a rival, its rollback comes first, and ends the announcement. |
 
+The full test run then found that `belay chains abandon` timed out while settlement hung. Its preview waits 2 s or more for settlement, and the client gave it 2 s. It now gets as long as the abandon itself.
+`TestAPreviewSaysThatSettlementCannotBeSeen` shows it.
+
 ## Tests that were replaced
 
 The gate's model let six kinds of gap pass. Three were false notices, and now fail it: a block that was just posted, a conflict that had ended, and a batch that slow settlement had dropped.
