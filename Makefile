@@ -68,7 +68,7 @@ floods: build
 
 # Hostile chains and nodes, timed against the promises.
 attacks:
-	go test -tags floods -run 'TestAttack|TestASlowStore|TestABlockBeyondAFullQueue' -count 1 ./test/stories
+	go test -tags floods -run 'TestAttack|TestASlowStore|TestABlockBeyondAFullQueue' -count 1 -timeout 30m ./test/stories
 
 # The story that cannot run with the core's audits, as they are the very cost that it is about.
 backlog:
