@@ -2,8 +2,8 @@
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
-# Many tests run a whole network, so each package gets about eight cores, or the machine.
-PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 7) / 8)))
+# Many tests run a whole network, so each package gets about seven cores, or the machine.
+PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 6) / 7)))
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
