@@ -152,6 +152,37 @@ func TestTheKnownIssuesAreTheBugsThatTestsAreMarkedWith(t *testing.T) {
 	}
 }
 
+// simulatedBugsAgainstKnownIssues complains of each bug to which the simulation may put a run down, and that is not listed.
+func simulatedBugsAgainstKnownIssues(t *testing.T, root fs.FS) (complaints []string) {
+	files, _ := fs.Glob(root, "test/simulation/*.go") // The pattern is sound.
+	rows := knownIssues(t, root)
+	for _, name := range files {
+		text, err := fs.ReadFile(root, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, bug := range regexp.MustCompile(`listedBug(?: = |\()"([^"]+)"`).FindAllSubmatch(text, -1) {
+			if !slices.ContainsFunc(rows, func(row knownIssue) bool { return row.bug == string(bug[1]) }) {
+				complaints = append(complaints, fmt.Sprintf("%s puts runs down to %s, which is no known issue. If it is cured, delete the test of its cause", name, bug[1]))
+			}
+		}
+	}
+	return complaints
+}
+
+func TestTheSimulationPutsRunsDownOnlyToKnownIssues(t *testing.T) {
+	for _, complaint := range simulatedBugsAgainstKnownIssues(t, os.DirFS("../..")) {
+		t.Error(complaint)
+	}
+	got := simulatedBugsAgainstKnownIssues(t, fstest.MapFS{
+		"test/simulation/listed.go": {Data: []byte("const (\n\tone listedBug = \"A1\"\n\tother listedBug = \"A2\"\n)")},
+		"README.md":                 {Data: []byte("\n## Known issues\n| Bug | What | Test |\n|---|---|---|\n| A1 | text | `TestA` |\n")},
+	})
+	if len(got) != 1 || !strings.Contains(got[0], "A2") {
+		t.Errorf("with A2 unlisted, the complaints are %q", got)
+	}
+}
+
 func TestKnownIssuesAndMarksCanDisagree(t *testing.T) {
 	const (
 		marked = `func TestA(t *testing.T) { known.Bug(t, "A1", "x") }`

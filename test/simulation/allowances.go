@@ -8,11 +8,8 @@ const (
 	cascadeWithin = 10 * time.Second
 	// Notices: the moment of which all of one is true "is at most 10 s before its first receipt, by the cascade's clock".
 	noticeWithin = 10 * time.Second
-	// Terms: a quorum is of "voters that have finished rejoining", which "takes at most 15 s".
-	rejoinWithin = 15 * time.Second
 	// Nodes: a proof waits 1 s for nodes that trail, and then for a next block, which lengthens no clock unless its "block time is over 4 s".
 	quickBlockTime = 4 * time.Second
-	proofTakes     = time.Second + quickBlockTime
 	// Verdict: never valid "for an unposted log whose chain the validator has not heard from for 1 s".
 	heardWithin = time.Second
 	// Nodes: a node is "frozen once its head has not changed for four configured block times".
@@ -27,7 +24,7 @@ const (
 	recoveryWithin = 20 * time.Second
 )
 
-// [world.concernedIn] also allows for a forgery whose source is late with its next block. What the promises do not give is in [excuses].
+// [world.concernedIn] also allows for a forgery whose source is late with its next block.
 
 // These are no allowances of the promises, but say when the judge looks.
 const (
@@ -92,9 +89,6 @@ func (c *chain) waitToCallAbsent() time.Duration {
 	}
 	return 0
 }
-
-// slow reports whether a source's next block may come too late for a cascade's 10 s. Only then can no design tell in time whether its nodes have frozen.
-func (c *chain) slow() bool { return c.blockTime > 7*time.Second }
 
 // waitToSendBack lengthens a clock too. Nodes: "where a chain's nodes have left a posted block, sending it back, or
 // refuting a message by that block, waits for settlement's next block, and so does that clock".

@@ -37,9 +37,9 @@ type block struct {
 	twins *[]*block
 	// declared has the blocks that its sequencer said it consumes from, but that it does not.
 	declared []*block
-	// batches are those of a settlement block. read is set once a node has served them to a validator, and recorded is set once a status has shown the block.
+	// batches are those of a settlement block. readBy has those to which a node has served them, and recorded is set once a status has shown the block.
 	batches  [][]*block
-	read     bool
+	readBy   []batchReader
 	recorded bool
 
 	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
@@ -55,10 +55,10 @@ type block struct {
 	everPublished, everPosted bool
 	// endsBatch is set once it has been the last of a batch.
 	endsBatch bool
-	// sightings has each node that has shown it to a validator, as its head or below that. Those of a validator go if it stops before any has reported the block.
-	sightings []sighting
-	// shownTo has the validators to which the sequencer's node has shown it, less those that stopped before any had reported it.
-	shownTo []*machine
+	// shownTo has the validators to which the sequencer's node has shown it. witnesses leaves out those that stopped before any had reported it.
+	shownTo, witnesses []*machine
+	// fallProposedAt, unless zero, is when a validator first proposed a record that rolls it back.
+	fallProposedAt time.Duration
 	// disownedSince and disownedAt are when its chain first and last gave what counts as proof that it had dropped it, true or not.
 	disownedSince, disownedAt time.Duration
 	// dipEndedAt is when its chain last went on from a low head that had dropped it.
@@ -70,13 +70,8 @@ type block struct {
 	said
 }
 
-type sighting struct {
-	at *node
-	by *machine
-}
-
 // seen reports whether Belay has a settlement block's batches.
-func (b *block) seen() bool { return b.recorded || b.read }
+func (b *block) seen() bool { return b.recorded || len(b.readBy) > 0 }
 
 // consumption is one message that a block consumes.
 type consumption struct {

@@ -31,7 +31,7 @@ func (w *world) rollBack(then func(first, last *block)) bool {
 	}
 	first, last := pick(w, c.head.above(c.settled)...), c.head
 	w.note("%s rolls back by itself", c.name)
-	if *harder && w.aim.hides && w.oneIn(2) {
+	if w.aim.hides && w.oneIn(2) {
 		w.during(w.between(0, 50*ms), func() bool { return w.freeze(c, len(c.nodes)) }) // They freeze during the rewind.
 	} else {
 		w.beforeChange(c)

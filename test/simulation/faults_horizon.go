@@ -60,12 +60,8 @@ func (m *machine) beforeProposal(data []byte) {
 
 // linksIn returns the links that a record gives a chain's blocks.
 func linksIn(data []byte, c *chain) (links []safety.Link) {
-	record, _ := safety.Decode(data)
-	if dated, is := record.(*safety.Dated); is {
-		record = dated.Record
-	}
 	var digests []safety.Digest
-	switch r := record.(type) {
+	switch r := undated(data).(type) {
 	case *safety.Digest:
 		digests = append(digests, *r)
 	case *safety.Findings:

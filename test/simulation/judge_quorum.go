@@ -8,7 +8,7 @@ import (
 // withQuorum returns the validators that have surely had a quorum throughout the last tick:
 // "a connected majority of voters that have finished rejoining". A fault of any other validator changes nothing.
 func (w *world) withQuorum() (have []*machine) {
-	if w.restoration.waiting || now() < w.restoration.unreadUntil || len(w.needingTheDead()) > 0 {
+	if w.restoration.waiting || now() < w.restoration.unreadUntil {
 		return nil // "The cascade's clock stops until then, and until it has read settlement and every chain to their heads."
 	}
 	working := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.works() })

@@ -84,7 +84,14 @@ func (m *machine) compareWithTruth() *lack {
 	}
 	m.followAdvice(status)
 	for _, reported := range status.Chains {
-		if found := m.compareChain(m.chainWith(reported.ChainID), reported); found != nil {
+		c := m.chainWith(reported.ChainID)
+		if c.dead() && !reported.Abandoned {
+			return &lack{"a dead chain is not abandoned", c.name}
+		}
+		found := m.compareChain(c, reported)
+		if found != nil && now() > m.storm.endsAt+deadLogsWaitShows && slices.Contains(m.needingTheDead(), c) {
+			m.meet(bugDeadChainsLogs, "recovery", "%s: %s", found.rule, found.detail)
+		} else if found != nil {
 			return found
 		}
 	}
@@ -93,11 +100,6 @@ func (m *machine) compareWithTruth() *lack {
 
 func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 	switch {
-	case c.dead() && !reported.Abandoned:
-		return &lack{"a dead chain is not abandoned", c.name}
-	case slices.Contains(w.needingTheDead(), c):
-		w.count("path: bug A21: after a restore, a chain waits for the logs of a dead one, in looks")
-		return nil
 	case c.dead():
 		return w.compareHeads(c, c.settled, reported, api.CrossSafe)
 	case c.stuck():

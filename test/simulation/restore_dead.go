@@ -16,6 +16,9 @@ import (
 // abandonActsWithin is long enough for an abandon to fell all that it will, even what waits for logs that cannot be had.
 const abandonActsWithin = 8 * time.Second
 
+// deadLogsWaitShows is how long a chain is given that may need a dead one's logs, before its wait is put down to that. It leaves time for one more look.
+const deadLogsWaitShows = recoveryWithin - 2*time.Second
+
 // backup is a saved log, and what it surely holds.
 type backup struct {
 	data []byte

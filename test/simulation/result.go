@@ -16,13 +16,16 @@ var commit string
 
 // result sums up some seeds.
 type result struct {
-	Commit         string
-	FirstSeed      uint64
-	Seeds          int
+	Commit    string
+	FirstSeed uint64
+	// Clean counts the seeds that broke no promise, not even by a listed bug.
+	Seeds, Clean   int
 	Simulated, CPU time.Duration
 	// Counts says how often each fault, answer, notice and rare path came about.
 	Counts     map[string]int
 	Violations []violation
+	// Listed has the broken promises that are listed bugs, one for each bug in each seed.
+	Listed []violation
 }
 
 // violation is a broken promise. Rule is the same words for all failures of one kind.
@@ -30,11 +33,15 @@ type violation struct {
 	Commit        string
 	Seed          uint64
 	Promise, Rule string
+	Bug           listedBug `json:",omitempty"`
 	AtSeconds     float64
 	Detail        string
 }
 
 func (v violation) String() string {
+	if v.Bug != "" {
+		return fmt.Sprintf("seed %d meets %s at %.4f: %s", v.Seed, v.Bug, v.AtSeconds, v.Detail)
+	}
 	return fmt.Sprintf("seed %d breaks %s at %.4f: %s: %s", v.Seed, v.Promise, v.AtSeconds, v.Rule, v.Detail)
 }
 
@@ -58,7 +65,7 @@ func (r *result) add(other *result) {
 	for what, count := range other.Counts {
 		r.Counts[what] += count
 	}
-	r.Violations = append(r.Violations, other.Violations...)
+	r.Clean, r.Violations, r.Listed = r.Clean+other.Clean, append(r.Violations, other.Violations...), append(r.Listed, other.Listed...)
 }
 
 // save writes the result to a file, if one is named.
@@ -100,7 +107,7 @@ func sumOf(paths []string) (*result, error) {
 // rarePaths are shown even if no seed reached them, and so is each fault.
 var rarePaths = []string{
 	"a backup is restored", "a batch comes before the block that it conflicts with", "a block that a notice rolled back returns",
-	"a block is reported invalid after its source has returned", "a block's links are declared", "a chain is added", "a chain is readmitted",
+	"a block's links are declared", "a chain is added", "a chain is readmitted",
 	"a chain returns to a branch", "a check is held", "a checkpoint is written", "a halt is acknowledged", "a posted block is skipped with no notice",
 	"a restore voids a posted block that its chain has left", "a rollback is reported after its chain has taken it back", "an abandoned chain returns",
 	"an operator follows the advice to chains", "an operator follows the advice to void", "held records overtake one that makes a notice", "the voters change",
@@ -119,12 +126,16 @@ func (r *result) print(to io.Writer) {
 	}
 	seedsOf := map[string][]uint64{}
 	for _, v := range r.Violations {
-		seedsOf[v.Promise+": "+v.Rule] = append(seedsOf[v.Promise+": "+v.Rule], v.Seed)
+		rule := "BROKEN " + v.Promise + ": " + v.Rule
+		seedsOf[rule] = append(seedsOf[rule], v.Seed)
+	}
+	for _, v := range r.Listed {
+		seedsOf["LISTED "+string(v.Bug)] = append(seedsOf["LISTED "+string(v.Bug)], v.Seed)
 	}
 	for _, rule := range slices.Sorted(maps.Keys(seedsOf)) {
 		failed := slices.Sorted(slices.Values(seedsOf[rule]))
-		fmt.Fprintf(to, "%11d  BROKEN %s %v\n", len(failed), rule, failed[:min(len(failed), 8)])
+		fmt.Fprintf(to, "%11d  %s %v\n", len(failed), rule, failed[:min(len(failed), 8)])
 	}
-	fmt.Fprintf(to, "%d seeds, %.0f simulated seconds, %.0f for each second of a core, %d violations\n",
-		r.Seeds, r.Simulated.Seconds(), r.Simulated.Seconds()/r.CPU.Seconds(), len(r.Violations))
+	fmt.Fprintf(to, "%d seeds, %.0f simulated seconds, %.0f for each second of a core, %d clean, %d violations\n",
+		r.Seeds, r.Simulated.Seconds(), r.Simulated.Seconds()/r.CPU.Seconds(), r.Clean, len(r.Violations))
 }

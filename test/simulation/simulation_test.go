@@ -28,7 +28,7 @@ func TestSimulation(t *testing.T) {
 		return output
 	}
 
-	t.Run("clusters keep every promise", func(t *testing.T) {
+	t.Run("clusters keep every promise, but for the listed bugs", func(t *testing.T) {
 		report := string(run(t, "-seeds", "200", "-cores", fmt.Sprint(min(8, runtime.NumCPU()))))
 		t.Log("\n" + report)
 		wanted := []string{

@@ -57,6 +57,9 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.readClocks()
 	sched.Run()
 	w.note("the end, after %d events", sched.Events())
+	if len(w.result.Violations)+len(w.result.Listed) == 0 {
+		w.result.Clean = 1
+	}
 	if w.result.Seeds, w.result.Simulated = 1, now(); len(w.result.Violations) > 0 && trace != nil {
 		w.showStatuses()
 	}

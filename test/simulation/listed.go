@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The judge allows only what the promises do. What it then finds may still be a bug that the README lists. A run is put down to
+// one only if it shows that bug's cause, and breaks the promise by no more than that cause explains. Such a run goes on, and is
+// counted under the bug's name. It is not clean. listed_late.go and listed_false.go have the test of each cause.
+
+// listedBug is a row of the README's known issues. test/lint holds these against it: when a bug is cured, its test here goes too.
+type listedBug string
+
+const (
+	bugHiddenTwin     listedBug = "B9"
+	bugHeldNotice     listedBug = "B13-held-notice"
+	bugDeadChainsLogs listedBug = "A21"
+	bugLostWitness    listedBug = "C16-lost-witness"
+	bugSlowSettlement listedBug = "C-slow-settlement"
+	bugSlowChain      listedBug = "C-slow-chain"
+	bugRestart        listedBug = "C-restart"
+	bugWaitsInARow    listedBug = "C13-waits-in-a-row"
+	bugFurtherBatch   listedBug = "C13-further-batch"
+)
+
+// lostBatch is counted apart like a bug, as a posted block falls. But the promises allow it: "while Belay cannot reach
+// settlement, a block whose batch it has not seen counts as unposted", and the only validators that saw it are gone.
+const lostBatch = "a batch that only a lost validator saw"
+
+// meet notes that the run has met a listed bug.
+func (w *world) meet(bug listedBug, promise, format string, args ...any) {
+	if !w.ended && !slices.ContainsFunc(w.result.Listed, func(v violation) bool { return v.Bug == bug }) {
+		v := violation{Seed: w.seed, Bug: bug, Promise: promise, AtSeconds: now().Seconds(), Detail: fmt.Sprintf(format, args...)}
+		w.result.Listed = append(w.result.Listed, v)
+		w.note("%v", v)
+	}
+}

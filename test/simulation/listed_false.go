@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// explainFalse is for a notice that is true of no moment. It looks for one of which it is true but for a listed bug.
+func (w *world) explainFalse(k claim, earliest time.Duration) (standing, listedBug) {
+	if s, found := w.heldUp(k, earliest); found {
+		return s, bugHeldNotice
+	}
+	hidden, unseen := k, k
+	hidden.twinsHidden, unseen.readersLost = true, true
+	if s, found := w.momentOf(hidden, earliest); found {
+		return s, bugHiddenTwin
+	}
+	if s, found := w.momentOf(unseen, earliest); found {
+		return s, lostBatch
+	}
+	return standing{}, ""
+}
+
+// heldUp covers a rollback whose record was proposed before some of the blocks that its notice names were built. Those must
+// be built on consumers that it rightly fells: but for them, the notice is true of a moment.
+func (w *world) heldUp(k claim, earliest time.Duration) (standing, bool) {
+	if k.fault.fallProposedAt == 0 || k.fault.fallProposedAt >= k.from {
+		return standing{}, false
+	}
+	k.from = 0
+	for _, f := range k.falls {
+		if k.from = max(k.from, f.first.born); f.on != nil {
+			k.from = max(k.from, f.on.born)
+		}
+		if f.rolledBack {
+			k.from = max(k.from, f.last.born)
+		}
+	}
+	return w.momentOfAny(k, earliest)
+}
+
+// noteProposal dates the first record that would undo a block.
+func (w *world) noteProposal(data []byte) {
+	var first api.Block
+	switch r := undated(data).(type) {
+	case *safety.Fall:
+		first = r.First
+	case *safety.Rewind:
+		first = r.First
+	}
+	if b := w.byName[first]; b != nil {
+		b.fallProposedAt = cmp.Or(b.fallProposedAt, now())
+	}
+}
+
+// hiddenAt reports whether nodes that froze during a rewind hide all that their chain has built in the block's place.
+func (b *block) hiddenAt(at time.Duration) bool {
+	return at < b.chain.frozenBelowUntil && b.Number > b.chain.frozenBelow
+}
+
+// noteFrozenBelow is called for each node of a chain, at each tick. It may have frozen during the rewind, or on a short rival that followed.
+func (c *chain) noteFrozenBelow(n *node) {
+	onRival := n.shows != nil && !n.sampled.madeUp && !c.head.holds(n.sampled)
+	if now() < c.trailingUntil && (onRival || n.sampled != n.highest && c.head.holds(n.sampled)) {
+		low := n.sampled
+		for low.announcedUntil == never {
+			low = low.parent // Its chain has said that it rewound, and replicas keep such blocks until it builds others.
+		}
+		c.frozenBelow, c.frozenBelowUntil = low.Number, now()+tick
+	}
+}
+
+// batchReader is a validator that has read a block of settlement, in the life that began at a time.
+type batchReader struct {
+	*machine
+	since time.Duration
+}
+
+// readersLost reports whether each validator that read a block of settlement has stopped since, or has lately lacked a quorum.
+func (b *block) readersLost() bool {
+	return !b.recorded && !slices.ContainsFunc(b.readBy, func(r batchReader) bool {
+		lately := r.met[max(0, len(r.met)-int(healthyWithin/tick)):]
+		return r.process != nil && r.startedAt == r.since && !slices.Contains(lately, 0)
+	})
+}

@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// noticedWithin is how long Belay may take to see a cause, and to wait out the nodes that trail. Only a later block is a sign of life.
+	noticedWithin = time.Second + healthyWithin
+	// afterSign is what is left of the 10 s when a sign of life has taken 7, beyond which the README calls a source slow.
+	afterSign = 3 * time.Second
+	// plainRollbackTakes covers a rival or an announcement, and the 3 s in which settlement is found unreached.
+	plainRollbackTakes = 5 * time.Second
+)
+
+// lateness is a cascade whose clock has run out.
+type lateness struct {
+	*world
+	concern
+	began time.Duration
+}
+
+// explained returns the listed bug for which the notice may be as late as it is now, or none.
+func (l lateness) explained() listedBug {
+	if l.restoration.count > 0 && slices.ContainsFunc(l.needingTheDead(), l.concerns) {
+		return bugDeadChainsLogs
+	}
+	return cmp.Or(l.awaitsSign(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall())
+}
+
+// grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.
+func (l lateness) grows() bool { return l.clockRan(l.needs, len(l.machines[0].met)-1) }
+
+func (l lateness) concerns(c *chain) bool { return l.needs&c.is(reached) != 0 }
+
+// within reports whether the clock has yet to run for so long since a time, which may be never.
+func (l lateness) within(long, since time.Duration) bool {
+	return l.clockHasRun(l.needs, long, since) == never
+}
+
+// begunAgain returns a bug that began Belay's wait again at some time, unless the notice is late even from then.
+func (l lateness) begunAgain(bug listedBug, at, takes time.Duration) listedBug {
+	if at <= l.began {
+		return ""
+	}
+	if l.began = at; l.within(takes, at) || l.awaitsSign() != "" {
+		return bug
+	}
+	return ""
+}
+
+// awaitsSign covers the bugs in which Belay waits for a slow source's next block.
+func (l lateness) awaitsSign() listedBug {
+	for _, c := range l.chains {
+		if !l.concerns(c) {
+			continue
+		}
+		// A chain that goes to its posted blocks ends the wait too.
+		astray := c.astrayAboveUntil > l.began
+		if astray && l.within(afterSign, min(l.signOfLife(l.settlement, l.began), c.astrayAboveUntil)) {
+			return bugSlowSettlement
+		}
+		if further := c.settled.settledAt; astray && further > max(l.began, c.astraySince) && l.within(afterSign, l.signOfLife(c, further)) {
+			return bugFurtherBatch
+		}
+		if l.onOldOrDisputedBranch(c) && l.within(afterSign, l.signOfLife(c, l.began)) {
+			return bugSlowChain
+		}
+	}
+	return ""
+}
+
+// signOfLife returns when a source first moved, once Belay had had time to notice a cause. It is never if it has not.
+func (l lateness) signOfLife(c *chain, caused time.Duration) time.Duration {
+	head := func(m moment) *block {
+		if c == l.settlement {
+			return m.settlement
+		}
+		return m.heads[c.index]
+	}
+	noticed := l.clockHasRun(l.needs, noticedWithin, caused)
+	for i := 1; i < len(l.moments); i++ {
+		if m, last := l.moments[i], l.moments[i-1]; m.at > noticed && !head(last).holds(head(m)) {
+			return m.at
+		}
+	}
+	return never
+}
+
+// onOldOrDisputedBranch reports whether a chain's nodes would show the same if they had frozen before one of its fallen blocks.
+func (l lateness) onOldOrDisputedBranch(c *chain) bool {
+	return slices.ContainsFunc(l.fallen, func(b *block) bool {
+		if b.chain != c {
+			return false
+		} else if b.offSince == never {
+			return b.invalid // It has yet to obey, or its nodes have frozen.
+		}
+		rival := c.head.at(c.head.fork(b).Number + 1)
+		older := !b.holds(rival) && (rival.born < b.publishedAt || rival.undoneUntil > 0)
+		return older || b.everPosted || c.faultyUntil > b.offSince
+	})
+}
+
+// afterRestart covers a notice that was due when every validator that could make it restarted, or when its low head went unwatched.
+func (l lateness) afterRestart() listedBug {
+	at, takes := now(), plainRollbackTakes
+	for _, m := range l.machines {
+		if m.process != nil && m.hadQuorumLately() {
+			at = min(at, m.startedAt)
+		}
+	}
+	for _, b := range l.fallen {
+		if b.offSince == never && !b.matched || b.chain.astrayAboveUntil > l.began {
+			takes = cascadeWithin + l.longer // It waits for a sign of life.
+		}
+	}
+	if ended := l.lowHeadUntil(); ended > l.began {
+		at, takes = max(at, min(ended, l.root.chain.unwatchedAt)), cascadeWithin+l.longer
+	}
+	return l.begunAgain(bugRestart, at, takes)
+}
+
+func (m *machine) hadQuorumLately() bool {
+	lately := m.met[max(0, len(m.met)-int(afterSign/tick)):]
+	return slices.ContainsFunc(lately, func(met needs) bool { return met != 0 })
+}
+
+// lowHeadUntil returns until when the cause showed only as a low head. It is zero if it never did.
+func (l lateness) lowHeadUntil() time.Duration {
+	switch root := l.root; {
+	case root == nil || root.announcedUntil == never:
+		return 0
+	case root.chain.rewound && root.Number > root.chain.head.Number:
+		return never
+	}
+	return l.root.dipEndedAt
+}
+
+// afterLostWitness covers a low head whose higher blocks were shown only to validators that stopped before any had reported them.
+func (l lateness) afterLostWitness() listedBug {
+	if l.root == nil || len(l.root.shownTo) == 0 || len(l.root.witnesses) > 0 {
+		return ""
+	}
+	return l.begunAgain(bugLostWitness, l.lowHeadUntil(), cascadeWithin+l.longer)
+}
+
+// afterFurtherFall covers a wrong message whose source drops more blocks, or has them displaced, while it waits for its proof.
+func (l lateness) afterFurtherFall() listedBug {
+	var sources []*chain
+	for _, b := range l.fallen {
+		for _, u := range b.consumed {
+			if b.offSince == never && !b.matched && !b.invalid && (u.forged || u.source.fallen()) {
+				sources = append(sources, u.source.chain)
+			}
+		}
+	}
+	var last time.Duration
+	for _, b := range l.blocks {
+		if obeyed := b.invalid && b.invalidAt <= b.offSince; b.everPublished && b.offSince != never && !obeyed && slices.Contains(sources, b.chain) {
+			last = max(last, b.offSince)
+		}
+	}
+	return l.begunAgain(bugWaitsInARow, last, cascadeWithin+l.longer)
+}
+
+// noteUnwatched is called at each tick.
+func (w *world) noteUnwatched() {
+	for _, c := range w.chains {
+		watches := func(m *machine) bool { return m.process != nil && !m.process.Paused() && m.linkedTo(c) }
+		if !slices.ContainsFunc(w.machines, watches) {
+			c.unwatchedAt = now()
+		}
+	}
+}
+
+// loseWitness is called as a validator stops.
+func (m *machine) loseWitness() {
+	for _, b := range m.blocks {
+		if b.level == 0 {
+			b.witnesses = slices.DeleteFunc(b.witnesses, func(other *machine) bool { return other == m })
+		}
+	}
+}
