@@ -28,8 +28,8 @@ type block struct {
 	outgrownAt time.Duration
 	// headerReadAt is when a node last gave a validator its header.
 	headerReadAt time.Duration
-	// settledAt is when it last joined its chain's settled branch.
-	settledAt time.Duration
+	// firstPostedAt is when a batch first had it, and settledAt when it last joined its chain's settled branch.
+	firstPostedAt, settledAt time.Duration
 
 	logs     ethrpc.Logs
 	consumed []*consumption

@@ -21,6 +21,14 @@ func (w *world) drawHorizons() {
 	}
 }
 
+// fitHorizonToBacklog keeps what a restored cluster must read again within some dozens of records. Their pace is not scaled down
+// with their size, so five headers at a time would make a minute of a quick chain take as long as half a day of it really does.
+func (w *world) fitHorizonToBacklog() {
+	for _, c := range w.chains {
+		*sched.BlocksReadAtOnce = max(*sched.BlocksReadAtOnce, c.head.Number/30)
+	}
+}
+
 // ambush waits, until a time, for a validator to report a link of a chain that no other can read.
 type ambush struct {
 	of    *machine

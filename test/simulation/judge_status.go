@@ -18,6 +18,8 @@ func (m *machine) readStatus() (api.Status, error) {
 	status, err := m.validator.Status(context.Background())
 	if err != nil {
 		return status, err
+	} else if known.sent < m.restoration.began {
+		return status, errRefused // It may be of the cluster before the restore, which the judge has forgotten.
 	}
 	if m.judgeAnyAnswer(known.sent); uint64(status.Notice) < known.notices {
 		m.violate("order", "an answer names an older notice than had been received", "%s's status has notice %d", m.name, status.Notice)

@@ -70,7 +70,10 @@ func (c *chain) noteFrozenBelow(n *node) {
 		for low.announcedUntil == never {
 			low = low.parent // Its chain has said that it rewound, and replicas keep such blocks until it builds others.
 		}
-		c.frozenBelow, c.frozenBelowUntil = low.Number, now()+tick
+		if c.frozenBelowUntil <= now() || low.Number < c.frozenBelow {
+			c.frozenBelow = low.Number
+		}
+		c.frozenBelowUntil = now() + tick
 	}
 }
 

@@ -27,7 +27,7 @@ func (l lateness) explained() listedBug {
 	if l.restoration.count > 0 && slices.ContainsFunc(l.needingTheDead(), l.concerns) {
 		return bugDeadChainsLogs
 	}
-	return cmp.Or(l.awaitsSign(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall())
+	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(), l.awaitsChain())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.
@@ -45,27 +45,31 @@ func (l lateness) begunAgain(bug listedBug, at, takes time.Duration) listedBug {
 	if at <= l.began {
 		return ""
 	}
-	if l.began = at; l.within(takes, at) || l.awaitsSign() != "" {
+	if l.began = at; l.within(takes, at) || cmp.Or(l.awaitsSettlement(), l.awaitsChain()) != "" {
 		return bug
 	}
 	return ""
 }
 
-// awaitsSign covers the bugs in which Belay waits for a slow source's next block.
-func (l lateness) awaitsSign() listedBug {
+// awaitsSettlement covers a batch that its chain does not follow, until just after settlement's next block. A chain that goes to the batch ends the wait too.
+func (l lateness) awaitsSettlement() listedBug {
 	for _, c := range l.chains {
-		if !l.concerns(c) {
-			continue
-		}
-		// A chain that goes to its posted blocks ends the wait too.
-		astray := c.astrayAboveUntil > l.began
-		if astray && l.within(afterSign, min(l.signOfLife(l.settlement, l.began), c.astrayAboveUntil)) {
+		if l.concerns(c) && c.astrayAboveUntil > l.began && l.within(afterSign, min(l.signOfLife(l.settlement, l.began), c.astrayAboveUntil)) {
 			return bugSlowSettlement
 		}
-		if further := c.settled.settledAt; astray && further > max(l.began, c.astraySince) && l.within(afterSign, l.signOfLife(c, further)) {
+	}
+	return ""
+}
+
+// awaitsChain covers the bugs in which Belay waits for a slow chain's next block.
+func (l lateness) awaitsChain() listedBug {
+	for _, b := range l.fallen {
+		c, further := b.chain, b.chain.settled.firstPostedAt
+		sentBack := b.offSince != never && c.head.holds(b) && !c.head.holds(c.settled)
+		if sentBack && further > max(l.began, c.astraySince) && l.within(afterSign, l.signOfLife(c, further)) {
 			return bugFurtherBatch
 		}
-		if l.onOldOrDisputedBranch(c) && l.within(afterSign, l.signOfLife(c, l.began)) {
+		if b.mayBeHidden() && l.within(afterSign, l.signOfLife(c, l.began)) {
 			return bugSlowChain
 		}
 	}
@@ -89,18 +93,14 @@ func (l lateness) signOfLife(c *chain, caused time.Duration) time.Duration {
 	return never
 }
 
-// onOldOrDisputedBranch reports whether a chain's nodes would show the same if they had frozen before one of its fallen blocks.
-func (l lateness) onOldOrDisputedBranch(c *chain) bool {
-	return slices.ContainsFunc(l.fallen, func(b *block) bool {
-		if b.chain != c {
-			return false
-		} else if b.offSince == never {
-			return b.invalid // It has yet to obey, or its nodes have frozen.
-		}
-		rival := c.head.at(c.head.fork(b).Number + 1)
-		older := !b.holds(rival) && (rival.born < b.publishedAt || rival.undoneUntil > 0)
-		return older || b.everPosted || c.faultyUntil > b.offSince
-	})
+// mayBeHidden reports whether a fallen block's chain is on an old or disputed branch: its nodes would show the same if they had frozen.
+func (b *block) mayBeHidden() bool {
+	c := b.chain
+	if b.offSince == never {
+		return b.invalid // It has yet to obey.
+	}
+	rival := c.head.at(c.head.fork(b).Number + 1)
+	return !b.holds(rival) && (rival.born < b.publishedAt || rival.undoneUntil > 0 || b.everPosted || c.faultyUntil > b.offSince)
 }
 
 // afterRestart covers a notice that was due when every validator that could make it restarted, or when its low head went unwatched.

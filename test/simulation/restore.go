@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -15,6 +17,9 @@ import (
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
+
+// quorumLapses is how long the operator waits for a voter that is left running to find that it has no quorum. Until then the command refuses.
+const quorumLapses = 3 * time.Second
 
 // restoration is a seed's return to a backup. It comes once the cluster has recovered from
 // the storm, for the promises about a restore hold only if the chains have obeyed their notices.
@@ -25,6 +30,8 @@ type restoration struct {
 	// count is how many restores have begun, and again is set if another is to follow.
 	count int
 	again bool
+	// began is when the last one did.
+	began time.Duration
 	// closed keeps clients out until the judge knows from which number the notices go on.
 	closed bool
 	// unconfirmed is set until an operator asks to confirm the chains.
@@ -58,43 +65,94 @@ func (w *world) wantsRestore() bool {
 	return len(w.restoration.backups) > 0 && (w.restoration.count == 0 || w.restoration.again)
 }
 
-// restore stops every voter, and restores any backup on one. The others keep their disks, or lose them. A reader may be left running.
+// restore stops most voters, and restores any backup on one. The others keep their disks, or lose them. The rest, and readers, may be left running.
 func (w *world) restore() {
 	r := &w.restoration
 	r.from, r.count, r.again = pick(w, r.backups...), r.count+1, r.count < 2 && w.oneIn(3)
 	if r.closed, r.unconfirmed, r.waiting = true, true, true; r.count > 1 {
 		w.count("path: a restored cluster is restored")
 	}
-	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+2*time.Second
-	w.storm.entriesLost = true
-	at := w.anyVoter()
+	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+quorumLapses+w.restoreTakes()
+	w.storm.entriesLost, r.began = true, now()
+	w.fitHorizonToBacklog()
+	at, spare, wait := w.anyVoter(), (len(w.voters())-1)/2, time.Duration(0)
 	for _, m := range w.machines {
 		if !m.voter && m.process != nil && w.oneIn(2) {
 			w.count("path: a reader runs through a restore")
-		} else if m.stop(); m == at || w.oneIn(2) {
-			m.disk = disk{}
+		} else if m != at && m.process != nil && spare > 0 && w.oneIn(4) {
+			spare, wait = spare-1, quorumLapses
+			m.runThroughRestore()
+		} else {
+			m.stopForRestore(m == at)
 		}
 		if last := w.chains[len(w.chains)-1]; len(m.config.Network.Chains) < len(w.chains) {
 			m.config.Network.Chains = append(slices.Clip(m.config.Network.Chains), last.config())
 		}
 	}
 	w.forgetSinceBackup()
-	w.note("%s restores the backup", at.name)
-	at.newProcess()
-	at.process.Go(func() {
-		r := validator.Restoration{Config: at.configured(), Logger: slog.New(tracer{m: at}), Approve: w.approveVoids, Skipped: w.deadChains()}
-		if err := r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data)); err != nil {
+	sched.At(wait, at.runRestore)
+}
+
+// runThroughRestore leaves a voter running. It may be paused meanwhile.
+func (m *machine) runThroughRestore() {
+	m.note("%s is left running", m.name)
+	if m.count("path: a voter runs through a restore"); m.oneIn(2) {
+		d := m.between(time.Second, 15*time.Second)
+		m.pauseFor(d, m.oneIn(2))
+	}
+}
+
+// runRestore runs the command, and then starts every validator.
+func (m *machine) runRestore() {
+	w := m.world
+	w.note("%s restores the backup", m.name)
+	m.newProcess()
+	restoring := m.process
+	sched.At(w.restoreTakes(), func() {
+		if m.process == restoring {
+			w.violate("recovery", "a restore does not end", "after %v", w.restoreTakes())
+		}
+	})
+	m.process.Go(func() {
+		r := validator.Restoration{Config: m.configured(), Logger: slog.New(tracer{m: m}), Approve: w.approveVoids, Skipped: w.deadChains()}
+		run := func() error { return r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data)) }
+		err := run()
+		if err != nil && strings.Contains(err.Error(), "has a quorum") && slices.ContainsFunc(w.machines, (*machine).justWoke) {
+			sched.Sleep(quorumLapses)
+			err = run()
+		}
+		if err != nil {
 			w.violate("durability", "a backup cannot be restored: "+gist(err), "%q", err)
 		}
 		sched.At(0, func() {
-			at.stop()
-			for _, m := range w.machines {
-				m.start()
-			}
+			m.stop()
 			w.storm.endsAt = now()
+			for _, other := range w.machines {
+				other.start()
+				w.storm.endsAt = max(w.storm.endsAt, other.hamperedUntil)
+			}
 			w.awaitRestored()
 		})
 	})
+}
+
+func (m *machine) justWoke() bool { return m.process != nil && now() < m.hamperedUntil+quorumLapses }
+
+// stopForRestore may also take its disk, and set its wall clock to another time.
+func (m *machine) stopForRestore(restores bool) {
+	if m.stop(); restores || m.oneIn(2) {
+		m.disk = disk{}
+	}
+	if m.oneIn(4) {
+		m.count("path: a wall clock is set wrong at a restore")
+		m.wallClockAhead += pick(m.world, -24*time.Hour, -time.Hour, -time.Minute, time.Hour)
+	}
+}
+
+// restoreTakes bounds the command, which no promise times: Recovery's clock runs from its end. It waits for a sign of life of settlement, and then of the chains.
+func (w *world) restoreTakes() time.Duration {
+	slowest := slices.MaxFunc(w.chains, func(a, b *chain) int { return cmp.Compare(a.blockTime, b.blockTime) })
+	return w.settlement.blockTime + slowest.blockTime + quorumLapses + 6*time.Second
 }
 
 // forgetSinceBackup lets go of what a restore may lose. What was finalized stays.
@@ -182,7 +240,7 @@ func (w *world) confirmChains() {
 	}, func() {
 		w.note("the chains are confirmed")
 		w.count("path: a backup is restored")
-		w.restoration.waiting, w.storm.clusterTroubledUntil, w.storm.endsAt = false, now(), now()
+		w.restoration.waiting, w.storm.clusterTroubledUntil, w.storm.endsAt = false, now(), max(w.storm.endsAt, now())
 		if w.troubleCatchingUp(); w.restoration.again {
 			sched.At(w.between(0, quietLasts), w.takeBackup)
 		}

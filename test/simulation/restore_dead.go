@@ -95,6 +95,7 @@ func (w *world) deadChains() (ids []message.ChainID) {
 }
 
 // troubleCatchingUp follows the confirmation. The operator abandons each dead chain again, and another may be out of reach, or abandoned by force.
+// A chain may roll back, so that the restored cluster has a cascade to report.
 func (w *world) troubleCatchingUp() {
 	for _, c := range w.chains {
 		if c.dead() {
@@ -102,7 +103,17 @@ func (w *world) troubleCatchingUp() {
 			w.abandonAgain(c)
 		}
 	}
-	if c := pick(w, w.chains...); w.oneIn(2) && !c.dead() && now() >= c.faultyUntil+liesApart {
+	if w.oneIn(2) {
+		w.rollBackAfterRestore()
+	}
+	switch c := pick(w, w.chains...); {
+	case c.dead():
+	case w.oneIn(4) && !c.askedToForce:
+		w.count("path: a chain is abandoned by force while a restored cluster catches up")
+		d := w.between(time.Second, 8*time.Second)
+		w.storm.endsAt = max(w.storm.endsAt, now()+d)
+		w.forceAbandonFor(c, d)
+	case w.oneIn(2) && now() >= c.faultyUntil+liesApart:
 		w.count("path: a chain is out of reach while a restored cluster catches up")
 		d := w.between(2*time.Second, 15*time.Second)
 		w.afflictFor(d, c.nodes, "is down", goDown)
@@ -111,6 +122,16 @@ func (w *world) troubleCatchingUp() {
 		sched.At(d, func() { c.dark = false; w.mayReturn(c) })
 		w.repeat(d, w.between(time.Second, 4*time.Second), func() { w.abandon(c) })
 	}
+}
+
+func (w *world) rollBackAfterRestore() {
+	d := w.between(0, 10*time.Second)
+	w.storm.endsAt = max(w.storm.endsAt, now()+d)
+	sched.At(d, func() {
+		if pick(w, w.silentRollback, w.announcedRollback)() {
+			w.count("path: a chain rolls back after a restore")
+		}
+	})
 }
 
 func (w *world) abandonAgain(c *chain) {

@@ -62,6 +62,7 @@ func AwaitSettlement(ctx context.Context, network config.Network, logger *slog.L
 
 // keepsUp spares the wait for settlement's next block, if no chain's head is far newer than its own: a batch that is newer
 // than a frozen head by less is not yet final. The newest chain must be seen to move, as all nodes may have frozen together.
+// If that chain is the slower of the two, nothing would be spared.
 func keepsUp(ctx context.Context, settlement config.Chain, chains []config.Chain, logger *slog.Logger) bool {
 	latest := headTime(ctx, settlement, logger) + uint64(frozenAfterBlocks*settlement.BlockTime/time.Second)
 	var witness config.Chain
@@ -74,7 +75,7 @@ func keepsUp(ctx context.Context, settlement config.Chain, chains []config.Chain
 			witness, newest = chain, at
 		}
 	}
-	return awaitRise(ctx, witness, logger) == nil
+	return witness.BlockTime <= settlement.BlockTime && awaitRise(ctx, witness, logger) == nil
 }
 
 // headTime returns the timestamp of a chain's head, or zero if its nodes do not say.

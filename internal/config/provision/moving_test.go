@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"context"
 	"log/slog"
 	"strings"
 	"testing"
@@ -38,5 +39,20 @@ func TestASettlementThatFrozeTogetherWithTheChainsIsNotBelieved(t *testing.T) {
 	node.Tamper("latest", func(reply string) string { a.Move(a.Head().ChildAt(a.Head().Time)); return reply })
 	if err := AwaitSettlement(t.Context(), network, logger); err != nil {
 		t.Errorf("with a chain that moves, and is no newer than settlement, got %v", err)
+	}
+}
+
+func TestAQuickSettlementIsNotWaitedForByASlowChain(t *testing.T) {
+	a, s := chaintest.New("A", 1, 0), chaintest.New("S", 900, 0)
+	node := s.Serve(t)
+	node.Tamper("latest", func(reply string) string { s.Add(); return reply })
+	network := config.Network{
+		Settlement: config.Settlement{Chain: config.Chain{ID: s.ID, Nodes: []string{node.URL}, BlockTime: time.Second}},
+		Chains:     []config.Chain{{ID: a.ID, Nodes: []string{a.Serve(t).URL}, BlockTime: time.Hour}},
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := AwaitSettlement(ctx, network, slog.New(slog.DiscardHandler)); err != nil {
+		t.Errorf("with settlement moving, got %v", err)
 	}
 }

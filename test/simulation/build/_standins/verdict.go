@@ -20,5 +20,6 @@ var (
 
 func init() {
 	sched.Horizon(&maxNewBlocks, originalmaxNewBlocks, 5)
+	sched.BlocksReadAtOnce = &maxNewBlocks
 	sched.Horizon(&branchSlackBlocks, originalbranchSlackBlocks, 1)
 }
