@@ -89,17 +89,13 @@ until one is found of which all of it is true. Then it becomes part of the truth
 `test/simulation/allowances.go` has each allowance once, with the words that give it. These readings of the promises are the model's own:
 
 - A notice that first reports a rollback may trail its source by the nodes' lag, and so may name consumers that are that much newer.
-- A rollback that gets a notice stands, even if its chain has taken it back, until its blocks are posted. Once a new block is on top of them it fells no new consumer, but the notice may still name
-  what is built on those that it had felled.
-- A block that was invalid at some moment of those 10 s stays so, and the notice may name what has been built on it since.
+- A rollback that gets a notice stands, even if its chain has taken it back, until its blocks are posted. Once a new block is on top of them it fells no new consumer.
 - A forced abandon is true by decree, even of blocks whose batch Belay had yet to read, if that is under 10 s old by the cascade's clock.
 - While a source shows timestamps that fall, or Belay cannot read what it has posted, no clock runs for a consumer that it has yet to match.
-- Nodes that freeze during a rewind look like a source that never rebuilds. So the consumer of a log that has reappeared behind them may fall.
-- A batch at the wrong heights may displace blocks only while some validator may be unable to read the block that contradicts it.
-- Where settlement is slower than 7 s and its nodes have frozen, a dropped batch may displace newer blocks, if Belay cannot know that the chain showed the batch's own. And a chain that slow, frozen on a rival, may lose a block of a dropped batch that it had followed. [No design can do better](gate.md#what-no-design-can-do).
+- A batch at the wrong heights may displace blocks only while no validator with a quorum may be able to read the block that contradicts it.
 
 It does not judge whether a retry was needed, except at recovery. Meridian does.
-A restore comes only after the storm, with no faults of its own. Messages never expire, and every block is small.
+A restore comes only after the storm, with a few faults of its own. Messages never expire, and every block is small.
 
 ### The cascade's clock
 

@@ -43,8 +43,7 @@ func (c *chain) placesForRival() []*block {
 	if now() < c.pausedUntil || !c.head.holds(c.settled) || c.head.backdated {
 		return nil
 	}
-	// It gets at most one block ahead of its time, or its nodes would be frozen for long after the storm.
-	return slices.DeleteFunc(append([]*block{c.settled}, c.head.above(c.settled)...), func(b *block) bool { return b.Number > c.due() })
+	return append([]*block{c.settled}, c.head.above(c.settled)...)
 }
 
 func (w *world) rivalOn(parent *block) *block {

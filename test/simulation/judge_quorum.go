@@ -41,6 +41,18 @@ func (w *world) withQuorum() (have []*machine) {
 	return have
 }
 
+// judgeRejoining holds a voter to its 15 s "once the other voters have a quorum". One that never answered would otherwise stop its own clock.
+func (w *world) judgeRejoining(withQuorum []*machine) {
+	for _, m := range w.voters() {
+		cut := func(other *machine) bool { return !m.connectedTo(other) }
+		if m.process == nil || m.rejoined || m == w.changing || len(withQuorum) == 0 || now() < m.hamperedUntil+tick || slices.ContainsFunc(withQuorum, cut) {
+			m.rejoiningFor = 0
+		} else if m.rejoiningFor += tick; m.rejoiningFor > rejoinWithin {
+			w.violate("recovery", "a voter takes too long to rejoin", "%s, which started at %.4f", m.name, m.startedAt.Seconds())
+		}
+	}
+}
+
 // isMajority holds for the voters both before and after a change that is under way.
 func (w *world) isMajority(members []*machine) bool {
 	var before, after int
