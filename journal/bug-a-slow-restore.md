@@ -14,4 +14,4 @@ It then waited for that chain again, before it listed a block that the chain had
 ## Tests that were replaced
 
 The simulation gave the command and the recovery after it one allowance, and 22 s for the command at most. With settlement and a chain both at 12 s, two right waits take longer, and no promise times the command.
-It now has a rule of its own: a block of settlement, one of the slowest chain, and 9 s. That is less than before in most worlds, and at most 33 s. Recovery's 20 s run from its end, as they did.
+It now has a rule of its own: a block of settlement, one of the slowest chain, and 6 s, after any voter's pause. That is less than before in most worlds, and at most 30 s. Recovery's 20 s run from its end, as they did.

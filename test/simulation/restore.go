@@ -72,7 +72,7 @@ func (w *world) restore() {
 	if r.closed, r.unconfirmed, r.waiting = true, true, true; r.count > 1 {
 		w.count("path: a restored cluster is restored")
 	}
-	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+quorumLapses+w.restoreTakes()
+	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+quorumLapses
 	w.storm.entriesLost, r.began = true, now()
 	w.fitHorizonToBacklog()
 	at, spare, wait := w.anyVoter(), (len(w.voters())-1)/2, time.Duration(0)
@@ -107,17 +107,18 @@ func (m *machine) runRestore() {
 	w := m.world
 	w.note("%s restores the backup", m.name)
 	m.newProcess()
-	restoring := m.process
-	sched.At(w.restoreTakes(), func() {
+	restoring, takes := m.process, w.restoreTakes()
+	w.storm.endsAt = now() + takes
+	sched.At(takes, func() {
 		if m.process == restoring {
-			w.violate("recovery", "a restore does not end", "after %v", w.restoreTakes())
+			w.violate("recovery", "a restore does not end", "after %v", takes)
 		}
 	})
 	m.process.Go(func() {
 		r := validator.Restoration{Config: m.configured(), Logger: slog.New(tracer{m: m}), Approve: w.approveVoids, Skipped: w.deadChains()}
 		run := func() error { return r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data)) }
 		err := run()
-		if err != nil && strings.Contains(err.Error(), "has a quorum") && slices.ContainsFunc(w.machines, (*machine).justWoke) {
+		for err != nil && strings.Contains(err.Error(), "has a quorum") && slices.ContainsFunc(w.machines, (*machine).mayClaimQuorum) {
 			sched.Sleep(quorumLapses)
 			err = run()
 		}
@@ -136,7 +137,9 @@ func (m *machine) runRestore() {
 	})
 }
 
-func (m *machine) justWoke() bool { return m.process != nil && now() < m.hamperedUntil+quorumLapses }
+func (m *machine) mayClaimQuorum() bool {
+	return m.process != nil && now() < m.hamperedUntil+quorumLapses
+}
 
 // stopForRestore may also take its disk, and set its wall clock to another time.
 func (m *machine) stopForRestore(restores bool) {
@@ -150,9 +153,16 @@ func (m *machine) stopForRestore(restores bool) {
 }
 
 // restoreTakes bounds the command, which no promise times: Recovery's clock runs from its end. It waits for a sign of life of settlement, and then of the chains.
+// A voter that wakes meanwhile may still claim a quorum, and the operator then tries again.
 func (w *world) restoreTakes() time.Duration {
 	slowest := slices.MaxFunc(w.chains, func(a, b *chain) int { return cmp.Compare(a.blockTime, b.blockTime) })
-	return w.settlement.blockTime + slowest.blockTime + quorumLapses + 6*time.Second
+	var paused time.Duration
+	for _, m := range w.machines {
+		if m.mayClaimQuorum() {
+			paused = max(paused, m.hamperedUntil+2*quorumLapses-now())
+		}
+	}
+	return paused + w.settlement.blockTime + slowest.blockTime + 6*time.Second
 }
 
 // forgetSinceBackup lets go of what a restore may lose. What was finalized stays.
