@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -85,11 +84,8 @@ func (m *machine) compareWithTruth() *lack {
 	m.followAdvice(status)
 	for _, reported := range status.Chains {
 		c := m.chainWith(reported.ChainID)
-		if c.dead() && !reported.Abandoned {
-			return &lack{"a dead chain is not abandoned", c.name}
-		}
 		found := m.compareChain(c, reported)
-		if found != nil && now() > m.storm.endsAt+deadLogsWaitShows && slices.Contains(m.needingTheDead(), c) {
+		if found != nil && now() > m.storm.endsAt+deadLogsWaitShows && m.waitsForTheDead(c, reported) {
 			m.meet(bugDeadChainsLogs, "recovery", "%s: %s", found.rule, found.detail)
 		} else if found != nil {
 			return found
@@ -100,6 +96,8 @@ func (m *machine) compareWithTruth() *lack {
 
 func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 	switch {
+	case c.dead() && !reported.Abandoned:
+		return &lack{"a dead chain is not abandoned", c.name}
 	case c.dead():
 		return w.compareHeads(c, c.settled, reported, api.CrossSafe)
 	case c.stuck():

@@ -53,7 +53,7 @@ func (w *world) reorganizedSince(at time.Duration) bool {
 }
 
 // needingTheDead returns the chains with a block that a restored cluster can judge only by a dead chain's logs, which no simulated
-// validator keeps through a restart. They wait for ever. That is bug A21, and the judge demands only that they say nothing wrong.
+// validator keeps through a restart. They wait for ever. That is bug A21.
 func (w *world) needingTheDead() (stalled []*chain) {
 	if w.restoration.count == 0 {
 		return nil
@@ -73,6 +73,11 @@ func (w *world) needingTheDead() (stalled []*chain) {
 		}
 	}
 	return stalled
+}
+
+// waitsForTheDead reports whether that explains why a chain has not recovered. A dead one must be abandoned even so, unless Belay cannot tell which of its batches count.
+func (w *world) waitsForTheDead(c *chain, reported api.ChainStatus) bool {
+	return slices.Contains(w.needingTheDead(), c) && (!c.dead() || reported.Abandoned || w.hasPostedRivals(c))
 }
 
 // hasPostedRivals reports whether a chain has posted any block that is not settled. Only its nodes could show that such a one is misplaced.
