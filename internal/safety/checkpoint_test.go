@@ -42,6 +42,12 @@ func TestACheckpointWithoutSerialNumbersIsRead(t *testing.T) {
 	}
 }
 
+func TestACheckpointWithoutMomentsIsRead(t *testing.T) {
+	if restoreFile(t, "testdata/checkpoint-v3-without-moments").Fingerprint() != busyScript(t).state.Fingerprint() {
+		t.Error("it holds another state")
+	}
+}
+
 func TestACheckpointWithoutStampsIsRead(t *testing.T) {
 	state := restoreFile(t, "testdata/checkpoint-v3-without-stamps")
 	if state.Fingerprint() != busyScript(t).state.Fingerprint() || state.StampOf(state.LatestNotice()).ChainTime != 0 {

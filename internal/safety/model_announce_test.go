@@ -29,12 +29,19 @@ func (h *harness) observeAnnouncement(first, last *block) observation {
 
 // observeUnposted concludes that the blocks of an announcement which waits may fall.
 func (h *harness) observeUnposted(a dropped) observation {
-	m, outdated := h.model, h.judge(a.first.chain)
+	m, joins, outdated := h.model, h.model.joins, h.judge(a.first.chain)
 	return observation{
 		what:   fmt.Sprintf("rewind %v..%v", a.first, a.last),
-		record: &safety.Rewind{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Basis: new(h.state.Basis(a.first.chain))},
-		stale:  func() bool { return outdated() || m.mayBePosted(a.first) },
-		event:  func() { m.seeRewind(a.first, a.last, 0) },
+		record: &safety.Rewind{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Newest: h.state.Newest(), Basis: new(h.state.Basis(a.first.chain))},
+		stale: func() bool {
+			return outdated() || m.mayBePosted(a.first) || m.chains[a.first.chain].top.extends(a.first) && m.takesNewer(a.first, joins)
+		},
+		event: func() {
+			if !m.needless(a.first, a.last, joins) {
+				m.asOf(joins, a.first)
+			}
+			m.seeRewind(a.first, a.last, joins)
+		},
 	}
 }
 
@@ -117,8 +124,9 @@ func (h *harness) observeLostBatch(first *block) observation {
 		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Newest: h.state.Newest(), Abandon: notice},
 		stale: func() bool {
 			c := m.chains[chain]
-			return c.abandoned == nil || c.abandoned != abandoned || c.grown > joins || m.upsets != settlement || m.lostItsBatch(chain) != first || m.mayHaveBeenFinal(first)
+			return c.abandoned == nil || c.abandoned != abandoned || c.grown > joins || m.upsets != settlement || m.lostItsBatch(chain) != first || m.mayHaveBeenFinal(first) ||
+				m.takesNewer(first, joins)
 		},
-		event: func() { m.rollBack(first.parent, api.CauseAbandoned) },
+		event: func() { m.asOf(joins, first); m.rollBack(first.parent, api.CauseAbandoned) },
 	}
 }

@@ -50,6 +50,22 @@ func (m *model) takesNewer(first *block, joins int) bool {
 	return false
 }
 
+// asOf notes, of the blocks from first up, as of when they are about to be rolled back.
+func (m *model) asOf(joins int, first *block) {
+	for b := m.chains[first.chain].top; b.extends(first); b = b.parent {
+		m.of(b).moment = joins
+	}
+}
+
+// spared reports whether some of a block's sources have fallen, and each was rolled back as of a moment before that block came.
+func (m *model) spared(b *block, sources []*block) bool {
+	took := func(s *block) bool {
+		f := m.of(s)
+		return m.fallen(s) && (f.invalid || f.moment == 0 || m.of(b).joined <= f.moment)
+	}
+	return slices.ContainsFunc(sources, m.fallen) && !slices.ContainsFunc(sources, took)
+}
+
 // drop takes the blocks above one off the branch. No answer has named a block that is unread, so it is forgotten.
 func (m *model) drop(keep *block) {
 	for c := &m.chains[keep.chain]; c.top != keep; c.top = c.top.parent {

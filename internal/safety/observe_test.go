@@ -91,7 +91,7 @@ func (h *harness) observeRollback(first *block) observation {
 			return !onlyShrunk || m.upsets != settlement || m.settled(first.chain).extends(first) || m.mayBePosted(first) || m.takesNewer(first, joins) ||
 				c.uncompared && m.stale
 		},
-		event: func() { m.seeRollback(first, api.CauseRollback) },
+		event: func() { m.asOf(joins, first); m.seeRollback(first, api.CauseRollback) },
 	}
 }
 
@@ -107,7 +107,7 @@ func (h *harness) observeConflict(chain int) observation {
 			return m.upsets != settlement || posted == nil || c.conflict != posted || c.grown > joins || m.takesNewer(first, joins) ||
 				c.uncompared && (m.stale || m.mayBePosted(first))
 		},
-		event: func() { m.seeConflict(first) },
+		event: func() { m.asOf(joins, first); m.seeConflict(first) },
 	}
 }
 
@@ -191,7 +191,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 	}
 	return observation{
 		what: "digest " + b.name, record: record,
-		stale: func() bool { return !m.mayLink(b, links) },
+		stale: func() bool { return !m.mayLink(b, links) || m.spared(b, links) },
 		event: func() { m.of(b).inVain |= inVain; m.seeDigest(b, matches, compared, waits) },
 	}
 }

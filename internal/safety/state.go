@@ -83,6 +83,8 @@ type step struct {
 	ring []api.ChainBlock
 	// astray is the head of a chain that the next notice sends back, if it does.
 	astray api.Block
+	// moment is set within [step.asOf].
+	moment uint64
 	// unixMilli is the record's date, or zero if it has none.
 	unixMilli uint64
 	// earlier says that the record is from a log of baa0000; see [State.ApplyEarlier].

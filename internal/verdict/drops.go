@@ -19,35 +19,12 @@ type drop struct {
 	Suspicion
 	// dip is set if the proof is a low head, and not a rival.
 	dip bool
-	// The nodes were seen to lack the block without a break from Since to last.
-	last time.Time
-	// samples has [safety.State.Newest] as it changed in that time, oldest first.
-	samples []sample
+	// The nodes were seen to lack the block without a break from first to last.
+	first, last time.Time
 }
 
-type sample struct {
-	at     time.Time
-	newest uint64
-}
-
-// lacked notes that the nodes still lack the block.
-func (d *drop) lacked(newest uint64, now time.Time) {
-	if d.last = now; len(d.samples) == 0 || d.samples[len(d.samples)-1].newest != newest {
-		d.samples = append(d.samples, sample{now, newest})
-	}
-	for len(d.samples) > 1 && now.Sub(d.samples[1].at) > momentAge {
-		d.samples = d.samples[1:]
-	}
-}
-
-// newest returns the last block that may fall with the dropped ones, if they were unposted at a time. A later one may have come after their batch.
-func (d *drop) newest(unposted time.Time) uint64 {
-	k := len(d.samples) - 1
-	for k > 0 && d.samples[k].at.After(unposted) {
-		k--
-	}
-	return d.samples[k].newest
-}
+// knownAsOf returns the latest time at which the chain is known to have lacked the block. Its nodes may trail, but the first moment is proven.
+func (d *drop) knownAsOf() time.Time { return later(d.first, d.last.Add(-MaxLag)) }
 
 // dropped returns the deepest drop whose blocks may fall, or nil.
 func (l *look) dropped() (deepest *drop) {
@@ -61,6 +38,9 @@ func (l *look) dropped() (deepest *drop) {
 		l.noteDrop(l.dip(), true)
 	}
 	for _, d := range l.drops {
+		if d.overdue {
+			l.close(d.About)
+		}
 		// Replicas that have built on the block are about to make a low head harmless.
 		builtOn := rises && shown.Has(d.About)
 		if l.unposted(&d.Suspicion) && !builtOn && (deepest == nil || d.About.Number < deepest.About.Number) {
@@ -89,9 +69,7 @@ func (l *look) noteDrop(proven Suspicion, dip bool) {
 	}
 	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return l.now.Sub(d.last) > maxBreak })
 	if len(l.drops) < maxDrops {
-		d := &drop{Suspicion: proven, dip: dip}
-		d.lacked(l.state.Newest(), l.now)
-		l.drops = append(l.drops, d)
+		l.drops = append(l.drops, &drop{Suspicion: proven, dip: dip, first: l.now, last: l.now})
 	}
 }
 
@@ -111,7 +89,7 @@ func (l *look) holds(d *drop) bool {
 	d.About = l.agreed.At(first)
 	lacks := func(r *Reading) bool { return !r.Has(d.About) }
 	if l.Ask = append(l.Ask, d.Since); l.now.Sub(d.last) <= maxBreak && nodes.Concur(Lately(l.now), lacks) {
-		d.lacked(l.state.Newest(), l.now)
+		d.last = l.now
 	}
 	return l.now.Sub(d.last) <= momentAge // The chain may have gone back unheard, and posted the block.
 }
@@ -137,7 +115,7 @@ func (l *look) announced() *safety.Rewind {
 			continue
 		}
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
-			r.Basis = new(l.state.Basis(l.index))
+			r.Basis, r.Newest = new(l.state.Basis(l.index)), l.arrivals.by(l.settlement.knownAsOf())
 			ready = &r
 		}
 	}

@@ -75,9 +75,6 @@ func TestANodeThatLeftABlockBeforeItWasAgreedNeedNotMove(t *testing.T) {
 
 // The batch lands just after the chain has left the block, and a consumer draws on it. Settlement's node is healthy, and trails by 0.9 s.
 func TestARollbackFellsNoConsumerThatCameJustAfterTheBatch(t *testing.T) {
-	if known.Bug(t, "B-consumer-after-batch", `a consumer that came after the batch has fallen`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
 	s.head = s.rival(3)
@@ -87,11 +84,11 @@ func TestARollbackFellsNoConsumerThatCameJustAfterTheBatch(t *testing.T) {
 
 // Settlement drops the batch, in a block that is followed by one which is slow to be read. The next posts it again, and a consumer comes after that.
 func TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn(t *testing.T) {
-	if known.Bug(t, "B-consumer-after-batch", `a consumer that came after the batch has fallen`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
+	for _, b := range s.blocks[1:] { // Otherwise the consumer would wait for the chain, and fall by the abandon itself.
+		s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
+	}
 	unpostedFalls["an abandoned chain's lost batch"](s)
 	blocks := s.grow(s.settlementHead, 2)
 	s.settlementHead = blocks[1]

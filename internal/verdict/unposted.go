@@ -92,17 +92,18 @@ func (s *Suspicion) settlementDue(now time.Time) time.Time {
 	return later(s.Due(MaxLag), now.Add(MaxLag-momentAge))
 }
 
-// knownAsOf returns the latest time of which settlement has been read, or at which it was unreached.
+// knownAsOf returns the latest time of which the agreed log has all of settlement's batches, or at which it was unreached.
 func (s Settlement) knownAsOf() time.Time {
 	read := make([]time.Time, len(s.Readings))
 	for k, r := range s.Readings {
 		read[k] = s.readAt(r)
 	}
 	slices.SortFunc(read, time.Time.Compare)
+	known := read[len(read)-s.Agree].Add(-MaxLag)
 	if s.Outage.Lasted < overdueUnreachedLasts {
-		return read[len(read)-s.Agree]
+		return known
 	}
-	return later(read[len(read)-s.Agree], s.Outage.tried())
+	return later(known, s.Outage.tried())
 }
 
 // readAt returns the latest time at which a node was asked, and showed only blocks that are agreed.

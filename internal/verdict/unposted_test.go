@@ -438,3 +438,36 @@ func TestNoBlockFallsWhileAReorganizationIsRecordedInPart(t *testing.T) {
 		s.gives(2 * tick)
 	}
 }
+
+// The consumer may have come after the batch. A second later settlement has been read as of a later moment.
+func TestANewConsumerPutsAFallOffByASecondAndClosesItsBlocks(t *testing.T) {
+	for _, name := range []string{"a rival", "an announcement"} {
+		s := newStepScene(t, 0, 0)
+		s.addConsumingChain()
+		unpostedFalls[name](s)
+		s.givesNothing(MaxLag/2, "at first")
+		consumer := s.consume()
+		s.spares(consumer, MaxLag-tick)
+		if closed := s.gate.Chain(s.state, 0, &s.nodes, s.settlement, s.now).Closed; closed != 3 {
+			t.Errorf("after %s, blocks are closed from %d", name, closed)
+		}
+		if s.apply(s.gives(3 * tick)); s.state.Chain(1).IsLive(consumer) {
+			t.Errorf("after %s, the consumer is spared", name)
+		}
+	}
+}
+
+// Its notice has no second to spare.
+func TestALowHeadClosesItsBlocksOnceItHasLasted(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.blocks[2]
+	for _, step := range []struct {
+		span   time.Duration
+		closed uint64
+	}{{dipLasts - MaxLag/2, 0}, {MaxLag, 3}} {
+		s.givesNothing(step.span, "meanwhile")
+		if closed := s.gate.Chain(s.state, 0, &s.nodes, s.settlement, s.now).Closed; closed != step.closed {
+			t.Errorf("blocks are closed from %d, and not %d", closed, step.closed)
+		}
+	}
+}

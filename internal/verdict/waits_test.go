@@ -81,9 +81,6 @@ func (s *stepScene) timeToRefute(finding func(safety.Chain) Finding, changes map
 
 // Block 3 has been rolled back, and its late consumer comes. The source then rewinds twice more, and builds nothing.
 func TestALateConsumerDoesNotWaitForAFurtherLowHeadOfItsSource(t *testing.T) {
-	if known.Bug(t, "C13-waits-in-a-row", `with further rewinds, it is refuted after 1\d`) {
-		return
-	}
 	took := func(further bool) time.Duration {
 		s := newStepScene(t, 0, 0)
 		s.head = s.blocks[2]

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // In each of these stories all nodes of a source have only just frozen, and B1 is sound. Each has a twin with the same replies, in which a notice is due
@@ -70,9 +69,6 @@ func TestTwoWorldsASlowChainFrozeBeforeItFollowedABatchThatIsDropped(t *testing.
 }
 
 func TestTwoWorldsASourceFrozeAsItRewoundAndHasBuiltTheSameLog(t *testing.T) {
-	if known.Bug(t, "B9", `sound B1 is invalid for ever`) {
-		return
-	}
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.A).BlockTime = 2 * time.Second

@@ -36,7 +36,7 @@ func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedS
 
 	w, consumer, logHash := newWorld(t, 1, 2), &task{chain: 1, block: blockOf(1, 1)}, common.Hash{7}
 	w.publish(0, 2)
-	w.apply(&safety.Head{Chain: 1, Base: blockOf(1, 0), Headers: []safety.Header{{Hash: consumer.block.Hash, Time: 2}}})
+	w.apply(&safety.Head{Chain: 1, Base: blockOf(1, 0), Headers: []safety.Header{{Hash: consumer.block.Hash, Time: consumes}}})
 	if cameFirst {
 		consumer.noteAgreed(w.state, w.index)
 	}
@@ -45,7 +45,7 @@ func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedS
 
 	at := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: consumes, Timestamp: consumes}
 	filler.Share(logindex.Block{Chain: at.ChainID, Number: consumes, Hash: blockOf(0, consumes).Hash, Parent: blockOf(0, consumes-1).Hash, Time: consumes}, []common.Hash{logHash})
-	header := ethrpc.Header{Number: 1, Hash: consumer.block.Hash, Parent: blockOf(1, 0).Hash, Time: 2}
+	header := ethrpc.Header{Number: 1, Hash: consumer.block.Hash, Parent: blockOf(1, 0).Hash, Time: consumes}
 	logs := &ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}}
 	return announcedScene{w, d.newMatching(consumer, header, logs)}
 }
@@ -79,7 +79,7 @@ func TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt(t *testing.T) {
 }
 
 func TestAnAnnouncementHoldsUpNoConsumerOfALowerBlock(t *testing.T) {
-	if !newAnnouncedScene(t, 1, false).look() {
+	if s := newAnnouncedScene(t, 1, false); !s.look() || !s.state.Chain(1).IsLive(blockOf(1, 1)) {
 		t.Error("it does")
 	}
 }
@@ -103,5 +103,47 @@ func TestNoLinkIsDeclaredToAnAnnouncedBlock(t *testing.T) {
 		if digest, _ := declared.Digest(s.state); (digest != nil) != want {
 			t.Errorf("that a link to block %d is recorded should be %v", number, want)
 		}
+	}
+}
+
+// newUnannouncedScene has no announcement. before is [safety.State.Newest] from before the consumer came.
+func newUnannouncedScene(t *testing.T) (s announcedScene, before uint64) {
+	s = newAnnouncedScene(t, 1, true)
+	return s, s.state.Newest() - 1
+}
+
+// The block may have been posted between the rollback's moment and the consumer's coming.
+func TestAConsumerThatIsNewerThanARollbacksMomentDoesNotFallWithIt(t *testing.T) {
+	for _, newer := range []bool{false, true} {
+		for _, when := range []string{"is read after it", "has matched before it", "has its digest overtaken by it"} {
+			s, moment := newUnannouncedScene(t)
+			if !newer {
+				moment++
+			}
+			var held safety.Record
+			if when != "is read after it" {
+				held, _ = s.advance(s.state)
+			}
+			s.apply(&safety.Fall{First: blockOf(0, 1), Newest: moment})
+			if when == "has its digest overtaken by it" {
+				s.state, _ = s.state.Apply(held)
+			} else {
+				s.look()
+			}
+			if falls := !s.state.Chain(1).IsLive(blockOf(1, 1)); falls == newer {
+				t.Errorf("it %s. It is newer: %v. That it falls is %v", when, newer, falls)
+			}
+		}
+	}
+}
+
+func TestABlockWhoseFallIsDueGetsNoNewLink(t *testing.T) {
+	s, _ := newUnannouncedScene(t)
+	s.Closed = func(chain int) uint64 { return map[int]uint64{0: 1}[chain] }
+	if s.look() {
+		t.Fatal("it gets one")
+	}
+	if s.Closed = nil; !s.look() {
+		t.Error("it gets none once it stands again")
 	}
 }

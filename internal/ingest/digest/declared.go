@@ -31,6 +31,9 @@ func (d *Digester) Declare(declared *safety.Declaration) {
 func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
 	d.declared = slices.DeleteFunc(d.declared, func(one declaration) bool {
 		digest, early := one.Digest(state)
+		if open := d.openBlocks(state); open != nil && digest != nil && slices.ContainsFunc(digest.Links, func(l safety.Link) bool { return l.Block.Number > open[l.Chain] }) {
+			digest = nil
+		}
 		wait := shortWait
 		if digest == nil {
 			wait = longWait

@@ -1,0 +1,52 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A notice is true of one moment, and that is always past, as nodes may trail. A consumer that came later may have drawn on
+// a block that had been posted by then, or that its chain had gone back to. So each record says which blocks had come by its moment.
+// The core refuses it while it would take a newer consumer, and it is given again with a later moment.
+
+// arrivals has [safety.State.Newest] as it has lately changed, oldest first.
+type arrivals []arrival
+
+type arrival struct {
+	at     time.Time
+	newest uint64
+}
+
+func (a *arrivals) note(newest uint64, now time.Time) {
+	if n := len(*a); n == 0 || (*a)[n-1].newest != newest {
+		*a = append(*a, arrival{now, newest})
+	}
+	for len(*a) > 1 && now.Sub((*a)[1].at) > momentAge+MaxLag {
+		*a = (*a)[1:]
+	}
+}
+
+// by returns the last block that is known to have come by some time, or zero.
+func (a arrivals) by(at time.Time) (newest uint64) {
+	for _, one := range a {
+		if !one.at.After(at) {
+			newest = one.newest
+		}
+	}
+	return newest
+}
+
+// undo gives a record that rolls back the blocks from one up.
+func (l *look) undo(first api.Block, record safety.Record) {
+	l.Record = record
+	if _, err := l.state.Apply(record); errors.Is(err, safety.ErrNewConsumer) {
+		l.close(first)
+	}
+}
+
+// close keeps further consumers from putting off the fall of the blocks from one up.
+func (l *look) close(first api.Block) { l.Closed = min(cmp.Or(l.Closed, first.Number), first.Number) }
