@@ -7,7 +7,6 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/judge"
 	"github.com/meridian-network/belay/meridian/internal/runner"
 	"github.com/meridian-network/belay/meridian/meridiantest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // Only the first voter hears chain 1, and only the third hears settlement. Each reaches the second, so all have a quorum, but they do not reach each other.
@@ -28,9 +27,6 @@ events:
 `
 
 func TestARollbackIsReportedThoughSettlementIsHeardOnlyTwoHopsAway(t *testing.T) {
-	if known.Bug(t, "C-two-hops", `cascade is broken`) {
-		return
-	}
 	dir := meridiantest.Folder(t)
 	said, _ := meridian(t, "run", workloadFile(t, twoHops), "--out", dir).CombinedOutput() // The report says why it failed.
 	var report judge.Report

@@ -15,6 +15,9 @@ const maxWaitingAnnouncements = 64
 
 func (a *Announce) apply(t *step) error {
 	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest}
+	if int(a.Chain) < len(t.chains) {
+		r = t.chains[a.Chain].unposted(r)
+	}
 	c, err := r.validate(t)
 	switch {
 	case err != nil:
@@ -28,6 +31,14 @@ func (a *Announce) apply(t *step) error {
 	return nil
 }
 
+// unposted narrows an announcement to its blocks that are not posted, if the branch shows which those are.
+func (c *chain) unposted(r Rewind) Rewind {
+	if r.First.Number <= c.Posted && r.Last.Number > c.Posted && c.has(r.Last) {
+		r.First = c.at(c.Posted + 1).Block
+	}
+	return r
+}
+
 // reviewAnnouncements follows every record. An announcement of blocks that prove posted, invalid or built upon is dropped for good.
 // One of blocks that a notice has rolled back need not wait for settlement, as that notice did.
 func (t *step) reviewAnnouncements() {
@@ -39,6 +50,9 @@ func (t *step) reviewAnnouncements() {
 				c.stopWaiting(r)
 				if c.has(r.First) {
 					c.Revision++ // A Rewind may be on its way.
+				}
+				if rest := c.unposted(r); rest != r && !c.needless(&rest) && !slices.Contains(c.waiting, rest) {
+					c.waiting = append(c.waiting, rest)
 				}
 			case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
 				c.keep(r)

@@ -18,13 +18,22 @@ func (h *harness) observeAnnouncement(first, last *block) observation {
 		what:   fmt.Sprintf("doubt %v..%v", first, last),
 		record: &safety.Announce{Chain: uint32(first.chain), First: first.ref(), Last: last.ref(), Newest: h.state.Newest()},
 		stale: func() bool {
-			return m.needless(first, last, joins) || slices.Contains(m.chains[first.chain].waiting, dropped{first, last})
+			a := m.unposted(dropped{first, last})
+			return m.needless(a.first, last, joins) || slices.Contains(m.chains[first.chain].waiting, a)
 		},
 		event: func() {
 			c := &m.chains[first.chain]
-			c.waiting = append(slices.Clip(c.waiting), dropped{first, last})
+			c.waiting = append(slices.Clip(c.waiting), m.unposted(dropped{first, last}))
 		},
 	}
+}
+
+// unposted leaves out an announcement's settled blocks, if its last is on the branch above them.
+func (m *model) unposted(a dropped) dropped {
+	if settled := m.settled(a.first.chain); settled.extends(a.first) && !settled.extends(a.last) && m.chains[a.first.chain].top.extends(a.last) {
+		a.first = a.last.ancestor(settled.number + 1)
+	}
+	return a
 }
 
 // observeUnposted concludes that the blocks of an announcement which waits may fall.
@@ -78,6 +87,9 @@ func (m *model) reviewAnnouncements() {
 			case m.needless(a.first, a.last, 0):
 				if m.stopWaiting(a); f.canonical {
 					m.chains[i].upsets++
+				}
+				if rest := m.unposted(a); rest != a && !m.needless(rest.first, rest.last, 0) && !slices.Contains(m.chains[i].waiting, rest) {
+					m.chains[i].waiting = append(m.chains[i].waiting, rest)
 				}
 			case !f.canonical && f.reported && !m.mayBePosted(a.first):
 				m.keep(a)

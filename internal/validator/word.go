@@ -23,6 +23,10 @@ import (
 const (
 	// wordPath gives a [word]. loanPath, with a source's place in [following.watchers], gives a [verdict.Loan].
 	wordPath, loanPath = "/word", "/loan/"
+	// passed is the query that has a peer borrow the loan in turn.
+	passed = "passed"
+	// standbyPace is how often a validator that needs no word asks for it, as a peer may need it to pass a loan on.
+	standbyPace = time.Second
 	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
 	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
 	maxPeerReplyBytes           = 64 << 20
@@ -37,8 +41,8 @@ type word struct {
 	// Sources is in the order of [following.watchers].
 	Sources    []watch.Word
 	Settlement verdict.Testimony
-	// Seen is [watch.Watcher.SeenThrough].
-	Seen []uint64
+	// Seen is [watch.Watcher.SeenThrough]. PeersSaw is the highest that its peers last gave, for a validator which cannot ask them.
+	Seen, PeersSaw []uint64
 }
 
 // listener is a [verdict.Listener] that goroutines can share.
@@ -62,7 +66,7 @@ func (v *Validator) word() (said word) {
 		said.Sources = append(said.Sources, w.Word(time.Now()))
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
-	said.Seen = f.settlement.SeenThrough(v.replica.Load().State)
+	said.Seen, said.PeersSaw = f.settlement.SeenThrough(v.replica.Load().State), f.peersSaw.Load()
 	return said
 }
 
@@ -77,7 +81,11 @@ func (v *Validator) serveLoan(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNotFound)
 		return
 	}
-	loan, err := f.watchers()[place].Lend(r.Context())
+	lend := f.watchers()[place].Lend
+	if r.URL.RawQuery == passed {
+		lend = f.watchers()[place].Pass
+	}
+	loan, err := lend(r.Context())
 	if err != nil {
 		w.WriteHeader(http.StatusBadGateway)
 		return
@@ -85,8 +93,12 @@ func (v *Validator) serveLoan(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(loan)
 }
 
-func (v *Validator) borrow(ctx context.Context, peer string, index int) (loan verdict.Loan, err error) {
-	err = v.askPeer(ctx, peer, loanPath+strconv.Itoa(index-verdict.OfSettlement), &loan)
+func (v *Validator) borrow(ctx context.Context, peer string, index int, passes bool) (loan verdict.Loan, err error) {
+	path := loanPath + strconv.Itoa(index-verdict.OfSettlement)
+	if passes {
+		path += "?" + passed
+	}
+	err = v.askPeer(ctx, peer, path, &loan)
 	return loan, err
 }
 
@@ -136,14 +148,19 @@ func (f *following) keepListening(ctx context.Context) {
 
 // keepAskingForWord asks every live validator, for as long as any watcher needs that.
 func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
-	for sleep.For(ctx, hearingPace) {
+	for asked := (time.Time{}); sleep.For(ctx, hearingPace); {
 		now := time.Now()
 		if f.settlement.Reaches(now) {
 			f.settlement.NoteOutage(watch.Outage{})
-			if !slices.ContainsFunc(f.watchers(), func(w *watch.Watcher) bool { return w.NeedsWord(now) }) {
+			f.peersSaw.Store(nil)
+			needs := func(w *watch.Watcher) bool {
+				return w.NeedsWord(now) || now.Sub(asked) > standbyPace && !w.Reaches(now)
+			}
+			if !slices.ContainsFunc(f.watchers(), needs) {
 				continue
 			}
 		}
+		asked = now
 		f.settlement.NoteOutage(v.askForWord(ctx, f))
 	}
 }
@@ -161,12 +178,18 @@ func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
 		})
 	}
 	asking.Wait()
+	var saw []uint64
+	for _, said := range words {
+		saw = highest(saw, said.Seen)
+	}
 	if slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errPeerGone) }) {
+		f.peersSaw.Store(highest(saw, f.peersSaw.Load()))
 		return watch.Outage{}
 	}
+	f.peersSaw.Store(saw)
 	all := v.replica.Load().Voters
 	var voters, readers []verdict.Testimony
-	outage := watch.Outage{Seen: make([]uint64, len(f.chains()))}
+	var outage watch.Outage
 	count := func(said word, votes func(config.Voter) bool) {
 		if len(said.Sources) == 0 {
 			return
@@ -175,9 +198,7 @@ func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
 		} else {
 			readers = append(readers, said.Settlement)
 		}
-		for i := range min(len(said.Seen), len(outage.Seen)) {
-			outage.Seen[i] = max(outage.Seen[i], said.Seen[i])
-		}
+		outage.Seen = highest(highest(outage.Seen, said.Seen), said.PeersSaw)
 	}
 	count(v.word(), func(voter config.Voter) bool { return voter.Name == v.config.Name })
 	for k, peer := range peers {
@@ -193,4 +214,13 @@ func (f *following) takeWord(peer string, said word, asked time.Time) {
 		watchers[k].TakeWord(peer, said.Sources[k], asked, time.Now())
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { l.Hear(said.Settlement, now) })
+}
+
+// highest raises some heights to others, and returns them.
+func highest(heights, others []uint64) []uint64 {
+	heights = append(heights, make([]uint64, max(0, len(others)-len(heights)))...)
+	for i, other := range others {
+		heights[i] = max(heights[i], other)
+	}
+	return heights
 }

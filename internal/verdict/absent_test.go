@@ -35,7 +35,7 @@ func (s *fallenScene) announce() {
 
 func (s *fallenScene) invalidate() {
 	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
-	s.finding.Reason, s.nodes.BlockTime = api.ReasonInvalidBlock, quickBlockTime
+	s.finding.Reason = api.ReasonInvalidBlock
 }
 
 // show has each node show the head with a name, after some time. A node with none is dead.
@@ -86,6 +86,19 @@ func TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt(t *testing.T
 	} {
 		if newFallenScene(t, c.how).refutes(c.heads) != c.refutes {
 			t.Errorf("%s: that it refutes should be %v", name, c.refutes)
+		}
+	}
+}
+
+// They may have frozen as the chain rewound, and it may have built the same log again.
+func TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow(t *testing.T) {
+	for name, how := range map[string]func(*fallenScene){"rolled back": (*fallenScene).rollBack, "announced": (*fallenScene).announce, "invalid": (*fallenScene).invalidate} {
+		s, heads := newFallenScene(t, how), [3]string{"2", "4", "4"}
+		if s.nodes.BlockTime = quickBlockTime; s.refutes(heads) {
+			t.Errorf("a log that is %s is absent at once", name)
+		}
+		if s.show(dipLasts-2*MaxLag, heads); !s.refutes(heads) {
+			t.Errorf("a log that is %s is not absent once the low head has lasted", name)
 		}
 	}
 }
@@ -143,8 +156,12 @@ func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
 	if s.refutes([3]string{"2'", "4", "4"}) {
 		t.Error("they do though they stand still")
 	}
-	if !s.refutes([3]string{"2'", "2'", "4"}) {
-		t.Error("those that have obeyed do not")
+	obeyed := [3]string{"2'", "2'", "4"}
+	if s.refutes(obeyed) {
+		t.Error("those that have obeyed do, though they may have frozen since")
+	}
+	if s.show(dipLasts-3*MaxLag, obeyed); !s.refutes(obeyed) {
+		t.Error("they do not once they have stayed there")
 	}
 }
 

@@ -102,9 +102,6 @@ func TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn(t *test
 
 // Settlement reorganizes, and the second of its new blocks posts the batch again. Two nodes are healthy, of which one gets both blocks half a second late.
 func TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt(t *testing.T) {
-	if known.Bug(t, "C-reorg-in-part", `the third node has had cross-safe fall`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	branch := s.grow(s.settlementHead, 2)
 	for _, b := range s.blocks[1:] {

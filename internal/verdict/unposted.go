@@ -170,11 +170,12 @@ func (r *Reading) keepsUpWith(other *Reading) bool {
 
 // Listener times for how long one validator has tried in vain to reach settlement. The zero Listener has yet to begin.
 type Listener struct {
-	// Pauses are no part of these. unreached runs from when it, or a peer, last reached settlement.
+	// Pauses are no part of these. unreached runs from when it, or a peer, last reached settlement. listened is the time
+	// in which it could tell, which leaves out the first contact after a start or a long pause: its connections may be gone.
 	listened, unreached Stopwatch
-	// It has run without a pause since awake. tried is as in [Listener.Look].
-	awake, tried time.Time
-	reaches      bool
+	// It has run without a pause since awake, and can tell from contact on. tried is as in [Listener.Look].
+	awake, contact, tried time.Time
+	reaches               bool
 }
 
 // Testimony is what a validator tells the others of that. It has no times, only their lengths.
@@ -197,12 +198,15 @@ func (l *Listener) Look(reaches bool, tried, now time.Time) {
 		l.awake = now
 	}
 	if Age(l.listened.looked, now) > MaxLag {
-		l.listened = Stopwatch{} // Its connections may be gone.
+		l.contact = now.Add(firstContact)
 	}
-	l.listened.Look(now, maxLookGap)
+	if now.After(l.contact) {
+		l.listened.Look(now, maxLookGap)
+	}
+	l.listened.looked = now
 	l.unreached.Look(now, maxLookGap)
 	if l.tried, l.reaches = tried, reaches; reaches {
-		l.listened.Total, l.unreached.Total = max(l.listened.Total, firstContact), 0
+		l.contact, l.listened.Total, l.unreached.Total = earlier(l.contact, now), 0, 0
 	}
 }
 
@@ -220,8 +224,8 @@ func (l *Listener) Testify(now time.Time) Testimony {
 	t := Testimony{Reaches: l.reaches, Unreached: l.unreached.Total}
 	if l.listened.looked.IsZero() {
 		t.Unreached = time.Hour
-	} else if !l.paused(now) && !l.tried.Before(l.awake) {
-		t.Listened, t.Age = max(0, l.listened.Total-firstContact), now.Sub(l.tried)
+	} else if !l.paused(now) && !l.tried.Before(l.awake) && now.After(l.contact) {
+		t.Listened, t.Age = l.listened.Total, now.Sub(l.tried)
 	}
 	return t
 }

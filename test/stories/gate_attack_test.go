@@ -39,9 +39,6 @@ func TestAnAnnouncementFellsNoConsumerThatCameAfterTheReturn(t *testing.T) {
 
 // A drops A1 and A2, and says so. A1's batch has just landed, so only A2 is rolled back.
 func TestAnAnnouncementFellsThoseOfItsBlocksThatAreUnposted(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `B1 is\s+(cross-unsafe|not vouched for)\s+and not\s+invalid`) {
-		return
-	}
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	a2, b1 := n.pair()

@@ -140,9 +140,6 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 
 // Settlement is dead, and so is one voter. Another is paused for 1.2 s in every 6.
 func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
-	if known.Bug(t, "C-restart", `LATE: B1 is not invalid after`) {
-		return
-	}
 	n, voters := threeVoters(t)
 	a1, b1 := n.pair()
 	for _, v := range voters {

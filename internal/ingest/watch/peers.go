@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -37,7 +38,9 @@ const (
 // Word is what one validator tells another of a source.
 type Word struct {
 	Hearing Hearing
-	Lows    []verdict.Low `json:",omitempty"`
+	// Passes is the best Hearing of its peers, whose loans it passes on.
+	Passes Hearing       `json:",omitempty"`
+	Lows   []verdict.Low `json:",omitempty"`
 }
 
 // lenders has what the peers last said of their hearing, in the order in which they are tried.
@@ -47,8 +50,10 @@ type lenders struct {
 }
 
 type lender struct {
-	peer    string
+	peer string
+	// hearing is the peer's own, or else if passes is set that of one of its peers.
 	hearing Hearing
+	passes  bool
 	said    time.Time
 }
 
@@ -69,12 +74,13 @@ func (l *lenders) forget(peer string) {
 	l.all = slices.DeleteFunc(l.all, func(old lender) bool { return old.peer == peer })
 }
 
-// best returns the peer that hears best, which is deaf if there is none.
-func (l *lenders) best(now time.Time) (best lender) {
+// best returns the peer that hears best, which is deaf if there is none. One that would pass a loan on counts only if mayPass is set, and comes last.
+func (l *lenders) best(now time.Time, mayPass bool) (best lender) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, one := range l.all {
-		if one.hearing > best.hearing && now.Sub(one.said) <= loanTimeout {
+		better := one.hearing > best.hearing || one.hearing == best.hearing && best.passes && !one.passes
+		if better && now.Sub(one.said) <= loanTimeout && (mayPass || !one.passes) {
 			best = one
 		}
 	}
@@ -118,7 +124,7 @@ func (w *Watcher) Reaches(now time.Time) bool { return w.hearing(now) == reached
 
 // Word returns what the validator has to tell its peers.
 func (w *Watcher) Word(now time.Time) Word {
-	return Word{Hearing: w.hearing(now), Lows: w.Nodes().Lows(now)}
+	return Word{Hearing: w.hearing(now), Passes: w.lenders.best(now, false).hearing, Lows: w.Nodes().Lows(now)}
 }
 
 // NeedsWord reports whether the peers may know something of the nodes that this validator needs.
@@ -128,7 +134,7 @@ func (w *Watcher) NeedsWord(now time.Time) bool {
 
 // TakeWord takes in what a peer has said, which was asked and answered at some times.
 func (w *Watcher) TakeWord(peer string, word Word, asked, answered time.Time) {
-	w.lenders.note(lender{peer, word.Hearing, answered})
+	w.lenders.note(lender{peer, max(word.Hearing, word.Passes), word.Passes > word.Hearing, answered})
 	if len(word.Lows) > 0 {
 		w.change(func(next *watched) { next.Nodes = *next.WatchedBy(word.Lows, asked, answered) })
 	}
@@ -146,13 +152,13 @@ func (w *Watcher) Evidence() *verdict.Nodes {
 
 // HeardBetterElsewhere reports whether a peer has said so. [Watcher.Evidence] may have yet to show what it hears.
 func (w *Watcher) HeardBetterElsewhere(now time.Time) bool {
-	return w.lenders.best(now).hearing > w.hearing(now)
+	return w.lenders.best(now, true).hearing > w.hearing(now)
 }
 
 func (w *Watcher) keepBorrowing(ctx context.Context) {
 	for pause := pollPace; sleep.For(ctx, pause); {
 		asked := time.Now()
-		if from := w.lenders.best(asked); from.hearing > deaf && w.wanted.after(asked.Add(-wantedFor)) && from.hearing > w.hearing(asked) {
+		if from := w.lenders.best(asked, true); from.hearing > deaf && w.wanted.after(asked.Add(-wantedFor)) && from.hearing > w.hearing(asked) {
 			w.borrow(ctx, from, asked)
 		}
 		pause = max(failurePause, pollPace-time.Since(asked))
@@ -163,13 +169,26 @@ func (w *Watcher) borrow(ctx context.Context, from lender, asked time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, loanTimeout)
 	defer cancel()
 	agreed := w.agreed(w.Replica.Load().State)
-	loan, err := w.Borrow(ctx, from.peer, w.index)
+	loan, err := w.Borrow(ctx, from.peer, w.index, from.passes)
 	if err != nil {
 		w.lenders.forget(from.peer) // If it speaks again, it is tried last.
 		return
 	}
 	now := time.Now()
 	w.change(func(next *watched) { next.lent = lent{next.lent.Borrow(loan, asked, now, agreed), from.hearing, now} })
+}
+
+// Pass borrows for another validator, from a peer that asks the nodes itself. Any two of a quorum reach the leader, so no loan needs passing twice.
+func (w *Watcher) Pass(ctx context.Context) (verdict.Loan, error) {
+	from := w.lenders.best(time.Now(), false)
+	if from.hearing == deaf {
+		return verdict.Loan{}, errors.New("no peer hears the nodes")
+	}
+	loan, err := w.Borrow(ctx, from.peer, w.index, false)
+	if err != nil && ctx.Err() == nil {
+		w.lenders.forget(from.peer)
+	}
+	return loan, err
 }
 
 // Lend asks the nodes for another validator. It fails if too few of them answer before ctx ends.

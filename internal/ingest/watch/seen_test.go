@@ -68,6 +68,22 @@ func (s *seenScene) show(blocks ...safety.SettlementBlock) {
 	}
 }
 
+// lendsRival has a peer lend what the nodes show it, which is the rival branch. This validator no longer hears them.
+func (s *seenScene) lendsRival() {
+	own := s.watched.Load()
+	s.show(rivalBranch...)
+	shown := s.Nodes()
+	s.change(func(next *watched) {
+		next.Readings, next.lent = slices.Clone(own.Readings), lent{shown, reached, time.Now()}
+		for k, r := range next.Readings {
+			old := *r
+			old.Asked, next.Readings[k] = old.Asked.Add(-time.Minute), &old
+		}
+	})
+	s.noteSeen(s.state())
+	s.change(func(next *watched) { next.lent = lent{} })
+}
+
 // propose has the nodes show the branch, and returns its record, which is not agreed.
 func (s *seenScene) propose() *safety.Settlement {
 	s.show(s.branch...)
@@ -106,10 +122,10 @@ func TestABatchStaysSeenThoughItsNodesComeBackBehind(t *testing.T) {
 // The validator has not heard settlement since it read the batch.
 func TestABatchIsNoLongerSeenOnceTheLogHasGoneAnotherWay(t *testing.T) {
 	for name, follow := range map[string]func(*seenScene){
-		"it has the batch":              func(s *seenScene) { s.agree(s.branch...) },
-		"it has dropped the batch":      func(s *seenScene) { s.agree(s.branch...); s.agree() },
-		"it has replaced a lower block": func(s *seenScene) { s.agree(s.branch[0]); s.agree(rivalBranch...) },
-		"it has a rival":                func(s *seenScene) { s.agree(rivalBranch...) },
+		"it has the batch":                      func(s *seenScene) { s.agree(s.branch...) },
+		"it has dropped the batch":              func(s *seenScene) { s.agree(s.branch...); s.agree() },
+		"it has replaced a lower block":         func(s *seenScene) { s.agree(s.branch[0]); s.agree(rivalBranch...) },
+		"it has a rival, which a peer is shown": func(s *seenScene) { s.agree(rivalBranch...); s.lendsRival() },
 	} {
 		s := newSeenScene(t)
 		s.propose()
@@ -166,12 +182,20 @@ func TestAReorganizationWaitsAMomentForAllItsBlocksToBeRead(t *testing.T) {
 
 // A record of a block that settlement had before the batch's was held up, and is agreed only now. The nodes have just died.
 func TestABatchStaysSeenThoughAnOlderRecordIsAgreedLate(t *testing.T) {
-	if known.Bug(t, "B-seen-overtaken", `after the older record, that the batch is seen is false`) {
-		return
-	}
 	s := newSeenScene(t)
 	s.show(rivalBranch[0])
 	s.propose()
 	s.agree(rivalBranch[0])
 	s.wantSeen(true, "after the older record")
+}
+
+// The replies are those of the test above. Here the rival is the later news, and the batch has been dropped.
+func TestABatchIsNoLongerSeenOnceALaterRivalIsAgreedAsItsNodesDie(t *testing.T) {
+	if known.Bug(t, "C-seen-rival", `once the log has a rival, that the batch is seen is true`) {
+		return
+	}
+	s := newSeenScene(t)
+	s.propose()
+	s.agree(rivalBranch...)
+	s.wantSeen(false, "once the log has a rival")
 }
