@@ -48,6 +48,14 @@ type dialer struct {
 	// near is set once the endpoint has answered within nearRoundTrip. Its dialers share it.
 	near          *atomic.Bool
 	headerMethods *headerMethods
+	// stepped, unless nil, is called as each of a new connection's round trips ends.
+	stepped func()
+}
+
+func (d dialer) step() {
+	if d.stepped != nil {
+		d.stepped()
+	}
 }
 
 // host names the endpoint in errors. The rest of a URL often holds a key.
@@ -93,7 +101,7 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 		c.close()
 		return nil, err
 	}
-	if time.Since(asked) < nearRoundTrip {
+	if d.step(); time.Since(asked) < nearRoundTrip {
 		d.near.Store(true)
 	}
 	d.setWindow(c, nearWindowBytes)
@@ -123,16 +131,18 @@ func (d dialer) connect(ctx, life context.Context, u *url.URL, speak protocol) (
 	if err != nil {
 		return nil, err
 	}
+	d.step()
 	c := &conn{url: u, tcp: &impatient{tcp, stallTimeout}, id: firstID, headerMethods: d.headerMethods}
 	c.stream = c.tcp
 	c.outlive = context.AfterFunc(life, c.interrupt)
 	if secure {
-		c.stream = tls.Client(c.stream, &tls.Config{ServerName: u.Hostname()})
+		c.stream = tls.Client(c.stream, &tls.Config{ServerName: u.Hostname(), VerifyConnection: func(tls.ConnectionState) error { d.step(); return nil }})
 	}
 	if err := c.during(ctx, func() error { return speak(ctx, c) }); err != nil {
 		c.close()
 		return nil, err
 	}
+	d.step()
 	return c, nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // A sequencer's announcement proves that it has dropped some blocks. It does not prove that they are unposted:
@@ -16,6 +18,9 @@ const maxWaitingAnnouncements = 64
 func (a *Announce) apply(t *step) error {
 	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest}
 	if int(a.Chain) < len(t.chains) {
+		if a.Was != (api.Block{}) {
+			return t.chains[a.Chain].narrow(Rewind{Chain: a.Chain, First: a.Was, Last: a.Last}, r.bare())
+		}
 		r = t.chains[a.Chain].unposted(r)
 	}
 	c, err := r.validate(t)
@@ -28,6 +33,18 @@ func (a *Announce) apply(t *step) error {
 		return fmt.Errorf("%w: chain %s has %d announcements that wait for settlement", ErrStale, c.id, len(c.waiting))
 	}
 	c.waiting = append(slices.Clip(c.waiting), r.bare())
+	return nil
+}
+
+// narrow puts some of an announcement's blocks in the place of all.
+func (c *chain) narrow(was, rest Rewind) error {
+	if !slices.Contains(c.waiting, was) || !c.has(rest.First) || rest.First.Number <= was.First.Number || rest.First.Number > rest.Last.Number {
+		return ErrStale
+	}
+	c.Revision++ // A Rewind may be on its way.
+	if c.stopWaiting(was); !slices.Contains(c.waiting, rest) {
+		c.waiting = append(c.waiting, rest)
+	}
 	return nil
 }
 

@@ -29,7 +29,9 @@ const (
 	standbyPace = time.Second
 	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
 	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
-	maxPeerReplyBytes           = 64 << 20
+	// sightingPatience is how long a fall waits for a peer to say which batches it has read. A low head has no more to spare.
+	sightingPatience  = 700 * time.Millisecond
+	maxPeerReplyBytes = 64 << 20
 )
 
 // errPeerGone is for a peer that gave no answer, and sends no heartbeats. It may be dead, and must hold nothing up.
@@ -41,8 +43,8 @@ type word struct {
 	// Sources is in the order of [following.watchers].
 	Sources    []watch.Word
 	Settlement verdict.Testimony
-	// Seen is [watch.Watcher.SeenThrough]. PeersSaw is the highest that its peers last gave, for a validator which cannot ask them.
-	Seen, PeersSaw []uint64
+	// Seen is [watch.Watcher.Sightings]. PeersSaw has those that its peers last gave, for a validator which cannot ask them.
+	Seen, PeersSaw []watch.Sighting
 }
 
 // listener is a [verdict.Listener] that goroutines can share.
@@ -66,7 +68,7 @@ func (v *Validator) word() (said word) {
 		said.Sources = append(said.Sources, w.Word(time.Now()))
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
-	said.Seen, said.PeersSaw = f.settlement.SeenThrough(v.replica.Load().State), f.peersSaw.Load()
+	said.Seen, said.PeersSaw = f.settlement.Sightings(v.replica.Load().State), f.peersSaw.Load()
 	return said
 }
 
@@ -178,12 +180,14 @@ func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
 		})
 	}
 	asking.Wait()
-	var saw []uint64
+	var saw []watch.Sighting
 	for _, said := range words {
-		saw = highest(saw, said.Seen)
+		saw = append(saw, said.Seen...)
 	}
 	if slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errPeerGone) }) {
-		f.peersSaw.Store(highest(saw, f.peersSaw.Load()))
+		if len(saw) > 0 {
+			f.peersSaw.Store(saw)
+		}
 		return watch.Outage{}
 	}
 	f.peersSaw.Store(saw)
@@ -198,7 +202,7 @@ func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
 		} else {
 			readers = append(readers, said.Settlement)
 		}
-		outage.Seen = highest(highest(outage.Seen, said.Seen), said.PeersSaw)
+		outage.Seen = slices.Concat(outage.Seen, said.Seen, said.PeersSaw)
 	}
 	count(v.word(), func(voter config.Voter) bool { return voter.Name == v.config.Name })
 	for k, peer := range peers {
@@ -216,11 +220,24 @@ func (f *following) takeWord(peer string, said word, asked time.Time) {
 	f.listener.with(func(l *verdict.Listener, now time.Time) { l.Hear(said.Settlement, now) })
 }
 
-// highest raises some heights to others, and returns them.
-func highest(heights, others []uint64) []uint64 {
-	heights = append(heights, make([]uint64, max(0, len(others)-len(heights)))...)
-	for i, other := range others {
-		heights[i] = max(heights[i], other)
+// keepAskingWhatPeersSaw does so while any blocks wait to fall as unposted. A peer may have read their batch, from a node that has since come back behind.
+func (v *Validator) keepAskingWhatPeersSaw(ctx context.Context, f *following) {
+	for sleep.For(ctx, hearingPace) {
+		if !f.settlement.NeedsTelling(time.Now()) {
+			continue
+		}
+		told, peers := watch.Told{Asked: time.Now()}, v.health.Peers()
+		words := make([]word, len(peers))
+		asking, cancel := context.WithTimeout(ctx, sightingPatience)
+		var workers sync.WaitGroup
+		for k, peer := range peers {
+			workers.Go(func() { _ = v.askPeer(asking, peer, wordPath, &words[k]) })
+		}
+		workers.Wait()
+		cancel()
+		for _, said := range words {
+			told.Seen = slices.Concat(told.Seen, said.Seen, said.PeersSaw)
+		}
+		f.settlement.NoteTold(told)
 	}
-	return heights
 }

@@ -54,7 +54,7 @@ func (l *look) dropped() (deepest *drop) {
 func (l *look) rivalCameLate() bool {
 	return l.nodes.deciding(l.nodes.Agree).Concur(lastReplies, func(r *Reading) bool {
 		since := l.absent.Since
-		if k := len(r.earlier) - 1; k >= 0 && r.earlier[k].behind {
+		for k := len(r.earlier) - 1; k >= 0 && r.earlier[k].behind; k-- {
 			since = earlier(since, r.earlier[k].shown)
 		}
 		return r.stay.shown.Sub(since) > overdueAfter
@@ -98,6 +98,10 @@ func (l *look) holds(d *drop) bool {
 type awaited struct {
 	safety.Rewind
 	wait Suspicion
+	// back, unless zero, is when the sequencer's node first showed that the chain had gone back.
+	back time.Time
+	// left is set once that node has been seen to lack the blocks.
+	left bool
 }
 
 // announced returns the record for the deepest announcement whose blocks may fall, or nil. One that fells blocks comes before any that does not.
@@ -106,12 +110,12 @@ func (l *look) announced() *safety.Rewind {
 	l.announcements = nil
 	var ready *safety.Rewind
 	for _, r := range c.Announcements() {
-		a := &awaited{r, Suspicion{About: r.First, Since: l.now}}
+		a := &awaited{Rewind: r, wait: Suspicion{About: r.First, Since: l.now}}
 		if k := slices.IndexFunc(known, func(a *awaited) bool { return a.Rewind == r }); k >= 0 {
 			a = known[k]
 		}
 		l.announcements = append(l.announcements, a)
-		if !l.unposted(&a.wait) || c.MayBePosted(r.First) || l.wentBackTo(r) {
+		if back := l.mayBeTakenBack(a); !l.unposted(&a.wait) || c.MayBePosted(r.First) || back {
 			continue
 		}
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
@@ -122,13 +126,51 @@ func (l *look) announced() *safety.Rewind {
 	return ready
 }
 
-// wentBackTo reports whether the nodes show a new block on top of an announcement's first, in place of a later one.
-// That one's rollback comes first, and shows the core that the chain has gone back.
-func (l *look) wentBackTo(a safety.Rewind) bool {
-	return l.nodes.deciding(l.nodes.Agree).Concur(Lately(l.now), func(r *Reading) bool {
-		rival := r.rival(l.agreed)
-		return r.Has(a.First) && !r.Has(a.Last) && rival.Number > a.First.Number && rival.Number <= l.agreed.Live && !l.agreed.dropped(rival)
-	})
+// builtOn returns the height of a node's new block on top of an announcement's first, in place of a later one.
+func (l *look) builtOn(a safety.Rewind, r *Reading) (height uint64, built bool) {
+	rival := r.rival(l.agreed)
+	return rival.Number, r.Has(a.First) && !r.Has(a.Last) && rival.Number > a.First.Number && rival.Number <= l.agreed.Live && !l.agreed.dropped(rival)
+}
+
+// takenBack returns the record that narrows an announcement, if the nodes concur on such a block. Every validator must learn of that, as any may fell the blocks.
+func (l *look) takenBack() *safety.Announce {
+	for _, a := range l.announcements {
+		height, built := l.nodes.highest(Lately(l.now), func(r *Reading) (uint64, bool) { return l.builtOn(a.Rewind, r) })
+		if built && l.agreed.Has(a.Last) {
+			return &safety.Announce{Chain: a.Chain, Was: a.First, First: l.agreed.At(height), Last: a.Last}
+		}
+	}
+	return nil
+}
+
+// mayBeTakenBack reports whether an announcement must wait for the nodes.
+func (l *look) mayBeTakenBack(a *awaited) bool {
+	w, deciding := Lately(l.now), l.nodes.deciding(l.nodes.Agree)
+	built := func(r *Reading) bool { _, built := l.builtOn(a.Rewind, r); return built }
+	switch {
+	case l.nodes.Concur(w, built):
+		return true
+	case deciding.Concur(w, built):
+		if a.back.IsZero() {
+			a.back = l.now
+		}
+		// The sequencer's node may be lying, if the others do not follow it.
+		return !l.nodes.Concur(Window{Since: a.back.Add(MaxLag), Now: l.now}, func(r *Reading) bool { return !built(r) })
+	}
+	// An old announcement says nothing of the last 10 s, in which the chain may have been on its blocks again.
+	a.left = a.left || deciding.Concur(w, func(r *Reading) bool { return !r.Has(a.First) })
+	old := l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First)
+	return old && (l.nodes.Silent(w) || a.left && deciding.Stands(a.First, w))
+}
+
+// longLow returns an announcement of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.
+func (l *look) longLow() *safety.Announce {
+	for _, d := range l.drops {
+		if d.dip && l.now.Sub(d.Since) > shareDipAfter && d.About.Number <= l.agreed.Live && !l.agreed.chain.InDoubt(d.About.Number) {
+			return &safety.Announce{Chain: uint32(l.index), First: d.About, Last: l.agreed.At(l.agreed.Top), Newest: l.state.Newest()}
+		}
+	}
+	return nil
 }
 
 // lostItsBatch returns an abandoned chain's first block that may fall for that, or zero.

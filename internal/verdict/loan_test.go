@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -65,7 +66,10 @@ func TestALowHeadCountsForAsLongAsSomeValidatorWatchedIt(t *testing.T) {
 func TestAValidatorTellsOfNoLowHeadThatItHasStoppedWatching(t *testing.T) {
 	s := newScene(t, 2)
 	s.shows(s.blocks[1], MaxLag)
-	if len(s.nodes.Lows(s.now)) != 1 || len(s.nodes.Lows(s.now.Add(2*MaxLag))) != 0 {
+	told := func(now time.Time) int {
+		return len(slices.DeleteFunc(s.nodes.Lows(now), func(low Low) bool { return low.Higher > 0 }))
+	}
+	if told(s.now) != 1 || told(s.now.Add(2*MaxLag)) != 0 {
 		t.Error("it does, or tells of none")
 	}
 }

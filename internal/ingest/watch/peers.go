@@ -94,7 +94,7 @@ type lent struct {
 	at      time.Time
 }
 
-// hearing is of the validator's own requests. Behind a slow link a reading is old as it comes, and a node still counts.
+// hearing is of the validator's own requests. Behind a slow link a reading is old as it comes, so a node counts until a request is overdue.
 func (w *Watcher) hearing(now time.Time) Hearing {
 	var heard []*verdict.Reading
 	var walks []api.Block
@@ -102,7 +102,7 @@ func (w *Watcher) hearing(now time.Time) Hearing {
 	for k, p := range watched.pollers {
 		r, lately, walk := watched.Readings[k], p.lately(now), p.walking.Load()
 		switch {
-		case !r.Asked.Before(lately.Since) || walk == nil && p.walked.after(now.Add(-verdict.MaxLag)):
+		case !r.Asked.Before(lately.Since) || walk == nil && (p.walked.lately(now) || !r.Asked.IsZero() && now.Before(p.overdue(now))):
 			if answering++; watched.Heard(r, verdict.Window{}) {
 				heard = append(heard, r)
 			}
@@ -135,7 +135,7 @@ func (w *Watcher) NeedsWord(now time.Time) bool {
 // TakeWord takes in what a peer has said, which was asked and answered at some times.
 func (w *Watcher) TakeWord(peer string, word Word, asked, answered time.Time) {
 	w.lenders.note(lender{peer, max(word.Hearing, word.Passes), word.Passes > word.Hearing, answered})
-	if len(word.Lows) > 0 {
+	if len(word.Lows) > 0 && w.Nodes().IsLow() {
 		w.change(func(next *watched) { next.Nodes = *next.WatchedBy(word.Lows, asked, answered) })
 	}
 }
@@ -153,6 +153,11 @@ func (w *Watcher) Evidence() *verdict.Nodes {
 // HeardBetterElsewhere reports whether a peer has said so. [Watcher.Evidence] may have yet to show what it hears.
 func (w *Watcher) HeardBetterElsewhere(now time.Time) bool {
 	return w.lenders.best(now, true).hearing > w.hearing(now)
+}
+
+// ReachedByPeer reports whether a peer has lately said that it reaches the nodes itself.
+func (w *Watcher) ReachedByPeer(now time.Time) bool {
+	return w.lenders.best(now, false).hearing == reached
 }
 
 func (w *Watcher) keepBorrowing(ctx context.Context) {

@@ -80,6 +80,9 @@ func (s *seenScene) lendsRival() {
 			old.Asked, next.Readings[k] = old.Asked.Add(-time.Minute), &old
 		}
 	})
+	for _, p := range own.pollers {
+		p.unanswered.Store(new(time.Now().Add(-time.Minute)))
+	}
 	s.noteSeen(s.state())
 	s.change(func(next *watched) { next.lent = lent{} })
 }
@@ -101,7 +104,9 @@ func (s *seenScene) readsSlowly() (finish func()) {
 
 func (s *seenScene) wantSeen(want bool, when string) {
 	s.t.Helper()
-	own, told := s.Settlement(s.state()).Seen(0, postedBlock), s.SeenThrough(s.state())[0] == postedBlock.Number
+	s.NoteTold(Told{Asked: time.Now()})
+	own := s.Settlement(s.state()).Seen(0, postedBlock)
+	told := slices.ContainsFunc(s.Sightings(s.state()), func(one Sighting) bool { return one.Through[0] == postedBlock.Number })
 	if own != want || told != want {
 		s.t.Errorf("%s, that the batch is seen is %v, and that peers are told so is %v", when, own, told)
 	}

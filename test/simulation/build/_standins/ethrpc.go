@@ -42,7 +42,9 @@ func (n *Node) Head(ctx context.Context) (Header, error) {
 	return header, err
 }
 
-func (n *Node) Probe(ctx context.Context) error {
+func (n *Node) Probe(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := sched.WithTimeout(ctx, patience)
+	defer cancel()
 	_, err := n.Head(ctx)
 	return err
 }
