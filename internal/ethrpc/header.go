@@ -25,6 +25,14 @@ type Header struct {
 	Hash, Parent common.Hash
 	Time         uint64
 	ReceiptRoot  common.Hash
+	// bloom is empty if the header's has no bit set. That is not believed, as some chains leave it so.
+	bloom string
+}
+
+// mayHaveLog reports whether the block may have a log from an address, with a topic.
+func (h Header) mayHaveLog(from common.Address, topic common.Hash) bool {
+	bloom := types.BytesToBloom([]byte(h.bloom))
+	return h.bloom == "" || bloom.Test(from[:]) && bloom.Test(topic[:])
 }
 
 // Block names the header's block.
@@ -52,7 +60,10 @@ func (v *verified) UnmarshalJSONFrom(block *jsontext.Decoder) error {
 	if hash := header.Hash(); hash != claimed {
 		return fmt.Errorf("header %d hashes to %v, not %v", header.Number, hash, claimed)
 	}
-	*v = verified{header.Number.Uint64(), claimed, header.ParentHash, header.Time, header.ReceiptHash}
+	*v = verified{header.Number.Uint64(), claimed, header.ParentHash, header.Time, header.ReceiptHash, ""}
+	if header.Bloom != (types.Bloom{}) {
+		v.bloom = string(header.Bloom[:])
+	}
 	return nil
 }
 

@@ -51,7 +51,11 @@ type block struct {
 
 func (b *block) want() Header {
 	h := b.header
-	return Header{h.Number.Uint64(), h.Hash(), h.ParentHash, h.Time, h.ReceiptHash}
+	want := Header{h.Number.Uint64(), h.Hash(), h.ParentHash, h.Time, h.ReceiptHash, ""}
+	if h.Bloom != (types.Bloom{}) {
+		want.bloom = string(h.Bloom[:])
+	}
+	return want
 }
 
 func newNode(t testing.TB, lacks ...string) *node {

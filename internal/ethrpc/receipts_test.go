@@ -156,6 +156,32 @@ func TestBatchesAreOnlyTheInboxesDecodableLogs(t *testing.T) {
 	}
 }
 
+// Every rollback waits for settlement's blocks to be read.
+func TestABlockWhoseBloomHasNoBatchNeedsNoReceipts(t *testing.T) {
+	inbox, n := common.Address{0xb0}, newNode(t, string(rawReceipts), string(jsonReceipts))
+	header := n.add(testReceipt{logs: []*types.Log{batchLog(inbox, Batch{testChainID, 7, common.Hash{6}, []common.Hash{{7}}})}})
+	for name, c := range map[string]struct {
+		has  [][]byte
+		read bool
+	}{
+		"nothing, as on a chain that keeps none": {nil, true},
+		"the inbox and the event":                {[][]byte{inbox[:], batchPosted[:]}, true},
+		"only the inbox":                         {[][]byte{inbox[:]}, false},
+		"only the event":                         {[][]byte{batchPosted[:]}, false},
+	} {
+		var bloom types.Bloom
+		for _, item := range c.has {
+			bloom.Add(item)
+		}
+		if header.bloom = ""; c.has != nil {
+			header.bloom = string(bloom[:])
+		}
+		if _, err := follow(t, "http", n).Batches(t.Context(), header, inbox); (err != nil) != c.read {
+			t.Errorf("with a bloom that has %s, and a node that serves no receipts: %v", name, err)
+		}
+	}
+}
+
 // FuzzReceipts checks that no reply, in either form, passes with other logs than the block's.
 func FuzzReceipts(f *testing.F) {
 	n := newNode(f)

@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -42,6 +44,32 @@ func TestASettlementNodeThatHasJustFrozenSendsNoChainBack(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 }
 
+// reboot kills a validator, and leaves it no note of when the nodes moved.
+func (v *node) reboot() {
+	v.kill()
+	must(v.t, os.RemoveAll(filepath.Join(v.config.DataDir, "moves")))
+}
+
+// No peer can tell it. Its note keeps a frozen node valid no longer than if it had gone on running.
+func TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.S).BlockTime = 4 * time.Second
+	a1 := n.A.Add(hello)
+	v.start().hears(n.S)
+	stop := n.keepProducing(n.S, time.Second)
+	n.S.Add(post(a1))
+	v.says(a1.Message(0), "valid cross-safe")
+	stop()
+	moved := time.Now()
+	time.Sleep(time.Second)
+	v.kill()
+	v.start().says(a1.Message(0), "valid cross-safe")
+	v.kill()
+	time.Sleep(time.Until(moved.Add(17 * time.Second)))
+	v.start().withholds(a1.Message(0))
+}
+
 // Settlement makes no block meanwhile, and the validator has not seen its node move.
 func TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen(t *testing.T) {
 	n := newNetwork(t)
@@ -55,12 +83,12 @@ func TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen(t *testing.
 	for _, v := range voters {
 		v.says(a1.Message(0), "valid cross-safe")
 	}
-	voters[0].kill()
+	voters[0].reboot()
 	voters[0].start().says(a1.Message(0), "valid cross-safe")
 
 	// With no voter to ask, each waits for the node's next block.
 	for _, v := range voters {
-		v.kill()
+		v.reboot()
 	}
 	start(voters...)
 	voters[0].withholds(a1.Message(0))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -54,3 +55,8 @@ func (v *Validator) Foresee(data []byte) (kind string, makesNotice, movesSettlem
 	newHead, _, _ := after.SettlementHeads()
 	return kind, after.LatestNotice() > before.LatestNotice(), newHead != oldHead
 }
+
+// Every start is taken for a reboot.
+func bootClock() (string, time.Duration) { return "", 0 }
+
+func (v *Validator) loadMoves() []byte { return nil }
