@@ -158,7 +158,7 @@ func TestBatchesAreOnlyTheInboxesDecodableLogs(t *testing.T) {
 
 // Every rollback waits for settlement's blocks to be read.
 func TestABlockWhoseBloomHasNoBatchNeedsNoReceipts(t *testing.T) {
-	inbox, n := common.Address{0xb0}, newNode(t, string(rawReceipts), string(jsonReceipts))
+	inbox, n := common.Address{0xb0}, newNode(t, "debug_getRawReceipts", "eth_getBlockReceipts")
 	header := n.add(testReceipt{logs: []*types.Log{batchLog(inbox, Batch{testChainID, 7, common.Hash{6}, []common.Hash{{7}}})}})
 	for name, c := range map[string]struct {
 		has  [][]byte
