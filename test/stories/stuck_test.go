@@ -232,22 +232,36 @@ func TestANodeThatReplacesADeadOneIsAskedForAMisplacedHeader(t *testing.T) {
 	v.told()
 }
 
-// The validator sees just what it does if the chain has returned, and its next block is on time.
-func TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows(t *testing.T) {
-	if known.Bug(t, "C-frozen-return", `10 s after its publication, B1 is not invalid`) {
-		return
-	}
+// answersAgain has an abandoned chain's node answer again, after a restart of the validator, on a block of some age. It returns a new consumer of that block.
+func answersAgain(t *testing.T, age time.Duration) (v *node, b1 *block) {
 	n := newNetwork(t)
-	v := n.configure("validator-0")
-	v.follows(n.A).BlockTime = 12 * time.Second
+	v = n.configure("validator-0")
+	v.follows(n.A).BlockTime = 4 * time.Second
 	v.start().shows("cross-unsafe", n.A.Add(hello))
 	v.abandonsDead(n.A)
 	v.kill()
 	a2 := n.A.Add(hello)
+	time.Sleep(age)
 	v.endpoints[n.A].Heal()
 	v.start().hears(n.A)
-	b1 := n.B.Add(consume(a2.Message(0)))
+	return v, n.B.Add(consume(a2.Message(0)))
+}
+
+// The node has had its head for four block times, so it is frozen. The validator sees just what it does in the next story.
+func TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows(t *testing.T) {
+	if known.Bug(t, "C-frozen-return", `10 s after its publication, B1 is not invalid`) {
+		return
+	}
+	v, b1 := answersAgain(t, 16*time.Second)
 	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
 		t.Errorf("10 s after its publication, %v is not invalid", b1)
 	}
+}
+
+// The node's head is new, and the next comes in under four block times. So the chain has returned.
+func TestAConsumerStandsIfAnAbandonedChainsNodeIsNotFrozenThoughItIsSlowToMove(t *testing.T) {
+	v, b1 := answersAgain(t, 0)
+	v.outlasts(10*time.Second, b1)
+	defer v.keepProducing(v.A, 4*time.Second)()
+	v.shows("cross-unsafe", b1)
 }
