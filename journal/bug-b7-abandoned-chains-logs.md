@@ -28,3 +28,10 @@ The same holds for an archive that is down. `TestNoBlockWaitsForLostLogsWhileAVo
 
 An abandoned chain's nodes answer again, with a new block that another chain consumes. In one world the chain has returned, and the consumer is sound. In the other they are frozen, and it must fall within 10 s.
 Only their next block tells, so Belay is late if blocks take over 2 s. `TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows` is expected to fail.
+
+An independent review checked that. It holds where nobody saw the head come, and it may be over four block times old. No request tells its age, as no promise rests on a wall clock.
+
+### Tests that were replaced
+
+That test's block was only seconds old, with a block time of 12 s. By the promises its node was not frozen, so the chain had returned, and the test demanded a false notice.
+The block is now four block times old, and the assertion is the same. The old scene, with blocks of 4 s, is `TestAConsumerStandsIfAnAbandonedChainsNodeIsNotFrozenThoughItIsSlowToMove`, in which the consumer must stand.

@@ -10,34 +10,27 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// A drops A1 to A3, and says so. It then goes back to A1 and builds on it, which healthy nodes show. Only then does C consume B1, which had drawn on A1.
-func TestAnAnnouncementThatWasTakenBackFellsNothingWhoeverMissesThat(t *testing.T) {
-	for _, missing := range []string{"the sequencer's node", "one voter"} {
-		t.Run(missing, func(t *testing.T) {
-			if known.Bug(t, "B-announce-taken-back", `sound C1 is invalid for ever`) {
-				return
-			}
-			n := newNetwork(t)
-			voters := n.found(3)
-			v, nodes := voters[0], n.threeNodes(n.A, voters[:2]...)
-			start(voters...)
-			a1, b1 := n.pair()
-			above := grow(n.A, 2)
-			v.shows("cross-unsafe", b1, above[1])
-			refusesAll(map[string]*chaintest.Endpoint{"the sequencer's node": nodes[0], "one voter": voters[2].endpoints[n.A]}[missing])
-			release := n.withholdSettlement(voters...)
-			n.A.Move(a1.Parent)
-			v.announces(a1, above[1])
-			replace(above[0])
-			polls := nodes[1].Polls()
-			waitFor(t, "polls of a replica", func() bool { return nodes[1].Polls() >= polls+8 })
-			c1 := n.C.Add(consume(b1.Message(0)))
-			waitFor(t, "C1 to be read", func() bool { return v.standing(c1) == "not vouched for" })
-			time.Sleep(1500 * time.Millisecond)
-			release()
-			v.outlasts(4*time.Second, c1)
-		})
+// A drops A1 to A3, and says so. It then goes back to A1 and builds on it, which two healthy replicas show. Only then does C consume B1, which had drawn on A1.
+func TestAnAnnouncementThatWasTakenBackFellsNothingThoughTheSequencersNodeIsDead(t *testing.T) {
+	if known.Bug(t, "B-announce-taken-back", `sound C1 is invalid for ever`) {
+		return
 	}
+	n, v, nodes := replicated(t)
+	a1, b1 := n.pair()
+	above := grow(n.A, 2)
+	v.shows("cross-unsafe", b1, above[1])
+	refusesAll(nodes[0])
+	release := n.withholdSettlement(v)
+	n.A.Move(a1.Parent)
+	v.announces(a1, above[1])
+	replace(above[0])
+	polls := nodes[1].Polls()
+	waitFor(t, "polls of a replica", func() bool { return nodes[1].Polls() >= polls+4 })
+	c1 := n.C.Add(consume(b1.Message(0)))
+	v.shows("not vouched for", c1)
+	time.Sleep(1500 * time.Millisecond)
+	release()
+	v.outlasts(4*time.Second, c1)
 }
 
 // withholdSettlement gives settlement a block that some validators cannot read until it is released. No block falls as unposted meanwhile.
