@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -14,68 +13,94 @@ const followTime = MaxLag + 6*pollPace
 type cause struct {
 	what  string
 	block api.Block
-	// by is the validator that alone can know of it, or nil.
-	by *validator
+}
+
+// wait is what a cause needs at present.
+type wait struct {
+	limit time.Duration
+	// The clock runs while some validator is able to give the record.
+	able func(*validator) bool
+	// low is the head, if a rollback shows only as a low head. unshown is set if it does not show at all.
+	low     *lowHead
+	unshown bool
+	// The rest only tell the open bugs apart, and give no time. sign is set for a source whose next
+	// block the gate waits for. behind is the bug, if any, by which the cause waits for another's record.
+	sign   [2]bool
+	behind string
+	// unposted is set if the record needs the word that some blocks are unposted.
+	unposted bool
 }
 
 type causeClock struct {
 	lasted, limit time.Duration
-	noted         time.Time
-	// excused is how much of that time a gap has taken.
-	excused time.Duration
-	gap     string
+	began, noted  time.Time
+	stints        map[*validator]*stint
+	// low is the last low head, or nil.
+	low *lowHead
 }
 
-// await notes that a cause still waits for its record. Its clock runs if some validator is able to give that.
-func (m *model) await(c cause, limit time.Duration, able func(*validator) bool) {
-	m.awaitInGap(c, limit, able, "")
+// lowHead has the height of a head, and what tells whether the agreed head has risen.
+type lowHead struct{ number, newest uint64 }
+
+// endedBy reports whether a low head or the agreed head has risen, which leaves it no rollback.
+func (clock *causeClock) endedBy(w wait) bool {
+	return clock.low != nil && (w.unshown || w.low != nil && (w.low.number > clock.low.number || w.low.newest != clock.low.newest))
 }
 
-// awaitInGap is await, for a cause that may be in a gap at present.
-func (m *model) awaitInGap(c cause, limit time.Duration, able func(*validator) bool, gap string) {
+// stint is one validator's part in a clock, since it last started.
+type stint struct {
+	// It was first able at since, and last at last.
+	since, last time.Time
+	lasted      time.Duration
+	// bug explains why it may take until explained.
+	bug       string
+	explained time.Duration
+	// delayed is the bug, if any, by which its wait for a next block began late. awaitsChain is set while it waits for the chain's.
+	delayed     string
+	awaitsChain bool
+	// settlement is whether any validator reached that at last.
+	settlement bool
+}
+
+// await notes that a cause still waits for its record.
+func (m *model) await(c cause, w wait) {
 	clock := m.causes[c]
-	if clock == nil || m.now.Sub(clock.noted) > step {
-		clock = new(causeClock)
+	if clock == nil || m.now.Sub(clock.noted) > step || clock.endedBy(w) {
+		clock = &causeClock{began: m.now, stints: map[*validator]*stint{}}
 		m.causes[c] = clock
 	}
-	if clock.noted, clock.limit = m.now, max(clock.limit, limit); !m.anyValidator(able) {
+	if clock.noted, clock.limit, clock.low = m.now, max(clock.limit, w.limit), w.low; !m.anyValidator(w.able) {
 		return
 	}
-	if clock.lasted += step; gap != "" {
-		clock.excused, clock.gap = min(clock.excused+step, gapLimit(m, gap)), gap
+	clock.lasted += step
+	for _, v := range m.validators {
+		if w.able(v) {
+			v.serveStint(clock, w)
+		}
 	}
-	switch over := clock.lasted - clock.limit; {
-	case over > clock.excused:
-		m.fail("late: %s, %s, has waited for %v", c.what, short(c.block), clock.lasted)
-	case over > 0 && over <= step:
-		m.reached[clock.gap]++
+	if clock.lasted <= clock.limit {
+		return
+	}
+	bug := m.lateBy(clock, w)
+	if bug == "" || w.limit < cascadeTime {
+		m.fail("late: %s, %s, has waited for %v since %v", c.what, short(c.block), clock.lasted, clock.began.Sub(epoch))
+	}
+	if !m.met[bug] {
+		m.meet(bug)
 	}
 }
 
-// gapLimit bounds the time that a gap can take. A conflict waits for one block of settlement, and no more.
-func gapLimit(m *model, gap string) time.Duration {
-	if gap == gapConflict {
-		return m.pace[ofSettlement]
+func (v *validator) serveStint(clock *causeClock, w wait) {
+	s := clock.stints[v]
+	if s == nil || v.started.After(s.last) {
+		s = &stint{since: v.now}
+		clock.stints[v] = s
 	}
-	return historySpan
+	v.explainLateness(s, w, clock)
+	s.lasted, s.last = s.lasted+step, v.now
 }
 
-// ifNoBlockFor returns a gap if the chain's next block has been awaited for longer than some time.
-func (m *model) ifNoBlockFor(span time.Duration, gap string) string {
-	if m.now.Sub(m.built) > span {
-		return gap
-	}
-	return ""
-}
-
-// ifSettlementIsSlow returns a gap if settlement's next block may not come within a cascade.
-func (m *model) ifSettlementIsSlow(gap string) string {
-	if m.pace[ofSettlement] > timeToWait {
-		return gap
-	}
-	return ""
-}
-
+func never(*validator) bool               { return false }
 func reachesChain(v *validator) bool      { return v.reaches(ofChain) }
 func reachesSettlement(v *validator) bool { return v.reaches(ofSettlement) }
 
@@ -95,8 +120,9 @@ func (m *model) checkClocks() {
 		m.causes = map[cause]*causeClock{}
 	}
 	m.checkSettlementsClocks()
-	m.checkChainsClocks()
-	m.checkLowHead()
+	m.checkFalls()
+	m.checkAstray()
+	m.checkChainsNews()
 	for _, c := range m.consumers {
 		if c != nil {
 			m.checkConsumersClock(c)
@@ -104,7 +130,7 @@ func (m *model) checkClocks() {
 	}
 	for _, a := range m.state.Chain(0).Announcements() {
 		if !m.state.Chain(0).MayBePosted(a.First) {
-			m.await(cause{what: "an announcement", block: a.First}, cascadeTime, (*validator).well)
+			m.await(cause{"an announcement", a.First}, wait{limit: cascadeTime, able: m.needingSettlementFor(a.First, (*validator).well), unposted: true})
 		}
 	}
 }
@@ -112,51 +138,114 @@ func (m *model) checkClocks() {
 func (m *model) checkSettlementsClocks() {
 	agreed := AgreedSettlement(m.state)
 	if first, any := firstReplaced(agreed, 1, m.settlement); any {
-		m.await(cause{what: "a reorganization", block: first}, cascadeTime, reachesSettlement)
+		m.await(cause{"a reorganization", first}, wait{limit: cascadeTime, able: reachesSettlement})
 	} else if m.settlement.Number > agreed.Top {
-		m.await(cause{what: "settlement's next block", block: m.settlement.at(agreed.Top + 1).Block()}, followTime, reachesSettlement)
+		m.await(cause{"settlement's next block", m.settlement.at(agreed.Top + 1).Block()}, wait{limit: followTime, able: reachesSettlement})
 	} else if m.final.Number > agreed.Final {
-		m.await(cause{what: "finality", block: agreed.At(agreed.Final)}, followTime, reachesSettlement)
+		m.await(cause{"finality", agreed.At(agreed.Final)}, wait{limit: followTime, able: reachesSettlement})
 	}
 }
 
-// leftWait is the wait for settlement's next block, which is allowed where the chain has left a posted block. Where
-// it never took that block the promises give none, but slow settlement cannot be told in time from one that has frozen.
+// leftWait is the wait for settlement's next block. The promises allow it only where the chain has left a posted block, and not where it never took that.
 func (m *model) leftWait(number uint64) time.Duration {
 	posted := m.settlement.settled.at(number)
-	if posted.Number == number && !m.published.holds(posted.Block()) && (posted.published || m.pace[ofSettlement] > timeToWait) {
+	if posted.Number == number && posted.published && !m.published.holds(posted.Block()) {
 		return m.pace[ofSettlement]
 	}
 	return 0
 }
 
-func (m *model) checkChainsClocks() {
+// needingSettlementFor narrows who is able to fell a block whose batch Belay has seen. Only settlement can show that the batch was dropped.
+func (m *model) needingSettlementFor(b api.Block, able func(*validator) bool) func(*validator) bool {
+	if c := m.state.Chain(0); !(c.Has(b) && b.Number <= c.Posted()) && !c.MayBePosted(b) && !m.batchSeen(0, b) {
+		return able
+	}
+	return func(v *validator) bool { return able(v) && m.anyValidator(reachesSettlement) }
+}
+
+// checkFalls times each live block that a batch displaces, and each unposted one that its chain has dropped. A block may be both.
+func (m *model) checkFalls() {
 	agreed, settled := AgreedChain(m.state.Chain(0)), m.settlement.settled
 	if first, any := firstReplaced(agreed, agreed.Final+1, settled); any {
-		limit := cascadeTime
-		if settled.at(first.Number).published {
-			limit += m.leftWait(first.Number)
+		w := wait{limit: cascadeTime + m.leftWait(first.Number), able: reachesSettlement}
+		w.sign[ofSettlement] = !m.published.holds(settled.at(first.Number).Block()) || !m.anyValidator(reachesChain)
+		m.await(cause{"a conflict", first}, w)
+	}
+	for n := min(agreed.Live, agreed.known); n > agreed.Final && !m.published.holds(agreed.At(n)) && !settled.holds(agreed.At(n)); n-- {
+		m.await(cause{"a dropped block", agreed.At(n)}, m.waitToFall(m.blocks[agreed.At(n).Hash]))
+	}
+}
+
+// waitToFall gives a dropped block one clock, whether its chain shows that by a low head or by a rival, or by each in turn.
+func (m *model) waitToFall(b *treeBlock) wait {
+	w, answers := wait{limit: cascadeTime, able: never, unposted: true}, func(n *node) bool { return n.fault != dead && n.head == m.published }
+	switch {
+	case !b.holds(m.published.Block()):
+		w.able, w.sign[ofChain] = m.needingSettlementFor(b.Block(), reachesChain), m.mayHaveFrozenBefore(b)
+	case m.published.Number < m.settlement.settled.Number || !m.showsLowHead(b):
+		w.unshown = true
+	default:
+		// "A notice may trail the truth by the lag of agree healthy nodes." Only a low head has no time to spare for settlement's.
+		w.low, w.limit = &lowHead{m.published.Number, m.state.Chain(0).Newest()}, cascadeTime+m.sources[ofSettlement].lagOfHealthy()
+		if m.sources[ofChain].decide(answers) {
+			w.able = m.needingSettlementFor(b.at(w.low.number+1).Block(), func(v *validator) bool { return v.hears(ofChain) })
 		}
-		gap := ""
-		if !m.published.holds(settled.at(first.Number).Block()) || !m.anyValidator(reachesChain) {
-			gap = m.ifSettlementIsSlow(gapConflict)
+	}
+	for c := m.state.Chain(0); !m.published.holds(b.Block()); b = b.parent {
+		if conflict, _ := c.Conflict(); conflict != (api.Block{}) && c.MayBePosted(b.Block()) {
+			w.behind = bugWaitsInARow // Its batch waits behind one that displaces it.
 		}
-		m.awaitInGap(cause{what: "a conflict", block: first}, limit, reachesSettlement, gap)
+	}
+	return w
+}
+
+// mayHaveFrozenBefore reports whether the nodes' rival of a block could be older than it, or has been disputed.
+func (m *model) mayHaveFrozenBefore(b *treeBlock) bool {
+	s := m.sources[ofChain]
+	rival := m.published
+	for !b.holds(rival.parent.Block()) {
+		rival = rival.parent
+	}
+	first := b.at(rival.Number)
+	disputed := s.count(func(n *node) bool { return n.fault != healthy && n.fault != dead && n.head.holds(first.Block()) }) > 0
+	return disputed || b.batched || first.batched || rival.born.Before(b.born) || s.count(func(n *node) bool { return n.fault == healthy && n.hasShown(first) }) < s.config.Agree
+}
+
+// showsLowHead reports whether the nodes that decide have come down from a block to the chain's head.
+func (m *model) showsLowHead(b *treeBlock) bool {
+	first := b.at(m.published.Number + 1)
+	return m.sources[ofChain].decide(func(n *node) bool { return (n.fault == dead || n.head == m.published) && n.hasShown(first) })
+}
+
+// checkAstray times a chain that is on a rival of a settled block, and has not been told.
+func (m *model) checkAstray() {
+	agreed, settled := AgreedChain(m.state.Chain(0)), m.settlement.settled
+	// A fork below the finalized head is found by package watch, from the log index.
+	if m.published.holds(settled.Block()) || settled.holds(m.published.Block()) || m.published.Number < agreed.Final {
 		return
 	}
-	first, any := firstReplaced(agreed, agreed.Final+1, m.published)
-	if unposted := max(first.Number, agreed.Posted+1, settled.Number+1); any && unposted <= min(agreed.Live, agreed.known) {
-		gap := ""
-		if !agreed.shown(unposted) && m.pace[ofChain] <= timeToWait {
-			gap = m.ifNoBlockFor(m.pace[ofChain], gapNeverShown)
-		}
-		m.awaitInGap(cause{what: "a rival", block: agreed.At(unposted)}, cascadeTime, reachesChain, gap)
+	rival := m.published.at(settled.Number)
+	for !settled.holds(rival.parent.Block()) {
+		rival = rival.parent
 	}
-	if told := agreed.Owed != nil && m.published.holds(agreed.Owed.FirstReplaced); any && settled.holds(first) && !told {
-		m.await(cause{what: "a chain astray", block: m.published.at(first.Number).Block()}, cascadeTime+m.leftWait(first.Number), reachesBoth)
+	if agreed.Owed != nil && m.published.holds(agreed.Owed.FirstReplaced) || agreed.Has(rival.Block()) && rival.Number <= agreed.Live {
+		return // It has been told, or will be when that block falls.
 	}
+	w := wait{limit: cascadeTime + m.leftWait(rival.Number), able: reachesBoth, sign: [2]bool{ofSettlement: true}}
+	w.sign[ofChain] = agreed.dropped(m.published.Block())
+	if _, displaced := firstReplaced(agreed, agreed.Final+1, settled); displaced {
+		w.behind = bugWaitsInARow
+	}
+	m.await(cause{"a chain astray", rival.Block()}, w)
+}
+
+func (m *model) checkChainsNews() {
+	agreed := AgreedChain(m.state.Chain(0))
 	// While a conflict is agreed, the chain's blocks are about to fall, and are retry. That ends by the conflict's own clock, or the reorganization's.
 	if conflict, _ := m.state.Chain(0).Conflict(); conflict != (api.Block{}) {
+		return
+	}
+	if _, displaced := firstReplaced(agreed, agreed.Final+1, m.settlement.settled); displaced {
 		return
 	}
 	// Announced blocks return only under a new one, above the last.
@@ -167,58 +256,48 @@ func (m *model) checkChainsClocks() {
 	}
 	if m.published.Number > agreed.Live && m.published.holds(agreed.At(agreed.Live)) {
 		if next := m.published.at(agreed.Live + 1); !agreed.Has(next.Block()) && !agreed.dropped(next.Block()) {
-			m.await(cause{what: "the chain's next block", block: next.Block()}, followTime, reachesChain)
+			m.await(cause{"the chain's next block", next.Block()}, wait{limit: followTime, able: reachesChain})
 		} else if agreed.isNew(m.published.Block()) && agreed.Live == agreed.Top {
-			m.await(cause{what: "a return", block: next.Block()}, cascadeTime, reachesChain)
+			m.await(cause{"a return", next.Block()}, wait{limit: cascadeTime, able: reachesChain})
 		}
 	}
 }
 
-// checkLowHead times a rewind with no rival. Only a validator that watches throughout can know that the head has not risen.
-func (m *model) checkLowHead() {
-	agreed, s := AgreedChain(m.state.Chain(0)), m.sources[ofChain]
-	top, floor := m.blocks[agreed.At(agreed.Live).Hash], max(agreed.Posted, m.settlement.settled.Number)
-	if m.published.Number >= top.Number || m.published.Number < floor || !top.holds(m.published.Block()) {
-		return
-	}
-	first := top.at(m.published.Number + 1)
-	for _, v := range m.validators {
-		w := v.watches[ofChain]
-		low := func(n *node) bool {
-			shown := w.shown[n][first] || m.state.Chain(0).ShownBy(uint32(slices.Index(s.nodes, n)), first.Number)
-			return n.fault == healthy && n.head == m.published && shown
-		}
-		if v.hears(ofChain) && m.now.After(v.started) && s.decide(low) {
-			m.await(cause{"a low head", api.Block{Number: first.Number, Hash: top.Hash}, v}, cascadeTime, func(other *validator) bool { return other == v })
-		}
-	}
-}
-
+// checkConsumersClock times a message for as long as the truth decides it. One whose source has yet to be built is left to wait.
 func (m *model) checkConsumersClock(c *consumer) {
 	source, n := m.state.Chain(0), c.claim.BlockNumber
 	compared := m.canonical().at(n)
-	switch {
-	case m.isRight(c, m.settlement.settled) || !compared.readable() || !source.Has(compared.Block()):
-	case compared.Number == n && !c.foundIn(compared) && compared.sound():
-		m.awaitAbsence(c)
-	case max(compared.Number, source.Height(api.LocalUnsafe)) < n && m.fellWith(c) && m.published.holds(compared.Block()):
-		if compared.Time > c.claim.Timestamp || source.At(source.Top()).Time > c.claim.Timestamp {
-			m.awaitAbsence(c) // The chain has passed the message's time, so the log is called absent from what it has built since.
-		} else {
-			m.await(cause{what: "a late consumer", block: c.Block()}, cascadeTime, reachesBoth)
+	switch unbuilt := compared.Number < n; {
+	case !compared.readable() || n < source.Height(api.Finalized):
+	case m.isRight(c, m.settlement.settled):
+		if source.IsLive(compared.Block()) && source.At(n).Digested {
+			c.decided = m.now
+			m.await(cause{"a right message", c.Block()}, wait{limit: followTime, able: (*validator).well})
 		}
+	case unbuilt && compared.Time <= c.claim.Timestamp && !m.fellWith(c):
+	default:
+		c.decided = m.now
+		m.await(cause{"a wrong message", c.Block()}, m.waitToRefute(c, compared))
 	}
 }
 
-func (m *model) awaitAbsence(c *consumer) {
-	n, gap := c.claim.BlockNumber, ""
-	limit := cascadeTime + m.leftWait(n)
-	if n > m.settlement.settled.Number {
-		if gap = m.ifNoBlockFor(m.pace[ofChain], gapStalledNext); m.pace[ofChain] > 4*time.Second {
-			limit += m.pace[ofChain]
+func (m *model) waitToRefute(c *consumer, compared *treeBlock) wait {
+	source, n := m.state.Chain(0), c.claim.BlockNumber
+	w := wait{limit: cascadeTime + m.leftWait(n), able: reachesBoth}
+	if n <= m.settlement.settled.Number {
+		w.sign = [2]bool{true, true}
+	} else if absent := compared.Number == n || compared.Time > c.claim.Timestamp || source.At(source.Top()).Time > c.claim.Timestamp; absent {
+		if w.sign[ofChain] = true; m.pace[ofChain] > 4*time.Second {
+			w.limit += m.pace[ofChain]
 		}
 	}
-	m.awaitInGap(cause{what: "a wrong message", block: c.Block()}, limit, reachesBoth, gap)
+	if !m.published.holds(m.settlement.settled.Block()) {
+		w.sign[ofSettlement] = true
+	}
+	if live := source.At(min(n, source.Height(api.LocalUnsafe))); !m.canonical().holds(live.Block) {
+		w.behind = bugWaitsInARow
+	}
+	return w
 }
 
 // fellWith reports whether a block that had a consumer's log is known to have fallen.

@@ -54,7 +54,8 @@ type lie struct {
 type node struct {
 	lag time.Duration
 	fault
-	until time.Time
+	// revived is when it last came back from the dead.
+	until, revived time.Time
 	// lie is the one that it tells, or nil. lied is when it last did.
 	lie         *lie
 	lied        time.Time
@@ -108,6 +109,20 @@ func (s *source) tooManyLie() bool { return s.liars() >= s.config.Agree }
 // healthy reports whether Agree nodes are honest, up to date and not frozen.
 func (s *source) healthy() bool {
 	return s.count(func(n *node) bool { return n.fault == healthy && !s.frozenAt(n.changes[len(n.changes)-1].at, 0) }) >= s.config.Agree
+}
+
+// lagOfHealthy returns by how much the quickest Agree healthy nodes trail, or zero if there are too few.
+func (s *source) lagOfHealthy() time.Duration {
+	var lags []time.Duration
+	for _, n := range s.nodes {
+		if n.fault == healthy {
+			lags = append(lags, n.lag)
+		}
+	}
+	if slices.Sort(lags); len(lags) < s.config.Agree {
+		return 0
+	}
+	return lags[s.config.Agree-1]
 }
 
 // frozenAt reports whether a node is frozen, and has been for some time, if its head last changed at a time.
@@ -193,6 +208,9 @@ func (s *source) heal(n *node) {
 	if s.isLie(n.fault) {
 		n.head = s.truth(n).head(s.of)
 	}
+	if n.fault == dead {
+		n.revived = s.now
+	}
 	n.fault, n.lie = healthy, nil
 }
 
@@ -258,6 +276,17 @@ func (s *source) decide(bearsOut func(*node) bool) bool {
 		return bearsOut(s.nodes[0])
 	}
 	return s.count(bearsOut) >= s.config.Agree
+}
+
+// hasShown reports whether a node has had a block for long enough to be polled.
+func (n *node) hasShown(b *treeBlock) bool {
+	var lasted time.Duration
+	for k := len(n.changes) - 2; k >= 0 && !n.changes[k+1].at.Before(b.born); k-- {
+		if n.changes[k].head.holds(b.Block()) {
+			lasted += n.changes[k+1].at.Sub(n.changes[k].at)
+		}
+	}
+	return lasted > pollPace+maxReplyTime
 }
 
 // asOf returns the head that a node had at some time, and since when.

@@ -3,6 +3,8 @@ package verdict
 import (
 	"slices"
 	"time"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // What validators tell each other. In the product, packages watch and validator carry it.
@@ -76,5 +78,27 @@ func (v *validator) evidence(of int) *Nodes {
 }
 
 func (v *validator) settlementView() Settlement {
-	return Settlement{Nodes: v.evidence(ofSettlement), Agreed: AgreedSettlement(v.replica), Outage: v.outage}
+	return Settlement{Nodes: v.evidence(ofSettlement), Agreed: AgreedSettlement(v.replica), Outage: v.outage, Seen: v.batchSeen}
+}
+
+// seenBlocks returns the blocks of settlement that a running validator has read. It forgets one that is agreed, or that it knows to be dropped.
+func (m *model) seenBlocks() (seen []*treeBlock) {
+	for _, v := range m.validators {
+		if v.paused() {
+			continue
+		}
+		agreed := AgreedSettlement(v.replica)
+		v.read = slices.DeleteFunc(v.read, func(b *treeBlock) bool {
+			rival := func(r *Reading) bool { tip := m.blocks[r.Tip.Hash]; return !tip.holds(b.Block()) && !b.holds(r.Tip) }
+			return !agreed.lacks(b.Block()) || agreed.dropped(b.Block()) || v.watches[ofSettlement].view.evenFrozen().Concur(lastReplies, rival)
+		})
+		seen = append(seen, v.read...)
+	}
+	return seen
+}
+
+func (m *model) batchSeen(_ int, b api.Block) bool { return anyPosts(m.seenBlocks(), b) }
+
+func anyPosts(settlement []*treeBlock, b api.Block) bool {
+	return slices.ContainsFunc(settlement, func(in *treeBlock) bool { return in.settled != nil && in.settled.holds(b) })
 }

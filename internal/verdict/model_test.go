@@ -27,10 +27,10 @@ import (
 //  4. A block stands, for an answer, only while Agree nodes that are not frozen have just shown it.
 //
 // They hold so long as fewer than Agree nodes lie at once. model_truth_test.go has 1, 2 and 4, and
-// model_clocks_test.go has 3. The chains, nodes and validators have a file each.
+// model_clocks_test.go has 3. The chains, nodes and validators have a file each. model_bugs_test.go knows the open bugs.
 
 var (
-	histories = flag.Int("histories", 40, "histories in TestTheGateAgreesWithItsModel")
+	histories = flag.Int("histories", 48, "histories in TestTheGateAgreesWithItsModel")
 	firstSeed = flag.Uint64("seed", 0, "the seed of the first of them")
 	tracing   = flag.Bool("trace", false, "print all that happens in them")
 )
@@ -72,7 +72,7 @@ const (
 )
 
 func newModel(t *testing.T, seed uint64) *model {
-	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), now: epoch, reached: map[string]int{}}
+	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0)), now: epoch, reached: map[string]int{}, judge: judge{met: map[string]bool{}}}
 	index, err := logindex.Open(t.TempDir(), logindex.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -137,6 +137,9 @@ func (m *model) run() {
 			s.move()
 		}
 		for _, v := range m.validators {
+			v.tick()
+		}
+		for _, v := range m.validators {
 			v.move()
 		}
 		m.moveLog()
@@ -146,7 +149,7 @@ func (m *model) run() {
 
 func TestTheGateAgreesWithItsModel(t *testing.T) {
 	var mu sync.Mutex
-	reached := map[string]int{}
+	reached, met, clean := map[string]int{}, map[string][]uint64{}, 0
 	passed := t.Run("seed", func(t *testing.T) {
 		for k := range uint64(*histories) {
 			t.Run(fmt.Sprint(*firstSeed+k), func(t *testing.T) {
@@ -158,12 +161,23 @@ func TestTheGateAgreesWithItsModel(t *testing.T) {
 				for path, count := range m.reached {
 					reached[path] += count
 				}
+				for bug := range m.met {
+					met[bug] = append(met[bug], *firstSeed+k)
+				}
+				if len(m.met) == 0 {
+					clean++
+				}
 			})
 		}
 	})
 	var counts strings.Builder
 	for _, path := range slices.Sorted(maps.Keys(reached)) {
 		fmt.Fprintf(&counts, "\n%9d %s", reached[path], path)
+	}
+	fmt.Fprintf(&counts, "\n%9d of %d histories were clean", clean, *histories)
+	for _, bug := range slices.Sorted(maps.Keys(met)) {
+		slices.Sort(met[bug])
+		fmt.Fprintf(&counts, "\n%9d met the open bug %s, first %v", len(met[bug]), bug, met[bug][:min(8, len(met[bug]))])
 	}
 	t.Log(counts.String())
 	for _, path := range paths {

@@ -8,20 +8,7 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-const (
-	cascadeTime = 10 * time.Second
-	// timeToWait is the longest block time for which a wait for the next block fits in that.
-	timeToWait = 7 * time.Second
-)
-
-// In these cases a validator has seen the same in two worlds, and the promises ask for opposite things in them.
-// They are counted, and not failed. journal/nodes.md gives the two worlds of each.
-const (
-	gapRebuilt     = "gap: a consumer of a log that has reappeared falls, as frozen nodes show its source unbuilt"
-	gapConflict    = "gap: late, as a conflict that its chain does not follow waits for the next block of slow settlement"
-	gapNeverShown  = "gap: late, as a block that only a dropped batch had waits for the next block of a quick chain that has stalled"
-	gapStalledNext = "gap: late, as a wrong message waits for the next block of a source that has stalled"
-)
+const cascadeTime = 10 * time.Second
 
 type judge struct {
 	// moments has the truth at each step.
@@ -31,6 +18,8 @@ type judge struct {
 	causes map[cause]*causeClock
 	// announcements are those that the core has taken.
 	announcements []*safety.Rewind
+	// met has the open bugs that have broken a promise.
+	met map[string]bool
 }
 
 type moment struct {
@@ -39,6 +28,8 @@ type moment struct {
 	clock time.Duration
 	// blind is set if no validator with a quorum reaches settlement.
 	blind bool
+	// seen has the blocks of settlement that a running validator has read, and that are not agreed.
+	seen []*treeBlock
 }
 
 func (m *model) anyValidator(is func(*validator) bool) bool {
@@ -50,7 +41,7 @@ func (m *model) keepMoment() {
 		m.clock += step
 	}
 	blind := !m.anyValidator(func(v *validator) bool { return v.reaches(ofSettlement) })
-	m.moments = append(m.moments, moment{m.heads, m.now, m.clock, blind})
+	m.moments = append(m.moments, moment{m.heads, m.now, m.clock, blind, m.seenBlocks()})
 	for _, c := range m.consumers {
 		if c != nil && (!m.isRight(c, m.settlement.settled) || blind && !m.isRight(c, m.settledAsSeen())) {
 			c.wrong = new(m.clock)
@@ -200,7 +191,7 @@ func (m *model) checkRollback(before *safety.State, fall api.Fall, record safety
 		m.reached["rollback: a low head"]++
 	case rolledBack:
 		m.reached["rollback: a rival"]++
-	case slices.ContainsFunc(recent, func(t moment) bool { return left(t) && t.blind }):
+	case slices.ContainsFunc(recent, func(t moment) bool { return left(t) && t.blind && !anyPosts(t.seen, first.Block()) }):
 		m.reached["rollback: settlement is out of reach"]++
 	default:
 		m.fail("false rollback by %T, left %t: %v to %s", record, slices.ContainsFunc(recent, left), first, short(*fall.LastReplaced))
@@ -212,7 +203,7 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	wrong := c.wrong != nil && m.clock-*c.wrong <= cascadeTime+MaxLag
 	switch n := c.claim.BlockNumber; {
 	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].showUnbuilt(source, n, c.born.Add(MaxLag), p.judged):
-		m.reached[gapRebuilt]++
+		m.meet(bugFrozenSource)
 	case !wrong:
 		m.fail("false refutation of %v, with %s lost", c, short(r.Lost))
 	case n <= source.Posted():

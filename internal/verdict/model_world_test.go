@@ -53,8 +53,6 @@ type world struct {
 	// pace and due have the block time, and the time of the next block, of the chain and of settlement.
 	pace [2]time.Duration
 	due  [2]time.Time
-	// built is when the chain last built a block.
-	built time.Time
 	// At strays, unless that is zero, the chain leaves its settled head.
 	strays time.Time
 	// left has the heads that each has dropped.
@@ -79,6 +77,8 @@ type consumer struct {
 	sourceLog common.Hash
 	// wrong is the cascade's clock when the message was last wrong, or nil.
 	wrong *time.Duration
+	// decided is when the truth last said whether it is right.
+	decided time.Time
 }
 
 func (m *model) beginWorld() {
@@ -126,7 +126,7 @@ func (m *model) moveChain() {
 	case !m.published.holds(settled.Block()) && m.every(10*time.Second):
 		m.publish("follows settlement to", settled)
 	case !m.now.Before(m.due[ofChain]):
-		m.built, m.due[ofChain] = m.now, m.now.Add(m.pace[ofChain])
+		m.due[ofChain] = m.now.Add(m.pace[ofChain])
 		m.publish("builds", m.build())
 	case m.every(time.Minute) && !m.published.batched && m.state.Chain(0).IsLive(m.published.Block()) && m.published.parent != nil:
 		m.trace("an operator voids %v", m.published)
@@ -252,7 +252,8 @@ func (m *model) land(sent sentBatch) bool {
 func (m *model) moveConsumer(k int) {
 	c, source := m.consumers[k], m.state.Chain(0)
 	if c != nil {
-		if m.now.Sub(c.born) > 30*time.Second || c.claim.BlockNumber < source.Height(api.Finalized) || m.sources[ofChain].tooManyLie() {
+		// One whose source is not built makes way for others. Any other stays until its clock ends.
+		if m.now.Sub(later(c.born, c.decided)) > 30*time.Second || c.claim.BlockNumber < source.Height(api.Finalized) || m.sources[ofChain].tooManyLie() {
 			m.apply(c.digest(), nil)
 		}
 		if own := m.state.Chain(int(c.chain)); !own.IsLive(c.Block()) || own.At(c.Number).Complete {

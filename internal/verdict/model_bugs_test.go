@@ -1,0 +1,164 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/known"
+)
+
+// The open bugs that a history can meet, by their names in the README's "Known issues". A broken promise is put down to
+// one only if the history shows its very cause, and no more lateness than that explains. Such a history is reported
+// under that name, and is not clean. Any other broken promise fails. When a bug is cured, its name must go from here.
+const (
+	bugFrozenSource    = "B9"
+	bugSlowSettlement  = "C-slow-settlement"
+	bugSlowChain       = "C-slow-chain"
+	bugRestart         = "C-restart"
+	bugWaitsInARow     = "C13-waits-in-a-row"
+	bugSettlementHangs = "C-settlement-hangs"
+	bugStoppedClock    = "C-stopped-clock"
+)
+
+const (
+	// timeToWait is the longest between two blocks for which a wait for the next one fits in a cascade.
+	timeToWait = 7 * time.Second
+	// timeToAsk is how long after a cause a node's move may still be too early: the node's lag, the gate's wait for that, and polls.
+	timeToAsk = 2*MaxLag + 3*pollPace
+	// timeToConclude is what the gate may take once it has nothing slow to wait for.
+	timeToConclude = timeToAsk + 2*pollPace
+)
+
+// meet notes that an open bug has broken a promise.
+func (m *model) meet(bug string) {
+	m.trace("KNOWN BUG %s", bug)
+	m.met[bug] = true
+}
+
+// explain notes that a bug holds a validator up, which will need some more time once that ends.
+func (s *stint) explain(bug string, needs time.Duration) {
+	if s.lasted+needs > s.explained {
+		s.explained, s.bug = s.lasted+needs, bug
+	}
+}
+
+// explainLateness looks for the cause of each open bug, in what one validator is waiting for just now.
+func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
+	// It has restarted, or was away while others began to wait.
+	if s.lasted == 0 && (v.started.After(clock.began) || clock.lasted > step) {
+		s.explain(bugRestart, v.timeFromScratch(w))
+		s.delayed = bugRestart
+	}
+	if w.behind != "" {
+		s.explain(w.behind, timeToConclude)
+		s.since, s.delayed = v.now, w.behind
+	}
+	if w.low != nil {
+		v.explainLowHead(s, w)
+	}
+	if w.unposted {
+		v.explainSettlementsWord(s, w)
+	}
+	for of, bug := range [...]string{bugSlowChain, bugSlowSettlement} {
+		switch source := v.sources[of]; {
+		case !w.sign[of] || source.config.BlockTime == 0 || source.movedSince(s.since.Add(timeToAsk)):
+		case source.pace[of] > timeToWait || !source.movedSince(v.now.Add(-timeToWait)):
+			s.explain(cmp.Or(s.delayed, bug), timeToConclude)
+		case s.delayed != "":
+			s.explain(s.delayed, timeToConclude)
+		}
+	}
+	s.awaitsChain = w.sign[ofChain] && !v.sources[ofChain].movedSince(s.since.Add(timeToAsk))
+}
+
+// explainLowHead looks for what makes a low head's 8 s begin late, or again.
+func (v *validator) explainLowHead(s *stint, w wait) {
+	revived := v.sources[ofChain].count(func(n *node) bool { return n.revived.Equal(v.now) }) > 0
+	steady := v.sources[ofChain].decide(func(n *node) bool {
+		return n.fault != dead && n.head == v.published && !later(n.revived, n.asOf(v.now).at).After(s.since)
+	})
+	if s.lasted > 0 && v.now.Sub(s.last) > MaxLag || revived && !steady {
+		s.explain(bugRestart, cascadeTime) // It has not watched throughout.
+	}
+	if s.awaitsChain {
+		s.explain(bugSlowChain, cascadeTime)
+	}
+	for _, peer := range v.validators {
+		if peer != v && peer.lost > 0 && peer.justWoke() {
+			s.explain(bugStoppedClock, min(cascadeTime, max(s.explained, w.limit)-s.lasted+peer.lost))
+		}
+	}
+}
+
+// explainSettlementsWord looks for settlement's nodes that fail late in a wait, or that seem to be reached though too few are healthy.
+func (v *validator) explainSettlementsWord(s *stint, w wait) {
+	reached, patience := v.anyValidator(reachesSettlement), unreachedLasts
+	if w.low != nil {
+		patience = overdueUnreachedLasts
+	}
+	if s.settlement && !reached {
+		s.explain(bugSettlementHangs, MaxLag+patience+3*pollPace)
+	}
+	if s.settlement = reached; !reached && v.anyValidator((*validator).justWoke) {
+		s.explain(bugRestart, firstContact+patience+3*pollPace)
+	}
+	source, agreed := v.sources[ofSettlement], AgreedSettlement(v.state)
+	readable := source.count(func(n *node) bool { return n.fault != dead && n.head.Block() == agreed.At(agreed.Top) }) >= source.config.Agree
+	if !source.healthy() && !readable && v.watches[ofSettlement].reached {
+		s.explain(bugSlowSettlement, patience+3*pollPace)
+	}
+}
+
+func (v *validator) justWoke() bool { return !v.paused() && v.now.Sub(v.wakes) < step }
+
+// timeFromScratch is what a validator needs that has forgotten everything.
+func (v *validator) timeFromScratch(w wait) time.Duration {
+	switch {
+	case w.low != nil:
+		return cascadeTime
+	case !v.anyValidator(reachesSettlement):
+		return firstContact + unreachedLasts + timeToConclude
+	}
+	return timeToConclude
+}
+
+// movedSince reports whether Agree healthy nodes have changed their heads since a time.
+func (s *source) movedSince(at time.Time) bool {
+	return s.count(func(n *node) bool { return n.fault == healthy && n.changes[len(n.changes)-1].at.After(at) }) >= s.config.Agree
+}
+
+// lateBy returns the bug that explains why a cause is overdue, or "". Every validator that could give its record must still be held up, or have only just become able.
+func (m *model) lateBy(clock *causeClock, w wait) (bug string) {
+	for _, v := range m.validators {
+		s := clock.stints[v]
+		if s != nil && s.lasted <= s.explained && (bug == "" || w.able(v)) {
+			bug = s.bug
+		}
+	}
+	idle := func(v *validator) bool {
+		s := clock.stints[v]
+		return w.able(v) && s.lasted > max(s.explained, v.timeFromScratch(w))
+	}
+	if slices.ContainsFunc(m.validators, idle) {
+		return ""
+	}
+	return bug
+}
+
+// The peer's clock stood still for 4 s just after it last saw the node higher, so it takes that for a moment ago.
+func TestASuspendedPeerDoesNotPutOffALowHeadThatWasWatchedThroughout(t *testing.T) {
+	if known.Bug(t, "C-stopped-clock", "no rollback after") {
+		return
+	}
+	const suspended = 4 * time.Second
+	s := newScene(t, 2)
+	peer, peersClock := &Nodes{Agree: 1, Readings: slices.Clone(s.nodes.Readings)}, s.now.Add(tick)
+	s.shows(s.blocks[1], suspended)
+	peer.Readings[0] = read(peer.Readings[0], s.blocks[1], s.agreed(), peersClock)
+	s.nodes = *s.nodes.WatchedBy(peer.Lows(peersClock), s.now, s.now)
+	if s.shows(s.blocks[1], cascadeTime-suspended); s.state.LatestNotice() == 0 {
+		t.Error("no rollback after", cascadeTime)
+	}
+}
