@@ -57,9 +57,9 @@ bin/golangci-lint: tools/go.mod tools/go.sum
 bin/versitygw: tools/s3/go.mod tools/s3/go.sum
 	go -C tools/s3 build -o ../../$@ github.com/versity/versitygw/cmd/versitygw
 
-# Every chaos seed that has ever failed, one for every two cores.
+# Every chaos seed that has ever failed, one for every two cores. It runs in its folder, so that it prints which met an open bug.
 regressions:
-	go test -tags regressions -run SeedsThatOnceFailed -parallel $$((($$(nproc) + 1) / 2)) -timeout 60m ./meridian
+	cd meridian && go test -tags regressions -run SeedsThatOnceFailed -parallel $$((($$(nproc) + 1) / 2)) -timeout 60m
 
 # The timed tests of isolation. They need 16 cores with nothing else to do, and take a quarter of an hour.
 floods: build

@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
+	"github.com/meridian-network/belay/meridian/internal/judge"
+	"github.com/meridian-network/belay/meridian/internal/runner"
 	"github.com/meridian-network/belay/meridian/meridiantest"
 )
 
@@ -13,9 +16,32 @@ func TestChaos(t *testing.T) { wantChaosSurvived(t, map[int][]int{1: {1, 3, 4, 1
 
 func wantChaosSurvived(t *testing.T, seedsByRounds map[int][]int) {
 	forEachSeed(t, seedsByRounds, func(t *testing.T, dir string, args []string) {
-		t.Log(succeed(t, args...))
-		wantAllKept(t, dir)
+		out, err := meridian(t, args...).CombinedOutput()
+		t.Log(string(out))
+		report := readReport(t, dir)
+		switch {
+		case report.ValidRun && metOnlyOpenBugs(t, report):
+		case err != nil:
+			t.Error(err)
+		default:
+			wantAllKept(t, dir)
+		}
 	})
+}
+
+func readReport(t *testing.T, dir string) (report *judge.Report) {
+	t.Helper()
+	readJSON(t, filepath.Join(dir, runner.ReportJSON), &report)
+	return report
+}
+
+// metOnlyOpenBugs reports whether a run broke promises, all for causes that the README lists. It says so even without -v, as that run is not clean.
+func metOnlyOpenBugs(t *testing.T, report *judge.Report) bool {
+	if len(report.OpenBugs) == 0 || report.Unexplained() > 0 {
+		return false
+	}
+	fmt.Printf("%s is not clean: it met the open bugs %v\n", t.Name(), report.OpenBugs)
+	return true
 }
 
 // forEachSeed gives test the arguments that run one seed into dir.

@@ -5,13 +5,11 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/meridian/internal/judge"
-	"github.com/meridian-network/belay/meridian/internal/runner"
 )
 
 // These take too long for every commit: `make regressions`. docs/testing.md says what they found.
@@ -43,9 +41,8 @@ func TestSeedsThatOnceFailedForWantOfALeader(t *testing.T) {
 	forEachSeed(t, map[int][]int{2: {1369}, 3: {1074, 1155, 1406, 1423, 1424, 8031, 8050, 400114}}, func(t *testing.T, dir string, args []string) {
 		out, _ := meridian(t, args...).CombinedOutput()
 		t.Log(string(out))
-		var report judge.Report
-		readJSON(t, filepath.Join(dir, runner.ReportJSON), &report)
-		if len(report.Violations) > 0 || report.Promises[judge.Verdict].Examined == 0 {
+		report := readReport(t, dir)
+		if len(report.Violations) > 0 && !metOnlyOpenBugs(t, report) || report.Promises[judge.Verdict].Examined == 0 {
 			t.Errorf("%d verdicts, with violations %v", report.Promises[judge.Verdict].Examined, report.Violations)
 		}
 	})

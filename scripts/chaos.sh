@@ -6,6 +6,7 @@
 #   ROUNDS=3 scripts/chaos.sh 1 50 runs         # three times the faults
 #   SHARE=4/12 scripts/chaos.sh 1 300 runs      # the fifth of twelve machines, which count from 0, takes every twelfth seed
 #
+# A run whose every violation has the cause of a bug that the README lists is an OPEN-BUG, with that bug's name. It does not pass.
 # DIR/results.tsv has the rows so far. A run that passes keeps its report and its logs. One that fails keeps its whole
 # folder, and its seed is at once added to DIR/failed-seeds.txt and, in a checkout, to the list that `make regressions` runs.
 set -euo pipefail
@@ -38,8 +39,8 @@ row() {
 	fi
 	cluster=$(awk '$1 == "voters:" { v = $2 } $1 == "readers:" { r = $2 } END { print v "+" r + 0 }' "$out/workload.yaml")
 	jq -r --arg cluster "$cluster" '
-		([.violations[]? | "\(.promise)/\(.rule)"] | unique) as $broken
-		| [.seed, (if $broken != [] then "VIOLATION" elif .valid_run then "pass" else "INVALID" end), $cluster,
+		([.violations[]? | .bug // "\(.promise)/\(.rule)"] | unique) as $broken
+		| [.seed, (if any(.violations[]?; .bug == null) then "VIOLATION" elif $broken != [] then "OPEN-BUG" elif .valid_run then "pass" else "INVALID" end), $cluster,
 			([.promises[].examined] | add), (.longest_gap_ms | round), ([0, .cascades[].clock_ms] | max | round),
 			($broken + (.invalid_because // []) | join("; "))]
 		| @tsv' "$out/report.json"

@@ -79,9 +79,6 @@ func (t *trial) mayBeUnposted(b *block, at moment) bool {
 // no check valid for more than 10 s after a rollback, or four block times and 2 s if that is longer."
 func (s *source) frozenGrace() moment { return s.frozenAfter + 2*history.Second }
 
-// slow reports whether a source's next block may come too late for a cascade's 10 s.
-func (c *chain) slow() bool { return c.BlockTime > 7*history.Second }
-
 // absenceWait returns how much longer a forgery's clock is: "Calling a log absent from an unposted
 // block waits for its source's next block; if that block time is over 4 s, the clock is longer by it."
 func (c *chain) absenceWait() moment {

@@ -126,7 +126,7 @@ func (t *trial) judgeTelling(found *findings, f *fall) {
 		if slices.Contains(b.falls, f) {
 			truth = t.truthOf(b, window{f.at + cascadeBound, f.at + cascadeBound})
 		}
-		found.explain(ruleChainTold, f.at+cascadeBound, answer, "%s", truth)
+		found.explainBy(t.lateBy(f, min(told, f.over, t.lastMoment())), ruleChainTold, f.at+cascadeBound, answer, "%s", truth)
 	}
 }
 

@@ -139,11 +139,12 @@ func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.At
 	seen := t.levelWindow(a.Validator, level, w)
 	for i, m := range q.Messages {
 		b := t.bestHolder(m, level, seen, w)
-		if b == nil || len(b.falls) == 0 {
+		if b == nil {
 			continue
 		}
 		f := b.staleFall(w)
 		if f == nil {
+			t.judgeDisplacedSupport(found, q, a, i, b, w)
 			continue
 		}
 		if valid {
@@ -155,6 +156,17 @@ func (t *trial) judgeFallenLogs(found *findings, q *history.Check, a *history.At
 		if r, late := t.lateFor(a.Validator, f, w); late && !found.holds(r, !valid) {
 			found.explain(r, a.Received, t.describe(q, a, i), "%s", t.truthOf(b, w))
 		}
+	}
+}
+
+// judgeDisplacedSupport tests any answer about a log that rests on a displaced block, while that has yet to return.
+func (t *trial) judgeDisplacedSupport(found *findings, q *history.Check, a *history.Attempt, i int, b *block, w window) {
+	f := t.displacedSupport(b, w)
+	if f == nil {
+		return
+	}
+	if r, late := t.lateFor(a.Validator, f, w); late && !found.holds(r, a.Answer.Verdict != api.Valid) {
+		found.explain(r, a.Received, t.describe(q, a, i), "%s", t.truthOf(f.block, w))
 	}
 }
 

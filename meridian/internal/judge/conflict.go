@@ -21,7 +21,7 @@ func (r *replay) refute(b *block) bool {
 		if n.chain == b.chain {
 			return n.number <= b.number && !slices.ContainsFunc(slices.Collect(n.blocks(n.all)), func(own *block) bool { return own.under(b) })
 		}
-		return n.source() == nil && (n.lost() != nil || n.passedBy(n.chain.tip())) && !n.mayYetBeMet(r.now)
+		return n.source() == nil && (n.lost() != nil || n.passedBy(n.chain.tip())) && !r.mayYetBeMet(n)
 	}
 	if !b.wrong && !b.consumesItself() && !slices.ContainsFunc(b.needs, lacks) {
 		return false
@@ -106,11 +106,36 @@ func (t *trial) dateConflict(c *cascade) {
 	c.rivalBlock = branch(fork(first, settled), settled)[0]
 	// "Where batches wait behind invalid ones, each one's clock starts at the notice for the one before."
 	c.queuedUntil = t.waitsBehind(c.rivalBlock)
-	// The promises give no wait for a chain that never took the posted block, and builds a rival
-	// afterwards. But slow settlement cannot be told in time from one that has frozen on a dropped batch.
-	if c.rivalBlock.published <= at || c.rivalBlock.posted < first.published && t.settler.slow() {
+	// The promises give no wait for a chain that never took the posted block.
+	if c.rivalBlock.published <= at {
 		c.waitsUntil = t.settler.nextBlockSeen(max(at, first.seen()))
 	}
+}
+
+// returnsInTime reports whether a block that a batch displaces is canonical again, as settlement drops that batch, before its notice is due.
+func (r *replay) returnsInTime(b *block) bool {
+	settled := b.chain.settled
+	if b.fits(settled) {
+		return false
+	}
+	rival := branch(fork(b, settled), settled)[0]
+	dropped := r.settler.moves.first(window{r.now, never}, func(head *block) bool {
+		return !slices.ContainsFunc(rival.pages, func(page *block) bool { return page.under(head) })
+	})
+	lasted := r.maybe.lasting(window{b.fallBy(never).at, dropped}, func(e *epoch) bool { return e.reaches(r.settler) })
+	return dropped != never && b.lastPresent >= dropped && lasted <= cascadeBound
+}
+
+// displacedSupport returns the fall of a block that b depends on, at any distance, and that a batch displaced all through w, or nil.
+// If that block returns, b has no fall of its own.
+func (t *trial) displacedSupport(b *block, w window) *fall {
+	for _, f := range t.longDisplaced {
+		_, highest := b.levelRange(w)
+		if f.at < w.from && w.to < f.over && highest == api.LocalUnsafe && b.supported < f.at && b.reach[f.block.chain.index] >= f.block.number {
+			return f
+		}
+	}
+	return nil
 }
 
 // waitsBehind returns when a notice last removed an invalid block that was posted ahead of b, in its place or an ancestor's.

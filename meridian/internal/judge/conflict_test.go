@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"testing"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
@@ -37,6 +39,33 @@ var conflictPairs = []pair{
 		s.out.Write(&history.View{At: s.now, Node: settlementNode, Block: s.pages[0]})
 		s.post(s.build(a.parent))
 		s.at(either(bad, 14.1, 13.9)).answer(unsafe, a.log(0))
+	}},
+	{"a consumer is valid again once the batch that displaced its source is dropped", []rule{ruleNoLateValid}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		b := s.grow(chainB, a.log(0))
+		s.cutOff(15, settlementNode)
+		rival := s.build(a.parent)
+		s.post(rival)
+		if !bad {
+			s.at(0.1).reorganize()
+		}
+		s.at(11).answer(unsafe, b.log(0))
+		s.at(14).post(rival)
+		s.at(16).cascade(api.CauseSettlementConflict, a, b)
+	}},
+	{"but not at any distance, after 10 s, while that batch still stands", []rule{ruleNoLateValid}, func(s *story, bad bool) {
+		a, _, c := threeHops(s)
+		s.cutOff(15, settlementNode)
+		s.post(s.build(a.parent))
+		s.at(either(bad, 10.1, 9.9)).answer(unsafe, c.log(0))
+		s.at(12).reorganize()
+		s.at(13).answer(unsafe, c.log(0))
+	}},
+	{"a batch that stands for 10 s needs its notice, though it is then dropped", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a, _, _ := threeHops(s)
+		s.post(s.build(a.parent))
+		s.at(either(bad, 10.1, 9.9)).reorganize()
+		s.at(12)
 	}},
 	{"a forged batch may be skipped, or displace what was published", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
 		a := s.grow(chainA)
@@ -132,13 +161,13 @@ var conflictPairs = []pair{
 		s.at(4).post()
 		s.at(either(bad, 10.1, 9.9)).conflict(a, a, rival)
 	}},
-	{"unless settlement is slow", []rule{ruleChainTold}, func(s *story, bad bool) {
+	{"even if settlement is slow", []rule{ruleChainTold}, func(s *story, bad bool) {
 		s.run.SettlementBlockTime = 8 * history.Second
 		rival := s.next(chainA)
 		s.post(rival)
 		a := s.grow(chainA)
 		s.at(8).post()
-		s.at(either(bad, 18.1, 17.9)).conflict(a, a, rival)
+		s.at(either(bad, 10.1, 9.9)).conflict(a, a, rival)
 	}},
 	{"one whose block a batch displaces is told with no such wait", []rule{ruleChainTold}, func(s *story, bad bool) {
 		s.run.SettlementBlockTime = 8 * history.Second
@@ -166,6 +195,17 @@ var conflictPairs = []pair{
 }
 
 var momentPairs = []pair{
+	{"a notice takes a consumer that came only after its source had returned", []rule{ruleOneMoment}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.rollBack(a)
+		b := s.next(chainB).consume(1, a.log(0))
+		if !bad {
+			s.publish(b)
+		}
+		s.move(a, history.Flap)
+		s.publish(b)
+		s.cascade(api.CauseRollback, a, b)
+	}},
 	{"a notice takes blocks that came only after settlement had dropped their rival", []rule{ruleOneMoment}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		rival := s.build(a.parent)
@@ -259,7 +299,7 @@ var waitPairs = []pair{
 	}},
 	{"a block that has long waited for a source is not valid even at local-unsafe", []rule{ruleWaited}, func(s *story, bad bool) {
 		b := s.grow(chainB, s.next(chainA).log(0))
-		s.at(either(bad, 10.1, 7.9)).answer(validAt(api.LocalUnsafe), b.log(0))
+		s.at(either(bad, 8.1, 7.9)).answer(validAt(api.LocalUnsafe), b.log(0))
 		s.at(11).answer(retry, b.log(0))
 	}},
 }
@@ -334,4 +374,20 @@ var decreePairs = []pair{
 		s.at(3).kill(settlementNode, 4)
 		s.at(either(bad, 14.5, 16.0)).abandonNotice(a)
 	}},
+}
+
+// Settlement has the batch for a moment, and Belay gives no notice. The chain never leaves its block, which is canonical again.
+func TestABlockIsValidAgainOnceTheBatchThatDisplacedItIsDropped(t *testing.T) {
+	s := newStory(t)
+	a := s.grow(chainA)
+	b := s.grow(chainB, a.log(0))
+	rival := s.build(a.parent)
+	s.post(rival)
+	s.at(0.1).reorganize()
+	s.at(11).answer(unsafe, b.log(0))
+	s.at(14).post(rival)
+	s.at(16).notice(api.CauseSettlementConflict, replacing(a), replacing(b))
+	for _, violation := range s.judge().Violations {
+		t.Error(violation)
+	}
 }

@@ -159,11 +159,11 @@ func (r *replay) threat(b *block, n need, source *block) (_ *fall, certain bool)
 	case source != nil && source.chain != b.chain && r.hiddenFrom(source, b):
 		return ground(b, n, nil, r.now), false
 	case source == nil && (lost != nil || n.passedBy(n.chain.tip())):
-		return ground(b, n, lost, never), !n.mayYetBeMet(r.now)
+		return ground(b, n, lost, never), !r.mayYetBeMet(n)
 	case abandon == nil || b.chain == n.chain || b.appeared > abandon.excusedUntil || source != nil && source.posted <= abandon.declared:
 		return nil, false
 	case n.chain.abandoned(r.now) && source == nil:
-		return &fall{block: b, over: abandon.silentUntil, cascade: abandon}, !n.mayYetBeMet(r.now)
+		return &fall{block: b, over: abandon.silentUntil, cascade: abandon}, !r.mayYetBeMet(n)
 	}
 	return &fall{block: b, over: r.now, cascade: abandon}, false
 }

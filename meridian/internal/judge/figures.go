@@ -14,7 +14,7 @@ func (t *trial) report(found *findings) *Report {
 		Name: t.run.Name, Seed: t.run.Seed, Start: time.UnixMicro(int64(t.run.Start)).UTC(),
 		DurationS: seconds(t.run.Stop - t.run.Start), EndS: seconds(t.lastMoment() - t.run.Start),
 		ClockErrorMs: milliseconds(t.run.ClockError), Answers: found.answers, FreshnessMs: t.freshness(found),
-		Floods: found.floods, OutsidePromises: t.outsidePromises(),
+		OpenBugs: found.bugs, Floods: found.floods, OutsidePromises: t.outsidePromises(),
 	}
 	r.Promises, r.Violations = found.tallies()
 	found.reportUnjudged(r)

@@ -111,7 +111,7 @@ type findings struct {
 	start            moment
 	examined, broken [ruleCount]int64
 	examples         [ruleCount][]Violation
-	answers          map[string]int64
+	answers, bugs    map[string]int64
 	setAside         map[aside]int64
 	// checkable has when each block was first answered valid at cross-unsafe or
 	// above, and stale when it was last answered valid on a check sent after its fall.
@@ -126,7 +126,7 @@ type findings struct {
 
 func (t *trial) newFindings() *findings {
 	return &findings{
-		start: t.run.Start, answers: map[string]int64{}, setAside: map[aside]int64{}, agreed: map[agreement]moment{},
+		start: t.run.Start, answers: map[string]int64{}, bugs: map[string]int64{}, setAside: map[aside]int64{}, agreed: map[agreement]moment{},
 		checkable: map[common.Hash]moment{}, stale: map[common.Hash]moment{}, timing: newTiming(),
 	}
 }
@@ -142,21 +142,38 @@ func (f *findings) holds(r rule, kept bool) bool {
 }
 
 func (f *findings) explain(r rule, at moment, answer, truth string, args ...any) {
-	if len(f.examples[r]) < examplesKept {
-		v := Violation{rules[r].promise, rules[r].name, seconds(at - f.start), answer, fmt.Sprintf(truth, args...)}
+	f.explainBy("", r, at, answer, truth, args...)
+}
+
+// explainBy is explain, for a violation that an open bug has caused, unless that is "".
+func (f *findings) explainBy(bug string, r rule, at moment, answer, truth string, args ...any) {
+	if bug != "" {
+		f.bugs[bug]++
+	}
+	if count(f.examples[r], func(v Violation) bool { return v.Bug == bug }) < examplesKept {
+		v := Violation{rules[r].promise, rules[r].name, seconds(at - f.start), answer, fmt.Sprintf(truth, args...), bug}
 		f.examples[r] = append(f.examples[r], v)
 	}
+}
+
+// firstFew keeps the earliest of each open bug, and of none, so that a known bug hides no other.
+func firstFew(examples []Violation) []Violation {
+	slices.SortStableFunc(examples, earlier)
+	kept := map[string]int{}
+	return slices.DeleteFunc(examples, func(v Violation) bool {
+		kept[v.Bug]++
+		return kept[v.Bug] > examplesKept
+	})
 }
 
 func (f *findings) add(other *findings) {
 	for r := range ruleCount {
 		f.examined[r] += other.examined[r]
 		f.broken[r] += other.broken[r]
-		examples := append(f.examples[r], other.examples[r]...)
-		slices.SortStableFunc(examples, earlier)
-		f.examples[r] = examples[:min(len(examples), examplesKept)]
+		f.examples[r] = firstFew(append(f.examples[r], other.examples[r]...))
 	}
 	addCounts(f.answers, other.answers)
+	addCounts(f.bugs, other.bugs)
 	addCounts(f.setAside, other.setAside)
 	for hash, at := range other.checkable {
 		keepEarliest(f.checkable, hash, at)

@@ -46,7 +46,9 @@ type trial struct {
 	*facts
 	notices  noticeLog
 	cascades []*cascade
-	shown    *shown
+	// longDisplaced has the falls by a conflict that were over, but only after more than 10 s.
+	longDisplaced []*fall
+	shown         *shown
 	// A promise is broken only if a fault surely held, and is excused if one maybe did.
 	surely, maybe steps[*epoch]
 	// disturbed has when something other than a chain's node, a flood or a flap may have slowed a validator.

@@ -27,7 +27,7 @@ func (t *trial) judgeMoment(found *findings, n *notice, answer string) {
 		if len(c.posted) > 0 {
 			truth += ", with their rival on settlement"
 		}
-		found.explain(ruleOneMoment, n.received, answer, "%s", truth)
+		found.explainBy(c.falseBy(), ruleOneMoment, n.received, answer, "%s", truth)
 	}
 }
 
@@ -39,9 +39,7 @@ func (t *trial) claimOf(n *notice) *claim {
 		if !chosen {
 			c.down = append(c.down, b)
 		}
-		if !chosen || n.rolledBack(b) {
-			c.from = max(c.from, b.appeared)
-		}
+		c.from = max(c.from, b.appeared)
 	}
 	for _, part := range n.Chains {
 		blocks := t.replacedBy(part)

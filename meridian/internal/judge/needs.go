@@ -122,10 +122,10 @@ func (n need) lost() (last *block) {
 }
 
 // mayYetBeMet reports whether a block that meets the need arrives after now, or may return.
-func (n need) mayYetBeMet(now moment) bool {
+func (r *replay) mayYetBeMet(n need) bool {
 	for b := range n.blocks(n.all) {
 		overruled := b.fallen && b.fallBy(never).cascade.cause == api.CauseSettlementConflict
-		if !b.invalid && (b.lastArrival >= now || b.lastPresent >= now && !overruled) {
+		if !b.invalid && (b.lastArrival >= r.now || b.lastPresent >= r.now && (!overruled || r.returnsInTime(b))) {
 			return true
 		}
 	}

@@ -81,7 +81,11 @@ func (t *trial) judgeLevel(found *findings, validator int, b *block, level api.L
 	}
 	if f := b.staleFall(w); f != nil {
 		if undone := t.undoneAt(f, level, w); !found.holds(ruleFallShown, undone >= w.from && t.ticked(f, w.from) <= cascadeBound) {
-			found.explain(ruleFallShown, w.to, answer(), "%s", t.truthOf(b, w))
+			bug := ""
+			if undone >= w.from {
+				bug = t.lateBy(f, w.from)
+			}
+			found.explainBy(bug, ruleFallShown, w.to, answer(), "%s", t.truthOf(b, w))
 		}
 	}
 	return true

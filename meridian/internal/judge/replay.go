@@ -50,6 +50,9 @@ func (t *trial) replayTruth() {
 	}
 	for _, c := range t.cascades {
 		t.dateEvidence(c)
+		if c.cause == api.CauseSettlementConflict && c.rivalBlock != nil && c.falls[0].over != never && c.falls[0].over > c.falls[0].at+cascadeBound {
+			t.longDisplaced = append(t.longDisplaced, c.falls[0])
+		}
 	}
 	t.traceSupport()
 }

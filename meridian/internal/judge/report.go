@@ -48,6 +48,8 @@ type Report struct {
 	Promises map[Promise]Tally `json:"promises"`
 	// Violations has the earliest few of each rule. Promises counts them all.
 	Violations []Violation `json:"violations"`
+	// OpenBugs counts the violations that are put down to each bug of the README's "Known issues". The run fails all the same.
+	OpenBugs map[string]int64 `json:"open_bugs"`
 	// NotExamined has the rules that nothing put to the test, and SetAside the cases that a rule left unjudged.
 	NotExamined []string   `json:"not_examined"`
 	SetAside    []SetAside `json:"set_aside"`
@@ -143,11 +145,17 @@ type Violation struct {
 	AtS     float64 `json:"at_s"`
 	Answer  string  `json:"answer"`
 	Truth   string  `json:"truth"`
+	// Bug is the open bug whose cause the history shows, if any.
+	Bug string `json:"bug,omitempty"`
 }
 
 // String sets the answer against the truth.
 func (v Violation) String() string {
-	return fmt.Sprintf("%s/%s at %.6f s: %s; but %s", v.Promise, v.Rule, v.AtS, v.Answer, v.Truth)
+	text := fmt.Sprintf("%s/%s at %.6f s: %s; but %s", v.Promise, v.Rule, v.AtS, v.Answer, v.Truth)
+	if v.Bug != "" {
+		text += " (the open bug " + v.Bug + ")"
+	}
+	return text
 }
 
 // CascadeTimes summarizes cascades, in milliseconds.
@@ -240,6 +248,17 @@ type CheckPoint struct {
 
 // Passed reports whether the run was valid and broke no promise.
 func (r *Report) Passed() bool { return r.ValidRun && len(r.Violations) == 0 }
+
+// Unexplained counts the violations that are put down to no open bug.
+func (r *Report) Unexplained() (violations int64) {
+	for _, tally := range r.Promises {
+		violations += tally.Violations
+	}
+	for _, times := range r.OpenBugs {
+		violations -= times
+	}
+	return violations
+}
 
 // WriteJSON writes the report to a file.
 func (r *Report) WriteJSON(path string) error {

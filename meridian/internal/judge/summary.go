@@ -3,6 +3,8 @@ package judge
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -79,6 +81,9 @@ func (r *Report) summarizeResult(line liner) {
 	}
 	for _, v := range r.Violations {
 		line("violation", "%s", v)
+	}
+	for _, bug := range slices.Sorted(maps.Keys(r.OpenBugs)) {
+		line("open bug", "%s explains %d violations", bug, r.OpenBugs[bug])
 	}
 	for _, why := range r.InvalidBecause {
 		line("invalid run", "%s", why)

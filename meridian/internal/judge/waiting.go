@@ -6,7 +6,7 @@ import (
 )
 
 // A block that has waited this long for a source block is retry, even at local-unsafe, as that source
-// may have come and gone unseen. That is how Belay keeps the cascade's 10 s, and the judge demands those.
+// may have come and gone unseen.
 const waitsAtMost = 8 * history.Second
 
 // waitingSince returns since when b had been only local-unsafe, just before that moment, or never.
@@ -39,7 +39,7 @@ func (t *trial) judgeWaiting(found *findings, q *history.Check, a *history.Attem
 		}
 		since := max(b.waitingSince(w.from), b.seen())
 		known := t.maybe.lasting(window{since, w.from}, func(e *epoch) bool { return e.reaches(b.chain) })
-		if known > cascadeBound && !found.holds(ruleWaited, a.Answer.Verdict != api.Valid) {
+		if known > waitsAtMost && !found.holds(ruleWaited, a.Answer.Verdict != api.Valid) {
 			found.explain(ruleWaited, a.Received, t.describe(q, a, i), "%v had waited for a source since %s", b, t.clock(since))
 		}
 	}

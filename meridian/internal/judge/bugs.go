@@ -1,0 +1,54 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+// This file knows the open bugs that a run can meet, by their names in the README's "Known issues". A violation is put down
+// to one only if the history shows its very cause, and no more lateness than that explains. It is a violation all the same.
+const (
+	bugSlowSettlement = "C-slow-settlement"
+	bugHeldNotice     = "B13-held-notice"
+)
+
+// timeToAsk is how long after a conflict a block of settlement may still come too early
+// to show that its nodes have not frozen: they may trail, and Belay waits for that.
+const timeToAsk = 2*healthyLag + 500*history.Millisecond
+
+// slow reports whether a source's next block may come too late for a cascade's 10 s.
+func (c *chain) slow() bool { return c.BlockTime > 7*history.Second }
+
+// lateBy returns the open bug that explains why a fall was not yet reported at that moment, or "".
+func (t *trial) lateBy(f *fall, at moment) string {
+	c := f.root()
+	if c.rivalBlock == nil || c.cause != api.CauseSettlementConflict || !t.settler.slow() {
+		return ""
+	}
+	// A chain that follows the batch gives the sign of life itself.
+	first := c.falls[0]
+	followed := c.chain.moves.first(window{first.at, never}, c.rivalBlock.under)
+	sign := min(followed, t.settler.nextBlockSeen(max(first.at, first.block.seen(), c.queuedUntil)+timeToAsk))
+	if t.ticked(f, at)-t.ticked(f, min(at, sign)) > catchUp {
+		return ""
+	}
+	return bugSlowSettlement
+}
+
+// falseBy returns the open bug that explains why a claim is true of no one moment, or "". A notice that was held
+// up may name newer blocks, but only such as were built on one that it rightly fells.
+func (c *claim) falseBy() string {
+	older := *c
+	older.from = 0
+	for _, b := range c.notice.replaced {
+		if c.notice.rolledBack(b) || !slices.Contains(c.notice.replaced, b.parent) {
+			older.from = max(older.from, b.appeared)
+		}
+	}
+	if slices.ContainsFunc(older.moments(), older.trueOf) {
+		return bugHeldNotice
+	}
+	return ""
+}

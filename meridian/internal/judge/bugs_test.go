@@ -1,0 +1,72 @@
+package judge
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+// Both stories of each case break a promise. The one that is near shows an open bug's cause, and its twin does not.
+var bugCases = []struct {
+	name, bug string
+	play      func(s *story, near bool)
+}{
+	{"a conflict is told soon after slow settlement's next block", bugSlowSettlement, func(s *story, near bool) {
+		s.lateConflict(12, either(near, 13.9, 14.1))
+	}},
+	{"settlement must be slow", bugSlowSettlement, func(s *story, near bool) {
+		s.lateConflict(either[moment](near, 12, 7), 13)
+	}},
+	{"the fall must be by a conflict", bugSlowSettlement, func(s *story, near bool) {
+		if near {
+			s.lateConflict(12, 13)
+			return
+		}
+		s.run.SettlementBlockTime = 12 * history.Second
+		b := s.forgeryOf(s.grow(chainA))
+		s.at(12).post()
+		s.at(13).cascade(api.CauseInvalidMessage, b)
+	}},
+	{"a notice names a block that came after its moment, on a consumer that it fells", bugHeldNotice, func(s *story, near bool) {
+		a := s.grow(chainA)
+		b := s.grow(chainB, a.log(0))
+		s.rollBack(a)
+		s.move(a, history.Flap)
+		if near {
+			top := s.grow(chainB)
+			s.notice(api.CauseRollback, replacing(a), api.Fall{ChainID: idOf(chainB), FirstReplaced: b.ref(), LastReplaced: top.ref(), RebuildOn: b.parent.ref()})
+		} else {
+			s.notice(api.CauseRollback, replacing(a), replacing(b), replacing(s.grow(chainC, a.log(0))))
+		}
+	}},
+}
+
+// lateConflict has a batch displace a block, settlement's next block come at 12 s, and the notice at some time.
+func (s *story) lateConflict(blockTime moment, noticeAt float64) {
+	s.run.SettlementBlockTime = blockTime * history.Second
+	rival := s.next(chainA)
+	a := s.grow(chainA)
+	s.post(rival)
+	s.at(12).post()
+	s.at(noticeAt).conflict(a, a, rival)
+}
+
+func TestAViolationIsPutDownToAnOpenBugOnlyByItsCause(t *testing.T) {
+	for _, c := range bugCases {
+		for _, near := range []bool{true, false} {
+			t.Run(c.name+either(near, "/near", "/twin"), func(t *testing.T) {
+				t.Parallel()
+				s := newStory(t)
+				c.play(s, near)
+				report := s.judge()
+				if len(report.Violations) == 0 || report.Passed() {
+					t.Fatal("no promise is broken")
+				}
+				if (report.OpenBugs[c.bug] > 0) != near || (report.Unexplained() == 0) != near {
+					t.Errorf("it met %v, and %d violations are unexplained: %v", report.OpenBugs, report.Unexplained(), report.Violations)
+				}
+			})
+		}
+	}
+}
