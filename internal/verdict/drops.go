@@ -157,6 +157,11 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 		// The sequencer's node may be lying, if the others do not follow it.
 		return !l.nodes.Concur(Window{Since: a.back.Add(MaxLag), Now: l.now}, func(r *Reading) bool { return !built(r) })
 	}
+	// If its last block was never seen, the branch may be one that the chain built after it had gone back. The sequencer's node would have left any other.
+	unseen := !l.agreed.Has(a.Last) && !l.agreed.dropped(a.Last) && l.agreed.Has(a.First) && l.agreed.Top > a.First.Number
+	if own := l.nodes.Readings[0]; unseen && (l.nodes.Sequencer || len(l.nodes.Readings) == 1) && l.nodes.Heard(own, w) && own.Has(l.agreed.At(l.agreed.Top)) && !own.Has(a.Last) {
+		return true
+	}
 	// An old announcement says nothing of the last 10 s, in which the chain may have been on its blocks again.
 	a.left = a.left || deciding.Concur(w, func(r *Reading) bool { return !r.Has(a.First) })
 	old := l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First)

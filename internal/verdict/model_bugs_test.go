@@ -5,21 +5,17 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The open bugs that a history can meet, by their names in the README's "Known issues". A broken promise is put down to
 // one only if the history shows its very cause, and no more lateness than that explains. Such a history is reported
 // under that name, and is not clean. Any other broken promise fails. When a bug is cured, its name must go from here.
 const (
-	bugFrozenSource    = "B9"
 	bugSlowSettlement  = "C-slow-settlement"
 	bugSlowChain       = "C-slow-chain"
 	bugRestart         = "C-restart"
 	bugWaitsInARow     = "C13-waits-in-a-row"
 	bugSettlementHangs = "C-settlement-hangs"
-	bugStoppedClock    = "C-stopped-clock"
 )
 
 const (
@@ -85,11 +81,6 @@ func (v *validator) explainLowHead(s *stint, w wait) {
 	if s.awaitsChain {
 		s.explain(bugSlowChain, cascadeTime)
 	}
-	for _, peer := range v.validators {
-		if peer != v && peer.lost > 0 && peer.justWoke() {
-			s.explain(bugStoppedClock, min(cascadeTime, max(s.explained, w.limit)-s.lasted+peer.lost))
-		}
-	}
 }
 
 // explainSettlementsWord looks for settlement's nodes that fail late in a wait, or that seem to be reached though too few are healthy.
@@ -149,9 +140,6 @@ func (m *model) lateBy(clock *causeClock, w wait) (bug string) {
 
 // The peer's clock stood still for 4 s just after it last saw the node higher, so it takes that for a moment ago.
 func TestASuspendedPeerDoesNotPutOffALowHeadThatWasWatchedThroughout(t *testing.T) {
-	if known.Bug(t, "C-stopped-clock", "no rollback after") {
-		return
-	}
 	const suspended = 4 * time.Second
 	s := newScene(t, 2)
 	peer, peersClock := &Nodes{Agree: 1, Readings: slices.Clone(s.nodes.Readings)}, s.now.Add(tick)

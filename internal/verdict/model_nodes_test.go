@@ -3,9 +3,6 @@ package verdict
 import (
 	"slices"
 	"time"
-
-	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/safety"
 )
 
 // healthyLag is the most that a healthy node trails here.
@@ -296,24 +293,4 @@ func (n *node) asOf(at time.Time) timedHead {
 		k--
 	}
 	return n.changes[k]
-}
-
-// showUnbuilt reports whether the nodes, when asked just before some time, showed what they do once their chain has dropped its block of a height and
-// built no other: one is below it or the chain has announced that, and replicas keep the dropped block. Healthy ones do not, from the earliest time on.
-func (s *source) showUnbuilt(c safety.Chain, number uint64, earliest, at time.Time) bool {
-	had := func(n *node, is func(timedHead) bool) bool {
-		return is(n.asOf(later(earliest, at.Add(-MaxLag)))) || is(n.asOf(at))
-	}
-	low := func(h timedHead) bool { return h.head.Number < number }
-	lowOrKept := func(h timedHead) bool {
-		b := h.head.at(number).Block()
-		announced := func(a safety.Rewind) bool { return h.head.holds(a.First) && h.head.Number <= a.Last.Number }
-		dropped := c.IsGone(b) || c.Has(b) && !c.IsLive(b) || slices.ContainsFunc(c.Rewinds(number), announced)
-		return low(h) || dropped && h.head.holds(c.At(c.Height(api.LocalUnsafe)).Block)
-	}
-	count := func(is func(timedHead) bool) int { return s.count(func(n *node) bool { return had(n, is) }) }
-	left := had(s.nodes[0], low) || !s.config.Sequencer && count(low) > 0 || len(c.Rewinds(number)) > 0
-	longLow := func(h timedHead) bool { return low(h) && at.Sub(h.at) >= dipLasts }
-	rose := s.count(func(n *node) bool { return n.fault == healthy && !had(n, lowOrKept) }) >= s.config.Agree
-	return count(low) >= s.config.Agree || left && count(lowOrKept) >= s.config.Agree || s.config.Sequencer && had(s.nodes[0], longLow) && !rose
 }

@@ -202,8 +202,6 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	c, source := m.consumers[r.Chain-1], before.Chain(0)
 	wrong := c.wrong != nil && m.clock-*c.wrong <= cascadeTime+MaxLag
 	switch n := c.claim.BlockNumber; {
-	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].showUnbuilt(source, n, c.born.Add(MaxLag), p.judged):
-		m.meet(bugFrozenSource)
 	case !wrong:
 		m.fail("false refutation of %v, with %s lost", c, short(r.Lost))
 	case n <= source.Posted():

@@ -48,8 +48,15 @@ func (s *Suspicion) Unposted(chain int, settlement Settlement, now time.Time) bo
 	if s.overdue {
 		patience = overdueUnreachedLasts
 	}
-	due := s.settlementDue(now)
-	return s.Read(settlement, now) || outage.Lasted >= patience && !outage.Asked.Before(due) && !outage.tried().Before(due.Add(-MaxLag))
+	// Nodes that come and go may never stay for long enough to be read, so their outages add up.
+	if outage.Lasted < s.outage && s.outage >= overdueUnreachedLasts && !outage.Asked.IsZero() {
+		s.outages += s.outage
+	}
+	if !outage.Asked.IsZero() {
+		s.outage = outage.Lasted
+	}
+	due, lasted := s.settlementDue(now), outage.Lasted >= max(overdueUnreachedLasts, patience-s.outages)
+	return s.Read(settlement, now) || lasted && !outage.Asked.Before(due) && !outage.tried().Before(due.Add(-MaxLag))
 }
 
 // Read reports whether the agreed log has every batch that was on settlement at the suspicion's time.

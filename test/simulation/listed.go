@@ -13,7 +13,6 @@ import (
 type listedBug string
 
 const (
-	bugHiddenTwin     listedBug = "B9"
 	bugHeldNotice     listedBug = "B13-held-notice"
 	bugDeadChainsLogs listedBug = "A21"
 	bugLostWitness    listedBug = "C16-lost-witness"

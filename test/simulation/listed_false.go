@@ -14,11 +14,8 @@ func (w *world) explainFalse(k claim, earliest time.Duration) (standing, listedB
 	if s, found := w.heldUp(k, earliest); found {
 		return s, bugHeldNotice
 	}
-	hidden, unseen := k, k
-	hidden.twinsHidden, unseen.readersLost = true, true
-	if s, found := w.momentOf(hidden, earliest); found {
-		return s, bugHiddenTwin
-	}
+	unseen := k
+	unseen.readersLost = true
 	if s, found := w.momentOf(unseen, earliest); found {
 		return s, lostBatch
 	}
@@ -54,26 +51,6 @@ func (w *world) noteProposal(data []byte) {
 	}
 	if b := w.byName[first]; b != nil {
 		b.fallProposedAt = cmp.Or(b.fallProposedAt, now())
-	}
-}
-
-// hiddenAt reports whether nodes that froze during a rewind hide all that their chain has built in the block's place.
-func (b *block) hiddenAt(at time.Duration) bool {
-	return at < b.chain.frozenBelowUntil && b.Number > b.chain.frozenBelow
-}
-
-// noteFrozenBelow is called for each node of a chain, at each tick. It may have frozen during the rewind, or on a short rival that followed.
-func (c *chain) noteFrozenBelow(n *node) {
-	onRival := n.shows != nil && !n.sampled.madeUp && !c.head.holds(n.sampled)
-	if now() < c.trailingUntil && (onRival || n.sampled != n.highest && c.head.holds(n.sampled)) {
-		low := n.sampled
-		for low.announcedUntil == never {
-			low = low.parent // Its chain has said that it rewound, and replicas keep such blocks until it builds others.
-		}
-		if c.frozenBelowUntil <= now() || low.Number < c.frozenBelow {
-			c.frozenBelow = low.Number
-		}
-		c.frozenBelowUntil = now() + tick
 	}
 }
 
