@@ -3,9 +3,6 @@ package verdict
 import (
 	"slices"
 	"time"
-
-	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/safety"
 )
 
 // healthyLag is the most that a healthy node trails here.
@@ -54,7 +51,8 @@ type lie struct {
 type node struct {
 	lag time.Duration
 	fault
-	until time.Time
+	// revived is when it last came back from the dead.
+	until, revived time.Time
 	// lie is the one that it tells, or nil. lied is when it last did.
 	lie         *lie
 	lied        time.Time
@@ -108,6 +106,20 @@ func (s *source) tooManyLie() bool { return s.liars() >= s.config.Agree }
 // healthy reports whether Agree nodes are honest, up to date and not frozen.
 func (s *source) healthy() bool {
 	return s.count(func(n *node) bool { return n.fault == healthy && !s.frozenAt(n.changes[len(n.changes)-1].at, 0) }) >= s.config.Agree
+}
+
+// lagOfHealthy returns by how much the quickest Agree healthy nodes trail, or zero if there are too few.
+func (s *source) lagOfHealthy() time.Duration {
+	var lags []time.Duration
+	for _, n := range s.nodes {
+		if n.fault == healthy {
+			lags = append(lags, n.lag)
+		}
+	}
+	if slices.Sort(lags); len(lags) < s.config.Agree {
+		return 0
+	}
+	return lags[s.config.Agree-1]
 }
 
 // frozenAt reports whether a node is frozen, and has been for some time, if its head last changed at a time.
@@ -193,6 +205,9 @@ func (s *source) heal(n *node) {
 	if s.isLie(n.fault) {
 		n.head = s.truth(n).head(s.of)
 	}
+	if n.fault == dead {
+		n.revived = s.now
+	}
 	n.fault, n.lie = healthy, nil
 }
 
@@ -260,6 +275,17 @@ func (s *source) decide(bearsOut func(*node) bool) bool {
 	return s.count(bearsOut) >= s.config.Agree
 }
 
+// hasShown reports whether a node has had a block for long enough to be polled.
+func (n *node) hasShown(b *treeBlock) bool {
+	var lasted time.Duration
+	for k := len(n.changes) - 2; k >= 0 && !n.changes[k+1].at.Before(b.born); k-- {
+		if n.changes[k].head.holds(b.Block()) {
+			lasted += n.changes[k+1].at.Sub(n.changes[k].at)
+		}
+	}
+	return lasted > pollPace+maxReplyTime
+}
+
 // asOf returns the head that a node had at some time, and since when.
 func (n *node) asOf(at time.Time) timedHead {
 	k := len(n.changes) - 1
@@ -267,24 +293,4 @@ func (n *node) asOf(at time.Time) timedHead {
 		k--
 	}
 	return n.changes[k]
-}
-
-// showUnbuilt reports whether the nodes, when asked just before some time, showed what they do once their chain has dropped its block of a height and
-// built no other: one is below it or the chain has announced that, and replicas keep the dropped block. Healthy ones do not, from the earliest time on.
-func (s *source) showUnbuilt(c safety.Chain, number uint64, earliest, at time.Time) bool {
-	had := func(n *node, is func(timedHead) bool) bool {
-		return is(n.asOf(later(earliest, at.Add(-MaxLag)))) || is(n.asOf(at))
-	}
-	low := func(h timedHead) bool { return h.head.Number < number }
-	lowOrKept := func(h timedHead) bool {
-		b := h.head.at(number).Block()
-		announced := func(a safety.Rewind) bool { return h.head.holds(a.First) && h.head.Number <= a.Last.Number }
-		dropped := c.IsGone(b) || c.Has(b) && !c.IsLive(b) || slices.ContainsFunc(c.Rewinds(number), announced)
-		return low(h) || dropped && h.head.holds(c.At(c.Height(api.LocalUnsafe)).Block)
-	}
-	count := func(is func(timedHead) bool) int { return s.count(func(n *node) bool { return had(n, is) }) }
-	left := had(s.nodes[0], low) || !s.config.Sequencer && count(low) > 0 || len(c.Rewinds(number)) > 0
-	longLow := func(h timedHead) bool { return low(h) && at.Sub(h.at) >= dipLasts }
-	rose := s.count(func(n *node) bool { return n.fault == healthy && !had(n, lowOrKept) }) >= s.config.Agree
-	return count(low) >= s.config.Agree || left && count(lowOrKept) >= s.config.Agree || s.config.Sequencer && had(s.nodes[0], longLow) && !rose
 }

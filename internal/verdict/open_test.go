@@ -75,9 +75,6 @@ func TestANodeThatLeftABlockBeforeItWasAgreedNeedNotMove(t *testing.T) {
 
 // The batch lands just after the chain has left the block, and a consumer draws on it. Settlement's node is healthy, and trails by 0.9 s.
 func TestARollbackFellsNoConsumerThatCameJustAfterTheBatch(t *testing.T) {
-	if known.Bug(t, "B-consumer-after-batch", `a consumer that came after the batch has fallen`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
 	s.head = s.rival(3)
@@ -87,11 +84,11 @@ func TestARollbackFellsNoConsumerThatCameJustAfterTheBatch(t *testing.T) {
 
 // Settlement drops the batch, in a block that is followed by one which is slow to be read. The next posts it again, and a consumer comes after that.
 func TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn(t *testing.T) {
-	if known.Bug(t, "B-consumer-after-batch", `a consumer that came after the batch has fallen`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
+	for _, b := range s.blocks[1:] { // Otherwise the consumer would wait for the chain, and fall by the abandon itself.
+		s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
+	}
 	unpostedFalls["an abandoned chain's lost batch"](s)
 	blocks := s.grow(s.settlementHead, 2)
 	s.settlementHead = blocks[1]
@@ -105,9 +102,6 @@ func TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn(t *test
 
 // Settlement reorganizes, and the second of its new blocks posts the batch again. Two nodes are healthy, of which one gets both blocks half a second late.
 func TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt(t *testing.T) {
-	if known.Bug(t, "C-reorg-in-part", `the third node has had cross-safe fall`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	branch := s.grow(s.settlementHead, 2)
 	for _, b := range s.blocks[1:] {

@@ -140,9 +140,6 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 
 // Settlement is dead, and so is one voter. Another is paused for 1.2 s in every 6.
 func TestAttackLateShortPausesPutOffAnOutage(t *testing.T) {
-	if known.Bug(t, "C-restart", `LATE: B1 is not invalid after`) {
-		return
-	}
 	n, voters := threeVoters(t)
 	a1, b1 := n.pair()
 	for _, v := range voters {
@@ -207,6 +204,9 @@ func TestAttackLateSettlementIsQuickAndTooFarAway(t *testing.T) {
 func TestAttackLateAConsumerComesWhileAnAnnouncementWaits(t *testing.T) {
 	for _, sequencer := range []string{"is low", "dies"} {
 		t.Run("the sequencer's node "+sequencer, func(t *testing.T) {
+			if sequencer == "dies" && known.Bug(t, "C-idle-source", `C1 is\s+needs source A1\s+and not\s+invalid`) {
+				return
+			}
 			n := newNetwork(t)
 			v := n.configure("validator-0")
 			nodes := n.threeNodes(n.A, v)

@@ -101,17 +101,26 @@ func caughtUp(c safety.Chain, r *verdict.Reading) bool {
 	return r.Tip.Number >= min(c.Height(api.LocalUnsafe), c.Known()) || r.Tip.Number > c.Height(api.Finalized) && !c.Has(r.Tip)
 }
 
-// denied reports whether every node that is heard lacks the header, though a healthy one would have it by now, and enough of them have caught up.
+// denied reports whether every node that is heard lacks the header, though a healthy one would have it by now, and enough of them had caught up when they said so.
 func (s *chainSubject) denied(c safety.Chain, now time.Time) bool {
 	nodes, w, able := s.watched.Load(), heardOfLate(now), 0
+	for k, r := range nodes.Readings {
+		if node := nodes.pollers[k].node; !caughtUp(c, r) {
+			delete(s.inquiry.caughtUp, node)
+		} else if s.inquiry.caughtUp[node].IsZero() {
+			s.inquiry.caughtUp[node] = now
+		}
+	}
 	for k, r := range nodes.Readings {
 		if !nodes.Heard(r, w) {
 			continue
 		}
-		if at := s.inquiry.deniedAt(nodes.pollers[k].node); at.Before(s.conflict.Due(verdict.MaxLag)) || at.Before(w.Since) {
+		node := nodes.pollers[k].node
+		at := s.inquiry.deniedAt(node)
+		if at.Before(s.conflict.Due(verdict.MaxLag)) || at.Before(w.Since) {
 			return false
 		}
-		if caughtUp(c, r) {
+		if since := s.inquiry.caughtUp[node]; !since.IsZero() && at.After(since) {
 			able++
 		}
 	}
@@ -149,6 +158,8 @@ func staysLow(c safety.Chain, nodes *verdict.Nodes, now time.Time) bool {
 type inquiry struct {
 	nodes *ethrpc.NodeSet
 	stop  context.CancelFunc
+	// caughtUp has since when each node has been seen so. Only the reporter uses it.
+	caughtUp map[*ethrpc.Node]time.Time
 
 	mu    sync.Mutex
 	found ethrpc.Header
@@ -159,7 +170,7 @@ type inquiry struct {
 // inquire begins an inquiry, and waits a little for the first replies.
 func (s *chainSubject) inquire(ctx context.Context, posted api.Block) *inquiry {
 	ctx, stop := context.WithCancel(ctx)
-	q := &inquiry{nodes: s.source.Nodes(), stop: stop, denials: map[*ethrpc.Node]time.Time{}}
+	q := &inquiry{nodes: s.source.Nodes(), stop: stop, caughtUp: map[*ethrpc.Node]time.Time{}, denials: map[*ethrpc.Node]time.Time{}}
 	nodes := q.nodes.Nodes
 	replied := make(chan struct{}, len(nodes))
 	for _, node := range nodes {
