@@ -38,6 +38,8 @@ type restoration struct {
 	unconfirmed bool
 	// waiting is set until they are confirmed.
 	waiting bool
+	// readAt is when a validator first showed that it had read every chain that can be read. It is never until then.
+	readAt time.Duration
 	// unreadUntil is when a chain comes within reach that has been out of it since then.
 	unreadUntil time.Duration
 }
@@ -73,7 +75,7 @@ func (w *world) restore() {
 		w.count("path: a restored cluster is restored")
 	}
 	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+quorumLapses
-	w.storm.entriesLost, r.began = true, now()
+	w.storm.entriesLost, r.began, r.readAt = true, now(), never
 	w.fitHorizonToBacklog()
 	at, spare, wait := w.anyVoter(), (len(w.voters())-1)/2, time.Duration(0)
 	for _, m := range w.machines {
@@ -237,6 +239,17 @@ func (m *machine) judgeRestored(status api.Status) {
 			m.violate("durability", "a cursor from before a restore gets no error", "%d, where the notices go on from %d", cursor, m.judge.base)
 		}
 	})
+}
+
+// noteRead starts the cascade's clock, which stops "until it has read settlement and every chain to their heads". A chain that waits for a dead one's logs does not stop it for the rest.
+func (w *world) noteRead(status api.Status) {
+	unread := func(reported api.ChainStatus) bool {
+		return reported.Heads.At(api.Finalized) == nil && !slices.Contains(w.needingTheDead(), w.chainWith(reported.ChainID))
+	}
+	if r := &w.restoration; r.readAt == never && !r.waiting && !slices.ContainsFunc(status.Chains, unread) {
+		w.note("the restored cluster has read the chains")
+		r.readAt = now()
+	}
 }
 
 func (w *world) confirmChains() {
