@@ -55,32 +55,60 @@ func (n *network) idleBatch() chaintest.Log {
 // The first voter has read A1's batch, which waits behind a block that it has not. Settlement's node
 // restarts behind before the others have seen those blocks, so to them it seems healthy.
 func TestNoFalseNoticeOfABlockWhoseBatchOnlyAnotherVoterSawBeforeItsNodeFellBehind(t *testing.T) {
-	if known.Bug(t, "B-seen-by-another", `sound B1 is invalid for ever`) {
+	for name, drop := range map[string]func(a1 *block, voters []*node){
+		"a rival": func(a1 *block, _ []*node) { replace(a1) },
+		"an abandon": func(a1 *block, voters []*node) {
+			for _, v := range voters {
+				refusesAll(v.endpoints[a1.Chain])
+			}
+			for began := time.Now(); time.Since(began) < 6*time.Second && voters[1].abandon(a1.Chain) != nil; {
+				time.Sleep(5 * lookPace)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if known.Bug(t, "B-seen-by-another", `sound B1 is invalid for ever`) {
+				return
+			}
+			n, voters := threeVoters(t)
+			a1, b1 := n.pair()
+			v, old := voters[0], n.S.Head()
+			for _, v := range voters {
+				v.shows("cross-unsafe", b1)
+				v.hears(n.S)
+			}
+			for _, other := range voters[1:] {
+				other.endpoints[n.S].Lag(old)
+			}
+			unread := old.Child(n.idleBatch())
+			v.endpoints[n.S].Tamper(chaintest.Calls(`Receipts","params":["`+unread.Hash.Hex()), func(string) string { return "" })
+			n.S.Move(unread.Child(post(a1), post(b1)))
+			v.meetsFault(n.S, 3)
+			time.Sleep(time.Second)
+			v.endpoints[n.S].Lag(old)
+			drop(a1, voters)
+			v.outlasts(6*time.Second, b1)
+			for _, v := range voters {
+				v.endpoints[n.S].Lag(nil)
+				v.endpoints[n.S].Heal()
+			}
+			v.shows("cross-safe", b1)
+		})
+	}
+}
+
+// A drops A1 and two blocks that nobody has seen, and its call is delayed. It goes back to A1, and builds on it. C consumes the new block before the call arrives.
+func TestAnAnnouncementThatArrivesAfterItsBlockWasBuiltUponFellsNothing(t *testing.T) {
+	if known.Bug(t, "B-announce-taken-back", `sound C1 is invalid for ever`) {
 		return
 	}
-	n, voters := threeVoters(t)
-	a1, b1 := n.pair()
-	v, old := voters[0], n.S.Head()
-	for _, v := range voters {
-		v.shows("cross-unsafe", b1)
-		v.hears(n.S)
-	}
-	for _, other := range voters[1:] {
-		other.endpoints[n.S].Lag(old)
-	}
-	unread := old.Child(n.idleBatch())
-	v.endpoints[n.S].Tamper(chaintest.Calls(`Receipts","params":["`+unread.Hash.Hex()), func(string) string { return "" })
-	n.S.Move(unread.Child(post(a1), post(b1)))
-	v.meetsFault(n.S, 3)
-	time.Sleep(time.Second)
-	v.endpoints[n.S].Lag(old)
-	replace(a1)
-	v.outlasts(6*time.Second, b1)
-	for _, v := range voters {
-		v.endpoints[n.S].Lag(nil)
-		v.endpoints[n.S].Heal()
-	}
-	v.shows("cross-safe", b1)
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	last := a1.Child().Child()
+	c1 := n.C.Add(consume(n.A.Add(hello).Message(0)))
+	v.shows("cross-unsafe", c1)
+	go v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, last.Block) //nolint:errcheck // The story watches what comes of it.
+	v.outlasts(6*time.Second, c1)
 }
 
 // This is TestARollbackFellsNoConsumerThatCameAfterTheBatch, but C1 is slow to be read.

@@ -258,3 +258,54 @@ func TestAttackLateSettlementHangsAfterALowHeadInTwoSteps(t *testing.T) {
 	cut(p.S, p.validators...)
 	p.validators[0].fellsInTime(b, cause)
 }
+
+// One of settlement's nodes is dead. Each of the others answers for 0.4 s in every 2.9 s, and never at the same time.
+func TestAttackLateSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
+	if known.Bug(t, "C-flapping-settlement", `LATE: 10 s after the rollback, B1 is not vouched for`) {
+		return
+	}
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.S, v)
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	for _, e := range nodes {
+		dead(e)
+	}
+	defer n.keepProducing(n.S, time.Second)()
+	go func() {
+		for sleep.For(t.Context(), 1700*time.Millisecond) {
+			for _, e := range nodes[:2] {
+				e.Heal()
+				time.Sleep(400 * time.Millisecond)
+				dead(e)
+				time.Sleep(200 * time.Millisecond)
+			}
+		}
+	}()
+	time.Sleep(3 * time.Second)
+	replace(a1)
+	v.isInvalidBy(time.Now(), b1)
+}
+
+// Settlement's node hangs. The only voter runs for 0.9 s at a time, and is paused for 0.35 s in between.
+func TestAttackLateBriefPausesWhileSettlementHangs(t *testing.T) {
+	if known.Bug(t, "C-restart", `LATE: B1 is not invalid after`) {
+		return
+	}
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	cut(n.S, v)
+	time.Sleep(2 * time.Second)
+	replace(a1)
+	for running := time.Duration(0); v.standing(b1) != "invalid"; running += 900 * time.Millisecond {
+		if running > cascadeBound {
+			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
+		}
+		v.pause()
+		time.Sleep(350 * time.Millisecond)
+		v.wake()
+		time.Sleep(900 * time.Millisecond)
+	}
+}
