@@ -37,6 +37,8 @@ func (l *look) settlementLive(s *Suspicion) Window {
 type stray struct {
 	Suspicion
 	Branch
+	// settled is about the present settled head.
+	settled Suspicion
 }
 
 // sentBack returns the branch that the chain is to be told to leave for its settled blocks, or nil.
@@ -55,7 +57,7 @@ func (l *look) sentBack() *stray {
 	}
 	l.strays = slices.DeleteFunc(l.strays, func(s *stray) bool { return !l.untold(s.Branch) })
 	if !slices.ContainsFunc(l.strays, func(s *stray) bool { return s.Has(latest.rival(agreed)) }) {
-		l.strays = append(l.strays[:min(1, len(l.strays))], &stray{Suspicion{About: agreed.At(agreed.Posted), Since: l.now}, latest})
+		l.strays = append(l.strays[:min(1, len(l.strays))], &stray{Suspicion: Suspicion{About: agreed.At(agreed.Posted), Since: l.now}, Branch: latest})
 	}
 	var proven *stray
 	for _, s := range l.strays {
@@ -76,7 +78,10 @@ func (l *look) untold(shown Branch) bool {
 func (l *look) stillAstray(s *stray, latest Branch) bool {
 	agreed, w := l.agreed, l.ask(&l.Ask, &s.Suspicion, MaxLag)
 	// The nodes may have frozen on a branch that the chain left long ago, or before it posted more.
-	if agreed.dropped(latest.Head()) || s.About != agreed.At(agreed.Posted) {
+	if s.settled.note(agreed.At(agreed.Posted), l.now); s.About != s.settled.About {
+		w = l.nodes.moving(l.ask(&l.Ask, &s.settled, MaxLag), s.settled.Since.Add(MaxLag))
+		w.Since = later(w.Since, s.Due(MaxLag))
+	} else if agreed.dropped(latest.Head()) {
 		w = l.nodes.moving(w, s.Since.Add(MaxLag))
 	}
 	shown, _ := l.nodes.Concurred(agreed, w)
