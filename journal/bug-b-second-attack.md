@@ -1,22 +1,27 @@
 # What a second attack on the gate found
 
-An independent review attacked the latest cures of [the gate's rules](read-or-unreached.md), with real validators. The README's "Known issues" says what sets each bug off, and names its tests.
+An independent review attacked the latest cures of [the gate's rules](read-or-unreached.md), with real validators. Each bug below is mended, and has a test that failed before.
 They are in `test/stories/gate_second_attack_test.go`, `gate_second_attack_timed_test.go` and `internal/verdict/returned_test.go`.
 
-| Bug | The cause |
-|---|---|
-| B-slow-is-unreached | A node is unheard once its last reading is a second older than its *average* round trip. The average takes many polls to rise, and a request that was answered counts as tried in vain. |
-| B-far-probe | A probe has one second for a new connection, the chain's ID and the head. For a distant node it always fails. |
-| B-seen-by-another | Peers are asked which batches they have read only while settlement is unreached, and never for an abandon. |
-| B-undigested-consumer | The core refuses a fall that would name a newer consumer, but knows only those that are digested. `fellUnder` fells the others afterwards. |
-| B-consumer-after-return | A drop takes the blocks as of now, on replies that may be a second old, from nodes that may trail by another. |
-| B-announce-taken-back | That a chain has gone back is recorded nowhere. `wentBackTo` only holds one validator back, while it hears the sequencer's node on a rival. One that does not hear the chain races the others. |
-| C-liar-holds-announcement | That one node is enough for the hold, but not for the rollback that would end it. |
-| B-low-head-rose | A break of 1.25 s is forgiven. That a peer saw the node higher is passed on only with a dip that it watches now, to the same height. |
-| B-valid-while-a-drop-waits | A low head that is proven is known only to those who watched it, until it falls. |
-| C-flapping-settlement | Nodes that answered within a second of each other count as reached, which begins the 3 s again. To be read they must answer twice. |
-| C-low-on-a-rival | A head counts as low only if it is an agreed block. |
-| C-announce-stale-batch | An announcement of posted blocks is dropped at once, though settlement's nodes may trail. |
+| Bug | What showed | The cause | The cure |
+|---|---|---|---|
+| B-slow-is-unreached | A posted block was rolled back when settlement's node became slow. | A node is unheard once its last reading is a second older than its *average* round trip. The average takes many polls to rise, and a request that was answered counts as tried in vain. | It counts until a request has gone unanswered for a second. |
+| B-far-probe | The same, after a partition from a distant node had healed. | A probe has one second for a new connection, the chain's ID and the head. For a distant node it always fails. | Each round trip of a probe has a second. |
+| B-seen-by-another | The same, when only another voter had read the batch, and settlement's node restarted behind. | Peers are asked which batches they have read only while settlement is unreached, and never for an abandon. | They are asked before every fall and abandon. One that does not answer in 0.7 s counts as cut off. |
+| B-undigested-consumer | A sound consumer fell. | The core refuses a fall that would name a newer consumer, but knows only those that are digested. `fellUnder` fells the others afterwards. | See [its file](bug-b-consumer-after-batch.md). |
+| B-consumer-after-return | The same. | A drop takes the blocks as of now, on replies that may be a second old, from nodes that may trail by another. | The same. |
+| B-announce-taken-back | Announced blocks fell, though their chain had gone back to them. | That a chain has gone back is recorded nowhere. `wentBackTo` only holds one validator back, while it hears the sequencer's node on a rival. One that does not hear the chain races the others. | If `agree` nodes show that, a record narrows the announcement. It also waits while the sequencer's node is back on its blocks after 7 s, or is on a branch that it may not mean. |
+| C-liar-holds-announcement | A true announcement was never reported. | That one node is enough for the hold, but not for the rollback that would end it. | The hold ends if the replicas have not followed within a second. |
+| B-low-head-rose | A low head that had risen was reported. | A break of 1.25 s is forgiven. That a peer saw the node higher is passed on only with a dip that it watches now, to the same height. | Each validator tells of all the higher heads that it has lately seen. That outweighs only a watch that had a break, so a peer whose clock stood still puts nothing off (C-stopped-clock, which the model and the simulation found). |
+| B-valid-while-a-drop-waits | A check was valid 11.5 s after a rollback. | A low head that is proven is known only to those who watched it, until it falls. | If it has not fallen after 9.4 s, it is recorded as an announcement. |
+| C-flapping-settlement | A rollback was never reported. | Nodes that answered within a second of each other count as reached, which begins the 3 s again. To be read they must answer twice. | Outages of half a second or more add up. |
+| C-low-on-a-rival | The same. | A head counts as low only if it is an agreed block. | Any head counts that is lower than one which the node had shown. |
+| C-announce-stale-batch | The same. | An announcement of posted blocks is dropped at once, though settlement's nodes may trail. | The call first waits up to 4 s for settlement to be read. |
+
+It also read that an abandon went through though a voter heard the chain, if that voter was cut off from the one that was called. The voters between them now say so.
+
+**Cost.** A fall takes a round of requests to the peers, within its second of waiting. An announcement of posted blocks takes a second longer. A node of settlement that hangs is found up to a quarter of a second later.
+`Announce` has a new optional field, and `/word` another form.
 
 ## What held
 

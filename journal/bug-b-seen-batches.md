@@ -12,15 +12,16 @@ An independent review read every test that [the gate's rules](read-or-unreached.
 
 **Cost.** A reorganization with a block that is slow to be read is recorded up to a second later. No format changed.
 
-## Open
+## Mended later
 
-| Bug | The cause | Why it is not mended |
-|---|---|---|
-| B-consumer-after-batch | A fall may name blocks from up to when settlement was asked, though its nodes may trail by a second. An abandoned chain's fall has no such bound at all. | With a second less, each chain's first new consumer would put the notice off by a second, and a low head has none to spare. The other half changes the core's record. |
-| B-seen-overtaken | A rival in the agreed log is taken for later news than the batch. A held record may be older. | Nothing orders the two. To keep the batch would hide a rollback for good where the rival is the later. |
-| C-reorg-in-part | A faulty node and one healthy node concur on a reorganization's first blocks. | To wait a second for a node that has more lets one liar make a low head late. |
-| C-two-hops | A validator lends only the replies to its own requests, but passes on that a peer reaches settlement. | It needs loans that are passed on. |
+B-consumer-after-batch has [its own file](bug-b-consumer-after-batch.md).
+
+| Bug | The cause | The cure | The cost | The test |
+|---|---|---|---|---|
+| B-seen-overtaken | A rival in the agreed log was taken for later news than a batch that had been read. A held record may be older. | A batch stays seen until nodes show a rival, to this validator or to a peer that asks for it, or the log undoes what it agreed only since. | The open bug C-seen-rival: the same replies, where the rival is the later news and settlement dies just then. | `TestABatchStaysSeenThoughAnOlderRecordIsAgreedLate` |
+| C-reorg-in-part | A faulty node and one healthy node concurred on a reorganization's first blocks. | If any node has more of it, the nodes are asked again a second later. | Such a reorganization is a second later, and so is a rollback that waits for it. | `TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt` |
+| C-two-hops | A validator lent only the replies to its own requests, but passed on that a peer reaches settlement. | It passes a loan on, and what its peers have seen. Once is enough, as any two of a quorum reach the leader. | Peers are asked once a second while any chain is out of reach. `/word` has new fields. | `TestARollbackIsReportedThoughSettlementIsHeardOnlyTwoHopsAway` |
 
 ## Tests that were replaced
 
-None. [The list](../docs/testing.md#since-baa0000) says which were made stricter. Two of the gate's guards in `scripts/guards.sh` disabled nothing, and one did not compile. Each now plants its defect.
+One case of `TestABatchIsNoLongerSeenOnceTheLogHasGoneAnotherWay` demanded B-seen-overtaken. It now has a peer that is shown the rival, and the old case is kept as the test of C-seen-rival. [The list](../docs/testing.md#since-baa0000) says which were made stricter. Two of the gate's guards in `scripts/guards.sh` disabled nothing, and one did not compile. Each now plants its defect.

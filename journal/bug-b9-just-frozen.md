@@ -4,8 +4,20 @@
 
 **Cause.** Where the next block would come too late for the cascade's 10 s, Belay did not wait for it.
 
-**Cure.** Rule 6 of [the gate's rules](read-or-unreached.md). A conflict waits for a block of settlement that comes a second after it was seen, unless the chain's own nodes show the posted block. **The source that has rewound is still open.**
+**Cure.** Rule 6 of [the gate's rules](read-or-unreached.md). A conflict waits for a block of settlement that comes a second after it was seen, unless the chain's own nodes show the posted block.
 
-**Tests.** The tests named `TestTwoWorlds…`. `TestTwoWorldsASourceFrozeAsItRewoundAndHasBuiltTheSameLog` is expected to fail.
+A source that has rewound and built nothing was left open at first, as the wait for its next block might never end. An independent review showed that it does end: a head that stays low for 8 s is a rollback, "whatever the truth".
+So its late consumer falls once its nodes have moved, or have stayed low for that long. See `Finding.shown` in [`proof.go`](../internal/verdict/proof.go).
+
+**Tests.** The tests named `TestTwoWorlds…`, and `TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow`. Neither the simulation nor the gate's model allows this false notice any more.
 
 **Cost.** The open bugs C-slow-settlement and C-slow-chain. With 12 s settlement, a conflict that its chain ignores takes about 12 s.
+The late consumer of a source that builds nothing falls 8 s after the rewind, and not at once.
+
+If no node is low, as the sequencer's is dead and the replicas keep the announced branch, it waits until the chain moves. That is the open bug C-idle-source. In one world the chain has built nothing, and the notice is due.
+In the other it has built the same log again, and the replicas have frozen. The clock stops once they count as frozen, so only a chain with blocks over 2.5 s apart is late by the promises.
+
+## Tests that were replaced
+
+Two unit tests demanded a refutation by nodes that stood still: the last case of `TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt`, and the second half of `TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove`.
+The first now has no block time, like its other cases, and its old scene is in the new test above. Both demand the refutation after 8 s, and none before.

@@ -1,16 +1,17 @@
-# C-announce-ignored: an announcement is acknowledged, and does nothing (open)
+# C-announce-ignored: an announcement is acknowledged, and does nothing (cured in part)
 
 The blocks then fall only once the nodes show the rollback. The argument was that a new announcement looks like a late copy of an old one. An independent review checked each case, and found the last two.
 
 | The announcement | Does the argument hold? |
 |---|---|
-| Its first block proves posted. | No. The others are unposted, and can fall. |
+| Its first block proves posted. | No. **Cured:** the core narrows it to the others, if its last block is on the branch. `TestAnAnnouncementFellsThoseOfItsBlocksThatAreUnposted`. |
 | An invalid block lies on top of its last. | Yes, by the call alone. The promises let it do nothing, as the blocks are "built upon", and the low head is reported in time. |
 | It repeats one whose blocks have since returned. | Yes, by the call alone. But the blocks are no longer "already undone", so by the promises it is proof. |
 | Its last block has fallen before. | As in the row above. `builtUpon` takes that for a sign that the chain has gone back to the first. |
-| Its last block is a rival, no higher than the agreed top. | No. The blocks above the first are those that the rival replaced, and `builtUpon` takes them for newer. |
+| Its last block is a rival, no higher than the agreed top. | The blocks above the first are those that the rival replaced, and `builtUpon` takes them for newer. After a late copy they would be, and the core has never seen the rival. |
 
 Two further words would tell a late copy apart. The sequencer's node, asked after the call, still has the first block, unless it has also restarted behind.
 Or the call could name the latest notice that its sender had seen, which would leave no doubt, but adds to the API.
+The first was not built, as it trades a notice that is in time whenever that node is heard for one that can be false.
 
 **Tests.** Those of its row in the README.

@@ -7,4 +7,7 @@
 **Checked.** An independent review found that this holds only if the header's bloom has the inbox, the event and the chain's ID. Otherwise the header, which its hash vouches for, shows that there is no such batch.
 For a block whose bloom has them, only its receipts tell. No peer has more to say, as one that can read the block records it.
 
+**Narrowed.** A block whose bloom lacks the inbox or the event is now recorded with no receipts: `TestABlockWhoseBloomHasNoBatchNeedsNoReceipts`. A bloom with no bit set is not believed, as some chains keep none.
+The chain's ID is not looked for, so another chain's batch still holds a rollback up.
+
 **Tests.** Those of its row in the README.

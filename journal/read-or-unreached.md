@@ -32,8 +32,9 @@ Each of these can lead to a record that cannot be taken back. The quotations are
 
 | Timer | Leads to | What demands it |
 |---|---|---|
-| 8 s of a low head | a rollback | "That is a rollback, whatever the truth." |
+| 8 s of a low head | a rollback, or the fall of a late consumer | "That is a rollback, whatever the truth." |
 | 3 s in which no validator reaches settlement, or 0.5 s once most of the 10 s are gone | a rollback | "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted", and that rollback's clock does not stop. |
+| 0.7 s for a peer to say which batches it has read | a rollback without its word | A peer that is cut off may not stop the clock either, and a low head has no more. |
 | 1 s before nodes are asked | any notice | A healthy node "has shown every block that was published over 1 s ago". |
 | 50 ms of a rival | a rollback | None. It only delays a notice that is proven. |
 | Four block times of one head | an outage, or an abandon | The definition of *frozen*. |
@@ -57,8 +58,7 @@ In each row the replies are the same in both worlds. Belay says retry and waits.
 | C-announce-ignored | an announcement of blocks that the chain has since built on, or gone back to | it is new | it is a late copy of an old one |
 | C-restart | a low head, or a chain off its posted block, after every validator has restarted | it was so throughout | it rose and fell meanwhile, or settlement's nodes froze |
 
-One row keeps the risk of a false notice, B9. A source's nodes show that it has rewound and built nothing, and a consumer of the dropped log arrives. The promises demand its notice at once,
-"even if the source never rebuilds". But the nodes may have frozen just then, and the source have built the same log again. To wait could take for ever.
+[B9](bug-b9-just-frozen.md), where a source has rewound and built nothing, was at first left as a risk of a false notice. It now waits too.
 
 ## What it costs
 

@@ -103,7 +103,8 @@ guard 'Gate: frozen nodes of settlement bear out a batch' verdict/astray.go 'l.s
 guard 'Gate: any move of settlement is a sign of life' verdict/astray.go 's, MaxLag), s.Since.Add(MaxLag))' 's, MaxLag), s.Since.Add(-3600*MaxLag))' internal/verdict .
 guard 'Gate: frozen nodes of settlement send a chain back' verdict/astray.go 'l.settlementLive(&s.Suspicion)' 'l.ask(&l.AskSettlement, &s.Suspicion, MaxLag)' internal/verdict .
 guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/astray.go 'agreed.dropped(latest.Head())' 'false' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/astray.go ' || s.About != agreed.At(agreed.Posted)' '' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/astray.go 's.About != s.settled.About {' 'false {' internal/verdict .
+guard 'Gate: a move from before a further batch is a sign of life' verdict/astray.go 's.settled.Since.Add(MaxLag)' 's.Since.Add(MaxLag)' internal/verdict .
 guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, astray.Branch)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
 guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/astray.go 'l.strays[:min(1, len(l.strays))]' 'l.strays[:0]' internal/verdict .
 guard 'Gate: a chain is sent back from a rival that it has left' verdict/astray.go '(proven == nil || s.Has(latest.rival(agreed)))' 'proven == nil' internal/verdict .
@@ -117,7 +118,7 @@ guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'a
 guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'isTip).Before(first)' 'isTip).IsZero()' internal/verdict .
 guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go ' || !l.agreed.shown(b.Number)' '' internal/verdict .
 guard 'Gate: a node on a head that has fallen need not move' verdict/rule.go ' || l.agreed.dropped(r.Tip)' '' internal/verdict .
-guard 'Gate: frozen nodes show a chain disobeying' verdict/proof.go ' && nodes.Heard(r, moving)' '' internal/verdict .
+guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unbuilt(agreed, nodes, moving)' 'f.unbuilt(agreed, nodes, w)' internal/verdict .
 
 # The gate: the wait for settlement.
 guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'if l.unposted(&d.Suspicion) &&' 'if (l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
@@ -135,15 +136,22 @@ guard 'Gate: frozen nodes of settlement count as read' verdict/unposted.go ' && 
 guard "Gate: one of settlement's nodes is enough for it to count as read" verdict/unposted.go 'count >= settlement.Agree' 'count >= 1' internal/verdict .
 guard 'Gate: one node of settlement holds up a rollback for ever' verdict/unposted.go 'count >= settlement.Agree' 'count >= len(read)' internal/verdict .
 guard "Gate: settlement's word counts however old it is" verdict/unposted.go 'now.Add(MaxLag-momentAge)' 'now.Add(-time.Hour)' internal/verdict .
-guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.Lasted >= patience' 'patience < 0' internal/verdict .
+guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.Lasted >= max(overdueUnreachedLasts, patience-s.outages)' 'patience < 0' internal/verdict .
 guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go 'if Age(l.listened.looked, now) > MaxLag {' 'if false {' internal/verdict .
-guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.Lasted >= patience' 'outage.Lasted > 0*patience' internal/verdict .
+guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.Lasted >= max(overdueUnreachedLasts, patience-s.outages)' 'outage.Lasted > 0*patience' internal/verdict .
 guard 'Gate: a validator that is cut off declares an outage' verdict/unposted.go 'listened[len(listened)-quorum]' 'listened[len(listened)-1]' internal/verdict .
 guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 'settlement.Seen != nil &&' 'false &&' internal/verdict .
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'else if r.Asked.Sub(s.shown) > MaxLag' 'else if false' internal/verdict .
 guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
 guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.dip && first != d.About.Number' '' internal/verdict .
-guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'left.About, left.newest(settlement.knownAsOf()), fall' 'left.About, fall.Newest, fall' internal/verdict .
+guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'earlier(left.knownAsOf(), settlement.knownAsOf())' 'settlement.knownAsOf()' internal/verdict .
+guard "Gate: a consumer falls that came while settlement's nodes may trail" verdict/unposted.go 'read[len(read)-s.Agree].Add(-MaxLag)' 'read[len(read)-s.Agree]' internal/verdict .
+guard "Gate: a consumer falls that came while the chain's nodes may trail" verdict/drops.go 'd.last.Add(-MaxLag)' 'd.last' internal/verdict .
+guard 'Gate: a consumer that was unread falls with an older rollback' ingest/digest/fallen.go ' || !outlived && c.Spares(b, state.Chain(m.chain), m.header.Block())' '' internal/ingest/digest Moment
+guard 'Gate: new consumers put a fall off for ever' verdict/moment.go 'l.close(first)' '_ = first' internal/verdict .
+guard 'Gate: a block whose fall is due gets new links' ingest/digest/fallen.go 'm.open != nil &&' 'false &&' internal/ingest/digest FallIsDue
+guard 'Gate: a reorganization is recorded as far as a node that lags has it' verdict/rule.go ' && !l.inPart()' '' internal/verdict .
+guard 'Gate: a peer whose clock stood still puts a low head off' verdict/loan.go 'earlier(at, d.whole)); d.since.Before(d.higher) {' 'at); d.since.Before(d.higher) { d.whole = at;' internal/verdict .
 guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
 guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .
 guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(in, l.settlementLive(&l.displaced))' 'l.settlement.Stands(in, l.settlementLive(&l.displaced)) && false' internal/verdict .
@@ -151,7 +159,7 @@ guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !s
 guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(MaxLag-momentAge)' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || c.Pending() || ' '' internal/verdict .
 guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || ' '' internal/verdict .
-guard 'Gate: a proof fells a consumer that came after settlement was read' verdict/rule.go 'settlement.knownAsOf()' 'now' internal/verdict .
+guard 'Gate: a proof fells a consumer that came after settlement was read' verdict/rule.go 'earlier(left.knownAsOf(), settlement.knownAsOf())' 'left.knownAsOf()' internal/verdict .
 guard 'Gate: a consumer that comes during an outage holds its source up' verdict/unposted.go 's.Outage.Lasted < overdueUnreachedLasts' 'true' internal/verdict .
 guard 'Gate: distant settlement is never recorded' verdict/rule.go 'read.distant = true' '' internal/verdict .
 guard 'Gate: one pause makes a node distant' verdict/reading.go 'next.distance = min(' 'next.distance = max(' internal/verdict .
@@ -160,19 +168,19 @@ guard 'Gate: nodes that contradict finality are waited for' verdict/unposted.go 
 guard 'Gate: a low head waits as long as a rival for an outage' verdict/unposted.go 'patience = overdueUnreachedLasts' '' internal/verdict .
 
 # The gate: batches that have been read, and consumers of announced blocks.
-guard 'Gate: a batch stays seen after the log has dropped it' ingest/watch/seen.go '!awaited && state.SettlementDropped(b.in())' '!awaited && false' internal/ingest/watch .
-guard 'Gate: a batch stays seen after the log has replaced a block under it' ingest/watch/seen.go 'b.in()) || !slices.Contains(b.way, top)' 'b.in())' internal/ingest/watch .
-guard 'Gate: a batch stays seen beside an agreed rival' ingest/watch/seen.go 'return agreed.Revision == b.revision && ' 'return false && ' internal/ingest/watch .
-guard "Gate: a reorganization's batch is not seen" ingest/watch/seen.go ' && top != b.replaces' '' internal/ingest/watch .
-guard 'Gate: a batch that was once dropped is not seen again' ingest/watch/seen.go '!awaited && ' '(true || awaited) && ' internal/ingest/watch .
+guard 'Gate: a batch stays seen after the log has dropped it' ingest/watch/seen.go 'slices.ContainsFunc(b.unagreed, undone)' 'undone == nil' internal/ingest/watch .
+guard 'Gate: a batch stays seen after the log has replaced a block under it' ingest/watch/seen.go 'agreed.Revision > b.revision+1' 'false' internal/ingest/watch .
+guard 'Gate: a batch stays seen though a peer is shown a rival' ingest/watch/seen.go ' || b.replaced(*lent, b.shown)' ' || lent == nil' internal/ingest/watch .
+guard "Gate: a reorganization's batch is not seen" ingest/watch/seen.go 'agreed.Revision > b.revision+1' 'agreed.Revision >= b.revision' internal/ingest/watch .
+guard 'Gate: a batch that was once dropped is not seen again' ingest/watch/seen.go '!state.SettlementDropped(in)' 'state != nil' internal/ingest/watch .
 guard 'Gate: a batch is forgotten once its nodes are behind' ingest/watch/seen.go 'slices.ContainsFunc(b.way, r.Replaces)' '!r.Has(b.in())' internal/ingest/watch .
 guard 'Gate: a batch stays seen under a lower rival' ingest/watch/seen.go 'slices.ContainsFunc(b.way, r.Replaces)' 'r.Replaces(b.in())' internal/ingest/watch .
 guard 'Gate: a batch is forgotten as its nodes catch up' ingest/watch/settlement.go 'seen = append(seen, old)' '' internal/ingest/watch .
 guard 'Gate: a batch that is read late is not seen' ingest/watch/settlement.go $'if !news {\n\t\ts.noteSeen(state)' 'if !news {' internal/ingest/watch .
 guard 'Gate: a reorganization is recorded before its blocks are read' ingest/watch/settlement.go 'wanted = len(shown)' '' internal/ingest/watch .
 guard 'Gate: an abandon asks settlement at once' ingest/watch/watcher.go 'verdict.Suspicion{Since: time.Now()}' 'verdict.Suspicion{Since: time.Now().Add(-verdict.MaxLag)}' internal/ingest/watch .
-guard 'Gate: a late consumer is linked to an announced block' ingest/digest/matching.go ' && c.Announced(finding.Block.Number)' ' && false' internal/ingest/digest Announce
-guard 'Gate: a late consumer waits for an announcement that was dropped' ingest/digest/matching.go ' && c.Announced(finding.Block.Number)' '' internal/ingest/digest Announce
+guard 'Gate: a late consumer is linked to an announced block' ingest/digest/fallen.go ' && c.Announced(n)' ' && false' internal/ingest/digest Announce
+guard 'Gate: a late consumer waits for an announcement that was dropped' ingest/digest/fallen.go ' && c.Announced(n)' '' internal/ingest/digest Announce
 guard 'Gate: a late consumer falls under an announced block' ingest/digest/fallen.go 'else if m.cameAfterAnnouncement(source, consumed)' 'else if false' internal/ingest/digest Announce
 guard 'Gate: an early consumer outlives an announced block' ingest/digest/fallen.go 'return announced && ' 'return true || announced && ' internal/ingest/digest Announce
 guard 'Gate: a link is declared to an announced block' safety/declaration.go ' && !source.announced(n)' '' internal/ingest/digest Announce
@@ -182,19 +190,19 @@ guard 'Absent: a posted block refutes though settlement is silent' verdict/proof
 guard 'Absent: a posted block refutes though its chain is off it' verdict/proof.go ' && nodes.Stands(b, moving(nodes))' '' internal/verdict .
 guard "Absent: settlement's next block is not enough" verdict/proof.go 'return settled || ' 'return ' internal/verdict .
 guard 'Absent: a posted block speaks for the height above it' verdict/proof.go 'f.Unbuilt == 0 && b.Number' 'b.Number' internal/verdict .
-guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go '&& c.OnlyPosted(f.Lost)' '&& false' internal/verdict .
-guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go ' || f.dipLasts(agreed, nodes, w)' '' internal/verdict .
+guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go '!c.OnlyPosted(f.Lost) && ' '' internal/verdict .
+guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '&& f.dipLasts(agreed, nodes, w)' '&& false' internal/verdict .
 guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
 guard 'Absent: a low head counts though the others have a new block' verdict/proof.go 'return !nodes.anyNew(agreed, w.Now) && ' 'return ' internal/verdict .
 guard "Absent: one low head is enough though none is the sequencer's" verdict/proof.go 'nodes.deciding(nodes.Agree)' 'nodes.deciding(1)' internal/verdict .
-guard 'Absent: replicas on a fallen branch count though no node has left it' verdict/proof.go 'case left && (' 'case (' internal/verdict .
+guard 'Absent: replicas on a fallen branch count though no node has left it' verdict/proof.go 'case left && ' 'case (left || true) && ' internal/verdict .
 guard 'Absent: replicas on a fallen branch never count' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'false' internal/verdict .
 guard 'Absent: replicas count though they have built on a fallen branch' verdict/proof.go 'agreed.chain.UndoneBy(r.Tip) > 0' 'true' internal/verdict .
 guard 'Absent: a replica that trails shows that the sequencer has left' verdict/proof.go 'nodes.deciding(1).Concur' '(&Nodes{Agree: 1, Readings: nodes.Readings}).Concur' internal/verdict .
 guard 'Absent: any rewound node counts though another has a new block' verdict/proof.go 'nodes.Sequencer || !nodes.anyNew(agreed, w.Now)' 'true' internal/verdict .
 guard "Absent: one replica's new block outweighs the sequencer" verdict/proof.go 'nodes.Sequencer || ' '' internal/verdict .
-guard 'Absent: replicas on an invalid block must move though the sequencer has left it' verdict/proof.go 'f.disobeys(r, agreed) || ' '' internal/verdict .
+guard 'Absent: a further low head begins the wait again' verdict/proof.go 'return lower || ' 'return lower && false || ' internal/verdict .
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
@@ -220,7 +228,7 @@ guard 'Nodes: a frozen one gives evidence' verdict/nodes.go 'return !n.stoodStil
 guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 's.shown.Sub(s.moved) <= MaxLag' 'true' internal/verdict .
 guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'r.Asked.Sub(d.since) >= dipLasts' 'true' internal/verdict .
 guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
-guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'unwatched <= maxUnwatched' 'unwatched >= 0' internal/verdict .
+guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'gap-r.Answered.Sub(r.Asked) <= maxUnwatched' 'gap >= 0' internal/verdict .
 guard 'Nodes: one that never showed a block can roll it back' verdict/reading.go ' && r.hadShown(agreed, d.to+1)' '' internal/verdict .
 guard "Nodes: only one's own sight of the sequencer's head counts" verdict/reading.go 'agreed.chain.ShownBy(r.Node, number)' 'false' internal/verdict .
 guard 'Nodes: a block under a head that is not agreed was never shown' verdict/reading.go 'return max(peak, latest)' 'return max(0*peak, latest)' internal/verdict .

@@ -1,0 +1,8 @@
+# Two false notices from a sign that was too old
+
+| Bug | How it showed | Cause | Cure | Test |
+|---|---|---|---|---|
+| B-denied-while-behind | A story failed once on a busy machine. A batch that was only off by one displaced sound blocks. | A node's word that it lacks a header counted once the node had caught up, though it was given while the node was behind. | It counts only if the node was asked after it had been seen to catch up. | `TestNoFalseNoticeByWhatANodeDeniedBeforeItCaughtUp` |
+| B-sent-back-too-high | History 21103 of the gate's model. A chain was told to rebuild on a block that it had posted from behind frozen nodes. | When a further batch had landed, the nodes had to have moved since the rival was seen. They had, and had then frozen. | They must move after that batch. | `TestAChainIsSentBackToALaterHeadOnlyIfItsNodesHaveMovedSinceThatWasPosted` |
+
+**Cost.** The first notice is a poll later. The second waits for the chain's next block, which is the open bug C13-further-batch if the chain is slow.

@@ -1,0 +1,23 @@
+# C-restart: a restart or a pause begins a wait again (cured in part)
+
+**Cause.** All that the gate has watched is in memory, and is timed by the process's own clock.
+
+| How it showed | Cure | Test |
+|---|---|---|
+| After every validator restarted, checks got retry until settlement's next block, as nobody knew whether its nodes were frozen. With a missed slot, recovery took 23 s. | Each validator notes when each node last moved, by the clock that counts from the machine's boot. See [`moves.go`](../internal/validator/moves.go). | `TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved`, and the scene `restart-missed-slot` |
+| A voter that was paused for 1.2 s in every 6 never found settlement unreached. | The time for which it has listened adds up across pauses. | `TestAttackLateShortPausesPutOffAnOutage` |
+
+**Cost.** A small file, `moves`, is written to the data folder twice a second, and never synced. It may be deleted. The simulation takes every start for a reboot, so it does not test the note.
+
+## Still open
+
+| What is late | Why |
+|---|---|
+| A low head, if nobody watched it for over 1.25 s. | Two worlds: it stayed low, or it rose and fell meanwhile. |
+| Checks after every machine has rebooted. | Two worlds: settlement's nodes are between blocks, or frozen. |
+| An outage, for a voter that never runs for a whole second. | A healthy node may take that long to answer. |
+| A sending back or a conflict, if no validator has run throughout the wait for settlement's next block. | **A cure is left to try:** record the branch, with the head that settlement showed a second after it was seen. Any later head is then the sign of life, for anyone. |
+
+## Tests that were replaced
+
+`TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen` demanded retry after a restart of every voter. It now deletes their notes first, as a reboot makes them useless, and asserts the same.
