@@ -27,3 +27,14 @@ They are in `test/stories/gate_second_attack_test.go`, `gate_second_attack_timed
 - A low head beside a replica that makes up blocks, or while settlement keeps reorganizing.
 - A chain that keeps replacing a new consumer, to put another's rollback off.
 - `abandon_after`, when the only voter that hears the chain is cut off from the leader.
+
+## What an attack on the cures found
+
+The tests are in `test/stories/gate_third_attack_test.go`.
+
+| Bug | The cause |
+|---|---|
+| B-shared-dip-narrowed | A low head is shared as an announcement, and an announcement is narrowed to its unposted blocks. But a head that is below the settled one shows no rollback at all. |
+| B-low-head-rose | A short pause is still forgiven, unless a peer saw the node higher. A drop that is proven before that word comes is not looked at again. |
+| B-announce-taken-back | Only a validator's memory says that the chain went back with no rival. |
+| C-announcement-stays | Such an announcement is held, and no record withdraws it. |
