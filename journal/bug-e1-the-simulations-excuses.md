@@ -16,8 +16,9 @@ If so the run is counted under that bug's name, never as clean, and goes on. It 
 | C13-waits-in-a-row | that a wrong message's source has dropped more blocks since | as if the cause had come then |
 | A21 | a restored cluster's block that needs a dead chain's logs | never, for that chain and those that wait for it |
 
-A false notice is put down to B9 only if it is true but for a log that reappeared behind frozen nodes. It is put down to B13-held-notice only if its record was proposed before the blocks that make it false were built,
-and those are on consumers that it rightly fells. One more case is counted apart, though the promises allow it: with settlement unreached, a block falls whose batch only validators had read that are now dead or cut off.
+A false notice is put down to B13-held-notice only if its record was proposed before the blocks that make it false were built, and those are on consumers that it rightly fells.
+Two more cases are counted apart, though the promises allow them, as a sound block falls. With settlement unreached, a block falls whose batch only validators had read that are now dead or cut off.
+And the consumer of a log falls that has reappeared behind nodes which have been frozen on a low head for 8 s. That is what is left of [B9](bug-b9-just-frozen.md).
 No wrong answer to a check is put down to anything.
 
 **The judge is stricter in two more ways.** The cascade's clock no longer stops for every chain once one meets A21. And a voter that has not rejoined in 15 s, beside a quorum, fails the run.
