@@ -10,18 +10,24 @@ They are in `test/stories/gate_second_attack_test.go`, `gate_second_attack_timed
 | B-seen-by-another | The same, when only another voter had read the batch, and settlement's node restarted behind. | Peers are asked which batches they have read only while settlement is unreached, and never for an abandon. | They are asked before every fall and abandon. One that does not answer in 0.7 s counts as cut off. |
 | B-undigested-consumer | A sound consumer fell. | The core refuses a fall that would name a newer consumer, but knows only those that are digested. `fellUnder` fells the others afterwards. | See [its file](bug-b-consumer-after-batch.md). |
 | B-consumer-after-return | The same. | A drop takes the blocks as of now, on replies that may be a second old, from nodes that may trail by another. | The same. |
-| B-announce-taken-back | Announced blocks fell, though their chain had gone back to them. | That a chain has gone back is recorded nowhere. `wentBackTo` only holds one validator back, while it hears the sequencer's node on a rival. One that does not hear the chain races the others. | If `agree` nodes show that, a record narrows the announcement. It also waits while the sequencer's node is back on its blocks after 7 s, or is on a branch that it may not mean. |
+| B-announce-taken-back | Announced blocks fell, though their chain had gone back to them. | That a chain has gone back is recorded nowhere. `wentBackTo` only holds one validator back, while it hears the sequencer's node on a rival. One that does not hear the chain races the others. | If `agree` nodes show that, a record narrows the announcement. If the sequencer's node is back on its blocks after 3 s, it becomes a doubt, which fells nothing. It also waits while that node is on a branch that it may not mean. |
 | C-liar-holds-announcement | A true announcement was never reported. | That one node is enough for the hold, but not for the rollback that would end it. | The hold ends if the replicas have not followed within a second. |
-| B-low-head-rose | A low head that had risen was reported. | A break of 1.25 s is forgiven. That a peer saw the node higher is passed on only with a dip that it watches now, to the same height. | Each validator tells of all the higher heads that it has lately seen. That outweighs only a watch that had a break, so a peer whose clock stood still puts nothing off (C-stopped-clock, which the model and the simulation found). |
-| B-valid-while-a-drop-waits | A check was valid 11.5 s after a rollback. | A low head that is proven is known only to those who watched it, until it falls. | If it has not fallen after 9.4 s, it is recorded as an announcement. |
+| B-low-head-rose | A low head that had risen was reported. | A break of 1.25 s is forgiven. That a peer saw the node higher is passed on only with a dip that it watches now, to the same height. | A pause of half a second breaks a validator's watch, and only a peer's can bridge it. Each also tells of all the higher heads that it has lately seen. That outweighs only a watch that had a break, so a peer whose clock stood still puts nothing off (C-stopped-clock, which the model and the simulation found). |
+| B-valid-while-a-drop-waits | A check was valid 11.5 s after a rollback. | A low head that is proven is known only to those who watched it, until it falls. | If it has not fallen after 9.4 s, it is recorded as a doubt. |
 | C-flapping-settlement | A rollback was never reported. | Nodes that answered within a second of each other count as reached, which begins the 3 s again. To be read they must answer twice. | Outages of half a second or more add up. |
 | C-low-on-a-rival | The same. | A head counts as low only if it is an agreed block. | Any head counts that is lower than one which the node had shown. |
 | C-announce-stale-batch | The same. | An announcement of posted blocks is dropped at once, though settlement's nodes may trail. | The call first waits up to 4 s for settlement to be read. |
 
 It also read that an abandon went through though a voter heard the chain, if that voter was cut off from the one that was called. The voters between them now say so.
 
-**Cost.** A fall takes a round of requests to the peers, within its second of waiting. An announcement of posted blocks takes a second longer. A node of settlement that hangs is found up to a quarter of a second later.
-`Announce` has a new optional field, and `/word` another form.
+The review then attacked these cures. A low head that was recorded as an announcement felled sound blocks above a late batch (B-shared-dip-narrowed), a restart forgot that a chain had gone back, and a lone voter still missed a rise.
+The table has the cures as they then became. The tests are in `gate_third_attack_test.go`.
+
+**One bug is left, C-announcement-stays.** A doubt lasts until its chain builds or posts, so an idle chain's blocks get retry though every node has them again.
+In the other world the announcement is true, the replicas keep the old branch, and the sequencer's node lies. To end the doubt would then be a wrong answer.
+
+**Cost.** A lone voter that is paused for half a second times a low head afresh (C-restart). A fall takes a round of requests to the peers, within its second of waiting. An announcement of posted blocks takes a second longer. A node of settlement that hangs is found up to a quarter of a second later.
+`Announce` has two new optional fields, and `/word` another form.
 
 ## What held
 

@@ -13,7 +13,7 @@
 
 | What is late | Why |
 |---|---|
-| A low head, if nobody watched it for over 1.25 s. | Two worlds: it stayed low, or it rose and fell meanwhile. |
+| A low head, if nobody watched it for over 1.25 s, or all who did were paused for 0.5 s. | Two worlds: it stayed low, or it rose and fell meanwhile. |
 | Checks after every machine has rebooted. | Two worlds: settlement's nodes are between blocks, or frozen. |
 | An outage, for a voter that never runs for a whole second. | A healthy node may take that long to answer. |
 | A sending back or a conflict, if no validator has run throughout the wait for settlement's next block. | **A cure is left to try:** record the branch, with the head that settlement showed a second after it was seen. Any later head is then the sign of life, for anyone. |
@@ -21,3 +21,4 @@
 ## Tests that were replaced
 
 `TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen` demanded retry after a restart of every voter. It now deletes their notes first, as a reboot makes them useless, and asserts the same.
+`TestAttackAnAbandonedChainsFrozenNodeAnswersAgain` does so too. With its note the validator knows that the node is not frozen, and rightly takes the chain to have returned.

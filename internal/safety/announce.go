@@ -16,7 +16,7 @@ import (
 const maxWaitingAnnouncements = 64
 
 func (a *Announce) apply(t *step) error {
-	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest}
+	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest, Doubt: a.Doubt}
 	if int(a.Chain) < len(t.chains) {
 		if a.Was != (api.Block{}) {
 			return t.chains[a.Chain].narrow(Rewind{Chain: a.Chain, First: a.Was, Last: a.Last}, r.bare())
@@ -36,9 +36,9 @@ func (a *Announce) apply(t *step) error {
 	return nil
 }
 
-// narrow puts some of an announcement's blocks in the place of all.
+// narrow puts some of an announcement's blocks in the place of all, or a doubt in its place.
 func (c *chain) narrow(was, rest Rewind) error {
-	if !slices.Contains(c.waiting, was) || !c.has(rest.First) || rest.First.Number <= was.First.Number || rest.First.Number > rest.Last.Number {
+	if !slices.Contains(c.waiting, was) || !c.has(rest.First) || rest == was || rest.First.Number < was.First.Number || rest.First.Number > rest.Last.Number {
 		return ErrStale
 	}
 	c.Revision++ // A Rewind may be on its way.
@@ -48,9 +48,9 @@ func (c *chain) narrow(was, rest Rewind) error {
 	return nil
 }
 
-// unposted narrows an announcement to its blocks that are not posted, if the branch shows which those are.
+// unposted narrows an announcement to its blocks that are not posted, if the branch shows which those are. A low head under a posted block shows nothing.
 func (c *chain) unposted(r Rewind) Rewind {
-	if r.First.Number <= c.Posted && r.Last.Number > c.Posted && c.has(r.Last) {
+	if !r.Doubt && r.First.Number <= c.Posted && r.Last.Number > c.Posted && c.has(r.Last) {
 		r.First = c.at(c.Posted + 1).Block
 	}
 	return r
@@ -70,6 +70,10 @@ func (t *step) reviewAnnouncements() {
 				}
 				if rest := c.unposted(r); rest != r && !c.needless(&rest) && !slices.Contains(c.waiting, rest) {
 					c.waiting = append(c.waiting, rest)
+				}
+			case r.Doubt:
+				if !c.has(r.First) {
+					c.stopWaiting(r)
 				}
 			case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
 				c.keep(r)

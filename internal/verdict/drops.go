@@ -110,6 +110,9 @@ func (l *look) announced() *safety.Rewind {
 	l.announcements = nil
 	var ready *safety.Rewind
 	for _, r := range c.Announcements() {
+		if r.Doubt {
+			continue
+		}
 		a := &awaited{Rewind: r, wait: Suspicion{About: r.First, Since: l.now}}
 		if k := slices.IndexFunc(known, func(a *awaited) bool { return a.Rewind == r }); k >= 0 {
 			a = known[k]
@@ -133,19 +136,29 @@ func (l *look) builtOn(a safety.Rewind, r *Reading) (height uint64, built bool) 
 }
 
 // takenBack returns the record that narrows an announcement, if the nodes concur on such a block. Every validator must learn of that, as any may fell the blocks.
+// If the sequencer's node is only back on those blocks, it may be lying. The announcement then becomes a doubt, unless it falls while it is still recent.
 func (l *look) takenBack() *safety.Announce {
 	for _, a := range l.announcements {
 		height, built := l.nodes.highest(Lately(l.now), func(r *Reading) (uint64, bool) { return l.builtOn(a.Rewind, r) })
-		if built && l.agreed.Has(a.Last) {
+		switch {
+		case built && l.agreed.Has(a.Last):
 			return &safety.Announce{Chain: a.Chain, Was: a.First, First: l.agreed.At(height), Last: a.Last}
+		case l.now.Sub(a.wait.Since) > doubtAfter && l.isBack(a):
+			return &safety.Announce{Chain: a.Chain, Was: a.First, First: a.First, Last: a.Last, Doubt: true}
 		}
 	}
 	return nil
 }
 
+// isBack reports whether the sequencer's node has left an announcement's first block, and has it again.
+func (l *look) isBack(a *awaited) bool {
+	return a.left && l.agreed.Has(a.First) && l.nodes.deciding(l.nodes.Agree).Stands(a.First, Lately(l.now))
+}
+
 // mayBeTakenBack reports whether an announcement must wait for the nodes.
 func (l *look) mayBeTakenBack(a *awaited) bool {
 	w, deciding := Lately(l.now), l.nodes.deciding(l.nodes.Agree)
+	a.left = a.left || deciding.Concur(w, func(r *Reading) bool { return !r.Has(a.First) })
 	built := func(r *Reading) bool { _, built := l.builtOn(a.Rewind, r); return built }
 	switch {
 	case l.nodes.Concur(w, built):
@@ -162,17 +175,15 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 	if own := l.nodes.Readings[0]; unseen && (l.nodes.Sequencer || len(l.nodes.Readings) == 1) && l.nodes.Heard(own, w) && own.Has(l.agreed.At(l.agreed.Top)) && !own.Has(a.Last) {
 		return true
 	}
-	// An old announcement says nothing of the last 10 s, in which the chain may have been on its blocks again.
-	a.left = a.left || deciding.Concur(w, func(r *Reading) bool { return !r.Has(a.First) })
-	old := l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First)
-	return old && (l.nodes.Silent(w) || a.left && deciding.Stands(a.First, w))
+	// An old announcement says nothing of the last 10 s, in which the chain may have gone back unheard.
+	return l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First) && l.nodes.Silent(w)
 }
 
-// longLow returns an announcement of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.
+// longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.
 func (l *look) longLow() *safety.Announce {
 	for _, d := range l.drops {
 		if d.dip && l.now.Sub(d.Since) > shareDipAfter && d.About.Number <= l.agreed.Live && !l.agreed.chain.InDoubt(d.About.Number) {
-			return &safety.Announce{Chain: uint32(l.index), First: d.About, Last: l.agreed.At(l.agreed.Top), Newest: l.state.Newest()}
+			return &safety.Announce{Chain: uint32(l.index), First: d.About, Last: l.agreed.At(l.agreed.Top), Newest: l.state.Newest(), Doubt: true}
 		}
 	}
 	return nil

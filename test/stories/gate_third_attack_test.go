@@ -13,9 +13,6 @@ import (
 // A drops nothing, and its sequencer's node stays two blocks lower. A1 is posted within those 8 s, in a block that is slow to be read.
 // So that node is below the settled head, and shows no rollback.
 func TestAttackALowHeadUnderABatchThatIsReadLateFellsNoBlockAboveThat(t *testing.T) {
-	if known.Bug(t, "B-shared-dip-narrowed", `sound B1 is invalid for ever`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	a1 := n.A.Add(hello)
 	_, b1 := n.pair()
@@ -32,9 +29,6 @@ func TestAttackALowHeadUnderABatchThatIsReadLateFellsNoBlockAboveThat(t *testing
 
 // A never drops A1. Its sequencer's node is a block lower for 7.5 s, and catches up for a moment while the only voter is paused.
 func TestAttackALowHeadRoseWhileTheOnlyVoterWasBrieflyPaused(t *testing.T) {
-	if known.Bug(t, "B-low-head-rose", `sound B1 is invalid for ever`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
@@ -64,9 +58,6 @@ func takenBackLongAgo(t *testing.T) (v *node, b1 *block, release func()) {
 }
 
 func TestAttackAnAnnouncementThatWasTakenBackFellsNothingAfterARestart(t *testing.T) {
-	if known.Bug(t, "B-announce-taken-back", `sound B1 is invalid for ever`) {
-		return
-	}
 	v, b1, release := takenBackLongAgo(t)
 	v.kill()
 	release()

@@ -238,7 +238,7 @@ func TestAttackAnAbandonedChainsFrozenNodeAnswersAgain(t *testing.T) {
 	v.follows(n.A).BlockTime = 12 * time.Second
 	v.start().shows("cross-unsafe", n.A.Add(hello))
 	v.abandonsOnceSilent(n.A)
-	v.kill()
+	v.reboot()
 	a2 := n.A.Add(hello)
 	v.endpoints[n.A].Heal()
 	v.start().hears(n.A)
