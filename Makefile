@@ -18,6 +18,7 @@ test: needs lint examples/viem/node_modules contracts/node_modules clients/types
 	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v '/test/stories$$')
 	scripts/stories.sh -race -tags $(TAGS),twoworlds -timeout 90m
 	go -C tools/image test ./...
+	go -C audit test ./rules
 	spec/check.sh --quick
 	$(MAKE) audit AUDIT=-short
 	$(MAKE) timed

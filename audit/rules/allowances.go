@@ -149,9 +149,10 @@ func hears(s *record.Status, chain record.ChainID) bool {
 // beforeReturn gives the last instant of a chain's abandon, if the validator had not yet heard it return, and otherwise Never.
 //
 // "Until it returns the abandon goes on." A node is healthy "for a validator" only while it is "heard by that validator".
+// The validator's own status says when that was, so it is believed only for as long as recovery may take.
 func (e *evidence) beforeReturn(chain record.ChainID, call record.Call) record.Time {
 	for _, back := range e.comebacks {
-		if back.chain == chain && back.at < call.Sent && call.Sent < back.heard[call.Validator] {
+		if back.chain == chain && back.at < call.Sent && call.Sent < min(back.heard[call.Validator], back.at+recoveryBound) {
 			return back.at
 		}
 	}
@@ -278,6 +279,9 @@ func (e *evidence) gatherFetches() {
 // refetches tells whether a check got retry while the validator first fetched a block that it had lost.
 //
 // "A log that has left the index is fetched again from a peer or a node, and gets retry meanwhile."
+// A check of several blocks does not say which was lacking. It is excused only until the validator has had time to rejoin and recover.
 func (e *evidence) refetches(c *record.Check) bool {
-	return slices.ContainsFunc(e.lacking(c), func(f fetch) bool { return e.fetches[f] == 0 || c.Sent < e.fetches[f]+settleTime })
+	return slices.ContainsFunc(e.lacking(c), func(f fetch) bool {
+		return c.Sent < cmp.Or(e.fetches[f], f.restart.Sent+rejoinBound+recoveryBound)+settleTime
+	})
 }
