@@ -18,6 +18,7 @@ const (
 	bugSlowChain       = "C-slow-chain"
 	bugRestart         = "C-restart"
 	bugWaitsInARow     = "C13-waits-in-a-row"
+	bugFurtherBatch    = "C13-further-batch"
 	bugSettlementHangs = "C-settlement-hangs"
 	bugStoppedClock    = "C-stopped-clock"
 )
@@ -51,7 +52,10 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 		s.explain(bugRestart, v.timeFromScratch(w))
 		s.delayed = bugRestart
 	}
-	if w.behind != "" {
+	if s.posted.treeBlock != nil && s.posted != w.posted {
+		w.behind, s.further = bugFurtherBatch, true
+	}
+	if s.posted, w.sign[ofChain] = w.posted, w.sign[ofChain] || s.further; w.behind != "" {
 		s.explain(w.behind, timeToConclude)
 		s.since, s.delayed = v.now, w.behind
 	}
@@ -139,7 +143,7 @@ func (m *model) lateBy(clock *causeClock, w wait) (bug string) {
 	}
 	idle := func(v *validator) bool {
 		s := clock.stints[v]
-		return w.able(v) && s.lasted > max(s.explained, v.timeFromScratch(w))
+		return w.able(v) && s.lasted > max(s.explained, s.resumed+v.timeFromScratch(w))
 	}
 	if slices.ContainsFunc(m.validators, idle) {
 		return ""

@@ -27,8 +27,15 @@ type wait struct {
 	// block the gate waits for. behind is the bug, if any, by which the cause waits for another's record.
 	sign   [2]bool
 	behind string
+	posted postedBlock
 	// unposted is set if the record needs the word that some blocks are unposted.
 	unposted bool
+}
+
+// postedBlock is the one for whose sake a record is due, if any. final is the finalized height, once that has passed the chain's rival.
+type postedBlock struct {
+	*treeBlock
+	final uint64
 }
 
 type causeClock struct {
@@ -58,6 +65,10 @@ type stint struct {
 	// delayed is the bug, if any, by which its wait for a next block began late. awaitsChain is set while it waits for the chain's.
 	delayed     string
 	awaitsChain bool
+	// posted is as in its last wait, and further is set once that has changed. It had lasted for resumed at its last break.
+	posted  postedBlock
+	further bool
+	resumed time.Duration
 	// settlement is whether any validator reached that at last.
 	settlement bool
 }
@@ -96,7 +107,9 @@ func (v *validator) serveStint(clock *causeClock, w wait) {
 		s = &stint{since: v.now}
 		clock.stints[v] = s
 	}
-	v.explainLateness(s, w, clock)
+	if v.explainLateness(s, w, clock); v.now.Sub(s.last) > MaxLag {
+		s.resumed = s.lasted
+	}
 	s.lasted, s.last = s.lasted+step, v.now
 }
 
@@ -167,7 +180,7 @@ func (m *model) needingSettlementFor(b api.Block, able func(*validator) bool) fu
 func (m *model) checkFalls() {
 	agreed, settled := AgreedChain(m.state.Chain(0)), m.settlement.settled
 	if first, any := firstReplaced(agreed, agreed.Final+1, settled); any {
-		w := wait{limit: cascadeTime + m.leftWait(first.Number), able: reachesSettlement}
+		w := wait{limit: cascadeTime + m.leftWait(first.Number), able: reachesSettlement, posted: postedBlock{settled.at(first.Number), 0}}
 		w.sign[ofSettlement] = !m.published.holds(settled.at(first.Number).Block()) || !m.anyValidator(reachesChain)
 		m.await(cause{"a conflict", first}, w)
 	}
@@ -231,7 +244,7 @@ func (m *model) checkAstray() {
 	if agreed.Owed != nil && m.published.holds(agreed.Owed.FirstReplaced) || agreed.Has(rival.Block()) && rival.Number <= agreed.Live {
 		return // It has been told, or will be when that block falls.
 	}
-	w := wait{limit: cascadeTime + m.leftWait(rival.Number), able: reachesBoth, sign: [2]bool{ofSettlement: true}}
+	w := wait{limit: cascadeTime + m.leftWait(rival.Number), able: reachesBoth, sign: [2]bool{ofSettlement: true}, posted: postedBlock{settled, max(agreed.Final, rival.Number)}}
 	w.sign[ofChain] = agreed.dropped(m.published.Block())
 	if _, displaced := firstReplaced(agreed, agreed.Final+1, settled); displaced {
 		w.behind = bugWaitsInARow
@@ -294,7 +307,7 @@ func (m *model) waitToRefute(c *consumer, compared *treeBlock) wait {
 	if !m.published.holds(m.settlement.settled.Block()) {
 		w.sign[ofSettlement] = true
 	}
-	if live := source.At(min(n, source.Height(api.LocalUnsafe))); !m.canonical().holds(live.Block) {
+	if live := source.At(min(n, source.Height(api.LocalUnsafe))); !m.canonical().holds(live.Block) || compared.Number < n && !m.published.holds(live.Block) {
 		w.behind = bugWaitsInARow
 	}
 	return w
