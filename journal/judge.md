@@ -57,7 +57,7 @@ In one place it is stricter than promised: an abandon, or a block taken for unpo
 ## Readings of the promises
 - While a chain has truly gone back to blocks that a notice undid, their logs are retry, and never invalid. Abandoned logs may be invalid.
 - An announced rollback's clock starts when the announcement is acknowledged. Before any announcement or rival block, it runs only while the sequencer's node shows the rewind.
-- "A block that has waited 8 s for a source is retry" does not say from when. The judge demands it 10 s after the block could be seen, and from 8 s leaves such checks out of the timings.
+- "A block that has waited 8 s for a source is retry" does not say from when. The judge demands it 8 s after the block could be seen, and from then leaves such checks out of the timings.
 - A conflict's clock, like any rollback's, stops while its chain's nodes are out of reach. It does not stop because they will not serve the posted blocks.
 - A check at local-unsafe "rests on" a rollback that makes its block invalid, so it too is never valid after 10 s.
 - A flood may not take the sequencers' p99 over 50 ms. That is demanded only if the same run keeps it outside floods.

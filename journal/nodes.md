@@ -92,7 +92,7 @@ settlement, with 1 to 5 nodes each and blocks 250 ms to 12 s apart. The chain re
 reorganizes. Nodes trail, die, freeze, restart behind and lie in turn. Two or three validators pause, with or without their clocks, and restart. One record in five that
 would give a notice is held up, often while the world is made ten times as busy. The four invariants are at the top of that file, and come from the promises.
 
-`make test` runs 40 histories: about 5 s of one core, or 15 s of two with the race detector. It fails if any of 18 paths is not reached.
+`make test` runs 48 histories: about 5 s of one core, or 15 s of two with the race detector. It fails if any of 18 paths is not reached.
 
     go test ./internal/verdict -run GateAgrees -v -histories 3000
     go test ./internal/verdict -run GateAgrees -histories 1 -seed 2651 -trace
@@ -126,8 +126,9 @@ In neither of the first two was anything final too soon, or a made-up block agre
 Earlier runs found a false halt, a false refutation, a rollback that was never reported and three ways to miss a cascade's clock.
 They are mended, and [Testing](../docs/testing.md#in-belay-by-the-model-of-the-gate) lists five with their tests.
 
-### What is counted, and not failed
+### What was counted, and not failed
 
+None of this passes any more: see [how the model now reports an open bug](bug-e1-the-other-judges.md).
 In each of these the replies are the same in two worlds, until it is too late. Each is a breach of the promises as written. The counts are from the 3,000 at 1e435af.
 
 | Belay | In the other world | Times |
