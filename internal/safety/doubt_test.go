@@ -1,0 +1,63 @@
+package safety
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// announcedThree has a chain of three blocks, all of which are announced.
+func announcedThree(t *testing.T) (s *twoChains, first Announce) {
+	s = newTwoChains(t)
+	s.apply(s.next(0, 3))
+	first = Announce{First: s.block(0, 1), Last: s.block(0, 3)}
+	s.apply(new(first))
+	return s, first
+}
+
+func (s *twoChains) wantWaiting(when string, want ...Rewind) {
+	s.Helper()
+	restored, err := Restore(s.state.Checkpoint())
+	if got := s.state.Chain(0).Announcements(); err != nil || !slices.Equal(got, want) || !slices.Equal(restored.Chain(0).Announcements(), want) {
+		s.Errorf("%s, these wait: %+v. Its checkpoint gives %v", when, got, err)
+	}
+}
+
+func TestAnAnnouncementThatHasBeenNarrowedDoesNotFallWhole(t *testing.T) {
+	for name, rest := range map[string]func(*twoChains) Rewind{
+		"to later blocks": func(s *twoChains) Rewind { return Rewind{First: s.block(0, 2), Last: s.block(0, 3)} },
+		"to a doubt":      func(s *twoChains) Rewind { return Rewind{First: s.block(0, 1), Last: s.block(0, 3), Doubt: true} },
+	} {
+		s, a := announcedThree(t)
+		held, want := &Rewind{First: a.First, Last: a.Last, Newest: s.state.Newest(), Basis: new(s.state.Basis(0))}, rest(s)
+		narrowing := &Announce{Was: a.First, First: want.First, Last: want.Last, Doubt: want.Doubt}
+		s.apply(narrowing)
+		s.wantWaiting(name, want)
+		for _, late := range []Record{held, narrowing} {
+			if _, err := s.state.Apply(late); !errors.Is(err, ErrStale) {
+				t.Errorf("%s, a late %T gives %v", name, late, err)
+			}
+		}
+	}
+}
+
+func TestADoubtEndsWithItsCauseAndFellsNothing(t *testing.T) {
+	for name, end := range map[string]func(*twoChains) Record{
+		"they are built upon": func(s *twoChains) Record { return s.next(0, 1) },
+		"they fall":           func(s *twoChains) Record { return &Fall{First: s.block(0, 1), Newest: s.state.Newest()} },
+		"the first is posted": func(s *twoChains) Record {
+			batch := Batch{First: 1, Parent: s.block(0, 0).Hash, Hashes: []common.Hash{s.block(0, 1).Hash}}
+			return &Settlement{Blocks: []SettlementBlock{{Hash: common.Hash{9}, Batches: []Batch{batch}}}}
+		},
+	} {
+		s, a := announcedThree(t)
+		s.apply(&Announce{Was: a.First, First: a.First, Last: a.Last, Doubt: true})
+		if _, err := s.state.Apply(&Rewind{First: a.First, Last: a.Last, Doubt: true}); err == nil || !s.state.Chain(0).InDoubt(1) {
+			t.Fatal("it fells its blocks, or they are not in doubt")
+		}
+		s.apply(end(s))
+		s.wantWaiting("once " + name)
+	}
+}
