@@ -34,6 +34,6 @@ A restore may have a voter that is left running or paused, wall clocks that are 
 
 - The judge took a doomed batch for skipped once 10 s had gone, and then called the late notice of its conflict false. It now waits while a listed bug explains the delay, and counts that bug if the notice comes.
 - With small horizons a record has 5 headers, but records come at their real pace. A restored cluster then could not read 400 blocks in 20 s, which stand for 160,000 real ones (seeds 6001519 and 6002863 at ec86ea0).
-  From a restore on, a record has a thirtieth of the longest chain, or 5.
+  From a restore on, a record has a twelfth of the longest chain, or 5.
 - After a restore the cascade's clock ran from the confirmation, but nothing was rolled back then. Now that something is, a chain must be told within 10 s of when the chains have been read, as the promises say.
 - A status that was asked for before a restore began is no longer held to what a restored cluster may show.

@@ -21,11 +21,11 @@ func (w *world) drawHorizons() {
 	}
 }
 
-// fitHorizonToBacklog keeps what a restored cluster must read again within some dozens of records. Their pace is not scaled down
+// fitHorizonToBacklog keeps what a restored cluster must read again within a dozen records. Their pace is not scaled down
 // with their size, so five headers at a time would make a minute of a quick chain take as long as half a day of it really does.
 func (w *world) fitHorizonToBacklog() {
 	for _, c := range w.chains {
-		*sched.BlocksReadAtOnce = max(*sched.BlocksReadAtOnce, c.head.Number/30)
+		*sched.BlocksReadAtOnce = max(*sched.BlocksReadAtOnce, c.head.Number/12)
 	}
 }
 
