@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // In each of these stories all nodes of a source have only just frozen, and B1 is sound. Each has a twin with the same replies, in which a notice is due
@@ -69,6 +70,17 @@ func TestTwoWorldsASlowChainFrozeBeforeItFollowedABatchThatIsDropped(t *testing.
 }
 
 func TestTwoWorldsASourceFrozeAsItRewoundAndHasBuiltTheSameLog(t *testing.T) {
+	freezesAsItRewinds(t, 4*time.Second)
+}
+
+func TestTwoWorldsASourceFrozeForLongAsItRewoundAndHasBuiltTheSameLog(t *testing.T) {
+	if known.Bug(t, "B9", `sound B1 is invalid for ever`) {
+		return
+	}
+	freezesAsItRewinds(t, 12*time.Second)
+}
+
+func freezesAsItRewinds(t *testing.T, lasts time.Duration) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.A).BlockTime = 2 * time.Second
@@ -79,7 +91,7 @@ func TestTwoWorldsASourceFrozeAsItRewoundAndHasBuiltTheSameLog(t *testing.T) {
 	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
 	v.told("rollback A1: A0")
 	b1 := n.B.Add(consume(n.A.Add(hello).Message(0)))
-	v.outlasts(4*time.Second, b1)
+	v.outlasts(lasts, b1)
 	v.endpoints[n.A].Lag(nil)
 	v.shows("cross-unsafe", b1)
 }

@@ -14,7 +14,10 @@ func TestARestoreAddsAChainThatItIsToldToSkip(t *testing.T) {
 	a1 := n.A.Add(hello)
 	n.S.Finalize(n.S.Add(post(a1)))
 	v.start()
-	waitFor(t, "A1's batch to be passed", func() bool { final := v.status().Settlement.Finalized; return final != nil && *final == n.S.Head().Block })
+	waitFor(t, "A1's batch to be passed", func() bool {
+		final := v.status().Settlement.Finalized
+		return final != nil && *final == n.S.Head().Block
+	})
 	v.saveBackup(backup)
 	b1 := n.B.Add(consume(a1.Message(0)))
 	n.S.Finalize(n.S.Add(post(b1)))
