@@ -34,6 +34,8 @@ type HealthOptions struct {
 	Logger  *slog.Logger
 	// Overloaded, if set before Run, says whether clients are offering this validator more than it can do.
 	Overloaded func() bool
+	// Caught, unless nil, returns the lies that this validator has lately caught nodes in.
+	Caught func() []Lie
 }
 
 // Health is one validator's view of the others.
@@ -54,6 +56,7 @@ type standing struct {
 	place, workers                int
 	peers                         []string
 	disputed, resting, overloaded bool
+	lies                          []Lie
 }
 
 // NewHealth returns a view with no peers yet, which answers their beats.
@@ -126,6 +129,9 @@ func (p *Health) survey() {
 			differ++
 		case unknown:
 		}
+	}
+	if p.Caught != nil {
+		s.lies = firstLies(p.Caught())
 	}
 	s.overloaded = p.Overloaded != nil && p.Overloaded()
 	// Only a minority may give up its share, or a flood could push all the work onto a few.

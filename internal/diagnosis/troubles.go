@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -114,6 +115,25 @@ func NoteIgnoredHalt(status *api.Status, id message.ChainID, messages uint64) {
 		t.Advice = sentence("have the operator of %s stop its sequencer", chain) + " " + t.Advice
 	}
 }
+
+// NoteLie adds to a diagnosis that another validator has caught a node serving false data, unless it accuses that node already.
+func NoteLie(status *api.Status, witness string, id message.ChainID, node string, now time.Time) {
+	const kind = api.TroubleKind(api.NodeDissenting)
+	if !plainName.MatchString(node) {
+		node = "(unprintable)"
+	}
+	if slices.ContainsFunc(status.Diagnosis, func(t api.Trouble) bool { return t.Kind == kind && t.ChainID == id && t.Name == node }) {
+		return
+	}
+	status.Diagnosis = append(status.Diagnosis, api.Trouble{
+		Kind: kind, Warning: true, ChainID: id, Name: node, Since: now.UTC().Truncate(time.Second),
+		Text:   sentence("node %s of %s dissents: it has served false data to the validator %s", node, namesIn(*status)(id), witness),
+		Advice: sentence("it may have been broken into. See `belay nodes` at %s, and repair or replace it", witness),
+	})
+}
+
+// plainName matches a host and port. A peer's word goes to an operator's terminal, and must not write advice of its own there.
+var plainName = regexp.MustCompile(`^[\pL\pN_.:%\[\]-]{1,300}$`)
 
 // Excuse returns a source as it is to be shown while the agreed log stands still, after a restore or without
 // a quorum. If enough nodes to agree differ from that log, the chain has moved on, and they have done no wrong.

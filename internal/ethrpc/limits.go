@@ -61,10 +61,6 @@ func NewLimits(t config.Tuning, replyBytes int64) *Limits {
 // HeldBytes returns the memory that nodes' replies hold now.
 func (l *Limits) HeldBytes() int64 { return l.replies.HeldBytes() }
 
-// maxReceiptsBytes bounds the reply that carries a block's receipts. A log with
-// a transaction of its own takes about 1.1 kB raw, and 2 kB as JSON.
-func (l *Limits) maxReceiptsBytes() int64 { return max(1<<30, l.maxBlockLogs*4<<10) }
-
 // ErrRationed is wrapped when a read for a client is not sent, because the node has had its ration of those.
 var ErrRationed = errors.New("it has been asked enough on behalf of clients")
 

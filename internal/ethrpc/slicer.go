@@ -19,6 +19,8 @@ const (
 	sliceBytes = 128 << 10
 	// maxPooledBytes bounds a slice that is of the usual size. Only a larger one needs a loan.
 	maxPooledBytes = 4 * sliceBytes
+	// sliceOverheadBytes is what a slice and its part keep, however few logs they have.
+	sliceOverheadBytes = 512
 	// minReceiptBytes is the length of a bloom, which every receipt has. It bounds the number of receipts.
 	minReceiptBytes = 256
 )
@@ -135,7 +137,7 @@ func (s *slicer) dispatch() {
 			err = errTooManyLogs
 		}
 		_ = s.fail(err)
-		_ = s.fail(s.memory.Grow(into.finish() + current.leaves.bytes() - current.borrowedBytes))
+		_ = s.fail(s.memory.Grow(sliceOverheadBytes + into.finish() + current.leaves.bytes() - current.borrowedBytes))
 		if current.text.Cap() <= 2*maxPooledBytes {
 			sliceBuffers.Put(current.text)
 		}

@@ -6,7 +6,10 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/diagnosis"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -68,6 +71,11 @@ func (v *Validator) diagnose(state *safety.State, status *api.Status) {
 	for i, c := range status.Chains {
 		diagnosis.NoteIgnoredHalt(status, c.ChainID, consumedWhileHalted(state, i))
 	}
+	for _, witness := range v.health.Witnesses() {
+		for _, lie := range witness.Lies {
+			diagnosis.NoteLie(status, witness.Name, lie.Chain, lie.Node, time.Now())
+		}
+	}
 }
 
 func (v *Validator) nameChains(status *api.Status) {
@@ -75,4 +83,23 @@ func (v *Validator) nameChains(status *api.Status) {
 	for i := range min(len(chains), len(status.Chains)) {
 		status.Chains[i].Name = chains[i].Source.Nodes().Config.Name
 	}
+}
+
+// caught returns the lies that this validator has lately caught nodes in.
+func (v *Validator) caught() (lies []cluster.Lie) {
+	f := v.following.Load()
+	if f == nil {
+		return nil
+	}
+	now := time.Now()
+	note := func(w *watch.Watcher, nodes *ethrpc.Chain) {
+		for _, name := range w.Liars(now) {
+			lies = append(lies, cluster.Lie{Chain: nodes.Nodes().Config.ID, Node: name})
+		}
+	}
+	note(f.settlement, f.settlementSource)
+	for _, chain := range f.chains() {
+		note(chain.Watcher, chain.Source)
+	}
+	return lies
 }

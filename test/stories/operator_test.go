@@ -10,7 +10,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The validator has seen none of the old branch in this life. Nodes that are merely behind must not be taken for a contradiction.
@@ -60,9 +59,6 @@ func TestARestoredClusterDoesNotAccuseAChainsNodes(t *testing.T) {
 
 // The node lies once, so only the validator that had asked it knows.
 func TestEveryStatusNamesANodeThatOneValidatorCaughtLying(t *testing.T) {
-	if known.Bug(t, "D9-one-view", `only [12] of 3 validators name the node that lied`) {
-		return
-	}
 	n := newNetwork(t)
 	voters := n.found(3)
 	nodes := n.threeNodes(n.A, voters...)
