@@ -12,7 +12,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/known"
 )
 
 func madeUp(chain uint32, number uint64) api.Block {
@@ -87,7 +86,7 @@ func TestTheIndexOfUnmatchedBlocksAgreesWithAScanAndLooksAtFewNodes(t *testing.T
 	const span = 4096
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, base := range []uint64{0, 1<<40 - span/2, highestAnchor} {
-		var index *unmatched
+		var index *trie
 		blocks := make([]*block, span+2)
 		for range 4 * span {
 			k := 1 + random.Uint64N(span)
@@ -100,7 +99,7 @@ func TestTheIndexOfUnmatchedBlocksAgreesWithAScanAndLooksAtFewNodes(t *testing.T
 			}
 
 			low, high, cut, looked := random.Uint64N(span), random.Uint64N(span), Cut{span - random.Uint64N(20)}, 0
-			got, found := index.find(base+low, base+high, func(u *unmatched) bool { looked++; return cut.escape(u.reach) >= 0 })
+			got, found := index.find(base+low, base+high, func(u *trie) bool { looked++; return cut.escape(u.reach) >= 0 })
 			want := low + 1
 			for want <= high && (blocks[want] == nil || cut.escape(blocks[want].Reach) < 0) {
 				want++
@@ -196,9 +195,6 @@ func TestNoOtherRecordReadsATangleOfTwoChains(t *testing.T) {
 }
 
 func TestADigestDoesNotReadTheWholeTangleThatItAddsTo(t *testing.T) {
-	if known.Bug(t, "D-tangle", `the digest read the tangle`) {
-		return
-	}
 	const blocks = 100
 	if readsTheBacklog(t, tangled(t, blocks), digestOf(0, blocks+1, []Link{{Chain: 1, Block: madeUp(1, blocks+1)}})) {
 		t.Error("the digest read the tangle")

@@ -102,7 +102,7 @@ func (c *chain) fallTo(height uint64) {
 	for _, level := range []api.Level{api.LocalUnsafe, api.CrossUnsafe, api.CrossSafe} {
 		c.Heads[level] = min(c.Heads[level], height)
 	}
-	c.Matched, c.unmatched = min(c.Matched, height), c.unmatched.within(0, height)
+	c.Matched, c.unmatched, c.edged = min(c.Matched, height), c.unmatched.within(0, height), c.edged.within(0, height)
 	c.Revision++
 	if height < c.Posted {
 		c.retakeFrom(c.batchOf(height + 1))

@@ -39,17 +39,22 @@ func (cut Cut) escape(reach []uint64) int {
 func (s *State) lower(ceiling, floor Cut) (forcedBy map[int]int) {
 	forcedBy = map[int]int{}
 	for moved := true; moved; {
-		moved = false
-		for i := range s.chains {
-			c := &s.chains[i]
-			if first, found := c.firstOutside(ceiling, floor[i], ceiling[i]); found {
-				forcedBy[i] = ceiling.escape(c.at(first).Reach)
-				ceiling[i] = first - 1
-				moved = true
-			}
-		}
+		moved = s.lowerOnce(ceiling, floor, forcedBy)
 	}
 	return forcedBy
+}
+
+// lowerOnce is one pass of [State.lower] over the chains.
+func (s *State) lowerOnce(ceiling, floor Cut, forcedBy map[int]int) (moved bool) {
+	for i := range s.chains {
+		c := &s.chains[i]
+		if first, found := c.firstOutside(ceiling, floor[i], ceiling[i]); found {
+			forcedBy[i] = ceiling.escape(c.at(first).Reach)
+			ceiling[i] = first - 1
+			moved = true
+		}
+	}
+	return moved
 }
 
 // firstOutside returns the first block above low, and up to high, that reaches outside a cut.
@@ -57,10 +62,19 @@ func (c *chain) firstOutside(cut Cut, low, high uint64) (first uint64, found boo
 	outside := func(number uint64) bool { return cut.escape(c.at(number).Reach) >= 0 }
 	matched := max(low, min(high, c.Matched))
 	if matched > low && outside(matched) {
-		fit := sort.Search(int(matched-low-1), func(k int) bool { return outside(low + 1 + uint64(k)) })
+		// It is nearly always near the top, so the search goes down from there in ever longer strides.
+		first = matched
+		for stride := uint64(1); first-low > stride; stride *= 2 {
+			if !outside(first - stride) {
+				low = first - stride
+				break
+			}
+			first -= stride
+		}
+		fit := sort.Search(int(first-low-1), func(k int) bool { return outside(low + 1 + uint64(k)) })
 		return low + 1 + uint64(fit), true
 	}
-	return c.unmatched.find(matched, high, func(u *unmatched) bool { return cut.escape(u.reach) >= 0 })
+	return c.unmatched.find(matched, high, func(u *trie) bool { return cut.escape(u.reach) >= 0 })
 }
 
 // Support returns the smallest consistent cut that holds a live block: all that
@@ -102,13 +116,15 @@ func (t *step) level(level api.Level) Cut {
 	for i, height := range cut {
 		next.serials[i] = s.chains[i].at(height).Serial
 	}
-	s.lowered[level].keepStuck(s, cut, next.serials)
-	s.lowered[level] = next
 	floor := s.cutOf(func(c *chain) uint64 { return c.Heads[level] })
 	if cut.escape(floor) >= 0 {
 		floor = s.cutOf((*chain).final)
 	}
-	s.lower(cut, floor)
+	for moved, forcedBy := true, map[int]int{}; moved; {
+		s.lowered[level].keepStuck(s, cut)
+		moved = s.lowerOnce(cut, floor, forcedBy)
+	}
+	s.lowered[level] = next
 	return cut
 }
 

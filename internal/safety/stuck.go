@@ -10,27 +10,29 @@ type lowering struct {
 	serials         []uint64
 }
 
-// keepStuck lowers a ceiling at once, to the last result, on each chain that cannot have risen since. Such a
-// chain has the same block at its ceiling as then, and what that block lacked is all on other such chains.
-func (last lowering) keepStuck(s *State, ceiling Cut, serials []uint64) {
-	if len(last.result) != len(ceiling) {
+// keepStuck lowers a cut at once, to the last result, on each chain that cannot have risen since. Such a chain's block
+// in the cut was under the last ceiling too, and what that block lacked is all on other such chains.
+//
+// It is tried after each pass of a search. So one that begins on new blocks ends once it has come down to those that were searched before.
+func (last lowering) keepStuck(s *State, cut Cut) {
+	if len(last.result) != len(cut) {
 		return
 	}
-	mayRise := make([]bool, len(ceiling))
-	for i := range ceiling {
-		mayRise[i] = ceiling[i] != last.ceiling[i] || serials[i] != last.serials[i]
+	mayRise := make([]bool, len(cut))
+	for i, height := range cut {
+		mayRise[i] = height > last.ceiling[i] || s.chains[i].at(height).Serial > last.serials[i]
 	}
 	for spread := true; spread; {
 		spread = false
-		for i := range ceiling {
-			if !mayRise[i] && last.result[i] < ceiling[i] && last.lackedAny(s.chains[i].at(ceiling[i]).Reach, mayRise) {
+		for i, height := range cut {
+			if !mayRise[i] && last.result[i] < height && last.lackedAny(s.chains[i].at(height).Reach, mayRise) {
 				mayRise[i], spread = true, true
 			}
 		}
 	}
-	for i := range ceiling {
+	for i := range cut {
 		if !mayRise[i] {
-			ceiling[i] = last.result[i]
+			cut[i] = min(cut[i], last.result[i])
 		}
 	}
 }

@@ -3,21 +3,25 @@ package safety
 import (
 	"math"
 	"math/bits"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
 )
 
-// unmatched is an index of a chain's live blocks above Matched. There can be hundreds of thousands of those, and
+// trie is an index of some of a chain's live blocks. There can be hundreds of thousands above Matched, and
 // every cascade and every abandon must find the first that needs some block. To read them all would let one chain
-// slow down every record. It is derived from the branch, and is in no checkpoint.
+// slow down every record. So would a search for cycles that read every block with edges. It is derived from the branch, and is in no checkpoint.
 //
-// It is an immutable binary trie on the blocks' numbers, in which each node sums up the blocks under it.
-// A block with no digest and no links is left out. The nil index is empty.
-type unmatched struct {
+// It is an immutable binary trie on the blocks' numbers, in which each node sums up the blocks under it. The nil index is empty.
+type trie struct {
 	first, last uint64
 	// reach and waits have, for each chain, the highest block that any of them links to, or waits for.
 	reach, waits []uint64
 	// digested is set if every block from first to last has a digest.
-	digested  bool
-	low, high *unmatched
+	digested bool
+	// furthest is set, in place of those, in the index of the blocks with edges.
+	furthest  furthest
+	low, high *trie
 }
 
 // index notes a block that has joined the branch, or has changed.
@@ -29,17 +33,20 @@ func (c *chain) index(b *block) {
 
 // reindex is for a branch that has been read from a checkpoint, or whose blocks have lost their digests.
 func (c *chain) reindex() {
-	c.unmatched = nil
+	c.unmatched, c.edged = nil, nil
+	for n := c.Heads[api.CrossUnsafe] + 1; n <= c.live(); n++ {
+		c.indexEdges(c.at(n))
+	}
 	for n := c.Matched + 1; n <= c.live(); n++ {
 		c.index(c.at(n))
 	}
 }
 
-func leafOf(b *block) *unmatched {
+func leafOf(b *block) *trie {
 	if !b.Digested && len(b.Reach) == 0 {
 		return nil
 	}
-	leaf := &unmatched{first: b.Number, last: b.Number, reach: b.Reach, digested: b.Digested}
+	leaf := &trie{first: b.Number, last: b.Number, reach: b.Reach, digested: b.Digested}
 	for _, w := range b.Waits {
 		if w.InVain {
 			w.Number = math.MaxUint64 // No block will do.
@@ -49,21 +56,22 @@ func leafOf(b *block) *unmatched {
 	return leaf
 }
 
-func joined(low, high *unmatched) *unmatched {
+func joined(low, high *trie) *trie {
 	switch {
 	case low == nil:
 		return high
 	case high == nil:
 		return low
 	}
-	return &unmatched{
+	return &trie{
 		first: low.first, last: high.last, reach: higher(low.reach, high.reach), waits: higher(low.waits, high.waits),
+		furthest: slices.Clone(low.furthest).withAll(high.furthest),
 		digested: low.digested && high.digested && low.last+1 == high.first, low: low, high: high,
 	}
 }
 
 // with gives a block a new leaf, or none.
-func (u *unmatched) with(number uint64, leaf *unmatched) *unmatched {
+func (u *trie) with(number uint64, leaf *trie) *trie {
 	if u == nil || u.first == number && u.last == number {
 		return leaf
 	}
@@ -81,7 +89,7 @@ func (u *unmatched) with(number uint64, leaf *unmatched) *unmatched {
 }
 
 // within keeps the blocks above low, and up to high.
-func (u *unmatched) within(low, high uint64) *unmatched {
+func (u *trie) within(low, high uint64) *trie {
 	switch {
 	case u == nil || u.last <= low || u.first > high:
 		return nil
@@ -92,7 +100,7 @@ func (u *unmatched) within(low, high uint64) *unmatched {
 }
 
 // find returns the first block above low, and up to high, that passes a test. A node must pass if any block under it does.
-func (u *unmatched) find(low, high uint64, test func(*unmatched) bool) (number uint64, found bool) {
+func (u *trie) find(low, high uint64, test func(*trie) bool) (number uint64, found bool) {
 	switch {
 	case u == nil || u.last <= low || u.first > high || !test(u):
 		return 0, false
@@ -106,7 +114,7 @@ func (u *unmatched) find(low, high uint64, test func(*unmatched) bool) (number u
 }
 
 // digestedAbove returns the last of the blocks that follow a height, without a gap, and have a digest. With none, it is that height.
-func (u *unmatched) digestedAbove(height uint64) uint64 {
+func (u *trie) digestedAbove(height uint64) uint64 {
 	switch {
 	case u == nil || u.last <= height || u.first > height+1:
 		return height
