@@ -120,10 +120,7 @@ func (t *step) level(level api.Level) Cut {
 	if cut.escape(floor) >= 0 {
 		floor = s.cutOf((*chain).final)
 	}
-	for moved, forcedBy := true, map[int]int{}; moved; {
-		s.lowered[level].keepStuck(s, cut)
-		moved = s.lowerOnce(cut, floor, forcedBy)
-	}
+	s.lowered[level].resume(s, cut, floor)
 	s.lowered[level] = next
 	return cut
 }
@@ -139,6 +136,7 @@ func (s *State) CrossSafeBy(settlementNumber uint64) Cut {
 func (t *step) promote() {
 	for i, height := range t.level(api.CrossUnsafe) {
 		c := &t.chains[i]
+		c.edged = c.edged.within(height, c.live()) // It is quicker at one go.
 		for n := c.Heads[api.CrossUnsafe] + 1; n <= height; n++ {
 			// It can never be on a cycle now, and edges would be most of a checkpoint.
 			if len(c.at(n).Edges) > 0 {
@@ -176,7 +174,7 @@ func (s *State) Vouch(observed []Observation) Cut {
 			}
 		}
 	}
-	s.lower(cut, floor)
+	s.lowered[api.CrossUnsafe].resume(s, cut, floor)
 	return cut
 }
 

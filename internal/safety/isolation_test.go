@@ -137,8 +137,8 @@ func TestIdleAnnouncementsChangeNoRevision(t *testing.T) {
 	}
 }
 
-// BenchmarkTangle is the worst case of the search for cycles. Two chains have many blocks of one timestamp,
-// each consuming from the other's last, and none can rise. It times one more digest.
+// BenchmarkTangle times the search for cycles. Two chains have many blocks of one timestamp,
+// each consuming from the other's last, and none can rise. One more digest is applied.
 func BenchmarkTangle(b *testing.B) {
 	for _, blocks := range []int{200, 2000} {
 		l := newLoad(b, 3, 0)

@@ -10,10 +10,16 @@ type lowering struct {
 	serials         []uint64
 }
 
+// resume is [State.lower], but it ends once it has come down to the blocks that were searched last time.
+func (last lowering) resume(s *State, ceiling, floor Cut) {
+	for moved, forcedBy := true, map[int]int{}; moved; {
+		last.keepStuck(s, ceiling)
+		moved = s.lowerOnce(ceiling, floor, forcedBy)
+	}
+}
+
 // keepStuck lowers a cut at once, to the last result, on each chain that cannot have risen since. Such a chain's block
 // in the cut was under the last ceiling too, and what that block lacked is all on other such chains.
-//
-// It is tried after each pass of a search. So one that begins on new blocks ends once it has come down to those that were searched before.
 func (last lowering) keepStuck(s *State, cut Cut) {
 	if len(last.result) != len(cut) {
 		return

@@ -1,12 +1,14 @@
 package safety
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // ofOneTimestamp gives some chains so many blocks each, with no digests.
@@ -81,6 +83,47 @@ func TestNoShapeOfTangleIsReadByADigestThatAddsToIt(t *testing.T) {
 		if hide(s, n, 0, 1); readsTheBacklog(t, s, record) || s.LatestNotice() > 0 {
 			t.Errorf("%s: the digest read the tangle, of which there are %d notices", name, s.LatestNotice())
 		}
+	}
+}
+
+// Any chain's check at local-unsafe may have to know this.
+func TestVouchingDoesNotReadATangleThatCannotRise(t *testing.T) {
+	s := unaudited(t, tangled(t, 100), digestOf(2, 1, nil, Wait{Chain: 2, Number: 2}))
+	wantVouched(t, s, slices.Repeat([]Observation{{Through: 1000}}, 3), Cut{0, 0, 1})
+}
+
+// The tangle has risen, and then the nodes of one of its chains no longer show its top. Any chain's check may have to know this.
+func TestVouchingDoesNotReadATangleWhoseTopIsInDoubt(t *testing.T) {
+	if known.Bug(t, "D-tangle", `it read the tangle`) {
+		return
+	}
+	const n = 100
+	s := ofOneTimestamp(t, 3, n+1)
+	for k := uint64(1); k <= n; k++ {
+		s = unaudited(t, s, consuming(0, k, edgeTo(2, 1, k, 0)), consuming(1, k, edgeTo(2, 0, k+1, 0)))
+	}
+	s = unaudited(t, s, consuming(0, n+1), consuming(2, 1))
+	hide(s, n, 0, 1)
+	wantVouched(t, s, []Observation{{Through: n}, {Through: n}, {Through: 1}}, Cut{0, 0, 1})
+}
+
+func wantVouched(t *testing.T, s *State, observed []Observation, want Cut) {
+	defer func() {
+		if recover() != nil {
+			t.Error("it read the tangle")
+		}
+	}()
+	if cut := s.Vouch(observed); !slices.Equal(cut, want) {
+		t.Errorf("it vouches for %v", cut)
+	}
+}
+
+// A declared link lapses when its block is posted. An edge that followed it could then outlive its source.
+func TestADeclarationHasNoEdges(t *testing.T) {
+	d := consuming(0, 1, edgeTo(1, 1, 1, 0))
+	d.Declared, d.More = true, true
+	if _, err := ofOneTimestamp(t, 2, 1).Apply(d); !errors.Is(err, ErrInvalidRecord) {
+		t.Errorf("one with an edge gives %v", err)
 	}
 }
 
