@@ -14,3 +14,8 @@
 
 About one random history in 60,000 failed `TestAgreesWithModel`. Two announcements can leave a block known as shown, and its parent unknown. When both are posted, the core reads the child's header again, as the parent
 may be misplaced. The model lacked that rule, and now has it. The script `settlement/shown-block-above-an-unread-one` fails without it.
+
+## A test that could not fail
+
+An independent review undid each of the digester's rules in turn, and those breakages are now in `scripts/guards.sh`. Every test noticed its own but `TestAnAnnouncementHoldsUpNoConsumerOfALowerBlock`.
+Its message had expired, so its block was decided by being refuted. The message is now sound, and the test demands that the block is matched.

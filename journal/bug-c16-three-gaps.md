@@ -15,6 +15,9 @@ A sequencer avoids it by announcing its rewinds.
 
 **Why it stays.** The bound is what keeps one chain from using up a validator's memory, and `TestAChainCannotFillMemoryWithBlocksThatItNeverPosts` holds that side. To keep both promises, the agreed state would have to live on disk. That was not built.
 
+A higher bound cures nothing. Whatever it is, take a block beyond it. In one world it consumed from a source that is rolled back, and in the other it did not. A validator that has kept nothing of it cannot tell which,
+and cannot read so many blocks again in 10 s.
+
 **Test.** `TestAChainIsFollowedHoweverManyOfItsBlocksAreUnposted`, expected to fail.
 
 ## The stall after a disk slowed (not found)

@@ -8,6 +8,13 @@ The judge blames the spare nodes, as it applies that rule whenever one is down, 
 
 **Why it stays.** A validator that waited to be ready until it had a week of history would answer nothing meanwhile. To read the history sooner is work on speed.
 
+A week at peak is 48 billion logs, or 770 GB of fingerprints. To have them within the 15 s of rejoining, or the 20 s of recovery, would take about 40 GB a second. Take a check of one old message.
+In one world its log exists, and in the other it is forged, and the validator holds the same in both until it has read that block. So it can only say retry, or wait. It does catch up with the agreed log,
+which has all that was acknowledged or reported, before it votes or answers.
+
+**Tried.** Holding every such check for up to 1 s, as if it had given `wait`. The test then passed with healthy nodes, and failed with two that hang. With many old messages at once, half still took over 10 s.
+It would also keep a whole batch waiting for one old message. It was not kept. A client that prefers to wait can say so.
+
 **Tests.** `TestAValidatorThatIsReadyAnswersForOldMessages`, expected to fail. `TestSpareNodesThatHangKeepNoOldMessageFromBeingRead` passes.
 
 **Not traced.** An independent review also saw ten retries under that rule, nine of them within 32 ms of the moment at which a chain's nodes count as frozen.

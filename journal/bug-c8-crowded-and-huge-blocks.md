@@ -13,6 +13,10 @@
 **Cost.** Only a crowded chain pays: each validator may read its waiting blocks again, within the usual four fetches at once. If thousands wait for the chain that has a notice, the last of them can take over 10 s.
 That stays open as C-crowded-chain: a chain can publish more waiting messages than a validator can either hold or read in that time.
 
+Sixteen fetches at once were tried. The marked test, of 1,000 blocks, then passes, but of 3,000 only 1,536 are read in time. That only moves the bound, and would let one chain take more of a validator, so it was not kept.
+In one world the last of those blocks consumed a log that fell, and must fall in 10 s. In the other it named a log of the source's next block, and is sound. The agreed state is the same in both, and only its messages tell.
+To keep every waiting message on disk would move the bound much further, and is work on speed.
+
 ## A huge receipt
 
 **How it showed.** A block of two logs, one of them 36 MB long, counted as oversize, and had no links.
@@ -23,7 +27,7 @@ That stays open as C-crowded-chain: a chain can publish more waiting messages th
 
 **Tests.** `TestABlockWithAHugeReceiptButFewLogsMissesNoCascade` and `TestSpoolsLeaveAsMuchOfTheDiskFreeAsTheyTake`.
 
-**Cost.** Such a block is fetched twice, and takes disk meanwhile. A reply of over 4 GB is still not read. Settlement's files have the same bound on the disk, which they lacked.
+**Cost.** Such a block is fetched twice, and takes disk meanwhile. A reply of over 4 GB was [still not read](bug-c-vast-receipts.md). Settlement's files have the same bound on the disk, which they lacked.
 
 ## Tests that were replaced
 

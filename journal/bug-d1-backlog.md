@@ -15,7 +15,7 @@ block, and did so after every record. The core now remembers how it last found e
 
 Another: an announcement that waited for a batch had all its chain's waiting batches searched after every record. That is now done only when they change (`TestNoOtherRecordSearchesTheBatchesThatAnAnnouncementWaitsFor`).
 
-**Still open, as D-tangle.** A digest that adds to a tangle reads all of it, to find the level and to look for a cycle. That takes two chains that collude. A cure needs a search that goes on from where the last one stopped.
+A digest that adds to a tangle still read all of it. That is [D-tangle](bug-d-tangle.md).
 
 **Tests.** `TestNoOtherRecordReadsATangleOfTwoChains`. `TestNoRecordReadsAChainsBacklog` makes a backlog unreadable, and applies eight kinds of record. It does not depend on the machine's speed. The audit of invariants holds the index against the branch after every record.
 `TestAChainWithALongBacklogStallsNobodyByItsAnnouncements` is the first case, with real validators. It is built only without the tag `invariants`, whose audit reads every block.

@@ -12,6 +12,7 @@ These were known from reading. Two are cured.
 The rest are open, and each has a test that is expected to fail.
 
 - **D12-connections.** A key can be read only once its connection has been set up. Until then a sequencer cannot be told from an attacker at its address, and the kernel's queue is served in order.
-  A cure needs a faster way to accept, or a listener for keys alone.
+  A cure needs a faster way to accept, or a listener for keys alone. Neither helps against a flood that is faster still, from the same address: whichever connection is reset, it is the sequencer's in one world.
 - **D12-bodies.** To bound the kernel's buffers would slow large requests over long links, and the missed p99 is a matter of speed. The timed attacks fail only now and then, so they cannot be marked. Nor can the flood of subscriptions, which missed the p99 in one run.
+  The 64 kB that the test asks for were tried on plain sockets, even over loopback. A request and a reply of 200 kB then took 335 ms in place of 0.3, and of 4 MB 7 s in place of 15 ms. That would break the promised p99 with no flood at all.
 - **D12-key.** A new key means a new log index and a new archive, on every validator at once, and so a new record and a new procedure.

@@ -7,12 +7,23 @@
 | `status` omitted a chain that ignored a halt. | Only the metric counted its messages. | The halt's entry names the chain. | `TestStatusNamesAChainThatIgnoresAHalt` |
 | `init` said "ready" with a wrong inbox. | Only `doctor` looked. | `init` fails where `doctor` would. | `TestInitRefusesAnInboxThatTheChainsDoNotUse` |
 
-**Cost.** `doctor` may take 13 s longer, and `init` 5 s. `status` is still one validator's view: it does not show a node that only another has caught lying.
-
-That last part is open as `D9-one-view`, with the test `TestEveryStatusNamesANodeThatOneValidatorCaughtLying`. A cure needs validators to tell each other about nodes, which each lists for itself.
+**Cost.** `doctor` may take 13 s longer, and `init` 5 s.
 
 An independent review found a new false accusation. If a backup held a halt that was later resumed, the restored cluster said that every chain had ignored it, and advised stopping their sequencers.
 Such a halt now counts only from the restore, for the alert too. `TestARestoredClusterAccusesNoChainOfIgnoringAHaltThatMayHaveBeenOver` shows it.
+
+## D9-one-view
+
+**How it showed.** A node served false receipts to one validator. Only that one's `belay status` named it, and the others said that all was well.
+
+**Cause.** Most blocks are read by one validator, and it told nobody.
+
+**Cure.** A heartbeat lists the nodes that have served its sender false data in the last minute. Every status names them, with the validator that caught them. That is for people only: no validator avoids or
+disbelieves a node on another's word. The alert needed no change, as it already takes the worst of all validators.
+
+**Tests.** `TestEveryStatusNamesANodeThatOneValidatorCaughtLying`, and `TestANodeThatPeersCaughtLyingIsNamedOnceAndPlainly`.
+
+**Cost.** A heartbeat has one more list, which is optional, of at most 64 nodes. `belay nodes` still shows one validator's own nodes. A validator that dies takes its word with it.
 
 ## Tests that were replaced
 

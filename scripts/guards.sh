@@ -262,6 +262,19 @@ guard 'News waits for a rollback that is held up' ingest/watch/report.go 'r.work
 guard 'A chain is sent back to a batch that nobody has read' ingest/watch/place.go 'record.(*safety.SendBack); sends' 'record.(*safety.SendBack); sends && false' internal/ingest/watch SentBack
 guard 'A chain that is not yet followed is traced' diagnosis/trace.go ' || len(holds) != len(state.Network().Chains)' '' internal/diagnosis NotYetFollowed
 
+# The digester's rules, each against its own test.
+guard 'Digester: an announcement holds up consumers of lower blocks' ingest/digest/matching.go 'm.cameAfterAnnouncement(i, consumed) && c.Announced(finding.Block.Number)' 'c.Announced(c.Top())' internal/ingest/digest HoldsUpNoConsumerOfALowerBlock
+guard 'Digester: a forgotten block is taken for final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' internal/ingest/digest RolledBackAndForgotten
+guard 'Digester: a forgotten block needs no final mark' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && final != (common.Hash{}) ||' internal/ingest/digest AMatchWithAForgottenBlock
+guard 'Digester: only the first siblings are compared' verdict/compare.go 'rand.Uint64())' '0*rand.Uint64())' internal/ingest/digest AmongAnyNumberOfSiblings
+guard 'Digester: all chains share one account for old blocks' ingest/digest/matching.go 'm.Logs.ConsumedBy(m.chain)' 'm.Logs' internal/ingest/digest ManyOldMessages
+guard 'Digester: a posted block is seen only once it joins the branch' ingest/digest/queue.go 'v.settled.by(c.PostedIn(b.Block)), ' '' internal/ingest/digest BehindAnInvalidBatch
+guard 'Digester: a block that has long looked wrong is kept' ingest/digest/planner.go ' && !t.longInDoubt(v.now)' '' internal/ingest/digest HasLongLookedWrong
+guard 'Digester: a crowded block is not read again after a notice' ingest/digest/revisit.go 'after.notice != before.notice || ' '' internal/ingest/digest HasLetGoOfItsMessages
+guard 'Digester: a crowded block is not read again when its source comes' ingest/digest/revisit.go ' || after.decides(w, b) && !before.decides(w, b)' '' internal/ingest/digest HasLetGoOfItsMessages
+guard 'Digester: a validator that hears no node keeps its block' ingest/digest/block.go 'cutOff || progress' 'cutOff && false || progress' internal/ingest/digest HearsNoNodePassesABlockOn
+guard 'Digester: no peer is told of a node that lied' cluster/health.go 'p.Caught != nil' 'false' test/stories OneValidatorCaughtLying
+
 # After a restore.
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
 guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/place.go 'conflictsTimeout && !patient' 'conflictsTimeout' internal/ingest/watch .

@@ -92,6 +92,15 @@ func TestVouchingDoesNotReadATangleThatCannotRise(t *testing.T) {
 	wantVouched(t, s, slices.Repeat([]Observation{{Through: 1000}}, 3), Cut{0, 0, 1})
 }
 
+func TestTheDigestThatLetsATangleRiseDoesNotReadIt(t *testing.T) {
+	if known.Bug(t, "D-tangle", `the digest read the tangle`) {
+		return
+	}
+	if readsTheBacklog(t, tangled(t, 100), digestOf(0, 101, nil)) {
+		t.Error("the digest read the tangle")
+	}
+}
+
 // The tangle has risen, and then the nodes of one of its chains no longer show its top. Any chain's check may have to know this.
 func TestVouchingDoesNotReadATangleWhoseTopIsInDoubt(t *testing.T) {
 	if known.Bug(t, "D-tangle", `it read the tangle`) {

@@ -36,7 +36,8 @@ func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedS
 
 	w, consumer, logHash := newWorld(t, 1, 2), &task{chain: 1, block: blockOf(1, 1)}, common.Hash{7}
 	w.publish(0, 2)
-	w.apply(&safety.Head{Chain: 1, Base: blockOf(1, 0), Headers: []safety.Header{{Hash: consumer.block.Hash, Time: 2}}})
+	// The consumer has the timestamp of its source, as a message expires at once in this world.
+	w.apply(&safety.Head{Chain: 1, Base: blockOf(1, 0), Headers: []safety.Header{{Hash: consumer.block.Hash, Time: consumes}}})
 	if cameFirst {
 		consumer.noteAgreed(w.state, w.index)
 	}
@@ -45,7 +46,7 @@ func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedS
 
 	at := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: consumes, Timestamp: consumes}
 	filler.Share(logindex.Block{Chain: at.ChainID, Number: consumes, Hash: blockOf(0, consumes).Hash, Parent: blockOf(0, consumes-1).Hash, Time: consumes}, []common.Hash{logHash})
-	header := ethrpc.Header{Number: 1, Hash: consumer.block.Hash, Parent: blockOf(1, 0).Hash, Time: 2}
+	header := ethrpc.Header{Number: 1, Hash: consumer.block.Hash, Parent: blockOf(1, 0).Hash, Time: consumes}
 	logs := &ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}}
 	return announcedScene{w, d.newMatching(consumer, header, logs)}
 }
@@ -79,8 +80,9 @@ func TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt(t *testing.T) {
 }
 
 func TestAnAnnouncementHoldsUpNoConsumerOfALowerBlock(t *testing.T) {
-	if !newAnnouncedScene(t, 1, false).look() {
-		t.Error("it does")
+	s := newAnnouncedScene(t, 1, false)
+	if !s.look() || !s.state.Chain(1).At(1).Complete {
+		t.Errorf("the consumer has not matched: %+v", s.state.Chain(1).At(1))
 	}
 }
 
