@@ -36,6 +36,7 @@ func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedS
 
 	w, consumer, logHash := newWorld(t, 1, 2), &task{chain: 1, block: blockOf(1, 1)}, common.Hash{7}
 	w.publish(0, 2)
+	// The consumer has the timestamp of its source, as a message expires at once in this world.
 	w.apply(&safety.Head{Chain: 1, Base: blockOf(1, 0), Headers: []safety.Header{{Hash: consumer.block.Hash, Time: consumes}}})
 	if cameFirst {
 		consumer.noteAgreed(w.state, w.index)
@@ -79,8 +80,9 @@ func TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt(t *testing.T) {
 }
 
 func TestAnAnnouncementHoldsUpNoConsumerOfALowerBlock(t *testing.T) {
-	if s := newAnnouncedScene(t, 1, false); !s.look() || !s.state.Chain(1).IsLive(blockOf(1, 1)) {
-		t.Error("it does")
+	s := newAnnouncedScene(t, 1, false)
+	if !s.look() || !s.state.Chain(1).At(1).Complete {
+		t.Errorf("the consumer has not matched: %+v", s.state.Chain(1).At(1))
 	}
 }
 
