@@ -11,14 +11,15 @@ If so the run is counted under that bug's name, never as clean, and goes on. It 
 | C-slow-settlement | a chain off its batch | 3 s after settlement's next block, or after the chain goes to the batch |
 | C-slow-chain | a chain on an older branch, on the rival of a block that lost its batch, with a faulty node, or on an invalid block | 3 s after that chain's next block |
 | C13-further-batch | a further batch of a chain that is yet to be sent back | the same |
-| C-restart | that each validator with a quorum has started since the cause, or that nobody watched a low head | as if the cause had come then; after 5 s for a rival or an announcement |
+| C-idle-source | a late consumer of an announced block, with a faulty sequencer's node | the same |
+| C-restart | that each validator with a quorum has started or been paused since the cause, or that nobody watched a low head | as if the cause had come then; after 5 s for a rival or an announcement |
 | C16-lost-witness | a low head whose higher blocks only dead validators saw | as if the cause had come with the rival |
 | C13-waits-in-a-row | that a wrong message's source has dropped more blocks since | as if the cause had come then |
 | A21 | a restored cluster's block that needs a dead chain's logs | never, for that chain and those that wait for it |
 
 A false notice is put down to B13-held-notice only if its record was proposed before the blocks that make it false were built, and those are on consumers that it rightly fells.
-Two more cases are counted apart, though the promises allow them, as a sound block falls. With settlement unreached, a block falls whose batch only validators had read that are now dead or cut off.
-And the consumer of a log falls that has reappeared behind nodes which have been frozen on a low head for 8 s. That is what is left of [B9](bug-b9-just-frozen.md).
+It is put down to B9 only if it fells the consumer of a log that has reappeared behind nodes which have stayed on a low head for 8 s.
+One more case is counted apart, though the promises allow it: with settlement unreached, a block falls whose batch only validators had read that are now dead or cut off.
 No wrong answer to a check is put down to anything.
 
 **The judge is stricter in two more ways.** The cascade's clock no longer stops for every chain once one meets A21. And a voter that has not rejoined in 15 s, beside a quorum, fails the run.

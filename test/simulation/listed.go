@@ -13,6 +13,8 @@ import (
 type listedBug string
 
 const (
+	bugHiddenTwin     listedBug = "B9"
+	bugIdleSource     listedBug = "C-idle-source"
 	bugHeldNotice     listedBug = "B13-held-notice"
 	bugDeadChainsLogs listedBug = "A21"
 	bugLostWitness    listedBug = "C16-lost-witness"
@@ -23,13 +25,9 @@ const (
 	bugFurtherBatch   listedBug = "C13-further-batch"
 )
 
-// These are counted apart like bugs, as a sound block falls. But the promises allow them.
-const (
-	// "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted", and the only validators that saw it are gone.
-	lostBatch = "a batch that only a lost validator saw"
-	// A head that stays low for 8 s "is a rollback, whatever the truth", so also of what the chain has built since behind its frozen nodes.
-	hiddenTwin = "a log that reappeared behind a low head"
-)
+// lostBatch is counted apart like a bug, as a posted block falls. But the promises allow it: "while Belay cannot reach
+// settlement, a block whose batch it has not seen counts as unposted", and the only validators that saw it are gone.
+const lostBatch = "a batch that only a lost validator saw"
 
 // meet notes that the run has met a listed bug.
 func (w *world) meet(bug listedBug, promise, format string, args ...any) {

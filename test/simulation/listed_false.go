@@ -21,7 +21,7 @@ func (w *world) explainFalse(k claim, earliest time.Duration) (standing, listedB
 	}
 	k.lowHeadsHide = true
 	if s, found := w.momentOf(k, earliest); found && k.fellsDrawerOnTwin() {
-		return s, hiddenTwin
+		return s, bugHiddenTwin
 	}
 	return standing{}, ""
 }

@@ -11,6 +11,8 @@ const (
 	noticedWithin = time.Second + healthyWithin
 	// afterSign is what is left of the 10 s when a sign of life has taken 7, beyond which the README calls a source slow.
 	afterSign = 3 * time.Second
+	// watchOutlasts is the longest pause that does not break a validator's watch of a low head.
+	watchOutlasts = 500 * ms
 	// plainRollbackTakes covers a rival or an announcement, and the 3 s in which settlement is found unreached.
 	plainRollbackTakes = 5 * time.Second
 )
@@ -69,6 +71,10 @@ func (l lateness) awaitsChain() listedBug {
 		if sentBack && further > max(l.began, c.astraySince) && l.within(afterSign, l.signOfLife(c, further)) {
 			return bugFurtherBatch
 		}
+		idle := b.announcedUntil == never && c.nodes[0].faultyUntil > l.began && slices.ContainsFunc(l.fallen, (*block).needsRefuting)
+		if idle && l.within(afterSign, l.signOfLife(c, l.began)) {
+			return bugIdleSource
+		}
 		if b.mayBeHidden() && l.within(afterSign, l.signOfLife(c, l.began)) {
 			return bugSlowChain
 		}
@@ -103,16 +109,16 @@ func (b *block) mayBeHidden() bool {
 	return !b.holds(rival) && (rival.born < b.publishedAt || rival.undoneUntil > 0 || b.everPosted || c.faultyUntil > b.offSince)
 }
 
-// afterRestart covers a notice that was due when every validator that could make it restarted, or when its low head went unwatched.
+// afterRestart covers a notice that was due when every validator that could make it restarted or paused, or when its low head went unwatched.
 func (l lateness) afterRestart() listedBug {
 	at, takes := now(), plainRollbackTakes
 	for _, m := range l.machines {
 		if m.process != nil && m.hadQuorumLately() {
-			at = min(at, m.startedAt)
+			at = min(at, max(m.startedAt, m.wokeAt))
 		}
 	}
 	for _, b := range l.fallen {
-		if b.offSince == never && !b.matched || b.chain.astrayAboveUntil > l.began {
+		if b.needsRefuting() || b.chain.astrayAboveUntil > l.began {
 			takes = cascadeWithin + l.longer // It waits for a sign of life.
 		}
 	}
@@ -122,6 +128,9 @@ func (l lateness) afterRestart() listedBug {
 	return l.begunAgain(bugRestart, at, takes)
 }
 
+// needsRefuting reports whether a fallen block is on its branch, and Belay has not been seen to link it to its sources.
+func (b *block) needsRefuting() bool { return b.offSince == never && !b.matched && !b.invalid }
+
 func (m *machine) hadQuorumLately() bool {
 	lately := m.met[max(0, len(m.met)-int(afterSign/tick)):]
 	return slices.ContainsFunc(lately, func(met needs) bool { return met != 0 })
@@ -130,7 +139,7 @@ func (m *machine) hadQuorumLately() bool {
 // lowHeadUntil returns until when the cause showed only as a low head. It is zero if it never did.
 func (l lateness) lowHeadUntil() time.Duration {
 	switch root := l.root; {
-	case root == nil || root.announcedUntil == never:
+	case root == nil || root.announcedUntil == never && !slices.ContainsFunc(l.fallen, (*block).needsRefuting):
 		return 0
 	case root.chain.rewound && root.Number > root.chain.head.Number:
 		return never
@@ -151,7 +160,7 @@ func (l lateness) afterFurtherFall() listedBug {
 	var sources []*chain
 	for _, b := range l.fallen {
 		for _, u := range b.consumed {
-			if b.offSince == never && !b.matched && !b.invalid && (u.forged || u.source.fallen()) {
+			if b.needsRefuting() && (u.forged || u.source.fallen()) {
 				sources = append(sources, u.source.chain)
 			}
 		}

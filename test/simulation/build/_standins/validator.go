@@ -56,7 +56,14 @@ func (v *Validator) Foresee(data []byte) (kind string, makesNotice, movesSettlem
 	return kind, after.LatestNotice() > before.LatestNotice(), newHead != oldHead
 }
 
-// Every start is taken for a reboot.
-func bootClock() (string, time.Duration) { return "", 0 }
+// notebook is a machine's boot clock, and the file on its disk that has the nodes' moves.
+type notebook interface {
+	BootClock() (string, time.Duration)
+	Moves() *[]byte
+}
 
-func (v *Validator) loadMoves() []byte { return nil }
+func bootClock() (string, time.Duration) { return sched.Host[notebook]().BootClock() }
+
+func (v *Validator) saveMoves(data []byte) { *sched.Host[notebook]().Moves() = data }
+
+func (v *Validator) loadMoves() []byte { return *sched.Host[notebook]().Moves() }
