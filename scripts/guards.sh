@@ -271,7 +271,7 @@ guard 'A chain is sent back to a batch that nobody has read' ingest/watch/place.
 guard 'A chain that is not yet followed is traced' diagnosis/trace.go ' || len(holds) != len(state.Network().Chains)' '' internal/diagnosis NotYetFollowed
 
 # The digester's rules, each against its own test.
-guard 'Digester: an announcement holds up consumers of lower blocks' ingest/digest/matching.go 'm.cameAfterAnnouncement(i, consumed) && c.Announced(finding.Block.Number)' 'c.Announced(c.Top())' internal/ingest/digest HoldsUpNoConsumerOfALowerBlock
+guard 'Digester: an announcement holds up consumers of lower blocks' ingest/digest/fallen.go 'm.cameAfterAnnouncement(source, consumed) && c.Announced(n)' 'c.Announced(c.Top())' internal/ingest/digest HoldsUpNoConsumerOfALowerBlock
 guard 'Digester: a forgotten block is taken for final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' internal/ingest/digest RolledBackAndForgotten
 guard 'Digester: a forgotten block needs no final mark' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && final != (common.Hash{}) ||' internal/ingest/digest AMatchWithAForgottenBlock
 guard 'Digester: only the first siblings are compared' verdict/compare.go 'rand.Uint64())' '0*rand.Uint64())' internal/ingest/digest AmongAnyNumberOfSiblings
