@@ -63,6 +63,15 @@ func (c *catalog) chains() []message.ChainID {
 	return slices.Collect(maps.Keys(c.sizes))
 }
 
+func (c *catalog) bytesOf(chain message.ChainID) (total int64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, sizeBytes := range c.sizes[chain] {
+		total += sizeBytes
+	}
+	return total
+}
+
 // firsts returns the first number of each of a chain's segments, in order.
 func (c *catalog) firsts(chain message.ChainID) []uint64 {
 	c.mu.RLock()

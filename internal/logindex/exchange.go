@@ -127,8 +127,8 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 
 var errNotHeld = errors.New("it does not hold the block")
 
-func (f *Filler) askFor(ctx context.Context, addr string, id blockID) (*http.Response, error) {
-	path := fmt.Sprintf("%s/%s/%d/%s", blocksPath, id.chain, id.number, id.hash)
+func (f *Filler) askFor(ctx context.Context, addr string, id blockID, query string) (*http.Response, error) {
+	path := fmt.Sprintf("%s/%s/%d/%s?%s", blocksPath, id.chain, id.number, id.hash, query)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.transport.URL(addr, path), nil)
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (f *Filler) askFor(ctx context.Context, addr string, id blockID) (*http.Res
 func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying func()) (*packed, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	response, err := f.askFor(ctx, addr, id)
+	response, err := f.askFor(ctx, addr, id, "")
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +175,9 @@ func (f *Filler) serve(w http.ResponseWriter, r *http.Request) {
 		p = f.index.disk.readBlock(id)
 	}
 	if p == nil {
+		if r.URL.RawQuery == forDenial && f.mayHold(id) {
+			w.Header().Set(unsureHeader, "true")
+		}
 		w.WriteHeader(http.StatusNotFound)
 		return
 	}

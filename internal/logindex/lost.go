@@ -21,8 +21,12 @@ func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash comm
 			return errors.New("the archive may have them")
 		}
 	}
+	id := f.index.resolve(blockID{page.height, hash})
+	if f.mayHold(id) {
+		return errors.New("this validator may have them")
+	}
 	for _, addr := range peers {
-		if !f.denies(ctx, addr, f.index.resolve(blockID{page.height, hash})) {
+		if !f.denies(ctx, addr, id) {
 			return fmt.Errorf("the validator at %s may have them", addr)
 		}
 	}
@@ -32,12 +36,29 @@ func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash comm
 func (f *Filler) denies(ctx context.Context, addr string, id blockID) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	response, err := f.askFor(ctx, addr, id)
+	response, err := f.askFor(ctx, addr, id, forDenial)
 	if err != nil {
 		return false
 	}
 	defer response.Body.Close()
 	// A validator that has yet to open its index gives the same status, but with a body.
 	body, err := io.ReadAll(io.LimitReader(response.Body, 1))
-	return response.StatusCode == http.StatusNotFound && err == nil && len(body) == 0
+	return response.StatusCode == http.StatusNotFound && err == nil && len(body) == 0 && response.Header.Get(unsureHeader) == ""
+}
+
+// A request with the query forDenial gets unsureHeader with a "not found" that is no denial.
+const forDenial, unsureHeader = "deny", "Belay-Unsure"
+
+// mayHold reports whether a block is held, or some block at its height that may yet prove to be the final one.
+// A validator that was down while a block became final has no mark for it at first.
+func (f *Filler) mayHold(id blockID) bool {
+	if !id.wantsFinal() {
+		_, held := f.index.header(id)
+		return held
+	}
+	if c := f.chain(id.chain); c != nil && id.number < c.markedBelow.Load() {
+		return f.index.resolve(id) != id && f.mayHold(f.index.resolve(id)) // It may just have been marked.
+	}
+	s := f.index.disk.existing(id.segment())
+	return s != nil && len(s.slot(id.number).blocks) > 0 || f.index.memory.holdsAny(id.height)
 }

@@ -1,7 +1,9 @@
 package logindex
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -37,47 +39,109 @@ func (s *shelf) holds(first uint64) bool {
 	return s.listed[first] && !s.damaged[first]
 }
 
-// Copying reports whether this index has just been opened, and may still lack final blocks of a chain that only its peers have.
+// Copying reports whether this index has just been opened, and may still lack blocks of a chain that only its peers have.
 func (f *Filler) Copying(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.copied.Load() && f.index.isUnserved(chain) && len(f.peers()) > 0
+	return c != nil && !c.copied.Load() && f.Lacking(chain)
 }
 
-// keepCopying copies a chain's final blocks from the peers whenever its nodes are gone. The backfill
-// is not enough: it ends at the first block that nobody has, and where other chains have filled the budget.
+// Lacking is [Filler.Copying], however long ago the index was opened. The chain may have died since.
+func (f *Filler) Lacking(chain message.ChainID) bool {
+	c := f.chain(chain)
+	return c != nil && !c.holdsAll.Load() && f.index.isUnserved(chain) && len(f.peers()) > 0
+}
+
+// keepCopying copies a chain's blocks from the peers whenever its nodes are gone. The backfill is not enough:
+// it has only final blocks, and ends at the first that nobody has, and where other chains have filled the budget.
 func (f *Filler) keepCopying(c *chainFiller) {
 	var walk copyWalk
 	for ok := true; ok; ok = sleep.For(f.ctx, copyPause) {
-		if final, started := c.backfill.finalHead(); started && !walk.underWay && final.Number >= walk.end {
-			walk = copyWalk{underWay: true, next: final, lowest: walk.end, end: final.Number + 1}
+		if !f.index.isUnserved(c.id) {
+			c.holdsAll.Store(false)
+			c.copied.Store(true)
+			continue
+		}
+		if !walk.underWay && f.beginWalk(c, &walk) {
+			c.holdsAll.Store(false)
 		}
 		for walk.underWay && f.index.isUnserved(c.id) && f.copyNext(c, &walk) {
 		}
-		if !f.index.isUnserved(c.id) || walk.end > 0 && !walk.underWay {
+		if walk.end == 0 || walk.underWay {
+			continue
+		}
+		// With no peer alive, it has only marked what this disk has.
+		if c.markedBelow.Store(walk.end); !walk.lacked || len(walk.deniers) > 0 && !walk.overlooked(f.peers()) {
+			c.holdsAll.Store(true)
 			c.copied.Store(true)
 		}
 	}
 }
 
-// copyWalk goes down through the final blocks that are below end, as far as lowest.
+// copyWalk goes through the blocks that are not yet final, and then down through the final ones that are below end, as far as lowest.
 type copyWalk struct {
 	underWay    bool
+	unfinalized []api.Block
 	lowest, end uint64
 	// next has no hash if the block above it was not to be had. missed counts such blocks in a row.
 	next   api.Block
 	missed int
+	// lacked is set if this walk, or one that it continues, has missed a block. deniers are the peers that were asked for every such block.
+	lacked  bool
+	deniers []string
+}
+
+// beginWalk begins a walk if there may be something to copy, and reports whether it has.
+func (f *Filler) beginWalk(c *chainFiller, w *copyWalk) bool {
+	final, started := c.backfill.finalHead()
+	if w.overlooked(f.peers()) {
+		*w = copyWalk{}
+	}
+	if !started || final.Number < w.end && (c.holdsAll.Load() || len(f.peers()) == 0) {
+		return false
+	}
+	if f.index.unfinalized != nil {
+		w.unfinalized = f.index.unfinalized(c.id)
+	}
+	if len(w.unfinalized) > 0 {
+		final = w.unfinalized[0] // The filler may have yet to be told of it.
+	}
+	w.underWay, w.next, w.missed, w.lowest, w.end = true, final, 0, w.end, final.Number+1
+	return true
+}
+
+// overlooked reports whether some peer was not asked for a block that the others lack, as it was down.
+func (w *copyWalk) overlooked(peers []string) bool {
+	return w.lacked && slices.ContainsFunc(peers, func(peer string) bool { return !slices.Contains(w.deniers, peer) })
+}
+
+func (w *copyWalk) noteDenial(by []string) {
+	if !w.lacked {
+		w.lacked, w.deniers = true, slices.Clone(by)
+	}
+	w.deniers = slices.DeleteFunc(w.deniers, func(peer string) bool { return !slices.Contains(by, peer) })
 }
 
 // copyNext takes one step, and reports false if that must be tried again later.
 func (f *Filler) copyNext(c *chainFiller, w *copyWalk) bool {
-	id, expired := blockID{height{c.id, w.next.Number}, w.next.Hash}, false
+	if len(w.unfinalized) > 0 {
+		next := w.unfinalized[0]
+		if _, err := f.copyOne(w, blockID{height{c.id, next.Number}, next.Hash}); err != nil && !errors.Is(err, errNotHeld) {
+			return false
+		}
+		w.unfinalized = w.unfinalized[1:]
+		return true
+	}
+	id, expired := f.index.resolve(blockID{height{c.id, w.next.Number}, w.next.Hash}), false
 	if f.index.archived(id.segment()) {
 		w.next = api.Block{Number: id.segment().first}
-	} else if b, err := f.copyOne(c, id); errors.Is(err, errNotHeld) {
+	} else if b, err := f.copyOne(w, id); errors.Is(err, errNotHeld) {
 		w.next.Hash, w.missed = common.Hash{}, w.missed+1
 	} else if err != nil {
 		return false
 	} else {
+		if marked, _ := f.index.Final(c.id, b.Number); marked != b.Hash {
+			f.index.keep(finalMark(b.id()))
+		}
 		w.next.Hash, w.missed, expired = b.Parent, 0, f.index.expiry.passed(c.id, b.Time)
 	}
 	w.underWay = w.next.Number > w.lowest && w.missed < maxHole && !expired
@@ -85,41 +149,34 @@ func (f *Filler) copyNext(c *chainFiller, w *copyWalk) bool {
 	return true
 }
 
-// copyOne sees to it that a final block is held and marked. Its error is errNotHeld only if every peer has said so.
-func (f *Filler) copyOne(c *chainFiller, id blockID) (Block, error) {
+// copyOne sees to it that a block is held. Its error is errNotHeld only if every live peer has said so.
+func (f *Filler) copyOne(w *copyWalk, id blockID) (Block, error) {
 	for f.index.memory.congested() && sleep.For(f.ctx, congestionPause) {
 	}
-	id = f.index.resolve(id)
-	b, held := f.index.header(id)
-	if held {
+	if b, held := f.index.header(id); held {
 		f.copyPace.pay(f.ctx, lookupCost)
-	} else {
-		got, err := f.fromAnyPeer(id)
-		if f.copyPace.pay(f.ctx, max(got.cost, peerCost(0))); err != nil {
-			return b, err
-		}
-		f.index.keep(got.packed)
-		b = got.Block
+		return b, f.ctx.Err()
 	}
-	if marked, _ := f.index.Final(c.id, b.Number); marked != b.Hash {
-		f.index.keep(finalMark(b.id()))
+	peers := f.peersToAsk()
+	got, err := f.fromAny(peers, id)
+	if f.copyPace.pay(f.ctx, max(got.cost, peerCost(0))); errors.Is(err, errNotHeld) {
+		w.noteDenial(peers)
 	}
-	return b, f.ctx.Err()
+	if err != nil {
+		return Block{}, err
+	}
+	f.index.keep(got.packed)
+	return got.Block, f.ctx.Err()
 }
 
-var errNoPeers = errors.New("no peer is alive")
-
-func (f *Filler) fromAnyPeer(id blockID) (_ fetched, failure error) {
-	failure = errNoPeers
-	for k, addr := range f.peersToAsk() {
+func (f *Filler) fromAny(peers []string, id blockID) (_ fetched, failure error) {
+	failure = errNotHeld
+	for _, addr := range peers {
 		got, err := f.fromPeer(f.ctx, addr, id, func() {})
 		if err == nil && got.answers(id) {
 			return got, nil
-		} else if err == nil {
-			err = errOtherBlock
-		}
-		if k == 0 || errors.Is(failure, errNotHeld) {
-			failure = err
+		} else if !errors.Is(err, errNotHeld) {
+			failure = cmp.Or(err, errOtherBlock)
 		}
 	}
 	return fetched{}, failure

@@ -1,7 +1,10 @@
 package logindex
 
 import (
+	"sync/atomic"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
@@ -44,6 +47,78 @@ func TestANewDiskCopiesAllThatThePeersHaveOfADeadChain(t *testing.T) {
 	for _, s := range held {
 		if !fresh.isFinal(s) {
 			t.Fatalf("the copying has ended without block %d", s.Number)
+		}
+	}
+}
+
+// The only peer with the logs is down as the copying ends. One block is missing there, which the backfill cannot pass.
+func TestAPeerThatWasDownIsAskedForADeadChainsLogsOnceItIsBack(t *testing.T) {
+	blocks := run(chainA, 0, 20, 1)
+	empty, full := startNode(t, t.TempDir(), Options{}, new(fakeChain)), startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	for _, s := range blocks[:19] {
+		s.put(full.index)
+		full.index.MarkFinal(s.Chain, s.Number, s.Hash)
+	}
+	var back atomic.Bool
+	fresh := startNodeWith(t, t.TempDir(), Options{Unserved: chainAIsDead}, new(fakeChain), func(f *Filler) {
+		f.peers = func() []string {
+			if back.Load() {
+				return []string{empty.addr, full.addr}
+			}
+			return []string{empty.addr}
+		}
+	})
+	fresh.setFinal(blocks[19])
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+	back.Store(true)
+	eventually.Holds(t, "the oldest block is copied", func() bool { return fresh.isFinal(blocks[0]) })
+}
+
+// The chain's nodes answered once, so the validator is ready. It may not take another's place until it has all that the peers have.
+func TestAnIndexLacksTheLogsOfAChainThatDiesBeforeTheyAreCopied(t *testing.T) {
+	var dead atomic.Bool
+	fresh := startNode(t, t.TempDir(), Options{Unserved: func(message.ChainID) bool { return dead.Load() }}, new(fakeChain), pausedPeer(t))
+	fresh.setFinal(newSample(chainA, 5, 0, 1))
+	eventually.Holds(t, "the chain is seen to be served", fresh.chain(chainA).copied.Load)
+	if dead.Store(true); fresh.Copying(chainA) || !fresh.Lacking(chainA) {
+		t.Errorf("copying is %v, and lacking is %v", fresh.Copying(chainA), fresh.Lacking(chainA))
+	}
+}
+
+// The peer was down while its blocks became final. At one height it has only a block that was rolled back.
+func TestLogsAreNotLostWhileAPeerHasYetToLearnThatTheyAreFinal(t *testing.T) {
+	blocks := run(chainA, 0, 5, 1)
+	keeper := startNode(t, t.TempDir(), Options{Unserved: chainAIsDead}, new(fakeChain))
+	for _, s := range append([]sample{newSample(chainA, 1, 1, 1)}, blocks[2:]...) {
+		s.put(keeper.index)
+	}
+	asker := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	lost := func(n node, number uint64, peers ...string) bool {
+		return n.ConfirmLost(t.Context(), message.Position{ChainID: chainA, BlockNumber: number}, common.Hash{}, peers) == nil
+	}
+	if lost(asker, 3, keeper.addr) || lost(keeper, 3) {
+		t.Error("block 3 is called lost, though one validator has it")
+	}
+	if !lost(asker, 0, keeper.addr) {
+		t.Error("nobody has block 0, and it is not called lost")
+	}
+	keeper.setFinal(blocks[4])
+	eventually.Holds(t, "block 1 is called lost", func() bool { return lost(asker, 1, keeper.addr) })
+	if lost(asker, 3, keeper.addr) {
+		t.Error("block 3 is called lost, once it is known to be final")
+	}
+}
+
+// A has stopped, and its node still answers. The archive takes only whole segments.
+func TestAStoppedChainsLastBlocksOutlastABusyChainsWhereThereIsAnArchive(t *testing.T) {
+	x := manual(t, t.TempDir(), Options{BudgetBytes: 2 * segmentHeights * (recordBytes + pageBytes)})
+	x.archive = new(archive)
+	a := run(chainA, 0, 20, pageEntries)
+	store(t, x, a...)
+	store(t, x, run(chainB, 1000, 2000, pageEntries)...)
+	for _, s := range a {
+		if _, r := x.disk.find(s.id()); r == nil {
+			t.Fatalf("block %d has made room", s.Number)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -65,24 +66,50 @@ func (d agreedDigests) Replace(ctx context.Context, chain message.ChainID, first
 	return err
 }
 
-// unserved reports whether a chain's nodes may never serve its blocks again: it is abandoned, or none of them answers.
+// unserved reports whether a chain's nodes may never serve its blocks again: it is abandoned, or none that answers
+// has its finalized head, as when they have lost their disks.
 func (v *Validator) unserved(chain message.ChainID) bool {
 	f, snapshot := v.following.Load(), v.replica.Load()
 	i, known := snapshot.IndexOf(chain)
 	if f == nil || known && i >= len(f.chains()) {
 		return true // Its nodes have yet to be asked.
 	}
-	return known && (snapshot.Chain(i).Abandoned() || !f.Nodes(i).Answering(time.Now()))
+	return known && (snapshot.Chain(i).Abandoned() || withFinalHead(f.Nodes(i), snapshot.Chain(i), verdict.MaxLag) == 0)
+}
+
+// withFinalHead counts the nodes that have lately shown a chain's finalized head.
+func withFinalHead(nodes *verdict.Nodes, c safety.Chain, within time.Duration) (count int) {
+	final := c.At(c.Height(api.Finalized)).Block
+	for _, r := range nodes.Readings {
+		if time.Since(r.Asked) < within && r.Has(final) {
+			count++
+		}
+	}
+	return count
+}
+
+// unfinalized lists a chain's finalized head, and the live blocks above it that have a digest.
+func (v *Validator) unfinalized(chain message.ChainID) (blocks []api.Block) {
+	snapshot := v.replica.Load()
+	if i, known := snapshot.IndexOf(chain); known {
+		c := snapshot.Chain(i)
+		for n := c.Height(api.Finalized); n <= c.Height(api.LocalUnsafe); n++ {
+			if b := c.At(n); b.Digested || b.Level == api.Finalized {
+				blocks = append(blocks, b.Block)
+			}
+		}
+	}
+	return blocks
 }
 
 // stillCopying says, if it is so, that this validator lacks logs which only its peers have. None of their disks may be replaced meanwhile.
-func (v *Validator) stillCopying() string {
+func (v *Validator) stillCopying(lacks func(*logindex.Filler, message.ChainID) bool) string {
 	f := v.following.Load()
 	if f == nil {
 		return "it has yet to open its log index"
 	}
 	for _, spec := range v.replica.Load().Network().Chains {
-		if f.logs.Filler.Copying(spec.ID) {
+		if lacks(f.logs.Filler, spec.ID) {
 			return fmt.Sprintf("it is still copying the logs of chain %s from its peers, which may have the only copies", spec.ID)
 		}
 	}
@@ -93,10 +120,10 @@ func (v *Validator) stillCopying() string {
 const copyingPath = "/history/copying"
 
 func (v *Validator) serveCopying(w http.ResponseWriter, _ *http.Request) {
-	_, _ = io.WriteString(w, v.stillCopying()) // The asker notices a short body.
+	_, _ = io.WriteString(w, v.stillCopying((*logindex.Filler).Lacking)) // The asker notices a short body.
 }
 
-// checkCopied refuses a new voter that lacks logs which cannot be fetched again. The voter that it replaces will take its copy away.
+// checkCopied refuses a new voter that lacks logs which cannot be fetched again. A voter that it replaces, now or in a second step, will take its copy away.
 func (v *Validator) checkCopied(ctx context.Context, member api.Member) error {
 	network := v.replica.Load().Network()
 	if network == nil || !slices.ContainsFunc(network.Chains, func(c safety.ChainSpec) bool { return v.unserved(c.ID) }) {
@@ -114,7 +141,7 @@ func (v *Validator) checkCopied(ctx context.Context, member api.Member) error {
 	}
 	defer response.Body.Close()
 	if problem, err := io.ReadAll(io.LimitReader(response.Body, 1<<10)); err != nil || len(problem) > 0 {
-		return refused("%s is not ready: %s; try again once its /readyz is", member.Name, problem)
+		return refused("%s is not ready: %s; try again soon", member.Name, problem)
 	}
 	return nil
 }

@@ -83,6 +83,9 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 		return report, err
 	}
 	if found.header.Hash == (common.Hash{}) {
+		if !couldDeny(v.following.Load().chains()[i], snapshot.Chain(i)) {
+			return report, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("too few nodes of chain %s have caught up to say that there is no such transaction", chain)}
+		}
 		report.Unsearched = hexutil.Uint64(found.unsearched)
 		return report, nil
 	}

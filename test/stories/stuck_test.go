@@ -29,6 +29,16 @@ func TestAForgeryFallsThoughAnEarlierOneInItsBlockCannotBeProven(t *testing.T) {
 	v.shows("invalid", n.B.Add(unprovable, consume(forged(a1.Message(0)))))
 }
 
+// A's node no longer has the older block, as if it had pruned it.
+func TestAForgeryFallsThoughAnEarlierOneOfTheSameSourceCannotBeProven(t *testing.T) {
+	n, v := alone(t)
+	a := n.finalize(2, hello)
+	v.says(a[0].Message(0), "valid finalized")
+	v.says(a[1].Message(0), "valid finalized")
+	n.A.Forget(a[0])
+	v.shows("invalid", n.B.Move(n.B.Head().ChildAt(a[1].Time, consume(forged(a[0].Message(0))), consume(forged(a[1].Message(0))))))
+}
+
 func TestABlockWithAForgeryThatCannotBeProvenFallsWithASourceThatCameLater(t *testing.T) {
 	n, v, unprovable := withPausedChain(t)
 	a1 := n.A.Head().Child(hello)

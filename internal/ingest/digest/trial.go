@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -80,6 +81,22 @@ func (m *matching) holdTrials(ctx context.Context, state *safety.State) (trouble
 		next.trial = m.beginTrial(ctx, *next.charge, next.trial)
 	}
 	return trouble
+}
+
+// sooner returns whichever of two charges is to be tried first. The first may be nil. If the block of the last trial could not be read, as when the
+// nodes have pruned it, the next lower has its turn, and after the lowest the highest. An abandoned chain gets no second chance; see [matching.giveUpOn].
+func (s *sourceMatch) sooner(a, b *charge, abandoned bool) *charge {
+	if a == nil || s.trial == nil {
+		return cmp.Or(a, b)
+	}
+	from := s.trial.grounds.compared.Number
+	if !abandoned && errors.Is(s.trial.failure(), errNoSecondReading) {
+		from--
+	}
+	if from-b.grounds.compared.Number < from-a.grounds.compared.Number { // These wrap round.
+		return b
+	}
+	return a
 }
 
 func (s *sourceMatch) lastTried() time.Time {

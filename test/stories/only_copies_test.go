@@ -1,0 +1,63 @@
+package stories
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// A dead chain's logs outlast all that is done to the disks one at a time.
+
+func (v *node) retires(c *chain) {
+	v.t.Helper()
+	waitFor(v.t, "the chain to be retired", func() bool {
+		_, err := v.admin.AbandonChain(v.t.Context(), api.AbandonRequest{ChainID: c.ID, Reason: "for good", Retire: true})
+		return err == nil
+	})
+}
+
+// A dies while settlement's finality stalls. The voter's disk is replaced as soon as a new reader is ready.
+func TestANewDiskCopiesADeadChainsLogsThatAreNotYetFinal(t *testing.T) {
+	n := newNetwork(t)
+	v := n.found(1)[0].start()
+	a := grow(n.A, 400)
+	posting := n.S.Add(post(a...))
+	v.shows("cross-safe", a[399])
+	reader := n.configure("reader")
+	refusesAll(v.endpoints[n.A])
+	refusesAll(reader.endpoints[n.A])
+	reader.start()
+	v.stop()
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
+	v.start()
+	n.S.Finalize(posting)
+	for k := 0; k < len(a); k += 10 {
+		reader.says(a[k].Message(0), "valid finalized")
+	}
+}
+
+// A's only node has lost its disk. It answers for as long as it takes C to fill the validator's, and then dies.
+func TestAChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers(t *testing.T) {
+	n := newNetwork(heavy(t))
+	v := n.configure("validator-0")
+	v.config.Tuning.IndexBudgetMB = 1
+	v.start().status()
+	a := n.finalize(20, hello)
+	v.shows("finalized", a[19])
+	v.endpoints[n.A].Lag(a[0].Parent)
+	v.hears(n.A)
+
+	n.C.Move(n.C.Head().ChildAt(a[19].Time))
+	for range 90 {
+		n.C.Add(slices.Repeat([]chaintest.Log{hello}, 800)...)
+	}
+	v.shows("cross-unsafe", n.C.Head())
+	v.stop()
+	refusesAll(v.endpoints[n.A])
+	v.start().retires(n.A)
+	v.shows("cross-unsafe", n.B.Move(n.B.Head().ChildAt(a[19].Time, consume(a[10].Message(0)))))
+}
