@@ -20,17 +20,17 @@ import (
 )
 
 // slowStore begins a story with one validator, whose disk has none of A's past. The store has it, and takes some time over each
-// read. A's node is healthy. It returns 8,184 old messages, no two from one page.
-func slowStore(t *testing.T, delay time.Duration) (*network, *node, []message.Message) {
+// read. A's node is healthy. It returns some old messages of each of 1,023 blocks, no two from one page.
+func slowStore(t *testing.T, delay time.Duration, pages uint32) (*network, *node, []message.Message) {
 	n, store := newNetwork(heavy(t)), s3test.Start(t)
 	var old []message.Message
-	logs := make([]chaintest.Log, 8*32)
+	logs := make([]chaintest.Log, pages*32)
 	for k := range logs {
 		logs[k] = hello
 	}
 	for range 4*256 - 1 {
 		b := n.A.Add(logs...)
-		for page := range uint32(8) {
+		for page := range pages {
 			old = append(old, b.Message(32*page))
 		}
 	}
@@ -67,7 +67,7 @@ func slowStore(t *testing.T, delay time.Duration) (*network, *node, []message.Me
 func TestASlowStoreDelaysNoForgerysNotice(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"quick": 30 * time.Millisecond, "slow": time.Second, "silent": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			n, v, old := slowStore(t, delay)
+			n, v, old := slowStore(t, delay, 8)
 			logs := make([]chaintest.Log, len(old))
 			for k, m := range old {
 				if k == len(old)*17/32 { // Pages are read from both ends, so this one is among the last.
@@ -81,6 +81,21 @@ func TestASlowStoreDelaysNoForgerysNotice(t *testing.T) {
 				t.Error("it is late")
 			}
 		})
+	}
+}
+
+// The block needs more pages than may wait for the store, and its forgery is among those that are turned away.
+func TestASlowStoreDelaysNoForgeryBeyondItsQueue(t *testing.T) {
+	n, v, old := slowStore(t, 1500*time.Millisecond, 16)
+	logs := make([]chaintest.Log, len(old))
+	for k, m := range old {
+		logs[k] = consume(m)
+	}
+	logs[len(old)-1] = consume(forged(old[len(old)-1]))
+	consumer, published := n.B.Add(logs...), time.Now()
+	v.shows("invalid", consumer)
+	if t.Log("the notice took", time.Since(published)); time.Since(published) > 10*time.Second {
+		t.Error("it is late")
 	}
 }
 
