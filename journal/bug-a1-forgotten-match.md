@@ -13,3 +13,7 @@ further. The validator woke, and B1 was finalized.
 In every fourth seed the simulation now has [small horizons](simulation.md#small-horizons). With the cure taken out, seeds 23 and 175 broke *support*: `scripts/simulated-defects.sh 'forgotten block'`.
 
 **Cost.** One more reading of a block whose source became final while the index had no mark for it. No format changes.
+
+## What an independent review found
+
+Nothing. With three voters, it had the sleeper wake behind a checkpoint, 2,600 final blocks later. The consumer of a source that was final was finalized, and that of one that was voided fell.

@@ -11,6 +11,10 @@ They begin no halt by themselves, or new limits would halt the cluster for an in
 
 **Cost.** A checkpoint has an optional list of stamps, of about 8 bytes a notice. Rollbacks in a checkpoint of an earlier version, or from before a restore, are not counted.
 
+## What an independent review found
+
+Nothing. Three voters kept their count through a checkpoint, the loss of each disk in turn, and a restart of all. They halted at the third rollback though all were killed just after it, and did not halt again after the resume.
+
 ## Tests that were replaced
 
 `testdata/checkpoint-v3` was written again. The old file is kept as `checkpoint-v3-without-stamps`, and must still be read.

@@ -9,3 +9,7 @@
 **Tests.** `TestARestoredClusterCallsNoLogOfAChainAddedSinceTheBackupInvalid` and `TestAValidatorWhoseFileNamesAChainThatTheBackupLacksStarts`.
 
 **Cost.** None. A validator whose file does not name the chain still takes the operator's word.
+
+## What an independent review found
+
+`supervisor_localUnsafe`, `_localSafe`, `_crossSafe` and `_finalized` still said "unknown chain". They now say retry, and the first test above has them too.

@@ -21,6 +21,23 @@ Validators have a new request between them, `GET /history/copying`.
 
 **What it does not cover.** Logs that had left every disk while the chain was alive, with no archive, and the loss of every disk at once: the archive still lacks the last 255 blocks or fewer.
 
+## What an independent review found
+
+The logs could still be lost in four ways. The first three were seen with real processes.
+
+| How | Cure | Test |
+|---|---|---|
+| The chain's node had lost its disk. It answered, so the chain counted as served. | A chain is unserved unless a node that answers has its finalized head. | `TestAChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers` |
+| The chain died with blocks that were posted and not yet final. A new disk was ready without them. | It copies every block that has a digest. | `TestANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` |
+| The chain stopped, and its node answered until its last segment was the oldest. That made room, though the archive lacked it. | With an archive, what that lacks makes room last, and then from the chain that takes most. | `TestAStoppedChainsLastBlocksOutlastABusyChainsWhereThereIsAnArchive` |
+| The only peer with the logs was down during the copying, and was never asked. | The copying is done again when a peer appears that was not asked for a missing block. | `TestAPeerThatWasDownIsAskedForADeadChainsLogsOnceItIsBack` |
+
+And a reader that had been ready before the chain died could replace a voter while it was still copying. It is now refused, by `members add` too (`TestAnIndexLacksTheLogsOfAChainThatDiesBeforeTheyAreCopied`).
+
+**Cost.** A chain whose nodes are all behind its finalized head delays `/readyz` after a start, as a dead one does. With an archive, a chain that posts nothing can push the others' archived segments off the disk.
+
+**Still not covered.** Nodes that have the finalized head and have pruned older receipts count as serving them. And `/readyz` does not wait for a peer that is down, so a disk must not be replaced just as it returns.
+
 ## Tests that were replaced
 
 `TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` made its 10,000 blocks at once. Under the race detector on 2 cores they were not finalized in a minute, so the story never began.

@@ -18,6 +18,10 @@ and `TestOneNodesHeaderShowsThatABatchIsOffByOne`. `TestAConflictIsReportedThoug
 **Cost.** A conflict whose header is withheld, even by one node while the others lack it, takes 7 s and not 2. A stream of misplaced batches takes 7 s and not 4. A validator that does not hear a chain reports no conflict of it
 unless it has the header.
 
+## What an independent review found
+
+Nothing new. It staged the case that is given above: a chain with no block time, whose only node comes back empty and stays so. An off-by-one batch displaced a sound block after 7.2 s.
+
 ## Tests that were replaced
 
 `TestAHeaderCanBeAskedOfAllNodesAtOnce` tested `HeaderAtOnce`, which is gone. `TestOneNodesHeaderShowsThatABatchIsOffByOne` has the same node that holds its reply, and one that denies the block too.

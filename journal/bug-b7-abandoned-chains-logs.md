@@ -19,6 +19,11 @@ With no sign of a return, a block still falls after 3 to 5 s. The promises deman
 **Cost.** A heartbeat's work has one more list, which is optional. Nodes that come back frozen on the new block that is awaited put the fall off by four block times, until they count as frozen.
 That is C-frozen-return, below.
 
+## What an independent review found
+
+A validator that held a block, but had yet to mark it final, said that it lacked it. That takes a voter that was down while the block became final, and lasts until it has caught up.
+Five voters did not hit that moment in seven runs, but `TestLogsAreNotLostWhileAPeerHasYetToLearnThatTheyAreFinal` shows it. Such a reply now has a header, `Belay-Unsure`, and is no denial. The asker's own disk counts too.
+
 ## What stays open: C-lost-logs
 
 A voter is down, and the others lack the logs. In one world that voter has them, and the consumer is sound. In the other nobody has, and it must fall within 10 s. The others get the same replies in both, so Belay waits.

@@ -9,3 +9,7 @@
 **Tests.** `TestAHeldCheckIsAnsweredThoughAnotherOfItsBatchIsInDoubt` and `TestALookAtHeldChecksIsDueHoweverTheCallsFall`.
 
 **Cost.** 24 bytes for each question.
+
+## What an independent review found
+
+Nothing. One check was held among 199 that were in doubt, and whose waits ran out one after another. It was answered half a second after its source's block.

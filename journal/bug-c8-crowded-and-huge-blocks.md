@@ -25,6 +25,11 @@ That stays open as C-crowded-chain: a chain can publish more waiting messages th
 
 **Cost.** Such a block is fetched twice, and takes disk meanwhile. A reply of over 4 GB is still not read. Settlement's files have the same bound on the disk, which they lacked.
 
+## What an independent review found
+
+A forgery was never proven if its block, or its source, took the node over 5 s to begin to serve, as a huge one may. A first reading waits longer after each failure, and a second did not.
+It now does (`TestAForgeryFallsThoughItsSourceIsSlowToBeReadAgain`). With such a node the notice still takes over 10 s. The full queue was only read.
+
 ## Tests that were replaced
 
 `TestALongReceiptIsHeldOnceAndOneThatCanNeverFitIsOversize` pinned the bug. As `…IsSpooled` it demands the right hashes, and that the block is still oversize with one log too many, or with no memory for its hashes.

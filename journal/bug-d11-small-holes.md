@@ -7,3 +7,7 @@
 | A stranger could take all 4,096 connections. | At the limit, the listener stopped accepting. | Strangers and members have separate room. Each new connection gets in, and the oldest of whoever has most is closed for it. | `TestStrangersCannotTakeAllTheConnections`, `TestWhoeverHasMostConnectionsMakesRoom` |
 
 **Cost.** With `insecure_peers`, a validator that its peers know by another name needs that name in `listen.hosts`. Strangers' handshakes still take CPU time, as the threat model says.
+
+## What an independent review found
+
+Nothing. With 2,500 silent strangers on each of two voters' peer ports, the third rejoined and a halt was agreed at once. The other two cures were only read.

@@ -10,3 +10,7 @@ And net/http answers `OPTIONS *` itself, reads the body, and then sleeps for 500
 **Tests.** `TestAProbeThatIsFollowedByMoreBytesDoesNotHangTheAdminListener`, `TestPipelinedScrapesLeaveTheAdminListenerServing` and `TestStrangersWhoMakeNetHTTPSleepDelayNoHalt`.
 
 **Cost.** None.
+
+## What an independent review found
+
+Nothing. It held 60 connections open with each of ten kinds of unfinished, pipelined or malformed request. A probe and a halt each took 10 ms at most.

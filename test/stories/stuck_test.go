@@ -39,6 +39,15 @@ func TestAForgeryFallsThoughAnEarlierOneOfTheSameSourceCannotBeProven(t *testing
 	v.shows("invalid", n.B.Move(n.B.Head().ChildAt(a[1].Time, consume(forged(a[0].Message(0))), consume(forged(a[1].Message(0))))))
 }
 
+// A's node takes longer over a block's receipts than a first try waits, as it may for a huge one.
+func TestAForgeryFallsThoughItsSourceIsSlowToBeReadAgain(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.says(a1.Message(0), "valid cross-unsafe")
+	delay(v.endpoints[n.A], "eth_getBlockReceipts", 5500*time.Millisecond)
+	v.shows("invalid", n.B.Add(consume(forged(a1.Message(0)))))
+}
+
 func TestABlockWithAForgeryThatCannotBeProvenFallsWithASourceThatCameLater(t *testing.T) {
 	n, v, unprovable := withPausedChain(t)
 	a1 := n.A.Head().Child(hello)

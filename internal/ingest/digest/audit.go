@@ -88,7 +88,7 @@ func (d *Digester) audit(ctx context.Context, q question) error {
 	}
 	// The fault may as well be in this reading.
 	sum := readingOf(header, logs, q.Log).Sum
-	readings, err := d.reread(ctx, q)
+	readings, err := d.reread(ctx, q, 0)
 	if slices.ContainsFunc(readings, func(r reading) bool { return r.Sum != sum }) {
 		d.alarm(q, "two fresh readings differ")
 		return errors.New("two fresh readings differ")

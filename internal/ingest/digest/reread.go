@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
@@ -97,7 +98,8 @@ func (d *Digester) readAgain(ctx context.Context, q question, purpose string) (e
 
 // ownReading asks once more if the chain is heard again after an outage, in which the request may
 // have been lost. It does not give up the first, or a chain that is heard only at times would never be read.
-func (d *Digester) ownReading(ctx context.Context, q question) (reading, error) {
+// Its nodes are given longer for each time that it has failed before.
+func (d *Digester) ownReading(ctx context.Context, q question, failures int) (reading, error) {
 	underWay, end := context.WithCancel(ctx)
 	defer end()
 	return hedge.First(ctx, 2, pace, func(ctx context.Context, k int, _ func(time.Duration)) (reading, error) {
@@ -106,7 +108,7 @@ func (d *Digester) ownReading(ctx context.Context, q question) (reading, error) 
 		} else if !d.awaitEndOfOutage(underWay, int(q.Chain)) {
 			return reading{}, errNotRepeated
 		}
-		header, logs, err := d.readAgain(ctx, q, "second_reading")
+		header, logs, err := d.readAgain(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: failures}), q, "second_reading")
 		if err != nil {
 			return reading{}, err
 		}
@@ -154,7 +156,7 @@ func askPeers[T any](ctx context.Context, d *Digester, path string, q question, 
 }
 
 func (d *Digester) serveReading(w http.ResponseWriter, r *http.Request) {
-	d.answer(w, r, func(q question) (any, error) { return d.ownReading(r.Context(), q) })
+	d.answer(w, r, func(q question) (any, error) { return d.ownReading(r.Context(), q, 0) })
 }
 
 // answer replies to a peer's question with what this validator's nodes show.
@@ -179,7 +181,7 @@ func (d *Digester) answer(w http.ResponseWriter, r *http.Request, read func(ques
 
 // reread has a block read afresh, here and by another validator at once. Either alone could be the
 // one whose memory spoiled the first reading. It makes do with one if the other does not come in time.
-func (d *Digester) reread(ctx context.Context, q question) ([]reading, error) {
+func (d *Digester) reread(ctx context.Context, q question, failures int) ([]reading, error) {
 	own, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var readings []reading
@@ -191,7 +193,7 @@ func (d *Digester) reread(ctx context.Context, q question) ([]reading, error) {
 			time.AfterFunc(readingTimeout-time.Since(began), cancel)
 		}
 	}()
-	r, err := d.ownReading(own, q)
+	r, err := d.ownReading(own, q, failures)
 	if err == nil {
 		readings = append(readings, r)
 	}
@@ -202,6 +204,15 @@ func (d *Digester) reread(ctx context.Context, q question) ([]reading, error) {
 		return nil, fmt.Errorf("%w of block %v: %w", errNoSecondReading, q.Block, err)
 	}
 	return readings, nil
+}
+
+// rereadPatiently gives the nodes longer after each timeout, as a block's first reading does. Otherwise a block that was read once might never be again.
+func (m *matching) rereadPatiently(ctx context.Context, q question) ([]reading, error) {
+	readings, err := m.reread(ctx, q, int(m.slowReadings.Load()))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		m.slowReadings.Add(1)
+	}
+	return readings, err
 }
 
 // confirm has a refutation's grounds read again. A refutation is for ever, and one flipped
@@ -226,7 +237,7 @@ func (m *matching) confirmConsumed(ctx context.Context, g grounds) error {
 		return nil
 	}
 	q := question{uint32(m.chain), m.header.Block(), g.consumed.LogIndex}
-	readings, err := m.reread(ctx, q)
+	readings, err := m.rereadPatiently(ctx, q)
 	if slices.ContainsFunc(readings, func(r reading) bool { return r.Consumed != g.consumed }) {
 		m.alarm(q, "its messages were misread")
 		return errMisread
@@ -254,7 +265,7 @@ func (m *matching) confirmAbsence(ctx context.Context, g grounds) error {
 		defer cancel()
 		_, _ = m.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.Chain(source).IsGone(q.Block) })
 	}()
-	readings, err := m.reread(ctx, q)
+	readings, err := m.rereadPatiently(ctx, q)
 	if slices.ContainsFunc(readings, func(r reading) bool { return r.has(claim) }) {
 		return errors.Join(errIndexWrong, m.audit(ctx, q))
 	}
