@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -18,6 +19,9 @@ import (
 type chainSettings struct {
 	sequencers        []string
 	blockTimes, names map[string]string
+	trusted           uint64
+	// leftBelow is what findAnchors found that the operator must yet be asked about.
+	leftBelow []provision.Left
 }
 
 func (s *chainSettings) addFlags(cmd *cobra.Command) {
@@ -25,6 +29,7 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 	flags.StringSliceVar(&s.sequencers, "sequencer", nil, "the `URL` of a sequencer's own node: one more node, or one already given")
 	flags.StringToStringVar(&s.blockTimes, "block-time", nil, "a chain's time between blocks, as `ID=2s`, or ID=0 for no steady pace (default: measured)")
 	flags.StringToStringVar(&s.names, "name", nil, "what to call a chain, as `ID=NAME`")
+	flags.Uint64Var(&s.trusted, "trust-through", 0, "vouch that all which was posted up to settlement's block `NUMBER` was sound and in order (default: read it all)")
 	addYesFlag(cmd, voidWithoutAsking)
 	flags.Lookup("block-time").DefValue, flags.Lookup("name").DefValue = "", ""
 }
@@ -50,6 +55,15 @@ func (s *chainSettings) apply(ctx context.Context, chains []*config.Chain, logge
 		}
 	}
 	return nil
+}
+
+// findAnchors must be followed by voidWhatWasLeft, which asks once about the blocks on both sides of the anchors.
+func (s *chainSettings) findAnchors(ctx context.Context, network *config.Network, before uint64, logger *slog.Logger) error {
+	err := provision.FindAnchors(ctx, network, before, s.trusted, logger)
+	if below, found := errors.AsType[provision.LeftError](err); found {
+		s.leftBelow, err = below.Left, nil
+	}
+	return err
 }
 
 // byChain takes a flag's ID=VALUE pairs to the chains that they name.

@@ -126,3 +126,28 @@ func TestEachCommandThatReadsHistoryAsksToVoidWhatAChainHasLeft(t *testing.T) {
 	restart()
 	finalizes(b)
 }
+
+// Both chains are final well above the block that A left, so its rival would be trusted history.
+func TestInitAndChainsAddAskAboutABlockThatWasLeftBelowTheAnchor(t *testing.T) {
+	n, late := newNetwork(t), newChain(t, 903)
+	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), host: ownHost(2), running: map[string]*process{}}
+	const name = "validator-0"
+	with, listed := on(provision.ConfigPath(c.dir, name)), map[*chain]string{}
+	for _, by := range []*chain{n.a, late} {
+		left, _ := n.leave(by)
+		listed[by] = fmt.Sprintf("%v %d..%[2]d %v", by.ID, left.Number, left.Hash)
+	}
+	for _, by := range []*chain{n.a, n.b, late} {
+		n.settlement.post(by.Add(), by.Add(), by.Add(), by.Add())
+	}
+	n.settlement.finalize()
+
+	args := n.initArgs(c.dir, "--voter", c.host)
+	outcome{exitFailed, listed[n.a]}.answering(t, "no", args...)
+	outcome{0, "is ready"}.answering(t, "yes", args...)
+	c.start(name)
+	t.Cleanup(func() { c.kill(name) })
+	outcome{0, "is finalized"}.eventuallyOf(t, with("why %v %v", n.a.ID, n.a.Head().Hash)...)
+	outcome{exitFailed, listed[late]}.answering(t, "no", with("chains add %s", late.endpoint.URL)...)
+	outcome{0, "The cluster follows chain 903"}.answering(t, "yes", with("chains add %s", late.endpoint.URL)...)
+}

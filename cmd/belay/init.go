@@ -60,7 +60,7 @@ one from a second copy. Keep the rest, ca-key.pem above all, for later members.`
 	return cmd
 }
 
-func (f initFlags) run(cmd *cobra.Command, dir string) error {
+func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	if !slices.Contains([]int{1, 3, 5}, len(f.voters)) {
 		return misuse("give 1, 3 or 5 voters, not %d; further validators are readers", len(f.voters))
 	}
@@ -79,7 +79,7 @@ func (f initFlags) run(cmd *cobra.Command, dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := voidWhatWasLeft(cmd, &network, false, out.logger()); err != nil {
+	if err := f.voidWhatWasLeft(cmd, &network, false, out.logger()); err != nil {
 		return err
 	}
 	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
@@ -96,7 +96,7 @@ func (f initFlags) run(cmd *cobra.Command, dir string) error {
 }
 
 // discover learns the network from its nodes.
-func (f initFlags) discover(ctx context.Context, logger *slog.Logger) (network config.Network, err error) {
+func (f *initFlags) discover(ctx context.Context, logger *slog.Logger) (network config.Network, err error) {
 	network.Settlement.Inbox = f.inbox
 	if network.Settlement.Chain, err = provision.GroupOne(ctx, f.settlement, nil); err != nil {
 		return network, fmt.Errorf("--settlement: %w", err)
@@ -110,7 +110,7 @@ func (f initFlags) discover(ctx context.Context, logger *slog.Logger) (network c
 	if _, err := provision.ProbeInbox(ctx, &network); err != nil && !errors.As(err, new(provision.Warning)) {
 		return network, fmt.Errorf("--inbox: %w", err)
 	}
-	err = provision.FindAnchors(ctx, &network, provision.AnyTime, logger)
+	err = f.findAnchors(ctx, &network, provision.AnyTime, logger)
 	return network, err
 }
 

@@ -73,7 +73,8 @@ func (d decree) hashOf(ctx context.Context, chain message.ChainID, text string) 
 const voidWithoutAsking = "void any posted blocks that a chain has left, without being asked"
 
 // voidWhatWasLeft notes in a new chain's configuration the posted blocks that it has left, if the operator agrees.
-func voidWhatWasLeft(cmd *cobra.Command, network *config.Network, restoring bool, logger *slog.Logger) error {
+// Those below its anchor need the same word, but no note, as no validator will read their batches.
+func (s *chainSettings) voidWhatWasLeft(cmd *cobra.Command, network *config.Network, restoring bool, logger *slog.Logger) error {
 	left, err := provision.FindLeft(cmd.Context(), *network, logger)
 	if err != nil {
 		return err
@@ -82,7 +83,7 @@ func voidWhatWasLeft(cmd *cobra.Command, network *config.Network, restoring bool
 		chain := network.Find(l.ChainID)
 		chain.Voided = append(chain.Voided, l.First.Hash)
 	}
-	return askToVoid(cmd, left, restoring)
+	return askToVoid(cmd, slices.Concat(s.leftBelow, left), restoring)
 }
 
 // mayBeRestored is false only if the cluster says that it waits for no confirmation. Otherwise a chain that is added may be one that it has lost.

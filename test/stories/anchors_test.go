@@ -15,7 +15,7 @@ import (
 // anchored configures a validator as `belay init` would.
 func (n *network) anchored() *node {
 	v := n.configure("validator-0")
-	must(n.t, provision.FindAnchors(n.t.Context(), &v.config.Network, provision.AnyTime, slog.New(slog.DiscardHandler)))
+	must(n.t, provision.FindAnchors(n.t.Context(), &v.config.Network, provision.AnyTime, 0, slog.New(slog.DiscardHandler)))
 	return v
 }
 
@@ -85,7 +85,7 @@ func TestAChainIsAddedOnlyOnceItsAnchorRestsOnWhatIsFinalized(t *testing.T) {
 	n.S.Finalize(n.S.Add(post(a1, n.A.Add()), post(grow(n.B, 2)...)))
 	v.shows("finalized", n.A.Head(), n.B.Head())
 	found := &config.Network{Settlement: v.config.Network.Settlement, Chains: []config.Chain{added}}
-	must(t, provision.FindAnchors(t.Context(), found, n.A.Head().Time, slog.New(slog.DiscardHandler)))
+	must(t, provision.FindAnchors(t.Context(), found, n.A.Head().Time, 0, slog.New(slog.DiscardHandler)))
 	if anchor := found.Chains[0].Anchor; anchor.Hash != c1.Hash {
 		t.Errorf("the anchor is block %d, not C1", anchor.Number)
 	}

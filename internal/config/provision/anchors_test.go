@@ -10,7 +10,6 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // history is two chains and their settlement, and the batches in each block of that.
@@ -21,10 +20,14 @@ type history struct {
 	blocks  [2][]*chaintest.Block
 	records []safety.SettlementBlock
 	network config.Network
+	trusted uint64
 }
 
-func newHistory(t *testing.T, length int) *history {
-	h := &history{t: t, settlement: chaintest.New("S", 900, 0)}
+func newHistory(t *testing.T, length int) *history { return newHistoryAt(t, length, 0) }
+
+// newHistoryAt gives settlement a genesis time. The chains' is 1,000,000.
+func newHistoryAt(t *testing.T, length int, begun uint64) *history {
+	h := &history{t: t, settlement: chaintest.New("S", 900, begun)}
 	h.network.Settlement = config.Settlement{Chain: config.Chain{ID: h.settlement.ID, Nodes: []string{h.settlement.Serve(t).URL}}, Inbox: chaintest.BatchInbox}
 	for i := range h.blocks {
 		c := chaintest.New(fmt.Sprint(i, "/"), uint64(i+1), 1_000_000)
@@ -55,7 +58,7 @@ func (h *history) idle(blocks int) {
 func (h *history) finalize() { h.settlement.Finalize(h.settlement.Head()) }
 
 func (h *history) findAnchors() error {
-	return FindAnchors(h.t.Context(), &h.network, AnyTime, slog.New(slog.DiscardHandler))
+	return FindAnchors(h.t.Context(), &h.network, AnyTime, h.trusted, slog.New(slog.DiscardHandler))
 }
 
 // settledByTheCore returns each chain's settled head, in a core that begins at the anchors.
@@ -167,9 +170,7 @@ func TestAChainWhoseNodesAreBehindItsBatchesIsNotTakenForNew(t *testing.T) {
 
 // In each history chain 0 has settled its blocks up to 3, and no more. That batch is older than the search goes.
 func TestNoUnpostedBlockIsAnchoredHoweverOldTheLastBatchThatCounted(t *testing.T) {
-	if known.Bug(t, "A3-old-gap", `(?s)skips blocks: the anchor is .*calls unposted blocks finalized: the anchor is `) {
-		return
-	}
+	t.Parallel()
 	for _, c := range []struct {
 		name string
 		then func(*history)
@@ -211,9 +212,6 @@ func TestAGapIsFoundAmongBatchesThatAreOlderThanTheNodesHistory(t *testing.T) {
 
 // Chain 0 has left block 2, which was sound and final. Had an operator voided it, settlement and the nodes would show just the same.
 func TestNoRivalOfASoundFinalBlockIsAnchored(t *testing.T) {
-	if known.Bug(t, "A3-left-below", `the anchor is \d+, on the rival branch`) {
-		return
-	}
 	h := newHistory(t, 20)
 	h.post(0, 1, 3)
 	h.finalize()

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -117,6 +118,55 @@ func (s *settlementReader) readEnough(ctx context.Context, below, untilTime uint
 		err = s.readOlder(ctx, 0)
 	}
 	return had, err
+}
+
+// firstAt returns the first block that is no earlier than a time, or the oldest that has been read if that comes first.
+func (s *settlementReader) firstAt(ctx context.Context, time uint64) (uint64, error) {
+	// The nodes may have dropped their oldest blocks, so this goes down in growing steps, and bisects only the last.
+	low, high := uint64(0), s.oldest.Number
+	for step := uint64(1); low+1 < high; step = min(2*step, highestBlock) {
+		probe := high - min(step, (high-low)/2)
+		header, err := s.AgreedAt(ctx, probe)
+		switch {
+		case errors.Is(err, ethrpc.ErrNotFound), err == nil && header.Time < time:
+			low = probe
+		case err == nil:
+			high = probe
+		default:
+			return 0, err
+		}
+	}
+	if low > 0 { // If that is one which they have dropped, nothing shows that it was earlier.
+		if _, err := s.AgreedAt(ctx, low); err != nil {
+			return 0, fmt.Errorf("settlement's block %d: %w", low, err)
+		}
+	}
+	return high, nil
+}
+
+// readForward passes on the batches from a block up to the oldest that has been read, a few blocks at a time. It keeps none.
+func (s *settlementReader) readForward(ctx context.Context, from uint64, take func(newestFirst map[message.ChainID][]posted) error) error {
+	for next := from; next < s.oldest.Number; next += blocksPerStep {
+		if (next-from)%searchBlocks == 0 {
+			s.logger.Info("checking the chains' older batches", "block", next, "until", s.oldest.Number)
+		}
+		above, err := s.AgreedAt(ctx, min(next+blocksPerStep, s.oldest.Number))
+		part := settlementReader{Chain: s.Chain, inbox: s.inbox, batches: map[message.ChainID][]posted{}}
+		var headers []ethrpc.Header
+		if err == nil {
+			headers, err = s.Ancestors(ctx, above, int(above.Number-next))
+		}
+		if err == nil {
+			err = part.read(ctx, headers)
+		}
+		if err != nil {
+			return fmt.Errorf("reading settlement from block %d: %w", next, err)
+		}
+		if err := take(part.batches); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // walkBack visits a header and so many of its ancestors, newest first, until visit is done or fails.
