@@ -17,23 +17,26 @@ const (
 
 // entry is what is kept of one log: a keyed fingerprint of its access-list checksum.
 //
-// An attacker may choose both the log emitted and the log claimed.
-// Against a plain 128-bit hash, a pair that collides could be found offline in 2^64
-// steps. Without the key, claims can only be tried one by one, each with a chance of 2^-128.
+// An attacker may choose both the log emitted and the log claimed, and may have the key, which is in every backup.
+// A pair that collides could then be found offline in 2^64 steps. So the fingerprint is also salted with its block's hash.
+// That hash depends on the log emitted, so each claim is tried against one log alone, with a chance of 2^-128.
 type entry [entryBytes]byte
 
-func (f format) compare(stored entry, claim message.Claim) Result {
-	if claimed := f.fingerprint(claim.Checksum); subtle.ConstantTimeCompare(stored[:], claimed[:]) == 1 {
+func (f format) compare(in *record, stored entry, claim message.Claim) Result {
+	if claimed := f.fingerprint(in, claim.Checksum); subtle.ConstantTimeCompare(stored[:], claimed[:]) == 1 {
 		return Matches
 	}
 	return Differs
 }
 
-// fingerprint is SHA-256(secret ++ checksum), cut short. The input has one
+// fingerprint is SHA-256((secret XOR the start of the block's hash) ++ checksum), cut short. The input has one
 // length and fits one compression, so HMAC's second pass would add nothing.
-func (f format) fingerprint(checksum common.Hash) entry {
+func (f format) fingerprint(in *record, checksum common.Hash) entry {
 	var input [len(f.secret) + common.HashLength]byte
 	copy(input[:], f.secret[:])
+	if in.salted {
+		subtle.XORBytes(input[:], f.secret[:], in.Hash[:])
+	}
 	copy(input[len(f.secret):], checksum[:])
 	digest := sha256.Sum256(input[:])
 	return entry(digest[:])

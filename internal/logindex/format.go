@@ -39,6 +39,8 @@ const (
 const (
 	kindBlock byte = 1
 	kindFinal byte = 2 // says that the hash is final at the number, and has no pages
+	// kindSalted is only ever encoded. It stands for kindBlock with salted set.
+	kindSalted byte = 3
 )
 
 var errDamaged = errors.New("block is damaged, or was made under another key")
@@ -48,6 +50,8 @@ type record struct {
 	kind   byte
 	logs   uint32
 	offset int64 // of the pages in the segment's file; zero elsewhere
+	// salted is false for a block that an earlier version fingerprinted. That may be the only copy, so it is still read.
+	salted bool
 }
 
 // covers reports whether the block has a log at the position.
@@ -72,7 +76,7 @@ type packed struct {
 func (p *packed) asCorrection() *packed { return &packed{p.record, p.pages, true} }
 
 func (p *packed) equal(other *packed) bool {
-	return p.Block == other.Block && bytes.Equal(p.pages, other.pages)
+	return p.Block == other.Block && p.salted == other.salted && bytes.Equal(p.pages, other.pages)
 }
 
 func finalMark(id blockID) *packed {
@@ -123,10 +127,17 @@ func (f format) recordSeed(chain message.ChainID) uint64 { return sum(f.salt, ch
 // pageSeed is the seed of a block's first page. Each next page adds one.
 func (f format) pageSeed(b *Block) uint64 { return sum(f.recordSeed(b.Chain)^b.Number, b.Hash[:]) }
 
-// pack shares a large block among the cores: its fingerprints take tens of
+func (f format) pack(b Block, logHashes []common.Hash) *packed { return f.packAs(true, b, logHashes) }
+
+// packLike packs a second reading so that it can be compared with the first, which may be nil.
+func (f format) packLike(first *packed, b Block, logHashes []common.Hash) *packed {
+	return f.packAs(first == nil || first.salted, b, logHashes)
+}
+
+// packAs shares a large block among the cores: its fingerprints take tens of
 // milliseconds, and the block cannot be checked until they are done.
-func (f format) pack(b Block, logHashes []common.Hash) *packed {
-	p := &packed{record: record{Block: b, kind: kindBlock, logs: uint32(len(logHashes))}}
+func (f format) packAs(salted bool, b Block, logHashes []common.Hash) *packed {
+	p := &packed{record: record{Block: b, kind: kindBlock, logs: uint32(len(logHashes)), salted: salted}}
 	p.pages = make([]byte, p.pagesBytes())
 	pages := (len(logHashes) + pageEntries - 1) / pageEntries
 	var packing sync.WaitGroup
@@ -153,13 +164,16 @@ func (f format) fillPage(p *packed, number int, logHashes []common.Hash) {
 		return at
 	})
 	for _, checksum := range checksums {
-		e := f.fingerprint(checksum)
+		e := f.fingerprint(&p.record, checksum)
 		page = append(page, e[:]...)
 	}
 	binary.BigEndian.PutUint64(page[len(page):][:sumBytes], sum(f.pageSeed(&p.Block)+uint64(number), page))
 }
 
 func (f format) encodeRecord(r record) []byte {
+	if r.salted {
+		r.kind = kindSalted
+	}
 	data := append(make([]byte, 0, recordBytes), r.kind)
 	data = binary.BigEndian.AppendUint64(data, r.Number)
 	data = append(data, r.Hash[:]...)
@@ -185,6 +199,9 @@ func (f format) decodeRecord(chain message.ChainID, data []byte) (record, bool) 
 		},
 		logs:   binary.BigEndian.Uint32(data[81:]),
 		offset: int64(binary.BigEndian.Uint64(data[85:])),
+	}
+	if r.kind == kindSalted {
+		r.kind, r.salted = kindBlock, true
 	}
 	return r, (r.kind == kindBlock || r.kind == kindFinal) && r.offset >= 0
 }

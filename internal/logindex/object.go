@@ -25,13 +25,15 @@ import (
 //
 // A leaf also repeats its block's hash and time, so that the table needs no records: at 1 kB a
 // segment a week's tables fit in memory, and a lookup is one read. An empty block has one leaf.
-// The same blocks always give the same object, so it does not matter who writes it, or how often.
+// The same blocks, fingerprinted alike, always give the same object, so it does not matter who writes it, or how often.
 const (
 	tableBytes    = 4*segmentHeights + 2*8 + common.HashLength
 	leafHeadBytes = common.HashLength + 8
 	// With one page to a leaf, the paths would take as much room as the entries.
 	leafPages   = 8
 	leafEntries = leafPages * pageEntries
+	// saltedFlag is added to a block's number of logs in the table, unless an earlier version fingerprinted it.
+	saltedFlag = 1 << 31
 )
 
 var outerPathBytes = merkleDepth(segmentHeights) * common.HashLength
@@ -45,9 +47,21 @@ func (f format) objectName(id segmentID) string {
 // table says where an object's leaves are, and what they hash to.
 type table struct {
 	logs                   [segmentHeights]uint32
+	salted                 blockSet
 	oldestTime, newestTime uint64
 	root                   common.Hash
 	digest                 common.Hash // of the fields above
+}
+
+// blockSet has a bit for each of a segment's blocks.
+type blockSet [segmentHeights / 8]byte
+
+func (s *blockSet) has(number uint64) bool { return s[number%segmentHeights/8]>>(number%8)&1 == 1 }
+
+func (s *blockSet) addIf(wanted bool, number uint64) {
+	if wanted {
+		s[number%segmentHeights/8] |= 1 << (number % 8)
+	}
 }
 
 func leavesOf(logs uint32) int64 { return max(1, (int64(logs)+leafEntries-1)/leafEntries) }
@@ -85,7 +99,10 @@ func (t *table) locate(id pageID) (offset, sizeBytes int64) {
 
 func (t *table) encode() []byte {
 	data := make([]byte, 0, tableBytes)
-	for _, logs := range t.logs {
+	for i, logs := range t.logs {
+		if t.salted.has(uint64(i)) {
+			logs |= saltedFlag
+		}
 		data = binary.BigEndian.AppendUint32(data, logs)
 	}
 	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, t.oldestTime), t.newestTime)
@@ -99,7 +116,9 @@ func openTable(digest common.Hash, data []byte) (*table, error) {
 	rest := data[4*segmentHeights:]
 	t := &table{oldestTime: binary.BigEndian.Uint64(rest), newestTime: binary.BigEndian.Uint64(rest[8:]), root: common.Hash(rest[16:]), digest: digest}
 	for i := range t.logs {
-		t.logs[i] = binary.BigEndian.Uint32(data[4*i:])
+		logs := binary.BigEndian.Uint32(data[4*i:])
+		t.logs[i] = logs &^ saltedFlag
+		t.salted.addIf(logs&saltedFlag != 0, uint64(i))
 	}
 	return t, nil
 }
@@ -119,7 +138,7 @@ func (id pageID) leaf(logs uint32) int64 { return min(int64(id.page/leafPages), 
 
 // page is a page from the archive, verified.
 type page struct {
-	record  // has only the block's hash, time and number of logs
+	record  // has only the block's hash, time, number of logs, and whether it is salted
 	entries [pageEntries * entryBytes]byte
 	digest  common.Hash // of its object
 }
@@ -132,7 +151,7 @@ func (t *table) openPage(id pageID, leaf []byte) (*page, error) {
 	if merkleRoot(sha256.Sum256(leaf[:pathStart]), place, leaf[pathStart:]) != t.root {
 		return nil, errDamaged
 	}
-	p := &page{digest: t.digest}
+	p := &page{record: record{salted: t.salted.has(id.number)}, digest: t.digest}
 	p.Hash, p.Time, p.logs = common.Hash(leaf), binary.BigEndian.Uint64(leaf[common.HashLength:]), logs
 	entries := leaf[leafHeadBytes:pathStart]
 	copy(p.entries[:], entries[min(len(entries), int(id.page%leafPages)*len(p.entries)):])
@@ -170,6 +189,7 @@ func (w *objectWriter) add(p *packed) error {
 	w.logs[i], w.oldestTime, w.newestTime = p.logs, p.Time, max(w.newestTime, p.Time)
 	data, root := encodeLeaves(p)
 	w.roots[i] = root
+	w.salted.addIf(p.salted, i)
 	offset, _ := w.locateBlock(p.Number)
 	_, err := w.to.WriteAt(data, offset)
 	return err

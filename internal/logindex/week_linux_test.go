@@ -47,7 +47,7 @@ func BenchmarkAWeekOnDisk(b *testing.B) {
 		},
 		"peer": func(claim message.Claim) bool {
 			got, err := asker.fromPeer(b.Context(), holder.addr, blockID{height: pageOf(claim.Position).height}, func() {})
-			return err == nil && asker.index.format.compare(got.entry(claim.LogIndex), claim) == Matches
+			return err == nil && asker.index.format.compare(&got.record, got.entry(claim.LogIndex), claim) == Matches
 		},
 	} {
 		b.Run(name, func(b *testing.B) {
