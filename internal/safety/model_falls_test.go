@@ -112,9 +112,13 @@ func (m *model) inherit() { m.cause, m.late = m.nextHeard(), true }
 // finish draws the consequences of an event.
 func (m *model) finish() {
 	m.settle()
+	for m.noteLostSources(); m.relink(); m.noteLostSources() {
+		m.settle()
+	}
 	for m.upholdAnAbandon() {
 		m.settle()
 	}
+	m.noteLostSources()
 	m.reviewAnnouncements()
 	m.announce()
 	m.before = m.levels()

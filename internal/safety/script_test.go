@@ -86,6 +86,7 @@ func (s *script) do(words []string) {
 		"see":        func(names []string) { head(names); s.digestAll() },
 		"digest":     each(s.digestOne),
 		"post":       s.post,
+		"post-final": func(args []string) { s.addBatches(args); s.finalized = s.settlement; s.showSettlement(0) },
 		"reorg":      func(args []string) { s.settlement = s.block(args[0]); s.post(args[1:]) },
 		"reorg-omit": func(args []string) { s.settlement = s.block(args[0]); s.do(append([]string{"omit"}, args[1:]...)) },
 		"finalize":   each(func(b *block) { s.finalized = b; s.send(s.observeSettlement(s.settlement, b)) }),

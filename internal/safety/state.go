@@ -11,7 +11,7 @@
 //	fall.go, rewind.go, abandon.go      what it has dropped, or will no longer be waited for
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
-//	void.go, restored.go                an operator's decrees
+//	void.go, restored.go, relink.go     an operator's decrees
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
 // Chains are named by their index in the agreed [Network].
@@ -124,7 +124,11 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 // finish draws the consequences of what a record has changed.
 func (t *step) finish() {
 	t.settle()
+	for t.noteLostSources(); t.relink(); t.noteLostSources() {
+		t.settle()
+	}
 	t.upholdAbandons()
+	t.noteLostSources()
 	t.reviewAnnouncements()
 	t.promote()
 	t.announce()

@@ -9,9 +9,10 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// A's rollback comes while the cluster is down, and the same log reappears. B1 had been reported cross-unsafe, so it is to fall all the same.
-func TestAConsumerInTheBackupFallsThoughItsLogHasReappeared(t *testing.T) {
-	if known.Bug(t, "B13-restore", `B1 is cross-unsafe, and not invalid`) {
+// Both batches are final by the time of the restore. Had another restore finalized B1 meanwhile, as in
+// TestASecondRestoreUndoesNothingThatTheFirstFinalized, the backup and the chains would be just the same.
+func TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival(t *testing.T) {
+	if known.Bug(t, "B13-restore", `B1 is finalized, and not invalid`) {
 		return
 	}
 	n, v := alone(t)
@@ -19,10 +20,11 @@ func TestAConsumerInTheBackupFallsThoughItsLogHasReappeared(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 	v.backUp()()
 	rival := n.A.Move(a1.Parent.Child(hello))
+	n.S.Finalize(n.S.Add(post(rival), post(b1)))
 	v.confirm()
-	v.shows("cross-unsafe", rival)
+	v.shows("finalized", rival)
 	var got string
-	waitFor(t, "B1 to be judged", func() bool { got = v.standing(b1); return got == "invalid" || got == "cross-unsafe" })
+	waitFor(t, "B1 to be judged", func() bool { got = v.standing(b1); return got == "invalid" || got == "finalized" })
 	if got != "invalid" {
 		t.Errorf("B1 is %s, and not invalid", got)
 	}

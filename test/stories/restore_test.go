@@ -221,6 +221,22 @@ func TestAConsumerInTheBackupFallsWithASourceThatWasRolledBackSince(t *testing.T
 	v.shows("invalid", b1)
 }
 
+// A's rollback comes while the cluster is down, and the same log reappears. B1 had been reported cross-unsafe, so it is to fall all the same.
+func TestAConsumerInTheBackupFallsThoughItsLogHasReappeared(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.backUp()()
+	rival := n.A.Move(a1.Parent.Child(hello))
+	v.confirm()
+	v.shows("cross-unsafe", rival)
+	var got string
+	waitFor(t, "B1 to be judged", func() bool { got = v.standing(b1); return got == "invalid" || got == "cross-unsafe" })
+	if got != "invalid" {
+		t.Errorf("B1 is %s, and not invalid", got)
+	}
+}
+
 // The backup is older than chain C, which was added while the cluster ran.
 func TestARestoreDoesNotUndoWhatConsumedFromAChainAddedSince(t *testing.T) {
 	for name, configured := range map[string]bool{"the operator adds it again": false, "the configuration names it": true} {

@@ -1,0 +1,96 @@
+package safety
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// A consumer that was reported cross-unsafe falls with its source, even if the same log reappears. But a backup's link must not
+// fell a block that a lost log has finalized. So a restore only sets such links aside. Once a chain's batches have been read,
+// they count again, except for a block that may have been final.
+
+// setLinksAside keeps the links of a chain's cross-unsafe blocks above a height, which are about to lose their digests.
+// A block keeps only those that its parent lacks: if the parent is spared, it must not fall for the parent's sources.
+func (s *State) setLinksAside(i int, above uint64) {
+	c := &s.chains[i]
+	for n := above + 1; n <= c.Heads[api.CrossUnsafe]; n++ {
+		if links := s.linksOf(i, n); len(links) > 0 {
+			c.update(n, func(b *block) { b.Links = slices.Concat(b.Links, links) })
+			c.Unlinked = true
+		}
+	}
+}
+
+// noteLostSources marks the blocks whose links, set aside, name one that has just fallen. That may return, or be forgotten, before they count.
+func (t *step) noteLostSources() {
+	if t.cause == "" && t.notices.latest == t.before.notices.latest {
+		return
+	}
+	for i := range t.chains {
+		c := &t.chains[i]
+		for n := c.final() + 1; c.Unlinked && n <= c.live(); n++ {
+			b := c.at(n)
+			if k := slices.IndexFunc(b.Links, t.hasFallen); k >= 0 && b.Doom == nil {
+				c.update(n, func(b *block) { b.Doom = new(t.chains[b.Links[k].Chain].fateOfConsumer(b.Links[k].Block)) })
+			}
+		}
+	}
+}
+
+func (s *State) hasFallen(l Link) bool { return s.chains[l.Chain].fateOf(l.Block) != nil }
+
+// relink gives the links back to each chain of which it is known what may have been final. It reports whether a block fell for that.
+func (t *step) relink() (fell bool) {
+	for i := range t.chains {
+		c := &t.chains[i]
+		if !c.Unlinked || t.mayHaveBeenFinal(c, c.top()+1) {
+			continue
+		}
+		c.Unlinked = false
+		for n := c.final() + 1; n <= c.live(); n++ {
+			b := c.at(n)
+			if len(b.Links) == 0 {
+				continue
+			}
+			c.update(n, (*block).dropLinksAside)
+			switch {
+			case t.mayHaveBeenFinal(c, n) && !slices.ContainsFunc(b.Links, t.wasNeverFinal):
+			case b.Doom != nil:
+				t.announceSoFar() // Its cause may be that of a notice long past.
+				t.invalidate(map[int]uint64{i: n}, *b.Doom)
+				return true
+			case !b.complete():
+				c.update(n, func(linked *block) { linked.link(t.reachOf(b.Links)) })
+			}
+		}
+	}
+	return false
+}
+
+// wasNeverFinal reports whether no lost log can have finalized any block at a link's height, nor therefore its consumer.
+func (s *State) wasNeverFinal(l Link) bool {
+	source := &s.chains[l.Chain]
+	return l.Block.Number > source.final() && !s.mayHaveBeenFinal(source, l.Block.Number)
+}
+
+func (s *State) reachOf(links []Link) []uint64 {
+	reach := make([]uint64, len(s.chains))
+	for _, link := range links {
+		reach[link.Chain] = max(reach[link.Chain], link.Block.Number)
+	}
+	return reach
+}
+
+func (b *block) dropLinksAside() {
+	b.Links, b.Doom = nil, nil
+	b.Pieces = append([]common.Hash(nil), b.Pieces...) // Never empty but not nil, which a checkpoint would tell apart.
+}
+
+func (b *block) link(reach []uint64) {
+	if b.Reach = higher(b.Reach, reach); b.Declared {
+		b.Proven = higher(b.Proven, reach)
+	}
+}
