@@ -103,6 +103,7 @@ func (c *chain) fallTo(height uint64) {
 		c.Heads[level] = min(c.Heads[level], height)
 	}
 	c.Matched, c.unmatched = min(c.Matched, height), c.unmatched.within(0, height)
+	c.Sound = min(c.Sound, height)
 	c.Revision++
 	if height < c.Posted {
 		c.retakeFrom(c.batchOf(height + 1))

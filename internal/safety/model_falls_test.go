@@ -115,6 +115,7 @@ func (m *model) finish() {
 	for m.noteLostSources(); m.relink(); m.noteLostSources() {
 		m.settle()
 	}
+	m.takeDigestsBack()
 	for m.upholdAnAbandon() {
 		m.settle()
 	}

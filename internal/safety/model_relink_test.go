@@ -54,3 +54,59 @@ func (m *model) relink() bool {
 	}
 	return false
 }
+
+// keepDigestsAside notes of each cross-unsafe block that it was sound, and on what support. A block that leaves its branch loses that.
+func (m *model) keepDigestsAside(kept []*block) {
+	stillSound := m.soundAmong(func(*block) bool { return true })
+	for i, levels := range m.before {
+		var support []*block
+		for _, b := range m.liveHead(i).path() {
+			f := m.of(b)
+			support = slices.Concat(support, f.sources)
+			switch {
+			case b.number > levels[api.CrossUnsafe].number:
+				f.sound = stillSound[b]
+			case b.number > kept[i].number:
+				f.sound, f.digest, f.support = true, new(*f), support
+			default:
+				f.sound = true
+			}
+		}
+	}
+}
+
+// soundAmong returns the live blocks that were sound and pass a test, as do their ancestors and all that they then rested on.
+func (m *model) soundAmong(passes func(*block) bool) map[*block]bool {
+	sound := map[*block]bool{}
+	for i := range m.chains {
+		for _, b := range m.liveHead(i).path() {
+			sound[b] = m.of(b).sound && passes(b)
+		}
+	}
+	lacks := func(b *block) bool { return !sound[b] }
+	for again := true; again; {
+		again = false
+		for b, is := range sound {
+			stands := m.before[b.chain][api.CrossUnsafe].extends(b) && m.complete(b)
+			if is && !stands && (lacks(b.parent) || slices.ContainsFunc(m.of(b).support, lacks)) {
+				sound[b], again = false, true
+			}
+		}
+	}
+	return sound
+}
+
+// takeDigestsBack digests the blocks that were sound on a support which is still there, and is posted for good.
+func (m *model) takeDigestsBack() {
+	if !slices.ContainsFunc(m.facts, func(f facts) bool { return f.digest != nil }) {
+		return
+	}
+	forGood := func(b *block) bool {
+		return b.number <= m.final(b.chain) || !m.mayHavePostedMore(b.chain) && m.mayBeFinal(b.chain).extends(b)
+	}
+	for b, sound := range m.soundAmong(forGood) {
+		if f := m.of(b); sound && !m.complete(b) {
+			f.digested, f.compared, f.sources = true, f.digest.compared, slices.Concat(f.sources, f.digest.sources)
+		}
+	}
+}

@@ -46,7 +46,7 @@ func (s *State) hasFallen(l Link) bool { return s.chains[l.Chain].fateOf(l.Block
 func (t *step) relink() (fell bool) {
 	for i := range t.chains {
 		c := &t.chains[i]
-		if !c.Unlinked || t.mayHaveBeenFinal(c, c.top()+1) {
+		if !c.Unlinked || t.mayHavePostedMore(c) {
 			continue
 		}
 		c.Unlinked = false

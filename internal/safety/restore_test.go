@@ -27,7 +27,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
 		"the backup is older than a restore", "the log was lost while catching up",
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
-		"an order is withheld", "voided one of two rivals",
+		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -91,6 +91,7 @@ func (h *history) catchUpInTrouble(l *learner, from backup) {
 	}
 	l.learn(math.MaxInt)
 	h.finalizesWhatWasCrossSafe(l, from)
+	h.finalizesWhatWasCrossUnsafe(l, from)
 	l.dead = 0
 	for _, chain := range forced {
 		l.deliverNow(l.observeReadmit(chain))
@@ -110,6 +111,21 @@ func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
 			l.t.Fatalf("%v was cross-safe in the backup and has been finalized, and with the dead chains %b the cluster has %q", want, l.dead, describeChains(l.state))
 		}
 		h.count("finalized again while dead", l.isDead(i) && want.number > old.final(i))
+	}
+}
+
+// finalizesWhatWasCrossUnsafe wants the same of blocks that needed a batch too, if their chains' batches could all be taken.
+func (h *history) finalizesWhatWasCrossUnsafe(l *learner, from backup) {
+	old := from.model
+	wasFinalized := func(b *block) bool {
+		taken := b.number <= old.final(b.chain) || !l.model.mayHavePostedMore(b.chain)
+		return old.before[b.chain][api.CrossUnsafe].extends(b) && taken && h.model.before[b.chain][api.Finalized].extends(b)
+	}
+	for i, want := range old.supported(wasFinalized) {
+		if !l.model.before[i][api.Finalized].extends(want) {
+			l.t.Fatalf("%v was cross-unsafe in the backup and has been finalized, and with the dead chains %b the cluster has %q", want, l.dead, describeChains(l.state))
+		}
+		h.count("finalized while dead, from cross-unsafe", l.isDead(i) && !old.wasCrossSafe(want))
 	}
 }
 

@@ -11,7 +11,8 @@
 //	fall.go, rewind.go, abandon.go      what it has dropped, or will no longer be waited for
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
-//	void.go, restored.go, relink.go     an operator's decrees
+//	void.go, restored.go                an operator's decrees
+//	relink.go, redigest.go              what a restored cluster still believes of its backup
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
 // Chains are named by their index in the agreed [Network].
@@ -127,6 +128,7 @@ func (t *step) finish() {
 	for t.noteLostSources(); t.relink(); t.noteLostSources() {
 		t.settle()
 	}
+	t.takeDigestsBack()
 	t.upholdAbandons()
 	t.noteLostSources()
 	t.reviewAnnouncements()

@@ -94,6 +94,12 @@ func TestASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem(t *testing.T
 	v.neverShowsLess(rival)
 }
 
+// The backup has the digests of A1 and B1, though their batches came later.
+func TestARestoreFromBeforeADeadChainsLastBatchFinalizesItsConsumer(t *testing.T) {
+	v, b1 := withDeadSource(t, "cross-unsafe", 0)
+	v.neverShowsLess(b1)
+}
+
 // The backup is older than A1, and no node serves it. For all that the cluster can tell, B1 consumed a log that never was.
 func TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer(t *testing.T) {
 	if known.Bug(t, "A21", `B1 is "[^"]*", and not finalized`) {
