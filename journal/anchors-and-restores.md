@@ -102,5 +102,5 @@ That is a short history, on loopback, with one voter. A week-old backup needs th
 ## What is left
 
 - The history below the anchors is trusted, forgeries included. So is a chain's own `finalized` tag, if it has never posted a batch.
-- `init` believes the oldest batch of a chain that it finds, 2,000 settlement blocks or more below the anchors. [A later entry](bug-a3-stray-batches.md) has the reason.
-- An unposted block that fell after the backup, and that its chain never left, is judged afresh. If its log has reappeared, it stands.
+- `init` believes a chain's first batch, wherever it begins. It [reads all the others](bug-a3-whole-history.md).
+- A block that fell after the backup, and that its chain never left, stands if its log has reappeared and [it may have been final](bug-b13-restore.md), or the backup lacks its links.

@@ -21,7 +21,7 @@ A skipped chain that has posted more blocks than the core can hold needs another
 ## What an independent review found
 
 - **A second restore finalized the wrong rival.** A cluster that waited to be told which of two rivals fell had read both batches as final. Restoring its backup, or recovering it, ended that wait
-  and finalized the first, before the chain was compared. Now nothing is finalized before the confirmation, and the model says so too. Tests: the script `restores/rivals-outlast-a-second-restore` and `TestASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem`.
+  and finalized the first, before the chain was compared. Now nothing is finalized before the confirmation, and the model says so too. Tests: the script `restores/rivals-outlast-a-second-restore` and `TestASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem`, which was seen to fail with the cure undone.
 - **Nodes that had all frozen together were believed,** since no chain was newer than settlement. Now the newest chain must be seen to move, or else settlement. A restore takes one block of that chain longer.
   Test: `TestASettlementThatFrozeTogetherWithTheChainsIsNotBelieved`.
 - **The waits for chains to rise came one after another,** and with that one more, a simulated restore of three slow chains outlasted Recovery's 20 s (seed 264, with `-harder`). They now overlap.

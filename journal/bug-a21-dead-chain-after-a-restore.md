@@ -12,10 +12,25 @@ The simulation now restores with dead chains, and compares their heads.
 
 **Cost.** None. A restore reads less.
 
+## If the backup had them only cross-unsafe
+
+They stalled in the same way, though the backup had both digests. Those are now set aside, and are taken back once a block and its whole support are on their branches and in final batches (`safety/redigest.go`).
+No rival of theirs can then have been finalized. It needs no node, unless a dead chain's batch conflicts with the backup's blocks.
+
+Tests: `TestARestoreFromBeforeADeadChainsLastBatchFinalizesItsConsumer`, the scripts `restores/dead-chain-was-cross-unsafe` and `restores/digest-of-a-replaced-source-is-not-taken-back`, and the property of restores, which now demands it.
+A checkpoint's chains and blocks each have one more optional field.
+
 ## What stays open
 
-The backup may be older than B1, with A's logs gone from every node, peer and archive. In one world B1 consumed a real log, and was finalized. In another it consumed a forged one, and was posted while nobody watched. The backup, settlement
-and B's nodes are the same in both. So Belay waits, which `TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer` shows. The simulation counts such chains as this bug, and judges only that they say nothing wrong.
+The backup is older than A1 and its consumer B1. Both are in final batches, and no node of A is left. Settlement has only A1's hash.
+
+1. A1 had the log. The lost cluster finalized B1, so Durability wants it finalized again.
+2. A1 had other logs, and B1 is forged. It was posted while no cluster ran. Support forbids it even to be cross-unsafe.
+
+The backup and B's nodes are the same in both, and settlement differs only in a hash that nobody can open. So Belay waits, and shows no head of B, as any might be lower than before.
+`TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer` is the first world, and is expected to fail. The simulation counts such chains as this bug, and judges only that they say nothing wrong.
+
+Fingerprints of A1 on a surviving disk do not end the wait: they do not say what A1 itself consumed. If that disk also has its log, use `belay recover`, which keeps the digests.
 
 ## What an independent review found
 
@@ -25,3 +40,5 @@ Links are now forgotten only if a chain that has yet to catch up loses a cross-s
 ## Tests that were replaced
 
 The scripts `restores/abandoned-chain-is-stale` and `restores/chain-is-no-longer-astray` now show A1 cross-safe after the restore, and its fall from there in the notice. Their ends are the same.
+
+In `restores/one-void-finalizes-nothing`, B1 is now finalized once settlement is read, by the backup's digest. A1 still is not. The core's model has the new rule, in `model_relink_test.go`.

@@ -17,17 +17,9 @@ The other tests of `provision/anchors_test.go` have the edge of what is read, an
 
 **Cost.** `init` and `chains add` always read the receipts of 2,000 settlement blocks or more, and each chain's headers for that time. So does a `restore` that adds a chain.
 
-**What is still trusted.** A gap that a batcher left over 2,000 settlement blocks before the anchors looks like a batcher that began there. Only all of settlement could tell them apart. And below the anchors, a posted block
-that its chain has left is taken to have been invalid.
-
 ## What an independent review found
 
 **Mended.** Where the nodes had dropped their oldest blocks, the first batch that could be compared with them was believed, though the batches before it showed a gap. Now those must lead to it, or the command stops.
 `TestAGapIsFoundAmongBatchesThatAreOlderThanTheNodesHistory` shows it.
 
-**Open.** What is still trusted, above, gives wrong answers, and so has tests and rows in the README.
-
-- `A3-old-gap`. It is enough that the last batch to count is that old: the gap itself may be new. And a chain with no batch in what was read is taken for one that never posted, and anchored at its nodes' `finalized` tag.
-  A longer search only moves the edge, and every chain that ran before it began to post would pay for it.
-- `A3-left-below`. A sound block that its chain left, and a block that an earlier cluster voided, look the same on settlement and on the nodes, so no search can tell them apart.
-  Anchoring below every such block would take a chain that has cascades back to its genesis.
+**Mended later.** A gap over 2,000 settlement blocks before the anchors looked like a batcher that began there, and a posted block that its chain had left below them was taken for invalid. See [the next entry](bug-a3-whole-history.md).

@@ -1,12 +1,32 @@
-# B13: a restore spares a consumer whose source was rolled back (open)
+# B13: a restore spared a consumer whose source was rolled back (partly open)
 
-**How it shows.** B1 is cross-unsafe in a backup. Its source A1 is then replaced by a block with the same log. After a restore, B1 is cross-unsafe again, though Containment says that it falls.
-The log that it names is canonical, so Support holds.
+**How it showed.** B1 is cross-unsafe in a backup. Its source A1 is then replaced by a block with the same log. After a restore, B1 was cross-unsafe again, though Containment says that it falls.
+The log that it names is canonical, so Support held.
 
-**Cause.** A restore forgets the links of all that is not cross-safe, and reads those blocks again.
+**Cause.** A restore forgot the links of all that was not cross-safe, since [a backup's link must not fell what another log has finalized](anchors-and-restores.md#several-restores).
 
-**Why it stays.** If B1 has been posted, no cure exists. Another restore may have finalized it, and the backup and the chains are the same in both worlds: see [several restores](anchors-and-restores.md#several-restores)
-and `TestASecondRestoreUndoesNothingThatTheFirstFinalized`. If it has not been posted, a cure could keep the backup's links until settlement has been read to its head, and then use those of unposted blocks. That was not built.
-A mistake in it would make a finalized block invalid.
+**Cure.** The links of cross-unsafe blocks are now set aside (`safety/relink.go`). Once settlement and a chain's batches have been read, they count again for each block that cannot have been final.
+That is one which is in no final batch, or which consumed from a height that is in none. If its source fell meanwhile, it falls then. A block keeps only the links that its parent lacks, so the child of a spared block does not fall for that block's sources.
 
-**Test.** `TestAConsumerInTheBackupFallsThoughItsLogHasReappeared`, expected to fail. It has the unposted case.
+**Tests.** `TestAConsumerInTheBackupFallsThoughItsLogHasReappeared`, and the scripts `restores/unposted-consumer-falls`, `source-falls-before-settlement-is-read`, `final-batch-with-unposted-source` and `spared-consumer-keeps-its-child`.
+The property of restores checks that nothing final falls. `TestASecondRestoreUndoesNothingThatTheFirstFinalized` fails if such blocks are not spared.
+
+**Cost.** A checkpoint's chains and blocks each have one more optional field. If the source falls before settlement has been read, each consuming chain gets a notice of its own.
+
+## What stays open
+
+B1 and a rival A1' with the same log are both in final batches by the time of the restore. Backup K has B1 linked to A1.
+
+1. No cluster has run since K. B1 was reported cross-unsafe, so Containment says that it falls.
+2. An older backup was restored meanwhile. That cluster never knew A1, so it finalized B1, and its log is lost too. Durability says that B1 is finalized again.
+
+K, settlement and the chains are the same in both, and no chain got a notice. So B1 stands. `TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival` is the first world, and is expected to fail.
+`TestASecondRestoreUndoesNothingThatTheFirstFinalized` is the second.
+
+Three narrower cases are spared too, though a cure may exist. The consumer is in a final batch, and its source's batches are not all taken yet. Or it drew on no higher source block than a spared ancestor did.
+Or the backup holds it rolled back, and it returns.
+
+## Tests that were replaced
+
+- The script `restores/backup-older-than-a-restore` said that settlement had been read whole, and only then made its batch final. No lost log can have finalized a block of such a batch, so it now falls. The batch is now final when it is first read, and the script ends as it did.
+- The core's model forgot those links too. It now has the same rule, in `model_relink_test.go`, and must still agree exactly.

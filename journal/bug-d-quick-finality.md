@@ -7,4 +7,4 @@ So the first node was always a block ahead, though each of its claims was agreed
 
 **The cure.** The second is timed for one claim, and begins again when that is agreed. It costs nothing.
 
-**The test** is `TestANodeThatIsOnlyFirstToShowFinalityDoesNotDissent`.
+**The test** is `TestANodeThatIsOnlyFirstToShowFinalityDoesNotDissent`. It fails if the second does not begin again.

@@ -1,6 +1,6 @@
 # D12: where isolation fails under a flood
 
-These were known from reading. Two are cured.
+These were known from reading. Two are cured here, and [the index's key](bug-d12-key.md) has its own entry.
 
 | Flood | Cause | Cure | Test |
 |---|---|---|---|
@@ -14,4 +14,3 @@ The rest are open, and each has a test that is expected to fail.
 - **D12-connections.** A key can be read only once its connection has been set up. Until then a sequencer cannot be told from an attacker at its address, and the kernel's queue is served in order.
   A cure needs a faster way to accept, or a listener for keys alone.
 - **D12-bodies.** To bound the kernel's buffers would slow large requests over long links, and the missed p99 is a matter of speed. The timed attacks fail only now and then, so they cannot be marked. Nor can the flood of subscriptions, which missed the p99 in one run.
-- **D12-key.** A new key means a new log index and a new archive, on every validator at once, and so a new record and a new procedure.
