@@ -115,7 +115,6 @@ func (m *model) finish() {
 	for m.noteLostSources(); m.relink(); m.noteLostSources() {
 		m.settle()
 	}
-	m.takeDigestsBack()
 	for m.upholdAnAbandon() {
 		m.settle()
 	}
@@ -123,7 +122,7 @@ func (m *model) finish() {
 	m.reviewAnnouncements()
 	m.announce()
 	m.before = m.levels()
-	if m.noteCompared() {
+	if m.takeDigestsBack() || m.noteCompared() {
 		m.finish()
 	} else if m.noteCaughtUp(); m.upholdAnAbandon() {
 		m.finish()

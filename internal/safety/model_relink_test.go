@@ -87,7 +87,7 @@ func (m *model) soundAmong(passes func(*block) bool) map[*block]bool {
 	for again := true; again; {
 		again = false
 		for b, is := range sound {
-			stands := m.before[b.chain][api.CrossUnsafe].extends(b) && m.complete(b)
+			stands := is && m.before[b.chain][api.CrossUnsafe].extends(b)
 			if is && !stands && (lacks(b.parent) || slices.ContainsFunc(m.of(b).support, lacks)) {
 				sound[b], again = false, true
 			}
@@ -97,9 +97,9 @@ func (m *model) soundAmong(passes func(*block) bool) map[*block]bool {
 }
 
 // takeDigestsBack digests the blocks that were sound on a support which is still there, and is posted for good.
-func (m *model) takeDigestsBack() {
+func (m *model) takeDigestsBack() (took bool) {
 	if !slices.ContainsFunc(m.facts, func(f facts) bool { return f.digest != nil }) {
-		return
+		return false
 	}
 	forGood := func(b *block) bool {
 		return b.number <= m.final(b.chain) || !m.mayHavePostedMore(b.chain) && m.mayBeFinal(b.chain).extends(b)
@@ -107,6 +107,8 @@ func (m *model) takeDigestsBack() {
 	for b, sound := range m.soundAmong(forGood) {
 		if f := m.of(b); sound && !m.complete(b) {
 			f.digested, f.compared, f.sources = true, f.digest.compared, slices.Concat(f.sources, f.digest.sources)
+			took = true
 		}
 	}
+	return took
 }

@@ -15,6 +15,7 @@ func (s *State) keepDigestsAside() {
 }
 
 // soundUnder lowers a ceiling until no block under it rests on one above it, by the digests that were set aside.
+// A block that is cross-unsafe again needs none.
 func (s *State) soundUnder(cut Cut) Cut {
 	for moved := true; moved; {
 		moved = false
@@ -30,8 +31,9 @@ func (s *State) soundUnder(cut Cut) Cut {
 	return cut
 }
 
-// takeDigestsBack completes each block whose digest was set aside, if it and its whole support are as they were, and are posted for good.
-func (t *step) takeDigestsBack() {
+// takeDigestsBack completes each block whose digest was set aside, if it and what it rests on are as they were, and are posted for good.
+// It reports whether there was one.
+func (t *step) takeDigestsBack() (took bool) {
 	due := false
 	ceiling := t.cutOf(func(c *chain) uint64 {
 		if c.Sound <= c.final() || t.mayHavePostedMore(c) {
@@ -42,13 +44,15 @@ func (t *step) takeDigestsBack() {
 		return height
 	})
 	if !due {
-		return
+		return false
 	}
 	for i, height := range t.soundUnder(ceiling) {
 		c := &t.chains[i]
 		for n := c.Matched + 1; n <= height; n++ {
+			took = true
 			c.update(n, func(b *block) { b.Digested, b.Waits, b.Pieces, b.Reach = true, nil, nil, higher(b.Reach, b.SoundReach) })
 		}
 		c.raiseMatched()
 	}
+	return took
 }

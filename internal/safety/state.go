@@ -128,16 +128,15 @@ func (t *step) finish() {
 	for t.noteLostSources(); t.relink(); t.noteLostSources() {
 		t.settle()
 	}
-	t.takeDigestsBack()
 	t.upholdAbandons()
 	t.noteLostSources()
 	t.reviewAnnouncements()
 	t.promote()
 	t.announce()
 	t.prune()
-	if t.noteCaughtUp() {
+	if t.takeDigestsBack() || t.noteCaughtUp() {
 		t.announced = t.clone()
-		t.finish() // An abandon may have waited for that.
+		t.finish() // Finality, or an abandon, may have waited for that.
 	}
 }
 
