@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // TestARestoredClusterFinalizesWhatWasFinalized takes a random history, has every chain obey its notices, and goes back
@@ -351,5 +352,23 @@ func TestASkippedChainWithALongBacklogIsFollowedWhenItReturns(t *testing.T) {
 	state = mustApply(t, mustApply(t, state, &safety.Postings{In: in, Batches: batches[2:]}), head)
 	if c := state.Chain(0); c.Stale() || c.Posted() != blocks {
 		t.Errorf("the chain is posted to %d; stale: %v", c.Posted(), c.Stale())
+	}
+}
+
+// A1 is rolled back, and then its source is. Its batch is skipped with no notice, as A does not show it. A then goes back to it.
+func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *testing.T) {
+	if known.Bug(t, "A-silent-invalid", `A1 was finalized, and is invalid`) {
+		return
+	}
+	s := newScript(t, 2)
+	s.define([]string{"A1", "B1.0"})
+	s.run("backup", "see B1 A1", "head A0", "head B0", "post A1")
+	later := backup{s.state, s.model.clone()}
+	s.run("restore", "confirm", "post B1", "finalize S2", "see B2 A2")
+	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
+	s.backup = later
+	s.run("restore", "confirm", "settlement", "see B2 A2")
+	if c := s.state.Chain(0); !c.Behind() && c.Height(api.Finalized) == 0 {
+		t.Errorf("A1 was finalized, and is invalid: %q", describeChains(s.state))
 	}
 }
