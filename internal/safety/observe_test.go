@@ -208,7 +208,8 @@ func (h *harness) observeDeclaration(b *block, sources ...*block) (o observation
 	m := h.model
 	record, _ := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Messages: b.messages(), Links: linksTo(sources...)}).Digest(h.state)
 	sources = slices.DeleteFunc(slices.Clone(sources), func(s *block) bool {
-		return s.chain == b.chain || !m.live(s) || !m.of(s).read || s.number <= m.final(s.chain) || s.time > b.time
+		announced := slices.ContainsFunc(m.chains[s.chain].waiting, func(a dropped) bool { return s.extends(a.first) })
+		return s.chain == b.chain || !m.live(s) || !m.of(s).read || s.number <= m.final(s.chain) || s.time > b.time || announced
 	})
 	posted := func() bool { return m.settled(b.chain).extends(b) }
 	if !m.live(b) || posted() || m.complete(b) || len(m.of(b).declared) > 0 || len(sources) == 0 {
