@@ -12,6 +12,7 @@
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
+//	relink.go, redigest.go              what a restored cluster still believes of its backup
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
 // Chains are named by their index in the agreed [Network].
@@ -126,14 +127,18 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 // finish draws the consequences of what a record has changed.
 func (t *step) finish() {
 	t.settle()
+	for t.noteLostSources(); t.relink(); t.noteLostSources() {
+		t.settle()
+	}
 	t.upholdAbandons()
+	t.noteLostSources()
 	t.reviewAnnouncements()
 	t.promote()
 	t.announce()
 	t.prune()
-	if t.noteCaughtUp() {
+	if t.takeDigestsBack() || t.noteCaughtUp() {
 		t.announced = t.clone()
-		t.finish() // An abandon may have waited for that.
+		t.finish() // Finality, or an abandon, may have waited for that.
 	}
 }
 
