@@ -1,0 +1,114 @@
+package safety_test
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// setAside keeps the sources of the cross-unsafe blocks above some, as far as they are not final and no ancestor has drawn on them or above.
+func (m *model) setAside(kept []*block) {
+	for i, levels := range m.before {
+		for b := levels[api.CrossUnsafe]; b.number > kept[i].number; b = b.parent {
+			for _, source := range m.of(b).sources {
+				covers := func(other *block) bool { return other.extends(source) }
+				inherited := slices.ContainsFunc(b.parent.path(), func(older *block) bool { return m.dependsOn(older, covers) })
+				if source.chain != i && source.number > m.final(source.chain) && !inherited {
+					m.of(b).aside = append(slices.Clip(m.of(b).aside), source)
+				}
+			}
+		}
+	}
+}
+
+func (m *model) noteLostSources() {
+	for id, f := range m.facts {
+		m.facts[id].lostASource = f.lostASource || slices.ContainsFunc(f.aside, m.fallen)
+	}
+}
+
+// relink lets those sources count again, for blocks that cannot have been final. It reports whether one fell.
+func (m *model) relink() bool {
+	neverFinal := func(b *block) bool {
+		behind := m.chains[b.chain].behind
+		return b.number > m.final(b.chain) && !m.mayHavePostedMore(b.chain) && (!behind || b.number > m.postedForGood(b.chain).number)
+	}
+	for i := range m.chains {
+		for _, b := range m.liveHead(i).path() {
+			f := *m.of(b)
+			if len(f.aside) == 0 || b.number <= m.final(i) || m.mayHavePostedMore(i) {
+				continue
+			}
+			m.of(b).aside, m.of(b).lostASource = nil, false
+			switch {
+			case !neverFinal(b) && !slices.ContainsFunc(f.aside, neverFinal):
+			case f.lostASource:
+				m.announce()
+				m.inherit()
+				m.invalidate(b)
+				return true
+			default:
+				m.of(b).sources = slices.Concat(f.sources, f.aside)
+			}
+		}
+	}
+	return false
+}
+
+// keepDigestsAside notes of each cross-unsafe block that it was sound, and on what support. A block that leaves its branch loses that.
+func (m *model) keepDigestsAside(kept []*block) {
+	stillSound := m.soundAmong(func(*block) bool { return true })
+	for i, levels := range m.before {
+		var support []*block
+		for _, b := range m.liveHead(i).path() {
+			f := m.of(b)
+			support = slices.Concat(support, f.sources)
+			switch {
+			case b.number > levels[api.CrossUnsafe].number:
+				f.sound = stillSound[b]
+			case b.number > kept[i].number:
+				f.sound, f.digest, f.support = true, new(*f), support
+			default:
+				f.sound = true
+			}
+		}
+	}
+}
+
+// soundAmong returns the live blocks that were sound and pass a test, as do their ancestors and all that they then rested on.
+func (m *model) soundAmong(passes func(*block) bool) map[*block]bool {
+	sound := map[*block]bool{}
+	for i := range m.chains {
+		for _, b := range m.liveHead(i).path() {
+			sound[b] = m.of(b).sound && passes(b)
+		}
+	}
+	lacks := func(b *block) bool { return !sound[b] }
+	for again := true; again; {
+		again = false
+		for b, is := range sound {
+			stands := is && m.before[b.chain][api.CrossUnsafe].extends(b)
+			if is && !stands && (lacks(b.parent) || slices.ContainsFunc(m.of(b).support, lacks)) {
+				sound[b], again = false, true
+			}
+		}
+	}
+	return sound
+}
+
+// takeDigestsBack digests the blocks that were sound on a support which is still there, and is posted for good.
+func (m *model) takeDigestsBack() (took bool) {
+	if !slices.ContainsFunc(m.facts, func(f facts) bool { return f.digest != nil }) {
+		return false
+	}
+	forGood := func(b *block) bool {
+		return b.number <= m.final(b.chain) || !m.mayHavePostedMore(b.chain) && m.mayBeFinal(b.chain).extends(b)
+	}
+	for b, sound := range m.soundAmong(forGood) {
+		if f := m.of(b); sound && !m.complete(b) {
+			f.digested, f.compared, f.sources = true, f.digest.compared, slices.Concat(f.sources, f.digest.sources)
+			took = true
+		}
+	}
+	return took
+}
