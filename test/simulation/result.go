@@ -60,6 +60,14 @@ func (v violation) record(path string) error {
 
 func newResult() *result { return &result{Commit: commit, Counts: map[string]int{}} }
 
+// ofOneRun completes the result of one seed.
+func (r *result) ofOneRun() *result {
+	if r.Seeds = 1; len(r.Violations)+len(r.Listed) == 0 {
+		r.Clean = 1
+	}
+	return r
+}
+
 func (r *result) add(other *result) {
 	r.Seeds, r.Simulated, r.CPU = r.Seeds+other.Seeds, r.Simulated+other.Simulated, r.CPU+other.CPU
 	for what, count := range other.Counts {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -21,6 +22,21 @@ func TestSummariesAddUpOnlyIfTheyAreOfOtherSeedsAtOneCommit(t *testing.T) {
 	for name, other := range map[string]string{"another commit": saved("b", 10), "shared seeds": saved("a", 11)} {
 		if _, err := sumOf([]string{saved("a", 20), other}); err == nil {
 			t.Errorf("a summary with %s is added", name)
+		}
+	}
+}
+
+func TestARunThatMeetsAListedBugIsCountedOnceUnderItsName(t *testing.T) {
+	w := &world{seed: 7, result: newResult()}
+	w.meet(lostBatch, "containment", "once")
+	w.meet(lostBatch, "containment", "twice")
+	total := &result{Seeds: 1, Clean: 1, Counts: map[string]int{}}
+	total.add(w.result.ofOneRun())
+	var report strings.Builder
+	total.print(&report)
+	for _, want := range []string{" 1  LISTED " + lostBatch + " [7]\n", "\n2 seeds, ", " 1 clean, 0 violations\n"} {
+		if !strings.Contains(report.String(), want) {
+			t.Errorf("the report lacks %q:\n%s", want, &report)
 		}
 	}
 }

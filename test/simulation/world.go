@@ -57,10 +57,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.readClocks()
 	sched.Run()
 	w.note("the end, after %d events", sched.Events())
-	if len(w.result.Violations)+len(w.result.Listed) == 0 {
-		w.result.Clean = 1
-	}
-	if w.result.Seeds, w.result.Simulated = 1, now(); len(w.result.Violations) > 0 && trace != nil {
+	if w.result.Simulated = now(); len(w.result.Violations) > 0 && trace != nil {
 		w.showStatuses()
 	}
 	for _, m := range w.machines {
@@ -68,7 +65,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 			m.process.Kill()
 		}
 	}
-	return w.result
+	return w.result.ofOneRun()
 }
 
 func (w *world) note(format string, args ...any) {
