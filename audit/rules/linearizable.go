@@ -18,6 +18,7 @@ type board struct {
 	last    hexutil.Uint64
 	inForce []record.Halt
 	served  map[string]int // for inTurn; it follows from the steps taken, so Equal ignores it
+	leaps   int            // likewise
 }
 
 // step is an operation with its outcome: it tells whether that outcome fits a board, and gives the next.
@@ -31,11 +32,20 @@ var model = porcupine.Model{
 	},
 }
 
-// haltStep demands numbers without gaps, but for those that the failsafe took before the first order. An order has one halt at a time.
-func haltStep(h record.Halt) step {
+// minLeap is the least by which halts' numbers leap once every voter has stopped.
+const minLeap = 1 << 20
+
+// haltStep demands numbers without gaps, but for those that the failsafe took before the first order, and for
+// at most as many leaps as there have been restarts. An order has one halt at a time.
+func haltStep(h record.Halt, restarts int) step {
 	return func(b board) (bool, board) {
 		twice := slices.ContainsFunc(b.inForce, func(other record.Halt) bool { return other.Reason == h.Reason })
-		return !twice && (b.last == 0 || h.Number == b.last+1), board{h.Number, append(slices.Clip(b.inForce), h), b.served}
+		next := board{h.Number, append(slices.Clip(b.inForce), h), b.served, b.leaps}
+		if b.last != 0 && h.Number >= b.last+minLeap {
+			next.leaps++
+			return !twice && next.leaps <= restarts, next
+		}
+		return !twice && (b.last == 0 || h.Number == b.last+1), next
 	}
 }
 
@@ -68,7 +78,7 @@ func (e *evidence) history(statuses []record.Status) (ops []porcupine.Operation)
 		if s.known == record.Never {
 			continue // Nobody ever saw it, so it has not happened yet.
 		}
-		add(s.sent, s.known, haltStep(s.Halt))
+		add(s.sent, s.known, haltStep(s.Halt, e.startsBetween(start, s.known)))
 		// Only the first resume to take effect does anything, so a halt's resumes are one
 		// operation, from the first that was sent until it is known to have been lifted.
 		if s.resuming <= s.lifted && s.resuming != record.Never {
@@ -86,6 +96,15 @@ func (e *evidence) history(statuses []record.Status) (ops []porcupine.Operation)
 		add(r.Sent, r.Received, r.step)
 	}
 	return ops
+}
+
+func (e *evidence) startsBetween(from, to record.Time) (count int) {
+	for _, start := range e.Starts {
+		if from < start.Sent && start.Sent < to {
+			count++
+		}
+	}
+	return count
 }
 
 type read struct {

@@ -32,7 +32,7 @@ var errRemoved = errors.New("this validator has been removed from the cluster")
 const (
 	clusterHeader = "Belay-Cluster"
 	// Every request and reply gives the version of what validators say to each other. Those up to baa0000 give none.
-	versionHeader, version = "Belay-Protocol", "2"
+	versionHeader, version = "Belay-Protocol", "3"
 
 	handshakeTimeout = 3 * time.Second
 	exchangeTimeout  = 30 * time.Second

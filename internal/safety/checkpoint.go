@@ -45,6 +45,10 @@ type savedState[C any] struct {
 	NoticeBase         uint64      `rlp:"optional"`
 	Unconfirmed        bool        `rlp:"optional"`
 	Stamps             []Stamp     `rlp:"optional"`
+	NextHalt           uint64      `rlp:"optional"`
+	// NoticesFrom is left out if it is NoticeBase.
+	NoticesFrom   uint64        `rlp:"optional"`
+	FormerNotices []savedNotice `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -88,7 +92,7 @@ func (s *State) Checkpoint() []byte {
 		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...),
 		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementStale: s.settlement.stale,
 		SettlementDropped: append([]api.Block{}, s.settlement.dropped...), NoticeBase: s.notices.base, Unconfirmed: s.unconfirmed,
-		Stamps: append([]Stamp{}, s.notices.stamps...),
+		Stamps: append([]Stamp{}, s.notices.stamps...), NextHalt: s.nextHalt, Notices: mapped(s.notices.kept, saveNotice),
 	}
 	for i := range s.chains {
 		saved.Chains = append(saved.Chains, s.chains[i].save())
@@ -96,12 +100,24 @@ func (s *State) Checkpoint() []byte {
 			saved.Archive = append(saved.Archive, Archived{Chain: uint32(i), First: first, Digest: digest})
 		}
 	}
-	for _, notice := range s.notices.kept {
-		falls := mapped(notice.Chains, func(f api.Fall) savedFall { return savedFall(f) })
-		saved.Notices = append(saved.Notices, savedNotice{notice.Number, notice.Cause, notice.Fault, falls, uint64(max(0, notice.Time.UnixMilli())), notice.Ring})
+	if s.notices.from != s.notices.base {
+		saved.NoticesFrom = s.notices.from
+	}
+	if len(s.notices.former) > 0 {
+		saved.FormerNotices = mapped(s.notices.former, saveNotice)
 	}
 	body := mustRLP(&saved)
 	return append(binary.BigEndian.AppendUint32([]byte{checkpointVersion}, crc32.ChecksumIEEE(body)), body...)
+}
+
+func saveNotice(notice api.Notice) savedNotice {
+	falls := mapped(notice.Chains, func(f api.Fall) savedFall { return savedFall(f) })
+	return savedNotice{notice.Number, notice.Cause, notice.Fault, falls, uint64(max(0, notice.Time.UnixMilli())), notice.Ring}
+}
+
+func (n savedNotice) restore() api.Notice {
+	falls := mapped(n.Falls, func(f savedFall) api.Fall { return api.Fall(f) })
+	return api.Notice{Number: n.Number, Time: timeOf(n.UnixMilli), Cause: n.Cause, Fault: n.Fault, Ring: n.Ring, Chains: falls}
 }
 
 func (c *chain) save() savedChain {
@@ -137,9 +153,10 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 	if err := json.Unmarshal(saved.Halts, &halts); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint's halts: %w", err)
 	}
+	from := max(saved.NoticeBase, saved.NoticesFrom)
 	s := &State{
-		keys: newKeyRing(saved.Keys), unconfirmed: saved.Unconfirmed,
-		notices: noticeLog{latest: saved.NoticeBase, base: saved.NoticeBase},
+		keys: newKeyRing(saved.Keys), unconfirmed: saved.Unconfirmed, nextHalt: saved.NextHalt,
+		notices: noticeLog{latest: from, base: saved.NoticeBase, from: from, former: mapped(saved.FormerNotices, savedNotice.restore)},
 		settlement: settlement{
 			blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, dropped: saved.SettlementDropped, stale: saved.SettlementStale,
 		},
@@ -154,10 +171,7 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 		c.archived = c.archived.Set(object.First, object.Digest)
 	}
 	for _, notice := range saved.Notices {
-		falls := mapped(notice.Falls, func(f savedFall) api.Fall { return api.Fall(f) })
-		s.notices.kept, s.notices.latest = append(s.notices.kept, api.Notice{
-			Number: notice.Number, Time: timeOf(notice.UnixMilli), Cause: notice.Cause, Fault: notice.Fault, Ring: notice.Ring, Chains: falls,
-		}), uint64(notice.Number)
+		s.notices.kept, s.notices.latest = append(s.notices.kept, notice.restore()), uint64(notice.Number)
 	}
 	s.notices.stamps = make([]Stamp, len(saved.Notices))
 	copy(s.notices.stamps, saved.Stamps)
@@ -194,7 +208,7 @@ func (s *State) Fingerprint() uint64 {
 	}
 	short := func(b api.Block) uint64 { return b.Number ^ binary.BigEndian.Uint64(b.Hash[:]) }
 	add(s.notices.latest, uint64(len(s.halts)), s.settlement.revision, short(s.settlement.head()), short(s.settlement.finalized()))
-	add(uint64(len(s.keys.all)))
+	add(uint64(len(s.keys.all)), s.nextHalt)
 	for _, halt := range s.inForce {
 		add(uint64(halt.Number))
 	}

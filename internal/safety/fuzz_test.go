@@ -178,7 +178,10 @@ func (l liar) decree(chain uint32, b safety.Block) safety.Record {
 	case notice > 0:
 		return &safety.Readmit{Chain: chain, Notice: notice}
 	case l.pick(6) == 1:
-		return &safety.Restored{NoticeBase: l.state.LatestNotice() + l.pick(3)}
+		return &safety.Restored{NoticeBase: l.state.LatestNotice() + l.pick(3), KeepThrough: l.pick(3)}
+	case l.pick(6) == 1:
+		run := l.state.NoticeRun()
+		return &safety.Restarted{Leap: 1<<20 - 1 + l.pick(3), Seen: []safety.NoticeRun{{From: run.From, Latest: run.Latest + l.pick(2)}}}
 	}
 	return &safety.Void{ChainID: idOf(int(chain)), Hash: b.Hash}
 }

@@ -44,12 +44,15 @@ func (t *step) beginHalt(h *Halt) { t.beginHaltFrom(0, h) }
 
 // beginHaltFrom gives a halt the next number, or a higher one.
 func (t *step) beginHaltFrom(number uint64, h *Halt) {
-	var last uint64
-	if n := len(t.halts); n > 0 {
-		last = uint64(t.halts[n-1].Number)
-	}
-	halt := api.Halt{Number: hexutil.Uint64(max(number, last+1)), ChainID: h.ChainID, Key: h.Key, Act: h.wire()}
+	halt := api.Halt{Number: hexutil.Uint64(max(number, t.nextHalt, t.lastHalt()+1)), ChainID: h.ChainID, Key: h.Key, Act: h.wire()}
 	t.setHalts(append(slices.Clip(t.halts), halt))
+}
+
+func (s *State) lastHalt() uint64 {
+	if n := len(s.halts); n > 0 {
+		return uint64(s.halts[n-1].Number)
+	}
+	return 0
 }
 
 // haltForBrokenFinality halts, and halts again after a resume if settlement still disagrees.

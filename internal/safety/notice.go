@@ -27,6 +27,15 @@ type noticeLog struct {
 	latest uint64
 	// base is the NoticeBase of the last [Restored], or 0.
 	base uint64
+	// from is the number to which they last leapt, or 0. former holds notices from before that, until the log is full of later ones.
+	from   uint64
+	former []api.Notice
+}
+
+// leapTo has the notices go on from a number that is beyond any which were lost.
+func (l noticeLog) leapTo(number uint64) noticeLog {
+	former := slices.Concat(l.former, l.kept)
+	return noticeLog{latest: number, base: l.base, from: number, former: former[max(0, len(former)-noticesKept):]}
 }
 
 func (l noticeLog) with(notice api.Notice, stamp Stamp) noticeLog {
@@ -34,6 +43,9 @@ func (l noticeLog) with(notice api.Notice, stamp Stamp) noticeLog {
 	for start > 0 && len(l.kept)-start < noticesKept-1 && falls < fallsKept {
 		start--
 		falls += len(l.kept[start].Chains)
+	}
+	if start > 0 {
+		l.former = nil
 	}
 	l.kept, l.latest = append(slices.Clip(l.kept[start:]), notice), uint64(notice.Number)
 	l.stamps = append(slices.Clip(l.stamps[start:]), stamp)
@@ -153,8 +165,8 @@ func (s *State) LatestNotice() uint64 { return s.notices.latest }
 // kept is false if some of them are no longer kept.
 func (s *State) Notices(after uint64) (notices []api.Notice, kept bool) {
 	if after >= s.notices.latest {
-		// After a restore, a higher cursor is from notices that were lost.
-		return nil, after == s.notices.latest || s.notices.base == 0
+		// After a leap, a higher cursor is from notices that were lost.
+		return nil, after == s.notices.latest || s.notices.from == 0
 	}
 	count := s.notices.latest - after
 	if count > uint64(len(s.notices.kept)) {
@@ -163,5 +175,17 @@ func (s *State) Notices(after uint64) (notices []api.Notice, kept bool) {
 	return s.notices.kept[len(s.notices.kept)-int(count):], true
 }
 
-// OldestNotice returns the number of the oldest notice kept, or 1 before the first.
+// FormerNotices returns the notices after a cursor from before a leap, as far as they have no gap. The caller must not change them.
+// What came after the last of them was lost, or may have been.
+func (s *State) FormerNotices(after uint64) []api.Notice {
+	former := s.notices.former
+	first, _ := slices.BinarySearchFunc(former, after+1, func(n api.Notice, number uint64) int { return cmp.Compare(uint64(n.Number), number) })
+	end := first
+	for end < len(former) && uint64(former[end].Number) == after+1+uint64(end-first) {
+		end++
+	}
+	return former[first:end]
+}
+
+// OldestNotice returns the number of the oldest notice kept since the last leap, or 1 before the first.
 func (s *State) OldestNotice() uint64 { return s.notices.latest - uint64(len(s.notices.kept)) + 1 }

@@ -3,7 +3,7 @@ package safety
 import "testing"
 
 func TestAnOperatorsRecordIsNoObservation(t *testing.T) {
-	for _, record := range []Record{&Network{}, &AddChain{}, &Halt{}, &Resume{}, &Abandon{}, &IssueKey{}, &RevokeKey{}, &Readmit{}, &Void{}, &Restored{}, &ConfirmChains{}} {
+	for _, record := range []Record{&Network{}, &AddChain{}, &Halt{}, &Resume{}, &Abandon{}, &IssueKey{}, &RevokeKey{}, &Readmit{}, &Void{}, &Restored{}, &Restarted{}, &ConfirmChains{}} {
 		if Observes(Encode(record)) || Observes(Encode(&Dated{Record: record})) {
 			t.Errorf("%T counts as one", record)
 		}

@@ -12,6 +12,7 @@
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
+//	restarted.go                        numbers that are never used twice
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
 // Chains are named by their index in the agreed [Network].
@@ -59,6 +60,7 @@ type State struct {
 	settlement settlement
 	halts      []api.Halt // all that ever were, in order
 	inForce    []api.Halt // those not resumed
+	nextHalt   uint64     // the lowest number that the next may have
 	notices    noticeLog
 	keys       keyRing
 	// unconfirmed is set from a [Restored] record until [ConfirmChains].
@@ -96,6 +98,7 @@ func (s *State) Apply(record Record) (*State, error) { return s.apply(record, fa
 
 // ApplyEarlier is Apply for a record that baa0000 wrote. There an abandoned chain's blocks fell as they lost their batch, with no [Fall].
 // Left standing, they would make every later record stale, and an operator's voids and readmits with them.
+// It gives the very notices that baa0000 gave, unless the cluster was [State.CatchingUp].
 func (s *State) ApplyEarlier(record Record) (*State, error) { return s.apply(record, true) }
 
 func (s *State) apply(record Record, earlier bool) (*State, error) {
@@ -103,6 +106,12 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 	t.forgotten, t.earlier = nil, earlier
 	if dated, ok := record.(*Dated); ok {
 		record, t.unixMilli = dated.Record, dated.UnixMilli
+	}
+	if restarted, ok := record.(*Restarted); ok { // It changes no block, and needs no network.
+		if err := restarted.apply(t); err != nil {
+			return s, err
+		}
+		return t.State, nil
 	}
 	if _, founding := record.(*Network); !founding && s.network == nil {
 		return s, fmt.Errorf("%w: no network yet", ErrInvalidRecord)

@@ -1,13 +1,17 @@
 package validator
 
 import (
+	"compress/gzip"
+	"encoding/json"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // The backup holds the records of seed 156 of baa0000's simulation, and the figures are those that baa0000 drew from them.
@@ -38,5 +42,57 @@ func TestAMoveFromBaa0000KeepsWhatFollowedAnAbandonedChainsLostBatch(t *testing.
 	}
 	if want := []uint64{12, 12, 7, 3, 12, 12, 7, 0, 6, 6, 1, 1}; !slices.Equal(heads, want) || state.LatestNotice() != 13 {
 		t.Errorf("the heads are %v after %d notices, and were %v after 13", heads, state.LatestNotice(), want)
+	}
+}
+
+// move restores a log that baa0000 wrote. It returns the notices that baa0000 made of that log, and those that are served now.
+func move(t *testing.T, name string) (had, served []api.Notice) {
+	file, err := os.Open("testdata/baa0000-" + name + ".json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	var old struct {
+		raftlog.Contents
+		Notices []api.Notice
+	}
+	unzipped, err := gzip.NewReader(file)
+	if err == nil {
+		err = json.NewDecoder(unzipped).Decode(&old)
+	}
+	old.Earlier = true
+	var state *safety.State
+	if err == nil {
+		state, err = stateOf(old.Contents)
+	}
+	if err == nil {
+		state, err = state.Apply(restoredRecord(old.Contents, state, safety.Act{}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return old.Notices, state.FormerNotices(uint64(old.Notices[0].Number) - 1)
+}
+
+// The last is of a cycle, of which this version says more.
+func TestAMoveFromBaa0000ServesTheVeryNoticesThatItHad(t *testing.T) {
+	if had, served := move(t, "cycle"); !reflect.DeepEqual(served, had) {
+		t.Errorf("the notices were\n%+v\nand are\n%+v", had, served)
+	}
+}
+
+// This version makes another notice of the last record.
+func TestAMoveFromBaa0000ServesNoOtherNoticeUnderAnOldNumber(t *testing.T) {
+	if had, served := move(t, "catching-up"); len(served) > 0 && !reflect.DeepEqual(served, had[:len(served)]) {
+		t.Errorf("the notices were\n%+v\nand are\n%+v", had, served)
+	}
+}
+
+func TestAMoveFromBaa0000KeepsTheNoticesOfAClusterThatWasJustRestored(t *testing.T) {
+	if known.Bug(t, "A-move-notices", `0 of \d+ notices are served`) {
+		return
+	}
+	if had, served := move(t, "catching-up"); !reflect.DeepEqual(served, had) {
+		t.Errorf("%d of %d notices are served", len(served), len(had))
 	}
 }

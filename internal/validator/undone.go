@@ -26,7 +26,7 @@ func (v *Validator) Undone(ctx context.Context, number uint64, cursor *api.Undon
 	if err != nil {
 		return page, err
 	}
-	notices, kept := snapshot.Notices(number - 1)
+	notices, kept := noticesAfter(snapshot, number-1)
 	if number == 0 || !kept || len(notices) == 0 {
 		return page, refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
 	}

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,11 +11,11 @@ import (
 )
 
 // lostNotice gives a validator whose only disk has gone back to before notice 1.
-func lostNotice(t *testing.T) (v *node, lost api.Notice) {
+func lostNotice(t *testing.T, keep func(*testing.T, ...*node) func()) (v *node, lost api.Notice) {
 	n, v := alone(t)
 	v.status()
 	v.kill()
-	putBack := keepDisks(t, v)
+	putBack := keep(t, v)
 	v.start()
 	c1 := n.C.Add(hello)
 	v.shows("cross-unsafe", c1)
@@ -28,17 +29,78 @@ func lostNotice(t *testing.T) (v *node, lost api.Notice) {
 }
 
 func TestACursorThatIsAheadAfterEveryDiskWentBackGetsAnError(t *testing.T) {
-	v, lost := lostNotice(t)
+	v, lost := lostNotice(t, keepDisks)
 	v.wantNoGap(uint64(lost.Number), 1)
 }
 
-// The subscriber was away until the new history had a notice 1 too. Its request is the same as one from a subscriber that has that notice.
+// The subscriber was away until the new history had a notice too.
 func TestABareCursorThatTheNewHistoryHasReachedGetsNoGap(t *testing.T) {
+	v, lost := lostNotice(t, keepFolders)
+	v.wantNoGap(uint64(lost.Number), v.cascadeOnB())
+}
+
+// All that the validator has is as it was before an ordinary restart, after which the next notice must be number 1.
+func TestABareCursorGetsNoGapThoughTheWholeMachineWentBack(t *testing.T) {
 	if known.Bug(t, "A20-bare-cursor", `notice 1 is new, and the cursor 1, from before, gives \[\] and <nil>`) {
 		return
 	}
-	v, lost := lostNotice(t)
+	v, lost := lostNotice(t, keepDisks)
 	v.wantNoGap(uint64(lost.Number), v.cascadeOnB())
+}
+
+// The folders go back to the middle of one history, and twice. Only one voter remembers, and each takes its turn.
+func TestOneVotersCountShowsThatNoticesWereLost(t *testing.T) {
+	_, voters := threeVoters(t)
+	kept := voters[0].cascadeOnB()
+	for _, v := range voters {
+		v.waitForNotice(kept)
+	}
+	for _, v := range voters {
+		v.pause()
+	}
+	putBack := []func(){keepFolders(t, voters...), keepFolders(t, voters...)}
+	for _, v := range voters {
+		v.wake()
+	}
+	lost := []uint64{voters[0].cascadeOnB()}
+	for round, v := range voters[1:] {
+		v.waitForNotice(lost[round])
+		counts, err := os.ReadFile(v.configPath + ".memory.counts")
+		must(t, err)
+		killAll(voters...)
+		putBack[round]()
+		for _, other := range voters {
+			must(t, os.WriteFile(other.configPath+".memory.counts", map[*node][]byte{v: counts}[other], 0o600))
+		}
+		start(voters...)
+		v.S.Add()
+		next := v.cascadeOnB()
+		for _, cursor := range append(lost, kept) {
+			_, err := v.client.Notices(t.Context(), cursor)
+			wantCode(t, err, api.CodeCursorTooOld)
+		}
+		if notices, err := v.client.Notices(t.Context(), 0); len(notices) != 1 || uint64(notices[0].Number) != kept {
+			t.Fatalf("the disks hold notice %d, and the cursor 0 gives %v and %v", kept, notices, err)
+		}
+		lost = append(lost, next)
+	}
+}
+
+func (v *node) waitForNotice(number uint64) {
+	waitFor(v.t, v.config.Name+" to have the notice", func() bool { return uint64(v.status().Notice) >= number })
+}
+
+// A lone validator founds a cluster by itself when it finds no folder.
+func TestALoneValidatorWithAnEmptyDiskUsesNoNumberAgain(t *testing.T) {
+	_, v := alone(t)
+	saved := v.halt("a drill")
+	v.resume(saved)
+	cursor := v.cascadeOnB()
+	v.kill()
+	must(t, os.RemoveAll(v.config.DataDir))
+	v.start().wantNoGap(cursor, v.cascadeOnB())
+	v.halt("an incident")
+	wantCode(t, v.admin.Resume(t.Context(), saved), api.CodeRefused)
 }
 
 func TestAStaleListOfVotersIsNamedAndAnEditNeedsNoRestart(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // In these stories an operator's request arrives long after it was sent.
@@ -110,11 +109,8 @@ func TestAResumeOfALostHaltLiftsNoHaltOfARestoredCluster(t *testing.T) {
 	}
 }
 
-// No disk remembers the first halt, so the second gets its number.
+// No disk remembers the first halt, so the second must not be given the next number.
 func TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack(t *testing.T) {
-	if known.Bug(t, "A17-old-disks", `the resume of a lost halt lifted another`) {
-		return
-	}
 	_, v := alone(t)
 	v.status()
 	v.kill()

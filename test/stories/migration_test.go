@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"io/fs"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 var remakeBackup = flag.Bool("remake-backup", false, "make a story's backup again, with the earlier build that BELAY_BIN names")
@@ -199,17 +199,37 @@ func TestAClusterMovesFromBaa0000ByBackupAndRestore(t *testing.T) {
 	v.shows("cross-unsafe", replace(fallen))
 	next := v.cascadeOnB()
 	for cursor := range uint64(3) {
-		v.wantNoGap(cursor, next)
+		v.wantNoGap(v.readOn(cursor, 2), next)
 	}
 }
 
-func TestAClusterThatMovesFromBaa0000StillServesItsNotices(t *testing.T) {
-	if known.Bug(t, "A-move-notices", `the old cluster's two notices are now \[\] .*no longer kept`) {
-		return
+// readOn demands the notices after a cursor up to a number, in order, and returns that number.
+func (v *node) readOn(cursor, last uint64) uint64 {
+	v.t.Helper()
+	for cursor < last {
+		notices, err := v.client.Notices(v.t.Context(), cursor)
+		if len(notices) == 0 {
+			v.t.Fatalf("the cursor %d gives no notice, and %v", cursor, err)
+		}
+		for _, notice := range notices {
+			if cursor++; uint64(notice.Number) != cursor || cursor > last {
+				v.t.Fatalf("notice %d comes after %d, and the last was %d", notice.Number, cursor-1, last)
+			}
+		}
 	}
+	return cursor
+}
+
+func TestAClusterThatMovesFromBaa0000StillServesItsNotices(t *testing.T) {
 	old, _, _ := movedFromBaa0000(t)
 	if notices, err := old.voters[0].client.Notices(t.Context(), 0); len(notices) < 2 {
 		t.Fatalf("the old cluster's two notices are now %v (%v)", notices, err)
+	}
+	// The old cluster may have gone on after its backup, so a follower must be told that it cannot.
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	for cursor := range uint64(3) {
+		wantCode(t, old.voters[1].client.FollowNotices(ctx, cursor, func(api.Notice) {}), api.CodeCursorTooOld)
 	}
 }
 

@@ -22,8 +22,10 @@ type Config struct {
 	MaxMembers int
 	// ReaderMay reports whether a reader may append a record.
 	ReaderMay func(record []byte) bool
-	Random    *rand.Rand
-	Logger    *slog.Logger
+	// Opening, if set, gives the first record of each bootstrap but a new cluster's. It is given every voter's counts.
+	Opening func([]Count) []byte
+	Random  *rand.Rand
+	Logger  *slog.Logger
 }
 
 func (c Config) maxMembers() int { return cmp.Or(c.MaxMembers, maxMembers) }
@@ -71,8 +73,9 @@ type Engine struct {
 	out   Effects
 	stage string // what it is doing or waiting for, in an operator's words
 
-	state State
-	disk  disk
+	state  State
+	disk   disk
+	counts []Count
 	// Exactly one of these is set.
 	wait   *wait
 	member *member

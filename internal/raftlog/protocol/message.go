@@ -89,6 +89,7 @@ type Report struct {
 	// History is its log's, and Memory is all that it knew of when it read that.
 	History History
 	Memory  Memory
+	Counts  []Count
 }
 
 // Claim is the term in which a voter means to bootstrap, and the wait that it concerns.

@@ -45,3 +45,16 @@ func TestACheckpointsRollbacksAreNotCountedAgainAfterTheirHalt(t *testing.T) {
 	s.build(1, 1, 1)
 	s.wantDue("notice 5 makes 2 rollbacks")
 }
+
+func TestACheckpointsRollbacksAreCountedAfterAHaltWhoseNumberLeapt(t *testing.T) {
+	s := begin(t, config.AutoHalt{Rollbacks: 2, Within: time.Hour})
+	s.apply(safety.NewRestarted(nil))
+	s.build(0, 1, 1)
+	s.build(1, 1, 1)
+	s.apply(&safety.Halt{Key: s.Due().Key})
+	s.apply(&safety.Resume{Halt: uint64(s.state.Halts()[0].Number)})
+	s.build(0, 1, 1)
+	s.restart()
+	s.build(1, 1, 1)
+	s.wantDue("notice 4 makes 2 rollbacks")
+}

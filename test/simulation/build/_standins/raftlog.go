@@ -21,3 +21,8 @@ type memoryFile interface{ Memory() *protocol.Memory }
 
 func (Config) recall() protocol.Memory         { return *sched.Host[memoryFile]().Memory() }
 func (Config) remember(memory protocol.Memory) { *sched.Host[memoryFile]().Memory() = memory }
+
+// The counts never outlast a process.
+func (Config) recallCounts() []Count     { return nil }
+func (Config) writeCounts([]Count) error { return nil }
+func (Config) syncCounts()               {}

@@ -1,0 +1,46 @@
+package safety
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+)
+
+// A leap is long enough to be told from counting. Two are alike once in four billion times.
+const minLeap, maxLeap = 1 << 20, 1 << 32
+
+// Restarted is the first record after every voter has stopped. Their disks may all be old, and so lack halts and
+// notices whose numbers somebody still holds. Those numbers must name nothing else.
+//
+// So the next halt's number always leaps. Notices are promised to have no gaps, and theirs leap only if some are known to be lost.
+type Restarted struct {
+	Leap uint64
+	// Seen has the notices that any voter remembers.
+	Seen []NoticeRun
+}
+
+// NoticeRun stands for the notices after From, up to Latest. From is 0, or a number to which they leapt.
+type NoticeRun struct{ From, Latest uint64 }
+
+// NewRestarted draws the leap.
+func NewRestarted(seen []NoticeRun) *Restarted {
+	return &Restarted{Leap: minLeap + rand.Uint64()%(maxLeap-minLeap), Seen: seen}
+}
+
+func (r *Restarted) apply(t *step) error {
+	if r.Leap < minLeap || r.Leap >= maxLeap {
+		return fmt.Errorf("%w: a leap of %d", ErrInvalidRecord, r.Leap)
+	}
+	t.nextHalt = t.lastHalt() + r.Leap
+	lost := func(seen NoticeRun) bool { return seen.From == t.notices.from && seen.Latest > t.notices.latest }
+	if slices.ContainsFunc(r.Seen, lost) {
+		t.notices = t.notices.leapTo(t.notices.latest + r.Leap)
+		for i := range t.chains {
+			t.chains[i].LastNotice = t.notices.latest // Any of the lost ones may have listed it.
+		}
+	}
+	return nil
+}
+
+// NoticeRun returns the notices since the last leap.
+func (s *State) NoticeRun() NoticeRun { return NoticeRun{s.notices.from, s.notices.latest} }
