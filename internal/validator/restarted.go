@@ -21,6 +21,17 @@ func (v *Validator) countNotices(state *safety.State) {
 	}
 }
 
+// countChange also notes the numbers that a leap has passed over, of which only one other voter may have known.
+func (v *Validator) countChange(before, after *safety.State) {
+	was, is := before.NoticeRun(), after.NoticeRun()
+	if was.From != is.From {
+		v.log.Count(raftlog.Count{From: was.From, Latest: is.From})
+	}
+	if was != is || before.Network() == nil {
+		v.countNotices(after)
+	}
+}
+
 // takeCheckpoint sees each state that comes from a checkpoint before any question can.
 func (v *Validator) takeCheckpoint(state *safety.State) {
 	v.tripwire.Restore(state)

@@ -56,7 +56,9 @@ type Effects struct {
 	// Load asks for the log on disk, and is answered by [Engine.Loaded].
 	Load bool
 	// Fetch is answered by [Engine.Fetched].
-	Fetch   *Fetch
+	Fetch *Fetch
+	// Probe asks whether anything listens at some addresses, and is answered by [Engine.Vacated] for each where nothing does.
+	Probe   []string
 	Results []Result
 }
 

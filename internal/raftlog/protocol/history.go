@@ -121,7 +121,7 @@ func (e *Engine) learnFrom(s *Status) {
 		return
 	}
 	if m := e.member; m != nil && m.admitted() && theirs.History.Name != ours.History.Name && theirs.History.Name != m.generation {
-		if e.led() && !s.startedWith(e.cfg.Name) {
+		if e.led() && !s.runsItsHistory() {
 			return // A cluster that serves is replaced by no disk.
 		}
 		e.stop("a voter knows of a later history")
@@ -129,10 +129,10 @@ func (e *Engine) learnFrom(s *Status) {
 	e.take(theirs)
 }
 
-// startedWith reports whether a validator runs in the generation that began its history, and has a voter of that name.
-// A bootstrap needs every voter's report. So if that voter is still in an earlier history, it was started twice.
-func (s *Status) startedWith(voter string) bool {
-	return s.Role != Waiting && s.Generation == s.Membership.History.Name && s.Membership.HasVoter(voter)
+// runsItsHistory reports whether a validator runs in the generation that began its history. A bootstrap needs every
+// voter's report. So a voter that still runs in an earlier history was started twice, or was given up by a restore.
+func (s *Status) runsItsHistory() bool {
+	return s.Role != Waiting && s.Generation == s.Membership.History.Name
 }
 
 // awaitsItsRestore reports whether this voter holds a restored log that it would lose by following a guide.

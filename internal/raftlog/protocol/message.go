@@ -90,6 +90,8 @@ type Report struct {
 	History History
 	Memory  Memory
 	Counts  []Count
+	// Peer is the address at which it runs now.
+	Peer string
 }
 
 // Claim is the term in which a voter means to bootstrap, and the wait that it concerns.

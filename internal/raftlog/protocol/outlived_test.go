@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/test/known"
 )
@@ -102,5 +103,18 @@ func TestAVoterDoesNotGoBackToAHistoryThatWakes(t *testing.T) {
 	}
 	if !third.engine.View().Serving {
 		w.fail("%s has left the later history", third.name)
+	}
+}
+
+func TestAVoterThatWasGivenUpStopsWhenItHearsOfTheLaterHistory(t *testing.T) {
+	t.Parallel()
+	_, sleepers, asleep, third := startedTwice(t)
+	for name, sleeper := range sleepers {
+		recovered := statusOf(third.engine, third.name, name)
+		recovered.Status.Membership = recovered.Status.Membership.WithVoters([]config.Voter{{Name: third.name, Peer: third.name}})
+		sleeper.Receive(asleep, third.name, recovered)
+		if sleeper.Take(); sleeper.View().Serving {
+			t.Errorf("%s goes on in the earlier history", name)
+		}
 	}
 }

@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"context"
+	"errors"
+	"net"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/test/simulation/sched"
@@ -26,3 +28,6 @@ func (Config) remember(memory protocol.Memory) { *sched.Host[memoryFile]().Memor
 func (Config) recallCounts() []Count     { return nil }
 func (Config) writeCounts([]Count) error { return nil }
 func (Config) syncCounts()               {}
+
+// No voter changes its address, and the operator stops them all before a restore.
+func dial(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }
