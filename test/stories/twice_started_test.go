@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"context"
 	"net"
 	"os"
 	"os/exec"
@@ -35,7 +36,9 @@ func TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake(t *te
 	waitFor(t, "the refusal", func() bool {
 		return slices.ContainsFunc(all, func(v *node) bool { return strings.Contains(v.said.String(), "their first processes may still run at") })
 	})
-	if _, err := third.admin.Halt(t.Context(), api.HaltRequest{Reason: "without the first processes"}); err == nil {
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Second)
+	defer stop()
+	if _, err := third.admin.Halt(ctx, api.HaltRequest{Reason: "without the first processes"}); err == nil {
 		t.Fatal("a halt is acknowledged")
 	}
 

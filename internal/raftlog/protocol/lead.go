@@ -19,17 +19,18 @@ func (e *Engine) lead() {
 	if m.raft.BasicStatus().LeadTransferee != raft.None && e.now.Sub(m.handingAt) > handOverTimeouts*e.cfg.Timeout {
 		m.raft.TransferLeader(m.id) // which calls it off
 	}
-	switch former := m.roster.formerVoter(); {
+	switch {
 	case m.roster.Bootstrapping:
 		if next := m.roster; m.mayChangeRoster() && next.Membership.majority(func(name string) bool { return next.Named(name).Votes }) {
 			next.Bootstrapping, next.Membership.History, next.Earlier = false, History{next.Generation, next.Earlier}, nil
 			m.changeRoster(next)
 		}
-	case former.ID == m.id: // the others still need its vote, until one of them leads and demotes it
+	case m.roster.Removing != "" && m.mayChangeRoster():
+		next := m.roster
+		next.Removing = ""
+		m.changeRoster(next)
+	case e.now.Before(m.leaveUntil):
 		e.handOver(time.Hour, 2*handOverTimeouts)
-	case former.ID != 0 && m.mayChangeRoster():
-		former.Votes = false
-		m.changeRoster(m.roster.with(former))
 	case e.writeTime() > e.cfg.Timeout/2:
 		// Commits go on without this disk, but then they wait for the slower of the others.
 		e.handOver(e.writeTime()/4, stuckTimeouts)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The record was drawn from entries that every disk then lost. The reader's own state refuses the new log, but only once it has seen it.
@@ -45,18 +44,38 @@ func TestAPendingRecordOutlastsABootstrapThatLosesNothing(t *testing.T) {
 	}
 }
 
-// One entry removes a voter, and the next takes its vote. Here it ceases to hear the leader in between, and is still heard.
+// twoVoters were founded by one. The judge of a cluster that two have founded wants each record on two disks for ever.
+func twoVoters(t *testing.T) *world {
+	w, v := serving(t, 1, 1)
+	v[0].changeAll(protocol.AddVoter, v[1])
+	return w
+}
+
+// A voter ceases to hear the leader just as its removal is agreed, and is still heard.
 func TestTheVotersThatAreLeftGoOnThoughARemovalIsCutShort(t *testing.T) {
-	if known.Bug(t, "A-half-removed", `the voter that is left has agreed nothing for 15 s`) {
-		return
-	}
-	w, _ := serving(t, 2, 0)
-	left, rest := w.leader()
+	t.Parallel()
+	w := twoVoters(t)
+	left, rest := w.validators[0], w.validators[1:]
 	removal := left.change(protocol.RemoveVoter, rest[0].name)
 	w.intercept = func(m *protocol.Message) bool {
 		return m.To == rest[0].name && !left.engine.Status().Membership.HasVoter(m.To)
 	}
 	w.result(removal)
+	halt := left.append("a halt")
+	if w.run(15 * time.Second); !halt.done {
+		w.fail("the voter that is left has agreed nothing for 15 s")
+	}
+}
+
+// Had the leader agreed its own removal, the other voter might never have learned that it can go on alone.
+func TestTheVoterThatIsLeftGoesOnThoughTheLeadersRemovalIsCutShort(t *testing.T) {
+	t.Parallel()
+	w := twoVoters(t)
+	leader, left := w.validators[0], w.validators[1]
+	left.change(protocol.RemoveVoter, leader.name)
+	removed := func(v *validator) bool { return !v.engine.Status().Membership.HasVoter(leader.name) }
+	w.intercept = func(*protocol.Message) bool { return removed(leader) || removed(left) }
+	w.await("the removal is agreed", func() bool { return removed(leader) || removed(left) })
 	halt := left.append("a halt")
 	if w.run(15 * time.Second); !halt.done {
 		w.fail("the voter that is left has agreed nothing for 15 s")

@@ -87,6 +87,9 @@ func (e *Engine) sendRequest(id RequestID) {
 	if r.proposal != nil && e.followed != 0 && e.followed != m.generation {
 		return // It may have been drawn from entries that this generation has lost.
 	}
+	if r.proposal != nil && r.proposal.Change != nil && m.applied.Term != m.term {
+		return // A new leader would drop it, until it has committed an entry.
+	}
 	r.sentAt, r.sentTerm = e.now, m.term
 	switch {
 	case r.proposal == nil:
