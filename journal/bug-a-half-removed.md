@@ -2,8 +2,15 @@
 
 **How it showed.** Seed 40345 of the engine's simulation, at bc34efc. Of two voters one was removed, and at once ceased to hear the other. The one that was left had no leader for as long as that lasted.
 
-**The cause.** One entry changes the list of voters, and the next takes the former voter's vote. That one too needs a majority of the old voters. It was so at baa0000, where the same test fails.
+**The cause.** One entry changed the list of voters, and the next took the former voter's vote. That one too needed a majority of the old voters. It was so at baa0000, where the same test fails.
 
-**It is open.** It costs time, and no write or answer. The command does not report success until the second entry is agreed. One entry could do both, if a leader that is to go first handed over. That changes the protocol, and has not been tried.
+**The cure.** One entry does both, as the model in `spec/changing_voters.pml` always had it. Only the leader is sure to learn that it is agreed, so a leader that is to go hands over first, and its successor gets the request.
+A second entry still follows, agreed by the voters that are left. It shows on their disks that the first was agreed, so that no bootstrap undoes the removal. The command waits for it, as before.
 
-**Test.** `TestTheVotersThatAreLeftGoOnThoughARemovalIsCutShort`, which is marked. The simulation's judge is unchanged, so a long run may meet this again.
+**Tests.** `TestTheVotersThatAreLeftGoOnThoughARemovalIsCutShort` and `TestTheVoterThatIsLeftGoesOnThoughTheLeadersRemovalIsCutShort`.
+
+**Cost.** The roster has an optional field. A leader that cannot hand over is not removed.
+
+## Tests that were replaced
+
+The first test's two voters are now founded by one, which adds the other. The judge of a cluster that two have founded wants every record on two disks for ever, so no cure could have passed. Its assertion is the same.

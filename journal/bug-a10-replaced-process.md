@@ -21,4 +21,4 @@ They heard the third voter, and ignored it, as a cluster with a leader gave way 
 A bootstrap needs every voter's report. So a voter that hears of a running history which follows its own, and has its name among the voters, was started twice. It now stops. And no member leaves its history for one that it follows.
 `TestAVoterThatWasStartedTwiceStopsWhenItHearsOfTheLaterHistory` and `TestAVoterDoesNotGoBackToAHistoryThatWakes` show each.
 
-**The open bug A10-most-voters** is the time until they hear it. To each other they are a majority that has slept while the third is down, and that must answer. The two worlds look the same.
+For the time until they hear it, see [A10-most-voters](bug-a10-most-voters.md).

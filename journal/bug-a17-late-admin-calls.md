@@ -21,10 +21,7 @@ those of `test/stories/late_copy_test.go`, `TestACallThatIsMadeOnceIsNotSentAgai
 **Cost.** A revocation, and a halt with the caller's own key, take one more round trip. `after` and `hash` are new and optional, as is `HaltNumber` in the record of a restore. Halts have long numbers after a restore.
 
 **What is left.** A call that was never answered may still take effect, as its error says: if its record was proposed before the caller left, or if a proxy keeps the connection open.
-`admin_setFailsafeEnabled(false)` has no room to name its halts. If every voter goes back to an old disk, nothing knows that halts were lost, and their numbers are used again.
-
-An independent review added the test of that last case, which is open as `A17-old-disks`: `TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack`.
-Nothing that is left knows of the lost halt, so only numbers that never repeat would cure it. Every halt would then have a long random number, and `belay resume 1` would be gone.
+`admin_setFailsafeEnabled(false)` has no room to name its halts. For halts that are lost with every disk, see [A17-old-disks](bug-a17-old-disks.md).
 
 ## Tests that were replaced
 

@@ -10,6 +10,4 @@
 
 **Cost.** None.
 
-**The open bug A20-bare-cursor.** A subscriber may return only when the new notices have reached its number. Its request is then the same as that of one which holds the new notice of that number, and must be served.
-The numbers could jump whenever disks may have gone back. But an old disk looks like a normal restart, so they would jump at each, and notices are promised to have no gaps.
-A subscriber that keeps its last notice can tell, [by asking from one number before it](../docs/api.md).
+A subscriber may return only when the new notices have reached its number: see [A20-bare-cursor](bug-a20-bare-cursor.md).

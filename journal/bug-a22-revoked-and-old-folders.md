@@ -14,7 +14,7 @@ The stories `TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched` and `TestA
 
 **Cost.** The log is read once more at each start. A revocation is still lost if every folder and memory file that knew of it is.
 
-**The open bug A-move-notices.** A cluster at baa0000 must move by backup and restore, and a restore forgets the notices. Its backup holds records and not notices, so this version cannot be sure to give the same ones again.
+For the notices of a cluster that moves, see [A-move-notices](bug-a-move-notices.md).
 
 ## What an independent review found
 

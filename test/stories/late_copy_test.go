@@ -2,12 +2,14 @@ package stories
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // In these stories an operator's request arrives long after it was sent.
@@ -118,6 +120,24 @@ func TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack(t *testing.T) {
 	saved := v.start().halt("a drill")
 	v.kill()
 	putBack()
+	v.start().halt("an incident")
+	err := v.admin.Resume(t.Context(), saved)
+	if len(v.status().Halts) == 0 {
+		t.Errorf("the resume of a lost halt lifted another, and gave %v", err)
+	}
+}
+
+// The machine is as it was before its first start, so this is a new cluster.
+func TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun(t *testing.T) {
+	if known.Bug(t, "A17-old-disks", `the resume of a lost halt lifted another`) {
+		return
+	}
+	_, v := alone(t)
+	saved := v.halt("a drill")
+	v.kill()
+	for _, path := range []string{v.config.DataDir, v.configPath + ".memory", v.configPath + ".memory.counts"} {
+		must(t, os.RemoveAll(path))
+	}
 	v.start().halt("an incident")
 	err := v.admin.Resume(t.Context(), saved)
 	if len(v.status().Halts) == 0 {

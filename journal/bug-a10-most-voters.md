@@ -1,0 +1,24 @@
+# A10-most-voters: a majority that was taken for dead said valid after a halt
+
+**How it showed.** Two of three voters were paused, and were started at new addresses, or given up by `belay recover`. The new cluster acknowledged a halt. The first processes woke, and said valid.
+
+**The cause.** A bootstrap needs every voter's report, so that nothing of the last generation still runs. But it took a report from any process of that name. And `recover` took any silence for death.
+
+**The cure, in part.** The sleepers cannot know, so the new cluster refuses to begin.
+
+- A report gives the voter's address. If most voters have moved, a bootstrap waits until so many former addresses refuse connections that no majority can be left. It says to stop those processes, or to run `recover`.
+- `recover` and `restore` refuse if most of the log's voters take a connection and do not answer. That is how a paused process looks.
+- A voter that was given up now stops when it hears the later history running, as one that was started twice did already.
+
+**Tests.** The stories `TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` and `TestRecoverGivesUpNoMajorityThatIsOnlyPaused`, and `TestAVoterThatWasGivenUpStopsWhenItHearsOfTheLaterHistory`.
+
+**Cost.** To move most voters at once, away from machines that are off, takes a `recover`. `recover` and `restore` take up to 2 s longer beside silent machines.
+
+**What stays open.** Two machines are silent. In one world they are lost, and `recover` must go on. In the other they are cut off, and it must not. It sees the same in both, and has only the operator's word.
+The two also see the same in two worlds: the third voter is down, and they must answer; or it has recovered and halted, and they must not. So it is if other machines take over their addresses.
+`TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake` is marked.
+
+## Tests that were replaced
+
+`TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` began by waiting for the second processes to serve, which they now refuse. It demands that refusal, and that no halt is acknowledged.
+It then ends one first process, and demands a halt, and as before no valid answer from the other. Its old ending, in which both wake, is that of the marked test.
