@@ -2,7 +2,6 @@ package safety
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -22,9 +21,9 @@ type Restarted struct {
 // NoticeRun stands for the notices after From, up to Latest. From is 0, or a number to which they leapt.
 type NoticeRun struct{ From, Latest uint64 }
 
-// NewRestarted draws the leap.
-func NewRestarted(seen []NoticeRun) *Restarted {
-	return &Restarted{Leap: minLeap + rand.Uint64()%(maxLeap-minLeap), Seen: seen}
+// NewRestarted makes the leap from a random number.
+func NewRestarted(random uint64, seen []NoticeRun) *Restarted {
+	return &Restarted{Leap: minLeap + random%(maxLeap-minLeap), Seen: seen}
 }
 
 func (r *Restarted) apply(t *step) error {

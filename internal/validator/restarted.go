@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"math/rand/v2"
+
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -11,7 +13,7 @@ func restarted(counts []raftlog.Count) []byte {
 	for _, count := range counts {
 		seen = append(seen, safety.NoticeRun(count))
 	}
-	return safety.Encode(safety.NewRestarted(seen))
+	return safety.Encode(safety.NewRestarted(rand.Uint64(), seen))
 }
 
 // countNotices notes the latest notice outside the data folder, before anyone can be given it.

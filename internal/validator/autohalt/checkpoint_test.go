@@ -48,7 +48,7 @@ func TestACheckpointsRollbacksAreNotCountedAgainAfterTheirHalt(t *testing.T) {
 
 func TestACheckpointsRollbacksAreCountedAfterAHaltWhoseNumberLeapt(t *testing.T) {
 	s := begin(t, config.AutoHalt{Rollbacks: 2, Within: time.Hour})
-	s.apply(safety.NewRestarted(nil))
+	s.apply(safety.NewRestarted(0, nil))
 	s.build(0, 1, 1)
 	s.build(1, 1, 1)
 	s.apply(&safety.Halt{Key: s.Due().Key})
