@@ -92,6 +92,7 @@ func (v *node) silence() {
 		if err != nil {
 			return
 		}
+		_ = conn.(*net.TCPConn).SetLinger(0) // It stays in the queue, and its port is free at once.
 		conn.Close()
 	}
 }
