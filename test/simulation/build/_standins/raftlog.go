@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"context"
+	"errors"
+	"net"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/test/simulation/sched"
@@ -21,3 +23,11 @@ type memoryFile interface{ Memory() *protocol.Memory }
 
 func (Config) recall() protocol.Memory         { return *sched.Host[memoryFile]().Memory() }
 func (Config) remember(memory protocol.Memory) { *sched.Host[memoryFile]().Memory() = memory }
+
+// The counts never outlast a process.
+func (Config) recallCounts() []Count     { return nil }
+func (Config) writeCounts([]Count) error { return nil }
+func (Config) syncCounts()               {}
+
+// No voter changes its address, and the operator stops them all before a restore.
+func dial(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }
