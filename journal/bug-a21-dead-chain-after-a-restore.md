@@ -28,7 +28,7 @@ The backup is older than A1 and its consumer B1. Both are in final batches, and 
 2. A1 had other logs, and B1 is forged. It was posted while no cluster ran. Support forbids it even to be cross-unsafe.
 
 The backup and B's nodes are the same in both, and settlement differs only in a hash that nobody can open. So Belay waits, and shows no head of B, as any might be lower than before.
-`TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer` is the first world, and is expected to fail. The simulation counts such chains as this bug, and judges only that they say nothing wrong.
+`TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer` is the first world, and is expected to fail. The simulation counts a run with such a chain as this bug, and still judges its answers.
 
 Fingerprints of A1 on a surviving disk do not end the wait: they do not say what A1 itself consumed. If that disk also has its log, use `belay recover`, which keeps the digests.
 

@@ -14,7 +14,7 @@ If so the run is counted under that bug's name, never as clean, and goes on. It 
 | C-idle-source | a late consumer of an announced block, with a faulty sequencer's node | the same |
 | C-restart | that each validator with a quorum has started or been paused since the cause, or that nobody watched a low head | as if the cause had come then; after 5 s for a rival or an announcement |
 | C16-lost-witness | a low head whose higher blocks only dead validators saw | as if the cause had come with the rival |
-| C13-waits-in-a-row | that a wrong message's source has dropped more blocks since | as if the cause had come then |
+| C13-waits-in-a-row | that a wrong message's source has had more blocks displaced or replaced since | as if the cause had come then |
 | A21 | a restored cluster's block that needs a dead chain's logs | never, for that chain and those that wait for it |
 
 A false notice is put down to B13-held-notice only if its record was proposed before the blocks that make it false were built, and those are on consumers that it rightly fells.

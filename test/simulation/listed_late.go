@@ -155,7 +155,7 @@ func (l lateness) afterLostWitness() listedBug {
 	return l.begunAgain(bugLostWitness, l.lowHeadUntil(), cascadeWithin+l.longer)
 }
 
-// afterFurtherFall covers a wrong message whose source drops more blocks, or has them displaced, while it waits for its proof.
+// afterFurtherFall covers a wrong message whose source replaces more blocks, or has them displaced, while it waits for its proof.
 func (l lateness) afterFurtherFall() listedBug {
 	var sources []*chain
 	for _, b := range l.fallen {
@@ -167,7 +167,8 @@ func (l lateness) afterFurtherFall() listedBug {
 	}
 	var last time.Duration
 	for _, b := range l.blocks {
-		if obeyed := b.invalid && b.invalidAt <= b.offSince; b.everPublished && b.offSince != never && !obeyed && slices.Contains(sources, b.chain) {
+		obeyed, replaced := b.invalid && b.invalidAt <= b.offSince, !b.holds(b.chain.head) || !b.chain.head.holds(b.chain.settled)
+		if b.everPublished && b.offSince != never && replaced && !obeyed && slices.Contains(sources, b.chain) {
 			last = max(last, b.offSince)
 		}
 	}
