@@ -49,7 +49,7 @@ func (w *world) takeBackup() {
 		reply := httptest.NewRecorder()
 		taken := backup{takenAt: now()}
 		status, _ := m.readStatus() // With no answer, nothing is known to be in the backup.
-		taken.final, taken.safe = w.headsIn(status, api.Finalized), w.headsIn(status, api.CrossSafe)
+		taken.final, taken.safe, taken.matched = w.headsIn(status, api.Finalized), w.headsIn(status, api.CrossSafe), w.headsIn(status, api.CrossUnsafe)
 		defer func() {
 			if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
 				panic(cause)

@@ -22,9 +22,9 @@ const deadLogsWaitShows = recoveryWithin - 2*time.Second
 // backup is a saved log, and what it surely holds.
 type backup struct {
 	data []byte
-	// takenAt is when it was asked for. Just before, its validator had shown these finalized and cross-safe heads.
-	takenAt     time.Duration
-	final, safe []*block
+	// takenAt is when it was asked for. Just before, its validator had shown these finalized, cross-safe and cross-unsafe heads.
+	takenAt              time.Duration
+	final, safe, matched []*block
 }
 
 // headsIn returns the heads that a status gives at a level, or else the anchors.
@@ -40,7 +40,7 @@ func (w *world) headsIn(status api.Status, level api.Level) (heads []*block) {
 // kept reports whether a restored cluster need not read a block again.
 func (w *world) kept(b *block) bool {
 	k, i := w.restoration.from, b.chain.index
-	return k.final[i].holds(b) || k.safe[i].holds(b) && b.safeSince <= k.takenAt && !w.reorganizedSince(k.takenAt-cascadeWithin)
+	return k.final[i].holds(b) || k.matched[i].holds(b) && b.finalSince <= w.restoration.began || k.safe[i].holds(b) && b.safeSince <= k.takenAt && !w.reorganizedSince(k.takenAt-cascadeWithin)
 }
 
 func (w *world) reorganizedSince(at time.Duration) bool {
