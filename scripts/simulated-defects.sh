@@ -78,7 +78,6 @@ defect 'A confirmation may be older than the question' cluster/tally.go 't.began
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
 defect 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown'
-defect 'A refutation uses readings from before the block' verdict/proof.go 's.evidence(MaxLag, now), f.Block' 'Lately(now), f.Block'
 defect 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' ''
 defect 'Cross-safe ignores settlement' verdict/check.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
 defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
@@ -86,18 +85,16 @@ defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error
 
 # The gate, with one of its steps left out.
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
-defect 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)'
 defect 'A rollback does not ask settlement' verdict/drops.go 'l.unposted(&d.Suspicion) && ' '' 'under a batch'
 defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.settlement.stands(l.settlementLive(&s.Suspicion)) && ' ''
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
-defect 'A node that restarts behind shows a rollback' verdict/reading.go 'r.Asked.Sub(d.since) >= dipLasts' 'true'
-defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >='
+defect 'A node that restarts behind shows a rollback' verdict/bounds.go 'dipLasts = 8 * time.Second' 'dipLasts = time.Millisecond' 'restarts behind'
+defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >=' 'nodes freeze|^rollback$'
 defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {' 'every node|pause of all'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' 'under a batch'
-defect 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <' 'off from a chain|forged message$'
 defect 'A match with a forgotten block counts as final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' 'alone reads'
 
 # What the simulation does not find. journal/simulation.md says why.
@@ -107,4 +104,9 @@ tested 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != 
 	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused
 tested 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && (r' 'false && (r' \
 	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused
+tested 'A refutation uses readings from before the block' verdict/proof.go 's.evidence(MaxLag, now), f.Block' 'Lately(now), f.Block' \
+	internal/verdict TestARefutationNeedsALateReplyOfTheChainAsWellAsOfSettlement
+tested 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict TestANodeThatTrailsARollbackDoesNotUndoIt
+tested 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <' \
+	internal/ingest/digest TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt
 exit "$survivors"
