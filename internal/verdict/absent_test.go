@@ -97,7 +97,10 @@ func TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow(t *testing.
 		if s.nodes.BlockTime = quickBlockTime; s.refutes(heads) {
 			t.Errorf("a log that is %s is absent at once", name)
 		}
-		if s.show(dipLasts-2*MaxLag, heads); !s.refutes(heads) {
+		if s.show(dipLasts-3*MaxLag-4*tick, heads); s.refutes(heads) {
+			t.Errorf("a log that is %s is absent a second before the low head has lasted", name)
+		}
+		if !s.refutes(heads) {
 			t.Errorf("a log that is %s is not absent once the low head has lasted", name)
 		}
 	}
@@ -160,7 +163,10 @@ func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
 	if s.refutes(obeyed) {
 		t.Error("those that have obeyed do, though they may have frozen since")
 	}
-	if s.show(dipLasts-3*MaxLag, obeyed); !s.refutes(obeyed) {
+	if s.show(dipLasts-4*MaxLag-6*tick, obeyed); s.refutes(obeyed) {
+		t.Error("they do a second before they have stayed for long enough")
+	}
+	if !s.refutes(obeyed) {
 		t.Error("they do not once they have stayed there")
 	}
 }

@@ -1,0 +1,95 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// The node is healthy, and trails by 0.8 s. The chain goes back to the block, a consumer draws on that, and the node dies just before it would show the return.
+func TestAProofFellsNoConsumerThatCameWhileItsLastNodeTrailed(t *testing.T) {
+	if known.Bug(t, "B-consumer-after-return", `a consumer that came after the return has fallen`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	s.addConsumingChain()
+	s.head = s.rival(3)
+	s.givesNothing(MaxLag*7/10, "at first")
+	consumer := s.consume()
+	s.givesNothing(MaxLag*8/10, "while the node trails")
+	s.head = nil
+	if record := s.await(2 * MaxLag); record != nil {
+		s.apply(record)
+	}
+	if !s.state.Chain(1).IsLive(consumer) {
+		t.Error("a consumer that came after the return has fallen")
+	}
+}
+
+// The chain drops nothing. Its node is a block lower, but for a moment that this validator misses. A peer sees that, and gives its word every 50 ms.
+func TestALowHeadThatAPeerSawRiseIsNoRollback(t *testing.T) {
+	const ms, wordPace = time.Millisecond, 50 * time.Millisecond
+	for name, c := range map[string]struct {
+		rises, falls, roundTrip time.Duration
+		cut                     bool
+	}{
+		"the link is cut as the 8 s end": {rises: 7700 * ms, falls: 8400 * ms, roundTrip: tick, cut: true},
+		"it is between two of its polls": {rises: 6100 * ms, falls: 6550 * ms, roundTrip: 550 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if known.Bug(t, "B-low-head-rose", `a block that its chain never dropped falls`) {
+				return
+			}
+			s := newStepScene(t, 0, 0)
+			began, peer := s.now, Nodes{Agree: 1, Readings: []*Reading{s.nodes.Readings[0]}}
+			headAt := func(at time.Duration) *treeBlock {
+				if c.rises <= at && at < c.falls {
+					return s.blocks[3]
+				}
+				return s.blocks[2]
+			}
+			s.head = nil
+			for at := time.Duration(0); at < c.falls+dipLasts; at = s.now.Sub(began) {
+				peer.Readings[0] = read(peer.Readings[0], headAt(at), s.agreed(), s.now)
+				if own, asked := s.nodes.Readings[0], at-c.roundTrip; asked >= 0 && at%c.roundTrip == 0 && (!c.cut || headAt(asked) == s.blocks[2]) {
+					s.nodes.Readings[0] = own.Next(replyOf(own, headAt(asked), s.agreed(), began.Add(asked), s.now), s.agreed())
+				}
+				if at%wordPace == 0 {
+					s.nodes = *s.nodes.WatchedBy(peer.Lows(s.now), s.now, s.now)
+				}
+				if s.await(tick) != nil {
+					t.Fatalf("after %v, a block that its chain never dropped falls", at)
+				}
+			}
+		})
+	}
+}
+
+// The chain announces a rollback, and goes back, which its node shows. Only then does a third chain draw on the block's consumer.
+// That consumer may fall, and the newer block after it, but no one moment has both the rollback and the newer block.
+func TestANoticeOfAnAnnouncementNamesNoBlockThatCameAfterItWasTakenBack(t *testing.T) {
+	if known.Bug(t, "B-newer-than-an-announcement", `the notice names a block that came after the return`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	s.addConsumingChain()
+	s.apply(&safety.AddChain{ChainSpec: safety.ChainSpec{ID: message.ChainIDFromUint64(3), Anchor: s.blocks[0].Block(), AnchorTime: 1}, Through: s.state.SettlementAt(0)})
+	consumer := s.consume()
+	s.head = s.blocks[2]
+	unpostedFalls["an announcement"](s)
+	s.givesNothing(MaxLag/4, "at first")
+	s.head = s.blocks[3]
+	s.givesNothing(MaxLag/4, "once the chain has gone back")
+	newer := s.child(s.blocks[0], s.now)
+	s.apply(&safety.Head{Chain: 2, Base: s.blocks[0].Block(), Headers: []safety.Header{{Hash: newer.Hash, Time: newer.Time}}})
+	s.apply(&safety.Digest{Chain: 2, Block: newer.Block(), Parent: newer.Parent, Time: newer.Time, Messages: 1, Links: []safety.Link{{Chain: 1, Block: consumer}}})
+	if record := s.await(momentAge); record != nil {
+		s.apply(record)
+	}
+	if s.state.LatestNotice() == 1 && !s.state.Chain(2).IsLive(newer.Block()) {
+		t.Error("the notice names a block that came after the return")
+	}
+}
