@@ -1,11 +1,12 @@
 # What a fourth attack on the gate found
 
 An independent review attacked the cures of [the second attack](bug-b-second-attack.md), [a rollback's moment](bug-b-consumer-after-batch.md) and [the note of moves](bug-c-restart.md).
-The tests are in `internal/verdict/fourth_attack_test.go` and `test/stories/gate_fourth_attack_test.go`. All but the first bug were seen with real validators. The README's known issues say which are open.
+The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/gate_fourth_attack_test.go`. All but the first two bugs were seen with real validators. The README's known issues say which are open.
 
 | Bug | The cause | A cure to try |
 |---|---|---|
 | B-consumer-after-return | A drop's moment is a second before the look. Its replies may be a second old, from nodes that trail by another. | Count from when the nodes were asked. |
+| B-declared-consumer | A digest that comes after a rollback is refused for a newer consumer, unless it is a declaration. | Refuse that too. |
 | B-low-head-rose | A peer's word counts only against a watch that had a break. A distant validator's has none, and a cut link shows as one only with the reply that proves the drop. A drop is not looked at again. | Measure a break between requests, and end a drop whose dip has been dated anew. |
 | B-announce-taken-back | An announcement becomes a doubt only if this process saw the node leave its blocks. | One that is older than a notice's moment may be becomes a doubt if its blocks stand. |
 | B-announce-posted | The core drops an announcement of posted blocks. The call waits for settlement only once, for 4 s at most. | Keep it until its blocks are final or built upon. |

@@ -13,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // announcedScene has a source of two blocks, of which the second is announced as dropped, and another chain's block that consumes from one.
@@ -147,5 +148,19 @@ func TestABlockWhoseFallIsDueGetsNoNewLink(t *testing.T) {
 	}
 	if s.Closed = nil; !s.look() {
 		t.Error("it gets none once it stands again")
+	}
+}
+
+// The declaration is true, and is on its way as the rollback is agreed. The block may have been posted before the consumer came.
+func TestAConsumerThatIsNewerThanARollbacksMomentDoesNotFallByItsDeclaration(t *testing.T) {
+	if known.Bug(t, "B-declared-consumer", `it has fallen`) {
+		return
+	}
+	s, moment := newUnannouncedScene(t)
+	declared := safety.Declaration{Chain: 1, Block: blockOf(1, 1), Messages: 1, Links: []safety.Link{{Block: blockOf(0, 1)}}}
+	held, _ := declared.Digest(s.state)
+	s.apply(&safety.Fall{First: blockOf(0, 1), Newest: moment})
+	if s.state, _ = s.state.Apply(held); !s.state.Chain(1).IsLive(blockOf(1, 1)) {
+		t.Error("it has fallen")
 	}
 }
