@@ -82,6 +82,7 @@ scenes:
 # SEED=7 repeats a run's seeds, SIZE=3 plays three times as many, and CORES=12 sets how much runs at once.
 promises: build
 	go build -o bin/ ./meridian/strict
+	scripts/build-with-wrong-clock.sh bin/belay-wrong-clock ./cmd/belay
 	bin/strict all $(if $(SEED),-seed $(SEED)) $(if $(SIZE),-size $(SIZE)) $(if $(CORES),-cores $(CORES)) $(if $(ONLY),-only '$(ONLY)')
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.

@@ -33,7 +33,7 @@ const (
 const promiseCount = 69
 
 // What each kind of run takes, in tenths of a core.
-const sceneCost, operatorCost, chaosCost, workloadCost, peakCost = 6, 7, 20, 27, 80
+const sceneCost, operatorCost, chaosCost, workloadCost, floodCost, peakCost = 6, 7, 20, 27, 50, 80
 
 // A job plays one run into a folder, and judges it.
 type job struct {
@@ -99,7 +99,9 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	}
 	seeds(1, func(seed uint64) {
 		jobs = append(jobs, c.workload("validators", seed, workloadCost), c.workload("settlement", seed, workloadCost), c.workload("five", seed, workloadCost))
+		jobs = append(jobs, c.workload("isolation", seed, floodCost))
 	})
+	seeds(1, func(seed uint64) { jobs = append(jobs, c.machines(seed)...) })
 	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("operations-", seed), operatorCost)) })
 	seeds(6, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("storm-", seed), sceneCost)) })
 	seeds(3, func(seed uint64) {
@@ -113,6 +115,22 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	}
 	for _, s := range scenes {
 		jobs = append(jobs, c.scene(s.name, sceneCost))
+	}
+	return jobs
+}
+
+// machines lists the runs with the faults of a whole machine, and says which it must leave out.
+func (c *campaign) machines(seed uint64) []job {
+	jobs := []job{c.workload("machines-packets", seed, workloadCost), c.workload("machines-slow-disk", seed, workloadCost)}
+	if os.Geteuid() == 0 {
+		jobs = append(jobs, c.workload("machines-power-and-room", seed, workloadCost))
+	} else {
+		fmt.Println("Left out machines-power-and-room: it mounts file systems, so it needs root.")
+	}
+	if os.Getenv("BELAY_BIN") == "" {
+		jobs = append(jobs, c.workload("machines-clocks", seed, workloadCost, "--belay", filepath.Join(c.bin, "belay-wrong-clock")))
+	} else {
+		fmt.Println("Left out machines-clocks: the clock of BELAY_BIN cannot be set wrong.")
 	}
 	return jobs
 }
@@ -143,13 +161,13 @@ func reseed(workload string, seed uint64, dir string) (path string, err error) {
 	return dir + ".yaml", os.WriteFile(dir+".yaml", regexp.MustCompile(`(?m)^seed: .*`).ReplaceAll(text, fmt.Append(nil, "seed: ", seed)), 0o644)
 }
 
-func (c *campaign) workload(name string, seed uint64, cost int64) job {
+func (c *campaign) workload(name string, seed uint64, cost int64, flags ...string) job {
 	return job{fmt.Sprint(name, "-", seed), cost, func(dir string, log io.Writer) (findings, error) {
 		path, err := reseed(name, seed, dir)
 		if err != nil {
 			return nil, err
 		}
-		return c.meridian(dir, log, "run", path)
+		return c.meridian(dir, log, append([]string{"run", path}, flags...)...)
 	}}
 }
 
@@ -274,7 +292,7 @@ func (c *campaign) plantLies(whole bool, out io.Writer) error {
 	if !whole {
 		return nil
 	}
-	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed))}
+	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed)), filepath.Join(c.out, "return")}
 	for _, s := range operatorScenes {
 		if !slices.Contains(c.failed, s.name) {
 			dirs = append(dirs, filepath.Join(c.out, s.name))

@@ -26,7 +26,7 @@ func TestEveryRuleHasALie(t *testing.T) {
 	for _, l := range slices.Concat(lies, operatorLies) {
 		covered = append(covered, l.rules...)
 	}
-	source := slices.Concat(must(os.ReadFile("rules.go")), must(os.ReadFile("rules_operator.go")))
+	source := slices.Concat(must(os.ReadFile("rules.go")), must(os.ReadFile("rules_notices.go")), must(os.ReadFile("rules_operator.go")))
 	rules := regexp.MustCompile(`\brule\w+ += "(P.*)"`).FindAllSubmatch(source, -1)
 	for _, rule := range rules {
 		if !slices.Contains(covered, string(rule[1])) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -59,7 +60,16 @@ type block struct {
 	shown           bool // some status has covered it
 
 	state
-	forgiven spans // absences that the chain took back within 10 s, with no notice
+	forgiven spans     // absences that the chain took back within 10 s, with no notice
+	noticed  []absence // those that it took back as soon, and that got a notice
+	named    bool      // by any notice
+	reported moment    // when the first call was sent that gave it as cross-unsafe, if any block has noticed absences
+}
+
+// An absence of a source is decided once the source is back, and its notice has been received.
+type absence struct {
+	span
+	decided moment
 }
 
 type state struct {
@@ -116,6 +126,11 @@ func (t *truth) holders(m history.Message) (found []*block) {
 	return found
 }
 
+// sources leaves out the holders that were neither published nor posted. They were never canonical, so they support nothing.
+func (t *truth) sources(m history.Message) []*block {
+	return slices.DeleteFunc(t.holders(m), func(s *block) bool { return s.born == never })
+}
+
 func (t *truth) find(b *api.Block) *block {
 	if b == nil {
 		return nil
@@ -132,7 +147,7 @@ func newTruth(r *record) *truth {
 	t := &truth{record: r, blocks: map[common.Hash]*block{}, at: map[place][]*block{}}
 	for _, h := range r.blocks {
 		if t.blocks[h.Hash] == nil {
-			b := &block{Block: h, born: never}
+			b := &block{Block: h, born: never, reported: never}
 			t.blocks[h.Hash], t.all = b, append(t.all, b)
 			t.at[place{h.Chain, h.Number}] = append(t.at[place{h.Chain, h.Number}], b)
 		}
@@ -191,7 +206,7 @@ func (t *truth) link() {
 		}
 		seen := map[key]bool{}
 		for _, c := range b.Consumed {
-			holders := slices.DeleteFunc(t.holders(c.Message), func(s *block) bool { return s.born == never })
+			holders := t.sources(c.Message)
 			if len(holders) == 0 || !t.inTime(c.Message, b.Timestamp, 0) {
 				b.bad = &cause{kind: "forged", root: b.born, from: b.born, chains: 1<<b.Chain | 1<<max(c.Chain, 0), settlement: true}
 				continue
@@ -220,9 +235,9 @@ func (t *truth) findCycles() {
 			if c.Timestamp != timestamp {
 				return nil
 			}
-			holders := t.holders(c.Message)
+			holders := t.sources(c.Message)
 			if slices.ContainsFunc(holders, func(s *block) bool {
-				return s.born == never || open(s) && (done(s) || s.Consumed[next[s]].At > c.LogIndex)
+				return open(s) && (done(s) || s.Consumed[next[s]].At > c.LogIndex)
 			}) {
 				return nil
 			}
@@ -254,16 +269,75 @@ func (t *truth) findCycles() {
 }
 
 // replay works out every level. Invalid is for ever, so what a notice called invalid is so from its first receipt, rightly or not.
-func (t *truth) replay(notices []*notice) {
+func (t *truth) replay(notices []*notice) (err error) {
 	t.replayOnce(notices)
 	for _, b := range t.all {
+		b.named = slices.ContainsFunc(notices, func(n *notice) bool { return n.names(b) })
 		for _, gap := range b.absent {
-			if gap.to-gap.from <= 10*second && !slices.ContainsFunc(notices, func(n *notice) bool { return n.received >= gap.from && n.names(b) }) {
+			if gap.to-gap.from > 10*second {
+				continue
+			}
+			if i := slices.IndexFunc(notices, func(n *notice) bool { return n.received >= gap.from && n.names(b) }); i < 0 {
 				b.forgiven = append(b.forgiven, gap)
+			} else {
+				b.noticed = append(b.noticed, absence{gap, max(gap.to, notices[i].received)})
 			}
 		}
 	}
+	if slices.ContainsFunc(t.all, func(b *block) bool { return len(b.noticed) > 0 }) {
+		err = t.readReported()
+	}
 	t.replayOnce(notices)
+	return err
+}
+
+// spares reports whether a consumer outlives its source's absence. "If an identical log reappears, a consumer already reported
+// cross-unsafe still falls [...] For those in between, either is right", and "the judge follows the notices".
+func spares(source, consumer *block, now moment) bool {
+	return !consumer.named && slices.ContainsFunc(source.noticed, func(a absence) bool {
+		return a.from <= now && now <= a.to && consumer.reported > a.decided
+	})
+}
+
+// readReported finds when a status, a block's report or a check first gave each block as cross-unsafe.
+func (t *truth) readReported() error {
+	for _, s := range t.statuses {
+		for _, c := range s.Status.Chains {
+			for _, level := range api.Levels {
+				t.find(c.Heads.At(level)).report(level, s.Sent)
+			}
+		}
+	}
+	for _, r := range t.reports {
+		t.blocks[r.Report.Block.Hash].report(r.Report.Level, r.Sent)
+	}
+	var mu sync.Mutex
+	return t.eachCheck(findings{}, func(_ findings, c *history.Check, a history.Attempt) {
+		if a.Answer.Verdict != api.Valid {
+			return
+		}
+		for _, m := range c.Messages {
+			for _, b := range t.sources(m) {
+				mu.Lock()
+				b.report(a.Answer.Level, a.Sent)
+				mu.Unlock()
+			}
+		}
+	})
+}
+
+// report takes a block that is called cross-unsafe to speak for all that it rests on.
+func (b *block) report(level api.Level, sent moment) {
+	if b == nil || level < api.CrossUnsafe || b.reported <= sent {
+		return
+	}
+	b.reported = sent
+	b.parent().report(level, sent)
+	for _, link := range b.links {
+		for _, s := range link {
+			s.report(level, sent)
+		}
+	}
 }
 
 func (t *truth) replayOnce(notices []*notice) {
@@ -423,7 +497,8 @@ func (t *truth) whyDead(b *block, now moment) *cause {
 			if s.born > now {
 				continue
 			}
-			if why = cmp.Or(s.dead, s.gone); why == nil {
+			if why = cmp.Or(s.dead, s.gone); why == nil || s.dead == nil && spares(s, b, now) {
+				why = nil
 				break
 			}
 		}

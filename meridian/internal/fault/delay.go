@@ -3,6 +3,7 @@ package fault
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -28,6 +29,9 @@ type delayLine struct {
 
 	mu    sync.Mutex
 	extra map[netip.Addr]time.Duration
+	// loss is the share of packets to drop, and lost counts them.
+	loss float64
+	lost int
 }
 
 type packet struct {
@@ -67,6 +71,24 @@ func (d *delayLine) add(host netip.Addr, delay time.Duration) {
 	d.extra[host] += delay
 }
 
+// addLoss returns how many packets have been lost so far.
+func (d *delayLine) addLoss(share float64) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.loss += share
+	return d.lost
+}
+
+func (d *delayLine) loses() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if rand.Float64() >= d.loss {
+		return false
+	}
+	d.lost++
+	return true
+}
+
 // delayOf returns the delay for an IPv4 packet, whose addresses are at bytes 12 and 16.
 func (d *delayLine) delayOf(data []byte) time.Duration {
 	d.mu.Lock()
@@ -83,7 +105,7 @@ func (d *delayLine) take() {
 		if err != nil {
 			panic("the delay line broke, so the network is not what the run says: " + err.Error())
 		}
-		if n < 20 || buf[0]>>4 != 4 {
+		if n < 20 || buf[0]>>4 != 4 || d.loses() {
 			continue
 		}
 		delay := d.delayOf(buf)

@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-const isolatedEnv = "MERIDIAN_ISOLATED"
+const isolatedEnv, asRoot = "MERIDIAN_ISOLATED", "root"
 
 // The main thread stands for the whole process in /proc, and never ends. Keeping it for
 // the main goroutine means that it is never the one moved into a host.
@@ -27,5 +27,13 @@ func Isolated(program string, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// IsIsolated reports whether this process was started with Isolated.
+// IsolatedAsRoot is Isolated for a program that also calls NewVolume. No user namespace may mount ext4, so only root can start it.
+func IsolatedAsRoot(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, args...)
+	cmd.Env = append(os.Environ(), isolatedEnv+"="+asRoot)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// IsIsolated reports whether this process was started with either.
 func IsIsolated() bool { return os.Getenv(isolatedEnv) != "" }

@@ -1,5 +1,5 @@
 // Package fault does real harm to real processes: it kills and pauses them, swaps and
-// damages their disks, and cuts and slows their network. It needs Linux, but not root.
+// damages their disks, and cuts and slows their network. It needs Linux, and only a Volume needs root.
 package fault
 
 import (

@@ -28,6 +28,8 @@ type Program struct {
 	CPUs []int
 	// Nice, unless zero, is its niceness.
 	Nice int
+	// Syncs, unless nil, can slow its disk.
+	Syncs *Syncs
 }
 
 // Process is a running Program. It never outlives the caller, even one that gets SIGKILL.
@@ -72,6 +74,11 @@ func (g Program) Start() (*Process, error) {
 func (g Program) placeThread() error {
 	if g.Host != nil {
 		if err := netns.Set(g.Host.ns); err != nil {
+			return err
+		}
+	}
+	if g.Syncs != nil {
+		if err := g.Syncs.watchThread(); err != nil {
 			return err
 		}
 	}

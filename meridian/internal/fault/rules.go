@@ -47,6 +47,12 @@ func (n *Network) Slow(h *Host, delay time.Duration) (heal func() error, err err
 	}, n.change(1, rules...)
 }
 
+// Lose drops a share of the packets between hosts, until heal is called. That returns how many were lost.
+func (n *Network) Lose(share float64) (heal func() (lost int, err error), err error) {
+	before := n.line.addLoss(share)
+	return func() (int, error) { return n.line.addLoss(-share) - before, n.change(-1, rule{}) }, n.change(1, rule{})
+}
+
 func (n *Network) change(by int, rules ...rule) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/meridian/internal/fault"
 	"github.com/meridian-network/belay/meridian/internal/store"
 )
 
@@ -115,7 +116,7 @@ func (r *run) readSecret() (err error) {
 func RemoveData(o Options) error {
 	err := os.RemoveAll(store.Objects(filepath.Join(o.Dir, nodesFolder, string(storeNode))))
 	for _, name := range o.Workload.Validators() {
-		err = errors.Join(err, os.RemoveAll(o.dataFolder(string(name))))
+		err = errors.Join(err, os.RemoveAll(o.dataFolder(string(name))), os.RemoveAll(filepath.Join(o.Dir, nodesFolder, string(name), volumeFolder+fault.ImageSuffix)))
 	}
 	return err
 }
@@ -123,6 +124,9 @@ func RemoveData(o Options) error {
 func (o Options) dataFolder(validator string) string {
 	if o.DataDir != "" {
 		return filepath.Join(o.DataDir, "meridian-"+validator)
+	}
+	if needsVolumes(o.Workload) {
+		return filepath.Join(o.Dir, nodesFolder, validator, volumeFolder, "data")
 	}
 	return filepath.Join(o.Dir, nodesFolder, validator, "data")
 }

@@ -18,13 +18,13 @@ import (
 // firstDoor is the descriptor of the first listener that Isolate passes on.
 const firstDoor = 3
 
-// NeedsIsolation reports whether a workload cuts or slows the network.
+// NeedsIsolation reports whether a workload cuts or slows the network, or mounts file systems.
 func NeedsIsolation(w *workload.Workload) bool {
-	return w.Network.LinkDelay > 0 || slices.ContainsFunc(w.Events, touchesNetwork)
+	return w.Network.LinkDelay > 0 || slices.ContainsFunc(w.Events, touchesNetwork) || needsVolumes(w)
 }
 
 func touchesNetwork(e workload.Event) bool {
-	return e.Do == workload.Partition || e.Do == workload.SlowLink
+	return e.Do == workload.Partition || e.Do == workload.SlowLink || e.Do == workload.LosePackets
 }
 
 // Isolate runs this same command again in namespaces of its own, and waits for it. It passes on a
@@ -34,7 +34,10 @@ func Isolate(ctx context.Context, w *workload.Workload) error {
 	if err != nil {
 		return err
 	}
-	cmd := fault.Isolated(self, os.Args[1:]...)
+	cmd, needs := fault.Isolated(self, os.Args[1:]...), "partitions and slow links need user namespaces"
+	if needsVolumes(w) {
+		cmd, needs = fault.IsolatedAsRoot(self, os.Args[1:]...), "a disk that fills or loses power needs root, and a mount namespace"
+	}
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	for range doors(w) {
 		listener, err := listenOnLoopback(0)
@@ -49,7 +52,7 @@ func Isolate(ctx context.Context, w *workload.Workload) error {
 		cmd.ExtraFiles = append(cmd.ExtraFiles, door)
 	}
 	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("partitions and slow links need user namespaces, which this machine refuses: %w", err)
+		return fmt.Errorf("%s, which this machine refuses: %w", needs, err)
 	}
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })()
 	return cmd.Wait()

@@ -83,6 +83,11 @@ func (r *run) harmDisk(n *node, f *firing) (string, error) {
 	defer n.disk.Unlock()
 	data := r.dataFolder(string(n.name))
 	switch f.Disk {
+	case workload.DiskUnsynced:
+		if n.volume == nil {
+			return "", errNoMachine
+		}
+		return ", and its disk lost power", n.volume.LosePower()
 	case workload.DiskOld:
 		old := f.backup[n.name]
 		return fmt.Sprintf(", and got its disk of %v ago", time.Since(old.taken).Round(time.Second)), old.Restore(data)

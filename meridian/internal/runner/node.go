@@ -31,6 +31,8 @@ type node struct {
 
 	crashes atomic.Int64
 
+	machine
+
 	// disk is held while a validator's data folder is copied or harmed. It guards emptied,
 	// which says that some event has emptied that folder.
 	disk    sync.Mutex
@@ -83,10 +85,16 @@ func (n *node) supervise(p *fault.Process) {
 		n.process = nil
 	}
 	n.mu.Unlock()
-	if crashed {
-		n.crashes.Add(1)
-		time.Sleep(restartDelay)
-		n.onCrash(n, at, errors.Join(how, n.launch()))
+	if !crashed {
+		return
+	}
+	n.crashes.Add(1)
+	starved := n.endedForLackOfRoom()
+	time.Sleep(restartDelay)
+	if err := n.launch(); starved && err == nil {
+		n.starved.Add(1)
+	} else {
+		n.onCrash(n, at, errors.Join(how, err))
 	}
 }
 

@@ -108,7 +108,7 @@ func (r *run) shareCores() error {
 	}
 	validators := r.local(r.Workload.Validators())
 	for _, n := range validators {
-		n.program.Env = []string{fmt.Sprint("GOMAXPROCS=", r.ValidatorCores)}
+		n.program.Env = append(n.program.Env, fmt.Sprint("GOMAXPROCS=", r.ValidatorCores))
 	}
 	simulated := slices.DeleteFunc(r.local(r.Workload.Nodes()), func(n *node) bool { return n.name.IsValidator() })
 	spare := len(cpus) - len(validators)*r.ValidatorCores

@@ -116,6 +116,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	for _, n := range r.local(r.Workload.Nodes()) {
 		n.program.Log = filepath.Join(n.dir, "log")
 		err = errors.Join(err, os.MkdirAll(n.dir, 0o755))
+		if err == nil && n.name.IsValidator() {
+			err = r.buildMachine(n)
+		}
 	}
 	return err
 }

@@ -46,6 +46,7 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		{"node", func(f string) {
 			c.node(f, e.Node)
 			c.require(!e.Distorts() || e.Node.ServesBlocks(), f, "%s needs a node of a chain or of settlement", e.Do)
+			c.require(!e.HarmsMachine() || e.Node.IsValidator(), f, "%s needs a validator", e.Do)
 		}},
 		{"behind", func(f string) {
 			atLeast(c, f, e.Behind, 0)
@@ -68,12 +69,14 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		{"per_second", func(f string) { within(c, f, e.PerSecond, 0.1, 1000) }},
 		{"disk", func(f string) {
 			e.Disk = cmp.Or(e.Disk, DiskKeep)
-			oneOf(c, f, e.Disk, DiskKeep, DiskEmpty, DiskOld, DiskDamaged)
+			oneOf(c, f, e.Disk, DiskKeep, DiskEmpty, DiskOld, DiskDamaged, DiskUnsynced)
 			c.require(e.Disk == DiskKeep || e.Node.IsValidator(), f, "only a validator can lose its disk: the others' disks are the truth")
 		}},
 		{"sides", func(f string) { c.sides(f, e.Sides) }},
 		{"one_way", func(f string) { c.require(!e.OneWay || len(e.Sides) == 2, f, "needs exactly two sides") }},
 		{"delay", func(f string) { atLeast(c, f, e.Delay, time.Millisecond) }},
+		{"by", func(f string) { atLeast(c, f, e.By.Abs(), LeastClockStep) }},
+		{"share", func(f string) { within(c, f, e.Share, 0.001, 1) }},
 		{"factor", func(f string) { within(c, f, e.Factor, 1, 1000) }},
 		{"of", func(f string) {
 			e.Of = cmp.Or(e.Of, OfChecks)

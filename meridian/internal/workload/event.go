@@ -34,6 +34,10 @@ const (
 	Void              Action = "void"
 	Flood             Action = "flood"
 	Flap              Action = "flap"
+	FullDisk          Action = "full_disk"
+	SlowDisk          Action = "slow_disk"
+	WrongClock        Action = "wrong_clock"
+	LosePackets       Action = "lose_packets"
 )
 
 // How a node lies.
@@ -62,7 +66,12 @@ const (
 	DiskEmpty   Disk = "empty"
 	DiskOld     Disk = "old"
 	DiskDamaged Disk = "damaged"
+	// DiskUnsynced has lost power, and with it whatever was written and not synced.
+	DiskUnsynced Disk = "unsynced"
 )
+
+// LeastClockStep is the smallest jump of a clock that can be seen from outside.
+const LeastClockStep = 10 * time.Second
 
 // What a burst multiplies.
 const (
@@ -95,6 +104,9 @@ type Event struct {
 	// OneWay drops only what the first side sends to the second.
 	OneWay bool          `yaml:"one_way,omitempty"`
 	Delay  time.Duration `yaml:"delay,omitempty"`
+	// By is how far a wrong clock is ahead, and Share how many of all packets are lost.
+	By    time.Duration `yaml:"by,omitempty"`
+	Share float64       `yaml:"share,omitempty"`
 	// A killed node comes back Behind blocks lower, and takes CatchUp to go through them again.
 	Behind  int           `yaml:"behind,omitempty"`
 	CatchUp time.Duration `yaml:"catch_up,omitempty"`
@@ -133,6 +145,10 @@ var fields = map[Action]struct{ needs, may []string }{
 	Void:              {[]string{"chain"}, []string{"depth"}},
 	Flood:             {[]string{"with", "factor", "for"}, nil},
 	Flap:              {[]string{"chain", "per_second", "for"}, nil},
+	FullDisk:          {[]string{"node", "for"}, nil},
+	SlowDisk:          {[]string{"node", "delay", "for"}, nil},
+	WrongClock:        {[]string{"node", "by", "for"}, nil},
+	LosePackets:       {[]string{"share", "for"}, nil},
 }
 
 // has reports whether the event's action takes the field.
@@ -155,7 +171,7 @@ func (e Event) String() string {
 		{"chain", e.Chain}, {"chains", list(e.Chains)}, {"depth", e.Depth}, {"reemit", e.Reemit},
 		{"circular", e.Circular}, {"node", e.Node}, {"disk", e.Disk}, {"sides", list(sides)},
 		{"one_way", e.OneWay}, {"delay", e.Delay}, {"how", e.How}, {"with", e.With}, {"factor", e.Factor},
-		{"of", e.Of}, {"via", e.Via}, {"per_second", e.PerSecond}, {"for", e.For},
+		{"of", e.Of}, {"via", e.Via}, {"per_second", e.PerSecond}, {"by", e.By}, {"share", e.Share}, {"for", e.For},
 	} {
 		if text := fmt.Sprint(f.value); e.has(f.name) && text != "" {
 			parts = append(parts, f.name+": "+text)
@@ -227,6 +243,9 @@ func (e Event) IsDecree() bool { return e.Do == Abandon || e.Do == ForceAbandon 
 
 // Distorts reports whether the event changes what its node shows Belay, and nothing else.
 func (e Event) Distorts() bool { return e.Do == Freeze || e.Do == Lag || e.Do == Lie }
+
+// HarmsMachine reports whether the event befalls the disk or the clock of a validator that runs on.
+func (e Event) HarmsMachine() bool { return e.Do == FullDisk || e.Do == SlowDisk || e.Do == WrongClock }
 
 // CastByRole reports whether the event names the leader or a follower.
 func (e Event) CastByRole() bool {

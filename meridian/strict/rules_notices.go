@@ -1,0 +1,123 @@
+package main
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// The rules about what a notice says besides which blocks fell, and about those blocks' return.
+const (
+	ruleReturn = "P49 a block that was rolled back returns only once posted, or under a new block"
+	ruleRange  = "P59 a notice's range is a branch of its chain"
+	ruleLost   = "P59 a notice counts the messages that its blocks had consumed"
+	ruleHeads  = "P59 a notice's heads had their levels, and the new ones have left its blocks"
+	ruleVia    = "P59 a notice's via is a fallen block that was consumed from"
+	ruleCause  = "P59 a notice's cause is true of the block at fault"
+)
+
+func (j *judge) judgeFields(f findings) {
+	for _, n := range j.notices {
+		if f.broke(ruleCause, j.causeFits(n)) {
+			f.say(ruleCause, n.received, "notice %d (%s) blames %v", n.Number, n.Cause, n.Fault)
+		}
+		for _, fall := range n.Chains {
+			if f.broke(ruleHeads, j.headsFit(n, fall)) {
+				f.say(ruleHeads, n.received, "notice %d (%s) replaces %v, and takes %v to %v", n.Number, n.Cause, j.find(fall.FirstReplaced), fall.Old, fall.New)
+			}
+			if fall.FirstReplaced != nil {
+				j.judgeRange(f, n, fall)
+			}
+		}
+	}
+}
+
+func (j *judge) judgeRange(f findings, n *notice, fall api.Fall) {
+	first, last := j.find(fall.FirstReplaced), j.find(fall.LastReplaced)
+	branch := last.covers(first) && last.born <= n.received && j.run.Chains[first.Chain].ID == fall.ChainID
+	if f.broke(ruleRange, branch) {
+		f.say(ruleRange, n.received, "notice %d (%s) replaces %v to %v", n.Number, n.Cause, fall.FirstReplaced, fall.LastReplaced)
+	}
+	if !branch {
+		return
+	}
+	consumed := 0
+	for _, b := range last.path[len(first.path)-1:] {
+		consumed += len(b.Consumed)
+	}
+	if f.broke(ruleLost, int(fall.MessagesLost) == consumed) {
+		f.say(ruleLost, n.received, "notice %d (%s) counts %d messages in %v to %v, which consumed %d", n.Number, n.Cause, fall.MessagesLost, first, last, consumed)
+	}
+	if fall.Via == nil {
+		return
+	}
+	via := j.find(&fall.Via.Block)
+	drawnOn := slices.ContainsFunc(first.links, func(link []*block) bool { return slices.Contains(link, via) })
+	if f.broke(ruleVia, drawnOn && via.named) {
+		f.say(ruleVia, n.received, "notice %d (%s) says that %v fell with %v; consumed from: %v", n.Number, n.Cause, first, via, drawnOn)
+	}
+}
+
+func (j *judge) headsFit(n *notice, fall api.Fall) bool {
+	for _, level := range api.Levels {
+		for _, head := range []*api.Block{fall.Old.At(level), fall.New.At(level)} {
+			b := j.find(head)
+			if head != nil && (b == nil || b.born > n.received || level >= api.CrossSafe && !b.level[level].meets(0, n.received)) {
+				return false
+			}
+		}
+		if j.find(fall.New.At(level)).covers(j.find(fall.FirstReplaced)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (j *judge) causeFits(n *notice) bool {
+	b := j.find(&n.Fault.Block)
+	switch n.Cause {
+	case api.CauseSettlementReorg:
+		return n.Fault.ChainID == j.run.SettlementID
+	case api.CauseVoided, api.CauseAbandoned:
+		return b != nil && (j.excuse(n, b) != "" || j.era(n.received) > 0)
+	case api.CauseCycle:
+		return b != nil && b.bad != nil && b.bad.kind == "cycle"
+	case api.CauseInvalidMessage:
+		// A message is also wrong if it names a log that has gone.
+		return b != nil && (b.bad != nil || b.dead != nil && b.dead.kind != "notice")
+	}
+	return b != nil && (b.absent.meets(0, n.received) || j.excuse(n, b) != "")
+}
+
+// judgeReturns looks at the statuses from while a chain was back on blocks that a notice had rolled back.
+func (j *judge) judgeReturns(f findings) {
+	for _, n := range j.notices {
+		for _, fall := range n.Chains {
+			first, last := j.find(fall.FirstReplaced), j.find(fall.LastReplaced)
+			if n.Cause != api.CauseRollback || fall.Via != nil || !last.covers(first) {
+				continue
+			}
+			allowed := j.mayReturn(first, last)
+			for _, s := range j.statuses {
+				if n.received < s.Sent && s.Received < min(allowed, j.eraEnd(n.received)) && first.onBranch.meets(s.Sent, s.Received) &&
+					f.broke(ruleReturn, !j.find(j.heads(s, first.Chain).LocalUnsafe).covers(first)) {
+					f.say(ruleReturn, s.Sent, "validator %d shows %v again, which notice %d rolled back", s.Validator, first, n.Number)
+				}
+			}
+		}
+	}
+}
+
+// mayReturn returns when the first of some blocks was posted, or a block that is not among them was built on it.
+func (j *judge) mayReturn(first, last *block) moment {
+	at := never
+	if len(first.posted) > 0 {
+		at = first.posted[0].from
+	}
+	for _, b := range j.all {
+		if b.covers(first) && !last.covers(b) {
+			at = min(at, b.born)
+		}
+	}
+	return at
+}
