@@ -56,6 +56,7 @@ type node struct {
 	blocks  map[common.Hash]line
 	moves   []line
 	ailment ailment
+	unknown int // how often it was asked for a hash that no block has
 }
 
 // serveNode is one node of a chain, or of settlement, in a process of its own. Validator N calls it at /N.
@@ -90,6 +91,9 @@ func (n *node) catchUp() ailment {
 		}
 	}
 }
+
+// methodUnknown asks a node how often it was asked for a hash that no block has.
+const methodUnknown = "strict_askedForUnknown"
 
 type call struct {
 	ID     json.RawMessage
@@ -150,8 +154,10 @@ func (n *node) answer(c call) (reply map[string]any, takes time.Duration) {
 		which, _ := c.Params[0].(string)
 		number, err := hexutil.DecodeUint64(which)
 		switch l := n.blocks[common.HexToHash(which)]; {
+		case len(which) == 66 && l.Block == nil:
+			n.unknown++
 		case len(which) == 66:
-			if l.Block != nil && l.At.Before(known) && (a.Show == common.Hash{} || l.Block.Number <= head.Number) {
+			if l.At.Before(known) && (a.Show == common.Hash{} || l.Block.Number <= head.Number) {
 				b = l.Block
 			}
 		case which == "latest":
@@ -166,6 +172,8 @@ func (n *node) answer(c call) (reply map[string]any, takes time.Duration) {
 		}
 	}
 	switch c.Method {
+	case methodUnknown:
+		reply["result"] = n.unknown
 	case "eth_chainId":
 		reply["result"] = hexutil.Uint64(n.chainID)
 	case "eth_getBlockByNumber", "eth_getBlockByHash", "eth_getHeaderByNumber", "eth_getHeaderByHash":

@@ -272,6 +272,17 @@ var operatorScenes = []scene{
 		o.do(func() { o.stop(o.A.nodes[0]) }) // This is no event, as no validator is to miss it.
 		o.rollBackUnposted(2)
 	}},
+	{name: "index-and-ration", about: "one voter's index is damaged while it is down, and another's as it runs; a client asks for unknown blocks", operate: func(o *operator) {
+		o.warmUp()
+		back := o.kill(0)
+		o.damageIndex(0)
+		back()
+		o.awaitReady(ruleAdmin, 0)
+		o.damageIndex(1)
+		o.expectRepair(0)
+		o.expectRepair(1)
+		o.expectRation(2)
+	}},
 }
 
 // burst has a chain publish many blocks at once.

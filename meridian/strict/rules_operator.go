@@ -25,13 +25,15 @@ const (
 	ruleCommands = "P41 backup, restore, recover and confirm work as documented"
 	ruleMembers  = "P42 members change wholly or not at all; too few, and a removed name, are refused"
 	ruleRefuses  = "P43 a validator refuses another's folder, or another network"
+	ruleIndex    = "P44 a damaged index calls no true log invalid, and is repaired"
+	ruleRation   = "P58 clients' reads of a node are rationed"
 	ruleTLS      = "P57 a cluster works over the certificates that init and renew wrote"
 	ruleOldLogs  = "P65 every final log can be checked"
 	ruleAdds     = "P66 init, chains add and nodes replace work on a live network"
 	ruleAdmin    = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
 )
 
-var expectations = []string{ruleCommands, ruleMembers, ruleRefuses, ruleTLS, ruleOldLogs, ruleAdds, ruleAdmin}
+var expectations = []string{ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleAdmin}
 
 func (j *judge) judgeOperations(f findings) {
 	j.judgeFinalKept(f)
