@@ -10,7 +10,8 @@ import (
 const (
 	ruleReturn = "P49 a block that was rolled back returns only once posted, or under a new block"
 	ruleRange  = "P59 a notice's range is a branch of its chain"
-	ruleLost   = "P59 a notice counts the messages that its blocks had consumed"
+	ruleLost   = "P59 a notice counts the messages of its cross-unsafe blocks, and none too many"
+	ruleExact  = "P59 a notice counts the messages of all its blocks"
 	ruleHeads  = "P59 a notice's heads had their levels, and the new ones have left its blocks"
 	ruleVia    = "P59 a notice's via is a fallen block that was consumed from"
 	ruleCause  = "P59 a notice's cause is true of the block at fault"
@@ -41,13 +42,7 @@ func (j *judge) judgeRange(f findings, n *notice, fall api.Fall) {
 	if !branch {
 		return
 	}
-	consumed := 0
-	for _, b := range last.path[len(first.path)-1:] {
-		consumed += len(b.Consumed)
-	}
-	if f.broke(ruleLost, int(fall.MessagesLost) == consumed) {
-		f.say(ruleLost, n.received, "notice %d (%s) counts %d messages in %v to %v, which consumed %d", n.Number, n.Cause, fall.MessagesLost, first, last, consumed)
-	}
+	j.judgeCount(f, n, fall, last.path[len(first.path)-1:])
 	if fall.Via == nil {
 		return
 	}
@@ -55,6 +50,25 @@ func (j *judge) judgeRange(f findings, n *notice, fall api.Fall) {
 	drawnOn := slices.ContainsFunc(first.links, func(link []*block) bool { return slices.Contains(link, via) })
 	if f.broke(ruleVia, drawnOn && via.named) {
 		f.say(ruleVia, n.received, "notice %d (%s) says that %v fell with %v; consumed from: %v", n.Number, n.Cause, first, via, drawnOn)
+	}
+}
+
+func (j *judge) judgeCount(f findings, n *notice, fall api.Fall, replaced []*block) {
+	lost, read, all := int(fall.MessagesLost), 0, 0
+	for _, b := range replaced {
+		if all += len(b.Consumed); j.find(fall.Old.CrossUnsafe).covers(b) {
+			read = all
+		}
+	}
+	demand := func(rule string, kept bool) {
+		if f.broke(rule, kept) {
+			f.say(rule, n.received, "notice %d (%s) counts %d messages from %v; %d were consumed, %d of them in cross-unsafe blocks", n.Number, n.Cause, lost, replaced[0], all, read)
+		}
+	}
+	demand(ruleLost, read <= lost && lost <= all)
+	// The scenes, which state no load, are tests too. They would meet D-lost-count only by chance.
+	if j.run.MessagesPerSecond > 0 {
+		demand(ruleExact, lost == all)
 	}
 }
 
