@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -68,7 +69,7 @@ func (o *operator) expectRepair(v int) {
 // expectRation asks a validator for a thousand blocks that D never built, and D's node how many of those questions reached it.
 func (o *operator) expectRation(v int) {
 	const perSecond = 20 // the default, of which a second's worth may come at once
-	node := must(rpc.DialHTTPWithClient(strings.TrimSuffix(o.D.urls[0], "CALLER"), plain))
+	node := must(rpc.DialOptions(context.Background(), strings.TrimSuffix(o.D.urls[0], "CALLER"), rpc.WithHTTPClient(plain)))
 	defer node.Close()
 	began := time.Now()
 	for range 1000 {
