@@ -26,7 +26,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		if b := c.at(n); n <= known || b.Fate != nil {
 			c.remember(&block{
 				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
-				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n),
+				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n), Moment: t.moment,
 			})
 		}
 	}
@@ -102,7 +102,8 @@ func (c *chain) fallTo(height uint64) {
 	for _, level := range []api.Level{api.LocalUnsafe, api.CrossUnsafe, api.CrossSafe} {
 		c.Heads[level] = min(c.Heads[level], height)
 	}
-	c.Matched, c.unmatched = min(c.Matched, height), c.unmatched.within(0, height)
+	c.Matched, c.unmatched, c.edged = min(c.Matched, height), c.unmatched.within(0, height), c.edged.within(0, height)
+	c.Sound = min(c.Sound, height)
 	c.Revision++
 	if height < c.Posted {
 		c.retakeFrom(c.batchOf(height + 1))

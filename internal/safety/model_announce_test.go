@@ -18,23 +18,39 @@ func (h *harness) observeAnnouncement(first, last *block) observation {
 		what:   fmt.Sprintf("doubt %v..%v", first, last),
 		record: &safety.Announce{Chain: uint32(first.chain), First: first.ref(), Last: last.ref(), Newest: h.state.Newest()},
 		stale: func() bool {
-			return m.needless(first, last, joins) || slices.Contains(m.chains[first.chain].waiting, dropped{first, last})
+			a := m.unposted(dropped{first, last})
+			return m.needless(a.first, last, joins) || slices.Contains(m.chains[first.chain].waiting, a)
 		},
 		event: func() {
 			c := &m.chains[first.chain]
-			c.waiting = append(slices.Clip(c.waiting), dropped{first, last})
+			c.waiting = append(slices.Clip(c.waiting), m.unposted(dropped{first, last}))
 		},
 	}
 }
 
+// unposted leaves out an announcement's settled blocks, if its last is on the branch above them.
+func (m *model) unposted(a dropped) dropped {
+	if settled := m.settled(a.first.chain); settled.extends(a.first) && !settled.extends(a.last) && m.chains[a.first.chain].top.extends(a.last) {
+		a.first = a.last.ancestor(settled.number + 1)
+	}
+	return a
+}
+
 // observeUnposted concludes that the blocks of an announcement which waits may fall.
 func (h *harness) observeUnposted(a dropped) observation {
-	m, outdated := h.model, h.judge(a.first.chain)
+	m, joins, outdated := h.model, h.model.joins, h.judge(a.first.chain)
 	return observation{
 		what:   fmt.Sprintf("rewind %v..%v", a.first, a.last),
-		record: &safety.Rewind{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Basis: new(h.state.Basis(a.first.chain))},
-		stale:  func() bool { return outdated() || m.mayBePosted(a.first) },
-		event:  func() { m.seeRewind(a.first, a.last, 0) },
+		record: &safety.Rewind{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Newest: h.state.Newest(), Basis: new(h.state.Basis(a.first.chain))},
+		stale: func() bool {
+			return outdated() || m.mayBePosted(a.first) || m.chains[a.first.chain].top.extends(a.first) && m.takesNewer(a.first, joins)
+		},
+		event: func() {
+			if !m.needless(a.first, a.last, joins) {
+				m.asOf(joins, a.first)
+			}
+			m.seeRewind(a.first, a.last, joins)
+		},
 	}
 }
 
@@ -71,6 +87,9 @@ func (m *model) reviewAnnouncements() {
 			case m.needless(a.first, a.last, 0):
 				if m.stopWaiting(a); f.canonical {
 					m.chains[i].upsets++
+				}
+				if rest := m.unposted(a); rest != a && !m.needless(rest.first, rest.last, 0) && !slices.Contains(m.chains[i].waiting, rest) {
+					m.chains[i].waiting = append(m.chains[i].waiting, rest)
 				}
 			case !f.canonical && f.reported && !m.mayBePosted(a.first):
 				m.keep(a)
@@ -117,8 +136,9 @@ func (h *harness) observeLostBatch(first *block) observation {
 		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Newest: h.state.Newest(), Abandon: notice},
 		stale: func() bool {
 			c := m.chains[chain]
-			return c.abandoned == nil || c.abandoned != abandoned || c.grown > joins || m.upsets != settlement || m.lostItsBatch(chain) != first || m.mayHaveBeenFinal(first)
+			return c.abandoned == nil || c.abandoned != abandoned || c.grown > joins || m.upsets != settlement || m.lostItsBatch(chain) != first || m.mayHaveBeenFinal(first) ||
+				m.takesNewer(first, joins)
 		},
-		event: func() { m.rollBack(first.parent, api.CauseAbandoned) },
+		event: func() { m.asOf(joins, first); m.rollBack(first.parent, api.CauseAbandoned) },
 	}
 }

@@ -12,6 +12,8 @@
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
+//	relink.go, redigest.go              what a restored cluster still believes of its backup
+//	restarted.go                        numbers that are never used twice
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
 // Chains are named by their index in the agreed [Network].
@@ -59,6 +61,7 @@ type State struct {
 	settlement settlement
 	halts      []api.Halt // all that ever were, in order
 	inForce    []api.Halt // those not resumed
+	nextHalt   uint64     // the lowest number that the next may have
 	notices    noticeLog
 	keys       keyRing
 	// unconfirmed is set from a [Restored] record until [ConfirmChains].
@@ -83,6 +86,8 @@ type step struct {
 	ring []api.ChainBlock
 	// astray is the head of a chain that the next notice sends back, if it does.
 	astray api.Block
+	// moment is set within [step.asOf].
+	moment uint64
 	// unixMilli is the record's date, or zero if it has none.
 	unixMilli uint64
 	// earlier says that the record is from a log of baa0000; see [State.ApplyEarlier].
@@ -96,6 +101,7 @@ func (s *State) Apply(record Record) (*State, error) { return s.apply(record, fa
 
 // ApplyEarlier is Apply for a record that baa0000 wrote. There an abandoned chain's blocks fell as they lost their batch, with no [Fall].
 // Left standing, they would make every later record stale, and an operator's voids and readmits with them.
+// It gives the very notices that baa0000 gave, unless the cluster was [State.CatchingUp].
 func (s *State) ApplyEarlier(record Record) (*State, error) { return s.apply(record, true) }
 
 func (s *State) apply(record Record, earlier bool) (*State, error) {
@@ -103,6 +109,12 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 	t.forgotten, t.earlier = nil, earlier
 	if dated, ok := record.(*Dated); ok {
 		record, t.unixMilli = dated.Record, dated.UnixMilli
+	}
+	if restarted, ok := record.(*Restarted); ok { // It changes no block, and needs no network.
+		if err := restarted.apply(t); err != nil {
+			return s, err
+		}
+		return t.State, nil
 	}
 	if _, founding := record.(*Network); !founding && s.network == nil {
 		return s, fmt.Errorf("%w: no network yet", ErrInvalidRecord)
@@ -124,14 +136,18 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 // finish draws the consequences of what a record has changed.
 func (t *step) finish() {
 	t.settle()
+	for t.noteLostSources(); t.relink(); t.noteLostSources() {
+		t.settle()
+	}
 	t.upholdAbandons()
+	t.noteLostSources()
 	t.reviewAnnouncements()
 	t.promote()
 	t.announce()
 	t.prune()
-	if t.noteCaughtUp() {
+	if t.takeDigestsBack() || t.noteCaughtUp() {
 		t.announced = t.clone()
-		t.finish() // An abandon may have waited for that.
+		t.finish() // Finality, or an abandon, may have waited for that.
 	}
 }
 

@@ -23,9 +23,15 @@ import (
 const (
 	// wordPath gives a [word]. loanPath, with a source's place in [following.watchers], gives a [verdict.Loan].
 	wordPath, loanPath = "/word", "/loan/"
+	// passed is the query that has a peer borrow the loan in turn.
+	passed = "passed"
+	// standbyPace is how often a validator that needs no word asks for it, as a peer may need it to pass a loan on.
+	standbyPace = time.Second
 	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
 	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
-	maxPeerReplyBytes           = 64 << 20
+	// sightingPatience is how long a fall waits for a peer to say which batches it has read. A low head has no more to spare.
+	sightingPatience  = 700 * time.Millisecond
+	maxPeerReplyBytes = 64 << 20
 )
 
 // errPeerGone is for a peer that gave no answer, and sends no heartbeats. It may be dead, and must hold nothing up.
@@ -37,8 +43,8 @@ type word struct {
 	// Sources is in the order of [following.watchers].
 	Sources    []watch.Word
 	Settlement verdict.Testimony
-	// Seen is [watch.Watcher.SeenThrough].
-	Seen []uint64
+	// Seen is [watch.Watcher.Sightings]. PeersSaw has those that its peers last gave, for a validator which cannot ask them.
+	Seen, PeersSaw []watch.Sighting
 }
 
 // listener is a [verdict.Listener] that goroutines can share.
@@ -62,7 +68,7 @@ func (v *Validator) word() (said word) {
 		said.Sources = append(said.Sources, w.Word(time.Now()))
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
-	said.Seen = f.settlement.SeenThrough(v.replica.Load().State)
+	said.Seen, said.PeersSaw = f.settlement.Sightings(v.replica.Load().State), f.peersSaw.Load()
 	return said
 }
 
@@ -77,7 +83,11 @@ func (v *Validator) serveLoan(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNotFound)
 		return
 	}
-	loan, err := f.watchers()[place].Lend(r.Context())
+	lend := f.watchers()[place].Lend
+	if r.URL.RawQuery == passed {
+		lend = f.watchers()[place].Pass
+	}
+	loan, err := lend(r.Context())
 	if err != nil {
 		w.WriteHeader(http.StatusBadGateway)
 		return
@@ -85,8 +95,12 @@ func (v *Validator) serveLoan(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(loan)
 }
 
-func (v *Validator) borrow(ctx context.Context, peer string, index int) (loan verdict.Loan, err error) {
-	err = v.askPeer(ctx, peer, loanPath+strconv.Itoa(index-verdict.OfSettlement), &loan)
+func (v *Validator) borrow(ctx context.Context, peer string, index int, passes bool) (loan verdict.Loan, err error) {
+	path := loanPath + strconv.Itoa(index-verdict.OfSettlement)
+	if passes {
+		path += "?" + passed
+	}
+	err = v.askPeer(ctx, peer, path, &loan)
 	return loan, err
 }
 
@@ -136,14 +150,19 @@ func (f *following) keepListening(ctx context.Context) {
 
 // keepAskingForWord asks every live validator, for as long as any watcher needs that.
 func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
-	for sleep.For(ctx, hearingPace) {
+	for asked := (time.Time{}); sleep.For(ctx, hearingPace); {
 		now := time.Now()
 		if f.settlement.Reaches(now) {
 			f.settlement.NoteOutage(watch.Outage{})
-			if !slices.ContainsFunc(f.watchers(), func(w *watch.Watcher) bool { return w.NeedsWord(now) }) {
+			f.peersSaw.Store(nil)
+			needs := func(w *watch.Watcher) bool {
+				return w.NeedsWord(now) || now.Sub(asked) > standbyPace && !w.Reaches(now)
+			}
+			if !slices.ContainsFunc(f.watchers(), needs) {
 				continue
 			}
 		}
+		asked = now
 		f.settlement.NoteOutage(v.askForWord(ctx, f))
 	}
 }
@@ -161,12 +180,20 @@ func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
 		})
 	}
 	asking.Wait()
+	var saw []watch.Sighting
+	for _, said := range words {
+		saw = append(saw, said.Seen...)
+	}
 	if slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errPeerGone) }) {
+		if len(saw) > 0 {
+			f.peersSaw.Store(saw)
+		}
 		return watch.Outage{}
 	}
+	f.peersSaw.Store(saw)
 	all := v.replica.Load().Voters
 	var voters, readers []verdict.Testimony
-	outage := watch.Outage{Seen: make([]uint64, len(f.chains()))}
+	var outage watch.Outage
 	count := func(said word, votes func(config.Voter) bool) {
 		if len(said.Sources) == 0 {
 			return
@@ -175,9 +202,7 @@ func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
 		} else {
 			readers = append(readers, said.Settlement)
 		}
-		for i := range min(len(said.Seen), len(outage.Seen)) {
-			outage.Seen[i] = max(outage.Seen[i], said.Seen[i])
-		}
+		outage.Seen = slices.Concat(outage.Seen, said.Seen, said.PeersSaw)
 	}
 	count(v.word(), func(voter config.Voter) bool { return voter.Name == v.config.Name })
 	for k, peer := range peers {
@@ -193,4 +218,26 @@ func (f *following) takeWord(peer string, said word, asked time.Time) {
 		watchers[k].TakeWord(peer, said.Sources[k], asked, time.Now())
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { l.Hear(said.Settlement, now) })
+}
+
+// keepAskingWhatPeersSaw does so while any blocks wait to fall as unposted. A peer may have read their batch, from a node that has since come back behind.
+func (v *Validator) keepAskingWhatPeersSaw(ctx context.Context, f *following) {
+	for sleep.For(ctx, hearingPace) {
+		if !f.settlement.NeedsTelling(time.Now()) {
+			continue
+		}
+		told, peers := watch.Told{Asked: time.Now()}, v.health.Peers()
+		words := make([]word, len(peers))
+		asking, cancel := context.WithTimeout(ctx, sightingPatience)
+		var workers sync.WaitGroup
+		for k, peer := range peers {
+			workers.Go(func() { _ = v.askPeer(asking, peer, wordPath, &words[k]) })
+		}
+		workers.Wait()
+		cancel()
+		for _, said := range words {
+			told.Seen = slices.Concat(told.Seen, said.Seen, said.PeersSaw)
+		}
+		f.settlement.NoteTold(told)
+	}
 }

@@ -19,35 +19,12 @@ type drop struct {
 	Suspicion
 	// dip is set if the proof is a low head, and not a rival.
 	dip bool
-	// The nodes were seen to lack the block without a break from Since to last.
-	last time.Time
-	// samples has [safety.State.Newest] as it changed in that time, oldest first.
-	samples []sample
+	// The nodes were seen to lack the block without a break from first to last.
+	first, last time.Time
 }
 
-type sample struct {
-	at     time.Time
-	newest uint64
-}
-
-// lacked notes that the nodes still lack the block.
-func (d *drop) lacked(newest uint64, now time.Time) {
-	if d.last = now; len(d.samples) == 0 || d.samples[len(d.samples)-1].newest != newest {
-		d.samples = append(d.samples, sample{now, newest})
-	}
-	for len(d.samples) > 1 && now.Sub(d.samples[1].at) > momentAge {
-		d.samples = d.samples[1:]
-	}
-}
-
-// newest returns the last block that may fall with the dropped ones, if they were unposted at a time. A later one may have come after their batch.
-func (d *drop) newest(unposted time.Time) uint64 {
-	k := len(d.samples) - 1
-	for k > 0 && d.samples[k].at.After(unposted) {
-		k--
-	}
-	return d.samples[k].newest
-}
+// knownAsOf returns the latest time at which the chain is known to have lacked the block. Its nodes may trail, but the first moment is proven.
+func (d *drop) knownAsOf() time.Time { return later(d.first, d.last.Add(-MaxLag)) }
 
 // dropped returns the deepest drop whose blocks may fall, or nil.
 func (l *look) dropped() (deepest *drop) {
@@ -61,6 +38,9 @@ func (l *look) dropped() (deepest *drop) {
 		l.noteDrop(l.dip(), true)
 	}
 	for _, d := range l.drops {
+		if d.overdue {
+			l.close(d.About)
+		}
 		// Replicas that have built on the block are about to make a low head harmless.
 		builtOn := rises && shown.Has(d.About)
 		if l.unposted(&d.Suspicion) && !builtOn && (deepest == nil || d.About.Number < deepest.About.Number) {
@@ -74,7 +54,7 @@ func (l *look) dropped() (deepest *drop) {
 func (l *look) rivalCameLate() bool {
 	return l.nodes.deciding(l.nodes.Agree).Concur(lastReplies, func(r *Reading) bool {
 		since := l.absent.Since
-		if k := len(r.earlier) - 1; k >= 0 && r.earlier[k].behind {
+		for k := len(r.earlier) - 1; k >= 0 && r.earlier[k].behind; k-- {
 			since = earlier(since, r.earlier[k].shown)
 		}
 		return r.stay.shown.Sub(since) > overdueAfter
@@ -89,9 +69,7 @@ func (l *look) noteDrop(proven Suspicion, dip bool) {
 	}
 	l.drops = slices.DeleteFunc(l.drops, func(d *drop) bool { return l.now.Sub(d.last) > maxBreak })
 	if len(l.drops) < maxDrops {
-		d := &drop{Suspicion: proven, dip: dip}
-		d.lacked(l.state.Newest(), l.now)
-		l.drops = append(l.drops, d)
+		l.drops = append(l.drops, &drop{Suspicion: proven, dip: dip, first: l.now, last: l.now})
 	}
 }
 
@@ -111,7 +89,7 @@ func (l *look) holds(d *drop) bool {
 	d.About = l.agreed.At(first)
 	lacks := func(r *Reading) bool { return !r.Has(d.About) }
 	if l.Ask = append(l.Ask, d.Since); l.now.Sub(d.last) <= maxBreak && nodes.Concur(Lately(l.now), lacks) {
-		d.lacked(l.state.Newest(), l.now)
+		d.last = l.now
 	}
 	return l.now.Sub(d.last) <= momentAge // The chain may have gone back unheard, and posted the block.
 }
@@ -120,6 +98,10 @@ func (l *look) holds(d *drop) bool {
 type awaited struct {
 	safety.Rewind
 	wait Suspicion
+	// back, unless zero, is when the sequencer's node first showed that the chain had gone back.
+	back time.Time
+	// left is set once that node has been seen to lack the blocks.
+	left bool
 }
 
 // announced returns the record for the deepest announcement whose blocks may fall, or nil. One that fells blocks comes before any that does not.
@@ -128,29 +110,83 @@ func (l *look) announced() *safety.Rewind {
 	l.announcements = nil
 	var ready *safety.Rewind
 	for _, r := range c.Announcements() {
-		a := &awaited{r, Suspicion{About: r.First, Since: l.now}}
+		if r.Doubt {
+			continue
+		}
+		a := &awaited{Rewind: r, wait: Suspicion{About: r.First, Since: l.now}}
 		if k := slices.IndexFunc(known, func(a *awaited) bool { return a.Rewind == r }); k >= 0 {
 			a = known[k]
 		}
 		l.announcements = append(l.announcements, a)
-		if !l.unposted(&a.wait) || c.MayBePosted(r.First) || l.wentBackTo(r) {
+		if back := l.mayBeTakenBack(a); !l.unposted(&a.wait) || c.MayBePosted(r.First) || back {
 			continue
 		}
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
-			r.Basis = new(l.state.Basis(l.index))
+			r.Basis, r.Newest = new(l.state.Basis(l.index)), l.arrivals.by(l.settlement.knownAsOf())
 			ready = &r
 		}
 	}
 	return ready
 }
 
-// wentBackTo reports whether the nodes show a new block on top of an announcement's first, in place of a later one.
-// That one's rollback comes first, and shows the core that the chain has gone back.
-func (l *look) wentBackTo(a safety.Rewind) bool {
-	return l.nodes.deciding(l.nodes.Agree).Concur(Lately(l.now), func(r *Reading) bool {
-		rival := r.rival(l.agreed)
-		return r.Has(a.First) && !r.Has(a.Last) && rival.Number > a.First.Number && rival.Number <= l.agreed.Live && !l.agreed.dropped(rival)
-	})
+// builtOn returns the height of a node's new block on top of an announcement's first, in place of a later one.
+func (l *look) builtOn(a safety.Rewind, r *Reading) (height uint64, built bool) {
+	rival := r.rival(l.agreed)
+	return rival.Number, r.Has(a.First) && !r.Has(a.Last) && rival.Number > a.First.Number && rival.Number <= l.agreed.Live && !l.agreed.dropped(rival)
+}
+
+// takenBack returns the record that narrows an announcement, if the nodes concur on such a block. Every validator must learn of that, as any may fell the blocks.
+// If the sequencer's node is only back on those blocks, it may be lying. The announcement then becomes a doubt, unless it falls while it is still recent.
+func (l *look) takenBack() *safety.Announce {
+	for _, a := range l.announcements {
+		height, built := l.nodes.highest(Lately(l.now), func(r *Reading) (uint64, bool) { return l.builtOn(a.Rewind, r) })
+		switch {
+		case built && l.agreed.Has(a.Last):
+			return &safety.Announce{Chain: a.Chain, Was: a.First, First: l.agreed.At(height), Last: a.Last}
+		case l.now.Sub(a.wait.Since) > doubtAfter && l.isBack(a):
+			return &safety.Announce{Chain: a.Chain, Was: a.First, First: a.First, Last: a.Last, Doubt: true}
+		}
+	}
+	return nil
+}
+
+// isBack reports whether the sequencer's node has left an announcement's first block, and has it again.
+func (l *look) isBack(a *awaited) bool {
+	return a.left && l.agreed.Has(a.First) && l.nodes.deciding(l.nodes.Agree).Stands(a.First, Lately(l.now))
+}
+
+// mayBeTakenBack reports whether an announcement must wait for the nodes.
+func (l *look) mayBeTakenBack(a *awaited) bool {
+	w, deciding := Lately(l.now), l.nodes.deciding(l.nodes.Agree)
+	a.left = a.left || deciding.Concur(w, func(r *Reading) bool { return !r.Has(a.First) })
+	built := func(r *Reading) bool { _, built := l.builtOn(a.Rewind, r); return built }
+	switch {
+	case l.nodes.Concur(w, built):
+		return true
+	case deciding.Concur(w, built):
+		if a.back.IsZero() {
+			a.back = l.now
+		}
+		// The sequencer's node may be lying, if the others do not follow it.
+		return !l.nodes.Concur(Window{Since: a.back.Add(MaxLag), Now: l.now}, func(r *Reading) bool { return !built(r) })
+	}
+	// If its last block was never seen, the branch may be one that the chain built after it had gone back. The sequencer's node would have left any other.
+	unseen := !l.agreed.Has(a.Last) && !l.agreed.dropped(a.Last) && l.agreed.Has(a.First) && l.agreed.Top > a.First.Number
+	if own := l.nodes.Readings[0]; unseen && (l.nodes.Sequencer || len(l.nodes.Readings) == 1) && l.nodes.Heard(own, w) && own.Has(l.agreed.At(l.agreed.Top)) && !own.Has(a.Last) {
+		return true
+	}
+	// An old announcement says nothing of the last 10 s, in which the chain may have gone back unheard.
+	return l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First) && l.nodes.Silent(w)
+}
+
+// longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.
+func (l *look) longLow() *safety.Announce {
+	for _, d := range l.drops {
+		if d.dip && l.now.Sub(d.Since) > shareDipAfter && d.About.Number <= l.agreed.Live && !l.agreed.chain.InDoubt(d.About.Number) {
+			return &safety.Announce{Chain: uint32(l.index), First: d.About, Last: l.agreed.At(l.agreed.Top), Newest: l.state.Newest(), Doubt: true}
+		}
+	}
+	return nil
 }
 
 // lostItsBatch returns an abandoned chain's first block that may fall for that, or zero.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -84,7 +83,11 @@ func (m *machine) compareWithTruth() *lack {
 	}
 	m.followAdvice(status)
 	for _, reported := range status.Chains {
-		if found := m.compareChain(m.chainWith(reported.ChainID), reported); found != nil {
+		c := m.chainWith(reported.ChainID)
+		found := m.compareChain(c, reported)
+		if found != nil && now() > m.storm.endsAt+deadLogsWaitShows && m.waitsForTheDead(c, reported) {
+			m.meet(bugDeadChainsLogs, "recovery", "%s: %s", found.rule, found.detail)
+		} else if found != nil {
 			return found
 		}
 	}
@@ -95,9 +98,6 @@ func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 	switch {
 	case c.dead() && !reported.Abandoned:
 		return &lack{"a dead chain is not abandoned", c.name}
-	case slices.Contains(w.needingTheDead(), c):
-		w.count("path: bug A21: after a restore, a chain waits for the logs of a dead one, in looks")
-		return nil
 	case c.dead():
 		return w.compareHeads(c, c.settled, reported, api.CrossSafe)
 	case c.stuck():

@@ -89,6 +89,9 @@ type Report struct {
 	// History is its log's, and Memory is all that it knew of when it read that.
 	History History
 	Memory  Memory
+	Counts  []Count
+	// Peer is the address at which it runs now.
+	Peer string
 }
 
 // Claim is the term in which a voter means to bootstrap, and the wait that it concerns.
