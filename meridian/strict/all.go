@@ -292,7 +292,7 @@ func (c *campaign) plantLies(whole bool, out io.Writer) error {
 	if !whole {
 		return nil
 	}
-	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed)), filepath.Join(c.out, "return")}
+	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed)), filepath.Join(c.out, "control"), filepath.Join(c.out, "return")}
 	for _, s := range operatorScenes {
 		if !slices.Contains(c.failed, s.name) {
 			dirs = append(dirs, filepath.Join(c.out, s.name))

@@ -274,6 +274,7 @@ var operatorScenes = []scene{
 	}},
 	{name: "index-and-ration", about: "one voter's index is damaged while it is down, and another's as it runs; a client asks for unknown blocks", operate: func(o *operator) {
 		o.warmUp()
+		o.await(func() bool { return o.finalHead(o.A).Number >= 3 }) // so that there are final logs to ask about
 		back := o.kill(0)
 		o.damageIndex(0)
 		back()

@@ -277,7 +277,7 @@ func (t *truth) replay(notices []*notice) (err error) {
 			if gap.to-gap.from > 10*second {
 				continue
 			}
-			if i := slices.IndexFunc(notices, func(n *notice) bool { return n.received >= gap.from && n.names(b) }); i < 0 {
+			if i := slices.IndexFunc(notices, func(n *notice) bool { return n.received >= gap.from && t.beginsWith(n, b) }); i < 0 {
 				b.forgiven = append(b.forgiven, gap)
 			} else {
 				b.noticed = append(b.noticed, absence{gap, max(gap.to, notices[i].received)})
@@ -289,6 +289,11 @@ func (t *truth) replay(notices []*notice) (err error) {
 	}
 	t.replayOnce(notices)
 	return err
+}
+
+// beginsWith reports whether a notice replaces a block for what its own chain did. One that fells it with a source says nothing of its absences.
+func (t *truth) beginsWith(n *notice, b *block) bool {
+	return slices.ContainsFunc(n.Chains, func(f api.Fall) bool { return f.Via == nil && b.covers(t.find(f.FirstReplaced)) })
 }
 
 // spares reports whether a consumer outlives its source's absence. "If an identical log reappears, a consumer already reported

@@ -18,6 +18,7 @@ type sketch struct {
 	out    *history.Writer
 	run    history.Run
 	blocks byte
+	via    map[*history.Block]*api.ChainBlock // for its notice
 }
 
 func after(seconds float64) moment { return 1000*second + moment(seconds*float64(second)) }
@@ -73,7 +74,7 @@ func (s *sketch) notice(at float64, cause api.Cause, blocks ...*history.Block) {
 	n := api.Notice{Number: 1, Time: time.UnixMicro(int64(after(at))), Cause: cause}
 	for _, b := range blocks {
 		c := s.run.Chains[b.Chain]
-		n.Chains = append(n.Chains, api.Fall{ChainID: c.ID, FirstReplaced: named(b), LastReplaced: named(b), RebuildOn: &c.Anchor})
+		n.Chains = append(n.Chains, api.Fall{ChainID: c.ID, FirstReplaced: named(b), LastReplaced: named(b), RebuildOn: &c.Anchor, Via: s.via[b]})
 	}
 	s.out.Write(&history.Notices{Received: after(at), Notices: []api.Notice{n}})
 }
@@ -140,6 +141,26 @@ func TestOnlyAConsumerThatNobodyHadReportedOutlivesItsSourcesReturn(t *testing.T
 			s.post(13, source, consumer)
 			s.status(14, 1, api.Heads{CrossSafe: named(consumer)})
 			s.want(t, ruleSafe, c.broken)
+		})
+	}
+}
+
+// A chain leaves its block for a second. Much later a notice names that block, and its consumer, which was valid until then.
+func TestANoticeOfAnotherCauseRevivesNoRollbackThatWasTakenBack(t *testing.T) {
+	for name, ofItsOwn := range map[string]bool{"it falls with its source": false, "the notice is of its own rollback": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSketch(t)
+			root, source, consumer := s.build(2), s.build(0, 2), s.build(1, 0)
+			s.publish(1, root, source, consumer)
+			s.rewind(2, 0)
+			s.publish(3, source)
+			s.valid(13, 1, api.CrossUnsafe)
+			if s.rewind(14, 2); !ofItsOwn {
+				s.via = map[*history.Block]*api.ChainBlock{source: {ChainID: s.run.Chains[2].ID, Block: *named(root)}}
+			}
+			s.valid(14.5, 1, api.CrossUnsafe)
+			s.notice(15, api.CauseRollback, root, source, consumer)
+			s.want(t, ruleStale, ofItsOwn)
 		})
 	}
 }

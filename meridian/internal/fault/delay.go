@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -26,6 +27,8 @@ const (
 type delayLine struct {
 	tun  *os.File
 	base time.Duration
+	// overflows counts the packets that found their lane full.
+	overflows atomic.Int64
 
 	mu    sync.Mutex
 	extra map[netip.Addr]time.Duration
@@ -79,6 +82,15 @@ func (d *delayLine) addLoss(share float64) int {
 	return d.lost
 }
 
+// spilled counts the packets for which the device or a lane had no room.
+func (d *delayLine) spilled() (int, error) {
+	link, err := netlink.LinkByName(delayDevice)
+	if err != nil {
+		return 0, err
+	}
+	return int(link.Attrs().Statistics.TxDropped) + int(d.overflows.Load()), nil
+}
+
 func (d *delayLine) loses() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -116,6 +128,7 @@ func (d *delayLine) take() {
 		select {
 		case lanes[delay] <- packet{time.Now().Add(delay), bytes.Clone(buf[:n])}:
 		default:
+			d.overflows.Add(1)
 		}
 	}
 }

@@ -48,9 +48,18 @@ func (n *Network) Slow(h *Host, delay time.Duration) (heal func() error, err err
 }
 
 // Lose drops a share of the packets between hosts, until heal is called. That returns how many were lost.
+// It fails if the router fell behind, and so lost over a tenth more than it was asked to.
 func (n *Network) Lose(share float64) (heal func() (lost int, err error), err error) {
 	before := n.line.addLoss(share)
-	return func() (int, error) { return n.line.addLoss(-share) - before, n.change(-1, rule{}) }, n.change(1, rule{})
+	spilledBefore, err := n.line.spilled()
+	return func() (int, error) {
+		lost := n.line.addLoss(-share) - before
+		spilled, err := n.line.spilled()
+		if spilled -= spilledBefore; spilled > lost/10 {
+			err = fmt.Errorf("the router fell behind, and lost %d packets beyond the %d that it was asked to", spilled, lost)
+		}
+		return lost, errors.Join(err, n.change(-1, rule{}))
+	}, errors.Join(err, n.change(1, rule{}))
 }
 
 func (n *Network) change(by int, rules ...rule) error {
