@@ -13,6 +13,8 @@ import (
 type listedBug string
 
 const (
+	bugHiddenTwin     listedBug = "B9"
+	bugIdleSource     listedBug = "C-idle-source"
 	bugHeldNotice     listedBug = "B13-held-notice"
 	bugDeadChainsLogs listedBug = "A21"
 	bugLostWitness    listedBug = "C16-lost-witness"
