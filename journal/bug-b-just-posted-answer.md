@@ -5,6 +5,8 @@ W fell, Y was agreed, and a check of X's log said invalid. Settlement's nodes tr
 
 **Cause.** An answer does not wait for settlement's nodes to catch up. That is safe where an agreed block is replaced, as its rollback has waited. X was never agreed, so nothing had waited for it.
 
-**Cure.** None yet.
+**Cure.** A log is not called absent from an unposted block that is under a second old, if `agree` nodes have just left a branch as high that was never agreed. The check says retry.
 
 **Test.** `TestNoLogIsAbsentFromABlockThatHasJustReplacedOneThatWasNeverAgreed`.
+
+**Cost.** After two changes of branch in a row, a forgery of the new blocks gets retry for up to a second.

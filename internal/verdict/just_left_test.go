@@ -4,15 +4,11 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The chain shows X, which is not agreed because the block that it replaces has yet to fall. It posts X, drops it and builds Y.
 // Settlement's nodes are healthy, and may take a second to show that batch. X would then have been canonical all along.
 func TestNoLogIsAbsentFromABlockThatHasJustReplacedOneThatWasNeverAgreed(t *testing.T) {
-	if known.Bug(t, "B-just-posted-answer", "is absent at once") {
-		return
-	}
 	for name, c := range map[string]struct {
 		showX    int
 		absentAt bool
