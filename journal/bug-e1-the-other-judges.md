@@ -27,7 +27,7 @@ The notice is late for that bug only while every validator that could give it is
 
 **A mistake of its own.** The validators' clocks ticked one after another, so a peer seemed to answer 20 ms before it was asked. That put a low head's date off at each exchange, and failed about 1 history in 25.
 
-**What it found.** One new bug, C-stopped-clock, and further ways into five that were listed. Their rows in the README now say so.
+**What it found.** Two new bugs, C-stopped-clock and B-sent-back-again, and further ways into five that were listed. Their rows in the README now say so.
 
 **Histories 10924 and 11354**, which failed at 83cfcd8, are C-restart, as their traces read. In the first, one validator had waited for settlement's next block and then lost its quorum, and the other had only just woken.
 In the second, settlement's nodes had frozen, and the validators restarted five times in 11 s.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -14,6 +15,7 @@ import (
 // under that name, and is not clean. Any other broken promise fails. When a bug is cured, its name must go from here.
 const (
 	bugFrozenSource    = "B9"
+	bugSentBackAgain   = "B-sent-back-again"
 	bugSlowSettlement  = "C-slow-settlement"
 	bugSlowChain       = "C-slow-chain"
 	bugRestart         = "C-restart"
@@ -48,10 +50,14 @@ func (s *stint) explain(bug string, needs time.Duration) {
 // explainLateness looks for the cause of each open bug, in what one validator is waiting for just now.
 func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 	// It has restarted, or was away while others began to wait.
-	if s.lasted == 0 && (v.started.After(clock.began) || clock.lasted > step) {
+	if s.lasted == 0 && v.started.After(clock.began) || s.lasted < timeToAsk && clock.lasted > s.lasted+step && v.now.Sub(s.last) > step {
 		s.explain(bugRestart, v.timeFromScratch(w))
-		s.delayed = bugRestart
+		s.since, s.delayed = v.now, bugRestart
 	}
+	if s.wasLow && w.sign[ofChain] {
+		s.since, s.delayed = v.now, bugSlowChain // The wait for the chain's next block comes on top of a low head.
+	}
+	s.wasLow = w.low != nil
 	if s.posted.treeBlock != nil && s.posted != w.posted {
 		w.behind, s.further = bugFurtherBatch, true
 	}
@@ -149,6 +155,27 @@ func (m *model) lateBy(clock *causeClock, w wait) (bug string) {
 		return ""
 	}
 	return bug
+}
+
+// frozeOn reports whether too few of the nodes that show a block are healthy, and one of them stands still.
+func (s *source) frozeOn(b api.Block) bool {
+	shows := func(f fault) int { return s.count(func(n *node) bool { return n.fault == f && n.head.holds(b) }) }
+	return shows(healthy) < s.config.Agree && shows(frozen)+shows(restarted) > 0
+}
+
+// The node froze on a block that the chain had built on its rival. The chain has since obeyed, and posted another block.
+func TestAChainThatHasObeyedIsNotSentBackByAValidatorThatFirstSeesItsFrozenNode(t *testing.T) {
+	if known.Bug(t, "B-sent-back-again", `the gate gives &\{Head:`) {
+		return
+	}
+	s := newStepScene(t, modelBlockTime, 0)
+	s.post(s.blocks[1:]...)
+	s.head = s.rival(3)
+	s.apply(s.gives(2 * MaxLag))
+	s.head = s.child(s.head, s.now)
+	s.post(s.child(s.blocks[3], s.now))
+	s.restart()
+	s.givesNothing(cascadeTime, "while the node stands still")
 }
 
 // The peer's clock stood still for 4 s just after it last saw the node higher, so it takes that for a moment ago.

@@ -65,6 +65,8 @@ type stint struct {
 	// delayed is the bug, if any, by which its wait for a next block began late. awaitsChain is set while it waits for the chain's.
 	delayed     string
 	awaitsChain bool
+	// wasLow is set once it has waited for a low head.
+	wasLow bool
 	// posted is as in its last wait, and further is set once that has changed. It had lasted for resumed at its last break.
 	posted  postedBlock
 	further bool
@@ -208,6 +210,9 @@ func (m *model) waitToFall(b *treeBlock) wait {
 		if conflict, _ := c.Conflict(); conflict != (api.Block{}) && c.MayBePosted(b.Block()) {
 			w.behind = bugWaitsInARow // Its batch waits behind one that displaces it.
 		}
+		if c.Has(b.Block()) && b.Number <= c.Posted() && !m.settlement.settled.holds(b.Block()) {
+			w.behind = bugWaitsInARow // The reorganization that drops its batch comes first.
+		}
 	}
 	return w
 }
@@ -280,6 +285,9 @@ func (m *model) checkChainsNews() {
 func (m *model) checkConsumersClock(c *consumer) {
 	source, n := m.state.Chain(0), c.claim.BlockNumber
 	compared := m.canonical().at(n)
+	for compared.Number > m.settlement.settled.Number && m.staysRolledBack(compared) {
+		compared = compared.parent // "Blocks that a notice rolled back return only once they are posted, or nodes show a new block on top."
+	}
 	switch unbuilt := compared.Number < n; {
 	case !compared.readable() || n < source.Height(api.Finalized):
 	case m.isRight(c, m.settlement.settled):

@@ -166,12 +166,13 @@ func (m *model) checkNotice(before *safety.State, n api.Notice, record safety.Re
 func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety.Record) {
 	first, last, on := *fall.FirstReplaced, *fall.LastReplaced, *fall.RebuildOn
 	_, sentBack := record.(*safety.SendBack)
-	conflicts := func(t moment) bool {
-		return t.settlement.settled.replaces(first) && t.settlement.settled.holds(on) && (!sentBack || !t.published.holds(on))
-	}
+	displaced := func(t moment) bool { return t.settlement.settled.replaces(first) && t.settlement.settled.holds(on) }
+	conflicts := func(t moment) bool { return displaced(t) && (!sentBack || !t.published.holds(on)) }
 	switch {
 	case slices.ContainsFunc(m.recent(first, last, on), conflicts):
 		m.reached[map[bool]string{true: "sent back", false: "displaced by a batch"}[sentBack]]++
+	case slices.ContainsFunc(m.recent(first, last, on), displaced) && m.sources[ofChain].frozeOn(first):
+		m.meet(bugSentBackAgain)
 	default:
 		m.fail("false conflict by %T: %s to %s, rebuild on %s", record, short(first), short(last), short(on))
 	}
