@@ -172,7 +172,8 @@ func (m *model) leftWait(number uint64) time.Duration {
 
 // needingSettlementFor narrows who is able to fell a block whose batch Belay has seen. Only settlement can show that the batch was dropped.
 func (m *model) needingSettlementFor(b api.Block, able func(*validator) bool) func(*validator) bool {
-	if c := m.state.Chain(0); !(c.Has(b) && b.Number <= c.Posted()) && !c.MayBePosted(b) && !m.batchSeen(0, b) {
+	c := m.state.Chain(0)
+	if seen := c.Has(b) && b.Number <= c.Posted() || c.MayBePosted(b) || m.batchSeen(0, b); !seen {
 		return able
 	}
 	return func(v *validator) bool { return able(v) && m.anyValidator(reachesSettlement) }
