@@ -7,6 +7,9 @@
 **Why it stays.** Nothing is left that tells this from a node which never got the block, and "a node that is behind shows no rollback". Who has shown a block is recorded at once, so the gap is one append.
 A sequencer avoids it by announcing its rewinds.
 
+**Checked.** An independent review agrees. A reply that is lost with its only reader is the same as one that was never sent, so no record and no peer can help.
+A note on that validator's disk would pass the test, which restarts it, and would do nothing while it stays dead.
+
 **Test.** `TestALowHeadIsReportedThoughOnlyAValidatorThatHasDiedSawItHigher`, expected to fail. The simulation's excuse `forgetshown` is this bug.
 
 ## C16-no-room (open)
@@ -14,6 +17,9 @@ A sequencer avoids it by announcing its rewinds.
 **How it shows.** A chain has 262,144 blocks that are unposted or rolled back, which is six days of 2 s blocks. The core refuses its next head. Those blocks do not rise, and miss their sources' cascades, until they are posted.
 
 **Why it stays.** The bound is what keeps one chain from using up a validator's memory, and `TestAChainCannotFillMemoryWithBlocksThatItNeverPosts` holds that side. To keep both promises, the agreed state would have to live on disk. That was not built.
+
+A higher bound cures nothing. Whatever it is, take a block beyond it. In one world it consumed from a source that is rolled back, and in the other it did not. A validator that has kept nothing of it cannot tell which,
+and cannot read so many blocks again in 10 s.
 
 **Test.** `TestAChainIsFollowedHoweverManyOfItsBlocksAreUnposted`, expected to fail.
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // A sequencer's announcement proves that it has dropped some blocks. It does not prove that they are unposted:
@@ -14,7 +16,13 @@ import (
 const maxWaitingAnnouncements = 64
 
 func (a *Announce) apply(t *step) error {
-	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest}
+	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest, Doubt: a.Doubt}
+	if int(a.Chain) < len(t.chains) {
+		if a.Was != (api.Block{}) {
+			return t.chains[a.Chain].narrow(Rewind{Chain: a.Chain, First: a.Was, Last: a.Last}, r.bare())
+		}
+		r = t.chains[a.Chain].unposted(r)
+	}
 	c, err := r.validate(t)
 	switch {
 	case err != nil:
@@ -28,6 +36,26 @@ func (a *Announce) apply(t *step) error {
 	return nil
 }
 
+// narrow puts some of an announcement's blocks in the place of all, or a doubt in its place.
+func (c *chain) narrow(was, rest Rewind) error {
+	if !slices.Contains(c.waiting, was) || !c.has(rest.First) || rest == was || rest.First.Number < was.First.Number || rest.First.Number > rest.Last.Number {
+		return ErrStale
+	}
+	c.Revision++ // A Rewind may be on its way.
+	if c.stopWaiting(was); !slices.Contains(c.waiting, rest) {
+		c.waiting = append(c.waiting, rest)
+	}
+	return nil
+}
+
+// unposted narrows an announcement to its blocks that are not posted, if the branch shows which those are. A low head under a posted block shows nothing.
+func (c *chain) unposted(r Rewind) Rewind {
+	if !r.Doubt && r.First.Number <= c.Posted && r.Last.Number > c.Posted && c.has(r.Last) {
+		r.First = c.at(c.Posted + 1).Block
+	}
+	return r
+}
+
 // reviewAnnouncements follows every record. An announcement of blocks that prove posted, invalid or built upon is dropped for good.
 // One of blocks that a notice has rolled back need not wait for settlement, as that notice did.
 func (t *step) reviewAnnouncements() {
@@ -39,6 +67,13 @@ func (t *step) reviewAnnouncements() {
 				c.stopWaiting(r)
 				if c.has(r.First) {
 					c.Revision++ // A Rewind may be on its way.
+				}
+				if rest := c.unposted(r); rest != r && !c.needless(&rest) && !slices.Contains(c.waiting, rest) {
+					c.waiting = append(c.waiting, rest)
+				}
+			case r.Doubt:
+				if !c.has(r.First) {
+					c.stopWaiting(r)
 				}
 			case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
 				c.keep(r)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // TestARestoredClusterFinalizesWhatWasFinalized takes a random history, has every chain obey its notices, and goes back
@@ -27,7 +28,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
 		"the backup is older than a restore", "the log was lost while catching up",
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
-		"an order is withheld", "voided one of two rivals",
+		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -91,6 +92,7 @@ func (h *history) catchUpInTrouble(l *learner, from backup) {
 	}
 	l.learn(math.MaxInt)
 	h.finalizesWhatWasCrossSafe(l, from)
+	h.finalizesWhatWasCrossUnsafe(l, from)
 	l.dead = 0
 	for _, chain := range forced {
 		l.deliverNow(l.observeReadmit(chain))
@@ -110,6 +112,21 @@ func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
 			l.t.Fatalf("%v was cross-safe in the backup and has been finalized, and with the dead chains %b the cluster has %q", want, l.dead, describeChains(l.state))
 		}
 		h.count("finalized again while dead", l.isDead(i) && want.number > old.final(i))
+	}
+}
+
+// finalizesWhatWasCrossUnsafe wants the same of blocks that needed a batch too, if their chains' batches could all be taken.
+func (h *history) finalizesWhatWasCrossUnsafe(l *learner, from backup) {
+	old := from.model
+	wasFinalized := func(b *block) bool {
+		taken := b.number <= old.final(b.chain) || !l.model.mayHavePostedMore(b.chain)
+		return old.before[b.chain][api.CrossUnsafe].extends(b) && taken && h.model.before[b.chain][api.Finalized].extends(b)
+	}
+	for i, want := range old.supported(wasFinalized) {
+		if !l.model.before[i][api.Finalized].extends(want) {
+			l.t.Fatalf("%v was cross-unsafe in the backup and has been finalized, and with the dead chains %b the cluster has %q", want, l.dead, describeChains(l.state))
+		}
+		h.count("finalized while dead, from cross-unsafe", l.isDead(i) && !old.wasCrossSafe(want))
 	}
 }
 
@@ -335,5 +352,23 @@ func TestASkippedChainWithALongBacklogIsFollowedWhenItReturns(t *testing.T) {
 	state = mustApply(t, mustApply(t, state, &safety.Postings{In: in, Batches: batches[2:]}), head)
 	if c := state.Chain(0); c.Stale() || c.Posted() != blocks {
 		t.Errorf("the chain is posted to %d; stale: %v", c.Posted(), c.Stale())
+	}
+}
+
+// A1 is rolled back, and then its source is. Its batch is skipped with no notice, as A does not show it. A then goes back to it.
+func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *testing.T) {
+	if known.Bug(t, "A-silent-invalid", `A1 was finalized, and is invalid`) {
+		return
+	}
+	s := newScript(t, 2)
+	s.define([]string{"A1", "B1.0"})
+	s.run("backup", "see B1 A1", "head A0", "head B0", "post A1")
+	later := backup{s.state, s.model.clone()}
+	s.run("restore", "confirm", "post B1", "finalize S2", "see B2 A2")
+	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
+	s.backup = later
+	s.run("restore", "confirm", "settlement", "see B2 A2")
+	if c := s.state.Chain(0); !c.Behind() && c.Height(api.Finalized) == 0 {
+		t.Errorf("A1 was finalized, and is invalid: %q", describeChains(s.state))
 	}
 }

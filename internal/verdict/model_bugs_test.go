@@ -15,14 +15,15 @@ import (
 // under that name, and is not clean. Any other broken promise fails. When a bug is cured, its name must go from here.
 const (
 	bugFrozenSource    = "B9"
+	bugIdleSource      = "C-idle-source"
 	bugSentBackAgain   = "B-sent-back-again"
+	bugLostWitness     = "C16-lost-witness"
 	bugSlowSettlement  = "C-slow-settlement"
 	bugSlowChain       = "C-slow-chain"
 	bugRestart         = "C-restart"
 	bugWaitsInARow     = "C13-waits-in-a-row"
 	bugFurtherBatch    = "C13-further-batch"
 	bugSettlementHangs = "C-settlement-hangs"
-	bugStoppedClock    = "C-stopped-clock"
 )
 
 const (
@@ -51,7 +52,7 @@ func (s *stint) explain(bug string, needs time.Duration) {
 func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 	// It has restarted, or was away while others began to wait.
 	if s.lasted == 0 && v.started.After(clock.began) || s.lasted < timeToAsk && clock.lasted > s.lasted+step && v.now.Sub(s.last) > step {
-		s.explain(bugRestart, v.timeFromScratch(w))
+		v.beginAgain(s, w, clock)
 		s.since, s.delayed = v.now, bugRestart
 	}
 	if s.wasLow && w.sign[ofChain] {
@@ -66,7 +67,10 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 		s.since, s.delayed = v.now, w.behind
 	}
 	if w.low != nil {
-		v.explainLowHead(s, w)
+		v.explainLowHead(s, w, clock)
+	}
+	if w.unbuilt > 0 && !v.sources[ofChain].decide(func(n *node) bool { return n.fault != dead && n.head.Number < w.unbuilt }) {
+		s.explain(bugIdleSource, cascadeTime)
 	}
 	if w.unposted {
 		v.explainSettlementsWord(s, w)
@@ -83,22 +87,39 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 	s.awaitsChain = w.sign[ofChain] && !v.sources[ofChain].movedSince(s.since.Add(timeToAsk))
 }
 
+// beginAgain explains the wait of a validator that has not watched throughout. It takes a low head's date from a peer that is still watching.
+func (v *validator) beginAgain(s *stint, w wait, clock *causeClock) {
+	for _, peer := range v.validators {
+		if theirs := clock.stints[peer]; w.low != nil && peer != v && theirs != nil && w.able(peer) {
+			s.explain(theirs.bug, theirs.explained-theirs.lasted)
+			return
+		}
+	}
+	s.explain(bugRestart, v.timeFromScratch(w))
+}
+
+// isWitnessed reports whether the agreed state, or a validator that has not restarted since, knows that the deciding nodes had shown a block.
+func (m *model) isWitnessed(b *treeBlock) bool {
+	s := m.sources[ofChain]
+	return s.decide(func(n *node) bool {
+		saw := func(v *validator) bool { return v.hears(ofChain) && slices.Contains(n.shown[b], v.watches[ofChain]) }
+		return m.state.Chain(0).ShownBy(uint32(slices.Index(s.nodes, n)), b.Number) || m.anyValidator(saw)
+	})
+}
+
 // explainLowHead looks for what makes a low head's 8 s begin late, or again.
-func (v *validator) explainLowHead(s *stint, w wait) {
+func (v *validator) explainLowHead(s *stint, w wait, clock *causeClock) {
 	revived := v.sources[ofChain].count(func(n *node) bool { return n.revived.Equal(v.now) }) > 0
 	steady := v.sources[ofChain].decide(func(n *node) bool {
 		return n.fault != dead && n.head == v.published && !later(n.revived, n.asOf(v.now).at).After(s.since)
 	})
-	if s.lasted > 0 && v.now.Sub(s.last) > MaxLag || revived && !steady {
-		s.explain(bugRestart, cascadeTime) // It has not watched throughout.
+	if revived && !steady {
+		s.explain(bugRestart, cascadeTime) // Nobody could watch it throughout.
+	} else if s.lasted > 0 && v.now.Sub(s.last) > noticedPause {
+		v.beginAgain(s, w, clock)
 	}
 	if s.awaitsChain {
 		s.explain(bugSlowChain, cascadeTime)
-	}
-	for _, peer := range v.validators {
-		if peer != v && peer.lost > 0 && peer.justWoke() {
-			s.explain(bugStoppedClock, min(cascadeTime, max(s.explained, w.limit)-s.lasted+peer.lost))
-		}
 	}
 }
 
@@ -126,7 +147,7 @@ func (v *validator) justWoke() bool { return !v.paused() && v.now.Sub(v.wakes) <
 // timeFromScratch is what a validator needs that has forgotten everything.
 func (v *validator) timeFromScratch(w wait) time.Duration {
 	switch {
-	case w.low != nil:
+	case w.low != nil, w.unbuilt > 0:
 		return cascadeTime
 	case !v.anyValidator(reachesSettlement):
 		return firstContact + unreachedLasts + timeToConclude
@@ -157,6 +178,14 @@ func (m *model) lateBy(clock *causeClock, w wait) (bug string) {
 	return bug
 }
 
+// froze reports whether the deciding nodes had, at some time, stayed on one head below a height for as long as makes a rollback.
+func (s *source) froze(below uint64, at time.Time) bool {
+	return s.decide(func(n *node) bool {
+		long := func(at time.Time) bool { h := n.asOf(at); return h.head.Number < below && at.Sub(h.at) >= dipLasts }
+		return long(at) || long(later(epoch, at.Add(-MaxLag)))
+	})
+}
+
 // frozeOn reports whether too few of the nodes that show a block are healthy, and one of them stands still.
 func (s *source) frozeOn(b api.Block) bool {
 	shows := func(f fault) int { return s.count(func(n *node) bool { return n.fault == f && n.head.holds(b) }) }
@@ -180,9 +209,6 @@ func TestAChainThatHasObeyedIsNotSentBackByAValidatorThatFirstSeesItsFrozenNode(
 
 // The peer's clock stood still for 4 s just after it last saw the node higher, so it takes that for a moment ago.
 func TestASuspendedPeerDoesNotPutOffALowHeadThatWasWatchedThroughout(t *testing.T) {
-	if known.Bug(t, "C-stopped-clock", "no rollback after") {
-		return
-	}
 	const suspended = 4 * time.Second
 	s := newScene(t, 2)
 	peer, peersClock := &Nodes{Agree: 1, Readings: slices.Clone(s.nodes.Readings)}, s.now.Add(tick)

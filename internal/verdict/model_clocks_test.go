@@ -28,6 +28,8 @@ type wait struct {
 	sign   [2]bool
 	behind string
 	posted postedBlock
+	// unbuilt, unless zero, is the height of a late consumer's source, which its chain has not built again.
+	unbuilt uint64
 	// unposted is set if the record needs the word that some blocks are unposted.
 	unposted bool
 }
@@ -203,6 +205,9 @@ func (m *model) waitToFall(b *treeBlock) wait {
 	default:
 		// "A notice may trail the truth by the lag of agree healthy nodes." Only a low head has no time to spare for settlement's.
 		w.low, w.limit = &lowHead{m.published.Number, m.state.Chain(0).Newest()}, cascadeTime+m.sources[ofSettlement].lagOfHealthy()
+		if !m.isWitnessed(b.at(w.low.number + 1)) {
+			w.behind = bugLostWitness
+		}
 		if m.sources[ofChain].decide(answers) {
 			w.able = m.needingSettlementFor(b.at(w.low.number+1).Block(), func(v *validator) bool { return v.hears(ofChain) })
 		}
@@ -312,6 +317,8 @@ func (m *model) waitToRefute(c *consumer, compared *treeBlock) wait {
 		if w.sign[ofChain] = true; m.pace[ofChain] > 4*time.Second {
 			w.limit += m.pace[ofChain]
 		}
+	} else {
+		w.unbuilt = n
 	}
 	if !m.published.holds(m.settlement.settled.Block()) {
 		w.sign[ofSettlement] = true

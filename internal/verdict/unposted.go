@@ -48,8 +48,15 @@ func (s *Suspicion) Unposted(chain int, settlement Settlement, now time.Time) bo
 	if s.overdue {
 		patience = overdueUnreachedLasts
 	}
-	due := s.settlementDue(now)
-	return s.Read(settlement, now) || outage.Lasted >= patience && !outage.Asked.Before(due) && !outage.tried().Before(due.Add(-MaxLag))
+	// Nodes that come and go may never stay for long enough to be read, so their outages add up.
+	if outage.Lasted < s.outage && s.outage >= overdueUnreachedLasts && !outage.Asked.IsZero() {
+		s.outages += s.outage
+	}
+	if !outage.Asked.IsZero() {
+		s.outage = outage.Lasted
+	}
+	due, lasted := s.settlementDue(now), outage.Lasted >= max(overdueUnreachedLasts, patience-s.outages)
+	return s.Read(settlement, now) || lasted && !outage.Asked.Before(due) && !outage.tried().Before(due.Add(-MaxLag))
 }
 
 // Read reports whether the agreed log has every batch that was on settlement at the suspicion's time.
@@ -92,17 +99,18 @@ func (s *Suspicion) settlementDue(now time.Time) time.Time {
 	return later(s.Due(MaxLag), now.Add(MaxLag-momentAge))
 }
 
-// knownAsOf returns the latest time of which settlement has been read, or at which it was unreached.
+// knownAsOf returns the latest time of which the agreed log has all of settlement's batches, or at which it was unreached.
 func (s Settlement) knownAsOf() time.Time {
 	read := make([]time.Time, len(s.Readings))
 	for k, r := range s.Readings {
 		read[k] = s.readAt(r)
 	}
 	slices.SortFunc(read, time.Time.Compare)
+	known := read[len(read)-s.Agree].Add(-MaxLag)
 	if s.Outage.Lasted < overdueUnreachedLasts {
-		return read[len(read)-s.Agree]
+		return known
 	}
-	return later(read[len(read)-s.Agree], s.Outage.tried())
+	return later(known, s.Outage.tried())
 }
 
 // readAt returns the latest time at which a node was asked, and showed only blocks that are agreed.
@@ -169,11 +177,12 @@ func (r *Reading) keepsUpWith(other *Reading) bool {
 
 // Listener times for how long one validator has tried in vain to reach settlement. The zero Listener has yet to begin.
 type Listener struct {
-	// Pauses are no part of these. unreached runs from when it, or a peer, last reached settlement.
+	// Pauses are no part of these. unreached runs from when it, or a peer, last reached settlement. listened is the time
+	// in which it could tell, which leaves out the first contact after a start or a long pause: its connections may be gone.
 	listened, unreached Stopwatch
-	// It has run without a pause since awake. tried is as in [Listener.Look].
-	awake, tried time.Time
-	reaches      bool
+	// It has run without a pause since awake, and can tell from contact on. tried is as in [Listener.Look].
+	awake, contact, tried time.Time
+	reaches               bool
 }
 
 // Testimony is what a validator tells the others of that. It has no times, only their lengths.
@@ -196,12 +205,15 @@ func (l *Listener) Look(reaches bool, tried, now time.Time) {
 		l.awake = now
 	}
 	if Age(l.listened.looked, now) > MaxLag {
-		l.listened = Stopwatch{} // Its connections may be gone.
+		l.contact = now.Add(firstContact)
 	}
-	l.listened.Look(now, maxLookGap)
+	if now.After(l.contact) {
+		l.listened.Look(now, maxLookGap)
+	}
+	l.listened.looked = now
 	l.unreached.Look(now, maxLookGap)
 	if l.tried, l.reaches = tried, reaches; reaches {
-		l.listened.Total, l.unreached.Total = max(l.listened.Total, firstContact), 0
+		l.contact, l.listened.Total, l.unreached.Total = earlier(l.contact, now), 0, 0
 	}
 }
 
@@ -219,8 +231,8 @@ func (l *Listener) Testify(now time.Time) Testimony {
 	t := Testimony{Reaches: l.reaches, Unreached: l.unreached.Total}
 	if l.listened.looked.IsZero() {
 		t.Unreached = time.Hour
-	} else if !l.paused(now) && !l.tried.Before(l.awake) {
-		t.Listened, t.Age = max(0, l.listened.Total-firstContact), now.Sub(l.tried)
+	} else if !l.paused(now) && !l.tried.Before(l.awake) && now.After(l.contact) {
+		t.Listened, t.Age = l.listened.Total, now.Sub(l.tried)
 	}
 	return t
 }

@@ -21,6 +21,14 @@ func (w *world) drawHorizons() {
 	}
 }
 
+// fitHorizonToBacklog keeps what a restored cluster must read again within some dozens of records. Their pace is not scaled down
+// with their size, so five headers at a time would make a minute of a quick chain take as long as half a day of it really does.
+func (w *world) fitHorizonToBacklog() {
+	for _, c := range w.chains {
+		*sched.BlocksReadAtOnce = max(*sched.BlocksReadAtOnce, c.head.Number/30)
+	}
+}
+
 // ambush waits, until a time, for a validator to report a link of a chain that no other can read.
 type ambush struct {
 	of    *machine
@@ -60,12 +68,8 @@ func (m *machine) beforeProposal(data []byte) {
 
 // linksIn returns the links that a record gives a chain's blocks.
 func linksIn(data []byte, c *chain) (links []safety.Link) {
-	record, _ := safety.Decode(data)
-	if dated, is := record.(*safety.Dated); is {
-		record = dated.Record
-	}
 	var digests []safety.Digest
-	switch r := record.(type) {
+	switch r := undated(data).(type) {
 	case *safety.Digest:
 		digests = append(digests, *r)
 	case *safety.Findings:

@@ -8,7 +8,7 @@ import (
 // withQuorum returns the validators that have surely had a quorum throughout the last tick:
 // "a connected majority of voters that have finished rejoining". A fault of any other validator changes nothing.
 func (w *world) withQuorum() (have []*machine) {
-	if w.restoration.waiting || now() < w.restoration.unreadUntil || len(w.needingTheDead()) > 0 {
+	if w.restoration.waiting || now() < w.restoration.unreadUntil {
 		return nil // "The cascade's clock stops until then, and until it has read settlement and every chain to their heads."
 	}
 	working := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.works() })
@@ -39,6 +39,18 @@ func (w *world) withQuorum() (have []*machine) {
 		}
 	}
 	return have
+}
+
+// judgeRejoining holds a voter to its 15 s "once the other voters have a quorum". One that never answered would otherwise stop its own clock.
+func (w *world) judgeRejoining(withQuorum []*machine) {
+	for _, m := range w.voters() {
+		cut := func(other *machine) bool { return !m.connectedTo(other) }
+		if m.process == nil || m.rejoined || m == w.changing || len(withQuorum) == 0 || now() < m.hamperedUntil+tick || slices.ContainsFunc(withQuorum, cut) {
+			m.rejoiningFor = 0
+		} else if m.rejoiningFor += tick; m.rejoiningFor > rejoinWithin {
+			w.violate("recovery", "a voter takes too long to rejoin", "%s, which started at %.4f", m.name, m.startedAt.Seconds())
+		}
+	}
 }
 
 // isMajority holds for the voters both before and after a change that is under way.

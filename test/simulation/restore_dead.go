@@ -16,6 +16,9 @@ import (
 // abandonActsWithin is long enough for an abandon to fell all that it will, even what waits for logs that cannot be had.
 const abandonActsWithin = 8 * time.Second
 
+// deadLogsWaitShows is how long a chain is given that may need a dead one's logs, before its wait is put down to that. It leaves time for one more look.
+const deadLogsWaitShows = recoveryWithin - 2*time.Second
+
 // backup is a saved log, and what it surely holds.
 type backup struct {
 	data []byte
@@ -50,7 +53,7 @@ func (w *world) reorganizedSince(at time.Duration) bool {
 }
 
 // needingTheDead returns the chains with a block that a restored cluster can judge only by a dead chain's logs, which no simulated
-// validator keeps through a restart. They wait for ever. That is bug A21, and the judge demands only that they say nothing wrong.
+// validator keeps through a restart. They wait for ever. That is bug A21.
 func (w *world) needingTheDead() (stalled []*chain) {
 	if w.restoration.count == 0 {
 		return nil
@@ -70,6 +73,11 @@ func (w *world) needingTheDead() (stalled []*chain) {
 		}
 	}
 	return stalled
+}
+
+// waitsForTheDead reports whether that explains why a chain has not recovered. A dead one must be abandoned even so, unless Belay cannot tell which of its batches count.
+func (w *world) waitsForTheDead(c *chain, reported api.ChainStatus) bool {
+	return slices.Contains(w.needingTheDead(), c) && (!c.dead() || reported.Abandoned || w.hasPostedRivals(c))
 }
 
 // hasPostedRivals reports whether a chain has posted any block that is not settled. Only its nodes could show that such a one is misplaced.
@@ -92,6 +100,7 @@ func (w *world) deadChains() (ids []message.ChainID) {
 }
 
 // troubleCatchingUp follows the confirmation. The operator abandons each dead chain again, and another may be out of reach, or abandoned by force.
+// A chain may roll back, so that the restored cluster has a cascade to report.
 func (w *world) troubleCatchingUp() {
 	for _, c := range w.chains {
 		if c.dead() {
@@ -99,7 +108,17 @@ func (w *world) troubleCatchingUp() {
 			w.abandonAgain(c)
 		}
 	}
-	if c := pick(w, w.chains...); w.oneIn(2) && !c.dead() && now() >= c.faultyUntil+liesApart {
+	if w.oneIn(2) {
+		w.rollBackAfterRestore()
+	}
+	switch c := pick(w, w.chains...); {
+	case c.dead():
+	case w.oneIn(4) && !c.askedToForce:
+		w.count("path: a chain is abandoned by force while a restored cluster catches up")
+		d := w.between(time.Second, 8*time.Second)
+		w.storm.endsAt = max(w.storm.endsAt, now()+d)
+		w.forceAbandonFor(c, d)
+	case w.oneIn(2) && now() >= c.faultyUntil+liesApart:
 		w.count("path: a chain is out of reach while a restored cluster catches up")
 		d := w.between(2*time.Second, 15*time.Second)
 		w.afflictFor(d, c.nodes, "is down", goDown)
@@ -108,6 +127,16 @@ func (w *world) troubleCatchingUp() {
 		sched.At(d, func() { c.dark = false; w.mayReturn(c) })
 		w.repeat(d, w.between(time.Second, 4*time.Second), func() { w.abandon(c) })
 	}
+}
+
+func (w *world) rollBackAfterRestore() {
+	d := w.between(0, 10*time.Second)
+	w.storm.endsAt = max(w.storm.endsAt, now()+d)
+	sched.At(d, func() {
+		if pick(w, w.silentRollback, w.announcedRollback)() {
+			w.count("path: a chain rolls back after a restore")
+		}
+	})
 }
 
 func (w *world) abandonAgain(c *chain) {

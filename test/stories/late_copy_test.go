@@ -2,6 +2,7 @@ package stories
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -110,11 +111,8 @@ func TestAResumeOfALostHaltLiftsNoHaltOfARestoredCluster(t *testing.T) {
 	}
 }
 
-// No disk remembers the first halt, so the second gets its number.
+// No disk remembers the first halt, so the second must not be given the next number.
 func TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack(t *testing.T) {
-	if known.Bug(t, "A17-old-disks", `the resume of a lost halt lifted another`) {
-		return
-	}
 	_, v := alone(t)
 	v.status()
 	v.kill()
@@ -122,6 +120,24 @@ func TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack(t *testing.T) {
 	saved := v.start().halt("a drill")
 	v.kill()
 	putBack()
+	v.start().halt("an incident")
+	err := v.admin.Resume(t.Context(), saved)
+	if len(v.status().Halts) == 0 {
+		t.Errorf("the resume of a lost halt lifted another, and gave %v", err)
+	}
+}
+
+// The machine is as it was before its first start, so this is a new cluster.
+func TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun(t *testing.T) {
+	if known.Bug(t, "A17-old-disks", `the resume of a lost halt lifted another`) {
+		return
+	}
+	_, v := alone(t)
+	saved := v.halt("a drill")
+	v.kill()
+	for _, path := range []string{v.config.DataDir, v.configPath + ".memory", v.configPath + ".memory.counts"} {
+		must(t, os.RemoveAll(path))
+	}
 	v.start().halt("an incident")
 	err := v.admin.Resume(t.Context(), saved)
 	if len(v.status().Halts) == 0 {

@@ -68,6 +68,25 @@ func (s *seenScene) show(blocks ...safety.SettlementBlock) {
 	}
 }
 
+// lendsRival has a peer lend what the nodes show it, which is the rival branch. This validator no longer hears them.
+func (s *seenScene) lendsRival() {
+	own := s.watched.Load()
+	s.show(rivalBranch...)
+	shown := s.Nodes()
+	s.change(func(next *watched) {
+		next.Readings, next.lent = slices.Clone(own.Readings), lent{shown, reached, time.Now()}
+		for k, r := range next.Readings {
+			old := *r
+			old.Asked, next.Readings[k] = old.Asked.Add(-time.Minute), &old
+		}
+	})
+	for _, p := range own.pollers {
+		p.unanswered.Store(new(time.Now().Add(-time.Minute)))
+	}
+	s.noteSeen(s.state())
+	s.change(func(next *watched) { next.lent = lent{} })
+}
+
 // propose has the nodes show the branch, and returns its record, which is not agreed.
 func (s *seenScene) propose() *safety.Settlement {
 	s.show(s.branch...)
@@ -85,7 +104,9 @@ func (s *seenScene) readsSlowly() (finish func()) {
 
 func (s *seenScene) wantSeen(want bool, when string) {
 	s.t.Helper()
-	own, told := s.Settlement(s.state()).Seen(0, postedBlock), s.SeenThrough(s.state())[0] == postedBlock.Number
+	s.NoteTold(Told{Asked: time.Now()})
+	own := s.Settlement(s.state()).Seen(0, postedBlock)
+	told := slices.ContainsFunc(s.Sightings(s.state()), func(one Sighting) bool { return one.Through[0] == postedBlock.Number })
 	if own != want || told != want {
 		s.t.Errorf("%s, that the batch is seen is %v, and that peers are told so is %v", when, own, told)
 	}
@@ -106,10 +127,10 @@ func TestABatchStaysSeenThoughItsNodesComeBackBehind(t *testing.T) {
 // The validator has not heard settlement since it read the batch.
 func TestABatchIsNoLongerSeenOnceTheLogHasGoneAnotherWay(t *testing.T) {
 	for name, follow := range map[string]func(*seenScene){
-		"it has the batch":              func(s *seenScene) { s.agree(s.branch...) },
-		"it has dropped the batch":      func(s *seenScene) { s.agree(s.branch...); s.agree() },
-		"it has replaced a lower block": func(s *seenScene) { s.agree(s.branch[0]); s.agree(rivalBranch...) },
-		"it has a rival":                func(s *seenScene) { s.agree(rivalBranch...) },
+		"it has the batch":                      func(s *seenScene) { s.agree(s.branch...) },
+		"it has dropped the batch":              func(s *seenScene) { s.agree(s.branch...); s.agree() },
+		"it has replaced a lower block":         func(s *seenScene) { s.agree(s.branch[0]); s.agree(rivalBranch...) },
+		"it has a rival, which a peer is shown": func(s *seenScene) { s.agree(rivalBranch...); s.lendsRival() },
 	} {
 		s := newSeenScene(t)
 		s.propose()
@@ -166,12 +187,20 @@ func TestAReorganizationWaitsAMomentForAllItsBlocksToBeRead(t *testing.T) {
 
 // A record of a block that settlement had before the batch's was held up, and is agreed only now. The nodes have just died.
 func TestABatchStaysSeenThoughAnOlderRecordIsAgreedLate(t *testing.T) {
-	if known.Bug(t, "B-seen-overtaken", `after the older record, that the batch is seen is false`) {
-		return
-	}
 	s := newSeenScene(t)
 	s.show(rivalBranch[0])
 	s.propose()
 	s.agree(rivalBranch[0])
 	s.wantSeen(true, "after the older record")
+}
+
+// The replies are those of the test above. Here the rival is the later news, and the batch has been dropped.
+func TestABatchIsNoLongerSeenOnceALaterRivalIsAgreedAsItsNodesDie(t *testing.T) {
+	if known.Bug(t, "C-seen-rival", `once the log has a rival, that the batch is seen is true`) {
+		return
+	}
+	s := newSeenScene(t)
+	s.propose()
+	s.agree(rivalBranch...)
+	s.wantSeen(false, "once the log has a rival")
 }
