@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -55,21 +56,23 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 		v.beginAgain(s, w, clock)
 		s.since, s.delayed = v.now, bugRestart
 	}
-	if s.wasLow && w.sign[ofChain] {
-		s.since, s.delayed = v.now, bugSlowChain // The wait for the chain's next block comes on top of a low head.
+	if w.sign[ofChain] {
+		if s.since = later(s.since, clock.unsigned); s.wasLow {
+			s.delayed = bugSlowChain // The wait for the chain's next block comes on top of a low head.
+		}
 	}
 	s.wasLow = w.low != nil
 	if s.posted.treeBlock != nil && s.posted != w.posted {
 		w.behind, s.further = bugFurtherBatch, true
 	}
 	if s.posted, w.sign[ofChain] = w.posted, w.sign[ofChain] || s.further; w.behind != "" {
-		s.explain(w.behind, timeToConclude)
+		s.explain(w.behind, v.timeFromScratch(w))
 		s.since, s.delayed = v.now, w.behind
 	}
 	if w.low != nil {
 		v.explainLowHead(s, w, clock)
 	}
-	if w.unbuilt > 0 && !v.sources[ofChain].decide(func(n *node) bool { return n.fault != dead && n.head.Number < w.unbuilt }) {
+	if w.unbuilt > 0 && v.isIdleSource(w.unbuilt) {
 		s.explain(bugIdleSource, cascadeTime)
 	}
 	if w.unposted {
@@ -89,6 +92,7 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 
 // beginAgain explains the wait of a validator that has not watched throughout. It takes a low head's date from a peer that is still watching.
 func (v *validator) beginAgain(s *stint, w wait, clock *causeClock) {
+	s.broken = true
 	for _, peer := range v.validators {
 		if theirs := clock.stints[peer]; w.low != nil && peer != v && theirs != nil && w.able(peer) {
 			s.explain(theirs.bug, theirs.explained-theirs.lasted)
@@ -96,6 +100,15 @@ func (v *validator) beginAgain(s *stint, w wait, clock *causeClock) {
 		}
 	}
 	s.explain(bugRestart, v.timeFromScratch(w))
+}
+
+// isIdleSource reports whether the nodes cannot show, without moving, that their chain is below a height: no deciding one is low, or another keeps a block that was only announced.
+func (m *model) isIdleSource(height uint64) bool {
+	c, s := m.state.Chain(0), m.sources[ofChain]
+	onlyAnnounced := func(n *node) bool {
+		return n.fault != dead && !c.IsGone(n.head.Block()) && slices.ContainsFunc(c.Rewinds(height), func(a safety.Rewind) bool { return n.head.holds(a.First) })
+	}
+	return s.count(onlyAnnounced) > 0 || !s.decide(func(n *node) bool { return n.fault != dead && n.head.Number < height })
 }
 
 // isWitnessed reports whether the agreed state, or a validator that has not restarted since, knows that the deciding nodes had shown a block.
@@ -118,6 +131,10 @@ func (v *validator) explainLowHead(s *stint, w wait, clock *causeClock) {
 	} else if s.lasted > 0 && v.now.Sub(s.last) > noticedPause {
 		v.beginAgain(s, w, clock)
 	}
+	// A date that it takes from a suspended peer, or has kept through its own suspension, is too late by that long.
+	if s.broken = s.broken || v.justWoke() || v.started.After(clock.began); s.broken && clock.lost > 0 {
+		s.explain(bugRestart, min(cascadeTime, clock.limit+clock.lost-clock.lasted))
+	}
 	if s.awaitsChain {
 		s.explain(bugSlowChain, cascadeTime)
 	}
@@ -129,10 +146,10 @@ func (v *validator) explainSettlementsWord(s *stint, w wait) {
 	if w.low != nil {
 		patience = overdueUnreachedLasts
 	}
-	if s.settlement && !reached {
+	if s.settlement && !reachesSettlement(v) {
 		s.explain(bugSettlementHangs, MaxLag+patience+3*pollPace)
 	}
-	if s.settlement = reached; !reached && v.anyValidator((*validator).justWoke) {
+	if s.settlement = reachesSettlement(v); !reached && v.anyValidator((*validator).justWoke) {
 		s.explain(bugRestart, firstContact+patience+3*pollPace)
 	}
 	source, agreed := v.sources[ofSettlement], AgreedSettlement(v.state)

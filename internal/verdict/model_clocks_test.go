@@ -42,8 +42,11 @@ type postedBlock struct {
 
 type causeClock struct {
 	lasted, limit time.Duration
-	began, noted  time.Time
-	stints        map[*validator]*stint
+	// unsigned is when it last needed no sign of life from the chain.
+	began, noted, unsigned time.Time
+	stints                 map[*validator]*stint
+	// lost is for how long validators' clocks have stood still, in the pauses that have ended since it began.
+	lost time.Duration
 	// low is the last low head, or nil.
 	low *lowHead
 }
@@ -67,13 +70,13 @@ type stint struct {
 	// delayed is the bug, if any, by which its wait for a next block began late. awaitsChain is set while it waits for the chain's.
 	delayed     string
 	awaitsChain bool
-	// wasLow is set once it has waited for a low head.
-	wasLow bool
+	// wasLow is set if it last waited for a low head, and broken once its watch of that has had a break.
+	wasLow, broken bool
 	// posted is as in its last wait, and further is set once that has changed. It had lasted for resumed at its last break.
 	posted  postedBlock
 	further bool
 	resumed time.Duration
-	// settlement is whether any validator reached that at last.
+	// settlement is whether it reached that at last.
 	settlement bool
 }
 
@@ -83,6 +86,14 @@ func (m *model) await(c cause, w wait) {
 	if clock == nil || m.now.Sub(clock.noted) > step || clock.endedBy(w) {
 		clock = &causeClock{began: m.now, stints: map[*validator]*stint{}}
 		m.causes[c] = clock
+	}
+	if !w.sign[ofChain] {
+		clock.unsigned = m.now
+	}
+	for _, v := range m.validators {
+		if v.justWoke() {
+			clock.lost += v.lost
+		}
 	}
 	if clock.noted, clock.limit, clock.low = m.now, max(clock.limit, w.limit), w.low; !m.anyValidator(w.able) {
 		return
@@ -146,7 +157,7 @@ func (m *model) checkClocks() {
 		}
 	}
 	for _, a := range m.state.Chain(0).Announcements() {
-		if !m.state.Chain(0).MayBePosted(a.First) {
+		if !a.Doubt && !m.state.Chain(0).MayBePosted(a.First) {
 			m.await(cause{"an announcement", a.First}, wait{limit: cascadeTime, able: m.needingSettlementFor(a.First, (*validator).well), unposted: true})
 		}
 	}
@@ -176,7 +187,11 @@ func (m *model) leftWait(number uint64) time.Duration {
 func (m *model) needingSettlementFor(b api.Block, able func(*validator) bool) func(*validator) bool {
 	c := m.state.Chain(0)
 	if seen := c.Has(b) && b.Number <= c.Posted() || c.MayBePosted(b) || m.batchSeen(0, b); !seen {
-		return able
+		// If only a validator whose record is held up hears settlement, what it has read waits for a quorum.
+		heldUp := func(v *validator) bool { return !v.paused() && !v.well() && v.watches[ofSettlement].reached }
+		return func(v *validator) bool {
+			return able(v) && (m.anyValidator(reachesSettlement) || !m.anyValidator(heldUp))
+		}
 	}
 	return func(v *validator) bool { return able(v) && m.anyValidator(reachesSettlement) }
 }
