@@ -28,6 +28,8 @@ type wait struct {
 	sign   [2]bool
 	behind string
 	posted postedBlock
+	// unbuilt, unless zero, is the height of a late consumer's source, which its chain has not built again.
+	unbuilt uint64
 	// unposted is set if the record needs the word that some blocks are unposted.
 	unposted bool
 }
@@ -40,8 +42,11 @@ type postedBlock struct {
 
 type causeClock struct {
 	lasted, limit time.Duration
-	began, noted  time.Time
-	stints        map[*validator]*stint
+	// unsigned is when it last needed no sign of life from the chain.
+	began, noted, unsigned time.Time
+	stints                 map[*validator]*stint
+	// lost is for how long validators' clocks have stood still, in the pauses that have ended since it began.
+	lost time.Duration
 	// low is the last low head, or nil.
 	low *lowHead
 }
@@ -65,11 +70,13 @@ type stint struct {
 	// delayed is the bug, if any, by which its wait for a next block began late. awaitsChain is set while it waits for the chain's.
 	delayed     string
 	awaitsChain bool
+	// wasLow is set if it last waited for a low head, and broken once its watch of that has had a break.
+	wasLow, broken bool
 	// posted is as in its last wait, and further is set once that has changed. It had lasted for resumed at its last break.
 	posted  postedBlock
 	further bool
 	resumed time.Duration
-	// settlement is whether any validator reached that at last.
+	// settlement is whether it reached that at last.
 	settlement bool
 }
 
@@ -79,6 +86,14 @@ func (m *model) await(c cause, w wait) {
 	if clock == nil || m.now.Sub(clock.noted) > step || clock.endedBy(w) {
 		clock = &causeClock{began: m.now, stints: map[*validator]*stint{}}
 		m.causes[c] = clock
+	}
+	if !w.sign[ofChain] {
+		clock.unsigned = m.now
+	}
+	for _, v := range m.validators {
+		if v.justWoke() {
+			clock.lost += v.lost
+		}
 	}
 	if clock.noted, clock.limit, clock.low = m.now, max(clock.limit, w.limit), w.low; !m.anyValidator(w.able) {
 		return
@@ -142,7 +157,7 @@ func (m *model) checkClocks() {
 		}
 	}
 	for _, a := range m.state.Chain(0).Announcements() {
-		if !m.state.Chain(0).MayBePosted(a.First) {
+		if !a.Doubt && !m.state.Chain(0).MayBePosted(a.First) {
 			m.await(cause{"an announcement", a.First}, wait{limit: cascadeTime, able: m.needingSettlementFor(a.First, (*validator).well), unposted: true})
 		}
 	}
@@ -170,8 +185,13 @@ func (m *model) leftWait(number uint64) time.Duration {
 
 // needingSettlementFor narrows who is able to fell a block whose batch Belay has seen. Only settlement can show that the batch was dropped.
 func (m *model) needingSettlementFor(b api.Block, able func(*validator) bool) func(*validator) bool {
-	if c := m.state.Chain(0); (!c.Has(b) || b.Number > c.Posted()) && !c.MayBePosted(b) && !m.batchSeen(0, b) {
-		return able
+	c := m.state.Chain(0)
+	if seen := c.Has(b) && b.Number <= c.Posted() || c.MayBePosted(b) || m.batchSeen(0, b); !seen {
+		// If only a validator whose record is held up hears settlement, what it has read waits for a quorum.
+		heldUp := func(v *validator) bool { return !v.paused() && !v.well() && v.watches[ofSettlement].reached }
+		return func(v *validator) bool {
+			return able(v) && (m.anyValidator(reachesSettlement) || !m.anyValidator(heldUp))
+		}
 	}
 	return func(v *validator) bool { return able(v) && m.anyValidator(reachesSettlement) }
 }
@@ -200,6 +220,9 @@ func (m *model) waitToFall(b *treeBlock) wait {
 	default:
 		// "A notice may trail the truth by the lag of agree healthy nodes." Only a low head has no time to spare for settlement's.
 		w.low, w.limit = &lowHead{m.published.Number, m.state.Chain(0).Newest()}, cascadeTime+m.sources[ofSettlement].lagOfHealthy()
+		if !m.isWitnessed(b.at(w.low.number + 1)) {
+			w.behind = bugLostWitness
+		}
 		if m.sources[ofChain].decide(answers) {
 			w.able = m.needingSettlementFor(b.at(w.low.number+1).Block(), func(v *validator) bool { return v.hears(ofChain) })
 		}
@@ -207,6 +230,9 @@ func (m *model) waitToFall(b *treeBlock) wait {
 	for c := m.state.Chain(0); !m.published.holds(b.Block()); b = b.parent {
 		if conflict, _ := c.Conflict(); conflict != (api.Block{}) && c.MayBePosted(b.Block()) {
 			w.behind = bugWaitsInARow // Its batch waits behind one that displaces it.
+		}
+		if c.Has(b.Block()) && b.Number <= c.Posted() && !m.settlement.settled.holds(b.Block()) {
+			w.behind = bugWaitsInARow // The reorganization that drops its batch comes first.
 		}
 	}
 	return w
@@ -280,6 +306,9 @@ func (m *model) checkChainsNews() {
 func (m *model) checkConsumersClock(c *consumer) {
 	source, n := m.state.Chain(0), c.claim.BlockNumber
 	compared := m.canonical().at(n)
+	for compared.Number > m.settlement.settled.Number && m.staysRolledBack(compared) {
+		compared = compared.parent // "Blocks that a notice rolled back return only once they are posted, or nodes show a new block on top."
+	}
 	switch unbuilt := compared.Number < n; {
 	case !compared.readable() || n < source.Height(api.Finalized):
 	case m.isRight(c, m.settlement.settled):
@@ -303,6 +332,8 @@ func (m *model) waitToRefute(c *consumer, compared *treeBlock) wait {
 		if w.sign[ofChain] = true; m.pace[ofChain] > 4*time.Second {
 			w.limit += m.pace[ofChain]
 		}
+	} else {
+		w.unbuilt = n
 	}
 	if !m.published.holds(m.settlement.settled.Block()) {
 		w.sign[ofSettlement] = true
