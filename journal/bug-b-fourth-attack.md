@@ -1,20 +1,26 @@
 # What a fourth attack on the gate found
 
 An independent review attacked the cures of [the second attack](bug-b-second-attack.md), [a rollback's moment](bug-b-consumer-after-batch.md) and [the note of moves](bug-c-restart.md).
-The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/gate_fourth_attack_test.go`. All but the first two bugs were seen with real validators. The README's known issues say which are open.
+The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/gate_fourth_attack_test.go`. All but the first two bugs were seen with real validators. 
 
-| Bug | The cause | A cure to try |
+**Three are open:** B-announce-posted, C-early-consumer and C-distant-low-head. The others were cured as the last column says, and their tests pass.
+
+| Bug | The cause | The cure, or one to try |
 |---|---|---|
 | B-consumer-after-return | A drop's moment is a second before the look. Its replies may be a second old, from nodes that trail by another. | Count from when the nodes were asked. |
 | B-declared-consumer | A digest that comes after a rollback is refused for a newer consumer, unless it is a declaration. | Refuse that too. |
 | B-low-head-rose | A peer's word counts only against a watch that had a break. A distant validator's has none, and a cut link shows as one only with the reply that proves the drop. A drop is not looked at again. | Measure a break between requests, and end a drop whose dip has been dated anew. |
-| B-announce-taken-back | An announcement becomes a doubt only if this process saw the node leave its blocks. | One that is older than a notice's moment may be becomes a doubt if its blocks stand. |
+| B-announce-taken-back | An announcement becomes a doubt only if this process saw the node leave its blocks. | One that was waiting already when the validator started, or woke, counts as left. |
 | B-announce-posted | The core drops an announcement of posted blocks. The call waits for settlement only once, for 4 s at most. | Keep it until its blocks are final or built upon. |
 | B-noted-second-step | `lowSince` took a node's first head to have been low for ever. The note now dates it, by the node's last move. | It should not go by the note. |
 | B-newer-than-an-announcement | An announcement's moment follows settlement's alone. | Let it advance only while the chain may lack the blocks. |
 | C-early-consumer | A consumer is dated by when it was agreed, which may be a second after its publication. A late one is refuted only if settlement is read. | Let an outage do for one that came within a second of the moment. |
 | C-frozen-holds-announcement | The hold for a last block that was never seen asks only the sequencer's node. | End it if other nodes show that block on the agreed branch. |
 | C-distant-low-head | The 8 s run from a reply to a request, and the node is then asked again. | Ask again within the second that settlement takes. |
+
+The promises let an announcement of posted blocks do nothing, and the audit demands that. They start the clock of a rollback that nothing shows at its first rival block. So B-announce-posted may be no bug: its test has yet to be checked against that.
+
+The cures cost nothing that was not already waited for, but that a distant validator now takes any peer's word against its own watch of a low head.
 
 ## What held
 

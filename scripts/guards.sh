@@ -143,10 +143,10 @@ guard 'Gate: a validator that is cut off declares an outage' verdict/unposted.go
 guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 'settlement.Seen != nil &&' 'false &&' internal/verdict .
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'else if r.Asked.Sub(s.shown) > MaxLag' 'else if false' internal/verdict .
 guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
-guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go ' || d.dip && first != d.About.Number' '' internal/verdict .
+guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go 'first != d.About.Number || ' '' internal/verdict .
 guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'earlier(left.knownAsOf(), settlement.knownAsOf())' 'settlement.knownAsOf()' internal/verdict .
 guard "Gate: a consumer falls that came while settlement's nodes may trail" verdict/unposted.go 'read[len(read)-s.Agree].Add(-MaxLag)' 'read[len(read)-s.Agree]' internal/verdict .
-guard "Gate: a consumer falls that came while the chain's nodes may trail" verdict/drops.go 'd.last.Add(-MaxLag)' 'd.last' internal/verdict .
+guard "Gate: a consumer falls that came while the chain's nodes may trail" verdict/drops.go 'd.asked.Add(-MaxLag)' 'd.last.Add(-MaxLag)' internal/verdict .
 guard 'Gate: a consumer that was unread falls with an older rollback' ingest/digest/fallen.go ' || !outlived && c.Spares(b, state.Chain(m.chain), m.header.Block())' '' internal/ingest/digest Moment
 guard 'Gate: new consumers put a fall off for ever' verdict/moment.go 'l.close(first)' '_ = first' internal/verdict .
 guard 'Gate: a block whose fall is due gets new links' ingest/digest/fallen.go 'm.open != nil &&' 'false &&' internal/ingest/digest FallIsDue

@@ -17,11 +17,8 @@ const maxWaitingAnnouncements = 64
 
 func (a *Announce) apply(t *step) error {
 	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest, Doubt: a.Doubt}
-	if int(a.Chain) < len(t.chains) {
-		if a.Was != (api.Block{}) {
-			return t.chains[a.Chain].narrow(Rewind{Chain: a.Chain, First: a.Was, Last: a.Last}, r.bare())
-		}
-		r = t.chains[a.Chain].unposted(r)
+	if int(a.Chain) < len(t.chains) && a.Was != (api.Block{}) {
+		return t.chains[a.Chain].narrow(Rewind{Chain: a.Chain, First: a.Was, Last: a.Last}, r.bare())
 	}
 	c, err := r.validate(t)
 	switch {

@@ -18,12 +18,11 @@ func (h *harness) observeAnnouncement(first, last *block) observation {
 		what:   fmt.Sprintf("doubt %v..%v", first, last),
 		record: &safety.Announce{Chain: uint32(first.chain), First: first.ref(), Last: last.ref(), Newest: h.state.Newest()},
 		stale: func() bool {
-			a := m.unposted(dropped{first, last})
-			return m.needless(a.first, last, joins) || slices.Contains(m.chains[first.chain].waiting, a)
+			return m.needless(first, last, joins) || slices.Contains(m.chains[first.chain].waiting, dropped{first, last})
 		},
 		event: func() {
 			c := &m.chains[first.chain]
-			c.waiting = append(slices.Clip(c.waiting), m.unposted(dropped{first, last}))
+			c.waiting = append(slices.Clip(c.waiting), dropped{first, last})
 		},
 	}
 }

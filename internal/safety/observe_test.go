@@ -220,7 +220,7 @@ func (h *harness) observeDeclaration(b *block, sources ...*block) (o observation
 	b.declares = append(b.declares, sources...)
 	return observation{
 		what: fmt.Sprintf("%v declares %v", b, sources), record: record,
-		stale: func() bool { return !m.mayLink(b, sources) || posted() },
+		stale: func() bool { return !m.mayLink(b, sources) || posted() || m.spared(b, sources) },
 		event: func() { m.seeDeclaration(b, sources) },
 	}, true
 }

@@ -16,16 +16,20 @@ func (l *look) displacedFrom() uint64 {
 	if l.displaced.note(posted, l.now); posted == (api.Block{}) {
 		return 0
 	}
-	// Only the block that has the batch need stand. Settlement may keep replacing those above it.
-	in := l.agreed.chain.PostedIn(posted)
-	if final := l.settlement.Agreed.Final; in.Number < final {
-		in = l.settlement.Agreed.At(final)
-	}
-	if !l.settlement.Stands(in, l.settlementLive(&l.displaced)) || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes) {
+	if !l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced)) || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes) {
 		l.noteWait(&Suspicion{About: l.agreed.At(posted.Number), Since: l.displaced.Since})
 		return 0
 	}
 	return posted.Number
+}
+
+// batchOf returns the block of settlement that must stand, for a posted block to. Settlement may keep replacing those above it.
+func (l *look) batchOf(posted api.Block) api.Block {
+	in := l.agreed.chain.PostedIn(posted)
+	if final := l.settlement.Agreed.Final; in.Number < final {
+		return l.settlement.Agreed.At(final)
+	}
+	return in
 }
 
 // settlementLive has settlement asked, and returns the window of its nodes that have moved since they could no longer trail a suspicion.
@@ -83,6 +87,8 @@ func (l *look) stillAstray(s *stray, latest Branch) bool {
 		w.Since = later(w.Since, s.Due(MaxLag))
 	} else if agreed.dropped(latest.Head()) {
 		w = l.nodes.moving(w, s.Since.Add(MaxLag))
+	} else if agreed.dropped(latest.rival(agreed)) {
+		w = l.nodes.moving(w, s.Since.Add(-2*MaxLag)) // It is enough that they were seen to build on it.
 	}
 	shown, _ := l.nodes.Concurred(agreed, w)
 	borneOut := l.settlement.stands(l.settlementLive(&s.Suspicion)) && l.untold(shown)

@@ -21,10 +21,19 @@ type drop struct {
 	dip bool
 	// The nodes were seen to lack the block without a break from first to last.
 	first, last time.Time
+	// asked is when they were asked, for the last of that.
+	asked time.Time
 }
 
 // knownAsOf returns the latest time at which the chain is known to have lacked the block. Its nodes may trail, but the first moment is proven.
-func (d *drop) knownAsOf() time.Time { return later(d.first, d.last.Add(-MaxLag)) }
+func (d *drop) knownAsOf() time.Time { return later(d.first, d.asked.Add(-MaxLag)) }
+
+// roseUnder reports whether a peer has since said that a node was higher within the drop's 8 s.
+func (d *drop) roseUnder(r *Reading) bool {
+	return slices.ContainsFunc(r.dips, func(low dip) bool {
+		return low.to+1 == d.About.Number && low.higher.After(d.Since.Add(-dipLasts)) && low.higher.Before(d.Since)
+	})
+}
 
 // dropped returns the deepest drop whose blocks may fall, or nil.
 func (l *look) dropped() (deepest *drop) {
@@ -83,13 +92,13 @@ func (l *look) holds(d *drop) bool {
 		first = max(first, through+1)
 	}
 	// A rival also replaces the blocks above one that is posted, or stands. A node that is low then shows only that it is behind.
-	if first > top || d.dip && first != d.About.Number {
+	if first > top || d.dip && (first != d.About.Number || nodes.any(lastReplies, d.roseUnder)) {
 		return false
 	}
 	d.About = l.agreed.At(first)
 	lacks := func(r *Reading) bool { return !r.Has(d.About) }
 	if l.Ask = append(l.Ask, d.Since); l.now.Sub(d.last) <= maxBreak && nodes.Concur(Lately(l.now), lacks) {
-		d.last = l.now
+		d.last, d.asked = l.now, nodes.askedBy(lacks)
 	}
 	return l.now.Sub(d.last) <= momentAge // The chain may have gone back unheard, and posted the block.
 }
@@ -100,7 +109,7 @@ type awaited struct {
 	wait Suspicion
 	// back, unless zero, is when the sequencer's node first showed that the chain had gone back.
 	back time.Time
-	// left is set once that node has been seen to lack the blocks.
+	// left is set once that node has been seen to lack the blocks, or may have done so before this validator looked.
 	left bool
 }
 
@@ -113,7 +122,7 @@ func (l *look) announced() *safety.Rewind {
 		if r.Doubt {
 			continue
 		}
-		a := &awaited{Rewind: r, wait: Suspicion{About: r.First, Since: l.now}}
+		a := &awaited{Rewind: r, wait: Suspicion{About: r.First, Since: l.now}, left: l.away}
 		if k := slices.IndexFunc(known, func(a *awaited) bool { return a.Rewind == r }); k >= 0 {
 			a = known[k]
 		}
@@ -122,7 +131,11 @@ func (l *look) announced() *safety.Rewind {
 			continue
 		}
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
-			r.Basis, r.Newest = new(l.state.Basis(l.index)), l.arrivals.by(l.settlement.knownAsOf())
+			moment := l.settlement.knownAsOf()
+			if l.isBack(a) {
+				moment = earlier(moment, a.wait.Since)
+			}
+			r.Basis, r.Newest = new(l.state.Basis(l.index)), l.arrivals.by(moment)
 			ready = &r
 		}
 	}
@@ -158,7 +171,7 @@ func (l *look) isBack(a *awaited) bool {
 // mayBeTakenBack reports whether an announcement must wait for the nodes.
 func (l *look) mayBeTakenBack(a *awaited) bool {
 	w, deciding := Lately(l.now), l.nodes.deciding(l.nodes.Agree)
-	a.left = a.left || deciding.Concur(w, func(r *Reading) bool { return !r.Has(a.First) })
+	a.left = a.left || l.nodes.HaveLeft(a.First, l.now)
 	built := func(r *Reading) bool { _, built := l.builtOn(a.Rewind, r); return built }
 	switch {
 	case l.nodes.Concur(w, built):
@@ -171,8 +184,9 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 		return !l.nodes.Concur(Window{Since: a.back.Add(MaxLag), Now: l.now}, func(r *Reading) bool { return !built(r) })
 	}
 	// If its last block was never seen, the branch may be one that the chain built after it had gone back. The sequencer's node would have left any other.
-	unseen := !l.agreed.Has(a.Last) && !l.agreed.dropped(a.Last) && l.agreed.Has(a.First) && l.agreed.Top > a.First.Number
-	if own := l.nodes.Readings[0]; unseen && (l.nodes.Sequencer || len(l.nodes.Readings) == 1) && l.nodes.Heard(own, w) && own.Has(l.agreed.At(l.agreed.Top)) && !own.Has(a.Last) {
+	unseen := !l.agreed.Has(a.Last) && !l.agreed.dropped(a.Last) && l.agreed.Has(a.First) && l.agreed.Top > a.First.Number &&
+		!slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.Has(a.Last) && r.Has(l.agreed.At(l.agreed.Top)) })
+	if own := l.nodes.Readings[0]; unseen && (l.nodes.Sequencer || len(l.nodes.Readings) == 1) && l.nodes.Heard(own, w) && own.Has(l.agreed.At(l.agreed.Top)) {
 		return true
 	}
 	// An old announcement says nothing of the last 10 s, in which the chain may have gone back unheard.

@@ -6,14 +6,10 @@ import (
 
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The node is healthy, and trails by 0.8 s. The chain goes back to the block, a consumer draws on that, and the node dies just before it would show the return.
 func TestAProofFellsNoConsumerThatCameWhileItsLastNodeTrailed(t *testing.T) {
-	if known.Bug(t, "B-consumer-after-return", `a consumer that came after the return has fallen`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
 	s.head = s.rival(3)
@@ -40,9 +36,6 @@ func TestALowHeadThatAPeerSawRiseIsNoRollback(t *testing.T) {
 		"it is between two of its polls": {rises: 6100 * ms, falls: 6550 * ms, roundTrip: 550 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if known.Bug(t, "B-low-head-rose", `a block that its chain never dropped falls`) {
-				return
-			}
 			s := newStepScene(t, 0, 0)
 			began, peer := s.now, Nodes{Agree: 1, Readings: []*Reading{s.nodes.Readings[0]}}
 			headAt := func(at time.Duration) *treeBlock {
@@ -71,9 +64,6 @@ func TestALowHeadThatAPeerSawRiseIsNoRollback(t *testing.T) {
 // The chain announces a rollback, and goes back, which its node shows. Only then does a third chain draw on the block's consumer.
 // That consumer may fall, and the newer block after it, but no one moment has both the rollback and the newer block.
 func TestANoticeOfAnAnnouncementNamesNoBlockThatCameAfterItWasTakenBack(t *testing.T) {
-	if known.Bug(t, "B-newer-than-an-announcement", `the notice names a block that came after the return`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
 	s.apply(&safety.AddChain{ChainSpec: safety.ChainSpec{ID: message.ChainIDFromUint64(3), Anchor: s.blocks[0].Block(), AnchorTime: 1}, Through: s.state.SettlementAt(0)})

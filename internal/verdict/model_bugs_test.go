@@ -8,7 +8,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The open bugs that a history can meet, by their names in the README's "Known issues". A broken promise is put down to
@@ -17,7 +16,6 @@ import (
 const (
 	bugFrozenSource    = "B9"
 	bugIdleSource      = "C-idle-source"
-	bugSentBackAgain   = "B-sent-back-again"
 	bugLostWitness     = "C16-lost-witness"
 	bugSlowSettlement  = "C-slow-settlement"
 	bugSlowChain       = "C-slow-chain"
@@ -211,9 +209,6 @@ func (s *source) frozeOn(b api.Block) bool {
 
 // The node froze on a block that the chain had built on its rival. The chain has since obeyed, and posted another block.
 func TestAChainThatHasObeyedIsNotSentBackByAValidatorThatFirstSeesItsFrozenNode(t *testing.T) {
-	if known.Bug(t, "B-sent-back-again", `the gate gives &\{Head:`) {
-		return
-	}
 	s := newStepScene(t, modelBlockTime, 0)
 	s.post(s.blocks[1:]...)
 	s.head = s.rival(3)

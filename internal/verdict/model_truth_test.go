@@ -171,8 +171,6 @@ func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety
 	switch {
 	case slices.ContainsFunc(m.recent(first, last, on), conflicts):
 		m.reached[map[bool]string{true: "sent back", false: "displaced by a batch"}[sentBack]]++
-	case slices.ContainsFunc(m.recent(first, last, on), displaced) && m.sources[ofChain].frozeOn(first):
-		m.meet(bugSentBackAgain)
 	default:
 		m.fail("false conflict by %T: %s to %s, rebuild on %s", record, short(first), short(last), short(on))
 	}

@@ -12,9 +12,6 @@ import (
 
 // A takes its announcement back at once, and builds nothing. The voter restarts before it has made a doubt of that.
 func TestAttackAnAnnouncementThatWasTakenBackFellsNothingAfterAnEarlyRestart(t *testing.T) {
-	if known.Bug(t, "B-announce-taken-back", `sound B1 is invalid for ever`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
@@ -31,9 +28,6 @@ func TestAttackAnAnnouncementThatWasTakenBackFellsNothingAfterAnEarlyRestart(t *
 
 // A drops A2, and 5 s later A1 too. The replicas keep both. The voter then restarts.
 func TestAttackNoCheckIsValidAfterARestartThoughALowHeadHasFallenFurther(t *testing.T) {
-	if known.Bug(t, "B-noted-second-step", `10 s after the rollback, the log of B1 is valid`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	a1 := n.A.Add(hello)
 	a2, b1 := n.pair()
@@ -113,9 +107,6 @@ func TestAttackLateAConsumerFromJustBeforeARollbackWhileSettlementIsDead(t *test
 
 // A publishes A3, drops A1 to A3, and says so. Two healthy replicas get A3, and keep it. The sequencer's node has frozen on A2.
 func TestAttackLateAFrozenNodeHoldsAnAnnouncementWhoseLastBlockIsNotAgreed(t *testing.T) {
-	if known.Bug(t, "C-frozen-holds-announcement", `LATE: 10 s after the rollback, B1 is not vouched for`) {
-		return
-	}
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	nodes := n.threeNodes(n.A, v)

@@ -13,7 +13,6 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // announcedScene has a source of two blocks, of which the second is announced as dropped, and another chain's block that consumes from one.
@@ -153,9 +152,6 @@ func TestABlockWhoseFallIsDueGetsNoNewLink(t *testing.T) {
 
 // The declaration is true, and is on its way as the rollback is agreed. The block may have been posted before the consumer came.
 func TestAConsumerThatIsNewerThanARollbacksMomentDoesNotFallByItsDeclaration(t *testing.T) {
-	if known.Bug(t, "B-declared-consumer", `it has fallen`) {
-		return
-	}
 	s, moment := newUnannouncedScene(t)
 	declared := safety.Declaration{Chain: 1, Block: blockOf(1, 1), Messages: 1, Links: []safety.Link{{Block: blockOf(0, 1)}}}
 	held, _ := declared.Digest(s.state)
