@@ -201,12 +201,6 @@ func (s *source) froze(below uint64, at time.Time) bool {
 	})
 }
 
-// frozeOn reports whether too few of the nodes that show a block are healthy, and one of them stands still.
-func (s *source) frozeOn(b api.Block) bool {
-	shows := func(f fault) int { return s.count(func(n *node) bool { return n.fault == f && n.head.holds(b) }) }
-	return shows(healthy) < s.config.Agree && shows(frozen)+shows(restarted) > 0
-}
-
 // The node froze on a block that the chain had built on its rival. The chain has since obeyed, and posted another block.
 func TestAChainThatHasObeyedIsNotSentBackByAValidatorThatFirstSeesItsFrozenNode(t *testing.T) {
 	s := newStepScene(t, modelBlockTime, 0)
