@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
