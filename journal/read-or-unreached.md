@@ -62,28 +62,27 @@ In each row the replies are the same in both worlds. Belay says retry and waits.
 
 ## What it costs
 
-**Speed.** A rollback is reported a second later, announced or not. Each cell is the range of three runs at baa0000, then of three at 44e57f7, which has other cures too. Times are in ms.
+**Speed.** A rollback is reported a second later, announced or not. Each cell is the range of three runs at baa0000, then of three at 19f3e4f, which has all the other cures too. Times are in ms.
 The commits took turns on one quiet virtual AMD EPYC machine of 32 cores. The three workloads ran side by side: `peak.yaml` on 24 cores with `--validator-cores 4`, and the others on 4 each.
-All 18 runs were valid, with no violation, and each rollback took one notice.
+All 18 runs were valid, with no violation.
 
 | | `cascades.yaml`, announced | The same, unannounced | `peak.yaml`, unannounced |
 |---|---|---|---|
-| Median cascade | 10–12 → **1,028–1,030** | 193–195 → **1,197–1,202** | 165 → **1,173–1,205** |
-| Worst cascade | 16–17 → **1,033–1,052** | 201–203 → **1,205–1,214** | 232–248 → **1,248–1,280** |
-| Worst `resume_ms` | 232–296 → 1,310–1,372 | 404–462 → 1,461–1,519 | 897–978 → 1,894–1,988 |
+| Median cascade | 9–11 → **1,030–1,033** | 194–199 → **1,200–1,202** | 169–188 → **1,177–1,202** |
+| Worst cascade | 11–19 → **1,045** | 200–217 → **1,209–1,244** | 255–273 → **1,257–1,265** |
+| Worst `resume_ms` | 232–259 → 1,317–1,391 | 418–444 → 1,493–1,548 | 858–1,239 → 1,911–2,310 |
 | Blocks undone for a rollback, on average | 7 → 12 | 7 → 12 | 42 → 52 |
-| `check_ms` p99 | 8–11 → 18–24 | 8–12 → **85–93** | 11–13 → 24–28 |
-| The share that it leaves out | 27–28% → 33–34% | 28–29% → 34–35% | 22–23% → 25% |
-| `wait_ms` p99 | 16–28 → 910–919 | 24–38 → 976–986 | 222–308 → 1,057–1,067 |
-| Checks answered within a second | 100% → 99.7–99.8% | 100% → 99.2% | 100% → 98.8% |
+| `check_ms` p99 | 9–12 → 24–27 | 9–12 → **94–97** | 11–14 → 26–**49** |
+| `wait_ms` p99 | 19–30 → 919 | 26–40 → 986 | 242–340 → 1,057–1,100 |
+| Checks answered within a second | 100% → 99.7% | 100% → 99.1–99.2% | 100% → 98.7–98.8% |
 
 More blocks fall because chains go on building while the notice waits. None of them consumed a doomed message, and Belay undid no more than the judge found had to go.
 These workloads roll back a second before the next blocks are due, so the wait always spans them.
 
-The check's p99 has doubled at peak, where it keeps the promised 50 ms. With an unannounced rollback every 4 s it is well over that, even under a light load.
+The check's p99 has doubled at peak, where it keeps the promised 50 ms, though only just in one run. The three workloads took 7% more processor time. With an unannounced rollback every 4 s it is well over that, even under a light load.
 That is probably from checks of the new branch, which wait for the notice; we did not trace it.
 
-**Availability.** While a rollback waits, its blocks and all that depend on them get retry. At peak, 2.6% fewer messages ended in blocks that stood.
+**Availability.** While a rollback waits, its blocks and all that depend on them get retry.
 In the cases of [the table above](#where-belay-is-now-late) the retry lasts beyond the promised 10 s, and in some until a node or an operator acts. Those were not timed here.
 
 **Formats and protocol.** The agreed log has a new record, `Announce`, and two new optional fields, `Fall.Abandon` and `Rewind.Basis`. Peers serve `/word` and `/loan/`.
