@@ -12,6 +12,11 @@
 An independent review found a new false accusation. If a backup held a halt that was later resumed, the restored cluster said that every chain had ignored it, and advised stopping their sequencers.
 Such a halt now counts only from the restore, for the alert too. `TestARestoredClusterAccusesNoChainOfIgnoringAHaltThatMayHaveBeenOver` shows it.
 
+Following the guide to a restore found one more. The excuse ended at `belay chains confirm`, though the log then still has the backup's branches, until settlement has been read.
+If a chain had rolled back since the backup, `status` said that all its nodes "may have been broken into", and advised replacing them. A catching up of over 30 s would also page.
+The excuse now lasts until the nodes have borne out that chain's branch. Meanwhile `status` says that it cannot vouch for the heads. The cost: nodes that really are split are not called so until then,
+though `belay nodes` shows their heads. `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` shows it.
+
 ## D9-one-view
 
 **How it showed.** A node served false receipts to one validator. Only that one's `belay status` named it, and the others said that all was well.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,18 +61,29 @@ func (r *remote) setting(name string) string {
 	return flags.Lookup(name).Value.String()
 }
 
-func (r *remote) urlsOr(cfg *config.Config, listener, listen string) []string {
-	if urls := r.setting(listener); urls != "" {
-		return strings.Split(urls, ",")
+// urls returns where a listener is. If variables name both a configuration and addresses that are not its own,
+// one of them was probably left in the shell, and nothing says which.
+func (r *remote) urls(cfg *config.Config, listener, listen string) ([]string, error) {
+	own, given := ownURL(cfg, listen), r.setting(listener)
+	if given == "" {
+		return []string{own}, nil
 	}
+	urls := strings.Split(given, ",")
+	if *r.configPath != "" && !r.cmd.Flags().Changed(listener) && !slices.Contains(urls, own) {
+		return nil, misuse("$BELAY_CONFIG and $BELAY_%s may be of two clusters; unset one, or give --config or --%s", strings.ToUpper(listener), listener)
+	}
+	return urls, nil
+}
+
+func ownURL(cfg *config.Config, listen string) string {
 	host, port, _ := net.SplitHostPort(listen)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "127.0.0.1"
 	}
 	if cfg.Listen.TLS != nil {
-		return []string{"https://" + net.JoinHostPort(host, port)}
+		return "https://" + net.JoinHostPort(host, port)
 	}
-	return []string{"http://" + net.JoinHostPort(host, port)}
+	return "http://" + net.JoinHostPort(host, port)
 }
 
 // trust returns what to trust for https: the system's authorities, --ca, and the configuration's own certificate.
@@ -117,7 +129,11 @@ func (r *remote) publicClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.New(r.urlsOr(cfg, "rpc", cfg.Listen.RPC), client.Options{Key: os.Getenv("BELAY_KEY"), TLS: trusted})
+	urls, err := r.urls(cfg, "rpc", cfg.Listen.RPC)
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(urls, client.Options{Key: os.Getenv("BELAY_KEY"), TLS: trusted})
 	if err != nil {
 		return nil, usageError{err}
 	}
@@ -157,6 +173,10 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 		if err != nil {
 			return err
 		}
+		urls, err := r.urls(cfg, "admin", cfg.Listen.Admin)
+		if err != nil {
+			return err
+		}
 		secret, err := client.ReadSecret(cmp.Or(r.setting("jwt-secret"), cfg.JWTSecretFile))
 		if err != nil && cfg.Reader() {
 			return misuse("%s is a reader, and has no admin secret; give this command to a voter", cfg.Name)
@@ -167,7 +187,7 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 		if err != nil {
 			return err
 		}
-		admin, err := client.NewAdminTLS(r.urlsOr(cfg, "admin", cfg.Listen.Admin), secret, trusted)
+		admin, err := client.NewAdminTLS(urls, secret, trusted)
 		if err != nil {
 			return usageError{err}
 		}

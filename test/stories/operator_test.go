@@ -57,6 +57,26 @@ func TestARestoredClusterDoesNotAccuseAChainsNodes(t *testing.T) {
 	}
 }
 
+// The catching up waits for settlement's next block, and then reads all since the backup, which may take hours.
+func TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	n.threeNodes(n.A, v)
+	a1 := n.A.Add(hello)
+	v.start().shows("cross-unsafe", a1)
+	restore := v.backUp()
+	replace(a1)
+	restore()
+	v.confirm()
+	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(lookPace) {
+		for _, trouble := range v.status().Diagnosis {
+			if trouble.Kind == api.TroubleKind(api.ProblemNoAgreement) || strings.Contains(trouble.Text, "dissents") {
+				t.Fatalf("every node is honest and up to date, but the status says: %s %s", trouble.Text, trouble.Advice)
+			}
+		}
+	}
+}
+
 // The node lies once, so only the validator that had asked it knows.
 func TestEveryStatusNamesANodeThatOneValidatorCaughtLying(t *testing.T) {
 	n := newNetwork(t)
