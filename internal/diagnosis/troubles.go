@@ -135,8 +135,8 @@ func NoteLie(status *api.Status, witness string, id message.ChainID, node string
 // plainName matches a host and port. A peer's word goes to an operator's terminal, and must not write advice of its own there.
 var plainName = regexp.MustCompile(`^[\pL\pN_.:%\[\]-]{1,300}$`)
 
-// Excuse returns a source as it is to be shown while the agreed log is out of date: without a quorum, or until
-// it has caught up after a restore. If enough nodes to agree differ from that log, the chain has moved on, and they have done no wrong.
+// Excuse returns a source as it is to be shown while the agreed log is out of date: without a quorum, until it has caught up after
+// a restore, or while a rollback's notice waits. If enough nodes to agree differ from that log, the chain has moved on, and they have done no wrong.
 func Excuse(source api.Source) api.Source {
 	dissenting := func(node api.NodeStatus) bool { return node.State == api.NodeDissenting }
 	if others := slices.DeleteFunc(slices.Clone(source.Nodes), dissenting); len(source.Nodes)-len(others) < int(source.Agree) {

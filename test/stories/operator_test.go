@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // The validator has seen none of the old branch in this life. Nodes that are merely behind must not be taken for a contradiction.
@@ -69,10 +70,47 @@ func TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes(t *testing.
 	restore()
 	v.confirm()
 	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(lookPace) {
-		for _, trouble := range v.status().Diagnosis {
-			if trouble.Kind == api.TroubleKind(api.ProblemNoAgreement) || strings.Contains(trouble.Text, "dissents") {
-				t.Fatalf("every node is honest and up to date, but the status says: %s %s", trouble.Text, trouble.Advice)
-			}
+		v.accusesNoNode()
+	}
+}
+
+func TestARollbackThatHasWaitedLongForSettlementAccusesNoNode(t *testing.T) {
+	v := rollbackThatWaits(t)
+	waitFor(t, "the status to name the wait", v.namesAWaitForSettlement)
+	v.accusesNoNode()
+}
+
+func TestARollbackAccusesNoNodeInTheFirstSecondsOfItsWait(t *testing.T) {
+	if known.Bug(t, "D9-brief-dissent", `every node is honest and up to date, but the status says`) {
+		return
+	}
+	v := rollbackThatWaits(t)
+	waitFor(t, "the status to name the wait", func() bool {
+		v.accusesNoNode()
+		return v.namesAWaitForSettlement()
+	})
+}
+
+// rollbackThatWaits returns a validator whose chain A shows a rival, while settlement's newest block cannot be read.
+func rollbackThatWaits(t *testing.T) *node {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	v.endpoints[n.S].Hold(chaintest.Receipts)
+	n.S.Add()
+	replace(a1)
+	return v
+}
+
+func (v *node) namesAWaitForSettlement() bool {
+	return slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool { return t.Kind == api.TroubleKind(api.ProblemAwaitsSettlement) })
+}
+
+func (v *node) accusesNoNode() {
+	v.t.Helper()
+	for _, trouble := range v.status().Diagnosis {
+		if trouble.Kind == api.TroubleKind(api.ProblemNoAgreement) || strings.Contains(trouble.Text, "dissents") {
+			v.t.Fatalf("every node is honest and up to date, but the status says: %s %s", trouble.Text, trouble.Advice)
 		}
 	}
 }
