@@ -59,12 +59,11 @@ func TestARestoredClusterDoesNotAccuseAChainsNodes(t *testing.T) {
 }
 
 // The catching up waits for settlement's next block, and then reads all since the backup, which may take hours.
+// The chain has one node. Of several, the first to be polled is alone in differing until the next one is.
 func TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes(t *testing.T) {
-	n := newNetwork(t)
-	v := n.configure("validator-0")
-	n.threeNodes(n.A, v)
+	n, v := alone(t)
 	a1 := n.A.Add(hello)
-	v.start().shows("cross-unsafe", a1)
+	v.shows("cross-unsafe", a1)
 	restore := v.backUp()
 	replace(a1)
 	restore()
