@@ -17,8 +17,8 @@ If a chain had rolled back since the backup, `status` said that all its nodes "m
 The excuse now lasts until the nodes have borne out that chain's branch. Meanwhile `status` says that it cannot vouch for the heads. The cost: nodes that really are split are not called so until then,
 though `belay nodes` shows their heads. `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` shows it. Of several nodes, one can still be accused for the moment between its poll and the next one's.
 
-A rollback whose notice waited for settlement did the same, for as long as it waited. Its nodes are now excused once `status` names that wait, after 5 s (`TestARollbackThatHasWaitedLongForSettlementAccusesNoNode`).
-Before then they are still accused, most often for a tenth of a second. That is D9-brief-dissent, and is too short for an alert.
+A rollback whose notice waited for settlement did the same, for as long as it waited. Its nodes are now excused meanwhile (`TestARollbackThatHasWaitedLongForSettlementAccusesNoNode`
+and `TestARollbackAccusesNoNodeInTheFirstSecondsOfItsWait`). Just after the notice they can still be accused until they are next polled, a tenth of a second later.
 
 ## D9-one-view
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The validator has seen none of the old branch in this life. Nodes that are merely behind must not be taken for a contradiction.
@@ -80,9 +79,6 @@ func TestARollbackThatHasWaitedLongForSettlementAccusesNoNode(t *testing.T) {
 }
 
 func TestARollbackAccusesNoNodeInTheFirstSecondsOfItsWait(t *testing.T) {
-	if known.Bug(t, "D9-brief-dissent", `every node is honest and up to date, but the status says`) {
-		return
-	}
 	v := rollbackThatWaits(t)
 	waitFor(t, "the status to name the wait", func() bool {
 		v.accusesNoNode()
