@@ -3,7 +3,7 @@
 An independent review attacked the cures of [the second attack](bug-b-second-attack.md), [a rollback's moment](bug-b-consumer-after-batch.md) and [the note of moves](bug-c-restart.md).
 The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/gate_fourth_attack_test.go`. All but the first two bugs were seen with real validators. 
 
-**Three are open:** B-announce-posted, C-early-consumer and C-distant-low-head. The others were cured as the last column says, and their tests pass.
+**Two are open:** B-announce-posted and C-distant-low-head. The others were cured as the last column says, and their tests pass.
 
 | Bug | The cause | The cure, or one to try |
 |---|---|---|
@@ -14,7 +14,7 @@ The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/dige
 | B-announce-posted | The core drops an announcement of posted blocks. The call waits for settlement only once, for 4 s at most. | Keep it until its blocks are final or built upon. |
 | B-noted-second-step | `lowSince` took a node's first head to have been low for ever. The note now dates it, by the node's last move. | It should not go by the note. |
 | B-newer-than-an-announcement | An announcement's moment follows settlement's alone. | Let it advance only while the chain may lack the blocks. |
-| C-early-consumer | A consumer is dated by when it was agreed, which may be a second after its publication. A late one is refuted only if settlement is read. | Let an outage do for one that came within a second of the moment. |
+| C-early-consumer | A consumer is dated by when it was agreed, which may be a second after its publication. A late one is refuted only if settlement is read. | Let an outage do for one that was agreed before the notice. |
 | C-frozen-holds-announcement | The hold for a last block that was never seen asks only the sequencer's node. | End it if other nodes show that block on the agreed branch. |
 | C-distant-low-head | The 8 s run from a reply to a request, and the node is then asked again. | Ask again within the second that settlement takes. |
 

@@ -155,7 +155,7 @@ guard 'Gate: a peer whose clock stood still puts a low head off' verdict/loan.go
 guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
 guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .
 guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced))' 'l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced)) && false' internal/verdict .
-guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !settlement.recorded(before)' ' || before.Now.IsZero()' internal/verdict .
+guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !f.Unposted && !settlement.recorded(before)' ' || before.Now.IsZero()' internal/verdict .
 guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(MaxLag-momentAge)' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || c.Pending() || ' '' internal/verdict .
 guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || ' '' internal/verdict .

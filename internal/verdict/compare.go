@@ -61,6 +61,8 @@ type Finding struct {
 	Unbuilt uint64
 	// Abandoned is set if the block is unbuilt because its chain has been abandoned.
 	Abandoned bool
+	// Unposted is set if Lost counts as unposted, by [Suspicion.Unposted]. A refutation then needs no more of settlement.
+	Unposted bool
 	// Fetching is set if NotIndexed, but the log is on its way from the archive.
 	Fetching bool
 }

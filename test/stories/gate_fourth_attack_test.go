@@ -88,9 +88,6 @@ func TestAttackLateAConsumerFromJustBeforeARollbackWhileSettlementIsDead(t *test
 		"an announcement": func(v *node, a1 *block) { replace(a1); v.announces(a1, a1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			if known.Bug(t, "C-early-consumer", `LATE: 10 s after the rollback, C1 is needs source A1`) {
-				return
-			}
 			n, v := alone(t)
 			a1 := n.A.Add(hello)
 			v.shows("cross-unsafe", a1)
