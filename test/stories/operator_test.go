@@ -57,6 +57,59 @@ func TestARestoredClusterDoesNotAccuseAChainsNodes(t *testing.T) {
 	}
 }
 
+// The catching up waits for settlement's next block, and then reads all since the backup, which may take hours.
+// The chain has one node. Of several, the first to be polled is alone in differing until the next one is.
+func TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	restore := v.backUp()
+	replace(a1)
+	restore()
+	v.confirm()
+	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(lookPace) {
+		v.accusesNoNode()
+	}
+}
+
+func TestARollbackThatHasWaitedLongForSettlementAccusesNoNode(t *testing.T) {
+	v := rollbackThatWaits(t)
+	waitFor(t, "the status to name the wait", v.namesAWaitForSettlement)
+	v.accusesNoNode()
+}
+
+func TestARollbackAccusesNoNodeInTheFirstSecondsOfItsWait(t *testing.T) {
+	v := rollbackThatWaits(t)
+	waitFor(t, "the status to name the wait", func() bool {
+		v.accusesNoNode()
+		return v.namesAWaitForSettlement()
+	})
+}
+
+// rollbackThatWaits returns a validator whose chain A shows a rival, while settlement's newest block cannot be read.
+func rollbackThatWaits(t *testing.T) *node {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	v.endpoints[n.S].Hold(chaintest.Receipts)
+	n.S.Add()
+	replace(a1)
+	return v
+}
+
+func (v *node) namesAWaitForSettlement() bool {
+	return slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool { return t.Kind == api.TroubleKind(api.ProblemAwaitsSettlement) })
+}
+
+func (v *node) accusesNoNode() {
+	v.t.Helper()
+	for _, trouble := range v.status().Diagnosis {
+		if trouble.Kind == api.TroubleKind(api.ProblemNoAgreement) || strings.Contains(trouble.Text, "dissents") {
+			v.t.Fatalf("every node is honest and up to date, but the status says: %s %s", trouble.Text, trouble.Advice)
+		}
+	}
+}
+
 // The node lies once, so only the validator that had asked it knows.
 func TestEveryStatusNamesANodeThatOneValidatorCaughtLying(t *testing.T) {
 	n := newNetwork(t)
