@@ -1,4 +1,4 @@
-.PHONY: timed backlog scenes promises attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
+.PHONY: packages quick-model timed backlog scenes promises attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -15,13 +15,19 @@ demo: build
 
 test: needs lint examples/viem/node_modules contracts/node_modules clients/typescript/dist
 	npm test --prefix clients/typescript
-	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v '/test/stories$$')
+	$(MAKE) -j2 packages quick-model
 	scripts/stories.sh -race -tags $(TAGS),twoworlds -timeout 90m
 	go -C tools/image test ./...
 	go -C audit test ./rules
-	spec/check.sh --quick
 	$(MAKE) audit AUDIT=-short
 	$(MAKE) timed
+
+packages:
+	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v '/test/stories$$')
+
+# It uses one core, so it runs beside the packages.
+quick-model:
+	nice spec/check.sh --quick
 
 # The tests that are timed against the promises. They come last, one kind at a time, as a busy machine would fail them.
 TIMED_CORES := 16
