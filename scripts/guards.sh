@@ -150,6 +150,8 @@ guard "Gate: a consumer falls that came while the chain's nodes may trail" verdi
 guard 'Gate: a consumer that was unread falls with an older rollback' ingest/digest/fallen.go ' || !outlived && c.Spares(b, state.Chain(m.chain), m.header.Block())' '' internal/ingest/digest Moment
 guard 'Gate: new consumers put a fall off for ever' verdict/moment.go 'l.close(first)' '_ = first' internal/verdict .
 guard 'Gate: a block whose fall is due gets new links' ingest/digest/fallen.go 'm.open != nil &&' 'false &&' internal/ingest/digest FallIsDue
+guard 'Gate: a node that was behind denies a header' ingest/watch/place.go ' && at.After(since)' '' test/stories DeniedBeforeItCaughtUp
+guard 'Gate: a restart forgets when the nodes moved' verdict/reading.go 'later(r.Asked, r.MovedBefore)' 'r.Asked' test/stories KnowsWhenTheNodesLastMoved
 guard 'Gate: a reorganization is recorded as far as a node that lags has it' verdict/rule.go ' && !l.inPart()' '' internal/verdict .
 guard 'Gate: a peer whose clock stood still puts a low head off' verdict/loan.go 'earlier(at, d.whole)); d.since.Before(d.higher) {' 'at); d.since.Before(d.higher) { d.whole = at;' internal/verdict .
 guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .

@@ -130,6 +130,21 @@ func TestAChainThatBuildsNothingRefutesOnceItHasStayedLowForAsLongAsARollbackTak
 	}
 }
 
+// The block was known only from a batch, which settlement has dropped. The node may have frozen before the chain built it.
+func TestANodeThatNeverShowedAFallenBlockDoesNotRefuteByStayingLow(t *testing.T) {
+	s := newStepScene(t, quickBlockTime, 0)
+	unseen := s.child(s.blocks[3], s.now)
+	s.apply(s.posting(append(s.blocks[1:], unseen)...))
+	s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
+	s.reorganize()
+	s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: unseen.Block(), Newest: s.state.Newest()})
+	s.poll(dipLasts, s.head)
+	c, w := s.state.Chain(0), Lately(s.now)
+	if lost := (Finding{Lost: unseen.Block(), Unbuilt: 4}); lost.shown(c, &s.nodes, w, s.nodes.moving(w, s.now.Add(-MaxLag))) {
+		t.Error("it does")
+	}
+}
+
 func TestAPostedBlockRefutesNothingWhileSettlementIsSilent(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.post(s.blocks[1:]...)
