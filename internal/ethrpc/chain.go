@@ -58,6 +58,8 @@ type Chain struct {
 	turn atomic.Uint32
 	// spooling has a token while a block's logs are read through a [spool].
 	spooling chan struct{}
+	// spooledBytes is what its spools take of the disk.
+	spooledBytes atomic.Int64
 	// What is usual of late: the wait for a header, for the first of a block's
 	// receipts and for each megabyte of them, and their size.
 	headerTime, receiptsTime, megabyteTime, receiptsBytes estimate

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,7 @@ type Limits struct {
 	flows atomic.Int64
 	// spooledBytes is what all spools together take of the disk.
 	spooledBytes atomic.Int64
+	freeDisk     func(beside *os.File) (uint64, error)
 	// lists and receipts remember what clients have lately asked about transactions.
 	lists    *hashLists
 	receipts *lru.Cache[receiptKey, Receipt]
@@ -51,6 +53,7 @@ func NewLimits(t config.Tuning, replyBytes int64) *Limits {
 	return &Limits{
 		lists:           newHashLists(),
 		receipts:        lru.NewCache[receiptKey, Receipt](cachedReceipts),
+		freeDisk:        freeBytesBeside,
 		maxBlockLogs:    cmp.Or(t.MaxBlockLogs, 1_000_000),
 		replies:         budget.New(replyBytes),
 		clientReads:     int(cmp.Or(t.ClientReadsPerSecond, 20)),

@@ -42,13 +42,14 @@ func (s *shelf) holds(first uint64) bool {
 // Copying reports whether this index has just been opened, and may still lack blocks of a chain that only its peers have.
 func (f *Filler) Copying(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.copied.Load() && f.Lacking(chain)
+	return c != nil && !c.copied.Load() && f.Lacking(chain) && len(f.peers()) > 0
 }
 
 // Lacking is [Filler.Copying], however long ago the index was opened. The chain may have died since.
+// It is for a peer that asks. So there is one, though none may be heard at this moment.
 func (f *Filler) Lacking(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.holdsAll.Load() && f.index.isUnserved(chain) && len(f.peers()) > 0
+	return c != nil && !c.holdsAll.Load() && f.index.isUnserved(chain)
 }
 
 // keepCopying copies a chain's blocks from the peers whenever its nodes are gone. The backfill is not enough:

@@ -61,3 +61,27 @@ func TestAChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers(t *testin
 	v.start().retires(n.A)
 	v.shows("cross-unsafe", n.B.Move(n.B.Head().ChildAt(a[19].Time, consume(a[10].Message(0)))))
 }
+
+// The voter that has A's only logs may be removed in a second step, so even one that replaces nobody must have them first.
+func TestAValidatorThatIsStillCopyingIsNotMadeAVoter(t *testing.T) {
+	n := newNetwork(t)
+	v := n.found(1)[0].start()
+	a := grow(n.A, 400)
+	n.S.Finalize(n.S.Add(post(a...)))
+	v.shows("finalized", a[399])
+	next := n.configure("validator-1")
+	refusesAll(v.endpoints[n.A])
+	refusesAll(next.endpoints[n.A])
+	v.retires(n.A)
+	next.launch()
+	waitFor(t, "it to vote", func() bool {
+		return v.admin.Call(t.Context(), nil, "admin_addVoter", api.VoterRequest{Name: next.config.Name}) == nil
+	})
+	v.stop()
+	next.stop()
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
+	start(v, next)
+	for k := 0; k < len(a); k += 10 {
+		next.says(a[k].Message(0), "valid finalized")
+	}
+}

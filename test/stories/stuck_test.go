@@ -303,3 +303,44 @@ func TestAConsumerStandsIfAnAbandonedChainsNodeIsNotFrozenThoughItIsSlowToMove(t
 	defer v.keepProducing(v.A, 4*time.Second)()
 	v.shows("cross-unsafe", b1)
 }
+
+// A's only node comes back empty and stays so. With no block time it is heard, but it is not healthy, and so the conflict's clock stands still.
+func TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeStaysEmpty(t *testing.T) {
+	for name, settledFirst := range map[string]bool{"below the settled head": true, "below the batch that follows": false} {
+		t.Run(name, func(t *testing.T) {
+			n, v := alone(t)
+			base := n.anchors[n.A]
+			if settledFirst {
+				base = n.A.Add(hello)
+				n.S.Add(post(base))
+				v.shows("cross-safe", base)
+			}
+			a := n.A.Add(hello)
+			b1 := n.B.Move(n.B.Head().ChildAt(a.Time, consume(a.Message(0))))
+			v.shows("cross-unsafe", b1)
+			e, next := v.endpoints[n.A], a.Child(hello)
+			e.Lag(n.anchors[n.A])
+			e.Tamper(chaintest.Calls(next.Hash.Hex()), notFound)
+			v.hears(n.A)
+			n.S.Add(misnumbered(base, next), post(a), post(b1))
+			v.outlasts(10*time.Second, b1)
+			e.Heal()
+			e.Lag(nil)
+			v.shows("cross-safe", b1)
+			v.told()
+		})
+	}
+}
+
+// A head that stays low for 8 s is a rollback, whatever the truth. The wait for a posted block's header must not put that off.
+func TestAConflictHidesNoRollbackThatALowHeadShows(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	e, rival := v.endpoints[n.A], a1.Parent.Child(emit("other"))
+	e.Tamper(chaintest.Calls(rival.Hash.Hex()), notFound)
+	e.Lag(a1.Parent)
+	v.hears(n.A)
+	n.S.Add(post(rival))
+	v.told("settlement-conflict A1: A1' B0")
+}

@@ -3,6 +3,7 @@ package watch
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,11 @@ import (
 // read, or the chain's nodes have said that they lack it. An error or a timeout says neither.
 
 // conflictsTimeout is how long nodes that are heard may withhold the headers of an unbroken run of posted blocks. The next is then
-// taken on trust, as a conflict's 10 s run "whether or not its blocks can be read". They do not run while the nodes are not heard.
+// taken on trust, as a conflict's 10 s run "whether or not its blocks can be read". They do not run while the nodes are not heard, or are behind.
 const conflictsTimeout = 7 * time.Second
+
+// lowLasts is how long a head stays low before the contract calls that a rollback.
+const lowLasts = 8 * time.Second
 
 // placing is the wait for a posted block's header.
 type placing struct {
@@ -30,6 +34,9 @@ type placing struct {
 	run verdict.Stopwatch
 	// highest is the highest head that a node had at the last look.
 	highest uint64
+	// low times a head that does not rise, and lacked is the number after it. It begins again if the agreed branch gets a newer block than newest.
+	low            verdict.Stopwatch
+	lacked, newest uint64
 }
 
 // unlessMisplaced returns the gate's record, or nil if that must wait for a header, or else the record that a posted block is misplaced.
@@ -42,7 +49,7 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 	} else if s.inquiry != nil && s.inquiry.nodes != s.source.Nodes() {
 		s.endInquiry() // An operator has changed them.
 	}
-	if posted == (api.Block{}) || s.placed {
+	if s.timeLow(c, time.Now()); posted == (api.Block{}) || s.placed {
 		s.run = verdict.Stopwatch{}
 		return record
 	}
@@ -56,7 +63,7 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 	if s.timeRun(c, time.Now()); s.inquiry == nil {
 		s.inquiry = s.inquire(ctx, posted)
 	}
-	header, denied := s.inquiry.header(), s.denied(c, time.Now())
+	header, denied := s.inquiry.header(), s.denied(c, time.Now()) || s.rolledBack(c, time.Now())
 	if misplaced := state.Misplaced(s.index, posted, header.Block(), header.Parent); misplaced != nil {
 		return misplaced
 	}
@@ -129,29 +136,62 @@ func (s *chainSubject) denied(c safety.Chain, now time.Time) bool {
 
 // timeRun counts the time since the last look, if the conflict's clock was running. It begins again while the nodes catch up.
 func (s *chainSubject) timeRun(c safety.Chain, now time.Time) {
-	nodes, highest := s.Nodes(), uint64(0)
-	for _, r := range nodes.Readings {
+	highest := uint64(0)
+	for _, r := range s.Nodes().Readings {
 		highest = max(highest, r.Tip.Number)
 	}
-	reached := nodes.Concur(heardOfLate(now), func(r *verdict.Reading) bool { return caughtUp(c, r) })
 	switch {
-	case !reached && highest > s.highest:
-		s.run = verdict.Stopwatch{}
-	case reached || !s.Silent(now) || staysLow(c, nodes, now):
+	case s.reached(c, now):
 		s.run.Look(now, verdict.MaxLag)
+	case highest > s.highest:
+		s.run = verdict.Stopwatch{}
 	default:
 		s.run.Look(now, 0)
 	}
 	s.highest = highest
 }
 
-// staysLow reports whether the nodes show a low head. That becomes a rollback even if they look frozen, and a conflict must not hide it.
-func staysLow(c safety.Chain, nodes *verdict.Nodes, now time.Time) bool {
+// reached reports whether enough nodes are heard, and have caught up. A reading may be old if that is only because it takes long.
+func (s *chainSubject) reached(c safety.Chain, now time.Time) bool {
+	nodes, reached := s.watched.Load(), 0
+	for k, p := range nodes.pollers {
+		r := nodes.Readings[k]
+		slow := nodes.Heard(r, p.lately(now)) || p.walking.Load() != nil || p.walked.lately(now)
+		if (slow || nodes.Heard(r, heardOfLate(now))) && caughtUp(c, r) {
+			reached++
+		}
+	}
+	return reached >= nodes.Agree
+}
+
+// timeLow counts the time since the last look, if the nodes have not risen, and are below an unposted block that they had shown. They may look frozen.
+func (s *chainSubject) timeLow(c safety.Chain, now time.Time) {
+	nodes := s.Nodes()
 	deciding := verdict.Nodes{Agree: nodes.Agree, Readings: nodes.Readings}
 	if nodes.Sequencer {
 		deciding.Agree, deciding.Readings = 1, nodes.Readings[:1]
 	}
-	return deciding.Concur(heardOfLate(now), func(r *verdict.Reading) bool { return !caughtUp(c, r) && r.Tip.Number >= c.Posted() })
+	var lacked []uint64
+	for _, r := range deciding.Readings {
+		if next := r.Tip.Number + 1; deciding.Heard(r, heardOfLate(now)) && !caughtUp(c, r) && next > c.Posted() && c.ShownBy(r.Node, next) {
+			lacked = append(lacked, next)
+		}
+	}
+	if slices.Sort(lacked); len(lacked) < deciding.Agree {
+		s.low, s.lacked = verdict.Stopwatch{}, 0
+		return
+	}
+	if lacked[deciding.Agree-1] > s.lacked || c.Newest() != s.newest {
+		s.low = verdict.Stopwatch{}
+	}
+	s.lacked, s.newest = lacked[deciding.Agree-1], c.Newest()
+	s.low.Look(now, 2*verdict.MaxLag)
+}
+
+// rolledBack reports whether a low head has become a rollback, which the wait for other nodes must not hide. Its nodes have then caught
+// up by decree. But if the next block is in a batch that waits, they may only be below the settled head.
+func (s *chainSubject) rolledBack(c safety.Chain, now time.Time) bool {
+	return s.low.Total >= lowLasts && !s.reached(c, now) && !c.MayBePosted(c.At(s.lacked).Block)
 }
 
 // inquiry asks each node for one header, again and again, until one serves it.
