@@ -3,6 +3,7 @@ package logindex
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,10 @@ import (
 
 const (
 	fetchTimeout = 10 * time.Second
+	// That doubles, so many times, for a block whose receipts have timed out. Otherwise one that was read once might never be again.
+	maxTimeoutDoublings = 2
+	// slowBlocksKept bounds how many such blocks of a chain are remembered.
+	slowBlocksKept = 256
 	// maxPeerFetches bounds the fetches from peers for each purpose, over all chains.
 	maxPeerFetches = 12
 	// The next place is asked too if a peer has not begun to reply after
@@ -44,7 +49,8 @@ func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id b
 		leavePeers = f.awaitPeers(purpose)
 	}
 	defer leavePeers()
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	timeouts, _ := c.timeouts.Get(id)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout<<min(timeouts, maxTimeoutDoublings))
 	defer cancel()
 	var failures atomic.Int64
 	asking, peersFailed := context.WithCancel(ctx)
@@ -117,7 +123,7 @@ func (f *Filler) fromChain(ctx context.Context, c *chainFiller, purpose string, 
 	if err != nil {
 		return fetched{}, err
 	}
-	logs, err := withinRation(ctx, c, purpose, func() (*ethrpc.Logs, error) { return c.source.Logs(ctx, header) })
+	logs, err := withinRation(ctx, c, purpose, func() (*ethrpc.Logs, error) { return c.logs(ctx, id, header) })
 	if err != nil {
 		return fetched{}, err
 	}
@@ -145,6 +151,16 @@ func withinRation[T any](ctx context.Context, c *chainFiller, purpose string, re
 			return result, err
 		}
 	}
+}
+
+// logs gives the nodes longer after each timeout, as a block's first reading does.
+func (c *chainFiller) logs(ctx context.Context, id blockID, header ethrpc.Header) (*ethrpc.Logs, error) {
+	timeouts, _ := c.timeouts.Get(id)
+	logs, err := c.source.Logs(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: timeouts}), header)
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+		c.timeouts.Add(id, timeouts+1)
+	}
+	return logs, err
 }
 
 func (c *chainFiller) header(ctx context.Context, id blockID) (ethrpc.Header, error) {

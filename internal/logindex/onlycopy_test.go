@@ -122,3 +122,11 @@ func TestAStoppedChainsLastBlocksOutlastABusyChainsWhereThereIsAnArchive(t *test
 		}
 	}
 }
+
+// A peer asks whether it may be made a voter, at a moment when this validator has missed that peer's heartbeats.
+func TestAnIndexThatHearsNoPeerStillLacksWhatItHasNotCopied(t *testing.T) {
+	fresh := startNode(t, t.TempDir(), Options{Unserved: chainAIsDead}, new(fakeChain))
+	if fresh.setFinal(newSample(chainA, 5, 0, 1)); fresh.Copying(chainA) || !fresh.Lacking(chainA) {
+		t.Errorf("copying is %v, and lacking is %v", fresh.Copying(chainA), fresh.Lacking(chainA))
+	}
+}

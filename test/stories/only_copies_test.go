@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -66,9 +67,9 @@ func TestAChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers(t *testin
 func TestAValidatorThatIsStillCopyingIsNotMadeAVoter(t *testing.T) {
 	n := newNetwork(t)
 	v := n.found(1)[0].start()
-	a := grow(n.A, 400)
+	a := grow(n.A, 1000)
 	n.S.Finalize(n.S.Add(post(a...)))
-	v.shows("finalized", a[399])
+	v.shows("finalized", a[999])
 	next := n.configure("validator-1")
 	refusesAll(v.endpoints[n.A])
 	refusesAll(next.endpoints[n.A])
@@ -81,7 +82,18 @@ func TestAValidatorThatIsStillCopyingIsNotMadeAVoter(t *testing.T) {
 	next.stop()
 	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
 	start(v, next)
-	for k := 0; k < len(a); k += 10 {
+	for k := 0; k < len(a); k += 37 {
 		next.says(a[k].Message(0), "valid finalized")
 	}
+}
+
+// The validator has lost its index. A's node thinks about each request for receipts for longer than it is given at first.
+func TestTheIndexFetchesABlockWhoseNodeIsSlowToBegin(t *testing.T) {
+	n, v := alone(t)
+	a := n.finalize(1, hello)
+	v.shows("finalized", a[0])
+	v.stop()
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
+	delay(v.endpoints[n.A], chaintest.Calls("Receipts"), 5500*time.Millisecond)
+	v.start().says(a[0].Message(0), "valid finalized")
 }
