@@ -34,6 +34,9 @@ The logs could still be lost in four ways. The first three were seen with real p
 
 And a reader that had been ready before the chain died could replace a voter while it was still copying. It is now refused, by `members add` too (`TestAnIndexLacksTheLogsOfAChainThatDiesBeforeTheyAreCopied`).
 
+`TestAValidatorThatIsStillCopyingIsNotMadeAVoter` shows the refusal with real processes. A further review found two ways past it, both mended. A validator that had missed its peers' heartbeats said that it lacked nothing
+(`TestAnIndexThatHearsNoPeerStillLacksWhatItHasNotCopied`). And one that learned of more blocks while finality stood still never copied them (`TestBlocksThatAreLearnedOfAfterTheCopyingAreCopiedToo`).
+
 **Cost.** A chain whose nodes are all behind its finalized head delays `/readyz` after a start, as a dead one does. With an archive, a chain that posts nothing can push the others' archived segments off the disk.
 
 **Still not covered.** Nodes that have the finalized head and have pruned older receipts count as serving them. And `/readyz` does not wait for a peer that is down, so a disk must not be replaced just as it returns.

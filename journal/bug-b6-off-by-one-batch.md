@@ -7,7 +7,7 @@
 **Cure.** `watch/place.go` asks every node until one serves the header. The batch is believed without it only on one of two facts.
 
 - Every node that is heard has said that it lacks the block, a second after the batch was seen, and `agree` of them have caught up.
-- Nodes that are heard have withheld it for 7 s. That time stops while they are not heard, and begins again while they catch up. A run of misplaced batches shares it.
+- Nodes that are heard have withheld it for 7 s. That time stops while too few are heard and have caught up, and begins again while they catch up. A run of misplaced batches shares it.
 
 The second is a timer that leads to a notice. The promises demand it: a conflict's "10 s run from when it is on settlement, whether or not its blocks can be read".
 It can still displace sound blocks, but only if every node that has the header withholds it for 7 s while it answers for its head, or if no node has it any more. The chain could undo the same blocks with a sound rival.
@@ -20,7 +20,13 @@ unless it has the header.
 
 ## What an independent review found
 
-Nothing new. It staged the case that is given above: a chain with no block time, whose only node comes back empty and stays so. An off-by-one batch displaced a sound block after 7.2 s.
+A chain has no block time, and its only node comes back empty and stays so. An off-by-one batch displaced a sound block after 7.2 s, as that time ran while the node was heard.
+But a node that is behind is not healthy, and the conflict's clock then stands still. So does the 7 s now (`TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeStaysEmpty`).
+
+A head that stays low for 8 s is a rollback whatever the truth, unless a waiting batch has its next block. Its nodes then count as caught up, and the batch is believed (`TestAConflictHidesNoRollbackThatALowHeadShows`).
+If that batch is off by one, and no node has its header, it displaces the blocks under the low head too.
+
+**Cost.** A true conflict is not reported while its chain's nodes stay below the settled head and lack its header. Its blocks get retry meanwhile.
 
 ## Tests that were replaced
 

@@ -10,7 +10,18 @@ Each slice of a reply now pays for its own few hundred bytes too.
 **Tests.** `TestReceiptsAreNotCutShortForTheirLength` shows that the reply is not cut. Whole blocks of 4.4 GB were read once by hand, on a busy machine: 2,200 receipts in 16 s, and 11 receipts, through a file, in 31 s.
 
 **Cost.** A node that sends a reply without end is cut off by the timeout, and no longer after 4 GB. The other nodes are asked meanwhile, as before, and the first good reply ends it.
-Where a block needs a file, such a node can take half of the free disk for that long.
+Where a block needs a file, such a node can take a quarter of the free disk for that long.
+
+## What an independent review found
+
+The bound did guard two things. Any node can have its reply put in a file, by making it too long for memory.
+
+| How | Cure | Test |
+|---|---|---|
+| Decoding copied a long name, number, bloom or error message out of the file, with no loan. One node could so run a validator out of memory. | The longest such token is paid for first (`copied.go`). | `TestNoPartOfASpooledReplyIsCopiedIntoMemoryUnpaid` |
+| One node could hold all the room for files, and keep out the other nodes' replies, other chains' and settlement's. | One reply gets a quarter of the free disk, one chain a third, and all together half. | `TestRepliesWithoutEndLeaveRoomOnTheDiskForOthers` |
+
+**Cost.** The largest reply that can be read through a file is half of what it was, and it is scanned once more. Two chains together can still take all the room.
 
 ## What stays open
 

@@ -34,6 +34,9 @@ To keep every waiting message on disk would move the bound much further, and is 
 A forgery was never proven if its block, or its source, took the node over 5 s to begin to serve, as a huge one may. A first reading waits longer after each failure, and a second did not.
 It now does (`TestAForgeryFallsThoughItsSourceIsSlowToBeReadAgain`). With such a node the notice still takes over 10 s. The full queue was only read.
 
+The log index's own fetch had the same flaw, so logs that no validator held got retry for ever. It too now waits longer (`TestTheIndexFetchesABlockWhoseNodeIsSlowToBegin`).
+Such a fetch may last 40 s and not 10, and the peers are not asked for that block again meanwhile.
+
 ## Tests that were replaced
 
 `TestALongReceiptIsHeldOnceAndOneThatCanNeverFitIsOversize` pinned the bug. As `…IsSpooled` it demands the right hashes, and that the block is still oversize with one log too many, or with no memory for its hashes.

@@ -80,9 +80,10 @@ func (f *Filler) keepCopying(c *chainFiller) {
 
 // copyWalk goes through the blocks that are not yet final, and then down through the final ones that are below end, as far as lowest.
 type copyWalk struct {
-	underWay    bool
-	unfinalized []api.Block
-	lowest, end uint64
+	underWay bool
+	// unfinalized is what is left of listed. A validator that was behind may learn of more while finality stands still.
+	listed, unfinalized []api.Block
+	lowest, end         uint64
 	// next has no hash if the block above it was not to be had. missed counts such blocks in a row.
 	next   api.Block
 	missed int
@@ -97,13 +98,14 @@ func (f *Filler) beginWalk(c *chainFiller, w *copyWalk) bool {
 	if w.overlooked(f.peers()) {
 		*w = copyWalk{}
 	}
-	if !started || final.Number < w.end && (c.holdsAll.Load() || len(f.peers()) == 0) {
+	var listed []api.Block
+	if f.index.unfinalized != nil {
+		listed = f.index.unfinalized(c.id)
+	}
+	if !started || final.Number < w.end && slices.Equal(listed, w.listed) && (c.holdsAll.Load() || len(f.peers()) == 0) {
 		return false
 	}
-	if f.index.unfinalized != nil {
-		w.unfinalized = f.index.unfinalized(c.id)
-	}
-	if len(w.unfinalized) > 0 {
+	if w.listed, w.unfinalized = listed, listed; len(w.unfinalized) > 0 {
 		final = w.unfinalized[0] // The filler may have yet to be told of it.
 	}
 	w.underWay, w.next, w.missed, w.lowest, w.end = true, final, 0, w.end, final.Number+1

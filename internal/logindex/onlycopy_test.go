@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
 )
@@ -129,4 +130,23 @@ func TestAnIndexThatHearsNoPeerStillLacksWhatItHasNotCopied(t *testing.T) {
 	if fresh.setFinal(newSample(chainA, 5, 0, 1)); fresh.Copying(chainA) || !fresh.Lacking(chainA) {
 		t.Errorf("copying is %v, and lacking is %v", fresh.Copying(chainA), fresh.Lacking(chainA))
 	}
+}
+
+// This validator was cut off while the chain made its last blocks, and finality has stalled.
+func TestBlocksThatAreLearnedOfAfterTheCopyingAreCopiedToo(t *testing.T) {
+	blocks := run(chainA, 0, 5, 1)
+	full := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	var all []api.Block
+	for _, s := range blocks {
+		s.put(full.index)
+		all = append(all, s.header().Block())
+	}
+	var known atomic.Int64
+	known.Store(2)
+	unfinalized := func(message.ChainID) []api.Block { return all[:known.Load()] }
+	fresh := startNode(t, t.TempDir(), Options{Unserved: chainAIsDead, Unfinalized: unfinalized}, new(fakeChain), full.addr)
+	fresh.setFinal(blocks[0])
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Lacking(chainA) })
+	known.Store(5)
+	eventually.Holds(t, "the last block is copied", func() bool { return blocks[4].in(fresh.index) })
 }
