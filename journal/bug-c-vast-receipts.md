@@ -21,6 +21,8 @@ The bound did guard two things. Any node can have its reply put in a file, by ma
 | Decoding copied a long name, number, bloom or error message out of the file, with no loan. One node could so run a validator out of memory. | The longest such token is paid for first (`copied.go`). | `TestNoPartOfASpooledReplyIsCopiedIntoMemoryUnpaid` |
 | One node could hold all the room for files, and keep out the other nodes' replies, other chains' and settlement's. | One reply gets a quarter of the free disk, one chain a third, and all together half. | `TestRepliesWithoutEndLeaveRoomOnTheDiskForOthers` |
 
+`TestMemoryIsBoundedWhateverANodeSends` also failed now and then under the race detector, on ten busy cores, as each slice's buffer grew by doubling. It is now made at its size.
+
 **Cost.** The largest reply that can be read through a file is half of what it was, and it is scanned once more. Two chains together can still take all the room.
 
 ## What stays open

@@ -25,7 +25,8 @@ const (
 	minReceiptBytes = 256
 )
 
-var sliceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// A buffer has room for the receipt that fills it. One that grew by doubling would be twice the size, and leave as much again in garbage.
+var sliceBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, sliceBytes+sliceBytes/8)) }}
 
 // slicer cuts a stream of receipts into slices, and digests each as bulk work. It blocks
 // the stream while no worker is free, and fails it once a limit is passed.
