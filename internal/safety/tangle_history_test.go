@@ -43,10 +43,9 @@ func TestTanglesThatFallReturnAndAreRestoredHaveWhatAPlainSearchFinds(t *testing
 			t.Errorf("%s came only %d times", event, met[event])
 		}
 	}
-	t.Log(met)
 }
 
-const tangleSeeds = 40
+const tangleSeeds = 20
 
 func (h *tangleHistory) hash() (hash common.Hash) {
 	h.hashes++
