@@ -166,9 +166,8 @@ func (m *model) checkNotice(before *safety.State, n api.Notice, record safety.Re
 func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety.Record) {
 	first, last, on := *fall.FirstReplaced, *fall.LastReplaced, *fall.RebuildOn
 	_, sentBack := record.(*safety.SendBack)
-	conflicts := func(t moment) bool {
-		return t.settlement.settled.replaces(first) && t.settlement.settled.holds(on) && (!sentBack || !t.published.holds(on))
-	}
+	displaced := func(t moment) bool { return t.settlement.settled.replaces(first) && t.settlement.settled.holds(on) }
+	conflicts := func(t moment) bool { return displaced(t) && (!sentBack || !t.published.holds(on)) }
 	switch {
 	case slices.ContainsFunc(m.recent(first, last, on), conflicts):
 		m.reached[map[bool]string{true: "sent back", false: "displaced by a batch"}[sentBack]]++
@@ -202,6 +201,8 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	c, source := m.consumers[r.Chain-1], before.Chain(0)
 	wrong := c.wrong != nil && m.clock-*c.wrong <= cascadeTime+MaxLag
 	switch n := c.claim.BlockNumber; {
+	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].froze(n, p.judged):
+		m.meet(bugFrozenSource)
 	case !wrong:
 		m.fail("false refutation of %v, with %s lost", c, short(r.Lost))
 	case n <= source.Posted():
