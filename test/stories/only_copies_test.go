@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -60,4 +61,39 @@ func TestAChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers(t *testin
 	refusesAll(v.endpoints[n.A])
 	v.start().retires(n.A)
 	v.shows("cross-unsafe", n.B.Move(n.B.Head().ChildAt(a[19].Time, consume(a[10].Message(0)))))
+}
+
+// The voter that has A's only logs may be removed in a second step, so even one that replaces nobody must have them first.
+func TestAValidatorThatIsStillCopyingIsNotMadeAVoter(t *testing.T) {
+	n := newNetwork(t)
+	v := n.found(1)[0].start()
+	a := grow(n.A, 1000)
+	n.S.Finalize(n.S.Add(post(a...)))
+	v.shows("finalized", a[999])
+	next := n.configure("validator-1")
+	refusesAll(v.endpoints[n.A])
+	refusesAll(next.endpoints[n.A])
+	v.retires(n.A)
+	next.launch()
+	waitFor(t, "it to vote", func() bool {
+		return v.admin.Call(t.Context(), nil, "admin_addVoter", api.VoterRequest{Name: next.config.Name}) == nil
+	})
+	v.stop()
+	next.stop()
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
+	start(v, next)
+	for k := 0; k < len(a); k += 37 {
+		next.says(a[k].Message(0), "valid finalized")
+	}
+}
+
+// The validator has lost its index. A's node thinks about each request for receipts for longer than it is given at first.
+func TestTheIndexFetchesABlockWhoseNodeIsSlowToBegin(t *testing.T) {
+	n, v := alone(t)
+	a := n.finalize(1, hello)
+	v.shows("finalized", a[0])
+	v.stop()
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
+	delay(v.endpoints[n.A], chaintest.Calls("Receipts"), 5500*time.Millisecond)
+	v.start().says(a[0].Message(0), "valid finalized")
 }
