@@ -58,7 +58,8 @@ type savedChain struct {
 	Rewinds      []Rewind
 	Unread       []api.Block
 	Voided       []common.Hash
-	Waiting      []Rewind `rlp:"optional"`
+	Waiting      []Rewind   `rlp:"optional"`
+	Reprieves    []reprieve `rlp:"optional"`
 }
 
 type savedNotice struct {
@@ -123,6 +124,7 @@ func (n savedNotice) restore() api.Notice {
 func (c *chain) save() savedChain {
 	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread), Voided: c.voided}
 	saved.Waiting = append([]Rewind(nil), c.waiting...) // nil, and so left out, if there is none
+	saved.Reprieves = c.reprieves
 	for _, b := range entries(c.gone) {
 		saved.Gone = append(saved.Gone, b)
 	}
@@ -182,7 +184,7 @@ func (saved savedChain) restore(spec ChainSpec) chain {
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
 	c.rewinds, c.unread, c.voided = saved.Rewinds, immutable.NewList(saved.Unread...), saved.Voided
-	c.waiting = saved.Waiting
+	c.waiting, c.reprieves = saved.Waiting, saved.Reprieves
 	for _, b := range saved.Gone {
 		c.remember(b)
 	}

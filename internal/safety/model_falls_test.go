@@ -128,7 +128,7 @@ func (m *model) inherit() { m.cause, m.late = m.nextHeard(), true }
 // finish draws the consequences of an event.
 func (m *model) finish() {
 	m.settle()
-	for m.noteLostSources(); m.relink(); m.noteLostSources() {
+	for m.noteLostSources(); m.endReprieve() || m.relink(); m.noteLostSources() {
 		m.settle()
 	}
 	for m.upholdAnAbandon() {

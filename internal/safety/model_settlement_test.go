@@ -167,7 +167,7 @@ func (m *model) takeNext(chain int) bool {
 	case b == nil:
 		return false
 	case m.doomed(b):
-		m.of(b).seen, m.of(b).invalid, m.of(b).reported = true, true, false
+		m.skipAsInvalid(b)
 	case b.number <= min(m.liveHead(chain).number, m.known(chain).number):
 		return false
 	default:

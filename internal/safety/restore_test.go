@@ -12,7 +12,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // TestARestoredClusterFinalizesWhatWasFinalized takes a random history, has every chain obey its notices, and goes back
@@ -357,9 +356,6 @@ func TestASkippedChainWithALongBacklogIsFollowedWhenItReturns(t *testing.T) {
 
 // A1 is rolled back, and then its source is. Its batch is skipped with no notice, as A does not show it. A then goes back to it.
 func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *testing.T) {
-	if known.Bug(t, "A-silent-invalid", `A1 was finalized, and is invalid`) {
-		return
-	}
 	s := newScript(t, 2)
 	s.define([]string{"A1", "B1.0"})
 	s.run("backup", "see B1 A1", "head A0", "head B0", "post A1")

@@ -12,7 +12,7 @@
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
-//	relink.go, redigest.go              what a restored cluster still believes of its backup
+//	relink.go, redigest.go, reprieve.go what a restored cluster still believes of its backup
 //	restarted.go                        numbers that are never used twice
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
@@ -136,7 +136,7 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 // finish draws the consequences of what a record has changed.
 func (t *step) finish() {
 	t.settle()
-	for t.noteLostSources(); t.relink(); t.noteLostSources() {
+	for t.noteLostSources(); t.endReprieve() || t.relink(); t.noteLostSources() {
 		t.settle()
 	}
 	t.upholdAbandons()
