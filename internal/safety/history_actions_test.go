@@ -214,6 +214,23 @@ func (h *history) leaveAndReturn() {
 	h.show(h.newBlock(tip))
 }
 
+// postWhatFellAfterItsRollback has a chain drop a consumer, another then drop its source, and both post them all the same.
+func (h *history) postWhatFellAfterItsRollback() {
+	source := h.build(0, h.tips[0], max(h.tips[0].time, h.tips[1].time)+1)
+	consumer := h.build(1, h.tips[1], source.time)
+	source.logs, consumer.logs = []*consumed{nil}, []*consumed{{from: source}}
+	h.show(source)
+	h.show(consumer)
+	h.catchUp()
+	h.show(consumer.parent)
+	h.show(source.parent)
+	h.settlement = h.build(settlementChain, h.settlement, 0)
+	h.addBatch(consumer)
+	h.showSettlement()
+	h.settlement = h.build(settlementChain, h.settlement, 0)
+	h.addBatch(source)
+}
+
 // emitAgain has a chain replace its head with a block that has the same logs.
 func (h *history) emitAgain() {
 	if tip := h.tips[h.anyChain()]; tip.parent != nil {

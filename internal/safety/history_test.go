@@ -121,6 +121,7 @@ func (h *history) run(t *rapid.T) {
 		{3, h.ask}, {1, h.sendInvalidRecord}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
 		{5, h.resolve}, {1, h.postRing}, {1, h.postMisplaced}, {2, h.declare}, {1, h.void}, {2, h.operate}, {1, h.jumpToAConclusion},
 		{2, h.leaveAndReturn}, {1, h.emitAgain}, {1, h.runSmoothly}, {1, h.abandonAndLoseBatch},
+		{1, h.postWhatFellAfterItsRollback},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}

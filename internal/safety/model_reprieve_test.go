@@ -27,9 +27,8 @@ func (m *model) endReprieve() bool {
 		for c := &m.chains[i]; len(c.reprieved) > 0 && !m.stale && !m.taken(i).unread; {
 			b := c.reprieved[0]
 			c.reprieved = c.reprieved[1:]
-			final, _ := m.postings(i, m.finalized)
 			switch {
-			case b.number <= m.final(i) || m.of(b).invalid || slices.ContainsFunc(final, func(p posting) bool { return slices.Contains(p.blocks, b) }):
+			case b.number <= m.final(i) || m.of(b).invalid || m.inUnspentFinalBatch(b):
 				continue
 			case m.of(b).canonical:
 				m.announce()
@@ -42,4 +41,15 @@ func (m *model) endReprieve() bool {
 		}
 	}
 	return false
+}
+
+// inUnspentFinalBatch reports whether a block is in a final batch, from the one on that has the finalized head's child.
+func (m *model) inUnspentFinalBatch(b *block) bool {
+	t, final := m.take(b.chain, m.finalized), m.final(b.chain)
+	if t.head.number == final && t.next == nil {
+		return false
+	}
+	low := slices.DeleteFunc(t.counted, func(p posting) bool { return p.blocks[0].number > final+1 })
+	postings, _ := m.postings(b.chain, m.finalized)
+	return m.anyHas(postings, low[len(low)-1], b)
 }

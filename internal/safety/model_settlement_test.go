@@ -58,7 +58,9 @@ func (m *model) take(chain int, branch *block) (t taking) {
 				break
 			}
 			if !m.live(b) {
-				t.next = b
+				if t.next = b; chain < len(m.before) && t.whole.number < m.final(chain) {
+					t.whole = m.before[chain][api.Finalized] // It was read to its end before a restore reprieved that block.
+				}
 				return t
 			}
 			t.head = b
@@ -77,8 +79,12 @@ func (m *model) mayBePosted(b *block) bool {
 		return t.unread
 	}
 	postings, _ := m.postings(b.chain, m.settlement)
-	stopped := t.counted[len(t.counted)-1]
-	for _, p := range postings[slices.IndexFunc(postings, func(p posting) bool { return p.in == stopped.in && p.index == stopped.index }):] {
+	return m.anyHas(postings, t.counted[len(t.counted)-1], b)
+}
+
+// anyHas reports whether some batches, from one of them on, have a block.
+func (m *model) anyHas(postings []posting, from posting, b *block) bool {
+	for _, p := range postings[slices.IndexFunc(postings, func(p posting) bool { return p.in == from.in && p.index == from.index }):] {
 		for _, posted := range p.blocks {
 			if posted.misplaced && m.of(p.in).misplaced&(1<<p.index) != 0 {
 				break

@@ -78,9 +78,12 @@ func (t *step) endReprieve() bool {
 	return false
 }
 
-// mayHavePostedBy reports whether a batch may have a block, in settlement's blocks up to a number.
+// mayHavePostedBy reports whether a batch that is not spent may have a block, in settlement's blocks up to a number.
 func (c *chain) mayHavePostedBy(b api.Block, settlementNumber uint64) bool {
-	return slices.ContainsFunc(listed(c.batches)[:c.batchesBy(settlementNumber)], func(batch *postedBatch) bool {
-		return batch.Shed || batch.above(b).First != batch.First
-	})
+	for k, end := c.batchOf(c.final()+1), c.batchesBy(settlementNumber); k < end; k++ {
+		if batch := c.batches.Get(k); batch.Shed || batch.above(b).First != batch.First {
+			return true
+		}
+	}
+	return false
 }

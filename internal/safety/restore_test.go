@@ -27,7 +27,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
 		"the backup is older than a restore", "the log was lost while catching up",
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
-		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe",
+		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe", "a block is reprieved",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -185,6 +185,7 @@ func (h *history) countRestore(from backup, l *learner) {
 	h.count("the backup's settlement is gone", !h.settlement.extends(from.model.settlement))
 	for i, c := range from.model.chains {
 		final := h.model.before[i][api.Finalized]
+		h.count("a block is reprieved", slices.ContainsFunc(c.skipped, func(b *block) bool { return from.model.of(b).invalid && !l.model.of(b).invalid }))
 		h.count("the backup has an abandon", c.abandoned != nil)
 		h.count("finalized again", final.number > from.model.final(i))
 		h.count("finalized a replacement", slices.ContainsFunc(h.blocks, func(b *block) bool {
