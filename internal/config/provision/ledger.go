@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -40,6 +41,8 @@ type ledger struct {
 	// ways has one for the first batch, and one for each that begins lower than all before it. See [poster.replay].
 	ways []way
 	left []Left
+	// unfound, unless nil, is why its last trusted batch could not be looked for.
+	unfound error
 }
 
 type way struct {
@@ -60,6 +63,8 @@ func (all candidates) checkHistory(ctx context.Context, settlement *settlementRe
 	first := trusted + 1
 	if trusted == 0 {
 		first, err = all.firstBlockToRead(ctx, settlement)
+	} else {
+		err = takeLastTrusted(ctx, settlement, trusted, slices.Collect(maps.Values(ledgers)))
 	}
 	if err == nil {
 		err = settlement.readForward(ctx, first, take)
@@ -81,17 +86,23 @@ func (all candidates) checkHistory(ctx context.Context, settlement *settlementRe
 func (all candidates) firstBlockToRead(ctx context.Context, settlement *settlementReader) (uint64, error) {
 	began := uint64(AnyTime)
 	err := all.each(func(c *candidate) error {
-		genesis, err := c.AgreedAt(ctx, 0)
-		if errors.Is(err, ethrpc.ErrNotFound) || c.anchor.Number > 0 && c.anchor.Time > settlement.final.Time+maxLeadSeconds {
-			genesis.Time, err = 0, nil // Nothing shows when it began, by settlement's clock.
-		}
-		began = min(began, genesis.Time)
+		earliest, err := c.earliestPosting(ctx)
+		began = min(began, earliest)
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	return settlement.firstAt(ctx, began-min(began, maxLeadSeconds))
+	return settlement.firstAt(ctx, began)
+}
+
+// earliestPosting returns a time before which the chain cannot have posted.
+func (c *candidate) earliestPosting(ctx context.Context) (uint64, error) {
+	genesis, err := c.AgreedAt(ctx, 0)
+	if errors.Is(err, ethrpc.ErrNotFound) || c.anchor.Number > 0 && c.anchor.Time > c.settlement.final.Time+maxLeadSeconds {
+		return 0, nil // Nothing shows when it began, by settlement's clock.
+	}
+	return genesis.Time - min(genesis.Time, maxLeadSeconds), err
 }
 
 func (l *ledger) takeAll(ctx context.Context, newestFirst []posted) error {
@@ -99,19 +110,26 @@ func (l *ledger) takeAll(ctx context.Context, newestFirst []posted) error {
 		if b.in <= l.trusted {
 			continue
 		}
-		if err := l.begin(ctx, b); err != nil {
-			return err
+		if l.unfound != nil && len(l.ways) == 0 && b.First > 1 {
+			return fmt.Errorf("nothing shows that the blocks below %d were posted before its batch in settlement block %d: %w\n"+
+				"If you know that they were, give a --trust-through that includes that batch", b.First, b.in, l.unfound)
 		}
-		for k := range l.ways {
-			if err := l.extend(ctx, &l.ways[k], b); err != nil {
-				return err
-			}
+		if err := l.take(ctx, b); err != nil {
+			return err
 		}
 	}
 	if len(l.shown) > maxShown {
 		clear(l.shown)
 	}
 	return nil
+}
+
+func (l *ledger) take(ctx context.Context, b posted) error {
+	err := l.begin(ctx, b)
+	for k := 0; k < len(l.ways) && err == nil; k++ {
+		err = l.extend(ctx, &l.ways[k], b)
+	}
+	return err
 }
 
 // begin adds a way if a batch may be the first that counts.

@@ -120,5 +120,44 @@ func TestOnlyAnOperatorCanVouchForWhatSettlementsNodesHaveDropped(t *testing.T) 
 	h.trusted = h.settlement.Head().Number + 1
 	h.refuses("cannot be trusted")
 	h.trusted = dropped.Number
+	h.refuses("nothing shows that the blocks below 4 were posted")
+	h.trusted = h.settlement.Head().Number - 1
 	h.want([2]int{9, 20}, [2]int{9, 20})
+}
+
+// What the operator vouches for is true. The fault comes afterwards, with the chain's next batch or with its nodes' finalized tag.
+func TestWhatFollowsTheTrustedBatchesMustExtendThem(t *testing.T) {
+	t.Parallel()
+	for name, afterwards := range map[string]func(h *history) (judge func()){
+		"a gap": func(h *history) func() {
+			h.post(0, 6, 9)
+			return func() { h.refuses("post its blocks from 4 on") }
+		},
+		"a finalized tag": func(h *history) func() {
+			h.blocks[0][0].Chain.Finalize(h.blocks[0][9])
+			return func() { h.refuses("post its blocks from 4 on") }
+		},
+		"a rival": func(h *history) func() {
+			left := h.leave(2)
+			h.post(0, 2, 9)
+			return func() { h.asksAbout(left) }
+		},
+		"the next batch": func(h *history) func() {
+			h.post(0, 4, 9)
+			return func() { h.want([2]int{9, 20}, [2]int{9, 20}) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, 20)
+			h.post(0, 1, 3)
+			h.idle(2 * blocksPerStep)
+			h.trusted = h.settlement.Head().Number
+			h.outOfTheSearch()
+			judge := afterwards(h)
+			h.post(1, 1, 20)
+			h.finalize()
+			judge()
+		})
+	}
 }
