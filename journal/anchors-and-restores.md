@@ -59,7 +59,7 @@ The price is that those blocks are fetched and digested again, which has not bee
 [Cross-safe digests are now kept](bug-a21-dead-chain-after-a-restore.md).
 A consumer whose log did not reappear still falls, as a late one.
 
-What a backup holds invalid stays so. A chain that returns to such a block, which a notice has named, has not obeyed. That includes a block that the notice only rolled back, and that was skipped when it was posted later.
+What a backup holds invalid stays so. A chain that returns to such a block, which a notice has named, has not obeyed. A block that a notice only rolled back, and that was skipped when it was posted later, [is reprieved](bug-a-silent-invalid.md).
 
 A second pair of worlds remains. A chain has posted `A1`, and now shows a rival. Either `A1` fell with a source that has since returned, or it was finalized and the chain has left it. Settlement and the nodes show the same in both, so only
 the operator can say, and `--yes` says the first. Where another chain still shows a posted consumer of `A1`, the command could warn. That needs a digester, and is not built.

@@ -1,15 +1,27 @@
-# A-silent-invalid: a backup holds invalid, with no notice, what another restore has finalized (open)
+# A-silent-invalid: a backup held invalid, with no notice, what another restore had finalized
 
-**How it shows.** The property of restores found it, once in about 17,000 histories. A1 has consumed from B1. A1 is rolled back, and then B1 is. A posts A1, which is invalid, as its source has fallen.
+**How it showed.** The property of restores found it, once in about 17,000 histories. A1 has consumed from B1. A1 is rolled back, and then B1 is. A posts A1, which is invalid, as its source has fallen.
 A does not show it, so it is skipped with no notice, and backup K is taken. Both chains then go back to their blocks. An older backup is restored, which never knew of the fall, and finalizes both.
-That log is lost too, and K is restored. A1 is invalid, and A's finalized head is below it.
+That log is lost too, and K is restored. A1 was invalid, and A's finalized head was below it.
 
-**Cause.** [What a backup holds invalid stays so](anchors-and-restores.md#several-restores), because a chain that returns to such a block has disobeyed a notice. But here no notice called A1 invalid, and a chain may go back to a posted block.
+**Cause.** [What a backup holds invalid stays so](anchors-and-restores.md#several-restores), because a chain that returns to such a block has disobeyed a notice. But here no notice called A1 invalid.
+Its fate rested only on a link of the backup, and those are not facts.
 
-**Cures that were considered.** None was built.
+**Cure.** A restore *reprieves* such a block (`safety/reprieve.go`): it is only rolled back, and its batch is taken again. The core keeps that batch until another block is final at that height.
+If the chain has left the block, the operator voids it, like any posted block that fell. Once the chain's batches have been read, a reprieved block that is in no final batch is invalid again.
 
-- Forget that fate in a restore. The core has already dropped A1's batch as spent, and does not know from where to read settlement again. A would still have a lower finalized head.
-- Have `restore` stop if a chain's nodes show such a block. That does nothing for a chain that is skipped.
-- Give a notice whenever a posted block is skipped as invalid. A chain that goes back has then disobeyed. This is the one to try. It changes which notices there are, so the core's model and every judge must learn it.
+The other cure was a notice for each posted block that is skipped. It would only have put this case outside the promise, and a chain would be told to leave a block that it is not on.
 
-**Test.** `TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized`, expected to fail. `TestARestoredClusterFinalizesWhatWasFinalized` draws 200 histories, so it may meet this bug in about one run of a hundred.
+**Tests.** `TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized`, and the scripts `restores/reprieved-block-*`. The core's histories now draw such a block often, and the property of restores fails unless one is reprieved.
+
+**Cost.**
+
+- A checkpoint's chains have one more optional field.
+- If the block's batch is final and its chain has gone back to it, it stands, even if no other restore has finalized it. The two worlds are those of [B13-restore](bug-b13-restore.md#what-stays-open), under which that is listed.
+- The operator has one more block to void. If the chain has posted a rival, that is not cross-safe until then, and its digest is [set aside](bug-a21-dead-chain-after-a-restore.md).
+
+**Not covered.** A backup from before this cure may have dropped the batch. So may a chain's backlog, if the block is not the first of its batch and the chain has since posted 8,192 hashes that settle nothing.
+
+## Tests that were replaced
+
+The core's model kept such a block invalid through a restore. It now has the same rule, in `model_reprieve_test.go`, and must still agree exactly.

@@ -21,5 +21,10 @@ To judge A2 again would not help: a void needs no cause, and the nodes need not 
 **Cost.** Without `--trust-through`, both commands read the receipts of every settlement block since the chains began, and every header of each chain that has posted. A year of Ethereum is 2.6 million blocks, so expect hours; it has not been timed.
 A chain that has had cascades among its posted blocks needs a yes. No format changes.
 
-**What is still trusted.** A chain's first batch ever, whatever block it begins at. The `finalized` tag of a chain that has never posted. The hashes in a batch, where the chain's nodes have dropped those headers.
+**What an independent review found.** With `--trust-through`, a chain's first batch after that block was believed. So a gap, a rival of a vouched block, or a false `finalized` tag was anchored, though the operator's word was true.
+Each ledger now begins with its chain's last trusted batch (`provision/trusted.go`). If settlement's nodes have dropped that, the command stops until the operator vouches for the next one too.
+`TestWhatFollowsTheTrustedBatchesMustExtendThem` shows it. `TestOnlyAnOperatorCanVouchForWhatSettlementsNodesHaveDropped` now wants that refusal, where it wanted anchors.
+For a chain that has never posted, the search goes back to its genesis, or as far as the nodes serve.
+
+**What is still trusted.** A chain's first batch ever, whatever block it begins at. The `finalized` tag of a chain that has never posted, or whose batches are all trusted and dropped by settlement's nodes. The hashes in a batch, where the chain's nodes have dropped those headers.
 And that a chain posted nothing more than a day before its own genesis.

@@ -24,7 +24,14 @@ K, settlement and the chains are the same in both, and no chain got a notice. So
 `TestASecondRestoreUndoesNothingThatTheFirstFinalized` is the second.
 
 Three narrower cases are spared too, though a cure may exist. The consumer is in a final batch, and its source's batches are not all taken yet. Or it drew on no higher source block than a spared ancestor did.
-Or the backup holds it rolled back, and it returns.
+Or the backup holds it rolled back, or [skipped with no notice](bug-a-silent-invalid.md), and it returns.
+
+## What an independent review found
+
+A finalized block could fall. Its source's chain had posted a block whose header did not fit its place, and then the real ones. Until that header was read the real batch was ignored, so the source seemed never to have been final.
+A link now counts again only if the headers in its source's final batches have been read, or the consumer is in no final batch. Test: the script `restores/misplaced-batch-hides-a-final-source`.
+
+The cure also believes what `agree` of settlement's nodes call final. If they show its new blocks but an old finalized one, a block that was final may be taken for one that was not.
 
 ## Tests that were replaced
 

@@ -31,7 +31,8 @@ func (m *model) noteLostSources() {
 func (m *model) relink() bool {
 	neverFinal := func(b *block) bool {
 		behind := m.chains[b.chain].behind
-		return b.number > m.final(b.chain) && !m.mayHavePostedMore(b.chain) && (!behind || b.number > m.postedForGood(b.chain).number)
+		posted := m.postedForGood(b.chain)
+		return b.number > m.final(b.chain) && !m.mayHavePostedMore(b.chain) && (!behind || b.number > posted.number && m.of(posted).read)
 	}
 	for i := range m.chains {
 		for _, b := range m.liveHead(i).path() {

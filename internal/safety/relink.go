@@ -71,9 +71,11 @@ func (t *step) relink() (fell bool) {
 }
 
 // wasNeverFinal reports whether no lost log can have finalized any block at a link's height, nor therefore its consumer.
+// A posted block whose header is unread may prove misplaced, and batches that were ignored for it would then count.
 func (s *State) wasNeverFinal(l Link) bool {
 	source := &s.chains[l.Chain]
-	return l.Block.Number > source.final() && !s.mayHaveBeenFinal(source, l.Block.Number)
+	unread := source.Behind && source.postedBy(s.settlement.finalized().Number) > source.known()
+	return l.Block.Number > source.final() && !unread && !s.mayHaveBeenFinal(source, l.Block.Number)
 }
 
 func (s *State) reachOf(links []Link) []uint64 {
