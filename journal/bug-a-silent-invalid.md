@@ -22,6 +22,14 @@ The other cure was a notice for each posted block that is skipped. It would only
 
 **Not covered.** A backup from before this cure may have dropped the batch. So may a chain's backlog, if the block is not the first of its batch and the chain has since posted 8,192 hashes that settle nothing.
 
+## What stays open: A-reprieve-waits
+
+The cure has made one new wait. If the backup holds a rival of the reprieved block, its batch is in conflict, and a dead chain cannot resolve that. The batch's lower blocks, and later batches, were cross-safe in the backup, and are not finalized
+until the nodes return or an operator voids the block. Nothing wrong is said meanwhile. Splitting the batch at that block would free the lower ones, and is not built.
+`TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock` is expected to fail.
+
 ## Tests that were replaced
 
 The core's model kept such a block invalid through a restore. It now has the same rule, in `model_reprieve_test.go`, and must still agree exactly.
+
+The property of restores wanted all that was cross-safe to be finalized without a dead chain's nodes. Of a block whose batch stops at a reprieved one, or follows such a batch, it now wants that only once its chain's batches could all be taken. That is the open bug.

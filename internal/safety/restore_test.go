@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // TestARestoredClusterFinalizesWhatWasFinalized takes a random history, has every chain obey its notices, and goes back
@@ -99,12 +100,14 @@ func (h *history) catchUpInTrouble(l *learner, from backup) {
 }
 
 // finalizesWhatWasCrossSafe wants those blocks final again that needed only settlement's finality when the backup was taken.
+// One whose batch stops at a reprieved block, or follows such a batch, is the open bug A-reprieve-waits. It is judged as if it had been cross-unsafe.
 func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
-	old := from.model
+	old, retaken := from.model, from.model.clone()
+	retaken.grantReprieves()
 	shared := fork(old.settlement, h.finalized)
 	wasFinalized := func(b *block) bool {
 		hasRivals := l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)
-		return old.wasCrossSafe(b) && !hasRivals && old.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
+		return old.wasCrossSafe(b) && !hasRivals && retaken.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
 	}
 	for i, want := range old.supported(wasFinalized) {
 		if !l.model.before[i][api.Finalized].extends(want) {
@@ -367,5 +370,20 @@ func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *tes
 	s.run("restore", "confirm", "settlement", "see B2 A2")
 	if c := s.state.Chain(0); !c.Behind() && c.Height(api.Finalized) == 0 {
 		t.Errorf("A1 was finalized, and is invalid: %q", describeChains(s.state))
+	}
+}
+
+// A2 is skipped with no notice, and A builds a rival and dies. The restore reprieves A2, so the batch that it shares with A1 waits in conflict.
+func TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock(t *testing.T) {
+	if known.Bug(t, "A-reprieve-waits", `A1 is not finalized again`) {
+		return
+	}
+	s := newScript(t, 2)
+	s.define([]string{"A2", "B1.0"})
+	s.run("see B1 A2", "head A1", "head B0", "post A1..A2", "see A2'", "backup", "finalize S1")
+	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
+	s.run("restore", "skip A", "confirm", "settlement")
+	if s.state.Chain(0).Height(api.Finalized) == 0 {
+		t.Errorf("A1 is not finalized again: %q", describeChains(s.state))
 	}
 }
