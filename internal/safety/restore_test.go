@@ -188,7 +188,6 @@ func (h *history) countRestore(from backup, l *learner) {
 	h.count("the backup's settlement is gone", !h.settlement.extends(from.model.settlement))
 	for i, c := range from.model.chains {
 		final := h.model.before[i][api.Finalized]
-		h.count("a block is reprieved", slices.ContainsFunc(c.skipped, func(b *block) bool { return from.model.of(b).invalid && !l.model.of(b).invalid }))
 		h.count("the backup has an abandon", c.abandoned != nil)
 		h.count("finalized again", final.number > from.model.final(i))
 		h.count("finalized a replacement", slices.ContainsFunc(h.blocks, func(b *block) bool {
@@ -267,6 +266,7 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	l.now = moment{h.tips, h.settlement, h.finalized}
 	t.Log("back to", describeChains(from.state), "in a world of", fmt.Sprint(h.tips, h.settlement, h.finalized))
 	l.deliverNow(l.observeRestored())
+	h.count("a block is reprieved", slices.ContainsFunc(l.model.chains, func(c modelChain) bool { return len(c.reprieved) > 0 }))
 	for i := len(l.model.chains); i < len(h.tips); i++ {
 		h.count("added a chain", l.deliverNow(l.observeNewChain(h.tips[i].ancestor(0))))
 	}
