@@ -3,10 +3,12 @@ package fault
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -25,9 +27,14 @@ const (
 type delayLine struct {
 	tun  *os.File
 	base time.Duration
+	// overflows counts the packets that found their lane full.
+	overflows atomic.Int64
 
 	mu    sync.Mutex
 	extra map[netip.Addr]time.Duration
+	// loss is the share of packets to drop, and lost counts them.
+	loss float64
+	lost int
 }
 
 type packet struct {
@@ -67,6 +74,33 @@ func (d *delayLine) add(host netip.Addr, delay time.Duration) {
 	d.extra[host] += delay
 }
 
+// addLoss returns how many packets have been lost so far.
+func (d *delayLine) addLoss(share float64) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.loss += share
+	return d.lost
+}
+
+// spilled counts the packets for which the device or a lane had no room.
+func (d *delayLine) spilled() (int, error) {
+	link, err := netlink.LinkByName(delayDevice)
+	if err != nil {
+		return 0, err
+	}
+	return int(link.Attrs().Statistics.TxDropped) + int(d.overflows.Load()), nil
+}
+
+func (d *delayLine) loses() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if rand.Float64() >= d.loss {
+		return false
+	}
+	d.lost++
+	return true
+}
+
 // delayOf returns the delay for an IPv4 packet, whose addresses are at bytes 12 and 16.
 func (d *delayLine) delayOf(data []byte) time.Duration {
 	d.mu.Lock()
@@ -83,7 +117,7 @@ func (d *delayLine) take() {
 		if err != nil {
 			panic("the delay line broke, so the network is not what the run says: " + err.Error())
 		}
-		if n < 20 || buf[0]>>4 != 4 {
+		if n < 20 || buf[0]>>4 != 4 || d.loses() {
 			continue
 		}
 		delay := d.delayOf(buf)
@@ -94,6 +128,7 @@ func (d *delayLine) take() {
 		select {
 		case lanes[delay] <- packet{time.Now().Add(delay), bytes.Clone(buf[:n])}:
 		default:
+			d.overflows.Add(1)
 		}
 	}
 }
