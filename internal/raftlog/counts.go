@@ -95,6 +95,3 @@ func (c Config) syncCounts() {
 		_, _ = file.Sync(), file.Close() // The write has warned of a disk that fails.
 	}
 }
-
-// ForgetCounts is for a cluster that is new by an operator's word, and not only because its disk is empty.
-func ForgetCounts(cfg Config) { _ = os.Remove(cfg.withDefaults().countsFile()) } // Usually there are none.

@@ -29,6 +29,10 @@ func (e *Engine) lead() {
 		next := m.roster
 		next.Removing = ""
 		m.changeRoster(next)
+	case e.now.Before(m.lull.until) && m.mayChangeRoster():
+		if e.considerChange(m.lull.id, m.lull.change) != "" {
+			m.lull.until = time.Time{} // The request is sent again, and gets the refusal then.
+		}
 	case e.now.Before(m.leaveUntil):
 		e.handOver(time.Hour, 2*handOverTimeouts)
 	case e.writeTime() > e.cfg.Timeout/2:

@@ -115,6 +115,7 @@ func (e *Engine) considerProposal(from string, p *Proposal) {
 		refused = "the record is too large"
 	case p.Change != nil:
 		refused = e.considerChange(p.ID, *p.Change)
+	case e.holdsRecordsBack():
 	case m.raft.Propose(recordData(p.ID, p.Record)) == nil:
 		m.proposed[p.ID] = from // so a log that is slow is not sent the same again
 	}

@@ -1,0 +1,93 @@
+package protocol_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+)
+
+// starve keeps all further entries from a voter, which still hears everybody.
+func (v *validator) starve() {
+	v.intercept = func(m *protocol.Message) bool { return m.To == v.name && isRaft(raftpb.MsgApp)(m) }
+}
+
+// loseDiskOf stops every voter, empties one's disk, and demands all that was shown.
+func (w *world) loseDiskOf(v *validator) {
+	w.run(2 * time.Second)
+	w.stopAll()
+	v.disk, w.intercept = disk{}, nil
+	start(w.validators...)
+	w.wantAll(w.validators...)
+}
+
+// The halt is on the disks of the leader and of the voter that is to go. The third voter lags.
+func TestAWriteOutlastsOneDiskThoughAVoterThatHeldItIsRemoved(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	leader, rest := w.leader()
+	rest[0].starve()
+	w.result(leader.append("a halt"))
+	leader.change(protocol.RemoveVoter, rest[1].name)
+	w.loseDiskOf(leader)
+}
+
+// The third voter begins to lag just as the removal is proposed, and the halt comes right behind that.
+func TestAWriteThatFollowsARemovalOutlastsOneDisk(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	leader, rest := w.leader()
+	w.run(time.Second)
+	w.after(timeout/2, rest[0].starve)
+	w.intercept = func(m *protocol.Message) bool { return m.To == rest[0].name || acknowledges(m) } // for a while, so that one acknowledgement covers both
+	leader.change(protocol.RemoveVoter, rest[1].name)
+	leader.append("a halt")
+	w.loseDiskOf(leader)
+}
+
+// Some record is always on its way to the disks.
+func TestAVoterIsRemovedFromABusyLog(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	leader, rest := w.leader()
+	for _, voter := range v {
+		voter.writeTime = timeout / 4
+	}
+	var records []*outcome
+	var removal *outcome
+	for k := range 400 {
+		if records = append(records, leader.append(fmt.Sprint("record ", k))); k == 100 {
+			removal = leader.change(protocol.RemoveVoter, rest[0].name)
+		}
+		w.run(timeout / 20)
+	}
+	if !removal.done || removal.Refused != "" {
+		w.fail("the removal has come to %+v", removal)
+	}
+	for _, record := range records {
+		if took := w.result(record).took; took > 10*timeout {
+			w.fail("a record took %v", took)
+		}
+	}
+}
+
+func TestRecordsGoOnWhileARemovalWaitsForAVoterThatLags(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	leader, rest := w.leader()
+	rest[0].starve()
+	w.result(leader.append("the first"))
+	removal := leader.change(protocol.RemoveVoter, rest[1].name)
+	for k := range 100 {
+		if took := w.result(leader.append(fmt.Sprint("record ", k))).took; took > 11*timeout {
+			w.fail("a record took %v", took)
+		}
+		w.run(timeout / 2)
+	}
+	if w.intercept = nil; w.result(removal).Refused != "" {
+		w.fail("the removal is refused: %s", removal.Refused)
+	}
+}
