@@ -32,8 +32,8 @@ var model = porcupine.Model{
 	},
 }
 
-// minLeap is the least by which halts' numbers leap once every voter has stopped.
-const minLeap = 1 << 20
+// Once every voter has stopped, halts' numbers leap by at least minLeap, and by less than maxLeap.
+const minLeap, maxLeap = 1 << 20, 1 << 32
 
 // haltStep demands numbers without gaps, but for those that the failsafe took before the first order, and for
 // at most as many leaps as there have been restarts. An order has one halt at a time.
@@ -43,7 +43,7 @@ func haltStep(h record.Halt, restarts int) step {
 		next := board{h.Number, append(slices.Clip(b.inForce), h), b.served, b.leaps}
 		if b.last != 0 && h.Number >= b.last+minLeap {
 			next.leaps++
-			return !twice && next.leaps <= restarts, next
+			return !twice && h.Number < b.last+maxLeap && next.leaps <= restarts, next
 		}
 		return !twice && (b.last == 0 || h.Number == b.last+1), next
 	}

@@ -81,6 +81,20 @@ func TestAMoveFromBaa0000ServesTheVeryNoticesThatItHad(t *testing.T) {
 	}
 }
 
+// One digest closes two cycles at once. This version's search would find the other, and blame other blocks.
+func TestAMoveFromBaa0000BlamesTheCycleThatItHadBlamed(t *testing.T) {
+	if had, served := move(t, "two-cycles"); !reflect.DeepEqual(served, had) {
+		t.Errorf("the notices were\n%+v\nand are\n%+v", had, served)
+	}
+}
+
+// A digest links to a block that was rolled back before its consumer came. This version would spare that consumer.
+func TestAMoveFromBaa0000SparesNoConsumerThatHadFallen(t *testing.T) {
+	if had, served := move(t, "late-digest"); !reflect.DeepEqual(served, had) {
+		t.Errorf("the notices were\n%+v\nand are\n%+v", had, served)
+	}
+}
+
 // This version makes another notice of the last record.
 func TestAMoveFromBaa0000ServesNoOtherNoticeUnderAnOldNumber(t *testing.T) {
 	if had, served := move(t, "catching-up"); len(served) > 0 && !reflect.DeepEqual(served, had[:len(served)]) {

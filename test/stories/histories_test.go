@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -101,6 +103,47 @@ func TestALoneValidatorWithAnEmptyDiskUsesNoNumberAgain(t *testing.T) {
 	v.start().wantNoGap(cursor, v.cascadeOnB())
 	v.halt("an incident")
 	wantCode(t, v.admin.Resume(t.Context(), saved), api.CodeRefused)
+}
+
+// Every data folder is lost, and there is no backup. The operator founds the cluster again, as the voters say.
+func TestAClusterThatIsFoundedAgainUsesNoNumberAgain(t *testing.T) {
+	_, voters := threeVoters(t)
+	v := voters[0]
+	saved := v.halt("a drill")
+	v.resume(saved)
+	cursor := v.cascadeOnB()
+	killAll(voters...)
+	for _, v := range voters {
+		must(t, os.RemoveAll(v.config.DataDir))
+		cfg, err := config.Load(v.configPath)
+		must(t, err)
+		must(t, validator.Found(cfg))
+	}
+	start(voters...)
+	v.wantNoGap(cursor, v.cascadeOnB())
+	v.halt("an incident")
+	wantCode(t, v.admin.Resume(t.Context(), saved), api.CodeRefused)
+}
+
+// Only the loss of notices makes their numbers leap, and only a stop of every voter makes a halt's.
+func TestRestartsThatLoseNothingLeaveNoGap(t *testing.T) {
+	_, voters := threeVoters(t)
+	v := voters[0]
+	halt := v.halt("a drill")
+	v.resume(halt)
+	v.kill()
+	next := v.start().halt("another")
+	if next.Halt != halt.Halt+1 {
+		t.Fatalf("halt %d follows %d, though only one voter has stopped", next.Halt, halt.Halt)
+	}
+	v.resume(next)
+	first := v.cascadeOnB()
+	killAll(voters...)
+	start(voters...)
+	if next := v.cascadeOnB(); next != first+1 {
+		t.Fatalf("notice %d follows %d", next, first)
+	}
+	v.readOn(0, first+1)
 }
 
 func TestAStaleListOfVotersIsNamedAndAnEditNeedsNoRestart(t *testing.T) {

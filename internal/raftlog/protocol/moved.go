@@ -21,7 +21,7 @@ func (e *Engine) Vacated(address string) {
 }
 
 // leftBehind returns the former addresses at which voters may still run, if those are a majority.
-func (e *Engine) leftBehind(reports map[string]*Report) (addresses []string) {
+func (e *Engine) leftBehind(reports map[string]*Report) []string {
 	if e.wait.log == nil {
 		return nil
 	}
@@ -29,15 +29,19 @@ func (e *Engine) leftBehind(reports map[string]*Report) (addresses []string) {
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		vacated = append(vacated, reports[name].Peer)
 	}
-	for _, v := range roster.Membership.Voters {
-		if former := roster.Named(v.Name).Peer; former != "" && reports[v.Name] != nil && !slices.Contains(vacated, former) {
-			addresses = append(addresses, former)
+	// The log may end with a change of the voters that those processes never heard of.
+	for _, list := range []Membership{roster.Membership, e.state.Membership} {
+		var addresses []string
+		for _, v := range list.Voters {
+			if former := roster.Named(v.Name).Peer; former != "" && reports[v.Name] != nil && !slices.Contains(vacated, former) {
+				addresses = append(addresses, former)
+			}
+		}
+		if 2*len(addresses) > len(list.Voters) {
+			return addresses
 		}
 	}
-	if 2*len(addresses) <= len(roster.Membership.Voters) {
-		return nil
-	}
-	return addresses
+	return nil
 }
 
 // awaitsVacancy reports whether a bootstrap from this voter's log must wait for that, and asks for a look if one is due.

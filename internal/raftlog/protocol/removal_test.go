@@ -91,3 +91,19 @@ func TestRecordsGoOnWhileARemovalWaitsForAVoterThatLags(t *testing.T) {
 		w.fail("the removal is refused: %s", removal.Refused)
 	}
 }
+
+// Only the leader's disk has the removal. To the other two, which may only be paused, they are still a majority.
+func TestARemovalThatWasNeverAgreedHidesNoMajorityThatHasMoved(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	leader, rest := w.leader()
+	w.run(time.Second)
+	w.intercept = isRaft(raftpb.MsgApp)
+	leader.change(protocol.RemoveVoter, rest[1].name)
+	w.run(timeout)
+	w.stopAll()
+	w.intercept, rest[0].movedTo, rest[1].movedTo = nil, "here", "there"
+	start(v...)
+	w.wantNoAnswer(v...)
+	leader.awaitProblem("their first processes may still run")
+}

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 type validator struct {
 	*world
 	name       string
+	movedTo    string // its address, if that is not its name
 	disk       disk
 	file       []config.Voter // the voters in its configuration, if not the founders
 	writeTime  time.Duration
@@ -64,7 +66,7 @@ func start(validators ...*validator) {
 		state := v.disk.state
 		state.Memory = protocol.Merge(v.memory, state.Memory)
 		v.engine = protocol.New(v.clock(), protocol.Config{
-			Name: v.name, Peer: v.name, Voters: v.configured(), Timeout: timeout, Logger: slog.New(tracer{v: v}),
+			Name: v.name, Peer: cmp.Or(v.movedTo, v.name), Voters: v.configured(), Timeout: timeout, Logger: slog.New(tracer{v: v}),
 			Random:    rand.New(rand.NewPCG(v.random.Uint64(), 0)),
 			ReaderMay: func(record []byte) bool { return string(record) != "resume" },
 
