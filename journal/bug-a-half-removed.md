@@ -11,6 +11,17 @@ A second entry still follows, agreed by the voters that are left. It shows on th
 
 **Cost.** The roster has an optional field. A leader that cannot hand over is not removed.
 
+## What an independent review found
+
+An acknowledged write could be lost with one disk. Of three voters one lagged, so a halt was on the disks of the other two. One of those was removed, and the other lost its disk.
+The bootstrap no longer looked at the former voter, and went on from the log that lagged.
+
+A removal is now proposed only when most of the voters that stay hold every record, and no record is taken until it is agreed. On a busy log the leader first makes a lull, of at most five election timeouts.
+`TestAWriteOutlastsOneDiskThoughAVoterThatHeldItIsRemoved` and `TestAWriteThatFollowsARemovalOutlastsOneDisk` show the two halves.
+
+That costs a record which comes during a removal up to a second. A removal waits for as long as a voter that must stay lags.
+`TestAVoterIsRemovedFromABusyLog` and `TestRecordsGoOnWhileARemovalWaitsForAVoterThatLags` hold it to that.
+
 ## Tests that were replaced
 
 The first test's two voters are now founded by one, which adds the other. The judge of a cluster that two have founded wants every record on two disks for ever, so no cure could have passed. Its assertion is the same.

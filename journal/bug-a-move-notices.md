@@ -17,6 +17,17 @@ A cycle's notice had gained a `via`, which an earlier version's records no longe
 **What stays open.** The old cluster's checkpoint is from before it had caught up after a restore of its own. The rules for that time have changed, to cure bugs, and its records then do give other notices.
 So only the checkpoint's own are kept. To keep the rest would take a second copy of the old rules. `TestAMoveFromBaa0000KeepsTheNoticesOfAClusterThatWasJustRestored` is marked.
 
+## What an independent review found
+
+The comparison was made again after other changes to the core, with stretches of baa0000's model and simulation, each from a checkpoint. Three rules gave other notices under old numbers.
+
+- The new search for cycles can find another of several that one digest closes. `earlier.go` has baa0000's search, for its records only.
+- A consumer that is newer than its source's rollback is now spared. So a block that baa0000 had made invalid stood again.
+- A second copy of an abandon is now refused after its readmit. So a notice was missing, and the later ones had other numbers.
+
+`ApplyEarlier` now goes by the old rule in each. `TestAMoveFromBaa0000BlamesTheCycleThatItHadBlamed`, `TestAMoveFromBaa0000SparesNoConsumerThatHadFallen` and `TestAMoveFromBaa0000KeepsAnAbandonThatFollowedItsReadmit` show them.
+Whoever changes what a record does must ask whether baa0000 wrote such records.
+
 ## Tests that were replaced
 
 `TestAClusterMovesFromBaa0000ByBackupAndRestore` demanded that each old cursor give an error, or the first new notice, in one page. It now demands the old notices after the cursor first, in order, and then the same.

@@ -18,6 +18,11 @@
 The two also see the same in two worlds: the third voter is down, and they must answer; or it has recovered and halted, and they must not. So it is if other machines take over their addresses.
 `TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake` is marked.
 
+## What an independent review found
+
+The moved voters were counted among those of the log's last entry. If that was a removal which was never agreed, two of three were taken for one of two, and the bootstrap did not wait.
+They are now counted in the agreed list too. `TestARemovalThatWasNeverAgreedHidesNoMajorityThatHasMoved` shows it.
+
 ## Tests that were replaced
 
 `TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` began by waiting for the second processes to serve, which they now refuse. It demands that refusal, and that no halt is acknowledged.

@@ -18,6 +18,13 @@ The same mistake had a sibling. `auto_halt` compared a halt's number with a coun
 To leap at every founding would cure that, but a new cluster's halts would not begin at 1, which the API says and some twenty tests demand.
 `TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun` is marked.
 
+## What an independent review found
+
+`belay found` deleted both files. So a cluster that had lost every data folder, and was founded again, used its halts' and notices' numbers again. It now leaves the counts.
+`TestAClusterThatIsFoundedAgainUsesNoNumberAgain` shows it. `TestRestartsThatLoseNothingLeaveNoGap` shows that numbers leap no oftener than they must.
+
+The audit allowed a leap of any length. It now demands less than 2³², and `TestHaltsLeapOnlyAfterARestartAndOnlySoFar` tests that rule.
+
 ## Tests that were replaced
 
 The audit's model of halts demanded numbers without gaps, across restarts too. That is the bug. It still demands them, but allows a step of 2²⁰ or more, at most as often as a validator has been started.

@@ -95,6 +95,13 @@ func TestAMoveFromBaa0000SparesNoConsumerThatHadFallen(t *testing.T) {
 	}
 }
 
+// A second copy of a decree comes after its readmit. This version would refuse it, and give its number to the next notice.
+func TestAMoveFromBaa0000KeepsAnAbandonThatFollowedItsReadmit(t *testing.T) {
+	if had, served := move(t, "abandoned-again"); !reflect.DeepEqual(served, had) {
+		t.Errorf("the notices were\n%+v\nand are\n%+v", had, served)
+	}
+}
+
 // This version makes another notice of the last record.
 func TestAMoveFromBaa0000ServesNoOtherNoticeUnderAnOldNumber(t *testing.T) {
 	if had, served := move(t, "catching-up"); len(served) > 0 && !reflect.DeepEqual(served, had[:len(served)]) {
