@@ -5,12 +5,17 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 // The open bugs that a history can meet, by their names in the README's "Known issues". A broken promise is put down to
 // one only if the history shows its very cause, and no more lateness than that explains. Such a history is reported
 // under that name, and is not clean. Any other broken promise fails. When a bug is cured, its name must go from here.
 const (
+	bugFrozenSource    = "B9"
+	bugIdleSource      = "C-idle-source"
+	bugLostWitness     = "C16-lost-witness"
 	bugSlowSettlement  = "C-slow-settlement"
 	bugSlowChain       = "C-slow-chain"
 	bugRestart         = "C-restart"
@@ -44,19 +49,28 @@ func (s *stint) explain(bug string, needs time.Duration) {
 // explainLateness looks for the cause of each open bug, in what one validator is waiting for just now.
 func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 	// It has restarted, or was away while others began to wait.
-	if s.lasted == 0 && (v.started.After(clock.began) || clock.lasted > step) {
-		s.explain(bugRestart, v.timeFromScratch(w))
-		s.delayed = bugRestart
+	if s.lasted == 0 && v.started.After(clock.began) || s.lasted < timeToAsk && clock.lasted > s.lasted+step && v.now.Sub(s.last) > step {
+		v.beginAgain(s, w, clock)
+		s.since, s.delayed = v.now, bugRestart
 	}
+	if w.sign[ofChain] {
+		if s.since = later(s.since, clock.unsigned); s.wasLow {
+			s.delayed = bugSlowChain // The wait for the chain's next block comes on top of a low head.
+		}
+	}
+	s.wasLow = w.low != nil
 	if s.posted.treeBlock != nil && s.posted != w.posted {
 		w.behind, s.further = bugFurtherBatch, true
 	}
 	if s.posted, w.sign[ofChain] = w.posted, w.sign[ofChain] || s.further; w.behind != "" {
-		s.explain(w.behind, timeToConclude)
+		s.explain(w.behind, v.timeFromScratch(w))
 		s.since, s.delayed = v.now, w.behind
 	}
 	if w.low != nil {
-		v.explainLowHead(s, w)
+		v.explainLowHead(s, w, clock)
+	}
+	if w.unbuilt > 0 && v.isIdleSource(w.unbuilt) {
+		s.explain(bugIdleSource, cascadeTime)
 	}
 	if w.unposted {
 		v.explainSettlementsWord(s, w)
@@ -73,14 +87,50 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 	s.awaitsChain = w.sign[ofChain] && !v.sources[ofChain].movedSince(s.since.Add(timeToAsk))
 }
 
+// beginAgain explains the wait of a validator that has not watched throughout. It takes a low head's date from a peer that is still watching.
+func (v *validator) beginAgain(s *stint, w wait, clock *causeClock) {
+	s.broken = true
+	for _, peer := range v.validators {
+		if theirs := clock.stints[peer]; w.low != nil && peer != v && theirs != nil && w.able(peer) {
+			s.explain(theirs.bug, theirs.explained-theirs.lasted)
+			return
+		}
+	}
+	s.explain(bugRestart, v.timeFromScratch(w))
+}
+
+// isIdleSource reports whether the nodes cannot show, without moving, that their chain is below a height: no deciding one is low, or another keeps a block that was only announced.
+func (m *model) isIdleSource(height uint64) bool {
+	c, s := m.state.Chain(0), m.sources[ofChain]
+	onlyAnnounced := func(n *node) bool {
+		return n.fault != dead && !c.IsGone(n.head.Block()) && slices.ContainsFunc(c.Rewinds(height), func(a safety.Rewind) bool { return n.head.holds(a.First) })
+	}
+	return s.count(onlyAnnounced) > 0 || !s.decide(func(n *node) bool { return n.fault != dead && n.head.Number < height })
+}
+
+// isWitnessed reports whether the agreed state, or a validator that has not restarted since, knows that the deciding nodes had shown a block.
+func (m *model) isWitnessed(b *treeBlock) bool {
+	s := m.sources[ofChain]
+	return s.decide(func(n *node) bool {
+		saw := func(v *validator) bool { return v.hears(ofChain) && slices.Contains(n.shown[b], v.watches[ofChain]) }
+		return m.state.Chain(0).ShownBy(uint32(slices.Index(s.nodes, n)), b.Number) || m.anyValidator(saw)
+	})
+}
+
 // explainLowHead looks for what makes a low head's 8 s begin late, or again.
-func (v *validator) explainLowHead(s *stint, w wait) {
+func (v *validator) explainLowHead(s *stint, w wait, clock *causeClock) {
 	revived := v.sources[ofChain].count(func(n *node) bool { return n.revived.Equal(v.now) }) > 0
 	steady := v.sources[ofChain].decide(func(n *node) bool {
 		return n.fault != dead && n.head == v.published && !later(n.revived, n.asOf(v.now).at).After(s.since)
 	})
-	if s.lasted > 0 && v.now.Sub(s.last) > MaxLag || revived && !steady {
-		s.explain(bugRestart, cascadeTime) // It has not watched throughout.
+	if revived && !steady {
+		s.explain(bugRestart, cascadeTime) // Nobody could watch it throughout.
+	} else if s.lasted > 0 && v.now.Sub(s.last) > noticedPause {
+		v.beginAgain(s, w, clock)
+	}
+	// A date that it takes from a suspended peer, or has kept through its own suspension, is too late by that long.
+	if s.broken = s.broken || v.justWoke() || v.started.After(clock.began); s.broken && clock.lost > 0 {
+		s.explain(bugRestart, min(cascadeTime, clock.limit+clock.lost-clock.lasted))
 	}
 	if s.awaitsChain {
 		s.explain(bugSlowChain, cascadeTime)
@@ -93,10 +143,10 @@ func (v *validator) explainSettlementsWord(s *stint, w wait) {
 	if w.low != nil {
 		patience = overdueUnreachedLasts
 	}
-	if s.settlement && !reached {
+	if s.settlement && !reachesSettlement(v) {
 		s.explain(bugSettlementHangs, MaxLag+patience+3*pollPace)
 	}
-	if s.settlement = reached; !reached && v.anyValidator((*validator).justWoke) {
+	if s.settlement = reachesSettlement(v); !reached && v.anyValidator((*validator).justWoke) {
 		s.explain(bugRestart, firstContact+patience+3*pollPace)
 	}
 	source, agreed := v.sources[ofSettlement], AgreedSettlement(v.state)
@@ -111,7 +161,7 @@ func (v *validator) justWoke() bool { return !v.paused() && v.now.Sub(v.wakes) <
 // timeFromScratch is what a validator needs that has forgotten everything.
 func (v *validator) timeFromScratch(w wait) time.Duration {
 	switch {
-	case w.low != nil:
+	case w.low != nil, w.unbuilt > 0:
 		return cascadeTime
 	case !v.anyValidator(reachesSettlement):
 		return firstContact + unreachedLasts + timeToConclude
@@ -140,6 +190,26 @@ func (m *model) lateBy(clock *causeClock, w wait) (bug string) {
 		return ""
 	}
 	return bug
+}
+
+// froze reports whether the deciding nodes had, at some time, stayed on one head below a height for as long as makes a rollback.
+func (s *source) froze(below uint64, at time.Time) bool {
+	return s.decide(func(n *node) bool {
+		long := func(at time.Time) bool { h := n.asOf(at); return h.head.Number < below && at.Sub(h.at) >= dipLasts }
+		return long(at) || long(later(epoch, at.Add(-MaxLag)))
+	})
+}
+
+// The node froze on a block that the chain had built on its rival. The chain has since obeyed, and posted another block.
+func TestAChainThatHasObeyedIsNotSentBackByAValidatorThatFirstSeesItsFrozenNode(t *testing.T) {
+	s := newStepScene(t, modelBlockTime, 0)
+	s.post(s.blocks[1:]...)
+	s.head = s.rival(3)
+	s.apply(s.gives(2 * MaxLag))
+	s.head = s.child(s.head, s.now)
+	s.post(s.child(s.blocks[3], s.now))
+	s.restart()
+	s.givesNothing(cascadeTime, "while the node stands still")
 }
 
 // The peer's clock stood still for 4 s just after it last saw the node higher, so it takes that for a moment ago.

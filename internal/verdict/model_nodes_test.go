@@ -59,6 +59,8 @@ type node struct {
 	head, final *treeBlock
 	// changes has each head that it has had.
 	changes []timedHead
+	// shown has who got each block from it. A validator that restarts has new watches.
+	shown map[*treeBlock][]*watch
 }
 
 func (m *model) newSource(of int, genesis *treeBlock) *source {
@@ -68,7 +70,7 @@ func (m *model) newSource(of int, genesis *treeBlock) *source {
 		s.config.BlockTime = 0
 	}
 	for k := range count {
-		n := &node{fault: healthy, head: genesis, final: genesis, changes: []timedHead{{epoch, genesis}}}
+		n := &node{fault: healthy, head: genesis, final: genesis, changes: []timedHead{{epoch, genesis}}, shown: map[*treeBlock][]*watch{}}
 		if k > 0 || !s.config.Sequencer {
 			n.lag = oneOf(m, m.upTo(healthyLag), healthyLag)
 		}
@@ -108,7 +110,7 @@ func (s *source) healthy() bool {
 	return s.count(func(n *node) bool { return n.fault == healthy && !s.frozenAt(n.changes[len(n.changes)-1].at, 0) }) >= s.config.Agree
 }
 
-// lagOfHealthy returns by how much the quickest Agree healthy nodes trail, or zero if there are too few.
+// lagOfHealthy returns by how much the quickest Agree healthy nodes trail the first of them, or zero if there are too few.
 func (s *source) lagOfHealthy() time.Duration {
 	var lags []time.Duration
 	for _, n := range s.nodes {
@@ -119,7 +121,7 @@ func (s *source) lagOfHealthy() time.Duration {
 	if slices.Sort(lags); len(lags) < s.config.Agree {
 		return 0
 	}
-	return lags[s.config.Agree-1]
+	return lags[s.config.Agree-1] - lags[0]
 }
 
 // frozenAt reports whether a node is frozen, and has been for some time, if its head last changed at a time.
@@ -275,16 +277,14 @@ func (s *source) decide(bearsOut func(*node) bool) bool {
 	return s.count(bearsOut) >= s.config.Agree
 }
 
-// hasShown reports whether a node has had a block for long enough to be polled.
-func (n *node) hasShown(b *treeBlock) bool {
-	var lasted time.Duration
-	for k := len(n.changes) - 2; k >= 0 && !n.changes[k+1].at.Before(b.born); k-- {
-		if n.changes[k].head.holds(b.Block()) {
-			lasted += n.changes[k+1].at.Sub(n.changes[k].at)
-		}
+// show notes that a validator has had a reply with a head.
+func (n *node) show(head *treeBlock, to *watch) {
+	for b := head; b != nil && !slices.Contains(n.shown[b], to); b = b.parent {
+		n.shown[b] = append(n.shown[b], to)
 	}
-	return lasted > pollPace+maxReplyTime
 }
+
+func (n *node) hasShown(b *treeBlock) bool { return len(n.shown[b]) > 0 }
 
 // asOf returns the head that a node had at some time, and since when.
 func (n *node) asOf(at time.Time) timedHead {

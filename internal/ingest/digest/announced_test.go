@@ -149,3 +149,14 @@ func TestABlockWhoseFallIsDueGetsNoNewLink(t *testing.T) {
 		t.Error("it gets none once it stands again")
 	}
 }
+
+// The declaration is true, and is on its way as the rollback is agreed. The block may have been posted before the consumer came.
+func TestAConsumerThatIsNewerThanARollbacksMomentDoesNotFallByItsDeclaration(t *testing.T) {
+	s, moment := newUnannouncedScene(t)
+	declared := safety.Declaration{Chain: 1, Block: blockOf(1, 1), Messages: 1, Links: []safety.Link{{Block: blockOf(0, 1)}}}
+	held, _ := declared.Digest(s.state)
+	s.apply(&safety.Fall{First: blockOf(0, 1), Newest: moment})
+	if s.state, _ = s.state.Apply(held); !s.state.Chain(1).IsLive(blockOf(1, 1)) {
+		t.Error("it has fallen")
+	}
+}
