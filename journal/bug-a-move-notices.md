@@ -21,7 +21,7 @@ So only the checkpoint's own are kept. To keep the rest would take a second copy
 
 The comparison was made again after other changes to the core, with stretches of baa0000's model and simulation, each from a checkpoint. Three rules gave other notices under old numbers.
 
-- The new search for cycles can find another of several that one digest closes. `earlier.go` has baa0000's search, for its records only.
+- The new search for cycles can find another of several that one digest closes. For baa0000's records it now follows every edge in turn, as that version did.
 - A consumer that is newer than its source's rollback is now spared. So a block that baa0000 had made invalid stood again.
 - A second copy of an abandon is now refused after its readmit. So a notice was missing, and the later ones had other numbers.
 

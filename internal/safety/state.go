@@ -13,7 +13,6 @@
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
 //	relink.go, redigest.go              what a restored cluster still believes of its backup
-//	earlier.go                          how baa0000 searched for cycles, for a move from it
 //	restarted.go                        numbers that are never used twice
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
