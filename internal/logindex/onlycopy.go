@@ -42,13 +42,14 @@ func (s *shelf) holds(first uint64) bool {
 // Copying reports whether this index has just been opened, and may still lack blocks of a chain that only its peers have.
 func (f *Filler) Copying(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.copied.Load() && f.Lacking(chain)
+	return c != nil && !c.copied.Load() && f.Lacking(chain) && len(f.peers()) > 0
 }
 
 // Lacking is [Filler.Copying], however long ago the index was opened. The chain may have died since.
+// It is for a peer that asks. So there is one, though none may be heard at this moment.
 func (f *Filler) Lacking(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.holdsAll.Load() && f.index.isUnserved(chain) && len(f.peers()) > 0
+	return c != nil && !c.holdsAll.Load() && f.index.isUnserved(chain)
 }
 
 // keepCopying copies a chain's blocks from the peers whenever its nodes are gone. The backfill is not enough:
@@ -79,9 +80,10 @@ func (f *Filler) keepCopying(c *chainFiller) {
 
 // copyWalk goes through the blocks that are not yet final, and then down through the final ones that are below end, as far as lowest.
 type copyWalk struct {
-	underWay    bool
-	unfinalized []api.Block
-	lowest, end uint64
+	underWay bool
+	// unfinalized is what is left of listed. A validator that was behind may learn of more while finality stands still.
+	listed, unfinalized []api.Block
+	lowest, end         uint64
 	// next has no hash if the block above it was not to be had. missed counts such blocks in a row.
 	next   api.Block
 	missed int
@@ -96,13 +98,14 @@ func (f *Filler) beginWalk(c *chainFiller, w *copyWalk) bool {
 	if w.overlooked(f.peers()) {
 		*w = copyWalk{}
 	}
-	if !started || final.Number < w.end && (c.holdsAll.Load() || len(f.peers()) == 0) {
+	var listed []api.Block
+	if f.index.unfinalized != nil {
+		listed = f.index.unfinalized(c.id)
+	}
+	if !started || final.Number < w.end && slices.Equal(listed, w.listed) && (c.holdsAll.Load() || len(f.peers()) == 0) {
 		return false
 	}
-	if f.index.unfinalized != nil {
-		w.unfinalized = f.index.unfinalized(c.id)
-	}
-	if len(w.unfinalized) > 0 {
+	if w.listed, w.unfinalized = listed, listed; len(w.unfinalized) > 0 {
 		final = w.unfinalized[0] // The filler may have yet to be told of it.
 	}
 	w.underWay, w.next, w.missed, w.lowest, w.end = true, final, 0, w.end, final.Number+1
