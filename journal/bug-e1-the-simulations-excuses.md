@@ -38,3 +38,5 @@ A restore may have a voter that is left running or paused, wall clocks that are 
   From a restore on, a record has a twelfth of the longest chain, or 5.
 - After a restore the cascade's clock ran from the confirmation, but nothing was rolled back then. Now that something is, a chain must be told within 10 s of when the chains have been read, as the promises say.
 - A status that was asked for before a restore began is no longer held to what a restored cluster may show.
+- `scripts/simulated-defects.sh` holds four more defects by a named test, as [the simulation no longer found them](simulation.md#planted-defects) in some hundreds of seeds. That is weaker. Two others are now searched for with few faults,
+  and the low head's defect shortens the 8 s themselves, as the old one had become harmless.

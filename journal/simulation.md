@@ -134,13 +134,16 @@ It also found a loop in the digester that never waits, which is why the schedule
 ## Planted defects
 
 `scripts/simulated-defects.sh` puts 24 defects into the present Belay, one at a time. [Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the seeds that each took. Seven need a rare meeting
-of faults, and are searched for with only those. Four it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
+of faults, and are searched for with only those. Eight it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
 
 | Defect | Why the simulation does not find it | Not found in | The test that does |
 |---|---|---|---|
 | A restarted voter counts before it has recovered | A voter rejoins through the others, so by then they have the entries that it had been told of. The asker would have to store those and not apply them, for the whole of that rejoin. Applying takes no simulated time. | 1,600 seeds | `TestNothingOlderIsShownAfterwards`, which stalls the two apart |
 | Support is reused for another state | It is reused for 5 ms, and no promise is as tight as that. It showed only as a panic, in one seed. | 400 aimed seeds | `TestSupportIsNotReusedForAnotherStateOrForLong` |
 | A fall, or a refutation, is applied on another basis | The record was true when it was made, and the promises allow a notice that was true up to 10 s before. The guard is stricter than they are, and the judge holds Belay only to them. | 1,600 seeds each | `TestARecordThatIsHeldUpAcrossAReorganizationIsRefused` |
+| A refutation uses readings from before the block; evidence may be older than its suspicion | Probably because settlement is now read a second later, and the nodes are asked again meanwhile. It found both before that. | 400 seeds each | `TestARefutationNeedsALateReplyOfTheChainAsWellAsOfSettlement`, `TestANodeThatTrailsARollbackDoesNotUndoIt` |
+| Only the first two validators look at a block | Not traced. It made a cascade late before validators asked for each other. | 360 aimed seeds | `TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt` |
+| Belay's own outage counts as silence | Not traced. It found this before the gate's new rules. | 360 aimed seeds | `TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement` |
 
 Those reasons are from reading the code and the judge, and a longer search may yet prove one wrong. One seed did fail with the fall's guard removed, and passed without the defect. But its trace showed
 a bug of the clean build, which the defect had only made likelier: `rollbacks/posted-after-its-source-fell`, among the core's scripts.

@@ -92,7 +92,6 @@ defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0)
 # Wrong answers and stalls that an earlier version had, put back.
 defect 'A node that restarts behind shows a rollback' verdict/bounds.go 'dipLasts = 8 * time.Second' 'dipLasts = time.Millisecond' 'restarts behind'
 defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >=' 'nodes freeze|^rollback$'
-defect "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {' 'every node|pause of all'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' 'under a batch'
 defect 'A match with a forgotten block counts as final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' 'alone reads'
@@ -109,4 +108,6 @@ tested 'A refutation uses readings from before the block' verdict/proof.go 's.ev
 tested 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict TestANodeThatTrailsARollbackDoesNotUndoIt
 tested 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <' \
 	internal/ingest/digest TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt
+tested "Belay's own outage counts as silence" validator/hearing.go ' && !silent[0] && next.listened(now) {' ' {' \
+	internal/validator TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement
 exit "$survivors"
