@@ -127,6 +127,29 @@ func TestAChainThatBuildsNothingRefutesOnceItHasStayedLowForAsLongAsARollbackTak
 	}
 }
 
+// A node that never had the block may have frozen just before its chain built it.
+func TestANodeThatStaysBelowABlockRefutesOnlyIfThatWasEverShown(t *testing.T) {
+	for _, shown := range []bool{true, false} {
+		s := newScene(t, 2)
+		lost := s.child(s.blocks[2], s.now)
+		if shown {
+			s.shows(lost, tick)
+		}
+		s.apply(s.posting(s.blocks[1], s.blocks[2], lost))
+		for _, b := range []*treeBlock{s.blocks[1], s.blocks[2], lost} {
+			s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
+		}
+		s.reorganize()
+		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: lost.Block(), Newest: s.state.Newest()})
+		s.nodes.BlockTime = modelBlockTime
+		s.shows(s.blocks[2], dipLasts+MaxLag)
+		f, w := Finding{Outcome: Absent, Lost: lost.Block(), Unbuilt: lost.Number}, Lately(s.now)
+		if f.shown(s.state.Chain(0), &s.nodes, w, s.nodes.moving(w, s.now)) != shown {
+			t.Errorf("that it refutes should be %v", shown)
+		}
+	}
+}
+
 func TestAPostedBlockRefutesNothingWhileSettlementIsSilent(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.post(s.blocks[1:]...)

@@ -102,13 +102,18 @@ func (v *validator) beginAgain(s *stint, w wait, clock *causeClock) {
 	s.explain(bugRestart, v.timeFromScratch(w))
 }
 
-// isIdleSource reports whether the nodes cannot show, without moving, that their chain is below a height: no deciding one is low, or another keeps a block that was only announced.
+// isIdleSource reports whether the nodes cannot show, without moving, that their chain is below a height: no deciding one is low,
+// or they have only just come down further, or another keeps a block that was only announced.
 func (m *model) isIdleSource(height uint64) bool {
 	c, s := m.state.Chain(0), m.sources[ofChain]
 	onlyAnnounced := func(n *node) bool {
 		return n.fault != dead && !c.IsGone(n.head.Block()) && slices.ContainsFunc(c.Rewinds(height), func(a safety.Rewind) bool { return n.head.holds(a.First) })
 	}
-	return s.count(onlyAnnounced) > 0 || !s.decide(func(n *node) bool { return n.fault != dead && n.head.Number < height })
+	staysLow := func(n *node) bool {
+		before := n.asOf(later(epoch, m.now.Add(-step))).head
+		return n.fault != dead && n.head.Number < height && (n.head == before || before.Number >= height)
+	}
+	return s.count(onlyAnnounced) > 0 || !s.decide(staysLow)
 }
 
 // isWitnessed reports whether the agreed state, or a validator that has not restarted since, knows that the deciding nodes had shown a block.

@@ -201,6 +201,18 @@ func TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise(t *testing.T) {
 	s.want(s.blocks[1], 2)
 }
 
+// It is below the block throughout, but it may be catching up.
+func TestALowHeadThatFallsFurtherAndRisesALittleBeginsAgain(t *testing.T) {
+	for last, rollback := range map[int]bool{2: true, 3: false} {
+		s := newScene(t, 6)
+		s.shows(s.blocks[4], dipLasts/2)
+		s.shows(s.blocks[2], MaxLag)
+		if s.shows(s.blocks[last], dipLasts/2); (s.state.LatestNotice() > 0) != rollback {
+			t.Errorf("on block %d, that it is a rollback should be %v", last, rollback)
+		}
+	}
+}
+
 func TestANodeBelowTheSettledHeadNeverShowsARollback(t *testing.T) {
 	s := newScene(t, 3)
 	s.apply(s.posting(s.blocks[1:3]...))
