@@ -19,7 +19,7 @@ It counted four kinds of gap without failing, two of them for any length of time
 | With settlement out of reach, any block that its chain had left could fall. | Not one whose batch a running validator has read. |
 | `make test` ran 40 histories. | 48, as before 83722f1. |
 
-One thing is *weaker*. A low head's clock is longer by the lag of settlement's `agree` healthy nodes, which is under 1 s: "A notice may trail the truth by the lag of `agree` healthy nodes."
+One thing is *weaker*. A low head's clock is longer by as much as settlement's `agree` healthy nodes trail each other, which is under 1 s: "A notice may trail the truth by the lag of `agree` healthy nodes."
 With two nodes that trail by 0 and 0.96 s, and blocks every 250 ms, a low head takes a little over 10 s.
 
 [`model_bugs_test.go`](../internal/verdict/model_bugs_test.go) has the test of each bug's cause. Each gives one validator a little time, from the last moment at which the cause held it up.
@@ -27,12 +27,17 @@ The notice is late for that bug only while every validator that could give it is
 
 **A mistake of its own.** The validators' clocks ticked one after another, so a peer seemed to answer 20 ms before it was asked. That put a low head's date off at each exchange, and failed about 1 history in 25.
 
-**What it found.** Two new bugs, C-stopped-clock and B-sent-back-again, and further ways into five that were listed. Their rows in the README now say so.
+**What it found.** Two new bugs: a suspended validator put off its peers' low head, which is cured, and B-sent-back-again. It also found further ways into six that were listed, and their rows in the README now say so.
+[Testing](../docs/testing.md#the-gates-model-and-the-audit-since-ec86ea0) has the counts.
+
+**Where it is weak.** The tests of the causes were written from the failures of about 12,000 histories, so new ones still fail now and then, and must be traced.
+A breakage that makes a wait some seconds longer fails only 1 to 7 histories in 150. One that stops a low head's date from passing between validators failed none, and nor did one that ignores a batch that was seen. The directed tests guard those.
 
 **Histories 10924 and 11354**, which failed at 83cfcd8, are C-restart, as their traces read. In the first, one validator had waited for settlement's next block and then lost its quorum, and the other had only just woken.
 In the second, settlement's nodes had frozen, and the validators restarted five times in 11 s.
 
 **Still not timed.** A chain that forks below its finalized head, as package `watch` finds that, and the model has no such part. A message whose source is final. A forgery while settlement is heard but not healthy.
+Its consumers have no links, and its validators pass on no loan, so `Ruling.Closed` and hearing at two hops are left to the stories.
 
 ## Meridian's judge
 
@@ -46,6 +51,9 @@ In the second, settlement's nodes had frozen, and the validators restarted five 
 `TestChaos` and `make regressions` go on, and print that the seed is not clean. `TestAViolationIsPutDownToAnOpenBugOnlyByItsCause` has a near twin of each cause that gets no name.
 
 Two rules about delays still stand aside while something else may cause the delay. The report counts those cases in `set_aside`.
+
+**Chaos seeds 460206, 460014 and 460264** had late notices on a machine with up to 30 times more work than cores. Those records were not kept, so they cannot be traced. Each passed when it was played again,
+and the two forgeries were refuted in 2.9 and 1.9 s.
 
 ## The audit
 
