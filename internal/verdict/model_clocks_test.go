@@ -213,6 +213,8 @@ func (m *model) checkFalls() {
 func (m *model) waitToFall(b *treeBlock) wait {
 	w, answers := wait{limit: cascadeTime, able: never, unposted: true}, func(n *node) bool { return n.fault != dead && n.head == m.published }
 	switch {
+	case m.published.Number < m.state.Chain(0).Height(api.Finalized): // Package watch finds a fork down there.
+		w.unshown = true
 	case !b.holds(m.published.Block()):
 		w.able, w.sign[ofChain] = m.needingSettlementFor(b.Block(), reachesChain), m.mayHaveFrozenBefore(b)
 	case m.published.Number < m.settlement.settled.Number || !m.showsLowHead(b):
