@@ -18,7 +18,15 @@
 The two also see the same in two worlds: the third voter is down, and they must answer; or it has recovered and halted, and they must not. So it is if other machines take over their addresses.
 `TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake` is marked.
 
+## What an independent review found
+
+The moved voters were counted among those of the log's last entry. If that was a removal which was never agreed, two of three were taken for one of two, and the bootstrap did not wait.
+They are now counted in the agreed list too. `TestARemovalThatWasNeverAgreedHidesNoMajorityThatHasMoved` shows it.
+
 ## Tests that were replaced
 
 `TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` began by waiting for the second processes to serve, which they now refuse. It demands that refusal, and that no halt is acknowledged.
 It then ends one first process, and demands a halt, and as before no valid answer from the other. Its old ending, in which both wake, is that of the marked test.
+
+**A drill.** The refusal at first took a voter that runs for one that is paused, so no copy could be restored beside a running cluster. It now asks for a reply.
+`TestObjectsFromARestoredCopyOfTheClusterProveNothing` showed that.

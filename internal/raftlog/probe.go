@@ -34,14 +34,16 @@ func (l *Log) probe(address string) {
 	}
 }
 
-// listens reports whether an address takes a connection, and keeps it. A proxy with nothing behind it hangs up.
-func listens(ctx context.Context, address string) bool {
+// hangs reports whether an address takes a connection, and says nothing. A proxy with nothing behind it hangs up.
+// A voter that runs answers even a request that it refuses. It is then a copy of its cluster that is being made, as in a drill.
+func hangs(ctx context.Context, address string) bool {
 	conn, err := dial(ctx, address)
 	if err != nil {
 		return false
 	}
 	defer conn.Close()
-	_ = conn.SetReadDeadline(time.Now().Add(probeTimeout)) // It fails only once the connection is closed.
+	_ = conn.SetDeadline(time.Now().Add(probeTimeout)) // These fail only once the connection is closed.
+	_, _ = conn.Write([]byte("HEAD / HTTP/1.0\r\n\r\n"))
 	_, err = conn.Read(make([]byte, 1))
 	return errors.Is(err, os.ErrDeadlineExceeded)
 }
@@ -54,7 +56,7 @@ func noMajorityIsPaused(ctx context.Context, cfg Config, voters []config.Voter, 
 	for k, v := range voters {
 		if s, known := answered[v.Name]; !known || asked[v.Name] != v.Peer && s.Report != nil && s.Report.Peer != v.Peer {
 			looking.Go(func() {
-				if listens(ctx, v.Peer) {
+				if hangs(ctx, v.Peer) {
 					paused[k] = v.Name + " at " + v.Peer
 				}
 			})

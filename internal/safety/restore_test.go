@@ -28,7 +28,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
 		"the backup is older than a restore", "the log was lost while catching up",
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
-		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe",
+		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe", "a block is reprieved",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -100,12 +100,14 @@ func (h *history) catchUpInTrouble(l *learner, from backup) {
 }
 
 // finalizesWhatWasCrossSafe wants those blocks final again that needed only settlement's finality when the backup was taken.
+// One whose batch stops at a reprieved block, or follows such a batch, is the open bug A-reprieve-waits. It is judged as if it had been cross-unsafe.
 func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
-	old := from.model
+	old, retaken := from.model, from.model.clone()
+	retaken.grantReprieves()
 	shared := fork(old.settlement, h.finalized)
 	wasFinalized := func(b *block) bool {
 		hasRivals := l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)
-		return old.wasCrossSafe(b) && !hasRivals && old.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
+		return old.wasCrossSafe(b) && !hasRivals && retaken.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
 	}
 	for i, want := range old.supported(wasFinalized) {
 		if !l.model.before[i][api.Finalized].extends(want) {
@@ -264,6 +266,7 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	l.now = moment{h.tips, h.settlement, h.finalized}
 	t.Log("back to", describeChains(from.state), "in a world of", fmt.Sprint(h.tips, h.settlement, h.finalized))
 	l.deliverNow(l.observeRestored())
+	h.count("a block is reprieved", slices.ContainsFunc(l.model.chains, func(c modelChain) bool { return len(c.reprieved) > 0 }))
 	for i := len(l.model.chains); i < len(h.tips); i++ {
 		h.count("added a chain", l.deliverNow(l.observeNewChain(h.tips[i].ancestor(0))))
 	}
@@ -357,9 +360,6 @@ func TestASkippedChainWithALongBacklogIsFollowedWhenItReturns(t *testing.T) {
 
 // A1 is rolled back, and then its source is. Its batch is skipped with no notice, as A does not show it. A then goes back to it.
 func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *testing.T) {
-	if known.Bug(t, "A-silent-invalid", `A1 was finalized, and is invalid`) {
-		return
-	}
 	s := newScript(t, 2)
 	s.define([]string{"A1", "B1.0"})
 	s.run("backup", "see B1 A1", "head A0", "head B0", "post A1")
@@ -370,5 +370,20 @@ func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *tes
 	s.run("restore", "confirm", "settlement", "see B2 A2")
 	if c := s.state.Chain(0); !c.Behind() && c.Height(api.Finalized) == 0 {
 		t.Errorf("A1 was finalized, and is invalid: %q", describeChains(s.state))
+	}
+}
+
+// A2 is skipped with no notice, and A builds a rival and dies. The restore reprieves A2, so the batch that it shares with A1 waits in conflict.
+func TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock(t *testing.T) {
+	if known.Bug(t, "A-reprieve-waits", `A1 is not finalized again`) {
+		return
+	}
+	s := newScript(t, 2)
+	s.define([]string{"A2", "B1.0"})
+	s.run("see B1 A2", "head A1", "head B0", "post A1..A2", "see A2'", "backup", "finalize S1")
+	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
+	s.run("restore", "skip A", "confirm", "settlement")
+	if s.state.Chain(0).Height(api.Finalized) == 0 {
+		t.Errorf("A1 is not finalized again: %q", describeChains(s.state))
 	}
 }
