@@ -21,6 +21,7 @@ func wantChaosSurvived(t *testing.T, seedsByRounds map[int][]int) {
 		report := readReport(t, dir)
 		switch {
 		case report.ValidRun && metOnlyOpenBugs(t, report):
+			wantExaminedAndEnded(t, dir)
 		case err != nil:
 			t.Error(err)
 		default:

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/meridian-network/belay/meridian/internal/judge"
 	"github.com/meridian-network/belay/meridian/internal/runner"
 	"github.com/meridian-network/belay/meridian/meridiantest"
 )
@@ -37,9 +38,23 @@ func wantAllKept(t *testing.T, dir string) {
 	if !report.ValidRun {
 		t.Error("the run is not valid")
 	}
-	for _, name := range []string{"support", "order", "cascade", "containment", "verdict", "halt", "durability", "recovery"} {
-		if p := report.Promises[name]; p.Examined == 0 || p.Violations > 0 {
+	for _, name := range promiseNames {
+		if p := report.Promises[name]; p.Violations > 0 {
 			t.Errorf("%s: %+v", name, p)
+		}
+	}
+	wantExaminedAndEnded(t, dir)
+}
+
+var promiseNames = []string{"support", "order", "cascade", "containment", "verdict", "halt", "durability", "recovery"}
+
+// wantExaminedAndEnded holds even for a run that has met an open bug.
+func wantExaminedAndEnded(t *testing.T, dir string) {
+	t.Helper()
+	promises := readReport(t, dir).Promises
+	for _, name := range promiseNames {
+		if promises[judge.Promise(name)].Examined == 0 {
+			t.Errorf("%s was not examined", name)
 		}
 	}
 	if left := processesIn(t, dir); len(left) > 0 {

@@ -42,8 +42,32 @@ func TestAttackNoCheckIsValidAfterARestartThoughALowHeadHasFallenFurther(t *test
 	v.start().isNotValidBy(cause, b1)
 }
 
-// A drops A1, which is posted, and says so. Settlement then drops its batch. A's sequencer's node is dead, and the replicas keep A1.
-func TestAttackAnAnnouncementCountsOnceItsBatchIsDropped(t *testing.T) {
+// A leaves A1, which is posted, and says so, which does nothing. Settlement then drops its batch. A's sequencer's node is dead,
+// and the replicas keep A1. Nothing shows that rollback, so its clock starts at the first rival.
+func TestAttackABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival(t *testing.T) {
+	n, v, nodes := replicated(t)
+	a1, b1 := n.pair()
+	batch, sequencer := n.S.Add(post(a1)), v.sequencerOf(n.A)
+	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b1)
+	dead(nodes[0])
+	rewind(nodes, a1, a1.Parent)
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	v.outlasts(2*time.Second, b1)
+	replace(batch)
+	v.shows("cross-unsafe", a1)
+	rival, cause := replace(a1), time.Now()
+	nodes[1].Lag(rival)
+	nodes[2].Lag(rival)
+	v.isInvalidBy(cause, b1)
+	if got := v.standing(a1); got != "rolled-back" {
+		t.Errorf("%v is %s", a1, got)
+	}
+}
+
+// Settlement drops A1's batch while its node is dead. A then drops A1, which is no longer posted, and says so until that is acknowledged.
+// A's sequencer's node is dead, and the replicas keep A1.
+func TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen(t *testing.T) {
 	if known.Bug(t, "B-announce-posted", `10 s after the rollback, the log of B1 is valid`) {
 		return
 	}
@@ -53,9 +77,14 @@ func TestAttackAnAnnouncementCountsOnceItsBatchIsDropped(t *testing.T) {
 	v.shows("cross-safe", a1)
 	v.shows("cross-unsafe", b1)
 	dead(nodes[0])
-	rewind(nodes, a1, a1.Parent)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	dead(v.endpoints[n.S])
 	replace(batch)
+	rewind(nodes, a1, a1.Parent)
+	announce := func() bool { return sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block) == nil }
+	acknowledged := announce()
+	if v.endpoints[n.S].Heal(); !acknowledged {
+		waitFor(t, "the announcement to be acknowledged", announce)
+	}
 	v.isNotValidBy(time.Now(), b1)
 }
 
