@@ -11,14 +11,16 @@ The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/dige
 | B-declared-consumer | A digest that comes after a rollback is refused for a newer consumer, unless it is a declaration. | Refuse that too. |
 | B-low-head-rose | A peer's word counts only against a watch that had a break. A distant validator's has none, and a cut link shows as one only with the reply that proves the drop. A drop is not looked at again. | Measure a break between requests, and end a drop whose dip has been dated anew. |
 | B-announce-taken-back | An announcement becomes a doubt only if this process saw the node leave its blocks. | One that was waiting already when the validator started, or woke, counts as left. |
-| B-announce-posted | The core drops an announcement of posted blocks. The call waits for settlement only once, for 4 s at most. | Keep it until its blocks are final or built upon. |
+| B-announce-posted | The core drops an announcement of posted blocks. The call waits for settlement only once, for 4 s at most. | Say retry, if settlement was not read. |
 | B-noted-second-step | `lowSince` took a node's first head to have been low for ever. The note now dates it, by the node's last move. | It should not go by the note. |
 | B-newer-than-an-announcement | An announcement's moment follows settlement's alone. | Let it advance only while the chain may lack the blocks. |
 | C-early-consumer | A consumer is dated by when it was agreed, which may be a second after its publication. A late one is refuted only if settlement is read. | Let an outage do for one that was agreed before the notice. |
 | C-frozen-holds-announcement | The hold for a last block that was never seen asks only the sequencer's node. | End it if other nodes show that block on the agreed branch. |
 | C-distant-low-head | The 8 s run from a reply to a request, and the node is then asked again. | Ask again within the second that settlement takes. |
 
-The promises let an announcement of posted blocks do nothing, and the audit demands that. They start the clock of a rollback that nothing shows at its first rival block. So B-announce-posted may be no bug: its test has yet to be checked against that.
+**B-announce-posted is narrower than it first seemed.** Its first test announced blocks that were truly posted, and then dropped their batch. That breaks no promise: such an announcement "does nothing",
+and a rollback that nothing shows "starts its clock at the first rival block". It is a bug in the other order, if the batch has gone already and settlement cannot be read just then.
+The call then succeeds, though it has done nothing. Saying retry instead passes the test, but the client then repeats the call for as long as settlement is unread, or until its time is up.
 
 The cures cost nothing that was not already waited for, but that a distant validator now takes any peer's word against its own watch of a low head.
 
@@ -32,3 +34,8 @@ The cures cost nothing that was not already waited for, but that a distant valid
 ## Tests that were made stricter
 
 `TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow` and `TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove` demanded no refutation only in the first second. They now demand none at 7 s either.
+
+## Tests that were replaced
+
+`TestAttackAnAnnouncementCountsOnceItsBatchIsDropped` demanded more than is promised. `TestAttackABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` has the same story, and demands the notice within 10 s of the first rival. It passes.
+`TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` has the other order, and the old demand. It is marked.
