@@ -3,7 +3,7 @@
 An independent review attacked the cures of [the second attack](bug-b-second-attack.md), [a rollback's moment](bug-b-consumer-after-batch.md) and [the note of moves](bug-c-restart.md).
 The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/gate_fourth_attack_test.go`. All but the first two bugs were seen with real validators. 
 
-**Two are open:** B-announce-posted and C-distant-low-head. The others were cured as the last column says, and their tests pass.
+**One is open:** C-distant-low-head. The others were cured as the last column says, and their tests pass.
 
 | Bug | The cause | The cure, or one to try |
 |---|---|---|

@@ -187,11 +187,7 @@ func (m *model) leftWait(number uint64) time.Duration {
 func (m *model) needingSettlementFor(b api.Block, able func(*validator) bool) func(*validator) bool {
 	c := m.state.Chain(0)
 	if seen := c.Has(b) && b.Number <= c.Posted() || c.MayBePosted(b) || m.batchSeen(0, b); !seen {
-		// If only a validator whose record is held up hears settlement, what it has read waits for a quorum.
-		heldUp := func(v *validator) bool { return !v.paused() && !v.well() && v.watches[ofSettlement].reached }
-		return func(v *validator) bool {
-			return able(v) && (m.anyValidator(reachesSettlement) || !m.anyValidator(heldUp))
-		}
+		return able
 	}
 	return func(v *validator) bool { return able(v) && m.anyValidator(reachesSettlement) }
 }

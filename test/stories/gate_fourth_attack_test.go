@@ -68,9 +68,6 @@ func TestAttackABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival(t *testing.
 // Settlement drops A1's batch while its node is dead. A then drops A1, which is no longer posted, and says so until that is acknowledged.
 // A's sequencer's node is dead, and the replicas keep A1.
 func TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen(t *testing.T) {
-	if known.Bug(t, "B-announce-posted", `10 s after the rollback, the log of B1 is valid`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	a1, b1 := n.pair()
 	batch, sequencer := n.S.Add(post(a1)), v.sequencerOf(n.A)
