@@ -21,5 +21,5 @@ A subscriber that keeps its last notice can tell, [by asking from one number bef
 
 ## Tests that were replaced
 
-No assertion changed. The stories that put every disk back were written for numbers that are used again, so their helper `keepDisks` now loses the counts too, and they keep that case.
-`keepFolders` is the helper as it was.
+No assertion changed. The stories that put every disk back were written for numbers that are used again, so their `keepDisks` now loses the counts too, and they keep that case.
+`keepFolders` does what it used to.

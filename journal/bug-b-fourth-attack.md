@@ -20,7 +20,7 @@ The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/dige
 
 **B-announce-posted is narrower than it first seemed.** Its first test announced blocks that were truly posted, and then dropped their batch. That breaks no promise: such an announcement "does nothing",
 and a rollback that nothing shows "starts its clock at the first rival block". It is a bug in the other order, if the batch has gone already and settlement cannot be read just then.
-The call then succeeds, though it has done nothing. Saying retry instead passes the test, but the client then repeats the call for as long as settlement is unread, or until its time is up.
+The call then succeeded, though it had done nothing. It now says retry, and the client repeats the call for as long as settlement is unread, or until its time is up.
 
 The cures cost nothing that was not already waited for, but that a distant validator now takes any peer's word against its own watch of a low head.
 

@@ -24,7 +24,8 @@ A chain has no block time, and its only node comes back empty and stays so. An o
 But a node that is behind is not healthy, and the conflict's clock then stands still. So does the 7 s now (`TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeStaysEmpty`).
 
 A head that stays low for 8 s is a rollback whatever the truth, unless a waiting batch has its next block. Its nodes then count as caught up, and the batch is believed (`TestAConflictHidesNoRollbackThatALowHeadShows`).
-If that batch is off by one, and no node has its header, it displaces the blocks under the low head too.
+If that batch is off by one, and no node has its header, it displaces the blocks under the low head too. That is the open bug B6-under-a-low-head: `TestABatchThatIsOffByOneDisplacesNothingUnderALowHead`.
+**A cure is left to try:** let the gate report the low head as a plain rollback, while the conflict waits for its header.
 
 **Cost.** A true conflict is not reported while its chain's nodes stay below the settled head and lack its header. Its blocks get retry meanwhile.
 

@@ -126,3 +126,32 @@ func TestAForgeryDoesNotWaitForItsSourceAndThenForAConflict(t *testing.T) {
 		t.Errorf("with a conflict, it is refuted after %v", with)
 	}
 }
+
+// The chain announces blocks that were never agreed, goes back to them, and builds on the last. They return only under that new block.
+func TestAChainThatGoesBackToManyAnnouncedBlocksIsFollowedInTime(t *testing.T) {
+	if known.Bug(t, "C-long-return", `after 20s, the chain's new block is not agreed`) {
+		return
+	}
+	followed := func(count int) bool {
+		s := newScene(t, 1)
+		blocks := s.grow(s.blocks[1], count+1)
+		s.apply(&safety.Rewind{First: blocks[1].Block(), Last: blocks[count].Block()})
+		for began := s.now; s.now.Sub(began) < 2*cascadeTime && !s.state.Chain(0).Has(blocks[count+1].Block()); {
+			s.now = s.now.Add(LookPace)
+			last, agreed := s.nodes.Readings[0], s.agreed()
+			reply := replyOf(last, blocks[min(count+1, int(agreed.Horizon())-1)], agreed, s.now, s.now) // A poll reads no further.
+			reply.Tip = blocks[count+1].Block()
+			s.nodes.Readings[0] = last.Next(reply, agreed)
+			if record := s.rule().Record; record != nil {
+				s.state, _ = s.state.Apply(record)
+			}
+		}
+		return s.state.Chain(0).Has(blocks[count+1].Block())
+	}
+	if !followed(2 * maxNewBlocks) {
+		t.Fatal("it is not followed even through a few")
+	}
+	if !followed(20 * maxNewBlocks) {
+		t.Error("after 20s, the chain's new block is not agreed")
+	}
+}

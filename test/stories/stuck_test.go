@@ -332,6 +332,23 @@ func TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeStaysEmpty(t *testing.
 	}
 }
 
+// A's only node stays at A1, which rolls A2 back. A batch has A3 in the place of A1, and no node serves that header. A1 is not at fault.
+func TestABatchThatIsOffByOneDisplacesNothingUnderALowHead(t *testing.T) {
+	if known.Bug(t, "B6-under-a-low-head", `sound B1 is invalid for ever`) {
+		return
+	}
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	a2 := n.A.Add(hello)
+	v.shows("cross-unsafe", b1, a2)
+	e, next := v.endpoints[n.A], a2.Child(hello)
+	e.Tamper(chaintest.Calls(next.Hash.Hex()), notFound)
+	e.Lag(a1)
+	v.hears(n.A)
+	n.S.Add(misnumbered(a1.Parent, next))
+	v.outlasts(14*time.Second, b1)
+}
+
 // A head that stays low for 8 s is a rollback, whatever the truth. The wait for a posted block's header must not put that off.
 func TestAConflictHidesNoRollbackThatALowHeadShows(t *testing.T) {
 	n, v := alone(t)
