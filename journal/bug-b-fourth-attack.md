@@ -38,4 +38,4 @@ The cures cost nothing that was not already waited for, but that a distant valid
 ## Tests that were replaced
 
 `TestAttackAnAnnouncementCountsOnceItsBatchIsDropped` demanded more than is promised. `TestAttackABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` has the same story, and demands the notice within 10 s of the first rival. It passes.
-`TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` has the other order, and the old demand. It is marked.
+`TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` has the other order, and the old demand. It failed before the cure.
