@@ -22,8 +22,9 @@ test: needs lint examples/viem/node_modules contracts/node_modules clients/types
 	$(MAKE) audit AUDIT=-short
 	$(MAKE) timed
 
+# The slowest comes first.
 packages:
-	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m $$(go list ./... | grep -v '/test/stories$$')
+	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m ./internal/safety $$(go list ./... | grep -v '/test/stories$$')
 
 # It uses one core, so it runs beside the packages.
 quick-model:
