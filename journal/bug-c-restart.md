@@ -22,3 +22,5 @@
 
 `TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen` demanded retry after a restart of every voter. It now deletes their notes first, as a reboot makes them useless, and asserts the same.
 `TestAttackAnAbandonedChainsFrozenNodeAnswersAgain` does so too. With its note the validator knows that the node is not frozen, and rightly takes the chain to have returned.
+So do `TestNoChainIsAbandonedBeforeSettlementIsSeenToMove`, `TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource` and the two stories of C-frozen-return, which are all about a validator that cannot tell.
+The first failed whenever its validator had lived long enough to write a note.

@@ -237,7 +237,7 @@ func TestAChainIsNotSilentWhileItsNewBlocksAreRead(t *testing.T) {
 	v.told()
 }
 
-// A validator that has just started cannot tell whether settlement's node is frozen, and hides A's batches.
+// A validator whose machine has just rebooted cannot tell whether settlement's node is frozen, and hides A's batches.
 func TestNoChainIsAbandonedBeforeSettlementIsSeenToMove(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
@@ -245,7 +245,7 @@ func TestNoChainIsAbandonedBeforeSettlementIsSeenToMove(t *testing.T) {
 	v.start().hears(n.S)
 	n.S.Add(post(n.B.Add(hello)))
 	v.shows("cross-safe", n.B.Head())
-	v.kill()
+	v.reboot()
 	v.endpoints[n.A].Hold(chaintest.Everything)
 	v.start().refusesToAbandon(n.A, "settlement is not heard")
 	n.S.Add()

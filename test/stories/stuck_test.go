@@ -65,7 +65,7 @@ func TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource(t *testing.T) {
 	v.follows(n.A).BlockTime = time.Hour
 	v.start().shows("cross-unsafe", n.A.Add(hello))
 	v.abandonsDead(n.A)
-	v.kill()
+	v.reboot()
 	a2, c1 := n.A.Add(hello), n.C.Add(hello)
 	v.endpoints[n.A].Heal()
 	v.start().shows("cross-unsafe", c1)
@@ -277,7 +277,7 @@ func answersAgain(t *testing.T, age time.Duration) (v *node, b1 *block) {
 	v.follows(n.A).BlockTime = 4 * time.Second
 	v.start().shows("cross-unsafe", n.A.Add(hello))
 	v.abandonsDead(n.A)
-	v.kill()
+	v.reboot()
 	a2 := n.A.Add(hello)
 	time.Sleep(age)
 	v.endpoints[n.A].Heal()
