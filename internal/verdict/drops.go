@@ -63,8 +63,12 @@ func (l *look) dropped() (deepest *drop) {
 func (l *look) rivalCameLate() bool {
 	return l.nodes.deciding(l.nodes.Agree).Concur(lastReplies, func(r *Reading) bool {
 		since := l.absent.Since
-		for k := len(r.earlier) - 1; k >= 0 && r.earlier[k].behind; k-- {
-			since = earlier(since, r.earlier[k].shown)
+		for s := range r.stays {
+			if s.behind {
+				since = earlier(since, s.shown)
+			} else if l.agreed.Has(s.tip) {
+				break
+			}
 		}
 		return r.stay.shown.Sub(since) > overdueAfter
 	})

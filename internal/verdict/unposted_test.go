@@ -471,3 +471,14 @@ func TestALowHeadClosesItsBlocksOnceItHasLasted(t *testing.T) {
 		}
 	}
 }
+
+// The rival ends a low head, so most of the 10 s are gone. Settlement dies just then.
+func TestARivalThatIsBuiltUponAtOnceIsStillOverdueAfterALowHead(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.blocks[2]
+	s.givesNothing(dipLasts-MaxLag, "while the head is low")
+	s.head, s.settlementHead = s.rival(3), nil
+	s.givesNothing(2*tick, "at first")
+	s.head = s.child(s.head, s.now)
+	s.gives(2 * MaxLag)
+}
