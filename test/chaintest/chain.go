@@ -22,6 +22,9 @@ type Chain struct {
 	Name string
 	ID   message.ChainID
 
+	// moving is held while the head is chosen and set, so that no block is replaced by chance.
+	moving sync.Mutex
+
 	mu          sync.Mutex
 	head, final *Block
 	byHash      map[common.Hash]*Block
@@ -50,10 +53,17 @@ func New(name string, id, genesisTime uint64) *Chain {
 }
 
 // Add publishes a child of the head.
-func (c *Chain) Add(logs ...Log) *Block { return c.Move(c.Head().Child(logs...)) }
+func (c *Chain) Add(logs ...Log) *Block {
+	return c.moveFrom(func(head *Block) *Block { return head.Child(logs...) })
+}
 
 // Move makes a block the head, in one step, and returns it.
-func (c *Chain) Move(head *Block) *Block {
+func (c *Chain) Move(head *Block) *Block { return c.moveFrom(func(*Block) *Block { return head }) }
+
+func (c *Chain) moveFrom(next func(head *Block) *Block) *Block {
+	c.moving.Lock()
+	defer c.moving.Unlock()
+	head := next(c.Head())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.head = head

@@ -50,6 +50,19 @@ func (v *node) reboot() {
 	must(v.t, os.RemoveAll(filepath.Join(v.config.DataDir, "moves")))
 }
 
+// notesMoves waits until the validator has written a note that it began after it had heard a chain's present head.
+func (v *node) notesMoves(c *chain) {
+	v.hears(c)
+	path := filepath.Join(v.config.DataDir, "moves")
+	for range 2 {
+		last, _ := os.Stat(path)
+		waitFor(v.t, "a note of moves", func() bool {
+			next, err := os.Stat(path)
+			return err == nil && (last == nil || !next.ModTime().Equal(last.ModTime()))
+		})
+	}
+}
+
 // No peer can tell it. Its note keeps a frozen node valid no longer than if it had gone on running.
 func TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved(t *testing.T) {
 	n := newNetwork(t)
@@ -62,7 +75,7 @@ func TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved(t *testing.T) {
 	v.says(a1.Message(0), "valid cross-safe")
 	stop()
 	moved := time.Now()
-	time.Sleep(time.Second)
+	v.notesMoves(n.S)
 	v.kill()
 	v.start().says(a1.Message(0), "valid cross-safe")
 	v.kill()
