@@ -55,10 +55,11 @@ func TestAnAutomaticHaltIsMadeOnceThoughAValidatorDies(t *testing.T) {
 	n.cascade(c, 2)
 	awaitDeath()
 	c.awaitHalts("v0", "notice 2 replaces 3 blocks")
-	outcome{0, "is lifted"}.of(t, c.at("v1", "resume", "1")...)
+	automatic := haltNumber(c.awaitStatus("v0", func(s api.Status) bool { return len(s.Halts) == 1 }).Halts[0].Number)
+	outcome{0, "is lifted"}.of(t, c.at("v1", "resume", automatic.String())...)
 	c.start("v2") // It replays the notice, and must not halt again.
 	awaitVoters(t, c.path("v2"), "v0 v1 v2", 3)
-	outcome{0, "Halt 2"}.of(t, c.at("v2", "halt", "--reason", "the next")...)
+	automatic.next().of(t, c.at("v2", "halt", "--reason", "the next")...)
 	c.awaitHalts("v2", "the next")
 }
 

@@ -104,11 +104,13 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	outcome{0, "902 1..1"}.eventuallyOf(t, with("exposure", "901", "1")...)
 	outcome{0, "Latest notice: 0"}.eventuallyOf(t, with("status")...)
 
-	outcome{0, "Halt 1 of chain 901 is in force"}.of(t, with("halt", "--chain", "901", "--reason", "a drill", "--by", "ada")...)
+	halting := launch(t, with("halt", "--chain", "901", "--reason", "a drill", "--by", "ada")...)
+	must(t, outcome{0, "of chain 901 is in force"}.mismatchOf(halting))
+	halt := begunBy(t, halting)
 	outcome{exitRetry, "retry: halted"}.eventuallyOf(t, byTransaction...)
-	outcome{exitAttention, "HALTED: Halt 1"}.eventuallyOf(t, with("status")...)
-	outcome{exitFailed, "no halt 2"}.of(t, with("resume", "2")...)
-	outcome{0, "Halt 1 is lifted"}.of(t, with("resume", "1", "--reason", "over", "--by", "bob")...)
+	outcome{exitAttention, "HALTED: Halt " + halt.String()}.eventuallyOf(t, with("status")...)
+	outcome{exitFailed, "no halt " + (halt + 1).String()}.of(t, with("resume", (halt+1).String())...)
+	outcome{0, "Halt " + halt.String() + " is lifted"}.of(t, with("resume", halt.String(), "--reason", "over", "--by", "bob")...)
 	outcome{0, `by bob: "over"`}.eventuallyOf(t, with("halts")...)
 
 	n.a.rewind(0)
@@ -203,6 +205,7 @@ func TestInitGivesAClusterThatWorksOverTLS(t *testing.T) {
 	n.settlement.finalize()
 	outcome{0, "valid at finalized"}.eventuallyOf(t, "check", "--config", reader, "901", source.Hash.Hex(), "0")
 	outcome{0, "late-reader reader"}.eventuallyOf(t, "members", "--config", voter)
-	outcome{0, `{"halt":"0x1"}`}.of(t, "halt", "--config", voter, "--reason", "a drill", "--json")
+	first := begin(t, "halt", "--config", voter, "--reason", "a drill")
+	outcome{0, fmt.Sprintf(`{"halt":"%#x"}`, uint64(first+1))}.of(t, "halt", "--config", voter, "--reason", "another", "--json")
 	outcome{exitAttention, "HALTED"}.eventuallyOf(t, "status", "--config", reader)
 }

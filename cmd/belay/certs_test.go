@@ -77,17 +77,17 @@ func TestAReaderCannotActAsAdminAndOnceRevokedIsRefused(t *testing.T) {
 	outcome{0, "belay serve"}.of(t, "init", "member", c.dir, "reader", c.host)
 	c.start("v0", "reader")
 	awaitVoters(t, c.path("reader"), "v0", 2)
-	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "by a voter")...)
+	halt := begin(t, c.at("v0", "halt", "--reason", "by a voter")...).String()
 	secret := c.file("", "jwt.hex")
-	outcome{exitUsage, "has no admin secret"}.of(t, c.at("reader", "resume", "1")...)
-	outcome{exitFailed, "credentials refused"}.of(t, c.at("reader", "resume", "1", "--jwt-secret", secret)...)
+	outcome{exitUsage, "has no admin secret"}.of(t, c.at("reader", "resume", halt)...)
+	outcome{exitFailed, "credentials refused"}.of(t, c.at("reader", "resume", halt, "--jwt-secret", secret)...)
 
 	// Whoever has taken the reader can give it a secret of their own. The voters still refuse.
 	c.kill("reader")
 	must(t, os.WriteFile(c.file("reader", "jwt.hex"), []byte(strings.Repeat("ab", 32)), 0o600))
 	c.start("reader")
 	awaitVoters(t, c.path("reader"), "v0", 2)
-	for _, order := range []string{"resume 1", "halt --reason mischief", "keys issue thief", "members add reader", "members remove v0", "members revoke other"} {
+	for _, order := range []string{"resume " + halt, "halt --reason mischief", "keys issue thief", "members add reader", "members remove v0", "members revoke other"} {
 		outcome{exitFailed, "reader is a reader, and only a voter may do this"}.of(t, c.at("reader", strings.Fields(order)...)...)
 	}
 	c.awaitHalts("reader", "by a voter")

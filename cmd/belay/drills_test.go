@@ -54,8 +54,8 @@ func firstMessage(t *testing.T, chain config.Chain) string {
 }
 
 // wantHaltedUntil confirms the chains, and has every voter follow the chains while it answers nothing valid, until
-// halt 1 and the restore's are resumed. Halt 2 was lost, so its resume must lift nothing.
-func (d drill) wantHaltedUntilResumed(t *testing.T, c *cluster) {
+// the kept halt and the restore's are resumed. The halt after the kept one was lost, so its resume must lift nothing.
+func (d drill) wantHaltedUntilResumed(t *testing.T, c *cluster, kept haltNumber) {
 	t.Helper()
 	outcome{exitAttention, "belay chains confirm"}.eventuallyOf(t, c.at("v0", "status")...)
 	outcome{exitFailed, "follows these 3 chains"}.answering(t, "no", c.at("v0", "chains", "confirm")...)
@@ -66,9 +66,10 @@ func (d drill) wantHaltedUntilResumed(t *testing.T, c *cluster) {
 		outcome{exitRetry, "retry: halted"}.eventuallyOf(t, c.at(name, "check", d.message)...)
 	}
 	c.awaitFinality("v1", len(d.network.Chains))
-	outcome{exitFailed, "no halt 2"}.of(t, c.at("v1", "resume", "2")...)
+	lost := (kept + 1).String()
+	outcome{exitFailed, "no halt " + lost}.of(t, c.at("v1", "resume", lost)...)
 	halts := c.awaitStatus("v1", func(s api.Status) bool { return len(s.Halts) == 2 }).Halts
-	for _, halt := range []string{"1", fmt.Sprint(uint64(halts[1].Number))} {
+	for _, halt := range []string{kept.String(), fmt.Sprint(uint64(halts[1].Number))} {
 		outcome{0, "is lifted"}.of(t, c.at("v1", "resume", halt)...)
 	}
 	for _, name := range c.voters {
@@ -80,9 +81,9 @@ func (d drill) backupAndRestore(t *testing.T) {
 	c, file := newCluster(t, d.network, 3), filepath.Join(t.TempDir(), "backup")
 	c.start(c.voters...)
 	c.awaitHalts("v0")
-	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "saved")...)
+	kept := begin(t, c.at("v0", "halt", "--reason", "saved")...)
 	outcome{0, "The backup is in"}.eventuallyOf(t, c.at("v1", "backup", file)...)
-	outcome{0, "Halt 2"}.of(t, c.at("v0", "halt", "--reason", "too late")...)
+	kept.next().of(t, c.at("v0", "halt", "--reason", "too late")...)
 	whole, err := os.ReadFile(file)
 	must(t, err)
 
@@ -101,17 +102,17 @@ func (d drill) backupAndRestore(t *testing.T) {
 	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "restore", file)...)
 	c.start(c.voters...)
 	c.awaitHalts("v2", "saved", "restored from a backup")
-	d.wantHaltedUntilResumed(t, c)
+	d.wantHaltedUntilResumed(t, c, kept)
 }
 
 func (d drill) recoverFromALostMajority(t *testing.T) {
 	c := newCluster(t, d.network, 3)
 	c.start(c.voters...)
 	c.awaitHalts("v0")
-	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "held by all")...)
+	kept := begin(t, c.at("v0", "halt", "--reason", "held by all")...)
 	outcome{exitFailed, "in use by a running validator"}.of(t, c.at("v0", "recover")...)
 	c.kill("v0")
-	outcome{0, "Halt 2"}.of(t, c.at("v1", "halt", "--reason", "held by the two that are lost")...)
+	kept.next().of(t, c.at("v1", "halt", "--reason", "held by the two that are lost")...)
 	outcome{exitFailed, "the cluster is serving"}.of(t, c.at("v0", "recover", "--confirm", "drill")...)
 	c.kill("v1", "v2")
 	c.loseDisk("v1", "v2")
@@ -123,7 +124,7 @@ func (d drill) recoverFromALostMajority(t *testing.T) {
 	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "recover", "--confirm", "drill")...)
 	c.start(c.voters...)
 	c.awaitHalts("v2", "held by all", "recovered from a lost majority")
-	d.wantHaltedUntilResumed(t, c)
+	d.wantHaltedUntilResumed(t, c, kept)
 }
 
 func (d drill) addChain(t *testing.T) {

@@ -17,7 +17,7 @@ func TestRecoverRefusesWhileASurvivorThatNeverStoppedHoldsALaterLog(t *testing.T
 		c.awaitHalts(name)
 	}
 	c.kill("v1")
-	outcome{0, "Halt 1"}.of(t, c.at("v0", "halt", "--reason", "held by v0 and v2")...)
+	begin(t, c.at("v0", "halt", "--reason", "held by v0 and v2")...)
 	c.kill("v0")
 	c.loseDisk("v0")
 	outcome{exitRetry, "cannot confirm"}.eventuallyOf(t, c.at("v2", "halts")...)

@@ -106,7 +106,7 @@ func TestADeadVoterIsReplacedAndAReaderForgotten(t *testing.T) {
 	outcome{0, "belay serve"}.of(t, "init", "member", c.dir, "reader", c.host)
 	c.start("fresh", "reader")
 	awaitVoters(t, c.path("v0"), "v0 v1 v2", 5)
-	outcome{0, "Halt 1"}.of(t, c.at("v2", "halt", "--reason", "before")...)
+	before := begin(t, c.at("v2", "halt", "--reason", "before")...)
 
 	c.kill("v2", "reader")
 	outcome{exitFailed, "too few of the voters"}.of(t, c.at("v0", "members", "replace", "v1", "fresh")...)
@@ -115,7 +115,7 @@ func TestADeadVoterIsReplacedAndAReaderForgotten(t *testing.T) {
 	awaitVoters(t, c.path("fresh"), "fresh v0 v1", 3)
 
 	c.kill("v0") // Only with the new voter is there a quorum now.
-	outcome{0, "Halt 2"}.of(t, c.at("fresh", "halt", "--reason", "after")...)
+	before.next().of(t, c.at("fresh", "halt", "--reason", "after")...)
 	c.awaitHalts("v1", "before", "after")
 }
 

@@ -20,7 +20,7 @@ func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
 	_, m := n.a.emit()
 	n.b.consume(m)
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "902", "1", "--config", path)
-	outcome{0, "Halt 1"}.of(t, "halt", "--reason", "a drill", "--config", path)
+	halt := begin(t, "halt", "--reason", "a drill", "--config", path)
 
 	// Blocks are dated a second apart, so this takes the chain well past the halt.
 	for soon := uint64(time.Now().Unix()) + 5; n.b.Add().Time < soon; {
@@ -28,7 +28,7 @@ func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
 	n.b.consume(m)
 	n.b.consume(m)
 	wantMetrics(t, path, `belay_consumed_while_halted{chain="902"} 2`, `belay_consumed_while_halted{chain="901"} 0`)
-	outcome{0, "is lifted"}.of(t, "resume", "1", "--config", path)
+	outcome{0, "is lifted"}.of(t, "resume", halt.String(), "--config", path)
 	wantMetrics(t, path, `belay_consumed_while_halted{chain="902"} 0`)
 }
 

@@ -28,7 +28,7 @@ func TestStatusNamesAChainThatIgnoresAHalt(t *testing.T) {
 	_, m := n.a.emit()
 	n.b.consume(m)
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "902", "1", "--config", path)
-	outcome{0, "Halt 1"}.of(t, "halt", "--reason", "a drill", "--config", path)
+	begin(t, "halt", "--reason", "a drill", "--config", path)
 	for soon := uint64(time.Now().Unix()) + 5; n.b.Add().Time < soon; {
 	}
 	n.b.consume(m)
@@ -86,10 +86,10 @@ func TestACommandThatDoesNothingFails(t *testing.T) {
 	outcome{exitUsage, "give one of its commands"}.of(t, "keys")
 	background(t, with("serve")...)
 	outcome{0, "All is well"}.eventuallyOf(t, with("status")...)
-	outcome{0, "Halt 1"}.of(t, with("halt --reason first")...)
-	outcome{0, "Halt 1 is lifted"}.of(t, with("resume 1")...)
-	outcome{0, "Halt 2"}.of(t, with("halt --reason second")...)
-	outcome{exitFailed, "halt 1 was lifted"}.of(t, with("resume 1")...)
+	first := begin(t, with("halt --reason first")...)
+	outcome{0, "Halt " + first.String() + " is lifted"}.of(t, with("resume "+first.String())...)
+	first.next().of(t, with("halt --reason second")...)
+	outcome{exitFailed, "halt " + first.String() + " was lifted"}.of(t, with("resume "+first.String())...)
 	outcome{0, "is changed"}.of(t, with("nodes add 901 --sequencer "+n.a.endpoint.URL)...)
 	outcome{exitFailed, "already a node"}.of(t, with("nodes add 901 --sequencer "+n.a.endpoint.URL)...)
 }

@@ -92,6 +92,30 @@ func (o outcome) eventuallyOf(t *testing.T, args ...string) {
 	eventually.Succeeds(t, func() error { return o.mismatch(t, args) })
 }
 
+// haltNumber is a halt's. A cluster's first is random, and the next is one more.
+type haltNumber uint64
+
+func (h haltNumber) String() string { return fmt.Sprint(uint64(h)) }
+
+// begin runs a command that must begin a halt, and returns its number.
+func begin(t *testing.T, args ...string) haltNumber {
+	t.Helper()
+	return begunBy(t, launch(t, args...))
+}
+
+func begunBy(t *testing.T, p *process) (number haltNumber) {
+	t.Helper()
+	must(t, outcome{0, "is in force"}.mismatchOf(p))
+	_, said, _ := strings.Cut(p.said.String(), "Halt ")
+	if _, err := fmt.Sscanf(said, "%d of", (*uint64)(&number)); err != nil {
+		t.Fatalf("belay %v names no halt: %s", p.Args[1:], p.said.String())
+	}
+	return number
+}
+
+// next is what the command says that begins the halt after this one.
+func (h haltNumber) next() outcome { return outcome{0, fmt.Sprintf("Halt %d of", h+1)} }
+
 func load(t *testing.T, path string) *config.Config {
 	t.Helper()
 	cfg, err := config.Load(path)

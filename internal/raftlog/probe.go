@@ -66,5 +66,6 @@ func noMajorityIsPaused(ctx context.Context, cfg Config, voters []config.Voter, 
 	if paused = slices.DeleteFunc(paused, func(name string) bool { return name == "" }); 2*len(paused) <= len(voters) {
 		return nil
 	}
-	return fmt.Errorf("most voters may only be paused, as they still take connections: %s; stop them first", strings.Join(paused, " and "))
+	return fmt.Errorf("most voters may only be paused, as they still take connections: %s; stop them first. "+
+		"If they are gone, and a proxy or a forwarded port holds those connections open, stop that or have it refuse them, and run this again", strings.Join(paused, " and "))
 }

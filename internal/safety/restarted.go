@@ -8,7 +8,7 @@ import (
 // A leap is long enough to be told from counting. Two are alike once in four billion times.
 const minLeap, maxLeap = 1 << 20, 1 << 32
 
-// Restarted is the first record after every voter has stopped. Their disks may all be old, and so lack halts and
+// Restarted is the first record of a cluster, and the first after every voter has stopped. Their disks may all be old, and so lack halts and
 // notices whose numbers somebody still holds. Those numbers must name nothing else.
 //
 // So the next halt's number always leaps. Notices are promised to have no gaps, and theirs leap only if some are known to be lost.

@@ -7,7 +7,7 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// restarted returns the first record after every voter has stopped.
+// restarted returns the first record of a cluster, and the first after every voter has stopped.
 func restarted(counts []raftlog.Count) []byte {
 	var seen []safety.NoticeRun
 	for _, count := range counts {

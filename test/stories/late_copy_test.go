@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // In these stories an operator's request arrives long after it was sent.
@@ -129,9 +128,6 @@ func TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack(t *testing.T) {
 
 // The machine is as it was before its first start, so this is a new cluster.
 func TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun(t *testing.T) {
-	if known.Bug(t, "A17-old-disks", `the resume of a lost halt lifted another`) {
-		return
-	}
 	_, v := alone(t)
 	saved := v.halt("a drill")
 	v.kill()

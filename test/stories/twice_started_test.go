@@ -85,6 +85,30 @@ func TestRecoverGivesUpNoMajorityThatIsOnlyPaused(t *testing.T) {
 	}
 }
 
+// The two are gone, but something still listens at their addresses. It looks just like a paused voter.
+func TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen(t *testing.T) {
+	_, voters := threeVoters(t)
+	for _, v := range voters {
+		v.status()
+	}
+	killAll(voters...)
+	var proxies []net.Listener
+	for _, v := range voters[:2] {
+		proxy, err := net.Listen("tcp", v.config.Listen.Peer)
+		must(t, err)
+		defer proxy.Close()
+		proxies = append(proxies, proxy)
+	}
+	said, err := voters[2].recoverAlone()
+	if err == nil || !strings.Contains(said, voters[0].config.Listen.Peer) || !strings.Contains(said, "holds those connections open, stop that or have it refuse them") {
+		t.Fatalf("it gave %v, and said: %s", err, said)
+	}
+	must(t, proxies[0].Close())
+	if said, err := voters[2].recoverAlone(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+}
+
 // silence fills a paused validator's queue of connections. Its machine then answers no more, as if it were off.
 func (v *node) silence() {
 	for {

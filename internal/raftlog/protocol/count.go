@@ -23,9 +23,9 @@ func MergeCounts(lists ...[]Count) []Count {
 // Counted takes all the counts that this validator knows of.
 func (e *Engine) Counted(counts []Count) { e.counts, e.news = counts, true }
 
-// opening returns the record with which a bootstrap begins, or nil if nothing shows that the cluster has run before.
+// opening returns the record with which a bootstrap begins. A founding has one too, as the machines may have gone back to before an earlier one.
 func (e *Engine) opening(c claim) []byte {
-	if e.cfg.Opening == nil || len(c.memory.Histories) == 0 && len(c.counts) == 0 {
+	if e.cfg.Opening == nil {
 		return nil
 	}
 	return e.cfg.Opening(c.counts)

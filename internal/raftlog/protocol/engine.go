@@ -22,7 +22,7 @@ type Config struct {
 	MaxMembers int
 	// ReaderMay reports whether a reader may append a record.
 	ReaderMay func(record []byte) bool
-	// Opening, if set, gives the first record of each bootstrap but a new cluster's. It is given every voter's counts.
+	// Opening, if set, gives the first record of each bootstrap, even a new cluster's. It is given every voter's counts.
 	Opening func([]Count) []byte
 	Random  *rand.Rand
 	Logger  *slog.Logger

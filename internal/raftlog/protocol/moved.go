@@ -54,6 +54,6 @@ func (e *Engine) awaitsVacancy(reports map[string]*Report) bool {
 		w.probedAt, e.out.Probe = e.now, addresses
 	}
 	e.enter("most voters have new addresses, and their first processes may still run at " + strings.Join(addresses, " and ") +
-		"; stop those or, if you are sure that their machines are off, stop " + e.cfg.Name + " and run `belay recover` there")
+		"; stop those, and any proxy that listens there for them, or, if you are sure that their machines are off, stop " + e.cfg.Name + " and run `belay recover` there")
 	return true
 }
