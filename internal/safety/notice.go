@@ -113,7 +113,7 @@ func (t *step) falls() []api.Fall {
 			continue
 		}
 		fall := api.Fall{ChainID: c.id, Old: old.heads(), New: c.heads()}
-		if c.Behind {
+		if c.Behind && !t.earlier {
 			fall.Old.Finalized, fall.New.Finalized = nil, nil // They may be lower than was shown before a restore.
 		}
 		if replaced {

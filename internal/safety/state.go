@@ -101,7 +101,7 @@ func (s *State) Apply(record Record) (*State, error) { return s.apply(record, fa
 
 // ApplyEarlier is Apply for a record that baa0000 wrote. There an abandoned chain's blocks fell as they lost their batch, with no [Fall].
 // Left standing, they would make every later record stale, and an operator's voids and readmits with them.
-// It gives the very notices that baa0000 gave, unless the cluster was [State.CatchingUp].
+// It gives the very notices that baa0000 gave, even by the rules for a restored cluster that have since been mended.
 func (s *State) ApplyEarlier(record Record) (*State, error) { return s.apply(record, true) }
 
 func (s *State) apply(record Record, earlier bool) (*State, error) {
@@ -205,7 +205,8 @@ func (a *AddChain) apply(t *step) error {
 		c.receive([]Batch{p.Batch}, p.In, places[p.In])
 		places[p.In]++
 	}
-	c.Stale, c.Behind = s.stale, s.stale
+	c.Stale = s.stale && (t.unconfirmed || !t.earlier) // That version took a chain for caught up if it came after the confirmation.
+	c.Behind = c.Stale
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil

@@ -11,7 +11,6 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The backup holds the records of seed 156 of baa0000's simulation, and the figures are those that baa0000 drew from them.
@@ -102,18 +101,19 @@ func TestAMoveFromBaa0000KeepsAnAbandonThatFollowedItsReadmit(t *testing.T) {
 	}
 }
 
-// This version makes another notice of the last record.
-func TestAMoveFromBaa0000ServesNoOtherNoticeUnderAnOldNumber(t *testing.T) {
-	if had, served := move(t, "catching-up"); len(served) > 0 && !reflect.DeepEqual(served, had[:len(served)]) {
-		t.Errorf("the notices were\n%+v\nand are\n%+v", had, served)
-	}
-}
-
+// Each log's checkpoint is from before baa0000 had caught up after a restore of its own. The rules for that time have since been mended.
 func TestAMoveFromBaa0000KeepsTheNoticesOfAClusterThatWasJustRestored(t *testing.T) {
-	if known.Bug(t, "A-move-notices", `0 of \d+ notices are served`) {
-		return
-	}
-	if had, served := move(t, "catching-up"); !reflect.DeepEqual(served, had) {
-		t.Errorf("%d of %d notices are served", len(served), len(had))
+	for rule, name := range map[string]string{
+		"a notice gave finalized heads":                    "catching-up",
+		"an abandon felled blocks at once":                 "restored-abandon",
+		"an abandon that came with the backup spared them": "restored-spared",
+		"no link was forgotten after the restore":          "restored-links",
+		"a chain was sent back at once":                    "restored-sent-back",
+	} {
+		t.Run(rule, func(t *testing.T) {
+			if had, served := move(t, name); !reflect.DeepEqual(served, had) {
+				t.Errorf("the notices were\n%+v\nand are\n%+v", had, served)
+			}
+		})
 	}
 }
