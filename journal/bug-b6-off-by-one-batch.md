@@ -23,9 +23,15 @@ unless it has the header.
 A chain has no block time, and its only node comes back empty and stays so. An off-by-one batch displaced a sound block after 7.2 s, as that time ran while the node was heard.
 But a node that is behind is not healthy, and the conflict's clock then stands still. So does the 7 s now (`TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeStaysEmpty`).
 
-A head that stays low for 8 s is a rollback whatever the truth, unless a waiting batch has its next block. Its nodes then count as caught up, and the batch is believed (`TestAConflictHidesNoRollbackThatALowHeadShows`).
-If that batch is off by one, and no node has its header, it displaces the blocks under the low head too. That is the open bug B6-under-a-low-head: `TestABatchThatIsOffByOneDisplacesNothingUnderALowHead`.
-**A cure is left to try:** let the gate report the low head as a plain rollback, while the conflict waits for its header.
+A head that stays low for 8 s is a rollback whatever the truth, and the wait for a header must not hide that (`TestAConflictHidesNoRollbackThatALowHeadShows`).
+At first its nodes then counted as caught up, and the batch was believed. If that was off by one, and no node had its header, it displaced the sound blocks under the low head too (B6-under-a-low-head).
+
+The rule that this broke: a low head is a rollback by decree, and says nothing of its node. So the gate now reports a rollback that is ready before a conflict, which may yet wait for its header.
+And a node whose head has a child that was rolled back with no announcement has not caught up, until it builds. The second timer of a low head, in `place.go`, is gone.
+`TestABatchThatIsOffByOneDisplacesNothingUnderALowHead` shows it.
+
+If the chain has indeed rewound, and the batch is a true rival whose header no node serves, the replies are the same. That conflict now waits for the chain's next block, and is listed under C-slow-chain:
+`TestAConflictIsReportedThoughItsChainHasRewoundAndBuildsNothing`.
 
 **Cost.** A true conflict is not reported while its chain's nodes stay below the settled head and lack its header. Its blocks get retry meanwhile.
 
@@ -33,3 +39,5 @@ If that batch is off by one, and no node has its header, it displaces the blocks
 
 `TestAHeaderCanBeAskedOfAllNodesAtOnce` tested `HeaderAtOnce`, which is gone. `TestOneNodesHeaderShowsThatABatchIsOffByOne` has the same node that holds its reply, and one that denies the block too.
 The guard for a denial after a restore now has its own story, `TestADeniedHeaderUndoesNoFinalityAfterARestore`.
+
+`TestAConflictHidesNoRollbackThatALowHeadShows` expected the notice of a conflict, on the word of a batch whose header no node serves. It now expects that of the rollback, which fells the same blocks, and is true in both worlds.

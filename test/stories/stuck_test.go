@@ -334,9 +334,6 @@ func TestNoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeStaysEmpty(t *testing.
 
 // A's only node stays at A1, which rolls A2 back. A batch has A3 in the place of A1, and no node serves that header. A1 is not at fault.
 func TestABatchThatIsOffByOneDisplacesNothingUnderALowHead(t *testing.T) {
-	if known.Bug(t, "B6-under-a-low-head", `sound B1 is invalid for ever`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	a2 := n.A.Add(hello)
@@ -347,6 +344,30 @@ func TestABatchThatIsOffByOneDisplacesNothingUnderALowHead(t *testing.T) {
 	v.hears(n.A)
 	n.S.Add(misnumbered(a1.Parent, next))
 	v.outlasts(14*time.Second, b1)
+	v.told("rollback A2: A1")
+	v.outlasts(9*time.Second, b1)
+}
+
+// The replies are those of the last story, but A has indeed dropped A2, and the batch has a true rival of A1.
+func TestAConflictIsReportedThoughItsChainHasRewoundAndBuildsNothing(t *testing.T) {
+	if known.Bug(t, "C-slow-chain", `LATE: B1 has not fallen`) {
+		return
+	}
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1, n.A.Add(hello))
+	rival := a1.Parent.Child(emit("other"))
+	v.endpoints[n.A].Tamper(chaintest.Calls(rival.Hash.Hex()), notFound)
+	n.A.Move(a1)
+	v.told("rollback A2: A1")
+	n.S.Add(post(rival))
+	time.Sleep(10 * time.Second)
+	late := v.standing(b1) != "invalid"
+	v.withholds(a1.Message(0), b1.Message(0))
+	n.A.Add()
+	if v.shows("invalid", b1); late {
+		t.Error("LATE: B1 has not fallen until A has built a block")
+	}
 }
 
 // A head that stays low for 8 s is a rollback, whatever the truth. The wait for a posted block's header must not put that off.
@@ -359,5 +380,5 @@ func TestAConflictHidesNoRollbackThatALowHeadShows(t *testing.T) {
 	e.Lag(a1.Parent)
 	v.hears(n.A)
 	n.S.Add(post(rival))
-	v.told("settlement-conflict A1: A1' B0")
+	v.told("rollback A1: A0 B0")
 }

@@ -3,7 +3,6 @@ package watch
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,9 +20,6 @@ import (
 // taken on trust, as a conflict's 10 s run "whether or not its blocks can be read". They do not run while the nodes are not heard, or are behind.
 const conflictsTimeout = 7 * time.Second
 
-// lowLasts is how long a head stays low before the contract calls that a rollback.
-const lowLasts = 8 * time.Second
-
 // placing is the wait for a posted block's header.
 type placing struct {
 	// conflict is the block, and when it was first seen. placed is set once its place is known, or no node has it.
@@ -34,9 +30,6 @@ type placing struct {
 	run verdict.Stopwatch
 	// highest is the highest head that a node had at the last look.
 	highest uint64
-	// low times a head that does not rise, and lacked is the number after it. It begins again if the agreed branch gets a newer block than newest.
-	low            verdict.Stopwatch
-	lacked, newest uint64
 }
 
 // unlessMisplaced returns the gate's record, or nil if that must wait for a header, or else the record that a posted block is misplaced.
@@ -49,7 +42,7 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 	} else if s.inquiry != nil && s.inquiry.nodes != s.source.Nodes() {
 		s.endInquiry() // An operator has changed them.
 	}
-	if s.timeLow(c, time.Now()); posted == (api.Block{}) || s.placed {
+	if posted == (api.Block{}) || s.placed {
 		s.run = verdict.Stopwatch{}
 		return record
 	}
@@ -63,7 +56,7 @@ func (s *chainSubject) unlessMisplaced(ctx context.Context, state *safety.State,
 	if s.timeRun(c, time.Now()); s.inquiry == nil {
 		s.inquiry = s.inquire(ctx, posted)
 	}
-	header, denied := s.inquiry.header(), s.denied(c, time.Now()) || s.rolledBack(c, time.Now())
+	header, denied := s.inquiry.header(), s.denied(c, time.Now())
 	if misplaced := state.Misplaced(s.index, posted, header.Block(), header.Parent); misplaced != nil {
 		return misplaced
 	}
@@ -103,8 +96,12 @@ func heardOfLate(now time.Time) verdict.Window {
 	return verdict.Window{Since: now.Add(-2 * verdict.MaxLag), Now: now}
 }
 
-// caughtUp reports whether a node is not merely behind, and so would have the block.
+// caughtUp reports whether a node is not merely behind, and so would have the block. A low head
+// is a rollback whatever the truth, so one that has been reported does not show that its node has caught up.
 func caughtUp(c safety.Chain, r *verdict.Reading) bool {
+	if c.RolledBackOnto(r.Tip) {
+		return false
+	}
 	return r.Tip.Number >= min(c.Height(api.LocalUnsafe), c.Known()) || r.Tip.Number > c.Height(api.Finalized) && !c.Has(r.Tip)
 }
 
@@ -162,36 +159,6 @@ func (s *chainSubject) reached(c safety.Chain, now time.Time) bool {
 		}
 	}
 	return reached >= nodes.Agree
-}
-
-// timeLow counts the time since the last look, if the nodes have not risen, and are below an unposted block that they had shown. They may look frozen.
-func (s *chainSubject) timeLow(c safety.Chain, now time.Time) {
-	nodes := s.Nodes()
-	deciding := verdict.Nodes{Agree: nodes.Agree, Readings: nodes.Readings}
-	if nodes.Sequencer {
-		deciding.Agree, deciding.Readings = 1, nodes.Readings[:1]
-	}
-	var lacked []uint64
-	for _, r := range deciding.Readings {
-		if next := r.Tip.Number + 1; deciding.Heard(r, heardOfLate(now)) && !caughtUp(c, r) && next > c.Posted() && c.ShownBy(r.Node, next) {
-			lacked = append(lacked, next)
-		}
-	}
-	if slices.Sort(lacked); len(lacked) < deciding.Agree {
-		s.low, s.lacked = verdict.Stopwatch{}, 0
-		return
-	}
-	if lacked[deciding.Agree-1] > s.lacked || c.Newest() != s.newest {
-		s.low = verdict.Stopwatch{}
-	}
-	s.lacked, s.newest = lacked[deciding.Agree-1], c.Newest()
-	s.low.Look(now, 2*verdict.MaxLag)
-}
-
-// rolledBack reports whether a low head has become a rollback, which the wait for other nodes must not hide. Its nodes have then caught
-// up by decree. But if the next block is in a batch that waits, they may only be below the settled head.
-func (s *chainSubject) rolledBack(c safety.Chain, now time.Time) bool {
-	return s.low.Total >= lowLasts && !s.reached(c, now) && !c.MayBePosted(c.At(s.lacked).Block)
 }
 
 // inquiry asks each node for one header, again and again, until one serves it.
