@@ -145,7 +145,7 @@ its consumers must be told within the same 2 s. The bad run above still breaks t
 
 ## The audit against the promises, once more
 
-Each sentence of the promises was set beside the rules. Three rules were too wide, and [are narrowed](../docs/testing.md#in-the-audit-since-aadf8e7). These had no rule or no scene, and now have:
+Each sentence of the promises was set beside the rules. Three rules were too wide, and [are narrowed](tests-replaced.md#in-the-audit-since-aadf8e7). These had no rule or no scene, and now have:
 
 | Added | Against aadf8e7 |
 |---|---|

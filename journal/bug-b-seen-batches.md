@@ -24,4 +24,4 @@ B-consumer-after-batch has [its own file](bug-b-consumer-after-batch.md).
 
 ## Tests that were replaced
 
-One case of `TestABatchIsNoLongerSeenOnceTheLogHasGoneAnotherWay` demanded B-seen-overtaken. It now has a peer that is shown the rival, and the old case is kept as the test of C-seen-rival. [The list](../docs/testing.md#since-baa0000) says which were made stricter. Two of the gate's guards in `scripts/guards.sh` disabled nothing, and one did not compile. Each now plants its defect.
+One case of `TestABatchIsNoLongerSeenOnceTheLogHasGoneAnotherWay` demanded B-seen-overtaken. It now has a peer that is shown the rival, and the old case is kept as the test of C-seen-rival. [The list](tests-replaced.md#since-baa0000) says which were made stricter. Two of the gate's guards in `scripts/guards.sh` disabled nothing, and one did not compile. Each now plants its defect.

@@ -124,7 +124,7 @@ In neither of the first two was anything final too soon, or a made-up block agre
 | 2101 | | A false reorganization | A liar showed a branch that had been left. In an earlier trace of this kind, a node that had frozen on it made up the majority. |
 
 Earlier runs found a false halt, a false refutation, a rollback that was never reported and three ways to miss a cascade's clock.
-They are mended, and [Testing](../docs/testing.md#in-belay-by-the-model-of-the-gate) lists five with their tests.
+They are mended, and [the list of bugs](bugs-found.md#in-belay-by-the-model-of-the-gate) has five with their tests.
 
 ### What was counted, and not failed
 

@@ -114,7 +114,7 @@ Now it mixes the two, edits configurations, puts every voter back on an old disk
 With the cures switched off, 3 seeds in 200 lose a write to an old list of voters, and 6 show the stale or stuck marks. None shows the reader's needless exit, which only its own test does.
 
 Later runs, of seeds up to 6,000, were not all clean: five more seeds failed. After the last cure, seeds 4,000 to 5,999 all passed, and the rest were not run again.
-The simulation found four defects of its own, of which [testing](../docs/testing.md#bugs-found) lists each. In the first, a reader that knew only the voters of the lost log never rejoined. Our first cure for that trusted more voters while waiting than while joining, and the engine spun between the two.
+The simulation found four defects of its own, each of which is in [the list of bugs](bugs-found.md). In the first, a reader that knew only the voters of the lost log never rejoined. Our first cure for that trusted more voters while waiting than while joining, and the engine spun between the two.
 Four failures were the test's. Twice it took a voter for cut off from itself. Once (seed 1215, at the time) a reader that the configurations named remembered that the only voter
 was one whose disk had been lost. The cluster rightly asked for an operator. Such a reader now loses its disk with the rest.
 Once (seed 3267) it put back disks from before the founding, when no voter had a log. It now copies them only once the cluster has served.

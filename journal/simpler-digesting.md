@@ -43,7 +43,7 @@ I weighed these by reading, and built none of them.
 
 ## Cures that came with it
 
-A second round of attacks found three faults here. [Testing](../docs/testing.md) names their tests.
+A second round of attacks found three faults here. [The list of bugs](bugs-found.md) names their tests.
 
 - A block's parent is now checked at each look, since a batch can move the block after it was read.
 - A full queue still reads each later block once. A circle of 4,101 blocks was then reported after 11 s on a busy machine, counted from before the first was read, where it had not been after 40 s.

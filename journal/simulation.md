@@ -253,4 +253,4 @@ several waits, each within its own bound, follow each other. Nothing yet budgets
 - The judge also hid a bug. It excused a batch at the wrong heights whenever any validator had been in trouble, and a restore counts as trouble. So a false notice after a restore
   showed only as a stall, 20 s later.
 
-[Testing](../docs/testing.md) has the results, and the bugs that it found.
+[Testing](../docs/testing.md) has the results, and [the list of bugs](bugs-found.md#in-belay-by-the-simulation-of-whole-clusters) what it found.

@@ -54,7 +54,7 @@ A model can share a wrong rule with the core, and an earlier one did, through a 
 
 ## What it found
 
-[The list of bugs](../docs/testing.md#in-the-core-by-its-model-and-its-properties) has those since the core lost its trials. Of the five ways in which a backup could fell a finalized block, random histories found only the
+[The list of bugs](bugs-found.md#in-the-core-by-its-model-and-its-properties) has those since the core lost its trials. Of the five ways in which a backup could fell a finalized block, random histories found only the
 abandon. The other four were found by reasoning about why the property should hold, and each script was seen to go wrong before its cure. A random history seldom strings together so many rare events: a sixth way, in which one void finalized a block, turned up once in about 200,000, after the runs above. Earlier:
 
 | What was wrong | Found by | Kept as |

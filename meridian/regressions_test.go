@@ -12,7 +12,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/judge"
 )
 
-// These take too long for every commit: `make regressions`. docs/testing.md says what they found.
+// These take too long for every commit: `make regressions`. journal/bugs-found.md says what they found.
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	text, err := os.ReadFile("testdata/failed-seeds.txt")

@@ -12,23 +12,21 @@ import (
 // Whoever deletes the test of a bug must name the one that takes its place, or say in the row that its code is gone.
 func TestEveryBugThatWasFoundStillHasItsTest(t *testing.T) {
 	root := os.DirFS("../..")
-	page, err := fs.ReadFile(root, "docs/testing.md")
+	page, err := fs.ReadFile(root, "journal/bugs-found.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, bugs, _ := strings.Cut(string(page), "\n## Bugs found\n")
-	bugs, _, _ = strings.Cut(bugs, "\n## ")
 	tests, named := testsIn(t, root), 0
-	for row := range strings.Lines(bugs) {
+	for row := range strings.Lines(string(page)) {
 		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(row, -1) {
 			named++
 			if !strings.Contains(row, "gone with") && !slices.ContainsFunc(tests, func(test string) bool { return strings.HasPrefix(test, name) }) {
-				t.Errorf("docs/testing.md lists a bug under %s, and there is no such test", name)
+				t.Errorf("journal/bugs-found.md lists a bug under %s, and there is no such test", name)
 			}
 		}
 	}
 	if named == 0 {
-		t.Error("docs/testing.md lists no bug with a test")
+		t.Error("journal/bugs-found.md lists no bug with a test")
 	}
 }
 

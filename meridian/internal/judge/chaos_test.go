@@ -5,7 +5,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-// chaosPairs are cases in which real runs showed the judge to be wrong. docs/testing.md has their seeds.
+// chaosPairs are cases in which real runs showed the judge to be wrong. journal/bugs-found.md has their seeds.
 var chaosPairs = []pair{
 	{"a log that reappeared is cross-safe in a trailing view of settlement", []rule{ruleTrueLevel, ruleNotUndone, ruleConcurredCheck}, func(s *story, bad bool) {
 		s.run.SettlementNodes = history.Nodes{Names: []string{settlementNode, "settlement-replica-0"}}
