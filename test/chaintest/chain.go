@@ -22,6 +22,9 @@ type Chain struct {
 	Name string
 	ID   message.ChainID
 
+	// moving is held from the reading of the head to its change. Else one of two blocks that are added at once would be lost.
+	moving sync.Mutex
+
 	mu          sync.Mutex
 	head, final *Block
 	byHash      map[common.Hash]*Block
@@ -50,10 +53,20 @@ func New(name string, id, genesisTime uint64) *Chain {
 }
 
 // Add publishes a child of the head.
-func (c *Chain) Add(logs ...Log) *Block { return c.Move(c.Head().Child(logs...)) }
+func (c *Chain) Add(logs ...Log) *Block {
+	c.moving.Lock()
+	defer c.moving.Unlock()
+	return c.publish(c.Head().Child(logs...))
+}
 
 // Move makes a block the head, in one step, and returns it.
 func (c *Chain) Move(head *Block) *Block {
+	c.moving.Lock()
+	defer c.moving.Unlock()
+	return c.publish(head)
+}
+
+func (c *Chain) publish(head *Block) *Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.head = head
