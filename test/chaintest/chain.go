@@ -22,7 +22,7 @@ type Chain struct {
 	Name string
 	ID   message.ChainID
 
-	// moving is held from the reading of the head to its change. Else one of two blocks that are added at once would be lost.
+	// moving is held while the head is chosen and set, so that no block is replaced by chance.
 	moving sync.Mutex
 
 	mu          sync.Mutex
@@ -54,19 +54,16 @@ func New(name string, id, genesisTime uint64) *Chain {
 
 // Add publishes a child of the head.
 func (c *Chain) Add(logs ...Log) *Block {
-	c.moving.Lock()
-	defer c.moving.Unlock()
-	return c.publish(c.Head().Child(logs...))
+	return c.moveFrom(func(head *Block) *Block { return head.Child(logs...) })
 }
 
 // Move makes a block the head, in one step, and returns it.
-func (c *Chain) Move(head *Block) *Block {
+func (c *Chain) Move(head *Block) *Block { return c.moveFrom(func(*Block) *Block { return head }) }
+
+func (c *Chain) moveFrom(next func(head *Block) *Block) *Block {
 	c.moving.Lock()
 	defer c.moving.Unlock()
-	return c.publish(head)
-}
-
-func (c *Chain) publish(head *Block) *Block {
+	head := next(c.Head())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.head = head

@@ -5,10 +5,10 @@ import (
 	"testing"
 )
 
-// A story posts a batch while a goroutine keeps settlement producing. The two blocks must not be rivals.
-func TestBlocksThatAreAddedAtOnceAreAllOnTheChain(t *testing.T) {
+// Stories add blocks while another goroutine keeps producing. A block that was replaced by chance would take its batch with it.
+func TestBlocksThatAreAddedAtOnceReplaceNone(t *testing.T) {
 	const adders, each = 4, 500
-	c := New("S", 900, 0)
+	c := New("S", 1, 1)
 	var adding sync.WaitGroup
 	for range adders {
 		adding.Go(func() {
@@ -17,8 +17,7 @@ func TestBlocksThatAreAddedAtOnceAreAllOnTheChain(t *testing.T) {
 			}
 		})
 	}
-	adding.Wait()
-	if got := c.Head().Number; got != adders*each {
-		t.Fatalf("%d blocks were added, and the chain has %d", adders*each, got)
+	if adding.Wait(); c.Head().Number != adders*each {
+		t.Errorf("%d blocks were added, and the head is %v", adders*each, c.Head())
 	}
 }
