@@ -29,20 +29,19 @@ func (m *model) noteLostSources() {
 
 // relink lets those sources count again, for blocks that cannot have been final. It reports whether one fell.
 func (m *model) relink() bool {
-	neverFinal := func(b *block) bool {
-		behind := m.chains[b.chain].behind
-		posted := m.postedForGood(b.chain)
-		return b.number > m.final(b.chain) && !m.mayHavePostedMore(b.chain) && (!behind || b.number > posted.number && m.of(posted).read)
-	}
 	for i := range m.chains {
 		for _, b := range m.liveHead(i).path() {
 			f := *m.of(b)
 			if len(f.aside) == 0 || b.number <= m.final(i) || m.mayHavePostedMore(i) {
 				continue
 			}
+			spared := m.mayHaveBeenFinal(b) && !slices.ContainsFunc(f.aside, m.neverFinal)
+			if spared && slices.ContainsFunc(f.aside, m.tooSoonToTell) {
+				continue
+			}
 			m.of(b).aside, m.of(b).lostASource = nil, false
 			switch {
-			case !neverFinal(b) && !slices.ContainsFunc(f.aside, neverFinal):
+			case spared:
 			case f.lostASource:
 				m.announce()
 				m.inherit()
@@ -54,6 +53,16 @@ func (m *model) relink() bool {
 		}
 	}
 	return false
+}
+
+// neverFinal reports whether no log can have finalized a block at that one's height.
+func (m *model) neverFinal(b *block) bool {
+	return b.number > m.final(b.chain) && !m.tooSoonToTell(b) && (!m.chains[b.chain].behind || b.number > m.postedForGood(b.chain).number)
+}
+
+// tooSoonToTell reports whether that depends on batches or headers that are yet to be read.
+func (m *model) tooSoonToTell(b *block) bool {
+	return b.number > m.final(b.chain) && (m.mayHavePostedMore(b.chain) || m.chains[b.chain].behind && !m.of(m.postedForGood(b.chain)).read)
 }
 
 // keepDigestsAside notes of each cross-unsafe block that it was sound, and on what support. A block that leaves its branch loses that.

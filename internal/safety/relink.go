@@ -19,7 +19,7 @@ func (s *State) setLinksAside(i int, above uint64) {
 	for n := above + 1; n <= c.Heads[api.CrossUnsafe]; n++ {
 		if links := s.linksOf(i, n); len(links) > 0 {
 			c.update(n, func(b *block) { b.Links = slices.Concat(b.Links, links) })
-			c.Unlinked = true
+			c.Unlinked = max(c.Unlinked, n)
 		}
 	}
 }
@@ -31,7 +31,7 @@ func (t *step) noteLostSources() {
 	}
 	for i := range t.chains {
 		c := &t.chains[i]
-		for n := c.final() + 1; c.Unlinked && n <= c.live(); n++ {
+		for n := c.final() + 1; n <= min(c.Unlinked, c.live()); n++ {
 			b := c.at(n)
 			if k := slices.IndexFunc(b.Links, t.hasFallen); k >= 0 && b.Doom == nil {
 				c.update(n, func(b *block) { b.Doom = new(t.chains[b.Links[k].Chain].fateOfConsumer(b.Links[k].Block)) })
@@ -46,18 +46,24 @@ func (s *State) hasFallen(l Link) bool { return s.chains[l.Chain].fateOf(l.Block
 func (t *step) relink() (fell bool) {
 	for i := range t.chains {
 		c := &t.chains[i]
-		if !c.Unlinked || t.mayHavePostedMore(c) {
+		if c.Unlinked == 0 || t.mayHavePostedMore(c) {
 			continue
 		}
-		c.Unlinked = false
-		for n := c.final() + 1; n <= c.live(); n++ {
+		last := min(c.Unlinked, c.live())
+		c.Unlinked = 0
+		for n := c.final() + 1; n <= last; n++ {
 			b := c.at(n)
 			if len(b.Links) == 0 {
 				continue
 			}
+			spared := t.mayHaveBeenFinal(c, n) && !slices.ContainsFunc(b.Links, t.wasNeverFinal)
+			if spared && slices.ContainsFunc(b.Links, t.mayProveNeverFinal) {
+				c.Unlinked = n
+				continue
+			}
 			c.update(n, (*block).dropLinksAside)
 			switch {
-			case t.mayHaveBeenFinal(c, n) && !slices.ContainsFunc(b.Links, t.wasNeverFinal):
+			case spared:
 			case b.Doom != nil:
 				t.announceSoFar() // Its cause may be that of a notice long past.
 				t.invalidate(map[int]uint64{i: n}, *b.Doom)
@@ -71,11 +77,17 @@ func (t *step) relink() (fell bool) {
 }
 
 // wasNeverFinal reports whether no lost log can have finalized any block at a link's height, nor therefore its consumer.
-// A posted block whose header is unread may prove misplaced, and batches that were ignored for it would then count.
 func (s *State) wasNeverFinal(l Link) bool {
 	source := &s.chains[l.Chain]
+	return l.Block.Number > source.final() && !s.mayProveNeverFinal(l) && !s.mayHaveBeenFinal(source, l.Block.Number)
+}
+
+// mayProveNeverFinal reports whether it is too soon to tell, as the source's final batches are yet to be taken or their headers read.
+// A posted block whose header is unread may prove misplaced, and batches that were ignored for it would then count.
+func (s *State) mayProveNeverFinal(l Link) bool {
+	source := &s.chains[l.Chain]
 	unread := source.Behind && source.postedBy(s.settlement.finalized().Number) > source.known()
-	return l.Block.Number > source.final() && !unread && !s.mayHaveBeenFinal(source, l.Block.Number)
+	return l.Block.Number > source.final() && (unread || s.mayHavePostedMore(source))
 }
 
 func (s *State) reachOf(links []Link) []uint64 {
