@@ -2,10 +2,19 @@ package safety_test
 
 import "slices"
 
+// reprieve is a block that a restore has let off, and the source for which it was invalid.
+type reprieve struct{ block, source *block }
+
 func (m *model) skipAsInvalid(b *block) {
 	c := &m.chains[b.chain]
 	c.skipped = append(slices.Clip(c.skipped), b)
-	m.of(b).seen, m.of(b).invalid, m.of(b).reported = true, true, false
+	f := m.of(b)
+	f.seen, f.invalid, f.reported, f.reprieved = true, true, false, false
+	for _, source := range f.sources { // Of several that have fallen, it is the first chain's highest.
+		if by := f.doomedBy; source.chain != b.chain && m.fallen(source) && (by == nil || source.chain < by.chain || source.chain == by.chain && source.number > by.number) {
+			f.doomedBy = source
+		}
+	}
 }
 
 // grantReprieves takes a block that is invalid with no notice for one that is only rolled back.
@@ -14,33 +23,51 @@ func (m *model) grantReprieves() {
 		c := &m.chains[i]
 		for _, b := range c.skipped {
 			if f := m.of(b); f.invalid && !f.reported && !f.voided && b.number > m.final(i) {
-				f.invalid, f.reported, f.sources = false, true, nil
-				c.reprieved = append(slices.Clip(c.reprieved), b)
+				f.invalid, f.reported, f.sources, f.reprieved = false, true, nil, true
+				c.reprieved = append(slices.Clip(c.reprieved), reprieve{b, f.doomedBy})
 			}
 		}
 	}
 }
 
-// endReprieve makes one invalid again, if its chain's batches are known and no final one has it. It reports whether there was one.
+// endReprieve makes one invalid again, if its chain's batches are known and no final one has it, or its source was never final. It reports whether there was one.
 func (m *model) endReprieve() bool {
 	for i := range m.chains {
-		for c := &m.chains[i]; len(c.reprieved) > 0 && !m.stale && !m.taken(i).unread; {
-			b := c.reprieved[0]
-			c.reprieved = c.reprieved[1:]
+		c := &m.chains[i]
+		if m.stale || m.taken(i).unread {
+			continue
+		}
+		for _, r := range c.reprieved {
+			b := r.block
+			over := b.number <= m.final(i) || m.of(b).invalid
+			spared := !over && m.inUnspentFinalBatch(b) && (r.source == nil || !m.neverFinal(r.source))
+			if spared && r.source != nil && m.tooSoonToTell(r.source) {
+				continue
+			}
+			c.reprieved = slices.DeleteFunc(slices.Clone(c.reprieved), func(other reprieve) bool { return other == r })
 			switch {
-			case b.number <= m.final(i) || m.of(b).invalid || m.inUnspentFinalBatch(b):
+			case over || spared:
 				continue
 			case m.of(b).canonical:
 				m.announce()
 				m.inherit()
 				m.invalidate(b)
 			default:
+				m.of(b).doomedBy = r.source
 				m.skipAsInvalid(b)
 			}
 			return true
 		}
 	}
 	return false
+}
+
+// countsForGood returns the blocks that may be finalized by some batches. A batch that stops at a reprieved block counts up to that.
+func (m *model) countsForGood(t taking) *block {
+	if t.next != nil && m.of(t.next).reprieved {
+		return t.head
+	}
+	return t.whole
 }
 
 // inUnspentFinalBatch reports whether a block is in a final batch, from the one on that has the finalized head's child.

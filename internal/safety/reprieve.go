@@ -10,7 +10,10 @@ import (
 // A block that was rolled back, and whose source then fell, is skipped as invalid if it is posted. No notice says so, as nothing
 // falls. Its chain may therefore go back to it, and a cluster that was restored from an older backup may finalize it.
 // So a restore reprieves such a block: it is only rolled back, and its batch is taken again.
-// Once its chain's batches have been read, it is invalid again, unless a final one has it.
+// Once its chain's batches have been read, it is invalid again, unless a final one has it and its source may have been final too.
+
+// reprieved is the Detail of such a block's fate meanwhile.
+const reprieved = "it was skipped as invalid before a restore, and another restore may have finalized it"
 
 // reprieve is such a block, and the fate that the backup gave it.
 type reprieve struct {
@@ -45,7 +48,7 @@ func (t *step) grantReprieves() Cut {
 		for _, gone := range c.unreportedUpTo(math.MaxUint64) {
 			c.reprieves = append(slices.Clip(c.reprieves), reprieve{gone.Block, *gone.Fate})
 			rolledBack := *gone
-			rolledBack.Fate = &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: gone.Block}, Notice: t.notices.base}
+			rolledBack.Fate = &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: gone.Block}, Detail: reprieved, Notice: t.notices.base}
 			c.remember(&rolledBack)
 			c.retakeFrom(c.batchOf(gone.Number - 1))
 		}
@@ -60,11 +63,18 @@ func (t *step) grantReprieves() Cut {
 // endReprieve makes a reprieved block invalid again if it cannot have been final, and reports whether it has.
 func (t *step) endReprieve() bool {
 	for i := range t.chains {
-		for c := &t.chains[i]; len(c.reprieves) > 0 && !t.settlement.stale && c.unread.Len() == 0; {
-			r := c.reprieves[0]
-			c.reprieves = append([]reprieve(nil), c.reprieves[1:]...)
+		c := &t.chains[i]
+		for k := 0; k < len(c.reprieves) && !t.settlement.stale && c.unread.Len() == 0; {
+			r := c.reprieves[k]
+			over := r.Block.Number <= c.final() || c.isInvalid(r.Block)
+			spared := !over && c.mayHavePostedBy(r.Block, t.settlement.finalized().Number) && !t.ofSource(r, t.wasNeverFinal)
+			if spared && t.ofSource(r, t.mayProveNeverFinal) {
+				k++
+				continue
+			}
+			c.reprieves = slices.Concat(c.reprieves[:k], c.reprieves[k+1:])
 			switch {
-			case r.Block.Number <= c.final() || c.isInvalid(r.Block) || c.mayHavePostedBy(r.Block, t.settlement.finalized().Number):
+			case over || spared:
 				continue
 			case c.has(r.Block):
 				t.announceSoFar() // Its cause is that of a notice long past.
@@ -76,6 +86,19 @@ func (t *step) endReprieve() bool {
 		}
 	}
 	return false
+}
+
+// ofSource puts a question about the source for which a reprieved block was invalid.
+func (s *State) ofSource(r reprieve, holds func(Link) bool) bool {
+	via := r.Fate.Via
+	return via != nil && holds(Link{Chain: uint32(s.indexOf[via.ChainID]), Block: via.Block})
+}
+
+// stopsAtReprieved reports whether a batch in settlement's blocks up to a number is in conflict at a reprieved block.
+// The backup had taken that batch as far as the block below, and a dead chain cannot end the conflict. So that part counts.
+func (c *chain) stopsAtReprieved(settlementNumber uint64) bool {
+	gone := c.findGone(c.Conflict)
+	return gone != nil && gone.Fate.Detail == reprieved && c.batchesBy(settlementNumber) > int(c.Taken)
 }
 
 // mayHavePostedBy reports whether a batch that is not spent may have a block, in settlement's blocks up to a number.

@@ -100,14 +100,14 @@ func (h *history) catchUpInTrouble(l *learner, from backup) {
 }
 
 // finalizesWhatWasCrossSafe wants those blocks final again that needed only settlement's finality when the backup was taken.
-// One whose batch stops at a reprieved block, or follows such a batch, is the open bug A-reprieve-waits. It is judged as if it had been cross-unsafe.
+// One whose batch follows one that stops at a reprieved block is the open bug A-reprieve-waits. It is judged as if it had been cross-unsafe.
 func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
 	old, retaken := from.model, from.model.clone()
 	retaken.grantReprieves()
 	shared := fork(old.settlement, h.finalized)
 	wasFinalized := func(b *block) bool {
 		hasRivals := l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)
-		return old.wasCrossSafe(b) && !hasRivals && retaken.take(b.chain, shared).whole.extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
+		return old.wasCrossSafe(b) && !hasRivals && retaken.countsForGood(retaken.take(b.chain, shared)).extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
 	}
 	for i, want := range old.supported(wasFinalized) {
 		if !l.model.before[i][api.Finalized].extends(want) {
@@ -373,17 +373,38 @@ func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *tes
 	}
 }
 
-// A2 is skipped with no notice, and A builds a rival and dies. The restore reprieves A2, so the batch that it shares with A1 waits in conflict.
-func TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock(t *testing.T) {
-	if known.Bug(t, "A-reprieve-waits", `A1 is not finalized again`) {
-		return
-	}
+// A2 is skipped with no notice, and A builds a rival and dies. The restore reprieves A2, so the batch that it shares with A1 is in conflict.
+// B's part in that final batch is given.
+func reprievedOnADeadChain(t *testing.T, ofB string) *script {
 	s := newScript(t, 2)
 	s.define([]string{"A2", "B1.0"})
-	s.run("see B1 A2", "head A1", "head B0", "post A1..A2", "see A2'", "backup", "finalize S1")
+	s.run("see B1 A2", "head A1", "head B0", "see B1'", "post A1..A2"+ofB, "see A2'", "backup", "finalize S1")
 	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
 	s.run("restore", "skip A", "confirm", "settlement")
-	if s.state.Chain(0).Height(api.Finalized) == 0 {
-		t.Errorf("A1 is not finalized again: %q", describeChains(s.state))
+	return s
+}
+
+func TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock(t *testing.T) {
+	for _, ofB := range []string{"", " B1'"} {
+		if s := reprievedOnADeadChain(t, ofB); s.state.Chain(0).Height(api.Finalized) == 0 {
+			t.Errorf("with%q, A1 is not finalized again: %q", ofB, describeChains(s.state))
+		}
+	}
+}
+
+// Nothing of B is final, so no other restore can have finalized A2.
+func TestADeadChainShowsItsHeadsIfItsReprievedBlocksSourceWasNeverFinal(t *testing.T) {
+	if s := reprievedOnADeadChain(t, ""); s.state.Chain(0).Behind() {
+		t.Errorf("A shows no heads: %q", describeChains(s.state))
+	}
+}
+
+// Had A gone back to A2 and another restore finalized it, on the same log in B1', the backup and settlement would be just the same.
+func TestADeadChainShowsItsHeadsThoughItsFinalBatchHasAReprievedBlock(t *testing.T) {
+	if known.Bug(t, "A-reprieve-waits", `A shows no heads`) {
+		return
+	}
+	if s := reprievedOnADeadChain(t, " B1'"); s.state.Chain(0).Behind() {
+		t.Errorf("A shows no heads: %q", describeChains(s.state))
 	}
 }
