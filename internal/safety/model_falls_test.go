@@ -35,6 +35,7 @@ func (m *model) join(b *block) {
 	*m.of(b) = facts{
 		seen: true, canonical: true, invalid: doomed || m.of(b.parent).invalid, condemned: doomed,
 		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources,
+		aside: f.aside, lostASource: f.lostASource || slices.ContainsFunc(f.aside, m.fallen),
 	}
 	m.joins++
 	m.chains[b.chain].top, m.chains[b.chain].grown, m.of(b).joined = b, m.joins, m.joins
@@ -70,6 +71,7 @@ func (m *model) spared(b *block, sources []*block) bool {
 func (m *model) drop(keep *block) {
 	for c := &m.chains[keep.chain]; c.top != keep; c.top = c.top.parent {
 		if f := m.of(c.top); f.read || f.condemned {
+			f.links = m.ownSources(c.top)
 			f.canonical, f.reported, f.declared = false, true, nil
 		} else {
 			*f = facts{voided: f.voided}

@@ -21,9 +21,23 @@ func (m *model) setAside(kept []*block) {
 	}
 }
 
+// ownSources returns those of a block's sources that are not final, and that its parent is not known to have drawn on or above.
+// An ancestor's are known to be the parent's once every digest up to the parent is complete.
+func (m *model) ownSources(b *block) []*block {
+	older := b.parent.path()
+	if slices.ContainsFunc(older, func(other *block) bool { return !m.complete(other) && other.number > m.final(b.chain) }) {
+		older = []*block{b.parent}
+	}
+	return slices.DeleteFunc(slices.Clone(m.of(b).sources), func(source *block) bool {
+		covers := func(other *block) bool { return other.extends(source) }
+		inherited := slices.ContainsFunc(older, func(other *block) bool { return slices.ContainsFunc(m.of(other).sources, covers) })
+		return source.chain == b.chain || source.number <= m.final(source.chain) || inherited
+	})
+}
+
 func (m *model) noteLostSources() {
 	for id, f := range m.facts {
-		m.facts[id].lostASource = f.lostASource || slices.ContainsFunc(f.aside, m.fallen)
+		m.facts[id].lostASource = f.lostASource || f.canonical && slices.ContainsFunc(f.aside, m.fallen)
 	}
 }
 
@@ -36,7 +50,8 @@ func (m *model) relink() bool {
 				continue
 			}
 			spared := m.mayHaveBeenFinal(b) && !slices.ContainsFunc(f.aside, m.neverFinal)
-			if spared && slices.ContainsFunc(f.aside, m.tooSoonToTell) {
+			unnamed := f.lostASource && !f.shown && !m.before[i][api.LocalUnsafe].extends(b)
+			if unnamed || spared && slices.ContainsFunc(f.aside, m.tooSoonToTell) {
 				continue
 			}
 			m.of(b).aside, m.of(b).lostASource = nil, false

@@ -10,6 +10,7 @@ func (m *model) skipAsInvalid(b *block) {
 	c.skipped = append(slices.Clip(c.skipped), b)
 	f := m.of(b)
 	f.seen, f.invalid, f.reported, f.reprieved = true, true, false, false
+	f.links = nil
 	for _, source := range f.sources { // Of several that have fallen, it is the first chain's highest.
 		if by := f.doomedBy; source.chain != b.chain && m.fallen(source) && (by == nil || source.chain < by.chain || source.chain == by.chain && source.number > by.number) {
 			f.doomedBy = source

@@ -10,7 +10,7 @@ import (
 
 // A consumer that was reported cross-unsafe falls with its source, even if the same log reappears. But a backup's link must not
 // fell a block that a lost log has finalized. So a restore only sets such links aside. Once a chain's batches have been read,
-// they count again, except for a block that may have been final.
+// they count again, except for a block that may have been final. A block that is rolled back keeps them aside until it returns.
 
 // setLinksAside keeps the links of a chain's cross-unsafe blocks above a height, which are about to lose their digests.
 // A block keeps only those that its parent lacks: if the parent is spared, it must not fall for the parent's sources.
@@ -32,12 +32,19 @@ func (t *step) noteLostSources() {
 	for i := range t.chains {
 		c := &t.chains[i]
 		for n := c.final() + 1; n <= min(c.Unlinked, c.live()); n++ {
-			b := c.at(n)
-			if k := slices.IndexFunc(b.Links, t.hasFallen); k >= 0 && b.Doom == nil {
-				c.update(n, func(b *block) { b.Doom = new(t.chains[b.Links[k].Chain].fateOfConsumer(b.Links[k].Block)) })
+			if doom := t.doomOf(c.at(n).Links); doom != nil && c.at(n).Doom == nil {
+				c.update(n, func(b *block) { b.Doom = doom })
 			}
 		}
 	}
+}
+
+// doomOf returns the fate of a consumer with some links, or nil if none of them has fallen.
+func (s *State) doomOf(links []Link) *fate {
+	if k := slices.IndexFunc(links, s.hasFallen); k >= 0 {
+		return new(s.chains[links[k].Chain].fateOfConsumer(links[k].Block))
+	}
+	return nil
 }
 
 func (s *State) hasFallen(l Link) bool { return s.chains[l.Chain].fateOf(l.Block) != nil }
@@ -57,7 +64,9 @@ func (t *step) relink() (fell bool) {
 				continue
 			}
 			spared := t.mayHaveBeenFinal(c, n) && !slices.ContainsFunc(b.Links, t.wasNeverFinal)
-			if spared && slices.ContainsFunc(b.Links, t.mayProveNeverFinal) {
+			// No notice could name a block that a batch has only just brought back, and a later restore would not know that.
+			unnamed := b.Doom != nil && !b.Shown && !t.announced.chains[i].isLive(b.Block)
+			if unnamed || spared && slices.ContainsFunc(b.Links, t.mayProveNeverFinal) {
 				c.Unlinked = n
 				continue
 			}
