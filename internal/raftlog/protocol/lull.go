@@ -51,3 +51,12 @@ func (e *Engine) holdsRecordsBack() bool {
 		return roster.Removing != ""
 	})
 }
+
+// hurryRecords has this validator's records sent again without delay. The leader has dropped those that it held back.
+func (e *Engine) hurryRecords() {
+	for _, r := range e.requests {
+		if r.proposal != nil && r.proposal.Change == nil {
+			r.sentAt = time.Time{}
+		}
+	}
+}
