@@ -9,8 +9,9 @@ import (
 // rereading finds out when a restored cluster has read settlement as far as any lost log had found it final.
 //
 // What a node said before the confirmation proves nothing: it may have been behind, and this validator may have run through
-// the restore. So each node is first seen to move, and is then asked what is final. That is its goal. It is asked
-// only once, as finality may rise faster than it is recorded.
+// the restore. So each node is first seen to move, and is then asked what is final. That is its goal. It is not asked
+// without end, as finality may rise faster than it is recorded. But each time that a node first answers, all are asked once
+// more. Otherwise nodes that give an old answer in turn would count together.
 type rereading struct {
 	// base is the restore's NoticeBase, and since when this validator first saw it confirmed.
 	base  uint64
@@ -18,12 +19,14 @@ type rereading struct {
 	// floor is what was final by then. A node that calls less final is behind.
 	floor uint64
 	goals map[uint32]*goal
+	// joined is when a node last gave its first answer, unless one node is enough.
+	joined time.Time
 }
 
 // goal is one node's. moved is when the node was seen to have moved, and final is nil until it has been asked since.
 type goal struct {
-	moved time.Time
-	final *uint64
+	moved, asked time.Time
+	final        *uint64
 }
 
 // whole reports whether the agreed finality has reached the goals of Agree nodes, if a restored cluster waits for that.
@@ -39,25 +42,30 @@ func (r *rereading) whole(state *safety.State, nodes *Nodes, now time.Time) bool
 		}
 	}
 	return nodes.Concur(nodes.moving(Lately(now), r.since), func(reading *Reading) bool {
-		wanted, known := r.goalOf(reading, now)
+		wanted, known := r.goalOf(reading, nodes.Agree, now)
 		return known && wanted <= final.Number
 	})
 }
 
 // goalOf is given the reading of a node that has moved.
-func (r *rereading) goalOf(reading *Reading, now time.Time) (final uint64, known bool) {
+func (r *rereading) goalOf(reading *Reading, agree int, now time.Time) (final uint64, known bool) {
 	g := r.goals[reading.Node]
 	if g == nil || g.final == nil && reading.stay.behind {
 		g = &goal{moved: now}
 		r.goals[reading.Node] = g
 	}
 	if g.final == nil && reading.FinalityAsked.After(g.moved) && reading.CallsFinal >= r.floor {
-		g.final = new(reading.CallsFinal)
+		if g.final = new(reading.CallsFinal); agree > 1 {
+			r.joined = now
+		}
 	}
 	if g.final == nil {
 		return 0, false
 	}
-	return *g.final, true
+	if !g.asked.After(r.joined) {
+		g.final, g.asked = new(max(*g.final, reading.CallsFinal)), reading.FinalityAsked
+	}
+	return *g.final, g.asked.After(r.joined)
 }
 
 // awaitsBatches reports whether it is too soon to record what a restored chain's nodes show. They may have come back on a branch that fell

@@ -58,3 +58,36 @@ func TestSettlementIsWholeOnceItIsAsFinalAsANodeFirstSaid(t *testing.T) {
 		t.Error("it waits for finality that came later")
 	}
 }
+
+// callsFinal has one of several nodes do the same, once.
+func (s restoredScene) callsFinal(node int, head *treeBlock, final uint64) (whole bool) {
+	s.now = s.now.Add(LookPace)
+	r := read(s.nodes.Readings[node], head, AgreedSettlement(s.state), s.now)
+	r.Node, r.CallsFinal, r.FinalityAsked, s.nodes.Readings[node] = uint32(node), final, s.now, r
+	record, _ := s.gate.Settlement(s.state, &s.nodes, s.now).Record.(*safety.Settlement)
+	return record != nil && record.Whole
+}
+
+// The lost log had block 2 final. Each of two nodes shows new blocks with an old finalized tag for a while, but never both within a second.
+func TestOldFinalizedTagsThatComeInTurnDoNotMakeSettlementWhole(t *testing.T) {
+	s := newRestoredScene(t)
+	s.nodes.Agree, s.nodes.Readings = 2, []*Reading{{}, {}, {}}
+	s.callsFinal(0, s.head, 1)
+	s.callsFinal(1, s.head, 1)
+	second := s.child(s.head, s.now)
+	say := func(times int, finals ...uint64) (whole bool) {
+		for range times {
+			for node, final := range finals {
+				whole = s.callsFinal(node, second, final) || whole
+			}
+		}
+		return whole
+	}
+	if say(3, 1) || say(int(2*MaxLag/LookPace), 2) || say(4, 2, 1) {
+		t.Fatal("settlement is whole by what the first node said long ago")
+	}
+	s.apply(&safety.Settlement{Revision: s.state.Basis(0).Settlement, Base: s.head.Block(), Blocks: []safety.SettlementBlock{{Hash: second.Hash}}, Finalized: second.Block()})
+	if !say(1, 2, 1) {
+		t.Error("it is not whole, though it is as final as both say")
+	}
+}
