@@ -8,4 +8,17 @@ B1 rightly falls, and invalid is for ever for all that is built on it. So no sou
 **What was tried.** Refusing the fall if any block that it would name has come since. That is one line, and the test then passes. It was not kept: any new block of any dependent chain, between the look and the append,
 then refuses the record. A dependent chain that builds faster than one append takes could hide the rollback from every other chain. That would be the worse bug.
 
-**Test.** `TestANoticeThatWasHeldUpNamesNoBlockThatIsNewerThanItsMoment`, expected to fail. The simulation's excuse `newer` is this bug.
+**A second attempt** added what that lacked. Each validator stopped recording the new blocks of dependent chains while a fall waited, so that the next moment covered all that the notice would name.
+The test passed, and 400 simulated seeds gave no false notice. It was undone all the same, as it made the ordinary cascade worse:
+
+- With no fault, on `cascades.yaml`, a notice named 7 of the 12 blocks that fell. The other five were published during the wait, and were never recorded. Their messages were not counted as lost, and no call could say that they were invalid.
+- A validator that hears a chain's replicas, and not its sequencer's node, sees no low head. It would go on recording the dependents, and hold that notice up. This was seen by reading, and not staged.
+
+**The two worlds.** Nodes may trail by a second, and B2 is newer than that. In one world A1 is still rolled back, and the notice must cover B2. In the other A has just gone back to A1, and it must not name B2. The replies are the same.
+A second notice for the newer blocks would be true in both. But then nearly every cascade would take two, and the contract wants one "as far as it is known".
+
+**What was cured.** A record that is held up for longer is now refused, once another validator has seen the chain go back: see [B-held-record](bug-b-held-record.md).
+That needs one which saw it leave, and has not restarted since. Without one, the record stays good until the chain builds a block, and its whole notice may then be stale.
+Only a clock in the log could refuse it, and no promise may rest on a wall clock. A record for every few seconds in which a chain is idle would also do, and was not tried.
+
+**Test.** `TestANoticeThatWasHeldUpNamesNoBlockThatIsNewerThanItsMoment`, expected to fail. The simulation and Meridian's judge count this bug by name.

@@ -50,3 +50,29 @@ func (l *look) undo(first api.Block, record safety.Record) {
 
 // close keeps further consumers from putting off the fall of the blocks from one up.
 func (l *look) close(first api.Block) { l.Closed = min(cmp.Or(l.Closed, first.Number), first.Number) }
+
+// lastProof is when the gate last had a drop or a stray branch, and what the core then had of the chain. The zero lastProof is none.
+type lastProof struct {
+	at                       time.Time
+	lapses, revision, newest uint64
+	// fell is the block that would have fallen first, or zero for a stray branch.
+	fell api.Block
+}
+
+// lapsed reports whether a proof has ended, and the core would still take a record that rests on it. Another validator's may be held up.
+// It waits MaxLag, so that a chain which flaps does not fill the log.
+func (l *look) lapsed() bool {
+	c, last := l.agreed.chain, &l.lastProof
+	if len(l.drops) > 0 || len(l.strays) > 0 {
+		*last = lastProof{at: l.now, lapses: c.Lapses(), revision: l.agreed.Revision, newest: l.agreed.newest}
+		for _, d := range l.drops {
+			if last.fell == (api.Block{}) || d.About.Number < last.fell.Number {
+				last.fell = d.About
+			}
+		}
+	}
+	if last.lapses != c.Lapses() || last.newest != l.agreed.newest || last.revision != l.agreed.Revision && !c.Has(last.fell) {
+		*last = lastProof{}
+	}
+	return !last.at.IsZero() && l.now.Sub(last.at) > MaxLag
+}

@@ -1,0 +1,45 @@
+package verdict
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A validator judges, and is paused or cut off before its record reaches the log. The chain goes back by itself, and builds nothing. Another validator sees that.
+func TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack(t *testing.T) {
+	for name, posted := range map[string]bool{"a rollback": false, "a sending back": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStepScene(t, 0, 0)
+			if posted {
+				s.post(s.blocks[1:]...)
+			}
+			rival := s.rival(3)
+			s.head = rival
+			held := s.gives(2 * MaxLag)
+			s.head = s.blocks[3]
+			s.givesNothing(2*MaxLag, "with the chain back on its block")
+			if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
+				t.Fatalf("%+v is not refused: %v", held, err)
+			}
+			if s.givesNothing(cascadeTime, "with the chain still there"); s.state.Chain(0).Lapses() != 1 {
+				t.Errorf("%d lapses are recorded", s.state.Chain(0).Lapses())
+			}
+			s.head = rival
+			s.apply(s.gives(2 * MaxLag))
+		})
+	}
+}
+
+// A lapse may be held up too, or come from a validator that has ceased to hear the chain.
+func TestALapseMakesNoWaitBeginAgain(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.blocks[2]
+	s.givesNothing(dipLasts+MaxLag/2, "before settlement has been read")
+	s.apply(&safety.Lapse{})
+	s.apply(s.gives(MaxLag))
+	if s.givesNothing(cascadeTime, "after the rollback"); s.state.Chain(0).Lapses() != 1 {
+		t.Error("a proof that has had its notice lapses")
+	}
+}
