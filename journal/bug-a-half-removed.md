@@ -22,6 +22,10 @@ A removal is now proposed only when most of the voters that stay hold every reco
 That costs a record which comes during a removal up to a second. A removal waits for as long as a voter that must stay lags.
 `TestAVoterIsRemovedFromABusyLog` and `TestRecordsGoOnWhileARemovalWaitsForAVoterThatLags` hold it to that.
 
+A second review removed a voter from a busy log in 6,000 simulated worlds, with delay between the voters, and with pauses and slow disks in half of them. Every acknowledged record was on most of the disks that stayed.
+`TestARemovalLeavesEveryRecordOnMostOfTheDisksThatStay` has the first 18. But a record that came in a lull waited five election timeouts to be sent again, though the lull was over at once. With a timeout of 1 s, that is all the time that a halt is given.
+Such records now go as soon as the removal is agreed: `TestRecordsThatALullHeldBackGoOnOnceTheRemovalIsAgreed`. Beside a voter that lags, a lull still holds them for up to ten timeouts.
+
 ## Tests that were replaced
 
 The first test's two voters are now founded by one, which adds the other. The judge of a cluster that two have founded wants every record on two disks for ever, so no cure could have passed. Its assertion is the same.

@@ -14,8 +14,14 @@ A cycle's notice had gained a `via`, which an earlier version's records no longe
 
 **Cost.** An optional field in the record of a restore, and one in the checkpoint.
 
-**What stays open.** The old cluster's checkpoint is from before it had caught up after a restore of its own. The rules for that time have changed, to cure bugs, and its records then do give other notices.
-So only the checkpoint's own are kept. To keep the rest would take a second copy of the old rules. `TestAMoveFromBaa0000KeepsTheNoticesOfAClusterThatWasJustRestored` is marked.
+## A cluster that had just been restored
+
+If the old cluster's checkpoint was from before it had caught up after a restore of its own, the notices since then were still lost. The rules for that time have been mended, and its records gave other notices.
+
+`ApplyEarlier` now goes by the old rules there too. There are six: what an abandon rolls back, what it spares, when links are forgotten, when a chain is sent back, a notice's finalized heads, and whether an added chain has to catch up.
+We recorded 11,295 stretches of baa0000's model and of its property of restores, each from such a checkpoint. All 54,925 notices, and the heads at the end, were the same. Without those rules 713 of the first 1,750 stretches had differed.
+
+`TestAMoveFromBaa0000KeepsTheNoticesOfAClusterThatWasJustRestored` holds five such logs, and fails without any one of the first five rules. The sixth made no difference in those 1,750, and is there because the old code says so.
 
 ## What an independent review found
 
@@ -31,3 +37,5 @@ Whoever changes what a record does must ask whether baa0000 wrote such records.
 ## Tests that were replaced
 
 `TestAClusterMovesFromBaa0000ByBackupAndRestore` demanded that each old cursor give an error, or the first new notice, in one page. It now demands the old notices after the cursor first, in order, and then the same.
+
+`TestAMoveFromBaa0000ServesNoOtherNoticeUnderAnOldNumber` wanted the notices that are served to be the first of the old ones. It is gone, as the test above wants all of them, from the same log.

@@ -9,6 +9,7 @@ Its fate rested only on a link of the backup, and those are not facts.
 
 **Cure.** A restore *reprieves* such a block (`safety/reprieve.go`): it is only rolled back, and its batch is taken again. The core keeps that batch until another block is final at that height.
 If the chain has left the block, the operator voids it, like any posted block that fell. Once the chain's batches have been read, a reprieved block that is in no final batch is invalid again.
+So is one whose source's chain has nothing final at that source's height.
 
 The other cure was a notice for each posted block that is skipped. It would only have put this case outside the promise, and a chain would be told to leave a block that it is not on.
 
@@ -17,19 +18,33 @@ The other cure was a notice for each posted block that is skipped. It would only
 **Cost.**
 
 - A checkpoint's chains have one more optional field.
-- If the block's batch is final and its chain has gone back to it, it stands, even if no other restore has finalized it. The two worlds are those of [B13-restore](bug-b13-restore.md#what-stays-open), under which that is listed.
+- If the block's batch is final, as is one at its source's height, and its chain has gone back to it, it stands, even if no other restore has finalized it. The two worlds are those of [B13-restore](bug-b13-restore.md#what-stays-open), under which that is listed.
 - The operator has one more block to void. If the chain has posted a rival, that is not cross-safe until then, and its digest is [set aside](bug-a21-dead-chain-after-a-restore.md).
 
 **Not covered.** A backup from before this cure may have dropped the batch. So may a chain's backlog, if the block is not the first of its batch and the chain has since posted 8,192 hashes that settle nothing.
 
+## What an independent review found
+
+A reprieved block in a final batch stood, though its source's chain had posted nothing. No restore can have finalized it, and the backup had reported it invalid. Its reprieve now ends: see the script `restores/reprieved-block-with-a-source-that-was-never-final`.
+The core keeps only one fallen source of such a block, so it asks only about that one.
+
+If the backup holds a rival of the reprieved block, its batch is in conflict, and a dead chain cannot resolve that. The batch's lower blocks were cross-safe in the backup, and were not finalized again. That part of the batch now counts.
+Tests: `TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock` and `TestADeadChainShowsItsHeadsIfItsReprievedBlocksSourceWasNeverFinal`.
+
 ## What stays open: A-reprieve-waits
 
-The cure has made one new wait. If the backup holds a rival of the reprieved block, its batch is in conflict, and a dead chain cannot resolve that. The batch's lower blocks, and later batches, were cross-safe in the backup, and are not finalized
-until the nodes return or an operator voids the block. Nothing wrong is said meanwhile. Splitting the batch at that block would free the lower ones, and is not built.
-`TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock` is expected to fail.
+A has posted A1 and the reprieved A2 in a final batch, and the backup holds A2'. B1', a rival of A2's source, is final too. No node of A is left.
+
+1. No other restore has run. A2 is invalid, and A's finalized head is A1, or A2' once that is in a final batch. It should be shown.
+2. A went back to A2, and a cluster that was restored from an older backup finalized it, as B1' has the same log. To show A1 is to show a lower finalized head, and to finalize A2' is worse.
+
+The backup, settlement and B are the same in both. So A shows no heads, until its nodes return or an operator voids A2. Nothing wrong is said meanwhile.
+`TestADeadChainShowsItsHeadsThoughItsFinalBatchHasAReprievedBlock` is the first world, and is expected to fail.
 
 ## Tests that were replaced
 
 The core's model kept such a block invalid through a restore. It now has the same rule, in `model_reprieve_test.go`, and must still agree exactly.
 
-The property of restores wanted all that was cross-safe to be finalized without a dead chain's nodes. Of a block whose batch stops at a reprieved one, or follows such a batch, it now wants that only once its chain's batches could all be taken. That is the open bug.
+The property of restores wanted all that was cross-safe to be finalized without a dead chain's nodes. Of a block whose batch follows one that stops at a reprieved block, it now wants that only once its chain's batches could all be taken. That is the open bug.
+
+`TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock` was marked. It demands the same, now both with and without a final batch of B. The model has both new rules.

@@ -17,6 +17,10 @@
 **What stays open.** Two machines are silent. In one world they are lost, and `recover` must go on. In the other they are cut off, and it must not. It sees the same in both, and has only the operator's word.
 The two also see the same in two worlds: the third voter is down, and they must answer; or it has recovered and halted, and they must not. So it is if other machines take over their addresses.
 `TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake` is marked.
+No lease would help, as the two would have to renew it with the third, and could then not outlast its loss. Only a witness that both sides must reach could, and Belay asks for none.
+
+**A proxy** that holds connections open for lost voters looks like a paused process, and `recover` and `restore` then refuse for as long as it does. They say to stop it, or to have it refuse them.
+`TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` shows that, and that it works.
 
 ## What an independent review found
 

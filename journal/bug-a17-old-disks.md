@@ -5,18 +5,15 @@
 **The cause.** An old disk looks like a normal restart, and halts were counted on from whatever the disk held.
 
 **The cure.** Nothing need know of the loss. The log can only go back at a bootstrap, so each bootstrap's first record, `Restarted`, makes the next halt's number leap
-by a random amount between 2²⁰ and 2³². That covers Belay's own halts too. A founding leaps as well, if a file beside any voter's configuration shows that the cluster has run.
+by a random amount between 2²⁰ and 2³². That covers Belay's own halts too. A founding leaps as well. At first it did so only if a file beside some voter's configuration showed that the cluster had run.
+But every machine can go back to before the cluster first served, and its files are then those of a new cluster. No promise says that halts begin at 1, so now none does.
 
 The same mistake had a sibling. `auto_halt` compared a halt's number with a count of halts. So once the numbers had leapt, as they did at a restore, it forgot a checkpoint's rollbacks.
 
-**Tests.** The stories `TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack` and `TestALoneValidatorWithAnEmptyDiskUsesNoNumberAgain`.
+**Tests.** The stories `TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack`, `TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun` and `TestALoneValidatorWithAnEmptyDiskUsesNoNumberAgain`.
 `TestOnlyTheFirstHaltAfterARestartLeaps`, and `TestACheckpointsRollbacksAreCountedAfterAHaltWhoseNumberLeapt`.
 
-**Cost.** Once every voter has stopped, halts have about ten digits. There is a new kind of record, and an optional field in the checkpoint. The peers' protocol has version 3, so all validators must change version together.
-
-**What stays open.** Every machine goes back to before the cluster first served. Its files are then those of a new cluster, in which `belay resume 1` must lift the first halt.
-To leap at every founding would cure that, but a new cluster's halts would not begin at 1, which the API says and some twenty tests demand.
-`TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun` is marked.
+**Cost.** Halts have about ten digits. There is a new kind of record, and an optional field in the checkpoint. The peers' protocol has version 3, so all validators must change version together.
 
 ## What an independent review found
 
@@ -28,3 +25,7 @@ The audit allowed a leap of any length. It now demands less than 2³², and `Tes
 ## Tests that were replaced
 
 The audit's model of halts demanded numbers without gaps, across restarts too. That is the bug. It still demands them, but allows a step of 2²⁰ or more, at most as often as a validator has been started.
+
+These named the first halts of a new cluster as 1 and 2. Each now takes the first number from the command, or from the status, and demands that the next is one more. All else that they demand is the same.
+In `cmd/belay` they are `TestDrills` and those that call `begin` or `begunBy`, and `TestAnAutomaticHaltIsMadeOnceThoughAValidatorDies`. The story `TestAHaltThatWasHedgedDoesNotComeBackAfterItsResume` resumes the number that it was given.
+"Halt 1" also showed that no halt had come before. Where that is the point, the next number still shows it.

@@ -19,6 +19,10 @@ and the cursor 2 must then be served. In the second the cluster has made a notic
 Numbers that leap at every restart would be right in the second world, and a gap in the first. `TestABareCursorGetsNoGapThoughTheWholeMachineWentBack` is marked.
 A subscriber that keeps its last notice can tell, [by asking from one number before it](../docs/api.md), and both clients do.
 
+**A leap at the founding,** which cures [the halts](bug-a17-old-disks.md), does not cure this. A disk that goes back to any time after the founding keeps the founding's number, so both worlds stay as they are.
+It would help only if the machines went back to before the cluster first served. It was tried, and the marked test failed sooner than before: a new cluster gave no notice to the cursor 0, from which every subscriber begins.
+To serve that cursor across the leap would be a gap, which Order forbids. A halt's number has no such promise.
+
 ## Tests that were replaced
 
 No assertion changed. The stories that put every disk back were written for numbers that are used again, so their `keepDisks` now loses the counts too, and they keep that case.

@@ -32,6 +32,9 @@ The backup and B's nodes are the same in both, and settlement differs only in a 
 
 Fingerprints of A1 on a surviving disk do not end the wait: they do not say what A1 itself consumed. If that disk also has its log, use `belay recover`, which keeps the digests.
 
+The two worlds do not cover one narrower case. The backup had compared B1 with A1, and B1 waited only for a third chain, which is alive. That part of a digest is not set aside, so B1 waits too, though the backup knew enough.
+Keeping it would take a record, for each source, of what was compared with which branch, and is not built. Nothing wrong is said meanwhile.
+
 ## What an independent review found
 
 While one skipped chain waited for an operator, a void or a reorganization of settlement forgot every chain's links, though the others had caught up. So a voided block's consumers did not fall with it, and stood if the log reappeared.

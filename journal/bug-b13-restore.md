@@ -23,17 +23,27 @@ B1 and a rival A1' with the same log are both in final batches by the time of th
 K, settlement and the chains are the same in both, and no chain got a notice. So B1 stands. `TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival` is the first world, and is expected to fail.
 `TestASecondRestoreUndoesNothingThatTheFirstFinalized` is the second.
 
-Three narrower cases are spared too, though a cure may exist. The consumer is in a final batch, and its source's batches are not all taken yet. Or it drew on no higher source block than a spared ancestor did.
-Or the backup holds it rolled back, or [skipped with no notice](bug-a-silent-invalid.md), and it returns.
+A child that drew on no higher source block than a spared ancestor did is spared with it. That happens only beside the case above. In the first world the child falls with that ancestor, and a notice for the child alone would tell its chain to rebuild on an invalid block.
+
+## Three narrower cases, which are cured
+
+| The consumer stood though it cannot have been final, if | Now | Script, in `restores/` |
+|---|---|---|
+| it was in a final batch, and its source's final batches were yet to be taken or read | Its links stay aside until they have been. | `source-proves-never-final-later` |
+| the backup held it rolled back, or it was rolled back while its links were aside, and it returned | A gone block keeps those links, and they are judged as any others once it returns. | `rolled-back-consumer-returns`, `consumer-is-rolled-back-while-its-links-are-aside` |
+| it was [skipped with no notice](bug-a-silent-invalid.md) and its batch was final, but nothing was final at its source's height | Its reprieve ends. | `reprieved-block-with-a-source-that-was-never-final` |
+
+`rolled-back-consumer-may-have-been-final` is the second world for a block that returns. A checkpoint's blocks have one more optional field.
 
 ## What an independent review found
 
 A finalized block could fall. Its source's chain had posted a block whose header did not fit its place, and then the real ones. Until that header was read the real batch was ignored, so the source seemed never to have been final.
 A link now counts again only if the headers in its source's final batches have been read, or the consumer is in no final batch. Test: the script `restores/misplaced-batch-hides-a-final-source`.
 
-The cure also believes what `agree` of settlement's nodes call final. If they show its new blocks but an old finalized one, a block that was final may be taken for one that was not.
+The cure also believes what `agree` of settlement's nodes call final. Nodes that show its new blocks but an old finalized one [count as lying](bug-a-old-finalized-tag.md).
 
 ## Tests that were replaced
 
 - The script `restores/backup-older-than-a-restore` said that settlement had been read whole, and only then made its batch final. No lost log can have finalized a block of such a batch, so it now falls. The batch is now final when it is first read, and the script ends as it did.
 - The core's model forgot those links too. It now has the same rule, in `model_relink_test.go`, and must still agree exactly.
+- For the three narrower cases the model has the new rules too. It spared those blocks, as the core did. The property of restores, which wants nothing final to fall, is as it was.
