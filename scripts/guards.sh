@@ -206,6 +206,11 @@ guard 'Absent: any rewound node counts though another has a new block' verdict/p
 guard "Absent: one replica's new block outweighs the sequencer" verdict/proof.go 'nodes.Sequencer || ' '' internal/verdict .
 guard 'Absent: a further low head begins the wait again' verdict/proof.go 'return lower || ' 'return lower && false || ' internal/verdict .
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
+guard 'Absent: an announced block counts as new' verdict/nodes.go 'a.First == b || a.Last == b' 'false' internal/verdict WasAnnouncedIsNotNew
+guard "Conflict: its fall is true of the present" verdict/rule.go 'held.Add(-MaxLag)' 'later(held, now)' internal/verdict KnownToHaveOutlastedIt
+guard "Conflict: its moment never advances" verdict/rule.go 'held.Add(-MaxLag)' 'held.Add(-time.Hour)' internal/verdict KnownToHaveOutlastedIt
+guard 'Abandon: a voter two hops away counts for nothing' validator/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
+guard 'Seen: what peers have read is not passed on' validator/word.go 'f.peersSaw.Load()' 'nil' test/stories PassesOnWhichBatches
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
 guard 'Absent: a node that is far behind counts as rewound' verdict/proof.go 'f.Unbuilt && r.Has(agreed.At(agreed.Live))' 'f.Unbuilt' internal/verdict .

@@ -50,6 +50,7 @@ func serve(path string) error {
 	if err != nil {
 		return err
 	}
+	resolveLinks(cfg.Listen.Peer)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	asked := make(chan os.Signal, 1)
