@@ -80,7 +80,7 @@ func TestAChainIsNotSilentWhileAVoterTwoHopsAwayHearsIt(t *testing.T) {
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
 	n.startWithPair(voters...)
-	between.sever(voters[0], voters[2], true)
+	between.sever(voters[0], voters[2])
 	refusesAll(voters[0].endpoints[n.A])
 	refusesAll(voters[1].endpoints[n.A])
 	voters[0].wouldNotAbandon(n.A, "a validator that validator-1 reaches hears it")
@@ -91,7 +91,7 @@ func TestAVoterPassesOnWhichBatchesItsPeersHaveRead(t *testing.T) {
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
 	a1, _ := n.startWithPair(voters...)
-	between.sever(voters[0], voters[2], true)
+	between.sever(voters[0], voters[2])
 	refusesAll(voters[1].endpoints[n.S])
 	voters[2].aloneReads(voters[:2], post(a1))
 	for _, v := range voters {

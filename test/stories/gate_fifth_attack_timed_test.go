@@ -27,35 +27,37 @@ func TestAttackLateALowHeadBesideADistantReader(t *testing.T) {
 	})
 }
 
-// A never drops A1. Its sequencer's node is a block lower for 7 s, catches up, and is lower again for 5 s. Two voters see it catch up.
-// Just then the third loses that node for half a second, and its peers for 3 s.
+// A never drops A1. Its sequencer's node is a block lower for 7 s, catches up, and is lower again for 4 s. Two voters see it catch up.
+// Just then the third loses that node for half a second. All that they send it takes 3 s.
 func TestAttackALowHeadRoseAndItsWitnessesAreSlowToSaySo(t *testing.T) {
 	if known.Bug(t, "B-rise-unheard", `sound B1 is invalid for ever`) {
 		return
 	}
 	thrice(t, func(n *network) {
 		voters, between := n.foundLinked(3, 0)
-		v, witnesses := voters[2], voters[:2]
-		// These are two links to one node.
-		own, theirs := n.threeNodes(n.A, v)[0], n.threeNodes(n.A, witnesses...)[0]
-		shows := func(head *block) { own.Lag(head); theirs.Lag(head) }
-		sever := func(cut bool) { between.sever(v, witnesses[0], cut); between.sever(v, witnesses[1], cut) }
+		for _, v := range voters {
+			n.threeNodes(n.A, v) // These stand for three links to each node.
+		}
+		shows := func(head *block) {
+			for _, v := range voters {
+				v.endpoints[n.A].Lag(head)
+			}
+		}
 		a1, b1 := n.startWithPair(voters...)
-		v.hears(n.A)
+		sorted := leaderFirst(voters)
+		v, witnesses := sorted[2], sorted[:2]
+		between.slowToReach(3*time.Second, v, witnesses...)
 		began := time.Now()
 		shows(a1.Parent)
 		time.Sleep(7 * time.Second)
-		sever(true)
-		dead(own)
+		dead(v.endpoints[n.A])
 		if shows(a1); time.Since(began) >= dipLasts {
 			return // A stall has made it a rollback.
 		}
-		time.Sleep(400 * time.Millisecond)
+		time.Sleep(150 * time.Millisecond)
 		witnesses[0].hears(n.A)
 		shows(a1.Parent)
-		own.Heal()
-		defer time.AfterFunc(2500*time.Millisecond, func() { sever(false) }).Stop()
-		defer time.AfterFunc(5*time.Second, func() { shows(a1) }).Stop()
-		witnesses[0].outlasts(6*time.Second, b1)
+		v.endpoints[n.A].Heal()
+		witnesses[0].outlasts(4*time.Second, b1)
 	})
 }

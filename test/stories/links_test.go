@@ -162,10 +162,21 @@ func (l links) slow(by time.Duration, v *node, others ...*node) {
 	}
 }
 
-// sever holds all that goes between two validators, or lets it pass again.
-func (l links) sever(a, b *node, cut bool) {
-	l[[2]*node{a, b}].cut.Store(cut)
-	l[[2]*node{b, a}].cut.Store(cut)
+// slowToReach delays what some validators send to another. The delay grows in steps, as a long silence would end their streams.
+func (l links) slowToReach(by time.Duration, v *node, others ...*node) {
+	const step = 100 * time.Millisecond
+	for delay := step; delay <= by; delay += step {
+		for _, other := range others {
+			l[[2]*node{other, v}].delay.Store(int64(delay))
+		}
+		time.Sleep(step)
+	}
+}
+
+// sever holds all that goes between two validators.
+func (l links) sever(a, b *node) {
+	l[[2]*node{a, b}].cut.Store(true)
+	l[[2]*node{b, a}].cut.Store(true)
 }
 
 // leaderFirst returns some voters, once they all name one leader, with that one first.
