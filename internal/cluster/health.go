@@ -34,6 +34,8 @@ type HealthOptions struct {
 	Logger  *slog.Logger
 	// Overloaded, if set before Run, says whether clients are offering this validator more than it can do.
 	Overloaded func() bool
+	// CutOff, if set before Run, says whether this validator has no quorum.
+	CutOff func() bool
 	// Caught, unless nil, returns the lies that this validator has lately caught nodes in.
 	Caught func() []Lie
 }
@@ -53,10 +55,10 @@ type Health struct {
 // standing is what the beats have shown, as of the last survey.
 type standing struct {
 	// place is this validator's position among the workers, which include it.
-	place, workers                int
-	peers                         []string
-	disputed, resting, overloaded bool
-	lies                          []Lie
+	place, workers                        int
+	peers, cutOffPeers                    []string
+	disputed, resting, overloaded, cutOff bool
+	lies                                  []Lie
 }
 
 // NewHealth returns a view with no peers yet, which answers their beats.
@@ -111,7 +113,9 @@ func (p *Health) survey() {
 		if !heard.alive() {
 			continue
 		}
-		s.peers = append(s.peers, l.addr)
+		if s.peers = append(s.peers, l.addr); heard.CutOff {
+			s.cutOffPeers = append(s.cutOffPeers, l.addr)
+		}
 		if heard.Working && heard.Generation == own.Generation {
 			if !heard.Overloaded {
 				unburdened++
@@ -134,6 +138,7 @@ func (p *Health) survey() {
 		s.lies = firstLies(p.Caught())
 	}
 	s.overloaded = p.Overloaded != nil && p.Overloaded()
+	s.cutOff = p.CutOff != nil && p.CutOff()
 	// Only a minority may give up its share, or a flood could push all the work onto a few.
 	s.resting = p.lag.observe(own.Index, highest) || s.overloaded && 2*unburdened > len(s.peers)+1
 	// In a tie nobody knows who is right, so both sides stop until a third is heard.
@@ -165,6 +170,14 @@ func (p *Health) Rank(ticket uint64) int {
 
 // Peers returns the addresses of the other validators that are alive.
 func (p *Health) Peers() []string { return p.standing.Load().peers }
+
+// PeerIsCutOff reports whether one of them says that it has no quorum.
+func (p *Health) PeerIsCutOff(addr string) bool {
+	return slices.Contains(p.standing.Load().cutOffPeers, addr)
+}
+
+// Able reports whether a peer may leave work to this validator: it has a quorum, and keeps up with the log.
+func (p *Health) Able() bool { return p.works() && !p.Diverged() && !p.standing.Load().cutOff }
 
 // Describe says how a member looks from here.
 func (p *Health) Describe(member raftlog.Member) api.Member {

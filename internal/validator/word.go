@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -29,8 +28,12 @@ const (
 	standbyPace = time.Second
 	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
 	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
-	// sightingPatience is how long a fall waits for a peer to say which batches it has read. A low head has no more to spare.
-	sightingPatience  = 700 * time.Millisecond
+	// sightingPatience is how long an overdue fall waits for a peer to say which batches it has read. A low head has no more to spare.
+	sightingPatience = 700 * time.Millisecond
+	// distantPatience is the same for any other fall. A peer that takes longer is too far away to have a quorum with this validator.
+	distantPatience = 2 * confirmTimeout
+	// cutOffAfter is how long ago the quorum may last have been asked in time. It is asked five times a second.
+	cutOffAfter       = confirmTimeout + 250*time.Millisecond
 	maxPeerReplyBytes = 64 << 20
 )
 
@@ -64,11 +67,19 @@ func (v *Validator) word() (said word) {
 	if f == nil {
 		return said
 	}
-	for _, w := range f.watchers() {
-		said.Sources = append(said.Sources, w.Word(time.Now()))
+	relayed := f.relayed.Load()
+	for k, w := range f.watchers() {
+		source := w.Word(time.Now())
+		if v.health.Able() {
+			source.Sight = w.Nodes().Sight(time.Now())
+		}
+		if k < len(relayed.sight) {
+			source.PeersSight = relayed.sight[k]
+		}
+		said.Sources = append(said.Sources, source)
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
-	said.Seen, said.PeersSaw = f.settlement.Sightings(v.replica.Load().State), f.peersSaw.Load()
+	said.Seen, said.PeersSaw = f.settlement.Sightings(v.replica.Load().State), relayed.seen
 	return said
 }
 
@@ -148,96 +159,10 @@ func (f *following) keepListening(ctx context.Context) {
 	}
 }
 
-// keepAskingForWord asks every live validator, for as long as any watcher needs that.
-func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
-	for asked := (time.Time{}); sleep.For(ctx, hearingPace); {
-		now := time.Now()
-		if f.settlement.Reaches(now) {
-			f.settlement.NoteOutage(watch.Outage{})
-			f.peersSaw.Store(nil)
-			needs := func(w *watch.Watcher) bool {
-				return w.NeedsWord(now) || now.Sub(asked) > standbyPace && !w.Reaches(now)
-			}
-			if !slices.ContainsFunc(f.watchers(), needs) {
-				continue
-			}
-		}
-		asked = now
-		f.settlement.NoteOutage(v.askForWord(ctx, f))
-	}
-}
-
-// askForWord asks them once, and returns what they say of an outage of settlement.
-func (v *Validator) askForWord(ctx context.Context, f *following) watch.Outage {
-	asked, peers := time.Now(), v.health.Peers()
-	words, errs := make([]word, len(peers)), make([]error, len(peers))
-	var asking sync.WaitGroup
-	for k, peer := range peers {
-		asking.Go(func() {
-			if errs[k] = v.askPeer(ctx, peer, wordPath, &words[k]); errs[k] == nil {
-				f.takeWord(peer, words[k], asked)
-			}
-		})
-	}
-	asking.Wait()
-	var saw []watch.Sighting
-	for _, said := range words {
-		saw = append(saw, said.Seen...)
-	}
-	if slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errPeerGone) }) {
-		if len(saw) > 0 {
-			f.peersSaw.Store(saw)
-		}
-		return watch.Outage{}
-	}
-	f.peersSaw.Store(saw)
-	all := v.replica.Load().Voters
-	var voters, readers []verdict.Testimony
-	var outage watch.Outage
-	count := func(said word, votes func(config.Voter) bool) {
-		if len(said.Sources) == 0 {
-			return
-		} else if slices.ContainsFunc(all, votes) {
-			voters = append(voters, said.Settlement)
-		} else {
-			readers = append(readers, said.Settlement)
-		}
-		outage.Seen = slices.Concat(outage.Seen, said.Seen, said.PeersSaw)
-	}
-	count(v.word(), func(voter config.Voter) bool { return voter.Name == v.config.Name })
-	for k, peer := range peers {
-		count(words[k], func(voter config.Voter) bool { return voter.Peer == peer })
-	}
-	outage.Outage = verdict.OutageOf(asked, voters, readers, len(all)/2+1)
-	return outage
-}
-
 func (f *following) takeWord(peer string, said word, asked time.Time) {
 	watchers := f.watchers()
 	for k := range min(len(watchers), len(said.Sources)) {
 		watchers[k].TakeWord(peer, said.Sources[k], asked, time.Now())
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { l.Hear(said.Settlement, now) })
-}
-
-// keepAskingWhatPeersSaw does so while any blocks wait to fall as unposted. A peer may have read their batch, from a node that has since come back behind.
-func (v *Validator) keepAskingWhatPeersSaw(ctx context.Context, f *following) {
-	for sleep.For(ctx, hearingPace) {
-		if !f.settlement.NeedsTelling(time.Now()) {
-			continue
-		}
-		told, peers := watch.Told{Asked: time.Now()}, v.health.Peers()
-		words := make([]word, len(peers))
-		asking, cancel := context.WithTimeout(ctx, sightingPatience)
-		var workers sync.WaitGroup
-		for k, peer := range peers {
-			workers.Go(func() { _ = v.askPeer(asking, peer, wordPath, &words[k]) })
-		}
-		workers.Wait()
-		cancel()
-		for _, said := range words {
-			told.Seen = slices.Concat(told.Seen, said.Seen, said.PeersSaw)
-		}
-		f.settlement.NoteTold(told)
-	}
 }

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,11 +53,24 @@ func (l *look) dropped() (deepest *drop) {
 		}
 		// Replicas that have built on the block are about to make a low head harmless.
 		builtOn := rises && shown.Has(d.About)
-		if l.unposted(&d.Suspicion) && !builtOn && (deepest == nil || d.About.Number < deepest.About.Number) {
+		if l.unposted(&d.Suspicion) && !builtOn && l.witnessesSpoke(d) && (deepest == nil || d.About.Number < deepest.About.Number) {
 			deepest = d
 		}
 	}
 	return deepest
+}
+
+// witnessesSpoke reports whether the peers have been asked since the last break in this validator's watch of a low head. They may have seen it rise.
+func (l *look) witnessesSpoke(d *drop) bool {
+	for _, r := range l.nodes.deciding(0).Readings {
+		for _, low := range r.dips {
+			broken := d.dip && low.to+1 == d.About.Number && low.whole.After(low.since)
+			if broken && !l.settlement.Peers.answeredSince(earlier(low.whole, d.Since)) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // rivalCameLate reports whether most of the cascade's time went on a sign of life, or on a low head before the rival.
@@ -115,6 +129,8 @@ type awaited struct {
 	back time.Time
 	// left is set once that node has been seen to lack the blocks, or may have done so before this validator looked.
 	left bool
+	// lacked, unless zero, is the latest time at which the chain is known to have lacked them, before that node had them again.
+	lacked time.Time
 }
 
 // announced returns the record for the deepest announcement whose blocks may fall, or nil. One that fells blocks comes before any that does not.
@@ -137,7 +153,7 @@ func (l *look) announced() *safety.Rewind {
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
 			moment := l.settlement.knownAsOf()
 			if l.isBack(a) {
-				moment = earlier(moment, a.wait.Since)
+				moment = earlier(earlier(moment, a.wait.Since), cmp.Or(a.lacked, moment))
 			}
 			r.Basis, r.Newest = new(l.state.Basis(l.index)), l.arrivals.by(moment)
 			ready = &r
@@ -172,13 +188,17 @@ func (l *look) isBack(a *awaited) bool {
 	return a.left && l.agreed.Has(a.First) && l.nodes.deciding(l.nodes.Agree).Stands(a.First, Lately(l.now))
 }
 
-// mayBeTakenBack reports whether an announcement must wait for the nodes.
+// mayBeTakenBack reports whether an announcement must wait for the nodes, or be left to a peer that hears them better.
 func (l *look) mayBeTakenBack(a *awaited) bool {
 	w, deciding := Lately(l.now), l.nodes.deciding(l.nodes.Agree)
-	a.left = a.left || l.nodes.HaveLeft(a.First, l.now)
+	// The chain may have left them, and gone back, while the announcement was on its way.
+	if lacked := deciding.lastLacked(l.agreed, a.First); !lacked.IsZero() {
+		a.lacked = lacked
+	}
+	a.left = a.left || !a.lacked.IsZero() || l.nodes.HaveLeft(a.First, l.now)
 	built := func(r *Reading) bool { _, built := l.builtOn(a.Rewind, r); return built }
 	switch {
-	case l.nodes.Concur(w, built):
+	case l.nodes.Concur(w, built), l.settlement.Peers.seeBetter(l.index, l.nodes.Sight(l.now)):
 		return true
 	case deciding.Concur(w, built):
 		if a.back.IsZero() {

@@ -22,6 +22,26 @@ type Settlement struct {
 	Outage Outage
 	// Seen, unless nil, reports whether some validator has read a batch of a chain's block that is not agreed.
 	Seen func(chain int, b api.Block) bool
+	// Peers, unless nil, is what the other validators have said.
+	Peers *Peers
+}
+
+// Peers says how recent the other validators' word is. The one that knows least must not be the one that decides.
+type Peers struct {
+	// Every one that is alive has been asked since All, and has answered, or is too slow to. Most voters have answered since Most.
+	All, Most time.Time
+	// Sight has, for each chain, the best [Nodes.Sight] of any that is able to decide.
+	Sight []uint8
+}
+
+func (p *Peers) askedSince(at time.Time) bool { return p == nil || !p.All.Before(at) }
+
+func (p *Peers) answeredSince(at time.Time) bool {
+	return p == nil || p.askedSince(at) && !p.Most.Before(at)
+}
+
+func (p *Peers) seeBetter(chain int, own uint8) bool {
+	return p != nil && chain < len(p.Sight) && p.Sight[chain] > own
 }
 
 // Outage is the word of every live validator that none of them reaches settlement. The zero Outage is no such word.
@@ -56,7 +76,8 @@ func (s *Suspicion) Unposted(chain int, settlement Settlement, now time.Time) bo
 		s.outage = outage.Lasted
 	}
 	due, lasted := s.settlementDue(now), outage.Lasted >= max(overdueUnreachedLasts, patience-s.outages)
-	return s.Read(settlement, now) || lasted && !outage.Asked.Before(due) && !outage.tried().Before(due.Add(-MaxLag))
+	unposted := s.Read(settlement, now) || lasted && !outage.Asked.Before(due) && !outage.tried().Before(due.Add(-MaxLag))
+	return unposted && (s.overdue || settlement.Peers.askedSince(s.Since)) // A distant peer may have read the batch.
 }
 
 // Read reports whether the agreed log has every batch that was on settlement at the suspicion's time.

@@ -106,7 +106,7 @@ func (s *seenScene) wantSeen(want bool, when string) {
 	s.t.Helper()
 	s.NoteTold(Told{Asked: time.Now()})
 	own := s.Settlement(s.state()).Seen(0, postedBlock)
-	told := slices.ContainsFunc(s.Sightings(s.state()), func(one Sighting) bool { return one.Through[0] == postedBlock.Number })
+	told := slices.ContainsFunc(s.Sightings(s.state()), func(one Sighting) bool { return one.posts(s.state(), 0, postedBlock) })
 	if own != want || told != want {
 		s.t.Errorf("%s, that the batch is seen is %v, and that peers are told so is %v", when, own, told)
 	}

@@ -1,0 +1,232 @@
+package validator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// canvass asks the other validators for their word, and sums it up. Each is asked at its own pace, so that a distant one holds up no other.
+type canvass struct {
+	*Validator
+	f        *following
+	answered latest.Prompt
+
+	mu    sync.Mutex
+	peers []*canvassed
+}
+
+// canvassed is one peer.
+type canvassed struct {
+	addr string
+	// asking, unless zero, is when the request was sent that is under way.
+	asking time.Time
+	// asked is when the last was sent that has ended, with word or err. It is zero if the peer has been dead since, or no word was needed.
+	asked time.Time
+	took  time.Duration
+	word  word
+	err   error
+	// seen and peersSaw are its last sightings, given at a time. They outlast it.
+	seen, peersSaw []watch.Sighting
+	given          time.Time
+}
+
+// slowness is how long the peer's last request took, or the present one has.
+func (p *canvassed) slowness(now time.Time) time.Duration {
+	return max(p.took, now.Sub(cmp.Or(p.asking, now)))
+}
+
+// relay is what the peers have said of themselves: their sightings, and their best sight of each source.
+type relay struct {
+	seen  []watch.Sighting
+	sight []uint8
+}
+
+// keepAskingForWord asks every live validator, for as long as any watcher needs that.
+func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	c := &canvass{Validator: v, f: f, answered: latest.NewPrompt()}
+	for paced, asked := (time.Time{}), (time.Time{}); sleep.Unless(ctx, hearingPace-time.Since(paced), c.answered); {
+		c.mu.Lock()
+		if now := time.Now(); now.Sub(paced) >= hearingPace {
+			if paced = now; c.needed(asked, now) {
+				asked = now
+				c.ask(ctx, &requests, now)
+			} else {
+				c.forget(func(*canvassed) bool { return true })
+			}
+		}
+		c.sumUp()
+		c.mu.Unlock()
+	}
+}
+
+// needed is given when the peers were last asked.
+func (c *canvass) needed(asked, now time.Time) bool {
+	needs := func(w *watch.Watcher) bool {
+		return w.NeedsWord(now) || now.Sub(asked) > standbyPace && !w.Reaches(now)
+	}
+	return !c.f.settlement.Reaches(now) || c.f.settlement.NeedsTelling(now) || len(c.f.relayed.Load().seen) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
+}
+
+func (c *canvass) peer(addr string) *canvassed {
+	if k := slices.IndexFunc(c.peers, func(p *canvassed) bool { return p.addr == addr }); k >= 0 {
+		return c.peers[k]
+	}
+	c.peers = append(c.peers, &canvassed{addr: addr})
+	return c.peers[len(c.peers)-1]
+}
+
+// ask sends a request to each live peer that has none under way.
+func (c *canvass) ask(ctx context.Context, requests *sync.WaitGroup, now time.Time) {
+	for _, addr := range c.health.Peers() {
+		if p := c.peer(addr); p.asking.IsZero() {
+			p.asking = now
+			requests.Go(func() { c.askOne(ctx, p, now) })
+		}
+	}
+}
+
+func (c *canvass) askOne(ctx context.Context, p *canvassed, asked time.Time) {
+	var said word
+	err := c.askPeer(ctx, p.addr, wordPath, &said)
+	if err == nil {
+		c.f.takeWord(p.addr, said, asked)
+	} else {
+		said = word{}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.asking, p.asked, p.took, p.word, p.err = time.Time{}, asked, time.Since(asked), said, err
+	if len(said.Sources) > 0 {
+		p.seen, p.peersSaw, p.given = said.Seen, said.PeersSaw, time.Now()
+	}
+	c.answered.Send()
+}
+
+// forget drops the word of some peers, all but their sightings.
+func (c *canvass) forget(which func(*canvassed) bool) {
+	for _, p := range c.peers {
+		if which(p) {
+			p.asked, p.took, p.word, p.err = time.Time{}, 0, word{}, nil
+		}
+	}
+	c.peers = slices.DeleteFunc(c.peers, func(p *canvassed) bool {
+		return p.asked.IsZero() && p.asking.IsZero() && len(p.seen)+len(p.peersSaw) == 0
+	})
+}
+
+// sumUp tells settlement's watcher what the peers have said.
+func (c *canvass) sumUp() {
+	now, alive := time.Now(), c.health.Peers()
+	c.forget(func(p *canvassed) bool { return !slices.Contains(alive, p.addr) })
+	told := watch.Told{Asked: now, Peers: verdict.Peers{All: now}}
+	var live []*canvassed
+	for _, addr := range alive {
+		p := c.peer(addr)
+		if live = append(live, p); p.slowness(now) < sightingPatience {
+			told.Asked = earliest(told.Asked, p.asked)
+		}
+		if p.slowness(now) < distantPatience {
+			told.All = earliest(told.All, p.asked)
+		}
+	}
+	var relayed relay
+	relayed.seen, told.Seen = c.sightings()
+	relayed.sight, told.Sight = c.sights(live)
+	told.Most, told.Outage = c.mostAnswered(live, now), c.outage(live, now)
+	c.f.relayed.Store(relayed)
+	c.f.settlement.NoteTold(told)
+}
+
+func earliest(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// sightings returns those that still count: the peers' own, and all.
+func (c *canvass) sightings() (own, all []watch.Sighting) {
+	state := c.replica.Load().State
+	for _, p := range c.peers {
+		p.seen, p.peersSaw = c.f.settlement.Standing(state, p.seen, p.given), c.f.settlement.Standing(state, p.peersSaw, p.given)
+		own, all = append(own, p.seen...), slices.Concat(all, p.seen, p.peersSaw)
+	}
+	return own, all
+}
+
+// sights returns the peers' own best sight of each source, and the best of each chain that they know of.
+func (c *canvass) sights(live []*canvassed) (own, ofChains []uint8) {
+	sources := len(c.f.watchers())
+	own, known := make([]uint8, sources), make([]uint8, sources)
+	for _, p := range live {
+		for k, source := range p.word.Sources[:min(sources, len(p.word.Sources))] {
+			own[k], known[k] = max(own[k], source.Sight), max(known[k], source.Sight, source.PeersSight)
+		}
+	}
+	return own, known[1:]
+}
+
+// votes reports whether a peer, or with nil this validator, is a voter.
+func (c *canvass) votes(p *canvassed) bool {
+	return slices.ContainsFunc(c.replica.Load().Voters, func(voter config.Voter) bool {
+		return p == nil && voter.Name == c.config.Name || p != nil && voter.Peer == p.addr
+	})
+}
+
+func (c *canvass) quorum() int { return len(c.replica.Load().Voters)/2 + 1 }
+
+// mostAnswered is [verdict.Peers.Most].
+func (c *canvass) mostAnswered(live []*canvassed, now time.Time) time.Time {
+	var asked []time.Time
+	if c.votes(nil) {
+		asked = append(asked, now)
+	}
+	for _, p := range live {
+		if p.err == nil && c.votes(p) {
+			asked = append(asked, p.asked)
+		}
+	}
+	if slices.SortFunc(asked, time.Time.Compare); len(asked) >= c.quorum() {
+		return asked[len(asked)-c.quorum()]
+	}
+	return time.Time{}
+}
+
+// outage returns what the validators say of an outage of settlement. One that has no quorum is heard, and is not waited for.
+func (c *canvass) outage(live []*canvassed, now time.Time) verdict.Outage {
+	if c.f.settlement.Reaches(now) {
+		return verdict.Outage{}
+	}
+	var voters, others []verdict.Testimony
+	count := func(t verdict.Testimony, votes bool) {
+		if votes {
+			voters = append(voters, t)
+		} else {
+			others = append(others, t)
+		}
+	}
+	c.f.listener.with(func(l *verdict.Listener, now time.Time) { count(l.Testify(now), c.votes(nil)) })
+	asked := now
+	for _, p := range live {
+		switch follows := len(p.word.Sources) > 0; {
+		case c.health.PeerIsCutOff(p.addr):
+			if follows {
+				count(verdict.Testimony{Unreached: p.word.Settlement.Unreached}, false)
+			}
+			continue
+		case p.asked.IsZero() || p.err != nil && !errors.Is(p.err, errPeerGone):
+			return verdict.Outage{}
+		case follows:
+			count(p.word.Settlement, c.votes(p))
+		}
+		asked = earliest(asked, p.asked)
+	}
+	return verdict.OutageOf(asked, voters, others, c.quorum())
+}
