@@ -51,7 +51,7 @@ type relay struct {
 	sight []uint8
 }
 
-// keepAskingForWord asks every live validator, for as long as any watcher needs that.
+// keepAskingForWord asks every live validator, and often for as long as any watcher needs that.
 func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -73,10 +73,9 @@ func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
 
 // needed is given when the peers were last asked.
 func (c *canvass) needed(asked, now time.Time) bool {
-	needs := func(w *watch.Watcher) bool {
-		return w.NeedsWord(now) || now.Sub(asked) > standbyPace && !w.Reaches(now)
-	}
-	return !c.f.settlement.Reaches(now) || c.f.settlement.NeedsTelling(now) || len(c.f.relayed.Load().seen) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
+	needs := func(w *watch.Watcher) bool { return w.NeedsWord(now) }
+	return now.Sub(asked) > standbyPace || !c.f.settlement.Reaches(now) || c.f.settlement.NeedsTelling(now) ||
+		len(c.f.relayed.Load().seen) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
 }
 
 func (c *canvass) peer(addr string) *canvassed {

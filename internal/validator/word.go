@@ -24,7 +24,7 @@ const (
 	wordPath, loanPath = "/word", "/loan/"
 	// passed is the query that has a peer borrow the loan in turn.
 	passed = "passed"
-	// standbyPace is how often a validator that needs no word asks for it, as a peer may need it to pass a loan on.
+	// standbyPace is how often a validator that needs no word asks for it. A peer may need it to pass a loan on, or may die with what it has read.
 	standbyPace = time.Second
 	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
 	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second

@@ -7,7 +7,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // In these stories validators are far apart, or do not all hear the same.
@@ -102,9 +101,6 @@ func TestAVoterPassesOnWhichBatchesItsPeersHaveRead(t *testing.T) {
 
 // This is TestAnAnnouncementThatArrivesAfterItsBlockWasBuiltUponFellsNothing, but one voter of three is cut off from A.
 func TestAnAnnouncementThatWasBuiltUponFellsNothingThoughAVoterDoesNotHearItsChain(t *testing.T) {
-	if known.Bug(t, "B-announce-blind-voter", `sound C1 is invalid for ever`) {
-		return
-	}
 	n, voters := threeVoters(t)
 	v := voters[0]
 	refusesAll(voters[2].endpoints[n.A])
@@ -118,9 +114,6 @@ func TestAnAnnouncementThatWasBuiltUponFellsNothingThoughAVoterDoesNotHearItsCha
 
 // A drops A1, and tells a voter that is 200 ms from the others. It goes back to A1 before that is recorded, and only then does C consume A1.
 func TestAnAnnouncementThatIsSlowToBeRecordedFellsNoConsumerThatCameAfterTheReturn(t *testing.T) {
-	if known.Bug(t, "B-announce-in-transit", `sound C1 is invalid for ever`) {
-		return
-	}
 	thrice(t, func(n *network) {
 		voters, between := n.foundLinked(3, 0)
 		a1, _ := n.startWithPair(voters...)
@@ -140,9 +133,6 @@ func TestAnAnnouncementThatIsSlowToBeRecordedFellsNoConsumerThatCameAfterTheRetu
 
 // One voter has read A1's batch, and has told the others. Settlement has died, and A leaves A1. That voter is then paused.
 func TestABatchStaysSeenWhileTheVoterThatReadItIsPaused(t *testing.T) {
-	if known.Bug(t, "B-sighting-forgotten", `sound B1 is invalid for ever`) {
-		return
-	}
 	n := newNetwork(t)
 	voters := n.found(3)
 	a1, b1 := n.startWithPair(voters...)
@@ -160,9 +150,6 @@ func TestABatchStaysSeenWhileTheVoterThatReadItIsPaused(t *testing.T) {
 
 // One voter has read A1's batch. It is 400 ms from the others, to whom settlement's node seems healthy. A leaves A1.
 func TestABatchIsSeenThoughTheVoterThatReadItIsFarAway(t *testing.T) {
-	if known.Bug(t, "B-sighting-forgotten", `sound B1 is invalid for ever`) {
-		return
-	}
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
 	a1, b1 := n.startWithPair(voters...)
@@ -176,9 +163,6 @@ func TestABatchIsSeenThoughTheVoterThatReadItIsFarAway(t *testing.T) {
 // Settlement drops A1's batch while its node is dead. A then drops A1 and A2, and says so until that is acknowledged.
 // A's sequencer's node is dead, and the replicas keep both.
 func TestAnAnnouncementCountsThoughTheBatchOfItsFirstBlockWasDroppedUnseen(t *testing.T) {
-	if known.Bug(t, "B-announce-partly-posted", `the call has returned, and B1 is valid`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	a1, b1 := n.pair()
 	a2 := n.A.Add(hello)
@@ -207,9 +191,6 @@ func TestAnAnnouncementCountsThoughTheBatchOfItsFirstBlockWasDroppedUnseen(t *te
 
 // A drops A1 for two other blocks, and posts those. Their batch is read, and settlement dies before it can be recorded.
 func TestABatchOfItsRivalsDoesNotCountAsABlocksOwn(t *testing.T) {
-	if known.Bug(t, "C-seen-other-blocks", `after 20 s there is no notice of B1`) {
-		return
-	}
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	a1, b1 := n.startWithPair(v)
@@ -223,9 +204,6 @@ func TestABatchOfItsRivalsDoesNotCountAsABlocksOwn(t *testing.T) {
 
 // Two voters hear A, and not settlement. The third hears settlement, and not A. It is 600 ms from them.
 func TestAConflictIsReportedThoughTheVoterThatHearsSettlementIsFarAway(t *testing.T) {
-	if known.Bug(t, "C-distant-lender", `after 20 s there is no notice of B1`) {
-		return
-	}
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
 	a1, b1 := n.startWithPair(voters...)

@@ -6,14 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A drops A1, and builds nothing. Settlement is dead. A reader is 700 ms from the voters, and so has no quorum.
 func TestAttackLateALowHeadBesideADistantReader(t *testing.T) {
-	if known.Bug(t, "C-distant-reader", `LATE: 10 s after the rollback, B1 is not vouched for`) {
-		return
-	}
 	thrice(t, func(n *network) {
 		all, between := n.foundLinked(3, 1)
 		a1, b1 := n.startWithPair(all...)
@@ -30,9 +26,6 @@ func TestAttackLateALowHeadBesideADistantReader(t *testing.T) {
 // A never drops A1. Its sequencer's node is a block lower for 7 s, catches up, and is lower again for 5 s. Two voters see it catch up.
 // Just then the third loses that node for half a second, and its peers for 3 s.
 func TestAttackALowHeadRoseAndItsWitnessesAreSlowToSaySo(t *testing.T) {
-	if known.Bug(t, "B-rise-unheard", `sound B1 is invalid for ever`) {
-		return
-	}
 	thrice(t, func(n *network) {
 		voters, between := n.foundLinked(3, 0)
 		v, witnesses := voters[2], voters[:2]
