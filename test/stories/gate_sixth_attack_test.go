@@ -7,12 +7,15 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// This is TestAnAnnouncementThatWasBuiltUponFellsNothingThoughAVoterDoesNotHearItsChain, but that voter is paused for a second while the announcement waits.
-func TestAVoterThatHasJustWokenLeavesAnAnnouncementToThoseThatHearItsChain(t *testing.T) {
+// This is TestAnAnnouncementThatWasBuiltUponFellsNothingThoughAVoterDoesNotHearItsChain, but while the announcement waits, that voter
+// is paused for a second, or its links stall for as long.
+func TestAVoterThatHearsNoPeerLeavesAnAnnouncementToThoseThatHearItsChain(t *testing.T) {
 	if known.Bug(t, "B-decides-alone", `sound C1 is invalid for ever`) {
 		return
 	}
-	n, voters := threeVoters(t)
+	n := newNetwork(t)
+	voters, between := n.foundLinked(3, 0)
+	start(voters...)
 	v, blind := voters[0], voters[2]
 	refusesAll(blind.endpoints[n.A])
 	a1 := n.A.Add(hello)
@@ -20,7 +23,11 @@ func TestAVoterThatHasJustWokenLeavesAnAnnouncementToThoseThatHearItsChain(t *te
 	c1 := n.C.Add(consume(n.A.Add(hello).Message(0)))
 	v.shows("cross-unsafe", c1)
 	v.announces(a1, last)
-	for range 4 {
+	for range 2 {
+		v.outlasts(1500*time.Millisecond, c1)
+		between.slow(time.Second, blind, voters[:2]...)
+		time.Sleep(time.Second / 2)
+		between.slow(0, blind, voters[:2]...)
 		v.outlasts(1500*time.Millisecond, c1)
 		blind.pause()
 		time.Sleep(time.Second)
