@@ -5,16 +5,23 @@ The tests are in `test/stories/gate_fifth_attack_test.go` and `gate_fifth_attack
 
 Most findings have one cause: any validator may fell a block, so the one that knows least decides.
 
-| Bug | The cause | A cure to try |
+| Bug | How it showed, and the cause | The cure |
 |---|---|---|
-| B-announce-blind-voter | Whether an announcement was taken back is judged only by the validator's own readings. | One that does not hear the chain leaves the announcement to a peer that does. |
-| B-announce-in-transit | A node counts as back only if it was seen to lack the blocks after the announcement was recorded. | Go by the heads that it is remembered to have had, and date the notice by those. |
-| B-sighting-forgotten | What the peers have read is replaced at every round, and silence counts as having read nothing. | Keep each peer's last word. Wait for a live peer, unless the notice is overdue. |
-| B-rise-unheard | A peer's word counts against a broken watch only if it happens to come in time. One distant reader slows every round of words. | A broken watch proves nothing until most voters have been asked since the break. |
-| B-announce-partly-posted | The call says retry only if its last block seemed posted. | Its first block is enough. |
-| C-seen-other-blocks | A sighting gives a batch's highest block, though a lower one differs from the agreed branch. | End it at the first that differs. |
-| C-distant-lender | A borrowed reply is dated by the request for it, so it is over a second old when it comes. | Allow for the lender's distance, as for that of settlement's nodes. |
-| C-distant-reader | An outage needs the word of every validator whose heartbeats come, however old those are. | Do not wait for one that is too far away to have a quorum. |
+| B-announce-blind-voter | An announcement that had been built upon felled a sound block. Whether it was taken back was judged by each validator's own readings, and one heard nothing. | A validator leaves an announcement to a peer that hears its chain better, has a quorum, and keeps up with the log. |
+| B-announce-in-transit | A consumer that came after the chain had gone back fell. A node counted as back only if it was seen to lack the blocks after the announcement was recorded. | The gate goes by the heads that the node is remembered to have had, and dates the notice by those. |
+| B-sighting-forgotten | A posted block fell, though a peer had read its batch. What the peers had read was replaced at every round, and silence counted as having read nothing. | Each peer is asked once a second, and its sightings outlast it until the log or a rival ends them. A fall that is not overdue waits up to 2 s for a live peer. |
+| B-rise-unheard | A low head that had risen was reported. A peer's word counted against a broken watch only if it happened to come in time. | A broken watch proves nothing until most voters have answered since the break. |
+| B-announce-partly-posted | An announcement was acknowledged and lost. The call said retry only if its last block seemed posted. | Its first block is enough. |
+| C-seen-other-blocks | A rollback was never reported. A sighting gave a batch's highest block, though the batch had the rivals. | It names the first block that is not on the teller's branch, and the asker looks for that on its own. |
+| C-distant-lender | A conflict was never reported across 600 ms. A borrowed reply is dated by the request for it, so it was over a second old when it came. | A loan of settlement may be older by the lender's distance. |
+| C-distant-reader | A rollback was late, or never reported, beside a distant reader. Every round of words waited for the slowest peer. | Each peer is asked at its own pace (`validator/canvass.go`). One whose heartbeat says that it has no quorum is heard, and not waited for. |
+
+**Cost.** Validators ask each other for their word once a second even when idle. A live peer that is slow to answer can put a rollback off by a second. A heartbeat and a word have new optional fields.
+A batch that a dead peer had read now holds its blocks in doubt until settlement is heard again. `belay_announceRewind` says retry if any of its blocks seems posted while settlement cannot be read.
+
+## Tests that were replaced
+
+`TestABlockWhoseBatchHasBeenReadIsNotRolledBack` gave a peer's sightings in two ways, in an outage and outside one. There is now one way, and the test keeps each assertion about it.
 
 ## What held
 

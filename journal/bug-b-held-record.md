@@ -6,10 +6,11 @@ Twelve seconds later the record landed, and gave a notice that was true of no re
 **Cause.** The core refuses a record once the agreed state has changed under it. A chain that goes back to its agreed head changes nothing until it builds a block. If it is idle or slow, the record stayed good.
 
 **Cure.** A validator whose proof ends with nothing else to record says so, a second later, with a `Lapse`. The core then refuses every rollback and sending back of that chain that was judged before.
+So does one that sees a peer fall silent, for each chain that builds nothing in the next 3 s: only that peer may have seen the chain leave.
 A lapse restarts no wait: a proof that still holds is given again at the next look. So one that is wrong, or is itself held up, costs one append.
 
-**Tests.** `TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack` and `TestALapseMakesNoWaitBeginAgain`.
+**Tests.** `TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack`, `…OnceItsValidatorHasFallenSilent` and `TestALapseMakesNoWaitBeginAgain`.
 
 **Cost.** A new kind of record, at most one a second for a chain, and a new optional field in two records and in checkpoints.
 
-**What is left** is listed under [B13-held-notice](bug-b13-held-notice.md): no validator that still runs may have seen the chain leave.
+A record that lands in the second or two before the lapse is still true of a recent moment. It may name newer blocks, which is [B13-held-notice](bug-b13-held-notice.md).

@@ -17,8 +17,6 @@ The test passed, and 400 simulated seeds gave no false notice. It was undone all
 **The two worlds.** Nodes may trail by a second, and B2 is newer than that. In one world A1 is still rolled back, and the notice must cover B2. In the other A has just gone back to A1, and it must not name B2. The replies are the same.
 A second notice for the newer blocks would be true in both. But then nearly every cascade would take two, and the contract wants one "as far as it is known".
 
-**What was cured.** A record that is held up for longer is now refused, once another validator has seen the chain go back: see [B-held-record](bug-b-held-record.md).
-That needs one which saw it leave, and has not restarted since. Without one, the record stays good until the chain builds a block, and its whole notice may then be stale.
-Only a clock in the log could refuse it, and no promise may rest on a wall clock. A record for every few seconds in which a chain is idle would also do, and was not tried.
+**What was cured.** A record that is held up for longer is now refused: see [B-held-record](bug-b-held-record.md).
 
 **Test.** `TestANoticeThatWasHeldUpNamesNoBlockThatIsNewerThanItsMoment`, expected to fail. The simulation and Meridian's judge count this bug by name.

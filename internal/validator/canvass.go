@@ -23,6 +23,9 @@ type canvass struct {
 
 	mu    sync.Mutex
 	peers []*canvassed
+	// alive has those that were, when last summed up. lost is [verdict.Peers.Lost].
+	alive []string
+	lost  time.Time
 }
 
 // canvassed is one peer.
@@ -129,7 +132,11 @@ func (c *canvass) forget(which func(*canvassed) bool) {
 func (c *canvass) sumUp() {
 	now, alive := time.Now(), c.health.Peers()
 	c.forget(func(p *canvassed) bool { return !slices.Contains(alive, p.addr) })
-	told := watch.Told{Asked: now, Peers: verdict.Peers{All: now}}
+	if slices.ContainsFunc(c.alive, func(addr string) bool { return !slices.Contains(alive, addr) }) {
+		c.lost = now
+	}
+	c.alive = alive
+	told := watch.Told{Asked: now, Peers: verdict.Peers{All: now, Lost: c.lost}}
 	var live []*canvassed
 	for _, addr := range alive {
 		p := c.peer(addr)

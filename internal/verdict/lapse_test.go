@@ -43,3 +43,15 @@ func TestALapseMakesNoWaitBeginAgain(t *testing.T) {
 		t.Error("a proof that has had its notice lapses")
 	}
 }
+
+// Only the validator that has fallen silent saw the chain leave.
+func TestARecordThatWasHeldUpIsRefusedOnceItsValidatorHasFallenSilent(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.rival(3)
+	held := s.gives(2 * MaxLag)
+	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{}, &Peers{Lost: s.now}
+	s.givesNothing(lostPeerPatience+2*MaxLag, "with the chain back on its block")
+	if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
+		t.Errorf("%+v is not refused: %v", held, err)
+	}
+}

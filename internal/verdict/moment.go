@@ -51,6 +51,9 @@ func (l *look) undo(first api.Block, record safety.Record) {
 // close keeps further consumers from putting off the fall of the blocks from one up.
 func (l *look) close(first api.Block) { l.Closed = min(cmp.Or(l.Closed, first.Number), first.Number) }
 
+// lostPeerPatience spares the log a lapse for each chain that goes on building.
+const lostPeerPatience = 2 * time.Second
+
 // lastProof is when the gate last had a drop or a stray branch, and what the core then had of the chain. The zero lastProof is none.
 type lastProof struct {
 	at                       time.Time
@@ -69,6 +72,12 @@ func (l *look) lapsed() bool {
 			if last.fell == (api.Block{}) || d.About.Number < last.fell.Number {
 				last.fell = d.About
 			}
+		}
+	}
+	// A peer that has fallen silent may have had a proof of its own. A chain's next block refuses its record too.
+	if peers := l.settlement.Peers; peers != nil && peers.Lost.After(l.lostPeer) {
+		if l.lostPeer = peers.Lost; last.at.IsZero() && l.agreed.Top > l.agreed.Final {
+			*last = lastProof{at: l.now.Add(lostPeerPatience), lapses: c.Lapses(), revision: l.agreed.Revision, newest: l.agreed.newest}
 		}
 	}
 	if last.lapses != c.Lapses() || last.newest != l.agreed.newest || last.revision != l.agreed.Revision && !c.Has(last.fell) {

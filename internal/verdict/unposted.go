@@ -30,6 +30,8 @@ type Settlement struct {
 type Peers struct {
 	// Every one that is alive has been asked since All, and has answered, or is too slow to. Most voters have answered since Most.
 	All, Most time.Time
+	// Lost, unless zero, is when one of them last fell silent.
+	Lost time.Time
 	// Sight has, for each chain, the best [Nodes.Sight] of any that is able to decide.
 	Sight []uint8
 }
