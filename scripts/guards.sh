@@ -211,6 +211,7 @@ guard "Conflict: its fall is true of the present" verdict/rule.go 'held.Add(-Max
 guard "Conflict: its moment never advances" verdict/rule.go 'held.Add(-MaxLag)' 'held.Add(-time.Hour)' internal/verdict KnownToHaveOutlastedIt
 guard 'Abandon: a voter two hops away counts for nothing' validator/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
 guard 'Seen: what peers have read is not passed on' validator/word.go 'f.peersSaw.Load()' 'nil' test/stories PassesOnWhichBatches
+guard 'Outage: a peer with no quorum is waited for' validator/canvass.go 'case c.health.PeerIsCutOff(p.addr):' 'case false:' test/stories TooFarAwayToHaveAQuorum
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
 guard 'Absent: a node that is far behind counts as rewound' verdict/proof.go 'f.Unbuilt && r.Has(agreed.At(agreed.Live))' 'f.Unbuilt' internal/verdict .

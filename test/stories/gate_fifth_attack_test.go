@@ -216,3 +216,16 @@ func TestAConflictIsReportedThoughTheVoterThatHearsSettlementIsFarAway(t *testin
 	n.S.Add(post(a1.Parent.Child()))
 	voters[0].fellsAtAll(b1)
 }
+
+// Settlement is dead. A reader's heartbeats keep coming, but all that is sent to it takes 4.5 s. So it has no quorum, and its word never comes in time.
+func TestARollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum(t *testing.T) {
+	n := newNetwork(t)
+	all, between := n.foundLinked(3, 1)
+	a1, b1 := n.startWithPair(all...)
+	between.slowToReach(4500*time.Millisecond, all[3], all[:3]...)
+	for _, v := range all {
+		refusesAll(v.endpoints[n.S])
+	}
+	replace(a1)
+	all[0].fellsAtAll(b1)
+}
