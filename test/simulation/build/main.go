@@ -4,7 +4,7 @@
 //
 // The source on disk is not touched. The compiler is given an overlay, in which
 //
-//   - goroutines, channels, timers, contexts and random numbers are those of package sched, and
+//   - goroutines, channels, timers, contexts, random numbers and the order of a map are those of package sched, and
 //   - the few functions that touch a socket or a file give way to those of the same name in _standins.
 //     A stand-in for F can still call the product's own, as originalF. So may a variable take the place of a constant.
 package main
@@ -60,8 +60,12 @@ func build(output, defects string) error {
 	if err != nil {
 		return err
 	}
+	c, err := newChecker()
+	if err != nil {
+		return err
+	}
 	for _, folder := range folders {
-		if err := rewritePackage(folder, files); err != nil {
+		if err := c.rewritePackage(folder, files); err != nil {
 			return err
 		}
 	}
@@ -95,8 +99,12 @@ func readTree(root string) (map[string][]byte, error) {
 }
 
 // rewritePackage adds a package's rewritten source to files. What is there already is taken for the source.
-func rewritePackage(folder string, files map[string][]byte) error {
+func (c checker) rewritePackage(folder string, files map[string][]byte) error {
 	paths, err := filepath.Glob(filepath.Join("internal", folder, "*.go"))
+	if err != nil {
+		return err
+	}
+	loops, err := c.loopsOverMaps(c.sourcesOf(folder, files))
 	if err != nil {
 		return err
 	}
@@ -116,7 +124,7 @@ func rewritePackage(folder string, files map[string][]byte) error {
 				return err
 			}
 		}
-		if files[path], err = rewrite(source, replaced, scheduled(folder)); err != nil {
+		if files[path], err = rewrite(source, replaced, loops[path], scheduled(folder)); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}

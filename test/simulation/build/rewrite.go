@@ -22,6 +22,7 @@ var twins = map[string][]string{
 	"time":     {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker", "Timer", "Ticker"},
 	"context":  {"WithCancel", "WithCancelCause", "WithTimeout", "WithDeadline", "WithTimeoutCause", "WithDeadlineCause", "Cause", "AfterFunc"},
 	"sync":     {"WaitGroup", "Cond", "Mutex", "RWMutex"},
+	"maps":     {"All", "Keys", "Values"},
 	"errgroup": {"Group", "WithContext"},
 	"rand":     {"N", "IntN", "Int64N", "Uint64N", "Uint32", "Uint64", "Float64", "Perm", "Shuffle", "Text", "Read"},
 }
@@ -32,6 +33,7 @@ var twinNames = map[string]string{"time.Ticker": "Timer", "context.AfterFunc": "
 // stillUsed has a use of each of those packages, for a file that is left with none.
 var stillUsed = map[string]string{
 	"time": "time.Second", "context": "context.TODO", "sync": "sync.OnceFunc", "rand": "rand.Int", "errgroup": "errgroup.WithContext",
+	"maps": "maps.Clone[map[int]int]",
 }
 
 // rewriter changes one file's text. Lines keep their numbers, so a stack trace points into the real source.
@@ -39,6 +41,8 @@ type rewriter struct {
 	source []byte
 	// replaced has the declarations that a stand-in replaces.
 	replaced map[string]bool
+	// loopsOverMaps has their offsets.
+	loopsOverMaps []int
 	// scheduled is unset if nothing else is to change.
 	scheduled bool
 	uses      map[string]bool
@@ -49,12 +53,12 @@ func parse(source []byte) (*ast.File, error) {
 	return parser.ParseFile(token.NewFileSet(), "", source, parser.SkipObjectResolution)
 }
 
-func rewrite(source []byte, replaced map[string]bool, scheduled bool) ([]byte, error) {
+func rewrite(source []byte, replaced map[string]bool, loopsOverMaps []int, scheduled bool) ([]byte, error) {
 	file, err := parse(source)
 	if err != nil {
 		return nil, err
 	}
-	r := &rewriter{source: source, replaced: replaced, scheduled: scheduled, uses: map[string]bool{"sched.Go": true}}
+	r := &rewriter{source: source, replaced: replaced, loopsOverMaps: loopsOverMaps, scheduled: scheduled, uses: map[string]bool{"sched.Go": true}}
 	text := r.between(file.FileStart, file.Name.End()) + schedImport + splice(r, file.Name.End(), file.FileEnd, file.Decls...)
 	for _, use := range slices.Sorted(maps.Keys(r.uses)) {
 		text += "\nvar _ = " + use
@@ -179,6 +183,10 @@ func (r *rewriter) scheduledTwin(n ast.Node) string {
 	case *ast.UnaryExpr:
 		if from := received(n); from != nil {
 			return "sched.Receive(" + r.text(from) + ")"
+		}
+	case *ast.RangeStmt:
+		if slices.Contains(r.loopsOverMaps, int(n.Pos())-1) {
+			return r.between(n.Pos(), n.X.Pos()) + "sched.All(" + r.text(n.X) + ") " + r.text(n.Body)
 		}
 	case *ast.SelectStmt:
 		return r.selectAsSwitch(n)

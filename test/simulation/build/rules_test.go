@@ -3,15 +3,8 @@ package main
 import (
 	"fmt"
 	"go/ast"
-	"go/importer"
-	"go/parser"
-	"go/token"
 	"go/types"
-	"io"
-	"os"
-	"os/exec"
 	"path"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -46,52 +39,30 @@ var waitsUnseen = map[string]bool{
 	"(*golang.org/x/sync/semaphore.Weighted).Acquire": true,
 }
 
-// checker type-checks files against the compiled packages that a validator imports.
-type checker struct {
-	files    *token.FileSet
-	importer types.Importer
-}
-
-func newChecker(t *testing.T) checker {
+func checkerAtRoot(t *testing.T) checker {
 	t.Chdir("../../..")
-	listed, err := exec.Command("go", "list", "-deps", "-export", "-f", "{{.ImportPath}} {{.Export}}", "./internal/validator").Output()
+	c, err := newChecker()
 	if err != nil {
 		t.Fatal(err)
 	}
-	compiled, files := map[string]string{}, token.NewFileSet()
-	for line := range strings.Lines(string(listed)) {
-		pkg, file, _ := strings.Cut(strings.TrimSpace(line), " ")
-		compiled[pkg] = file
-	}
-	return checker{files, importer.ForCompiler(files, "gc", func(pkg string) (io.ReadCloser, error) { return os.Open(compiled[pkg]) })}
+	return c
 }
 
-// check returns what is wrong with a package. A source of nil is read from its file.
+// check returns what is wrong with a package.
 func (c checker) check(t *testing.T, sources map[string]any) (found []string) {
-	var files []*ast.File
-	for name, source := range sources {
-		file, err := parser.ParseFile(c.files, name, source, parser.SkipObjectResolution)
-		if err != nil {
-			t.Fatal(err)
+	err := c.inspect(sources, func(node ast.Node, info *types.Info) {
+		if why := unrewritable(node, info); why != "" {
+			found = append(found, fmt.Sprintf("%v: %s", c.files.Position(node.Pos()), why))
 		}
-		files = append(files, file)
-	}
-	info := &types.Info{Types: map[ast.Expr]types.TypeAndValue{}, Uses: map[*ast.Ident]types.Object{}}
-	if _, err := (&types.Config{Importer: c.importer}).Check("checked", c.files, files, info); err != nil {
+	})
+	if err != nil {
 		t.Fatal(err)
-	}
-	for _, file := range files {
-		for node := range ast.Preorder(file) {
-			if why := unrewritable(node, info); why != "" {
-				found = append(found, fmt.Sprintf("%v: %s", c.files.Position(node.Pos()), why))
-			}
-		}
 	}
 	return found
 }
 
 func TestAValidatorHasNothingThatTheRewritingWouldMiss(t *testing.T) {
-	c := newChecker(t)
+	c := checkerAtRoot(t)
 	folders, err := validatorFolders()
 	if err != nil || len(folders) == 0 {
 		t.Fatal(folders, err)
@@ -100,13 +71,9 @@ func TestAValidatorHasNothingThatTheRewritingWouldMiss(t *testing.T) {
 		if !scheduled(folder) {
 			continue
 		}
-		names, err := exec.Command("go", "list", "-f", `{{join .GoFiles " "}}`, "./internal/"+folder).Output()
-		if err != nil {
-			t.Fatal(err)
-		}
-		sources := map[string]any{}
-		for _, name := range strings.Fields(string(names)) {
-			sources[filepath.Join("internal", folder, name)] = nil
+		sources := c.sourcesOf(folder, nil)
+		if len(sources) == 0 {
+			t.Fatal(folder, "has no files")
 		}
 		for _, why := range c.check(t, sources) {
 			t.Error(why)
@@ -115,7 +82,7 @@ func TestAValidatorHasNothingThatTheRewritingWouldMiss(t *testing.T) {
 }
 
 func TestWhatTheRewritingWouldMissIsFound(t *testing.T) {
-	c := newChecker(t)
+	c := checkerAtRoot(t)
 	for _, source := range []string{
 		`func f(c chan int) { for range c {} }`,
 		`func f(n int) { go f(n) }`,
@@ -125,5 +92,17 @@ func TestWhatTheRewritingWouldMissIsFound(t *testing.T) {
 		if found := c.check(t, map[string]any{"bad.go": "package bad; " + source}); len(found) != 1 {
 			t.Errorf("%s: found %q", source, found)
 		}
+	}
+}
+
+func TestOnlyALoopOverAMapIsGivenAnOrder(t *testing.T) {
+	const source = `package p; func f(m map[int][]int) { for _, list := range m { for range list {} } }`
+	loops, err := checkerAtRoot(t).loopsOverMaps(map[string]any{"p.go": source})
+	if err != nil {
+		t.Fatal(err)
+	}
+	rewritten, err := rewrite([]byte(source), nil, loops["p.go"], true)
+	if want := "for _, list := range sched.All(m) { for range list {} }"; err != nil || !strings.Contains(string(rewritten), want) {
+		t.Errorf("got %s, %v", rewritten, err)
 	}
 }

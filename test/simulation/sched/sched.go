@@ -1,7 +1,7 @@
 // Package sched runs goroutines one at a time, on a simulated clock, in an order that follows from a seed.
 //
 // It has a twin of each thing that makes a Go program unrepeatable: go, select, channel operations,
-// timers, contexts and random numbers. The command in ../build rewrites the product's source to call the twins.
+// timers, contexts, random numbers and loops over maps. The command in ../build rewrites the product's source to call the twins.
 //
 // A goroutine becomes a coroutine, which runs until it waits.
 // The twins take no scheduler as an argument, so a program can run only one simulation at a time.
