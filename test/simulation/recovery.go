@@ -63,8 +63,9 @@ func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
 
 // compareWithTruth says how a validator's status differs from the truth, if it does.
 func (m *machine) compareWithTruth() *lack {
+	asked := now()
 	status, err := m.readStatus()
-	switch {
+	switch m.lastShown = m.holding(status, asked); {
 	case err != nil:
 		return &lack{"a validator does not answer", err.Error()}
 	case status.AwaitsConfirmation:
@@ -73,7 +74,7 @@ func (m *machine) compareWithTruth() *lack {
 		return &lack{"a chain cannot be added, or the voters changed", ""}
 	}
 	for _, halt := range status.Halts {
-		if halt.Reason != "a drill" && !strings.HasPrefix(halt.Reason, "restored") {
+		if halt.Reason != "a drill" && !strings.HasPrefix(halt.Reason, "restored") && !strings.HasPrefix(halt.Reason, "recovered") {
 			m.violate("recovery", "Belay halts by itself", "%s", halt.Reason)
 		}
 		m.resume(uint64(halt.Number)) // Nobody learned its number, or its resume is under way.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -30,6 +29,8 @@ type restoration struct {
 	// count is how many restores have begun, and again is set if another is to follow.
 	count int
 	again bool
+	// recovers is set if the last goes on from a voter's log, which from then describes.
+	recovers bool
 	// began is when the last one did.
 	began time.Duration
 	// closed keeps clients out until the judge knows from which number the notices go on.
@@ -47,9 +48,9 @@ type restoration struct {
 func (w *world) takeBackup() {
 	w.anyVoter().client(func(m *machine) {
 		reply := httptest.NewRecorder()
-		taken := backup{takenAt: now()}
+		asked := now()
 		status, _ := m.readStatus() // With no answer, nothing is known to be in the backup.
-		taken.final, taken.safe, taken.matched = w.headsIn(status, api.Finalized), w.headsIn(status, api.CrossSafe), w.headsIn(status, api.CrossUnsafe)
+		taken := m.holding(status, asked)
 		defer func() {
 			if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
 				panic(cause)
@@ -57,7 +58,7 @@ func (w *world) takeBackup() {
 		}()
 		if m.pages["GET /backup"].ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/backup", nil)); reply.Code == http.StatusOK {
 			w.note("%s gives a backup", m.name)
-			taken.data = reply.Body.Bytes()
+			taken.data, taken.disk = reply.Body.Bytes(), m.disk.copy()
 			w.restoration.backups = append(w.restoration.backups, taken)
 		}
 	})
@@ -77,7 +78,7 @@ func (w *world) restore() {
 	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+quorumLapses
 	w.storm.entriesLost, r.began, r.readAt = true, now(), never
 	w.fitHorizonToBacklog()
-	at, spare, wait := w.anyVoter(), (len(w.voters())-1)/2, time.Duration(0)
+	at, spare, wait := w.chooseWayBack(), (len(w.voters())-1)/2, time.Duration(0)
 	for _, m := range w.machines {
 		if !m.voter && m.process != nil && w.oneIn(2) {
 			w.count("path: a reader runs through a restore")
@@ -107,7 +108,7 @@ func (m *machine) runThroughRestore() {
 // runRestore runs the command, and then starts every validator.
 func (m *machine) runRestore() {
 	w := m.world
-	w.note("%s restores the backup", m.name)
+	w.note("%s restores the backup; it recovers from its own log instead: %t", m.name, w.restoration.recovers)
 	m.newProcess()
 	restoring, takes := m.process, w.restoreTakes()
 	w.storm.endsAt = now() + takes
@@ -118,11 +119,9 @@ func (m *machine) runRestore() {
 	})
 	m.process.Go(func() {
 		r := validator.Restoration{Config: m.configured(), Logger: slog.New(tracer{m: m}), Approve: w.approveVoids, Skipped: w.deadChains()}
-		run := func() error { return r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data)) }
-		err := run()
-		for err != nil && strings.Contains(err.Error(), "has a quorum") && slices.ContainsFunc(w.machines, (*machine).mayClaimQuorum) {
-			sched.Sleep(quorumLapses)
-			err = run()
+		err := w.goBack(r)
+		for err != nil && w.overcome(err) {
+			err = w.goBack(r)
 		}
 		if err != nil {
 			w.violate("durability", "a backup cannot be restored: "+gist(err), "%q", err)
@@ -139,6 +138,21 @@ func (m *machine) runRestore() {
 	})
 }
 
+// overcome has the operator wait for a quorum to lapse, or give up a voter with a later log. It reports whether that answers a refusal.
+func (w *world) overcome(refusal error) bool {
+	if later := w.outranking(refusal); later != nil {
+		w.count("path: a voter with a later log is given up")
+		sched.At(0, later.stop)
+		sched.Sleep(ms)
+		return true
+	}
+	waits := strings.Contains(refusal.Error(), "has a quorum") && slices.ContainsFunc(w.machines, (*machine).mayClaimQuorum)
+	if waits {
+		sched.Sleep(quorumLapses)
+	}
+	return waits
+}
+
 func (m *machine) mayClaimQuorum() bool {
 	return m.process != nil && now() < m.hamperedUntil+quorumLapses
 }
@@ -147,6 +161,9 @@ func (m *machine) mayClaimQuorum() bool {
 func (m *machine) stopForRestore(restores bool) {
 	if m.stop(); restores || m.oneIn(2) {
 		m.disk = disk{}
+	}
+	if restores && m.restoration.recovers {
+		m.disk = m.restoration.from.disk.copy()
 	}
 	if m.oneIn(4) {
 		m.count("path: a wall clock is set wrong at a restore")
@@ -262,7 +279,7 @@ func (w *world) confirmChains() {
 		return m.validator.ConfirmChains(context.Background(), api.ConfirmRequest{})
 	}, func() {
 		w.note("the chains are confirmed")
-		w.count("path: a backup is restored")
+		w.count(map[bool]string{false: "path: a backup is restored", true: "path: a cluster is recovered"}[w.restoration.recovers])
 		w.restoration.waiting, w.storm.clusterTroubledUntil, w.storm.endsAt = false, now(), max(w.storm.endsAt, now())
 		if w.troubleCatchingUp(); w.restoration.again {
 			sched.At(w.between(0, quietLasts), w.takeBackup)

@@ -22,9 +22,21 @@ const deadLogsWaitShows = recoveryWithin - 2*time.Second
 // backup is a saved log, and what it surely holds.
 type backup struct {
 	data []byte
+	// of is the validator that gave it, and disk what that then had. answered is set if it had just given a status.
+	of       *machine
+	disk     disk
+	answered bool
 	// takenAt is when it was asked for. Just before, its validator had shown these finalized, cross-safe and cross-unsafe heads.
 	takenAt              time.Duration
 	final, safe, matched []*block
+}
+
+// holding says what a validator's log surely holds, by a status.
+func (m *machine) holding(status api.Status, asked time.Duration) backup {
+	return backup{
+		of: m, answered: len(status.Chains) > 0, takenAt: asked,
+		final: m.headsIn(status, api.Finalized), safe: m.headsIn(status, api.CrossSafe), matched: m.headsIn(status, api.CrossUnsafe),
+	}
 }
 
 // headsIn returns the heads that a status gives at a level, or else the anchors.

@@ -120,6 +120,7 @@ var rarePaths = []string{
 	"a restore voids a posted block that its chain has left", "a rollback is reported after its chain has taken it back", "an abandoned chain returns",
 	"an operator follows the advice to chains", "an operator follows the advice to void", "held records overtake one that makes a notice", "the voters change",
 	"a restored cluster has a dead chain", "a restored cluster is restored", "a reader runs through a restore", "a chain is out of reach while a restored cluster catches up",
+	"a cluster is recovered", "a voter with an old disk is recovered", "a voter with a later log is given up",
 	"a voter runs through a restore", "a wall clock is set wrong at a restore", "a chain rolls back after a restore", "a chain is abandoned by force while a restored cluster catches up",
 }
 

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/meridian-network/belay/internal/validator"
+)
+
+// chooseWayBack returns the voter on which the command is to run. Some go on from that voter's own log, with `belay recover`.
+// Its disk is then as it was just now, or as it was when it gave the backup.
+func (w *world) chooseWayBack() *machine {
+	r, at := &w.restoration, w.anyVoter()
+	switch r.recovers = w.oneIn(3); {
+	case !r.recovers:
+	case r.from.of.voter && r.from.disk.log != nil && r.from.answered && w.oneIn(2):
+		at = r.from.of
+		w.count("path: a voter with an old disk is recovered")
+	default:
+		r.from = at.lastShown
+		r.from.disk = at.disk.copy()
+	}
+	return at
+}
+
+// goBack runs the command once.
+func (w *world) goBack(r validator.Restoration) error {
+	if !w.restoration.recovers {
+		return r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data))
+	}
+	_, err := r.FromVoter(context.Background())
+	return err
+}
+
+// outranking returns the running voter, if any, for whose log `belay recover` has refused.
+func (w *world) outranking(refusal error) *machine {
+	named := func(m *machine) bool {
+		return m.process != nil && strings.HasPrefix(refusal.Error(), m.name+" holds a ")
+	}
+	if k := slices.IndexFunc(w.machines, named); k >= 0 && w.restoration.recovers {
+		return w.machines[k]
+	}
+	return nil
+}
