@@ -67,15 +67,18 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 	if w.low != nil {
 		v.explainLowHead(s, w, clock)
 	}
-	if w.unbuilt > 0 && v.isIdleSource(w.unbuilt) {
+	if w.unbuilt > 0 && v.isIdleSource(w.unbuilt, s.lasted > timeToAsk) {
 		s.explain(bugIdleSource, cascadeTime)
 	}
 	if w.unposted {
 		v.explainSettlementsWord(s, w)
 	}
+	signed := func(of int) bool {
+		return v.sources[of].config.BlockTime == 0 || v.sources[of].movedSince(s.since.Add(timeToAsk))
+	}
 	for of, bug := range [...]string{bugSlowChain, bugSlowSettlement} {
 		switch source := v.sources[of]; {
-		case !w.sign[of] || source.config.BlockTime == 0 || source.movedSince(s.since.Add(timeToAsk)):
+		case !w.sign[of] || signed(of) || w.orChain && signed(ofChain):
 		case source.pace[of] > timeToWait || !source.movedSince(v.now.Add(-timeToWait)):
 			s.explain(cmp.Or(s.delayed, bug), timeToConclude)
 		case s.delayed != "":
@@ -98,11 +101,11 @@ func (v *validator) beginAgain(s *stint, w wait, clock *causeClock) {
 }
 
 // isIdleSource reports whether the nodes cannot show, without moving, that their chain is below a height: no deciding one is low,
-// or they have only just come down further.
-func (m *model) isIdleSource(height uint64) bool {
+// or they have only just come down further. A new block is a sign of life instead, if it comes late enough.
+func (m *model) isIdleSource(height uint64, late bool) bool {
 	staysLow := func(n *node) bool {
 		before := n.asOf(later(epoch, m.now.Add(-step))).head
-		return n.fault != dead && n.head.Number < height && (n.head == before || before.Number >= height)
+		return n.fault != dead && n.head.Number < height && (n.head == before || before.Number >= height || late && n.head.parent == before && n.head.born.After(m.now.Add(-MaxLag)))
 	}
 	return !m.sources[ofChain].decide(staysLow)
 }

@@ -27,7 +27,9 @@ type wait struct {
 	// block the gate waits for. behind is the bug, if any, by which the cause waits for another's record.
 	sign   [2]bool
 	behind string
-	posted postedBlock
+	// orChain is set if the chain's next block will do in place of settlement's.
+	orChain bool
+	posted  postedBlock
 	// unbuilt, unless zero, is the height of a late consumer's source, which its chain has not built again.
 	unbuilt uint64
 	// unposted is set if the record needs the word that some blocks are unposted.
@@ -325,7 +327,7 @@ func (m *model) waitToRefute(c *consumer, compared *treeBlock) wait {
 	source, n := m.state.Chain(0), c.claim.BlockNumber
 	w := wait{limit: cascadeTime + m.leftWait(n), able: reachesBoth}
 	if n <= m.settlement.settled.Number {
-		w.sign = [2]bool{true, true}
+		w.sign[ofSettlement], w.orChain = true, m.published.holds(compared.Block())
 	} else if absent := compared.Number == n || compared.Time > c.claim.Timestamp || source.At(source.Top()).Time > c.claim.Timestamp; absent {
 		if w.sign[ofChain] = true; m.pace[ofChain] > 4*time.Second {
 			w.limit += m.pace[ofChain]

@@ -82,10 +82,11 @@ type batchReader struct {
 	since time.Duration
 }
 
-// readersLost reports whether each validator that read a block of settlement has stopped since, or has lately lacked a quorum.
-func (b *block) readersLost() bool {
+// readersLost reports whether each validator that read a block of settlement has stopped since, or lacked a quorum from just before a block's
+// fall was proposed. One whose records are only held up can still say what it has read.
+func (b *block) readersLost(fallen *block) bool {
+	since := cmp.Or(fallen.fallProposedAt, now()) - heardWithin
 	return !b.recorded && !slices.ContainsFunc(b.readBy, func(r batchReader) bool {
-		lately := r.met[max(0, len(r.met)-int(healthyWithin/tick)):]
-		return r.process != nil && r.startedAt == r.since && !slices.Contains(lately, 0)
+		return r.process != nil && r.startedAt == r.since && r.lackedQuorumAt < since
 	})
 }

@@ -8,9 +8,13 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
+
+// mostOfOneBug is how many of the 200 seeds may meet one listed bug. The commonest is met by one, on average.
+const mostOfOneBug = 6
 
 // The simulation is a program of its own, for it needs the overlay. It has one thread, and so no use for the race detector.
 func TestSimulation(t *testing.T) {
@@ -41,6 +45,11 @@ func TestSimulation(t *testing.T) {
 		}
 		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults) {
 			wanted = append(wanted, "fault: "+f.name)
+		}
+		for _, met := range regexp.MustCompile(`(\d+)  LISTED (.*)`).FindAllStringSubmatch(report, -1) {
+			if seeds, _ := strconv.Atoi(met[1]); seeds > mostOfOneBug {
+				t.Errorf("%d seeds met %s, so it has become commoner", seeds, met[2])
+			}
 		}
 		for _, what := range wanted {
 			if !regexp.MustCompile(`\d\d  ` + regexp.QuoteMeta(what) + "\n").MatchString(report) {
