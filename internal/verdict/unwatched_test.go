@@ -1,0 +1,62 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// The chain rewinds just as the validator is cut off from it, and builds a rival just before it is heard again. The replicas have yet to get that.
+func TestARivalThatIsFoundAfterAnOutageMayHaveEndedALowHead(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	low, top := s.blocks[1], s.blocks[2]
+	s.poll(tick, top, top, top)
+	rival := s.child(low, s.now.Add(cascadeTime))
+	if s.poll(cascadeTime, rival, top, top); s.nodes.undipped(s.agreed(), s.now) != low.Number {
+		t.Error("a block that may have been dropped 10 s ago supports an answer")
+	}
+	if s.poll(MaxLag, rival, top, top); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+		t.Error("one node's rival causes a retry for ever")
+	}
+}
+
+func TestReplicasThatAnswerFirstAfterAnOutageWaitForTheSequencersNode(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	top := s.blocks[2]
+	s.poll(tick, top, top, top)
+	replicasAnswer := func(after time.Duration) {
+		own := s.nodes.Readings[0]
+		s.poll(after, top, top, top)
+		s.nodes.Readings[0] = own
+	}
+	if replicasAnswer(cascadeTime); s.nodes.undipped(s.agreed(), s.now) != s.agreed().Posted {
+		t.Error("a block that may have been dropped 10 s ago supports an answer")
+	}
+	if replicasAnswer(MaxLag); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+		t.Error("one dead node causes a retry for ever")
+	}
+}
+
+// The node shows the rival, which has the log again, and restarts behind before that is agreed. Its catching up is no sign that the chain is there.
+func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
+	for _, blockTime := range []time.Duration{0, 2 * time.Second} {
+		s := newStepScene(t, blockTime, 0)
+		s.head = s.rival(3)
+		s.apply(s.gives(2 * MaxLag))
+		s.head = s.blocks[1]
+		seen, lost := s.now, Finding{Reason: api.ReasonRolledBack, Lost: s.blocks[3].Block(), Unbuilt: 3}
+		for s.now.Sub(seen) <= MaxLag+tick {
+			s.look()
+		}
+		if s.head = s.blocks[2]; s.refutes(lost, seen) {
+			t.Errorf("with a block time of %v, the consumer of a log that may be back is refuted", blockTime)
+		}
+		for s.now.Sub(seen) < cascadeTime-2*tick {
+			s.look()
+		}
+		if !s.refutes(lost, seen) {
+			t.Errorf("with a block time of %v, it is not though the node has stayed low", blockTime)
+		}
+	}
+}
