@@ -87,7 +87,7 @@ func (l *look) stillAstray(s *stray, latest Branch) bool {
 		w.Since = later(w.Since, s.Due(MaxLag))
 	} else if agreed.dropped(latest.Head()) {
 		w = l.nodes.moving(w, s.Since.Add(MaxLag))
-	} else if agreed.dropped(latest.rival(agreed)) {
+	} else if rival := latest.rival(agreed); agreed.dropped(rival) || rival.Number <= agreed.Final { // The core forgets the rivals of final blocks.
 		w = l.nodes.moving(w, s.Since.Add(-2*MaxLag)) // It is enough that they were seen to build on it.
 	}
 	shown, _ := l.nodes.Concurred(agreed, w)

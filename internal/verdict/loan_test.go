@@ -93,3 +93,24 @@ func TestALowHeadIsReportedInTimeThoughOnlyAPeerHearsSettlement(t *testing.T) {
 	}
 	t.Error("it is not")
 }
+
+// The validator loses the node just as its next block comes. A wait for a sign of life must not take another block.
+func TestAFirstLoanShowsAMoveSinceTheBorrowersOwnLastReply(t *testing.T) {
+	s := newScene(t, 2)
+	s.poll(tick, s.blocks[1])
+	own, lost := Nodes{Readings: slices.Clone(s.nodes.Readings)}, s.now
+	s.poll(MaxLag, s.blocks[2])
+	movedSince := func(at, asked time.Time) bool {
+		lent := (*Nodes)(nil).Borrow(s.nodes.Lend(s.agreed(), s.now).After(&own, asked), asked, s.now, s.agreed())
+		return !lent.Silent(Window{MovedSince: at})
+	}
+	if !movedSince(lost.Add(-tick), s.now) || movedSince(lost.Add(tick), s.now) {
+		t.Error("the move is missed, or is dated later than the borrower can know")
+	}
+	if movedSince(lost.Add(-2*tick), lost.Add(-tick)) {
+		t.Error("a loan that may be older than the borrower's own reply shows a move since that")
+	}
+	if own.Readings = s.nodes.Readings; movedSince(lost, s.now.Add(tick)) {
+		t.Error("a head that has not changed shows a move")
+	}
+}

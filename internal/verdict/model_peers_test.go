@@ -58,7 +58,7 @@ func (v *validator) borrow(w *watch) {
 		if theirs.evenFrozen().Silent(Window{Since: l.arrived}) {
 			return
 		}
-		w.lent, w.lentAt = w.lent.Borrow(theirs.Lend(agreedOf(l.from.replica, w.of), l.arrived), l.asked, v.readClock(), l.agreed), v.clock
+		w.lent, w.lentAt = w.lent.Borrow(theirs.Lend(agreedOf(l.from.replica, w.of), l.arrived).After(&w.view, l.asked), l.asked, v.readClock(), l.agreed), v.clock
 		w.news = true
 	}
 	w.loan = nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 // The chain rewinds just as the validator is cut off from it, and builds a rival just before it is heard again. The replicas have yet to get that.
@@ -59,4 +60,25 @@ func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
 			t.Errorf("with a block time of %v, it is not though the node has stayed low", blockTime)
 		}
 	}
+}
+
+// The nodes froze on the rival of a block that is final by now, so the core does not remember it. The chain has since obeyed, and posted another block.
+func TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain(t *testing.T) {
+	s := newStepScene(t, modelBlockTime, 0)
+	s.post(s.blocks[1:]...)
+	for _, b := range s.blocks[1:] {
+		s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
+	}
+	head, _, revision := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Revision: revision, Base: head, Finalized: head})
+	if s.agreed().Final != 3 {
+		t.Fatal("the batch is not finalized")
+	}
+	s.head = s.rival(3)
+	s.apply(s.gives(2 * MaxLag))
+	s.givesNothing(3*MaxLag, "once the chain has been told")
+	s.post(s.child(s.blocks[3], s.now))
+	s.givesNothing(cascadeTime, "while the node stands still")
+	s.head = s.child(s.head, s.now)
+	s.gives(2 * MaxLag)
 }

@@ -180,6 +180,7 @@ func (w *Watcher) borrow(ctx context.Context, from lender, asked time.Time) {
 		return
 	}
 	now := time.Now()
+	loan = loan.After(w.Nodes(), asked)
 	w.change(func(next *watched) { next.lent = lent{next.lent.Borrow(loan, asked, now, agreed), from.hearing, now} })
 }
 
