@@ -20,14 +20,15 @@ If so the run is counted under that bug's name, never as clean, and goes on. It 
 A false notice is put down to B13-held-notice only if its record was proposed before the blocks that make it false were built, and those are on consumers that it rightly fells.
 It is put down to B9 only if it fells the consumer of a log that has reappeared behind nodes which have stayed on a low head for 8 s.
 One more case is counted apart, though the promises allow it: with settlement unreached, a block falls whose batch only validators had read that are now dead or cut off.
+A validator whose records are only held up is not cut off, as it can still say what it has read. `make test` fails if more than 6 of its 200 seeds meet one bug.
 No wrong answer to a check is put down to anything.
 
 **The judge is stricter in two more ways.** The cascade's clock no longer stops for every chain once one meets A21. And a voter that has not rejoined in 15 s, beside a quorum, fails the run.
 
 **The world is wider.** All of settlement's nodes may trail, and nodes may freeze during a rewind. A disk may be swapped though no other holds its promise. A chain may post a rival at any height, and chains consume from a dead one after the storm.
-A restore may have a voter that is left running or paused, wall clocks that are set wrong, and a forced abandon or a rollback while it catches up.
+One way back in three is `belay recover`, from a voter's present disk or an old one. A restore may have a voter that is left running or paused, wall clocks that are set wrong, and a forced abandon or a rollback while it catches up.
 
-**What is still narrow.** The judge does not judge a retry, which Meridian's does. A validator's state is spoiled only once it has rejoined, as a checkpoint could otherwise mend it. `recover` is not drawn.
+**What is still narrow.** The judge does not judge a retry, which Meridian's does. A validator's state is spoiled only once it has rejoined, as a checkpoint could otherwise mend it.
 
 **Cost.** A seed draws another run than before.
 
