@@ -6,14 +6,14 @@ Before the rival was agreed, the node restarted behind it for three seconds. A b
 **Cause.** A late consumer falls if its source's nodes show that the height is not built again, and are not frozen. With no block time configured, a second's wait was enough. With one, any move counted
 as the sign of life, even that of a node which is catching up. But a node that is behind shows no rollback.
 
-**Cure.** Nodes that are on the very block where the rollback left the chain show only a low head, however they came there. So the consumer falls only once that has lasted 8 s.
+**Cure.** Nodes that are on the very block where the rollback left the chain, announced or not, show only a low head, however they came there. So the consumer falls only once that has lasted 8 s.
 Remembering the rival would not do: in that seed the validator went by a loan from a peer that had just restarted.
 
 **Test.** `TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer`.
 
 **Cost.** On a chain with no block time that rewinds and builds nothing, a late consumer falls up to 8 s after the rewind, as on any other chain.
 
-**What is left.** A rollback that was announced, and a node that stays behind for 8 s, which is B9.
+**What is left.** A node that stays behind for 8 s. That is B9.
 
 ## A second sending back
 

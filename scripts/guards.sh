@@ -196,7 +196,7 @@ guard 'Absent: nodes that never showed a block have come down from it' verdict/p
 guard 'Absent: nodes that are behind their own rival refute' verdict/proof.go ' && !nodes.Concur(w, low)' ' && low != nil' internal/verdict .
 guard 'Answers: a rival after an outage ends no low head' verdict/reading.go 'if s.first || !s.moved.After(since) { //' 'if false { //' internal/verdict .
 guard 'Gate: nodes that stand on the rival of a final block send it back again' verdict/astray.go ' || rival.Number <= agreed.Final' '' internal/verdict .
-guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '&& f.dipLasts(agreed, nodes, w)' '&& false' internal/verdict .
+guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '|| f.dipLasts(agreed, nodes, w)' '|| false' internal/verdict .
 guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
 guard 'Absent: a low head counts though the others have a new block' verdict/proof.go 'return !nodes.anyNew(agreed, w.Now) && ' 'return ' internal/verdict .

@@ -22,6 +22,15 @@ func TestARivalThatIsFoundAfterAnOutageMayHaveEndedALowHead(t *testing.T) {
 	}
 }
 
+func TestARivalOfAPostedHeadThatIsFoundAfterAnOutageIsNoLowHead(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	top := s.blocks[2]
+	s.apply(s.posting(s.blocks[1:]...))
+	if s.poll(cascadeTime, s.child(s.blocks[1], s.now), top, top); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+		t.Error("it is")
+	}
+}
+
 func TestReplicasThatAnswerFirstAfterAnOutageWaitForTheSequencersNode(t *testing.T) {
 	s := newSceneOfThree(t, 2)
 	top := s.blocks[2]
@@ -41,9 +50,11 @@ func TestReplicasThatAnswerFirstAfterAnOutageWaitForTheSequencersNode(t *testing
 
 // The node shows the rival, which has the log again, and restarts behind before that is agreed. Its catching up is no sign that the chain is there.
 func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
-	for _, blockTime := range []time.Duration{0, 2 * time.Second} {
-		s := newStepScene(t, blockTime, 0)
-		s.head = s.rival(3)
+	for k, blockTime := range []time.Duration{0, 2 * time.Second, 0, 2 * time.Second} {
+		s, announced := newStepScene(t, blockTime, 0), k >= 2
+		if s.head = s.rival(3); announced {
+			s.apply(&safety.Announce{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+		}
 		s.apply(s.gives(2 * MaxLag))
 		s.head = s.blocks[1]
 		seen, lost := s.now, Finding{Reason: api.ReasonRolledBack, Lost: s.blocks[3].Block(), Unbuilt: 3}
@@ -51,7 +62,7 @@ func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
 			s.look()
 		}
 		if s.head = s.blocks[2]; s.refutes(lost, seen) {
-			t.Errorf("with a block time of %v, the consumer of a log that may be back is refuted", blockTime)
+			t.Errorf("with a block time of %v, the consumer of a log that may be back is refuted; announced: %t", blockTime, announced)
 		}
 		for s.now.Sub(seen) < cascadeTime-2*tick {
 			s.look()
