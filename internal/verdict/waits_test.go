@@ -34,6 +34,21 @@ func TestALowHeadIsReportedThoughOnlyAValidatorThatHasDiedSawItHigher(t *testing
 	}
 }
 
+// In the same world the replicas go on vouching for the block. In its twin the sequencer's node has only frozen, and retry is forbidden.
+func TestABlockSupportsNoAnswerThoughOnlyAValidatorThatHasDiedSawItDropped(t *testing.T) {
+	if known.Bug(t, "C16-lost-witness", `the dropped block still supports an answer`) {
+		return
+	}
+	s := newSceneOfThree(t, 1)
+	parent, top := s.blocks[1], s.child(s.blocks[1], s.now)
+	s.eachShows(tick, parent, top, top)
+	s.poll(tick, top, top, top)
+	s.restart()
+	if s.eachShows(cascadeTime, parent, top, top); s.nodes.undipped(s.agreed(), s.now) != parent.Number {
+		t.Error("the dropped block still supports an answer")
+	}
+}
+
 // The chain's blocks are 12 s apart, and settlement's 2 s. The chain has just left a posted block when another batch lands.
 func TestAFurtherBatchDoesNotMakeASendingBackWaitForASlowChain(t *testing.T) {
 	if known.Bug(t, "C13-further-batch", `with a further batch, the chain is not sent back`) {
