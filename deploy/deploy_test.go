@@ -3,7 +3,6 @@ package deploy_test
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 type query struct{ Alert, Expr string }
@@ -118,15 +118,13 @@ global: {scrape_interval: 1s, evaluation_interval: 1s}
 rule_files: [%q]
 scrape_configs: [{job_name: belay, static_configs: [{targets: ["%s"]}]}]`, rules, strings.Join(targets, `", "`)), 0o600))
 
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	must(t, free.Close())
+	address := loopback.Host(t) + ":9090"
 	cmd := exec.CommandContext(t.Context(), "prometheus", "--log.level=warn",
-		"--config.file="+config, "--storage.tsdb.path="+t.TempDir(), "--web.listen-address="+free.Addr().String())
+		"--config.file="+config, "--storage.tsdb.path="+t.TempDir(), "--web.listen-address="+address)
 	cmd.Stderr = t.Output()
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })
-	return prometheus{t, free.Addr().String()}
+	return prometheus{t, address}
 }
 
 // await waits until an expression has a result.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/meridian/internal/gather"
 	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 const spreadWorkload = `
@@ -27,7 +27,7 @@ events:
 // Loopback addresses stand in for four machines, one of which is lost for a while.
 func TestARunAcrossMachinesSurvivesTheLossOfOne(t *testing.T) {
 	t.Parallel()
-	dir, subnet := meridiantest.Folder(t), fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
+	dir, subnet := meridiantest.Folder(t), loopback.Subnet(t)
 	hosts := filepath.Join(dir, "hosts.yaml")
 	if err := os.WriteFile(hosts, fmt.Appendf(nil,
 		"{validators: [%[1]s1, %[1]s2, %[1]s3], chains: [%[1]s4, %[1]s1], entry_points: [%[1]s4], settlement: %[1]s4, clock_error: 1ms}", subnet), 0o644); err != nil {

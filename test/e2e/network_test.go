@@ -16,6 +16,7 @@ import (
 	"github.com/meridian-network/belay/meridian/meridiantest"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 // network is settlement and three chains on go-ethereum, and three validators that follow them.
@@ -33,7 +34,7 @@ type network struct {
 }
 
 func newNetwork(t *testing.T) *network {
-	n := &network{t: t, subnet: privateSubnet(), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
+	n := &network{t: t, subnet: loopback.Subnet(t), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
 	n.meanwhile = func() {}
 	n.bin = meridiantest.Build(t, "./examples/rebuild")
 	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")

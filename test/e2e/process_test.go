@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"regexp"
@@ -72,6 +71,3 @@ func must(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
-
-// privateSubnet returns the start of some loopback addresses that are a test's own, usual ports and all.
-func privateSubnet() string { return fmt.Sprintf("127.%d.%d.", 100+rand.N(150), rand.N(256)) }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/meridian/meridiantest"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 var (
@@ -31,7 +32,7 @@ func TestREADME(t *testing.T) {
 	// By its first notice, the demo has blocks that can be rolled back.
 	start(t, shell("exec bin/meridian up")).says(t, "notice 1, rollback")
 
-	readme := strings.ReplaceAll(string(sure(os.ReadFile(moduleRoot+"/README.md"))), "127.0.0.", privateSubnet())
+	readme := strings.ReplaceAll(string(sure(os.ReadFile(moduleRoot+"/README.md"))), "127.0.0.", loopback.Subnet(t))
 	curls := 0
 	for _, block := range consoleBlock.FindAllStringSubmatch(readme, -1) {
 		for _, step := range strings.Split(block[1], "\n$ ")[1:] {

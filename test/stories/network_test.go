@@ -2,7 +2,6 @@ package stories
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/loopback"
 	"github.com/meridian-network/belay/test/proctest"
 )
 
@@ -118,7 +118,7 @@ func (n *network) configure(name string) *node {
 		return config.Chain{ID: c.ID, RPC: v.endpoints[c].URL, Anchor: config.Anchor{Number: anchor.Number, Hash: anchor.Hash, Timestamp: anchor.Time}}
 	}
 	// On a loopback address of its own, a validator's ports stay free while it is down.
-	host := fmt.Sprintf("127.%d.%d.%d", 128+rand.N(127), rand.N(256), 1+rand.N(254))
+	host := loopback.Host(n.t)
 	v.config = &config.Config{
 		Cluster: "cases", Name: name, DataDir: filepath.Join(dir, "data"), JWTSecretFile: filepath.Join(dir, "jwt.hex"),
 		Listen: config.Listen{RPC: host + ":19650", Admin: host + ":19651", Peer: host + ":19652"}, Voters: n.voters,

@@ -3,8 +3,6 @@ package sequencer
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -25,6 +23,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 func must[T any](v T, err error) T {
@@ -128,9 +127,7 @@ func listen(t *testing.T) net.Listener {
 
 // freeAddress is on a loopback host of its own. A port that was merely free a moment ago may be
 // handed to another node, whose blocks a follower would then take for this one's.
-func freeAddress() string {
-	return fmt.Sprintf("127.%d.%d.%d:19660", 128+rand.N(127), rand.N(256), 1+rand.N(254))
-}
+func freeAddress(t *testing.T) string { return loopback.Host(t) + ":19660" }
 
 func startNetwork(t *testing.T, events string, changes ...func(*workload.Workload)) *network {
 	t.Parallel()
@@ -144,11 +141,11 @@ events: [` + events + `]`)))
 		change(w)
 	}
 	n := &network{t: t, dir: t.TempDir(), belay: new(scriptedBelay)}
-	public, admin, settlementAddress := listen(t), listen(t), freeAddress()
+	public, admin, settlementAddress := listen(t), listen(t), freeAddress(t)
 	n.belayURL = "http://" + public.Addr().String()
 	n.Network = control.Network{
 		Plan:   traffic.NewPlan(w, time.Now()),
-		Chains: []string{"http://" + freeAddress(), "http://" + freeAddress()}, Settlement: "http://" + settlementAddress,
+		Chains: []string{"http://" + freeAddress(t), "http://" + freeAddress(t)}, Settlement: "http://" + settlementAddress,
 	}
 	n.spawn(func(ctx context.Context) error { return rpc.New(n.belay, rpc.Options{}).Serve(ctx, public, admin) })
 	n.spawn(func(ctx context.Context) error {
