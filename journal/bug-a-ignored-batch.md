@@ -1,0 +1,11 @@
+# A-ignored-batch: a restore counted a batch that had been ignored
+
+**How it showed.** `TestARestoredClusterFinalizesWhatWasFinalized` draws new histories at each run, and failed in one of about ten.
+Just after a restore the core took a block for posted, and the model did not. So a restored cluster could have finalized a block in the place of one that was final before.
+
+**The cause.** While a block may be reprieved, the core keeps the batch that posted the finalized head, and cuts it down to what is above that head.
+If that batch had been dropped already, it did the same to the next. That one may have been ignored, for beginning with a block that was final. Cut down, it began on the settled head.
+
+**The cure.** Such a batch is dropped, as it is when no block may be reprieved. It costs nothing, and changes no format.
+
+**The test** is the script `restores/ignored-batch-stays-ignored`.
