@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 )
@@ -26,18 +27,26 @@ const (
 type Endpoint struct {
 	URL string
 
-	server         *httptest.Server
-	own            *Chain
-	methods        *rpc.Server
-	chain          atomic.Pointer[Chain]
-	stuckAt, final atomic.Pointer[Block]
-	fault          atomic.Pointer[fault]
+	server  *httptest.Server
+	own     *Chain
+	methods *rpc.Server
+	chain   atomic.Pointer[Chain]
+	final   atomic.Pointer[Block]
+	lag     atomic.Pointer[lag]
+	fault   atomic.Pointer[fault]
 
 	polls, faulted atomic.Int64
 }
 
+// lag lasts until a time, or for good if that is zero.
+type lag struct {
+	at    *Block
+	until time.Time
+}
+
 type fault struct {
 	calls Calls
+	from  time.Time
 	// tamper is nil if replies are held until over is closed.
 	tamper func(reply string) string
 	over   chan struct{}
@@ -62,7 +71,7 @@ func (e *Endpoint) serve(w http.ResponseWriter, r *http.Request) {
 	f, recorder := e.fault.Load(), httptest.NewRecorder()
 	e.methods.ServeHTTP(recorder, r)
 	reply := recorder.Body.String()
-	if f != nil && strings.Contains(string(request), string(f.calls)) {
+	if f != nil && !time.Now().Before(f.from) && strings.Contains(string(request), string(f.calls)) {
 		e.faulted.Add(1)
 		if f.tamper != nil {
 			reply = f.tamper(reply)
@@ -84,9 +93,14 @@ func (e *Endpoint) serve(w http.ResponseWriter, r *http.Request) {
 // sent, as they were when the call came, to whoever still waits.
 func (e *Endpoint) Hold(calls Calls) { e.Tamper(calls, nil) }
 
+// HoldFrom is [Endpoint.Hold] from a time on, which is kept however late the story's own goroutine runs.
+func (e *Endpoint) HoldFrom(from time.Time, calls Calls) {
+	e.replaceFault(&fault{calls: calls, from: from, over: make(chan struct{})})
+}
+
 // Tamper changes the replies to some calls until the fault ends.
 func (e *Endpoint) Tamper(calls Calls, change func(reply string) string) {
-	e.replaceFault(&fault{calls, change, make(chan struct{})})
+	e.replaceFault(&fault{calls: calls, tamper: change, over: make(chan struct{})})
 }
 
 // Heal ends what Hold or Tamper began.
@@ -99,7 +113,19 @@ func (e *Endpoint) replaceFault(f *fault) {
 }
 
 // Lag makes a block the endpoint's head, and higher ones unknown to it. With nil it catches up.
-func (e *Endpoint) Lag(at *Block) { e.stuckAt.Store(at) }
+func (e *Endpoint) Lag(at *Block) { e.lag.Store(&lag{at: at}) }
+
+// LagFor is [Endpoint.Lag] for a while. A story that slept and then ended it might oversleep, and make a healthy node a faulty one.
+func (e *Endpoint) LagFor(while time.Duration, at *Block) {
+	e.lag.Store(&lag{at, time.Now().Add(while)})
+}
+
+func (e *Endpoint) stuckAt() *Block {
+	if l := e.lag.Load(); l != nil && (l.until.IsZero() || time.Now().Before(l.until)) {
+		return l.at
+	}
+	return nil
+}
 
 // CallFinal makes the endpoint tag a block as finalized, whatever its chain says.
 func (e *Endpoint) CallFinal(b *Block) { e.final.Store(b) }

@@ -26,7 +26,7 @@ func (e eth) GetBlockByNumber(number rpc.BlockNumber, _ bool) (any, error) {
 	c.mu.Lock()
 	b, final := c.head, cmp.Or(e.final.Load(), c.final)
 	c.mu.Unlock()
-	if stuck := e.stuckAt.Load(); stuck != nil {
+	if stuck := e.stuckAt(); stuck != nil {
 		b = stuck
 	}
 	switch {
@@ -67,7 +67,7 @@ func (e eth) GetBlockReceipts(hash common.Hash) []*types.Receipt {
 // GetTransactionReceipt serves eth_getTransactionReceipt. A block has one transaction, with the block's hash.
 // As on a real node, it is found only while the block is on the branch.
 func (e eth) GetTransactionReceipt(hash common.Hash) any {
-	for b := cmp.Or(e.stuckAt.Load(), e.chain.Load().Head()); b != nil; b = b.Parent {
+	for b := cmp.Or(e.stuckAt(), e.chain.Load().Head()); b != nil; b = b.Parent {
 		if b.Hash == hash {
 			return b.receipt
 		}
@@ -80,7 +80,7 @@ func (e eth) find(hash common.Hash) *Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := c.byHash[hash]
-	if stuck := e.stuckAt.Load(); b != nil && stuck != nil && b.Number > stuck.Number {
+	if stuck := e.stuckAt(); b != nil && stuck != nil && b.Number > stuck.Number {
 		return nil
 	}
 	return b

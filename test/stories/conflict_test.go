@@ -326,7 +326,7 @@ func junk(parent *block, count int) chaintest.Log {
 }
 
 func TestAHugeBatchOfJunkStopsNoChain(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(heavy(t))
 	a1, b1 := n.A.Add(hello), n.B.Add(hello)
 	v.shows("cross-unsafe", a1, b1)
 
@@ -337,7 +337,7 @@ func TestAHugeBatchOfJunkStopsNoChain(t *testing.T) {
 }
 
 func TestJunkThatExtendsItsChainStopsNoOther(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(heavy(t))
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
 	n.S.Add(post(a1), junk(a1, 140_000))

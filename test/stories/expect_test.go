@@ -33,6 +33,20 @@ func waitFor(t testing.TB, what string, done func() bool) {
 	eventually(t, "the wait for "+what, "true", func() string { return fmt.Sprint(done()) })
 }
 
+// passesUnstalled waits for a span of time in which this process has run throughout.
+// It serves the chains' nodes, so after a stall a status rightly says that they were unreachable.
+func passesUnstalled(t testing.TB, span time.Duration) {
+	t.Helper()
+	since, looked := time.Now(), time.Now()
+	waitFor(t, "the machine to run with no stall", func() bool {
+		if time.Since(looked) > verdict.MaxLag/2 {
+			since = time.Now()
+		}
+		looked = time.Now()
+		return looked.Sub(since) >= span
+	})
+}
+
 func checkOf(m message.Message, level api.Level) api.Check {
 	return api.Check{Messages: []message.Message{m}, MinLevel: level, Executing: api.Executing{Timestamp: genesisTime + expiryWindow/2}}
 }

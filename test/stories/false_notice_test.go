@@ -55,14 +55,10 @@ func TestNoFalseNoticeIfABlockIsLeftJustAfterItsBatch(t *testing.T) {
 		v.start().shows("cross-unsafe", b1)
 		leave := leaving(v, a1)
 		for _, e := range nodes {
-			e.Lag(n.S.Head())
+			e.LagFor(600*time.Millisecond, n.S.Head())
 		}
 		n.S.Add(post(a1), post(b1))
 		leave()
-		time.Sleep(600 * time.Millisecond)
-		for _, e := range nodes {
-			e.Lag(nil)
-		}
 		v.shows("cross-safe", b1)
 	})
 }

@@ -127,12 +127,11 @@ func TestAttackLateSettlementHangsAsALowHeadEnds(t *testing.T) {
 			p := newPaced(t, 1).run()
 			a, b := p.source()
 			cause := p.rewinds(a)
+			p.validators[0].endpoints[p.S].HoldFrom(cause.Add(c.hangs), chaintest.Everything)
 			if c.rival {
 				time.Sleep(7500 * time.Millisecond)
 				p.rebuilds(a)
 			}
-			time.Sleep(time.Until(cause.Add(c.hangs)))
-			cut(p.S, p.validators...)
 			p.validators[0].fellsInTime(b, cause)
 		})
 	}

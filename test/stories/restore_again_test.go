@@ -76,7 +76,7 @@ func TestARestoredClusterDoesNotAccuseSettlementsNodes(t *testing.T) {
 	n.S.Add()
 	n.S.Finalize(n.S.Add())
 	restore()
-	time.Sleep(4 * time.Second)
+	passesUnstalled(t, 4*time.Second)
 	for _, trouble := range v.status().Diagnosis {
 		if !slices.Contains([]api.TroubleKind{api.TroubleHalted, api.TroubleRestored}, trouble.Kind) {
 			t.Errorf("every node is honest and up to date, but the status says: %s %s", trouble.Text, trouble.Advice)

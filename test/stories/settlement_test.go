@@ -220,7 +220,7 @@ func TestCatchingUpAfterALongAbsence(t *testing.T) {
 }
 
 func TestSettlementBlocksTooLargeForOneRecordGoInSeveral(t *testing.T) {
-	n, voters := threeVoters(t)
+	n, voters := threeVoters(heavy(t))
 	a1 := n.A.Add(hello)
 	stray := a1.Parent.Child().Child()
 	junk := func(blocks int) chaintest.Log { return post(slices.Repeat([]*block{stray}, blocks)...) }

@@ -413,11 +413,9 @@ func TestAttackAReorganizationSeemsToDropAnAbandonedChainsBatch(t *testing.T) {
 				n.S.Move(s0.Child(post(c1), post(a1), junk(a1.Child(), 20000), post(b1)))
 			} else {
 				head := s0.Child().Child(post(c1), post(a1), post(b1))
-				nodes[1].Lag(old)
+				nodes[1].LagFor(600*time.Millisecond, old)
 				nodes[2].Lag(head.Parent)
 				n.S.Move(head)
-				time.Sleep(600 * time.Millisecond)
-				nodes[1].Lag(nil)
 			}
 			v.shows("cross-safe", c1)
 			v.keeps("cross-safe", b1)

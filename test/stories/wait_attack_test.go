@@ -278,11 +278,9 @@ func TestAttackADroppedRivalIsPublishedMuchLater(t *testing.T) {
 	defer n.keepProducing(n.S, 4*time.Second)()
 	time.Sleep(13 * time.Second)
 	v.shows("cross-unsafe", a1)
-	v.endpoints[n.C].Lag(c1)
+	v.endpoints[n.C].LagFor(800*time.Millisecond, c1)
 	n.C.Move(rival)
 	n.A.Move(x)
-	time.Sleep(800 * time.Millisecond)
-	v.endpoints[n.C].Lag(nil)
 	v.shows("cross-unsafe", x)
 }
 
