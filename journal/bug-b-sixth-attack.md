@@ -1,9 +1,11 @@
 # What got past the cures of the fifth attack
 
-The same review attacked the cures of [the fifth attack](bug-b-fifth-attack.md), with real validators. The tests are in `test/stories/gate_sixth_attack_test.go`. Each finding is a false notice.
+The same review attacked the cures of [the fifth attack](bug-b-fifth-attack.md), with real validators. The tests are in `test/stories/gate_sixth_attack_test.go`. In each a sound block became invalid for ever.
 
-| Bug | The cause | A cure to try |
+| Bug | The cause | The cure |
 |---|---|---|
-| B-decides-alone | With no peer alive, every live peer has been asked, and none hears the chain better. | Wait until most voters have lately answered. Without them nothing can be recorded anyway. |
-| B-missed-return | Peers compare only what they hear now, and not what they have seen. | Leave an announcement to a peer that saw its chain come back. |
-| B-sighting-restart | A peer's new word takes the place of its last, even if it comes from another process. | Keep an earlier process's sightings until they are agreed, or replaced. |
+| B-decides-alone | A voter that did not hear the chain was paused. It woke with no peer alive, so every live peer had been asked, and none heard the chain better. | An announcement waits until most voters have lately answered. No fall that can wait is given just after a pause. |
+| B-missed-return | Peers compared only what they hear now, and not what they have seen. | An announcement is left to a peer that saw its chain come back. |
+| B-sighting-restart | A peer's new word took the place of its last, even if it came from another process. | An earlier process's sightings are kept until they are agreed, or replaced. |
+
+**Cost.** A validator that does not itself reach most voters fells no announcement. A word has one more field.

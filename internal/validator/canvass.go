@@ -38,9 +38,10 @@ type canvassed struct {
 	took  time.Duration
 	word  word
 	err   error
-	// seen and peersSaw are its last sightings, given at a time. They outlast it.
+	// seen and peersSaw are its last sightings, given at a time and in a life. They outlast that, in an entry with no address.
 	seen, peersSaw []watch.Sighting
 	given          time.Time
+	life           uint64
 }
 
 // slowness is how long the peer's last request took, or the present one has.
@@ -111,7 +112,10 @@ func (c *canvass) askOne(ctx context.Context, p *canvassed, asked time.Time) {
 	defer c.mu.Unlock()
 	p.asking, p.asked, p.took, p.word, p.err = time.Time{}, asked, time.Since(asked), said, err
 	if len(said.Sources) > 0 {
-		p.seen, p.peersSaw, p.given = said.Seen, said.PeersSaw, time.Now()
+		if said.Life != p.life {
+			c.peers = append(c.peers, &canvassed{seen: p.seen, peersSaw: p.peersSaw, given: p.given})
+		}
+		p.seen, p.peersSaw, p.given, p.life = said.Seen, said.PeersSaw, time.Now(), said.Life
 	}
 	c.answered.Send()
 }
@@ -146,6 +150,9 @@ func (c *canvass) sumUp() {
 		if p.slowness(now) < distantPatience {
 			told.All = earliest(told.All, p.asked)
 		}
+	}
+	if s := c.f.silences.Load(); now.Sub(s.looked) > longPause || now.Sub(s.resumed) < maxTickGap {
+		told.All = time.Time{} // After a pause, peers that are alive seem dead for a moment.
 	}
 	var relayed relay
 	relayed.seen, told.Seen = c.sightings()

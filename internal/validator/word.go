@@ -43,6 +43,8 @@ var errPeerGone = errors.New("the peer sends no heartbeats")
 
 // word is one validator's. It has no sources until the validator follows the chains.
 type word struct {
+	// Life differs whenever the validator may have forgotten what it had read.
+	Life uint64
 	// Sources is in the order of [following.watchers].
 	Sources    []watch.Word
 	Settlement verdict.Testimony
@@ -67,11 +69,12 @@ func (v *Validator) word() (said word) {
 	if f == nil {
 		return said
 	}
+	said.Life = f.life
 	relayed := f.relayed.Load()
 	for k, w := range f.watchers() {
 		source := w.Word(time.Now())
 		if v.health.Able() {
-			source.Sight = w.Nodes().Sight(time.Now())
+			source.Sight = w.Sight(time.Now())
 		}
 		if k < len(relayed.sight) {
 			source.PeersSight = relayed.sight[k]

@@ -185,20 +185,32 @@ func (l *look) takenBack() *safety.Announce {
 
 // isBack reports whether the sequencer's node has left an announcement's first block, and has it again.
 func (l *look) isBack(a *awaited) bool {
-	return a.left && l.agreed.Has(a.First) && l.nodes.deciding(l.nodes.Agree).Stands(a.First, Lately(l.now))
+	return l.sawReturn(a) || a.left && l.agreed.Has(a.First) && l.nodes.deciding(l.nodes.Agree).Stands(a.First, Lately(l.now))
+}
+
+// sawReturn reports whether this validator has seen that happen, and has not seen it leave since.
+func (l *look) sawReturn(a *awaited) bool {
+	return !a.lacked.IsZero() && l.agreed.Has(a.First) && !l.nodes.HaveLeft(a.First, l.now)
+}
+
+// leftToPeers reports whether an announcement is not for this validator to decide: a peer knows more of the chain, or too few have spoken to tell.
+func (l *look) leftToPeers() bool {
+	peers := l.settlement.Peers
+	return peers != nil && (l.now.Sub(peers.Most) > recentWord || peers.seeBetter(l.index, l.nodes.Sight(l.SawReturn, l.now)))
 }
 
 // mayBeTakenBack reports whether an announcement must wait for the nodes, or be left to a peer that hears them better.
 func (l *look) mayBeTakenBack(a *awaited) bool {
 	w, deciding := Lately(l.now), l.nodes.deciding(l.nodes.Agree)
 	// The chain may have left them, and gone back, while the announcement was on its way.
-	if lacked := deciding.lastLacked(l.agreed, a.First); !lacked.IsZero() {
+	if lacked := deciding.lastLacked(l.agreed, a.First); !lacked.IsZero() || l.nodes.HaveLeft(a.First, l.now) {
 		a.lacked = lacked
 	}
+	l.SawReturn = l.SawReturn || l.sawReturn(a)
 	a.left = a.left || !a.lacked.IsZero() || l.nodes.HaveLeft(a.First, l.now)
 	built := func(r *Reading) bool { _, built := l.builtOn(a.Rewind, r); return built }
 	switch {
-	case l.nodes.Concur(w, built), l.settlement.Peers.seeBetter(l.index, l.nodes.Sight(l.now)):
+	case l.nodes.Concur(w, built), l.leftToPeers():
 		return true
 	case deciding.Concur(w, built):
 		if a.back.IsZero() {

@@ -4,15 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/test/known"
 )
 
 // This is TestAnAnnouncementThatWasBuiltUponFellsNothingThoughAVoterDoesNotHearItsChain, but while the announcement waits, that voter
 // is paused for a second, or its links stall for as long.
 func TestAVoterThatHearsNoPeerLeavesAnAnnouncementToThoseThatHearItsChain(t *testing.T) {
-	if known.Bug(t, "B-decides-alone", `sound C1 is invalid for ever`) {
-		return
-	}
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
 	start(voters...)
@@ -38,9 +34,6 @@ func TestAVoterThatHearsNoPeerLeavesAnAnnouncementToThoseThatHearItsChain(t *tes
 
 // A drops A1, says so, and goes back to it. Only then does C consume B1, which had drawn on A1. One voter is cut off from A for just as long as that is away.
 func TestAnAnnouncementFellsNoConsumerThatCameAfterAReturnThatOneVoterMissed(t *testing.T) {
-	if known.Bug(t, "B-missed-return", `sound C1 is invalid for ever`) {
-		return
-	}
 	thrice(t, func(n *network) {
 		voters := n.found(3)
 		a1, b1 := n.startWithPair(voters...)
@@ -62,9 +55,6 @@ func TestAnAnnouncementFellsNoConsumerThatCameAfterAReturnThatOneVoterMissed(t *
 
 // One voter has read A1's batch, and has told the others. Settlement's node is back behind, and A leaves A1. That voter then restarts.
 func TestABatchStaysSeenThoughTheVoterThatReadItRestarts(t *testing.T) {
-	if known.Bug(t, "B-sighting-restart", `sound B1 is invalid for ever`) {
-		return
-	}
 	n := newNetwork(t)
 	voters := n.found(3)
 	a1, b1 := n.startWithPair(voters...)
