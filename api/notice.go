@@ -55,10 +55,13 @@ type Fall struct {
 	RebuildOn *Block `json:"rebuildOn"`
 	// Via is the fallen block that FirstReplaced consumed from. It is nil where the cascade began.
 	Via *ChainBlock `json:"via,omitempty"`
-	// MessagesLost counts the messages that the replaced blocks had consumed.
+	// MessagesLost counts the messages that the replaced blocks had consumed, but for BlocksUncounted of those blocks.
 	MessagesLost hexutil.Uint64 `json:"messagesLost"`
 	Old          Heads          `json:"old"`
 	New          Heads          `json:"new"`
+	// BlocksUncounted is how many of the replaced blocks MessagesLost leaves out. A notice does not wait for
+	// a block's receipts, which may never come. Nor does it count blocks that Belay had not taken for live.
+	BlocksUncounted hexutil.Uint64 `json:"blocksUncounted,omitzero"`
 }
 
 // Heads is a chain's highest block at each level. In a [Status], a head that the

@@ -130,6 +130,10 @@ func (o *output) falls(falls []api.Fall) {
 		if fall.Via != nil {
 			via = chainBlockText(*fall.Via)
 		}
-		o.row(fall.ChainID, blocks, blockText(fall.RebuildOn), uint64(fall.MessagesLost), safe, via)
+		lost := fmt.Sprint(uint64(fall.MessagesLost))
+		if fall.BlocksUncounted > 0 {
+			lost += "+"
+		}
+		o.row(fall.ChainID, blocks, blockText(fall.RebuildOn), lost, safe, via)
 	}
 }

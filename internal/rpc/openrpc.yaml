@@ -491,6 +491,7 @@ components:
           rebuildOn: { $ref: "#/components/schemas/Block" }
           via: { $ref: "#/components/schemas/ChainBlock" }
           messagesLost: { $ref: "#/components/schemas/Quantity" }
+          blocksUncounted: { $ref: "#/components/schemas/Quantity" }
           old: { $ref: "#/components/schemas/Heads" }
           new: { $ref: "#/components/schemas/Heads" }
     Notice:

@@ -78,6 +78,7 @@ type savedFall struct {
 	Via                                    *api.ChainBlock `rlp:"nil"`
 	MessagesLost                           hexutil.Uint64
 	Old, New                               api.Heads
+	BlocksUncounted                        hexutil.Uint64 `rlp:"optional"`
 }
 
 // Checkpoint returns bytes from which [Restore] gives the same state.

@@ -137,7 +137,7 @@ func (m *model) finish() {
 	m.noteLostSources()
 	m.reviewAnnouncements()
 	m.announce()
-	m.before = m.levels()
+	m.before, m.factsBefore = m.levels(), slices.Clone(m.facts)
 	if m.takeDigestsBack() || m.noteCompared() {
 		m.finish()
 	} else if m.noteCaughtUp(); m.upholdAnAbandon() {
@@ -157,7 +157,7 @@ func (m *model) announce() {
 			c.owed = &rebuild{c.owed.first, c.owed.on, true}
 		}
 	}
-	m.before, m.cause, m.late, m.fell = now, cause{}, false, nil
+	m.before, m.factsBefore, m.cause, m.late, m.fell = now, slices.Clone(m.facts), cause{}, false, nil
 }
 
 // levelsAfterFall leaves finality as it was, for that rises only once the notice is out.
@@ -180,8 +180,10 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 		if replaced := m.replaced(old); len(replaced) > 0 {
 			fall.FirstReplaced, fall.LastReplaced, fall.RebuildOn = new(replaced[0].ref()), new(replaced[len(replaced)-1].ref()), new(replaced[0].parent.ref())
 			for _, b := range replaced {
-				if m.of(b).counted {
+				if f := m.of(b); f.digested || m.factsBefore[b.id].digested || f.counted && b.messages() > 0 {
 					fall.MessagesLost += hexutil.Uint64(b.messages())
+				} else {
+					fall.BlocksUncounted++
 				}
 			}
 		}
@@ -189,6 +191,7 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 			fall.RebuildOn = new(c.owed.on.ref())
 			if fall.FirstReplaced == nil {
 				fall.FirstReplaced, fall.LastReplaced = new(c.owed.first.ref()), new(cmp.Or(m.astray, c.top).ref())
+				fall.BlocksUncounted = hexutil.Uint64(fall.LastReplaced.Number + 1 - fall.FirstReplaced.Number)
 			}
 		} else if c.abandoned != nil && m.cause.kind == api.CauseAbandoned && m.cause.fault.ChainID == idOf(i) {
 			fall.RebuildOn = nil

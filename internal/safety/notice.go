@@ -121,10 +121,17 @@ func (t *step) falls() []api.Fall {
 			// A block whose header is unread may not be built on the others at all.
 			fall.LastReplaced = new(old.at(max(from, min(old.live(), old.known()))).Block)
 			for n := from; n <= fall.LastReplaced.Number; n++ {
-				fall.MessagesLost += hexutil.Uint64(c.messagesOf(old.at(n)))
+				messages, known := c.messagesOf(old.at(n))
+				if fall.MessagesLost += hexutil.Uint64(messages); !known {
+					fall.BlocksUncounted++
+				}
 			}
 		} else if c.owesUntold() {
 			fall.FirstReplaced, fall.LastReplaced = new(c.Owed.FirstReplaced), new(cmp.Or(t.astray, c.at(c.top()).Block))
+			fall.BlocksUncounted = hexutil.Uint64(max(fall.FirstReplaced.Number, fall.LastReplaced.Number) - fall.FirstReplaced.Number + 1)
+		}
+		if t.earlier {
+			fall.BlocksUncounted = 0 // That version has served the notice without it.
 		}
 		if c.owesUntold() {
 			fall.RebuildOn = new(c.Owed.RebuildOn)
@@ -143,11 +150,12 @@ func (t *step) falls() []api.Fall {
 
 // messagesOf counts the messages of a block that has just fallen. A block can be invalidated
 // before it is digested, and then only the record that did so has counted them.
-func (c *chain) messagesOf(fallen *block) uint64 {
+func (c *chain) messagesOf(fallen *block) (count uint64, known bool) {
+	now := cmp.Or(c.findGone(fallen.Block), fallen)
 	if c.has(fallen.Block) {
-		return c.at(fallen.Number).Messages
+		now = c.at(fallen.Number)
 	}
-	return cmp.Or(c.findGone(fallen.Block), fallen).Messages
+	return now.Messages, now.Messages > 0 || now.Digested || fallen.Digested
 }
 
 func (c *chain) heads() api.Heads {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -11,7 +12,7 @@ const (
 	ruleReturn = "P49 a block that was rolled back returns only once posted, or under a new block"
 	ruleRange  = "P59 a notice's range is a branch of its chain"
 	ruleLost   = "P59 a notice counts the messages of its cross-unsafe blocks, and none too many"
-	ruleExact  = "P59 a notice counts the messages of all its blocks"
+	ruleExact  = "P59 a notice counts the messages of all its blocks, but for as many as it says"
 	ruleHeads  = "P59 a notice's heads had their levels, and the new ones have left its blocks"
 	ruleVia    = "P59 a notice's via is a fallen block that was consumed from"
 	ruleCause  = "P59 a notice's cause is true of the block at fault"
@@ -55,21 +56,42 @@ func (j *judge) judgeRange(f findings, n *notice, fall api.Fall) {
 
 func (j *judge) judgeCount(f findings, n *notice, fall api.Fall, replaced []*block) {
 	lost, read, all := int(fall.MessagesLost), 0, 0
+	var sizes []int // of the blocks that may have been unread
 	for _, b := range replaced {
 		if all += len(b.Consumed); j.find(fall.Old.CrossUnsafe).covers(b) {
 			read = all
+		} else {
+			sizes = append(sizes, len(b.Consumed))
 		}
 	}
 	demand := func(rule string, kept bool) {
 		if f.broke(rule, kept) {
-			f.say(rule, n.received, "notice %d (%s) counts %d messages from %v; %d were consumed, %d of them in cross-unsafe blocks", n.Number, n.Cause, lost, replaced[0], all, read)
+			f.say(rule, n.received, "notice %d (%s) counts %d messages from %v, and leaves out %d blocks; %d were consumed, %d of them in cross-unsafe blocks",
+				n.Number, n.Cause, lost, replaced[0], fall.BlocksUncounted, all, read)
 		}
 	}
 	demand(ruleLost, read <= lost && lost <= all)
-	// The scenes, which state no load, are tests too. They would meet D-lost-count only by chance.
-	if j.run.MessagesPerSecond > 0 {
-		demand(ruleExact, lost == all)
+	demand(ruleExact, addsUp(sizes, int(fall.BlocksUncounted), all-lost))
+}
+
+// addsUp reports whether exactly so many of some sizes have a sum.
+func addsUp(sizes []int, count, sum int) bool {
+	if count == 0 || count >= len(sizes) {
+		for _, size := range sizes[:min(count, len(sizes))] {
+			sum -= size
+		}
+		return count <= len(sizes) && sum == 0
 	}
+	type choice struct{ count, sum int }
+	reached := map[choice]bool{{}: true}
+	for _, size := range sizes {
+		for c := range maps.Clone(reached) {
+			if c.count < count && c.sum+size <= sum {
+				reached[choice{c.count + 1, c.sum + size}] = true
+			}
+		}
+	}
+	return reached[choice{count, sum}]
 }
 
 func (j *judge) headsFit(n *notice, fall api.Fall) bool {

@@ -3,15 +3,13 @@ package stories
 import (
 	"testing"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
 )
 
-// B1 and B2 each consume a log of A1. They fall with it while B2's receipts are still on their way.
-func TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead(t *testing.T) {
-	if known.Bug(t, "D-lost-count", `B1 to B2 consumed 2 messages, and the notice counts 1`) {
-		return
-	}
+// fallsUnread has B1 and B2 each consume a log of A1. They fall with it while B2's receipts are still on their way.
+func fallsUnread(t *testing.T) (a, b api.Fall) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
@@ -22,7 +20,26 @@ func TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead(t *testing.T) {
 	v.told("rollback A1: A0 B0")
 	notices, err := v.client.Notices(t.Context(), 0)
 	must(t, err)
-	if fall := notices[0].Chains[1]; *fall.LastReplaced != b2.Block || fall.MessagesLost != 2 {
-		t.Errorf("B1 to %s consumed 2 messages, and the notice counts %d", n.B.NameOf(*fall.LastReplaced), fall.MessagesLost)
+	if a, b = notices[0].Chains[0], notices[0].Chains[1]; *b.LastReplaced != b2.Block {
+		t.Fatalf("the notice ends at %s", n.B.NameOf(*b.LastReplaced))
+	}
+	return a, b
+}
+
+func TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead(t *testing.T) {
+	if known.Bug(t, "D-lost-count", `B1 to B2 consumed 2 messages, and the notice counts 1`) {
+		return
+	}
+	if _, b := fallsUnread(t); b.MessagesLost != 2 {
+		t.Errorf("B1 to B2 consumed 2 messages, and the notice counts %d", b.MessagesLost)
+	}
+}
+
+// A1 consumed nothing, and that is known. What B2 consumed is not.
+func TestANoticeSaysHowManyBlocksItsCountLeavesOut(t *testing.T) {
+	t.Parallel()
+	a, b := fallsUnread(t)
+	if a.MessagesLost != 0 || a.BlocksUncounted != 0 || b.MessagesLost != 1 || b.BlocksUncounted != 1 {
+		t.Errorf("of A it counts %d messages and leaves out %d blocks, and of B %d and %d", a.MessagesLost, a.BlocksUncounted, b.MessagesLost, b.BlocksUncounted)
 	}
 }

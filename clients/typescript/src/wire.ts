@@ -37,6 +37,8 @@ export type Fall = {
   rebuildOn: Block | null
   via?: ChainBlock
   messagesLost: bigint
+  /** How many of the replaced blocks `messagesLost` leaves out, if any. */
+  blocksUncounted?: bigint
   old: Record<Level, Block | null>
   new: Record<Level, Block | null>
 }
@@ -65,7 +67,7 @@ export function encodeRequest(method: string, params: unknown): string {
   return JSON.stringify({ jsonrpc: '2.0', id: 0, method, params }, (_, value) => (typeof value === 'bigint' ? toHex(value) : value))
 }
 
-const quantities = new Set(['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost'])
+const quantities = new Set(['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted'])
 
 /** Turns a result into one of the types above. */
 export function decode<T>(result: unknown): T {

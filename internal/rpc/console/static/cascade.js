@@ -17,10 +17,12 @@ export const causes = {
 const newsMs = 2 * 60_000;
 const narrowBelow = 560; // pixels
 
+const atLeast = (falls) => (falls.some((fall) => fall.blocksUncounted) ? "at least " : "");
+
 export function damage(falls) {
   const fallen = falls.filter((fall) => fall.firstReplaced);
   if (fallen.length === 0) return `no block, only a level, on ${count(falls.length, "chain")}`;
-  return `${count(sum(fallen, blocksLost), "block")} on ${count(fallen.length, "chain")}, with ${count(sum(fallen, (fall) => Number(fall.messagesLost)), "consumed message")}`;
+  return `${count(sum(fallen, blocksLost), "block")} on ${count(fallen.length, "chain")}, with ${atLeast(fallen)}${count(sum(fallen, (fall) => Number(fall.messagesLost)), "consumed message")}`;
 }
 
 const shownNotice = ({ notices, chosenNotice }) => notices.find((notice) => Number(notice.number) === chosenNotice) ?? notices.at(-1);
@@ -83,6 +85,6 @@ function fallsTable(falls) {
     fall.firstReplaced ? [blockLink(fall.chainID, fall.firstReplaced), " to ", blockLink(fall.chainID, fall.lastReplaced)] : "–",
     fall.rebuildOn ? blockLink(fall.chainID, fall.rebuildOn) : "–",
     fall.via ? chainBlockLink(fall.via) : "–",
-    Number(fall.messagesLost),
+    `${atLeast([fall])}${Number(fall.messagesLost)}`,
     ...levels.slice(1).map((level) => change(fall.old[level], fall.new[level]))))));
 }

@@ -63,7 +63,7 @@ function card(fall, owed) {
   if (!firstReplaced && !rebuildOn) return h("div.fall", { "data-node": chainID }, h("div", name), levelFall(fall));
   const progress = owed ? h("span.tag.bad", "↺ owed") : h("span.good", "✓ rewound");
   const lost = blocksLost(fall);
-  return h("div.fall", { "data-node": chainID, title: `${count(Number(fall.messagesLost), "consumed message")} lost` },
+  return h("div.fall", { "data-node": chainID, title: `${fall.blocksUncounted ? "at least " : ""}${count(Number(fall.messagesLost), "consumed message")} lost` },
     h("div", name, rebuildOn && owed !== undefined && progress),
     firstReplaced && h("div",
       h("span.run", Array.from({ length: Math.min(lost, crossesShown) }, () => h("i.block.fallen")), lost > crossesShown && `+${lost - crossesShown}`),
