@@ -73,9 +73,6 @@ func TestASecondAnnouncementOfABlockThatHasReturnedCounts(t *testing.T) {
 
 // A has obeyed a notice by rewinding from A2 to A1, and has built nothing. It then drops A1 too, and says so.
 func TestAnAnnouncementCountsUnderABlockThatIsInvalid(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is (cross-unsafe|not vouched for)`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	c1 := n.C.Add(hello)

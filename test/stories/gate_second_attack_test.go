@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A drops A1 to A3, and says so. It then goes back to A1 and builds on it, which two healthy replicas show. Only then does C consume B1, which had drawn on A1.
@@ -134,9 +133,6 @@ func TestARollbackFellsNoConsumerThatCameAfterTheBatchAndIsReadLate(t *testing.T
 
 // A drops A2, goes back to it, and builds nothing. It then drops A1 and A2.
 func TestAnAnnouncementCountsThoughItsLastBlockHasFallenBefore(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is (cross-unsafe|not vouched for)`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	a2 := n.A.Add(hello)
@@ -155,9 +151,6 @@ func TestAnAnnouncementCountsThoughItsLastBlockHasFallenBefore(t *testing.T) {
 
 // A replaces A2 and A3 with one block. Before that is reported, it drops A1 and the new block.
 func TestAnAnnouncementCountsThoughItsLastBlockIsARivalThatIsNotYetAgreed(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `the call has returned, and B1 is (cross-unsafe|not vouched for)`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	above := grow(n.A, 2)

@@ -37,7 +37,6 @@ func TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead(t *testing.T) {
 
 // A1 consumed nothing, and that is known. What B2 consumed is not.
 func TestANoticeSaysHowManyBlocksItsCountLeavesOut(t *testing.T) {
-	t.Parallel()
 	a, b := fallsUnread(t)
 	if a.MessagesLost != 0 || a.BlocksUncounted != 0 || b.MessagesLost != 1 || b.BlocksUncounted != 1 {
 		t.Errorf("of A it counts %d messages and leaves out %d blocks, and of B %d and %d", a.MessagesLost, a.BlocksUncounted, b.MessagesLost, b.BlocksUncounted)
