@@ -15,6 +15,10 @@ which has all that was acknowledged or reported, before it votes or answers.
 **Tried.** Holding every such check for up to 1 s, as if it had given `wait`. The test then passed with healthy nodes, and failed with two that hang. With many old messages at once, half still took over 10 s.
 It would also keep a whole batch waiting for one old message. It was not kept. A client that prefers to wait can say so.
 
+**Why `/readyz` does not wait either.** It is what a balancer and a rolling restart go by. Every validator of a new cluster starts with an empty index, so none would be ready for hours or days, though nearly all checks are of
+fresh messages and would be answered. One whose nodes have pruned their history would never be. A bound on that wait would bring back the same retry just after it.
+Nothing wrong is said meanwhile: `not-indexed` tells the client to ask another validator, and has the block fetched.
+
 **Tests.** `TestAValidatorThatIsReadyAnswersForOldMessages`, expected to fail. `TestSpareNodesThatHangKeepNoOldMessageFromBeingRead` passes.
 
 **Not traced.** An independent review also saw ten retries under that rule, nine of them within 32 ms of the moment at which a chain's nodes count as frozen.

@@ -1,15 +1,23 @@
-# D-lost-count: a notice leaves out the messages of blocks that were not yet read (open)
+# D-lost-count: a notice leaves out the messages of blocks that were not yet read (cured in part)
 
-**How it shows.** In `settlement-778032993` of the promise check, at ec86ea0, notice 1 replaced five blocks of a chain, and gave `messagesLost` as 1,500. They had consumed 1,529.
-The last was published 49 ms before the notice. That breaks P59. The blocks that the notice names, and where it says to rebuild, are right.
+**How it showed.** In `settlement-778032993` of the promise check, at ec86ea0, notice 1 replaced five blocks of a chain, and gave `messagesLost` as 1,500. They had consumed 1,529.
+The last was published 49 ms before the notice. Nothing in the notice told that from a whole count, so it was a wrong answer.
 
-**Cause.** A block falls with its parent as soon as its header is read. Its messages are counted when its receipts are. Until then `falls`, in `internal/safety/notice.go`, takes it to have none.
+**Cause.** A block falls with its parent as soon as its header is read. Its messages are counted when its receipts are. Until then `falls`, in `internal/safety/notice.go`, took it to have none.
+A notice that only sends a chain back, off its settled blocks or off invalid ones, likewise said that the blocks which it names had none.
 
-**What it costs.** `messagesLost` is too low, and so is the figure that `belay notices` prints. It is never too high, and nothing is decided by it.
+**Cure.** Such a block is no longer taken for empty. The notice counts it in `blocksUncounted`, and where that is absent `messagesLost` is exact. Both come from the agreed state, so they are
+the same on every validator, and nothing waits. `belay notices` then prints `1500+`, and the console "at least". A block that has declared its links counts for what its own sequencer declared.
 
-**Why it stays.** The notice cannot wait for the count: the same header may come from a node that never serves the receipts, and the chain must still be told within 10 s.
-Nor may a notice change once it is made. What is left is to end the notice's range at the last block that was read, or to add a field which says that the count is partial.
-The first hides blocks that fell from those who were shown them. The second does not make the count true. Neither was tried.
+**What stays.** The count itself cannot be made whole. Take a header whose receipts no node serves, or that has too many logs to read. In one world the block consumed one message, and in the other two.
+The chain must be told in 10 s in both, with the same knowledge, and a notice never changes. Nor can its range end at the last block that was read: the local-unsafe head would then fall by a block that no notice names.
+A short wait for receipts would make partial counts rarer, and every cascade later. It would not end them, as the next block can join meanwhile.
 
-**Test.** `TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead`, expected to fail. The strict check demands the exact count in Meridian's runs.
-Its scenes, which are tests and would meet this bug only by chance, demand that the count has every block that was cross-unsafe, and is not too high.
+**Tests.** `TestANoticeSaysHowManyBlocksItsCountLeavesOut`. The core's model now demands both figures of every notice and exposure. `TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead` is still expected to fail.
+
+**Cost.** One more field in a notice, which is optional in JSON and in a checkpoint. A notice that baa0000 made is served as it was, without it.
+
+## Tests that were replaced
+
+The strict check's rule demanded that `messagesLost` be the sum over all the replaced blocks, and only in Meridian's runs. It still does if `blocksUncounted` is absent. Otherwise exactly that many blocks, none of them
+cross-unsafe, must make up the difference. So it now passes a partial count that says so. It also holds in the scenes, which were excused.

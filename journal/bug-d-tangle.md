@@ -24,7 +24,8 @@ Where a block closes several cycles at once, the notice may name another of them
 Both searches are right. `TestTanglesThatFallReturnAndAreRestoredHaveWhatAPlainSearchFinds` adds rollbacks, returns, pieces, finality, checkpoints, restores and new chains. Once, 2,500 of its histories, with 12,000 cycles, were also held against the old searches.
 
 But a log of baa0000 is replayed after an upgrade, and a notice that had been served could then name another ring, and another block as its fault. For such a record a cycle is now named by the old search
-(`TestAnEarlierLogsNoticeNamesTheCycleThatItNamedThen`).
+(`TestAnEarlierLogsNoticeNamesTheCycleThatItNamedThen`). That search was once run beside baa0000's own code, on 1,000 such histories, and named the same ring every time. A checkpoint holds its notices whole.
+A log that was written between baa0000 and a9fea35 gets no such care, and no move from one is promised.
 
 ## What stays open
 
