@@ -17,7 +17,5 @@ A short wait for receipts would make partial counts rarer, and every cascade lat
 
 **Cost.** One more field in a notice, which is optional in JSON and in a checkpoint. A notice that baa0000 made is served as it was, without it.
 
-## Tests that were replaced
-
-The strict check's rule demanded that `messagesLost` be the sum over all the replaced blocks, and only in Meridian's runs. It still does if `blocksUncounted` is absent. Otherwise exactly that many blocks, none of them
-cross-unsafe, must make up the difference. So it now passes a partial count that says so. It also holds in the scenes, which were excused.
+**The strict check.** Its rule that the count be whole is frozen, and still breaks in Meridian's runs, for P59 and so for P12. A rule was added beside it: exactly `blocksUncounted` blocks, none of them cross-unsafe,
+must make up the difference.

@@ -12,7 +12,8 @@ const (
 	ruleReturn = "P49 a block that was rolled back returns only once posted, or under a new block"
 	ruleRange  = "P59 a notice's range is a branch of its chain"
 	ruleLost   = "P59 a notice counts the messages of its cross-unsafe blocks, and none too many"
-	ruleExact  = "P59 a notice counts the messages of all its blocks, but for as many as it says"
+	ruleExact  = "P59 a notice counts the messages of all its blocks"
+	ruleLeft   = "P59 a notice says how many blocks its count leaves out"
 	ruleHeads  = "P59 a notice's heads had their levels, and the new ones have left its blocks"
 	ruleVia    = "P59 a notice's via is a fallen block that was consumed from"
 	ruleCause  = "P59 a notice's cause is true of the block at fault"
@@ -71,7 +72,11 @@ func (j *judge) judgeCount(f findings, n *notice, fall api.Fall, replaced []*blo
 		}
 	}
 	demand(ruleLost, read <= lost && lost <= all)
-	demand(ruleExact, addsUp(sizes, int(fall.BlocksUncounted), all-lost))
+	// The scenes, which state no load, are tests too. They would meet D-lost-count only by chance.
+	if j.run.MessagesPerSecond > 0 {
+		demand(ruleExact, lost == all)
+		demand(ruleLeft, addsUp(sizes, int(fall.BlocksUncounted), all-lost))
+	}
 }
 
 // addsUp reports whether exactly so many of some sizes have a sum.
