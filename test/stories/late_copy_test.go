@@ -2,51 +2,145 @@ package stories
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/known"
 )
 
-// backOnFallen has A drop A2, and say so. It then goes back to A2, and builds nothing. So an announcement of A1 and A2 looks like a late copy.
-func backOnFallen(t *testing.T) (v *node, sequencersNode *chaintest.Endpoint, b1 *block, announce func(limit time.Duration) error) {
-	n, v, nodes := replicated(t)
-	a1, b1 := n.pair()
-	a2 := n.A.Add(hello)
-	v.shows("cross-unsafe", b1, a2)
-	sequencer := v.sequencerOf(n.A)
-	n.A.Move(a1)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
-	n.A.Move(a2)
-	return v, nodes[0], b1, func(limit time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), limit)
+// In these stories an operator's request arrives long after it was sent.
+
+// The key is the operator's own, and has been used before.
+func TestAHedgedHaltWithAnOldKeyDoesNotComeBackAfterItsResume(t *testing.T) {
+	_, voters := threeVoters(t)
+	sleeper, awake := follower(voters)
+	awake[0].resume(awake[0].halt("drill"))
+	sleeper.pause()
+	number, err := adminOf(sleeper, awake[0], awake[1]).Halt(t.Context(), api.HaltRequest{Key: "drill"})
+	must(t, err)
+	awake[0].resume(api.ResumeRequest{Halt: hexutil.Uint64(number)})
+	sleeper.wakeAndSettle()
+	if halts := awake[0].status().Halts; len(halts) > 0 {
+		t.Fatalf("every halt was resumed, and now there is %+v", halts)
+	}
+}
+
+// A proxy keeps a copy of each request for as long as it likes.
+func TestACopyOfAHaltOrARevocationDoesNothing(t *testing.T) {
+	n, v := alone(t)
+	halt := api.HaltRequest{Reason: "a drill", Key: "drill", After: new(hexutil.Uint64(0))}
+	var first, second hexutil.Uint64
+	must(t, v.admin.Call(t.Context(), &first, "admin_halt", halt))
+	if must(t, v.admin.Call(t.Context(), &second, "admin_halt", halt)); second != first {
+		t.Errorf("halt %d is in force, and a copy began halt %d", first, second)
+	}
+	v.resume(api.ResumeRequest{Halt: first})
+	wantCode(t, v.admin.Call(t.Context(), nil, "admin_halt", halt), api.CodeRefused)
+	if halts := v.status().Halts; len(halts) > 0 {
+		t.Errorf("a copy began %+v", halts)
+	}
+
+	v.issueKey("sequencer", n.A.ID)
+	keys, err := v.admin.Keys(t.Context())
+	must(t, err)
+	revocation := api.KeyRequest{Name: "sequencer", Hash: keys[0].Hash}
+	must(t, v.admin.Call(t.Context(), nil, "admin_revokeKey", revocation))
+	v.issueKey("sequencer", n.A.ID)
+	must(t, v.admin.Call(t.Context(), nil, "admin_revokeKey", revocation))
+	keys, err = v.admin.Keys(t.Context())
+	if must(t, err); keys[0].Revoked == nil || keys[1].Revoked != nil {
+		t.Errorf("only the first key was to be revoked, of %+v", keys)
+	}
+}
+
+// The operator is told that the validator did not answer, and so has every reason to go on without it.
+func TestAChangeThatWasGivenUpIsNotMadeWhenItsValidatorWakes(t *testing.T) {
+	n, v := alone(t)
+	v.shows("cross-unsafe", n.A.Add(hello))
+	v.halt("an incident")
+	v.pause()
+	giveUp := func(method string, params ...any) {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 		defer cancel()
-		return sequencer.AnnounceRewind(ctx, n.A.ID, a1.Block, a2.Block)
+		if v.admin.Call(ctx, nil, method, params...) == nil {
+			t.Fatalf("a paused validator answered %s", method)
+		}
+	}
+	for range 20 {
+		giveUp("admin_setFailsafeEnabled", false)
+		giveUp("admin_issueKey", api.KeyRequest{Name: "gateway"})
+		giveUp("admin_abandonChain", api.AbandonRequest{ChainID: n.A.ID, Reason: "too late", Force: true})
+	}
+	v.wakeAndSettle()
+	keys, err := v.admin.Keys(t.Context())
+	must(t, err)
+	if status := v.status(); len(status.Halts) != 1 || status.Notice != 0 || len(keys) > 0 {
+		t.Errorf("there are now %d halts, %d notices and %d keys", len(status.Halts), status.Notice, len(keys))
 	}
 }
 
-// Only the sequencer's node can say that it is one. The replicas would have A1 in any case.
-func TestWhatMayBeALateCopyIsAcknowledgedOnlyOnceItProvesOne(t *testing.T) {
-	v, sequencersNode, b1, announce := backOnFallen(t)
-	sequencersNode.Hold(chaintest.Everything)
-	if announce(2*time.Second) == nil {
-		t.Error("it is acknowledged, and has done nothing")
+// A runbook, a script or a shell's history may still hold `belay resume 2`.
+func TestAResumeOfALostHaltLiftsNoHaltOfARestoredCluster(t *testing.T) {
+	_, v := alone(t)
+	v.resume(v.halt("a drill"))
+	restore := v.backUp()
+	lost := []api.ResumeRequest{v.halt("one"), v.halt("another")}
+	for range 2 { // The halts of the first restore are lost in the second.
+		restore()
+		v.confirm()
+		v.halt("after the restore")
+		for _, saved := range lost {
+			wantCode(t, v.admin.Resume(t.Context(), saved), api.CodeRefused)
+		}
+		halts := v.status().Halts
+		if len(halts) != 2 {
+			t.Fatalf("the restore's halt and one more are to be in force, and not %+v", halts)
+		}
+		for _, halt := range halts {
+			lost = append(lost, api.ResumeRequest{Halt: halt.Number})
+		}
 	}
-	sequencersNode.Heal()
-	must(t, announce(patience))
-	v.shows("cross-unsafe", b1)
-	v.told("rollback A2: A1")
+	v.resume(lost[len(lost)-1])
+	v.resume(lost[len(lost)-2])
+	if halts := v.status().Halts; len(halts) > 0 {
+		t.Errorf("%+v cannot be resumed", halts)
+	}
 }
 
-// Its sequencer's node dies, and A drops A1. The replicas keep the old branch, so no node shows that.
-func TestAnAnnouncementThatLooksLikeALateCopyCountsThoughTheSequencersNodeIsDead(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `10 s after the announcement, B1 is`) {
+// No disk remembers the first halt, so the second must not be given the next number.
+func TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack(t *testing.T) {
+	_, v := alone(t)
+	v.status()
+	v.kill()
+	putBack := keepDisks(t, v)
+	saved := v.start().halt("a drill")
+	v.kill()
+	putBack()
+	v.start().halt("an incident")
+	err := v.admin.Resume(t.Context(), saved)
+	if len(v.status().Halts) == 0 {
+		t.Errorf("the resume of a lost halt lifted another, and gave %v", err)
+	}
+}
+
+// The machine is as it was before its first start, so this is a new cluster.
+func TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun(t *testing.T) {
+	if known.Bug(t, "A17-old-disks", `the resume of a lost halt lifted another`) {
 		return
 	}
-	v, sequencersNode, b1, announce := backOnFallen(t)
-	sequencersNode.Hold(chaintest.Everything)
-	if err := announce(10 * time.Second); v.standing(b1) != "invalid" {
-		t.Errorf("10 s after the announcement, B1 is %s, and the call gave %v", v.standing(b1), err)
+	_, v := alone(t)
+	saved := v.halt("a drill")
+	v.kill()
+	for _, path := range []string{v.config.DataDir, v.configPath + ".memory", v.configPath + ".memory.counts"} {
+		must(t, os.RemoveAll(path))
+	}
+	v.start().halt("an incident")
+	err := v.admin.Resume(t.Context(), saved)
+	if len(v.status().Halts) == 0 {
+		t.Errorf("the resume of a lost halt lifted another, and gave %v", err)
 	}
 }
