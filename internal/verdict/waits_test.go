@@ -144,21 +144,25 @@ func TestAForgeryDoesNotWaitForItsSourceAndThenForAConflict(t *testing.T) {
 
 // The chain announces blocks that were never agreed, goes back to them, and builds on the last. They return only under that new block.
 func TestAChainThatGoesBackToManyAnnouncedBlocksIsFollowedInTime(t *testing.T) {
-	if known.Bug(t, "C-long-return", `after 20s, the chain's new block is not agreed`) {
-		return
-	}
+	t.Parallel()
 	followed := func(count int) bool {
 		s := newScene(t, 1)
 		blocks := s.grow(s.blocks[1], count+1)
 		s.apply(&safety.Rewind{First: blocks[1].Block(), Last: blocks[count].Block()})
-		for began := s.now; s.now.Sub(began) < 2*cascadeTime && !s.state.Chain(0).Has(blocks[count+1].Block()); {
+		var read time.Time // when the new block first was
+		for began := s.now; s.now.Sub(began) < cascadeTime && !s.state.Chain(0).Has(blocks[count+1].Block()); {
 			s.now = s.now.Add(LookPace)
 			last, agreed := s.nodes.Readings[0], s.agreed()
 			reply := replyOf(last, blocks[min(count+1, int(agreed.Horizon())-1)], agreed, s.now, s.now) // A poll reads no further.
 			reply.Tip = blocks[count+1].Block()
-			s.nodes.Readings[0] = last.Next(reply, agreed)
+			if s.nodes.Readings[0] = last.Next(reply, agreed); read.IsZero() && s.nodes.Readings[0].Has(reply.Tip) {
+				read = s.now
+			}
 			if record := s.rule().Record; record != nil {
 				s.state, _ = s.state.Apply(record)
+			}
+			if s.state.Chain(0).Has(blocks[1].Block()) && (read.IsZero() || s.now.Sub(read) < MaxLag) {
+				t.Fatal("the blocks return with no wait for a node that trails")
 			}
 		}
 		return s.state.Chain(0).Has(blocks[count+1].Block())
@@ -167,6 +171,6 @@ func TestAChainThatGoesBackToManyAnnouncedBlocksIsFollowedInTime(t *testing.T) {
 		t.Fatal("it is not followed even through a few")
 	}
 	if !followed(20 * maxNewBlocks) {
-		t.Error("after 20s, the chain's new block is not agreed")
+		t.Error("after 10 s, the chain's new block is not agreed")
 	}
 }

@@ -5,7 +5,6 @@ package stories
 import (
 	"testing"
 	"time"
-
 )
 
 // A never drops A1. Its sequencer's node is a block lower for 7 s, catches up, and is lower again for 4 s. Two voters see it catch up.

@@ -3,7 +3,6 @@ package stories
 import (
 	"testing"
 	"time"
-
 )
 
 // This is TestAnAnnouncementThatWasBuiltUponFellsNothingThoughAVoterDoesNotHearItsChain, but while the announcement waits, that voter
