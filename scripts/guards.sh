@@ -192,8 +192,11 @@ guard 'Absent: a posted block refutes though settlement is silent' verdict/proof
 guard 'Absent: a posted block refutes though its chain is off it' verdict/proof.go ' && nodes.Stands(b, moving(nodes))' '' internal/verdict .
 guard "Absent: settlement's next block is not enough" verdict/proof.go 'return settled || ' 'return ' internal/verdict .
 guard 'Absent: a posted block speaks for the height above it' verdict/proof.go 'f.Unbuilt == 0 && b.Number' 'b.Number' internal/verdict .
-guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go '!c.OnlyPosted(f.Lost) && ' '' internal/verdict .
-guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '&& f.dipLasts(agreed, nodes, w)' '&& false' internal/verdict .
+guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go 'if c.OnlyPosted(f.Lost) {' 'if false {' internal/verdict .
+guard 'Absent: nodes that are behind their own rival refute' verdict/proof.go ' && !nodes.Concur(w, low)' ' && low != nil' internal/verdict .
+guard 'Answers: a rival after an outage ends no low head' verdict/reading.go 'if s.first || !s.moved.After(since) { //' 'if false { //' internal/verdict .
+guard 'Gate: nodes that stand on the rival of a final block send it back again' verdict/astray.go ' || rival.Number <= agreed.Final' '' internal/verdict .
+guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '|| f.dipLasts(agreed, nodes, w)' '|| false' internal/verdict .
 guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
 guard 'Absent: a low head counts though the others have a new block' verdict/proof.go 'return !nodes.anyNew(agreed, w.Now) && ' 'return ' internal/verdict .
@@ -206,6 +209,12 @@ guard 'Absent: any rewound node counts though another has a new block' verdict/p
 guard "Absent: one replica's new block outweighs the sequencer" verdict/proof.go 'nodes.Sequencer || ' '' internal/verdict .
 guard 'Absent: a further low head begins the wait again' verdict/proof.go 'return lower || ' 'return lower && false || ' internal/verdict .
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
+guard 'Absent: an announced block counts as new' verdict/nodes.go 'a.First == b || a.Last == b' 'false' internal/verdict WasAnnouncedIsNotNew
+guard "Conflict: its fall is true of the present" verdict/rule.go 'held.Add(-MaxLag)' 'later(held, now)' internal/verdict KnownToHaveOutlastedIt
+guard "Conflict: its moment never advances" verdict/rule.go 'held.Add(-MaxLag)' 'held.Add(-time.Hour)' internal/verdict KnownToHaveOutlastedIt
+guard 'Abandon: a voter two hops away counts for nothing' validator/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
+guard 'Seen: what peers have read is not passed on' validator/word.go 'relayed.seen' 'nil' test/stories PassesOnWhichBatches
+guard 'Outage: a peer with no quorum is waited for' validator/canvass.go 'case c.health.PeerIsCutOff(p.addr):' 'case false:' test/stories TooFarAwayToHaveAQuorum
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
 guard 'Absent: a node that is far behind counts as rewound' verdict/proof.go 'f.Unbuilt && r.Has(agreed.At(agreed.Live))' 'f.Unbuilt' internal/verdict .
