@@ -41,6 +41,14 @@ And a reader that had been ready before the chain died could replace a voter whi
 
 **Still not covered.** Nodes that have the finalized head and have pruned older receipts count as serving them. And `/readyz` does not wait for a peer that is down, so a disk must not be replaced just as it returns.
 
+## A new disk was ready before it had heard a peer
+
+`TestANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` failed when its steps were spaced out. A validator that hears no peer has nobody to copy from, and so called itself ready.
+But it has a quorum before its first heartbeat is answered, and a peer is also unheard once a beat is 400 ms late. The operator then replaced the only disk that had the logs.
+
+Unless it is the only voter, a validator with a quorum has a running peer, so it now waits. The only voter gives its readers a second to be heard.
+That second is the cost, and only while a chain is unserved. The test is `TestANewDiskTakesNoSilenceOfItsPeersForTheirAbsence`.
+
 ## Tests that were replaced
 
 `TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` made its 10,000 blocks at once. Under the race detector on 2 cores they were not finalized in a minute, so the story never began.

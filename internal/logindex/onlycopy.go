@@ -41,8 +41,13 @@ func (s *shelf) holds(first uint64) bool {
 
 // Copying reports whether this index has just been opened, and may still lack blocks of a chain that only its peers have.
 func (f *Filler) Copying(chain message.ChainID) bool {
+	return f.Uncopied(chain) && len(f.peers()) > 0
+}
+
+// Uncopied is [Filler.Copying], whether or not a peer is heard at this moment.
+func (f *Filler) Uncopied(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.copied.Load() && f.Lacking(chain) && len(f.peers()) > 0
+	return c != nil && !c.copied.Load() && f.Lacking(chain)
 }
 
 // Lacking is [Filler.Copying], however long ago the index was opened. The chain may have died since.

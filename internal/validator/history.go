@@ -16,6 +16,7 @@ import (
 	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
@@ -114,6 +115,22 @@ func (v *Validator) stillCopying(lacks func(*logindex.Filler, message.ChainID) b
 		}
 	}
 	return ""
+}
+
+// peersHeardWithin is how long a validator that has just opened its index may take to hear a peer that is running.
+const peersHeardWithin = time.Second
+
+// lacksAtStart returns the test of whether a new disk is not yet ready. Only one that has nobody to copy from need not wait.
+func (v *Validator) lacksAtStart() func(*logindex.Filler, message.ChainID) bool {
+	if f := v.following.Load(); f != nil && expectsPeer(v.config.Name, v.log.Members(), time.Since(f.opened)) {
+		return (*logindex.Filler).Uncopied
+	}
+	return (*logindex.Filler).Copying
+}
+
+// expectsPeer reports whether a validator that has a quorum may have a running peer, though it hears none. Unless it is the only voter, it must have.
+func expectsPeer(name string, members []raftlog.Member, running time.Duration) bool {
+	return slices.ContainsFunc(members, func(m raftlog.Member) bool { return m.Name != name && (m.Voter || running < peersHeardWithin) })
 }
 
 // copyingPath gives a validator's stillCopying, as text.

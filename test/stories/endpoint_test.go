@@ -57,6 +57,8 @@ func TestAnEndpointThatTurnsIntoAnotherChainIsSilent(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 
 	n.C.Add(emit("other"))
+	refusesAll(v.endpoints[n.A]) // It is down for a moment, as any node is that restarts.
+	v.logs("a node does not answer")
 	v.endpoints[n.A].Restart(n.C)
 	v.logs("wrong chain")
 	v.keeps("not vouched for", a1)
