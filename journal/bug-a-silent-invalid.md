@@ -31,6 +31,11 @@ The core keeps only one fallen source of such a block, so it asks only about tha
 If the backup holds a rival of the reprieved block, its batch is in conflict, and a dead chain cannot resolve that. The batch's lower blocks were cross-safe in the backup, and were not finalized again. That part of the batch now counts.
 Tests: `TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock` and `TestADeadChainShowsItsHeadsIfItsReprievedBlocksSourceWasNeverFinal`.
 
+## What random histories found later
+
+The part of a batch below a reprieved block counted for finality, but not when settlement dropped a later block of the backup. Those blocks then lost their digests, and a dead chain could not give them again.
+Both now go by one rule, in the core and in the model. The test is `TestAReorganizationSparesTheBlocksThatAreBelowAReprievedOneInTheirBatch`.
+
 ## What stays open: A-reprieve-waits
 
 A has posted A1 and the reprieved A2 in a final batch, and the backup holds A2'. B1', a rival of A2's source, is final too. No node of A is left.

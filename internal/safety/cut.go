@@ -127,7 +127,12 @@ func (t *step) level(level api.Level) Cut {
 
 // CrossSafeBy returns the cross-safe blocks that rest on no settlement block above a number.
 func (s *State) CrossSafeBy(settlementNumber uint64) Cut {
-	cut := s.cutOf(func(c *chain) uint64 { return min(c.Heads[api.CrossSafe], c.postedBy(settlementNumber)) })
+	return s.crossSafeUnder(func(c *chain) uint64 { return c.postedBy(settlementNumber) })
+}
+
+// crossSafeUnder returns the cross-safe blocks that rest on nothing above a ceiling.
+func (s *State) crossSafeUnder(ceiling func(*chain) uint64) Cut {
+	cut := s.cutOf(func(c *chain) uint64 { return min(c.Heads[api.CrossSafe], ceiling(c)) })
 	s.lower(cut, s.cutOf((*chain).final))
 	return cut
 }

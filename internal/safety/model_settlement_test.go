@@ -103,7 +103,7 @@ func (m *model) postedForGood(chain int) *block { return m.take(chain, m.finaliz
 
 func (m *model) seeReorganization(base *block) {
 	m.blame(api.CauseSettlementReorg, m.settlement.ancestor(base.number+1))
-	m.keepOnlyLinksOf(func(b *block) bool { return m.take(b.chain, base).whole.extends(b) })
+	m.keepOnlyLinksOf(func(b *block) bool { return m.countsForGood(m.take(b.chain, base)).extends(b) })
 	m.settlement = base
 	m.upsets++
 	for i := range m.chains {

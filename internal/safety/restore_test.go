@@ -392,6 +392,18 @@ func TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock(t 
 	}
 }
 
+// Settlement has since dropped a later block of the backup, by which B1' was cross-safe. That must not cost A1 its digest.
+func TestAReorganizationSparesTheBlocksThatAreBelowAReprievedOneInTheirBatch(t *testing.T) {
+	s := newScript(t, 2)
+	s.define([]string{"A2", "B1.0"})
+	s.run("see B1 A2", "head A1", "head B0", "see B1'", "post A1..A2", "see A2'", "post B1'", "backup", "reorg S1 A2''", "finalize S1")
+	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
+	s.run("restore", "skip A", "confirm", "settlement")
+	if s.state.Chain(0).Height(api.Finalized) == 0 {
+		t.Errorf("A1 is not finalized again: %q", describeChains(s.state))
+	}
+}
+
 // Nothing of B is final, so no other restore can have finalized A2.
 func TestADeadChainShowsItsHeadsIfItsReprievedBlocksSourceWasNeverFinal(t *testing.T) {
 	if s := reprievedOnADeadChain(t, ""); s.state.Chain(0).Behind() {

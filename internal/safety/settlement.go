@@ -66,7 +66,7 @@ func (r *Settlement) apply(t *step) error {
 
 func (t *step) dropSettlementAbove(number uint64) {
 	s := &t.settlement
-	t.keepOnlyLinksUnder(func() Cut { return t.CrossSafeBy(number) })
+	t.keepOnlyLinksUnder(func() Cut { return t.crossSafeUnder(func(c *chain) uint64 { return c.countsBy(number) }) })
 	keep := int(number-s.finalized().Number) + 1
 	t.blame(api.CauseSettlementReorg, api.ChainBlock{ChainID: t.network.Settlement.ID, Block: s.blocks.Get(keep)})
 	s.dropped = slices.Concat(s.dropped, listed(s.blocks.Slice(keep, s.blocks.Len())))
