@@ -1,0 +1,43 @@
+# Tests that could fail by bad luck
+
+[One story](bug-e-lost-batch-in-a-story.md) failed in CI, so the others were searched, in four ways.
+
+- **Stalls.** The stories and most packages ran under the race detector, while every few seconds all their processes were stopped, or every `fsync` and `rename` was held, for 1 to 2.5 s.
+- **Gaps.** In a scratch build each change to a test's chain or endpoint first slept for 110 to 230 ms, which is longer than a poll. That shows a story that needs two of its steps to be one.
+- **Repeats.** The core's properties draw new histories at each run, so they ran many times over.
+- **Reading** the sleeps and deadlines.
+
+## Belay was wrong
+
+| Test | Cause | Cure |
+|---|---|---|
+| `TestARestoredClusterFinalizesWhatWasFinalized` | A restore counted a batch that had been ignored. | [A-ignored-batch](bug-a-ignored-batch.md) |
+| The same | A reorganization of settlement cost the blocks below a reprieved one their digests. | [A-silent-invalid](bug-a-silent-invalid.md#what-random-histories-found-later) |
+| `TestANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` | A new disk that had yet to hear a peer called itself ready. | [A23](bug-a23-only-copies.md#a-new-disk-was-ready-before-it-had-heard-a-peer) |
+| `TestAnEndpointThatTurnsIntoAnotherChainIsSilent` | Only a node's first failure was logged. If a poll met the restart, "wrong chain" never was. | That is logged too. The story now always has a poll fail first. |
+
+## Tests that were replaced
+
+Only their staging changed. Every assertion and limit is as it was.
+
+| Test | What could go wrong | Change |
+|---|---|---|
+| Every story, and the tests of `test/e2e`, of `meridian` across machines and of its sequencers | Each validator drew a loopback address at random. Two in one run of the stories could draw the same, about once in a hundred runs. | `test/loopback` claims the address. |
+| The tests of `deploy` | Prometheus was given a port that had been free a moment ago. | The same. |
+| `TestARestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst` | The frozen node's head was healed before its finalized tag. A poll in between saw a node that moved, and lied. | The tag is healed first. |
+| `TestNoFalseNoticeIfABlockIsLeftJustAfterItsBatch`, `TestAttackADroppedRivalIsPublishedMuchLater`, `TestAttackAReorganizationSeemsToDropAnAbandonedChainsBatch`, `TestAttackLateAConsumerFromJustBeforeARollbackWhileSettlementIsDead`, `TestAttackLateAnAnnouncementComesJustAfterItsBatchWasDropped` | A node trailed until the story woke, 0.5 to 0.9 s later. If that overslept, the node was not healthy. | `LagFor` ends the same lag by the clock. |
+| `TestAttackLateSettlementHangsAsALowHeadEnds` | It is expected to fail, and passed if the story woke about 100 ms late to hang the node. | `HoldFrom` begins the fault by the clock, at the same time. |
+| `TestARestoredClusterDoesNotAccuseSettlementsNodes` | Just after a stall, the status rightly calls the nodes unreachable. | Its 4 s must pass with no stall. |
+| `TestAHugeBatchOfJunkStopsNoChain`, `TestJunkThatExtendsItsChainStopsNoOther`, `TestSettlementBlocksTooLargeForOneRecordGoInSeveral` | They serve megabytes beside other stories. On a crowded machine their requests timed out and piled up, and starved those too. Alone they take 4 to 10 s. | They are `heavy`. |
+
+The core's model changed in one line, with the second cure above.
+
+## What a stall can still fail
+
+These measure time, or rest on a premise that a stall breaks. No limit was widened for them.
+
+- **The timed tests**, `make backlog attacks scenes`. Several notices of a low head are due in 10 s, and take 9.2 to 9.6 s.
+- **The three whole runs of Meridian:** `TestSmoke`, `TestARunAcrossMachinesSurvivesTheLossOfOne` and `TestChangesOfMembersAndARollingRestartKeepEveryPromise`.
+  A run is not valid unless 99% of its load was offered in time. The last offered 96.6% when it was stopped for a second or two in every nine.
+- **`TestAValidatorThatFlipsBitsFellsNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
+  It spoils every reading alike, and a validator makes do with its own if no peer gives one in 2 s. [The promise](../docs/promises.md) is a second validator "if one can".
