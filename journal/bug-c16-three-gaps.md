@@ -12,6 +12,10 @@ A note on that validator's disk would pass the test, which restarts it, and woul
 
 **Test.** `TestALowHeadIsReportedThoughOnlyAValidatorThatHasDiedSawItHigher`, expected to fail. The simulation's excuse `forgetshown` is this bug.
 
+**The wrong answer is cured.** In seed 3010085 of the simulation, at f6bfc61, the replicas kept such a block's log valid for 13 s. A sequencer's node that is heard, and has stayed below a block for 8 s while the
+replicas built nothing, now makes that block retry even if it is not known to have shown it. `TestABlockSupportsNoAnswerThoughOnlyAValidatorThatHasDiedSawItDropped` shows that.
+The cost is a retry in the twin world, where the node has only frozen. That is listed under C14, with `TestAFrozenSequencersNodeCausesNoRetryBesideTwoHealthyReplicas`. With blocks of 2 s or less it cannot arise, as the node counts as frozen by then.
+
 ## C16-no-room (open)
 
 **How it shows.** A chain has 262,144 blocks that are unposted or rolled back, which is six days of 2 s blocks. The core refuses its next head. Those blocks do not rise, and miss their sources' cascades, until they are posted.

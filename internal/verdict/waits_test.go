@@ -34,11 +34,8 @@ func TestALowHeadIsReportedThoughOnlyAValidatorThatHasDiedSawItHigher(t *testing
 	}
 }
 
-// In the same world the replicas go on vouching for the block. In its twin the sequencer's node has only frozen, and retry is forbidden.
+// In the same world the replicas must not go on vouching for the block.
 func TestABlockSupportsNoAnswerThoughOnlyAValidatorThatHasDiedSawItDropped(t *testing.T) {
-	if known.Bug(t, "C16-lost-witness", `the dropped block still supports an answer`) {
-		return
-	}
 	s := newSceneOfThree(t, 1)
 	parent, top := s.blocks[1], s.child(s.blocks[1], s.now)
 	s.eachShows(tick, parent, top, top)
@@ -46,6 +43,19 @@ func TestABlockSupportsNoAnswerThoughOnlyAValidatorThatHasDiedSawItDropped(t *te
 	s.restart()
 	if s.eachShows(cascadeTime, parent, top, top); s.nodes.undipped(s.agreed(), s.now) != parent.Number {
 		t.Error("the dropped block still supports an answer")
+	}
+}
+
+// The twin of that world: the sequencer's node has only frozen, and the chain's next block is over 8 s away.
+func TestAFrozenSequencersNodeCausesNoRetryBesideTwoHealthyReplicas(t *testing.T) {
+	if known.Bug(t, "C14", `the block gets retry`) {
+		return
+	}
+	s := newSceneOfThree(t, 1)
+	s.nodes.BlockTime = 12 * time.Second
+	parent, top := s.blocks[1], s.child(s.blocks[1], s.now)
+	if s.eachShows(cascadeTime, parent, top, top); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+		t.Error("the block gets retry")
 	}
 }
 
