@@ -102,7 +102,8 @@ guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'l
 guard 'Gate: frozen nodes of settlement bear out a batch' verdict/astray.go 'l.settlementLive(&l.displaced)' 'l.ask(&l.AskSettlement, &l.displaced, MaxLag)' internal/verdict .
 guard 'Gate: any move of settlement is a sign of life' verdict/astray.go 's, MaxLag), s.Since.Add(MaxLag))' 's, MaxLag), s.Since.Add(-3600*MaxLag))' internal/verdict .
 guard 'Gate: frozen nodes of settlement send a chain back' verdict/astray.go 'l.settlementLive(&s.Suspicion)' 'l.ask(&l.AskSettlement, &s.Suspicion, MaxLag)' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/astray.go 'agreed.dropped(latest.Head())' 'false' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/astray.go 'agreed.dropped(latest.Head()) || agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head()' 'false' internal/verdict .
+guard 'Gate: nodes that stand on the block that was named send it back again' verdict/astray.go ' || agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head()' '' internal/verdict .
 guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/astray.go 's.About != s.settled.About {' 'false {' internal/verdict .
 guard 'Gate: a move from before a further batch is a sign of life' verdict/astray.go 's.settled.Since.Add(MaxLag)' 's.Since.Add(MaxLag)' internal/verdict .
 guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, astray.Branch)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
