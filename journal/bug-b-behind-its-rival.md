@@ -18,6 +18,5 @@ Remembering the rival would not do: in that seed the validator went by a loan fr
 ## A second sending back
 
 In history 100962 of the gate's model, a chain was sent back, obeyed, and posted another block. Its nodes had frozen on the rival, and it was sent back from that again. No block fell.
-Nodes on a branch that is known to be dropped must be seen to move, but the core forgets the rivals of final blocks. Those nodes must now move too.
-History 122317 had the same behind a suspended clock, which made an old move seem recent. So if their head is the very block that the last notice named, only a later move counts.
-`TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain` shows it. After a restart, such a sending back waits for the chain's next block.
+Nodes on a branch that is known to be dropped must be seen to move, but the core forgets the rivals of final blocks. Nodes whose head is the very block that the last notice named must now move too. History 122317 was the same.
+`TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain` shows it.

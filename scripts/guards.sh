@@ -102,7 +102,7 @@ guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'l
 guard 'Gate: frozen nodes of settlement bear out a batch' verdict/astray.go 'l.settlementLive(&l.displaced)' 'l.ask(&l.AskSettlement, &l.displaced, MaxLag)' internal/verdict .
 guard 'Gate: any move of settlement is a sign of life' verdict/astray.go 's, MaxLag), s.Since.Add(MaxLag))' 's, MaxLag), s.Since.Add(-3600*MaxLag))' internal/verdict .
 guard 'Gate: frozen nodes of settlement send a chain back' verdict/astray.go 'l.settlementLive(&s.Suspicion)' 'l.ask(&l.AskSettlement, &s.Suspicion, MaxLag)' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/astray.go 'agreed.dropped(latest.Head()) || agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head()' 'false' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/astray.go 'agreed.dropped(latest.Head())' 'false' internal/verdict .
 guard 'Gate: nodes that stand on the block that was named send it back again' verdict/astray.go ' || agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head()' '' internal/verdict .
 guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/astray.go 's.About != s.settled.About {' 'false {' internal/verdict .
 guard 'Gate: a move from before a further batch is a sign of life' verdict/astray.go 's.settled.Since.Add(MaxLag)' 's.Since.Add(MaxLag)' internal/verdict .
@@ -196,7 +196,6 @@ guard 'Absent: a posted block speaks for the height above it' verdict/proof.go '
 guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go 'if c.OnlyPosted(f.Lost) {' 'if false {' internal/verdict .
 guard 'Absent: nodes that are behind their own rival refute' verdict/proof.go ' && !nodes.Concur(w, low)' ' && low != nil' internal/verdict .
 guard 'Answers: a rival after an outage ends no low head' verdict/reading.go 'if s.first || !s.moved.After(since) { //' 'if false { //' internal/verdict .
-guard 'Gate: nodes that stand on the rival of a final block send it back again' verdict/astray.go ' || rival.Number <= agreed.Final' '' internal/verdict .
 guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '|| f.dipLasts(agreed, nodes, w)' '|| false' internal/verdict .
 guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .

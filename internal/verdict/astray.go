@@ -85,9 +85,9 @@ func (l *look) stillAstray(s *stray, latest Branch) bool {
 	if s.settled.note(agreed.At(agreed.Posted), l.now); s.About != s.settled.About {
 		w = l.nodes.moving(l.ask(&l.Ask, &s.settled, MaxLag), s.settled.Since.Add(MaxLag))
 		w.Since = later(w.Since, s.Due(MaxLag))
-	} else if agreed.dropped(latest.Head()) || agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head() {
+	} else if agreed.dropped(latest.Head()) || agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head() { // The core forgets the rivals of final blocks.
 		w = l.nodes.moving(w, s.Since.Add(MaxLag))
-	} else if rival := latest.rival(agreed); agreed.dropped(rival) || rival.Number <= agreed.Final { // The core forgets the rivals of final blocks.
+	} else if agreed.dropped(latest.rival(agreed)) {
 		w = l.nodes.moving(w, s.Since.Add(-2*MaxLag)) // It is enough that they were seen to build on it.
 	}
 	shown, _ := l.nodes.Concurred(agreed, w)

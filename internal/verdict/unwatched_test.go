@@ -75,25 +75,33 @@ func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
 
 // The nodes froze on the rival of a block that is final by now, so the core does not remember it. The chain has since obeyed, and posted another block.
 func TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain(t *testing.T) {
-	for _, builtOn := range []bool{false, true} {
-		s := newStepScene(t, modelBlockTime, 0)
-		s.post(s.blocks[1:]...)
-		for _, b := range s.blocks[1:] {
-			s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
-		}
-		head, _, revision := s.state.SettlementHeads()
-		s.apply(&safety.Settlement{Revision: revision, Base: head, Finalized: head})
-		if s.agreed().Final != 3 {
-			t.Fatal("the batch is not finalized")
-		}
-		s.head = s.rival(3)
-		if s.apply(s.gives(2 * MaxLag)); builtOn {
-			s.head = s.child(s.head, s.now)
-			s.givesNothing(3*MaxLag, "once the chain has been told")
-		}
-		s.post(s.child(s.blocks[3], s.now))
-		s.givesNothing(cascadeTime, "while the node stands still")
-		s.head = s.child(s.head, s.now)
-		s.gives(2 * MaxLag)
+	s := newStepScene(t, modelBlockTime, 0)
+	s.post(s.blocks[1:]...)
+	for _, b := range s.blocks[1:] {
+		s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
 	}
+	head, _, revision := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Revision: revision, Base: head, Finalized: head})
+	if s.agreed().Final != 3 {
+		t.Fatal("the batch is not finalized")
+	}
+	s.head = s.rival(3)
+	s.apply(s.gives(2 * MaxLag))
+	s.givesNothing(tick, "once the chain has been told")
+	s.post(s.child(s.blocks[3], s.now))
+	s.givesNothing(cascadeTime, "while the node stands still")
+	s.head = s.child(s.head, s.now)
+	s.gives(2 * MaxLag)
+}
+
+// The node builds on the displaced block just before the next batch, and may then have frozen.
+func TestAMoveFromJustBeforeABatchSendsNoChainBackAgain(t *testing.T) {
+	s := newStepScene(t, modelBlockTime, 0)
+	posted := s.grow(s.rival(3), 1)
+	s.post(s.blocks[1], s.blocks[2], posted[0])
+	s.apply(s.displaces())
+	s.head = s.child(s.head, s.now)
+	s.givesNothing(MaxLag+4*tick, "once the chain has been told")
+	s.post(posted[1])
+	s.givesNothing(3*MaxLag, "while it may have obeyed behind a frozen node")
 }
