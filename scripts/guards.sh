@@ -210,7 +210,7 @@ guard 'Absent: an announced block counts as new' verdict/nodes.go 'a.First == b 
 guard "Conflict: its fall is true of the present" verdict/rule.go 'held.Add(-MaxLag)' 'later(held, now)' internal/verdict KnownToHaveOutlastedIt
 guard "Conflict: its moment never advances" verdict/rule.go 'held.Add(-MaxLag)' 'held.Add(-time.Hour)' internal/verdict KnownToHaveOutlastedIt
 guard 'Abandon: a voter two hops away counts for nothing' validator/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
-guard 'Seen: what peers have read is not passed on' validator/word.go 'f.peersSaw.Load()' 'nil' test/stories PassesOnWhichBatches
+guard 'Seen: what peers have read is not passed on' validator/word.go '.State), relayed.seen' '.State), nil' test/stories PassesOnWhichBatches
 guard 'Outage: a peer with no quorum is waited for' validator/canvass.go 'case c.health.PeerIsCutOff(p.addr):' 'case false:' test/stories TooFarAwayToHaveAQuorum
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
