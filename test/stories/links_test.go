@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 // Links between validators can be made slow, or cut. All must know a peer by one address, so that is a name, which each
@@ -80,7 +80,9 @@ type links map[[2]*node]*way
 
 // foundLinked configures some voters and then some readers, with a link between each two.
 func (n *network) foundLinked(voters, readers int) (all []*node, between links) {
-	second, third := 64+rand.N(64), rand.N(256)
+	var second, third int
+	_, err := fmt.Sscanf(loopback.Subnet(n.t), "127.%d.%d.", &second, &third)
+	must(n.t, err)
 	for k := range voters + readers {
 		v := n.configure(fmt.Sprintf("validator-%d", k))
 		v.config.Listen.Peer, v.config.InsecurePeers = fmt.Sprintf(linkedHost, second, third, k)+peerPort, true
