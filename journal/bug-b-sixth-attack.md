@@ -9,3 +9,6 @@ The same review attacked the cures of [the fifth attack](bug-b-fifth-attack.md),
 | B-sighting-restart | A peer's new word took the place of its last, even if it came from another process. | An earlier process's sightings are kept until they are agreed, or replaced. |
 
 **Cost.** A validator that does not itself reach most voters fells no announcement. A word has one more field.
+
+**B-woken-announcement** showed when every process of one of those stories was stopped for a second or two. The nodes hold an announcement back only while they are heard,
+and a validator that has just woken hears none. A cure to try is to keep the hold for 2 s in which the validator runs. The test is `TestAnAnnouncementThatTheNodesHoldBackOutlastsAPause`.
