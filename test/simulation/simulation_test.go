@@ -31,6 +31,10 @@ func TestSimulation(t *testing.T) {
 	t.Run("clusters keep every promise, but for the listed bugs", func(t *testing.T) {
 		report := string(run(t, "-seeds", "200", "-cores", fmt.Sprint(min(8, runtime.NumCPU()))))
 		t.Log("\n" + report)
+		// About one seed in a hundred meets a listed bug. Without a bound, a new bug could hide under an old one's name.
+		if !regexp.MustCompile(` (19\d|200) clean,`).MatchString(report) {
+			t.Error("over ten seeds met a listed bug")
+		}
 		wanted := []string{
 			"answer: valid, finalized", "answer: invalid, rolled-back", "answer: retry, no-quorum", "notice: cycle", "notice: settlement-conflict",
 			"path: a halt is acknowledged", "path: a checkpoint is written", "fault: write cut short",

@@ -3,6 +3,8 @@ package stories
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -235,6 +237,28 @@ func TestAChainIsNotSilentWhileItsNewBlocksAreRead(t *testing.T) {
 	v.endpoints[n.A].Heal()
 	v.shows("cross-unsafe", b1, n.A.Head())
 	v.told()
+}
+
+// The validator keeps its note of moves, by which settlement's node may have stood still for four block times.
+func TestNoChainIsAbandonedByAnOldNoteOfSettlementsMoves(t *testing.T) {
+	const blockTime = time.Second
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.S).BlockTime, v.config.AbandonAfter = blockTime, 5*time.Second
+	v.start().hears(n.S)
+	stop := n.keepProducing(n.S, blockTime/4)
+	n.S.Add(post(n.B.Add(hello)))
+	v.shows("cross-safe", n.B.Head())
+	note := filepath.Join(v.config.DataDir, "moves")
+	must(t, os.RemoveAll(note))
+	waitFor(t, "a new note", func() bool { _, err := os.Stat(note); return err == nil })
+	stop()
+	v.kill()
+	time.Sleep(5 * blockTime)
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	v.start().refusesToAbandon(n.A, "settlement is not heard")
+	defer n.keepProducing(n.S, blockTime/4)()
+	v.told("abandoned A0:")
 }
 
 // A validator whose machine has just rebooted cannot tell whether settlement's node is frozen, and hides A's batches.

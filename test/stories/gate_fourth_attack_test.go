@@ -82,7 +82,9 @@ func TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen(t *testing.T) 
 	if v.endpoints[n.S].Heal(); !acknowledged {
 		waitFor(t, "the announcement to be acknowledged", announce)
 	}
-	v.isNotValidBy(time.Now(), b1)
+	cause := time.Now()
+	v.fellsInTime(b1, cause)
+	v.isNotValidBy(cause, b1)
 }
 
 // A drops A1, and says so. The replicas keep A1, and the sequencer's node comes back on it. Settlement takes 5 s to be read.

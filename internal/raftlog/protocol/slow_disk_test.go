@@ -16,7 +16,7 @@ func TestALeadersDiskThatSlowsUnderLoadStallsNoCheck(t *testing.T) {
 		leader, _ := w.leader()
 		leader.writeTime = writeTime
 		asked, answered := 0, 0
-		for end := w.now + 3*time.Second; w.now < end; w.run(20 * ms) {
+		for end := w.now + 10*time.Second; w.now < end; w.run(20 * ms) {
 			for _, v := range all {
 				began := w.now
 				v.append("load")

@@ -94,6 +94,20 @@ var evidencePairs = []pair{
 		q.Done, q.Attempts[0].Received = s.at(3.1).now, s.now
 		s.out.Write(q)
 	}},
+	{"a validator that was paused may say valid late only if the nodes trail when it wakes", []rule{ruleNoLateValid}, func(s *story, bad bool) {
+		s.threeNodes(0)
+		a := s.grow(chainA)
+		s.stick(replica0, replica1)
+		s.rollBack(a)
+		rival := s.grow(chainA)
+		s.at(12).event(history.Event{Do: doPause, Node: fmt.Sprint("validator-", s.via)}, 1)
+		q := s.at(12.1).check(unsafe, a.log(0))
+		if s.at(12.5); bad {
+			s.view(rival, replica0, replica1)
+		}
+		q.Done, q.Attempts[0].Received = s.at(13.1).now, s.now
+		s.out.Write(q)
+	}},
 	{"a frozen node is not heard", []rule{ruleSilentChain}, func(s *story, bad bool) {
 		s.threeNodes(2)
 		a := s.grow(chainA)
