@@ -6,7 +6,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 [The first version](baseline.md) is what later ones are measured against.
 
 Each file named `bug-…` is one bug: how it showed, its cause, its cure, its test, and what the cure cost. [The failures at baa0000](failures-at-baa0000.md) are where many began.
-[The bugs that were found before that](bugs-found.md) are in one list. So are [the tests that were replaced](tests-replaced.md), with [two reviews of them](tests-reviewed.md).
+[The bugs that were found before that](bugs-found.md) are in one list. So are [the tests that were replaced](tests-replaced.md), with [the reviews of them](tests-reviewed.md).
 
 ## The core
 

@@ -7,12 +7,13 @@ An independent review compared each with its replacement and with the promises. 
 
 Each file `journal/bug-…` names the tests that its cure replaced. These went with [the gate's timers](read-or-unreached.md).
 An independent review compared each of them with its replacement and with the promises. What it made stricter is marked *tightened*.
+[A last review](tests-reviewed.md#every-change-since-baa0000) made more of them stricter, and says why the rest cannot be.
 
 | Old | New | Why |
 |---|---|---|
 | The gate's unit tests of the waits of 1 s, 5 s and a minute for settlement. | `internal/verdict/unposted_test.go`: a rollback waits for as long as settlement answers, and is reported once it is unreached. | They demanded the false notices B1 to B4. *Tightened:* a low head is timed again where only a peer hears settlement, and an abandon must wait its second. |
 | Two gave a rollback 2 s beside a node of settlement that trails. | They give a rival 4.2 s. | Settlement must be unreached for 3 s. *Tightened:* a low head, which has no more, still gets 2 s. |
-| A reorganization waited for a node that had more of it, and for a block that could not be read. | It is recorded in part, and no block falls until the rest is read. | The old tests were right: cross-safe falls for nothing. *Tightened:* it waits a second for its reads again, and the other test is back, marked as C-reorg-in-part. |
+| A reorganization waited for a node that had more of it, and for a block that could not be read. | It is recorded in part, and no block falls until the rest is read. | The old tests were right: cross-safe falls for nothing. *Tightened:* it waits a second for its reads again, and the other test is back. It showed C-reorg-in-part, which [is cured](bug-b-seen-batches.md). |
 | A story that wants no notice waited a second, and four polls. | *Tightened:* it waits twice that. | A rollback that asks its chain late, and then settlement, now takes 2 s. Those stories had stopped looking by then. |
 | A story wanted a rolled-back log invalid while the replicas still showed it. | It wants retry, and invalid once they have left it. | The chain may have gone back. The promises allow retry there. |
 | Its other tests expected a rollback at once. | Those that are not about settlement give it as read already. | A rollback now waits a second for settlement. |

@@ -1,6 +1,6 @@
-# Two reviews of the tests
+# Reviews of the tests
 
-Both are from before baa0000. [The list of replaced tests](tests-replaced.md) has the later ones.
+The first two are from before baa0000, and [the last](#every-change-since-baa0000) covers all that has changed since. [The list of replaced tests](tests-replaced.md) has the verdicts in between.
 
 ## An independent review
 
@@ -51,3 +51,65 @@ What remains wider than the promises:
 - **[The open failures](failures-at-baa0000.md)** are breaches too. The review's own changes to the judges were checked by nobody else, but for one correction.
 - **The simulation** counts a validator as rejoined from its first answer, and leaves the 15 s to the judge and the audit. It gives the wait for settlement to every message from a chain that is astray, even one that names a block below the fork.
   A rival that ends a low head which was timed afresh gets a whole 10 s. While settlement is out of reach, a batch that a reorganization posts again counts as not seen. The promises permit that reading, but do not force it.
+
+## Every change since baa0000
+
+Someone who had made none of them read every line that was changed or removed between baa0000 and 400eac2 in a test, a judge, a model, a workload or `spec/`.
+They also held each test that was added meanwhile against its first version, and those of the independent reviews against the reviews' own.
+Of the scripts that plant defects they read only the changed lines, and of the strict check only its marks. No workload file has changed.
+
+**Every change is as strict, but for those in the last two tables.** The verdicts of [the list](tests-replaced.md#since-baa0000) stand.
+
+### Two late edits to the core's model
+
+Both were held against the contract, and not against the core.
+
+| The model | Verdict |
+|---|---|
+| Drops an announcement whose first block is posted. | **Right,** and what it did at baa0000. An announcement "does nothing if they are posted". If only some are, either reading is allowed. The rest then "fall as usual": at once if the sequencer's node has left them, and otherwise at the first rival. |
+| Refuses a declaration that comes after its source's rollback, if the consumer is newer than that rollback's moment. | **Right for a true declaration.** The source may have returned before the consumer came. Then "new ones stand", and a notice would be true of no one moment. The block cannot rise meanwhile, as that takes a digest, and it falls as a late consumer if the source stays away. |
+| The same, for a false declaration. | **Short of the letter:** "if a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false". Such a block stands, as did one at baa0000 whose declared source had fallen already. It consumed nothing that fell, so no answer about a message is wrong. No judge demands that fall: each only allows it. |
+
+The refused declaration's other links go with it. A true one of those then fells the block by its digest, in a further notice.
+
+### What was made stricter
+
+| Test | It had become weaker | Now |
+|---|---|---|
+| `TestALeadersDiskThatSlowsUnderLoadStallsNoCheck` | eecd6e6 cut its load from 10 s to 3, with no record. The stall that it looks for had taken 6.7 s. | 10 s again. |
+| `TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` | Retry passed it. | It also demands the fall, within 10 s. |
+| `TestNoChainIsAbandonedBeforeSettlementIsSeenToMove` | It deletes the note of moves, so nothing tried an abandon after a restart that keeps one. | `TestNoChainIsAbandonedByAnOldNoteOfSettlementsMoves` does. |
+| Meridian's judge, for a paused validator | No pair of histories bounded what it allows a late `valid`. | "a validator that was paused may say valid late only if the nodes trail when it wakes" |
+| `TestSimulation` | Any number of seeds could meet a listed bug. | At most 10 of the 200. |
+| `TestTheGateAgreesWithItsModel` | So could any number of histories. | At most a quarter. |
+
+### What is weaker, and why it cannot be as strict
+
+| Change | Why |
+|---|---|
+| Eight tests that passed at baa0000 are marked as open bugs: the two of A8-stale-list, `TestAttackOneSettlementBlockIsNeverServed`, `TestASlowChainsReturnIsReportedAfterARestart`, and four of the gate's unit tests. | They demand what they did. Belay passed them by acting on a guess, and now waits. Only a cure can take the marks off. |
+| The gate's model puts lateness down to open bugs, some of which would have failed it at baa0000. Its clock also stops for a block whose batch was seen, while nobody reaches settlement. | The same. The promises let a block count as unposted then only if its batch has not been seen. |
+| Two unit tests give a rival 4.2 s and not 2, and Meridian gives an abandon 2 s and not 1. | The old limits can be kept only by the false notices B1 to B4. No promise gives them. |
+| The model's low head has the lag of settlement's healthy nodes. The judges allow a consumer in between, and one whose source's batch was dropped in time. The clock stops after a restore. | A sentence of the promises gives each, so a stricter judge would fail right answers. |
+| The simulation lets a posted block fall if all who read its batch are dead or cut off. | The validators that are left get the same replies as if there were no batch, and must then report within 10 s. Such a seed is not clean, so it counts against the bound above. |
+| The audit allows halts' numbers a leap for each start of a validator. | One start beside a stall of another voter rightly makes all stop, and the audit cannot see that. `TestRestartsThatLoseNothingLeaveNoGap` holds the narrow rule. |
+| `TestChaos` passes a run that meets only B13-held-notice, with no sign of a hold. | A history does not show a record that is held. At baa0000 the judge passed the same notices unnamed. |
+| `disks-retired-chain` waits for its 4,000 blocks to be read. | Its old speed was no demand but a race, and no promise gives one. |
+| `TestOneNodesHeaderShowsThatABatchIsOffByOne` has no limit of its own on time. | It needs none. The old limit kept the header within the second after which a batch was believed. That is now 7 s, and the story fails by a false notice if the silent node costs that long. |
+| `TestASlowStoreDelaysNoForgerysNotice` and `TestABlockBeyondAFullQueueFallsWithItsSource` run without the race detector. | With it they time the detector. Both are newer than baa0000. |
+| The property of restores, and the core's model, leave out A-reprieve-waits and B13-restore. | They are open bugs, each with a marked test. At baa0000 the property had no dead chain at all. |
+
+### What is weaker, and could be mended
+
+| Change | What it takes |
+|---|---|
+| b25fcc8 gave `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` one node in place of three, as it failed with three. | A cure in Belay. [Of several nodes, the first to be polled is called dissenting](bug-d9-wrong-reports.md) until the next one is, a tenth of a second later. No alert or answer is affected. |
+| `scripts/simulated-defects.sh` finds four more defects only by a named test. | Faults that aim at them, in the simulation. |
+
+### Changes that had no record, and are as strict
+
+- `TestNothingIsListedByAFrozenSettlement` became the story `TestARestoreStopsAtAFrozenSettlement`.
+- Two stories of a dead chain's logs were joined in `TestNewDisksAndNewVotersCopyTheLogsOfAChainThatIsDeadAndNotAbandoned`.
+- `TestABlockIsNeverReportedFallenWithoutItsNotice` has twenty voids on three voters, where it had four rollbacks on one.
+- `TestYesVoidsNoBlockThatMayHaveBeenFinalized` interrupts its validator, where it killed it. That folder is then deleted.
+- An attack on an announcement that was taken back lost its case in which one voter does not hear the chain. That case was run once more, and passes.
