@@ -15,10 +15,12 @@ Such a halt now counts only from the restore, for the alert too. `TestARestoredC
 Following the guide to a restore found one more. The excuse ended at `belay chains confirm`, though the log then still has the backup's branches, until settlement has been read.
 If a chain had rolled back since the backup, `status` said that all its nodes "may have been broken into", and advised replacing them. A catching up of over 30 s would also page.
 The excuse now lasts until the nodes have borne out that chain's branch. Meanwhile `status` says that it cannot vouch for the heads. The cost: nodes that really are split are not called so until then,
-though `belay nodes` shows their heads. `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` shows it. Of several nodes, one can still be accused for the moment between its poll and the next one's.
+though `belay nodes` shows their heads. `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` shows it.
+Of several nodes, the first to be polled was still accused for a moment, as it had differed for a second before the others had. That test was then given one node, which an independent review found.
+It has three again. Nodes are now excused once `agree` of them differ, however briefly (`TestAChainHasMovedOnBeforeItsSecondNodeIsCalledDissenting`, `TestTheFirstNodeToDifferIsExcusedOnlyIfItsChainHasMovedOn`).
 
 A rollback whose notice waited for settlement did the same, for as long as it waited. Its nodes are now excused meanwhile (`TestARollbackThatHasWaitedLongForSettlementAccusesNoNode`
-and `TestARollbackAccusesNoNodeInTheFirstSecondsOfItsWait`). Just after the notice they can still be accused until they are next polled, a tenth of a second later.
+and `TestARollbackAccusesNoNodeInTheFirstSecondsOfItsWait`). Just after the notice they were still accused until they were next polled. A reading is now held against the branch as it is (`TestANodeIsHealthyOnceTheBlockThatItLeftHasFallenThoughItIsNotAskedAgain`).
 
 ## D9-one-view
 

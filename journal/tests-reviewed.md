@@ -68,7 +68,7 @@ Both were held against the contract, and not against the core.
 |---|---|
 | Drops an announcement whose first block is posted. | **Right,** and what it did at baa0000. An announcement "does nothing if they are posted". If only some are, either reading is allowed. The rest then "fall as usual": at once if the sequencer's node has left them, and otherwise at the first rival. |
 | Refuses a declaration that comes after its source's rollback, if the consumer is newer than that rollback's moment. | **Right for a true declaration.** The source may have returned before the consumer came. Then "new ones stand", and a notice would be true of no one moment. The block cannot rise meanwhile, as that takes a digest, and it falls as a late consumer if the source stays away. |
-| The same, for a false declaration. | **Short of the letter:** "if a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false". Such a block stands, as did one at baa0000 whose declared source had fallen already. It consumed nothing that fell, so no answer about a message is wrong. No judge demands that fall. |
+| The same, for a false declaration. | **Short of the letter:** "if a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false". Such a block stands, as did one at baa0000 whose declared source had fallen already. It consumed nothing that fell, so no answer about a message is wrong. That is now the open bug [D-false-declaration](bug-d-false-declaration.md). |
 
 The refused declaration's other links go with it. A true one of those then fells the block by its digest, in a further notice.
 
@@ -80,6 +80,7 @@ The refused declaration's other links go with it. A true one of those then fells
 | `TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` | Retry passed it. | It also demands the fall, within 10 s. |
 | `TestNoChainIsAbandonedBeforeSettlementIsSeenToMove` | It deletes the note of moves, so nothing tried an abandon after a restart that keeps one. | `TestNoChainIsAbandonedByAnOldNoteOfSettlementsMoves` does. |
 | Meridian's judge, for a paused validator | No pair of histories bounded what it allows a late `valid`. | "a validator that was paused may say valid late only if the nodes trail when it wakes" |
+| `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` | b25fcc8 gave it one node, as it failed with three. | Three again, and [the bug is cured](bug-d9-wrong-reports.md). |
 | `TestSimulation` | Any number of seeds could meet a listed bug. | At most 10 of the 200. |
 | `TestTheGateAgreesWithItsModel` | So could any number of histories. | At most a quarter. |
 
@@ -103,7 +104,6 @@ The refused declaration's other links go with it. A true one of those then fells
 
 | Change | What it takes |
 |---|---|
-| b25fcc8 gave `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` one node in place of three, as it failed with three. | A cure in Belay. [Of several nodes, the first to be polled is called dissenting](bug-d9-wrong-reports.md) until the next one is, a tenth of a second later. No alert or answer is affected. |
 | `scripts/simulated-defects.sh` finds four more defects only by a named test. | Faults that aim at them, in the simulation. |
 
 ### Changes that had no record, and are as strict

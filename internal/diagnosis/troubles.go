@@ -137,9 +137,10 @@ var plainName = regexp.MustCompile(`^[\pL\pN_.:%\[\]-]{1,300}$`)
 
 // Excuse returns a source as it is to be shown while the agreed log is out of date: without a quorum, until it has caught up after
 // a restore, or while a rollback's notice waits. If enough nodes to agree differ from that log, the chain has moved on, and they have done no wrong.
-func Excuse(source api.Source) api.Source {
+// movedOn says that enough differ, though some have not done so for long enough to be called dissenting.
+func Excuse(source api.Source, movedOn bool) api.Source {
 	dissenting := func(node api.NodeStatus) bool { return node.State == api.NodeDissenting }
-	if others := slices.DeleteFunc(slices.Clone(source.Nodes), dissenting); len(source.Nodes)-len(others) < int(source.Agree) {
+	if others := slices.DeleteFunc(slices.Clone(source.Nodes), dissenting); !movedOn && len(source.Nodes)-len(others) < int(source.Agree) {
 		return source
 	}
 	for k, node := range source.Nodes {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // declaration returns the declaration that one block consumes from some others.
@@ -100,5 +101,18 @@ func TestAPostedBlockDoesNotFallByADeclaration(t *testing.T) {
 		if b := mustApply(t, state, rollback).Chain(1); b.Height(api.LocalUnsafe) != 1 || b.Posted() != 1 {
 			t.Errorf("%s: %s", order, describeChain(b))
 		}
+	}
+}
+
+// B1 consumes nothing. A1 is announced as dropped, B1 is declared to consume from it, and A1 falls before B1 is digested.
+func TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced(t *testing.T) {
+	if known.Bug(t, "D-false-declaration", `B1 stands, though the source that it declared has fallen`) {
+		return
+	}
+	s := newScript(t, 2)
+	s.run("head A1 B1", "doubt A1..A1", "declare B1 A1", "unposted A")
+	s.same("whether A1 stands", s.state.Chain(0).IsLive(s.block("A1").ref()), false)
+	if s.run("see B1"); s.state.Chain(1).IsLive(s.block("B1").ref()) {
+		t.Errorf("B1 stands, though the source that it declared has fallen: %q", describeChains(s.state))
 	}
 }

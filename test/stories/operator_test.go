@@ -58,15 +58,20 @@ func TestARestoredClusterDoesNotAccuseAChainsNodes(t *testing.T) {
 }
 
 // The catching up waits for settlement's next block, and then reads all since the backup, which may take hours.
-// The chain has one node. Of several, the first to be polled is alone in differing until the next one is.
+// The nodes are polled in turn, so one has differed for a second before the others have.
 func TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes(t *testing.T) {
-	n, v := alone(t)
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	n.threeNodes(n.A, v)
 	a1 := n.A.Add(hello)
-	v.shows("cross-unsafe", a1)
+	v.start().shows("cross-unsafe", a1)
 	restore := v.backUp()
 	replace(a1)
 	restore()
 	v.confirm()
+	waitFor(t, "a reply of every node", func() bool {
+		return !slices.ContainsFunc(v.status().Chains[0].Nodes, func(node api.NodeStatus) bool { return node.Head == nil })
+	})
 	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(lookPace) {
 		v.accusesNoNode()
 	}
