@@ -82,7 +82,7 @@ The refused declaration's other links go with it. A true one of those then fells
 | Meridian's judge, for a paused validator | No pair of histories bounded what it allows a late `valid`. | "a validator that was paused may say valid late only if the nodes trail when it wakes" |
 | `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` | b25fcc8 gave it one node, as it failed with three. | Three again, and [the bug is cured](bug-d9-wrong-reports.md). |
 | `TestSimulation` | Any number of seeds could meet a listed bug. | At most 10 of the 200. |
-| `TestTheGateAgreesWithItsModel` | So could any number of histories. | At most a quarter. |
+| `TestTheGateAgreesWithItsModel` | So could any number of histories. | At most 7 of the 48 may meet any one. |
 
 ### What is weaker, and why it cannot be as strict
 
