@@ -113,3 +113,24 @@ The refused declaration's other links go with it. A true one of those then fells
 - `TestABlockIsNeverReportedFallenWithoutItsNotice` has twenty voids on three voters, where it had four rollbacks on one.
 - `TestYesVoidsNoBlockThatMayHaveBeenFinalized` interrupts its validator, where it killed it. That folder is then deleted.
 - An attack on an announcement that was taken back lost its case in which one voter does not hear the chain. That case was run once more, and passes.
+
+## The changes after 400eac2
+
+The same reader read these, and ran none but their own. Tests that were only added were not read.
+
+| Change | Verdict |
+|---|---|
+| `TestAConflictHidesNoRollbackThatALowHeadShows` wants the notice of a rollback, where it wanted that of a conflict. | ***Weaker* than the promises.** Its batch is a true rival, so the node is below the settled head, where a low head shows nothing. The same blocks fall, and rightly. But the cause should be `settlement-conflict`, and A is told to rebuild below its posted block. It cannot be as strict: if the batch were off by one the replies would be the same, and [the conflict's notice would be false](bug-b6-off-by-one-batch.md). |
+| Five stories end a node's lag by the clock, and one begins a hang by it. | As strict. The spans are the same, and no longer grow when a story wakes late. |
+| `TestARestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst` heals a node's tag before its head. | As strict. It loses only an instant in which the lone node moved and lied, which is outside the promises. |
+| `TestARestoredClusterDoesNotAccuseSettlementsNodes` waits for 4 s with no stall, and `TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved` for its note. | As strict. Each waits for what its sleep stood for. |
+| Three stories are `heavy`. Tests claim their loopback addresses. A test's chain adds a block in one step. | As strict. No assertion, limit or load has changed. |
+| The tests of `cmd/belay`, and one story, read the first halt's number, where they took it for 1. | As strict, but for that number, which no promise gives. They still want each next halt to be one higher. |
+| `TestAMoveFromBaa0000ServesNoOtherNoticeUnderAnOldNumber` is gone. | Stricter. The same log must now serve all its notices, and so must four more. |
+| `TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock` gives B a rival, and the property of restores leaves out less. | Stricter. What is still open has a marked test of its own. |
+| `TestAChainThatGoesBackToManyAnnouncedBlocksIsFollowedInTime` | Stricter: 10 s and not 20, and the blocks may not return early. |
+| `TestABlockWhoseBatchHasBeenReadIsNotRolledBack` no longer takes a peer's word from an outage. | As strict. That way of passing the word is gone, and the other has its assertions. |
+| `TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead` | As strict, and still marked. The strict check has one more rule on counts, and has kept the others. |
+| The gate's model puts less down to C-idle-source and C-slow-chain, and bounds how often each bug is met. | Stricter. |
+| The simulation draws `recover`. A batch's reader is lost only if it lacked a quorum, and not if its records were held. | Stricter there. But that is now counted from a block's first proposed fall, which is wider if that came long before the notice. Such a seed is still not clean. |
+| The core's model has the new rules for restores, counts, doubts and lapses, and must still agree exactly. | As strict, but it copies the core, and is no second opinion. It also takes the core's word that a record had no news, before it reviews announcements. The property of restores rests on neither. |
