@@ -120,12 +120,46 @@ func (h *history) announceRewind() {
 	if h.oneIn(2) {
 		h.send(h.observeRewind(first, last))
 	} else {
-		h.send(h.observeAnnouncement(first, last))
+		h.send(h.observeAnnouncement(dropped{first: first, last: last}))
 	}
 	if h.oneIn(2) {
 		h.show(h.below(last, 2))
 	}
 	h.moveTo(first.parent)
+}
+
+// doubtLowHead has a validator say that a node has long lacked a chain's newest blocks.
+func (h *history) doubtLowHead() {
+	last := h.model.chains[h.anyChain()].top
+	if first := h.below(last, 4); first.parent != nil {
+		h.count("low head put in doubt", h.send(h.observeAnnouncement(dropped{first, last, true})))
+	}
+}
+
+// takeBack has a chain go back to some of the blocks that it announced, or seem to. Their fall may be on its way.
+func (h *history) takeBack() {
+	if !h.oneIn(3) {
+		h.obey()
+		first := h.newBlock(h.tips[h.anyChain()])
+		last := h.newBlock(h.newBlock(first))
+		h.show(last)
+		h.moveTo(first.parent)
+		h.send(h.observeAnnouncement(dropped{first: first, last: last}))
+	}
+	for i := range h.tips {
+		for _, was := range h.model.mayFall(i) {
+			if h.oneIn(2) {
+				h.held = append(h.held, h.observeUnposted(was))
+			}
+			rest := dropped{h.below(was.last, 3), was.last, h.oneIn(2)}
+			if rest.doubt && !h.oneIn(4) {
+				rest.first = was.first
+			}
+			taken := h.send(h.observeNarrowing(was, rest))
+			h.count("announcement narrowed", taken && !rest.doubt)
+			h.count("announcement became a doubt", taken && rest.doubt)
+		}
+	}
 }
 
 func (h *history) abandon() {
@@ -313,7 +347,7 @@ func (h *history) resolve() {
 		if first := h.model.lostItsBatch(i); first != nil {
 			h.count("an abandoned chain's lost batch fell", h.send(h.observeLostBatch(first)))
 		}
-		if waiting := h.model.chains[i].waiting; len(waiting) > 0 {
+		if waiting := h.model.mayFall(i); len(waiting) > 0 {
 			h.count("an announcement that waited was taken", h.send(h.observeUnposted(waiting[h.pick(len(waiting))])))
 		}
 	}

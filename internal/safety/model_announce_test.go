@@ -8,28 +8,77 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// dropped is an announcement that waits.
-type dropped struct{ first, last *block }
+// dropped is an announcement that waits. If it is only a doubt, no block falls by it.
+type dropped struct {
+	first, last *block
+	doubt       bool
+}
 
-// observeAnnouncement is a sequencer's word that it has dropped some blocks.
-func (h *harness) observeAnnouncement(first, last *block) observation {
+func (a dropped) String() string {
+	if a.doubt {
+		return fmt.Sprintf("%v..%v, only as a doubt", a.first, a.last)
+	}
+	return fmt.Sprintf("%v..%v", a.first, a.last)
+}
+
+// observeAnnouncement is a sequencer's word that it has dropped some blocks, or a validator's that a head has long been below them.
+func (h *harness) observeAnnouncement(a dropped) observation {
 	m, joins := h.model, h.model.joins
 	return observation{
-		what:   fmt.Sprintf("doubt %v..%v", first, last),
-		record: &safety.Announce{Chain: uint32(first.chain), First: first.ref(), Last: last.ref(), Newest: h.state.Newest()},
+		what:   fmt.Sprintf("doubt %v", a),
+		record: &safety.Announce{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Newest: h.state.Newest(), Doubt: a.doubt},
+		stale:  func() bool { return m.needless(a, joins) || m.waits(a) },
+		event:  func() { m.wait(a) },
+	}
+}
+
+// observeNarrowing puts an announcement's later blocks, or a doubt, in its place. A fall of the whole must then be concluded afresh.
+func (h *harness) observeNarrowing(was, rest dropped) observation {
+	m := h.model
+	return observation{
+		what:   fmt.Sprintf("narrow %v to %v", was, rest),
+		record: &safety.Announce{Chain: uint32(was.first.chain), Was: was.first.ref(), First: rest.first.ref(), Last: rest.last.ref(), Doubt: rest.doubt},
 		stale: func() bool {
-			return m.needless(first, last, joins) || slices.Contains(m.chains[first.chain].waiting, dropped{first, last})
+			return !m.waits(was) || rest == was || !rest.first.extends(was.first) || !m.chains[was.first.chain].top.extends(rest.first)
 		},
 		event: func() {
-			c := &m.chains[first.chain]
-			c.waiting = append(slices.Clip(c.waiting), dropped{first, last})
+			m.stopWaiting(was)
+			m.wait(rest)
+			m.chains[was.first.chain].upsets++
 		},
+	}
+}
+
+func (m *model) waits(a dropped) bool { return slices.Contains(m.chains[a.first.chain].waiting, a) }
+
+func (m *model) wait(a dropped) {
+	if c := &m.chains[a.first.chain]; !m.waits(a) {
+		c.waiting = append(slices.Clip(c.waiting), a)
+	}
+}
+
+// mayFall returns the announcements of a chain that wait for settlement's word.
+func (m *model) mayFall(chain int) []dropped {
+	return slices.DeleteFunc(slices.Clone(m.chains[chain].waiting), func(a dropped) bool { return a.doubt })
+}
+
+func (h *harness) compareAnnouncements(chain int) {
+	var want []safety.Rewind
+	for _, a := range h.model.chains[chain].waiting {
+		want = append(want, safety.Rewind{Chain: uint32(chain), First: a.first.ref(), Last: a.last.ref(), Doubt: a.doubt})
+	}
+	c := h.state.Chain(chain)
+	if !slices.Equal(c.Announcements(), want) {
+		h.t.Fatalf("the core has %+v waiting, and should have %v", c.Announcements(), h.model.chains[chain].waiting)
+	}
+	if c.Unsettled() == (api.Block{}) {
+		h.same("whether a fall is awaited", c.AwaitsFall(), len(h.model.mayFall(chain)) > 0)
 	}
 }
 
 // unposted leaves out an announcement's settled blocks, if its last is on the branch above them.
 func (m *model) unposted(a dropped) dropped {
-	if settled := m.settled(a.first.chain); settled.extends(a.first) && !settled.extends(a.last) && m.chains[a.first.chain].top.extends(a.last) {
+	if settled := m.settled(a.first.chain); !a.doubt && settled.extends(a.first) && !settled.extends(a.last) && m.chains[a.first.chain].top.extends(a.last) {
 		a.first = a.last.ancestor(settled.number + 1)
 	}
 	return a
@@ -45,7 +94,7 @@ func (h *harness) observeUnposted(a dropped) observation {
 			return outdated() || m.mayBePosted(a.first) || m.chains[a.first.chain].top.extends(a.first) && m.takesNewer(a.first, joins)
 		},
 		event: func() {
-			if !m.needless(a.first, a.last, joins) {
+			if !m.needless(a, joins) {
 				m.asOf(joins, a.first)
 			}
 			m.seeRewind(a.first, a.last, joins)
@@ -54,7 +103,8 @@ func (h *harness) observeUnposted(a dropped) observation {
 }
 
 // needless reports whether announced blocks are posted, invalid, built upon, or have been announced before.
-func (m *model) needless(first, last *block, joins int) bool {
+func (m *model) needless(named dropped, joins int) bool {
+	first, last := named.first, named.last
 	c := m.chains[first.chain]
 	top := c.top
 	for _, a := range c.waiting {
@@ -64,7 +114,7 @@ func (m *model) needless(first, last *block, joins int) bool {
 	}
 	newer := joins > 0 && m.of(top).joined > joins
 	builtUpon := top.extends(first) && ((top.number >= last.number || newer) && top != last || m.of(last).seen && !m.of(last).canonical)
-	repeated := c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
+	repeated := !named.doubt && c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
 	return first.number <= m.settled(first.chain).number || m.of(first).invalid || builtUpon || repeated
 }
 
@@ -83,13 +133,15 @@ func (m *model) reviewAnnouncements() {
 	for i := range m.chains {
 		for _, a := range m.chains[i].waiting {
 			switch f := m.of(a.first); {
-			case m.needless(a.first, a.last, 0):
+			case m.needless(a, 0):
 				if m.stopWaiting(a); f.canonical {
 					m.chains[i].upsets++
 				}
-				if rest := m.unposted(a); rest != a && !m.needless(rest.first, rest.last, 0) && !slices.Contains(m.chains[i].waiting, rest) {
-					m.chains[i].waiting = append(m.chains[i].waiting, rest)
+				if rest := m.unposted(a); rest != a && !m.needless(rest, 0) {
+					m.wait(rest)
 				}
+			case !f.canonical && a.doubt:
+				m.stopWaiting(a)
 			case !f.canonical && f.reported && !m.mayBePosted(a.first):
 				m.keep(a)
 			}

@@ -146,13 +146,13 @@ func (a *announcement) without(drop func(*announcement) bool) *announcement {
 
 func (m *model) seeRewind(first, last *block, joins int) {
 	c := &m.chains[first.chain]
-	if m.needless(first, last, joins) {
+	if m.needless(dropped{first: first, last: last}, joins) {
 		return
 	}
 	if c.top.extends(first) {
 		m.seeRollback(first, api.CauseRollback)
 	}
-	m.keep(dropped{first, last})
+	m.keep(dropped{first: first, last: last})
 }
 
 // mayLink reports whether news of a block's sources can still count.

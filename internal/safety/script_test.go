@@ -284,7 +284,7 @@ func (s *script) announce(args []string) {
 // doubt takes the same, and has the announcement wait.
 func (s *script) doubt(args []string) {
 	ends := strings.Split(args[0], "..")
-	s.send(s.observeAnnouncement(s.block(ends[0]), s.block(ends[len(ends)-1])))
+	s.send(s.observeAnnouncement(dropped{first: s.block(ends[0]), last: s.block(ends[len(ends)-1])}))
 }
 
 // unposted fells the blocks of a chain's oldest announcement that waits, or else those that have lost their batch.
