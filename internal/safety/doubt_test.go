@@ -61,3 +61,10 @@ func TestADoubtEndsWithItsCauseAndFellsNothing(t *testing.T) {
 		s.wantWaiting("once " + name)
 	}
 }
+
+func TestAnAnnouncementWhoseFirstBlockIsPostedGoesOnWaitingForTheRest(t *testing.T) {
+	s, a := announcedThree(t)
+	batch := Batch{First: 1, Parent: s.block(0, 0).Hash, Hashes: []common.Hash{a.First.Hash}}
+	s.apply(&Settlement{Blocks: []SettlementBlock{{Hash: common.Hash{9}, Batches: []Batch{batch}}}})
+	s.wantWaiting("once the first is posted", Rewind{First: s.block(0, 2), Last: a.Last})
+}
