@@ -153,7 +153,7 @@ func (h *harness) compareChain(i int) {
 			h.t.Fatalf("the core is wrong about whether %v has been shown, which is %v", b, m.of(b).shown)
 		}
 	}
-	h.compareAnnouncements(i)
+	h.compareAwaited(i)
 	got, want := c.Owed(), m.chains[i].owed
 	if (got == nil) != (want == nil) || got != nil && (got.FirstReplaced != want.first.ref() || got.RebuildOn != want.on.ref()) {
 		h.t.Fatalf("chain %c: the core has %q, and should have %+v", 'A'+i, describeChain(c), want)

@@ -62,7 +62,8 @@ func (m *model) mayFall(chain int) []dropped {
 	return slices.DeleteFunc(slices.Clone(m.chains[chain].waiting), func(a dropped) bool { return a.doubt })
 }
 
-func (h *harness) compareAnnouncements(chain int) {
+// compareAwaited holds what waits for the gate against the model, as the gate acts on nothing else.
+func (h *harness) compareAwaited(chain int) {
 	var want []safety.Rewind
 	for _, a := range h.model.chains[chain].waiting {
 		want = append(want, safety.Rewind{Chain: uint32(chain), First: a.first.ref(), Last: a.last.ref(), Doubt: a.doubt})
@@ -71,9 +72,9 @@ func (h *harness) compareAnnouncements(chain int) {
 	if !slices.Equal(c.Announcements(), want) {
 		h.t.Fatalf("the core has %+v waiting, and should have %v", c.Announcements(), h.model.chains[chain].waiting)
 	}
-	if c.Unsettled() == (api.Block{}) {
-		h.same("whether a fall is awaited", c.AwaitsFall(), len(h.model.mayFall(chain)) > 0)
-	}
+	lost := h.model.lostItsBatch(chain)
+	h.same("the block that has lost its batch", c.Unsettled(), lost.ref())
+	h.same("whether a fall is awaited", c.AwaitsFall(), lost != nil || len(h.model.mayFall(chain)) > 0)
 }
 
 // unposted leaves out an announcement's settled blocks, if its last is on the branch above them.
