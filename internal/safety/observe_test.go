@@ -258,8 +258,7 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 		record.Basis, outdated = new(h.state.Basis(source)), h.judge(source)
 		if revised, settlement := outdated, m.upsets; against.number >= b.logs[log].from.number {
 			record.Against, outdated = against.ref(), func() bool {
-				doubted := m.taken(source).pending() && !m.settled(source).extends(against)
-				return m.upsets != settlement || revised() && (!m.live(against) || against.number < m.final(source) || doubted)
+				return m.upsets != settlement || revised() && (!m.live(against) || against.number < m.final(source) || m.inDoubt(against))
 			}
 		}
 	}
