@@ -162,6 +162,18 @@ func (h *history) takeBack() {
 	}
 }
 
+// comeBack has a chain leave its blocks and come back, while the record of that is held up.
+func (h *history) comeBack() {
+	tip := h.tips[h.anyChain()]
+	rival := h.newBlock(h.below(tip, 4))
+	h.moveTo(rival)
+	h.held = append(h.held, h.observeChain(rival))
+	h.moveTo(tip)
+	h.sendTwice(h.observeLapse(tip.chain))
+	h.release()
+	h.release()
+}
+
 func (h *history) abandon() {
 	chain := h.anyChain()
 	h.abandoned[chain] = true

@@ -35,7 +35,7 @@ var mustOccur = []string{
 func heldRecords() (kinds []string) {
 	for _, record := range []safety.Record{
 		&safety.Head{}, &safety.Fall{}, &safety.SendBack{}, &safety.Digest{}, &safety.Refutation{}, &safety.Settlement{}, &safety.Postings{},
-		&safety.Misplaced{}, &safety.Abandon{}, &safety.Readmit{}, &safety.Void{}, &safety.Announce{}, &safety.Rewind{}, &safety.ConfirmChains{},
+		&safety.Misplaced{}, &safety.Abandon{}, &safety.Readmit{}, &safety.Void{}, &safety.Announce{}, &safety.Rewind{}, &safety.ConfirmChains{}, &safety.Lapse{},
 	} {
 		kinds = append(kinds, heldRecord(record, true), heldRecord(record, false))
 	}
@@ -122,7 +122,7 @@ func (h *history) run(t *rapid.T) {
 		{3, h.ask}, {1, h.sendInvalidRecord}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
 		{5, h.resolve}, {1, h.postRing}, {1, h.postMisplaced}, {2, h.declare}, {1, h.void}, {2, h.operate}, {1, h.jumpToAConclusion},
 		{2, h.leaveAndReturn}, {1, h.emitAgain}, {1, h.runSmoothly}, {1, h.abandonAndLoseBatch},
-		{1, h.postWhatFellAfterItsRollback}, {1, h.doubtLowHead}, {1, h.takeBack},
+		{1, h.postWhatFellAfterItsRollback}, {1, h.doubtLowHead}, {1, h.takeBack}, {1, h.comeBack},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}

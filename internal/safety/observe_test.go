@@ -27,6 +27,30 @@ func (h *harness) judge(chain int) (outdated func() bool) {
 	return func() bool { return m.chains[chain].upsets != own || m.upsets != settlement }
 }
 
+// untilLapse returns an observation that the model also drops once a proof about its chain has lapsed.
+func (h *harness) untilLapse(chain int, o observation) observation {
+	m, lapses, stale := h.model, h.model.chains[chain].lapses, o.stale
+	switch r := o.record.(type) {
+	case *safety.Fall:
+		r.Lapses = h.state.Chain(chain).Lapses()
+	case *safety.SendBack:
+		r.Lapses = h.state.Chain(chain).Lapses()
+	}
+	o.stale = func() bool { return m.chains[chain].lapses != lapses || stale() }
+	return o
+}
+
+// observeLapse says that a chain is back on its blocks. Of several that are made in one state, only the first counts.
+func (h *harness) observeLapse(chain int) observation {
+	m := h.model
+	return h.untilLapse(chain, observation{
+		what:   fmt.Sprintf("lapse of %c", 'A'+chain),
+		record: &safety.Lapse{Chain: uint32(chain), Count: h.state.Chain(chain).Lapses()},
+		stale:  func() bool { return false },
+		event:  func() { m.chains[chain].lapses++ },
+	})
+}
+
 // observeChain returns the next record that a validator would make of a chain which shows tip.
 func (h *harness) observeChain(tip *block) observation {
 	m, c := h.model, h.model.chains[tip.chain]
@@ -82,7 +106,7 @@ func (h *harness) observeHead(tip *block) observation {
 // observeRollback concludes that a chain has left its blocks from first up.
 func (h *harness) observeRollback(first *block) observation {
 	m, joins, settlement := h.model, h.model.joins, h.model.upsets
-	return observation{
+	return h.untilLapse(first.chain, observation{
 		what:   fmt.Sprintf("rollback from %v", first),
 		record: &safety.Fall{Chain: uint32(first.chain), Settlement: h.state.Basis(first.chain).Settlement, First: first.ref(), Newest: h.state.Newest()},
 		stale: func() bool {
@@ -92,14 +116,14 @@ func (h *harness) observeRollback(first *block) observation {
 				c.uncompared && m.stale
 		},
 		event: func() { m.asOf(joins, first); m.seeRollback(first, api.CauseRollback) },
-	}
+	})
 }
 
 // observeConflict concludes that a batch displaces a chain's unposted blocks, of which there must be one.
 func (h *harness) observeConflict(chain int) observation {
 	m, posted, settlement := h.model, h.model.chains[chain].conflict, h.model.upsets
 	first, joins := m.chains[chain].top.ancestor(m.settled(chain).number+1), m.joins
-	return observation{
+	return h.untilLapse(chain, observation{
 		what:   fmt.Sprintf("%v displaces %v", posted, first),
 		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Posted: cmp.Or(posted, first).ref(), Newest: h.state.Newest()},
 		stale: func() bool {
@@ -108,14 +132,14 @@ func (h *harness) observeConflict(chain int) observation {
 				c.uncompared && (m.stale || m.mayBePosted(first))
 		},
 		event: func() { m.asOf(joins, first); m.seeConflict(first) },
-	}
+	})
 }
 
 // observeAstray concludes that a chain, which shows tip, must go back to its settled head.
 func (h *harness) observeAstray(tip *block) observation {
 	m, settled, upset := h.model, h.model.settled(tip.chain), h.judge(tip.chain)
 	head, outdated := h.head(tip)
-	return observation{
+	return h.untilLapse(tip.chain, observation{
 		what:   fmt.Sprintf("send back from %v to %v", tip, settled),
 		record: &safety.SendBack{Head: *head, Settlement: h.state.Basis(tip.chain).Settlement, RebuildOn: settled.ref()},
 		stale: func() bool {
@@ -124,7 +148,7 @@ func (h *harness) observeAstray(tip *block) observation {
 				m.chains[tip.chain].behind && m.mayHaveRivals(tip.chain)
 		},
 		event: func() { m.seeAstray(tip) },
-	}
+	})
 }
 
 // observeRewind fells blocks that a sequencer has dropped, with no wait before it.
