@@ -130,7 +130,11 @@ func (m *model) stopWaiting(a dropped) {
 	c.waiting = slices.DeleteFunc(slices.Clone(c.waiting), func(other dropped) bool { return other == a })
 }
 
+// reviewAnnouncements makes one pass, oldest first. One that a later announcement has kept from being built upon thus waits for the next record with news.
 func (m *model) reviewAnnouncements() {
+	if m.noNews {
+		return
+	}
 	for i := range m.chains {
 		for _, a := range m.chains[i].waiting {
 			switch f := m.of(a.first); {
