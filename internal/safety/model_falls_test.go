@@ -138,9 +138,7 @@ func (m *model) finish() {
 	m.reviewAnnouncements()
 	m.announce()
 	m.before = m.levels()
-	if m.takeDigestsBack() || m.noteCompared() {
-		m.finish()
-	} else if m.noteCaughtUp(); m.upholdAnAbandon() {
+	if m.takeDigestsBack() || m.noteCompared() || m.noteCaughtUp() {
 		m.finish()
 	}
 }
