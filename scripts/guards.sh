@@ -284,7 +284,7 @@ guard 'A chain that is not yet followed is traced' diagnosis/trace.go ' || len(h
 # The digester's rules, each against its own test.
 guard 'Digester: an announcement holds up consumers of lower blocks' ingest/digest/fallen.go 'm.cameAfterAnnouncement(source, consumed) && c.Announced(n)' 'c.Announced(c.Top())' internal/ingest/digest HoldsUpNoConsumerOfALowerBlock
 guard 'Digester: a forgotten block is taken for final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' internal/ingest/digest RolledBackAndForgotten
-guard 'Digester: a forgotten block needs no final mark' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && final != (common.Hash{}) ||' internal/ingest/digest AMatchWithAForgottenBlock
+guard 'Digester: a forgotten block needs no final mark' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && final != [32]byte{} ||' internal/ingest/digest AMatchWithAForgottenBlock
 guard 'Digester: only the first siblings are compared' verdict/compare.go 'rand.Uint64())' '0*rand.Uint64())' internal/ingest/digest AmongAnyNumberOfSiblings
 guard 'Digester: all chains share one account for old blocks' ingest/digest/matching.go 'm.Logs.ConsumedBy(m.chain)' 'm.Logs' internal/ingest/digest ManyOldMessages
 guard 'Digester: a posted block is seen only once it joins the branch' ingest/digest/queue.go 'v.settled.by(c.PostedIn(b.Block)), ' '' internal/ingest/digest BehindAnInvalidBatch
