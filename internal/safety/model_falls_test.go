@@ -140,9 +140,7 @@ func (m *model) finish() {
 	m.reviewAnnouncements()
 	m.announce()
 	m.before, m.factsBefore = m.levels(), slices.Clone(m.facts)
-	if m.takeDigestsBack() || m.noteCompared() {
-		m.finish()
-	} else if m.noteCaughtUp(); m.upholdAnAbandon() {
+	if m.takeDigestsBack() || m.noteCompared() || m.noteCaughtUp() {
 		m.finish()
 	}
 }
