@@ -11,4 +11,4 @@ The same review attacked the cures of [the fifth attack](bug-b-fifth-attack.md),
 **Cost.** A validator that does not itself reach most voters fells no announcement. A word has one more field.
 
 **B-woken-announcement** showed when every process of one of those stories was stopped for a second or two. The nodes hold an announcement back only while they are heard,
-and a validator that has just woken hears none. A cure to try is to keep the hold for 2 s in which the validator runs. The test is `TestAnAnnouncementThatTheNodesHoldBackOutlastsAPause`.
+and a validator that has just woken hears none. A hold now lasts for 2 s more in which the validator runs, which is its cost. The test is `TestAnAnnouncementThatTheNodesHoldBackOutlastsAPause`.

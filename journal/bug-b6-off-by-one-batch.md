@@ -40,4 +40,5 @@ If the chain has indeed rewound, and the batch is a true rival whose header no n
 `TestAHeaderCanBeAskedOfAllNodesAtOnce` tested `HeaderAtOnce`, which is gone. `TestOneNodesHeaderShowsThatABatchIsOffByOne` has the same node that holds its reply, and one that denies the block too.
 The guard for a denial after a restore now has its own story, `TestADeniedHeaderUndoesNoFinalityAfterARestore`.
 
-`TestAConflictHidesNoRollbackThatALowHeadShows` expected the notice of a conflict, on the word of a batch whose header no node serves. It now expects that of the rollback, which fells the same blocks, and is true in both worlds.
+`TestAConflictHidesNoRollbackThatALowHeadShows` expected the notice of a conflict, on the word of a batch whose header no node serves. It now expects that of the rollback, which fells the same blocks.
+If the batch is a true rival, the cause should be the conflict, and if it is misnumbered, the rollback. The replies are the same, and the blocks must fall in both. That is the open bug B6-wrong-cause.

@@ -79,7 +79,18 @@ func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
 func (c *canvass) needed(asked, now time.Time) bool {
 	needs := func(w *watch.Watcher) bool { return w.NeedsWord(now) }
 	return now.Sub(asked) > standbyPace || !c.f.settlement.Reaches(now) || c.f.settlement.NeedsTelling(now) ||
-		len(c.f.relayed.Load().seen) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
+		c.mayAbandon() || len(c.f.relayed.Load().seen) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
+}
+
+// mayAbandon reports whether a chain's silence is being timed. A voter that hears it for a moment may stop before it is next asked.
+func (c *canvass) mayAbandon() bool {
+	state := c.replica.Load().State
+	for k, lasted := range c.f.silences.Load().lasted {
+		if k > 0 && lasted > 0 && c.config.AbandonAfter > 0 && !state.Chain(k-1).Abandoned() {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *canvass) peer(addr string) *canvassed {
@@ -104,7 +115,9 @@ func (c *canvass) askOne(ctx context.Context, p *canvassed, asked time.Time) {
 	var said word
 	err := c.askPeer(ctx, p.addr, wordPath, &said)
 	if err == nil {
-		c.f.takeWord(p.addr, said, asked)
+		if c.f.takeWord(p.addr, said, asked); c.votes(p) {
+			c.f.noteHeard(said.Unheard, time.Now())
+		}
 	} else {
 		said = word{}
 	}
@@ -147,7 +160,7 @@ func (c *canvass) sumUp() {
 		if live = append(live, p); p.slowness(now) < sightingPatience {
 			told.Asked = earliest(told.Asked, p.asked)
 		}
-		if p.slowness(now) < distantPatience {
+		if p.slowness(now) < sightingPatience || p.slowness(now) < distantPatience && !c.health.PeerIsCutOff(addr) {
 			told.All = earliest(told.All, p.asked)
 		}
 	}

@@ -48,6 +48,8 @@ type word struct {
 	// Sources is in the order of [following.watchers].
 	Sources    []watch.Word
 	Settlement verdict.Testimony
+	// Unheard has, in the same order, how long ago it last heard each source.
+	Unheard []time.Duration
 	// Seen is [watch.Watcher.Sightings]. PeersSaw has those that its peers last gave, for a validator which cannot ask them.
 	Seen, PeersSaw []watch.Sighting
 }
@@ -70,6 +72,9 @@ func (v *Validator) word() (said word) {
 		return said
 	}
 	said.Life = f.life
+	for _, at := range f.silences.Load().heard {
+		said.Unheard = append(said.Unheard, time.Since(at))
+	}
 	relayed := f.relayed.Load()
 	for k, w := range f.watchers() {
 		source := w.Word(time.Now())

@@ -131,6 +131,10 @@ type awaited struct {
 	left bool
 	// lacked, unless zero, is the latest time at which the chain is known to have lacked them, before that node had them again.
 	lacked time.Time
+	// free, unless nil, is for how long the validator has run since the nodes or a peer last held it back.
+	free *Stopwatch
+	// held, unless zero, is the time of the last look, if they did so then.
+	held time.Time
 }
 
 // announced returns the record for the deepest announcement whose blocks may fall, or nil. One that fells blocks comes before any that does not.
@@ -138,6 +142,7 @@ func (l *look) announced() *safety.Rewind {
 	c, known := l.agreed.chain, l.announcements
 	l.announcements = nil
 	var ready *safety.Rewind
+	objects := false
 	for _, r := range c.Announcements() {
 		if r.Doubt {
 			continue
@@ -147,7 +152,9 @@ func (l *look) announced() *safety.Rewind {
 			a = known[k]
 		}
 		l.announcements = append(l.announcements, a)
-		if back := l.mayBeTakenBack(a); !l.unposted(&a.wait) || c.MayBePosted(r.First) || back {
+		back := l.heldBack(a)
+		objects = objects || back || l.isBack(a) || l.now.Sub(a.wait.Since) < MaxLag
+		if !l.unposted(&a.wait) || c.MayBePosted(r.First) || back {
 			continue
 		}
 		if ready == nil || c.Has(r.First) && (!c.Has(ready.First) || r.First.Number < ready.First.Number) {
@@ -159,6 +166,7 @@ func (l *look) announced() *safety.Rewind {
 			ready = &r
 		}
 	}
+	l.Yields = len(l.announcements) > 0 && !objects
 	return ready
 }
 
@@ -188,15 +196,35 @@ func (l *look) isBack(a *awaited) bool {
 	return l.sawReturn(a) || a.left && l.agreed.Has(a.First) && l.nodes.deciding(l.nodes.Agree).Stands(a.First, Lately(l.now))
 }
 
-// sawReturn reports whether this validator has seen that happen, and has not seen it leave since.
+// sawReturn reports whether this validator saw that happen about when the announcement came, and has not seen the node leave since.
+// An older dip counts only while the node is heard.
 func (l *look) sawReturn(a *awaited) bool {
-	return !a.lacked.IsZero() && l.agreed.Has(a.First) && !l.nodes.HaveLeft(a.First, l.now)
+	return a.wait.Since.Sub(a.lacked) <= doubtAfter+MaxLag && l.agreed.Has(a.First) && !l.nodes.HaveLeft(a.First, l.now)
 }
 
 // leftToPeers reports whether an announcement is not for this validator to decide: a peer knows more of the chain, or too few have spoken to tell.
-func (l *look) leftToPeers() bool {
-	peers := l.settlement.Peers
-	return peers != nil && (l.now.Sub(peers.Most) > recentWord || peers.seeBetter(l.index, l.nodes.Sight(l.SawReturn, l.now)))
+// None knows more than one that hears the nodes, and sees that the chain is off the blocks now.
+func (l *look) leftToPeers(a *awaited) bool {
+	peers, sight := l.settlement.Peers, l.nodes.Sight(l.SawReturn, l.now)
+	knows := sight >= fullSight && l.nodes.HaveLeft(a.First, l.now)
+	return peers != nil && (l.now.Sub(peers.Most) > recentWord || !knows && peers.seeBetter(l.index, sight))
+}
+
+// heldBack is [look.mayBeTakenBack], but outlasts a pause, after which no node is heard for a moment.
+func (l *look) heldBack(a *awaited) bool {
+	back := l.mayBeTakenBack(a)
+	// At first, the peers have only yet to be asked. That alone costs nothing.
+	if back && l.now.Sub(a.wait.Since) >= MaxLag/2 || !a.held.IsZero() && Age(a.held, l.now) > maxLookGap {
+		a.free = new(Stopwatch)
+	}
+	if a.held = (time.Time{}); back {
+		a.held = l.now
+	}
+	if a.free == nil {
+		return back
+	}
+	a.free.Look(l.now, maxLookGap)
+	return a.free.Total < 2*MaxLag
 }
 
 // mayBeTakenBack reports whether an announcement must wait for the nodes, or be left to a peer that hears them better.
@@ -210,7 +238,10 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 	a.left = a.left || !a.lacked.IsZero() || l.nodes.HaveLeft(a.First, l.now)
 	built := func(r *Reading) bool { _, built := l.builtOn(a.Rewind, r); return built }
 	switch {
-	case l.nodes.Concur(w, built), l.leftToPeers():
+	case l.nodes.Concur(w, built), l.leftToPeers(a):
+		return true
+	case deciding.Stands(a.First, w) && l.agreed.Has(a.First) && l.settlement.showedUnagreed(a.wait.Since.Add(-momentAge)):
+		a.left = true // If the chain has been away, the blocks may have been posted for all of that time.
 		return true
 	case deciding.Concur(w, built):
 		if a.back.IsZero() {

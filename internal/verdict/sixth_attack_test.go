@@ -5,15 +5,11 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The chain has gone back to the first announced block and built on it, which its node shows throughout. The validator
 // is paused while the announcement waits. As it wakes, its last reading is too old to count, and the next has yet to come.
 func TestAnAnnouncementThatTheNodesHoldBackOutlastsAPause(t *testing.T) {
-	if known.Bug(t, "B-woken-announcement", `as it wakes, the gate gives`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.apply(&safety.Announce{First: s.blocks[2].Block(), Last: api.Block{Number: 5}})
 	s.givesNothing(2*MaxLag, "while the node is heard")

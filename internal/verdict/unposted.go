@@ -136,6 +136,20 @@ func (s Settlement) knownAsOf() time.Time {
 	return later(known, s.Outage.tried())
 }
 
+// showedUnagreed reports whether settlement's nodes have had a head, since a time, that they have left and that the log never had.
+func (s Settlement) showedUnagreed(since time.Time) bool {
+	return s.evenFrozen().Concur(lastReplies, func(r *Reading) bool {
+		left := r.stay.shown
+		for _, old := range slices.Backward(r.earlier) {
+			if !left.Before(since) && !old.shown.IsZero() && s.Agreed.lacks(old.tip) && !s.Agreed.dropped(old.tip) && !r.Has(old.tip) {
+				return true
+			}
+			left = old.shown
+		}
+		return false
+	})
+}
+
 // readAt returns the latest time at which a node was asked, and showed only blocks that are agreed.
 func (s Settlement) readAt(r *Reading) (at time.Time) {
 	if r.Tip == s.Agreed.At(s.Agreed.Top) && !r.stay.behind && s.Heard(r, lastReplies) {

@@ -8,14 +8,10 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/peer"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A's sequencer's node restarts a block behind, and catches up. B then consumes that block. Much later A drops it, and says so, and that node dies.
 func TestAnAnnouncementCountsThoughItsNodeOnceRestartedBelowItsBlock(t *testing.T) {
-	if known.Bug(t, "C-old-return", `the call has returned, and B1 is (cross-unsafe|not vouched for)`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	a1 := n.A.Add(hello)
 	for _, head := range []*block{a1, a1.Parent, a1} {
@@ -55,9 +51,6 @@ func (v *node) passesOnASighting() bool {
 
 // One voter has read A1's batch in S2, has told the others, and dies. Settlement replaces S1, and so S2, with one block. A then leaves A1.
 func TestABatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplaced(t *testing.T) {
-	if known.Bug(t, "C-orphan-sighting", `there is no notice of B1`) {
-		return
-	}
 	n := newNetwork(t)
 	voters, _ := n.foundLinked(3, 0)
 	a1, b1 := n.startWithPair(voters...)
@@ -76,9 +69,6 @@ func TestABatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplac
 // One voter has read A1's batch, has told the others, and dies. So does settlement. A1 falls with its source, and A builds another.
 // Nobody has seen a batch of that one when A leaves it.
 func TestABatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *testing.T) {
-	if known.Bug(t, "C-orphan-sighting", `there is no notice of B1`) {
-		return
-	}
 	n := newNetwork(t)
 	voters, _ := n.foundLinked(3, 0)
 	start(voters...)

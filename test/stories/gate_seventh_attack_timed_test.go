@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // Settlement is dead, and so is A's sequencer's node. Only one voter hears A's replicas. All that it sends to a reader takes 4.5 s. The reader has a quorum by the other two.
 // A stall lets those decide, and then nothing goes wrong.
 func TestAttackAnAnnouncementIsLeftToAVoterThatWaitsForADistantReader(t *testing.T) {
-	if known.Bug(t, "C-deferred-for-good", `there is no notice of B1`) {
-		return
-	}
 	thrice(t, func(n *network) {
 		all, between := n.foundLinked(3, 1)
 		nodes := map[*node][]*chaintest.Endpoint{}

@@ -370,6 +370,26 @@ func TestAConflictIsReportedThoughItsChainHasRewoundAndBuildsNothing(t *testing.
 	}
 }
 
+// The replies are those of the next story. The batch is a true rival, so the node is below the settled head, and shows no rollback.
+func TestALowHeadUnderATrueRivalsBatchIsReportedAsAConflict(t *testing.T) {
+	if known.Bug(t, "B6-wrong-cause", `the cause is rollback`) {
+		return
+	}
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	rival := a1.Parent.Child(emit("other"))
+	v.endpoints[n.A].Tamper(chaintest.Calls(rival.Hash.Hex()), notFound)
+	v.endpoints[n.A].Lag(a1.Parent)
+	n.S.Add(post(rival))
+	v.shows("invalid", b1)
+	var notices []api.Notice
+	waitFor(t, "the notice", func() bool { notices, _ = v.client.Notices(t.Context(), 0); return len(notices) > 0 })
+	if cause := notices[0].Cause; cause != api.CauseSettlementConflict {
+		t.Errorf("the cause is %s", cause)
+	}
+}
+
 // A head that stays low for 8 s is a rollback, whatever the truth. The wait for a posted block's header must not put that off.
 func TestAConflictHidesNoRollbackThatALowHeadShows(t *testing.T) {
 	n, v := alone(t)
