@@ -29,6 +29,7 @@ Only their staging changed. Every assertion and limit is as it was.
 | `TestAttackLateSettlementHangsAsALowHeadEnds` | It is expected to fail, and passed if the story woke about 100 ms late to hang the node. | `HoldFrom` begins the fault by the clock, at the same time. |
 | `TestARestoredClusterDoesNotAccuseSettlementsNodes` | Just after a stall, the status rightly calls the nodes unreachable. | Its 4 s must pass with no stall. |
 | `TestAHugeBatchOfJunkStopsNoChain`, `TestJunkThatExtendsItsChainStopsNoOther`, `TestSettlementBlocksTooLargeForOneRecordGoInSeveral` | They serve megabytes beside other stories. On a crowded machine their requests timed out and piled up, and starved those too. Alone they take 4 to 10 s. | They are `heavy`. |
+| `TestADivergedReplicaFallsSilentAndTheOthersGoOn` | It failed every time, once a founding began with a record of its own: it took the first record for the network's. | Its checkpoint ends at the network's record, as it did before. |
 
 The core's model changed in one line, with the second cure above.
 

@@ -44,7 +44,14 @@ func TestADivergedReplicaFallsSilentAndTheOthersGoOn(t *testing.T) {
 	// Only a validator that starts from this checkpoint believes in the halt. The others are past it.
 	diverged.kill()
 	diverged.checkpoint(func(entries []*raftpb.Entry) int {
-		return 1 + slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return protocol.RecordIn(e) != nil })
+		return 1 + slices.IndexFunc(entries, func(e *raftpb.Entry) bool {
+			record, _ := safety.Decode(protocol.RecordIn(e)) // Some entries have none.
+			if dated, is := record.(*safety.Dated); is {
+				record = dated.Record
+			}
+			_, isNetwork := record.(*safety.Network)
+			return isNetwork
+		})
 	}, func(state *safety.State) *safety.State {
 		halted, err := state.Apply(&safety.Halt{Key: "imagined", ChainID: n.C.ID})
 		must(t, err)
