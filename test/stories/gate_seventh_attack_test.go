@@ -53,6 +53,14 @@ func (v *node) passesOnASighting() bool {
 	return json.NewDecoder(reply.Body).Decode(&word) == nil && len(word.PeersSaw) > 0
 }
 
+// diesHavingTold kills a validator once some others have its sighting.
+func diesHavingTold(v *node, others []*node) {
+	for _, other := range others {
+		waitFor(v.t, other.config.Name+" to be told", other.passesOnASighting)
+	}
+	v.kill()
+}
+
 // One voter has read A1's batch in S2, has told the others, and dies. Settlement replaces S1, and so S2, with one block. A then leaves A1.
 func TestABatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplaced(t *testing.T) {
 	if known.Bug(t, "C-orphan-sighting", `there is no notice of B1`) {
@@ -63,8 +71,7 @@ func TestABatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplac
 	a1, b1 := n.startWithPair(voters...)
 	fork := n.S.Head()
 	voters[2].aloneReads(voters[:2], post(a1))
-	waitFor(t, "the first voter to be told", voters[0].passesOnASighting)
-	voters[2].kill()
+	diesHavingTold(voters[2], voters[:2])
 	n.S.Move(fork.Child())
 	for _, v := range voters[:2] {
 		v.endpoints[n.S].Lag(nil)
@@ -86,8 +93,7 @@ func TestABatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *te
 	a1 := n.A.Add(consume(c1.Message(0)))
 	voters[2].shows("cross-unsafe", a1)
 	voters[2].aloneReads(voters[:2], post(a1))
-	waitFor(t, "the first voter to be told", v.passesOnASighting)
-	voters[2].kill()
+	diesHavingTold(voters[2], voters[:2])
 	refusesAll(voters[0].endpoints[n.S])
 	refusesAll(voters[1].endpoints[n.S])
 	replace(c1)
