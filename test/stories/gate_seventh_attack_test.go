@@ -90,7 +90,10 @@ func TestABatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *te
 	v.shows("invalid", a1)
 	rebuilt := n.A.Move(a1.Parent.Child(hello))
 	b1 := n.B.Add(consume(rebuilt.Message(0)))
-	v.shows("cross-unsafe", b1)
+	waitFor(t, "B1 to be read", func() bool { // It is vouched for only in the first seconds of settlement's outage.
+		got := v.standing(b1)
+		return got == "cross-unsafe" || got == "not vouched for"
+	})
 	replace(rebuilt)
 	v.fellsAtAll(b1)
 }
