@@ -49,6 +49,14 @@ func (v *node) passesOnASighting() bool {
 	return json.NewDecoder(reply.Body).Decode(&word) == nil && len(word.PeersSaw) > 0
 }
 
+// diesHavingTold kills a validator once some others have its sighting.
+func diesHavingTold(v *node, others []*node) {
+	for _, other := range others {
+		waitFor(v.t, other.config.Name+" to be told", other.passesOnASighting)
+	}
+	v.kill()
+}
+
 // One voter has read A1's batch in S2, has told the others, and dies. Settlement replaces S1, and so S2, with one block. A then leaves A1.
 func TestABatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplaced(t *testing.T) {
 	n := newNetwork(t)
@@ -56,8 +64,7 @@ func TestABatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplac
 	a1, b1 := n.startWithPair(voters...)
 	fork := n.S.Head()
 	voters[2].aloneReads(voters[:2], post(a1))
-	waitFor(t, "the first voter to be told", voters[0].passesOnASighting)
-	voters[2].kill()
+	diesHavingTold(voters[2], voters[:2])
 	n.S.Move(fork.Child())
 	for _, v := range voters[:2] {
 		v.endpoints[n.S].Lag(nil)
@@ -76,15 +83,17 @@ func TestABatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *te
 	a1 := n.A.Add(consume(c1.Message(0)))
 	voters[2].shows("cross-unsafe", a1)
 	voters[2].aloneReads(voters[:2], post(a1))
-	waitFor(t, "the first voter to be told", v.passesOnASighting)
-	voters[2].kill()
+	diesHavingTold(voters[2], voters[:2])
 	refusesAll(voters[0].endpoints[n.S])
 	refusesAll(voters[1].endpoints[n.S])
 	replace(c1)
 	v.shows("invalid", a1)
 	rebuilt := n.A.Move(a1.Parent.Child(hello))
 	b1 := n.B.Add(consume(rebuilt.Message(0)))
-	v.shows("cross-unsafe", b1)
+	waitFor(t, "B1 to be read", func() bool { // It is vouched for only in the first seconds of settlement's outage.
+		got := v.standing(b1)
+		return got == "cross-unsafe" || got == "not vouched for"
+	})
 	replace(rebuilt)
 	v.fellsAtAll(b1)
 }
