@@ -169,7 +169,7 @@ func (c *canvass) sumUp() {
 	}
 	var relayed relay
 	relayed.seen, told.Seen = c.sightings()
-	relayed.sight, told.Sight = c.sights(live)
+	relayed.sight, told.Sight = c.sights(live, now)
 	told.Most, told.Outage = c.mostAnswered(live, now), c.outage(live, now)
 	c.f.relayed.Store(relayed)
 	c.f.settlement.NoteTold(told)
@@ -187,11 +187,14 @@ func (c *canvass) sightings() (own, all []watch.Sighting) {
 	return own, all
 }
 
-// sights returns the peers' own best sight of each source, and the best of each chain that they know of.
-func (c *canvass) sights(live []*canvassed) (own, ofChains []uint8) {
+// sights returns the peers' own best sight of each source, and the best of each chain that they know of. An old word may be of a sight that has been yielded since.
+func (c *canvass) sights(live []*canvassed, now time.Time) (own, ofChains []uint8) {
 	sources := len(c.f.watchers())
 	own, known := make([]uint8, sources), make([]uint8, sources)
 	for _, p := range live {
+		if now.Sub(p.asked) > distantPatience {
+			continue
+		}
 		for k, source := range p.word.Sources[:min(sources, len(p.word.Sources))] {
 			own[k], known[k] = max(own[k], source.Sight), max(known[k], source.Sight, source.PeersSight)
 		}
