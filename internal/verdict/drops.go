@@ -133,6 +133,9 @@ type awaited struct {
 	lacked time.Time
 	// free, unless nil, is for how long the validator has run since the nodes or a peer last held it back.
 	free *Stopwatch
+	// sight is the best that any validator had, when that last happened. paused is the same as free, for a hold that a pause or silent peers may have cut short.
+	sight  uint8
+	paused *Stopwatch
 	// held, unless zero, is the time of the last look, if they did so then.
 	held time.Time
 }
@@ -207,24 +210,34 @@ func (l *look) sawReturn(a *awaited) bool {
 func (l *look) leftToPeers(a *awaited) bool {
 	peers, sight := l.settlement.Peers, l.nodes.Sight(l.SawReturn, l.now)
 	knows := sight >= fullSight && l.nodes.HaveLeft(a.First, l.now)
-	return peers != nil && (l.now.Sub(peers.Most) > recentWord || !knows && peers.seeBetter(l.index, sight))
+	return peers.fewSpoke(l.now) || !knows && peers.sight(l.index) > sight
 }
 
-// heldBack is [look.mayBeTakenBack], but outlasts a pause, after which no node is heard for a moment.
+// heldBack is [look.mayBeTakenBack], but outlasts a pause, after which no node is heard for a moment. Otherwise a hold ends at once for a validator
+// that sees as well as whoever held it. Distant nodes are heard only for moments, so their holds would never be 2 s apart.
 func (l *look) heldBack(a *awaited) bool {
-	back := l.mayBeTakenBack(a)
+	back, peers, own := l.mayBeTakenBack(a), l.settlement.Peers, l.nodes.Sight(l.SawReturn, l.now)
 	// At first, the peers have only yet to be asked. That alone costs nothing.
-	if back && l.now.Sub(a.wait.Since) >= MaxLag/2 || !a.held.IsZero() && Age(a.held, l.now) > maxLookGap {
-		a.free = new(Stopwatch)
+	lasting := back && l.now.Sub(a.wait.Since) >= MaxLag/2
+	if lasting {
+		a.free, a.sight = new(Stopwatch), max(own, peers.sight(l.index), 1)
+	}
+	if lasting && peers.fewSpoke(l.now) || !a.held.IsZero() && Age(a.held, l.now) > maxLookGap {
+		a.paused = new(Stopwatch)
 	}
 	if a.held = (time.Time{}); back {
 		a.held = l.now
 	}
-	if a.free == nil {
-		return back
+	recently, paused := l.running(a.free), l.running(a.paused)
+	return back || paused || recently && own < a.sight
+}
+
+// running looks at a stopwatch, which may be nil, and reports whether it has yet to reach 2 s.
+func (l *look) running(s *Stopwatch) bool {
+	if s != nil {
+		s.Look(l.now, maxLookGap)
 	}
-	a.free.Look(l.now, maxLookGap)
-	return a.free.Total < 2*MaxLag
+	return s != nil && s.Total < 2*MaxLag
 }
 
 // mayBeTakenBack reports whether an announcement must wait for the nodes, or be left to a peer that hears them better.

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The chain's node is so far away that each validator hears it for only part of the time, and takes a peer to hear it better for the rest.
 func TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn(t *testing.T) {
-	if known.Bug(t, "C-deferred-in-turn", `there is no record after`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	throughout := s.now.Add(time.Hour)
 	s.head, s.settlement.Peers = nil, &Peers{All: throughout, Most: throughout, Sight: []uint8{fullSight}}

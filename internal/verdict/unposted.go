@@ -42,8 +42,13 @@ func (p *Peers) answeredSince(at time.Time) bool {
 	return p == nil || p.askedSince(at) && !p.Most.Before(at)
 }
 
-func (p *Peers) seeBetter(chain int, own uint8) bool {
-	return p != nil && chain < len(p.Sight) && p.Sight[chain] > own
+func (p *Peers) fewSpoke(now time.Time) bool { return p != nil && now.Sub(p.Most) > recentWord }
+
+func (p *Peers) sight(chain int) uint8 {
+	if p == nil || chain >= len(p.Sight) {
+		return 0
+	}
+	return p.Sight[chain]
 }
 
 // Outage is the word of every live validator that none of them reaches settlement. The zero Outage is no such word.
