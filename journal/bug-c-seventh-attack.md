@@ -16,3 +16,8 @@ A low head also waited up to 2 s for a reader that had no quorum. Such a peer no
 ## What held
 
 An announcement fell within 5 s where only one validator heard its chain: in clusters of two, three and five, if that one was a reader, if it was cut off from the leader, and if it was 450 ms away and did not hear settlement.
+
+## What the first mends broke
+
+**C-deferred-in-turn.** A hold on an announcement was made to last 2 s longer, so as to outlast a pause. A node that takes over half a second to answer is heard only in moments, and between those each validator left the announcement to a peer.
+So the 2 s never ended. They now end at once for a validator that sees as well as whoever held it, unless it was paused or too few voters spoke (`TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn`).

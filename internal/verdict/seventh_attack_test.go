@@ -15,7 +15,7 @@ func TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn(t *testin
 	s.givesNothing(MaxLag, "before the announcement")
 	s.apply(&safety.Announce{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
 	for range 4 {
-		s.givesNothing(2*MaxLag/5, "while a peer hears the node better")
+		s.givesNothing(3*MaxLag/5, "while a peer hears the node better")
 		if s.head = s.blocks[3]; s.await(MaxLag/5) != nil {
 			return
 		}
@@ -23,5 +23,5 @@ func TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn(t *testin
 			return
 		}
 	}
-	t.Error("there is no record after 8 s")
+	t.Error("there is no record after 9 s")
 }
