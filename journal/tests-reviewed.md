@@ -134,3 +134,5 @@ The same reader read these, and ran none but their own. Tests that were only add
 | The gate's model puts less down to C-idle-source and C-slow-chain, and bounds how often each bug is met. | Stricter. |
 | The simulation draws `recover`. A batch's reader is lost only if it lacked a quorum, and not if its records were held. | Stricter there. But that is now counted from a block's first proposed fall, which is wider if that came long before the notice. Such a seed is still not clean. |
 | The core's model has the new rules for restores, counts, doubts and lapses, and must still agree exactly. | As strict, but it copies the core, and is no second opinion. It also takes the core's word that a record had no news, before it reviews announcements. The property of restores rests on neither. |
+| `TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain` lost a case, and a wait of 3 s, when its cure was narrowed. | *Weaker.* Both still pass, so they are back. |
+| `TestADivergedReplicaFallsSilentAndTheOthersGoOn` spoils the state after the record of the network, and not after the first record. | As strict. Only the staging differs. |

@@ -75,6 +75,12 @@ func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
 
 // The nodes froze on the rival of a block that is final by now, so the core does not remember it. The chain has since obeyed, and posted another block.
 func TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain(t *testing.T) {
+	t.Run("the batch comes at once", func(t *testing.T) { standOnTheRivalOfAFinalBlock(t, false, tick) })
+	t.Run("it comes later", func(t *testing.T) { standOnTheRivalOfAFinalBlock(t, false, 3*MaxLag) })
+	t.Run("the rival is built upon first", func(t *testing.T) { standOnTheRivalOfAFinalBlock(t, true, 3*MaxLag) })
+}
+
+func standOnTheRivalOfAFinalBlock(t *testing.T, builtOn bool, untilBatch time.Duration) {
 	s := newStepScene(t, modelBlockTime, 0)
 	s.post(s.blocks[1:]...)
 	for _, b := range s.blocks[1:] {
@@ -86,8 +92,10 @@ func TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain(t *testing.T)
 		t.Fatal("the batch is not finalized")
 	}
 	s.head = s.rival(3)
-	s.apply(s.gives(2 * MaxLag))
-	s.givesNothing(tick, "once the chain has been told")
+	if s.apply(s.gives(2 * MaxLag)); builtOn {
+		s.head = s.child(s.head, s.now)
+	}
+	s.givesNothing(untilBatch, "once the chain has been told")
 	s.post(s.child(s.blocks[3], s.now))
 	s.givesNothing(cascadeTime, "while the node stands still")
 	s.head = s.child(s.head, s.now)
