@@ -3,6 +3,7 @@ package verdict
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -68,4 +69,22 @@ func TestAnAnnouncementThatComesAfterItsBatchHasGoneFellsNothingThatItsChainIsOn
 	s.givesNothing(cascadeTime, "with the chain on the block")
 	s.head = s.rival(3)
 	s.apply(s.gives(2 * MaxLag))
+}
+
+// The chain may have built the same log again, and posted it just before the abandon. Settlement's node may trail by a second.
+func TestAnAbandonedLogIsInvalidOnlyOnceSettlementIsKnownAsOfTheAbandon(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.apply(&safety.Abandon{Force: true})
+	s.nodes.Abandoned = Learnt{s.state.LatestNotice(), s.now}
+	invalid := func(after time.Duration) bool {
+		s.givesNothing(after, "after the abandon")
+		lost := Finding{Outcome: Absent, Lost: s.blocks[3].Block(), Unbuilt: 3, Abandoned: true}
+		return lost.confirmed(s.state.Chain(0), &s.nodes, s.settlement, Window{Since: s.now, Now: s.now, ForAnswer: true})
+	}
+	if invalid(MaxLag / 2) {
+		t.Error("it is invalid while settlement's node may trail")
+	}
+	if !invalid(MaxLag) {
+		t.Error("it is not invalid once that node cannot")
+	}
 }
