@@ -35,7 +35,7 @@ Each of these can lead to a record that cannot be taken back. The quotations are
 | 8 s of a low head | a rollback, or the fall of a late consumer | "That is a rollback, whatever the truth." |
 | 3 s in which no validator reaches settlement, or 0.5 s once most of the 10 s are gone | a rollback | "While Belay cannot reach settlement, a block whose batch it has not seen counts as unposted", and that rollback's clock does not stop. |
 | 2 s for a peer to say which batches it has read, or 0.7 s if it has no quorum or most of the 10 s are gone | a rollback without its word | A peer that is cut off may not stop the clock either, and a low head has no more. |
-| 2 s in which no node or peer holds an announcement back any more | a rollback | An announcement "is proof at once". The wait only delays it. |
+| 2 s in which no node or peer holds an announcement back any more | a rollback | None. An announcement is proof, and the wait only delays it. |
 | 1 s before nodes are asked | any notice | A healthy node "has shown every block that was published over 1 s ago". |
 | 50 ms of a rival | a rollback | None. It only delays a notice that is proven. |
 | Four block times of one head | an outage, or an abandon | The definition of *frozen*. |
