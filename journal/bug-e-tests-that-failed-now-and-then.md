@@ -37,7 +37,7 @@ The core's model changed in one line, with the second cure above.
 
 These measure time, or rest on a premise that a stall breaks. No limit was widened for them.
 
-- **The timed tests**, `make backlog attacks scenes`. Several notices of a low head are due in 10 s, and take 9.2 to 9.6 s.
+- **The timed tests**, `make backlog attacks scenes`. Several notices of a low head are due in 10 s, and take 9.1 to 9.7 s.
 - **The three whole runs of Meridian:** `TestSmoke`, `TestARunAcrossMachinesSurvivesTheLossOfOne` and `TestChangesOfMembersAndARollingRestartKeepEveryPromise`.
   A run is not valid unless 99% of its load was offered in time. The last offered 96.6% when it was stopped for a second or two in every nine.
 - **`TestAChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`** has 15 s for about 5 s of work. It failed once, on cores with twice their share of stories, and with 3 s of stalls.
