@@ -7,7 +7,7 @@ An independent review compared each with its replacement and with the promises. 
 
 Each file `journal/bug-…` names the tests that its cure replaced. These went with [the gate's timers](read-or-unreached.md).
 An independent review compared each of them with its replacement and with the promises. What it made stricter is marked *tightened*.
-[A last review](tests-reviewed.md#every-change-since-baa0000) made more of them stricter, and says why the rest cannot be.
+[A last review](tests-reviewed.md#every-change-since-baa0000) made more of them stricter, and says why the rest cannot be. Three later changes to the core's model are [in their own file](bug-e-the-cores-model-and-mutants.md#tests-that-were-replaced).
 
 | Old | New | Why |
 |---|---|---|

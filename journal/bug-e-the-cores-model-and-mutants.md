@@ -1,0 +1,28 @@
+# What the core's model and the mutants did not see
+
+[Testing](../docs/testing.md#the-cores-model-the-mutants-and-the-model-of-the-log-since-400eac2) has the runs. They found no wrong answer of the core. Only tests changed, so nothing cost speed, availability, format or protocol.
+
+## The model was too narrow
+
+It drew no `Announce` with `Doubt` or `Was`, and no `Lapse`. Nor did it look at what waits for the gate: `Announcements`, `Unsettled` and `AwaitsFall`. It now draws the first three and compares the others after every record.
+Eleven new mutants break those rules. The random histories catch ten, and `TestADoubtEndsWithItsCauseAndFellsNothing` the other.
+
+## Planted defects that no test noticed
+
+| Defect | Why not | Now noticed by |
+|---|---|---|
+| An announcement of a posted block says nothing of the rest | Random histories seldom have one, and no test of the core did. | `TestAnAnnouncementWhoseFirstBlockIsPostedGoesOnWaitingForTheRest` |
+| An abandoned chain loses blocks that an unread batch has | The model chose when to send that fall, and never asked the core whether it was due. | The model, and `nodes/abandoned-chain-is-posted-again` |
+| A chain behind frozen nodes is sent back twice | A weaker guard beside it asks for a move in the two seconds before. No test had such a move. | `TestAChainIsNotSentBackAgainForAMoveFromBeforeItsFirstNotice` |
+
+Two entries of the scripts had also gone wrong, which `test/lint` cannot see, as it only looks for the quoted text. One guard no longer compiled. One mutant's text had come to match an earlier line, so it planted another defect than it named.
+
+## Tests that were replaced
+
+The model disagreed with the core in three ways. Each time the model was changed, and now follows the core.
+
+| How it showed | The cause | The change |
+|---|---|---|
+| The core refused a held refutation, and the model took it. | The block that it named had been announced meanwhile. The core is right to refuse: that block may fall, and another bring the log. | The model refuses it too. `rollbacks/refutation-against-an-announced-block` fails with the old one. |
+| The core kept an announcement that the model had dropped. | Announcements are reviewed in one pass, oldest first. If a chain builds on two at once, the later still hides the new block from the older, which waits for the next record with news, of any chain. Its blocks are retry until then, and cannot fall by it. The model had also reviewed after a record with no news. | The model asks the core whether there was news. `nodes/two-announcements-are-built-upon` shows that nothing falls. Until now the model did not compare announcements at all. |
+| After a restore, a notice had the finalized head where the model left it out. | A chain caught up, and lost blocks, in one record. The core draws all consequences again whenever a chain catches up. The model did so only if an abandon then felled something, and so in another order. The blocks that fell were the same. | The model draws them as the core does. It has no script: seed 14178528730395527744 showed it at bc5c8bc. |
