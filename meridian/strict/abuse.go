@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -79,4 +83,55 @@ func (o *operator) expectRation(v int) {
 	must(0, node.Call(&asked, methodUnknown))
 	allowed := int(perSecond*(1+time.Since(began).Seconds())) + 2 // The last read may be of two requests.
 	o.expect(ruleRation, fmt.Sprintf("the node was asked %d times, which is from 1 to %d", asked, allowed), 0 < asked && asked <= allowed, true)
+}
+
+// The defaults of tuning.max_block_logs, and twice that of limits.memory_mb, which docs/operations.md says that a process may take.
+const maxBlockLogs, memoryBoundMB = 1_000_000, 2 * 1280
+
+func tryOversize(o *operator) {
+	publish := func(logs int) (b *built) {
+		o.do(func() { o.D.padding = logs - len(o.D.head.logs); b = o.extend(o.D) })
+		return b
+	}
+	o.init()
+	o.during(history.Event{Do: "oversize"}, func() { o.D.withholding = true }, func() { o.D.withholding = false }, func() {
+		o.awaitRead(o.D, publish(maxBlockLogs))
+		first := publish(maxBlockLogs + 1)
+		publish(maxBlockLogs + 1)
+		publish(maxBlockLogs + 1)
+		o.rollBackUnposted(2)
+		o.expectOversize(first)
+		o.newDisks(1)
+		o.expectOversize(first)
+		o.do(func() { o.move(o.D, first.parent, history.Rollback); o.extend(o.D) })
+	})
+}
+
+// expectOversize waits for each validator's alert about a block of D, and then looks at that block's level, and at the validator's memory.
+func (o *operator) expectOversize(b *built) {
+	for _, v := range o.running() {
+		var heads api.Heads
+		o.insist(ruleOversize, o.names[v]+" shows the block, and raises an alert", func() error {
+			status := o.status(v)
+			if status == nil {
+				return errors.New("it gives no status")
+			}
+			d := status.Chains[o.D.index]
+			alerted := slices.ContainsFunc(d.Problems, func(p api.Problem) bool { return p.Kind == api.ProblemOversize })
+			if heads = d.Heads; !alerted || heads.CrossUnsafe == nil || heads.LocalUnsafe == nil || heads.LocalUnsafe.Number < b.Number {
+				return fmt.Errorf("it shows %v as local-unsafe, and the problems %v", heads.LocalUnsafe, d.Problems)
+			}
+			return nil
+		})
+		o.expect(ruleOversize, o.names[v]+"'s cross-unsafe head", *heads.CrossUnsafe, b.parent.Block)
+		peak := o.peakMemoryMB(v)
+		o.expect(ruleOversize, fmt.Sprintf("%s has held %d MB at most", o.names[v], peak), peak <= memoryBoundMB, true)
+	}
+}
+
+func (o *operator) peakMemoryMB(v int) int {
+	var pid int
+	o.do(func() { pid = o.processes[o.names[v]].Process.Pid })
+	_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))), "VmHWM:")
+	return must(strconv.Atoi(strings.Fields(rest)[0])) / 1024
 }

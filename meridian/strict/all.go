@@ -109,8 +109,8 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 			return c.meridian(dir, log, "chaos", "--seed", fmt.Sprint(seed))
 		}})
 	})
-	jobs = append(jobs, job{"probes", sceneCost, c.probes})
-	for _, s := range operatorScenes {
+	jobs = append(jobs, job{"probes", sceneCost, c.probes}, job{"readme", chaosCost, readme})
+	for _, s := range slices.Concat(furtherScenes, operatorScenes) {
 		jobs = append(jobs, c.scene(s.name, operatorCost))
 	}
 	for _, s := range scenes {
@@ -195,13 +195,18 @@ var judgesRules = map[string]string{
 	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54",
 }
 
-const ruleSpeed = "P10 check p99 is at most 50 ms at the brief's load"
+const (
+	ruleSpeed  = "P10 check p99 is at most 50 ms at the brief's load"
+	ruleMemory = "P55 under load and floods, memory stays within its bound"
+	ruleReadme = "P69 the README's console lines give what it shows"
+)
 
 func (f findings) addReport(path string) error {
 	var report struct {
 		Name           string
 		InvalidBecause []string `json:"invalid_because"`
 		SpeedKept      bool     `json:"speed_kept"`
+		MemoryMB       float64  `json:"validator_memory_mb"`
 		Promises       map[string]struct {
 			Rules map[string]struct{ Examined, Violations int64 }
 		}
@@ -215,6 +220,9 @@ func (f findings) addReport(path string) error {
 			t := f.of(cmp.Or(judgesRules[name], "P12") + " meridian's judge: " + name)
 			t.examined, t.broken = counts.Examined, counts.Violations
 		}
+	}
+	if report.MemoryMB > 0 {
+		f.broke(ruleMemory, report.MemoryMB <= memoryBoundMB)
 	}
 	if report.Name == "peak-faults" {
 		f.broke(ruleSpeed, report.SpeedKept)
@@ -252,6 +260,18 @@ func (c *campaign) probes(dir string, log io.Writer) (findings, error) {
 	if !bytes.Contains(said, []byte("All probes were made.")) {
 		return f, fmt.Errorf("probes.py did not finish: %w", err)
 	}
+	return f, nil
+}
+
+// readme runs the test that types the README's console lines into a shell, beside the demo.
+func readme(_ string, log io.Writer) (findings, error) {
+	said, err := exec.Command("go", "test", "-v", "-count", "1", "-run", "^TestREADME$", "./test/e2e").CombinedOutput()
+	fmt.Fprintf(log, "%s", said)
+	f, passed := findings{}, bytes.Contains(said, []byte("--- PASS: TestREADME "))
+	if !passed && !bytes.Contains(said, []byte("--- FAIL: TestREADME ")) {
+		return f, errors.Join(errors.New("TestREADME did not run"), err)
+	}
+	f.broke(ruleReadme, passed)
 	return f, nil
 }
 
@@ -293,7 +313,7 @@ func (c *campaign) plantLies(whole bool, out io.Writer) error {
 		return nil
 	}
 	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed)), filepath.Join(c.out, "control"), filepath.Join(c.out, "return")}
-	for _, s := range operatorScenes {
+	for _, s := range slices.Concat(furtherScenes, operatorScenes) {
 		if !slices.Contains(c.failed, s.name) {
 			dirs = append(dirs, filepath.Join(c.out, s.name))
 		}

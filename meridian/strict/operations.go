@@ -286,6 +286,12 @@ var operatorScenes = []scene{
 	}},
 }
 
+// furtherScenes are played by `make promises`, and not by `make test`, as they take minutes or gigabytes.
+var furtherScenes = []scene{
+	{name: "clients", about: "the Go and TypeScript clients are given drafts in a halt and with no quorum, and follow rebuilds through restarts and a restore", operate: tryClients},
+	{name: "oversize", about: "D publishes a block of a million logs, and then three with one more; A rolls back, and a voter loses its disk", operate: tryOversize},
+}
+
 // burst has a chain publish many blocks at once.
 func (o *operator) burst(c *chain, count int) (tip *built) {
 	o.instant("many blocks", func() {

@@ -30,10 +30,12 @@ const (
 	ruleTLS      = "P57 a cluster works over the certificates that init and renew wrote"
 	ruleOldLogs  = "P65 every final log can be checked"
 	ruleAdds     = "P66 init, chains add and nodes replace work on a live network"
+	ruleOversize = "P55 an oversize block stays local-unsafe, with an alert, and memory stays within its bound"
+	ruleClients  = "P67 the Go and TypeScript clients fail closed, and miss no rebuild"
 	ruleAdmin    = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
 )
 
-var expectations = []string{ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleAdmin}
+var expectations = []string{ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleOversize, ruleClients, ruleAdmin}
 
 func (j *judge) judgeOperations(f findings) {
 	j.judgeFinalKept(f)
