@@ -95,6 +95,7 @@ func (h *harness) deliver(o observation) ([]api.Notice, error) {
 	notices, _ := h.state.Notices(latest)
 	was := model{chains: slices.Clone(m.chains), upsets: m.upsets, before: m.before}
 	m.notices, m.heard, m.cycled, m.astray = nil, notices, nil, nil
+	m.noNews = errors.Is(err, safety.ErrNoNews)
 	o.event()
 	m.finish()
 	h.compareNotices(notices, latest)
@@ -153,6 +154,7 @@ func (h *harness) compareChain(i int) {
 			h.t.Fatalf("the core is wrong about whether %v has been shown, which is %v", b, m.of(b).shown)
 		}
 	}
+	h.compareAwaited(i)
 	got, want := c.Owed(), m.chains[i].owed
 	if (got == nil) != (want == nil) || got != nil && (got.FirstReplaced != want.first.ref() || got.RebuildOn != want.on.ref()) {
 		h.t.Fatalf("chain %c: the core has %q, and should have %+v", 'A'+i, describeChain(c), want)

@@ -87,9 +87,21 @@ func TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain(t *testing.T)
 	}
 	s.head = s.rival(3)
 	s.apply(s.gives(2 * MaxLag))
-	s.givesNothing(3*MaxLag, "once the chain has been told")
+	s.givesNothing(tick, "once the chain has been told")
 	s.post(s.child(s.blocks[3], s.now))
 	s.givesNothing(cascadeTime, "while the node stands still")
 	s.head = s.child(s.head, s.now)
 	s.gives(2 * MaxLag)
+}
+
+// The node builds on the displaced block just before the next batch, and may then have frozen.
+func TestAMoveFromJustBeforeABatchSendsNoChainBackAgain(t *testing.T) {
+	s := newStepScene(t, modelBlockTime, 0)
+	posted := s.grow(s.rival(3), 1)
+	s.post(s.blocks[1], s.blocks[2], posted[0])
+	s.apply(s.displaces())
+	s.head = s.child(s.head, s.now)
+	s.givesNothing(MaxLag+4*tick, "once the chain has been told")
+	s.post(posted[1])
+	s.givesNothing(3*MaxLag, "while it may have obeyed behind a frozen node")
 }
