@@ -40,6 +40,13 @@ A child that drew on no higher source block than a spared ancestor did is spared
 A finalized block could fall. Its source's chain had posted a block whose header did not fit its place, and then the real ones. Until that header was read the real batch was ignored, so the source seemed never to have been final.
 A link now counts again only if the headers in its source's final batches have been read, or the consumer is in no final batch. Test: the script `restores/misplaced-batch-hides-a-final-source`.
 
+The links that a gone block keeps could fell a sound one. The backup held a consumer and its source both rolled back. They had returned, the source first, and were cross-safe.
+If the restored cluster read the consumer first, it found the source gone, and made the consumer invalid for ever, though the same settlement block posted both.
+A source that has been gone since the backup is now judged only when the links count again, and not before its chain's nodes have been read. The consumer cannot be digested sooner, so that costs nothing.
+Tests: the scripts `consumer-and-source-have-returned`, `consumer-is-read-before-its-returned-source` and `consumer-has-returned-without-its-source`.
+
+A returning block that no notice could name yet falls one record later. The script `unshown-consumer-is-brought-back-by-a-batch` now shows that.
+
 The cure also believes what `agree` of settlement's nodes call final. Nodes that show its new blocks but an old finalized one [count as lying](bug-a-old-finalized-tag.md).
 
 ## Tests that were replaced
@@ -47,3 +54,4 @@ The cure also believes what `agree` of settlement's nodes call final. Nodes that
 - The script `restores/backup-older-than-a-restore` said that settlement had been read whole, and only then made its batch final. No lost log can have finalized a block of such a batch, so it now falls. The batch is now final when it is first read, and the script ends as it did.
 - The core's model forgot those links too. It now has the same rule, in `model_relink_test.go`, and must still agree exactly.
 - For the three narrower cases the model has the new rules too. It spared those blocks, as the core did. The property of restores, which wants nothing final to fall, is as it was.
+- The model felled a consumer for a source that was gone in the backup and had returned, as the core did. It has the new rule, and must still agree exactly.

@@ -35,7 +35,7 @@ func (m *model) join(b *block) {
 	*m.of(b) = facts{
 		seen: true, canonical: true, invalid: doomed || m.of(b.parent).invalid, condemned: doomed,
 		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources,
-		aside: f.aside, lostASource: f.lostASource || slices.ContainsFunc(f.aside, m.fallen),
+		aside: f.aside, lostASource: f.lostASource || slices.ContainsFunc(f.aside, m.lostForItsConsumers),
 	}
 	m.joins++
 	m.chains[b.chain].top, m.chains[b.chain].grown, m.of(b).joined = b, m.joins, m.joins

@@ -37,8 +37,18 @@ func (m *model) ownSources(b *block) []*block {
 
 func (m *model) noteLostSources() {
 	for id, f := range m.facts {
-		m.facts[id].lostASource = f.lostASource || f.canonical && slices.ContainsFunc(f.aside, m.fallen)
+		m.facts[id].lostASource = f.lostASource || f.canonical && slices.ContainsFunc(f.aside, m.lostForItsConsumers)
 	}
+}
+
+// lostForItsConsumers reports whether a source that is set aside dooms them even if it returns.
+func (m *model) lostForItsConsumers(b *block) bool {
+	return m.fallen(b) && (m.of(b).invalid || !m.of(b).goneInBackup)
+}
+
+// mayProveBack reports whether a source that has fallen, but is not lost for them, may yet be shown by its chain's nodes.
+func (m *model) mayProveBack(b *block) bool {
+	return m.fallen(b) && m.chains[b.chain].stale && b.number > m.final(b.chain)
 }
 
 // relink lets those sources count again, for blocks that cannot have been final. It reports whether one fell.
@@ -50,14 +60,16 @@ func (m *model) relink() bool {
 				continue
 			}
 			spared := m.mayHaveBeenFinal(b) && !slices.ContainsFunc(f.aside, m.neverFinal)
-			unnamed := f.lostASource && !f.shown && !m.before[i][api.LocalUnsafe].extends(b)
-			if unnamed || spared && slices.ContainsFunc(f.aside, m.tooSoonToTell) {
+			doomed := f.lostASource || slices.ContainsFunc(f.aside, m.fallen)
+			unnamed := doomed && !f.shown && !m.before[i][api.LocalUnsafe].extends(b)
+			undecided := !spared && !f.lostASource && slices.ContainsFunc(f.aside, m.mayProveBack)
+			if unnamed || undecided || spared && slices.ContainsFunc(f.aside, m.tooSoonToTell) {
 				continue
 			}
 			m.of(b).aside, m.of(b).lostASource = nil, false
 			switch {
 			case spared:
-			case f.lostASource:
+			case doomed:
 				m.announce()
 				m.inherit()
 				m.invalidate(b)

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,13 +27,14 @@ func (s *State) setLinksAside(i int, above uint64) {
 
 // noteLostSources marks the blocks whose links, set aside, name one that has just fallen. That may return, or be forgotten, before they count.
 func (t *step) noteLostSources() {
-	if t.cause == "" && t.notices.latest == t.before.notices.latest {
+	sameGone := func(now, before chain) bool { return now.gone == before.gone }
+	if t.cause == "" && t.notices.latest == t.before.notices.latest && slices.EqualFunc(t.chains, t.before.chains, sameGone) {
 		return
 	}
 	for i := range t.chains {
 		c := &t.chains[i]
 		for n := c.final() + 1; n <= min(c.Unlinked, c.live()); n++ {
-			if doom := t.doomOf(c.at(n).Links); doom != nil && c.at(n).Doom == nil {
+			if doom := t.doomAside(c.at(n).Links); doom != nil && c.at(n).Doom == nil {
 				c.update(n, func(b *block) { b.Doom = doom })
 			}
 		}
@@ -45,6 +47,23 @@ func (s *State) doomOf(links []Link) *fate {
 		return new(s.chains[links[k].Chain].fateOfConsumer(links[k].Block))
 	}
 	return nil
+}
+
+// doomAside is doomOf for links that are set aside. It leaves out a source that the backup held rolled back, as that may have
+// returned before its consumer did, whichever a restored cluster reads first. Such a source is judged when the links count again.
+func (s *State) doomAside(links []Link) *fate {
+	return s.doomOf(slices.DeleteFunc(slices.Clone(links), s.isGoneSinceBackup))
+}
+
+func (s *State) isGoneSinceBackup(l Link) bool {
+	f := s.chains[l.Chain].fateOf(l.Block)
+	return f != nil && !f.Invalid && f.Notice <= s.notices.base
+}
+
+// mayProveBack reports whether such a source's nodes have yet to show whether it has returned.
+func (s *State) mayProveBack(l Link) bool {
+	source := &s.chains[l.Chain]
+	return source.Stale && l.Block.Number > source.final() && s.isGoneSinceBackup(l)
 }
 
 func (s *State) hasFallen(l Link) bool { return s.chains[l.Chain].fateOf(l.Block) != nil }
@@ -64,18 +83,20 @@ func (t *step) relink() (fell bool) {
 				continue
 			}
 			spared := t.mayHaveBeenFinal(c, n) && !slices.ContainsFunc(b.Links, t.wasNeverFinal)
+			doom := cmp.Or(b.Doom, t.doomOf(b.Links))
 			// No notice could name a block that a batch has only just brought back, and a later restore would not know that.
-			unnamed := b.Doom != nil && !b.Shown && !t.announced.chains[i].isLive(b.Block)
-			if unnamed || spared && slices.ContainsFunc(b.Links, t.mayProveNeverFinal) {
+			unnamed := doom != nil && !b.Shown && !t.announced.chains[i].isLive(b.Block)
+			undecided := !spared && b.Doom == nil && slices.ContainsFunc(b.Links, t.mayProveBack)
+			if unnamed || undecided || spared && slices.ContainsFunc(b.Links, t.mayProveNeverFinal) {
 				c.Unlinked = n
 				continue
 			}
 			c.update(n, (*block).dropLinksAside)
 			switch {
 			case spared:
-			case b.Doom != nil:
+			case doom != nil:
 				t.announceSoFar() // Its cause may be that of a notice long past.
-				t.invalidate(map[int]uint64{i: n}, *b.Doom)
+				t.invalidate(map[int]uint64{i: n}, *doom)
 				return true
 			case !b.complete():
 				c.update(n, func(linked *block) { linked.link(t.reachOf(b.Links)) })
