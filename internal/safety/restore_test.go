@@ -373,6 +373,24 @@ func TestNoBackupHoldsInvalidWithoutANoticeWhatAnotherRestoreHasFinalized(t *tes
 	}
 }
 
+// A2 is skipped with no notice. A long batch that is ignored comes just before its own, so that one note stands for both.
+func TestAReprievedBlocksBatchIsReadAgainThoughItWasShedWithAnIgnoredOne(t *testing.T) {
+	s := newScript(t, 2)
+	s.define([]string{"A2", "B1.0"})
+	s.run("see B1 A2", "post-final A1", "head A1", "head B0")
+	base, _, revision := s.state.SettlementHeads()
+	in := api.Block{Number: base.Number + 1, Hash: common.Hash{0xfe}}
+	batches := []safety.Batch{
+		{First: 1, Hashes: make([]common.Hash, 10_000)},
+		{First: 2, Parent: s.block("A1").ref().Hash, Hashes: []common.Hash{s.block("A2").ref().Hash}},
+	}
+	posts := &safety.Settlement{Revision: revision, Base: base, Finalized: in, Blocks: []safety.SettlementBlock{{Hash: in.Hash, Batches: batches}}}
+	state := mustApply(t, s.state, posts, &safety.Restored{NoticeBase: 1000})
+	if unread, _, wanted := state.Chain(0).Unread(); !wanted || unread != in {
+		t.Errorf("A2's batch is not read again, though another restore may have finalized it: %q", describeChains(state))
+	}
+}
+
 // A2 is skipped with no notice, and A builds a rival and dies. The restore reprieves A2, so the batch that it shares with A1 is in conflict.
 // B's part in that final batch is given.
 func reprievedOnADeadChain(t *testing.T, ofB string) *script {
