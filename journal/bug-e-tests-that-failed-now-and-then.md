@@ -29,6 +29,7 @@ Only their staging changed. Every assertion and limit is as it was.
 | `TestAttackLateSettlementHangsAsALowHeadEnds` | It is expected to fail, and passed if the story woke about 100 ms late to hang the node. | `HoldFrom` begins the fault by the clock, at the same time. |
 | `TestARestoredClusterDoesNotAccuseSettlementsNodes` | Just after a stall, the status rightly calls the nodes unreachable. | Its 4 s must pass with no stall. |
 | `TestAHugeBatchOfJunkStopsNoChain`, `TestJunkThatExtendsItsChainStopsNoOther`, `TestSettlementBlocksTooLargeForOneRecordGoInSeveral` | They serve megabytes beside other stories. On a crowded machine their requests timed out and piled up, and starved those too. Alone they take 4 to 10 s. | They are `heavy`. |
+| `TestADivergedReplicaFallsSilentAndTheOthersGoOn` | It failed every time, once a founding began with a record of its own: it took the first record for the network's. | Its checkpoint ends at the network's record, as it did before. |
 
 The core's model changed in one line, with the second cure above.
 
@@ -39,5 +40,6 @@ These measure time, or rest on a premise that a stall breaks. No limit was widen
 - **The timed tests**, `make backlog attacks scenes`. Several notices of a low head are due in 10 s, and take 9.2 to 9.6 s.
 - **The three whole runs of Meridian:** `TestSmoke`, `TestARunAcrossMachinesSurvivesTheLossOfOne` and `TestChangesOfMembersAndARollingRestartKeepEveryPromise`.
   A run is not valid unless 99% of its load was offered in time. The last offered 96.6% when it was stopped for a second or two in every nine.
+- **`TestAChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`** has 15 s for about 5 s of work. It failed once, on cores with twice their share of stories, and with 3 s of stalls.
 - **`TestAValidatorThatFlipsBitsFellsNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
   It spoils every reading alike, and a validator makes do with its own if no peer gives one in 2 s. [The promise](../docs/promises.md) is a second validator "if one can".
