@@ -19,10 +19,10 @@ Two entries of the scripts had also gone wrong, which `test/lint` cannot see, as
 
 ## Tests that were replaced
 
-The model disagreed with the core in three ways. Each time the model was changed, and now follows the core.
+The model disagreed with the core in three ways. Twice the model was changed to follow the core, and once the core was mended.
 
 | How it showed | The cause | The change |
 |---|---|---|
 | The core refused a held refutation, and the model took it. | The block that it named had been announced meanwhile. The core is right to refuse: that block may fall, and another bring the log. | The model refuses it too. `rollbacks/refutation-against-an-announced-block` fails with the old one. |
-| The core kept an announcement that the model had dropped. | Announcements are reviewed in one pass, oldest first. If a chain builds on two at once, the later still hides the new block from the older, which waits for the next record with news, of any chain. Its blocks are retry until then, and cannot fall by it. The model had also reviewed after a record with no news. | The model asks the core whether there was news. `nodes/two-announcements-are-built-upon` shows that nothing falls. Until now the model did not compare announcements at all. |
+| The core kept an announcement that the model had dropped. | Announcements were reviewed in one pass, oldest first. If a chain built on two at once, the later still hid the new block from the older, whose blocks were retry until the next record with news. | The core was wrong, and now reviews them until no more change. So does the model. `TestAnnouncementsThatAreBuiltUponAtOnceEndAtOnce` shows it, in place of a script that pinned the wait. Until now the model did not compare announcements at all. |
 | After a restore, a notice had the finalized head where the model left it out. | A chain caught up, and lost blocks, in one record. The core draws all consequences again whenever a chain catches up. The model did so only if an abandon then felled something, and so in another order. The blocks that fell were the same. | The model draws them as the core does. It has no script: seed 14178528730395527744 showed it at bc5c8bc. |

@@ -57,24 +57,32 @@ func (c *chain) unposted(r Rewind) Rewind {
 // One of blocks that a notice has rolled back need not wait for settlement, as that notice did.
 func (t *step) reviewAnnouncements() {
 	for i := range t.chains {
-		c := &t.chains[i]
-		for _, r := range c.waiting {
-			switch {
-			case c.needless(&r):
-				c.stopWaiting(r)
-				if c.has(r.First) {
-					c.Revision++ // A Rewind may be on its way.
-				}
-				if rest := c.unposted(r); rest != r && !c.needless(&rest) && !slices.Contains(c.waiting, rest) {
-					c.waiting = append(c.waiting, rest)
-				}
-			case r.Doubt:
-				if !c.has(r.First) {
-					c.stopWaiting(r)
-				}
-			case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
-				c.keep(r)
+		// One announcement may hide from an older one that it has been built upon.
+		for c, last := &t.chains[i], []Rewind(nil); !slices.Equal(c.waiting, last); {
+			last = c.waiting
+			t.reviewOnce(i)
+		}
+	}
+}
+
+func (t *step) reviewOnce(i int) {
+	c := &t.chains[i]
+	for _, r := range c.waiting {
+		switch {
+		case c.needless(&r):
+			c.stopWaiting(r)
+			if c.has(r.First) {
+				c.Revision++ // A Rewind may be on its way.
 			}
+			if rest := c.unposted(r); rest != r && !c.needless(&rest) && !slices.Contains(c.waiting, rest) {
+				c.waiting = append(c.waiting, rest)
+			}
+		case r.Doubt:
+			if !c.has(r.First) {
+				c.stopWaiting(r)
+			}
+		case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
+			c.keep(r)
 		}
 	}
 }

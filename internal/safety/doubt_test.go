@@ -68,3 +68,12 @@ func TestAnAnnouncementWhoseFirstBlockIsPostedGoesOnWaitingForTheRest(t *testing
 	s.apply(&Settlement{Blocks: []SettlementBlock{{Hash: common.Hash{9}, Batches: []Batch{batch}}}})
 	s.wantWaiting("once the first is posted", Rewind{First: s.block(0, 2), Last: a.Last})
 }
+
+func TestAnnouncementsThatAreBuiltUponAtOnceEndAtOnce(t *testing.T) {
+	s := newTwoChains(t)
+	s.apply(s.next(0, 3))
+	s.apply(&Announce{First: s.block(0, 1), Last: s.block(0, 3), Doubt: true})
+	s.apply(&Announce{First: s.block(0, 3), Last: s.block(0, 3), Doubt: true})
+	s.apply(s.next(0, 1))
+	s.wantWaiting("under a new block")
+}

@@ -130,26 +130,30 @@ func (m *model) stopWaiting(a dropped) {
 	c.waiting = slices.DeleteFunc(slices.Clone(c.waiting), func(other dropped) bool { return other == a })
 }
 
-// reviewAnnouncements makes one pass, oldest first. One that a later announcement has kept from being built upon thus waits for the next record with news.
+// reviewAnnouncements goes on until no more change.
 func (m *model) reviewAnnouncements() {
-	if m.noNews {
-		return
-	}
 	for i := range m.chains {
-		for _, a := range m.chains[i].waiting {
-			switch f := m.of(a.first); {
-			case m.needless(a, 0):
-				if m.stopWaiting(a); f.canonical {
-					m.chains[i].upsets++
-				}
-				if rest := m.unposted(a); rest != a && !m.needless(rest, 0) {
-					m.wait(rest)
-				}
-			case !f.canonical && a.doubt:
-				m.stopWaiting(a)
-			case !f.canonical && f.reported && !m.mayBePosted(a.first):
-				m.keep(a)
+		for last := []dropped(nil); !slices.Equal(m.chains[i].waiting, last); {
+			last = m.chains[i].waiting
+			m.reviewOnce(i)
+		}
+	}
+}
+
+func (m *model) reviewOnce(i int) {
+	for _, a := range m.chains[i].waiting {
+		switch f := m.of(a.first); {
+		case m.needless(a, 0):
+			if m.stopWaiting(a); f.canonical {
+				m.chains[i].upsets++
 			}
+			if rest := m.unposted(a); rest != a && !m.needless(rest, 0) {
+				m.wait(rest)
+			}
+		case !f.canonical && a.doubt:
+			m.stopWaiting(a)
+		case !f.canonical && f.reported && !m.mayBePosted(a.first):
+			m.keep(a)
 		}
 	}
 }
