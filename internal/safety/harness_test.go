@@ -95,6 +95,7 @@ func (h *harness) deliver(o observation) ([]api.Notice, error) {
 	notices, _ := h.state.Notices(latest)
 	was := model{chains: slices.Clone(m.chains), upsets: m.upsets, before: m.before}
 	m.notices, m.heard, m.cycled, m.astray = nil, notices, nil, nil
+	m.noNews = errors.Is(err, safety.ErrNoNews)
 	o.event()
 	m.finish()
 	h.compareNotices(notices, latest)

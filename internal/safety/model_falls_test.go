@@ -130,7 +130,8 @@ func (m *model) inherit() { m.cause, m.late = m.nextHeard(), true }
 // finish draws the consequences of an event.
 func (m *model) finish() {
 	m.settle()
-	for m.noteLostSources(); m.endReprieve() || m.relink(); m.noteLostSources() {
+	// A block that an abandon or a batch has just brought back gets its links with the next record that has news. Its digest is one, and it cannot rise before that.
+	for m.noteLostSources(); m.endReprieve() || !m.noNews && m.relink(); m.noteLostSources() {
 		m.settle()
 	}
 	for m.upholdAnAbandon() {
