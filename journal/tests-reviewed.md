@@ -143,12 +143,12 @@ Someone who made none of these changes read them: all since 91bc0b2, and those s
 
 | Change | Verdict |
 |---|---|
-| `TestAttackLateALowHeadBesideADistantReader` became `TestARollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum`. | ***Weaker.*** The old one wanted a low head's notice in 10 s. The new one wants a rival's in 20 s, so it shows only that the wait ends. No test now times a low head beside a distant reader. The old one is not back, as a stall of a second would fail it. |
+| `TestAttackLateALowHeadBesideADistantReader` became `TestARollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum`. | ***Weaker.*** The old one wanted a low head's notice in 10 s. The new one wants a rival's in 20 s, so it shows only that the wait ends. No test now times a low head beside a distant reader. The old one was run once more, and passed all three of its rounds. It is not back, as a stall of a second would fail it. |
 | The first reader's own: the seven of [What was made stricter](#what-was-made-stricter), and the cases that they put back. | Stricter, each. The gate's model lost their bound on all bugs together, and keeps one for each bug. That is still more than it had at 400eac2. |
 | Those of [the tests that failed now and then](bug-e-tests-that-failed-now-and-then.md#tests-that-were-replaced), and the model's line for a reorganization below a reprieved block. | As strict. The verdicts above stand, and that line has a test of its own. |
 | `TestAnEndpointThatTurnsIntoAnotherChainIsSilent` has a poll fail first. | The same assertions, in the harder case. It no longer tries a node whose first failure is the wrong chain. |
 | `TestABatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince` also goes on if B1 is not vouched for. It and its sibling wait until both voters have the sighting. | As strict. Only the staging differs, and the same notice is due. |
-| `TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn` holds for 0.6 s and not 0.4, and so lasts 9 s and not 8. | Stricter. The gate has the same four chances, and the first hold now lasts long enough to count. |
+| `TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn` holds for 0.6 s and not 0.4, and so lasts 9 s and not 8. | Stricter. The gate has the same four chances, and it fails without its cure. |
 | The core's model refuses a held refutation whose named block has been announced, or whose source is abandoned. | Right, and as strict: the core must refuse just where the model does. |
 | The model draws the consequences again when a chain catches up. | As strict. It must still agree exactly, but it copies the core's order, and so is no second opinion of that. |
 | The script `nodes/two-announcements-are-built-upon` became `TestAnnouncementsThatAreBuiltUponAtOnceEndAtOnce`. | Stricter. The script pinned a needless wait. The model now reviews announcements after every record, and no longer takes the core's word on news for that. |
