@@ -79,6 +79,9 @@ guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, RivalLasts)' '&l
 guard 'Gate: nodes need concur only once' verdict/gate.go 'n.Agree > 1' 'false' internal/verdict .
 guard 'Gate: the same replies concur twice' verdict/gate.go 'later(s.Since.Add(late), s.borneOut)' 's.Since.Add(late)' internal/verdict .
 guard 'Gate: once is enough for a rollback' verdict/drops.go ' && l.proven(&l.absent, l.nodes)' '' internal/verdict .
+guard 'Gate: a restart resumes a wait however old' verdict/resume.go ' && !l.settlement.stoodStill(Age(w.Noted, l.now))' '' internal/verdict Restart
+guard 'Gate: a restart sends a chain back on frozen nodes' verdict/astray.go 'known.ForAnswer = true' 'known.ForAnswer = false' internal/verdict Restart
+guard 'Gate: a restart dates a move by no head' verdict/reading.go 'reply.Tip.Number > r.HeadBefore.Number' 'true' internal/verdict Restart
 guard 'Gate: once is enough for a displacement' verdict/astray.go ' || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes)' '' internal/verdict .
 guard 'Gate: once is enough to send a chain back' verdict/astray.go ' && l.proven(&s.Suspicion, l.nodes, l.settlement.Nodes)' '' internal/verdict .
 guard 'Gate: once is enough for a reorganization' verdict/rule.go ' && l.proven(&l.absent, nodes)' '' internal/verdict .

@@ -8,33 +8,41 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // A validator that starts cannot tell whether a node is frozen, and says retry until its next block. If every validator has restarted,
 // no peer can tell either. So each leaves a note of when the nodes last moved, by the clock that counts from the machine's boot.
+// It also has their heads, and the waits for settlement's next block, so that a block which comes meanwhile still ends those.
 // It is of no use after a reboot. An old note only makes the nodes seem stiller than they are, so it is never synced.
 
 const movesPace = 500 * time.Millisecond
 
-// movesNote has [verdict.Nodes.Moves] by the place in [following.watchers], as times since a boot.
+// movesNote has each [watch.Memory] by the place in [following.watchers]. Its times are given as if the machine had booted at [bootTime].
 type movesNote struct {
 	Cluster, Boot string
-	Moves         map[int]map[uint32]time.Duration
+	Sources       map[int]watch.Memory
 }
+
+var bootTime = time.Unix(0, 0).UTC()
 
 func (v *Validator) keepNotingMoves(ctx context.Context, f *following) {
 	for sleep.For(ctx, movesPace) {
-		boot, uptime := bootClock()
-		now, note := time.Now(), movesNote{v.config.Cluster, boot, map[int]map[uint32]time.Duration{}}
+		var all []watch.Memory
+		for _, w := range f.watchers() {
+			all = append(all, w.Memory())
+		}
+		boot, before := bootClock()
+		now, note := time.Now(), movesNote{v.config.Cluster, boot, map[int]watch.Memory{}}
+		_, after := bootClock()
 		if boot == "" {
 			return
 		}
-		for k, w := range f.watchers() {
-			note.Moves[k] = map[uint32]time.Duration{}
-			for node, at := range w.Nodes().Moves() {
-				note.Moves[k][node] = uptime - max(0, verdict.Age(at, now))
-			}
+		older := func(at time.Time) time.Time { return bootTime.Add(before - max(0, verdict.Age(at, now))) }
+		newer := func(at time.Time) time.Time { return bootTime.Add(after - now.Sub(at)) }
+		for k, memory := range all {
+			note.Sources[k] = retimed(memory, older, newer)
 		}
 		if data, err := json.Marshal(note); err == nil {
 			v.saveMoves(data)
@@ -42,23 +50,41 @@ func (v *Validator) keepNotingMoves(ctx context.Context, f *following) {
 	}
 }
 
-func (v *Validator) readMoves() map[int]map[uint32]time.Time {
+func (v *Validator) readMoves() map[int]watch.Memory {
 	var note movesNote
-	now := time.Now() // It is read first, so that a pause makes the moves seem older.
+	before := time.Now()
 	boot, uptime := bootClock()
+	after := time.Now()
 	if json.Unmarshal(v.loadMoves(), &note) != nil || boot == "" || note.Boot != boot || note.Cluster != v.config.Cluster {
 		return nil
 	}
-	all := map[int]map[uint32]time.Time{}
-	for k, moves := range note.Moves {
-		all[k] = map[uint32]time.Time{}
-		for node, at := range moves {
-			if at <= uptime {
-				all[k][node] = now.Add(at - uptime)
-			}
+	older := func(at time.Time) time.Time {
+		if at.Sub(bootTime) > uptime {
+			return time.Time{}
 		}
+		return before.Add(at.Sub(bootTime) - uptime)
 	}
-	return all
+	newer := func(at time.Time) time.Time { return after.Add(min(0, at.Sub(bootTime)-uptime)) }
+	for k, memory := range note.Sources {
+		note.Sources[k] = retimed(memory, older, newer)
+	}
+	return note.Sources
+}
+
+// retimed moves a memory to another clock. A pause between the readings of the two may make a move seem older than it is, and a wait newer. Neither proves too much.
+func retimed(memory watch.Memory, older, newer func(time.Time) time.Time) watch.Memory {
+	moved := watch.Memory{Moves: map[uint32]time.Time{}, Heads: map[uint32]verdict.Shown{}}
+	for node, at := range memory.Moves {
+		moved.Moves[node] = older(at)
+	}
+	for node, head := range memory.Heads {
+		moved.Heads[node] = verdict.Shown{Number: head.Number, Asked: older(head.Asked)}
+	}
+	for _, wait := range memory.Waits {
+		wait.Since, wait.Noted = newer(wait.Since), older(wait.Noted)
+		moved.Waits = append(moved.Waits, wait)
+	}
+	return moved
 }
 
 func (v *Validator) movesPath() string { return filepath.Join(v.config.DataDir, "moves") }

@@ -16,6 +16,10 @@ func (l *look) displacedFrom() uint64 {
 	if l.displaced.note(posted, l.now); posted == (api.Block{}) {
 		return 0
 	}
+	if before, resumed := l.resume(posted, nil); resumed {
+		l.displaced.Since = before.Since
+	}
+	l.Waits = append(l.Waits, l.wait(posted, api.Block{}, l.displaced.Since))
 	if !l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced)) || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes) {
 		l.noteWait(&Suspicion{About: l.agreed.At(posted.Number), Since: l.displaced.Since})
 		return 0
@@ -56,20 +60,33 @@ func (l *look) sentBack() *stray {
 		return nil // There is no reply since the last fall. That says nothing, and must not begin the wait for settlement again.
 	}
 	if !l.untold(latest) || agreed.chain.Forced() {
-		l.strays = nil
+		l.strays, l.resumable = nil, slices.DeleteFunc(l.resumable, func(w Wait) bool { return w.Stray != api.Block{} })
 		return nil
 	}
 	l.strays = slices.DeleteFunc(l.strays, func(s *stray) bool { return !l.untold(s.Branch) })
 	if !slices.ContainsFunc(l.strays, func(s *stray) bool { return s.Has(latest.rival(agreed)) }) {
 		l.strays = append(l.strays[:min(1, len(l.strays))], &stray{Suspicion: Suspicion{About: agreed.At(agreed.Posted), Since: l.now}, Branch: latest})
 	}
+	l.resumeStray(latest)
 	var proven *stray
 	for _, s := range l.strays {
+		l.Waits = append(l.Waits, l.wait(s.About, s.Head(), s.Since))
 		if l.stillAstray(s, latest) && (proven == nil || s.Has(latest.rival(agreed))) {
 			proven = s
 		}
 	}
 	return proven
+}
+
+// resumeStray puts the last process's wait in place of the newest stray branch. A new process cannot itself see for how long the nodes have stood still, so they must be known to have moved.
+func (l *look) resumeStray(latest Branch) {
+	known, settled := Lately(l.now), l.agreed.At(l.agreed.Posted)
+	if known.ForAnswer = true; len(l.resumable) == 0 || !l.nodes.Stands(latest.rival(l.agreed), known) {
+		return
+	}
+	if before, resumed := l.resume(settled, &latest); resumed && before.Stray.Number >= latest.rival(l.agreed).Number {
+		l.strays[len(l.strays)-1] = &stray{Suspicion: Suspicion{About: settled, Since: before.Since}, Branch: latest.upTo(before.Stray.Number, l.agreed)}
+	}
 }
 
 // untold reports whether a branch has a rival of a posted block, from which the chain has not been sent back.
