@@ -41,6 +41,9 @@ type AbandonRequest struct {
 	// Retire abandons the chain for good: Belay stops following it, even if it returns.
 	Retire bool `json:"retire,omitempty"`
 	// Force abandons a chain even though it is heard, until admin_readmitChain.
+	//
+	// It ends a wait for a chain that answers but cannot be read. No gain was measured. It is off by default, as it undoes a live
+	// chain's unposted blocks and their consumers. Set it when the diagnosis advises it. See journal/diagnosis.md.
 	Force bool `json:"force,omitempty"`
 	// DryRun changes nothing. The result is then an [Exposure]: what would be undone.
 	DryRun bool `json:"dryRun,omitempty"`

@@ -27,6 +27,9 @@ func main() {
 	flag.StringVar(&o.Dir, "out", "runs/audit", "where to make this run's folder")
 	flag.Uint64Var(&o.Seed, "seed", 1, "draws the chains' content, the victims and the blows")
 	flag.IntVar(&o.Voters, "voters", 3, "3 or 5; there is also a reader")
+	// -short takes about 2 minutes, where every scene takes 11. It is off by default, as it leaves scenes out: one bug that ended
+	// every validator showed only in the full audit. Give it where time is short, as `make test` does. See journal/audit.md and
+	// audit/README.md.
 	flag.BoolVar(&o.Short, "short", false, "a light load and only the brief faults")
 	flag.DurationVar(&o.Duration, "duration", 0, "after every scene has been played, draw more until this has passed")
 	flag.Func("only", "play only the scenes whose names match this `regexp`", func(pattern string) (err error) {
@@ -34,6 +37,8 @@ func main() {
 		return err
 	})
 	flag.IntVar(&o.Times, "times", 1, "with -only, play those scenes this many times")
+	// -keep lets you read the record of a run that passed. No gain was measured. It is off by default, as a run that fails keeps its
+	// evidence anyway. Give it if you will use -record afterwards. No journal entry covers it: see audit/README.md for -record.
 	flag.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if the audit passes")
 	meridian := flag.String("meridian", "bin/meridian", "the simulator's program, whose sequencers are watched through a halt")
 	again := flag.String("record", "", "check this saved record, and run nothing")

@@ -70,6 +70,8 @@ func (f *roleFlags) declareRestart(cmd *cobra.Command) {
 func (f *roleFlags) declareClient(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntVar(&f.index, "index", 0, "which of its kind it is, from 0")
+	// --endless keeps a network busy until it is stopped. No gain was measured. It is off by default, as a run must end to be judged.
+	// `meridian up` gives it to its nodes. No journal entry covers it: see docs/meridian.md for `up`.
 	flags.BoolVar(&f.endless, "endless", false, "keep up the load after the workload's duration")
 	flags.StringSliceVar(&f.chains, "chains", nil, "every chain's URL, in order")
 	flags.StringSliceVar(&f.validators, "validators", nil, "every validator's URL: the voters', then the readers'")
@@ -134,6 +136,9 @@ func chainCommand() *cobra.Command {
 	f.declareClient(cmd)
 	f.declareRestart(cmd)
 	cmd.Flags().StringVar(&settlementURL, "settlement", "", "settlement's URL")
+	// --old-belay lets a present Meridian drive an early validator, to compare the two. No gain was measured. It is off by default, as
+	// the sequencer then has no key, and takes whole notices. The runner gives it when --belay names such a build. No journal entry
+	// covers the flag, but journal/baseline.md has such a run.
 	cmd.Flags().BoolVar(&oldBelay, "old-belay", false, "ask only what validators from before keys understand")
 	requireFlags(cmd, "settlement")
 	return cmd

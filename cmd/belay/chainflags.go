@@ -29,6 +29,9 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 	flags.StringSliceVar(&s.sequencers, "sequencer", nil, "the `URL` of a sequencer's own node: one more node, or one already given")
 	flags.StringToStringVar(&s.blockTimes, "block-time", nil, "a chain's time between blocks, as `ID=2s`, or ID=0 for no steady pace (default: measured)")
 	flags.StringToStringVar(&s.names, "name", nil, "what to call a chain, as `ID=NAME`")
+	// --trust-through saves reading settlement from when the chains began. That should take hours for each year, but was not timed. It
+	// is off by default, as a gap or a left block before NUMBER would be finalized. Give it if you know that all up to there was
+	// sound, as when an earlier cluster finalized it. See journal/bug-a3-whole-history.md.
 	flags.Uint64Var(&s.trusted, "trust-through", 0, "vouch that all which was posted up to settlement's block `NUMBER` was sound and in order (default: read it all)")
 	addYesFlag(cmd, voidWithoutAsking)
 	flags.Lookup("block-time").DefValue, flags.Lookup("name").DefValue = "", ""

@@ -24,13 +24,21 @@ type Chain struct {
 	Nodes []string `yaml:"nodes,omitempty"`
 	// Sequencer is the URL of the sequencer's own node. It is one more node, unless Nodes has it too.
 	Sequencer string `yaml:"sequencer,omitempty"`
+	// With a sequencer marked, a cascade's 10 s start when that one node shows a rewind, and its staying low for 8 s is a rollback.
+	// The gain was not measured. None is marked by default, as only the operator knows which node it is. Mark it if Belay can reach
+	// the sequencer's own node. See journal/nodes.md and docs/promises.md.
+
 	// Agree is how many nodes must show a block before Belay believes it. The default,
 	// and the least, is a majority of the nodes.
 	Agree int `yaml:"agree,omitempty"`
 	// BlockTime is the chain's usual time between blocks. A node whose head stands still
 	// for four of them is frozen, and is not believed. Leave it out if the chain keeps no steady pace.
 	BlockTime time.Duration `yaml:"block_time,omitempty"`
-	Anchor    Anchor        `yaml:"anchor"`
+	// Without a block_time, a frozen node is believed: one kept a log valid 31 s after it was rolled back. There is no default, as one
+	// that is too short stops the chain, and a chain that builds on demand would seem frozen when idle. Set it for every chain with a
+	// steady pace, as `belay init` does. See journal/nodes.md and journal/diagnosis.md.
+
+	Anchor Anchor `yaml:"anchor"`
 	// Voided lists blocks above the anchor that the chain had posted and left before Belay followed it. Their batches are
 	// skipped. `belay init` finds them. It counts only when the cluster first takes on the chain: later, use `belay void`.
 	Voided []common.Hash `yaml:"voided,omitempty"`

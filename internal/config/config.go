@@ -10,6 +10,7 @@ import (
 // Config is one validator's configuration. Relative paths are relative to the file.
 //
 // The comments on these types and their fields become docs/configuration.md.
+// A note under a field, on why it is off by default, does not. Keep the blank line after it, or it joins the next field's comment.
 type Config struct {
 	// Cluster names the cluster. A data folder belongs to one cluster for life.
 	Cluster string `yaml:"cluster"`
@@ -23,19 +24,46 @@ type Config struct {
 	// Voters hold the agreed log. A validator that is not among them is a reader.
 	// With no Voters, the validator is its own only voter.
 	Voters []Voter `yaml:"voters,omitempty"`
+	// voters is empty by default, as only the operator knows their addresses. With three, the cluster outlives any one: after the
+	// leader was killed, the log took an append again within 23 ms, at worst of 60 tries. List them, with `belay init --voter`, if
+	// Belay must go on when a machine fails. See journal/raft.md.
+
 	// TLS is required unless every peer address is on loopback, or InsecurePeers is set.
 	TLS *TLS `yaml:"tls,omitempty"`
+	// tls is off by default, as the default addresses are on loopback. It keeps strangers from joining the validators' traffic,
+	// reading it or altering it. Neither that gain nor its cost was measured. Turn it on once a peer is on another machine:
+	// `belay init` issues the certificates. No journal entry covers it: see docs/threat-model.md.
+
 	// InsecurePeers lets validators talk without TLS. Whoever can reach a peer port can then rewrite the agreed log.
-	InsecurePeers bool    `yaml:"insecure_peers,omitempty"`
-	Network       Network `yaml:"network"`
-	Tuning        Tuning  `yaml:"tuning,omitempty"`
+	InsecurePeers bool `yaml:"insecure_peers,omitempty"`
+	// insecure_peers saves issuing certificates. No gain in speed was measured. It is off by default, as it leaves the agreed log
+	// unguarded. Turn it on only on a private network where you trust every host, as Meridian's runs across machines do. See
+	// docs/threat-model.md. No journal entry covers the choice, and journal/bug-d11-small-holes.md has one hole that it left.
+
+	Network Network `yaml:"network"`
+	Tuning  Tuning  `yaml:"tuning,omitempty"`
 	// Archive is optional. Without one, old history is kept on each validator's disk, as far as its budget allows.
 	Archive *Archive `yaml:"archive,omitempty"`
-	Limits  Limits   `yaml:"limits,omitempty"`
+	// An archive keeps a week of history, 1.2 TB at peak, where the default disk budget holds nine hours. In one run, with a lighter
+	// week of 9 GB, a validator with an empty disk vouched for the oldest messages after 366 ms. It is off by default, as disks are
+	// quicker, and by calculation cheaper above about 150 old lookups a second. Checks of old messages had a p99 of 559 ms in that run
+	// and 4,844 ms in a later one, against a target of 100 ms. Turn it on if the week does not fit on the disk and old messages are
+	// rare, or the store does not charge by the request. See journal/archive.md.
+
+	Limits Limits `yaml:"limits,omitempty"`
 	// AbandonAfter, unless zero, abandons a chain that no voter has heard for that long, with no operator.
 	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
+	// abandon_after frees the chains that wait for a dead one. With it at 3 s, 95.2% of messages were kept through an outage of 60 s,
+	// against 55.9%, and 97.0% through one of 10 minutes, against 12.5%. At 10 s it gained nothing (one run each). It is off by
+	// default, as waiting only delays messages, while abandoning undoes transfers that users saw succeed: 93 or 94 blocks in those
+	// runs. Turn it on if you know the batch interval, and set it to a few times that. See journal/announcing.md.
+
 	// AutoHalt should be the same on every validator. Any voter that has it will halt the cluster.
 	AutoHalt AutoHalt `yaml:"auto_halt,omitempty"`
+	// auto_halt stops a chain from hurting its consumers by rolling back again and again, without waiting for an operator. That gain
+	// was not measured. No reason is recorded for leaving it off by default, but its price is that every chain is halted until an
+	// operator resumes. Turn it on if that is better for you than another cascade. See journal/operations.md, and docs/operations.md
+	// for an example.
 
 	// Path is the file that the configuration was loaded from, if any.
 	Path string `yaml:"-"`
@@ -60,16 +88,34 @@ type Listen struct {
 	Peer string `yaml:"peer"`
 	// TLS makes the RPC and Admin listeners serve HTTPS.
 	TLS *ListenTLS `yaml:"tls,omitempty"`
+	// listen.tls keeps the network from reading a client's key or an admin token, and from altering an answer. That gain was not
+	// measured. It is off by default: it needs a certificate, and both listeners begin on loopback. Turn it on once either is reached
+	// over a network that you don't trust. No journal entry covers the choice: see docs/threat-model.md. journal/slots.md has what
+	// floods of handshakes cost.
+
 	// Hosts are the names by which clients call those two, beside localhost, any IP address,
 	// and the names in the three addresses above. "*" allows any. Peers without TLS may use these names too.
 	Hosts []string `yaml:"hosts,omitempty"`
+	// hosts lets clients call the validator by other names. No gain was measured. It is empty by default, so that a web page in an
+	// operator's browser cannot call a private validator under a name of its own. Add each name that your clients use. See
+	// journal/bugs-found.md ("Any web page could call a validator") and journal/bug-d11-small-holes.md.
+
 	// Origins are the web sites whose pages may call them, beside the console. "*" allows any.
 	Origins []string `yaml:"origins,omitempty"`
+	// origins lets other sites' pages call the validator. No gain was measured. It is empty by default, or any page that an operator
+	// opens could do so. Add a site if its pages must call Belay from the browser. See the same row of journal/bugs-found.md.
+
 	// Proxies are the addresses, or networks such as 10.0.0.0/24, of the proxies in front of the RPC listener.
 	// They are believed when they name a client in X-Forwarded-For, so that each client has a share of its own.
 	Proxies []string `yaml:"proxies,omitempty"`
+	// Without proxies, all clients behind a proxy have one address, and so one share. The gain was not measured. It is empty by
+	// default, as whoever is listed can claim any client's address. List your own proxies, if you have any. See journal/slots.md.
+
 	// ProxyProtocol says that those proxies name the client by the PROXY protocol instead, in version 1 or 2.
 	ProxyProtocol bool `yaml:"proxy_protocol,omitempty"`
+	// proxy_protocol gives each client its own share behind a proxy that passes TLS through, and so cannot add X-Forwarded-For. The
+	// gain was not measured. It is off by default, as it works only with proxies that send that protocol. Turn it on if yours do. See
+	// journal/slots.md.
 }
 
 // Voter is a validator that holds the agreed log, with its address as host:port.

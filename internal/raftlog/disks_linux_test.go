@@ -1,5 +1,9 @@
 //go:build disks
 
+// The tag "disks" adds tests of power loss and slow disks on real file systems: 30 cuts lost none of 5,679 writes, and without the
+// append's sync the test fails at once. It is off by default, as it needs root. Turn it on after a change to how the log writes or
+// syncs. See journal/raft.md.
+
 // These need root, and strace or a loop device: go test -tags disks ./internal/raftlog
 
 package raftlog

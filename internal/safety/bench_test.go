@@ -10,6 +10,8 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
+// -longstall adds the core's largest case to the benchmark. It is off by default, as its one run took 3.2 GB of heap, and gains
+// only that row of figures. Give it after a change to what the core keeps for each block. See journal/graph-shape.md.
 var longStall = flag.Bool("longstall", false, "also stall 120 chains for 12 hours, which takes many minutes and gigabytes")
 
 // BenchmarkCore measures the core while nothing finalizes, and every block consumes

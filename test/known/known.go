@@ -18,6 +18,9 @@ import (
 )
 
 // showVariable, when it is set, lets marked tests run and fail like any other. That is how to work on a bug.
+//
+// It shows a bug's own failure, and no gain was measured. It is unset by default, so that open bugs do not fail the build. No
+// journal entry covers it: see "Known issues" in README.md.
 const showVariable = "BELAY_SHOW_BUGS"
 
 // Bug says that t shows the open bug of that name, by failing with output that matches the regular expression failure.

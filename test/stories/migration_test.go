@@ -15,6 +15,8 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
+// -remake-backup writes a story's saved backup anew. No gain was measured. It is off by default, as it needs an earlier build.
+// Give it after changing what the old cluster does in a story. No journal entry or document covers the flag.
 var remakeBackup = flag.Bool("remake-backup", false, "make a story's backup again, with the earlier build that BELAY_BIN names")
 
 // past is the life of a cluster of an earlier version. Its backup is kept, with a checkpoint and records

@@ -40,6 +40,11 @@ type Network struct {
 	LinkDelay time.Duration `yaml:"link_delay"`
 	Nodes     NodeCounts    `yaml:"nodes"`
 	// AnnounceRewinds has sequencers tell Belay of the blocks that they drop, and of what each new block consumes from.
+	//
+	// In two runs each, no block was built on doomed messages, against 63 without it, and the median cascade took 13 to 15 ms, against
+	// about 1.3 s. An announcement has since come to wait about a second for settlement (docs/api.md). It is off by default, which
+	// gives sequencers that tell Belay nothing. No reason for that is recorded. Turn it on to simulate sequencers that follow
+	// docs/integration.md. See journal/announcing.md and journal/declared-links.md.
 	AnnounceRewinds bool `yaml:"announce_rewinds"`
 }
 
@@ -72,8 +77,14 @@ type Cluster struct {
 	Readers     int `yaml:"readers"`
 	EntryPoints int `yaml:"entry_points"`
 	// AbandonAfter, unless zero, has the validators abandon a chain that is silent for that long.
+	//
+	// It is off by default, as in a validator, since abandoning undoes blocks. Through an outage of 60 s it kept 95.2% of messages,
+	// against 55.9% (one run each). Turn it on to see what a dead chain then costs. See journal/announcing.md.
 	AbandonAfter time.Duration `yaml:"abandon_after,omitempty"`
 	// Archive, if set, keeps the validators' old history in an object store.
+	//
+	// With it, validators with 800 MB of disk each served a history of 9 GB. It is off by default, as in a validator, and needs the
+	// program versitygw. Turn it on for a history that outgrows the validators' disks. See journal/archive.md.
 	Archive *Archive `yaml:"archive,omitempty"`
 }
 
@@ -94,6 +105,10 @@ type Traffic struct {
 	Sources         map[int][]int `yaml:"sources,omitempty"`
 	SourcesPerChain int           `yaml:"sources_per_chain,omitempty"`
 	// LogsPerTransaction, if zero, leaves a block with at most 32 transactions.
+	//
+	// At 1, receipts are as heavy as a real chain's. That gain in realism has no figure. It is zero by default, which is cheaper: the
+	// hottest block of real-peak.yaml is built in 150 ms, against 165 to 190 ms. Set it to 1 to measure the fetching and digesting of
+	// receipts. See journal/simulated-nodes.md and journal/moving-logs.md.
 	LogsPerTransaction  int               `yaml:"logs_per_transaction,omitempty"`
 	OtherLogsPerMessage float64           `yaml:"other_logs_per_message"`
 	MessageAge          MessageAge        `yaml:"message_age"`
