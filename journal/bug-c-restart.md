@@ -5,9 +5,10 @@
 | How it showed | Cure | Test |
 |---|---|---|
 | After every validator restarted, checks got retry until settlement's next block, as nobody knew whether its nodes were frozen. With a missed slot, recovery took 23 s. | Each validator notes when each node last moved, by the clock that counts from the machine's boot. See [`moves.go`](../internal/validator/moves.go). | `TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved`, and the scene `restart-missed-slot` |
+| A chain had left a posted block, and every voter was down as settlement's next block came. The sending back waited for a further block: 23 s. The check of the promises met it in three storms, by their timelines. | The note also has each node's last head, and the waits for settlement's next block. The next process goes on with them, as a paused one would, if the agreed state is as it was. See [`resume.go`](../internal/verdict/resume.go). | `TestAttackLateARestartWhileAChainIsOffItsPostedBlock`, and those of `resume_test.go` |
 | A voter that was paused for 1.2 s in every 6 never found settlement unreached. | The time for which it has listened adds up across pauses. | `TestAttackLateShortPausesPutOffAnOutage` |
 
-**Cost.** A small file, `moves`, is written to the data folder twice a second, and never synced. It may be deleted. The simulation takes every start for a reboot, so it does not test the note.
+**Cost.** A small file, `moves`, is written to the data folder twice a second, and never synced. It may be deleted. An earlier version's is ignored.
 
 ## Still open
 
@@ -16,7 +17,7 @@
 | A low head, if nobody watched it for over 1.25 s, or all who did were paused for 0.5 s. | Two worlds: it stayed low, or it rose and fell meanwhile. |
 | Checks after every machine has rebooted. | Two worlds: settlement's nodes are between blocks, or frozen. |
 | An outage, for a voter that never runs for a whole second. | A healthy node may take that long to answer. |
-| A sending back or a conflict, if no validator has run throughout the wait for settlement's next block. | **A cure is left to try:** record the branch, with the head that settlement showed a second after it was seen. Any later head is then the sign of life, for anyone. |
+| A sending back or a conflict, if no validator had watched it for a second and a half before settlement's next block, or all who had have lost their notes. | Two worlds in the first case: that block came after the cause, or before it and its nodes then froze. In the second, a record in the agreed log could serve instead of the note. |
 
 ## Tests that were replaced
 

@@ -25,8 +25,12 @@ import (
 // maxSinglePutBytes is S3's limit. Below it no upload has parts, which a crash would leave behind.
 const maxSinglePutBytes = 5 << 30
 
-// ErrAbsent means that the store has no such object, or that the object has no such range.
-var ErrAbsent = errors.New("not in the bucket")
+var (
+	// ErrAbsent is the store's own word that it has no such object, or that the object has no such range.
+	ErrAbsent = errors.New("not in the bucket")
+	// ErrShort is for a reply that lacks part of its range. The object has been cut short, or something else answers for the store.
+	ErrShort = errors.New("the reply is shorter than its range")
+)
 
 // Bucket is safe for concurrent use. Object names are relative to its prefix.
 type Bucket struct {
@@ -92,6 +96,16 @@ func (b *Bucket) List(ctx context.Context, folder string) iter.Seq2[string, erro
 			yield("", err)
 		}
 	}
+}
+
+// Lists reports whether the store's listing names an object.
+func (b *Bucket) Lists(ctx context.Context, name string) (bool, error) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + name, Recursive: true}) {
+		if object.Err != nil || object.Key == b.prefix+name {
+			return object.Err == nil, object.Err
+		}
+	}
+	return false, ctx.Err()
 }
 
 // Probe tries everything that the archive needs on a small object of its own, and says which step failed.

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"crypto/tls"
+	"encoding/xml"
 	"fmt"
 	"net"
 	"net/http"
@@ -66,19 +67,27 @@ func (b *Bucket) ReadAt(ctx context.Context, name string, data []byte, offset in
 	if err := b.reader.http.DoDeadline(request, response, deadline); err != nil {
 		return err
 	}
-	switch status := response.StatusCode(); status {
-	case http.StatusOK, http.StatusPartialContent:
-		if len(response.Body()) != len(data) {
-			return ErrAbsent
-		}
-		copy(data, response.Body())
+	status, body := response.StatusCode(), response.Body()
+	switch served := status == http.StatusOK || status == http.StatusPartialContent; {
+	case served && len(body) == len(data):
+		copy(data, body)
 		return nil
-	case http.StatusNotFound, http.StatusRequestedRangeNotSatisfiable:
+	case served && len(body) < len(data), status == http.StatusRequestedRangeNotSatisfiable && !hasCode(body, "InvalidRange"):
+		return ErrShort
+	case status == http.StatusRequestedRangeNotSatisfiable, status == http.StatusNotFound && hasCode(body, "NoSuchKey"):
 		return ErrAbsent
-	default:
-		b.reader.signed.Remove(name) // Its credentials may have expired.
-		return fmt.Errorf("the store answered %d: %.200s", status, response.Body())
 	}
+	b.reader.signed.Remove(name) // Its credentials may have expired.
+	return fmt.Errorf("the store answered %d: %.200s", status, body)
+}
+
+// hasCode reports whether a body is one of S3's errors. A status alone may be a proxy's, or be about the whole bucket.
+func hasCode(body []byte, code string) bool {
+	var failure struct {
+		XMLName xml.Name `xml:"Error"`
+		Code    string
+	}
+	return xml.Unmarshal(body, &failure) == nil && failure.Code == code
 }
 
 func (b *Bucket) sign(ctx context.Context, name string) (string, error) {

@@ -154,7 +154,9 @@ func (f *Filler) fetchPage(id pageID, asker Asker) (cost, error) {
 }
 
 // unusable reports whether the store answered, but not with what was written.
-func unusable(err error) bool { return errors.Is(err, bucket.ErrAbsent) || errors.Is(err, errDamaged) }
+func unusable(err error) bool {
+	return errors.Is(err, bucket.ErrAbsent) || errors.Is(err, bucket.ErrShort) || errors.Is(err, errDamaged)
+}
 
 func (a *archive) readPage(ctx context.Context, id pageID) (_ *page, spent cost, err error) {
 	if !a.tables.Contains(a.digest(id.segment())) {

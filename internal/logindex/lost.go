@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -16,10 +17,8 @@ import (
 // zero if it is final. Otherwise it says who may have it. A place that does not answer may be the only one that does.
 func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash common.Hash, peers []string) error {
 	page := pageOf(at)
-	if a := f.index.archive; a != nil && a.vouchedFor(page.segment()) {
-		if _, _, err := a.readPage(ctx, page); !unusable(err) {
-			return errors.New("the archive may have them")
-		}
+	if a := f.index.archive; a != nil && a.vouchedFor(page.segment()) && !a.denies(ctx, page) {
+		return errors.New("the archive may have them")
 	}
 	id := f.index.resolve(blockID{page.height, hash})
 	if f.mayHold(id) {
@@ -31,6 +30,26 @@ func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash comm
 		}
 	}
 	return nil
+}
+
+// denies reports whether the store itself says that it lacks a page. Wrong bytes may be those of a proxy's page for outages.
+// So they count only between two listings that name the object, which only the store can give.
+func (a *archive) denies(ctx context.Context, page pageID) bool {
+	_, _, err := a.readPage(ctx, page)
+	if errors.Is(err, bucket.ErrAbsent) {
+		return true
+	} else if !unusable(err) || !a.lists(ctx, page.segment()) {
+		return false
+	}
+	_, _, err = a.readPage(ctx, page)
+	return unusable(err) && a.lists(ctx, page.segment())
+}
+
+func (a *archive) lists(ctx context.Context, id segmentID) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	listed, err := a.Bucket.Lists(ctx, a.format.objectName(id))
+	return !count("list", err) && listed
 }
 
 func (f *Filler) denies(ctx context.Context, addr string, id blockID) bool {

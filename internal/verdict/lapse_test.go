@@ -50,7 +50,19 @@ func TestARecordThatWasHeldUpIsRefusedOnceItsValidatorHasFallenSilent(t *testing
 	s := newStepScene(t, 0, 0)
 	s.head = s.rival(3)
 	held := s.gives(2 * MaxLag)
-	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{}, &Peers{Lost: s.now}
+	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{looked: s.now}, &Peers{Lost: s.now}
+	s.givesNothing(lostPeerPatience+2*MaxLag, "with the chain back on its block")
+	if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
+		t.Errorf("%+v is not refused: %v", held, err)
+	}
+}
+
+// The others were down at that time, so none of them saw it fall silent.
+func TestARecordThatWasHeldUpIsRefusedOnceTheOtherValidatorsHaveRestarted(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.rival(3)
+	held := s.gives(2 * MaxLag)
+	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{}, new(Peers)
 	s.givesNothing(lostPeerPatience+2*MaxLag, "with the chain back on its block")
 	if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
 		t.Errorf("%+v is not refused: %v", held, err)

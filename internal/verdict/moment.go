@@ -74,8 +74,8 @@ func (l *look) lapsed() bool {
 			}
 		}
 	}
-	// A peer that has fallen silent may have had a proof of its own. A chain's next block refuses its record too.
-	if peers := l.settlement.Peers; peers != nil && peers.Lost.After(l.lostPeer) {
+	// A peer that has fallen silent may have had a proof of its own, and so may one that did so while this validator was away. A chain's next block refuses its record too.
+	if peers := l.settlement.Peers; peers != nil && (peers.Lost.After(l.lostPeer) || l.away) {
 		if l.lostPeer = peers.Lost; last.at.IsZero() && l.agreed.Top > l.agreed.Final {
 			*last = lastProof{at: l.now.Add(lostPeerPatience), lapses: c.Lapses(), revision: l.agreed.Revision, newest: l.agreed.newest}
 		}

@@ -92,7 +92,29 @@ func (v *node) waitForNotice(number uint64) {
 	waitFor(v.t, v.config.Name+" to have the notice", func() bool { return uint64(v.status().Notice) >= number })
 }
 
-// A lone validator founds a cluster by itself when it finds no folder.
+// A lone validator's folder is not mounted at one start.
+func TestALoneValidatorThatHasRunFoundsNoClusterWhenItsFolderIsMissing(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	halt := v.halt("an incident")
+	v.kill()
+	mounted := v.config.DataDir + ".elsewhere"
+	must(t, os.Rename(v.config.DataDir, mounted))
+	v.launch()
+	waitFor(t, "it to wait, or to found a cluster", func() bool {
+		return strings.Contains(v.said.String(), "no voter has a log") || strings.Count(v.said.String(), "founding a cluster") > 1
+	})
+	if got := v.ask(checkOf(a1.Message(0), api.LocalUnsafe)); strings.Count(v.said.String(), "founding a cluster") > 1 || !strings.HasPrefix(got, "retry") {
+		t.Fatalf("it has begun a new cluster, or answers: %s", got)
+	}
+	v.kill()
+	must(t, os.RemoveAll(v.config.DataDir))
+	must(t, os.Rename(mounted, v.config.DataDir))
+	v.start().resume(halt)
+}
+
+// Its folder is lost, and the operator founds it again.
 func TestALoneValidatorWithAnEmptyDiskUsesNoNumberAgain(t *testing.T) {
 	_, v := alone(t)
 	saved := v.halt("a drill")
@@ -100,6 +122,9 @@ func TestALoneValidatorWithAnEmptyDiskUsesNoNumberAgain(t *testing.T) {
 	cursor := v.cascadeOnB()
 	v.kill()
 	must(t, os.RemoveAll(v.config.DataDir))
+	cfg, err := config.Load(v.configPath)
+	must(t, err)
+	must(t, validator.Found(cfg))
 	v.start().wantNoGap(cursor, v.cascadeOnB())
 	v.halt("an incident")
 	wantCode(t, v.admin.Resume(t.Context(), saved), api.CodeRefused)
