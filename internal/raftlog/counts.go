@@ -53,6 +53,7 @@ func (l *Log) keepCounts() {
 			warned = true
 			l.cfg.Logger.Warn("cannot note the latest notice beside the configuration; if every voter goes back to an old disk, its number may be used again", "error", err)
 		}
+		l.cfg.noteGiven(known)
 		l.counts.written.Store(known)
 	})
 	l.onEachChange(&l.counts.written, func([]Count) { l.cfg.syncCounts() })
@@ -70,19 +71,37 @@ func (l *Log) onEachChange(value *latest.Value[[]Count], do func([]Count)) {
 
 func (c Config) countsFile() string { return c.MemoryFile + ".counts" }
 
-func (c Config) recallCounts() (counts []Count) {
-	if text, err := os.ReadFile(c.countsFile()); err != nil || json.Unmarshal(text, &counts) != nil {
+// givenFile has a copy that goes wherever the folder does. It shows a recovery how much of that log is known to have been agreed.
+func (c Config) givenFile() string { return c.Dir + ".counts" }
+
+// noteGiven may fail. A recovery then keeps less.
+func (c Config) noteGiven(counts []Count) { _ = writeCounts(c.givenFile(), counts) }
+
+// recallGiven falls back on the counts themselves, for a folder of an earlier version.
+func (c Config) recallGiven() []Count {
+	if given := readCounts(c.givenFile()); given != nil {
+		return given
+	}
+	return c.recallCounts()
+}
+
+func (c Config) recallCounts() []Count { return readCounts(c.countsFile()) }
+
+func (c Config) writeCounts(counts []Count) error { return writeCounts(c.countsFile(), counts) }
+
+func readCounts(path string) (counts []Count) {
+	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &counts) != nil {
 		return nil
 	}
 	return protocol.MergeCounts(counts)
 }
 
-func (c Config) writeCounts(counts []Count) error {
+func writeCounts(path string, counts []Count) error {
 	text, err := json.Marshal(counts)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(c.countsFile(), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
