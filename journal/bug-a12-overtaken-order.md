@@ -8,4 +8,4 @@
 
 **Tests.** `TestNoChainIsToldToRebuildBelowItsFinalizedHead` and `TestNoChainIsToldToRebuildBelowItsCrossSafeHead`.
 
-**Cost.** If a chain is astray while its settled head rises, `belay_gate` has no order for it until it has been sent back to the new head. The notices are as before. No format changes.
+**Cost.** If a chain is astray while its settled head rises, `belay_gate` has no order for it until it has been sent back to the new head. That was [a bug of its own](bug-c-order-vanished.md). The notices are as before. No format changes.

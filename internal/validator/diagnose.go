@@ -42,7 +42,7 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 		c := state.Chain(i)
 		survey.Restoring = survey.Restoring || c.Behind()
 		status.Chains = append(status.Chains, api.ChainStatus{
-			ChainID: c.ID(), Heads: c.Heads(), Posted: new(c.At(c.Posted()).Block), Rebuild: state.Order(i),
+			ChainID: c.ID(), Heads: c.Heads(), Posted: new(c.At(c.Posted()).Block), Rebuild: f.order(state, i),
 			Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired(),
 		})
 	}

@@ -1,0 +1,12 @@
+# C-order-vanished: a rebuild that was owed left `belay_gate` for a slot of settlement
+
+**How it showed.** An independent tester of the core found it, with no fault. A chain was sent back to its posted block. Before it obeyed, a batch that had been on its way landed.
+For 12 s `belay_gate` then owed nothing, so the sequencer could go on building on a dead branch.
+
+**Cause.** The cure of A12 withholds an order whose block to rebuild on is below the cross-safe head, as the chain may have obeyed unseen. Nothing took its place until the chain was sent back again.
+
+**Cure.** A validator whose nodes still show the block that was to be replaced, and are not frozen, serves the order with the settled head to rebuild on. It keeps its notice's number. The new notice comes as before.
+
+**Test.** `TestARebuildStaysOwedThoughAFurtherBatchLands`.
+
+**Cost.** None. A validator that does not hear the chain still serves no order. If the posted block to rebuild on proves invalid, the order is withdrawn, as it must be, and the next waits for settlement's next block like any other.
