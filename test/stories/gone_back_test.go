@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // A drops six blocks, and announces that. It builds the very same first block again, and others on top, while one of its three nodes is dead.
@@ -81,4 +82,36 @@ func TestASettlementNodeThatComesBackOnADroppedBlockHaltsNothing(t *testing.T) {
 	// A node that builds on that block does contradict finality.
 	n.S.Add()
 	waitFor(t, "a halt", func() bool { return v.status().Halt != nil })
+}
+
+// dropsUnread has A publish a block that B consumes from, and rewind before anyone has read its logs. Its node then no longer serves it.
+func dropsUnread(t *testing.T) (n *network, v *node, a1, b1 *block) {
+	n, v = alone(t)
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(string) string { return "" })
+	a1, b1 = n.pair()
+	v.shows("needs receipts A1", a1)
+	n.A.Move(a1.Parent)
+	n.A.Forget(a1)
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	v.shows("rolled-back", a1)
+	v.endpoints[n.A].Heal()
+	return n, v, a1, b1
+}
+
+func TestAConsumerFallsWithASourceThatWasDroppedBeforeItWasRead(t *testing.T) {
+	if known.Bug(t, "C-unread-source", `10 s after the rollback, B1 is needs source A1`) {
+		return
+	}
+	_, v, _, b1 := dropsUnread(t)
+	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
+		t.Errorf("10 s after the rollback, %v is %s", b1, v.standing(b1))
+	}
+}
+
+// The other world. Nothing shows that the dropped block had the log, and the next one of that timestamp does.
+func TestAConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped(t *testing.T) {
+	n, v, a1, b1 := dropsUnread(t)
+	v.outlasts(2*time.Second, b1)
+	n.A.Move(a1.Parent.Child(hello))
+	v.shows("cross-unsafe", b1)
 }
