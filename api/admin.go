@@ -24,14 +24,44 @@ type ChainRequest struct {
 	Sequencer   string         `json:"sequencer,omitempty"`
 	Agree       hexutil.Uint64 `json:"agree,omitempty"`
 	BlockTimeMS hexutil.Uint64 `json:"blockTimeMS,omitempty"`
-	// Anchor is a final block, earlier than admin_finalizedTime. All that is above
+	// Anchor is a final block, earlier than admin_finalizedTime, or the one in admin_lostChains. All that is above
 	// it was posted after settlement block SettledBy, which is final too.
 	Anchor          Block          `json:"anchor"`
 	AnchorTimestamp hexutil.Uint64 `json:"anchorTimestamp"`
 	SettledBy       hexutil.Uint64 `json:"settledBy"`
 	// Voided lists blocks that the chain has posted since its anchor, and has left. They are skipped.
 	Voided []common.Hash `json:"voided,omitempty"`
+	// NewAnchor lets a restored cluster add a chain before its confirmation, though the validator knows no anchor that the chain had.
+	// It is off by default: if the cluster did have the chain, with another anchor, finalized blocks may become invalid.
+	NewAnchor bool `json:"newAnchor,omitempty"`
 }
+
+// AnchoredChain is a chain that a restored cluster lacks, with the anchor that it had. admin_lostChains lists them.
+type AnchoredChain struct {
+	ChainID         message.ChainID `json:"chainID"`
+	Anchor          Block           `json:"anchor"`
+	AnchorTimestamp hexutil.Uint64  `json:"anchorTimestamp"`
+	Voided          []common.Hash   `json:"voided,omitempty"`
+}
+
+// FindAnchored looks for a chain in a list.
+func FindAnchored(chains []AnchoredChain, id message.ChainID) (_ AnchoredChain, found bool) {
+	for _, chain := range chains {
+		if chain.ChainID == id {
+			return chain, true
+		}
+	}
+	return AnchoredChain{}, false
+}
+
+const (
+	// UnknownAnchor is why admin_addChain is refused for want of NewAnchor.
+	UnknownAnchor = "the cluster has been restored, and this validator does not know which anchor the chain had. From any other, finalized blocks could become invalid. " +
+		"Add it at another voter, or copy another validator's *.memory.chains file to this one, or put the chain's old entry in this one's file and restart it. " +
+		"If the cluster never had the chain, add it after the confirmation. Only if every record of its anchor is lost, give --new-anchor"
+	// StillReading begins the message of the retry that admin_addChain gives while it reads a long history. The same request goes on from there.
+	StillReading = "the validator is reading what the chain has consumed from retired chains"
+)
 
 // AbandonRequest is the parameter of admin_abandonChain, which gives the number of the notice.
 type AbandonRequest struct {
@@ -69,6 +99,10 @@ type VoidRequest struct {
 
 // ConfirmRequest is the optional parameter of admin_confirmChains, which ends the wait after a restore.
 type ConfirmRequest struct {
+	// StillAbandoned must name every chain that the restored cluster holds abandoned, unless it is retired.
+	// Its abandon may have ended in the log that was lost, and then it is to be readmitted first.
+	StillAbandoned []message.ChainID `json:"stillAbandoned,omitempty"`
+
 	Reason string `json:"reason,omitempty"`
 	By     string `json:"by,omitempty"`
 }

@@ -82,7 +82,7 @@ func abandoning(retire bool, done string, cmd *cobra.Command) *cobra.Command {
 func readmitCommand() *cobra.Command {
 	return decreeing(&cobra.Command{
 		Use:     "readmit CHAIN",
-		Short:   "Follow a chain again, after an abandon with --force",
+		Short:   "Follow a chain again, after an abandon with --force, or one that a restore brought back",
 		Example: `  belay chains readmit 912 --reason "its nodes are repaired" --config belay.yaml`,
 		Args:    cobra.ExactArgs(1),
 	}, func(_ context.Context, d decree, args []string) error {
@@ -94,7 +94,7 @@ func readmitCommand() *cobra.Command {
 		switch {
 		case chain.Retired:
 			return fmt.Errorf("chain %s is retired, which cannot be taken back", label)
-		case !chain.Forced:
+		case !chain.Forced && (!chain.Abandoned || !d.status.AwaitsConfirmation):
 			return fmt.Errorf("chain %s is not abandoned by force, so this would do nothing", label)
 		}
 		return d.ifAgreed("readmit it", func(o *output) {

@@ -20,6 +20,7 @@ type chainSettings struct {
 	sequencers        []string
 	blockTimes, names map[string]string
 	trusted           uint64
+	newAnchor         bool
 	// leftBelow is what findAnchors found that the operator must yet be asked about.
 	leftBelow []provision.Left
 }

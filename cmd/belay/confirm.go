@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -10,18 +11,33 @@ import (
 )
 
 func confirmCommand() *cobra.Command {
-	return decreeing(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "confirm",
 		Short: "Tell a restored cluster that it has all its chains",
 		Long: `Tell a cluster that was restored or recovered that it has all its chains, and may decide again.
 
 First add again any chain that it has lost, with "belay chains add": a block that consumed
-from an unknown chain is invalid for ever. This lists the chains, and asks.
+from an unknown chain is invalid for ever. So is one that waits for an abandoned chain, and
+the backup's abandons may have ended since. End each with "belay chains readmit", or name
+its chain in --still-abandoned. This lists the chains, and asks.
 The cluster stays halted until "belay resume".`,
 		Example: "  belay chains confirm --config belay.yaml",
-	}, func(_ context.Context, d decree, _ []string) error {
+	}
+	abandoned := cmd.Flags().StringSlice("still-abandoned", nil, "a `CHAIN` that is abandoned in the backup, and has not come back since")
+	return decreeing(cmd, func(_ context.Context, d decree, _ []string) error {
 		if !d.status.AwaitsConfirmation {
 			return errors.New("the cluster is not waiting for its chains to be confirmed, so this would do nothing")
+		}
+		request := api.ConfirmRequest{Reason: d.reason, By: d.by}
+		for _, text := range *abandoned {
+			chain, err := d.chain(text)
+			if err != nil {
+				return err
+			}
+			if !chain.Abandoned {
+				return fmt.Errorf("chain %s is not abandoned in the backup; `belay chains abandon` can do that after the confirmation", d.status.Label(chain.ChainID))
+			}
+			request.StillAbandoned = append(request.StillAbandoned, chain.ChainID)
 		}
 		return d.ifAgreed("confirm that these are all", func(o *output) {
 			o.line("The cluster follows these %d chains. Every block that consumed from any other would be undone for good.", len(d.status.Chains))
@@ -29,7 +45,7 @@ The cluster stays halted until "belay resume".`,
 				o.line("  %s", d.status.Label(c.ChainID))
 			}
 		}, func(ctx context.Context) error {
-			if err := d.admin.ConfirmChains(ctx, api.ConfirmRequest{Reason: d.reason, By: d.by}); err != nil {
+			if err := d.admin.ConfirmChains(ctx, request); err != nil {
 				return err
 			}
 			return d.show(map[string]int{"confirmed": len(d.status.Chains)}, func() {

@@ -79,6 +79,7 @@ func (s *chainSettings) voidWhatWasLeft(cmd *cobra.Command, network *config.Netw
 	if err != nil {
 		return err
 	}
+	left = slices.DeleteFunc(left, func(l provision.Left) bool { return slices.Contains(network.Find(l.ChainID).Voided, l.First.Hash) })
 	for _, l := range left {
 		chain := network.Find(l.ChainID)
 		chain.Voided = append(chain.Voided, l.First.Hash)

@@ -185,7 +185,7 @@ methods:
       name: notice
       schema: { oneOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/Exposure" }] }
   - name: admin_readmitChain
-    summary: Ends a forced abandon.
+    summary: Ends a forced abandon, or any that a restored cluster has before its confirmation.
     tags: [{ name: admin }]
     paramStructure: by-position
     params:
@@ -225,6 +225,7 @@ methods:
         schema:
           type: object
           properties:
+            stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainID" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
             reason: { type: string }
             by: { type: string }
     result: { $ref: "#/components/contentDescriptors/nothing" }
@@ -294,8 +295,23 @@ methods:
     tags: [{ name: admin }]
     params: []
     result: { name: timestamp, schema: { $ref: "#/components/schemas/Quantity" } }
+  - name: admin_lostChains
+    summary: Until the confirmation, the chains that a restored cluster lacks and this validator knows of, with the anchors that they must be added with.
+    tags: [{ name: admin }]
+    params: []
+    result:
+      name: chains
+      schema:
+        type: array
+        items:
+          type: object
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            anchor: { $ref: "#/components/schemas/Block" }
+            anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
+            voided: { type: array, items: { $ref: "#/components/schemas/Hash" } }
   - name: admin_addChain
-    summary: Follows one more chain. Its anchor must be earlier than admin_finalizedTime, and all above it posted after the final settlement block settledBy.
+    summary: Follows one more chain. Its anchor must be earlier than admin_finalizedTime, or that of admin_lostChains, and all above it posted after the final settlement block settledBy.
     tags: [{ name: admin }]
     paramStructure: by-position
     params:
@@ -315,6 +331,7 @@ methods:
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }
             voided: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: posted blocks that the chain has left }
+            newAnchor: { type: boolean, description: "after a restore, go ahead though the chain's old anchor is not known" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
 
   - name: interop_checkAccessList

@@ -25,12 +25,14 @@ const maxUnreadSettlementBlocks = 16384
 func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	finalizedTime, err := v.finalizedTime(ctx)
+	verified, err := v.read(ctx)
 	if err != nil {
 		return err
 	}
-	spec, err := v.verifyChain(ctx, request, uint64(finalizedTime))
-	if err != nil {
+	spec, err := v.verifyChain(ctx, request, verified.State)
+	if _, worded := errors.AsType[*api.Error](err); worded {
+		return err
+	} else if err != nil {
 		return refused("chain %s: %v", request.ChainID, err)
 	}
 	search := batchSearch{ChainRequest: request, read: map[common.Hash]searched{}}
@@ -39,11 +41,16 @@ func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) erro
 		if err != nil {
 			return err
 		}
+		if (snapshot.Confirmation() == nil) != (verified.Confirmation() == nil) {
+			return refused("the chains were confirmed meanwhile")
+		}
 		record, err := search.record(ctx, v.following.Load().settlementSource, snapshot.State, spec)
 		if err != nil {
 			return refused("reading the chain's batches from settlement: %v", err)
 		}
-		_, err = v.change(ctx, record)
+		if _, err = v.change(ctx, record); err == nil {
+			v.noteChains()
+		}
 		// If settlement moved meanwhile, the next search has only its new blocks to read.
 		if _, now := v.replica.Load().Apply(record); err == nil || !errors.Is(now, safety.ErrStale) {
 			return err
@@ -51,24 +58,28 @@ func (v *Validator) addChain(ctx context.Context, request api.ChainRequest) erro
 	}
 }
 
-// finalizedTime returns the earliest timestamp among the chains' finalized heads. A new chain's history is
-// trusted, and before that time it can have consumed only what is finalized. A retired chain holds nothing back, once its last blocks are finalized.
 func (v *Validator) finalizedTime(ctx context.Context) (hexutil.Uint64, error) {
 	snapshot, err := v.read(ctx)
 	if err != nil {
 		return 0, err
 	}
+	return hexutil.Uint64(finalizedTimeOf(snapshot.State)), nil
+}
+
+// finalizedTimeOf returns the earliest timestamp among the chains' finalized heads. A new chain's history is trusted, and before that time it can
+// have consumed only what is finalized. A retired chain holds nothing back, once its last blocks are finalized: see [Validator.restsOnRetired].
+func finalizedTimeOf(state *safety.State) uint64 {
 	earliest := uint64(math.MaxUint64)
-	for i := range snapshot.Network().Chains {
-		if c := snapshot.Chain(i); !c.Retired() || c.Height(api.CrossSafe) > c.Height(api.Finalized) {
+	for i := range state.Network().Chains {
+		if c := state.Chain(i); !c.Retired() || c.Height(api.CrossSafe) > c.Height(api.Finalized) {
 			earliest = min(earliest, c.At(c.Height(api.Finalized)).Time)
 		}
 	}
-	return hexutil.Uint64(earliest), nil
+	return earliest
 }
 
 // verifyChain makes sure that the request's nodes serve that chain, with that anchor, and that the anchor rests only on what is finalized.
-func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest, finalizedTime uint64) (safety.ChainSpec, error) {
+func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest, state *safety.State) (safety.ChainSpec, error) {
 	spec := safety.ChainSpec{
 		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints, Voided: request.Voided,
 		Name: request.Name, Sequencer: request.Sequencer, Agree: uint64(request.Agree), BlockTimeMS: uint64(request.BlockTimeMS),
@@ -79,16 +90,24 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest, f
 	if err := v.config.CheckChain(chainOf(spec)); err != nil {
 		return spec, err
 	}
+	again, err := asBefore(v.config, state, &spec, request.NewAnchor)
+	if err != nil {
+		return spec, err
+	}
 	nodes := ethrpc.New(chainOf(spec), v.logger)
 	defer nodes.Close()
 	if err := nodes.Verify(ctx); err != nil {
 		return spec, err
 	}
 	anchor, err := nodes.Header(ctx, spec.Anchor.Hash)
-	if err != nil {
+	if err != nil || again { // An old anchor rests on what the lost log had finalized, which may be more than the backup has.
 		return spec, err
 	}
-	return spec, provision.RestsOnFinal(ctx, nodes, anchor, finalizedTime, []config.Chain{chainOf(spec)}, finalizedTime)
+	finalizedTime := finalizedTimeOf(state)
+	if err := provision.RestsOnFinal(ctx, nodes, anchor, finalizedTime, []config.Chain{chainOf(spec)}, finalizedTime); err != nil {
+		return spec, err
+	}
+	return spec, v.restsOnRetired(ctx, state, nodes, anchor)
 }
 
 // specWithNodes reverses [chainOf].

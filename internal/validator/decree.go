@@ -3,12 +3,15 @@ package validator
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
 )
 
 // preview returns what a record would undo, or else the error noNews if it would do nothing.
@@ -27,13 +30,13 @@ func preview(snapshot *cluster.Snapshot, record safety.Record, noNews error) (ap
 	return exposure, nil
 }
 
-// Readmit ends a forced abandon.
+// Readmit ends a forced abandon, or any that a restore has brought back.
 func (v *Validator) Readmit(ctx context.Context, request api.ReadmitRequest) error {
 	snapshot, i, err := v.readChain(ctx, request.ChainID)
 	if err != nil {
 		return err
 	}
-	if !snapshot.Chain(i).Forced() {
+	if c := snapshot.Chain(i); !c.Forced() && (!c.Abandoned() || snapshot.Confirmation() == nil) {
 		return refused("chain %s has not been abandoned by force, so there is nothing to end", request.ChainID)
 	}
 	notice, _ := snapshot.Chain(i).Abandonment()
@@ -99,12 +102,30 @@ func (v *Validator) ConfirmChains(ctx context.Context, request api.ConfirmReques
 	if record == nil {
 		return refused("the cluster is not waiting for its chains to be confirmed")
 	}
-	if lost := lostChains(v.config.Network, snapshot.State); len(lost) > 0 {
-		return refused("%s's configuration names chain %s, which the backup lacks, so every block that consumed from it would be invalid for ever. "+
-			"Add it with `belay chains add`, or take it out of that file and restart the validator", v.config.Name, lost[0])
+	if err := v.mayConfirm(snapshot.State, request.StillAbandoned); err != nil {
+		return refused("%v", err)
 	}
 	if _, err = v.change(ctx, record); err == nil {
 		v.logger.Warn("the chains have been confirmed", "by", request.By, "reason", request.Reason)
 	}
 	return err
+}
+
+// mayConfirm fails if the lost log may have changed something for want of which the confirmation would make sound blocks invalid.
+func (v *Validator) mayConfirm(state *safety.State, stillAbandoned []message.ChainID) error {
+	lost, err := lostChains(v.config, state)
+	if err != nil {
+		return err
+	}
+	if len(lost) > 0 {
+		return fmt.Errorf("%s knows of chain %s, which the backup lacks, so every block that consumed from it would be invalid for ever. Add it with `belay chains add`. "+
+			"To give it up instead, take it out of that validator's file, delete %s, and restart it", v.config.Name, lost[0].ChainID, chainsNotePath(v.config))
+	}
+	for i := range state.Network().Chains {
+		if c := state.Chain(i); c.Abandoned() && !c.Retired() && !slices.Contains(stillAbandoned, c.ID()) {
+			return fmt.Errorf("chain %s is abandoned in the backup, and may have come back since. Every block that waits for it would be invalid for ever. "+
+				"If it came back, or you cannot tell, run `belay chains readmit %[1]s` first, which undoes nothing. Otherwise confirm with --still-abandoned %[1]s", c.ID())
+		}
+	}
+	return nil
 }

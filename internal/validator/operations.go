@@ -14,6 +14,7 @@ func (v *Validator) serveOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_revokeMember", command(v.revokeMember))
 	server.HandleAdmin("admin_addChain", command(v.addChain))
 	server.HandleAdmin("admin_finalizedTime", rpc.WithoutParams(v.finalizedTime))
+	server.HandleAdmin("admin_lostChains", rpc.WithoutParams(v.listLostChains))
 	v.serveKeys(server)
 	server.MountAdmin("GET /backup", http.HandlerFunc(v.serveBackup))
 }

@@ -97,9 +97,16 @@ func (o *operator) goBack(backup string, cursor uint64, run, beforeConfirm func(
 	o.restored.Store(true)
 	o.do(func() { o.cursors = append(o.cursors, cursor, max(cursor, 1)-1) })
 	run()
+	confirm := []string{"chains", "confirm", "--yes"}
 	o.insist(ruleCommands, "a status after the restore", func() error {
-		if o.status(o.seats[0]) == nil {
+		status := o.status(o.seats[0])
+		if status == nil {
 			return errors.New("there is none: " + o.node(o.seats[0]).Problem)
+		}
+		for _, c := range status.Chains {
+			if c.Abandoned {
+				confirm = append(confirm, "--still-abandoned", c.ChainID.String())
+			}
 		}
 		return nil
 	})
@@ -108,7 +115,7 @@ func (o *operator) goBack(backup string, cursor uint64, run, beforeConfirm func(
 		beforeConfirm()
 	}
 	e.Lifted = history.Now()
-	o.command(ruleCommands, o.seats[0], "chains", "confirm", "--yes")
+	o.command(ruleCommands, o.seats[0], confirm...)
 	time.Sleep(2 * sec)
 	o.write(deed{Do: reopened, Sent: history.Now()})
 	o.resumeAll()

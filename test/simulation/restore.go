@@ -276,7 +276,13 @@ func (w *world) confirmChains() {
 		if err != nil || !status.AwaitsConfirmation {
 			return err
 		}
-		return m.validator.ConfirmChains(context.Background(), api.ConfirmRequest{})
+		var request api.ConfirmRequest // This operator keeps every abandon, even one that had ended.
+		for _, c := range status.Chains {
+			if c.Abandoned {
+				request.StillAbandoned = append(request.StillAbandoned, c.ChainID)
+			}
+		}
+		return m.validator.ConfirmChains(context.Background(), request)
 	}, func() {
 		w.note("the chains are confirmed")
 		w.count(map[bool]string{false: "path: a backup is restored", true: "path: a cluster is recovered"}[w.restoration.recovers])

@@ -86,7 +86,13 @@ func (v *node) backUp() func(voided ...*block) {
 func (v *node) confirm() {
 	v.t.Helper()
 	waitFor(v.t, "the chains to be confirmed", func() bool {
-		_ = v.admin.ConfirmChains(v.t.Context(), api.ConfirmRequest{})
+		var request api.ConfirmRequest
+		for _, c := range v.status().Chains {
+			if c.Abandoned {
+				request.StillAbandoned = append(request.StillAbandoned, c.ChainID)
+			}
+		}
+		_ = v.admin.ConfirmChains(v.t.Context(), request)
 		return !v.status().AwaitsConfirmation
 	})
 }

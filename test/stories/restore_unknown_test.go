@@ -125,6 +125,10 @@ func TestAValidatorWhoseFileNamesAChainThatTheBackupLacksStarts(t *testing.T) {
 	if err := v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}); err == nil || !strings.Contains(err.Error(), "belay chains add") {
 		t.Fatalf("confirming the chains without C gives %v", err)
 	}
+	other := n.C.Add(hello)
+	if err := v.addChain(n.C, v.endpoints[n.C]); err == nil || !strings.Contains(err.Error(), "before the restore its anchor was block 0") {
+		t.Fatalf("adding C from %v gives %v", other, err)
+	}
 	anchor := n.anchors[n.C]
 	must(t, v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{
 		ChainID: n.C.ID, Endpoints: []string{v.endpoints[n.C].URL}, Anchor: anchor.Block, AnchorTimestamp: hexutil.Uint64(anchor.Time),
