@@ -146,6 +146,6 @@ func TestAChainIsNotAddedOnARetiredChainsLostLog(t *testing.T) {
 	v.says("The cluster follows chain 904", "chains add --block-time 904=0 %s", sound.endpoint.URL)
 
 	// Its history takes the validator more than one call to read.
-	unsound.endpoint.Tamper(chaintest.Calls("Receipts"), func(reply string) string { time.Sleep(700 * time.Millisecond); return reply })
+	unsound.endpoint.Tamper(chaintest.Calls("Receipts"), func(reply string) string { time.Sleep(500 * time.Millisecond); return reply })
 	v.refuses("its block 2 consumes from block 2 of chain 901, which is retired", "chains add --block-time 903=0 %s", unsound.endpoint.URL)
 }

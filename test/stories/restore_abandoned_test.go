@@ -26,7 +26,7 @@ func TestARestoreDoesNotUpholdTheAbandonOfAChainThatCameBack(t *testing.T) {
 	}
 	must(t, v.admin.ReadmitChain(t.Context(), api.ReadmitRequest{ChainID: n.A.ID}))
 	must(t, v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}))
-	v.shows("local-unsafe", b1)
+	v.shows("needs source A2", b1)
 	v.endpoints[n.A].Heal()
 	v.shows("cross-unsafe", b1)
 }
