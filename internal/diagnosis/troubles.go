@@ -19,7 +19,7 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 		all = append(all, api.Trouble{
 			Kind:   api.TroubleRestored,
 			Text:   "The cluster has been restored, and follows no chain until its chains are confirmed.",
-			Advice: "Add any chain that the backup lacks with `belay chains add`, readmit any abandoned one that had come back, and then `belay chains confirm`.",
+			Advice: "Add any chain that the backup lacks with `belay chains add`, and then `belay chains confirm`.",
 		})
 	}
 	for _, halt := range status.Halts {
