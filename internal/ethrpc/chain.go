@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -60,6 +61,8 @@ type Chain struct {
 	spooling chan struct{}
 	// spooledBytes is what its spools take of the disk.
 	spooledBytes atomic.Int64
+	// copies is the memory for other validators' copies of its blocks.
+	copies *budget.Account
 	// What is usual of late: the wait for a header, for the first of a block's
 	// receipts and for each megabyte of them, and their size.
 	headerTime, receiptsTime, megabyteTime, receiptsBytes estimate
@@ -83,6 +86,7 @@ func (l *Limits) New(chain config.Chain, logger *slog.Logger) *Chain {
 		logger:   logger.With("chain", chain.ID.String()),
 		headers:  lru.NewCache[common.Hash, Header](cachedHeaders),
 		spooling: make(chan struct{}, 1),
+		copies:   l.replies.Open(),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	c.nodes.Store(new(NodeSet))

@@ -67,13 +67,16 @@ func (v *verified) UnmarshalJSONFrom(block *jsontext.Decoder) error {
 	return nil
 }
 
+// noField opens an object, so that a comma can come before each real field.
+const noField = `{"":0`
+
 // plainFields returns an object without its lists. Those are no part of a header,
 // and the transactions' hashes can be nearly all of a block.
 func plainFields(block *jsontext.Decoder) ([]byte, error) {
 	if opening, err := block.ReadToken(); err != nil || opening.Kind() != '{' {
 		return nil, cmp.Or(err, errors.New("the header is not an object"))
 	}
-	fields := []byte(`{"":0`)
+	fields := []byte(noField)
 	for block.PeekKind() != '}' {
 		mark := len(fields)
 		for _, separator := range []byte(",:") {

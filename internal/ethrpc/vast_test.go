@@ -90,7 +90,8 @@ func TestNoPartOfASpooledReplyIsCopiedIntoMemoryUnpaid(t *testing.T) {
 			s := &spool{reply: []byte(reply), encoded: make([]byte, 0, len(reply))}
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
-			err := s.digest(Header{}, method, budget.New(length).Open().Borrow(), 1, newLogsPart())
+			memory := budget.New(length).Open().Borrow()
+			err := s.decode(Header{}, method, memory, func(receipts [][]byte) error { return addLogs(receipts, memory, 1, newLogsPart()) })
 			runtime.ReadMemStats(&after)
 			if took := after.TotalAlloc - before.TotalAlloc; err == nil || took > length/2 {
 				t.Errorf("%s gave %.50s…, which took %d MB of memory: %.100v", method.name, reply, took>>20, err)

@@ -6,9 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 const mismatchAlarm = "two readings of a block differ"
@@ -69,4 +72,131 @@ func TestASpoiledFingerprintIsRepaired(t *testing.T) {
 			v.says(a1.Message(0), "valid cross-unsafe")
 		})
 	}
+}
+
+// withFaultyVoter begins a story with three voters, of which the first spoils every reading alike.
+func withFaultyVoter(t *testing.T, place string) (n *network, faulty *node, others []*node) {
+	n = newNetwork(t)
+	voters := n.found(3)
+	voters[0].launch(flipAt(place))
+	start(voters[1:]...)
+	voters[0].ready()
+	return n, voters[0], voters[1:]
+}
+
+func forEachFlip(t *testing.T, story func(t *testing.T, place string)) {
+	t.Parallel()
+	for _, place := range []string{"log-hash", "claim"} {
+		t.Run(place, func(t *testing.T) { story(t, place) })
+	}
+}
+
+// aloneGetsReceipts publishes a source and its consumer, whose receipts the others' nodes refuse them. It returns
+// once this validator has asked for the consumer's, which it gets when its node of B is healed.
+func (v *node) aloneGetsReceipts(others []*node) (consumer *block) {
+	for _, other := range others {
+		refusesReceipts(other.endpoints[v.A], other.endpoints[v.B])
+	}
+	source := v.A.Add(hello)
+	v.shows("cross-unsafe", source)
+	v.endpoints[v.B].Hold(chaintest.Receipts)
+	consumer = v.B.Add(consume(source.Message(0)))
+	waitFor(v.t, "the first reading", func() bool { return v.endpoints[v.B].Faulted() > 0 })
+	return consumer
+}
+
+func refusesReceipts(endpoints ...*chaintest.Endpoint) {
+	for _, e := range endpoints {
+		e.Tamper(chaintest.Receipts, func(string) string { return "" })
+	}
+}
+
+// standsOnceHealed heals every node of A and B, and demands that a block then rises, with no notice.
+func (v *node) standsOnceHealed(b *block, others ...*node) {
+	for _, voter := range append(others, v) {
+		voter.endpoints[v.A].Heal()
+		voter.endpoints[v.B].Heal()
+	}
+	v.shows("cross-unsafe", b)
+	v.told()
+}
+
+// The faulty voter reads the consumer, and reads it again, while the others are paused.
+func TestNoSoundBlockFallsThoughTheFaultyValidatorsPeersArePaused(t *testing.T) {
+	forEachFlip(t, func(t *testing.T, place string) {
+		n, faulty, others := withFaultyVoter(t, place)
+		consumer := faulty.aloneGetsReceipts(others)
+		others[0].pause()
+		others[1].pause()
+		faulty.endpoints[n.B].Heal()
+		time.Sleep(3 * time.Second)
+		others[0].wake()
+		others[1].wake()
+		faulty.raisesAlarmAbout(consumer)
+		others[0].standsOnceHealed(consumer, others[1])
+	})
+}
+
+// raisesAlarmAbout waits until the validator has found that two readings differ. A block must not become invalid meanwhile.
+func (v *node) raisesAlarmAbout(b *block) {
+	v.t.Helper()
+	waitFor(v.t, "an alarm", func() bool {
+		v.outlasts(lookPace, b)
+		return strings.Contains(v.said.String(), mismatchAlarm)
+	})
+}
+
+// One of the others is dead, and the last hears neither chain. It reads the faulty voter's copy of each block.
+func TestAFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery(t *testing.T) {
+	forEachFlip(t, func(t *testing.T, place string) {
+		n, faulty, others := withFaultyVoter(t, place)
+		others[1].kill()
+		refusesAll(others[0].endpoints[n.A])
+		refusesAll(others[0].endpoints[n.B])
+		refusesAll(others[0].endpoints[n.C])
+		source := n.A.Add(hello)
+		faulty.shows("cross-unsafe", source)
+		consumer := n.B.Add(consume(source.Message(0)))
+		faulty.raisesAlarmAbout(consumer)
+		// Only a block's first message is misread.
+		forgery := n.C.Add(consume(n.A.Head().Child(hello).Message(0)), consume(forged(source.Message(0))))
+		faulty.shows("invalid", forgery)
+		faulty.outlasts(lookPace, consumer)
+	})
+}
+
+// The faulty voter made the source's fingerprints, and only it gets that block's receipts. Another voter compares the message.
+func TestNoSoundBlockFallsOnAFaultyPeersReadingAlone(t *testing.T) {
+	n, faulty, others := withFaultyVoter(t, "log-hash")
+	refusesReceipts(others[0].endpoints[n.A], others[1].endpoints[n.A], others[1].endpoints[n.B], faulty.endpoints[n.B])
+	source := n.A.Add(hello)
+	others[0].shows("cross-unsafe", source)
+	consumer := n.B.Add(consume(source.Message(0)))
+	others[0].outlasts(4*time.Second, consumer)
+	others[0].standsOnceHealed(consumer, others[1], faulty)
+}
+
+// withAbandonedSource begins a story in which a validator has read a final block of A, and A is then abandoned. Its node is slow to refuse.
+func withAbandonedSource(t *testing.T, flip string) (v *node, consumer *block) {
+	n := newNetwork(t)
+	v = n.configure("validator-0").start(flipAt(flip))
+	source := n.A.Add(hello)
+	n.S.Finalize(n.S.Add(post(source)))
+	v.shows("finalized", source)
+	v.endpoints[n.A].Tamper(chaintest.Everything, func(string) string { time.Sleep(500 * time.Millisecond); return "" })
+	return v, v.consumesOnceAbandoned(source)
+}
+
+func TestAMisreadMessageFellsNoBlockThoughItsSourceIsAbandoned(t *testing.T) {
+	v, consumer := withAbandonedSource(t, "claim:1")
+	v.shows("cross-unsafe", consumer)
+}
+
+// A forgery of that block looks just the same, and must fall within 10 s.
+func TestASpoiledFingerprintFellsNoBlockThoughItsChainIsAbandoned(t *testing.T) {
+	if known.Bug(t, "B-flip-abandoned", `sound B1 is invalid for ever`) {
+		return
+	}
+	v, consumer := withAbandonedSource(t, "log-hash")
+	v.outlasts(patience, consumer)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/raftlog"
 )
 
 // noMesh joins a validator to no peer.
@@ -50,7 +51,8 @@ func digesterAlone(t *testing.T, asked func(ctx context.Context, chain int)) (*D
 		settlement := watch.Settlement(&watch.Shared{Replica: replica, PollsPerSecond: 1}, source, quiet)
 		chains = append(chains, Chain{Source: source, Watcher: watch.Chain(i, source, settlement, quiet)})
 	}
-	mux, health := http.NewServeMux(), cluster.NewHealth(cluster.HealthOptions{Replica: replica, Mesh: noMesh{}, Logger: quiet})
+	members := func() []raftlog.Member { return []raftlog.Member{{Name: "alone", Voter: true}} }
+	mux, health := http.NewServeMux(), cluster.NewHealth(cluster.HealthOptions{Name: "alone", Members: members, Replica: replica, Mesh: noMesh{}, Logger: quiet})
 	return New(Options{Replica: replica, Health: health, Chains: func() []Chain { return chains }, Logger: quiet}, mux), mux
 }
 

@@ -69,7 +69,7 @@ func (m *matching) holdTrials(ctx context.Context, state *safety.State) (trouble
 				busy = busy || time.Since(last.began) < trialPatience
 				continue
 			}
-			if errors.Is(last.failure(), errNoSecondReading) && last.grounds == s.charge.grounds {
+			if errors.Is(last.failure(), errOnlySourceLacking) && last.grounds == s.charge.grounds {
 				m.giveUpOn(state, i)
 			}
 		}

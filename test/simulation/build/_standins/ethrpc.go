@@ -3,10 +3,12 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/latest"
@@ -84,6 +86,32 @@ func (c *Chain) simulatedReceipts(ctx context.Context, header Header) (simulated
 func (c *Chain) Logs(ctx context.Context, header Header) (*Logs, error) {
 	r, err := c.simulatedReceipts(ctx, header)
 	return r.logs, err
+}
+
+// simulatedCopy takes the place of a block's bytes.
+type simulatedCopy struct {
+	Header Header
+	Logs   *Logs
+}
+
+func (c *Chain) Copy(ctx context.Context, hash common.Hash, open func() io.Writer) error {
+	header, err := fromAny(ctx, c, 0, c.headerTime.patience(minHeaderPatience), func(ctx context.Context, n *Node, _ func(time.Duration)) (Header, error) {
+		return n.header(ctx, hash.Hex())
+	})
+	if err != nil {
+		return err
+	}
+	logs, err := c.Logs(ctx, header)
+	if err != nil {
+		return err
+	}
+	return rlp.Encode(open(), &simulatedCopy{header, logs})
+}
+
+func (c *Chain) ReadCopy(from io.Reader) (Header, *Logs, error) {
+	var copied simulatedCopy
+	err := rlp.Decode(from, &copied)
+	return copied.Header, copied.Logs, err
 }
 
 func (c *Chain) SomeBatches(ctx context.Context, header Header, _ common.Address, wanted func(message.ChainID) int) ([]Batch, error) {
