@@ -42,4 +42,4 @@ These measure time, or rest on a premise that a stall breaks. No limit was widen
   A run is not valid unless 99% of its load was offered in time. The last offered 96.6% when it was stopped for a second or two in every nine.
 - **`TestAChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`** has 15 s for about 5 s of work. It failed once, on cores with twice their share of stories, and with 3 s of stalls.
 - **`TestAValidatorThatFlipsBitsFellsNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
-  It spoils every reading alike, and a validator makes do with its own if no peer gives one in 2 s. [The promise](../docs/promises.md) is a second validator "if one can".
+  That was a bug in Belay, and [it is cured](bug-b-one-reading.md).

@@ -44,7 +44,6 @@ Each of these can lead to a record that cannot be taken back. The quotations are
 | 7 s in which nodes that are heard withhold a posted header | a conflict | "Its 10 s run from when it is on settlement, whether or not its blocks can be read." |
 | 3 to 5 s in which an abandoned chain shows no sign of a return | the fall of a block that waits for it | "Whatever waits for it, or loses its batch, falls within 10 s." |
 | 2 s for settlement before a forced abandon | an abandon | It needs "only a quorum". |
-| 2 s for a peer's second reading | a refutation on one validator's two readings | A forged message has 10 s, also when that peer is cut off. |
 
 ## Where Belay is now late
 

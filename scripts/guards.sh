@@ -260,6 +260,7 @@ guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.
 # Second readings, and silence.
 guard 'Reading: a peer that hears no node tries all the same' ingest/digest/witness.go 'read = d.readCopy' '_ = read' internal/ingest/digest .
 guard 'Reading: a voter makes do with its own' ingest/digest/witness.go 'member.Voter && member.Name != d.Health.Name' 'false' test/stories PeersArePaused
+guard 'Reading: a misread message falls with an abandoned source' ingest/digest/reread.go 'ofConsumer == nil && ' '' test/stories ItsSourceIsAbandoned
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
 guard 'Reading: an abandoned chain may drip it' ingest/digest/reread.go 's.Chain(source).Abandoned()' 'false' test/stories ToDripASecondReading
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
