@@ -43,3 +43,8 @@ These measure time, or rest on a premise that a stall breaks. No limit was widen
 - **`TestAChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`** has 15 s for about 5 s of work. It failed once, on cores with twice their share of stories, and with 3 s of stalls.
 - **`TestAValidatorThatFlipsBitsFellsNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
   That was a bug in Belay, and [it is cured](bug-b-one-reading.md).
+
+## Memory that was taken before it was borrowed
+
+`TestMemoryIsBoundedWhateverANodeSends` failed three times in ten on two cores, where it allows least. That was Belay's fault: the buffer for a receipt's logs grew first, and was paid for afterwards,
+and its old copy was never counted. It now borrows for both before it grows. So a receipt of over 44% of the memory for replies goes through the disk, where it used to take all of it. The test is unchanged.

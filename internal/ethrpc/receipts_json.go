@@ -52,6 +52,20 @@ func (s *receiptStream) pay(bytes int) error {
 	return s.to.fail(s.memory.resize(replyCopies*s.mostUnusedBytes + int64(cap(s.logs))))
 }
 
+// makeRoom borrows before logs grows, and for both of its buffers, as the old one is held until it has been copied.
+func (s *receiptStream) makeRoom(bytes int) error {
+	needed := len(s.logs) + bytes
+	if needed <= cap(s.logs) {
+		return nil
+	}
+	size := needed + needed/4
+	if err := s.to.fail(s.memory.resize(replyCopies*s.mostUnusedBytes + int64(cap(s.logs)+size))); err != nil {
+		return err
+	}
+	s.logs = append(make([]byte, 0, size), s.logs...)
+	return nil
+}
+
 // eachElement calls decode for each element of an array. It returns ifNull for a null.
 func eachElement(decoder *jsontext.Decoder, ifNull error, decode func() error) error {
 	switch opening, err := decoder.ReadToken(); {
@@ -113,7 +127,9 @@ func (s logList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 			return s.to.fail(errTooManyLogs)
 		}
 		encoded, err := rlp.EncodeToBytes(&log)
-		s.logs, s.unusedBytes = append(s.logs, encoded...), 0
+		if err = cmp.Or(err, s.makeRoom(len(encoded))); err == nil {
+			s.logs, s.unusedBytes = append(s.logs, encoded...), 0
+		}
 		return err
 	})
 }
