@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"hash/fnv"
 	"iter"
+	"slices"
 
 	"github.com/benbjohnson/immutable"
 	"github.com/ethereum/go-ethereum/common"
@@ -182,6 +183,9 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 }
 
 func (saved savedChain) restore(spec ChainSpec) chain {
+	for _, b := range slices.Concat(saved.Branch, saved.Gone) {
+		b.dropEmptyLists()
+	}
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
 	c.rewinds, c.unread, c.voided = saved.Rewinds, immutable.NewList(saved.Unread...), saved.Voided
@@ -191,6 +195,19 @@ func (saved savedChain) restore(spec ChainSpec) chain {
 	}
 	c.reindex()
 	return c
+}
+
+// dropEmptyLists makes nil the optional lists that RLP has read as empty, for a later field's sake. A checkpoint would tell them apart once that field has gone.
+func (b *block) dropEmptyLists() {
+	b.Pieces, b.SoundReach, b.Aside = nilIfEmpty(b.Pieces), nilIfEmpty(b.SoundReach), nilIfEmpty(b.Aside)
+	b.Unsure = nilIfEmpty(b.Unsure)
+}
+
+func nilIfEmpty[T any](list []T) []T {
+	if len(list) == 0 {
+		return nil
+	}
+	return list
 }
 
 // Fingerprint sums up what a state would answer: every head, every rebuild owed,

@@ -1,6 +1,10 @@
 package safety
 
-import "github.com/meridian-network/belay/api"
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
 
 // Declaration is a sequencer's word on what a block that it has just sealed consumes. It comes long
 // before the block's digest, so the block can fall with a source that is rolled back meanwhile.
@@ -16,8 +20,8 @@ type Declaration struct {
 	Links []Link
 }
 
-// Digest returns the record for a declaration, or nil if there is nothing to record. It leaves out the links
-// that are not plainly live, as only the block's logs can decide those. early is set if the block, or a linked one, may be yet to come.
+// Digest returns the record for a declaration, or nil if there is nothing to record. The links that are not plainly
+// live are unsure; see unsure.go. early is set if the block, or a linked one, may be yet to come, and none has fallen.
 func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 	c := &s.chains[d.Chain]
 	if !c.isLive(d.Block) {
@@ -27,22 +31,28 @@ func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 	if b.Number <= c.Posted || b.Declared || b.complete() {
 		return nil, false
 	}
-	var links []Link
+	var links, unsure []Link
 	for _, link := range d.Links {
-		source := &s.chains[link.Chain]
-		if !source.isLive(link.Block) {
-			early = early || source.mayYetGet(link.Block)
-		} else if n := link.Block.Number; n > source.final() && n <= source.known() && source.at(n).Time <= b.Time && link.Chain != d.Chain && !source.announced(n) {
+		source, n := &s.chains[link.Chain], link.Block.Number
+		switch {
+		case link.Chain == d.Chain, n <= source.final() && !s.hasFallen(link):
+		case source.isLive(link.Block) && n <= source.known() && source.at(n).Time <= b.Time && !source.announced(n):
 			links = append(links, link)
+		default:
+			unsure = append(unsure, link)
+			early = early || !source.isLive(link.Block) && source.mayYetGet(link.Block)
 		}
 	}
-	if len(links) == 0 {
+	if s.mayHavePostedMore(c) {
+		unsure = nil // After a restore, a block that seems unposted may have been final.
+	}
+	if len(links)+len(unsure) == 0 {
 		return nil, early
 	}
 	return &Digest{
 		Chain: d.Chain, Block: d.Block, Parent: c.at(b.Number - 1).Hash, Time: b.Time, Messages: d.Messages,
-		Links: links, More: true, Declared: true,
-	}, early
+		Links: links, Unsure: unsure, More: true, Declared: true,
+	}, early && !slices.ContainsFunc(unsure, s.hasFallen)
 }
 
 func (b *block) provenReach() []uint64 {

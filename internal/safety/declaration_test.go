@@ -5,7 +5,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // declaration returns the declaration that one block consumes from some others.
@@ -51,22 +50,23 @@ func TestAFalseDeclarationHarmsOnlyItsOwnBlockAndOnlyUntilItsDigest(t *testing.T
 	s.same("after the digest", describeChain(mustApply(t, declared, digest, rollback).Chain(1)), "B: B1 cross-unsafe")
 }
 
-func TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest(t *testing.T) {
+func TestADeclarationWaitsForNewBlocksAndIsUnsureOfFallenOnes(t *testing.T) {
 	s := newScript(t, 3)
 	s.run("see A1", "head A1' B1")
 	for _, c := range []struct {
-		declaration *safety.Declaration
-		links       int
-		early       bool
+		declaration   *safety.Declaration
+		links, unsure int
+		early         bool
 	}{
-		{s.declaration("B1", "A1'"), 1, false},
-		{s.declaration("B1", "A1"), 0, false},
-		{s.declaration("B1", "A1'", "C1"), 1, true},
-		{s.declaration("B2", "A1'"), 0, true},
-		{s.declaration("A1", "B1"), 0, false},
+		{s.declaration("B1", "A1'"), 1, 0, false},
+		{s.declaration("B1", "A1"), 0, 1, false},
+		{s.declaration("B1", "A1'", "C1"), 1, 1, true},
+		{s.declaration("B1", "A1", "C1"), 0, 2, false},
+		{s.declaration("B2", "A1'"), 0, 0, true},
+		{s.declaration("A1", "B1"), 0, 0, false},
 	} {
 		digest, early := c.declaration.Digest(s.state)
-		if early != c.early || (digest == nil) != (c.links == 0) || digest != nil && len(digest.Links) != c.links {
+		if early != c.early || (digest == nil) != (c.links+c.unsure == 0) || digest != nil && (len(digest.Links) != c.links || len(digest.Unsure) != c.unsure) {
 			t.Errorf("%+v gives %+v, and early is %v", c.declaration, digest, early)
 		}
 	}
@@ -106,13 +106,55 @@ func TestAPostedBlockDoesNotFallByADeclaration(t *testing.T) {
 
 // B1 consumes nothing. A1 is announced as dropped, B1 is declared to consume from it, and A1 falls before B1 is digested.
 func TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced(t *testing.T) {
-	if known.Bug(t, "D-false-declaration", `B1 stands, though the source that it declared has fallen`) {
-		return
-	}
 	s := newScript(t, 2)
 	s.run("head A1 B1", "doubt A1..A1", "declare B1 A1", "unposted A")
 	s.same("whether A1 stands", s.state.Chain(0).IsLive(s.block("A1").ref()), false)
 	if s.run("see B1"); s.state.Chain(1).IsLive(s.block("B1").ref()) {
 		t.Errorf("B1 stands, though the source that it declared has fallen: %q", describeChains(s.state))
+	}
+}
+
+func TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch(t *testing.T) {
+	for what, c := range map[string]struct {
+		steps  []string
+		stands bool
+	}{
+		"the source had fallen":           {[]string{"head A0", "declare B1 A1"}, false},
+		"the source was invalid":          {[]string{"void A1", "declare B1 A1"}, false},
+		"the source's rival was final":    {[]string{"head A1'", "digest A1'", "post-final A1'", "declare B1 A1"}, false},
+		"the source was yet to come":      {[]string{"declare B1 A2", "head A2", "head A1"}, false},
+		"the fall overtook the digest":    {[]string{"doubt A1..A1", "declare B1 A1", "hold early digest B1", "unposted A", "deliver early"}, false},
+		"the batch came after the fall":   {[]string{"head A0", "declare B1 A1", "post B1"}, false},
+		"the digest came first":           {[]string{"doubt A1..A1", "declare B1 A1", "digest B1", "unposted A"}, true},
+		"the batch came first":            {[]string{"doubt A1..A1", "declare B1 A1", "post B1", "unposted A"}, true},
+		"the announcement was dropped":    {[]string{"doubt A1..A1", "declare B1 A1", "post A1"}, true},
+		"the source returned":             {[]string{"head A0", "declare B1 A1", "head A2"}, true},
+		"it returned ahead of the proof":  {[]string{"head A0", "declare B1 A1", "hold proof digest B1", "head A2", "deliver proof"}, true},
+		"it fell again after the batch":   {[]string{"head A0", "declare B1 A1", "post B1", "head A2", "head A0"}, true},
+		"the block may have been final":   {[]string{"head A0", "restore", "confirm", "head B1", "declare B1 A1", "settlement", "head A0"}, true},
+		"a restore came before the proof": {[]string{"head A0", "declare B1 A1", "restore", "confirm", "settlement", "head A0"}, true},
+	} {
+		s := newScript(t, 2)
+		s.run("head A1 B1")
+		s.run(c.steps...)
+		if s.run("see B1"); s.state.Chain(1).Height(api.CrossUnsafe) == 1 != c.stands || s.state.Chain(1).IsLive(s.block("B1").ref()) != c.stands {
+			t.Errorf("%s: %q", what, describeChains(s.state))
+		}
+	}
+}
+
+// B1 names the old block, but did consume that log, and may have drawn on the new one.
+func TestATrueDeclarationOfAFallenBlockIsLeftToTheMessages(t *testing.T) {
+	s := newScript(t, 2)
+	s.define([]string{"A1'", "reemits=A1"})
+	s.run("block B1 A1.0", "see A1", "see A1'", "head B1", "declare B1 A1", "see B1")
+	s.same("chain B", describeChain(s.state.Chain(1)), "B: B1 cross-unsafe")
+}
+
+func TestNoBlockIsRefutedForALinkThatItHasNotDeclared(t *testing.T) {
+	s := newScript(t, 3)
+	s.run("head A1 B1 C1", "head A0 C0", "declare B1 A1")
+	if _, err := s.deliver(s.refuteDeclaration(s.block("B1"), s.block("C1"))); err == nil {
+		t.Errorf("it was: %q", describeChains(s.state))
 	}
 }

@@ -222,9 +222,12 @@ func (h *history) declare() {
 	b := h.newBlock(h.tips[h.anyChain()])
 	h.show(b)
 	var sources []*block
-	for _, tip := range h.tips {
-		if !h.oneIn(3) {
+	for i, tip := range h.tips {
+		switch h.pick(4) {
+		case 0, 1:
 			sources = append(sources, h.below(tip, 2))
+		case 2:
+			sources = append(sources, h.anyBlock(i))
 		}
 	}
 	if o, ok := h.observeDeclaration(b, sources...); ok {

@@ -24,6 +24,7 @@ var mustOccur = []string{
 	"abandon upheld later", "chain readmitted", "block fell by its declaration", "block returned to a fallen source", "restored chain caught up",
 	"an abandoned chain's lost batch fell", "an announcement that waited was taken",
 	"low head put in doubt", "announcement narrowed", "announcement became a doubt",
+	"block waits for a fallen source that it declared", "block fell by an unsure link",
 	"order withdrawn", "cycle through two blocks of one chain",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
@@ -258,6 +259,7 @@ func (h *history) countBlocks(before *model) {
 		was, f := *before.of(b), *m.of(b)
 		h.count("fallen blocks kept out", !was.seen && f.shown && !f.canonical && !f.reported)
 		h.count("block fell by its declaration", before.live(b) && f.condemned && len(was.sources) == 0 && slices.ContainsFunc(was.declared, m.fallen))
+		h.count("block waits for a fallen source that it declared", len(f.heldFor) > len(was.heldFor))
 		h.count("block returned to a fallen source", was.seen && !was.canonical && !was.invalid && f.invalid && slices.ContainsFunc(f.sources, m.fallen))
 	}
 }
@@ -267,6 +269,8 @@ func (h *history) countSettlement(record safety.Record, before *model) {
 	switch r := record.(type) {
 	case *safety.Fall:
 		h.count("batch displaced published blocks", r.Posted != api.Block{})
+	case *safety.Refutation:
+		h.count("block fell by an unsure link", r.Declared)
 	case *safety.SendBack:
 		h.count("chain sent back", true)
 	case *safety.Misplaced:

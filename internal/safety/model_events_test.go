@@ -163,7 +163,7 @@ func (m *model) mayLink(b *block, sources []*block) bool {
 
 func (m *model) fallen(b *block) bool { return !m.live(b) }
 
-func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[int]uint64) {
+func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[int]uint64, heldFor []*block) {
 	f := m.of(b)
 	f.read, f.counted = true, true
 	if slices.ContainsFunc(matches, func(found match) bool { return m.fallen(found.source) }) {
@@ -171,18 +171,21 @@ func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[
 		m.invalidate(b)
 		return
 	}
-	waits = maps.Clone(waits)
+	least := maps.Clone(waits)
 	for source, number := range f.waits {
-		waits[source] = min(waits[source], number)
+		least[source] = min(waits[source], number)
 	}
-	f.digested, f.compared, f.waits, f.matches = true, f.compared|compared, waits, slices.Concat(f.matches, matches)
+	f.digested, f.compared, f.waits, f.matches = true, f.compared|compared, least, slices.Concat(f.matches, matches)
+	for _, source := range heldFor { // Earlier digests did not know of that wait.
+		f.compared, f.waits[source.chain], f.heldFor = f.compared&^(1<<source.chain), waits[source.chain], append(slices.Clip(f.heldFor), source)
+	}
 	for _, found := range matches {
 		if !b.extends(found.source) {
 			f.sources = append(slices.Clip(f.sources), found.source)
 		}
 	}
 	if m.complete(b) {
-		f.declared = nil
+		f.declared, f.unsure = nil, nil
 	}
 	if m.cycled = m.onCycle(b.time); len(m.cycled) > 0 {
 		m.blameOneOf(api.CauseCycle, m.cycled)
@@ -191,13 +194,24 @@ func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[
 }
 
 // seeDeclaration binds a block to its sequencer's word, until it has a whole digest or a batch.
-func (m *model) seeDeclaration(b *block, sources []*block) {
+func (m *model) seeDeclaration(b *block, sources, unsure []*block) {
+	sources = slices.DeleteFunc(slices.Clone(sources), func(s *block) bool {
+		spared := m.spared(b, []*block{s})
+		if spared {
+			unsure = append(slices.Clip(unsure), s)
+		}
+		return spared
+	})
 	if m.of(b).counted = true; slices.ContainsFunc(sources, m.fallen) {
 		m.inherit()
 		m.invalidate(b)
 		return
 	}
-	m.of(b).declared = slices.Concat(m.of(b).declared, sources)
+	f := m.of(b)
+	f.declared = slices.Concat(f.declared, sources)
+	for _, source := range unsure {
+		f.unsure = append(slices.Clip(f.unsure), unsureSource{source: source})
+	}
 }
 
 func (m *model) seeRefutation(b, lost *block) {

@@ -161,6 +161,7 @@ func (m *model) settle() {
 		m.drop(m.highest(i, func(b *block) bool { return t.head.extends(b) || m.of(b).shown || m.live(b) && m.of(b).read }))
 		for b := t.head; b != nil; b = b.parent {
 			m.of(b).declared = nil
+			m.fixUnsure(b)
 		}
 		if c.owed != nil && c.owed.on.number >= c.owed.first.number && !t.head.extends(c.owed.on) {
 			c.owed = nil // It was sent back to a block that is no longer settled.

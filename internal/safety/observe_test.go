@@ -192,6 +192,14 @@ func (h *harness) observeLogs(b *block, skip func(*consumed) bool) observation {
 			return h.refutation(b, log, source, lost)
 		}
 	}
+	for _, source := range m.binding(b) {
+		if b.consumesUpTo(source) {
+			continue
+		} else if c := m.chains[source.chain]; !skip(&consumed{from: source}) && !c.stale && c.abandoned == nil {
+			return h.refuteDeclaration(b, source)
+		}
+		waits[source.chain] = max(waits[source.chain], source.number)
+	}
 	return h.digest(b, matches, waits)
 }
 
@@ -213,10 +221,24 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 			compared |= 1 << chain
 		}
 	}
+	truly := slices.DeleteFunc(m.binding(b), func(s *block) bool { return !b.consumesUpTo(s) })
+	record.Consumed = linksTo(truly...)
+	heldFor := func() []*block {
+		return slices.DeleteFunc(m.binding(b), func(s *block) bool { return slices.Contains(truly, s) })
+	}
+	unheeded := func(s *block) bool { return waits[s.chain] < s.number }
 	return observation{
 		what: "digest " + b.name, record: record,
-		stale: func() bool { return !m.mayLink(b, links) || m.spared(b, links) },
-		event: func() { m.of(b).inVain |= inVain; m.seeDigest(b, matches, compared, waits) },
+		stale: func() bool {
+			return !m.mayLink(b, links) || m.spared(b, links) || !slices.ContainsFunc(links, m.fallen) && slices.ContainsFunc(heldFor(), unheeded)
+		},
+		event: func() {
+			for _, source := range heldFor() {
+				m.of(b).inVain &^= 1 << source.chain
+			}
+			m.of(b).inVain |= inVain
+			m.seeDigest(b, matches, compared, waits, heldFor())
+		},
 	}
 }
 
@@ -231,21 +253,35 @@ func linksTo(blocks ...*block) (links []safety.Link) {
 func (h *harness) observeDeclaration(b *block, sources ...*block) (o observation, ok bool) {
 	m := h.model
 	record, _ := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Messages: b.messages(), Links: linksTo(sources...)}).Digest(h.state)
-	sources = slices.DeleteFunc(slices.Clone(sources), func(s *block) bool {
+	var sure, unsure []*block
+	for _, s := range sources {
 		announced := slices.ContainsFunc(m.chains[s.chain].waiting, func(a dropped) bool { return s.extends(a.first) })
-		return s.chain == b.chain || !m.live(s) || !m.of(s).read || s.number <= m.final(s.chain) || s.time > b.time || announced
-	})
+		switch {
+		case s.chain == b.chain, s.number <= m.final(s.chain) && !m.knownToHaveFallen(s):
+		case !m.live(s) || !m.of(s).read || s.time > b.time || announced:
+			unsure = append(unsure, s)
+		default:
+			sure = append(sure, s)
+		}
+	}
+	if m.mayHavePostedMore(b.chain) {
+		unsure = nil
+	}
 	posted := func() bool { return m.settled(b.chain).extends(b) }
-	if !m.live(b) || posted() || m.complete(b) || len(m.of(b).declared) > 0 || len(sources) == 0 {
+	anyUnsure := func() bool {
+		return len(unsure) > 0 || slices.ContainsFunc(sure, func(s *block) bool { return m.spared(b, []*block{s}) })
+	}
+	if !m.live(b) || posted() || m.complete(b) || len(m.of(b).declared)+len(m.of(b).unsure) > 0 || len(sure)+len(unsure) == 0 {
 		h.same("the record of a needless declaration", record, (*safety.Digest)(nil))
 		return o, false
 	}
-	h.same("the links declared", record.Links, linksTo(sources...))
-	b.declares = append(b.declares, sources...)
+	h.same("the links declared", record.Links, linksTo(sure...))
+	h.same("the unsure links", record.Unsure, linksTo(unsure...))
+	b.declares = slices.Concat(b.declares, sure, unsure)
 	return observation{
 		what: fmt.Sprintf("%v declares %v", b, sources), record: record,
-		stale: func() bool { return !m.mayLink(b, sources) || posted() || m.spared(b, sources) },
-		event: func() { m.seeDeclaration(b, sources) },
+		stale: func() bool { return !m.mayLink(b, sure) || posted() || m.mayHavePostedMore(b.chain) && anyUnsure() },
+		event: func() { m.seeDeclaration(b, sure, unsure) },
 	}, true
 }
 

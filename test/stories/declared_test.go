@@ -27,3 +27,39 @@ func TestADeclaredConsumerFallsThoughItsReceiptsNeverCome(t *testing.T) {
 	replace(a1)
 	v.told("rollback A1: A0 B0")
 }
+
+// declaredFalsely has A1 rolled back. B1 comes after that, and consumes only from C. Its sequencer declares A1, and Belay cannot read B1 yet.
+func declaredFalsely(t *testing.T) (v *node, a1, b1 *block) {
+	n, v := alone(t)
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	v.shows("cross-unsafe", a1, c1)
+	replace(a1)
+	v.told("rollback A1: A0")
+	v.endpoints[n.B].Hold(chaintest.Receipts)
+	b1 = n.B.Add(consume(c1.Message(0)))
+	links := []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}, {ChainID: n.C.ID, Block: c1.Block}}
+	sequencer := v.sequencerOf(n.B)
+	waitFor(t, "the declaration", func() bool {
+		must(t, sequencer.DeclareLinks(t.Context(), n.B.ID, api.Declaration{Block: b1.Block, Messages: 1, Links: links}))
+		exposure, _ := v.client.Exposure(t.Context(), n.C.ID, c1.Number)
+		return len(exposure.Chains) == 2
+	})
+	return v, a1, b1
+}
+
+func TestABlockFallsThatFalselyDeclaresAFallenSource(t *testing.T) {
+	v, _, _ := declaredFalsely(t)
+	v.endpoints[v.B].Heal()
+	v.told("rollback A1: A0", "rollback A1: B0")
+}
+
+// A has gone back to A1, and Belay does not hear of it until B1 has been read.
+func TestAFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack(t *testing.T) {
+	v, a1, b1 := declaredFalsely(t)
+	v.endpoints[v.A].Hold(chaintest.Everything)
+	v.A.Move(a1.Child())
+	v.endpoints[v.B].Heal()
+	v.keeps("needs source A1", b1)
+	v.endpoints[v.A].Heal()
+	v.shows("cross-unsafe", b1)
+}

@@ -102,8 +102,8 @@ func TestNoLinkIsDeclaredToAnAnnouncedBlock(t *testing.T) {
 	s := newAnnouncedScene(t, 2, false)
 	for number, want := range map[uint64]bool{1: true, 2: false} {
 		declared := safety.Declaration{Chain: 1, Block: blockOf(1, 1), Messages: 1, Links: []safety.Link{{Block: blockOf(0, number)}}}
-		if digest, _ := declared.Digest(s.state); (digest != nil) != want {
-			t.Errorf("that a link to block %d is recorded should be %v", number, want)
+		if digest, _ := declared.Digest(s.state); (len(digest.Links) > 0) != want || (len(digest.Unsure) > 0) == want {
+			t.Errorf("that a link to block %d is recorded as sure should be %v", number, want)
 		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // maxChainDeclarations bounds those of one chain that wait. Any more are dropped, which only costs time.
@@ -31,11 +33,11 @@ func (d *Digester) Declare(declared *safety.Declaration) {
 func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
 	d.declared = slices.DeleteFunc(d.declared, func(one declaration) bool {
 		digest, early := one.Digest(state)
-		if open := d.openBlocks(state); open != nil && digest != nil && slices.ContainsFunc(digest.Links, func(l safety.Link) bool { return l.Block.Number > open[l.Chain] }) {
-			digest = nil
+		if digest != nil {
+			doubtClosed(digest, d.openBlocks(state))
 		}
 		wait := shortWait
-		if digest == nil {
+		if digest == nil || len(digest.Links) == 0 {
 			wait = longWait
 		}
 		if early && time.Since(one.arrived) < wait {
@@ -51,4 +53,71 @@ func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
 		})
 		return true
 	})
+}
+
+// doubtClosed makes a declaration's links unsure if their blocks may get no new ones, as a fall is due. See [Digester.openBlocks].
+func doubtClosed(digest *safety.Digest, open safety.Cut) {
+	digest.Links = slices.DeleteFunc(digest.Links, func(l safety.Link) bool {
+		closed := open != nil && l.Block.Number > open[l.Chain]
+		if closed {
+			digest.Unsure = append(digest.Unsure, l)
+		}
+		return closed
+	})
+}
+
+// judgeDeclared follows a look at all the block's messages. It has the block wait for each fallen source that
+// its sequencer has declared falsely, and returns a refutation once that source's nodes bear the fall out.
+func (m *matching) judgeDeclared(state *safety.State) *safety.Refutation {
+	was := m.falselyDeclared
+	m.trulyDeclared, m.falselyDeclared = nil, nil
+	for _, link := range state.FallenDeclared(m.chain, m.header.Block()) {
+		s := m.source(int(link.Chain))
+		if s.top == link.Block.Number {
+			m.trulyDeclared = append(m.trulyDeclared, link)
+			continue
+		}
+		m.falselyDeclared, m.lacksProof = append(m.falselyDeclared, link), true
+		s.waits, s.highest = true, max(s.highest, link.Block.Number)
+		if refutation := m.refuteDeclared(state, link); refutation != nil {
+			return refutation
+		}
+	}
+	if !slices.Equal(was, m.falselyDeclared) {
+		m.reported = -1
+	}
+	return nil
+}
+
+// refuteDeclared needs the same proof as the refutation of a late consumer's message. No log is read for it, so none is read again.
+func (m *matching) refuteDeclared(state *safety.State, link safety.Link) *safety.Refutation {
+	source, c := int(link.Chain), state.Chain(int(link.Chain))
+	refutation := &safety.Refutation{
+		Chain: uint32(m.chain), Block: m.header.Block(), Reason: api.ReasonInvalidBlock, Source: c.ID(), Lost: link.Block,
+		Messages: uint64(m.messages), Parent: m.header.Parent, Declared: true,
+	}
+	if !c.IsInvalid(link.Block) {
+		finding := absenceOf(c, link.Block)
+		basis, proven := m.prove(state, source, finding, &m.source(source).declared)
+		if !proven {
+			return nil
+		}
+		refutation.Reason, refutation.Basis, refutation.Against = finding.Reason, basis, finding.Against()
+	}
+	m.grounds = grounds{}
+	return refutation
+}
+
+// absenceOf returns what a chain has in the place of a block that was rolled back. It is as for a message of that block whose log has not reappeared.
+func absenceOf(c safety.Chain, lost api.Block) verdict.Finding {
+	final := c.Height(api.Finalized)
+	in := c.At(min(max(lost.Number, final), c.Top()))
+	if lost.Number > final && (c.Stale() || in.Time == 0 && in.Number > final) {
+		return verdict.Finding{Outcome: verdict.NotSeen}
+	}
+	finding := verdict.Finding{Outcome: verdict.Absent, Block: in, Reason: api.ReasonRolledBack, Lost: lost}
+	if lost.Number > c.Top() {
+		finding.Unbuilt, finding.Abandoned = lost.Number, c.Abandoned()
+	}
+	return finding
 }

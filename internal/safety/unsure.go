@@ -1,0 +1,120 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// A declaration binds its block even if the source has fallen already, or is about to. But such a link is unsure: the source's
+// chain may have gone back to that block before the consumer was built, and only its nodes can show that it had not.
+// So an unsure link fells nothing by itself. While its source is fallen, the block's digests must wait for that source, which
+// keeps the block from rising. That ends when the source returns, or with a [Refutation], as for a late consumer's message.
+//
+// If the block does consume up to the declared height, its messages decide, as their logs may have reappeared.
+
+// IsInvalid reports whether a block has fallen for ever.
+func (v Chain) IsInvalid(b api.Block) bool { return v.c.isInvalid(b) }
+
+// unsureLink is such a link, which a block keeps until its digest is complete.
+type unsureLink struct {
+	Link
+	// Until, unless zero, is [State.Newest] as the block was posted. The link no longer binds if the source has returned since.
+	Until uint64
+}
+
+// binds reports whether a link's source has fallen, and did so before its consumer was posted.
+func (s *State) binds(u unsureLink) bool {
+	if !s.hasFallen(u.Link) {
+		return false
+	}
+	source := &s.chains[u.Chain]
+	fallen := source.findGone(u.Block)
+	if fallen == nil {
+		fallen = source.at(u.Block.Number)
+	}
+	return u.Until == 0 || fallen.Serial <= u.Until
+}
+
+func (s *State) binding(b *block) (links []Link) {
+	for _, u := range b.Unsure {
+		if s.binds(u) {
+			links = append(links, u.Link)
+		}
+	}
+	return links
+}
+
+// FallenDeclared returns the fallen blocks that a block of a chain's branch has declared, and by which it is still bound.
+func (s *State) FallenDeclared(index int, b api.Block) []Link {
+	if c := &s.chains[index]; c.has(b) {
+		return s.binding(c.at(b.Number))
+	}
+	return nil
+}
+
+// withSparedUnsure makes a declaration's link unsure if a rollback that spares the block has overtaken it.
+func (d *Digest) withSparedUnsure(s *State, b *block) *Digest {
+	other := *d
+	other.Links, other.Unsure = nil, slices.Clip(d.Unsure)
+	for _, link := range d.Links {
+		if s.chains[link.Chain].spares(link.Block, b) {
+			other.Unsure = append(other.Unsure, link)
+		} else {
+			other.Links = append(other.Links, link)
+		}
+	}
+	return &other
+}
+
+// keepUnsure gives a block a declaration's unsure links.
+func (d *Digest) keepUnsure(b *block) {
+	for _, link := range d.Unsure {
+		if u := (unsureLink{Link: link}); !slices.Contains(b.Unsure, u) {
+			b.Unsure = append(slices.Clip(b.Unsure), u)
+		}
+	}
+}
+
+// waitsForFallen returns the digest's waits for the sources that bind a block. It fails if one is missing: that source fell after the digest was made.
+func (d *Digest) waitsForFallen(s *State, b *block) (waits []Wait, _ error) {
+	for _, link := range s.binding(b) {
+		if d.More || slices.Contains(d.Consumed, link) {
+			continue
+		}
+		k := slices.IndexFunc(d.Waits, func(w Wait) bool { return w.Chain == link.Chain && w.Number >= link.Block.Number })
+		if k < 0 {
+			return nil, fmt.Errorf("%w: block %v has declared %v, which has fallen", ErrStale, d.Block, link.Block)
+		}
+		waits = append(waits, d.Waits[k])
+	}
+	return waits, nil
+}
+
+// withWaits returns some waits with others in the place of those for the same chains, in the order of the chains.
+func withWaits(waits, others []Wait) []Wait {
+	for _, w := range others {
+		waits = slices.DeleteFunc(slices.Clone(waits), func(old Wait) bool { return old.Chain == w.Chain })
+		k := slices.IndexFunc(waits, func(old Wait) bool { return old.Chain > w.Chain })
+		if k < 0 {
+			k = len(waits)
+		}
+		waits = slices.Insert(waits, k, w)
+	}
+	return waits
+}
+
+// fixUnsure is for a block that has been posted. Only the sources that have fallen by now still bind it.
+func (s *State) fixUnsure(b *block) {
+	var kept []unsureLink
+	for _, u := range b.Unsure {
+		if u.Until == 0 && s.hasFallen(u.Link) {
+			u.Until = s.Newest()
+		}
+		if u.Until > 0 {
+			kept = append(kept, u)
+		}
+	}
+	b.Unsure = kept
+}
