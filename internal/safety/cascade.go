@@ -104,7 +104,7 @@ func (c *chain) fallTo(height uint64) {
 		c.Heads[level] = min(c.Heads[level], height)
 	}
 	c.Matched, c.unmatched, c.edged = min(c.Matched, height), c.unmatched.within(0, height), c.edged.within(0, height)
-	c.Sound = min(c.Sound, height)
+	c.Sound, c.Unmoved = min(c.Sound, height), min(c.Unmoved, height)
 	c.Revision++
 	if height < c.Posted {
 		c.retakeFrom(c.batchOf(height + 1))

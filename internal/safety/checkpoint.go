@@ -200,7 +200,7 @@ func (saved savedChain) restore(spec ChainSpec) chain {
 // dropEmptyLists makes nil the optional lists that RLP has read as empty, for a later field's sake. A checkpoint would tell them apart once that field has gone.
 func (b *block) dropEmptyLists() {
 	b.Pieces, b.SoundReach, b.Aside = nilIfEmpty(b.Pieces), nilIfEmpty(b.SoundReach), nilIfEmpty(b.Aside)
-	b.Unsure = nilIfEmpty(b.Unsure)
+	b.Unsure, b.Needs = nilIfEmpty(b.Unsure), nilIfEmpty(b.Needs)
 }
 
 func nilIfEmpty[T any](list []T) []T {

@@ -177,7 +177,7 @@ func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[
 	}
 	f.digested, f.compared, f.waits, f.matches = true, f.compared|compared, least, slices.Concat(f.matches, matches)
 	for _, source := range heldFor { // Earlier digests did not know of that wait.
-		f.compared, f.waits[source.chain], f.heldFor = f.compared&^(1<<source.chain), waits[source.chain], append(slices.Clip(f.heldFor), source)
+		f.compared, f.waits[source.chain] = f.compared&^(1<<source.chain), waits[source.chain]
 	}
 	for _, found := range matches {
 		if !b.extends(found.source) {
@@ -185,7 +185,7 @@ func (m *model) seeDigest(b *block, matches []match, compared uint64, waits map[
 		}
 	}
 	if m.complete(b) {
-		f.declared, f.unsure = nil, nil
+		f.declared, f.unsure, f.partial = nil, nil, nil
 	}
 	if m.cycled = m.onCycle(b.time); len(m.cycled) > 0 {
 		m.blameOneOf(api.CauseCycle, m.cycled)

@@ -141,7 +141,7 @@ func (m *model) finish() {
 	m.reviewAnnouncements()
 	m.announce()
 	m.before, m.factsBefore = m.levels(), slices.Clone(m.facts)
-	if m.takeDigestsBack() || m.noteCompared() || m.noteCaughtUp() {
+	if m.takeDigestsBack() || m.takePartialDigestsBack() || m.noteCompared() || m.noteCaughtUp() {
 		m.finish()
 	}
 }

@@ -144,7 +144,7 @@ func (m *model) takeDigestsBack() (took bool) {
 	for b, sound := range m.soundAmong(forGood) {
 		if f := m.of(b); sound && !m.complete(b) {
 			f.digested, f.compared, f.sources = true, f.digest.compared, slices.Concat(f.sources, f.digest.sources)
-			took = true
+			f.unsure, f.partial, took = nil, nil, true
 		}
 	}
 	return took

@@ -2,15 +2,20 @@ package safety_test
 
 import "slices"
 
-// reprieve is a block that a restore has let off, and the source for which it was invalid.
-type reprieve struct{ block, source *block }
+// reprieve is a block that a restore has let off, the source for which it was invalid, and all that it had consumed from.
+type reprieve struct {
+	block, source *block
+	needs         []*block
+}
 
 func (m *model) skipAsInvalid(b *block) {
 	c := &m.chains[b.chain]
 	c.skipped = append(slices.Clip(c.skipped), b)
 	f := m.of(b)
 	f.seen, f.invalid, f.reported, f.reprieved = true, true, false, false
-	f.links = nil
+	if len(f.links) > 0 {
+		f.needs, f.links = f.links, nil
+	}
 	for _, source := range f.sources { // Of several that have fallen, it is the first chain's highest.
 		if by := f.doomedBy; source.chain != b.chain && m.fallen(source) && (by == nil || source.chain < by.chain || source.chain == by.chain && source.number > by.number) {
 			f.doomedBy = source
@@ -25,13 +30,13 @@ func (m *model) grantReprieves() {
 		for _, b := range c.skipped {
 			if f := m.of(b); f.invalid && !f.reported && !f.voided && b.number > m.final(i) {
 				f.invalid, f.reported, f.sources, f.reprieved = false, true, nil, true
-				c.reprieved = append(slices.Clip(c.reprieved), reprieve{b, f.doomedBy})
+				c.reprieved = append(slices.Clip(c.reprieved), reprieve{b, f.doomedBy, f.needs})
 			}
 		}
 	}
 }
 
-// endReprieve makes one invalid again, if its chain's batches are known and no final one has it, or its source was never final. It reports whether there was one.
+// endReprieve makes one invalid again, if its chain's batches are known and no final one has it, or one of its sources was never final. It reports whether there was one.
 func (m *model) endReprieve() bool {
 	for i := range m.chains {
 		c := &m.chains[i]
@@ -41,11 +46,15 @@ func (m *model) endReprieve() bool {
 		for _, r := range c.reprieved {
 			b := r.block
 			over := b.number <= m.final(i) || m.of(b).invalid
-			spared := !over && m.inUnspentFinalBatch(b) && (r.source == nil || !m.neverFinal(r.source))
-			if spared && r.source != nil && m.tooSoonToTell(r.source) {
+			sources := r.needs
+			if r.source != nil {
+				sources = append(slices.Clip(sources), r.source)
+			}
+			spared := !over && m.inUnspentFinalBatch(b) && !slices.ContainsFunc(sources, m.neverFinal)
+			if spared && slices.ContainsFunc(sources, m.tooSoonToTell) {
 				continue
 			}
-			c.reprieved = slices.DeleteFunc(slices.Clone(c.reprieved), func(other reprieve) bool { return other == r })
+			c.reprieved = slices.DeleteFunc(slices.Clone(c.reprieved), func(other reprieve) bool { return other.block == b })
 			switch {
 			case over || spared:
 				continue

@@ -226,6 +226,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 	heldFor := func() []*block {
 		return slices.DeleteFunc(m.binding(b), func(s *block) bool { return slices.Contains(truly, s) })
 	}
+	waitedFor := heldFor()
 	unheeded := func(s *block) bool { return waits[s.chain] < s.number }
 	return observation{
 		what: "digest " + b.name, record: record,
@@ -236,7 +237,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 			for _, source := range heldFor() {
 				m.of(b).inVain &^= 1 << source.chain
 			}
-			m.of(b).inVain |= inVain
+			m.of(b).inVain, m.of(b).heldFor = m.of(b).inVain|inVain, slices.Concat(m.of(b).heldFor, waitedFor, heldFor())
 			m.seeDigest(b, matches, compared, waits, heldFor())
 		},
 	}

@@ -8,6 +8,7 @@ import "github.com/meridian-network/belay/api"
 
 // keepDigestsAside notes that the cross-unsafe blocks were found sound. It comes just before some of them lose their digests.
 func (s *State) keepDigestsAside() {
+	s.keepComparisonsAside()
 	for i, height := range s.soundUnder(s.cutOf(func(c *chain) uint64 { return c.Sound })) {
 		c := &s.chains[i]
 		c.Sound = max(height, c.Heads[api.CrossUnsafe])
@@ -50,7 +51,10 @@ func (t *step) takeDigestsBack() (took bool) {
 		c := &t.chains[i]
 		for n := c.Matched + 1; n <= height; n++ {
 			took = true
-			c.update(n, func(b *block) { b.Digested, b.Waits, b.Pieces, b.Reach = true, nil, nil, higher(b.Reach, b.SoundReach) })
+			c.update(n, func(b *block) {
+				b.markComplete()
+				b.Reach = higher(b.Reach, b.SoundReach)
+			})
 		}
 		c.raiseMatched()
 	}

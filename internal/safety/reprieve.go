@@ -10,7 +10,7 @@ import (
 // A block that was rolled back, and whose source then fell, is skipped as invalid if it is posted. No notice says so, as nothing
 // falls. Its chain may therefore go back to it, and a cluster that was restored from an older backup may finalize it.
 // So a restore reprieves such a block: it is only rolled back, and its batch is taken again.
-// Once its chain's batches have been read, it is invalid again, unless a final one has it and its source may have been final too.
+// Once its chain's batches have been read, it is invalid again, unless a final one has it and all its sources may have been final too.
 
 // reprieved is the Detail of such a block's fate meanwhile.
 const reprieved = "it was skipped as invalid before a restore, and another restore may have finalized it"
@@ -19,6 +19,8 @@ const reprieved = "it was skipped as invalid before a restore, and another resto
 type reprieve struct {
 	Block api.Block
 	Fate  fate
+	// Needs has the blocks that it had consumed from. A backup of an earlier version has only the one in Fate.
+	Needs []Link `rlp:"optional"`
 }
 
 // isUnreported reports whether a gone block is invalid only by a link, and has had no notice for that.
@@ -46,7 +48,7 @@ func (t *step) grantReprieves() Cut {
 	for i := range t.chains {
 		c := &t.chains[i]
 		for _, gone := range c.unreportedUpTo(math.MaxUint64) {
-			c.reprieves = append(slices.Clip(c.reprieves), reprieve{gone.Block, *gone.Fate})
+			c.reprieves = append(slices.Clip(c.reprieves), reprieve{gone.Block, *gone.Fate, gone.Needs})
 			rolledBack := *gone
 			rolledBack.Fate = &fate{Cause: api.CauseRollback, Origin: api.ChainBlock{ChainID: c.id, Block: gone.Block}, Detail: reprieved, Notice: t.notices.base}
 			c.remember(&rolledBack)
@@ -88,10 +90,10 @@ func (t *step) endReprieve() bool {
 	return false
 }
 
-// ofSource puts a question about the source for which a reprieved block was invalid.
+// ofSource puts a question about a reprieved block's sources, and reports whether it holds of any.
 func (s *State) ofSource(r reprieve, holds func(Link) bool) bool {
 	via := r.Fate.Via
-	return via != nil && holds(Link{Chain: uint32(s.indexOf[via.ChainID]), Block: via.Block})
+	return via != nil && holds(Link{Chain: uint32(s.indexOf[via.ChainID]), Block: via.Block}) || slices.ContainsFunc(r.Needs, holds)
 }
 
 // stopsAtReprieved reports whether a batch in settlement's blocks up to a number is in conflict at a reprieved block.

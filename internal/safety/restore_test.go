@@ -29,6 +29,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 		"the backup is older than a restore", "the log was lost while catching up",
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
 		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe", "a block is reprieved",
+		"a backup's partial digest completed a block",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -185,6 +186,7 @@ func (m *model) forbids(tip *block) bool {
 }
 
 func (h *history) countRestore(from backup, l *learner) {
+	h.count("a backup's partial digest completed a block", l.model.tookPartial && !from.model.tookPartial)
 	h.count("the backup's settlement is gone", !h.settlement.extends(from.model.settlement))
 	for i, c := range from.model.chains {
 		final := h.model.before[i][api.Finalized]
@@ -436,5 +438,24 @@ func TestADeadChainShowsItsHeadsThoughItsFinalBatchHasAReprievedBlock(t *testing
 	}
 	if s := reprievedOnADeadChain(t, " B1'"); s.state.Chain(0).Behind() {
 		t.Errorf("A shows no heads: %q", describeChains(s.state))
+	}
+}
+
+// A1 has consumed from B1 and C1, which have both fallen, and is skipped with no notice. Both logs reappear.
+// Another restore can have finalized A1 only if both chains have a final batch.
+func TestAReprieveEndsIfAnyOfItsBlocksSourcesWasNeverFinal(t *testing.T) {
+	for final, stands := range map[string]bool{"B1'": false, "C1'": false, "B1' C1'": true} {
+		for _, restores := range []int{1, 2} {
+			s := newScript(t, 3)
+			s.define([]string{"B1'", "reemits=B1"})
+			s.define([]string{"C1'", "reemits=C1"})
+			s.run("block A1 B1.0 C1.0", "see B1 C1 A1", "head A0 B0 C0", "see B1' C1'", "post-final A1 "+final)
+			for range restores {
+				s.run("restore", "confirm", "settlement")
+			}
+			if s.run("see B1' C1' A1"); s.state.Chain(0).IsLive(s.block("A1").ref()) != stands {
+				t.Errorf("with %s final, after %d restores: %q", final, restores, describeChains(s.state))
+			}
+		}
 	}
 }

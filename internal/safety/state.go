@@ -14,6 +14,7 @@
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
 //	relink.go, redigest.go, reprieve.go what a restored cluster still believes of its backup
+//	partial.go                          and of the blocks that were waiting in it
 //	restarted.go                        numbers that are never used twice
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
@@ -146,7 +147,7 @@ func (t *step) finish() {
 	t.promote()
 	t.announce()
 	t.prune()
-	if t.takeDigestsBack() || t.noteCaughtUp() {
+	if t.takeDigestsBack() || t.takeComparisonsBack() || t.noteCaughtUp() {
 		t.announced = t.clone()
 		t.finish() // Finality, or an abandon, may have waited for that.
 	}
