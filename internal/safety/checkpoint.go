@@ -59,8 +59,9 @@ type savedChain struct {
 	Rewinds      []Rewind
 	Unread       []api.Block
 	Voided       []common.Hash
-	Waiting      []Rewind   `rlp:"optional"`
-	Reprieves    []reprieve `rlp:"optional"`
+	Waiting      []Rewind        `rlp:"optional"`
+	Reprieves    []reprieve      `rlp:"optional"`
+	Ahead        []declaredAhead `rlp:"optional"`
 }
 
 type savedNotice struct {
@@ -126,7 +127,7 @@ func (n savedNotice) restore() api.Notice {
 func (c *chain) save() savedChain {
 	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread), Voided: c.voided}
 	saved.Waiting = append([]Rewind(nil), c.waiting...) // nil, and so left out, if there is none
-	saved.Reprieves = c.reprieves
+	saved.Reprieves, saved.Ahead = nilIfEmpty(c.reprieves), nilIfEmpty(c.ahead)
 	for _, b := range entries(c.gone) {
 		saved.Gone = append(saved.Gone, b)
 	}
@@ -189,7 +190,7 @@ func (saved savedChain) restore(spec ChainSpec) chain {
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
 	c.rewinds, c.unread, c.voided = saved.Rewinds, immutable.NewList(saved.Unread...), saved.Voided
-	c.waiting, c.reprieves = saved.Waiting, saved.Reprieves
+	c.waiting, c.reprieves, c.ahead = saved.Waiting, saved.Reprieves, saved.Ahead
 	for _, b := range saved.Gone {
 		c.remember(b)
 	}

@@ -158,3 +158,28 @@ func TestNoBlockIsRefutedForALinkThatItHasNotDeclared(t *testing.T) {
 		t.Errorf("it was: %q", describeChains(s.state))
 	}
 }
+
+// Nothing is recorded between the block and its digest.
+func TestAFalseDeclarationBindsThoughItComesBeforeItsBlock(t *testing.T) {
+	for _, steps := range [][]string{{"declare B1 A1", "head B1"}, {"hold late declare B1 A1", "head B1", "deliver late"}} {
+		s := newScript(t, 2)
+		s.run("see A1", "head A0")
+		s.run(steps...)
+		if s.run("digest B1"); s.state.Chain(1).IsLive(s.block("B1").ref()) {
+			t.Errorf("after %q, B1 stands: %q", steps, describeChains(s.state))
+		}
+	}
+}
+
+func TestDeclarationsOfBlocksThatNeverComeTakeBoundedRoom(t *testing.T) {
+	s := newScript(t, 2)
+	s.run("see A1", "head A0")
+	state, sizes := s.state, map[int]int{}
+	for k := range 100 {
+		d := s.declaration("B1", "A1")
+		d.Block.Hash[31] = byte(1 + k)
+		state = mustApply(t, state, d.Ahead(state))
+		sizes[k] = len(state.Checkpoint())
+	}
+	s.same("the size of a checkpoint", sizes[99], sizes[49])
+}

@@ -220,7 +220,6 @@ func (h *history) operate() {
 // declare has a chain publish a block, and say what it consumes from. That is often false.
 func (h *history) declare() {
 	b := h.newBlock(h.tips[h.anyChain()])
-	h.show(b)
 	var sources []*block
 	for i, tip := range h.tips {
 		switch h.pick(4) {
@@ -230,6 +229,10 @@ func (h *history) declare() {
 			sources = append(sources, h.anyBlock(i))
 		}
 	}
+	if o, ok := h.observeAhead(b, sources...); ok && h.oneIn(2) {
+		h.send(o)
+	}
+	h.show(b)
 	if o, ok := h.observeDeclaration(b, sources...); ok {
 		h.send(o)
 	}

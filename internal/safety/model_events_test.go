@@ -208,10 +208,8 @@ func (m *model) seeDeclaration(b *block, sources, unsure []*block) {
 		return
 	}
 	f := m.of(b)
-	f.declared = slices.Concat(f.declared, sources)
-	for _, source := range unsure {
-		f.unsure = append(slices.Clip(f.unsure), unsureSource{source: source})
-	}
+	f.declared, f.hasDeclared = slices.Concat(f.declared, sources), true
+	m.keepUnsure(b, unsure)
 }
 
 func (m *model) seeRefutation(b, lost *block) {

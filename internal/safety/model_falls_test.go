@@ -39,6 +39,7 @@ func (m *model) join(b *block) {
 	}
 	m.joins++
 	m.chains[b.chain].top, m.chains[b.chain].grown, m.of(b).joined = b, m.joins, m.joins
+	m.bindAhead(b)
 }
 
 // takesNewer reports whether a block's fall would take a chain's blocks from one that came after so many had joined.

@@ -160,7 +160,7 @@ func (m *model) settle() {
 		c.conflict = t.next
 		m.drop(m.highest(i, func(b *block) bool { return t.head.extends(b) || m.of(b).shown || m.live(b) && m.of(b).read }))
 		for b := t.head; b != nil; b = b.parent {
-			m.of(b).declared = nil
+			m.of(b).declared, m.of(b).hasDeclared = nil, false
 			m.fixUnsure(b)
 		}
 		if c.owed != nil && c.owed.on.number >= c.owed.first.number && !t.head.extends(c.owed.on) {

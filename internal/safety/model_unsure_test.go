@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/meridian-network/belay/internal/safety"
@@ -60,4 +61,51 @@ func (h *harness) refuteDeclaration(b, source *block) observation {
 		stale: func() bool { return !m.mayLink(b, nil) || !slices.Contains(m.binding(b), source) || outdated() },
 		event: func() { m.seeRefutation(b, source) },
 	}
+}
+
+func (m *model) keepUnsure(b *block, sources []*block) {
+	for _, source := range sources {
+		m.of(b).unsure = append(slices.Clip(m.of(b).unsure), unsureSource{source: source})
+	}
+}
+
+// earlyDeclaration has the fallen sources that were declared for a block before it came.
+type earlyDeclaration struct {
+	of      *block
+	sources []*block
+}
+
+func (m *model) bindAhead(b *block) {
+	c := &m.chains[b.chain]
+	c.ahead = slices.DeleteFunc(slices.Clone(c.ahead), func(d earlyDeclaration) bool {
+		if d.of.ref() == b.ref() {
+			m.keepUnsure(b, d.sources)
+		}
+		return d.of.ref() == b.ref()
+	})
+}
+
+// observeAhead is a sequencer's word on a block that is yet to be agreed. ok is false if there is nothing to record.
+func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok bool) {
+	m := h.model
+	record := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Links: linksTo(sources...)}).Ahead(h.state)
+	fallen := slices.DeleteFunc(slices.Clone(sources), func(s *block) bool { return s.chain == b.chain || !m.knownToHaveFallen(s) })
+	if m.of(b).seen || b.number <= m.final(b.chain) || len(fallen) == 0 {
+		h.same("the record of a needless declaration", record, (*safety.Digest)(nil))
+		return o, false
+	}
+	h.same("the links declared ahead", record.Unsure, linksTo(fallen...))
+	b.declares = slices.Concat(b.declares, fallen)
+	return observation{
+		what: fmt.Sprintf("%v declares %v ahead", b, fallen), record: record,
+		stale: func() bool { return m.mayHavePostedMore(b.chain) || b.number <= m.settled(b.chain).number },
+		event: func() {
+			c := &m.chains[b.chain]
+			if m.live(b) && !m.complete(b) {
+				m.keepUnsure(b, fallen)
+			} else if !m.of(b).seen && !slices.ContainsFunc(c.ahead, func(d earlyDeclaration) bool { return d.of == b }) {
+				c.ahead = append(slices.Clip(c.ahead), earlyDeclaration{b, fallen})
+			}
+		},
+	}, true
 }

@@ -272,7 +272,7 @@ func (h *harness) observeDeclaration(b *block, sources ...*block) (o observation
 	anyUnsure := func() bool {
 		return len(unsure) > 0 || slices.ContainsFunc(sure, func(s *block) bool { return m.spared(b, []*block{s}) })
 	}
-	if !m.live(b) || posted() || m.complete(b) || len(m.of(b).declared)+len(m.of(b).unsure) > 0 || len(sure)+len(unsure) == 0 {
+	if !m.live(b) || posted() || m.complete(b) || m.of(b).hasDeclared || len(sure)+len(unsure) == 0 {
 		h.same("the record of a needless declaration", record, (*safety.Digest)(nil))
 		return o, false
 	}

@@ -10,7 +10,7 @@
 //	announce.go                         what its sequencer says that it has dropped
 //	fall.go, rewind.go, abandon.go      what it has dropped, or will no longer be waited for
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
-//	declaration.go, unsure.go           what its sequencer says that they consume
+//	declaration.go, unsure.go, ahead.go what its sequencer says that they consume
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
 //	relink.go, redigest.go, reprieve.go what a restored cluster still believes of its backup

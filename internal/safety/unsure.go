@@ -68,9 +68,16 @@ func (d *Digest) withSparedUnsure(s *State, b *block) *Digest {
 	return &other
 }
 
-// keepUnsure gives a block a declaration's unsure links.
-func (d *Digest) keepUnsure(b *block) {
-	for _, link := range d.Unsure {
+func (d *Digest) validateUnsure(t *step) error {
+	wrong := func(l Link) bool { return int(l.Chain) >= len(t.chains) || l.Chain == d.Chain }
+	if len(d.Unsure) > 0 && (!d.Declared || len(d.Unsure) > len(t.chains) || slices.ContainsFunc(d.Unsure, wrong)) {
+		return fmt.Errorf("%w: only a declaration has unsure links, and at most one to each other chain", ErrInvalidRecord)
+	}
+	return nil
+}
+
+func (b *block) keepUnsure(links []Link) {
+	for _, link := range links {
 		if u := (unsureLink{Link: link}); !slices.Contains(b.Unsure, u) {
 			b.Unsure = append(slices.Clip(b.Unsure), u)
 		}

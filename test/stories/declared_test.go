@@ -63,3 +63,22 @@ func TestAFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack(t *testing
 	v.endpoints[v.A].Heal()
 	v.shows("cross-unsafe", b1)
 }
+
+// The validator that was told has stopped by the time that B1 is published.
+func TestAFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	replace(a1)
+	v.told("rollback A1: A0")
+	b1 := n.B.Head().Child(hello)
+	declaration := api.Declaration{Block: b1.Block, Messages: 1, Links: []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}}}
+	must(t, v.sequencerOf(n.B).DeclareLinks(t.Context(), n.B.ID, declaration))
+	v.shows("cross-unsafe", n.C.Add(hello))
+	waitFor(t, "the validator to have had its chance", v.hadItsChance())
+	v.stop()
+	v.start()
+
+	n.B.Move(b1)
+	v.told("rollback A1: A0", "rollback A1: B0")
+}

@@ -16,6 +16,8 @@ const maxChainDeclarations = 16
 type declaration struct {
 	*safety.Declaration
 	arrived time.Time
+	// sentAhead is set once its links to fallen blocks have been submitted, ahead of its block.
+	sentAhead bool
 }
 
 // Declare has a sequencer's declaration recorded once its block is agreed. It does not wait for that.
@@ -24,13 +26,21 @@ func (d *Digester) Declare(declared *safety.Declaration) {
 	defer d.mu.Unlock()
 	if d.declaring[declared.Chain] < maxChainDeclarations {
 		d.declaring[declared.Chain]++
-		d.declared = append(d.declared, declaration{declared, time.Now()})
+		d.declared = append(d.declared, declaration{Declaration: declared, arrived: time.Now()})
 		d.replan.Send()
 	}
 }
 
 // recordDeclared submits the declarations that have nothing more to wait for. The caller holds the lock.
 func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
+	for k := range d.declared {
+		one := &d.declared[k]
+		if ahead := one.Ahead(state); ahead != nil && !one.sentAhead {
+			one.sentAhead = true
+			d.declaring[one.Chain]++
+			d.submitDeclared(ctx, one.Chain, ahead)
+		}
+	}
 	d.declared = slices.DeleteFunc(d.declared, func(one declaration) bool {
 		digest, early := one.Digest(state)
 		if digest != nil {
@@ -43,15 +53,20 @@ func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
 		if early && time.Since(one.arrived) < wait {
 			return false
 		}
-		d.workers.Go(func() {
-			if digest != nil {
-				_ = d.batcher.Submit(ctx, digest) // The block's own digest follows in any case.
-			}
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.declaring[one.Chain]--
-		})
+		d.submitDeclared(ctx, one.Chain, digest)
 		return true
+	})
+}
+
+// submitDeclared submits a record, unless it is nil, and then counts one declaration of its chain less.
+func (d *Digester) submitDeclared(ctx context.Context, chain uint32, digest *safety.Digest) {
+	d.workers.Go(func() {
+		if digest != nil {
+			_ = d.batcher.Submit(ctx, digest) // The block's own digest follows in any case.
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.declaring[chain]--
 	})
 }
 
