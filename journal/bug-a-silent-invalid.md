@@ -9,7 +9,7 @@ Its fate rested only on a link of the backup, and those are not facts.
 
 **Cure.** A restore *reprieves* such a block (`safety/reprieve.go`): it is only rolled back, and its batch is taken again. The core keeps that batch until another block is final at that height.
 If the chain has left the block, the operator voids it, like any posted block that fell. Once the chain's batches have been read, a reprieved block that is in no final batch is invalid again.
-So is one whose source's chain has nothing final at that source's height.
+So is one with a source whose chain has nothing final at that source's height.
 
 The other cure was a notice for each posted block that is skipped. It would only have put this case outside the promise, and a chain would be told to leave a block that it is not on.
 
@@ -18,7 +18,7 @@ The other cure was a notice for each posted block that is skipped. It would only
 **Cost.**
 
 - A checkpoint's chains have one more optional field.
-- If the block's batch is final, as is one at its source's height, and its chain has gone back to it, it stands, even if no other restore has finalized it. The two worlds are those of [B13-restore](bug-b13-restore.md#what-stays-open), under which that is listed.
+- If the block's batch is final, as is one at each of its sources' heights, and its chain has gone back to it, it stands, even if no other restore has finalized it. The two worlds are those of [B13-restore](bug-b13-restore.md#what-stays-open), under which that is listed.
 - The operator has one more block to void. If the chain has posted a rival, that is not cross-safe until then, and its digest is [set aside](bug-a21-dead-chain-after-a-restore.md).
 
 **Not covered.** A backup from before this cure may have dropped the batch. So may a chain's backlog, if the block is not the first of its batch and the chain has since posted 8,192 hashes that settle nothing.
@@ -26,7 +26,10 @@ The other cure was a notice for each posted block that is skipped. It would only
 ## What an independent review found
 
 A reprieved block in a final batch stood, though its source's chain had posted nothing. No restore can have finalized it, and the backup had reported it invalid. Its reprieve now ends: see the script `restores/reprieved-block-with-a-source-that-was-never-final`.
-The core keeps only one fallen source of such a block, so it asks only about that one.
+
+The core kept only one fallen source of such a block, and asked only about that one. That was a wrong answer: A1 had consumed from B1 and C1, both had fallen, and only B had a final batch.
+No restore can have finalized A1, yet it became cross-unsafe again once both logs reappeared. A skipped block now keeps its links, and its reprieve ends if any of them was never final.
+The test is `TestAReprieveEndsIfAnyOfItsBlocksSourcesWasNeverFinal`, and the model has the same rule. It costs a checkpoint two optional fields. A backup from before it still has only the one source.
 
 If the backup holds a rival of the reprieved block, its batch is in conflict, and a dead chain cannot resolve that. The batch's lower blocks were cross-safe in the backup, and were not finalized again. That part of the batch now counts.
 Tests: `TestADeadChainsCrossSafeBlockIsFinalizedThoughItsBatchHasAReprievedBlock` and `TestADeadChainShowsItsHeadsIfItsReprievedBlocksSourceWasNeverFinal`.

@@ -20,6 +20,17 @@ No rival of theirs can then have been finalized. It needs no node, unless a dead
 Tests: `TestARestoreFromBeforeADeadChainsLastBatchFinalizesItsConsumer`, the scripts `restores/dead-chain-was-cross-unsafe` and `restores/digest-of-a-replaced-source-is-not-taken-back`, and the property of restores, which now demands it.
 A checkpoint's chains and blocks each have one more optional field.
 
+## If the backup had compared them, and they waited for a third chain
+
+The backup had compared B1 with A1, and B1 waited only for C, which is alive. Or A1 had its whole digest, and waited for its source on C to rise. Both stalled, though the backup knew enough.
+
+A restore now keeps, for each such block, how high it had matched each chain, and which chains it still waited for (`safety/partial.go`). The block is complete once all of this holds:
+it is in a final batch; the blocks that it had matched have never left their branches, and are final; and the restored cluster has itself compared what the backup had not.
+That a message matches a final block is true in any history. No link comes back, so nothing can fall by it.
+
+Tests: `TestARestoreKeepsWhatItsBackupHadComparedWithADeadChain` and `TestARestoreKeepsADeadChainsWholeDigestThatWaitedForItsSourceToRise`. The core's model has the rule, in `model_partial_test.go`, and the property of restores must meet it.
+A checkpoint's chains and blocks each have one more optional field.
+
 ## What stays open
 
 The backup is older than A1 and its consumer B1. Both are in final batches, and no node of A is left. Settlement has only A1's hash.
@@ -32,8 +43,8 @@ The backup and B's nodes are the same in both, and settlement differs only in a 
 
 Fingerprints of A1 on a surviving disk do not end the wait: they do not say what A1 itself consumed. If that disk also has its log, use `belay recover`, which keeps the digests.
 
-The two worlds do not cover one narrower case. The backup had compared B1 with A1, and B1 waited only for a third chain, which is alive. That part of a digest is not set aside, so B1 waits too, though the backup knew enough.
-Keeping it would take a record, for each source, of what was compared with which branch, and is not built. Nothing wrong is said meanwhile.
+The two worlds do not cover one case. Blocks of one timestamp consume from each other, one of them needs the dead chain, and the backup had compared that but held none of them cross-unsafe.
+Each then waits for the other to be final. To take them back together would need their edges too, and a search for cycles. That is not built, and nothing wrong is said meanwhile.
 
 ## What an independent review found
 

@@ -1,17 +1,45 @@
-# D-false-declaration: a false declaration does not always bind its chain
+# D-false-declaration: a false declaration did not always bind its chain
 
-**Open.** An independent review found it by [holding the core's model against the contract](tests-reviewed.md#two-late-edits-to-the-cores-model).
+An independent review found it by [holding the core's model against the contract](tests-reviewed.md#two-late-edits-to-the-cores-model).
 
-**How it shows.** "If a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false."
-A block that names a source which has fallen, or is about to, stands if it consumed nothing from it. No check is wrong, as nothing that the block did consume has fallen.
+**How it showed.** "If a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false."
+A block that named a source which had fallen, or was about to, stood if it consumed nothing from it.
 
-**Cause.** Belay records a declared link only to a block that is plainly live. It leaves out one to a block that has fallen or is announced as dropped, as it did at baa0000.
-It drops the whole declaration if a source's fall is due, or overtakes it with [a moment before the block came](bug-b-consumer-after-batch.md).
-If the declaration is true, the block's digest then fells it. If it is false, nothing does.
+**Cause.** Belay recorded a declared link only to a block that was plainly live. It left out one to a block that had fallen, was announced as dropped, or had yet to come.
+It dropped the whole declaration if a source's fall was due, or overtook it with [a moment before the block came](bug-b-consumer-after-batch.md).
+To record such a link like any other would fell a sound block, if the source's chain had gone back before the block was built. That was [B-declared-consumer](bug-b-fourth-attack.md).
 
-**Why it is not cured.** To record such a link would fell a sound block, if the source's chain had gone back before the block was built. That was [B-declared-consumer](bug-b-fourth-attack.md).
-Only the source's nodes can show that it had not, and they are asked only about a message.
+**Cure.** Such a link is recorded as *unsure* ([`unsure.go`](../internal/safety/unsure.go)). It fells nothing by itself.
 
-**A cure is left to try.** Keep the link aside with the block, and have the gate refute it as it does a late consumer's message. That needs a new record, and holds the block back meanwhile.
+- While its source is fallen, the core takes no digest of the block that does not wait for that source. So the block cannot rise, whichever validator reads it.
+- The digester refutes it with the proof that a late consumer's message needs: the source's nodes, asked a second after the block was seen, and moving. A source that is invalid, or whose rival is final, needs no nodes.
+- If the source returns first, the block goes on. The core refuses a refutation that comes after that, or that names a link which the block's own sequencer did not declare.
+- If the block's highest message of that chain does name that height, the declaration is true, and the messages decide as before. Their logs may have reappeared.
+- Once the block is posted, only the sources that had fallen by then still bind it, and only until they return.
+- A small block's digest could overtake its declaration. So links to fallen blocks are recorded without waiting for the block ([`ahead.go`](../internal/safety/ahead.go)).
+- A restore forgets unsure links, and takes no new ones for a block that may have been final.
 
-**Test.** `TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced` is marked.
+**Tests.** `TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced` is no longer marked. `TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch` has the orders of events.
+The stories `TestABlockFallsThatFalselyDeclaresAFallenSource`, `TestAFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack` and `TestAFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce` have a real validator.
+The core's histories now also declare fallen and unseen blocks, and must meet both the wait and the fall.
+
+**Cost.**
+
+- Digests, refutations and checkpoints have new optional fields, which an earlier version cannot read.
+- A declaration with no plainly live link used to need no record, and now takes one or two.
+- A falsely declared block gets retry until its source's nodes decide. It falls in a notice of its own, and only once its receipts have been read.
+
+## What stays open: D-lost-declaration
+
+`belay_declareLinks` returns at once, and a declaration binds only from when it is recorded. Until its block is agreed, one validator holds it in memory, for 2 s at most.
+It is lost if that validator dies, and comes too late if that validator lags, is cut off, or is told just as the block is digested.
+`TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock` is marked.
+
+One that comes after the digest cannot bind in any design, as the block may be final by then. For the others a cure is left to try: record every declaration ahead of its block, and reply only then.
+That is one more record for most blocks, and [a reply that clients take for slow](declared-links.md).
+
+## Tests that were replaced
+
+Three tests wanted no record of a link to a fallen or announced block, which was the bug. They now want it recorded as unsure, and still not as a link:
+`TestNoLinkIsDeclaredToAnAnnouncedBlock`, the script `rollbacks/declared-source-is-announced`, and `TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest`, which is now `…AndIsUnsureOfFallenOnes`.
+The core's model has the new rule, in `model_unsure_test.go`, and must still agree exactly. In a script, `digest` stands for the source's nodes too, as it does for a message.

@@ -24,7 +24,7 @@ The declared links lapse once the block is posted, or once digests have matched 
 
 **Links name hashes.** A block number would do for most, and the sequencer would not have to wait for a source of its own timestamp. But if that source has just been replaced,
 the number means one block to the sequencer and another to Belay, and a sound block would be invalid for ever. For the same reason a link to a block that has
-already fallen is left to the digest: the log may have reappeared.
+already fallen is left to the digest: the log may have reappeared. If it proves false, [the source's nodes decide](bug-d-false-declaration.md).
 
 **What it broke.** Blocks now fell before anyone had begun to fetch them. Checks still ask about their logs, so all twelve validators fetched each for itself,
 and checks took a second. A large block now stays with its digester for 5 s, whatever becomes of it (032085c).

@@ -11,6 +11,7 @@ An independent review compared each of them with its replacement and with the pr
 
 | Old | New | Why |
 |---|---|---|
+| Three tests, and the core's model, wanted no record of a declared link to a fallen or announced block. | They want it recorded [as unsure](bug-d-false-declaration.md#tests-that-were-replaced). | They pinned D-false-declaration. |
 | The gate's unit tests of the waits of 1 s, 5 s and a minute for settlement. | `internal/verdict/unposted_test.go`: a rollback waits for as long as settlement answers, and is reported once it is unreached. | They demanded the false notices B1 to B4. *Tightened:* a low head is timed again where only a peer hears settlement, and an abandon must wait its second. |
 | Two gave a rollback 2 s beside a node of settlement that trails. | They give a rival 4.2 s. | Settlement must be unreached for 3 s. *Tightened:* a low head, which has no more, still gets 2 s. |
 | A reorganization waited for a node that had more of it, and for a block that could not be read. | It is recorded in part, and no block falls until the rest is read. | The old tests were right: cross-safe falls for nothing. *Tightened:* it waits a second for its reads again, and the other test is back. It showed C-reorg-in-part, which [is cured](bug-b-seen-batches.md). |

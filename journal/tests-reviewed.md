@@ -68,7 +68,7 @@ Both were held against the contract, and not against the core.
 |---|---|
 | Drops an announcement whose first block is posted. | **Right,** and what it did at baa0000. An announcement "does nothing if they are posted". If only some are, either reading is allowed. The rest then "fall as usual": at once if the sequencer's node has left them, and otherwise at the first rival. |
 | Refuses a declaration that comes after its source's rollback, if the consumer is newer than that rollback's moment. | **Right for a true declaration.** The source may have returned before the consumer came. Then "new ones stand", and a notice would be true of no one moment. The block cannot rise meanwhile, as that takes a digest, and it falls as a late consumer if the source stays away. |
-| The same, for a false declaration. | **Short of the letter:** "if a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false". Such a block stands, as did one at baa0000 whose declared source had fallen already. It consumed nothing that fell, so no answer about a message is wrong. That is now the open bug [D-false-declaration](bug-d-false-declaration.md). |
+| The same, for a false declaration. | **Short of the letter:** "if a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false". Such a block stands, as did one at baa0000 whose declared source had fallen already. It consumed nothing that fell, so no answer about a message is wrong. That became the bug [D-false-declaration](bug-d-false-declaration.md). |
 
 The refused declaration's other links go with it. A true one of those then fells the block by its digest, in a further notice.
 

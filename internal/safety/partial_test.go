@@ -34,6 +34,16 @@ func TestARestoreKeepsWhatItsBackupHadComparedWithADeadChain(t *testing.T) {
 	}
 }
 
+// The backup's comparison is set aside while A1 stands. Only then is it displaced, by a block that nobody can compare B1 with.
+func TestABackupsComparisonLapsesWithItsSource(t *testing.T) {
+	s := newScript(t, 3)
+	s.run("block B1 A1.0 C1.0", "see A1 B1", "restore", "confirm", "settlement", "head A1' B1 C1", "digest A1'", "digest C1", "post-final A1' B1 C1")
+	s.sendIfNews(s.observeLogs(s.block("B1"), func(msg *consumed) bool { return msg.from.chain == 0 }))
+	if s.state.Chain(0).Height(api.Finalized) != 1 || s.state.Chain(1).Height(api.CrossUnsafe) != 0 {
+		t.Errorf("A1' should be final, and B1 should wait: %q", describeChains(s.state))
+	}
+}
+
 // A1 had matched C1, which had no digest yet. So neither A1 nor its consumer was cross-unsafe.
 func TestARestoreKeepsADeadChainsWholeDigestThatWaitedForItsSourceToRise(t *testing.T) {
 	s := newScript(t, 3)

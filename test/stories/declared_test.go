@@ -5,6 +5,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 func TestADeclaredConsumerFallsThoughItsReceiptsNeverCome(t *testing.T) {
@@ -81,4 +82,28 @@ func TestAFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce(t *testing.T) 
 
 	n.B.Move(b1)
 	v.told("rollback A1: A0", "rollback A1: B0")
+}
+
+// A1 still stands as it is declared, so the validator only holds the declaration until B1 comes.
+func TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock(t *testing.T) {
+	if known.Bug(t, "D-lost-declaration", `B1 stands, though the source that it declared has fallen`) {
+		return
+	}
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	b1 := n.B.Head().Child(hello)
+	declaration := api.Declaration{Block: b1.Block, Messages: 1, Links: []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}}}
+	must(t, v.sequencerOf(n.B).DeclareLinks(t.Context(), n.B.ID, declaration))
+	v.stop()
+	v.start()
+	replace(a1)
+	v.told("rollback A1: A0")
+
+	n.B.Move(b1)
+	var standing string
+	waitFor(t, "B1 to be decided", func() bool { standing = v.standing(b1); return standing == "cross-unsafe" || standing == "invalid" })
+	if standing != "invalid" {
+		t.Error("B1 stands, though the source that it declared has fallen")
+	}
 }
