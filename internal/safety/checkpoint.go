@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"hash/fnv"
 	"iter"
+	"slices"
 
 	"github.com/benbjohnson/immutable"
 	"github.com/ethereum/go-ethereum/common"
@@ -58,8 +59,9 @@ type savedChain struct {
 	Rewinds      []Rewind
 	Unread       []api.Block
 	Voided       []common.Hash
-	Waiting      []Rewind   `rlp:"optional"`
-	Reprieves    []reprieve `rlp:"optional"`
+	Waiting      []Rewind        `rlp:"optional"`
+	Reprieves    []reprieve      `rlp:"optional"`
+	Ahead        []declaredAhead `rlp:"optional"`
 }
 
 type savedNotice struct {
@@ -125,7 +127,7 @@ func (n savedNotice) restore() api.Notice {
 func (c *chain) save() savedChain {
 	saved := savedChain{Marks: c.marks, Branch: listed(c.branch), Batches: listed(c.batches), Rewinds: c.rewinds, Unread: listed(c.unread), Voided: c.voided}
 	saved.Waiting = append([]Rewind(nil), c.waiting...) // nil, and so left out, if there is none
-	saved.Reprieves = c.reprieves
+	saved.Reprieves, saved.Ahead = nilIfEmpty(c.reprieves), nilIfEmpty(c.ahead)
 	for _, b := range entries(c.gone) {
 		saved.Gone = append(saved.Gone, b)
 	}
@@ -182,15 +184,31 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 }
 
 func (saved savedChain) restore(spec ChainSpec) chain {
+	for _, b := range slices.Concat(saved.Branch, saved.Gone) {
+		b.dropEmptyLists()
+	}
 	c := newChain(spec)
 	c.marks, c.branch, c.batches = saved.Marks, immutable.NewList(saved.Branch...), immutable.NewList(saved.Batches...)
 	c.rewinds, c.unread, c.voided = saved.Rewinds, immutable.NewList(saved.Unread...), saved.Voided
-	c.waiting, c.reprieves = saved.Waiting, saved.Reprieves
+	c.waiting, c.reprieves, c.ahead = saved.Waiting, saved.Reprieves, saved.Ahead
 	for _, b := range saved.Gone {
 		c.remember(b)
 	}
 	c.reindex()
 	return c
+}
+
+// dropEmptyLists makes nil the optional lists that RLP has read as empty, for a later field's sake. A checkpoint would tell them apart once that field has gone.
+func (b *block) dropEmptyLists() {
+	b.Pieces, b.SoundReach, b.Aside = nilIfEmpty(b.Pieces), nilIfEmpty(b.SoundReach), nilIfEmpty(b.Aside)
+	b.Unsure, b.Needs = nilIfEmpty(b.Unsure), nilIfEmpty(b.Needs)
+}
+
+func nilIfEmpty[T any](list []T) []T {
+	if len(list) == 0 {
+		return nil
+	}
+	return list
 }
 
 // Fingerprint sums up what a state would answer: every head, every rebuild owed,

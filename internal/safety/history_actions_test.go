@@ -220,13 +220,19 @@ func (h *history) operate() {
 // declare has a chain publish a block, and say what it consumes from. That is often false.
 func (h *history) declare() {
 	b := h.newBlock(h.tips[h.anyChain()])
-	h.show(b)
 	var sources []*block
-	for _, tip := range h.tips {
-		if !h.oneIn(3) {
+	for i, tip := range h.tips {
+		switch h.pick(4) {
+		case 0, 1:
 			sources = append(sources, h.below(tip, 2))
+		case 2:
+			sources = append(sources, h.anyBlock(i))
 		}
 	}
+	if o, ok := h.observeAhead(b, sources...); ok && h.oneIn(2) {
+		h.send(o)
+	}
+	h.show(b)
 	if o, ok := h.observeDeclaration(b, sources...); ok {
 		h.send(o)
 	}
