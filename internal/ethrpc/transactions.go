@@ -10,22 +10,71 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // BlockOf returns the hash of the block that holds a transaction, on the branch that enough
 // nodes to agree show. Its error wraps [ErrNotFound] if as many know no such transaction.
 func (c *Chain) BlockOf(ctx context.Context, transaction common.Hash) (common.Hash, error) {
-	block, err := c.agreedHashes(ctx, func(conn *conn) ([]common.Hash, error) {
+	return onlyHash(c.agreedHashes(ctx, blockOf(transaction)))
+}
+
+// BlockOfOn is [Chain.BlockOf], but counts only nodes that have a block on their branch.
+func (c *Chain) BlockOfOn(ctx context.Context, transaction common.Hash, on api.Block) (common.Hash, error) {
+	return onlyHash(c.agreedHashes(ctx, whileShowing(on, blockOf(transaction))))
+}
+
+// LacksOn reports whether enough nodes to agree have a block on their branch, and know no block with some hash.
+func (c *Chain) LacksOn(ctx context.Context, hash common.Hash, on api.Block) (bool, error) {
+	_, err := c.agreedHashes(ctx, whileShowing(on, func(conn *conn) ([]common.Hash, error) {
+		_, err := conn.header(hash.Hex())
+		return nil, err
+	}))
+	if errors.Is(err, ErrNotFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+// hashesRead asks one node for some hashes.
+type hashesRead func(*conn) ([]common.Hash, error)
+
+func blockOf(transaction common.Hash) hashesRead {
+	return func(conn *conn) ([]common.Hash, error) {
 		var receipt struct {
 			Block common.Hash `json:"blockHash"`
 		}
 		err := conn.call(&receipt, "eth_getTransactionReceipt", `["`+transaction.Hex()+`"]`)
 		return []common.Hash{receipt.Block}, err
-	})
+	}
+}
+
+func onlyHash(hashes []common.Hash, err error) (common.Hash, error) {
 	if err != nil {
 		return common.Hash{}, err
 	}
-	return block[0], nil
+	return hashes[0], nil
+}
+
+var errOffBranch = fmt.Errorf("%w: a node is behind, or on another branch", ErrNoAgreement)
+
+// whileShowing makes a read count only if the node has a block on its branch both before and after.
+// Its last poll would not do: a node can restart behind, or catch up, between that and the read.
+func whileShowing(block api.Block, read hashesRead) hashesRead {
+	return func(conn *conn) ([]common.Hash, error) {
+		if err := conn.shows(block); err != nil {
+			return nil, errors.Join(errOffBranch, err)
+		}
+		hashes, err := read(conn)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
+		if err := conn.shows(block); err != nil {
+			return nil, errors.Join(errOffBranch, err)
+		}
+		return hashes, err
+	}
 }
 
 // Transactions returns the hashes of a block's transactions, which the caller must not change.
@@ -71,7 +120,7 @@ type hashList struct {
 }
 
 // agreedHashes asks every node, and returns the first answer that enough of them give.
-func (c *Chain) agreedHashes(ctx context.Context, read func(*conn) ([]common.Hash, error)) ([]common.Hash, error) {
+func (c *Chain) agreedHashes(ctx context.Context, read hashesRead) ([]common.Hash, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -89,6 +138,9 @@ func (c *Chain) agreedHashes(ctx context.Context, read func(*conn) ([]common.Has
 	var failures []error
 	for range set.Nodes {
 		reply := <-replies
+		if errors.Is(reply.err, errOffBranch) {
+			reply.err = errOffBranch // What it did not find is not what it was asked about.
+		}
 		if errors.Is(reply.err, ErrNotFound) {
 			reply = hashList{err: ErrNotFound}
 		} else if reply.err != nil {

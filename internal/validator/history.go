@@ -75,14 +75,14 @@ func (v *Validator) unserved(chain message.ChainID) bool {
 	if f == nil || known && i >= len(f.chains()) {
 		return true // Its nodes have yet to be asked.
 	}
-	return known && (snapshot.Chain(i).Abandoned() || withFinalHead(f.Nodes(i), snapshot.Chain(i), verdict.MaxLag) == 0)
+	return known && (snapshot.Chain(i).Abandoned() || withFinalHead(f.Nodes(i), snapshot.Chain(i)) == 0)
 }
 
 // withFinalHead counts the nodes that have lately shown a chain's finalized head.
-func withFinalHead(nodes *verdict.Nodes, c safety.Chain, within time.Duration) (count int) {
+func withFinalHead(nodes *verdict.Nodes, c safety.Chain) (count int) {
 	final := c.At(c.Height(api.Finalized)).Block
 	for _, r := range nodes.Readings {
-		if time.Since(r.Asked) < within && r.Has(final) {
+		if time.Since(r.Asked) < verdict.MaxLag && r.Has(final) {
 			count++
 		}
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -82,25 +84,52 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 	}); err != nil {
 		return report, err
 	}
-	if found.header.Hash == (common.Hash{}) {
-		if !couldDeny(v.following.Load().chains()[i], snapshot.Chain(i)) {
-			return report, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("too few nodes of chain %s have caught up to say that there is no such transaction", chain)}
-		}
-		report.Unsearched = hexutil.Uint64(found.unsearched)
-		return report, nil
-	}
-	if !v.inquire(ctx, func(q *inquiry, _ bool) { err = q.explainTransaction(i, found, &report) }) {
+	state := snapshot.State
+	if found.header.Hash != (common.Hash{}) && !v.inquire(ctx, func(q *inquiry, _ bool) { state, err = q.State, q.explainTransaction(i, found, &report) }) {
 		return report, errNoQuorum
 	}
-	report.Logs = hexutil.Uint64(found.receipt.Count)
+	if err == nil && report.Standing != api.Live {
+		err = lookUpFor(ctx, func(ctx context.Context) error { return confirmNotLive(ctx, nodes, state.Chain(i), hash, found.named) })
+	}
+	report.Unsearched, report.Logs = hexutil.Uint64(found.unsearched), hexutil.Uint64(found.receipt.Count)
 	if next := skip + uint64(len(found.receipt.Logs)); next < found.receipt.Count {
 		report.Next = hexutil.Uint64(next)
 	}
 	return report, err
 }
 
+// confirmNotLive fails unless no live block holds a transaction. Every standing but live says so, and a user may then send
+// it again. Only nodes that have the live head can tell: they must name the same block as before, which is zero for none.
+func confirmNotLive(ctx context.Context, nodes *ethrpc.Chain, c safety.Chain, hash, named common.Hash) error {
+	switch {
+	case c.Behind():
+		return errCatchingUp
+	case c.Pending():
+		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("chain %s has posted blocks that are yet to be recorded, and may hold that transaction", c.ID())}
+	}
+	head := c.At(c.Height(api.LocalUnsafe)).Block
+	// This waits both for the ration, and for healthy nodes that have yet to get the head.
+	for began := time.Now(); ; {
+		block, err := nodes.BlockOfOn(ctx, hash, head)
+		if errors.Is(err, ethrpc.ErrNotFound) {
+			err = nil
+		}
+		switch {
+		case err == nil && block == named:
+			return nil
+		case err != nil && time.Since(began) < verdict.MaxLag && sleep.For(ctx, rationPause):
+		case errors.Is(err, ethrpc.ErrRationed):
+			return lookupError(c.ID(), err)
+		default:
+			return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("too few nodes of chain %s have its block %d and say that the transaction is in no live block", c.ID(), head.Number)}
+		}
+	}
+}
+
 // located is a transaction in its block. The header is zero if it was not found.
 type located struct {
+	// named is the block that the nodes have it in, or zero if it is not on their branch.
+	named      common.Hash
 	header     ethrpc.Header
 	receipt    ethrpc.Receipt
 	unsearched int
@@ -117,6 +146,7 @@ func findTransaction(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash,
 	for waited := time.Duration(0); ; waited += rationPause {
 		found, err := readTransaction(ctx, nodes, hash, skip, block, undone)
 		if !errors.Is(err, ethrpc.ErrRationed) || waited >= rationPatience || !sleep.For(ctx, rationPause) {
+			found.named = block
 			return found, err
 		}
 	}

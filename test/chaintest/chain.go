@@ -118,6 +118,13 @@ func (b *Block) Child(logs ...Log) *Block {
 // ChildAt is [Block.Child] with a given timestamp.
 func (b *Block) ChildAt(time uint64, logs ...Log) *Block { return b.Chain.build(b, time, logs) }
 
+// ChildRepeating is [Block.Child] with the transaction of another block, as when one that was undone is included again.
+func (b *Block) ChildRepeating(undone *Block) *Block {
+	child := b.Child(undone.Logs...)
+	child.receipt.TxHash = undone.receipt.TxHash
+	return child
+}
+
 func (c *Chain) build(parent *Block, time uint64, logs []Log) *Block {
 	c.mu.Lock()
 	defer c.mu.Unlock()

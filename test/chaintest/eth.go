@@ -53,7 +53,7 @@ func (e eth) GetBlockByHash(hash common.Hash, _ bool) any {
 		return nil
 	}
 	header, _ := b.header.MarshalJSON()
-	return json.RawMessage(fmt.Sprintf(`%s,"transactions":["%v"]}`, header[:len(header)-1], b.Hash))
+	return json.RawMessage(fmt.Sprintf(`%s,"transactions":["%v"]}`, header[:len(header)-1], b.receipt.TxHash))
 }
 
 // GetBlockReceipts serves eth_getBlockReceipts.
@@ -64,11 +64,11 @@ func (e eth) GetBlockReceipts(hash common.Hash) []*types.Receipt {
 	return nil
 }
 
-// GetTransactionReceipt serves eth_getTransactionReceipt. A block has one transaction, with the block's hash.
+// GetTransactionReceipt serves eth_getTransactionReceipt. A block has one transaction, with the block's hash unless it is a [Block.ChildRepeating].
 // As on a real node, it is found only while the block is on the branch.
 func (e eth) GetTransactionReceipt(hash common.Hash) any {
 	for b := cmp.Or(e.stuckAt(), e.chain.Load().Head()); b != nil; b = b.Parent {
-		if b.Hash == hash {
+		if b.receipt.TxHash == hash {
 			return b.receipt
 		}
 	}

@@ -73,3 +73,19 @@ func withoutResult(reply string) string {
 	id := reply[strings.Index(reply, `"id"`):]
 	return `{` + id[:strings.Index(id, ",")] + `,"result":null}`
 }
+
+// The node has restarted behind since it last showed its head.
+func TestANodeThatHasJustFallenBehindCannotCallAFinalizedBlockUnknown(t *testing.T) {
+	n, v := alone(t)
+	a := grow(n.A, 2)
+	n.S.Finalize(n.S.Add(post(a...)))
+	v.shows("finalized", a...)
+	v.stop() // It forgets the headers that it has read.
+	v.start().hears(n.A)
+	v.endpoints[n.A].Hold(chaintest.Heads)
+	v.endpoints[n.A].Lag(a[0].Parent)
+	report, err := v.client.BlockByHash(t.Context(), n.A.ID, a[0].Hash)
+	if failure, ok := errors.AsType[*api.Error](err); report.Level != api.Finalized && (!ok || failure.Code != api.CodeRetry) {
+		t.Errorf("finalized A1 is %q, with error %v", report.Standing, err)
+	}
+}

@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -143,4 +145,78 @@ func TestALargeUndoneBlockGoesOnInTheNextPage(t *testing.T) {
 		t.Errorf("a page has %d transactions", len(page.Blocks[0].Transactions))
 	}
 	v.undid(1, strings.TrimSpace(strings.Repeat("A1 ", transactions)))
+}
+
+// asksAgainAbout wants retry, or else live, for the transactions of some blocks.
+func (v *node) asksAgainAbout(blocks ...*block) {
+	v.t.Helper()
+	for _, b := range blocks {
+		var report api.TransactionReport
+		var err error
+		waitFor(v.t, "a lookup within the ration", func() bool {
+			time.Sleep(200 * time.Millisecond)
+			report, err = v.client.Transaction(v.t.Context(), b.Chain.ID, b.Hash, 0)
+			return err == nil || !strings.Contains(err.Error(), "ration")
+		})
+		if refusal, _ := errors.AsType[*api.Error](err); err == nil && report.Standing != api.Live || err != nil && (refusal == nil || refusal.Code != api.CodeRetry) {
+			v.t.Errorf("the transaction of %v is in a live block, but is %q, with the error %v", b, report.Standing, err)
+		}
+	}
+}
+
+// A1 is rolled back, and its transaction is included again. A user who is told that it was undone sends it twice.
+func TestATransactionIsNotDeniedByNodesThatLackItsBlock(t *testing.T) {
+	const finalized = "live; sent live finalized to relay"
+	for name, head := range map[string]func(undone, empty *block) *block{
+		"behind":            func(_, empty *block) *block { return empty },
+		"on the old branch": func(undone, _ *block) *block { return undone },
+		"on a new branch":   func(_, empty *block) *block { return empty.Child().Child().Child() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, v := alone(t)
+			undone := n.A.Add(hello)
+			v.shows("cross-unsafe", undone)
+			empty := replace(undone)
+			v.followsTransaction(undone, "rolled-back; sent rolled-back by 1")
+			again := n.A.Move(empty.ChildRepeating(undone))
+			other := n.A.Add(hello)
+			posting := n.S.Add(post(empty, again, other))
+			v.shows("cross-safe", other)
+
+			v.endpoints[n.A].Lag(head(undone, empty))
+			v.asksAgainAbout(undone, other)
+			v.endpoints[n.A].Lag(nil)
+			n.S.Finalize(posting)
+			v.followsTransaction(undone, finalized)
+		})
+	}
+}
+
+// The backup has A1 as rolled back. Its transaction was then included again, and the node has since lost that block.
+func TestARestoredClusterDeniesNoTransactionUntilItHasCaughtUp(t *testing.T) {
+	n, v := alone(t)
+	undone := n.A.Add(hello)
+	v.shows("cross-unsafe", undone)
+	empty := replace(undone)
+	v.shows("cross-unsafe", empty)
+	restore := v.backUp()
+	again := n.A.Move(empty.ChildRepeating(undone))
+	other := n.A.Add(hello)
+	n.S.Finalize(n.S.Add(post(empty, again, other)))
+	v.shows("finalized", other)
+
+	v.endpoints[n.A].Lag(empty)
+	restore()
+	v.asksAgainAbout(undone, other)
+}
+
+// A batch differs from the published block. The chain does not follow it, so it waits for settlement's next block.
+func TestATransactionIsNotDeniedWhileItsPostedBlockWaits(t *testing.T) {
+	n, v := alone(t)
+	published := n.A.Add(hello)
+	v.shows("cross-unsafe", published)
+	posted := published.Parent.Child(hello)
+	posting := n.S.Add(post(posted))
+	waitFor(t, "the batch to be read", func() bool { head := v.status().Settlement.Head; return head != nil && *head == posting.Block })
+	v.asksAgainAbout(posted)
 }

@@ -1,0 +1,21 @@
+# A transaction in a live block was called rolled back, or unknown
+
+**How it showed.** An independent tester of the clients and connectors had a transaction undone, included again and finalized. Then geth was killed, and came back one block lower.
+Until it had caught up, `belay_transaction` said `rolled-back`, in 20 calls of 20. A user would have sent the transfer again. A transaction in a cross-safe block was `unknown`.
+
+**The cause.** Every status but `live` claims that no live block holds the transaction. Belay took that from nodes without asking whether they had the live blocks.
+Only `unknown` was guarded, and only by the finalized head, as the nodes had shown it at their last poll.
+
+**The cure.** Before it gives such a status, Belay asks the nodes again. A node counts only if it has the live head on its branch, both before and after that very request, and `agree` of them must
+say what was said at first. The head is that of the state on which the report rests. Belay waits up to a second for nodes that trail, and then says retry. That covers a node that is behind, one that is back
+on the old branch, and a chain that has left a posted block. It also says retry where it does not know all the blocks itself: while a batch waits to be recorded, and until a restored chain has caught up.
+
+`belay_block` had the same mistake for a hash below the finalized head. It went by the last poll, so a node that had just restarted behind made a finalized block `unknown`. It now asks in the same way, with the finalized head.
+
+**Tests.** The stories `TestATransactionIsNotDeniedByNodesThatLackItsBlock`, `TestATransactionIsNotDeniedWhileItsPostedBlockWaits`, `TestARestoredClusterDeniesNoTransactionUntilItHasCaughtUp`
+and `TestANodeThatHasJustFallenBehindCannotCallAFinalizedBlockUnknown`. Each fails without the cure.
+
+**Cost.** Those answers take three more requests of each node, from a ration of 20 a second by default. So a validator denies about 5 transactions or hashes a second for each chain, where it denied 20.
+`live` costs what it did. A transaction that really was undone gets retry while its chain's nodes lack the agreed head.
+
+A node whose index of transactions does not reach an old block still says that it knows no such transaction, and Belay cannot tell. [The API](../docs/api.md#transactions) says so.
