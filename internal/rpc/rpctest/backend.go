@@ -244,6 +244,12 @@ func (b *Backend) Notices(_ context.Context, after uint64) ([]api.Notice, error)
 	return notices, err
 }
 
+// CheckCursor implements [rpc.Backend].
+func (b *Backend) CheckCursor(_ context.Context, after uint64) error {
+	_, _, err := b.noticesAfter(after)
+	return err
+}
+
 // AwaitNotices implements [rpc.Backend].
 func (b *Backend) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
 	for {
