@@ -103,6 +103,7 @@ func (h *harness) deliver(o observation) ([]api.Notice, error) {
 		h.compareChain(i)
 	}
 	h.compareChanges(o.what, before, &was)
+	h.compareFloors(o.what)
 	return notices, err
 }
 

@@ -28,7 +28,7 @@ var mustOccur = []string{
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
 	"reappeared log matched", "partial digest", "stale record", "record with no news",
-	"invalid record", "restart", "chain added", "exposure of other chains", "vouching held back by another chain",
+	"invalid record", "restart", "chain added", "added chain reached its floor", "exposure of other chains", "vouching held back by another chain",
 }
 
 // heldRecords lists the kinds of record that must have been held up, both until they were stale and not.
@@ -239,6 +239,7 @@ func (h *history) countChanges(before *model, state *safety.State) {
 		was, c := before.chains[i], m.chains[i]
 		h.count("abandoned chain returned", was.abandoned != nil && !was.abandoned.forced && c.abandoned == nil)
 		h.count("chain readmitted", was.abandoned != nil && was.abandoned.forced && c.abandoned == nil)
+		h.count("added chain reached its floor", before.joining(i) && !m.joining(i))
 		h.count("restored chain caught up", was.behind && !c.behind)
 		top := now[api.LocalUnsafe]
 		h.count("rolled-back block returned", before.of(top).seen && !before.of(top).canonical)

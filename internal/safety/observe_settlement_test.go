@@ -116,6 +116,7 @@ func (h *harness) observeNewChain(anchor *block) observation {
 		stale: func() bool { return m.of(anchor).seen || record.Through != m.settlement.ref() },
 		event: func() {
 			m.addChain(anchor)
+			m.chains[anchor.chain].floorOpen = true
 			m.upsets++
 		},
 	}

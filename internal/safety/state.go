@@ -13,6 +13,7 @@
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
 //	relink.go, redigest.go, reprieve.go what a restored cluster still believes of its backup
+//	floor.go                            what an added chain must catch up with
 //	restarted.go                        numbers that are never used twice
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
@@ -129,6 +130,7 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 		return s, err
 	}
 	t.finish()
+	t.noteFloors()
 	t.audit()
 	return t.State, nil
 }
@@ -206,7 +208,7 @@ func (a *AddChain) apply(t *step) error {
 		places[p.In]++
 	}
 	c.Stale = s.stale && (t.unconfirmed || !t.earlier) // That version took a chain for caught up if it came after the confirmation.
-	c.Behind = c.Stale
+	c.Behind, c.FloorOpen = c.Stale, true
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil

@@ -1,0 +1,56 @@
+package safety_test
+
+import (
+	"math"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// lowestTimes is over the chains of a range that are not retired. behind is whether any of those is.
+func (m *model) lowestTimes(from, to int) (times safety.Times, any, behind bool) {
+	times = safety.Times{Safe: math.MaxUint64, Final: math.MaxUint64}
+	for i := from; i < to; i++ {
+		if c := m.chains[i]; c.abandoned == nil || !c.abandoned.retired {
+			times.Safe, times.Final = min(times.Safe, m.before[i][api.CrossSafe].time), min(times.Final, m.before[i][api.Finalized].time)
+			any, behind = true, behind || c.behind
+		}
+	}
+	return times, any, behind
+}
+
+// joining reports whether a chain is below some chain's floor, as far as the chains before that one still reach it.
+func (m *model) joining(chain int) bool {
+	own, _, _ := m.lowestTimes(chain, chain+1)
+	for k, c := range m.chains {
+		if now, _, _ := m.lowestTimes(0, k); own.Safe < min(c.floor.Safe, now.Safe) || own.Final < min(c.floor.Final, now.Final) {
+			return true
+		}
+	}
+	return false
+}
+
+// compareFloors also wants what floors are for: of the lowest times that can be told, the finalized one never falls, and the other only after a notice.
+func (h *harness) compareFloors(what string) {
+	m, joining := h.model, false
+	for k := range m.chains {
+		if c := &m.chains[k]; c.floorOpen {
+			var any bool
+			if c.floor, any, c.floorOpen = m.lowestTimes(0, k); !any {
+				c.floor = safety.Times{}
+			}
+		}
+	}
+	for i := range m.chains {
+		h.same("whether a chain is below the floor", h.state.Chain(i).Below(h.state.Floor()), m.joining(i))
+		joining = joining || m.joining(i)
+	}
+	now, any, behind := m.lowestTimes(0, len(m.chains))
+	if joining || behind || !any {
+		return
+	}
+	if now.Final < m.told.Final || now.Safe < m.told.Safe && h.state.LatestNotice() == m.toldAfter {
+		h.t.Fatalf("%s: the lowest times fell from %+v to %+v", what, m.told, now)
+	}
+	m.told, m.toldAfter = now, h.state.LatestNotice()
+}
