@@ -8,7 +8,7 @@
 When a chain is added, the core notes the two timestamps that the earlier chains have reached: [its floor](../internal/safety/floor.go). A chain that is below a floor is `joining` in `belay_status`.
 The floor is agreed, so it holds on every validator and across restarts. For a chain that is added after a restore, it is taken once the others have caught up. If a notice lowers the others' cross-safe heads, it falls with them.
 
-**Tests.** The story `TestSyncStatusDoesNotGoBackWhenAChainIsAdded`, which fails without the cure. The tester's own script waited for an answer while the new chain stood still, so the story wants retry there, and then the former figures.
+**Tests.** The story `TestSyncStatusDoesNotGoBackWhenAChainIsAdded`, which fails without the cure. It replaces the tester's script, which waited for an answer while the new chain stood still. The story wants retry there, and the former figures once the chain has caught up.
 The core's model has the floors too, and every random history demands that the lowest finalized timestamp which may be told never falls, and the cross-safe one only after a notice.
 
 **Cost.** After `chains add` there is no sync status until the new chain is final as far as the others were. That usually takes one more of its batches to become final, and lasts for as long as the chain posts nothing, unless it is retired.

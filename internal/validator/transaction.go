@@ -121,7 +121,7 @@ func confirmNotLive(ctx context.Context, nodes *ethrpc.Chain, c safety.Chain, ha
 		case errors.Is(err, ethrpc.ErrRationed):
 			return lookupError(c.ID(), err)
 		default:
-			return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("too few nodes of chain %s have its block %d and say that the transaction is in no live block", c.ID(), head.Number)}
+			return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("too few nodes of chain %s have its agreed head, block %d, to tell where that transaction is", c.ID(), head.Number)}
 		}
 	}
 }
