@@ -36,12 +36,7 @@ func (*buggy) Check(_ context.Context, questions []rpc.Question, answers []api.A
 func (*buggy) Await(context.Context, []rpc.Question, []api.Answer) []int { panic("a bug") }
 func (*buggy) Node() api.Node                                            { panic("a bug") }
 
-func (*buggy) AwaitNotices(ctx context.Context, _ uint64) ([]api.Notice, error) {
-	if _, glance := ctx.Deadline(); glance {
-		return nil, ctx.Err()
-	}
-	panic("a bug")
-}
+func (*buggy) AwaitNotices(context.Context, uint64) ([]api.Notice, error) { panic("a bug") }
 
 type sharedLog struct {
 	sync.Mutex

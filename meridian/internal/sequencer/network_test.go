@@ -98,6 +98,8 @@ func (b *scriptedBelay) Notices(_ context.Context, after uint64) ([]api.Notice, 
 	return slices.Clone(b.notices[after:]), nil
 }
 
+func (b *scriptedBelay) CheckCursor(context.Context, uint64) error { return nil }
+
 func (b *scriptedBelay) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
 	for sleep.For(ctx, 5*time.Millisecond) {
 		if notices := must(b.Notices(ctx, after)); len(notices) > 0 {
