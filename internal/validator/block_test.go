@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/ingest/digest"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -39,7 +38,7 @@ func TestABlockIsReportedAmongAnyNumberOfSiblings(t *testing.T) {
 	q, siblings := withSiblings(t)
 	last := siblings[len(siblings)-1]
 	for _, b := range []api.Block{siblings[0], siblings[safety.MaxSiblings], last} {
-		placed, _, _ := new(Validator).placeOf(t.Context(), q.State.Chain(0), digest.Chain{}, b.Hash)
+		placed, _, _ := new(Validator).placeOf(t.Context(), q.State.Chain(0), nil, b.Hash)
 		if report, err := q.explain(0, placed); err != nil || report.Block != b || report.Standing != api.RolledBack {
 			t.Errorf("by the hash of %v, it says that %v is %s: %v", b, report.Block, report.Standing, err)
 		}
