@@ -41,8 +41,7 @@ type Digests interface {
 
 // ArchiveOptions configure the archive. Zero means the default.
 type ArchiveOptions struct {
-	Bucket  *bucket.Bucket
-	Digests Digests
+	Bucket *bucket.Bucket
 	// Rank gives this validator's place, from 0, in the queue of live validators for a ticket.
 	Rank func(ticket uint64) int
 	// CacheBytes bounds the pages and tables held in memory. The default is 64 MiB.
@@ -58,7 +57,8 @@ type ArchiveOptions struct {
 // This file reads them, and archiver.go writes them.
 type archive struct {
 	ArchiveOptions
-	format format
+	Digests Digests
+	format  format
 
 	tables       *lru.Cache[common.Hash, *table] // by digest
 	readingTable singleflight.Group
@@ -78,7 +78,7 @@ type archive struct {
 func (f *Filler) UseArchive(o ArchiveOptions) {
 	cacheBytes, cores := int(cmp.Or(o.CacheBytes, 64<<20)), cmp.Or(o.BackfillCores, 1)
 	a := &archive{
-		ArchiveOptions: o, format: f.index.format,
+		ArchiveOptions: o, Digests: f.index.digests, format: f.index.format,
 		tables:    lru.NewCache[common.Hash, *table](cacheBytes / 2 / (tableBytes + cacheEntryBytes)),
 		arrived:   latest.NewPrompt(),
 		writers:   make(chan struct{}, 1+int(math.Ceil(writersPerCore*cores))),
@@ -121,7 +121,9 @@ func (a *archive) cached(id pageID) *page {
 func (a *archive) digest(id segmentID) common.Hash { return a.Digests.Of(id.chain, id.first) }
 
 // vouchedFor reports whether the agreed log has a digest for a segment's object.
-func (a *archive) vouchedFor(id segmentID) bool { return a.digest(id) != common.Hash{} }
+func (x *Index) vouchedFor(id segmentID) bool {
+	return x.digests != nil && x.digests.Of(id.chain, id.first) != common.Hash{}
+}
 
 // requestPage has a page read, and reports whether it can be expected.
 func (f *Filler) requestPage(id pageID, asker Asker) (soon bool) {

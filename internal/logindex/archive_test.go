@@ -40,7 +40,8 @@ func startArchiving(t *testing.T, c config.Archive, o Options, chain *fakeChain,
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := startNodeWith(t, t.TempDir(), o, chain, func(f *Filler) { f.UseArchive(ArchiveOptions{Bucket: b, Digests: digestsOf(c), Rank: rank}) }, peers...)
+	o.Digests = digestsOf(c)
+	n := startNodeWith(t, t.TempDir(), o, chain, func(f *Filler) { f.UseArchive(ArchiveOptions{Bucket: b, Rank: rank}) }, peers...)
 	n.setFinal(head)
 	return n
 }

@@ -72,7 +72,9 @@ func (w *archiver) round() (busy bool, err error) {
 	w.chain.shelf.relist(listed, w.floor)
 	failure := errors.Join(w.audit(), w.expire(listed))
 	damaged := w.chain.shelf.relist(listed, w.floor)
-	maps.DeleteFunc(listed, func(first uint64, _ bool) bool { return damaged[first] || !w.vouchedFor(segmentID{w.chain.id, first}) })
+	maps.DeleteFunc(listed, func(first uint64, _ bool) bool {
+		return damaged[first] || !w.index.vouchedFor(segmentID{w.chain.id, first})
+	})
 	w.held = listed
 	if missing := w.missing(); missing < w.wasMissing || w.wasMissing == 0 {
 		w.stalledSince = time.Now()

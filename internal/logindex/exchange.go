@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/message"
@@ -127,12 +129,13 @@ func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
 
 var errNotHeld = errors.New("it does not hold the block")
 
-func (f *Filler) askFor(ctx context.Context, addr string, id blockID, query string) (*http.Response, error) {
+func (f *Filler) askFor(ctx context.Context, addr string, id blockID, query string, header http.Header) (*http.Response, error) {
 	path := fmt.Sprintf("%s/%s/%d/%s?%s", blocksPath, id.chain, id.number, id.hash, query)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.transport.URL(addr, path), nil)
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	return f.transport.Client.Do(request)
 }
 
@@ -140,7 +143,7 @@ func (f *Filler) askFor(ctx context.Context, addr string, id blockID, query stri
 func (f *Filler) pull(ctx context.Context, addr string, id blockID, replying func()) (*packed, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	response, err := f.askFor(ctx, addr, id, "")
+	response, err := f.askFor(ctx, addr, id, "", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -163,11 +166,12 @@ func (f *Filler) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	id = f.index.resolve(id)
-	p := f.index.memory.block(id)
+	p, leave := f.index.memory.block(id), func() {}
 	if p == nil {
 		select {
 		case f.diskServings <- struct{}{}:
-			defer func() { <-f.diskServings }()
+			leave = sync.OnceFunc(func() { <-f.diskServings })
+			defer leave()
 		case <-r.Context().Done():
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
@@ -175,8 +179,9 @@ func (f *Filler) serve(w http.ResponseWriter, r *http.Request) {
 		p = f.index.disk.readBlock(id)
 	}
 	if p == nil {
-		if r.URL.RawQuery == forDenial && f.mayHold(id) {
-			w.Header().Set(unsureHeader, "true")
+		if r.URL.RawQuery == forDenial {
+			leave() // The store may be slow.
+			f.qualifyDenial(w.Header(), r, id)
 		}
 		w.WriteHeader(http.StatusNotFound)
 		return

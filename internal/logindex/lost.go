@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -15,19 +16,29 @@ import (
 
 // ConfirmLost returns nil if the archive and each of some peers say that they lack a log's block, whose hash may be
 // zero if it is final. Otherwise it says who may have it. A place that does not answer may be the only one that does.
+//
+// The agreed log says what has been archived, and not this validator's configuration, which may name another
+// bucket or none. So each peer asks its own bucket too, and some validator must have the store's word.
 func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash common.Hash, peers []string) error {
 	page := pageOf(at)
-	if a := f.index.archive; a != nil && a.vouchedFor(page.segment()) && !a.denies(ctx, page) {
+	a, archived := f.index.archive, f.index.vouchedFor(page.segment())
+	if archived && a != nil && !a.denies(ctx, page) {
 		return errors.New("the archive may have them")
 	}
+	unasked := archived && a == nil
 	id := f.index.resolve(blockID{page.height, hash})
 	if f.mayHold(id) {
 		return errors.New("this validator may have them")
 	}
 	for _, addr := range peers {
-		if !f.denies(ctx, addr, id) {
+		denied, byStoreToo := f.denies(ctx, addr, id, page)
+		if !denied {
 			return fmt.Errorf("the validator at %s may have them", addr)
 		}
+		unasked = unasked && !byStoreToo
+	}
+	if unasked {
+		return errors.New("the archive may have them, but no validator that answers has it in its configuration")
 	}
 	return nil
 }
@@ -52,21 +63,41 @@ func (a *archive) lists(ctx context.Context, id segmentID) bool {
 	return !count("list", err) && listed
 }
 
-func (f *Filler) denies(ctx context.Context, addr string, id blockID) bool {
+// denies reports whether a peer says that it lacks a block, and whether its store has told it the same of a page.
+func (f *Filler) denies(ctx context.Context, addr string, id blockID, page pageID) (denied, byStoreToo bool) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	response, err := f.askFor(ctx, addr, id, forDenial)
+	response, err := f.askFor(ctx, addr, id, forDenial, http.Header{pageHeader: {strconv.FormatUint(uint64(page.page), 10)}})
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer response.Body.Close()
 	// A validator that has yet to open its index gives the same status, but with a body.
 	body, err := io.ReadAll(io.LimitReader(response.Body, 1))
-	return response.StatusCode == http.StatusNotFound && err == nil && len(body) == 0 && response.Header.Get(unsureHeader) == ""
+	denied = response.StatusCode == http.StatusNotFound && err == nil && len(body) == 0 && response.Header.Get(unsureHeader) == ""
+	return denied, response.Header.Get(storeLacksHeader) != ""
 }
 
 // A request with the query forDenial gets unsureHeader with a "not found" that is no denial.
-const forDenial, unsureHeader = "deny", "Belay-Unsure"
+// If it has pageHeader, the peer asks its archive for that page, and sets storeLacksHeader if the store denies it.
+const (
+	forDenial                                  = "deny"
+	unsureHeader, pageHeader, storeLacksHeader = "Belay-Unsure", "Belay-Page", "Belay-Store-Lacks"
+)
+
+// qualifyDenial sets the headers of a "not found" for a peer that would take the block for lost.
+func (f *Filler) qualifyDenial(reply http.Header, r *http.Request, id blockID) {
+	page, err := strconv.ParseUint(r.Header.Get(pageHeader), 10, 32)
+	switch a := f.index.archive; {
+	case f.mayHold(id):
+		reply.Set(unsureHeader, "true")
+	case err != nil || a == nil || !f.index.vouchedFor(id.segment()):
+	case a.denies(r.Context(), pageID{id.height, uint32(page)}):
+		reply.Set(storeLacksHeader, "true")
+	default:
+		reply.Set(unsureHeader, "true")
+	}
+}
 
 // mayHold reports whether a block is held, or some block at its height that may yet prove to be the final one.
 // A validator that was down while a block became final has no mark for it at first.

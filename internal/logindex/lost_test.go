@@ -58,3 +58,35 @@ func TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog(t *testing.T) {
 		}
 	}
 }
+
+// One validator's configuration has no archive, and another's names a bucket that is empty.
+func TestALogIsNotLostWhileAnyValidatorsArchiveMayHaveIt(t *testing.T) {
+	t.Parallel()
+	blocks := past()
+	store := archived(t, Options{}, blocks)
+	elsewhere := store.Archive
+	elsewhere.URL += "/elsewhere"
+	right, astray := startReader(t, store.Archive, blocks), startReader(t, elsewhere, blocks)
+	none := startNode(t, t.TempDir(), Options{Digests: digestsOf(store.Archive)}, new(fakeChain))
+	lost := func(n node, number uint64, peers ...string) bool {
+		return n.ConfirmLost(t.Context(), message.Position{ChainID: chainA, BlockNumber: number}, common.Hash{}, peers) == nil
+	}
+	if lost(none, 2) || lost(none, 2, right.addr) {
+		t.Error("a validator with no archive calls an archived log lost")
+	}
+	if lost(astray, 2, right.addr) {
+		t.Error("a validator with another bucket calls an archived log lost")
+	}
+	if !lost(none, 3*segmentHeights+2) {
+		t.Error("a log that was never archived is not called lost")
+	}
+	if err := os.Remove(store.Objects()[0]); err != nil {
+		t.Fatal(err)
+	}
+	if !lost(none, 2, right.addr) || !lost(right, 2, none.addr) {
+		t.Error("a log whose object was deleted is not called lost")
+	}
+	if store.Kill(); lost(none, 2, right.addr) {
+		t.Error("a log is called lost while the store is down")
+	}
+}

@@ -13,31 +13,20 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// Once a chain's nodes are gone, the validators' disks have the only copies of what is not in the archive. A message
-// may name those logs until they expire. So they make room for nothing, and a new disk copies all that the peers have.
+// Once a chain's nodes are gone, the validators' disks may have the only copies of its logs, and a message may name those
+// until they expire. So they make room for nothing, and a new disk copies all that the peers have.
+//
+// The archive changes none of that. An object may be damaged at any time, and only the disks could then mend it.
 
 const (
 	copyPause = 250 * time.Millisecond
 	// maxHole is how many blocks in a row no peer may hold, before their history is taken to end there.
 	maxHole = segmentHeights
+	// maxCopyWait is how long a validator stays unready for fallen blocks, or for archived ones that its peers fail to send.
+	maxCopyWait = 2 * time.Minute
 )
 
 func (x *Index) isUnserved(chain message.ChainID) bool { return x.unserved != nil && x.unserved(chain) }
-
-// onlyCopy reports whether a segment could be had from nowhere but the validators' disks.
-func (x *Index) onlyCopy(id segmentID) bool { return x.isUnserved(id.chain) && !x.archived(id) }
-
-func (x *Index) archived(id segmentID) bool {
-	s, archiving := x.shelves.Load(id.chain)
-	return archiving && s.(*shelf).holds(id.first) && x.archive.vouchedFor(id)
-}
-
-// holds reports whether the bucket had a segment when it was last listed, and that has not been found damaged.
-func (s *shelf) holds(first uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.listed[first] && !s.damaged[first]
-}
 
 // Copying reports whether this index has just been opened, and may still lack blocks of a chain that only its peers have.
 func (f *Filler) Copying(chain message.ChainID) bool {
@@ -47,14 +36,18 @@ func (f *Filler) Copying(chain message.ChainID) bool {
 // Uncopied is [Filler.Copying], whether or not a peer is heard at this moment.
 func (f *Filler) Uncopied(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.copied.Load() && f.Lacking(chain)
+	return c != nil && (f.lacksFallen(c) || !c.copied.Load() && f.lacksUnserved(c))
 }
 
 // Lacking is [Filler.Copying], however long ago the index was opened. The chain may have died since.
 // It is for a peer that asks. So there is one, though none may be heard at this moment.
 func (f *Filler) Lacking(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && !c.holdsAll.Load() && f.index.isUnserved(chain)
+	return c != nil && (f.lacksFallen(c) || f.lacksUnserved(c))
+}
+
+func (f *Filler) lacksUnserved(c *chainFiller) bool {
+	return !c.holdsAll.Load() && f.index.isUnserved(c.id)
 }
 
 // keepCopying copies a chain's blocks from the peers whenever its nodes are gone. The backfill is not enough:
@@ -76,7 +69,7 @@ func (f *Filler) keepCopying(c *chainFiller) {
 			continue
 		}
 		// With no peer alive, it has only marked what this disk has.
-		if c.markedBelow.Store(walk.end); !walk.lacked || len(walk.deniers) > 0 && !walk.overlooked(f.peers()) {
+		if c.markedBelow.Store(walk.end); walk.conclusive(f.peers()) {
 			c.holdsAll.Store(true)
 			c.copied.Store(true)
 		}
@@ -89,10 +82,19 @@ type copyWalk struct {
 	// unfinalized is what is left of listed. A validator that was behind may learn of more while finality stands still.
 	listed, unfinalized []api.Block
 	lowest, end         uint64
-	// next has no hash if the block above it was not to be had. missed counts such blocks in a row.
-	next   api.Block
-	missed int
-	// lacked is set if this walk, or one that it continues, has missed a block. deniers are the peers that were asked for every such block.
+	// next has no hash if the block above it was not to be had. missed counts such blocks in a row,
+	// and missedArchived those among them that have been archived.
+	next                   api.Block
+	missed, missedArchived int
+	// failingSince is zero unless the peers neither sent nor denied the last block that was asked for.
+	failingSince time.Time
+	// denials are those of this walk, and of any that it continues.
+	denials
+}
+
+// denials says who was asked for the blocks that were not to be had.
+type denials struct {
+	// lacked is set if there was such a block. deniers are the peers that were asked for every one.
 	lacked  bool
 	deniers []string
 }
@@ -113,16 +115,22 @@ func (f *Filler) beginWalk(c *chainFiller, w *copyWalk) bool {
 	if w.listed, w.unfinalized = listed, listed; len(w.unfinalized) > 0 {
 		final = w.unfinalized[0] // The filler may have yet to be told of it.
 	}
-	w.underWay, w.next, w.missed, w.lowest, w.end = true, final, 0, w.end, final.Number+1
+	w.underWay, w.next, w.lowest, w.end = true, final, w.end, final.Number+1
+	w.missed, w.missedArchived = 0, 0
 	return true
 }
 
 // overlooked reports whether some peer was not asked for a block that the others lack, as it was down.
-func (w *copyWalk) overlooked(peers []string) bool {
+func (w *denials) overlooked(peers []string) bool {
 	return w.lacked && slices.ContainsFunc(peers, func(peer string) bool { return !slices.Contains(w.deniers, peer) })
 }
 
-func (w *copyWalk) noteDenial(by []string) {
+// conclusive reports whether none of the peers can have a block that was missed. To hear no peer proves nothing.
+func (w *denials) conclusive(peers []string) bool {
+	return !w.lacked || len(w.deniers) > 0 && !w.overlooked(peers)
+}
+
+func (w *denials) noteDenial(by []string) {
 	if !w.lacked {
 		w.lacked, w.deniers = true, slices.Clone(by)
 	}
@@ -133,32 +141,45 @@ func (w *copyWalk) noteDenial(by []string) {
 func (f *Filler) copyNext(c *chainFiller, w *copyWalk) bool {
 	if len(w.unfinalized) > 0 {
 		next := w.unfinalized[0]
-		if _, err := f.copyOne(w, blockID{height{c.id, next.Number}, next.Hash}); err != nil && !errors.Is(err, errNotHeld) {
+		if _, err := f.copyOne(&w.denials, blockID{height{c.id, next.Number}, next.Hash}); err != nil && !errors.Is(err, errNotHeld) {
 			return false
 		}
 		w.unfinalized = w.unfinalized[1:]
 		return true
 	}
 	id, expired := f.index.resolve(blockID{height{c.id, w.next.Number}, w.next.Hash}), false
-	if f.index.archived(id.segment()) {
-		w.next = api.Block{Number: id.segment().first}
-	} else if b, err := f.copyOne(w, id); errors.Is(err, errNotHeld) {
-		w.next.Hash, w.missed = common.Hash{}, w.missed+1
-	} else if err != nil {
+	b, err := f.copyOne(&w.denials, id)
+	archived := f.index.vouchedFor(id.segment())
+	if err == nil || errors.Is(err, errNotHeld) {
+		w.failingSince = time.Time{}
+	} else if w.failingSince = cmp.Or(w.failingSince, time.Now()); !archived || time.Since(w.failingSince) < f.copyWait || f.ctx.Err() != nil {
 		return false
+	}
+	if err != nil {
+		w.miss(id.segment(), archived)
 	} else {
 		if marked, _ := f.index.Final(c.id, b.Number); marked != b.Hash {
 			f.index.keep(finalMark(b.id()))
 		}
-		w.next.Hash, w.missed, expired = b.Parent, 0, f.index.expiry.passed(c.id, b.Time)
+		w.next.Hash, w.missed, w.missedArchived, expired = b.Parent, 0, 0, f.index.expiry.passed(c.id, b.Time)
 	}
-	w.underWay = w.next.Number > w.lowest && w.missed < maxHole && !expired
+	w.underWay = w.next.Number > w.lowest && w.missed-w.missedArchived < maxHole && !expired
 	w.next.Number--
 	return true
 }
 
+// miss notes that no peer has the next block. Disks drop what is archived, so a hole there does not end the walk.
+// But once the hole is long, only each archived segment's highest block is asked for.
+func (w *copyWalk) miss(in segmentID, archived bool) {
+	if w.next.Hash, w.missed = (common.Hash{}), w.missed+1; archived {
+		if w.missedArchived++; w.missed >= maxHole {
+			w.next.Number = in.first
+		}
+	}
+}
+
 // copyOne sees to it that a block is held. Its error is errNotHeld only if every live peer has said so.
-func (f *Filler) copyOne(w *copyWalk, id blockID) (Block, error) {
+func (f *Filler) copyOne(w *denials, id blockID) (Block, error) {
 	for f.index.memory.congested() && sleep.For(f.ctx, congestionPause) {
 	}
 	if b, held := f.index.header(id); held {

@@ -1,8 +1,12 @@
 package logindex
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -149,4 +153,76 @@ func TestBlocksThatAreLearnedOfAfterTheCopyingAreCopiedToo(t *testing.T) {
 	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Lacking(chainA) })
 	known.Store(5)
 	eventually.Holds(t, "the last block is copied", func() bool { return blocks[4].in(fresh.index) })
+}
+
+// agreedFor returns an agreed log that has a digest for each of the first segments.
+func agreedFor(segments uint64) *fakeDigests {
+	d := &fakeDigests{digests: map[uint64]common.Hash{}}
+	for i := range segments {
+		d.digests[i*segmentHeights] = common.Hash{1}
+	}
+	return d
+}
+
+// listAll has an index take every object with a digest for one that the bucket has listed.
+func listAll(x *Index) {
+	s := new(shelf)
+	s.listed = map[uint64]bool{}
+	for _, first := range x.digests.Objects(chainA) {
+		s.listed[first] = true
+	}
+	x.shelves.Store(chainA, s)
+}
+
+// failingPeer is alive, and neither sends a block nor denies it.
+func failingPeer(t *testing.T) string {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+// The object may be damaged, and nobody has read it.
+func TestADeadChainsArchivedSegmentMakesRoomForNothing(t *testing.T) {
+	t.Parallel()
+	x := manual(t, t.TempDir(), Options{BudgetBytes: 4 * segmentHeights * (recordBytes + pageBytes), Unserved: chainAIsDead, Digests: agreedFor(1)})
+	x.archive = &archive{Digests: x.digests}
+	listAll(x)
+	a := run(chainA, 0, 300, pageEntries)
+	store(t, x, slices.Concat(a, run(chainB, 0, 1024, pageEntries))...)
+	if _, r := x.disk.find(a[0].id()); r == nil {
+		t.Error("the archived segment has made room")
+	}
+}
+
+// The peer was down for long, and has not filled the gap.
+func TestANewDiskCopiesADeadChainsArchivedBlocksTooThoughTheyLieBelowALongHole(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 6*segmentHeights+10, 1)
+	held := slices.Concat(blocks[200:segmentHeights], blocks[6*segmentHeights-20:])
+	full := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	for _, s := range held {
+		s.put(full.index)
+		full.index.MarkFinal(s.Chain, s.Number, s.Hash)
+	}
+	fresh := startNode(t, t.TempDir(), Options{Unserved: chainAIsDead, Digests: agreedFor(6)}, new(fakeChain), full.addr)
+	listAll(fresh.index)
+	fresh.setFinal(blocks[len(blocks)-1])
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+	for _, s := range held {
+		if !fresh.isFinal(s) {
+			t.Fatalf("the copying has ended without block %d", s.Number)
+		}
+	}
+}
+
+func TestArchivedBlocksThatAPeerFailsToSendKeepNoValidatorUnreadyForEver(t *testing.T) {
+	t.Parallel()
+	o := Options{Unserved: chainAIsDead, Digests: agreedFor(1)}
+	fresh := startNodeWith(t, t.TempDir(), o, new(fakeChain), func(f *Filler) { f.copyWait = time.Millisecond }, failingPeer(t))
+	fresh.setFinal(newSample(chainA, 5, 0, 1))
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
 }

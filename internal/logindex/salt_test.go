@@ -62,8 +62,8 @@ func TestAnObjectMayHoldBlocksWithSaltAndWithout(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	writer := startNodeWith(t, dir, Options{}, &fakeChain{}, func(f *Filler) {
-		f.UseArchive(ArchiveOptions{Bucket: b, Digests: digestsOf(store.Archive), Rank: always(0)})
+	writer := startNodeWith(t, dir, Options{Digests: digestsOf(store.Archive)}, &fakeChain{}, func(f *Filler) {
+		f.UseArchive(ArchiveOptions{Bucket: b, Rank: always(0)})
 	})
 	writer.setFinal(blocks[segmentHeights])
 	writer.awaitArchive(t)

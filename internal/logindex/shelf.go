@@ -31,6 +31,13 @@ type archiveStatus struct {
 	err               error
 }
 
+// holds reports whether the bucket had a segment when it was last listed, and that has not been found damaged.
+func (s *shelf) holds(first uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listed[first] && !s.damaged[first]
+}
+
 func (s *shelf) reportDamage(first uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

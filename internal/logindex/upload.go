@@ -22,7 +22,7 @@ func transferTime(sizeBytes int64) time.Duration { return time.Duration(sizeByte
 // a wrong reading is disbelieved as soon as it is found, even while the store is down.
 func (f *Filler) writeSegment(c *chainFiller, id segmentID, overwrite bool) error {
 	a := f.index.archive
-	if !overwrite && a.vouchedFor(id) {
+	if !overwrite && f.index.vouchedFor(id) {
 		a.tables.Remove(a.digest(id))
 		if _, err := a.table(f.ctx, id); !unusable(err) {
 			return err

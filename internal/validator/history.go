@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"slices"
 	"time"
@@ -33,7 +34,7 @@ func (v *Validator) useArchive(filler *logindex.Filler) error {
 		return fmt.Errorf("opening the archive: %w", err)
 	}
 	filler.UseArchive(logindex.ArchiveOptions{
-		Bucket: b, Digests: agreedDigests{v.replica}, Rank: v.health.Rank,
+		Bucket: b, Rank: v.health.Rank,
 		CacheBytes: c.CacheMB << 20, ReadsPerSecond: c.ReadsPerSecond, BackfillCores: c.BackfillCores,
 	})
 	return nil
@@ -103,6 +104,32 @@ func (v *Validator) unfinalized(chain message.ChainID) (blocks []api.Block) {
 	return blocks
 }
 
+// fallen yields a chain's blocks above its finalized head that are invalid, or have left its branch.
+func (v *Validator) fallen(chain message.ChainID) iter.Seq[api.Block] {
+	return func(yield func(api.Block) bool) {
+		snapshot := v.replica.Load()
+		i, known := snapshot.IndexOf(chain)
+		if !known {
+			return
+		}
+		c := snapshot.Chain(i)
+		for n := c.Height(api.LocalUnsafe) + 1; n <= c.Top(); n++ {
+			if !yield(c.At(n).Block) {
+				return
+			}
+		}
+		c.GoneAbove(c.Height(api.Finalized))(yield)
+	}
+}
+
+// mayHaveOnlyCopies reports whether the validators may hold logs of a chain that its nodes would not serve again.
+func (v *Validator) mayHaveOnlyCopies(chain safety.ChainSpec) bool {
+	for range v.fallen(chain.ID) {
+		return true
+	}
+	return v.unserved(chain.ID)
+}
+
 // stillCopying says, if it is so, that this validator lacks logs which only its peers have. None of their disks may be replaced meanwhile.
 func (v *Validator) stillCopying(lacks func(*logindex.Filler, message.ChainID) bool) string {
 	f := v.following.Load()
@@ -143,7 +170,7 @@ func (v *Validator) serveCopying(w http.ResponseWriter, _ *http.Request) {
 // checkCopied refuses a new voter that lacks logs which cannot be fetched again. A voter that it replaces, now or in a second step, will take its copy away.
 func (v *Validator) checkCopied(ctx context.Context, member api.Member) error {
 	network := v.replica.Load().Network()
-	if network == nil || !slices.ContainsFunc(network.Chains, func(c safety.ChainSpec) bool { return v.unserved(c.ID) }) {
+	if network == nil || !slices.ContainsFunc(network.Chains, v.mayHaveOnlyCopies) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)

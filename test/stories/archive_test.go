@@ -153,3 +153,16 @@ func TestOneChainKeepsNoOtherOutOfTheArchive(t *testing.T) {
 	n.S.Finalize(n.S.Add(post(grow(n.C, 300)...)))
 	waitFor(t, "C's segment", func() bool { return len(store.Objects()) > 0 })
 }
+
+// A is abandoned, and its old logs are only in the archive, whose store is down. One voter's configuration has no archive.
+func TestNoFalseNoticeFromAVoterThatHasNoArchive(t *testing.T) {
+	n, voters, store, past := archivedPast(t)
+	voters[2].config.Archive = nil
+	forgetPast(n, voters)
+	v := voters[0]
+	store.Kill()
+	b1, c1 := v.consumesOnceAbandoned(past[300]), n.C.Move(n.C.Head().ChildAt(n.A.Head().Time, consume(past[600].Message(0))))
+	v.outlasts(15*time.Second, b1)
+	store.Restart()
+	v.shows("cross-unsafe", b1, c1)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/s3test"
 )
 
 // A dead chain's logs outlast all that is done to the disks one at a time.
@@ -96,4 +97,51 @@ func TestTheIndexFetchesABlockWhoseNodeIsSlowToBegin(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
 	delay(v.endpoints[n.A], chaintest.Calls("Receipts"), 5500*time.Millisecond)
 	v.start().says(a[0].Message(0), "valid finalized")
+}
+
+// replaceDisks replaces each validator's disk, once the one before is ready.
+func replaceDisks(validators []*node) {
+	for _, v := range validators {
+		v.kill()
+		must(v.t, os.RemoveAll(v.config.DataDir))
+		v.start()
+	}
+}
+
+// The object with A's oldest blocks is cut short, and nobody has read it since. The peers are as far away as a
+// region, in that copying takes time: there are enough blocks that the backfill does not reach those by chance.
+func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing.T) {
+	n, store := newNetwork(t), s3test.Start(t)
+	past := grow(n.A, 24*256+10)
+	n.B.Move(n.B.Head().ChildAt(n.A.Head().Time))
+	voters := n.found(3)
+	for _, v := range voters {
+		v.config.Archive = &store.Archive
+	}
+	start(voters...)
+	for _, v := range voters {
+		v.hasFilled()
+		v.says(past[10].Message(0), "valid finalized")
+	}
+	for _, v := range voters {
+		refusesAll(v.endpoints[n.A])
+	}
+	voters[0].retires(n.A)
+	must(t, os.Truncate(store.Objects()[1], 2000))
+	replaceDisks(voters)
+	voters[0].says(past[300].Message(0), "valid finalized")
+}
+
+// A's node is healthy, but has deleted the block that A dropped. A builds nothing more.
+func TestALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced(t *testing.T) {
+	n, voters := threeVoters(t)
+	v, a1 := voters[0], n.A.Add(hello)
+	for _, v := range voters {
+		v.says(a1.Message(0), "valid cross-unsafe")
+	}
+	n.A.Move(a1.Parent)
+	n.A.Forget(a1)
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	replaceDisks(voters)
+	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
 }
