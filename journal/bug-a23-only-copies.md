@@ -7,7 +7,7 @@ Or every disk was replaced in turn, each once the one before was ready. A sound 
 
 **Cure.** A chain is *unserved* if it is abandoned, or if none of its nodes answers. `internal/logindex/onlycopy.go` has the rules for such a chain.
 
-- Its segments make room for nothing, unless the archive has them. That holds with no archive too.
+- Its segments make room for nothing, [even if the archive has them](bug-a-damaged-object.md).
 - Each validator copies from its peers all the final blocks that they have of it. It steps over a hole of up to 255 blocks, where the backfill would stop.
 - A validator that has just started is not ready until it has done so. It answers meanwhile. Once it has been ready, no chain's death makes it unready.
 - `belay members replace` refuses a new voter that is still copying.

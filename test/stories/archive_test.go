@@ -160,9 +160,11 @@ func TestNoFalseNoticeFromAVoterThatHasNoArchive(t *testing.T) {
 	voters[2].config.Archive = nil
 	forgetPast(n, voters)
 	v := voters[0]
+	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "a story", Force: true})
+	must(t, err)
 	store.Kill()
-	b1, c1 := v.consumesOnceAbandoned(past[300]), n.C.Move(n.C.Head().ChildAt(n.A.Head().Time, consume(past[600].Message(0))))
-	v.outlasts(15*time.Second, b1)
+	b2, c1 := n.B.Add(consume(past[300].Message(0))), n.C.Move(n.C.Head().ChildAt(n.A.Head().Time, consume(past[600].Message(0))))
+	v.outlasts(15*time.Second, b2)
 	store.Restart()
-	v.shows("cross-unsafe", b1, c1)
+	v.shows("cross-unsafe", b2, c1)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/s3test"
 )
 
 // A dead chain's logs outlast all that is done to the disks one at a time.
@@ -108,24 +107,24 @@ func replaceDisks(validators []*node) {
 	}
 }
 
-// The object with A's oldest blocks is cut short, and nobody has read it since. The peers are as far away as a
-// region, in that copying takes time: there are enough blocks that the backfill does not reach those by chance.
+// An object is cut short, and nobody has read it since. The disks lack the segment above it, so no backfill can reach its blocks by chance.
 func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing.T) {
-	n, store := newNetwork(t), s3test.Start(t)
-	past := grow(n.A, 24*256+10)
-	n.B.Move(n.B.Head().ChildAt(n.A.Head().Time))
-	voters := n.found(3)
+	n, voters, store, past := archivedPast(t)
+	filesOf := func(v *node, segment string) []string {
+		files, _ := filepath.Glob(filepath.Join(v.config.DataDir, "index", "*", n.A.ID.String(), segment+".*"))
+		return files
+	}
 	for _, v := range voters {
-		v.config.Archive = &store.Archive
+		waitFor(t, "the disk to reach A's first segment", func() bool { return len(filesOf(v, "000000000000")) > 0 })
+	}
+	for _, v := range voters {
+		v.stop()
+		refusesAll(v.endpoints[n.A])
+		for _, file := range filesOf(v, "000000000512") {
+			must(t, os.Remove(file))
+		}
 	}
 	start(voters...)
-	for _, v := range voters {
-		v.hasFilled()
-		v.says(past[10].Message(0), "valid finalized")
-	}
-	for _, v := range voters {
-		refusesAll(v.endpoints[n.A])
-	}
 	voters[0].retires(n.A)
 	must(t, os.Truncate(store.Objects()[1], 2000))
 	replaceDisks(voters)
