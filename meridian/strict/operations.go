@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -289,7 +290,39 @@ var operatorScenes = []scene{
 // furtherScenes are played by `make promises`, and not by `make test`, as they take minutes or gigabytes.
 var furtherScenes = []scene{
 	{name: "clients", about: "the Go and TypeScript clients are given drafts in a halt and with no quorum, and follow rebuilds through restarts and a restore", operate: tryClients},
+	{name: "finality-contradicted", about: "settlement's only node leaves a final block as the leader dies; all voters restart, one with no disk; the node is repaired", operate: tryContradiction},
 	{name: "oversize", about: "D publishes a block of a million logs, and then three with one more; A rolls back, and a voter loses its disk", operate: tryOversize},
+}
+
+func tryContradiction(o *operator) {
+	o.warmUp()
+	var rival *built
+	o.do(func() {
+		for rival = o.S.final.below(2); rival.Number <= o.S.head.Number+10; {
+			rival = o.build(o.S, rival, nil)
+		}
+	})
+	leader := max(0, slices.Index(o.names, o.node(0).Leader))
+	halt := &history.Halt{Sent: history.Now(), Chain: history.NoChain}
+	o.ail(history.Event{Do: "lie", How: "fork"}, o.S, 0, ailment{Show: rival.Hash}, func() {
+		o.down(o.names[leader], wait(2*sec))
+		o.insist(ruleContradiction, "a halt", func() error {
+			status := o.status(leader)
+			if status == nil || len(status.Halts) == 0 {
+				return errors.New("there is none")
+			}
+			halt.Acked, halt.Number = history.Now(), uint64(status.Halts[0].Number)
+			return nil
+		})
+		o.history.Write(halt)
+		back := o.kill(o.seats...)
+		o.wipe(leader)
+		back()
+		time.Sleep(6 * sec)
+	})
+	time.Sleep(6 * sec)
+	o.resumeAll()
+	o.rollBackUnposted(2)
 }
 
 // burst has a chain publish many blocks at once.

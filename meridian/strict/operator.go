@@ -194,11 +194,11 @@ func (o *operator) kill(validators ...int) (back func()) {
 func (o *operator) init() {
 	args := []string{
 		"init", o.cluster(), "--yes", "--cluster", "strict", "--voter", o.host(0) + "," + o.host(1) + "," + o.host(2), "--reader", o.host(reader),
-		"--settlement", o.S.urls[0], "--inbox", inbox.Hex(), "--block-time", fmt.Sprint(o.S.id(), "=", o.scene.settlementTime),
+		"--settlement", strings.Join(o.S.urls, ","), "--inbox", inbox.Hex(), "--block-time", fmt.Sprint(o.S.id(), "=", o.scene.settlementTime),
 	}
 	for _, c := range o.chains {
 		if !c.unknown {
-			args = append(args, "--chain", c.urls[0], "--sequencer", c.urls[0], "--block-time", fmt.Sprint(c.id(), "=", blockTime))
+			args = append(args, "--chain", strings.Join(c.urls, ","), "--sequencer", c.urls[0], "--block-time", fmt.Sprint(c.id(), "=", blockTime))
 		}
 	}
 	o.insist(ruleAdds, "belay init", func() error { return o.run(args...) })

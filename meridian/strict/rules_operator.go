@@ -22,20 +22,21 @@ const (
 	ruleOwed          = "P61 a rebuild stays owed until it is obeyed"
 
 	// These are expectations: the operator records what a command gave, beside what the documents say that it gives.
-	ruleCommands = "P41 backup, restore, recover and confirm work as documented"
-	ruleMembers  = "P42 members change wholly or not at all; too few, and a removed name, are refused"
-	ruleRefuses  = "P43 a validator refuses another's folder, or another network"
-	ruleIndex    = "P44 a damaged index calls no true log invalid, and is repaired"
-	ruleRation   = "P58 clients' reads of a node are rationed"
-	ruleTLS      = "P57 a cluster works over the certificates that init and renew wrote"
-	ruleOldLogs  = "P65 every final log can be checked"
-	ruleAdds     = "P66 init, chains add and nodes replace work on a live network"
-	ruleOversize = "P55 an oversize block stays local-unsafe, with an alert, and memory stays within its bound"
-	ruleClients  = "P67 the Go and TypeScript clients fail closed, and miss no rebuild"
-	ruleAdmin    = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
+	ruleContradiction = "P26 a contradiction of finality halts"
+	ruleCommands      = "P41 backup, restore, recover and confirm work as documented"
+	ruleMembers       = "P42 members change wholly or not at all; too few, and a removed name, are refused"
+	ruleRefuses       = "P43 a validator refuses another's folder, or another network"
+	ruleIndex         = "P44 a damaged index calls no true log invalid, and is repaired"
+	ruleRation        = "P58 clients' reads of a node are rationed"
+	ruleTLS           = "P57 a cluster works over the certificates that init and renew wrote"
+	ruleOldLogs       = "P65 every final log can be checked"
+	ruleAdds          = "P66 init, chains add and nodes replace work on a live network"
+	ruleOversize      = "P55 an oversize block stays local-unsafe, with an alert, and memory stays within its bound"
+	ruleClients       = "P67 the Go and TypeScript clients fail closed, and miss no rebuild"
+	ruleAdmin         = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
 )
 
-var expectations = []string{ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleOversize, ruleClients, ruleAdmin}
+var expectations = []string{ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleOversize, ruleClients, ruleAdmin}
 
 func (j *judge) judgeOperations(f findings) {
 	j.judgeFinalKept(f)
