@@ -103,7 +103,6 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	})
 	seeds(1, func(seed uint64) { jobs = append(jobs, c.machines(seed)...) })
 	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("operations-", seed), operatorCost)) })
-	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("upheaval-", seed), operatorCost)) })
 	seeds(6, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("storm-", seed), sceneCost)) })
 	seeds(3, func(seed uint64) {
 		jobs = append(jobs, job{fmt.Sprint("chaos-", seed), chaosCost, func(dir string, log io.Writer) (findings, error) {

@@ -41,6 +41,7 @@ type operator struct {
 	spare      int               // the next validator to join
 	count      int               // makes names unique
 	stuck      error
+	interrupt  func() // if set, it runs beside the next change of voters, which is then repeated until it is done
 
 	// The world's lock guards these.
 	halts, keys []string

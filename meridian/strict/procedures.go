@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/client"
@@ -34,9 +35,10 @@ func (o *operator) wipe(validators ...int) {
 
 // A restoration says how a restore differs from the plainest one.
 type restoration struct {
-	keepDisks     bool     // the other voters keep their folders
-	readerRuns    bool     // the reader is left running
-	flags         []string // for the command
+	keepDisks     bool          // the other voters keep their folders
+	readerRuns    bool          // the reader is left running
+	flags         []string      // for the command
+	outage        time.Duration // how long the validators are down before the command
 	beforeConfirm func()
 }
 
@@ -49,6 +51,7 @@ func (o *operator) restore(backup string, how restoration) {
 	if o.wipe(o.seats[0]); !how.keepDisks {
 		o.wipe(stopped...)
 	}
+	time.Sleep(how.outage)
 	o.goBack(backup, cursor, func() {
 		defer back()
 		o.command(ruleCommands, o.seats[0], append([]string{"restore", filepath.Join(o.dir, backup), "--yes"}, how.flags...)...)
@@ -128,7 +131,23 @@ func (o *operator) votersNow(v int) (seats []int) {
 // changeVoters runs a command that may change the voters. It records whom a validator that stays takes for voters afterwards.
 func (o *operator) changeVoters(via, stays int, args ...string) error {
 	e := history.Event{Do: newVoters, Start: history.Now(), Sides: [][]string{nil}, TookEffect: true}
-	err := o.runFor(via, append([]string{"members"}, args...)...)
+	var interruption sync.WaitGroup
+	if o.interrupt != nil {
+		interruption.Go(o.interrupt)
+	}
+	args = append([]string{"members"}, args...)
+	err := o.runFor(via, args...)
+	if interruption.Wait(); err != nil && o.interrupt != nil {
+		o.insist(ruleMembers, "belay "+strings.Join(args, " "), func() error {
+			// Only the reply may have been lost. The caller looks at who the voters are.
+			if err := o.runFor(via, args...); err != nil && !strings.Contains(err.Error(), "is a voter already") {
+				return err
+			}
+			return nil
+		})
+		err = nil
+	}
+	o.interrupt = nil
 	time.Sleep(sec)
 	if seats := o.votersNow(stays); len(seats) > 0 {
 		o.seats = seats

@@ -82,9 +82,9 @@ func (u *upheaval) drawWork(r *rand.Rand, backups []string) {
 		back()
 		u.awaitReady(ruleAdmin, u.seats...)
 	}
-	switch kind := r.IntN(8); {
+	switch kind := r.IntN(10); {
 	case kind < 3:
-		how := restoration{keepDisks: r.IntN(2) == 0, readerRuns: r.IntN(2) == 0}
+		how := restoration{keepDisks: r.IntN(2) == 0, readerRuns: r.IntN(2) == 0, outage: time.Duration(r.IntN(2)*r.IntN(25)) * sec}
 		if r.IntN(3) == 0 {
 			how.beforeConfirm = restart
 		}
@@ -94,7 +94,15 @@ func (u *upheaval) drawWork(r *rand.Rand, backups []string) {
 		}
 	case kind == 3:
 		u.settled(u.recoverAfterHalt)
-	case kind == 4:
+	case (kind == 4 || kind > 7) && u.spare < len(u.names):
+		victims, after := [][]int{{v}, {other}, {u.spare}, {v, other}, append([]int{u.spare}, u.seats...)}[r.IntN(5)], time.Duration(r.IntN(150))*ms
+		u.interrupt = func() {
+			time.Sleep(after)
+			back := u.kill(victims...)
+			time.Sleep(lasts / 3)
+			back()
+			u.awaitReady(ruleAdmin, victims...)
+		}
 		u.replace(v, other)
 		u.dismiss(v)
 	case kind == 5:
@@ -122,6 +130,24 @@ func (u *upheaval) settled(meanwhile func()) {
 		return !slices.ContainsFunc(u.chains, func(c *chain) bool { return !c.head.covers(c.posted) })
 	})
 	meanwhile()
+	u.obeyLostNotices()
+}
+
+// obeyLostNotices has the chains make the rebuilds that are owed for notices which a restore has dropped.
+func (u *upheaval) obeyLostNotices() {
+	status := u.status(u.seats[0])
+	if status == nil {
+		return
+	}
+	u.do(func() {
+		for i, c := range u.chains {
+			owed := status.Chains[i].Rebuild
+			if owed == nil || owed.Notice >= status.OldestNotice || !c.head.covers(u.blocks[owed.FirstReplaced.Hash]) {
+				continue
+			}
+			u.rebuild(c, u.blocks[owed.FirstReplaced.Hash], u.blocks[owed.RebuildOn.Hash])
+		}
+	})
 }
 
 func (u *upheaval) drawNodeFault(r *rand.Rand) {
@@ -152,6 +178,7 @@ func (u *upheaval) drawCause(r *rand.Rand) {
 		u.rewind(depth, false, announced)
 	case kind < 5:
 		u.reorganize(depth, same)
+	case (kind == 5 || kind == 6) && !u.mayConsume():
 	case kind == 5:
 		u.forgeA()
 	case kind == 6:
@@ -180,6 +207,13 @@ func (u *upheaval) drawCause(r *rand.Rand) {
 		u.lastHidden = time.Now()
 		u.restoring.Unlock()
 	}
+}
+
+// mayConsume reports whether a check is valid, and so no halt is in force.
+func (u *upheaval) mayConsume() bool {
+	var final *built
+	u.do(func() { final = u.finalHead(u.D).below(1) })
+	return u.ask(u.anyValidator(), 500*ms, question{final.logs[:1], api.CrossUnsafe})[0]
 }
 
 // void asks for a block to be voided, posted or not. It may be refused.
