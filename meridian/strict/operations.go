@@ -287,7 +287,7 @@ var operatorScenes = []scene{
 	}},
 }
 
-// furtherScenes are played by `make promises`, and not by `make test`, as they take minutes or gigabytes.
+// furtherScenes are played by `make promises`, and not by `make test`, as they take minutes or gigabytes, or a story covers them.
 var furtherScenes = []scene{
 	{name: "clients", about: "the Go and TypeScript clients are given drafts in a halt and with no quorum, and follow rebuilds through restarts and a restore", operate: tryClients},
 	{name: "finality-contradicted", about: "settlement's only node leaves a final block as the leader dies; all voters restart, one with no disk; the node is repaired", operate: tryContradiction},
