@@ -5,8 +5,8 @@ It had forgotten a halt, said `valid finalized` for an invalid block's log, and 
 
 **Cause.** It took a missing folder for a first start. It even deleted the memory file, which showed otherwise.
 
-**Cure.** It founds a cluster by itself only if the two files beside its configuration are missing too, and it could have written them. Otherwise it waits, as a listed voter does,
-and says to run `belay found` or to restore a backup. If the folder and those files are all gone, nothing tells that from a first start.
+**Cure.** It founds a cluster by itself only if the two files beside its configuration are missing too, and it could have written them. Otherwise it refuses to start, touches nothing,
+and says to put the folder back, to run `belay found` or to restore a backup. If the folder and those files are all gone, nothing tells that from a first start.
 
 **Tests.** The story `TestALoneValidatorThatHasRunFoundsNoClusterWhenItsFolderIsMissing`, and `TestAValidatorHasNeverRunOnlyIfItWouldHaveLeftAMark`.
 

@@ -6,8 +6,22 @@ They were then lost. After `belay recover` at the old leader, the finalized bloc
 **Cause.** A recovery took all of the voter's log for agreed. Its end may never have been, and a notice cannot be taken back.
 
 **Cure.** A voter notes each notice that it sees agreed, in `log.counts` in its data folder. Unless every other voter could be compared, a recovery stops at the first notice that is not noted there.
-Of the records after it, it keeps halts, resumes, keys and added chains. The rest is read again from the chains, as after a restore.
+Of the records after it, it keeps halts, resumes, keys, added chains and voids. The rest is read again from the chains, as after a restore.
 
 **Test.** `TestARecoveryKeepsOnlyTheNoticesThatItsVoterSawAgreed`. The tester's script, which needs luck to cut the leader off at the right moment, passes too.
 
-**Cost.** A notice, void or abandon that the lost voters had agreed, and that this one held but had yet to apply, is now lost with them. `recover` says so. One more small file is written with each notice.
+**Cost.** A notice that the lost voters had agreed, and that this one held but had yet to apply, is now lost with them. `recover` says so. One more small file is written with each notice.
+
+## What a second tester found
+
+- The note was written only when the counts beside the configuration changed. So a voter that had caught up from an old disk never brought it up to date, and a recovery dropped a void that it had served. It was not synced either.
+  It now has what the folder's own log has given, and is synced (`TestAVoterThatCaughtUpFromAnOldDiskRecoversItsNotices`).
+- A void that the voter held, and had yet to see agreed, was dropped. Nothing can read a void again, so every void is now kept.
+
+## What stays open: A-doubtful-notice
+
+The survivor's log ends in a rollback. In one world the others agreed it and served it, and it must survive. In the other they put something else there, and finalized the block. Its disk is the same in both.
+`recover` takes the lesser harm: a rollback that still holds is found again, and a finalized block that falls never comes back. `TestARecoveryKeepsANoticeThatItsVoterHeldAndHadYetToSeeAgreed` is expected to fail.
+
+If the others come back on old disks and every voter is simply started, the longest log counts, with its end. The tester saw a finalized block fall that way, in 5 of 15 runs that aimed at it.
+Every disk that held the finalization was lost. To drop that end instead would lose an acknowledged notice whenever every voter is killed just after one, and two disks go back.

@@ -5,9 +5,10 @@ The store restarted before its volume was mounted, or a proxy answered for it wi
 
 **Cause.** [B7's cure](bug-b7-abandoned-chains-logs.md) waits unless the archive says that it lacks the logs. But any 404, and any reply of the wrong length or with the wrong bytes, counted as saying so.
 
-**Cure.** Only S3's own errors `NoSuchKey` and `InvalidRange` are the store's word. Wrong bytes count only if they come between two listings that name the object, which a proxy's page does not.
+**Cure.** Only S3's own errors `NoSuchKey` and `InvalidRange` are the store's word. Wrong bytes count only if they come between two proofs that the store serves the object: a listing names it, and a read gives the same size.
+A listing alone was tried first, and a second tester broke it with a proxy that passed listings on.
 
-**Tests.** `TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog` has five kinds of outage, and three kinds of true loss. The tester's own script passes too.
+**Tests.** `TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog` has six kinds of outage, and three kinds of true loss. The tester's own script passes too.
 
-**Cost.** Two listings and a further read before a damaged object counts as lost. Such an outage is now C-lost-logs: the consumer waits for the store.
+**Cost.** Two listings and three further reads before a damaged object counts as lost. Such an outage is now C-lost-logs: the consumer waits for the store.
 A store that comes back with its bucket in place and empty says `NoSuchKey`, just like one that has lost it for good, and is believed.

@@ -10,3 +10,6 @@ For 12 s `belay_gate` then owed nothing, so the sequencer could go on building o
 **Test.** `TestARebuildStaysOwedThoughAFurtherBatchLands`.
 
 **Cost.** None. A validator that does not hear the chain still serves no order. If the posted block to rebuild on proves invalid, the order is withdrawn, as it must be, and the next waits for settlement's next block like any other.
+
+**What a second tester found.** A chain had obeyed behind two replicas that had just frozen. It was given the raised order, and a Go client with no `OnBranch` took that for a new one.
+No order is now raised once the sequencer's node has left the block, and the client counts a raised order as the same. `TestAChainThatHasObeyedIsNotToldAgainOnTheWordOfFrozenReplicas` shows both.

@@ -98,11 +98,15 @@ func (b *Bucket) List(ctx context.Context, folder string) iter.Seq2[string, erro
 	}
 }
 
-// Lists reports whether the store's listing names an object.
-func (b *Bucket) Lists(ctx context.Context, name string) (bool, error) {
+// Serves reports whether reads of an object come from the store itself: its listing names the object, and a read gives the same size.
+func (b *Bucket) Serves(ctx context.Context, name string) (bool, error) {
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + name, Recursive: true}) {
-		if object.Err != nil || object.Key == b.prefix+name {
-			return object.Err == nil, object.Err
+		if object.Err != nil {
+			return false, object.Err
+		}
+		if object.Key == b.prefix+name {
+			span, err := b.read(ctx, name, make([]byte, 1), 0)
+			return object.Size == 0 || err == nil && span == fmt.Sprint("bytes 0-0/", object.Size), nil
 		}
 	}
 	return false, ctx.Err()

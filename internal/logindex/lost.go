@@ -44,23 +44,23 @@ func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash comm
 }
 
 // denies reports whether the store itself says that it lacks a page. Wrong bytes may be those of a proxy's page for outages.
-// So they count only between two listings that name the object, which only the store can give.
+// So they count only between two proofs that the store itself serves the object.
 func (a *archive) denies(ctx context.Context, page pageID) bool {
 	_, _, err := a.readPage(ctx, page)
 	if errors.Is(err, bucket.ErrAbsent) {
 		return true
-	} else if !unusable(err) || !a.lists(ctx, page.segment()) {
+	} else if !unusable(err) || !a.serves(ctx, page.segment()) {
 		return false
 	}
 	_, _, err = a.readPage(ctx, page)
-	return unusable(err) && a.lists(ctx, page.segment())
+	return unusable(err) && a.serves(ctx, page.segment())
 }
 
-func (a *archive) lists(ctx context.Context, id segmentID) bool {
+func (a *archive) serves(ctx context.Context, id segmentID) bool {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	listed, err := a.Bucket.Lists(ctx, a.format.objectName(id))
-	return !count("list", err) && listed
+	served, err := a.Bucket.Serves(ctx, a.format.objectName(id))
+	return !count("list", err) && served
 }
 
 // denies reports whether a peer says that it lacks a block, and whether its store has told it the same of a page.

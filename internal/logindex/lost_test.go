@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -22,6 +24,10 @@ func TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog(t *testing.T) {
 		at := message.Position{ChainID: chainA, BlockNumber: segment*segmentHeights + 2}
 		return startReader(t, c, blocks).ConfirmLost(t.Context(), at, common.Hash{}, nil) == nil
 	}
+	behind, err := url.Parse(store.Archive.Endpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
 	page := func(content string) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
 			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(content))
@@ -31,6 +37,13 @@ func TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog(t *testing.T) {
 		"a proxy's 404": http.NotFound,
 		"a store that lacks the bucket": func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "<Error><Code>NoSuchBucket</Code></Error>", http.StatusNotFound)
+		},
+		"a page for objects alone": func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("list-type") {
+				httputil.NewSingleHostReverseProxy(behind).ServeHTTP(w, r)
+			} else {
+				page("<html>"+strings.Repeat("down ", 10_000)+"</html>")(w, r)
+			}
 		},
 		"a page for outages":           func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>down</html>") },
 		"a short one, served in range": page("<html>down</html>"),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -25,38 +26,49 @@ type Count = protocol.Count
 // counts are in turn known, and written.
 type counts struct{ known, written latest.Value[[]Count] }
 
-// Count notes how far the log's machine has counted, for [Config.Opening]. It is for one goroutine.
-// Unless the disk is stuck, the note outlasts this process once it returns.
+// Count notes how far the log's machine has counted, for [Config.Opening] and for a recovery. It is for one goroutine.
+// Unless the disk is stuck, the notes outlast this process once it returns.
 func (l *Log) Count(count Count) {
-	before := l.counts.known.Load()
+	ctx, cancel := context.WithTimeout(l.life, countPatience)
+	defer cancel()
+	l.counts.add(ctx, count, func(all []Count) { l.step(func(time.Time) { l.engine.Counted(all) }) })
+	l.given.add(ctx, count, func([]Count) {})
+}
+
+// add calls changing if the count is news, and waits for it to be written.
+func (c *counts) add(ctx context.Context, count Count, changing func(all []Count)) {
+	before := c.known.Load()
 	after := protocol.MergeCounts(before, []Count{count})
 	if slices.Equal(before, after) {
 		return
 	}
-	stuck := !slices.Equal(before, l.counts.written.Load())
-	l.step(func(time.Time) { l.engine.Counted(after) })
-	if l.counts.known.Store(after); !stuck {
-		ctx, cancel := context.WithTimeout(l.life, countPatience)
-		defer cancel()
-		_, _ = l.counts.written.Await(ctx, func(written []Count) bool { return slices.Equal(written, after) })
+	stuck := !slices.Equal(before, c.written.Load())
+	changing(after)
+	if c.known.Store(after); !stuck {
+		_, _ = c.written.Await(ctx, func(written []Count) bool { return slices.Equal(written, after) })
 	}
 }
 
 func (l *Log) keepCounts() {
-	recalled := l.cfg.recallCounts()
+	recalled, warned := l.cfg.recallCounts(), false
 	l.engine.Counted(recalled)
-	l.counts.known.Store(recalled)
-	l.counts.written.Store(recalled)
-	warned := false
-	l.onEachChange(&l.counts.known, func(known []Count) {
+	l.keep(&l.counts, recalled, l.cfg.syncCounts, func(known []Count) {
 		if err := l.cfg.writeCounts(known); err != nil && !warned {
 			warned = true
 			l.cfg.Logger.Warn("cannot note the latest notice beside the configuration; if every voter goes back to an old disk, its number may be used again", "error", err)
 		}
-		l.cfg.noteGiven(known)
-		l.counts.written.Store(known)
 	})
-	l.onEachChange(&l.counts.written, func([]Count) { l.cfg.syncCounts() })
+	l.keep(&l.given, l.cfg.recallGiven(), l.cfg.syncGiven, l.cfg.noteGiven)
+}
+
+func (l *Log) keep(c *counts, recalled []Count, sync func(), write func([]Count)) {
+	c.known.Store(recalled)
+	c.written.Store(recalled)
+	l.onEachChange(&c.known, func(known []Count) {
+		write(known)
+		c.written.Store(known)
+	})
+	l.onEachChange(&c.written, func([]Count) { sync() })
 }
 
 func (l *Log) onEachChange(value *latest.Value[[]Count], do func([]Count)) {
@@ -71,18 +83,17 @@ func (l *Log) onEachChange(value *latest.Value[[]Count], do func([]Count)) {
 
 func (c Config) countsFile() string { return c.MemoryFile + ".counts" }
 
-// givenFile has a copy that goes wherever the folder does. It shows a recovery how much of that log is known to have been agreed.
+// givenFile has only what was counted from the folder's own log, and goes wherever that does. It shows a recovery how much of that log is known to have been agreed.
 func (c Config) givenFile() string { return c.Dir + ".counts" }
 
 // noteGiven may fail. A recovery then keeps less.
 func (c Config) noteGiven(counts []Count) { _ = writeCounts(c.givenFile(), counts) }
 
-// recallGiven falls back on the counts themselves, for a folder of an earlier version.
-func (c Config) recallGiven() []Count {
-	if given := readCounts(c.givenFile()); given != nil {
-		return given
-	}
-	return c.recallCounts()
+func (c Config) recallGiven() []Count { return readCounts(c.givenFile()) }
+
+func (c Config) syncGiven() {
+	syncFile(c.givenFile())
+	syncFile(filepath.Dir(c.givenFile()))
 }
 
 func (c Config) recallCounts() []Count { return readCounts(c.countsFile()) }
@@ -109,8 +120,10 @@ func writeCounts(path string, counts []Count) error {
 	return errors.Join(err, file.Truncate(int64(len(text))), file.Close())
 }
 
-func (c Config) syncCounts() {
-	if file, err := os.Open(c.countsFile()); err == nil {
+func (c Config) syncCounts() { syncFile(c.countsFile()) }
+
+func syncFile(path string) {
+	if file, err := os.Open(path); err == nil {
 		_, _ = file.Sync(), file.Close() // The write has warned of a disk that fails.
 	}
 }

@@ -1,32 +1,46 @@
 package stories
 
 import (
+	"os"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
 )
 
 // A drops six blocks, and announces that. It builds the very same first block again, and others on top, while one of its three nodes is dead.
 func TestADeadNodeRefutesNoConsumerOfABlockThatWasBuiltOnAnAnnouncedOne(t *testing.T) {
-	for name, blockTime := range map[string]time.Duration{"with a block time": 2 * time.Second, "with none": 0} {
+	for name, c := range map[string]struct {
+		blockTime, pace time.Duration
+		stuck           bool
+	}{
+		"with a block time":             {2 * time.Second, 1500 * time.Millisecond, false},
+		"with none":                     {0, 1500 * time.Millisecond, false},
+		"or one that is stuck, for 8 s": {0, 2750 * time.Millisecond, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			v := n.configure("validator-0")
 			nodes := n.threeNodes(n.A, v)
-			v.follows(n.A).BlockTime = blockTime
+			v.follows(n.A).BlockTime = c.blockTime
 			v.start()
 			a := grow(n.A, 6)
 			v.shows("cross-unsafe", a...)
 			n.A.Move(a[0].Parent)
 			must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a[0].Block, a[5].Block))
 			v.told("rollback A1: A0")
-			nodes[0].Hold(chaintest.Everything)
+			if c.stuck {
+				nodes[0].Lag(a[0])
+			} else {
+				nodes[0].Hold(chaintest.Everything)
+			}
 			source := n.A.Move(a[0].Child(emit("new")))
 			consumer := n.B.Add(consume(source.Message(0)))
 			for range 4 {
-				v.outlasts(1500*time.Millisecond, consumer)
+				v.outlasts(c.pace, consumer)
 				if n.A.Add(); v.standing(source) == "rolled-back" {
 					t.Fatalf("%v is called rolled back", source)
 				}
@@ -114,4 +128,58 @@ func TestAConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped(t *testing.T) 
 	v.outlasts(2*time.Second, b1)
 	n.A.Move(a1.Parent.Child(hello))
 	v.shows("cross-unsafe", b1)
+}
+
+// B obeys and posts, just after its two replicas have frozen. Its sequencer's node shows that, for as long as it is heard.
+func TestAChainThatHasObeyedIsNotToldAgainOnTheWordOfFrozenReplicas(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.B, v)
+	v.follows(n.S).BlockTime = time.Minute // So it is not sent back, which would be a new order.
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	replace(a1)
+	v.owes(n.B, "B0")
+	ask := func() client.Action { return v.client.BeforeSeal(t.Context(), client.Draft{ChainID: n.B.ID}).Action }
+	waitFor(t, "the order", func() bool { return ask() == client.Rebuild })
+	nodes[1].Lag(b1)
+	nodes[2].Lag(b1)
+	n.B.Move(b1.Parent)
+	rebuilt := grow(n.B, 3)
+	n.S.Add(post(rebuilt[0]))
+	v.shows("cross-safe", rebuilt[0])
+	v.owes(n.B, "nothing")
+
+	nodes[0].Hold(chaintest.Everything)
+	v.owes(n.B, "B1'")
+	if ask() == client.Rebuild {
+		t.Error("the client gives the same order a second time")
+	}
+}
+
+func TestAVoterThatCaughtUpFromAnOldDiskRecoversItsNotices(t *testing.T) {
+	n, voters := threeVoters(t)
+	v, old := voters[2], voters[2].config.DataDir+".old"
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.kill()
+	must(t, os.CopyFS(old, os.DirFS(v.config.DataDir)))
+	v.start()
+	n.A.Move(a1.Parent.Child(hello))
+	v.shows("invalid", b1)
+	v.kill()
+	must(t, os.RemoveAll(v.config.DataDir))
+	must(t, os.Rename(old, v.config.DataDir))
+	v.start().shows("invalid", b1)
+
+	killAll(voters...)
+	if said, err := v.recoverAlone(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	v.start()
+	must(t, v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}))
+	waitFor(t, "B1 to be judged", func() bool { return v.standing(b1) == "invalid" || v.standing(b1) == "cross-unsafe" })
+	if got := v.standing(b1); got != "invalid" {
+		t.Errorf("%v is %s", b1, got)
+	}
 }

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -94,22 +95,19 @@ func (v *node) waitForNotice(number uint64) {
 
 // A lone validator's folder is not mounted at one start.
 func TestALoneValidatorThatHasRunFoundsNoClusterWhenItsFolderIsMissing(t *testing.T) {
-	n, v := alone(t)
-	a1 := n.A.Add(hello)
-	v.shows("cross-unsafe", a1)
+	_, v := alone(t)
 	halt := v.halt("an incident")
 	v.kill()
 	mounted := v.config.DataDir + ".elsewhere"
 	must(t, os.Rename(v.config.DataDir, mounted))
 	v.launch()
-	waitFor(t, "it to wait, or to found a cluster", func() bool {
-		return strings.Contains(v.said.String(), "no voter has a log") || strings.Count(v.said.String(), "founding a cluster") > 1
+	waitFor(t, "it to be refused, or to found a cluster", func() bool {
+		return strings.Contains(v.said.String(), "may have run before") || strings.Count(v.said.String(), "founding a cluster") > 1
 	})
-	if got := v.ask(checkOf(a1.Message(0), api.LocalUnsafe)); strings.Count(v.said.String(), "founding a cluster") > 1 || !strings.HasPrefix(got, "retry") {
-		t.Fatalf("it has begun a new cluster, or answers: %s", got)
+	if _, err := os.Stat(v.config.DataDir); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("it has begun a new folder (%v)", err)
 	}
-	v.kill()
-	must(t, os.RemoveAll(v.config.DataDir))
+	<-v.exited
 	must(t, os.Rename(mounted, v.config.DataDir))
 	v.start().resume(halt)
 }

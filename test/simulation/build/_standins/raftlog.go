@@ -34,6 +34,7 @@ type givenFile interface{ Given() *[]Count }
 
 func (Config) noteGiven(counts []Count) { *sched.Host[givenFile]().Given() = counts }
 func (Config) recallGiven() []Count     { return *sched.Host[givenFile]().Given() }
+func (Config) syncGiven()               {}
 
 // No voter changes its address, and the operator stops them all before a restore.
 func dial(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }
