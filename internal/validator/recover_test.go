@@ -27,7 +27,7 @@ func endingInRollbacks() [][]byte {
 		&safety.Fall{First: a1, Newest: 2},
 		&safety.Halt{Key: "an incident"},
 		&safety.Void{ChainID: message.ChainIDFromUint64(1), Hash: unseen.Hash},
-		&safety.Head{Base: anchor, Revision: 2, Headers: []safety.Header{{Hash: voided.Hash, Time: 1}}},
+		&safety.Head{Base: anchor, Revision: 4, Headers: []safety.Header{{Hash: voided.Hash, Time: 1}}},
 		&safety.Dated{Record: &safety.Void{ChainID: message.ChainIDFromUint64(1), Hash: voided.Hash}, UnixMilli: 1},
 	} {
 		records = append(records, safety.Encode(record))

@@ -98,35 +98,38 @@ func TestASettlementNodeThatComesBackOnADroppedBlockHaltsNothing(t *testing.T) {
 	waitFor(t, "a halt", func() bool { return v.status().Halt != nil })
 }
 
-// dropsUnread has A publish a block that B consumes from, and rewind before anyone has read its logs. Its node then no longer serves it.
-func dropsUnread(t *testing.T) (n *network, v *node, a1, b1 *block) {
+// dropsUnread has A publish a block with some log, and rewind before anyone has read that. Its node then no longer serves the block.
+// B consumes hello from that height, which A has in twin.
+func dropsUnread(t *testing.T, log chaintest.Log) (n *network, v *node, twin, b1 *block) {
 	n, v = alone(t)
 	v.endpoints[n.A].Tamper(chaintest.Receipts, func(string) string { return "" })
-	a1, b1 = n.pair()
+	a1 := n.A.Add(log)
+	twin = a1.Parent.Child(hello)
+	b1 = n.B.Add(consume(twin.Message(0)))
 	v.shows("needs receipts A1", a1)
 	n.A.Move(a1.Parent)
 	n.A.Forget(a1)
 	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
 	v.shows("rolled-back", a1)
 	v.endpoints[n.A].Heal()
-	return n, v, a1, b1
+	return n, v, twin, b1
 }
 
 func TestAConsumerFallsWithASourceThatWasDroppedBeforeItWasRead(t *testing.T) {
 	if known.Bug(t, "C-unread-source", `10 s after the rollback, B1 is needs source A1`) {
 		return
 	}
-	_, v, _, b1 := dropsUnread(t)
+	_, v, _, b1 := dropsUnread(t, hello)
 	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
 		t.Errorf("10 s after the rollback, %v is %s", b1, v.standing(b1))
 	}
 }
 
-// The other world. Nothing shows that the dropped block had the log, and the next one of that timestamp does.
+// The other world. The dropped block did not have the log, and the next one of that timestamp does.
 func TestAConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped(t *testing.T) {
-	n, v, a1, b1 := dropsUnread(t)
+	n, v, twin, b1 := dropsUnread(t, emit("another"))
 	v.outlasts(2*time.Second, b1)
-	n.A.Move(a1.Parent.Child(hello))
+	n.A.Move(twin)
 	v.shows("cross-unsafe", b1)
 }
 
