@@ -44,7 +44,7 @@ func TestARecoveryKeepsOnlyTheNoticesThatItsVoterSawAgreed(t *testing.T) {
 		notices, live uint64
 	}{
 		"no voter holds more":     {raftlog.Contents{}, 3, 0},
-		"it saw both agreed":      {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 2}}}, 2, 0},
+		"it saw both agreed":      {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 2}}}, 2, 1},
 		"it saw the first agreed": {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 1}}}, 1, 1},
 		"it saw others agreed":    {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{From: 50, Latest: 60}}}, 0, 2},
 	} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,9 @@ type links map[[2]*node]*way
 
 // foundLinked configures some voters and then some readers, with a link between each two.
 func (n *network) foundLinked(voters, readers int) (all []*node, between links) {
+	if os.Getenv("BELAY_BIN") != "" {
+		n.t.Fatal("only this test binary resolves the links' names, and another program would ask the machine's name server")
+	}
 	var second, third int
 	_, err := fmt.Sscanf(loopback.Subnet(n.t), "127.%d.%d.", &second, &third)
 	must(n.t, err)
