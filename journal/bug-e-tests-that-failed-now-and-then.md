@@ -47,4 +47,4 @@ These measure time, or rest on a premise that a stall breaks. No limit was widen
 ## Memory that was taken before it was borrowed
 
 `TestMemoryIsBoundedWhateverANodeSends` failed three times in ten on two cores, where it allows least. That was Belay's fault: the buffer for a receipt's logs grew first, and was paid for afterwards,
-and its old copy was never counted. It now borrows for both before it grows. So a receipt of over 44% of the memory for replies goes through the disk, where it used to take all of it. The test is unchanged.
+and its old copy was never counted. It now borrows for both before it grows. So a receipt that takes over a quarter to a half of the memory for replies now goes through the disk. That bound was not measured. The test is unchanged.
