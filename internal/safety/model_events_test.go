@@ -8,7 +8,7 @@ import (
 )
 
 func (m *model) addChain(anchor *block) {
-	m.chains = append(m.chains, modelChain{top: anchor, stale: m.stale, behind: m.stale})
+	m.chains = append(m.chains, modelChain{top: anchor, stale: m.stale, behind: m.stale, uncompared: m.stale})
 	*m.of(anchor) = facts{seen: true, canonical: true, read: true, shown: true, digested: true}
 }
 

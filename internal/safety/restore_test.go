@@ -26,7 +26,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 	t.Parallel()
 	wanted := []string{
 		"voided a block", "finalized again", "finalized a replacement", "added a chain", "the backup has an abandon", "the backup's settlement is gone",
-		"the backup is older than a restore", "the log was lost while catching up",
+		"the backup is older than a restore", "the log was lost while catching up", "the restore missed a block that was left",
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
 		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe", "a block is reprieved",
 	}
@@ -273,25 +273,21 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	if h.oneIn(2) {
 		l.dead = uint64(h.pick(1 << len(h.tips)))
 	}
+	// The command misses what a chain has left if its nodes or settlement's are behind, or if it rebuilds afterwards.
+	misses := h.oneIn(3)
 	for _, in := range h.settlement.path() {
 		for _, b := range slices.Concat(in.batches...) {
-			if h.hasLeft(b) && !l.isDead(b.chain) {
+			switch {
+			case !h.hasLeft(b) || l.isDead(b.chain):
+			case misses && h.oneIn(2):
+				h.count("the restore missed a block that was left", true)
+			default:
 				h.count("voided a block", l.deliverNow(l.observeVoid(b)))
 			}
 		}
 	}
-	for i := range h.tips {
-		if l.isDead(i) {
-			l.skip(i)
-		}
-	}
 	l.deliverNow(l.observeConfirmation())
 	return l
-}
-
-// skip says that a restore has not compared a chain with its batches.
-func (h *harness) skip(chain int) {
-	h.state, h.restarted, h.model.chains[chain].uncompared = h.state.WithUncompared(chain), nil, true
 }
 
 func (h *history) hasLeft(posted *block) bool {
@@ -331,7 +327,7 @@ func (l *learner) keepsFinality(earlier []*model, everyChain bool) {
 func TestASkippedChainWithALongBacklogIsFollowedWhenItReturns(t *testing.T) {
 	const blocks, inOneBatch = 30_000, 10_000
 	s := newScript(t, 1)
-	s.run("see A1", "restore", "skip A", "confirm")
+	s.run("see A1", "restore", "confirm")
 	state, anchor := s.state, s.block("A0").ref()
 	head, batches := &safety.Head{Base: anchor}, []safety.Batch{}
 	for n, parent := uint64(1), anchor.Hash; n <= blocks; n++ {
@@ -398,7 +394,7 @@ func reprievedOnADeadChain(t *testing.T, ofB string) *script {
 	s.define([]string{"A2", "B1.0"})
 	s.run("see B1 A2", "head A1", "head B0", "see B1'", "post A1..A2"+ofB, "see A2'", "backup", "finalize S1")
 	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
-	s.run("restore", "skip A", "confirm", "settlement")
+	s.run("restore", "confirm", "settlement")
 	return s
 }
 
@@ -416,7 +412,7 @@ func TestAReorganizationSparesTheBlocksThatAreBelowAReprievedOneInTheirBatch(t *
 	s.define([]string{"A2", "B1.0"})
 	s.run("see B1 A2", "head A1", "head B0", "see B1'", "post A1..A2", "see A2'", "post B1'", "backup", "reorg S1 A2''", "finalize S1")
 	s.same("A's finalized block", s.state.Chain(0).Height(api.Finalized), uint64(1))
-	s.run("restore", "skip A", "confirm", "settlement")
+	s.run("restore", "confirm", "settlement")
 	if s.state.Chain(0).Height(api.Finalized) == 0 {
 		t.Errorf("A1 is not finalized again: %q", describeChains(s.state))
 	}

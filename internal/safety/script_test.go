@@ -109,7 +109,6 @@ func (s *script) do(words []string) {
 		"void":       each(func(b *block) { s.send(s.observeVoid(b)) }),
 		"backup":     func([]string) { s.backup = backup{s.state, s.model.clone()} },
 		"restore":    s.restore,
-		"skip":       func(args []string) { s.skip(chainNamed(args[0])) },
 		"orders":     s.orders,
 		"confirm":    func([]string) { s.send(s.observeConfirmation()) },
 		"settlement": func([]string) { s.showSettlement(0) },

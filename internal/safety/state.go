@@ -206,7 +206,7 @@ func (a *AddChain) apply(t *step) error {
 		places[p.In]++
 	}
 	c.Stale = s.stale && (t.unconfirmed || !t.earlier) // That version took a chain for caught up if it came after the confirmation.
-	c.Behind = c.Stale
+	c.Behind, c.Uncompared = c.Stale, c.Stale && !t.earlier
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil

@@ -6,25 +6,21 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// Settlement does not say which of two posted rivals fell, so a restore asks the chain's nodes. Where it could not, the chain is
-// Uncompared. It then stays Stale and finalizes nothing, until all its batches are known and hold no rivals.
-// If they do hold some, the operator voids the one that the chain left.
+// Settlement does not say which of two posted rivals fell. A restore asks the chain's nodes, and has the operator void the one that
+// the chain left. But it may be told to skip a chain, any node may be behind, and the chain may rebuild afterwards. So the core takes
+// nobody's word that there are none. Each restored chain is Uncompared until its batches are known and hold no rivals, and again if
+// some appear while it is Behind. Meanwhile it stays Stale and finalizes nothing, abandoned or not. Only a void chooses between them.
 
-// WithUncompared returns a state that has just been restored, with one more chain whose nodes were not compared with its batches.
-func (s *State) WithUncompared(index int) *State {
-	next := s.clone()
-	next.chains[index].Uncompared = true
-	return next
-}
-
-// noteCompared ends that wait for each chain that has no rivals, and reports whether there was one.
-func (t *step) noteCompared() (ended bool) {
+// noteCompared begins or ends that wait for each chain, and reports whether any has changed.
+func (t *step) noteCompared() (changed bool) {
 	for i := range t.chains {
-		if c := &t.chains[i]; c.Uncompared && !t.mayHaveRivals(c) {
-			c.Uncompared, ended = false, true
-		}
+		c := &t.chains[i]
+		// No more batches fit until some of these blocks are final. The chain's nodes have shown them all.
+		full := min(c.known(), c.Posted)-c.final() >= maxPostedBlocks
+		waits := c.Behind && !t.earlier && (c.Uncompared && c.unread.Len() > 0 && !full || t.finalRivals(c) != nil)
+		c.Uncompared, changed = waits, changed || waits != c.Uncompared
 	}
-	return ended
+	return changed
 }
 
 func (s *State) anyUncompared() bool {
@@ -33,7 +29,7 @@ func (s *State) anyUncompared() bool {
 
 // mayHaveRivals reports whether a restored chain may have posted two blocks for one place.
 func (s *State) mayHaveRivals(c *chain) bool {
-	return s.settlement.stale || c.unread.Len() > 0 || s.postedRivals(c) != nil
+	return s.settlement.stale || c.unread.Len() > 0 || s.finalRivals(c) != nil
 }
 
 // mayBeARival reports whether an uncompared chain may have posted a block after one that conflicts with it.
@@ -46,12 +42,16 @@ func (s *State) mayBeARival(c *chain, b api.Block) bool {
 	return c.Uncompared && (s.settlement.stale || held.mayBePosted(b))
 }
 
-// postedRivals returns the first block that the batches settle, and one in a later batch that would count if it were invalid, or else nil.
-// Only final batches are looked at, as no other can have made a block final.
-func (s *State) postedRivals(c *chain) []api.Block {
+// finalRivals looks only at final batches, as no other can have made a block final.
+func (s *State) finalRivals(c *chain) []api.Block {
+	return c.rivalsIn(listed(c.batches)[:c.batchesBy(s.settlement.finalized().Number)])
+}
+
+// rivalsIn returns the first block that some batches settle, and one in a later batch that would count if it were invalid, or else nil.
+func (c *chain) rivalsIn(batches []*postedBatch) []api.Block {
 	settled := []api.Block{c.at(c.final()).Block}
 	fell := func(b api.Block) bool { return c.isInvalid(b) || slices.Contains(c.voided, b.Hash) }
-	for _, batch := range listed(c.batches)[:c.batchesBy(s.settlement.finalized().Number)] {
+	for _, batch := range batches[:lastOverlap(batches)+1] {
 		below := batch.First - 1 - c.final()
 		if batch.First <= c.final() || below >= uint64(len(settled)) || settled[below].Hash != batch.Parent {
 			continue
@@ -59,7 +59,7 @@ func (s *State) postedRivals(c *chain) []api.Block {
 		extends := below == uint64(len(settled)-1)
 		for k, hash := range batch.Hashes {
 			b := api.Block{Number: batch.First + uint64(k), Hash: hash}
-			if fell(b) || !extends && b == settled[below+1] {
+			if fell(b) || !extends && (b == settled[below+1] || c.readElsewhere(b)) {
 				break
 			} else if !extends {
 				return []api.Block{settled[below+1], b}
@@ -70,10 +70,36 @@ func (s *State) postedRivals(c *chain) []api.Block {
 	return nil
 }
 
+// lastOverlap returns the index of the last batch that begins no higher than an earlier one ends, or -1. It spares a walk through every hash.
+func lastOverlap(batches []*postedBatch) int {
+	last, next := -1, uint64(0)
+	for k, batch := range batches {
+		if batch.First < next {
+			last = k
+		}
+		next = max(next, batch.First+uint64(len(batch.Hashes)))
+	}
+	return last
+}
+
+// readElsewhere reports whether a posted hash is that of a block whose header has another number. Its batch can then never count.
+func (c *chain) readElsewhere(posted api.Block) bool {
+	b, read := (Chain{c}).FindRead(posted.Hash)
+	return read && b != posted
+}
+
+// PostedElsewhere reports whether a batch has a block's hash at another number. One of the two is misplaced, and a void would undo both.
+func (v Chain) PostedElsewhere(b api.Block) bool {
+	return slices.ContainsFunc(listed(v.c.batches), func(batch *postedBatch) bool {
+		k := slices.Index(batch.Hashes, b.Hash)
+		return k >= 0 && batch.First+uint64(k) != b.Number
+	})
+}
+
 // Rivals returns two posted blocks of which a restored cluster cannot tell which fell, or nil. It waits until one is voided.
 func (s *State) Rivals(index int) []api.Block {
 	if c := &s.chains[index]; c.Uncompared && !s.settlement.stale {
-		return s.postedRivals(c)
+		return s.finalRivals(c)
 	}
 	return nil
 }
