@@ -98,7 +98,7 @@ func (s *State) holdUp(own int, support Cut, level api.Level) *api.Wait {
 		case api.CrossSafe:
 			need, ready = api.NeedPosting, c.Posted
 		case api.Finalized:
-			if s.unconfirmed {
+			if s.unconfirmed || c.Uncompared {
 				ready = c.final()
 			}
 		}

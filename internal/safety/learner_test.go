@@ -96,10 +96,14 @@ func (l *learner) readBatches(chain int) bool {
 	case conflict != nil && conflict.misplaced:
 		return l.send(l.observeMisplaced(conflict))
 	case conflict != nil && l.settlementStands():
-		return l.send(l.observeConflict(chain))
+		return l.send(l.observeConflict(chain)) || l.readPosting(chain) // After a restore it may wait for the later batches.
 	case l.model.lostItsBatch(chain) != nil && l.settlementStands():
 		return l.send(l.observeLostBatch(l.model.lostItsBatch(chain)))
 	}
+	return l.readPosting(chain)
+}
+
+func (l *learner) readPosting(chain int) bool {
 	return l.firstUnread(chain) != nil && l.send(l.observePosting(chain))
 }
 

@@ -198,7 +198,7 @@ func (h *history) countRestore(from backup, l *learner) {
 
 func TestNoCursorFromBeforeARestoreSkipsANotice(t *testing.T) {
 	s := newScript(t, 1)
-	s.run("see A1", "see A1'", "backup", "see A1''", "restore", "confirm", "head A0")
+	s.run("see A1", "see A1'", "backup", "see A1''", "restore", "confirm", "settlement", "head A0")
 	for after, want := range map[uint64]bool{0: false, 1: false, 2: false, 999: false, 1000: true, 1001: true, 1002: false} {
 		if notices, kept := s.state.Notices(after); kept != want || kept && len(notices) != int(1001-after) {
 			t.Errorf("after %d: %d notices, kept %v", after, len(notices), kept)

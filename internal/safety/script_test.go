@@ -109,6 +109,7 @@ func (s *script) do(words []string) {
 		"void":       each(func(b *block) { s.send(s.observeVoid(b)) }),
 		"backup":     func([]string) { s.backup = backup{s.state, s.model.clone()} },
 		"restore":    s.restore,
+		"rivals":     s.rivals,
 		"orders":     s.orders,
 		"confirm":    func([]string) { s.send(s.observeConfirmation()) },
 		"settlement": func([]string) { s.showSettlement(0) },
@@ -201,6 +202,14 @@ func (s *script) sendIfNews(o observation) (applied bool) {
 		return false
 	}
 	return s.send(o)
+}
+
+func (s *script) rivals([]string) {
+	for i := range s.model.chains {
+		if rivals := s.state.Rivals(i); rivals != nil {
+			s.printf("the operator is asked whether %s or %s fell\n", nameOf(rivals[0].Hash), nameOf(rivals[1].Hash))
+		}
+	}
 }
 
 func skipNone(*consumed) bool { return false }

@@ -75,3 +75,25 @@ func TestNodesThatAreBehindTwoPostedRivalsAreWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+// The batches that are read begin above the anchor, so none extends what such a node shows.
+func TestNodesThatAreBelowWhatIsFinalAreNotCompared(t *testing.T) {
+	a, s := chaintest.New("A", 1, 0), chaintest.New("S", 900, 0)
+	a1, a2 := a.Add(), a.Add()
+	s1 := s.Add(chaintest.Post(a1, a2))
+	s.Add(chaintest.Post(a2.Child()), chaintest.Post(a.Add()))
+	node, ofSettlement := a.Serve(t), s.Serve(t)
+	network := config.Network{
+		Settlement: config.Settlement{Chain: config.Chain{ID: s.ID, Nodes: []string{ofSettlement.URL}, Anchor: config.Anchor{Number: 1}}, Inbox: chaintest.BatchInbox},
+		Chains:     []config.Chain{{ID: a.ID, Nodes: []string{node.URL}, Anchor: config.Anchor{Number: 2}}},
+	}
+	node.Lag(a1)
+	time.AfterFunc(300*time.Millisecond, func() { node.Lag(nil) })
+	if left, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err != nil || len(left) != 1 {
+		t.Errorf("a node that was at A1 gave %v and %v", left, err)
+	}
+	ofSettlement.Lag(s1.Parent)
+	if left, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err == nil {
+		t.Errorf("a node that is at S0 gave %v", left)
+	}
+}
