@@ -289,7 +289,9 @@ func (h *harness) refutation(b *block, log int, against, lost *block) observatio
 	return observation{
 		what: "refutation " + b.name, record: record,
 		stale: func() bool {
-			return !m.live(b) || m.complete(b) || !m.of(b.parent).read || m.chains[b.chain].stale || lost != nil && m.live(lost) || outdated()
+			c := m.chains[b.chain]
+			unheard := c.stale && (!c.uncompared || m.stale || m.firstRival(b.chain) != b)
+			return !m.live(b) || m.complete(b) || !m.of(b.parent).read || unheard || lost != nil && m.live(lost) || outdated()
 		},
 		event: func() { m.seeRefutation(b, lost) },
 	}

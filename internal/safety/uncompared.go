@@ -9,7 +9,8 @@ import (
 // Settlement does not say which of two posted rivals fell. A restore asks the chain's nodes, and has the operator void the one that
 // the chain left. But it may be told to skip a chain, any node may be behind, and the chain may rebuild afterwards. So the core takes
 // nobody's word that there are none. Each restored chain is Uncompared until its batches are known and hold no rivals, and again if
-// some appear while it is Behind. Meanwhile it stays Stale and finalizes nothing, abandoned or not. Only a void chooses between them.
+// some appear while it is Behind. Meanwhile it stays Stale and finalizes nothing, abandoned or not. Only a void chooses between them,
+// or the proof that the first has a wrong message.
 
 // noteCompared begins or ends that wait for each chain, and reports whether any has changed.
 func (t *step) noteCompared() (changed bool) {
@@ -102,4 +103,10 @@ func (s *State) Rivals(index int) []api.Block {
 		return s.finalRivals(c)
 	}
 	return nil
+}
+
+// isFirstRival reports whether a block is the first of those. It may be refuted though its chain is Stale, as no log can have finalized a wrong message.
+func (s *State) isFirstRival(index int, b api.Block) bool {
+	rivals := s.Rivals(index)
+	return rivals != nil && rivals[0] == b
 }

@@ -12,7 +12,7 @@ import (
 // The model gives each block one place, and has room for every batch. So here the core is on its own.
 
 // afterARestore restores a script's state, and has it read one final settlement block for each batch.
-func (s *script) afterARestore(batches ...safety.Batch) *safety.State {
+func (s *script) afterARestore(t *testing.T, batches ...safety.Batch) *safety.State {
 	s.run("restore", "confirm")
 	base, _, revision := s.state.SettlementHeads()
 	posts := &safety.Settlement{Revision: revision, Base: base, Whole: true}
@@ -20,7 +20,7 @@ func (s *script) afterARestore(batches ...safety.Batch) *safety.State {
 		posts.Finalized = api.Block{Number: base.Number + 1 + uint64(k), Hash: common.Hash{0xfe, byte(k)}}
 		posts.Blocks = append(posts.Blocks, safety.SettlementBlock{Hash: posts.Finalized.Hash, Batches: batches[k : k+1]})
 	}
-	return mustApply(s.t, s.state, posts)
+	return mustApply(t, s.state, posts)
 }
 
 // firstBatch posts blocks on A's anchor, and then some more that have no names.
@@ -36,7 +36,7 @@ func (s *script) firstBatch(more int, names ...string) safety.Batch {
 func TestARivalWithALongBranchIsNotShed(t *testing.T) {
 	s := newScript(t, 1)
 	s.run("see A1", "block A1'")
-	if state := s.afterARestore(s.firstBatch(0, "A1"), s.firstBatch(10_000, "A1'")); state.Rivals(0) == nil {
+	if state := s.afterARestore(t, s.firstBatch(0, "A1"), s.firstBatch(10_000, "A1'")); state.Rivals(0) == nil {
 		t.Errorf("the operator is not asked: %q", describeChains(state))
 	}
 }
@@ -45,7 +45,7 @@ func TestARivalWithALongBranchIsNotShed(t *testing.T) {
 func TestARealBlockInTheWrongPlaceIsNoRival(t *testing.T) {
 	s := newScript(t, 1)
 	s.run("block A2")
-	state := s.afterARestore(s.firstBatch(0, "A1", "A2"), s.firstBatch(0, "A2"))
+	state := s.afterARestore(t, s.firstBatch(0, "A1", "A2"), s.firstBatch(0, "A2"))
 	rivals, c := state.Rivals(0), state.Chain(0)
 	if rivals == nil || c.PostedElsewhere(rivals[0]) || !c.PostedElsewhere(rivals[1]) {
 		t.Fatalf("before any header is read, the rivals are %v, or the wrong one is suspect", rivals)
@@ -63,7 +63,7 @@ func TestARestoredChainDoesNotWaitForBatchesThatCannotFit(t *testing.T) {
 	s := newScript(t, 1)
 	long := s.firstBatch(1<<18 + 1<<14)
 	last := len(long.Hashes)
-	state := s.afterARestore(long, safety.Batch{First: uint64(last) + 1, Parent: long.Hashes[last-1], Hashes: []common.Hash{{0xfd}}})
+	state := s.afterARestore(t, long, safety.Batch{First: uint64(last) + 1, Parent: long.Hashes[last-1], Hashes: []common.Hash{{0xfd}}})
 	head := &safety.Head{Revision: state.Chain(0).Revision(), Base: s.block("A0").ref()}
 	for _, hash := range long.Hashes {
 		head.Headers = append(head.Headers, safety.Header{Hash: hash, Time: 1})
