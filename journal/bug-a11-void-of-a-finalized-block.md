@@ -16,7 +16,7 @@
 the script `restores/rivals-of-a-skipped-chain`, and the property of restores.
 
 **Cost.** Most restores that list a block now need a person, and take one block of that chain longer. A person can still answer wrongly. A checkpoint's chain has one more optional field.
-A skipped chain that has posted more blocks than the core can hold needs another restore, without `--skip`, once its nodes are back.
+[Every restored chain is now uncompared at first](bug-a-rivals-that-a-restore-missed.md), skipped or not.
 
 ## What an independent review found
 
