@@ -189,6 +189,8 @@ guard 'Gate: a late consumer is linked to an announced block' ingest/digest/fall
 guard 'Gate: a late consumer waits for an announcement that was dropped' ingest/digest/fallen.go ' && c.Announced(n)' '' internal/ingest/digest Announce
 guard 'Gate: a late consumer falls under an announced block' ingest/digest/fallen.go 'else if m.cameAfterAnnouncement(source, consumed)' 'else if false' internal/ingest/digest Announce
 guard 'Gate: an early consumer outlives an announced block' ingest/digest/fallen.go 'return announced && ' 'return true || announced && ' internal/ingest/digest Announce
+guard 'Gate: a false declaration fells its block with no word from the nodes' ingest/digest/declared.go 'if !c.IsInvalid(link.Block) {' 'if false {' test/stories RollbackIsTakenBack
+guard 'Gate: a false declaration is never refuted' ingest/digest/declared.go 'if !proven {' 'if !proven || true {' test/stories FalselyDeclaresAFallenSource
 guard 'Gate: a link is declared to an announced block' safety/declaration.go ' && !source.announced(n)' '' internal/ingest/digest Announce
 
 # The gate: an absent log.
@@ -261,8 +263,9 @@ guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.
 	'min(l.agreed.Top, max(r.Finalized, l.nodes.Readings[0].Finalized))' internal/verdict .
 
 # Second readings, and silence.
-guard 'Reading: a peer that hears no node tries all the same' ingest/digest/reread.go '!d.Chains()[q.Chain].Watcher.Nodes().Answering(time.Now())' \
-	'false' internal/ingest/digest .
+guard 'Reading: a peer that hears no node tries all the same' ingest/digest/witness.go 'read = d.readCopy' '_ = read' internal/ingest/digest .
+guard 'Reading: a voter makes do with its own' ingest/digest/witness.go 'member.Voter && member.Name != d.Health.Name' 'false' test/stories PeersArePaused
+guard 'Reading: a misread message falls with an abandoned source' ingest/digest/reread.go 'ofConsumer == nil && ' '' test/stories ItsSourceIsAbandoned
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
 guard 'Reading: an abandoned chain may drip it' ingest/digest/reread.go 's.Chain(source).Abandoned()' 'false' test/stories ToDripASecondReading
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .

@@ -24,11 +24,12 @@ var mustOccur = []string{
 	"abandon upheld later", "chain readmitted", "block fell by its declaration", "block returned to a fallen source", "restored chain caught up",
 	"an abandoned chain's lost batch fell", "an announcement that waited was taken",
 	"low head put in doubt", "announcement narrowed", "announcement became a doubt",
+	"block waits for a fallen source that it declared", "block fell by an unsure link",
 	"order withdrawn", "cycle through two blocks of one chain",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
 	"reappeared log matched", "partial digest", "stale record", "record with no news",
-	"invalid record", "restart", "chain added", "exposure of other chains", "vouching held back by another chain",
+	"invalid record", "restart", "chain added", "added chain reached its floor", "exposure of other chains", "vouching held back by another chain",
 }
 
 // heldRecords lists the kinds of record that must have been held up, both until they were stale and not.
@@ -239,6 +240,7 @@ func (h *history) countChanges(before *model, state *safety.State) {
 		was, c := before.chains[i], m.chains[i]
 		h.count("abandoned chain returned", was.abandoned != nil && !was.abandoned.forced && c.abandoned == nil)
 		h.count("chain readmitted", was.abandoned != nil && was.abandoned.forced && c.abandoned == nil)
+		h.count("added chain reached its floor", before.joining(i) && !m.joining(i))
 		h.count("restored chain caught up", was.behind && !c.behind)
 		top := now[api.LocalUnsafe]
 		h.count("rolled-back block returned", before.of(top).seen && !before.of(top).canonical)
@@ -258,6 +260,7 @@ func (h *history) countBlocks(before *model) {
 		was, f := *before.of(b), *m.of(b)
 		h.count("fallen blocks kept out", !was.seen && f.shown && !f.canonical && !f.reported)
 		h.count("block fell by its declaration", before.live(b) && f.condemned && len(was.sources) == 0 && slices.ContainsFunc(was.declared, m.fallen))
+		h.count("block waits for a fallen source that it declared", len(f.heldFor) > len(was.heldFor))
 		h.count("block returned to a fallen source", was.seen && !was.canonical && !was.invalid && f.invalid && slices.ContainsFunc(f.sources, m.fallen))
 	}
 }
@@ -267,6 +270,8 @@ func (h *history) countSettlement(record safety.Record, before *model) {
 	switch r := record.(type) {
 	case *safety.Fall:
 		h.count("batch displaced published blocks", r.Posted != api.Block{})
+	case *safety.Refutation:
+		h.count("block fell by an unsure link", r.Declared)
 	case *safety.SendBack:
 		h.count("chain sent back", true)
 	case *safety.Misplaced:

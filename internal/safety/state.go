@@ -10,9 +10,12 @@
 //	announce.go                         what its sequencer says that it has dropped
 //	fall.go, rewind.go, abandon.go      what it has dropped, or will no longer be waited for
 //	digest.go, refutation.go, cycle.go  what its blocks consume, and whether they may
+//	declaration.go, unsure.go, ahead.go what its sequencer says that they consume
 //	settlement.go, batches.go           what it has posted
 //	void.go, restored.go                an operator's decrees
 //	relink.go, redigest.go, reprieve.go what a restored cluster still believes of its backup
+//	partial.go                          and of the blocks that were waiting in it
+//	floor.go                            what an added chain must catch up with
 //	restarted.go                        numbers that are never used twice
 //	cascade.go, rebuild.go, notice.go   what falls, and who is told
 //
@@ -129,6 +132,7 @@ func (s *State) apply(record Record, earlier bool) (*State, error) {
 		return s, err
 	}
 	t.finish()
+	t.noteFloors()
 	t.audit()
 	return t.State, nil
 }
@@ -145,7 +149,7 @@ func (t *step) finish() {
 	t.promote()
 	t.announce()
 	t.prune()
-	if t.takeDigestsBack() || t.noteCaughtUp() {
+	if t.takeDigestsBack() || t.takeComparisonsBack() || t.noteCaughtUp() {
 		t.announced = t.clone()
 		t.finish() // Finality, or an abandon, may have waited for that.
 	}
@@ -206,7 +210,7 @@ func (a *AddChain) apply(t *step) error {
 		places[p.In]++
 	}
 	c.Stale = s.stale && (t.unconfirmed || !t.earlier) // That version took a chain for caught up if it came after the confirmation.
-	c.Behind, c.Uncompared = c.Stale, c.Stale && !t.earlier
+	c.Behind, c.Uncompared, c.FloorOpen = c.Stale, c.Stale && !t.earlier, true
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil

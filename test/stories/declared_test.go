@@ -5,6 +5,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 func TestADeclaredConsumerFallsThoughItsReceiptsNeverCome(t *testing.T) {
@@ -26,4 +27,83 @@ func TestADeclaredConsumerFallsThoughItsReceiptsNeverCome(t *testing.T) {
 
 	replace(a1)
 	v.told("rollback A1: A0 B0")
+}
+
+// declaredFalsely has A1 rolled back. B1 comes after that, and consumes only from C. Its sequencer declares A1, and Belay cannot read B1 yet.
+func declaredFalsely(t *testing.T) (v *node, a1, b1 *block) {
+	n, v := alone(t)
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	v.shows("cross-unsafe", a1, c1)
+	replace(a1)
+	v.told("rollback A1: A0")
+	v.endpoints[n.B].Hold(chaintest.Receipts)
+	b1 = n.B.Add(consume(c1.Message(0)))
+	links := []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}, {ChainID: n.C.ID, Block: c1.Block}}
+	sequencer := v.sequencerOf(n.B)
+	waitFor(t, "the declaration", func() bool {
+		must(t, sequencer.DeclareLinks(t.Context(), n.B.ID, api.Declaration{Block: b1.Block, Messages: 1, Links: links}))
+		exposure, _ := v.client.Exposure(t.Context(), n.C.ID, c1.Number)
+		return len(exposure.Chains) == 2
+	})
+	return v, a1, b1
+}
+
+func TestABlockFallsThatFalselyDeclaresAFallenSource(t *testing.T) {
+	v, _, _ := declaredFalsely(t)
+	v.endpoints[v.B].Heal()
+	v.told("rollback A1: A0", "rollback A1: B0")
+}
+
+// A has gone back to A1, and Belay does not hear of it until B1 has been read.
+func TestAFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack(t *testing.T) {
+	v, a1, b1 := declaredFalsely(t)
+	v.endpoints[v.A].Hold(chaintest.Everything)
+	v.A.Move(a1.Child())
+	v.endpoints[v.B].Heal()
+	v.keeps("needs source A1", b1)
+	v.endpoints[v.A].Heal()
+	v.shows("cross-unsafe", b1)
+}
+
+// The validator that was told has stopped by the time that B1 is published.
+func TestAFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	replace(a1)
+	v.told("rollback A1: A0")
+	b1 := n.B.Head().Child(hello)
+	declaration := api.Declaration{Block: b1.Block, Messages: 1, Links: []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}}}
+	must(t, v.sequencerOf(n.B).DeclareLinks(t.Context(), n.B.ID, declaration))
+	v.shows("cross-unsafe", n.C.Add(hello))
+	waitFor(t, "the validator to have had its chance", v.hadItsChance())
+	v.stop()
+	v.start()
+
+	n.B.Move(b1)
+	v.told("rollback A1: A0", "rollback A1: B0")
+}
+
+// A1 still stands as it is declared, so the validator only holds the declaration until B1 comes.
+func TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock(t *testing.T) {
+	if known.Bug(t, "D-lost-declaration", `B1 stands, though the source that it declared has fallen`) {
+		return
+	}
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	b1 := n.B.Head().Child(hello)
+	declaration := api.Declaration{Block: b1.Block, Messages: 1, Links: []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}}}
+	must(t, v.sequencerOf(n.B).DeclareLinks(t.Context(), n.B.ID, declaration))
+	v.stop()
+	v.start()
+	replace(a1)
+	v.told("rollback A1: A0")
+
+	n.B.Move(b1)
+	var standing string
+	waitFor(t, "B1 to be decided", func() bool { standing = v.standing(b1); return standing == "cross-unsafe" || standing == "invalid" })
+	if standing != "invalid" {
+		t.Error("B1 stands, though the source that it declared has fallen")
+	}
 }

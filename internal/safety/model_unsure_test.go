@@ -1,0 +1,111 @@
+package safety_test
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// unsureSource is a declared source that fells nothing until it is refuted. until, unless zero, is the model's joins as its consumer was posted.
+type unsureSource struct {
+	source *block
+	until  int
+}
+
+func (m *model) knownToHaveFallen(b *block) bool { return m.of(b).seen && !m.live(b) }
+
+// binding returns the unsure sources of a block that have fallen, and have not been back since it was posted.
+func (m *model) binding(b *block) (sources []*block) {
+	for _, u := range m.of(b).unsure {
+		if m.knownToHaveFallen(u.source) && (u.until == 0 || m.of(u.source).joined <= u.until) {
+			sources = append(sources, u.source)
+		}
+	}
+	return sources
+}
+
+// fixUnsure leaves a posted block only the unsure sources that had fallen as it was posted.
+func (m *model) fixUnsure(b *block) {
+	var kept []unsureSource
+	for _, u := range m.of(b).unsure {
+		if u.until > 0 {
+			kept = append(kept, u)
+		} else if m.knownToHaveFallen(u.source) {
+			kept = append(kept, unsureSource{u.source, m.joins})
+		}
+	}
+	m.of(b).unsure = kept
+}
+
+// consumesUpTo reports whether a block's highest message of some chain names the height of one of that chain's blocks.
+func (b *block) consumesUpTo(source *block) bool {
+	var top uint64
+	for _, msg := range b.logs {
+		if msg != nil && msg.from.chain == source.chain {
+			top = max(top, msg.from.number)
+		}
+	}
+	return top == source.number
+}
+
+// refuteDeclaration concludes that a source which a block has declared is gone, on the word of that source's nodes.
+func (h *harness) refuteDeclaration(b, source *block) observation {
+	m, outdated := h.model, h.judge(source.chain)
+	return observation{
+		what: "refutation of the declaration of " + b.name,
+		record: &safety.Refutation{
+			Chain: uint32(b.chain), Block: b.ref(), Source: idOf(source.chain), Lost: source.ref(), Basis: new(h.state.Basis(source.chain)),
+			Messages: b.messages(), Parent: b.parent.ref().Hash, Declared: true,
+		},
+		stale: func() bool { return !m.mayLink(b, nil) || !slices.Contains(m.binding(b), source) || outdated() },
+		event: func() { m.seeRefutation(b, source) },
+	}
+}
+
+func (m *model) keepUnsure(b *block, sources []*block) {
+	for _, source := range sources {
+		m.of(b).unsure = append(slices.Clip(m.of(b).unsure), unsureSource{source: source})
+	}
+}
+
+// earlyDeclaration has the fallen sources that were declared for a block before it came.
+type earlyDeclaration struct {
+	of      *block
+	sources []*block
+}
+
+func (m *model) bindAhead(b *block) {
+	c := &m.chains[b.chain]
+	c.ahead = slices.DeleteFunc(slices.Clone(c.ahead), func(d earlyDeclaration) bool {
+		if d.of.ref() == b.ref() {
+			m.keepUnsure(b, d.sources)
+		}
+		return d.of.ref() == b.ref()
+	})
+}
+
+// observeAhead is a sequencer's word on a block that is yet to be agreed. ok is false if there is nothing to record.
+func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok bool) {
+	m := h.model
+	record := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Links: linksTo(sources...)}).Ahead(h.state)
+	fallen := slices.DeleteFunc(slices.Clone(sources), func(s *block) bool { return s.chain == b.chain || !m.knownToHaveFallen(s) })
+	if m.of(b).seen || b.number <= m.final(b.chain) || len(fallen) == 0 {
+		h.same("the record of a needless declaration", record, (*safety.Digest)(nil))
+		return o, false
+	}
+	h.same("the links declared ahead", record.Unsure, linksTo(fallen...))
+	b.declares = slices.Concat(b.declares, fallen)
+	return observation{
+		what: fmt.Sprintf("%v declares %v ahead", b, fallen), record: record,
+		stale: func() bool { return m.mayHavePostedMore(b.chain) || b.number <= m.settled(b.chain).number },
+		event: func() {
+			c := &m.chains[b.chain]
+			if m.live(b) && !m.complete(b) {
+				m.keepUnsure(b, fallen)
+			} else if !m.of(b).seen && !slices.ContainsFunc(c.ahead, func(d earlyDeclaration) bool { return d.of == b }) {
+				c.ahead = append(slices.Clip(c.ahead), earlyDeclaration{b, fallen})
+			}
+		},
+	}, true
+}
