@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -22,6 +24,10 @@ func TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog(t *testing.T) {
 		at := message.Position{ChainID: chainA, BlockNumber: segment*segmentHeights + 2}
 		return startReader(t, c, blocks).ConfirmLost(t.Context(), at, common.Hash{}, nil) == nil
 	}
+	behind, err := url.Parse(store.Archive.Endpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
 	page := func(content string) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
 			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(content))
@@ -31,6 +37,13 @@ func TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog(t *testing.T) {
 		"a proxy's 404": http.NotFound,
 		"a store that lacks the bucket": func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "<Error><Code>NoSuchBucket</Code></Error>", http.StatusNotFound)
+		},
+		"a page for objects alone": func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("list-type") {
+				httputil.NewSingleHostReverseProxy(behind).ServeHTTP(w, r)
+			} else {
+				page("<html>"+strings.Repeat("down ", 10_000)+"</html>")(w, r)
+			}
 		},
 		"a page for outages":           func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>down</html>") },
 		"a short one, served in range": page("<html>down</html>"),
@@ -56,5 +69,37 @@ func TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog(t *testing.T) {
 		if !lost(store.Archive, uint64(segment)) {
 			t.Errorf("a log whose object was %s is not called lost", how)
 		}
+	}
+}
+
+// One validator's configuration has no archive, and another's names a bucket that is empty.
+func TestALogIsNotLostWhileAnyValidatorsArchiveMayHaveIt(t *testing.T) {
+	t.Parallel()
+	blocks := past()
+	store := archived(t, Options{}, blocks)
+	elsewhere := store.Archive
+	elsewhere.URL += "/elsewhere"
+	right, astray := startReader(t, store.Archive, blocks), startReader(t, elsewhere, blocks)
+	none := startNode(t, t.TempDir(), Options{Digests: digestsOf(store.Archive)}, new(fakeChain))
+	lost := func(n node, number uint64, peers ...string) bool {
+		return n.ConfirmLost(t.Context(), message.Position{ChainID: chainA, BlockNumber: number}, common.Hash{}, peers) == nil
+	}
+	if lost(none, 2) || lost(none, 2, right.addr) {
+		t.Error("a validator with no archive calls an archived log lost")
+	}
+	if lost(astray, 2, right.addr) {
+		t.Error("a validator with another bucket calls an archived log lost")
+	}
+	if !lost(none, 3*segmentHeights+2) {
+		t.Error("a log that was never archived is not called lost")
+	}
+	if err := os.Remove(store.Objects()[0]); err != nil {
+		t.Fatal(err)
+	}
+	if !lost(none, 2, right.addr) || !lost(right, 2, none.addr) {
+		t.Error("a log whose object was deleted is not called lost")
+	}
+	if store.Kill(); lost(none, 2, right.addr) {
+		t.Error("a log is called lost while the store is down")
 	}
 }

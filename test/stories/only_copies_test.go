@@ -97,3 +97,50 @@ func TestTheIndexFetchesABlockWhoseNodeIsSlowToBegin(t *testing.T) {
 	delay(v.endpoints[n.A], chaintest.Calls("Receipts"), 5500*time.Millisecond)
 	v.start().says(a[0].Message(0), "valid finalized")
 }
+
+// replaceDisks replaces each validator's disk, once the one before is ready.
+func replaceDisks(validators []*node) {
+	for _, v := range validators {
+		v.kill()
+		must(v.t, os.RemoveAll(v.config.DataDir))
+		v.start()
+	}
+}
+
+// An object is cut short, and nobody has read it since. The disks lack the segment above it, so no backfill can reach its blocks by chance.
+func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing.T) {
+	n, voters, store, past := archivedPast(t)
+	filesOf := func(v *node, segment string) []string {
+		files, _ := filepath.Glob(filepath.Join(v.config.DataDir, "index", "*", n.A.ID.String(), segment+".*"))
+		return files
+	}
+	for _, v := range voters {
+		waitFor(t, "the disk to reach A's first segment", func() bool { return len(filesOf(v, "000000000000")) > 0 })
+	}
+	for _, v := range voters {
+		v.stop()
+		refusesAll(v.endpoints[n.A])
+		for _, file := range filesOf(v, "000000000512") {
+			must(t, os.Remove(file))
+		}
+	}
+	start(voters...)
+	voters[0].retires(n.A)
+	must(t, os.Truncate(store.Objects()[1], 2000))
+	replaceDisks(voters)
+	voters[0].says(past[300].Message(0), "valid finalized")
+}
+
+// A's node is healthy, but has deleted the block that A dropped. A builds nothing more.
+func TestALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced(t *testing.T) {
+	n, voters := threeVoters(t)
+	v, a1 := voters[0], n.A.Add(hello)
+	for _, v := range voters {
+		v.says(a1.Message(0), "valid cross-unsafe")
+	}
+	n.A.Move(a1.Parent)
+	n.A.Forget(a1)
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	replaceDisks(voters)
+	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+}
