@@ -71,8 +71,8 @@ export class Cluster {
     return result
   }
 
-  /** Asks one validator after another, without giving up on the earlier ones, until one is sure or all have had their turn. */
-  async race(method: string, params: unknown): Promise<Reply> {
+  /** Asks one validator after another, without giving up on the earlier ones, until one is sure or all have had their turn. Once the signal aborts, it asks no more. */
+  async race(method: string, params: unknown, signal?: AbortSignal): Promise<Reply> {
     const body = encodeRequest(method, params)
     const distrusted = (v: Validator) => Number(v.distrustedUntilMs > performance.now())
     const unasked = [...this.validators].sort((a, b) => distrusted(a) - distrusted(b))
@@ -84,6 +84,7 @@ export class Cluster {
       const next = unasked.shift()
       if (next) pending.set(next, this.#timed(next, body))
       const reply = await within(this.#silenceMs(unasked, [...pending.keys()], best), Promise.race(pending.values()))
+      if (signal?.aborted) unasked.length = 0
       if (!reply) {
         for (const silent of pending.keys()) distrust(silent)
         if (unasked.length === 0 && worth(best) > 0) break

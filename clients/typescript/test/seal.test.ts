@@ -18,6 +18,8 @@ const decisions: [string, object, Partial<Draft>, object][] = [
   ['all is halted', { halts: [{}] }, {}, { action: 'leave-out', halted: [2n, 3n] }],
   ['its chain is halted', { halts: [{ chainID: '0x1' }] }, {}, { action: 'leave-out', halted: [2n, 3n] }],
   ['a source is halted', { halts: [{ chainID: '0x3' }] }, {}, { action: 'leave-out', halted: [3n] }],
+  ['its chain is halted, and given as a string', { halts: [{ chainID: '0x1' }] }, { chainID: '1' as any }, { action: 'leave-out', halted: [2n, 3n] }],
+  ['sources are halted, and given in other forms', { halts: [{ chainID: '0x2' }, { chainID: '0x3' }] }, { sources: [2, '0x3', '4'] as any }, { action: 'leave-out', halted: [2, '0x3'] }],
   ['another chain is halted', { halts: [{ chainID: '0x4' }] }, {}, { action: 'seal' }],
   ['a rebuild is owed, in a halt', { ...owes(9), halts: [{}] }, {}, { action: 'rebuild', rebuild: { firstReplaced: block(9), rebuildOn: block(8), notice: 5n } }],
   ['the rebuild has been obeyed', owes(7), {}, { action: 'seal' }],
@@ -49,9 +51,20 @@ test('a decision lapses a block time after it was requested, however lately it c
 
 test('an announcement is repeated until it is taken, or the signal aborts', async (t) => {
   let refusals = 3
-  const { urls, validators } = await cluster(t, (request) => (refusals-- > 0 ? refuses(-321401)(request) : { result: null }))
+  const stop = new AbortController()
+  const { urls, validators } = await cluster(t, (request) => (stop.abort(), refusals-- > 0 ? refuses(-321401)(request) : { result: null }))
   const [belay, rewind] = [createBelayClient(urls, patient), { chainID: 1n, first: block(8), last: block(9) }]
-  await assert.rejects(belay.announceRewind({ ...rewind, signal: AbortSignal.abort() }), { code: -321401 })
+  await assert.rejects(belay.announceRewind({ ...rewind, signal: stop.signal }), { code: -321401 })
   await belay.announceRewind({ ...rewind, signal: new AbortController().signal })
   assert.equal(validators[0].asked.length, 4)
+})
+
+test('no announcement is sent once the signal has aborted', async (t) => {
+  const stop = new AbortController()
+  const { urls, validators } = await cluster(t, (request) => (setTimeout(() => stop.abort(), 50), refuses(-321401)(request)))
+  const [belay, rewind] = [createBelayClient(urls, patient), { chainID: 1n, first: block(8), last: block(9), signal: stop.signal }]
+  await assert.rejects(belay.announceRewind(rewind), { code: -321401 })
+  assert.equal(validators[0].asked.length, 1, 'it aborted in the pause')
+  await assert.rejects(belay.announceRewind(rewind), { name: 'AbortError' })
+  assert.equal(validators[0].asked.length, 1, 'it had aborted before the call')
 })
