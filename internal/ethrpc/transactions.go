@@ -37,6 +37,15 @@ func (c *Chain) LacksOn(ctx context.Context, hash common.Hash, on api.Block) (bo
 	return false, err
 }
 
+// AncestorOf returns the block with some number on the branch of a higher one, by the word of enough nodes that have that one.
+func (c *Chain) AncestorOf(ctx context.Context, on api.Block, number uint64) (api.Block, error) {
+	hash, err := onlyHash(c.agreedHashes(ctx, whileShowing(on, func(conn *conn) ([]common.Hash, error) {
+		header, err := conn.headerAt(number)
+		return []common.Hash{header.Hash}, err
+	})))
+	return api.Block{Number: number, Hash: hash}, err
+}
+
 // hashesRead asks one node for some hashes.
 type hashesRead func(*conn) ([]common.Hash, error)
 
@@ -83,9 +92,19 @@ func whileShowing(block api.Block, read hashesRead) hashesRead {
 // Enough nodes to agree must give the same list. To check it against the header instead would
 // take every transaction's body, and an encoder for each chain's own types of transaction.
 func (c *Chain) Transactions(ctx context.Context, block common.Hash) ([]common.Hash, error) {
+	return c.transactions(ctx, block, false)
+}
+
+// TransactionsOrPass is [Chain.Transactions], but does not ask again for a block that was lately not served. So its
+// [ErrNotFound] may be out of date. It is for a search that goes through many blocks, and says how many it passed over.
+func (c *Chain) TransactionsOrPass(ctx context.Context, block common.Hash) ([]common.Hash, error) {
+	return c.transactions(ctx, block, true)
+}
+
+func (c *Chain) transactions(ctx context.Context, block common.Hash, pass bool) ([]common.Hash, error) {
 	key := c.keyOf(block)
 	list, known := c.limits.lists.get(key)
-	if known {
+	if known && (list.err == nil || pass) {
 		return list.hashes, list.err
 	}
 	list.hashes, list.err = c.agreedHashes(ctx, func(conn *conn) ([]common.Hash, error) {
@@ -170,7 +189,7 @@ const (
 	// ListedTransactions is how many transactions' hashes are remembered, for all chains: 32 MB.
 	ListedTransactions = 1 << 20
 	listedBlocks       = 8192
-	// absenceLife is how long a block that was not served is not asked for again.
+	// absenceLife is how long a search passes over a block that was not served.
 	absenceLife = time.Minute
 )
 

@@ -75,6 +75,21 @@ func TestOneNodesListOfTransactionsIsNotBelieved(t *testing.T) {
 	}
 }
 
+func TestABlockThatWasNotServedIsAskedForAgain(t *testing.T) {
+	n := newNode(t)
+	n.lists(common.Hash{1})
+	c, hash := follow(t, "http", n), n.add().Hash
+	block := n.blocks[hash]
+	n.with(func() { delete(n.blocks, hash) })
+	if _, err := c.Transactions(t.Context(), hash); !errors.Is(err, ErrNotFound) {
+		t.Fatalf("while the node lacks it: %v", err)
+	}
+	n.with(func() { n.blocks[hash] = block })
+	if got, err := c.Transactions(t.Context(), hash); len(got) != 1 {
+		t.Errorf("once the node has it again: got %v and %v", got, err)
+	}
+}
+
 func TestListsOfTransactionsAreRationedAndRemembered(t *testing.T) {
 	n := newNode(t)
 	n.lists(common.Hash{1})

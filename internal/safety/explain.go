@@ -62,6 +62,23 @@ func (s *State) Explain(i int, b api.Block) api.BlockReport {
 	return report
 }
 
+// FirstUndoneBy is [Chain.UndoneBy], for a report. That gives a block the notice of its lowest invalid ancestor. But a higher
+// one may have fallen earlier and taken it along, and only that notice lists it. It scans, so it is not for checks.
+func (v Chain) FirstUndoneBy(b api.Block) uint64 {
+	first := v.UndoneBy(b)
+	for b.Number > v.c.final() && v.c.isInvalid(b) {
+		if notice := v.UndoneBy(b); notice > 0 {
+			first = min(first, notice)
+		}
+		if v.c.has(b) {
+			b = v.c.at(b.Number - 1).Block
+		} else {
+			b = api.Block{Number: b.Number - 1, Hash: v.c.findGone(b).Parent}
+		}
+	}
+	return first
+}
+
 // WaitsFor says what keeps a chain's head at a level, from cross-unsafe up, from rising. That
 // may be a block of another chain, at any distance. It is nil if the level below is no higher.
 func (s *State) WaitsFor(i int, level api.Level) *api.Wait {

@@ -48,3 +48,31 @@ func TestABlockIsReportedAmongAnyNumberOfSiblings(t *testing.T) {
 		t.Errorf("by number, it gives %v of notice %d, and not %v, which last had it: %v", report.Block, report.Notice, last, err)
 	}
 }
+
+// Block 2 is voided, with block 3. A second notice then voids block 1, and lists only that. At last the chain obeys.
+func TestAnInvalidBlocksReportNamesTheNoticeThatListsIt(t *testing.T) {
+	t.Parallel()
+	q, id := new(inquiry), message.ChainIDFromUint64(1)
+	q.State = new(safety.State)
+	apply := func(record safety.Record) {
+		var err error
+		if q.State, err = q.State.Apply(record); err != nil {
+			t.Fatal(err)
+		}
+	}
+	apply(&safety.Network{Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(900)}, Chains: []safety.ChainSpec{{ID: id}}})
+	apply(&safety.Head{Headers: []safety.Header{{Hash: [32]byte{1}, Time: 1}, {Hash: [32]byte{2}, Time: 1}, {Hash: [32]byte{3}, Time: 1}}})
+	apply(&safety.Void{ChainID: id, Hash: [32]byte{2}})
+	apply(&safety.Void{ChainID: id, Hash: [32]byte{1}})
+	check := func(when string) {
+		for number, want := range map[uint64]uint64{1: 2, 2: 1, 3: 1} {
+			report, err := q.explain(0, api.Block{Number: number, Hash: [32]byte{byte(number)}})
+			if err != nil || uint64(report.Notice) != want {
+				t.Errorf("%s, block %d has notice %d, and not %d: %v", when, number, report.Notice, want, err)
+			}
+		}
+	}
+	check("on the branch")
+	apply(&safety.Head{Revision: q.State.Chain(0).Revision(), Headers: []safety.Header{{Hash: [32]byte{4}, Time: 1}}})
+	check("off the branch")
+}

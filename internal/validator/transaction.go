@@ -174,7 +174,7 @@ func readTransaction(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash,
 func searchBlocks(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, blocks []api.Block) (block common.Hash, unsearched int, err error) {
 	unsearched = len(blocks)
 	for k, transactions := 0, 0; k < min(len(blocks), maxSearchedBlocks) && transactions < maxSearchedTransactions; k++ {
-		switch hashes, err := nodes.Transactions(ctx, blocks[k].Hash); {
+		switch hashes, err := nodes.TransactionsOrPass(ctx, blocks[k].Hash); {
 		case errors.Is(err, ethrpc.ErrNotFound):
 		case err != nil:
 			return common.Hash{}, 0, err
@@ -235,7 +235,7 @@ func (q *inquiry) explainConsumed(m message.Message, by *api.BlockReport) api.Me
 		if report.Standing = api.InvalidBlock; answer.Reason == api.ReasonRolledBack {
 			report.Standing = api.RolledBack
 		}
-		report.Notice = hexutil.Uint64(source.UndoneBy(q.Logs.Compare(source, claim).Lost))
+		report.Notice = hexutil.Uint64(source.FirstUndoneBy(q.Logs.Compare(source, claim).Lost))
 	case answer.Verdict == api.Invalid:
 		report.Standing = api.InvalidBlock
 	}

@@ -264,9 +264,10 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 		return !l.nodes.Concur(Window{Since: a.back.Add(MaxLag), Now: l.now}, func(r *Reading) bool { return !built(r) })
 	}
 	// If its last block was never seen, the branch may be one that the chain built after it had gone back. The sequencer's node would have left any other.
+	// With none marked, the nodes may only be keeping an old branch. The chain's next blocks tell which.
 	unseen := !l.agreed.Has(a.Last) && !l.agreed.dropped(a.Last) && l.agreed.Has(a.First) && l.agreed.Top > a.First.Number &&
 		!slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.Has(a.Last) && r.Has(l.agreed.At(l.agreed.Top)) })
-	if own := l.nodes.Readings[0]; unseen && (l.nodes.Sequencer || len(l.nodes.Readings) == 1) && l.nodes.Heard(own, w) && own.Has(l.agreed.At(l.agreed.Top)) {
+	if unseen && l.nodes.Keeps(l.agreed.At(l.agreed.Top), w) {
 		return true
 	}
 	// An old announcement says nothing of the last 10 s, in which the chain may have gone back unheard.

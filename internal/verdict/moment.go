@@ -85,3 +85,25 @@ func (l *look) lapsed() bool {
 	}
 	return !last.at.IsZero() && l.now.Sub(last.at) > MaxLag
 }
+
+// Reopens reports whether a head would bring back a block that consumed from another chain's closed blocks. closed gives each chain's [Ruling.Closed].
+// Such a block has its links again with no digest, and counts as a new consumer. So the head must wait, as a digest would.
+func Reopens(state *safety.State, head *safety.Head, closed func(chain int) uint64) bool {
+	own, returns := int(head.Chain), false
+	for k, header := range head.Headers {
+		returns = returns || state.Chain(own).IsGone(api.Block{Number: head.Base.Number + 1 + uint64(k), Hash: header.Hash})
+	}
+	if !returns {
+		return false
+	}
+	after, err := state.Apply(head)
+	for i := 0; err == nil && i < len(state.Network().Chains); i++ {
+		if first := closed(i); i != own && first > state.Chain(i).Posted() {
+			c, open := after.Chain(own), after.Without(i, first-1)[own]
+			if open < c.Height(api.LocalUnsafe) && c.JoinedAfter(c.At(open+1).Block, state.Newest()) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -89,3 +89,24 @@ func TestANodeThatHasJustFallenBehindCannotCallAFinalizedBlockUnknown(t *testing
 		t.Errorf("finalized A1 is %q, with error %v", report.Standing, err)
 	}
 }
+
+func TestSettlementsBlocksBelowItsFinalizedHeadAreFinalized(t *testing.T) {
+	n, v := alone(t)
+	old, a1 := n.S.Add(), n.A.Add(hello)
+	n.S.Finalize(n.S.Add(post(a1)))
+	v.shows("finalized", a1)
+	for name, ask := range map[string]func() (api.BlockReport, error){
+		"number": func() (api.BlockReport, error) { return v.client.BlockByNumber(t.Context(), n.S.ID, old.Number) },
+		"hash":   func() (api.BlockReport, error) { return v.client.BlockByHash(t.Context(), n.S.ID, old.Hash) },
+	} {
+		var report api.BlockReport
+		waitFor(t, "an answer by "+name, func() bool { var err error; report, err = ask(); return err == nil })
+		if report.Level != api.Finalized || report.Block != (api.Block{Number: old.Number, Hash: old.Hash}) {
+			t.Errorf("by %s, it says %+v", name, report)
+		}
+	}
+	waitFor(t, "the word that a block which was never published is unknown", func() bool {
+		report, err := v.client.BlockByHash(t.Context(), n.S.ID, old.Parent.Child(hello).Hash)
+		return err == nil && report.Standing == api.Unknown
+	})
+}
