@@ -25,6 +25,8 @@ type validator struct {
 	delay, holding      atomic.Int64
 	// unknownGates is how many more times the gate is to know no chain.
 	unknownGates atomic.Int64
+	// declarations counts those that have come.
+	declarations atomic.Int64
 
 	mu      sync.Mutex
 	batches []int

@@ -81,6 +81,21 @@ func (r *router) route(now time.Time) (order []*validator, atOnce int) {
 	return order, 2
 }
 
+// trustedFirst returns all validators, from the preferred one on, with the distrusted last. It probes none.
+func (r *router) trustedFirst() []*validator {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var trusted, distrusted []*validator
+	for _, v := range slices.Concat(r.validators[r.preferred.index:], r.validators[:r.preferred.index]) {
+		if v.probeAt.IsZero() {
+			trusted = append(trusted, v)
+		} else {
+			distrusted = append(distrusted, v)
+		}
+	}
+	return append(trusted, distrusted...)
+}
+
 // payForHedge reports whether a request may be repeated now.
 func (r *router) payForHedge() bool {
 	r.mu.Lock()

@@ -169,3 +169,25 @@ func TestAWrongSecretFailsAtOnce(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// DeclareLinks takes much longer than a read, as it does when it waits for the agreed log.
+func (v *validator) DeclareLinks(context.Context, message.ChainID, api.Declaration) error {
+	time.Sleep(50 * time.Millisecond)
+	if v.declarations.Add(1); v.unsureOfOdd.Load() {
+		return &api.Error{Code: api.CodeRetry, Message: "not recorded"}
+	}
+	return nil
+}
+
+func TestADeclarationGoesToOneValidatorAtATimeUntilItIsRecorded(t *testing.T) {
+	cluster := startCluster(t, 3)
+	cluster.validators[0].unsureOfOdd.Store(true)
+	belay := cluster.connect(t, client.Options{Key: rpctest.SequencerKey})
+	must(t, belay.DeclareLinks(t.Context(), rpctest.Chain, api.Declaration{Block: *rpctest.Block(1)}))
+	belay.Close()
+	for k, want := range []int64{1, 1, 0} {
+		if got := cluster.validators[k].declarations.Load(); got != want {
+			t.Errorf("validator %d got %d copies, want %d", k, got, want)
+		}
+	}
+}

@@ -29,14 +29,7 @@ The core's histories now also declare fallen and unseen blocks, and must meet bo
 - A declaration with no plainly live link used to need no record, and now takes one or two.
 - A falsely declared block gets retry until its source's nodes decide. It falls in a notice of its own, and only once its receipts have been read.
 
-## What stays open: D-lost-declaration
-
-`belay_declareLinks` returns at once, and a declaration binds only from when it is recorded. Until its block is agreed, one validator holds it in memory, for 2 s at most.
-It is lost if that validator dies, and comes too late if that validator lags, is cut off, or is told just as the block is digested.
-`TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock` is marked.
-
-One that comes after the digest cannot bind in any design, as the block may be final by then. For the others a cure is left to try: record every declaration ahead of its block, and reply only then.
-That is one more record for most blocks, and [a reply that clients take for slow](declared-links.md).
+A declaration could still be lost before it was recorded. That was [D-lost-declaration](bug-d-lost-declaration.md).
 
 ## Tests that were replaced
 

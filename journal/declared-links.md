@@ -16,8 +16,8 @@ The builds in the first column also differ in [how they fetch](bursts.md). At 1,
 block with 18,000 hashes. My guess is that most declarations are still on their way then, and that each one which finds its source fallen makes a notice of its own.
 
 **How it works.** The core already took a digest in pieces, each of which only adds links. A declaration is such a piece, so the cascade needed no new rule.
-The validator replies at once, holds the declaration until its block is agreed, and appends it along with other digests. A reply that waited for that would
-have made the client take the validator for a slow one.
+The validator holds the declaration until its block is agreed, and appends it along with other digests. It used to reply at once, lest the client take it
+for a slow one. That [lost declarations](bug-d-lost-declaration.md), so it now records them ahead of their blocks, and replies after that.
 
 **What a lie can do.** A link only lowers cuts, so a false one harms the declared block and its consumers, which the sequencer could have rolled back anyway.
 The declared links lapse once the block is posted, or once digests have matched all of its messages, so the harm ends there.

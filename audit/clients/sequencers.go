@@ -110,9 +110,12 @@ func (cs *Clients) AnnounceFalsely(ctx context.Context, chain, other record.Chai
 
 // Babble has a chain's key announce and declare made-up blocks at every validator, 100 times a second, until the context ends.
 func (cs *Clients) Babble(ctx context.Context, chain record.ChainID) {
-	cs.everywhere(func(c *client) {
+	cs.everywhere(func(c *client) { // These come first, as a chain has room for only so many.
 		via := c.connect(c.validator.RPC, bearer(cs.keys[chain]))
 		c.exchange(ctx, "a declaration of a block that nobody saw", "null", via, "belay_declareLinks", chain, cs.madeUp(chain))
+	})
+	cs.everywhere(func(c *client) {
+		via := c.connect(c.validator.RPC, bearer(cs.keys[chain]))
 		c.every(ctx, 10*time.Millisecond, func(ctx context.Context) {
 			declaration := cs.madeUp(chain)
 			// Either may be refused.

@@ -40,7 +40,7 @@ methods:
     result: { $ref: "#/components/contentDescriptors/nothing" }
     errors: [{ code: -32012, message: the caller lacks the chain's key }]
   - name: belay_declareLinks
-    summary: A sequencer names the blocks that its new block consumes from. It needs that chain's key as a bearer token, and is only a hint.
+    summary: A sequencer names the blocks that its new block consumes from. It needs that chain's key as a bearer token. It returns once that is recorded or can no longer matter, and otherwise says retry.
     paramStructure: by-position
     params:
       - $ref: "#/components/contentDescriptors/chainID"

@@ -84,8 +84,14 @@ func (s *Server) declareLinks(ctx context.Context, params Params) (any, error) {
 	if err := json.Unmarshal(text, &declared); err != nil {
 		return nil, malformed("the declaration: %v", err)
 	}
-	s.backend.DeclareLinks(chain, declared)
-	return nil, nil
+	linked := map[message.ChainID]bool{}
+	for _, link := range declared.Links {
+		if linked[link.ChainID] {
+			return nil, malformed("chain %v is linked twice: name only its highest block", link.ChainID)
+		}
+		linked[link.ChainID] = true
+	}
+	return nil, s.backend.DeclareLinks(ctx, chain, declared)
 }
 
 // requireSequencer fails unless the caller has the chain's key.

@@ -7,11 +7,16 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// A declaration often comes before its block is agreed. A small block's digest follows that at once, and could overtake it.
-// So its links to blocks that have fallen are recorded without waiting. They become the block's unsure links as it joins the branch.
+// A declaration often comes before its block, or one of its sources, is agreed. It must not be lost while it waits for them, nor be
+// overtaken by a small block's digest. So its links are recorded at once, as unsure ones, and the block gets them as it joins the branch.
 
-// maxDeclaredAhead bounds a chain's blocks that are declared and yet to come. The oldest gives way.
-const maxDeclaredAhead = 16
+const (
+	// maxDeclaredAhead bounds a chain's blocks that are declared and yet to come. None gives way until its
+	// height is final, as it has been acknowledged. So blocks that are made up take few records, too.
+	maxDeclaredAhead = 64
+	// maxBlocksAhead is how far above the chain's top such a block may be, so that its height does become final.
+	maxBlocksAhead = 4096
+)
 
 // declaredAhead is such a block, with those links.
 type declaredAhead struct {
@@ -19,16 +24,19 @@ type declaredAhead struct {
 	Links []Link
 }
 
-// Ahead returns that record, or nil if the block has come or no source has fallen.
+// Ahead returns that record. It is nil if none is needed, or if none can be taken now. A block gets one at most.
 func (d *Declaration) Ahead(s *State) *Digest {
-	if c := &s.chains[d.Chain]; c.has(d.Block) || !c.mayYetGet(d.Block) {
+	c := &s.chains[d.Chain]
+	if d.Settled(s) || s.mayHavePostedMore(c) || d.Block.Number <= c.Posted {
 		return nil
 	}
-	fallen := slices.DeleteFunc(slices.Clone(d.Links), func(l Link) bool { return l.Chain == d.Chain || !s.hasFallen(l) })
-	if len(fallen) == 0 {
+	if b := c.lookUp(d.Block); b != nil && len(b.Unsure) > 0 {
 		return nil
 	}
-	return &Digest{Chain: d.Chain, Block: d.Block, Unsure: fallen, More: true, Declared: true, Ahead: true}
+	if !c.has(d.Block) && (c.indexAhead(d.Block) >= 0 || len(c.stillAhead()) >= maxDeclaredAhead || d.Block.Number > c.top()+maxBlocksAhead) {
+		return nil
+	}
+	return &Digest{Chain: d.Chain, Block: d.Block, Unsure: d.linksThatMayFall(s), More: true, Declared: true, Ahead: true}
 }
 
 func (d *Digest) applyAhead(t *step) error {
@@ -48,13 +56,19 @@ func (d *Digest) applyAhead(t *step) error {
 			return ErrNoNews
 		}
 		c.update(n, func(b *block) { *b = after })
-	case c.has(d.Block) || !c.mayYetGet(d.Block) || c.indexAhead(d.Block) >= 0:
+	case c.has(d.Block) || c.isInvalid(d.Block) || c.indexAhead(d.Block) >= 0:
 		return ErrNoNews
+	case len(c.stillAhead()) >= maxDeclaredAhead:
+		return fmt.Errorf("%w: %d declared blocks are yet to come", ErrStale, maxDeclaredAhead)
 	default:
-		kept := c.ahead[max(0, len(c.ahead)+1-maxDeclaredAhead):]
-		c.ahead = append(slices.Clip(kept), declaredAhead{d.Block, d.Unsure})
+		c.ahead = append(c.stillAhead(), declaredAhead{d.Block, d.Unsure})
 	}
 	return nil
+}
+
+// stillAhead returns a copy of the chain's list, without the blocks that can no longer come.
+func (c *chain) stillAhead() []declaredAhead {
+	return slices.DeleteFunc(slices.Clone(c.ahead), func(a declaredAhead) bool { return a.Block.Number <= c.final() })
 }
 
 func (c *chain) indexAhead(b api.Block) int {

@@ -26,7 +26,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		if b := c.at(n); n <= known || b.Fate != nil {
 			c.remember(&block{
 				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
-				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n), Moment: t.moment,
+				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n), Moment: t.moment, Unsure: b.Unsure,
 				Aside: append([]Link(nil), b.Links...), Doom: b.Doom, // Never empty but not nil, which a checkpoint would tell apart.
 			})
 		}

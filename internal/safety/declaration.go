@@ -32,10 +32,9 @@ func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 		return nil, false
 	}
 	var links, unsure []Link
-	for _, link := range d.Links {
+	for _, link := range d.linksThatMayFall(s) {
 		source, n := &s.chains[link.Chain], link.Block.Number
 		switch {
-		case link.Chain == d.Chain, n <= source.final() && !s.hasFallen(link):
 		case source.isLive(link.Block) && n <= source.known() && source.at(n).Time <= b.Time && !source.announced(n):
 			links = append(links, link)
 		default:
@@ -53,6 +52,26 @@ func (d *Declaration) Digest(s *State) (digest *Digest, early bool) {
 		Chain: d.Chain, Block: d.Block, Parent: c.at(b.Number - 1).Hash, Time: b.Time, Messages: d.Messages,
 		Links: links, Unsure: unsure, More: true, Declared: true,
 	}, early && !slices.ContainsFunc(unsure, s.hasFallen)
+}
+
+// Settled reports whether a declaration may be acknowledged: each of its links is recorded, or it can no longer matter.
+func (d *Declaration) Settled(s *State) bool {
+	c := &s.chains[d.Chain]
+	if n := d.Block.Number; n <= c.final() || c.isInvalid(d.Block) || c.isLive(d.Block) && (n <= c.Posted || c.at(n).complete()) {
+		return true
+	}
+	b, k := c.lookUp(d.Block), c.indexAhead(d.Block)
+	return !slices.ContainsFunc(d.linksThatMayFall(s), func(l Link) bool {
+		recorded := k >= 0 && slices.Contains(c.ahead[k].Links, l) || b != nil && slices.Contains(b.Unsure, unsureLink{Link: l})
+		return !recorded
+	})
+}
+
+// linksThatMayFall leaves out the links to the block's own chain, and to final blocks.
+func (d *Declaration) linksThatMayFall(s *State) []Link {
+	return slices.DeleteFunc(slices.Clone(d.Links), func(l Link) bool {
+		return l.Chain == d.Chain || l.Block.Number <= s.chains[l.Chain].final() && !s.hasFallen(l)
+	})
 }
 
 func (b *block) provenReach() []uint64 {

@@ -125,6 +125,8 @@ func TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch(
 		"the source was yet to come":      {[]string{"declare B1 A2", "head A2", "head A1"}, false},
 		"the fall overtook the digest":    {[]string{"doubt A1..A1", "declare B1 A1", "hold early digest B1", "unposted A", "deliver early"}, false},
 		"the batch came after the fall":   {[]string{"head A0", "declare B1 A1", "post B1"}, false},
+		"the block was away as it fell":   {[]string{"declare B1 A1", "head B0", "head A0", "head B1"}, false},
+		"it was declared while away":      {[]string{"head B0", "declare B1 A1", "head A0", "head B1"}, false},
 		"the digest came first":           {[]string{"doubt A1..A1", "declare B1 A1", "digest B1", "unposted A"}, true},
 		"the batch came first":            {[]string{"doubt A1..A1", "declare B1 A1", "post B1", "unposted A"}, true},
 		"the announcement was dropped":    {[]string{"doubt A1..A1", "declare B1 A1", "post A1"}, true},
@@ -171,15 +173,33 @@ func TestAFalseDeclarationBindsThoughItComesBeforeItsBlock(t *testing.T) {
 	}
 }
 
+// None that was acknowledged gives way to a later one, so one that finds no room is not acknowledged.
 func TestDeclarationsOfBlocksThatNeverComeTakeBoundedRoom(t *testing.T) {
 	s := newScript(t, 2)
-	s.run("see A1", "head A0")
+	s.run("see A1")
+	madeUp := func(k int, number uint64) *safety.Declaration {
+		d := s.declaration("B1", "A1")
+		d.Block.Number, d.Block.Hash[31] = number, byte(1+k)
+		return d
+	}
+	s.same("the record for a height that is never final", madeUp(0, 1<<40).Ahead(s.state), (*safety.Digest)(nil))
 	state, sizes := s.state, map[int]int{}
 	for k := range 100 {
-		d := s.declaration("B1", "A1")
-		d.Block.Hash[31] = byte(1 + k)
-		state = mustApply(t, state, d.Ahead(state))
+		record := madeUp(k, 1).Ahead(s.state) // It was made while there was room.
+		if next, err := state.Apply(record); err == nil {
+			state = next
+		}
 		sizes[k] = len(state.Checkpoint())
 	}
-	s.same("the size of a checkpoint", sizes[99], sizes[49])
+	s.same("the size of a checkpoint", sizes[99], sizes[63])
+	for k := range 100 {
+		s.same("whether it is settled", madeUp(k, 1).Settled(state), k < 64)
+	}
+	s.same("the record for one more", madeUp(0, 2).Ahead(state), (*safety.Digest)(nil))
+
+	s.run("hold head head B1", "deliver head", "hold digest digest B1", "deliver digest", "hold final post-final B1")
+	state = mustApply(t, state, s.held["head"].record, s.held["digest"].record, s.held["final"].record)
+	if d := madeUp(0, 2); !d.Settled(mustApply(t, state, d.Ahead(state))) {
+		t.Error("there is no room, though that height is final")
+	}
 }

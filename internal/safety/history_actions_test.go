@@ -233,9 +233,13 @@ func (h *history) declare() {
 		h.send(o)
 	}
 	h.show(b)
+	if o, ok := h.observeAhead(b, sources...); ok && h.oneIn(4) {
+		h.send(o)
+	}
 	if o, ok := h.observeDeclaration(b, sources...); ok {
 		h.send(o)
 	}
+	h.compareSettled(b, sources...)
 }
 
 // jumpToAConclusion sends a record whether or not the state calls for it.

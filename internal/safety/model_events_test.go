@@ -209,7 +209,9 @@ func (m *model) seeDeclaration(b *block, sources, unsure []*block) {
 	}
 	f := m.of(b)
 	f.declared, f.hasDeclared = slices.Concat(f.declared, sources), true
-	m.keepUnsure(b, unsure)
+	if m.keepUnsure(b, unsure); !m.mayHavePostedMore(b.chain) {
+		m.keepUnsure(b, sources)
+	}
 }
 
 func (m *model) seeRefutation(b, lost *block) {

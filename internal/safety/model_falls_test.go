@@ -34,7 +34,7 @@ func (m *model) join(b *block) {
 	}
 	*m.of(b) = facts{
 		seen: true, canonical: true, invalid: doomed || m.of(b.parent).invalid, condemned: doomed,
-		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources,
+		voided: f.voided, read: f.read, shown: f.shown, counted: f.counted, sources: f.sources, unsure: f.unsure,
 		aside: f.aside, lostASource: f.lostASource || slices.ContainsFunc(f.aside, m.lostForItsConsumers),
 	}
 	m.joins++

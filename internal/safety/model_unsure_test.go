@@ -69,7 +69,7 @@ func (m *model) keepUnsure(b *block, sources []*block) {
 	}
 }
 
-// earlyDeclaration has the fallen sources that were declared for a block before it came.
+// earlyDeclaration has the sources that were declared for a block before it came.
 type earlyDeclaration struct {
 	of      *block
 	sources []*block
@@ -85,26 +85,64 @@ func (m *model) bindAhead(b *block) {
 	})
 }
 
-// observeAhead is a sequencer's word on a block that is yet to be agreed. ok is false if there is nothing to record.
+// stillAhead returns a chain's early declarations whose heights are not final.
+func (m *model) stillAhead(chain int) []earlyDeclaration {
+	return slices.DeleteFunc(slices.Clone(m.chains[chain].ahead), func(d earlyDeclaration) bool { return d.of.number <= m.final(chain) })
+}
+
+func (m *model) declaredAhead(b *block) (sources []*block) {
+	for _, d := range m.chains[b.chain].ahead {
+		if d.of.ref() == b.ref() {
+			return d.sources
+		}
+	}
+	return nil
+}
+
+func (m *model) sourcesThatMayFall(b *block, sources []*block) []*block {
+	return slices.DeleteFunc(slices.Clone(sources), func(s *block) bool {
+		return s.chain == b.chain || s.number <= m.final(s.chain) && !m.knownToHaveFallen(s)
+	})
+}
+
+// pastDeclaring reports whether no declaration can matter to a block.
+func (m *model) pastDeclaring(b *block) bool {
+	return b.number <= m.final(b.chain) || m.of(b).invalid || m.live(b) && (m.complete(b) || m.settled(b.chain).extends(b))
+}
+
+// compareSettled checks that a declaration would be acknowledged only if the model holds the block to each of its sources.
+func (h *harness) compareSettled(b *block, sources ...*block) (settled bool) {
+	m, f := h.model, h.model.of(b)
+	settled = (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Links: linksTo(sources...)}).Settled(h.state)
+	unrecorded := slices.DeleteFunc(m.sourcesThatMayFall(b, sources), func(s *block) bool {
+		return slices.Contains(m.declaredAhead(b), s) || slices.Contains(f.unsure, unsureSource{source: s})
+	})
+	h.same(fmt.Sprintf("whether %v's declaration of %v is settled", b, sources), settled, m.pastDeclaring(b) || len(unrecorded) == 0)
+	return settled
+}
+
+// observeAhead is a sequencer's word on a block, before that or a source is agreed. ok is false if there is nothing to record.
 func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok bool) {
 	m := h.model
 	record := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Links: linksTo(sources...)}).Ahead(h.state)
-	fallen := slices.DeleteFunc(slices.Clone(sources), func(s *block) bool { return s.chain == b.chain || !m.knownToHaveFallen(s) })
-	if m.of(b).seen || b.number <= m.final(b.chain) || len(fallen) == 0 {
+	late := func() bool { return m.mayHavePostedMore(b.chain) || b.number <= m.settled(b.chain).number }
+	isNew := func() bool { return !m.of(b).canonical && !m.of(b).invalid && m.declaredAhead(b) == nil }
+	full := func() bool { return len(m.stillAhead(b.chain)) >= 64 }
+	if h.compareSettled(b, sources...) || late() || len(m.of(b).unsure) > 0 || !m.live(b) && (!isNew() || full()) {
 		h.same("the record of a needless declaration", record, (*safety.Digest)(nil))
 		return o, false
 	}
-	h.same("the links declared ahead", record.Unsure, linksTo(fallen...))
-	b.declares = slices.Concat(b.declares, fallen)
+	sources = m.sourcesThatMayFall(b, sources)
+	h.same("the links declared ahead", record.Unsure, linksTo(sources...))
+	b.declares = slices.Concat(b.declares, sources)
 	return observation{
-		what: fmt.Sprintf("%v declares %v ahead", b, fallen), record: record,
-		stale: func() bool { return m.mayHavePostedMore(b.chain) || b.number <= m.settled(b.chain).number },
+		what: fmt.Sprintf("%v declares %v ahead", b, sources), record: record,
+		stale: func() bool { return late() || isNew() && full() },
 		event: func() {
-			c := &m.chains[b.chain]
 			if m.live(b) && !m.complete(b) {
-				m.keepUnsure(b, fallen)
-			} else if !m.of(b).seen && !slices.ContainsFunc(c.ahead, func(d earlyDeclaration) bool { return d.of == b }) {
-				c.ahead = append(slices.Clip(c.ahead), earlyDeclaration{b, fallen})
+				m.keepUnsure(b, sources)
+			} else if isNew() {
+				m.chains[b.chain].ahead = append(m.stillAhead(b.chain), earlyDeclaration{b, sources})
 			}
 		},
 	}, true

@@ -249,7 +249,7 @@ func (s *script) declare(names []string) {
 	for _, name := range names {
 		blocks = append(blocks, s.block(name))
 	}
-	if o, ok := s.observeAhead(blocks[0], blocks[1:]...); ok {
+	if o, ok := s.observeAhead(blocks[0], blocks[1:]...); ok && !s.model.live(blocks[0]) {
 		s.send(o)
 	} else if o, ok := s.observeDeclaration(blocks[0], blocks[1:]...); ok {
 		s.send(o)

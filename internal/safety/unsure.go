@@ -17,7 +17,7 @@ import (
 // IsInvalid reports whether a block has fallen for ever.
 func (v Chain) IsInvalid(b api.Block) bool { return v.c.isInvalid(b) }
 
-// unsureLink is such a link, which a block keeps until its digest is complete.
+// unsureLink is such a link, which a block keeps until its digest is complete, even if it is rolled back and returns.
 type unsureLink struct {
 	Link
 	// Until, unless zero, is [State.Newest] as the block was posted. The link no longer binds if the source has returned since.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 func TestADeclaredConsumerFallsThoughItsReceiptsNeverCome(t *testing.T) {
@@ -84,11 +83,8 @@ func TestAFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce(t *testing.T) 
 	v.told("rollback A1: A0", "rollback A1: B0")
 }
 
-// A1 still stands as it is declared, so the validator only holds the declaration until B1 comes.
+// A1 still stands as it is declared, and the validator stops as soon as it has acknowledged that.
 func TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock(t *testing.T) {
-	if known.Bug(t, "D-lost-declaration", `B1 stands, though the source that it declared has fallen`) {
-		return
-	}
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
@@ -106,4 +102,24 @@ func TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock(t *testi
 	if standing != "invalid" {
 		t.Error("B1 stands, though the source that it declared has fallen")
 	}
+}
+
+// B1 has yet to come. Each call is made once, as the client would repeat it.
+func TestADeclarationThatIsNotRecordedIsNotAcknowledged(t *testing.T) {
+	n, v := alone(t)
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	v.shows("cross-unsafe", a1, c1)
+	b1, sequencer := n.B.Head().Child(hello), v.sequencerOf(n.B)
+	toA, toC := api.ChainBlock{ChainID: n.A.ID, Block: a1.Block}, api.ChainBlock{ChainID: n.C.ID, Block: c1.Block}
+	declare := func(links ...api.ChainBlock) error {
+		return sequencer.Call(t.Context(), nil, "belay_declareLinks", n.B.ID, api.Declaration{Block: b1.Block, Links: links})
+	}
+	wantCode(t, declare(toA, toA), api.CodeInvalidParams)
+	must(t, sequencer.DeclareLinks(t.Context(), n.B.ID, api.Declaration{Block: b1.Block, Links: []api.ChainBlock{toA}}))
+	must(t, declare(toA))
+	wantCode(t, declare(toA, toC), api.CodeRetry)
+
+	n.B.Move(b1)
+	v.shows("cross-unsafe", b1)
+	must(t, declare(toA, toC))
 }

@@ -1,4 +1,5 @@
 // Failover. Any validator's answer is as good as another's, so the first definite one wins.
+import { setTimeout as sleep } from 'node:timers/promises'
 import { RpcRequestError } from 'viem'
 import { codeOf, definite, encodeRequest } from './wire.js'
 
@@ -33,6 +34,8 @@ const maxDoubts = 3
 const hedgePrice = 10
 const maxHedgeDebt = 32 * hedgePrice
 const unpaidMs = 250
+/** After each failure but the first, `inTurn` waits this long. */
+const turnPauseMs = 250
 
 const doubts = ['unconfirmed', 'not-indexed']
 const unfitness = ['no-quorum', 'overloaded']
@@ -74,8 +77,7 @@ export class Cluster {
   /** Asks one validator after another, without giving up on the earlier ones, until one is sure or all have had their turn. */
   async race(method: string, params: unknown): Promise<Reply> {
     const body = encodeRequest(method, params)
-    const distrusted = (v: Validator) => Number(v.distrustedUntilMs > performance.now())
-    const unasked = [...this.validators].sort((a, b) => distrusted(a) - distrusted(b))
+    const unasked = this.#trustedFirst()
     const pending = new Map<Validator, Promise<Reply>>()
     let best: Reply | undefined
     let doubted = 0
@@ -96,6 +98,30 @@ export class Cluster {
       if (doubts.includes(reply.result?.reason) && ++doubted === maxDoubts) unasked.length = 0
     }
     return best!
+  }
+
+  #trustedFirst(): Validator[] {
+    const distrusted = (v: Validator) => Number(v.distrustedUntilMs > performance.now())
+    return [...this.validators].sort((a, b) => distrusted(a) - distrusted(b))
+  }
+
+  /**
+   * Asks one validator at a time, until one takes a call or refuses it for good, or the signal aborts. It is for a call that waits for
+   * the agreed log. In a race that would count as slow: it would draw copies, and turn checks away from a sound validator.
+   */
+  async inTurn(method: string, params: unknown, signal: AbortSignal): Promise<unknown> {
+    const body = encodeRequest(method, params)
+    const order = this.#trustedFirst()
+    signal.throwIfAborted()
+    for (let tries = 0; ; tries++) {
+      try {
+        return await this.#post(order[tries % order.length].url, body, this.timeoutMs)
+      } catch (error) {
+        if (definite(error as Error)) throw error
+        if (tries > 0 && !signal.aborted) await sleep(turnPauseMs)
+        if (signal.aborted) throw error
+      }
+    }
   }
 
   /** Says how long a race waits for its next reply, before it asks another validator or gives up on the stragglers. */

@@ -6,41 +6,63 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-// maxChainDeclarations bounds those of one chain that wait. Any more are dropped, which only costs time.
-const maxChainDeclarations = 16
+const (
+	// maxChainDeclarations bounds one chain's declarations that wait, their records on the way and their callers, together.
+	maxChainDeclarations = 32
+	// recordWait is how long a caller waits for the record. It is below a client's own timeout.
+	recordWait = time.Second
+)
 
 type declaration struct {
 	*safety.Declaration
 	arrived time.Time
-	// sentAhead is set once its links to fallen blocks have been submitted, ahead of its block.
+	// sentAhead is set once its links have been submitted as unsure ones, while it waits for its block or a source.
 	sentAhead bool
 }
 
-// Declare has a sequencer's declaration recorded once its block is agreed. It does not wait for that.
-func (d *Digester) Declare(declared *safety.Declaration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.declaring[declared.Chain] < maxChainDeclarations {
-		d.declaring[declared.Chain]++
-		d.declared = append(d.declared, declaration{Declaration: declared, arrived: time.Now()})
-		d.replan.Send()
+// Declare has a sequencer's declaration recorded, and reports whether it is [safety.Declaration.Settled].
+// It waits for one append at most, and never for the block. Once that is agreed, the links are recorded again, as plain ones.
+func (d *Digester) Declare(ctx context.Context, declared *safety.Declaration) (settled bool) {
+	state := d.Replica.Load().State
+	if !d.admitDeclared(declared) {
+		return declared.Settled(state)
 	}
+	defer d.releaseDeclared(declared.Chain)
+	if digest, _ := declared.Digest(state); digest == nil && declared.Ahead(state) == nil {
+		return declared.Settled(state)
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordWait)
+	defer cancel()
+	_, err := d.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return declared.Settled(s.State) })
+	return err == nil
 }
 
-// recordDeclared submits the declarations that have nothing more to wait for. The caller holds the lock.
-func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
-	for k := range d.declared {
-		one := &d.declared[k]
-		if ahead := one.Ahead(state); ahead != nil && !one.sentAhead {
-			one.sentAhead = true
-			d.declaring[one.Chain]++
-			d.submitDeclared(ctx, one.Chain, ahead)
-		}
+// admitDeclared queues a declaration if its chain has room, and counts both it and its caller.
+func (d *Digester) admitDeclared(declared *safety.Declaration) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.declaring[declared.Chain] >= maxChainDeclarations {
+		return false
 	}
+	d.declaring[declared.Chain] += 2
+	d.declared = append(d.declared, declaration{Declaration: declared, arrived: time.Now()})
+	d.replan.Send()
+	return true
+}
+
+func (d *Digester) releaseDeclared(chain uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.declaring[chain]--
+}
+
+// recordDeclared submits the declarations that have nothing more to wait for, and the others ahead. The caller holds the lock.
+func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
 	d.declared = slices.DeleteFunc(d.declared, func(one declaration) bool {
 		digest, early := one.Digest(state)
 		if digest != nil {
@@ -56,17 +78,24 @@ func (d *Digester) recordDeclared(ctx context.Context, state *safety.State) {
 		d.submitDeclared(ctx, one.Chain, digest)
 		return true
 	})
+	for k := range d.declared {
+		if one := &d.declared[k]; !one.sentAhead {
+			if ahead := one.Ahead(state); ahead != nil {
+				one.sentAhead = true
+				d.declaring[one.Chain]++
+				d.submitDeclared(ctx, one.Chain, ahead)
+			}
+		}
+	}
 }
 
 // submitDeclared submits a record, unless it is nil, and then counts one declaration of its chain less.
 func (d *Digester) submitDeclared(ctx context.Context, chain uint32, digest *safety.Digest) {
 	d.workers.Go(func() {
 		if digest != nil {
-			_ = d.batcher.Submit(ctx, digest) // The block's own digest follows in any case.
+			_ = d.batcher.Submit(ctx, digest) // The caller goes by the agreed state.
 		}
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.declaring[chain]--
+		d.releaseDeclared(chain)
 	})
 }
 

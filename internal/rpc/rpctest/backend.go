@@ -338,7 +338,7 @@ func (b *Backend) PreviewVoid(_ context.Context, request api.VoidRequest) (api.E
 func (b *Backend) ConfirmChains(context.Context, api.ConfirmRequest) error { return nil }
 
 // DeclareLinks implements [rpc.Backend].
-func (b *Backend) DeclareLinks(message.ChainID, api.Declaration) {}
+func (b *Backend) DeclareLinks(context.Context, message.ChainID, api.Declaration) error { return nil }
 
 // AnnounceRewind implements [rpc.Backend].
 func (b *Backend) AnnounceRewind(_ context.Context, chain message.ChainID, first, last api.Block) error {
