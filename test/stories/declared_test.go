@@ -114,7 +114,7 @@ func TestADeclarationThatIsNotRecordedIsNotAcknowledged(t *testing.T) {
 	declare := func(links ...api.ChainBlock) error {
 		return sequencer.Call(t.Context(), nil, "belay_declareLinks", n.B.ID, api.Declaration{Block: b1.Block, Links: links})
 	}
-	wantCode(t, declare(toA, toA), api.CodeInvalidParams)
+	wantCode(t, declare(toA, toA), api.CodeMalformed)
 	must(t, sequencer.DeclareLinks(t.Context(), n.B.ID, api.Declaration{Block: b1.Block, Links: []api.ChainBlock{toA}}))
 	must(t, declare(toA))
 	wantCode(t, declare(toA, toC), api.CodeRetry)
