@@ -14,7 +14,9 @@ To record such a link like any other would fell a sound block, if the source's c
 - While its source is fallen, the core takes no digest of the block that does not wait for that source. So the block cannot rise, whichever validator reads it.
 - The digester refutes it with the proof that a late consumer's message needs: the source's nodes, asked a second after the block was seen, and moving. A source that is invalid, or whose rival is final, needs no nodes.
 - If the source returns first, the block goes on. The core refuses a refutation that comes after that, or that names a link which the block's own sequencer did not declare.
-- If the block's highest message of that chain does name that height, the declaration is true, and the messages decide as before. Their logs may have reappeared.
+- If the declared block had the log of the block's highest message of that chain, the declaration is true, and the messages decide as before. Their logs may have reappeared.
+  At first the height alone was compared. An independent tester of the cure showed a block that stood, though it consumed another log from the declared block's rival.
+  Now the fallen block's logs must bear the declaration out, and if nobody can get them it binds. `TestADeclarationOfAFallenBlockBindsUnlessThatHadTheLogConsumed` has both cases.
 - Once the block is posted, only the sources that had fallen by then still bind it, and only until they return.
 - A small block's digest could overtake its declaration. So links to fallen blocks are recorded without waiting for the block ([`ahead.go`](../internal/safety/ahead.go)).
 - A restore forgets unsure links, and takes no new ones for a block that may have been final.

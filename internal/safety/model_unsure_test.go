@@ -38,15 +38,15 @@ func (m *model) fixUnsure(b *block) {
 	m.of(b).unsure = kept
 }
 
-// consumesUpTo reports whether a block's highest message of some chain names the height of one of that chain's blocks.
+// consumesUpTo reports whether a block had the log of another's highest message of its chain.
 func (b *block) consumesUpTo(source *block) bool {
-	var top uint64
+	var top *consumed
 	for _, msg := range b.logs {
-		if msg != nil && msg.from.chain == source.chain {
-			top = max(top, msg.from.number)
+		if msg != nil && msg.from.chain == source.chain && (top == nil || msg.from.number > top.from.number) {
+			top = msg
 		}
 	}
-	return top == source.number
+	return top != nil && !top.forged && top.from.original == source.original
 }
 
 // refuteDeclaration concludes that a source which a block has declared is gone, on the word of that source's nodes.

@@ -12,7 +12,7 @@ import (
 // So an unsure link fells nothing by itself. While its source is fallen, the block's digests must wait for that source, which
 // keeps the block from rising. That ends when the source returns, or with a [Refutation], as for a late consumer's message.
 //
-// If the block does consume up to the declared height, its messages decide, as their logs may have reappeared.
+// If the declared block had the log of the block's highest message, its messages decide, as their logs may have reappeared.
 
 // IsInvalid reports whether a block has fallen for ever.
 func (v Chain) IsInvalid(b api.Block) bool { return v.c.isInvalid(b) }

@@ -1,7 +1,9 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -122,4 +124,33 @@ func TestADeclarationThatIsNotRecordedIsNotAcknowledged(t *testing.T) {
 	n.B.Move(b1)
 	v.shows("cross-unsafe", b1)
 	must(t, declare(toA, toC))
+}
+
+// B1 consumes from A1's rival, and declares A1. That is as good as true only if A1 had the same log.
+func TestADeclarationOfAFallenBlockBindsUnlessThatHadTheLogConsumed(t *testing.T) {
+	t.Parallel()
+	for _, same := range []bool{false, true} {
+		t.Run(fmt.Sprint("the same log: ", same), func(t *testing.T) {
+			n, v := alone(t)
+			a1 := n.A.Add(hello)
+			v.shows("cross-unsafe", a1)
+			log, want := emit("another log"), "invalid"
+			if same {
+				log, want = hello, "cross-unsafe"
+			}
+			rival := n.A.Move(a1.Parent.Child(log))
+			v.told("rollback A1: A0")
+			v.shows("cross-unsafe", rival)
+			n.keepProducing(n.A, 300*time.Millisecond)
+			b1 := n.B.Head().Child(consume(rival.Message(0)))
+			declaration := api.Declaration{Block: b1.Block, Messages: 1, Links: []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}}}
+			must(t, v.sequencerOf(n.B).DeclareLinks(t.Context(), n.B.ID, declaration))
+			n.B.Move(b1)
+			var standing string
+			waitFor(t, "B1 to be decided", func() bool { standing = v.standing(b1); return standing == "cross-unsafe" || standing == "invalid" })
+			if standing != want {
+				t.Errorf("B1 is %s", standing)
+			}
+		})
+	}
 }

@@ -7,8 +7,10 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -117,7 +119,7 @@ func (m *matching) judgeDeclared(state *safety.State) *safety.Refutation {
 	m.trulyDeclared, m.falselyDeclared = nil, nil
 	for _, link := range state.FallenDeclared(m.chain, m.header.Block()) {
 		s := m.source(int(link.Chain))
-		if s.top == link.Block.Number {
+		if m.had(state.Chain(int(link.Chain)), link.Block, s.top) {
 			m.trulyDeclared = append(m.trulyDeclared, link)
 			continue
 		}
@@ -131,6 +133,18 @@ func (m *matching) judgeDeclared(state *safety.State) *safety.Refutation {
 		m.reported = -1
 	}
 	return nil
+}
+
+// had reports whether a fallen block is known to have had a message's log. If its logs are missing, they are asked for.
+func (m *matching) had(c safety.Chain, fallen api.Block, claim message.Claim) bool {
+	if claim.BlockNumber != fallen.Number {
+		return false
+	}
+	result := m.Logs.Index.Match(fallen.Hash, claim)
+	if result == logindex.Missing {
+		m.Logs.WantFallen(c, fallen)
+	}
+	return result == logindex.Matches
 }
 
 // refuteDeclared needs the same proof as the refutation of a late consumer's message. No log is read for it, so none is read again.
