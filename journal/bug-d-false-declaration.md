@@ -14,7 +14,9 @@ To record such a link like any other would fell a sound block, if the source's c
 - While its source is fallen, the core takes no digest of the block that does not wait for that source. So the block cannot rise, whichever validator reads it.
 - The digester refutes it with the proof that a late consumer's message needs: the source's nodes, asked a second after the block was seen, and moving. A source that is invalid, or whose rival is final, needs no nodes.
 - If the source returns first, the block goes on. The core refuses a refutation that comes after that, or that names a link which the block's own sequencer did not declare.
-- If the block's highest message of that chain does name that height, the declaration is true, and the messages decide as before. Their logs may have reappeared.
+- If the declared block had the log of the block's highest message of that chain, the declaration is true, and the messages decide as before. Their logs may have reappeared.
+  At first the height alone was compared. An independent tester of the cure showed a block that stood, though it consumed another log from the declared block's rival.
+  Now the fallen block's logs must bear the declaration out, and if nobody can get them it binds. `TestADeclarationOfAFallenBlockBindsUnlessThatHadTheLogConsumed` has both cases.
 - Once the block is posted, only the sources that had fallen by then still bind it, and only until they return.
 - A small block's digest could overtake its declaration. So links to fallen blocks are recorded without waiting for the block ([`ahead.go`](../internal/safety/ahead.go)).
 - A restore forgets unsure links, and takes no new ones for a block that may have been final.
@@ -29,14 +31,7 @@ The core's histories now also declare fallen and unseen blocks, and must meet bo
 - A declaration with no plainly live link used to need no record, and now takes one or two.
 - A falsely declared block gets retry until its source's nodes decide. It falls in a notice of its own, and only once its receipts have been read.
 
-## What stays open: D-lost-declaration
-
-`belay_declareLinks` returns at once, and a declaration binds only from when it is recorded. Until its block is agreed, one validator holds it in memory, for 2 s at most.
-It is lost if that validator dies, and comes too late if that validator lags, is cut off, or is told just as the block is digested.
-`TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock` is marked.
-
-One that comes after the digest cannot bind in any design, as the block may be final by then. For the others a cure is left to try: record every declaration ahead of its block, and reply only then.
-That is one more record for most blocks, and [a reply that clients take for slow](declared-links.md).
+A declaration could still be lost before it was recorded. That was [D-lost-declaration](bug-d-lost-declaration.md).
 
 ## Tests that were replaced
 
