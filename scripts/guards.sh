@@ -263,7 +263,7 @@ guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.
 	'min(l.agreed.Top, max(r.Finalized, l.nodes.Readings[0].Finalized))' internal/verdict .
 
 # Second readings, and silence.
-guard 'Reading: a peer that hears no node tries all the same' ingest/digest/witness.go 'read = d.readCopy' '_ = read' internal/ingest/digest .
+guard 'Reading: a peer that hears no node waits for its nodes all the same' ingest/digest/witness.go 'd.ownReading(ctx, r, asker, func() {' 'd.ownReading(from.Context(), r, asker, func() {' internal/ingest/digest .
 guard 'Reading: a voter makes do with its own' ingest/digest/witness.go 'member.Voter && member.Name != d.Health.Name' 'false' test/stories PeersArePaused
 guard 'Reading: a misread message falls with an abandoned source' ingest/digest/reread.go 'ofConsumer == nil && ' '' test/stories ItsSourceIsAbandoned
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .

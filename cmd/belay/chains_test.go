@@ -149,3 +149,25 @@ func TestAChainIsNotAddedOnARetiredChainsLostLog(t *testing.T) {
 	unsound.endpoint.Tamper(chaintest.Calls("Receipts"), func(reply string) string { time.Sleep(500 * time.Millisecond); return reply })
 	v.refuses("its block 2 consumes from block 2 of chain 901, which is retired", "chains add --block-time 903=0 %s", unsound.endpoint.URL)
 }
+
+// The new chain consumed from a block of B, which had consumed the retired chain's lost log.
+func TestAChainIsNotAddedOnABlockThatFellWithARetiredChain(t *testing.T) {
+	t.Parallel()
+	v, unsound, sound := newLone(t), newChain(t, 903), newChain(t, 904)
+	v.finalizeRounds(1, v.a, v.b, unsound, sound)
+	v.awaitFinal(v.a, v.b)
+	_, lost := v.a.emit()
+	between := v.b.consume(lost)
+	v.comesToSay("is cross-unsafe", "why 902 %v", between.Hash)
+	v.settlement.post(unsound.consume(between.Message(0)))
+	v.says("is retired", "chains retire 901 --force --reason closed --yes")
+	v.b.Move(between.Parent)
+	rebuilt, kept := v.b.emit()
+	v.settlement.post(rebuilt)
+	v.settlement.post(sound.consume(kept))
+	v.finalizeRounds(4, v.b, unsound, sound)
+	v.awaitFinal(v.b)
+
+	v.refuses("its block 2 consumes a log that finalized block 2 of chain 902 lacks", "chains add --block-time 903=0 %s", unsound.endpoint.URL)
+	v.says("The cluster follows chain 904", "chains add --block-time 904=0 %s", sound.endpoint.URL)
+}

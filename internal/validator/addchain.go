@@ -90,7 +90,11 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest, s
 	if err := v.config.CheckChain(chainOf(spec)); err != nil {
 		return spec, err
 	}
-	again, err := asBefore(v.config, state, &spec, request.NewAnchor)
+	from, err := v.recollections(ctx, state)
+	if err != nil {
+		return spec, err
+	}
+	again, err := asBefore(state, &spec, request.NewAnchor, from...)
 	if err != nil {
 		return spec, err
 	}

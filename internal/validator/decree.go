@@ -102,7 +102,11 @@ func (v *Validator) ConfirmChains(ctx context.Context, request api.ConfirmReques
 	if record == nil {
 		return refused("the cluster is not waiting for its chains to be confirmed")
 	}
-	if err := v.mayConfirm(snapshot.State, request.StillAbandoned); err != nil {
+	from, err := v.recollections(ctx, snapshot.State)
+	if err != nil {
+		return err
+	}
+	if err := mayConfirm(snapshot.State, from, request.StillAbandoned); err != nil {
 		return refused("%v", err)
 	}
 	if _, err = v.change(ctx, record); err == nil {
@@ -112,14 +116,16 @@ func (v *Validator) ConfirmChains(ctx context.Context, request api.ConfirmReques
 }
 
 // mayConfirm fails if the lost log may have changed something for want of which the confirmation would make sound blocks invalid.
-func (v *Validator) mayConfirm(state *safety.State, stillAbandoned []message.ChainID) error {
-	lost, err := lostChains(v.config, state)
-	if err != nil {
-		return err
-	}
-	if len(lost) > 0 {
+func mayConfirm(state *safety.State, from []recollection, stillAbandoned []message.ChainID) error {
+	for _, r := range from {
+		lost, err := lostChains(state, r)
+		if err != nil {
+			return err
+		} else if len(lost) == 0 {
+			continue
+		}
 		return fmt.Errorf("%s knows of chain %s, which the backup lacks, so every block that consumed from it would be invalid for ever. Add it with `belay chains add`. "+
-			"To give it up instead, take it out of that validator's file, delete %s, and restart it", v.config.Name, lost[0].ChainID, chainsNotePath(v.config))
+			"To give it up instead, take it out of that validator's file, delete the .memory.chains file beside that, and restart it", r.Name, lost[0].ChainID)
 	}
 	for i := range state.Network().Chains {
 		if c := state.Chain(i); c.Abandoned() && !c.Retired() && !slices.Contains(stillAbandoned, c.ID()) {

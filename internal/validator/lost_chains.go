@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -20,7 +22,7 @@ import (
 
 // A restore loses the chains that were added since its backup. Each must come back with the anchor that it had: from a lower one,
 // history that was trusted would be judged, and finalized blocks could fall with it. Nothing on settlement or on the chain says which
-// anchor that was. So every validator notes it beside its configuration, and one that knows no anchor adds no chain unless it is told to.
+// anchor that was. So every validator notes it beside its configuration, and if none that is running knows the anchor, no chain is added unless the operator insists.
 
 // chainsNote is the file of added chains.
 type chainsNote struct {
@@ -31,23 +33,26 @@ type chainsNote struct {
 
 func chainsNotePath(cfg *config.Config) string { return cfg.Path + ".memory.chains" }
 
-// recallChains returns the chains that a validator has seen added to a network.
-func recallChains(cfg *config.Config, network *safety.Network) ([]api.AnchoredChain, error) {
+func readChainsNote(cfg *config.Config) (note chainsNote, _ error) {
 	if cfg.Path == "" {
-		return nil, nil
+		return note, nil
 	}
-	var note chainsNote
 	text, err := os.ReadFile(chainsNotePath(cfg))
 	if err == nil {
 		err = json.Unmarshal(text, &note)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%s cannot read %s, which lists the chains that were added: %w. Copy another validator's, or delete it", cfg.Name, chainsNotePath(cfg), err)
+		return chainsNote{}, fmt.Errorf("%s cannot read %s, which lists the chains that were added: %w. Copy another validator's, or delete it", cfg.Name, chainsNotePath(cfg), err)
 	}
-	if note.Network != crypto.Keccak256Hash(network.Key[:]) {
-		return nil, nil
+	return note, nil
+}
+
+// of returns the chains that the validator has seen added to a network.
+func (n chainsNote) of(network *safety.Network) []api.AnchoredChain {
+	if n.Network != crypto.Keccak256Hash(network.Key[:]) {
+		return nil
 	}
-	return note.Chains, nil
+	return n.Chains
 }
 
 // noteChains brings the note up to date. It keeps the chains that the cluster has lost.
@@ -58,7 +63,8 @@ func (v *Validator) noteChains() {
 	v.notingChains.Lock()
 	defer v.notingChains.Unlock()
 	state := v.replica.Load().State
-	noted, err := recallChains(v.config, state.Network())
+	old, err := readChainsNote(v.config)
+	noted := old.of(state.Network())
 	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted)}
 	for _, spec := range state.Network().Chains {
 		if len(spec.Endpoints) > 0 { // A founding chain has none, and is in every backup.
@@ -88,18 +94,79 @@ func lackedBy(state *safety.State, chains []api.AnchoredChain) []api.AnchoredCha
 	})
 }
 
-// lostChains lists the chains that a restored cluster lacks, and that a validator's note or configuration has, while the operator can still add them in time.
-func lostChains(cfg *config.Config, state *safety.State) ([]api.AnchoredChain, error) {
+// chainsPath gives a validator's [recollection].
+const chainsPath = "/chains"
+
+// recollection is what one validator knows of the network's chains apart from the log.
+type recollection struct {
+	Name       string
+	Note       chainsNote
+	Configured []api.AnchoredChain
+	// Trouble says why the note cannot be read.
+	Trouble string
+}
+
+func recollect(cfg *config.Config) recollection {
+	note, err := readChainsNote(cfg)
+	r := recollection{Name: cfg.Name, Note: note}
+	if err != nil {
+		r.Trouble = err.Error()
+	}
+	for _, chain := range cfg.Network.Chains {
+		r.Configured = append(r.Configured, anchored(specOf(chain)))
+	}
+	return r
+}
+
+func (v *Validator) serveChains(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(recollect(v.config)) // The asker notices a short body.
+}
+
+// recollections returns this validator's, and then that of every peer which is running, while the cluster waits for the confirmation.
+// This one may have been down when a chain was added. Voters are asked though they are not heard, as they may just have started.
+func (v *Validator) recollections(ctx context.Context, state *safety.State) ([]recollection, error) {
 	if state.Confirmation() == nil {
 		return nil, nil
 	}
-	known, err := recallChains(cfg, state.Network())
-	for _, chain := range cfg.Network.Chains {
-		if _, noted := api.FindAnchored(known, chain.ID); !noted {
-			known = append(known, anchored(specOf(chain)))
+	peers := slices.Clone(v.health.Peers())
+	for _, member := range v.log.Members() {
+		if member.Voter && member.Name != v.config.Name && !slices.Contains(peers, member.Peer) {
+			peers = append(peers, member.Peer)
 		}
 	}
-	return lackedBy(state, known), err
+	var asking sync.WaitGroup
+	theirs, errs := make([]recollection, len(peers)), make([]error, len(peers))
+	for k, peer := range peers {
+		asking.Go(func() { errs[k] = v.askPeer(ctx, peer, chainsPath, &theirs[k]) })
+	}
+	asking.Wait()
+	for k, err := range errs {
+		if err != nil && !errors.Is(err, errPeerGone) {
+			return nil, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("the validator at %s is alive, and has not said which chains it knows of: %v", peers[k], err)}
+		}
+	}
+	return append([]recollection{recollect(v.config)}, theirs...), nil
+}
+
+// lostChains lists the chains that a restored cluster lacks, and that some validator's note or configuration has, while the operator can still add them in time.
+// Any note outranks any configuration, as only the notes are never written by hand.
+func lostChains(state *safety.State, from ...recollection) ([]api.AnchoredChain, error) {
+	if state.Confirmation() == nil {
+		return nil, nil
+	}
+	var noted, configured, known []api.AnchoredChain
+	for _, r := range from {
+		if r.Trouble != "" {
+			return nil, errors.New(r.Trouble)
+		}
+		noted, configured = append(noted, r.Note.of(state.Network())...), append(configured, r.Configured...)
+	}
+	for _, chain := range slices.Concat(noted, configured) {
+		if _, listed := api.FindAnchored(known, chain.ChainID); !listed {
+			known = append(known, chain)
+		}
+	}
+	return lackedBy(state, known), nil
 }
 
 func (v *Validator) listLostChains(ctx context.Context) ([]api.AnchoredChain, error) {
@@ -107,7 +174,11 @@ func (v *Validator) listLostChains(ctx context.Context) ([]api.AnchoredChain, er
 	if err != nil {
 		return nil, err
 	}
-	lost, err := lostChains(v.config, snapshot.State)
+	from, err := v.recollections(ctx, snapshot.State)
+	if err != nil {
+		return nil, err
+	}
+	lost, err := lostChains(snapshot.State, from...)
 	if err != nil {
 		return nil, refused("%v", err)
 	}
@@ -116,11 +187,11 @@ func (v *Validator) listLostChains(ctx context.Context) ([]api.AnchoredChain, er
 
 // asBefore reports whether a chain that a restored cluster has lost is being added with its old anchor, and then gives it its old voids too.
 // It fails for another anchor, and if the validator cannot tell.
-func asBefore(cfg *config.Config, state *safety.State, spec *safety.ChainSpec, newAnchor bool) (bool, error) {
+func asBefore(state *safety.State, spec *safety.ChainSpec, newAnchor bool, from ...recollection) (bool, error) {
 	if _, known := state.IndexOf(spec.ID); known || state.Confirmation() == nil {
 		return false, nil
 	}
-	lost, err := lostChains(cfg, state)
+	lost, err := lostChains(state, from...)
 	old, found := api.FindAnchored(lost, spec.ID)
 	switch {
 	case err != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -21,6 +22,7 @@ import (
 var (
 	errNoSecondReading = errors.New("a refutation needs a second reading")
 	errNotServed       = errors.New("no node serves it")
+	errPeerCannotRead  = errors.New("cannot read it")
 	// errOnlySourceLacking means that a message has been read again, and that its source block could not be.
 	errOnlySourceLacking = errors.New("the message itself was read rightly")
 	errNotRepeated       = errors.New("it was asked for once")
@@ -136,27 +138,37 @@ func (m *matching) confirmAbsence(ctx context.Context, g grounds) error {
 	if g.compared == (api.Block{}) {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	source, claim := g.source, g.consumed.Claim
 	go func() {
 		// An abandoned chain must hold nobody up, and could drip its reply.
-		defer cancel()
+		defer cancel(errNotServed)
 		sleep.For(ctx, verdict.AbandonedLogsPatience)
 		_, _ = m.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.Chain(source).Abandoned() })
 	}()
 	q := question{uint32(source), g.compared, claim.LogIndex}
 	go func() {
 		// Honest nodes may forget a block that has gone, and leave only a liar to drip it.
-		defer cancel()
+		defer cancel(nil)
 		_, _ = m.Replica.Await(ctx, func(s *cluster.Snapshot) bool { return s.Chain(source).IsGone(q.Block) })
 	}()
-	readings, err := m.rereadPatiently(ctx, q)
-	if slices.ContainsFunc(readings, func(r reading) bool { return r.has(claim) }) {
-		if slices.ContainsFunc(readings, func(r reading) bool { return !r.has(claim) }) {
-			m.alarm(q, "two fresh readings differ") // The audit may see nothing wrong, if this validator always misreads alike.
+	for {
+		readings, err := m.rereadPatiently(ctx, q)
+		if slices.ContainsFunc(readings, func(r reading) bool { return r.has(claim) }) {
+			if slices.ContainsFunc(readings, func(r reading) bool { return !r.has(claim) }) {
+				m.alarm(q, "two fresh readings differ") // The audit may see nothing wrong, if this validator always misreads alike.
+			}
+			return errors.Join(errIndexWrong, m.audit(ctx, q))
 		}
-		return errors.Join(errIndexWrong, m.audit(ctx, q))
+		// An abandoned chain has that one span to serve the block to two validators. A new trial would begin it again, for ever if it serves only one.
+		// A peer that falls silent is no fault of the chain's, and does end the trial.
+		if errors.Is(err, errPeerCannotRead) && !errors.Is(err, errNotServed) && m.Replica.Load().Chain(source).Abandoned() && sleep.For(ctx, maxLookPace) {
+			continue
+		}
+		if err != nil && errors.Is(context.Cause(ctx), errNotServed) {
+			return fmt.Errorf("%w: %w in time", err, errNotServed)
+		}
+		return err
 	}
-	return err
 }

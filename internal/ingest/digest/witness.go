@@ -3,7 +3,6 @@ package digest
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -63,7 +62,7 @@ func (d *Digester) reread(ctx context.Context, q question, failures int) (readin
 		theirs, err = d.peerReading(ctx, r, peers)
 		asked <- err
 	}()
-	own, ownErr := d.ownReading(ctx, r, peers)
+	own, ownErr := d.ownReading(ctx, r, peers, func() {})
 	if ownErr != nil {
 		cancel()
 	} else {
@@ -95,10 +94,15 @@ func (d *Digester) onlyVoter() (only bool) {
 }
 
 // ownReading reads a block from this validator's nodes, or from the copy of one of some peers if those fail or stall.
-func (d *Digester) ownReading(ctx context.Context, r request, peers []string) (reading, error) {
+// It calls noCopy if no copy can be had, and goes on waiting for its nodes.
+func (d *Digester) ownReading(ctx context.Context, r request, peers []string, noCopy func()) (reading, error) {
 	return hedge.First(ctx, 2, fetchTimeout, func(ctx context.Context, k int, wait func(time.Duration)) (reading, error) {
 		if k > 0 {
-			return d.readCopy(ctx, r, peers)
+			found, err := d.readCopy(ctx, r, peers)
+			if err != nil {
+				noCopy()
+			}
+			return found, err
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -201,7 +205,7 @@ func (d *Digester) askPeers(ctx context.Context, path string, r request, peers [
 		}
 		defer response.Body.Close()
 		if response.StatusCode != http.StatusOK {
-			return reading{}, errors.New("the validator at " + addr + " cannot read it")
+			return reading{}, fmt.Errorf("the validator at %s %w", addr, errPeerCannotRead)
 		}
 		return read(response.Body)
 	})
@@ -230,11 +234,14 @@ func (d *Digester) serveReading(w http.ResponseWriter, from *http.Request) {
 		}
 	}
 	d.answer(w, from, func(ctx context.Context, r request) error {
-		read := d.ownReading
-		if !d.hears(r.Chain) {
-			read = d.readCopy // Its nodes may hang, and the asker's cascade would wait with it.
-		}
-		found, err := read(ctx, r, asker)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		// Nodes that are not heard may only be slow, and then they beat a copy. But they may hang, and the asker's cascade would wait with them.
+		found, err := d.ownReading(ctx, r, asker, func() {
+			if !d.hears(r.Chain) {
+				cancel()
+			}
+		})
 		if err == nil {
 			_ = rlp.Encode(w, found) // The asker notices a short body.
 		}
