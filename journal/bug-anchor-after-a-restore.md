@@ -16,4 +16,4 @@ D's finalized blocks became invalid for ever, and so did a finalized consumer on
 `TestYesVoidsNoBlockThatMayHaveBeenFinalized` adds a chain that the cluster never had, so it now gives `--new-anchor`. It demands the same.
 
 **Cost.** One more file, one admin method, and a refusal. If every note and configuration is lost, nothing says which anchor the chain had. The operator can then give `--new-anchor`, at the risk above.
-A validator consults only its own note, so one that never saw the chain still takes the operator's confirmation.
+At first a validator consulted only its own note; see [the sequel](bug-voter-that-missed-a-chain.md).

@@ -296,7 +296,7 @@ methods:
     params: []
     result: { name: timestamp, schema: { $ref: "#/components/schemas/Quantity" } }
   - name: admin_lostChains
-    summary: Until the confirmation, the chains that a restored cluster lacks and this validator knows of, with the anchors that they must be added with.
+    summary: Until the confirmation, the chains that a restored cluster lacks and some running validator knows of, with the anchors that they must be added with.
     tags: [{ name: admin }]
     params: []
     result:

@@ -10,9 +10,10 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// The backup holds A1 as rolled back by an abandon. A1 has since returned, and B1 has consumed it.
+// The backup holds a block of A as rolled back by an abandon. It has since returned, and B has consumed it.
 func TestANodeThatIsBrieflyBehindAfterARestoreDoesNotBearOutAnEndedAbandon(t *testing.T) {
-	n, v := alone(t)
+	n, voters := threeVoters(t)
+	v, backup := voters[0], filepath.Join(t.TempDir(), "backup")
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	readmit := func() {
 		must(t, v.admin.Call(t.Context(), nil, "admin_readmitChain", api.ReadmitRequest{ChainID: n.A.ID}))
@@ -22,7 +23,7 @@ func TestANodeThatIsBrieflyBehindAfterARestoreDoesNotBearOutAnEndedAbandon(t *te
 	v.shows("cross-unsafe", a1)
 	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "no receipts", Force: true})
 	must(t, err)
-	restore := v.backUp()
+	v.saveBackup(backup)
 	readmit()
 	n.A.Add(hello)
 	b1 := n.B.Move(n.B.Head().ChildAt(a1.Time, consume(a1.Message(0))))
@@ -30,10 +31,16 @@ func TestANodeThatIsBrieflyBehindAfterARestoreDoesNotBearOutAnEndedAbandon(t *te
 	defer n.keepProducing(n.A, 500*time.Millisecond)()
 	defer n.keepProducing(n.B, 500*time.Millisecond)()
 
-	restore()
+	for _, one := range voters {
+		one.stop()
+	}
+	v.restoreFrom(backup)
+	start(voters...)
 	v.status()
 	readmit()
-	v.endpoints[n.A].LagFor(4*time.Second, a1.Parent)
+	for _, one := range voters {
+		one.endpoints[n.A].LagFor(4*time.Second, a1.Parent)
+	}
 	time.Sleep(750 * time.Millisecond)
 	v.confirm()
 	v.outlasts(3*time.Second, b1)
