@@ -56,8 +56,8 @@ func FindAnchored(chains []AnchoredChain, id message.ChainID) (_ AnchoredChain, 
 
 const (
 	// UnknownAnchor is why admin_addChain is refused for want of NewAnchor.
-	UnknownAnchor = "the cluster has been restored, and this validator does not know which anchor the chain had. From any other, finalized blocks could become invalid. " +
-		"No validator that is running does. Start the others, or copy another validator's *.memory.chains file to this one, or put the chain's old entry in this one's file and restart it. " +
+	UnknownAnchor = "the cluster has been restored, and this validator does not know which anchor the chain had, nor does any other that is running. From any other, finalized blocks could become invalid. " +
+		"Start the rest, or copy another validator's *.memory.chains file to this one, or put the chain's old entry in this one's file and restart it. " +
 		"If the cluster never had the chain, add it after the confirmation. Only if every record of its anchor is lost, give --new-anchor"
 	// StillReading begins the message of the retry that admin_addChain gives while it reads a long history. The same request goes on from there.
 	StillReading = "the validator is reading what the chain has consumed from retired chains"
