@@ -2,8 +2,10 @@ package safety
 
 import (
 	"math"
+	"slices"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
 )
 
 // The OP Stack's clients are told the lowest timestamp, over all chains, of the cross-safe heads and of the finalized
@@ -20,8 +22,14 @@ func (c *chain) times() Times {
 	if (Chain{c}).Retired() {
 		return never
 	}
+	return c.reached()
+}
+
+func (c *chain) reached() Times {
 	return Times{c.at(c.Heads[api.CrossSafe]).Time, c.at(c.final()).Time}
 }
+
+func (t Times) highest(u Times) Times { return Times{max(t.Safe, u.Safe), max(t.Final, u.Final)} }
 
 func (t Times) lowest(u Times) Times { return Times{min(t.Safe, u.Safe), min(t.Final, u.Final)} }
 
@@ -39,7 +47,11 @@ func (t *step) noteFloors() {
 			added.Floor, added.FloorOpen = added.Floor.lowest(c.times()), added.FloorOpen || c.Behind && !(Chain{c}).Retired()
 		}
 		if added.Floor == never {
+			// All are retired. What was last told was the times of one of them.
 			added.Floor = Times{}
+			for i := range k {
+				added.Floor, added.FloorOpen = added.Floor.highest(t.chains[i].reached()), added.FloorOpen || t.chains[i].Behind
+			}
 		}
 	}
 }
@@ -50,10 +62,21 @@ func (s *State) Floor() (floor Times) {
 	earlier := never
 	for i := range s.chains {
 		own := s.chains[i].Floor.lowest(earlier)
-		floor, earlier = Times{max(floor.Safe, own.Safe), max(floor.Final, own.Final)}, earlier.lowest(s.chains[i].times())
+		floor, earlier = floor.highest(own), earlier.lowest(s.chains[i].times())
 	}
 	return floor
 }
 
 // Below reports whether the chain has yet to reach a [State.Floor].
 func (v Chain) Below(floor Times) bool { return v.c.times().lowest(floor) != floor }
+
+// LowestWithout returns the lowest times of all chains but some. If none is left, no chain can reach them.
+func (s *State) LowestWithout(ids []message.ChainID) Times {
+	lowest := never
+	for i := range s.chains {
+		if c := &s.chains[i]; !slices.Contains(ids, c.id) {
+			lowest = lowest.lowest(c.times())
+		}
+	}
+	return lowest
+}

@@ -182,8 +182,7 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 		if replaced := m.replaced(old); len(replaced) > 0 {
 			fall.FirstReplaced, fall.LastReplaced, fall.RebuildOn = new(replaced[0].ref()), new(replaced[len(replaced)-1].ref()), new(replaced[0].parent.ref())
 			for _, b := range replaced {
-				// An empty block that leaves its branch with the record of its digest, as it waited for a declared source, is not known to be empty.
-				if f := m.of(b); f.digested && f.canonical || m.factsBefore[b.id].digested || f.counted && b.messages() > 0 {
+				if f := m.of(b); f.digested || m.factsBefore[b.id].digested || f.counted && b.messages() > 0 {
 					fall.MessagesLost += hexutil.Uint64(b.messages())
 				} else {
 					fall.BlocksUncounted++

@@ -19,6 +19,15 @@ func (m *model) lowestTimes(from, to int) (times safety.Times, any, behind bool)
 	return times, any, behind
 }
 
+// highestTimes is over the first chains, retired or not.
+func (m *model) highestTimes(count int) (times safety.Times, behind bool) {
+	for i, c := range m.chains[:count] {
+		times.Safe, times.Final = max(times.Safe, m.before[i][api.CrossSafe].time), max(times.Final, m.before[i][api.Finalized].time)
+		behind = behind || c.behind
+	}
+	return times, behind
+}
+
 // joining reports whether a chain is below some chain's floor, as far as the chains before that one still reach it.
 func (m *model) joining(chain int) bool {
 	own, _, _ := m.lowestTimes(chain, chain+1)
@@ -37,7 +46,7 @@ func (h *harness) compareFloors(what string) {
 		if c := &m.chains[k]; c.floorOpen {
 			var any bool
 			if c.floor, any, c.floorOpen = m.lowestTimes(0, k); !any {
-				c.floor = safety.Times{}
+				c.floor, c.floorOpen = m.highestTimes(k)
 			}
 		}
 	}

@@ -122,7 +122,7 @@ func (t *step) falls() []api.Fall {
 			fall.LastReplaced = new(old.at(max(from, min(old.live(), old.known()))).Block)
 			for n := from; n <= fall.LastReplaced.Number; n++ {
 				messages, known := c.messagesOf(old.at(n))
-				if fall.MessagesLost += hexutil.Uint64(messages); !known {
+				if fall.MessagesLost += hexutil.Uint64(messages); !known && !slices.Contains(t.digested, old.at(n).Block) {
 					fall.BlocksUncounted++
 				}
 			}

@@ -89,6 +89,8 @@ type step struct {
 	ring []api.ChainBlock
 	// astray is the head of a chain that the next notice sends back, if it does.
 	astray api.Block
+	// digested has the blocks whose digests this record has ended. One that then leaves its branch keeps no sign of that.
+	digested []api.Block
 	// moment is set within [step.asOf].
 	moment uint64
 	// unixMilli is the record's date, or zero if it has none.

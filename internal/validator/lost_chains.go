@@ -16,6 +16,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
 )
 
 // A restore loses the chains that were added since its backup. Each must come back with the anchor that it had: from a lower one,
@@ -27,14 +28,16 @@ type chainsNote struct {
 	// Network is the hash of the network's key. The note of a cluster that was founded here before counts for nothing.
 	Network common.Hash         `json:"network"`
 	Chains  []api.AnchoredChain `json:"chains"`
+	// Retired is explained in lost_retirements.go.
+	Retired []message.ChainID `json:"retired,omitempty"`
 }
 
 func chainsNotePath(cfg *config.Config) string { return cfg.Path + ".memory.chains" }
 
-// recallChains returns the chains that a validator has seen added to a network.
-func recallChains(cfg *config.Config, network *safety.Network) ([]api.AnchoredChain, error) {
+// recallChains returns what a validator has noted of a network's chains.
+func recallChains(cfg *config.Config, network *safety.Network) (chainsNote, error) {
 	if cfg.Path == "" {
-		return nil, nil
+		return chainsNote{}, nil
 	}
 	var note chainsNote
 	text, err := os.ReadFile(chainsNotePath(cfg))
@@ -42,12 +45,12 @@ func recallChains(cfg *config.Config, network *safety.Network) ([]api.AnchoredCh
 		err = json.Unmarshal(text, &note)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%s cannot read %s, which lists the chains that were added: %w. Copy another validator's, or delete it", cfg.Name, chainsNotePath(cfg), err)
+		return chainsNote{}, fmt.Errorf("%s cannot read %s, which lists the chains that were added: %w. Copy another validator's, or delete it", cfg.Name, chainsNotePath(cfg), err)
 	}
 	if note.Network != crypto.Keccak256Hash(network.Key[:]) {
-		return nil, nil
+		return chainsNote{}, nil
 	}
-	return note.Chains, nil
+	return note, nil
 }
 
 // noteChains brings the note up to date. It keeps the chains that the cluster has lost.
@@ -59,13 +62,13 @@ func (v *Validator) noteChains() {
 	defer v.notingChains.Unlock()
 	state := v.replica.Load().State
 	noted, err := recallChains(v.config, state.Network())
-	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted)}
+	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted.Chains), Retired: *v.everRetired.Load()}
 	for _, spec := range state.Network().Chains {
 		if len(spec.Endpoints) > 0 { // A founding chain has none, and is in every backup.
 			note.Chains = append(note.Chains, anchored(spec))
 		}
 	}
-	if err == nil && !slices.EqualFunc(noted, note.Chains, sameAnchor) {
+	if err == nil && (!slices.EqualFunc(noted.Chains, note.Chains, sameAnchor) || !slices.Equal(noted.Retired, note.Retired)) {
 		err = durable.Replace(chainsNotePath(v.config), func(draft *os.File) error { return json.NewEncoder(draft).Encode(note) })
 	}
 	if err != nil {
@@ -93,7 +96,8 @@ func lostChains(cfg *config.Config, state *safety.State) ([]api.AnchoredChain, e
 	if state.Confirmation() == nil {
 		return nil, nil
 	}
-	known, err := recallChains(cfg, state.Network())
+	note, err := recallChains(cfg, state.Network())
+	known := note.Chains
 	for _, chain := range cfg.Network.Chains {
 		if _, noted := api.FindAnchored(known, chain.ID); !noted {
 			known = append(known, anchored(specOf(chain)))

@@ -85,7 +85,14 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 		return report, err
 	}
 	state := snapshot.State
-	if found.header.Hash != (common.Hash{}) && !v.inquire(ctx, func(q *inquiry, _ bool) { state, err = q.State, q.explainTransaction(i, found, &report) }) {
+	if !v.inquire(ctx, func(q *inquiry, _ bool) {
+		if state, err = q.State, nil; found.header.Hash != (common.Hash{}) {
+			err = q.explainTransaction(i, found, &report)
+		}
+		if err == nil && report.Standing != api.Live {
+			err = q.knowsAllBlocks(i)
+		}
+	}) {
 		return report, errNoQuorum
 	}
 	if err == nil && report.Standing != api.Live {
@@ -98,15 +105,22 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 	return report, err
 }
 
-// confirmNotLive fails unless no live block holds a transaction. Every standing but live says so, and a user may then send
-// it again. Only nodes that have the live head can tell: they must name the same block as before, which is zero for none.
-func confirmNotLive(ctx context.Context, nodes *ethrpc.Chain, c safety.Chain, hash, named common.Hash) error {
-	switch {
+// knowsAllBlocks fails if a chain may have live blocks that the agreed state lacks, beyond the few by which it trails nodes that are heard.
+func (q *inquiry) knowsAllBlocks(i int) error {
+	switch c := q.State.Chain(i); {
 	case c.Behind():
 		return errCatchingUp
 	case c.Pending():
 		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("chain %s has posted blocks that are yet to be recorded, and may hold that transaction", c.ID())}
+	case !c.Abandoned() && !q.Hears(i): // Frozen nodes answer, and have the agreed head, for it stopped with them.
+		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("chain %s is silent, and may have put that transaction in a newer block", c.ID())}
 	}
+	return nil
+}
+
+// confirmNotLive fails unless no live block holds a transaction. Every standing but live says so, and a user may then send
+// it again. Only nodes that have the live head can tell: they must name the same block as before, which is zero for none.
+func confirmNotLive(ctx context.Context, nodes *ethrpc.Chain, c safety.Chain, hash, named common.Hash) error {
 	head := c.At(c.Height(api.LocalUnsafe)).Block
 	// This waits both for the ration, and for healthy nodes that have yet to get the head.
 	for began := time.Now(); ; {

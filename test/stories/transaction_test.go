@@ -192,6 +192,68 @@ func TestATransactionIsNotDeniedByNodesThatLackItsBlock(t *testing.T) {
 	}
 }
 
+// A1 is rolled back, and A's nodes freeze at the agreed head. The transaction is then included again.
+func TestATransactionIsNotDeniedByFrozenNodes(t *testing.T) {
+	for name, three := range map[string]bool{"the only one": false, "two replicas of three": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := []*chaintest.Endpoint{v.endpoints[n.A]}
+			if three {
+				nodes = n.threeNodes(n.A, v)[1:]
+			}
+			v.follows(n.A).BlockTime = time.Second
+			v.start().hears(n.A)
+			undone := n.A.Add(hello)
+			v.shows("cross-unsafe", undone)
+			empty := replace(undone)
+			v.followsTransaction(undone, "rolled-back; sent rolled-back by 1")
+			v.shows("cross-unsafe", empty)
+			for _, e := range nodes {
+				e.Lag(empty)
+			}
+			n.A.Move(empty.ChildRepeating(undone))
+			other := n.A.Add(hello)
+			waitFor(t, "A to be silent", func() bool { return v.status().Chains[0].Silent })
+			v.asksAgainAbout(undone, other)
+		})
+	}
+}
+
+// After the backup, A2 and A3 are finalized, and B1 falls with C1.
+func TestARestoredClusterReportsNoBlockByItsBackupAlone(t *testing.T) {
+	n, v := alone(t)
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	b1 := n.B.Add(consume(c1.Message(0)))
+	n.S.Finalize(n.S.Add(post(a1)))
+	v.shows("finalized", a1)
+	v.shows("cross-unsafe", b1)
+	restore := v.backUp()
+	a := grow(n.A, 2)
+	n.S.Finalize(n.S.Add(post(a...)))
+	v.shows("finalized", a[1])
+	replace(c1)
+	v.shows("invalid", b1)
+
+	restore()
+	v.shows("finalized", a1)
+	asksAgain := func(what string) func(api.BlockReport, error) {
+		return func(report api.BlockReport, err error) {
+			if refusal, _ := errors.AsType[*api.Error](err); refusal == nil || refusal.Code != api.CodeRetry {
+				t.Errorf("%s is %q, with the error %v", what, report.Standing, err)
+			}
+		}
+	}
+	asksAgain("finalized A3, by number,")(v.client.BlockByNumber(t.Context(), n.A.ID, a[1].Number))
+	asksAgain("finalized A3")(v.client.BlockByHash(t.Context(), n.A.ID, a[1].Hash))
+	asksAgain("invalid B1")(v.client.BlockByHash(t.Context(), n.B.ID, b1.Hash))
+	v.endpoints[n.A].Lag(a1)
+	asksAgain("finalized A3, which its node lacks,")(v.client.BlockByHash(t.Context(), n.A.ID, a[1].Hash))
+	v.endpoints[n.S].Hold(chaintest.Receipts)
+	v.confirm()
+	asksAgain("finalized A3, while settlement is read,")(v.client.BlockByNumber(t.Context(), n.A.ID, a[1].Number))
+}
+
 // The backup has A1 as rolled back. Its transaction was then included again, and the node has since lost that block.
 func TestARestoredClusterDeniesNoTransactionUntilItHasCaughtUp(t *testing.T) {
 	n, v := alone(t)
