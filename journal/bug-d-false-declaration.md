@@ -42,5 +42,7 @@ That is one more record for most blocks, and [a reply that clients take for slow
 
 Three tests wanted no record of a link to a fallen or announced block, which was the bug. They now want it recorded as unsure, and still not as a link:
 `TestNoLinkIsDeclaredToAnAnnouncedBlock`, the script `rollbacks/declared-source-is-announced`, and `TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest`, which is now `…AndIsUnsureOfFallenOnes`.
-The core's model has the new rule, in `model_unsure_test.go`, and must still agree exactly. It follows the core in one new corner: a block with no messages that an abandon takes off its branch, in the record of its own digest, counts in `blocksUncounted`.
+The core's model has the new rule, in `model_unsure_test.go`, and must still agree exactly.
+For a while the model followed the core in one corner: a block with no messages that left its branch in the record of its own digest counted in `blocksUncounted`. An independent tester objected.
+The model is as strict as before, and the core now knows such a block to be empty. Without that, `TestAgreesWithModel` fails with `-rapid.seed=10046739553207507472`.
 In a script, `digest` stands for the source's nodes too, as it does for a message.

@@ -13,3 +13,17 @@ The core's model has the floors too, and every random history demands that the l
 
 **Cost.** After `chains add` there is no sync status until the new chain is final as far as the others were. That usually takes one more of its batches to become final, and lasts for as long as the chain posts nothing, unless it is retired.
 The other `supervisor_` methods, and checks, go on. An added chain's part of a checkpoint has two more fields, which earlier builds cannot read.
+
+## What an independent tester found in that cure
+
+**The story was weak, and one case was wrong.** It never looked just after the add, and it polled past wrong answers. So it passed if retry began only once the new chain had a cross-safe block, and if the floor ignored the cross-safe level.
+It is now the tester's script, shortened: every answer is held against the one before, from the add on. It fails with either of those changes.
+Its case of a restore adds a chain that the cluster never had, which [now takes `newAnchor`](bug-anchor-after-a-restore.md), so it gives that.
+
+**Every chain was retired before one was added.** The floor was then zero, and both timestamps fell. It is now the highest that any retired chain has reached, for what was last told was the times of one of them. The same story shows it.
+
+**A restore lost a retirement.** The chain counted again, and both timestamps fell to its own. The backup cannot know of the retirement, so each validator [notes it beside its configuration](../internal/validator/lost_retirements.go), with the anchors of added chains.
+Such a chain is `joining` while it is behind the others, until it is retired again. `TestSyncStatusDoesNotGoBackWhenARestoreLosesARetirement` fails without that.
+
+**Cost, and what is left.** The note has one more field. After such a restore the sync status says retry until the operator retires the chain again, or, if the chain is to stay, takes it out of the notes.
+A validator goes only by its own note. One that never saw the retirement, or has lost that file, still gives the lower timestamps. So [the procedure](../docs/operations.md#backups-and-disasters) says to retire the chain again at once.

@@ -19,3 +19,14 @@ and `TestANodeThatHasJustFallenBehindCannotCallAFinalizedBlockUnknown`. Each fai
 `live` costs what it did. A transaction that really was undone gets retry while its chain's nodes lack the agreed head.
 
 A node whose index of transactions does not reach an old block still says that it knows no such transaction, and Belay cannot tell. [The API](../docs/api.md#transactions) says so.
+
+## What an independent tester found in that cure
+
+**Frozen nodes denied a transaction.** A chain's only node, or two of its three, froze, and the transaction was included again. Belay called the chain silent, and yet said `rolled-back`.
+Frozen nodes always have the agreed head, since it stopped with them. So any status but `live` now also needs the chain to be heard, unless it is abandoned. `TestATransactionIsNotDeniedByFrozenNodes` fails without that.
+It costs retry while a chain is silent, and one more round of the quorum for an unknown transaction.
+
+**A restored cluster's `belay_block` went by its backup.** It called a block `unknown` that had been finalized since, and one `live` that a notice had made invalid since.
+Until a chain has caught up, it now says retry in place of `unknown`, and for a number that no live block has. Until the chain's nodes have borne out its branch, it also says retry for a live block that is not final.
+`TestARestoredClusterReportsNoBlockByItsBackupAlone` fails without that. It costs those answers meanwhile, which lasts long for a chain that is dead.
+After that, a block whose notice was lost is `live`, with no level, until it has been judged again.
