@@ -582,7 +582,7 @@ components:
               abandoned: { type: boolean }
               retired: { type: boolean }
               forced: { type: boolean, description: The abandon lasts until the chain is readmitted. }
-              joining: { type: boolean, description: "The chain was added, and its cross-safe or finalized head is older than the lowest was before. supervisor_syncStatus says retry meanwhile." }
+              joining: { type: boolean, description: "The chain was added, and its cross-safe or finalized head is older than the lowest was before. supervisor_syncStatus says retry meanwhile. It is also set for a chain whose retirement a restore has lost, while it is behind the others." }
               waitsFor:
                 description: The chain in trouble that holds this one back.
                 type: object
