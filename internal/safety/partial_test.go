@@ -8,7 +8,7 @@ import (
 
 // afterADeadSource restores the state as it is, with no node of A left, and has the cluster read what it can of B1.
 func (s *script) afterADeadSource(batches string) {
-	s.run("restore", "skip A", "confirm", "post-final "+batches, "head B1 C1", "digest C1")
+	s.run("restore", "confirm", "post-final "+batches, "head B1 C1", "digest C1")
 	ofA := func(msg *consumed) bool { return msg.from.chain == 0 }
 	s.sendIfNews(s.observeLogs(s.block("B1"), ofA))
 }
