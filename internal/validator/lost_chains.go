@@ -18,6 +18,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
 )
 
 // A restore loses the chains that were added since its backup. Each must come back with the anchor that it had: from a lower one,
@@ -29,6 +30,8 @@ type chainsNote struct {
 	// Network is the hash of the network's key. The note of a cluster that was founded here before counts for nothing.
 	Network common.Hash         `json:"network"`
 	Chains  []api.AnchoredChain `json:"chains"`
+	// Retired is explained in lost_retirements.go.
+	Retired []message.ChainID `json:"retired,omitempty"`
 }
 
 func chainsNotePath(cfg *config.Config) string { return cfg.Path + ".memory.chains" }
@@ -55,6 +58,15 @@ func (n chainsNote) of(network *safety.Network) []api.AnchoredChain {
 	return n.Chains
 }
 
+// recallChains returns what a validator has noted of a network's chains.
+func recallChains(cfg *config.Config, network *safety.Network) (chainsNote, error) {
+	note, err := readChainsNote(cfg)
+	if note.Network != crypto.Keccak256Hash(network.Key[:]) {
+		return chainsNote{}, err
+	}
+	return note, nil
+}
+
 // noteChains brings the note up to date. It keeps the chains that the cluster has lost.
 func (v *Validator) noteChains() {
 	if v.config.Path == "" {
@@ -63,15 +75,14 @@ func (v *Validator) noteChains() {
 	v.notingChains.Lock()
 	defer v.notingChains.Unlock()
 	state := v.replica.Load().State
-	old, err := readChainsNote(v.config)
-	noted := old.of(state.Network())
-	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted)}
+	noted, err := recallChains(v.config, state.Network())
+	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted.Chains), Retired: *v.everRetired.Load()}
 	for _, spec := range state.Network().Chains {
 		if len(spec.Endpoints) > 0 { // A founding chain has none, and is in every backup.
 			note.Chains = append(note.Chains, anchored(spec))
 		}
 	}
-	if err == nil && !slices.EqualFunc(noted, note.Chains, sameAnchor) {
+	if err == nil && (!slices.EqualFunc(noted.Chains, note.Chains, sameAnchor) || !slices.Equal(noted.Retired, note.Retired)) {
 		err = durable.Replace(chainsNotePath(v.config), func(draft *os.File) error { return json.NewEncoder(draft).Encode(note) })
 	}
 	if err != nil {
