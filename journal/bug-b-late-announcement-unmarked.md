@@ -5,12 +5,17 @@ another block 3. Only then does its announcement arrive. Blocks 2 and 3 fell, th
 
 **Cause.** Such an announcement was held while the sequencer's node, or a chain's only node, kept the agreed branch. With several nodes and none marked, nothing held it.
 
-**Cure.** `agree` nodes stand in for the sequencer's, as they do elsewhere (`Nodes.Keeps`). A rival ends the hold with a rollback, and a branch that grows as high as the last block ends it with none.
+**Cure.** `agree` nodes stand in for the sequencer's, as they do elsewhere. A rival ends the hold with a rollback, and a branch that grows as high as the last block ends it with none.
 
 **Test.** `TestWithNoNodeMarkedALateAnnouncementFellsNoBranchThatWasBuiltSince`.
 
-**Cost.** Replicas keep an old branch until a rival comes. So a true announcement of that shape now waits for the chain's next block, or until its nodes count as frozen, with retry meanwhile.
-That can be over 10 s, and is listed under C-announce-ignored.
+**What a second tester found.** With every node healthy, the branch still fell if the announcement came before the new block was agreed, as it keeps that block out while it waits. It also fell if unmarked nodes went unheard,
+and at once if the marked node was. So the hold now goes by what the nodes last showed, frozen or not, and not by the agreed branch (`look.mayBeLate`).
+If the marked node is not heard, its replicas get a block time and 2 s, at most 5 s, to show a further block. One that comes over a second after the announcement holds it for good.
+The tests are `TestALateAnnouncementFellsNothingThoughItComesBeforeTheNewBlockIsAgreed` and `TestWithTheSequencersNodeDeadItsReplicasNextBlockShowsThatAnAnnouncementIsLate`.
 
-**Still open: B-late-announcement.** The hold ends if a marked node is not heard, or the nodes count as frozen. The replies are then those of a sequencer that announced and died,
-whose consumers must be told in 10 s. To hold it there too would leave them waiting for an operator.
+**Cost.** Replicas keep an old branch until a rival comes. So with none marked, a true announcement of that shape waits for the chain's next block, however long that takes, with retry meanwhile.
+That is listed under C-announce-ignored. With a marked node that is dead, it takes up to 5 s where it took one.
+
+**Still open: B-late-announcement.** The marked node is not heard, and the chain builds nothing in that time. The replies are then those of a sequencer that announced and died, whose consumers must be told in 10 s.
+A cure is left to try: the announcement could name every child of its first block that was dropped. That changes a method of the contract. The marked test now waits 10 s, where it waited 3.

@@ -10,3 +10,6 @@ One chain cannot return that often, but several can take turns.
 **Test.** `TestConsumersThatKeepReturningDoNotPutOffTheirSourcesFall`. It has the gate and the core, and no whole validator.
 
 **Cost.** That chain's new blocks get retry until the source falls, usually a second later. As with digests, a validator that does not see the source's rollback holds nothing back.
+
+**What a second tester found.** Two chains each had a low head, and returned to blocks that consume from the other. Each one's fall waited for its own head, and each head for the other's fall, for ever.
+Blocks that the replicas have built on are no longer closed (`TestALowHeadClosesNoBlockThatTheReplicasHaveBuiltOn`).

@@ -43,8 +43,10 @@ func TestAChainThatWasAddedIsNotSilentUntilItsNodesHaveHadTimeToAnswer(t *testin
 	}
 	listen(false)
 	listen(false)
-	if listen(false, true); s.listenedTo(1, now) || !s.listenedTo(0, now) {
-		t.Error("it is silent at once, or the others are not listened to")
+	for range firstReading / verdict.MaxLag {
+		if listen(false, true); s.listenedTo(1, now) || !s.listenedTo(0, now) {
+			t.Error("it is silent too soon, or the others are not listened to")
+		}
 	}
 	if listen(false, true); !s.listenedTo(1, now) {
 		t.Error("it is never silent")

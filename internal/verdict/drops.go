@@ -48,11 +48,11 @@ func (l *look) dropped() (deepest *drop) {
 		l.noteDrop(l.dip(), true)
 	}
 	for _, d := range l.drops {
-		if d.overdue {
+		// Replicas that have built on the block are about to make a low head harmless. That head must not wait for its fall.
+		builtOn := rises && shown.Has(d.About)
+		if d.overdue && !builtOn {
 			l.close(d.About)
 		}
-		// Replicas that have built on the block are about to make a low head harmless.
-		builtOn := rises && shown.Has(d.About)
 		if l.unposted(&d.Suspicion) && !builtOn && l.witnessesSpoke(d) && (deepest == nil || d.About.Number < deepest.About.Number) {
 			deepest = d
 		}
@@ -263,15 +263,33 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 		// The sequencer's node may be lying, if the others do not follow it.
 		return !l.nodes.Concur(Window{Since: a.back.Add(MaxLag), Now: l.now}, func(r *Reading) bool { return !built(r) })
 	}
-	// If its last block was never seen, the branch may be one that the chain built after it had gone back. The sequencer's node would have left any other.
-	// With none marked, the nodes may only be keeping an old branch. The chain's next blocks tell which.
-	unseen := !l.agreed.Has(a.Last) && !l.agreed.dropped(a.Last) && l.agreed.Has(a.First) && l.agreed.Top > a.First.Number &&
-		!slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.Has(a.Last) && r.Has(l.agreed.At(l.agreed.Top)) })
-	if unseen && l.nodes.Keeps(l.agreed.At(l.agreed.Top), w) {
+	if l.mayBeLate(a) {
 		return true
 	}
 	// An old announcement says nothing of the last 10 s, in which the chain may have gone back unheard.
 	return l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First) && l.nodes.Silent(w)
+}
+
+// mayBeLate reports whether the chain may have gone back to an announcement's first block, and built on it, before the announcement came.
+// If its last block was never seen, nothing says whether a child of the first is one of the dropped. The chain's next blocks tell.
+func (l *look) mayBeLate(a *awaited) bool {
+	if l.agreed.Has(a.Last) || l.agreed.dropped(a.Last) || !l.agreed.Has(a.First) {
+		return false
+	}
+	builds := func(r *Reading) bool {
+		leadsToLast := func(other *Reading) bool { return other.Has(a.Last) && (other.Has(r.Tip) || r.Has(a.Last)) }
+		return r.Has(a.First) && r.Tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, leadsToLast)
+	}
+	nodes, w := l.nodes.evenFrozen(), Lately(l.now)
+	switch own := nodes.Readings[0]; {
+	case !l.nodes.Sequencer:
+		return nodes.Concur(lastReplies, builds)
+	case nodes.Heard(own, w):
+		return builds(own) // It would have left any dropped block.
+	case l.now.Sub(a.wait.Since) > min(cmp.Or(l.nodes.BlockTime, lateWait)+2*MaxLag, lateWait):
+		w.MovedSince = a.wait.Since.Add(MaxLag) // A sequencer may announce and die, and that must count. Its replicas then get no more blocks.
+	}
+	return nodes.Concur(w, builds)
 }
 
 // longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.
