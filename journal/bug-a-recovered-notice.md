@@ -6,7 +6,7 @@ They were then lost. After `belay recover` at the old leader, the finalized bloc
 **Cause.** A recovery took all of the voter's log for agreed. Its end may never have been, and a notice cannot be taken back.
 
 **Cure.** A voter notes each notice that it sees agreed, in `log.counts` in its data folder. Unless every other voter could be compared, a recovery stops at the first notice that is not noted there.
-Of the records after it, it keeps halts, resumes, keys, added chains and voids. The rest is read again from the chains, as after a restore.
+Of the records after it, it keeps halts, resumes, keys and added chains, and asks about voids. The rest is read again from the chains, as after a restore.
 
 **Test.** `TestARecoveryKeepsOnlyTheNoticesThatItsVoterSawAgreed`. The tester's script, which needs luck to cut the leader off at the right moment, passes too.
 
@@ -16,7 +16,8 @@ Of the records after it, it keeps halts, resumes, keys, added chains and voids. 
 
 - The note was written only when the counts beside the configuration changed. So a voter that had caught up from an old disk never brought it up to date, and a recovery dropped a void that it had served. It was not synced either.
   It now has what the folder's own log has given, and is synced (`TestAVoterThatCaughtUpFromAnOldDiskRecoversItsNotices`).
-- A void that the voter held, and had yet to see agreed, was dropped. Nothing can read a void again, so every void is now kept.
+- A void that the voter held, and had yet to see agreed, was dropped. Nothing can read a void again, so the first mend kept them all. A third tester then had one fail, and its block finalized.
+  `recover` now asks whether to keep or drop each, and `--yes` does not answer (`TestARecoveryAsksAboutAVoidThatItsVoterHadYetToSeeAgreed`).
 
 ## What stays open: A-doubtful-notice
 

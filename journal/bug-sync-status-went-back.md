@@ -27,3 +27,4 @@ Such a chain is `joining` while it is behind the others, until it is retired aga
 
 **Cost, and what is left.** The note has one more field. After such a restore the sync status says retry until the operator retires the chain again, or, if the chain is to stay, takes it out of the notes.
 A validator goes only by its own note. One that never saw the retirement, or has lost that file, still gives the lower timestamps. So [the procedure](../docs/operations.md#backups-and-disasters) says to retire the chain again at once.
+That is D-lost-retirement in the README. A cure is left to try for a validator that was down: it could take its peers' notes, as the confirmation does for added chains.

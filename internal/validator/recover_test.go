@@ -57,7 +57,7 @@ func TestARecoveryKeepsOnlyTheNoticesThatItsVoterSawAgreed(t *testing.T) {
 			t.Errorf("%s: there are %d notices, %d blocks and %d halts", name, state.LatestNotice(), state.Chain(0).Height(api.LocalUnsafe), len(state.HaltsInForce()))
 		}
 		if state, err = state.Apply(restoredRecord(c.saved, state, safety.Act{})); err == nil {
-			state, err = withVoids(state, c.saved)
+			state, err = Restoration{}.withVoids(state, c.saved)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -79,5 +79,24 @@ func TestARecoveryKeepsANoticeThatItsVoterHeldAndHadYetToSeeAgreed(t *testing.T)
 		t.Fatal(err)
 	} else if state.Chain(0).Height(api.LocalUnsafe) > 0 {
 		t.Error("the rolled-back blocks are back")
+	}
+}
+
+func TestARecoveryAsksAboutAVoidThatItsVoterHadYetToSeeAgreed(t *testing.T) {
+	for given, questions := range map[uint64]int{2: 1, 3: 0} {
+		saved, asked := raftlog.Contents{Records: endingInRollbacks(), Unsure: true, Given: []raftlog.Count{{Latest: given}}}, 0
+		state, err := stateOf(saved)
+		if err == nil {
+			state, err = state.Apply(restoredRecord(saved, state, safety.Act{}))
+		}
+		if err == nil {
+			state, err = Restoration{KeepVoid: func(safety.Void) (bool, error) { asked++; return false, nil }}.withVoids(state, saved)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if live := state.Chain(0).IsLive(voided); asked != questions || live != (questions > 0) {
+			t.Errorf("with %d notices seen agreed, it asks %d times, and that the block is live is %v", given, asked, live)
+		}
 	}
 }

@@ -186,3 +186,21 @@ func TestAVoterThatCaughtUpFromAnOldDiskRecoversItsNotices(t *testing.T) {
 		t.Errorf("%v is %s", b1, got)
 	}
 }
+
+// The replicas get as far as a dropped block that Belay had not seen, and stay there.
+func TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.A, v)
+	a1 := n.A.Add(hello)
+	v.start().shows("cross-unsafe", a1)
+	for _, e := range nodes {
+		e.Lag(a1)
+	}
+	later := grow(n.A, 3)
+	nodes[0].Lag(a1.Parent)
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, later[2].Block))
+	nodes[1].Lag(later[1])
+	nodes[2].Lag(later[1])
+	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+}
