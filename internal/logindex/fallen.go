@@ -1,17 +1,21 @@
 package logindex
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 // A node may delete a block that its chain has dropped, however healthy it is. Only that block's logs show that a late
 // consumer must fall, if the chain builds nothing in its place. So every validator copies them from its peers, and keeps them.
 
-const fallenPause = time.Second
+const (
+	fallenPause = time.Second
+	// fallenAskWait is how long a peer's question waits for a look at the fallen blocks.
+	fallenAskWait = time.Second
+)
 
 // lacksFallen reports whether this index has just been opened, and has yet to ask its peers for some fallen block.
 // A chain chooses how many there are and how large, so that has a bound. The copying goes on afterwards.
@@ -19,19 +23,67 @@ func (f *Filler) lacksFallen(c *chainFiller) bool {
 	return f.index.fallen != nil && !c.fallenCopied.Load() && time.Now().Before(c.fallenDue)
 }
 
+// lacksFallenNow is lacksFallen for the blocks that have fallen by now, however long ago the index was opened.
+// It has the same bound, counted from when the copying fell behind.
+func (f *Filler) lacksFallenNow(c *chainFiller) bool {
+	if f.index.fallen == nil {
+		return false
+	}
+	for range f.index.fallen(c.id) {
+		if f.awaitFallen(c) {
+			return false
+		}
+		since := c.fallenBehind.Load()
+		return since == nil || time.Since(*since) < f.copyWait
+	}
+	return false
+}
+
+// awaitFallen reports whether a look at the fallen blocks, begun after the call, soon leaves none to copy.
+func (f *Filler) awaitFallen(c *chainFiller) bool {
+	ctx, cancel := context.WithTimeout(f.ctx, fallenAskWait)
+	defer cancel()
+	reply := make(chan bool, 1)
+	select {
+	case c.fallenAsks <- reply:
+	case <-ctx.Done():
+		return false
+	}
+	select {
+	case copied := <-reply:
+		return copied
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // fallenWalk is what is known after a look at each of a chain's fallen blocks.
 type fallenWalk struct {
-	// settled has those that are held, or that the peers have denied.
+	// settled has those that are on the disk, or that the peers have denied.
 	settled map[api.Block]bool
 	denials
 }
 
 func (f *Filler) keepCopyingFallen(c *chainFiller) {
 	var walk fallenWalk
-	for pause := time.Duration(0); sleep.For(f.ctx, pause); {
-		if f.copyFallen(c, &walk) {
+	for pause := time.Duration(0); ; {
+		reply := make(chan bool, 1)
+		select {
+		case reply = <-c.fallenAsks:
+		case <-time.After(pause):
+		case <-f.ctx.Done():
+			return
+		}
+		began := time.Now()
+		c.fallenBehind.CompareAndSwap(nil, &began)
+		copied := f.copyFallen(c, &walk)
+		if copied {
 			c.fallenCopied.Store(true)
 		}
+		if copied || len(f.peers()) == 0 { // Time without a peer does not count towards the bound.
+			c.fallenBehind.Store(nil)
+		}
+		reply <- copied
 		if pause = fallenPause; f.lacksFallen(c) {
 			pause = copyPause
 		}
@@ -60,11 +112,9 @@ func (f *Filler) copyFallen(c *chainFiller, w *fallenWalk) bool {
 	return !failed && w.conclusive(f.peers())
 }
 
-// keepsFallen reports whether a chain's lowest segment must stay for a fallen block's sake. A chain
-// that takes an even share of the disk or more is not spared, or it could push all the others off the disk.
-func (x *Index) keepsFallen(id segmentID) bool {
-	all := &x.disk.catalog
-	if x.fallen == nil || all.bytesOf(id.chain)*int64(len(all.chains())) >= all.totalBytes.Load() {
+// hasFallen reports whether a fallen block belongs in a segment.
+func (x *Index) hasFallen(id segmentID) bool {
+	if x.fallen == nil {
 		return false
 	}
 	for b := range x.fallen(id.chain) {

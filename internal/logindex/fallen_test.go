@@ -69,3 +69,36 @@ func TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare(t *testing.T) 
 		}
 	}
 }
+
+// Two indexes have long been ready when they hear of a fall, as after a pause.
+func TestAnIndexLacksBlocksThatFellAfterItWasReady(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 1, 4, 1)
+	full := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	for _, s := range blocks {
+		s.put(full.index)
+	}
+	var fallen atomic.Int64
+	o := Options{Fallen: func(chain message.ChainID) iter.Seq[api.Block] {
+		return withFallen(blocks[:fallen.Load()]...).Fallen(chain)
+	}}
+	reader := startNode(t, t.TempDir(), o, new(fakeChain), full.addr)
+	failing := startNode(t, t.TempDir(), o, new(fakeChain), failingPeer(t))
+	eventually.Holds(t, "both are ready", func() bool { return !reader.Uncopied(chainA) && !failing.Uncopied(chainA) })
+	fallen.Store(3)
+	if !failing.Lacking(chainA) {
+		t.Error("no peer has sent the blocks, and it lacks nothing")
+	}
+	eventually.Holds(t, "the copying ends", func() bool { return !reader.Lacking(chainA) })
+	expectOnDisk(t, reader.index, true, blocks...)
+}
+
+func TestABlockThatIsOnlyInMemoryIsWrittenOnceItFalls(t *testing.T) {
+	t.Parallel()
+	block := newSample(chainA, 1, 0, 1)
+	n := startNodeWith(t, t.TempDir(), withFallen(block), new(fakeChain), func(f *Filler) {
+		f.index.memory.blocks.Store(block.id(), f.index.format.pack(block.Block, block.logHashes())) // in no queue, as after a failed write
+	})
+	eventually.Holds(t, "the copying ends", func() bool { return !n.Uncopied(chainA) })
+	expectOnDisk(t, n.index, true, block)
+}

@@ -14,9 +14,9 @@ import (
 )
 
 // Once a chain's nodes are gone, the validators' disks may have the only copies of its logs, and a message may name those
-// until they expire. So they make room for nothing, and a new disk copies all that the peers have.
+// until they expire. So a new disk copies all that the peers have, and room.go keeps them there.
 //
-// The archive changes none of that. An object may be damaged at any time, and only the disks could then mend it.
+// What is archived is copied too, if it fits. An object may be damaged at any time, and only the disks could then mend it.
 
 const (
 	copyPause = 250 * time.Millisecond
@@ -39,11 +39,11 @@ func (f *Filler) Uncopied(chain message.ChainID) bool {
 	return c != nil && (f.lacksFallen(c) || !c.copied.Load() && f.lacksUnserved(c))
 }
 
-// Lacking is [Filler.Copying], however long ago the index was opened. The chain may have died since.
-// It is for a peer that asks. So there is one, though none may be heard at this moment.
+// Lacking is [Filler.Copying], however long ago the index was opened. The chain may have died since, or dropped blocks.
+// It is for a peer that asks. So there is one, though none may be heard at this moment. It may take a second.
 func (f *Filler) Lacking(chain message.ChainID) bool {
 	c := f.chain(chain)
-	return c != nil && (f.lacksFallen(c) || f.lacksUnserved(c))
+	return c != nil && (f.lacksUnserved(c) || f.lacksFallenNow(c))
 }
 
 func (f *Filler) lacksUnserved(c *chainFiller) bool {
@@ -60,6 +60,11 @@ func (f *Filler) keepCopying(c *chainFiller) {
 			c.copied.Store(true)
 			continue
 		}
+		if !walk.underWay && walk.unwritten != nil {
+			if _, err := f.copyOne(new(denials), *walk.unwritten); err == nil || errors.Is(err, errNotHeld) {
+				walk = copyWalk{}
+			}
+		}
 		if !walk.underWay && f.beginWalk(c, &walk) {
 			c.holdsAll.Store(false)
 		}
@@ -69,7 +74,7 @@ func (f *Filler) keepCopying(c *chainFiller) {
 			continue
 		}
 		// With no peer alive, it has only marked what this disk has.
-		if c.markedBelow.Store(walk.end); walk.conclusive(f.peers()) {
+		if c.markedBelow.Store(walk.end); walk.unwritten == nil && walk.conclusive(f.peers()) {
 			c.holdsAll.Store(true)
 			c.copied.Store(true)
 		}
@@ -88,6 +93,8 @@ type copyWalk struct {
 	missed, missedArchived int
 	// failingSince is zero unless the peers neither sent nor denied the last block that was asked for.
 	failingSince time.Time
+	// unwritten, unless nil, is a block that is not archived, and that the disk did not take. Once it does, the walk is made again.
+	unwritten *blockID
 	// denials are those of this walk, and of any that it continues.
 	denials
 }
@@ -141,14 +148,14 @@ func (w *denials) noteDenial(by []string) {
 func (f *Filler) copyNext(c *chainFiller, w *copyWalk) bool {
 	if len(w.unfinalized) > 0 {
 		next := w.unfinalized[0]
-		if _, err := f.copyOne(&w.denials, blockID{height{c.id, next.Number}, next.Hash}); err != nil && !errors.Is(err, errNotHeld) {
+		if _, err := f.copyStep(w, blockID{height{c.id, next.Number}, next.Hash}); err != nil && !errors.Is(err, errNotHeld) {
 			return false
 		}
 		w.unfinalized = w.unfinalized[1:]
 		return true
 	}
 	id, expired := f.index.resolve(blockID{height{c.id, w.next.Number}, w.next.Hash}), false
-	b, err := f.copyOne(&w.denials, id)
+	b, err := f.copyStep(w, id)
 	archived := f.index.vouchedFor(id.segment())
 	if err == nil || errors.Is(err, errNotHeld) {
 		w.failingSince = time.Time{}
@@ -178,13 +185,30 @@ func (w *copyWalk) miss(in segmentID, archived bool) {
 	}
 }
 
-// copyOne sees to it that a block is held. Its error is errNotHeld only if every live peer has said so.
+// copyStep is copyOne for a walk, which goes on past a block that the disk does not take.
+func (f *Filler) copyStep(w *copyWalk, id blockID) (Block, error) {
+	b, err := f.copyOne(&w.denials, id)
+	if !errors.Is(err, errUnwritten) {
+		return b, err
+	}
+	if id = b.id(); w.unwritten == nil && !f.index.vouchedFor(id.segment()) {
+		w.unwritten = &id
+		f.index.log.Warn("log index cannot write what may be the only copy of a block; free space, or raise tuning.index_budget_mb", "chain", id.chain, "number", id.number)
+	}
+	return b, nil
+}
+
+// copyOne sees to it that a block is on the disk. Its error is errNotHeld only if every live peer has said so. With errUnwritten, the block is in memory.
 func (f *Filler) copyOne(w *denials, id blockID) (Block, error) {
 	for f.index.memory.congested() && sleep.For(f.ctx, congestionPause) {
 	}
-	if b, held := f.index.header(id); held {
+	if _, r := f.index.disk.find(id); r != nil {
 		f.copyPace.pay(f.ctx, lookupCost)
-		return b, f.ctx.Err()
+		return r.Block, f.ctx.Err()
+	}
+	if p := f.index.memory.block(id); p != nil {
+		f.copyPace.pay(f.ctx, lookupCost)
+		return p.Block, f.index.save(f.ctx, id)
 	}
 	peers := f.peersToAsk()
 	got, err := f.fromAny(peers, id)
@@ -195,7 +219,7 @@ func (f *Filler) copyOne(w *denials, id blockID) (Block, error) {
 		return Block{}, err
 	}
 	f.index.keep(got.packed)
-	return got.Block, f.ctx.Err()
+	return got.Block, f.index.save(f.ctx, got.id())
 }
 
 func (f *Filler) fromAny(peers []string, id blockID) (_ fetched, failure error) {

@@ -164,14 +164,15 @@ func agreedFor(segments uint64) *fakeDigests {
 	return d
 }
 
-// listAll has an index take every object with a digest for one that the bucket has listed.
-func listAll(x *Index) {
+// listAll has an index take each of a chain's objects that has a digest for one that the bucket has listed.
+func listAll(x *Index, chain message.ChainID) *shelf {
 	s := new(shelf)
 	s.listed = map[uint64]bool{}
-	for _, first := range x.digests.Objects(chainA) {
+	for _, first := range x.digests.Objects(chain) {
 		s.listed[first] = true
 	}
-	x.shelves.Store(chainA, s)
+	x.shelves.Store(chain, s)
+	return s
 }
 
 // failingPeer is alive, and neither sends a block nor denies it.
@@ -185,19 +186,6 @@ func failingPeer(t *testing.T) string {
 	return server.Listener.Addr().String()
 }
 
-// The object may be damaged, and nobody has read it.
-func TestADeadChainsArchivedSegmentMakesRoomForNothing(t *testing.T) {
-	t.Parallel()
-	x := manual(t, t.TempDir(), Options{BudgetBytes: 4 * segmentHeights * (recordBytes + pageBytes), Unserved: chainAIsDead, Digests: agreedFor(1)})
-	x.archive = &archive{Digests: x.digests}
-	listAll(x)
-	a := run(chainA, 0, 300, pageEntries)
-	store(t, x, slices.Concat(a, run(chainB, 0, 1024, pageEntries))...)
-	if _, r := x.disk.find(a[0].id()); r == nil {
-		t.Error("the archived segment has made room")
-	}
-}
-
 // The peer was down for long, and has not filled the gap.
 func TestANewDiskCopiesADeadChainsArchivedBlocksTooThoughTheyLieBelowALongHole(t *testing.T) {
 	t.Parallel()
@@ -209,7 +197,7 @@ func TestANewDiskCopiesADeadChainsArchivedBlocksTooThoughTheyLieBelowALongHole(t
 		full.index.MarkFinal(s.Chain, s.Number, s.Hash)
 	}
 	fresh := startNode(t, t.TempDir(), Options{Unserved: chainAIsDead, Digests: agreedFor(6)}, new(fakeChain), full.addr)
-	listAll(fresh.index)
+	listAll(fresh.index, chainA)
 	fresh.setFinal(blocks[len(blocks)-1])
 	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
 	for _, s := range held {
@@ -225,4 +213,27 @@ func TestArchivedBlocksThatAPeerFailsToSendKeepNoValidatorUnreadyForEver(t *test
 	fresh := startNodeWith(t, t.TempDir(), o, new(fakeChain), func(f *Filler) { f.copyWait = time.Millisecond }, failingPeer(t))
 	fresh.setFinal(newSample(chainA, 5, 0, 1))
 	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+}
+
+// Another dead chain fills the new disk, until its nodes return.
+func TestABlockThatTheDiskRefusedDoesNotCountAsCopied(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 5, pageEntries), t.TempDir()
+	full := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	for _, s := range blocks {
+		s.put(full.index)
+	}
+	store(t, manual(t, dir, Options{}), run(chainB, 0, 10, pageEntries)...)
+	var bIsBack atomic.Bool
+	o := Options{BudgetBytes: folderBytes(t, dir), Unserved: func(chain message.ChainID) bool { return chain == chainA || !bIsBack.Load() }}
+	fresh := startNode(t, dir, o, new(fakeChain), full.addr)
+	fresh.setFinal(blocks[4])
+	eventually.Holds(t, "the walk ends", func() bool { return fresh.chain(chainA).markedBelow.Load() > 0 })
+	time.Sleep(copyPause) // It would be taken for copied just after that.
+	if !fresh.Copying(chainA) || !fresh.Lacking(chainA) {
+		t.Fatal("nothing is on the disk, and the copying has ended")
+	}
+	bIsBack.Store(true)
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+	expectOnDisk(t, fresh.index, true, blocks...)
 }

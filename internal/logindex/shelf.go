@@ -38,6 +38,12 @@ func (s *shelf) holds(first uint64) bool {
 	return s.listed[first] && !s.damaged[first]
 }
 
+func (s *shelf) unlisted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listed == nil
+}
+
 func (s *shelf) reportDamage(first uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -8,12 +8,14 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logindex"
@@ -160,10 +162,23 @@ func expectsPeer(name string, members []raftlog.Member, running time.Duration) b
 	return slices.ContainsFunc(members, func(m raftlog.Member) bool { return m.Name != name && (m.Voter || running < peersHeardWithin) })
 }
 
-// copyingPath gives a validator's stillCopying, as text.
-const copyingPath = "/history/copying"
+const (
+	// copyingPath gives a validator's stillCopying, as text. Its query is the index of the agreed log that the asker has applied.
+	copyingPath = "/history/copying"
+	// The validator waits for that index for up to catchUpWait, as it cannot copy blocks that it has yet to hear of.
+	catchUpWait, catchUpPause = 2 * time.Second, 10 * time.Millisecond
+)
 
-func (v *Validator) serveCopying(w http.ResponseWriter, _ *http.Request) {
+func (v *Validator) serveCopying(w http.ResponseWriter, r *http.Request) {
+	index, _ := strconv.ParseUint(r.URL.RawQuery, 10, 64) // An earlier version sends none.
+	ctx, cancel := context.WithTimeout(r.Context(), catchUpWait)
+	defer cancel()
+	for v.replica.Load().Index < index {
+		if !sleep.For(ctx, catchUpPause) {
+			_, _ = io.WriteString(w, "it has yet to catch up with the agreed log")
+			return
+		}
+	}
 	_, _ = io.WriteString(w, v.stillCopying((*logindex.Filler).Lacking)) // The asker notices a short body.
 }
 
@@ -175,7 +190,7 @@ func (v *Validator) checkCopied(ctx context.Context, member api.Member) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, v.transport.URL(member.Peer, copyingPath), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s?%d", v.transport.URL(member.Peer, copyingPath), v.replica.Load().Index), nil)
 	if err != nil {
 		return err
 	}

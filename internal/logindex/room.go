@@ -1,0 +1,121 @@
+package logindex
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// worth ranks segments by how hard they would be to get again. On a full disk the lowest makes room first, and never for a lower one.
+type worth int
+
+const (
+	// inArchiveAndNodes can be had from either.
+	inArchiveAndNodes worth = iota
+	// inArchiveOnly is of a chain whose nodes are gone. Its object may prove damaged, but what follows is in no object at all.
+	inArchiveOnly
+	// inNodesOnly can be had for as long as its chain's nodes last.
+	inNodesOnly
+	// mayFall reaches its chain's finalized head. A block above that may be dropped at any moment, and its node may then delete it.
+	mayFall
+	// onlyCopy is of a chain whose nodes are gone, or has a block that has fallen. It never makes room.
+	onlyCopy
+)
+
+// yieldsTo reports whether a segment makes room for a new block. Among equals, it does so only if it is sure to be served again.
+func (w worth) yieldsTo(block worth) bool { return w < block || w == block && w < mayFall }
+
+func (x *Index) worthOf(id segmentID) worth {
+	switch archived, unserved := x.archived(id), x.isUnserved(id.chain); {
+	case archived && unserved:
+		return inArchiveOnly
+	case archived:
+		return inArchiveAndNodes
+	case unserved:
+		return onlyCopy
+	case x.takesItsShare(id.chain): // A chain chooses how much of it is not final, and could push all the others off the disk.
+		return inNodesOnly
+	case x.hasFallen(id):
+		return onlyCopy
+	}
+	if head, known := x.finalHeads.Load(id.chain); known && head.(uint64) < id.first+segmentHeights {
+		return mayFall
+	}
+	return inNodesOnly
+}
+
+// worthOfNew is worthOf for a block that is to be written. Until the bucket has
+// been listed, a digest is too little to delete a segment, but enough that nothing is deleted for its sake that the archive lacks.
+func (x *Index) worthOfNew(id segmentID) worth {
+	if s, archiving := x.shelves.Load(id.chain); archiving && s.(*shelf).unlisted() && x.vouchedFor(id) {
+		return inArchiveOnly
+	}
+	return x.worthOf(id)
+}
+
+// archived reports whether a segment is probably in the archive. Nobody has read the object back, so this only says what should make room first.
+func (x *Index) archived(id segmentID) bool {
+	s, archiving := x.shelves.Load(id.chain)
+	return archiving && s.(*shelf).holds(id.first) && x.vouchedFor(id)
+}
+
+// takesItsShare reports whether a chain has an even share of the files, or more.
+func (x *Index) takesItsShare(chain message.ChainID) bool {
+	all := &x.disk.catalog
+	return all.bytesOf(chain)*int64(len(all.chains())) >= all.totalBytes.Load()
+}
+
+// makeRoom removes segments until sizeBytes more will fit, and reports whether they do. It asks what those are worth only if the disk is full.
+func (x *Index) makeRoom(sizeBytes int64, worthOfBytes func() worth) bool {
+	for sizeBytes > min(x.budgetBytes-x.disk.catalog.totalBytes.Load(), x.disk.spareBytes()) {
+		if !x.disk.catalog.complete.Load() {
+			return false
+		}
+		var victim offer
+		for _, chain := range x.disk.catalog.chains() {
+			if o := x.offerOf(chain); o.segments != nil && (victim.segments == nil || x.goesBefore(o, victim)) {
+				victim = o
+			}
+		}
+		if victim.segments == nil || !victim.worth.yieldsTo(worthOfBytes()) {
+			return false
+		}
+		if victim.seen != noTime {
+			x.horizon.Store(max(x.horizon.Load(), victim.seen))
+		}
+		x.remove(victim.tail, "room")
+	}
+	return true
+}
+
+// offer is what a chain would give up first: its lowest segment that is archived, or else its lowest.
+type offer struct {
+	tail
+	worth worth
+}
+
+func (x *Index) offerOf(chain message.ChainID) offer {
+	firsts := x.disk.catalog.firsts(chain)
+	if len(firsts) == 0 {
+		return offer{}
+	}
+	t := x.tailOf(chain, firsts)
+	if !x.archived(t.last()) {
+		if i := slices.IndexFunc(firsts, func(first uint64) bool { return x.archived(segmentID{chain, first}) }); i >= 0 {
+			t = x.tailOf(chain, firsts[i:i+1])
+		}
+	}
+	return offer{t, x.worthOf(t.last())}
+}
+
+// goesBefore orders offers by their worth, and then by age. But what an archive lacks goes first from the chain that
+// takes most room. The archive has no chain's last final blocks, and those of a chain that has stopped are soon the oldest.
+func (x *Index) goesBefore(a, b offer) bool {
+	switch {
+	case a.worth != b.worth:
+		return a.worth < b.worth
+	case x.archive == nil || a.worth <= inArchiveOnly:
+		return a.seen < b.seen
+	}
+	return x.disk.catalog.bytesOf(a.last().chain) > x.disk.catalog.bytesOf(b.last().chain)
+}

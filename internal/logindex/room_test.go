@@ -1,0 +1,77 @@
+package logindex
+
+import (
+	"slices"
+	"testing"
+)
+
+const fullSegmentBytes = segmentHeights * (recordBytes + pageBytes)
+
+func expectOnDisk(t *testing.T, x *Index, want bool, samples ...sample) {
+	t.Helper()
+	for _, s := range samples {
+		if _, r := x.disk.find(s.id()); (r != nil) != want {
+			t.Fatalf("that block %d of chain %v is on the disk is %v", s.Number, s.Chain, !want)
+		}
+	}
+}
+
+// withDeadA returns an index with room for so many segments. A is dead, and each chain's first four segments have digests.
+func withDeadA(t *testing.T, segments int64) *Index {
+	x := manual(t, t.TempDir(), Options{BudgetBytes: segments * fullSegmentBytes, Unserved: chainAIsDead, Digests: agreedFor(4)})
+	x.archive = &archive{Digests: x.digests}
+	return x
+}
+
+// A's object may be damaged, and nobody has read it.
+func TestADeadChainsArchivedSegmentOutlastsThoseOfALiveChain(t *testing.T) {
+	t.Parallel()
+	x := withDeadA(t, 4)
+	listAll(x, chainA)
+	listAll(x, chainB)
+	a := run(chainA, 0, 300, pageEntries)
+	store(t, x, slices.Concat(a, run(chainB, 0, 1024, pageEntries))...)
+	expectOnDisk(t, x, true, a...)
+}
+
+// The bucket lacks A's lowest segment, and has the next. B may die, or drop its blocks.
+func TestADeadChainsArchivedSegmentMakesRoomForWhatTheArchiveLacks(t *testing.T) {
+	t.Parallel()
+	x := withDeadA(t, 2)
+	delete(listAll(x, chainA).listed, 0)
+	a, b := run(chainA, 200, 512, pageEntries), run(chainB, 2048, 2048+segmentHeights, pageEntries)
+	store(t, x, slices.Concat(a, b)...)
+	expectOnDisk(t, x, true, slices.Concat(a[:56], b)...)
+}
+
+// A new disk copies A's blocks, whether or not it has listed the bucket yet.
+func TestWhatTheArchiveLacksMakesNoRoomForWhatItHas(t *testing.T) {
+	t.Parallel()
+	for _, listed := range []bool{true, false} {
+		x := withDeadA(t, 1)
+		if s := listAll(x, chainA); !listed {
+			s.listed = nil
+		}
+		b := run(chainB, 2048, 2048+segmentHeights, pageEntries)
+		store(t, x, b...)
+		newSample(chainA, 5, 0, pageEntries).put(x)
+		if x.flush() == nil {
+			t.Error("the archived block was written to a full disk")
+		}
+		expectOnDisk(t, x, true, b...)
+	}
+}
+
+// A has stalled on blocks that it may yet drop. B fills the disk.
+func TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare(t *testing.T) {
+	t.Parallel()
+	for length, kept := range map[uint64]bool{20: true, 2 * segmentHeights: false} {
+		x := manual(t, t.TempDir(), Options{BudgetBytes: 3 * fullSegmentBytes})
+		f, a := NewFiller(x, nil, nil), run(chainA, 0, length, pageEntries)
+		f.Close() // so that it starts no task
+		f.AddChain(chainA, new(fakeChain))
+		f.SetFinal(chainA, a[0].header().Block(), a[0].Time)
+		store(t, x, slices.Concat(a, run(chainB, 1000, 2000, pageEntries))...)
+		expectOnDisk(t, x, kept, a[1])
+	}
+}
