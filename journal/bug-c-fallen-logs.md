@@ -8,13 +8,21 @@ Another chain then consumed that block's log. Checks said retry, but the consume
 **Cure.** In `internal/logindex/fallen.go`. It covers the blocks above a finalized head that are rolled back, or invalid and still on the branch.
 
 - Every validator copies them from its peers, and looks for more each second. It asks again when a peer appears that was not asked.
-- A validator that starts is not ready until it has asked for them all, and is not made a voter.
-- A segment that has one does not make room, unless its chain takes an even share of the disk or more.
+- A validator that starts is not ready until it has asked for them all. None is made a voter until it has asked for all that have fallen by then.
+- A segment that has one does not make room, and one that reaches the finalized head [goes last](bug-a-crowded-out.md), unless its chain takes an even share of the disk or more.
 
 **Tests.** `TestALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced`, `TestANewDiskCopiesTheFallenBlocksThatAnyPeerHas` and `TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare`. The tester's own script passes too.
 
 **Cost.** `/readyz` comes later by a request to the peers for each such block that the disk lacks. A chain chooses how many there are and how large, so that wait ends after two minutes, and the copying goes on
 (`TestAFallenBlockThatAPeerFailsToSendKeepsNoValidatorUnreadyForEver`).
+
+**What a second tester found.** An independent tester then broke that cure in two ways.
+
+- A reader was paused while 1,500 blocks fell. Once woken, it was made a voter with next to none of them, since it had "asked for them all" long before.
+  Now the validator that is asked to add a voter confirms its own state, and sends its index in the agreed log. The reader catches up to that, looks at the fallen blocks again, and only then answers.
+  The two minutes count from when its copying fell behind (`TestAnIndexLacksBlocksThatFellAfterItWasReady`). That can add three seconds to a refusal of `members add`. The request has a new query, which an earlier version ignores.
+- A live block made room, and then fell. It was still in memory, so it counted as held, and a restart lost it. Now it is kept within its chain's share, and is written again when it falls
+  (`TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare`, `TestABlockThatIsOnlyInMemoryIsWrittenOnceItFalls`).
 
 **What it does not cover.** Disks that are replaced while that copying is still failing, or a chain that fills its share of a full disk with blocks above its finalized head.
 And a new disk does not wait for the live blocks of a chain that is served. If every disk is replaced, and one of those is dropped and deleted, all before any validator has fetched it again, its logs are gone.

@@ -184,12 +184,15 @@ func (v *Validator) serveCopying(w http.ResponseWriter, r *http.Request) {
 
 // checkCopied refuses a new voter that lacks logs which cannot be fetched again. A voter that it replaces, now or in a second step, will take its copy away.
 func (v *Validator) checkCopied(ctx context.Context, member api.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if _, err := v.read(ctx); err != nil { // This validator may itself have yet to hear of a fall.
+		return err
+	}
 	network := v.replica.Load().Network()
 	if network == nil || !slices.ContainsFunc(network.Chains, v.mayHaveOnlyCopies) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s?%d", v.transport.URL(member.Peer, copyingPath), v.replica.Load().Index), nil)
 	if err != nil {
 		return err

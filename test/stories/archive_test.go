@@ -18,8 +18,13 @@ import (
 
 // archivedPast begins a story with three voters, and a bucket that holds four segments of A from before its anchor.
 func archivedPast(t *testing.T) (*network, []*node, *s3test.Server, []*block) {
+	return archivedPastOf(t, 4)
+}
+
+// archivedPastOf is archivedPast with so many segments. Every voter reads all of their blocks, which is most of a story's cost.
+func archivedPastOf(t *testing.T, segments int) (*network, []*node, *s3test.Server, []*block) {
 	n, store := newNetwork(t), s3test.Start(t)
-	past := grow(n.A, 4*256+10)[:4*256-1]
+	past := grow(n.A, segments*256+10)[:segments*256-1]
 	n.B.Move(n.B.Head().ChildAt(n.A.Head().Time))
 	voters := n.found(3)
 	for _, v := range voters {
@@ -29,7 +34,7 @@ func archivedPast(t *testing.T) (*network, []*node, *s3test.Server, []*block) {
 	for _, v := range voters {
 		v.hasFilled()
 	}
-	if objects := store.Objects(); len(objects) != 4 {
+	if objects := store.Objects(); len(objects) != segments {
 		t.Fatalf("the bucket has %v", objects)
 	}
 	return n, voters, store, past
@@ -156,14 +161,14 @@ func TestOneChainKeepsNoOtherOutOfTheArchive(t *testing.T) {
 
 // A is abandoned, and its old logs are only in the archive, whose store is down. One voter's configuration has no archive.
 func TestNoFalseNoticeFromAVoterThatHasNoArchive(t *testing.T) {
-	n, voters, store, past := archivedPast(t)
+	n, voters, store, past := archivedPastOf(t, 1)
 	voters[2].config.Archive = nil
 	forgetPast(n, voters)
 	v := voters[0]
 	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "a story", Force: true})
 	must(t, err)
 	store.Kill()
-	b2, c1 := n.B.Add(consume(past[300].Message(0))), n.C.Move(n.C.Head().ChildAt(n.A.Head().Time, consume(past[600].Message(0))))
+	b2, c1 := n.B.Add(consume(past[30].Message(0))), n.C.Move(n.C.Head().ChildAt(n.A.Head().Time, consume(past[60].Message(0))))
 	v.outlasts(15*time.Second, b2)
 	store.Restart()
 	v.shows("cross-unsafe", b2, c1)

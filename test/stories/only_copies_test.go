@@ -109,7 +109,7 @@ func replaceDisks(validators []*node) {
 
 // An object is cut short, and nobody has read it since. The disks lack the segment above it, so no backfill can reach its blocks by chance.
 func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing.T) {
-	n, voters, store, past := archivedPast(t)
+	n, voters, store, past := archivedPastOf(t, 2)
 	filesOf := func(v *node, segment string) []string {
 		files, _ := filepath.Glob(filepath.Join(v.config.DataDir, "index", "*", n.A.ID.String(), segment+".*"))
 		return files
@@ -120,15 +120,15 @@ func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing
 	for _, v := range voters {
 		v.stop()
 		refusesAll(v.endpoints[n.A])
-		for _, file := range filesOf(v, "000000000512") {
+		for _, file := range filesOf(v, "000000000256") {
 			must(t, os.Remove(file))
 		}
 	}
 	start(voters...)
 	voters[0].retires(n.A)
-	must(t, os.Truncate(store.Objects()[1], 2000))
+	must(t, os.Truncate(store.Objects()[0], 2000))
 	replaceDisks(voters)
-	voters[0].says(past[300].Message(0), "valid finalized")
+	voters[0].says(past[200].Message(0), "valid finalized")
 }
 
 // A's node is healthy, but has deleted the block that A dropped. A builds nothing more.
