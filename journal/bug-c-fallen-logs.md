@@ -20,7 +20,7 @@ Another chain then consumed that block's log. Checks said retry, but the consume
 
 - A reader was paused while 1,500 blocks fell. Once woken, it was made a voter with next to none of them, since it had "asked for them all" long before.
   Now the validator that is asked to add a voter confirms its own state, and sends its index in the agreed log. The reader catches up to that, looks at the fallen blocks again, and only then answers.
-  The two minutes count from when its copying fell behind (`TestAnIndexLacksBlocksThatFellAfterItWasReady`). That can add three seconds to a refusal of `members add`. The request has a new query, which an earlier version ignores.
+  The two minutes count from when its copying fell behind (`TestAnIndexLacksBlocksThatFellAfterItWasReady`, `TestAReaderThatIsBehindTheAskerDoesNotSayWhatItHasCopied`). That can add three seconds to a refusal of `members add`. The request has a new query, which an earlier version ignores.
 - A live block made room, and then fell. It was still in memory, so it counted as held, and a restart lost it. Now it is kept within its chain's share, and is written again when it falls
   (`TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare`, `TestABlockThatIsOnlyInMemoryIsWrittenOnceItFalls`).
 

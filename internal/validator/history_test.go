@@ -1,9 +1,14 @@
 package validator
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/raftlog"
 )
 
@@ -23,6 +28,21 @@ func TestANewDiskTakesNoSilenceOfItsPeersForTheirAbsence(t *testing.T) {
 	} {
 		if got := expectsPeer("self", c.members, c.running); got != c.want {
 			t.Errorf("%s: that it expects a peer is %v", name, got)
+		}
+	}
+}
+
+// The reader was paused, and has yet to hear of the blocks that have fallen.
+func TestAReaderThatIsBehindTheAskerDoesNotSayWhatItHasCopied(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // so that it does not wait for the index
+	v := &Validator{replica: cluster.NewReplica(nil, nil, nil)}
+	for index, behind := range map[string]bool{"0": false, "1": true} {
+		reply := httptest.NewRecorder()
+		v.serveCopying(reply, httptest.NewRequestWithContext(ctx, http.MethodGet, copyingPath+"?"+index, nil))
+		if strings.Contains(reply.Body.String(), "catch up") != behind {
+			t.Errorf("asked at index %s, it says %q", index, reply.Body)
 		}
 	}
 }
