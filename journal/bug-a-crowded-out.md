@@ -22,6 +22,7 @@ Now the copying waits for each write. If a dead chain's block is refused and is 
 
 **Tests that changed.** One test demanded this bug: that a dead chain's archived segment outlast blocks that no archive had. `TestADeadChainsArchivedSegmentOutlastsThoseOfALiveChain` replaces it, and differs in that the live chain is archived too.
 The stories of A-damaged-object and [B-no-archive](bug-b-no-archive.md) now archive two segments and one, where each had four. Their faults and waits are the same, and both still fail on the build before their cures.
+The simulation's index has no files and no writer, so its stand-in for the new wait returns at once.
 
 **Cost.** A validator whose budget or disk is too small for a dead chain's unarchived logs stays unready after a start, though it answers, until it is given room.
 

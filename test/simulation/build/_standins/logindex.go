@@ -10,5 +10,8 @@ func (x *Index) Close() {}
 
 func (d *disk) existing(segmentID) *segment { return nil }
 
+// There is no writer to wait for, and a block is held once it is in memory.
+func (x *Index) save(ctx context.Context, _ blockID) error { return ctx.Err() }
+
 // Work takes no simulated time, and so needs no pacing.
 func (p *pace) pay(context.Context, cost) {}
