@@ -40,7 +40,7 @@ methods:
     result: { $ref: "#/components/contentDescriptors/nothing" }
     errors: [{ code: -32012, message: the caller lacks the chain's key }]
   - name: belay_declareLinks
-    summary: A sequencer names the blocks that its new block consumes from. It needs that chain's key as a bearer token, and is only a hint.
+    summary: A sequencer names the blocks that its new block consumes from. It needs that chain's key as a bearer token. It returns once that is recorded or can no longer matter, and otherwise says retry.
     paramStructure: by-position
     params:
       - $ref: "#/components/contentDescriptors/chainID"
@@ -296,7 +296,7 @@ methods:
     params: []
     result: { name: timestamp, schema: { $ref: "#/components/schemas/Quantity" } }
   - name: admin_lostChains
-    summary: Until the confirmation, the chains that a restored cluster lacks and this validator knows of, with the anchors that they must be added with.
+    summary: Until the confirmation, the chains that a restored cluster lacks and some running validator knows of, with the anchors that they must be added with.
     tags: [{ name: admin }]
     params: []
     result:

@@ -8,7 +8,7 @@ import (
 )
 
 func (m *model) addChain(anchor *block) {
-	m.chains = append(m.chains, modelChain{top: anchor, stale: m.stale, behind: m.stale})
+	m.chains = append(m.chains, modelChain{top: anchor, stale: m.stale, behind: m.stale, uncompared: m.stale})
 	*m.of(anchor) = facts{seen: true, canonical: true, read: true, shown: true, digested: true}
 }
 
@@ -209,7 +209,9 @@ func (m *model) seeDeclaration(b *block, sources, unsure []*block) {
 	}
 	f := m.of(b)
 	f.declared, f.hasDeclared = slices.Concat(f.declared, sources), true
-	m.keepUnsure(b, unsure)
+	if m.keepUnsure(b, unsure); !m.mayHavePostedMore(b.chain) {
+		m.keepUnsure(b, sources)
+	}
 }
 
 func (m *model) seeRefutation(b, lost *block) {

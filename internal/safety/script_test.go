@@ -109,7 +109,7 @@ func (s *script) do(words []string) {
 		"void":       each(func(b *block) { s.send(s.observeVoid(b)) }),
 		"backup":     func([]string) { s.backup = backup{s.state, s.model.clone()} },
 		"restore":    s.restore,
-		"skip":       func(args []string) { s.skip(chainNamed(args[0])) },
+		"rivals":     s.rivals,
 		"orders":     s.orders,
 		"confirm":    func([]string) { s.send(s.observeConfirmation()) },
 		"settlement": func([]string) { s.showSettlement(0) },
@@ -204,6 +204,14 @@ func (s *script) sendIfNews(o observation) (applied bool) {
 	return s.send(o)
 }
 
+func (s *script) rivals([]string) {
+	for i := range s.model.chains {
+		if rivals := s.state.Rivals(i); rivals != nil {
+			s.printf("the operator is asked whether %s or %s fell\n", nameOf(rivals[0].Hash), nameOf(rivals[1].Hash))
+		}
+	}
+}
+
 func skipNone(*consumed) bool { return false }
 
 func (s *script) digestOne(b *block) { s.send(s.observeLogs(b, skipNone)) }
@@ -249,7 +257,7 @@ func (s *script) declare(names []string) {
 	for _, name := range names {
 		blocks = append(blocks, s.block(name))
 	}
-	if o, ok := s.observeAhead(blocks[0], blocks[1:]...); ok {
+	if o, ok := s.observeAhead(blocks[0], blocks[1:]...); ok && !s.model.live(blocks[0]) {
 		s.send(o)
 	} else if o, ok := s.observeDeclaration(blocks[0], blocks[1:]...); ok {
 		s.send(o)

@@ -210,7 +210,7 @@ func (a *AddChain) apply(t *step) error {
 		places[p.In]++
 	}
 	c.Stale = s.stale && (t.unconfirmed || !t.earlier) // That version took a chain for caught up if it came after the confirmation.
-	c.Behind, c.FloorOpen = c.Stale, true
+	c.Behind, c.Uncompared, c.FloorOpen = c.Stale, c.Stale && !t.earlier, true
 	// A report of settlement that is under way leaves this chain's batches out.
 	s.revision++
 	return nil
