@@ -25,6 +25,8 @@ type learner struct {
 	check func()
 	// dead has a bit for each chain whose nodes do not answer, and whose logs no validator has.
 	dead uint64
+	// uncompared has a bit for each chain that the restore skipped, or of which it missed a block that was left.
+	uncompared uint64
 }
 
 func (l *learner) isDead(chain int) bool { return l.dead&(1<<chain) != 0 }
@@ -89,8 +91,11 @@ func (l *learner) hearSettlement() bool {
 
 func (l *learner) readBatches(chain int) bool {
 	conflict, settled := l.model.chains[chain].conflict, l.model.settled(chain)
+	first, second := l.model.rivals(chain)
 	switch {
 	case l.isDead(chain): // No header can be read.
+	case first != nil && second.blocks[0].misplaced && l.send(l.observeMisplaced(second.blocks[0])):
+		return true
 	case settled.real() != settled:
 		return l.send(l.observeMisplaced(settled.ancestor(settled.real().number + 1)))
 	case conflict != nil && conflict.misplaced:

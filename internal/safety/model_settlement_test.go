@@ -140,6 +140,10 @@ func (m *model) seePosting(chain int, in *block) {
 
 // seeMisplaced ends the batch that put a block in its place. It says nothing of any other batch.
 func (m *model) seeMisplaced(b *block) {
+	if p, is := m.secondRival(b); is {
+		m.of(p.in).misplaced |= 1 << p.index
+		return
+	}
 	for _, p := range m.taken(b.chain).counted {
 		if f := m.of(p.in); slices.Contains(p.blocks, b) && f.misplaced&(1<<p.index) == 0 {
 			f.misplaced, m.chains[b.chain].conflict = f.misplaced|1<<p.index, nil

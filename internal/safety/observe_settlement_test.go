@@ -61,8 +61,11 @@ func (h *harness) observeMisplaced(b *block) observation {
 	return observation{
 		what:   "misplaced " + b.name,
 		record: &safety.Misplaced{Chain: uint32(b.chain), Block: b.ref(), Parent: b.parent.ref().Hash},
-		stale:  func() bool { return !m.live(b) && m.chains[b.chain].conflict != b || m.live(b) && m.of(b).read },
-		event:  func() { m.seeMisplaced(b) },
+		stale: func() bool {
+			_, isRival := m.secondRival(b)
+			return !m.live(b) && m.chains[b.chain].conflict != b && !isRival || m.live(b) && m.of(b).read
+		},
+		event: func() { m.seeMisplaced(b) },
 	}
 }
 

@@ -107,8 +107,7 @@ func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
 	retaken.grantReprieves()
 	shared := fork(old.settlement, h.finalized)
 	wasFinalized := func(b *block) bool {
-		hasRivals := l.model.chains[b.chain].uncompared && b.number > old.final(b.chain)
-		return old.wasCrossSafe(b) && !hasRivals && retaken.countsForGood(retaken.take(b.chain, shared)).extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
+		return old.wasCrossSafe(b) && !l.awaitsOperator(b) && retaken.countsForGood(retaken.take(b.chain, shared)).extends(b) && h.model.before[b.chain][api.Finalized].extends(b)
 	}
 	for i, want := range old.supported(wasFinalized) {
 		if !l.model.before[i][api.Finalized].extends(want) {
@@ -116,6 +115,16 @@ func (h *history) finalizesWhatWasCrossSafe(l *learner, from backup) {
 		}
 		h.count("finalized again while dead", l.isDead(i) && want.number > old.final(i))
 	}
+}
+
+// awaitsOperator reports whether a block is at or above two rivals that the restore left undecided,
+// or of which one is misplaced, and no node serves the header that would show it.
+func (l *learner) awaitsOperator(b *block) bool {
+	first, second := l.model.rivals(b.chain)
+	if first == nil || b.number < first.number {
+		return false
+	}
+	return l.uncompared&(1<<b.chain) != 0 || l.isDead(b.chain) && (first.real() != first || second.blocks[0].misplaced)
 }
 
 // finalizesWhatWasCrossUnsafe wants the same of blocks that needed a batch too, if their chains' batches could all be taken.
@@ -280,8 +289,11 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	for _, in := range h.settlement.path() {
 		for _, b := range slices.Concat(in.batches...) {
 			switch {
-			case !h.hasLeft(b) || l.isDead(b.chain):
+			case !h.hasLeft(b):
+			case l.isDead(b.chain):
+				l.uncompared |= 1 << b.chain
 			case misses && h.oneIn(2):
+				l.uncompared |= 1 << b.chain
 				h.count("the restore missed a block that was left", true)
 			default:
 				h.count("voided a block", l.deliverNow(l.observeVoid(b)))
@@ -298,13 +310,14 @@ func (h *history) hasLeft(posted *block) bool {
 }
 
 // catchUpWholly has the operator choose between the rivals of each chain that was not compared, when the cluster can learn no more.
+// Any other chain must need no operator, and nobody voids a misplaced block, whose hash may be that of a final one.
 func (h *history) catchUpWholly(l *learner) {
 	for more := true; more; {
 		l.learn(math.MaxInt)
 		more = false
 		for i, tip := range h.tips {
 			for _, rival := range l.state.Rivals(i) {
-				if b := l.byName[nameOf(rival.Hash)]; !more && !tip.extends(b) {
+				if b := l.byName[nameOf(rival.Hash)]; !more && !tip.extends(b) && !b.misplaced && l.uncompared&(1<<i) != 0 {
 					more = l.deliverNow(l.observeVoid(b))
 					h.count("voided one of two rivals", more)
 				}

@@ -9,8 +9,9 @@ import (
 // Settlement does not say which of two posted rivals fell. A restore asks the chain's nodes, and has the operator void the one that
 // the chain left. But it may be told to skip a chain, any node may be behind, and the chain may rebuild afterwards. So the core takes
 // nobody's word that there are none. Each restored chain is Uncompared until its batches are known and hold no rivals, and again if
-// some appear while it is Behind. Meanwhile it stays Stale and finalizes nothing, abandoned or not. Only a void chooses between them,
-// or the proof that the first has a wrong message.
+// some appear while it is Behind. Meanwhile it stays Stale, and finalizes only what is known to be below all rivals, abandoned or not.
+// Only a void chooses between them,
+// or the proof that the first has a wrong message, or that either is misplaced.
 
 // noteCompared begins or ends that wait for each chain, and reports whether any has changed.
 func (t *step) noteCompared() (changed bool) {
@@ -44,15 +45,23 @@ func (s *State) mayBeARival(c *chain, b api.Block) bool {
 }
 
 // finalRivals looks only at final batches, as no other can have made a block final.
-func (s *State) finalRivals(c *chain) []api.Block {
-	return c.rivalsIn(listed(c.batches)[:c.batchesBy(s.settlement.finalized().Number)])
+func (s *State) finalRivals(c *chain) []api.Block { return c.rivalsIn(s.finalBatches(c)) }
+
+func (s *State) finalBatches(c *chain) []*postedBatch {
+	return listed(c.batches)[:c.batchesBy(s.settlement.finalized().Number)]
 }
 
 // rivalsIn returns the first block that some batches settle, and one in a later batch that would count if it were invalid, or else nil.
 func (c *chain) rivalsIn(batches []*postedBatch) []api.Block {
+	rivals, _ := c.findRivals(batches)
+	return rivals
+}
+
+// findRivals also returns the index of the batch that begins with the second. Of several pairs it takes the lowest, and of those the earliest.
+func (c *chain) findRivals(batches []*postedBatch) (rivals []api.Block, index int) {
 	settled := []api.Block{c.at(c.final()).Block}
 	fell := func(b api.Block) bool { return c.isInvalid(b) || slices.Contains(c.voided, b.Hash) }
-	for _, batch := range batches[:lastOverlap(batches)+1] {
+	for place, batch := range batches[:lastOverlap(batches)+1] {
 		below := batch.First - 1 - c.final()
 		if batch.First <= c.final() || below >= uint64(len(settled)) || settled[below].Hash != batch.Parent {
 			continue
@@ -63,12 +72,34 @@ func (c *chain) rivalsIn(batches []*postedBatch) []api.Block {
 			if fell(b) || !extends && (b == settled[below+1] || c.readElsewhere(b)) {
 				break
 			} else if !extends {
-				return []api.Block{settled[below+1], b}
+				if rivals == nil || b.Number < rivals[0].Number {
+					rivals, index = []api.Block{settled[below+1], b}, place
+				}
+				break
 			}
 			settled = append(settled, b)
 		}
 	}
-	return nil
+	return rivals, index
+}
+
+// belowRivals returns the highest block of an uncompared chain that is posted for good, whichever rivals are voided.
+func (s *State) belowRivals(c *chain) uint64 {
+	if s.settlement.stale || c.unread.Len() > 0 {
+		return c.final()
+	} else if rivals := s.finalRivals(c); rivals != nil {
+		return min(rivals[0].Number-1, c.countsBy(s.settlement.finalized().Number))
+	}
+	return c.final()
+}
+
+// batchOfSecondRival returns the index of the batch that begins with a block, if that is the second of [State.Rivals], and has no other place.
+func (s *State) batchOfSecondRival(c *chain, b api.Block) (index int, found bool) {
+	if !c.Uncompared || s.settlement.stale || c.has(b) || b == c.Conflict {
+		return 0, false
+	}
+	rivals, index := c.findRivals(s.finalBatches(c))
+	return index, rivals != nil && rivals[1] == b
 }
 
 // lastOverlap returns the index of the last batch that begins no higher than an earlier one ends, or -1. It spares a walk through every hash.

@@ -36,7 +36,8 @@ func rivalTrouble(c safety.Chain, rivals []api.Block) api.Trouble {
 		Kind: api.TroubleRestored, ChainID: c.ID(), Since: time.Now().UTC().Truncate(time.Second),
 		Text: fmt.Sprintf("Chain %s has posted two blocks %d, first %v and then %v, and the restored cluster cannot tell which it kept. Nothing that rests on it is finalized meanwhile.",
 			c.ID(), rivals[0].Number, rivals[0].Hash, rivals[1].Hash),
-		Advice: "Ask the chain's operator which of them is not on its chain, at any height, and give that one to `belay void`. Take care: the other may have been finalized before the restore.",
+		Advice: "Ask the chain's operator which of them is not on its chain, at any height, and give that one to `belay void`. Take care: the other may have been finalized before the restore. " +
+			"If both are on it, void neither: one is misplaced, and this ends once a node of the chain serves its header.",
 	}
 	if k := slices.IndexFunc(rivals, c.PostedElsewhere); k >= 0 {
 		t.Advice = fmt.Sprintf("Do not void %v unless the chain has it at no height: it is posted at another too, and may have been finalized there. "+

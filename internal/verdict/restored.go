@@ -74,3 +74,18 @@ func awaitsBatches(state *safety.State, c safety.Chain) bool {
 	_, _, unread := c.Unread()
 	return c.Stale() && (state.SettlementStale() || unread)
 }
+
+// belowRivals returns a head that ends below a restored chain's two posted rivals, if it has headers that the core lacks, or else nil.
+// The core takes no head that is on the second rival, and the first cannot be refuted until the headers below it are known.
+func (l *look) belowRivals() *safety.Head {
+	c, rivals := l.agreed.chain, l.state.Rivals(l.index)
+	if rivals == nil || !c.Has(rivals[0]) || c.Pending() || c.Abandoned() {
+		return nil
+	}
+	shown, any := l.nodes.Concurred(l.agreed, Lately(l.now))
+	through := min(l.agreed.shares(shown), rivals[0].Number-1)
+	if !any || through <= c.Known() {
+		return nil
+	}
+	return l.head(uint32(l.index), shown.upTo(through, l.agreed))
+}
