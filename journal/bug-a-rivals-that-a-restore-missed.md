@@ -30,6 +30,8 @@ or one with a misplaced hash that the core has not read. Until then that chain a
 **What it does not cover.** If the second rival is not in a final batch, the core cannot tell that the first had fallen, and only the command's comparison keeps it out. Nothing that was finalized is undone by that.
 Nor does the core see a rival that the backup had already shed.
 
+A tester then found [three faults in this cure](bug-a-a-restore-asked-about-false-rivals.md), which changed some of the above.
+
 ## Tests that were replaced
 
 No validator records a restored chain's head before settlement has been read, and the core now takes no fall and no digest then. Twelve scripts, `TestNoCursorFromBeforeARestoreSkipsANotice` and
