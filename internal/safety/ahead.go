@@ -21,7 +21,7 @@ const (
 // declaredAhead is such a block, with those links.
 type declaredAhead struct {
 	Block api.Block
-	Links []Link
+	Links []unsureLink
 }
 
 // Ahead returns that record. It is nil if none is needed, or if none can be taken now. A block gets one at most.
@@ -33,7 +33,7 @@ func (d *Declaration) Ahead(s *State) *Digest {
 	if b := c.lookUp(d.Block); b != nil && len(b.Unsure) > 0 {
 		return nil
 	}
-	if !c.has(d.Block) && (c.indexAhead(d.Block) >= 0 || len(c.stillAhead()) >= maxDeclaredAhead || d.Block.Number > c.top()+maxBlocksAhead) {
+	if !c.has(d.Block) && (c.indexAhead(d.Block) >= 0 || d.Block.Number > c.top()+maxBlocksAhead) || c.lacksRoomFor(d.Block) {
 		return nil
 	}
 	return &Digest{Chain: d.Chain, Block: d.Block, Unsure: d.linksThatMayFall(s), More: true, Declared: true, Ahead: true}
@@ -50,20 +50,32 @@ func (d *Digest) applyAhead(t *step) error {
 		return err
 	case t.mayHavePostedMore(c) || n <= c.Posted:
 		return fmt.Errorf("%w: block %v may have been posted", ErrStale, d.Block)
-	case c.isLive(d.Block) && !c.at(n).complete(): // It has come meanwhile.
+	case c.isLive(d.Block) && !c.at(n).complete() && !c.lacksRoomFor(d.Block): // It has come meanwhile.
 		after := *c.at(n)
-		if after.keepUnsure(d.Unsure); len(after.Unsure) == len(c.at(n).Unsure) {
+		if after.keepUnsure(t.unsureOf(d.Unsure)); len(after.Unsure) == len(c.at(n).Unsure) {
 			return ErrNoNews
 		}
 		c.update(n, func(b *block) { *b = after })
-	case c.has(d.Block) || c.isInvalid(d.Block) || c.indexAhead(d.Block) >= 0:
+	case c.isLive(d.Block) && c.at(n).complete() || c.isInvalid(d.Block) || c.indexAhead(d.Block) >= 0:
 		return ErrNoNews
-	case len(c.stillAhead()) >= maxDeclaredAhead:
+	case c.lacksRoomFor(d.Block):
 		return fmt.Errorf("%w: %d declared blocks are yet to come", ErrStale, maxDeclaredAhead)
 	default:
-		c.ahead = append(c.stillAhead(), declaredAhead{d.Block, d.Unsure})
+		c.ahead = append(c.stillAhead(), declaredAhead{d.Block, t.unsureOf(d.Unsure)})
 	}
 	return nil
+}
+
+// lacksRoomFor reports whether the chain's list is full, and a block needs a place in it, or would if it were rolled back.
+func (c *chain) lacksRoomFor(b api.Block) bool {
+	return (!c.has(b) || b.Number > c.known()) && len(c.stillAhead()) >= maxDeclaredAhead
+}
+
+// putBackAhead keeps the links of a block that leaves the branch unread, and is forgotten. They were acknowledged, so they need no room.
+func (c *chain) putBackAhead(b *block) {
+	if len(b.Unsure) > 0 {
+		c.ahead = append(slices.Clip(c.ahead), declaredAhead{b.Block, b.Unsure})
+	}
 }
 
 // stillAhead returns a copy of the chain's list, without the blocks that can no longer come.

@@ -29,6 +29,8 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n), Moment: t.moment, Unsure: b.Unsure,
 				Aside: append([]Link(nil), b.Links...), Doom: b.Doom, // Never empty but not nil, which a checkpoint would tell apart.
 			})
+		} else {
+			c.putBackAhead(b)
 		}
 	}
 	// No answer has named a block whose header was never read, so it goes without a notice.

@@ -62,7 +62,7 @@ func (d *Declaration) Settled(s *State) bool {
 	}
 	b, k := c.lookUp(d.Block), c.indexAhead(d.Block)
 	return !slices.ContainsFunc(d.linksThatMayFall(s), func(l Link) bool {
-		recorded := k >= 0 && slices.Contains(c.ahead[k].Links, l) || b != nil && slices.Contains(b.Unsure, unsureLink{Link: l})
+		recorded := k >= 0 && hasUnposted(c.ahead[k].Links, l) || b != nil && hasUnposted(b.Unsure, l)
 		return !recorded
 	})
 }

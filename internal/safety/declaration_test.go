@@ -125,8 +125,8 @@ func TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch(
 		"the source was yet to come":      {[]string{"declare B1 A2", "head A2", "head A1"}, false},
 		"the fall overtook the digest":    {[]string{"doubt A1..A1", "declare B1 A1", "hold early digest B1", "unposted A", "deliver early"}, false},
 		"the batch came after the fall":   {[]string{"head A0", "declare B1 A1", "post B1"}, false},
-		"the block was away as it fell":   {[]string{"declare B1 A1", "head B0", "head A0", "head B1"}, false},
-		"it was declared while away":      {[]string{"head B0", "declare B1 A1", "head A0", "head B1"}, false},
+		"the block was away as it fell":   {[]string{"declare B1 A1", "head B0", "head A0", "head B2"}, false},
+		"it was declared while away":      {[]string{"head B0", "declare B1 A1", "head A0", "head B2"}, false},
 		"the digest came first":           {[]string{"doubt A1..A1", "declare B1 A1", "digest B1", "unposted A"}, true},
 		"the batch came first":            {[]string{"doubt A1..A1", "declare B1 A1", "post B1", "unposted A"}, true},
 		"the announcement was dropped":    {[]string{"doubt A1..A1", "declare B1 A1", "post A1"}, true},
@@ -134,23 +134,46 @@ func TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch(
 		"it returned ahead of the proof":  {[]string{"head A0", "declare B1 A1", "hold proof digest B1", "head A2", "deliver proof"}, true},
 		"it fell again after the batch":   {[]string{"head A0", "declare B1 A1", "post B1", "head A2", "head A0"}, true},
 		"the block may have been final":   {[]string{"head A0", "restore", "confirm", "head B1", "declare B1 A1", "settlement", "head A0"}, true},
+		"a restore came as it was away":   {[]string{"head A0", "declare B1 A1", "head B0", "restore", "confirm", "settlement", "head A0 B0", "head B2"}, true},
 		"a restore came before the proof": {[]string{"head A0", "declare B1 A1", "restore", "confirm", "settlement", "head A0"}, true},
 	} {
 		s := newScript(t, 2)
 		s.run("head A1 B1")
 		s.run(c.steps...)
-		if s.run("see B1"); s.state.Chain(1).Height(api.CrossUnsafe) == 1 != c.stands || s.state.Chain(1).IsLive(s.block("B1").ref()) != c.stands {
+		if s.run("see B1"); s.state.Chain(1).Height(api.CrossUnsafe) == 1 != c.stands || s.state.Chain(1).IsInvalid(s.block("B1").ref()) == c.stands {
 			t.Errorf("%s: %q", what, describeChains(s.state))
 		}
 	}
 }
 
-// B1 names the old block, but did consume that log, and may have drawn on the new one.
+// A1 has fallen already. B1 names it, but did consume that log, and may have drawn on the new one.
 func TestATrueDeclarationOfAFallenBlockIsLeftToTheMessages(t *testing.T) {
 	s := newScript(t, 2)
 	s.define([]string{"A1'", "reemits=A1"})
 	s.run("block B1 A1.0", "see A1", "see A1'", "head B1", "declare B1 A1", "see B1")
 	s.same("chain B", describeChain(s.state.Chain(1)), "B: B1 cross-unsafe")
+}
+
+// Only then can B1 have drawn on a rival after the notice.
+func TestADeclarationIsLateOnlyIfItsSourceHasBeenFallenEverSince(t *testing.T) {
+	for what, c := range map[string]struct {
+		steps []string
+		late  bool
+	}{
+		"it had fallen":        {[]string{"head A1'", "declare B1 A1"}, true},
+		"it stood":             {[]string{"declare B1 A1", "head A1'"}, false},
+		"it was declared anew": {[]string{"declare B1 A1", "head A1' B1", "declare B1 A1"}, false},
+		"it has been back":     {[]string{"head A1'", "declare B1 A1", "head A2", "head A1'"}, false},
+	} {
+		s := newScript(t, 2)
+		s.run("see A1")
+		s.run(c.steps...)
+		s.run("head B1")
+		b1 := s.block("B1").ref()
+		if fallen := s.state.FallenDeclared(1, b1); len(fallen) != 1 || s.state.DeclaredLate(1, b1, fallen[0]) != c.late {
+			t.Errorf("%s: B1 is bound by %v, and late should be %v", what, fallen, c.late)
+		}
+	}
 }
 
 func TestNoBlockIsRefutedForALinkThatItHasNotDeclared(t *testing.T) {
@@ -170,6 +193,16 @@ func TestAFalseDeclarationBindsThoughItComesBeforeItsBlock(t *testing.T) {
 		if s.run("digest B1"); s.state.Chain(1).IsLive(s.block("B1").ref()) {
 			t.Errorf("after %q, B1 stands: %q", steps, describeChains(s.state))
 		}
+	}
+}
+
+// B1 joins the branch by a batch alone, which settlement drops before B1's header is read.
+func TestADeclarationBindsThoughItsBlockHasLeftTheBranchUnread(t *testing.T) {
+	s := newScript(t, 2)
+	s.run("see A1", "declare B1 A1", "head A0", "post B1", "reorg S0", "head B0")
+	s.same("whether B1 is on the branch", s.state.Chain(1).Has(s.block("B1").ref()), false)
+	if s.run("head B1", "digest B1"); !s.state.Chain(1).IsInvalid(s.block("B1").ref()) {
+		t.Errorf("B1 stands: %q", describeChains(s.state))
 	}
 }
 

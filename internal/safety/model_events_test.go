@@ -209,8 +209,8 @@ func (m *model) seeDeclaration(b *block, sources, unsure []*block) {
 	}
 	f := m.of(b)
 	f.declared, f.hasDeclared = slices.Concat(f.declared, sources), true
-	if m.keepUnsure(b, unsure); !m.mayHavePostedMore(b.chain) {
-		m.keepUnsure(b, sources)
+	if m.keepUnsure(b, m.unsureOf(unsure)); !m.mayHavePostedMore(b.chain) {
+		m.keepUnsure(b, m.unsureOf(sources))
 	}
 }
 

@@ -68,13 +68,16 @@ func (m *model) spared(b *block, sources []*block) bool {
 	return slices.ContainsFunc(sources, m.fallen) && !slices.ContainsFunc(sources, took)
 }
 
-// drop takes the blocks above one off the branch. No answer has named a block that is unread, so it is forgotten.
+// drop takes the blocks above one off the branch. No answer has named a block that is unread, so it is forgotten, but for what was declared of it.
 func (m *model) drop(keep *block) {
 	for c := &m.chains[keep.chain]; c.top != keep; c.top = c.top.parent {
 		if f := m.of(c.top); f.read || f.condemned {
 			f.links = m.ownSources(c.top)
 			f.canonical, f.reported, f.declared = false, true, nil
 		} else {
+			if len(f.unsure) > 0 {
+				c.ahead = append(slices.Clip(c.ahead), earlyDeclaration{c.top, f.unsure})
+			}
 			*f = facts{voided: f.voided}
 		}
 		c.upsets++

@@ -8,9 +8,35 @@ import (
 )
 
 // unsureSource is a declared source that fells nothing until it is refuted. until, unless zero, is the model's joins as its consumer was posted.
+// late, unless zero, is the same as it was first declared, having fallen already.
 type unsureSource struct {
-	source *block
-	until  int
+	source      *block
+	until, late int
+}
+
+func (m *model) unsureOf(sources []*block) (unsure []unsureSource) {
+	for _, source := range sources {
+		u := unsureSource{source: source}
+		if m.knownToHaveFallen(source) {
+			u.late = m.joins
+		}
+		unsure = append(unsure, u)
+	}
+	return unsure
+}
+
+func hasUnposted(unsure []unsureSource, source *block) bool {
+	return slices.ContainsFunc(unsure, func(u unsureSource) bool { return u.source == source && u.until == 0 })
+}
+
+// leftToMessages reports whether a binding source has been fallen ever since it was declared, and had the logs that the block consumed.
+func (h *harness) leftToMessages(b, source *block) bool {
+	m, joined := h.model, h.model.of(source).joined
+	late := !slices.ContainsFunc(m.of(b).unsure, func(u unsureSource) bool {
+		return u.source == source && (u.until == 0 || joined <= u.until) && (u.late == 0 || joined > u.late)
+	})
+	h.same(fmt.Sprintf("whether %v declared %v late", b, source), h.state.DeclaredLate(b.chain, b.ref(), linksTo(source)[0]), late)
+	return late && b.consumesUpTo(source)
 }
 
 func (m *model) knownToHaveFallen(b *block) bool { return m.of(b).seen && !m.live(b) }
@@ -32,21 +58,18 @@ func (m *model) fixUnsure(b *block) {
 		if u.until > 0 {
 			kept = append(kept, u)
 		} else if m.knownToHaveFallen(u.source) {
-			kept = append(kept, unsureSource{u.source, m.joins})
+			kept = append(kept, unsureSource{u.source, m.joins, u.late})
 		}
 	}
 	m.of(b).unsure = kept
 }
 
-// consumesUpTo reports whether a block had the log of another's highest message of its chain.
+// consumesUpTo reports whether a block had the logs of all another's highest messages of its chain.
 func (b *block) consumesUpTo(source *block) bool {
-	var top *consumed
-	for _, msg := range b.logs {
-		if msg != nil && msg.from.chain == source.chain && (top == nil || msg.from.number > top.from.number) {
-			top = msg
-		}
-	}
-	return top != nil && !top.forged && top.from.original == source.original
+	top := slices.DeleteFunc(slices.Clone(b.logs), func(msg *consumed) bool {
+		return msg == nil || msg.from.chain != source.chain || msg.from.number < source.number
+	})
+	return len(top) > 0 && !slices.ContainsFunc(top, func(msg *consumed) bool { return msg.forged || msg.from.original != source.original })
 }
 
 // refuteDeclaration concludes that a source which a block has declared is gone, on the word of that source's nodes.
@@ -63,16 +86,18 @@ func (h *harness) refuteDeclaration(b, source *block) observation {
 	}
 }
 
-func (m *model) keepUnsure(b *block, sources []*block) {
-	for _, source := range sources {
-		m.of(b).unsure = append(slices.Clip(m.of(b).unsure), unsureSource{source: source})
+func (m *model) keepUnsure(b *block, sources []unsureSource) {
+	for _, u := range sources {
+		if f := m.of(b); u.until > 0 || !hasUnposted(f.unsure, u.source) {
+			f.unsure = append(slices.Clip(f.unsure), u)
+		}
 	}
 }
 
 // earlyDeclaration has the sources that were declared for a block before it came.
 type earlyDeclaration struct {
 	of      *block
-	sources []*block
+	sources []unsureSource
 }
 
 func (m *model) bindAhead(b *block) {
@@ -90,7 +115,7 @@ func (m *model) stillAhead(chain int) []earlyDeclaration {
 	return slices.DeleteFunc(slices.Clone(m.chains[chain].ahead), func(d earlyDeclaration) bool { return d.of.number <= m.final(chain) })
 }
 
-func (m *model) declaredAhead(b *block) (sources []*block) {
+func (m *model) declaredAhead(b *block) []unsureSource {
 	for _, d := range m.chains[b.chain].ahead {
 		if d.of.ref() == b.ref() {
 			return d.sources
@@ -115,7 +140,7 @@ func (h *harness) compareSettled(b *block, sources ...*block) (settled bool) {
 	m, f := h.model, h.model.of(b)
 	settled = (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Links: linksTo(sources...)}).Settled(h.state)
 	unrecorded := slices.DeleteFunc(m.sourcesThatMayFall(b, sources), func(s *block) bool {
-		return slices.Contains(m.declaredAhead(b), s) || slices.Contains(f.unsure, unsureSource{source: s})
+		return hasUnposted(m.declaredAhead(b), s) || hasUnposted(f.unsure, s)
 	})
 	h.same(fmt.Sprintf("whether %v's declaration of %v is settled", b, sources), settled, m.pastDeclaring(b) || len(unrecorded) == 0)
 	return settled
@@ -128,7 +153,8 @@ func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok b
 	late := func() bool { return m.mayHavePostedMore(b.chain) || b.number <= m.settled(b.chain).number }
 	isNew := func() bool { return !m.of(b).canonical && !m.of(b).invalid && m.declaredAhead(b) == nil }
 	full := func() bool { return len(m.stillAhead(b.chain)) >= 64 }
-	if h.compareSettled(b, sources...) || late() || len(m.of(b).unsure) > 0 || !m.live(b) && (!isNew() || full()) {
+	lacksRoom := func() bool { return (isNew() || m.live(b) && !m.of(b).read) && full() }
+	if h.compareSettled(b, sources...) || late() || len(m.of(b).unsure) > 0 || !m.live(b) && !isNew() || lacksRoom() {
 		h.same("the record of a needless declaration", record, (*safety.Digest)(nil))
 		return o, false
 	}
@@ -137,12 +163,12 @@ func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok b
 	b.declares = slices.Concat(b.declares, sources)
 	return observation{
 		what: fmt.Sprintf("%v declares %v ahead", b, sources), record: record,
-		stale: func() bool { return late() || isNew() && full() },
+		stale: func() bool { return late() || lacksRoom() },
 		event: func() {
 			if m.live(b) && !m.complete(b) {
-				m.keepUnsure(b, sources)
+				m.keepUnsure(b, m.unsureOf(sources))
 			} else if isNew() {
-				m.chains[b.chain].ahead = append(m.stillAhead(b.chain), earlyDeclaration{b, sources})
+				m.chains[b.chain].ahead = append(m.stillAhead(b.chain), earlyDeclaration{b, m.unsureOf(sources)})
 			}
 		},
 	}, true

@@ -193,7 +193,7 @@ func (h *harness) observeLogs(b *block, skip func(*consumed) bool) observation {
 		}
 	}
 	for _, source := range m.binding(b) {
-		if b.consumesUpTo(source) {
+		if h.leftToMessages(b, source) {
 			continue
 		} else if c := m.chains[source.chain]; !skip(&consumed{from: source}) && !c.stale && c.abandoned == nil {
 			return h.refuteDeclaration(b, source)
@@ -221,7 +221,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 			compared |= 1 << chain
 		}
 	}
-	truly := slices.DeleteFunc(m.binding(b), func(s *block) bool { return !b.consumesUpTo(s) })
+	truly := slices.DeleteFunc(m.binding(b), func(s *block) bool { return !h.leftToMessages(b, s) })
 	record.Consumed = linksTo(truly...)
 	heldFor := func() []*block {
 		return slices.DeleteFunc(m.binding(b), func(s *block) bool { return slices.Contains(truly, s) })

@@ -12,7 +12,8 @@ import (
 // So an unsure link fells nothing by itself. While its source is fallen, the block's digests must wait for that source, which
 // keeps the block from rising. That ends when the source returns, or with a [Refutation], as for a late consumer's message.
 //
-// If the declared block had the log of the block's highest message, its messages decide, as their logs may have reappeared.
+// A block that is declared after its source's notice may have drawn on a rival in which the logs have reappeared, and must then stand.
+// So its messages decide, if the declared block had the logs of all the highest. One that was declared before that notice is bound in any case.
 
 // IsInvalid reports whether a block has fallen for ever.
 func (v Chain) IsInvalid(b api.Block) bool { return v.c.isInvalid(b) }
@@ -22,19 +23,39 @@ type unsureLink struct {
 	Link
 	// Until, unless zero, is [State.Newest] as the block was posted. The link no longer binds if the source has returned since.
 	Until uint64
+	// Late, unless zero, is [State.Newest] as the link was first recorded, its source having fallen already.
+	Late uint64
+}
+
+// unsureOf returns some declared links as they are recorded now.
+func (s *State) unsureOf(links []Link) (unsure []unsureLink) {
+	for _, link := range links {
+		u := unsureLink{Link: link}
+		if s.hasFallen(link) {
+			u.Late = s.Newest()
+		}
+		unsure = append(unsure, u)
+	}
+	return unsure
+}
+
+// hasUnposted reports whether a link is among some, and no batch has limited it.
+func hasUnposted(unsure []unsureLink, link Link) bool {
+	return slices.ContainsFunc(unsure, func(u unsureLink) bool { return u.Link == link && u.Until == 0 })
 }
 
 // binds reports whether a link's source has fallen, and did so before its consumer was posted.
 func (s *State) binds(u unsureLink) bool {
-	if !s.hasFallen(u.Link) {
-		return false
+	return s.hasFallen(u.Link) && (u.Until == 0 || s.fallenSerial(u.Link) <= u.Until)
+}
+
+// fallenSerial tells when a source that has fallen last joined its branch.
+func (s *State) fallenSerial(l Link) uint64 {
+	source := &s.chains[l.Chain]
+	if fallen := source.findGone(l.Block); fallen != nil {
+		return fallen.Serial
 	}
-	source := &s.chains[u.Chain]
-	fallen := source.findGone(u.Block)
-	if fallen == nil {
-		fallen = source.at(u.Block.Number)
-	}
-	return u.Until == 0 || fallen.Serial <= u.Until
+	return source.at(l.Block.Number).Serial
 }
 
 func (s *State) binding(b *block) (links []Link) {
@@ -52,6 +73,13 @@ func (s *State) FallenDeclared(index int, b api.Block) []Link {
 		return s.binding(c.at(b.Number))
 	}
 	return nil
+}
+
+// DeclaredLate reports whether one of [State.FallenDeclared] had fallen before it was declared, and has not been back since.
+func (s *State) DeclaredLate(index int, b api.Block, link Link) bool {
+	return !slices.ContainsFunc(s.chains[index].at(b.Number).Unsure, func(u unsureLink) bool {
+		return u.Link == link && s.binds(u) && (u.Late == 0 || s.fallenSerial(link) > u.Late)
+	})
 }
 
 // withSparedUnsure makes a declaration's link unsure if a rollback that spares the block has overtaken it.
@@ -76,9 +104,10 @@ func (d *Digest) validateUnsure(t *step) error {
 	return nil
 }
 
-func (b *block) keepUnsure(links []Link) {
-	for _, link := range links {
-		if u := (unsureLink{Link: link}); !slices.Contains(b.Unsure, u) {
+// keepUnsure adds links to a block's. Of two records of one link, the first counts.
+func (b *block) keepUnsure(links []unsureLink) {
+	for _, u := range links {
+		if u.Until > 0 || !hasUnposted(b.Unsure, u.Link) {
 			b.Unsure = append(slices.Clip(b.Unsure), u)
 		}
 	}

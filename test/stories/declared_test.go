@@ -154,3 +154,35 @@ func TestADeclarationOfAFallenBlockBindsUnlessThatHadTheLogConsumed(t *testing.T
 		})
 	}
 }
+
+func (v *node) declares(b, source *block) {
+	v.t.Helper()
+	links := []api.ChainBlock{{ChainID: source.Chain.ID, Block: source.Block}}
+	must(v.t, v.sequencerOf(b.Chain).DeclareLinks(v.t.Context(), b.Chain.ID, api.Declaration{Block: b.Block, Messages: 1, Links: links}))
+}
+
+// B1 consumes first a log that A1 and its rival both have, and then one that only the rival has.
+func TestADeclarationOfAFallenBlockBindsIfThatLackedAnyLogConsumed(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	rival := n.A.Move(a1.Parent.Child(hello, emit("another log")))
+	v.told("rollback A1: A0")
+	n.keepProducing(n.A, 300*time.Millisecond)
+	b1 := n.B.Head().Child(consume(rival.Message(0)), consume(rival.Message(1)))
+	v.declares(b1, a1)
+	v.shows("invalid", n.B.Move(b1))
+}
+
+// A1 stands as it is declared, and falls before Belay has seen B1.
+func TestADeclarationOfAStandingBlockBindsThoughItsLogReappears(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	b1 := n.B.Head().Child(consume(a1.Message(0)))
+	v.declares(b1, a1)
+	n.A.Move(a1.Parent.Child(hello, emit("another log")))
+	v.told("rollback A1: A0")
+	n.keepProducing(n.A, 300*time.Millisecond)
+	v.shows("invalid", n.B.Move(b1))
+}

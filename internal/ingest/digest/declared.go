@@ -10,7 +10,6 @@ import (
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
-	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -112,39 +111,59 @@ func doubtClosed(digest *safety.Digest, open safety.Cut) {
 	})
 }
 
-// judgeDeclared follows a look at all the block's messages. It has the block wait for each fallen source that
-// its sequencer has declared falsely, and returns a refutation once that source's nodes bear the fall out.
+// judgeDeclared follows a look at all the block's messages. It has the block wait for each fallen source that its sequencer
+// has declared falsely, or before it fell, and returns a refutation once that source's nodes bear the fall out.
 func (m *matching) judgeDeclared(state *safety.State) *safety.Refutation {
-	was := m.falselyDeclared
-	m.trulyDeclared, m.falselyDeclared = nil, nil
+	was := m.boundBy
+	m.leftToMessages, m.boundBy = nil, nil
 	for _, link := range state.FallenDeclared(m.chain, m.header.Block()) {
 		s := m.source(int(link.Chain))
-		if m.had(state.Chain(int(link.Chain)), link.Block, s.top) {
-			m.trulyDeclared = append(m.trulyDeclared, link)
+		if state.DeclaredLate(m.chain, m.header.Block(), link) && m.had(state.Chain(int(link.Chain)), link.Block, &s.scan) {
+			m.leftToMessages = append(m.leftToMessages, link)
 			continue
 		}
-		m.falselyDeclared, m.lacksProof = append(m.falselyDeclared, link), true
+		m.boundBy, m.lacksProof = append(m.boundBy, link), true
 		s.waits, s.highest = true, max(s.highest, link.Block.Number)
 		if refutation := m.refuteDeclared(state, link); refutation != nil {
 			return refutation
 		}
 	}
-	if !slices.Equal(was, m.falselyDeclared) {
+	if !slices.Equal(was, m.boundBy) {
 		m.reported = -1
 	}
 	return nil
 }
 
-// had reports whether a fallen block is known to have had a message's log. If its logs are missing, they are asked for.
-func (m *matching) had(c safety.Chain, fallen api.Block, claim message.Claim) bool {
-	if claim.BlockNumber != fallen.Number {
-		return false
+// fallenScan is how far a block's messages have been compared with a fallen block, and whether one of them was its log.
+type fallenScan struct {
+	fallen api.Block
+	next   int
+	found  bool
+}
+
+// had reports whether a fallen block is known to have had the logs of all the highest messages from its chain.
+// If its logs are missing, they are asked for. Each look goes on where the last has stopped.
+func (m *matching) had(c safety.Chain, fallen api.Block, scan *fallenScan) bool {
+	if scan.fallen != fallen {
+		*scan = fallenScan{fallen: fallen}
 	}
-	result := m.Logs.Index.Match(fallen.Hash, claim)
-	if result == logindex.Missing {
-		m.Logs.WantFallen(c, fallen)
+	for ; scan.next < len(m.consumed); scan.next++ {
+		claim := m.consumed[scan.next].Claim
+		if claim.ChainID != c.ID() || claim.BlockNumber < fallen.Number {
+			continue
+		} else if claim.BlockNumber > fallen.Number {
+			return false
+		}
+		result := m.Logs.Index.Match(fallen.Hash, claim)
+		if result == logindex.Missing {
+			m.Logs.WantFallen(c, fallen)
+		}
+		if result != logindex.Matches {
+			return false
+		}
+		scan.found = true
 	}
-	return result == logindex.Matches
+	return scan.found
 }
 
 // refuteDeclared needs the same proof as the refutation of a late consumer's message. No log is read for it, so none is read again.
