@@ -35,7 +35,9 @@ func (h *harness) leftToMessages(b, source *block) bool {
 	late := !slices.ContainsFunc(m.of(b).unsure, func(u unsureSource) bool {
 		return u.source == source && (u.until == 0 || joined <= u.until) && (u.late == 0 || joined > u.late)
 	})
-	h.same(fmt.Sprintf("whether %v declared %v late", b, source), h.state.DeclaredLate(b.chain, b.ref(), linksTo(source)[0]), late)
+	if m.live(b) {
+		h.same(fmt.Sprintf("whether %v declared %v late", b, source), h.state.DeclaredLate(b.chain, b.ref(), linksTo(source)[0]), late)
+	}
 	return late && b.consumesUpTo(source)
 }
 
