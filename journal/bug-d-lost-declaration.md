@@ -50,6 +50,6 @@ A new one shows that a restore forgets the unsure links of a block that is off t
 - Most declared blocks take one more finding in the agreed log, of about 45 bytes a link. The reply takes an append longer.
 - The agreed state holds up to 64 declarations for each chain, where it held 16. That is about 400 kB for a hostile chain among 120.
 - A declaration that goes to a silent validator, which the client still trusts, waits out the client's timeout of 2 s. It used to be sent to another within milliseconds. Meanwhile its block falls by its digest.
-- Links that go back among those declared ahead may overfill the chain's room. While it is full, a declaration of a block that is on the branch but unread gets retry too.
+- Links that go back among those declared ahead may overfill the chain's room. It then takes no more until they have come, or their heights are final.
 - A digester keeps all the messages of a block that waits, and not only the unmatched ones.
 - Checkpoints hold unsure and early links in a new form, and an earlier version applies the same records differently. Upgrade every validator together.

@@ -33,7 +33,7 @@ func (d *Declaration) Ahead(s *State) *Digest {
 	if b := c.lookUp(d.Block); b != nil && len(b.Unsure) > 0 {
 		return nil
 	}
-	if !c.has(d.Block) && (c.indexAhead(d.Block) >= 0 || d.Block.Number > c.top()+maxBlocksAhead) || c.lacksRoomFor(d.Block) {
+	if !c.has(d.Block) && (c.indexAhead(d.Block) >= 0 || len(c.stillAhead()) >= maxDeclaredAhead || d.Block.Number > c.top()+maxBlocksAhead) {
 		return nil
 	}
 	return &Digest{Chain: d.Chain, Block: d.Block, Unsure: d.linksThatMayFall(s), More: true, Declared: true, Ahead: true}
@@ -50,25 +50,20 @@ func (d *Digest) applyAhead(t *step) error {
 		return err
 	case t.mayHavePostedMore(c) || n <= c.Posted:
 		return fmt.Errorf("%w: block %v may have been posted", ErrStale, d.Block)
-	case c.isLive(d.Block) && !c.at(n).complete() && !c.lacksRoomFor(d.Block): // It has come meanwhile.
+	case c.isLive(d.Block) && !c.at(n).complete(): // It has come meanwhile.
 		after := *c.at(n)
 		if after.keepUnsure(t.unsureOf(d.Unsure)); len(after.Unsure) == len(c.at(n).Unsure) {
 			return ErrNoNews
 		}
 		c.update(n, func(b *block) { *b = after })
-	case c.isLive(d.Block) && c.at(n).complete() || c.isInvalid(d.Block) || c.indexAhead(d.Block) >= 0:
+	case c.has(d.Block) || c.isInvalid(d.Block) || c.indexAhead(d.Block) >= 0:
 		return ErrNoNews
-	case c.lacksRoomFor(d.Block):
+	case len(c.stillAhead()) >= maxDeclaredAhead:
 		return fmt.Errorf("%w: %d declared blocks are yet to come", ErrStale, maxDeclaredAhead)
 	default:
 		c.ahead = append(c.stillAhead(), declaredAhead{d.Block, t.unsureOf(d.Unsure)})
 	}
 	return nil
-}
-
-// lacksRoomFor reports whether the chain's list is full, and a block needs a place in it, or would if it were rolled back.
-func (c *chain) lacksRoomFor(b api.Block) bool {
-	return (!c.has(b) || b.Number > c.known()) && len(c.stillAhead()) >= maxDeclaredAhead
 }
 
 // putBackAhead keeps the links of a block that leaves the branch unread, and is forgotten. They were acknowledged, so they need no room.

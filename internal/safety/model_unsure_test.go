@@ -155,8 +155,7 @@ func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok b
 	late := func() bool { return m.mayHavePostedMore(b.chain) || b.number <= m.settled(b.chain).number }
 	isNew := func() bool { return !m.of(b).canonical && !m.of(b).invalid && m.declaredAhead(b) == nil }
 	full := func() bool { return len(m.stillAhead(b.chain)) >= 64 }
-	lacksRoom := func() bool { return (isNew() || m.live(b) && !m.of(b).read) && full() }
-	if h.compareSettled(b, sources...) || late() || len(m.of(b).unsure) > 0 || !m.live(b) && !isNew() || lacksRoom() {
+	if h.compareSettled(b, sources...) || late() || len(m.of(b).unsure) > 0 || !m.live(b) && (!isNew() || full()) {
 		h.same("the record of a needless declaration", record, (*safety.Digest)(nil))
 		return o, false
 	}
@@ -165,7 +164,7 @@ func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok b
 	b.declares = slices.Concat(b.declares, sources)
 	return observation{
 		what: fmt.Sprintf("%v declares %v ahead", b, sources), record: record,
-		stale: func() bool { return late() || lacksRoom() },
+		stale: func() bool { return late() || isNew() && full() },
 		event: func() {
 			if m.live(b) && !m.complete(b) {
 				m.keepUnsure(b, m.unsureOf(sources))
