@@ -21,7 +21,7 @@ const (
 // declaredAhead is such a block, with those links.
 type declaredAhead struct {
 	Block api.Block
-	Links []Link
+	Links []unsureLink
 }
 
 // Ahead returns that record. It is nil if none is needed, or if none can be taken now. A block gets one at most.
@@ -52,7 +52,7 @@ func (d *Digest) applyAhead(t *step) error {
 		return fmt.Errorf("%w: block %v may have been posted", ErrStale, d.Block)
 	case c.isLive(d.Block) && !c.at(n).complete(): // It has come meanwhile.
 		after := *c.at(n)
-		if after.keepUnsure(d.Unsure); len(after.Unsure) == len(c.at(n).Unsure) {
+		if after.keepUnsure(t.unsureOf(d.Unsure)); len(after.Unsure) == len(c.at(n).Unsure) {
 			return ErrNoNews
 		}
 		c.update(n, func(b *block) { *b = after })
@@ -61,9 +61,16 @@ func (d *Digest) applyAhead(t *step) error {
 	case len(c.stillAhead()) >= maxDeclaredAhead:
 		return fmt.Errorf("%w: %d declared blocks are yet to come", ErrStale, maxDeclaredAhead)
 	default:
-		c.ahead = append(c.stillAhead(), declaredAhead{d.Block, d.Unsure})
+		c.ahead = append(c.stillAhead(), declaredAhead{d.Block, t.unsureOf(d.Unsure)})
 	}
 	return nil
+}
+
+// putBackAhead keeps the links of a block that leaves the branch unread, and is forgotten. They were acknowledged, so they need no room.
+func (c *chain) putBackAhead(b *block) {
+	if len(b.Unsure) > 0 {
+		c.ahead = append(slices.Clip(c.ahead), declaredAhead{b.Block, b.Unsure})
+	}
 }
 
 // stillAhead returns a copy of the chain's list, without the blocks that can no longer come.
