@@ -28,3 +28,9 @@ The simulation's index has no files and no writer, so its stand-in for the new w
 
 **What it does not cover.** A dead chain's archived segment that has made room, or that a new disk had no room for, has only the archive.
 And if dead chains' unarchived logs fill the budget, the other chains' blocks are kept in memory only. Should such a chain die or drop them, they outlast a restart of every validator only if room is made first.
+
+## What a further tester found
+
+- A live chain's unfinalized blocks kept another's off a full disk, as a dead chain's bytes counted in what they were to share. They no longer do (`TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare`).
+- **Still open.** If the voters restart while the store is down, nothing says that a dead chain's segments are archived, and they make no room. A digest is not enough, as it is agreed before its object is written.
+  A cure is left to try: keep the last listing on the disk. `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed` is expected to fail.

@@ -7,8 +7,9 @@ With one of its three nodes dead, a consumer of a new block was invalid for ever
 for a replica that had been left on the dropped branch. It never asked whether that node's head was of that branch.
 
 **Cure.** Such a replica counts only if its head is one that the announcement or a notice names. It does not count where a sign of life is wanted: a replica that was left behind does not move a second later.
-A second tester did the same with a sequencer's node that is stuck for 8 s, so such blocks now count as new beside a low head too, until a replica has stood on one for 8 s.
-Without that bound, a third tester found, a replica that was left among the dropped blocks held a late consumer up for ever (`TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong`). `belay_block` says retry for a block that is only kept out, while the chain may be on it.
+A second tester did the same with a sequencer's node that is stuck for 8 s, so such blocks now count as new beside a low head too.
+So a replica that is left among the dropped blocks holds a late consumer up until it counts as frozen, and with no block time until the chain builds (`TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong`, which is expected to fail).
+To discount it after 8 s was tried, and undone: a further tester then felled a sound block on a chain with 12 s blocks. `belay_block` says retry for a block that is only kept out, while the chain may be on it.
 
 **Test.** `TestADeadNodeRefutesNoConsumerOfABlockThatWasBuiltOnAnAnnouncedOne`.
 

@@ -19,3 +19,6 @@ That is listed under C-announce-ignored. With a marked node that is dead, it tak
 
 **Still open: B-late-announcement.** The marked node is not heard, and the chain builds nothing in that time. The replies are then those of a sequencer that announced and died, whose consumers must be told in 10 s.
 A cure is left to try: the announcement could name every child of its first block that was dropped. That changes a method of the contract. The marked test now waits 10 s, where it waited 3.
+
+A third tester found three more ways, which the README lists, and for which no cure was tried: the marked node is heard but stuck; no node is heard for 4 s during the hold; or the validator restarts, and its nodes are slow.
+For the first, the replicas could decide when that node has never shown the child. For the others, the hold could be recorded in the agreed log. And unmarked nodes that die on a child hold a true announcement for as long as they are dead.

@@ -11,3 +11,6 @@ A peer that sends heartbeats and does not answer makes the call say retry. One t
 
 **Cost.** One more path between validators, `/chains`, which earlier builds lack. Each of those calls waits up to half a second for a voter that is down. To give a chain up, its note must be deleted at every running validator.
 If every validator that saw the chain is down or lost, only the operator can know of it.
+
+**What a further tester found.** Both peers were paused for a second during the call, seemed to be gone, and then committed the confirmation. It now says retry unless most voters have answered,
+which is enough, as most had the chain in their logs (`TestAConfirmationNeedsTheWordOfMostVoters`).

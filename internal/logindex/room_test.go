@@ -3,6 +3,9 @@ package logindex
 import (
 	"slices"
 	"testing"
+
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/known"
 )
 
 const fullSegmentBytes = segmentHeights * (recordBytes + pageBytes)
@@ -74,4 +77,31 @@ func TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare(t *testin
 		store(t, x, slices.Concat(a, run(chainB, 1000, 2000, pageEntries))...)
 		expectOnDisk(t, x, kept, a[1])
 	}
+}
+
+// A is dead, and has most of the disk. B's blocks are not final, and have the rest.
+func TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare(t *testing.T) {
+	t.Parallel()
+	x := manual(t, t.TempDir(), Options{BudgetBytes: 4 * fullSegmentBytes, Unserved: chainAIsDead})
+	other := message.ChainIDFromUint64(77)
+	x.finalHeads.Store(chainB, uint64(0))
+	x.finalHeads.Store(other, uint64(0))
+	store(t, x, slices.Concat(run(chainA, 0, 3*segmentHeights, pageEntries), run(chainB, 0, segmentHeights, pageEntries))...)
+	first := newSample(other, 1, 0, pageEntries)
+	store(t, x, first)
+	expectOnDisk(t, x, true, first)
+}
+
+// The validator has restarted, and the store is down. A's segments are in it, but nothing says so.
+func TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed(t *testing.T) {
+	if known.Bug(t, "A-crowded-out", `is on the disk is false`) {
+		return
+	}
+	x := withDeadA(t, 1)
+	listAll(x, chainA).listed = nil
+	store(t, x, run(chainA, 0, segmentHeights, pageEntries)...)
+	b := newSample(chainB, 2048, 0, pageEntries)
+	b.put(x)
+	_ = x.flush() // It fails if there is no room.
+	expectOnDisk(t, x, true, b)
 }

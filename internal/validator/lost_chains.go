@@ -17,6 +17,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -156,7 +157,25 @@ func (v *Validator) recollections(ctx context.Context, state *safety.State) ([]r
 			return nil, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("the validator at %s is alive, and has not said which chains it knows of: %v", peers[k], err)}
 		}
 	}
-	return append([]recollection{recollect(v.config)}, theirs...), nil
+	all := append([]recollection{recollect(v.config)}, theirs...)
+	if !fromMostVoters(all, v.log.Members()) {
+		return nil, &api.Error{Code: api.CodeRetry, Message: "too few voters have said which chains they know of"}
+	}
+	return all, nil
+}
+
+// fromMostVoters reports whether a majority has answered. One that is only paused seems to be gone, and may be all that knows of a chain.
+func fromMostVoters(answers []recollection, members []raftlog.Member) bool {
+	answered, voters := 0, 0
+	for _, member := range members {
+		if !member.Voter {
+			continue
+		}
+		if voters++; slices.ContainsFunc(answers, func(r recollection) bool { return r.Name == member.Name }) {
+			answered++
+		}
+	}
+	return 2*answered > voters
 }
 
 // lostChains lists the chains that a restored cluster lacks, and that some validator's note or configuration has, while the operator can still add them in time.

@@ -189,6 +189,9 @@ func TestAVoterThatCaughtUpFromAnOldDiskRecoversItsNotices(t *testing.T) {
 
 // The replicas get as far as a dropped block that Belay had not seen, and stay there.
 func TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong(t *testing.T) {
+	if known.Bug(t, "C-idle-source", `10 s after its publication, B1 is not invalid`) {
+		return
+	}
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	nodes := n.threeNodes(n.A, v)
@@ -202,5 +205,8 @@ func TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong(t *t
 	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, later[2].Block))
 	nodes[1].Lag(later[1])
 	nodes[2].Lag(later[1])
-	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+	b1 := n.B.Add(consume(a1.Message(0)))
+	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
+		t.Errorf("10 s after its publication, %v is not invalid", b1)
+	}
 }
