@@ -82,6 +82,16 @@ These workloads roll back a second before the next blocks are due, so the wait a
 The check's p99 has doubled at peak, where it keeps the promised 50 ms, though only just in one run. The three workloads took 7% more processor time. With an unannounced rollback every 4 s it is well over that, even under a light load.
 That is probably from checks of the new branch, which wait for the notice; we did not trace it.
 
+**The later cures cost nothing that shows here.** 23e13bd and e454192 took turns, three times each, on one machine of 32 cores: `peak.yaml` on 24, and `announcing.yaml` beside it on 8. Between them came two readings for each refutation,
+declarations that are recorded before their reply, and the copying of fallen logs. All 12 runs were valid, with no violation. One run of each commit shared its host, and is the worst for the check's p99.
+
+| 23e13bd → e454192, in ms | `peak.yaml` | `announcing.yaml` |
+|---|---|---|
+| Worst cascade | 1,254–1,272 → 1,256–1,304 | 1,067–1,084 → 1,051–1,069 |
+| `check_ms` p99 | 24–36 → 25–40 | 38–**55** → 44–**55** |
+| `wait_ms` p99 | 1,067–1,100 → 1,057–1,089 | 938–966 → 938–957 |
+| Blocks undone, in all | 313 → 313 | 531–532 → 532 |
+
 **Availability.** While a rollback waits, its blocks and all that depend on them get retry.
 In the cases of [the table above](#where-belay-is-now-late) the retry lasts beyond the promised 10 s, and in some until a node or an operator acts. Those were not timed here.
 

@@ -155,3 +155,18 @@ Someone who made none of these changes read them: all since 91bc0b2, and those s
 | The model's `goneInBackup`: a source that the backup held rolled back does not doom its consumer until the links count again. | Right. The old rule could fell a sound block. A source that is invalid, or falls after the restore, dooms as before, and scripts pin both sides. |
 | The model gives links back only on a record with news. | **Safe, though it takes the core's word on news.** The block returns undigested. A check of its log is then retry at every level, and nothing above it can rise. Its digest, or a consumer's, is news, and `finish` gives links back before it promotes. So a doomed block is live for one more record, and is never valid. |
 | The strict check has more scenes and rules. | Stricter. None of its old rules changed. |
+
+## The testers of the cures, since 23e13bd
+
+Each tester of a set of cures also judged the tests that it had changed. All were as strict, or stricter, but for these.
+
+| Change | Verdict |
+|---|---|
+| The first story of the sync status | *Weaker* than the script that found the bug. It was replaced by that script, and again demands the code for retry. |
+| The model's count of an empty block that an abandon drops | *Weaker:* it was bent to the core. The core was mended, and the model put back. |
+| The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bug-a-a-restore-asked-about-false-rivals.md), and nobody else has checked that. |
+| `TestAConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` | It did not stage the other world, and now does. |
+| A dead chain's archived segment may make room; 64 declared blocks may wait, and not 16; an added chain gets 5 s to be heard, and not 1; the audit wants its made-up declaration acknowledged only before its flood | Each is looser, as its cure meant it to be. |
+| Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Made stricter by their author. Nobody else has checked that. |
+
+`TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bug-b-built-on-an-announced-block.md).
