@@ -31,6 +31,7 @@ And if dead chains' unarchived logs fill the budget, the other chains' blocks ar
 
 ## What a further tester found
 
-- A live chain's unfinalized blocks kept another's off a full disk, as a dead chain's bytes counted in what they were to share. They no longer do (`TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare`).
+- **Still open.** A live chain's unfinalized blocks can keep another's off a full disk, as a dead chain's bytes count in what they are to share. `TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare` is expected to fail.
+  To leave those bytes out was tried, and undone. The next tester found that one live chain then always has its share, and loses its finalized and fallen blocks for any new one.
 - **Still open.** If the voters restart while the store is down, nothing says that a dead chain's segments are archived, and they make no room. A digest is not enough, as it is agreed before its object is written.
   A cure is left to try: keep the last listing on the disk. `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed` is expected to fail.

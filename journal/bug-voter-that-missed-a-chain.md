@@ -5,12 +5,12 @@
 **Cause.** A validator consulted only its own note of added chains, and its own configuration.
 
 **Cure.** Until the confirmation, `admin_confirmChains`, `admin_addChain` and `admin_lostChains` ask every voter and every live reader for theirs. So any validator refuses to confirm, and any can add the chain with its old anchor.
-A peer that sends heartbeats and does not answer makes the call say retry. One that is down holds nothing up.
+A peer that sends heartbeats and does not answer makes the call say retry. A reader that is down holds nothing up.
 
 **Test.** `TestAVoterThatWasDownWhenAChainWasAddedLearnsOfItFromItsPeers`.
 
-**Cost.** One more path between validators, `/chains`, which earlier builds lack. Each of those calls waits up to half a second for a voter that is down. To give a chain up, its note must be deleted at every running validator.
+**Cost.** One more path between validators, `/chains`, which earlier builds lack. To give a chain up, its note must be deleted at every running validator.
 If every validator that saw the chain is down or lost, only the operator can know of it.
 
-**What a further tester found.** Both peers were paused for a second during the call, seemed to be gone, and then committed the confirmation. It now says retry unless most voters have answered,
-which is enough, as most had the chain in their logs (`TestAConfirmationNeedsTheWordOfMostVoters`).
+**What a further tester found.** Both peers were paused for a second during the call, seemed to be gone, and then committed the confirmation. A majority's answers were tried, and the next tester broke that:
+a voter on a new machine has no note. So it now says retry until every voter has answered (`TestAConfirmationNeedsTheWordOfEveryVoter`). The cost is that a voter which dies before the confirmation must be started, or removed.

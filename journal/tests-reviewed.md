@@ -164,9 +164,9 @@ Each tester of a set of cures also judged the tests that it had changed. All wer
 |---|---|
 | The first story of the sync status | *Weaker* than the script that found the bug. It was replaced by that script, and again demands the code for retry. |
 | The model's count of an empty block that an abandon drops | *Weaker:* it was bent to the core. The core was mended, and the model put back. |
-| The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bug-a-a-restore-asked-about-false-rivals.md), and nobody else has checked that. |
+| The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bug-a-a-restore-asked-about-false-rivals.md), and the next tester found them stricter. |
 | `TestAConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` | It did not stage the other world, and now does. |
 | A dead chain's archived segment may make room; 64 declared blocks may wait, and not 16; an added chain gets 5 s to be heard, and not 1; the audit wants its made-up declaration acknowledged only before its flood | Each is looser, as its cure meant it to be. |
-| Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Made stricter by their author. Nobody else has checked that. |
+| Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Stricter now. |
 
 `TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bug-b-built-on-an-announced-block.md).

@@ -59,16 +59,10 @@ func (x *Index) archived(id segmentID) bool {
 	return archiving && s.(*shelf).holds(id.first) && x.vouchedFor(id)
 }
 
-// takesItsShare reports whether a chain has an even share of the files, or more. Those of dead chains are not there to be shared.
+// takesItsShare reports whether a chain has an even share of the files, or more.
 func (x *Index) takesItsShare(chain message.ChainID) bool {
 	all := &x.disk.catalog
-	var chains, bytes int64
-	for _, other := range all.chains() {
-		if other == chain || !x.isUnserved(other) {
-			chains, bytes = chains+1, bytes+all.bytesOf(other)
-		}
-	}
-	return all.bytesOf(chain)*chains >= bytes
+	return all.bytesOf(chain)*int64(len(all.chains())) >= all.totalBytes.Load()
 }
 
 // makeRoom removes segments until sizeBytes more will fit, and reports whether they do. It asks what those are worth only if the disk is full.

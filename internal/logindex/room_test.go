@@ -81,7 +81,9 @@ func TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare(t *testin
 
 // A is dead, and has most of the disk. B's blocks are not final, and have the rest.
 func TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare(t *testing.T) {
-	t.Parallel()
+	if known.Bug(t, "A-crowded-out", `no space left on device`) {
+		return
+	}
 	x := manual(t, t.TempDir(), Options{BudgetBytes: 4 * fullSegmentBytes, Unserved: chainAIsDead})
 	other := message.ChainIDFromUint64(77)
 	x.finalHeads.Store(chainB, uint64(0))

@@ -158,24 +158,20 @@ func (v *Validator) recollections(ctx context.Context, state *safety.State) ([]r
 		}
 	}
 	all := append([]recollection{recollect(v.config)}, theirs...)
-	if !fromMostVoters(all, v.log.Members()) {
-		return nil, &api.Error{Code: api.CodeRetry, Message: "too few voters have said which chains they know of"}
+	if name, silent := silentVoter(all, v.log.Members()); silent {
+		return nil, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s has not said which chains it knows of. Start it, or remove it with `belay members remove`", name)}
 	}
 	return all, nil
 }
 
-// fromMostVoters reports whether a majority has answered. One that is only paused seems to be gone, and may be all that knows of a chain.
-func fromMostVoters(answers []recollection, members []raftlog.Member) bool {
-	answered, voters := 0, 0
+// silentVoter finds a voter that has not answered. One that is only paused seems to be gone, and may be the only one whose machine has the note of a chain.
+func silentVoter(answers []recollection, members []raftlog.Member) (name string, found bool) {
 	for _, member := range members {
-		if !member.Voter {
-			continue
-		}
-		if voters++; slices.ContainsFunc(answers, func(r recollection) bool { return r.Name == member.Name }) {
-			answered++
+		if member.Voter && !slices.ContainsFunc(answers, func(r recollection) bool { return r.Name == member.Name }) {
+			return member.Name, true
 		}
 	}
-	return 2*answered > voters
+	return "", false
 }
 
 // lostChains lists the chains that a restored cluster lacks, and that some validator's note or configuration has, while the operator can still add them in time.
