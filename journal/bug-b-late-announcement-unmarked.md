@@ -11,14 +11,21 @@ another block 3. Only then does its announcement arrive. Blocks 2 and 3 fell, th
 
 **What a second tester found.** With every node healthy, the branch still fell if the announcement came before the new block was agreed, as it keeps that block out while it waits. It also fell if unmarked nodes went unheard,
 and at once if the marked node was. So the hold now goes by what the nodes last showed, frozen or not, and not by the agreed branch (`look.mayBeLate`).
-If the marked node is not heard, its replicas get a block time and 2 s, at most 5 s, to show a further block. One that comes over a second after the announcement holds it for good.
-The tests are `TestALateAnnouncementFellsNothingThoughItComesBeforeTheNewBlockIsAgreed` and `TestWithTheSequencersNodeDeadItsReplicasNextBlockShowsThatAnAnnouncementIsLate`.
+The test is `TestALateAnnouncementFellsNothingThoughItComesBeforeTheNewBlockIsAgreed`.
 
-**Cost.** Replicas keep an old branch until a rival comes. So with none marked, a true announcement of that shape waits for the chain's next block, however long that takes, with retry meanwhile.
-That is listed under C-announce-ignored. With a marked node that is dead, it takes up to 5 s where it took one.
+## B-late-announcement
 
-**Still open: B-late-announcement.** The marked node is not heard, and the chain builds nothing in that time. The replies are then those of a sequencer that announced and died, whose consumers must be told in 10 s.
-A cure is left to try: the announcement could name every child of its first block that was dropped. That changes a method of the contract. The marked test now waits 10 s, where it waited 3.
+**How it showed.** That cure still let a timer decide: with the marked node unheard, its replicas got at most 5 s to show a further block. A third independent tester felled the new branch in three more ways:
+the marked node was heard but stuck; no node was heard for 4 s; or the validator restarted, and its nodes were slow.
 
-A third tester found three more ways, which the README lists, and for which no cure was tried: the marked node is heard but stuck; no node is heard for 4 s during the hold; or the validator restarts, and its nodes are slow.
-For the first, the replicas could decide when that node has never shown the child. For the others, the hold could be recorded in the agreed log. And unmarked nodes that die on a child hold a true announcement for as long as they are dead.
+**Cause.** All four broke one rule. Missing evidence was taken for proof that the announcement was true.
+
+**Cure.** The timer and the special cases are gone. Such an announcement does nothing while `agree` nodes, or the sequencer's, last showed a child of its first block that does not lead to its last.
+A node that has not answered since the validator started counts as one of the `agree`. A rival or a low head fells the blocks, as it would with no announcement.
+
+**Tests.** `TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes` has all four on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.
+
+**Cost.** This touches only an announcement of two or more blocks, whose last was never agreed. If it is true, its consumers get retry at once, as before. But their notice comes with the chain's next block, or after 9 s by the low head, where it took 1 s.
+If the sequencer has died too, it waits until the chain builds or is abandoned, where it took up to 5 s. The replies are then just those of a late announcement whose chain has stalled, so Belay is late rather than wrong.
+That is listed under C-announce-ignored. Its test is the half of `TestWithTheSequencersNodeDeadItsReplicasNextBlockShowsThatAnAnnouncementIsLate` that demanded a notice, with the same steps and limits, now marked as expected to fail.
+To keep both promises, an announcement would have to name the dropped child of its first block. That changes a method of the contract.

@@ -271,7 +271,8 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 }
 
 // mayBeLate reports whether the chain may have gone back to an announcement's first block, and built on it, before the announcement came.
-// If its last block was never seen, nothing says whether a child of the first is one of the dropped. The chain's next blocks tell.
+// If its last block was never seen, nothing says whether a child of the first is one of the dropped. No time settles that: the chain's
+// next blocks tell, or its low head.
 func (l *look) mayBeLate(a *awaited) bool {
 	if l.agreed.Has(a.Last) || l.agreed.dropped(a.Last) || !l.agreed.Has(a.First) {
 		return false
@@ -280,16 +281,14 @@ func (l *look) mayBeLate(a *awaited) bool {
 		leadsToLast := func(other *Reading) bool { return other.Has(a.Last) && (other.Has(r.Tip) || r.Has(a.Last)) }
 		return r.Has(a.First) && r.Tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, leadsToLast)
 	}
-	nodes, w := l.nodes.evenFrozen(), Lately(l.now)
-	switch own := nodes.Readings[0]; {
-	case !l.nodes.Sequencer:
-		return nodes.Concur(lastReplies, builds)
-	case nodes.Heard(own, w):
-		return builds(own) // It would have left any dropped block.
-	case l.now.Sub(a.wait.Since) > min(cmp.Or(l.nodes.BlockTime, lateWait)+2*MaxLag, lateWait):
-		w.MovedSince = a.wait.Since.Add(MaxLag) // A sequencer may announce and die, and that must count. Its replicas then get no more blocks.
+	// A node's last reply counts however old it is, and one that has yet to give any may have such a child too.
+	mayBuild := 0
+	for _, r := range l.nodes.Readings {
+		if r.Asked.IsZero() || builds(r) {
+			mayBuild++
+		}
 	}
-	return nodes.Concur(w, builds)
+	return mayBuild >= l.nodes.Agree || l.nodes.Sequencer && builds(l.nodes.Readings[0])
 }
 
 // longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.
