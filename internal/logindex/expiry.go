@@ -10,12 +10,9 @@ import (
 
 // expiry says which blocks are too old to keep.
 //
-// It needs two clocks to agree: the chain's finalized head, and the machine's. A chain may
-// stamp a block with any time, even one that it goes on to finalize, while the other chains
-// still consume its old messages. And the machine's clock may jump.
-//
-// A retired chain's head never moves again. It goes by the lowest finalized head of the other
-// chains: it has no nodes from which to fetch anything again, and one of those might still need it.
+// A message expires by its consumer's timestamp, and a chain that is behind may yet show a block from long ago. So the time
+// is that of the earliest finalized head among the chains that are not retired. The machine's clock must agree, as chains
+// may stamp their blocks with any time.
 type expiry struct {
 	windowSeconds uint64
 
@@ -45,15 +42,14 @@ func (e *expiry) retire(chain message.ChainID) bool {
 	return !was
 }
 
-// now returns the time on a chain, or zero until its finalized head is known.
+// now returns the time by which a chain's blocks expire, or zero until its finalized head is known.
 func (e *expiry) now(chain message.ChainID) uint64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	final := e.finalTimes[chain]
-	if e.retired[chain] {
-		final = max(final, e.lowestInService())
+	if _, known := e.finalTimes[chain]; !known {
+		return 0
 	}
-	return min(final, uint64(time.Now().Unix()))
+	return min(e.lowestInService(), uint64(time.Now().Unix()))
 }
 
 // lowestInService returns the earliest finalized head's time among the chains that are not retired, or zero.

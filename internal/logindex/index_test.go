@@ -208,7 +208,7 @@ func TestAnotherKeyDiscardsTheFiles(t *testing.T) {
 	}
 }
 
-func TestExpiryFollowsEachChainsFinalTime(t *testing.T) {
+func TestExpiryFollowsTheEarliestFinalTime(t *testing.T) {
 	dir, o := t.TempDir(), Options{ExpiryWindow: 600 * time.Second}
 	x := manual(t, dir, o)
 	a, stopped := run(chainA, 0, 812, 1), run(chainB, 0, 10, 1)
@@ -218,9 +218,15 @@ func TestExpiryFollowsEachChainsFinalTime(t *testing.T) {
 	x.prune()
 
 	x = manual(t, dir, o)
+	a[0].expect(t, x, Matches) // The chain that has stopped may yet show a block that consumed it.
+	stopped[0].expect(t, x, Matches)
+	x.expiry.setFinal(chainA, a[811].Time)
+	x.expiry.setFinal(chainB, a[811].Time)
+	x.prune()
+
+	x = manual(t, dir, o)
 	a[255].expect(t, x, Missing)
 	a[511].expect(t, x, Matches) // exactly as old as the window
-	stopped[0].expect(t, x, Matches)
 	store(t, x, newSample(chainA, 812, 0, 1))
 	x.expiry.setFinal(chainA, newSample(chainA, 812, 0, 1).Time)
 	x.prune()

@@ -24,7 +24,7 @@ func (c Config) recall() (memory protocol.Memory) {
 func (c Config) remember(memory protocol.Memory) {
 	err := durable.Replace(c.MemoryFile, func(draft *os.File) error { return json.MarshalWrite(draft, memory) })
 	if err != nil {
-		c.Logger.Warn("cannot note the log's history beside the configuration; after a restore here, the other voters' data folders may have to be moved away", "error", err)
+		c.Logger.Warn("cannot note the log's history beside the configuration; after a restore here, the other voters' folders `log` may have to be moved away", "error", err)
 	}
 }
 

@@ -181,7 +181,7 @@ func (e *Engine) partedVoter() string {
 // parted says what to do about two voters' folders.
 func parted(one, other string) string {
 	return "the folders of " + min(one, other) + " and " + max(one, other) + " are from histories that have parted, and nothing shows which is the later; " +
-		"stop every voter, move away each data folder that is out of date, and start them again. After a restore that is every folder but the restored one"
+		"stop every voter, move `log` out of each data folder that is out of date, and start them again. After a restore that is every folder but the restored one. Leave `index`, as it may have logs that no node has"
 }
 
 // compare orders two voters' logs. ok is false if they have parted.
