@@ -9,7 +9,12 @@ For 12 s `belay_gate` then owed nothing, so the sequencer could go on building o
 
 **Test.** `TestARebuildStaysOwedThoughAFurtherBatchLands`.
 
-**Cost.** None. A validator that does not hear the chain still serves no order. If the posted block to rebuild on proves invalid, the order is withdrawn, as it must be, and the next waits for settlement's next block like any other.
+**Cost.** None. If the posted block to rebuild on proves invalid, the order is withdrawn, as it must be, and the next waits for settlement's next block like any other.
 
 **What a second tester found.** A chain had obeyed behind two replicas that had just frozen. It was given the raised order, and a Go client with no `OnBranch` took that for a new one.
 No order is now raised once the sequencer's node has left the block, and the client counts a raised order as the same. `TestAChainThatHasObeyedIsNotToldAgainOnTheWordOfFrozenReplicas` shows both.
+
+**What a third tester found.** An independent tester of the clients cut one voter off from the chain. It said that nothing was owed while the others served the order, and a client that preferred it was told to seal.
+It did not know, and said no. `belay_gate` now says retry there, so the client asks another. Nodes that answer and are frozen give no retry, as their chain may be waiting for that very call.
+`TestAnOwedRebuildIsToldThoughThePreferredValidatorDoesNotHearTheChain` shows it. The last step of `TestARebuildStaysOwedThoughAFurtherBatchLands` demanded the wrong "nothing", and now demands that retry.
+The cost: while no validator hears such a chain, its own gate gives no answer.

@@ -68,9 +68,9 @@ func TestARebuildStaysOwedThoughAFurtherBatchLands(t *testing.T) {
 	v.shows("cross-safe", a[3])
 	v.owes(n.A, "A4")
 
-	// With its node gone, it may have obeyed.
+	// With its node gone, it may or may not have obeyed.
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.owes(n.A, "nothing")
+	v.owes(n.A, "this validator does not hear that chain, so it cannot tell whether a rebuild is still owed; ask another")
 }
 
 // Settlement's node restarts from an old disk, whose head was dropped before its rival became final.
