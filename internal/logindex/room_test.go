@@ -81,7 +81,7 @@ func TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare(t *testin
 
 // A is dead, and has most of the disk. B's blocks are not final, and have the rest.
 func TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare(t *testing.T) {
-	if known.Bug(t, "A-crowded-out", `no space left on device`) {
+	if known.Bug(t, "A-crowded-out", `the third chain's block is not saved: .*no space left on device`) {
 		return
 	}
 	x := manual(t, t.TempDir(), Options{BudgetBytes: 4 * fullSegmentBytes, Unserved: chainAIsDead})
@@ -90,7 +90,10 @@ func TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare(t *testing.T) {
 	x.finalHeads.Store(other, uint64(0))
 	store(t, x, slices.Concat(run(chainA, 0, 3*segmentHeights, pageEntries), run(chainB, 0, segmentHeights, pageEntries))...)
 	first := newSample(other, 1, 0, pageEntries)
-	store(t, x, first)
+	first.put(x)
+	if err := x.flush(); err != nil {
+		t.Fatalf("the third chain's block is not saved: %v", err)
+	}
 	expectOnDisk(t, x, true, first)
 }
 

@@ -31,10 +31,10 @@ func TestAPostedBlockRefutesWithNoSignOfLifeOnlyIfNoneCouldComeInTime(t *testing
 		return
 	}
 	const quick, slow = quickBlockTime, 12 * time.Second
-	for blockTimes, want := range map[[2]time.Duration]bool{{quick, slow}: false, {slow, quick}: false, {slow, slow}: true} {
-		s := newStepScene(t, blockTimes[0], blockTimes[1])
+	for _, blockTimes := range [][2]time.Duration{{quick, slow}, {slow, quick}, {slow, slow}} { // The bug's case is last, so that it hides no other.
+		s, want := newStepScene(t, blockTimes[0], blockTimes[1]), blockTimes[0] == blockTimes[1]
 		if s.post(s.blocks[1:]...); s.refutes(Finding{Block: s.state.Chain(0).At(1)}, s.now) != want {
-			t.Errorf("with block times of %v, that it refutes should be %v", blockTimes, want)
+			t.Fatalf("with block times of %v, that it refutes should be %v", blockTimes, want)
 		}
 	}
 }
@@ -44,15 +44,15 @@ func TestARivalUndoesABlockOfADroppedBatchWithNoSignOfLifeOnlyIfNoneCouldComeInT
 	if known.Bug(t, "C-slow-chain", `with blocks 12s apart, that it falls should be true`) {
 		return
 	}
-	for blockTime, falls := range map[time.Duration]bool{quickBlockTime: false, 12 * time.Second: true} {
-		s := newScene(t, 1)
+	for _, blockTime := range []time.Duration{quickBlockTime, 12 * time.Second} { // The bug's case is last, so that it hides no other.
+		s, falls := newScene(t, 1), blockTime > quickBlockTime
 		s.nodes.BlockTime = blockTime
 		unseen := s.child(s.blocks[1], s.now)
 		s.apply(s.posting(s.blocks[1], unseen))
 		s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
 		s.reorganize()
 		if s.shows(s.child(s.blocks[1], s.now), 2*MaxLag); s.state.Chain(0).IsLive(unseen.Block()) == falls {
-			t.Errorf("with blocks %v apart, that it falls should be %v", blockTime, falls)
+			t.Fatalf("with blocks %v apart, that it falls should be %v", blockTime, falls)
 		}
 	}
 }

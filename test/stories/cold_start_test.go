@@ -40,10 +40,16 @@ func TestAValidatorThatIsReadyAnswersForOldMessages(t *testing.T) {
 				return
 			}
 			v, oldest := coldStart(t, hanging)
+			var retries []string
 			for _, b := range oldest[:20] { // On a busy machine one check may outlast the reading of its block.
-				if got := v.ask(checkOf(b.Message(0), api.Finalized)); got != "valid finalized" {
-					t.Errorf("it says %s", got)
+				if got := v.ask(checkOf(b.Message(0), api.Finalized)); strings.HasPrefix(got, "retry") {
+					retries = append(retries, got)
+				} else if got != "valid finalized" {
+					t.Fatalf("of %v it wrongly says %s", b, got)
 				}
+			}
+			for _, got := range retries {
+				t.Errorf("it says %s", got)
 			}
 		})
 	}
@@ -68,8 +74,12 @@ func TestChecksOfManyOldMessagesAreQuickAfterAStart(t *testing.T) {
 		go func() {
 			check := checkOf(b.Message(0), api.Finalized)
 			check.WaitMS = 1000
-			for strings.HasPrefix(v.ask(check), "retry") && time.Since(began) < patience/6 {
+			got := v.ask(check)
+			for ; strings.HasPrefix(got, "retry") && time.Since(began) < patience/6; got = v.ask(check) {
 				time.Sleep(lookPace)
+			}
+			if !strings.HasPrefix(got, "retry") && got != "valid finalized" {
+				t.Errorf("of %v it wrongly says %s", b, got)
 			}
 			times <- time.Since(began)
 		}()
@@ -78,7 +88,7 @@ func TestChecksOfManyOldMessagesAreQuickAfterAStart(t *testing.T) {
 	for range oldest {
 		took = append(took, <-times)
 	}
-	if slices.Sort(took); took[len(took)*99/100] > 50*time.Millisecond {
+	if slices.Sort(took); !t.Failed() && took[len(took)*99/100] > 50*time.Millisecond {
 		t.Errorf("half of the checks took over %v, and the p99 is %v", took[len(took)/2], took[len(took)*99/100])
 	}
 }

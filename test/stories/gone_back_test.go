@@ -205,8 +205,5 @@ func TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong(t *t
 	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, later[2].Block))
 	nodes[1].Lag(later[1])
 	nodes[2].Lag(later[1])
-	b1 := n.B.Add(consume(a1.Message(0)))
-	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
-		t.Errorf("10 s after its publication, %v is not invalid", b1)
-	}
+	v.fellsNewBlock(n.B.Add(consume(a1.Message(0))))
 }

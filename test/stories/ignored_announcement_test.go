@@ -41,7 +41,7 @@ func TestWhatMayBeALateCopyIsAcknowledgedOnlyOnceItProvesOne(t *testing.T) {
 
 // Its sequencer's node dies, and A drops A1. The replicas keep the old branch, so no node shows that.
 func TestAnAnnouncementThatLooksLikeALateCopyCountsThoughTheSequencersNodeIsDead(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `10 s after the announcement, B1 is`) {
+	if known.Bug(t, "C-announce-ignored", `10 s after the announcement, B1 is (cross-unsafe|not vouched for), and the call gave [^<]`) {
 		return
 	}
 	v, sequencersNode, b1, announce := backOnFallen(t)

@@ -102,7 +102,7 @@ func TestARestoreFromBeforeADeadChainsLastBatchFinalizesItsConsumer(t *testing.T
 
 // The backup is older than A1, and no node serves it. For all that the cluster can tell, B1 consumed a log that never was.
 func TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer(t *testing.T) {
-	if known.Bug(t, "A21", `B1 is "[^"]*", and not finalized`) {
+	if known.Bug(t, "A21", `B1 is "(needs [^"]*|not vouched for)", and not finalized`) {
 		return
 	}
 	v, b1 := withDeadSource(t, "empty", 0)

@@ -128,9 +128,19 @@ func TestNoBlockWaitsForLostLogsWhileAVoterIsDown(t *testing.T) {
 	}
 	_, voters, old := withLogsUnread(t)
 	voters[2].kill()
-	b1 := voters[0].consumesOnceAbandoned(old)
-	if time.Sleep(10 * time.Second); voters[0].standing(b1) != "invalid" {
-		t.Errorf("10 s after its publication, %v is not invalid", b1)
+	voters[0].fellsNewBlock(voters[0].consumesOnceAbandoned(old))
+}
+
+// fellsNewBlock wants a block that has just been published invalid after 10 s. One that has risen fails in other words than one that is only late.
+func (v *node) fellsNewBlock(b *block) {
+	v.t.Helper()
+	time.Sleep(10 * time.Second)
+	switch got := v.standing(b); got {
+	case "invalid":
+	case "cross-unsafe", "cross-safe", "finalized":
+		v.t.Errorf("%v should fall, and is %s", b, got)
+	default:
+		v.t.Errorf("10 s after its publication, %v is not invalid, but %s", b, got)
 	}
 }
 
@@ -252,7 +262,7 @@ func TestAHundredForgedBatchesOnADistantNodeEndInTime(t *testing.T) {
 	}
 	sound := genesis.Child(hello)
 	n.S.Add(append(batches, post(sound))...)
-	if time.Sleep(20 * time.Second); v.standing(sound) != "cross-safe" {
+	if v.outlasts(20*time.Second, sound); v.standing(sound) != "cross-safe" {
 		t.Error("20 s after its batch, the real block is not cross-safe")
 	}
 }
@@ -291,9 +301,7 @@ func TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows(t *testing.T) {
 		return
 	}
 	v, b1 := answersAgain(t, 16*time.Second)
-	if time.Sleep(10 * time.Second); v.standing(b1) != "invalid" {
-		t.Errorf("10 s after its publication, %v is not invalid", b1)
-	}
+	v.fellsNewBlock(b1)
 }
 
 // The node's head is new, and the next comes in under four block times. So the chain has returned.
