@@ -1,13 +1,6 @@
 package main
 
-import (
-	"path/filepath"
-	"testing"
-
-	"github.com/meridian-network/belay/meridian/internal/judge"
-	"github.com/meridian-network/belay/meridian/internal/runner"
-	"github.com/meridian-network/belay/meridian/meridiantest"
-)
+import "testing"
 
 // Only the first voter hears chain 1, and only the third hears settlement. Each reaches the second, so all have a quorum, but they do not reach each other.
 const twoHops = `
@@ -27,11 +20,5 @@ events:
 `
 
 func TestARollbackIsReportedThoughSettlementIsHeardOnlyTwoHopsAway(t *testing.T) {
-	dir := meridiantest.Folder(t)
-	said, _ := meridian(t, "run", workloadFile(t, twoHops), "--out", dir).CombinedOutput() // The report says why it failed.
-	var report judge.Report
-	readJSON(t, filepath.Join(dir, runner.ReportJSON), &report)
-	if broken := report.Promises[judge.Cascade].Violations; broken > 0 {
-		t.Errorf("cascade is broken %d times:\n%.4000s", broken, said)
-	}
+	wantFaultsSurvived(t, twoHops)
 }
