@@ -170,3 +170,37 @@ Each tester of a set of cures also judged the tests that it had changed. All wer
 | Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Stricter now. |
 
 `TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bug-b-built-on-an-announced-block.md).
+
+## A third reader, up to 107ba43
+
+Someone who made none of these changes read:
+
+- all that changed since baa0000 in Meridian's judge, the audit, the simulation (but for its build), the gate's model, `spec/`, the workloads and the `Makefile`;
+- the strict check's old rules against their first version, and its new rules;
+- each change to an existing test since 23e13bd, and what was taken out of newer ones, commit by commit;
+- every test that is marked as an open bug, and the tests of the independent reviews against the reviews' own.
+
+Not read: the core's model and the unit tests before 23e13bd, the helpers of the reviews' tests, the staging of most of the strict check's scenes and of Meridian's faults, and most tests that were only added.
+They ran only the tests that they changed, and nobody else has checked those changes.
+
+**No judge or model is looser than is recorded above, or in [the list](tests-replaced.md#since-baa0000).** Each test that has gone since baa0000 is accounted for in the journal.
+The later changes to the property of restores and to `TestAnUnsureLinkFellsABlockOnlyIf…` are stricter.
+
+A mark passes if its words are anywhere in the test's output. So it could take a wrong answer for a late one, or hide a second failure. These were mended, and showed no new bug.
+
+| Test | What it let pass | Now |
+|---|---|---|
+| The two of C-slow-chain named `…OnlyIfNoneCouldComeInTime` | A false notice in their cases with quick blocks, beside the bug's own failure | Those cases come first, and end the test. |
+| Those of C17 and E5 | `invalid` for a final log. E5's took it for a quick answer. | Only retry, or the right answer. |
+| One of C-idle-source, and those of C-lost-logs and C-frozen-return | A block that must fall, and had become cross-unsafe | It may only wait. |
+| Those of A21 and C-many-forged-batches | A sound block, in A21 a finalized one, that was made invalid | It may only wait. |
+| One of C-announce-ignored | An announcement that was acknowledged, and did nothing | The call must fail. |
+| One of A-crowded-out | Any write that found no room, even in the staging | Only the write that it is about. |
+| `TestARollbackIsReportedThoughSettlementIsHeardOnlyTwoHopsAway` and `TestNoFalseNoticeIfTheVoterThatHearsAChainIsFarAway`, which have no mark | A run whose faults never took effect. The first also passed any broken promise but the cascade. | The faults must take effect, and every promise hold. |
+
+What is still weak:
+
+- The simulation lets a falsely declared block fall, and never demands it. Only the core's model and the stories hold Belay to that promise, and the model copies the core's rules for it.
+- The strict check's upheavals are in no automatic run. Most of what they flagged was [matched to right outcomes by a script](../docs/testing.md#upheavals). Its scenes do not demand an exact count of lost messages.
+- `TestAnAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce` passes any error but one refusal and a wrong number, so on a busy machine it may show nothing.
+- With under 16 cores `make test` runs no timed attack and no scene, and so does not try their marks.
