@@ -48,8 +48,9 @@ type savedState[C any] struct {
 	Stamps             []Stamp     `rlp:"optional"`
 	NextHalt           uint64      `rlp:"optional"`
 	// NoticesFrom is left out if it is NoticeBase.
-	NoticesFrom   uint64        `rlp:"optional"`
-	FormerNotices []savedNotice `rlp:"optional"`
+	NoticesFrom     uint64        `rlp:"optional"`
+	FormerNotices   []savedNotice `rlp:"optional"`
+	SettlementFloor uint64        `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -94,7 +95,7 @@ func (s *State) Checkpoint() []byte {
 	}
 	saved := savedState[savedChain]{
 		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...),
-		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementStale: s.settlement.stale,
+		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementStale: s.settlement.stale, SettlementFloor: s.settlement.floor,
 		SettlementDropped: append([]api.Block{}, s.settlement.dropped...), NoticeBase: s.notices.base, Unconfirmed: s.unconfirmed,
 		Stamps: append([]Stamp{}, s.notices.stamps...), NextHalt: s.nextHalt, Notices: mapped(s.notices.kept, saveNotice),
 	}
@@ -163,7 +164,7 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 		keys: newKeyRing(saved.Keys), unconfirmed: saved.Unconfirmed, nextHalt: saved.NextHalt,
 		notices: noticeLog{latest: from, base: saved.NoticeBase, from: from, former: mapped(saved.FormerNotices, savedNotice.restore)},
 		settlement: settlement{
-			blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, dropped: saved.SettlementDropped, stale: saved.SettlementStale,
+			blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, dropped: saved.SettlementDropped, stale: saved.SettlementStale, floor: saved.SettlementFloor,
 		},
 	}
 	s.setNetwork(saved.Network)

@@ -16,8 +16,9 @@ type settlement struct {
 	revision uint64
 	// dropped holds the blocks that reorganizations have removed, above the finalized one.
 	dropped []api.Block
-	// stale is explained in restored.go.
+	// stale and floor are explained in restored.go.
 	stale bool
+	floor uint64
 }
 
 func (s *settlement) finalized() api.Block { return s.blocks.Get(0) }

@@ -16,7 +16,7 @@ type rereading struct {
 	// base is the restore's NoticeBase, and since when this validator first saw it confirmed.
 	base  uint64
 	since time.Time
-	// floor is what was final by then. A node that calls less final is behind.
+	// floor is what was final by then, or when the restore ran. A node that calls less final is behind.
 	floor uint64
 	goals map[uint32]*goal
 	// joined is when a node last gave its first answer, unless one node is enough.
@@ -36,9 +36,9 @@ func (r *rereading) whole(state *safety.State, nodes *Nodes, now time.Time) bool
 	}
 	_, final, _ := state.SettlementHeads()
 	if r.base != state.NoticeBase() {
-		*r = rereading{base: state.NoticeBase(), since: now, goals: map[uint32]*goal{}}
+		*r = rereading{base: state.NoticeBase(), since: now, floor: state.SettlementFloor(), goals: map[uint32]*goal{}}
 		if final != state.Network().Settlement.Anchor { // The anchor is final only by the configuration's word.
-			r.floor = final.Number
+			r.floor = max(r.floor, final.Number)
 		}
 	}
 	return nodes.Concur(nodes.moving(Lately(now), r.since), func(reading *Reading) bool {

@@ -224,3 +224,27 @@ func TestANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock(t *testing.T) {
 	v.endpoints[n.A].Lag(nil)
 	v.neverShowsLess(rival, b1)
 }
+
+// Settlement's only node is healthy while the restore runs. It then restarts on an old head, and rises by a block after the confirmation.
+func TestARestoredClusterShowsNoLowerFinalityThoughSettlementsNodeIsCatchingUp(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	v.follows(n.S).BlockTime = 6 * time.Second
+	backup := filepath.Join(t.TempDir(), "backup")
+	v.start().saveBackup(backup)
+	low := n.S.Add(post(n.A.Add(hello)))
+	a2 := n.A.Add(hello)
+	grow(n.S, 3)
+	n.S.Finalize(n.S.Add(post(a2)))
+	v.shows("finalized", a2)
+	v.kill()
+	stop := n.keepProducing(n.S, 500*time.Millisecond)
+	v.restoreFrom(backup)
+	stop()
+	v.endpoints[n.S].Lag(low.Parent)
+	v.start().hears(n.S)
+	v.confirm()
+	time.Sleep(time.Second)
+	v.endpoints[n.S].LagFor(3*time.Second, low)
+	v.neverShowsLess(a2)
+}
