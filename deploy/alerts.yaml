@@ -137,6 +137,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot write its log index, or read it back."
+      - alert: BelayIndexOverBudget
+        expr: belay_index_over_budget_bytes > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The log index of {{ $labels.instance }} exceeds its budget."
       - alert: BelayCertificateExpiring
         expr: belay_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }

@@ -24,14 +24,43 @@ Now the copying waits for each write. If a dead chain's block is refused and is 
 The stories of A-damaged-object and [B-no-archive](bug-b-no-archive.md) now archive two segments and one, where each had four. Their faults and waits are the same, and both still fail on the build before their cures.
 The simulation's index has no files and no writer, so its stand-in for the new wait returns at once.
 
-**Cost.** A validator whose budget or disk is too small for a dead chain's unarchived logs stays unready after a start, though it answers, until it is given room.
+**Cost.** A validator whose disk is too small for a dead chain's unarchived logs stays unready after a start, though it answers, until it is given room.
 
 **What it does not cover.** A dead chain's archived segment that has made room, or that a new disk had no room for, has only the archive.
-And if dead chains' unarchived logs fill the budget, the other chains' blocks are kept in memory only. Should such a chain die or drop them, they outlast a restart of every validator only if room is made first.
 
-## What a further tester found
+## The budget kept new logs off a disk that had room
 
-- **Still open.** A live chain's unfinalized blocks can keep another's off a full disk, as a dead chain's bytes count in what they are to share. `TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare` is expected to fail.
-  To leave those bytes out was tried, and undone. The next tester found that one live chain then always has its share, and loses its finalized and fallen blocks for any new one.
-- **Still open.** If the voters restart while the store is down, nothing says that a dead chain's segments are archived, and they make no room. A digest is not enough, as it is agreed before its object is written.
-  A cure is left to try: keep the last listing on the disk. `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed` is expected to fail.
+**How it showed.** A further tester found three ways in which a live chain's new logs were only in memory. They were lost if that chain died and every validator restarted.
+
+- Dead chains' logs filled the budget, and were not archived.
+- They were archived, but the validators had restarted while the store was down, so nothing said so.
+- They filled most of it, and another chain's unfinalized blocks the rest. Leaving the dead chains' bytes out of the shares was tried, and undone: one live chain then always had its share, and lost its fallen blocks for any new one.
+
+**Cause.** The budget was a cache's limit, and was applied to what is no cache. No promise names it, while one says that what cannot be replaced is never lost.
+
+**Cure.** In `makeRoom` and `charge`. The order and the shares are as they were.
+
+- The budget neither refuses nor removes a block of rank 4 or 5. Only a full file system does.
+- Dead chains' only copies count for at most half of the budget. So the live chains keep their older logs too, and not just their newest segment.
+- Files above the budget shrink by as much as is written. If they were cut back at once, a dead chain whose node returned for a moment would lose all the excess.
+
+While dead chains have little of the budget, it holds as before: some served chain then has its share, and makes room.
+
+**Tests.** `TestAChainsLogsAreKeptThoughADeadChainsFillTheDisksBudget` has a real validator. `TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare` and `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed` were expected to fail, and pass unchanged.
+Despite their names, it is the budget that gives way in both. Each rule has one more test in `room_test.go`, and a guard in `scripts/guards.sh`.
+
+**A test that changed.** `TestABlockThatTheDiskRefusedDoesNotCountAsCopied` had the budget refuse an only copy, which it no longer does. A full file system of the same size refuses it now, and the assertions are the same.
+
+**Cost.** The index can outgrow its budget, as far as the file system's reserve. `BelayIndexOverBudget` says so. That includes a validator which hears no node for hours, has no archive, and is sent blocks by its peers.
+A lowered budget frees space only as new blocks come.
+
+**What it does not cover.** A served chain's final logs still make room, as in any cache, and are lost if it dies before they are archived. So do the blocks of a served chain that takes its share.
+
+## Still open: a full file system
+
+If the file system is full of ranks 4 and 5, a new block is only in memory, and `BelayIndexDiskFailing` fires. `TestAFullFileSystemTakesANewBlockThoughTheBucketCannotBeListed` is expected to fail.
+There are then more logs that may be irreplaceable than there is room for. Three cures were weighed, and none was built.
+
+- **Keep the last listing on the disk.** While the store is down, a bucket that still has the objects looks just like one that has been emptied. In the second case, the validator would delete the last copy of a dead chain's log, for a block whose node still serves it.
+- **Evict another chain's unfinalized blocks.** That puts one block that may fall in the place of another. It is the change that was undone.
+- **Stop following.** The logs would then not even be in memory, and would be lost as surely if their chain died. And no rollback would be caught meanwhile.

@@ -13,4 +13,18 @@ Disks do drop what is archived while a chain lives, so a hole among archived blo
 **Cost.** A cluster with an archive now pays what A23 costs one without. With 10,000 blocks, a new disk was ready after 3 to 5 s on a busy machine, where the tester had seen 0.55 s.
 
 **What it does not cover.** A block that had left every disk while its chain lived, or that has made room since, has only the archive. Below a long hole, a peer's blocks are passed over if it lacks the highest of their segment.
-And if the peers neither send nor deny archived blocks for two minutes, those are left to the archive, so that the validator becomes ready (`TestArchivedBlocksThatAPeerFailsToSendKeepNoValidatorUnreadyForEver`).
+
+## A digest passed for a copy
+
+A reading of the code found two ways in which a new disk was ready without a dead chain's blocks, because their segment had a digest. But a digest is agreed before its object is written, and the object may be damaged later.
+If the peers' disks were then replaced, the logs were lost, and a sound consumer of them fell.
+
+| How | Cure | Test |
+|---|---|---|
+| The peers neither sent nor denied a block for two minutes. It was passed over, and never asked for again. | That timer is gone. Only a denial passes a block over. | `TestArchivedBlocksThatAPeerFailsToSendAreWaitedFor` |
+| The disk had no room for the block, and the store was down. | It is left to the archive only once the bucket has listed it. | `TestARefusedBlockIsLeftToTheArchiveOnlyOnceTheBucketHasListedIt` |
+
+**A test that was replaced.** `TestArchivedBlocksThatAPeerFailsToSendKeepNoValidatorUnreadyForEver` demanded the first of these. Its successor has the same fault, demands that the validator wait, and then that it copy every block once a peer sends them.
+
+**Cost.** A validator that starts stays unready, though it answers, while a running peer fails in that way. That was already so for blocks with no digest. It also stays unready while the store is down, if its peers have such blocks and it has no room for them.
+The two minutes remain for [fallen blocks](bug-c-fallen-logs.md), whose number a hostile chain chooses. What that can cost is the known issue C-unread-source.

@@ -51,6 +51,31 @@ guard 'Archive: accounts take no turns' logindex/lane.go $'\t\t\tl.turns = appen
 guard 'Archive: a rationed read fails at once' logindex/fetch.go 'err = read(); !errors.Is(err, ethrpc.ErrRationed) {' 'err = read(); true {' internal/logindex AsksMoreOften
 guard 'Archive: keys share the ration of strangers' ethrpc/limits.go 'forClientKey{}, withKeys' 'forClientKey{}, anyone' internal/ethrpc StrangersCannotSpend
 
+# Room on the disk, and only copies.
+guard "Room: a dead chain's only copy makes room" logindex/room.go 'case unserved:' 'case false:' internal/logindex OnlyCopyOfADeadChain
+guard "Room: a dead chain's archived segment goes as soon as a live one's" logindex/room.go 'case archived && unserved:' 'case false:' internal/logindex ArchivedSegmentOutlasts
+guard 'Room: a segment makes room for one that is worth less' logindex/room.go 'w < block ||' 'w != block ||' internal/logindex MakesNoRoomForWhatItHas
+guard 'Room: one only copy makes room for another' logindex/room.go ' && w < mayFall }' ' }' internal/logindex DiskRefused
+guard 'Room: a chain may keep more than its share' logindex/room.go 'case x.takesItsShare(id.chain):' 'case false:' internal/logindex MoreThanItsShare
+guard 'Room: a fallen block makes room' logindex/room.go 'case x.hasFallen(id):' 'case false:' internal/logindex AFallenBlockMakesRoom
+guard 'Room: a block that may fall makes room' logindex/room.go 'known && head.(uint64)' 'false && known && head.(uint64)' internal/logindex ThatMayFallMakesRoom
+guard 'Room: an archived block pushes others out until the bucket is listed' logindex/room.go 's.(*shelf).unlisted() &&' 's.(*shelf).unlisted() && false &&' internal/logindex MakesNoRoomForWhatItHas
+guard 'Room: a digest passes for an object' logindex/room.go 's.(*shelf).holds(id.first) &&' 's != nil &&' internal/logindex MakesRoomForWhatTheArchiveLacks
+guard 'Room: only the lowest segment is offered' logindex/room.go 'if !x.archived(t.last()) {' 'if false {' internal/logindex MakesRoomForWhatTheArchiveLacks
+guard 'Room: what the archive lacks goes by age' logindex/room.go 'case x.archive == nil ||' 'case true ||' internal/logindex AStoppedChainsLastBlocks
+guard 'Room: the budget refuses a block that may fall' logindex/room.go '!full && block >= mayFall' '!full && block > mayFall' internal/logindex OnlyAFullFileSystem
+guard 'Room: the budget removes a block that may fall' logindex/room.go ' || !full && victim.worth >= mayFall' '' internal/logindex OnlyAFullFileSystem
+guard 'Room: the reserve is written to' logindex/room.go '!full && block >= mayFall' 'block >= mayFall' internal/logindex OnlyAFullFileSystem
+guard 'Room: the budget refuses blocks while the files are listed' logindex/room.go $'return !full\n' $'return false\n' internal/logindex WhileTheFilesAreBeingListed
+guard 'Room: dead chains take the whole budget' logindex/room.go 'total-x.deadChainsOnlyBytes()' 'total' internal/logindex LeaveHalfOfTheBudget
+guard 'Room: archived segments are outside the budget too' logindex/room.go 'if !x.archived(segmentID{chain, first}) {' 'if first >= 0 {' internal/logindex ArchivedSegmentCountsInFull
+guard 'Room: files above the budget are cut back at once' logindex/room.go 'x.freedBytes < 2*sizeBytes' 'true' internal/logindex ShrinkOnlyAs
+guard 'Room: files above the budget never shrink' logindex/room.go 'x.freedBytes -= 2 * sizeBytes' 'x.freedBytes -= sizeBytes' internal/logindex ShrinkOnlyAs
+guard 'Room: what made room once is counted again' logindex/room.go 'x.freedBytes = 0' '' internal/logindex BudgetDropsTheOldest
+guard 'Room: a failure to send an archived block passes for a denial' logindex/onlycopy.go 'case errors.Is(err, errNotHeld):' 'case errors.Is(err, errNotHeld) || err != nil && f.index.vouchedFor(id.segment()):' internal/logindex FailsToSendAreWaitedFor
+guard 'Room: a refused block with a digest counts as copied' logindex/onlycopy.go '!f.index.archived(id.segment())' '!f.index.vouchedFor(id.segment())' internal/logindex ARefusedBlockIsLeft
+guard 'Room: a refused block is waited for though it is listed' logindex/onlycopy.go ' || f.index.archived(walk.unwritten.segment())' '' internal/logindex ARefusedBlockIsLeft
+
 # Deciding a check.
 guard 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict .
 guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.recorded(w)' 'true' internal/verdict .

@@ -72,6 +72,13 @@ func (c *catalog) bytesOf(chain message.ChainID) (total int64) {
 	return total
 }
 
+// sizesOf returns the size of each of a chain's segments, by its first number.
+func (c *catalog) sizesOf(chain message.ChainID) map[uint64]int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return maps.Clone(c.sizes[chain])
+}
+
 // firsts returns the first number of each of a chain's segments, in order.
 func (c *catalog) firsts(chain message.ChainID) []uint64 {
 	c.mu.RLock()

@@ -26,6 +26,8 @@ type disk struct {
 	root    string // dir/FORMAT
 	format  format
 	catalog catalog
+	// capacityBytes is zero, but in tests.
+	capacityBytes int64
 
 	open      sync.Map // segmentID to *segment
 	openCount atomic.Int64

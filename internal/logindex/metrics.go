@@ -9,6 +9,9 @@ var (
 	diskBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "belay_index_disk_bytes", Help: "Size of the log index's files.",
 	})
+	overBudgetBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "belay_index_over_budget_bytes", Help: "How far the log index's files exceed their budget.",
+	})
 	memoryBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "belay_index_memory_bytes", Help: "Size of the blocks that the log index holds in memory.",
 	})

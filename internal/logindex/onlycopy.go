@@ -22,7 +22,7 @@ const (
 	copyPause = 250 * time.Millisecond
 	// maxHole is how many blocks in a row no peer may hold, before their history is taken to end there.
 	maxHole = segmentHeights
-	// maxCopyWait is how long a validator stays unready for fallen blocks, or for archived ones that its peers fail to send.
+	// maxCopyWait is how long a validator stays unready for fallen blocks.
 	maxCopyWait = 2 * time.Minute
 )
 
@@ -61,7 +61,7 @@ func (f *Filler) keepCopying(c *chainFiller) {
 			continue
 		}
 		if !walk.underWay && walk.unwritten != nil {
-			if _, err := f.copyOne(new(denials), *walk.unwritten); err == nil || errors.Is(err, errNotHeld) {
+			if _, err := f.copyOne(new(denials), *walk.unwritten); err == nil || errors.Is(err, errNotHeld) || f.index.archived(walk.unwritten.segment()) {
 				walk = copyWalk{}
 			}
 		}
@@ -91,9 +91,7 @@ type copyWalk struct {
 	// and missedArchived those among them that have been archived.
 	next                   api.Block
 	missed, missedArchived int
-	// failingSince is zero unless the peers neither sent nor denied the last block that was asked for.
-	failingSince time.Time
-	// unwritten, unless nil, is a block that is not archived, and that the disk did not take. Once it does, the walk is made again.
+	// unwritten, unless nil, is a block that the bucket has not listed, and that the disk did not take. Once either does, the walk is made again.
 	unwritten *blockID
 	// denials are those of this walk, and of any that it continues.
 	denials
@@ -156,15 +154,12 @@ func (f *Filler) copyNext(c *chainFiller, w *copyWalk) bool {
 	}
 	id, expired := f.index.resolve(blockID{height{c.id, w.next.Number}, w.next.Hash}), false
 	b, err := f.copyStep(w, id)
-	archived := f.index.vouchedFor(id.segment())
-	if err == nil || errors.Is(err, errNotHeld) {
-		w.failingSince = time.Time{}
-	} else if w.failingSince = cmp.Or(w.failingSince, time.Now()); !archived || time.Since(w.failingSince) < f.copyWait || f.ctx.Err() != nil {
+	switch {
+	case errors.Is(err, errNotHeld):
+		w.miss(id.segment(), f.index.vouchedFor(id.segment()))
+	case err != nil: // However long that lasts, the peer may have the only copy. An object may be damaged, or never have been written.
 		return false
-	}
-	if err != nil {
-		w.miss(id.segment(), archived)
-	} else {
+	default:
 		if marked, _ := f.index.Final(c.id, b.Number); marked != b.Hash {
 			f.index.keep(finalMark(b.id()))
 		}
@@ -191,9 +186,9 @@ func (f *Filler) copyStep(w *copyWalk, id blockID) (Block, error) {
 	if !errors.Is(err, errUnwritten) {
 		return b, err
 	}
-	if id = b.id(); w.unwritten == nil && !f.index.vouchedFor(id.segment()) {
+	if id = b.id(); w.unwritten == nil && !f.index.archived(id.segment()) {
 		w.unwritten = &id
-		f.index.log.Warn("log index cannot write what may be the only copy of a block; free space, or raise tuning.index_budget_mb", "chain", id.chain, "number", id.number)
+		f.index.log.Warn("log index cannot write what may be the only copy of a block; free space, or see that the archive can be listed", "chain", id.chain, "number", id.number)
 	}
 	return b, nil
 }

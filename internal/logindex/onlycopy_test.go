@@ -207,12 +207,51 @@ func TestANewDiskCopiesADeadChainsArchivedBlocksTooThoughTheyLieBelowALongHole(t
 	}
 }
 
-func TestArchivedBlocksThatAPeerFailsToSendKeepNoValidatorUnreadyForEver(t *testing.T) {
+// The segment has a digest, but its object may be damaged or missing. The peer that has the blocks fails for far longer than fallen blocks are waited for.
+func TestArchivedBlocksThatAPeerFailsToSendAreWaitedFor(t *testing.T) {
 	t.Parallel()
-	o := Options{Unserved: chainAIsDead, Digests: agreedFor(1)}
-	fresh := startNodeWith(t, t.TempDir(), o, new(fakeChain), func(f *Filler) { f.copyWait = time.Millisecond }, failingPeer(t))
-	fresh.setFinal(newSample(chainA, 5, 0, 1))
+	blocks := run(chainA, 0, 5, 1)
+	full, failing := startNode(t, t.TempDir(), Options{}, new(fakeChain)), failingPeer(t)
+	for _, s := range blocks {
+		s.put(full.index)
+	}
+	var peer atomic.Pointer[string]
+	peer.Store(&failing)
+	fresh := startNodeWith(t, t.TempDir(), Options{Unserved: chainAIsDead, Digests: agreedFor(1)}, new(fakeChain), func(f *Filler) {
+		f.copyWait, f.peers = time.Millisecond, func() []string { return []string{*peer.Load()} }
+	})
+	fresh.setFinal(blocks[4])
+	time.Sleep(4 * copyPause)
+	if !fresh.Copying(chainA) || !fresh.Lacking(chainA) {
+		t.Fatal("no block has been sent or denied, and the copying has ended")
+	}
+	peer.Store(&full.addr)
 	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+	expectOnDisk(t, fresh.index, true, blocks...)
+}
+
+// The store is down, and may have been since before the digest was agreed. B has the whole budget.
+func TestARefusedBlockIsLeftToTheArchiveOnlyOnceTheBucketHasListedIt(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 5, pageEntries), t.TempDir()
+	full := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	for _, s := range blocks {
+		s.put(full.index)
+	}
+	b := run(chainB, 2048, 2058, pageEntries)
+	store(t, manual(t, dir, Options{}), b...)
+	fresh := startNode(t, dir, Options{BudgetBytes: folderBytes(t, dir), Unserved: chainAIsDead, Digests: agreedFor(1)}, new(fakeChain), full.addr)
+	eventually.Holds(t, "the files are listed", fresh.index.disk.catalog.complete.Load)
+	fresh.index.shelves.Store(chainA, new(shelf))
+	fresh.setFinal(blocks[4])
+	eventually.Holds(t, "the walk ends", func() bool { return fresh.chain(chainA).markedBelow.Load() > 0 })
+	time.Sleep(copyPause) // It would be taken for copied just after that.
+	if !fresh.Copying(chainA) {
+		t.Fatal("nothing is on the disk or listed, and the copying has ended")
+	}
+	listAll(fresh.index, chainA)
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+	expectOnDisk(t, fresh.index, true, b...)
 }
 
 // Another dead chain fills the new disk, until its nodes return.
@@ -225,8 +264,9 @@ func TestABlockThatTheDiskRefusedDoesNotCountAsCopied(t *testing.T) {
 	}
 	store(t, manual(t, dir, Options{}), run(chainB, 0, 10, pageEntries)...)
 	var bIsBack atomic.Bool
-	o := Options{BudgetBytes: folderBytes(t, dir), Unserved: func(chain message.ChainID) bool { return chain == chainA || !bIsBack.Load() }}
+	o := Options{capacityBytes: folderBytes(t, dir), Unserved: func(chain message.ChainID) bool { return chain == chainA || !bIsBack.Load() }}
 	fresh := startNode(t, dir, o, new(fakeChain), full.addr)
+	eventually.Holds(t, "the files are listed", fresh.index.disk.catalog.complete.Load)
 	fresh.setFinal(blocks[4])
 	eventually.Holds(t, "the walk ends", func() bool { return fresh.chain(chainA).markedBelow.Load() > 0 })
 	time.Sleep(copyPause) // It would be taken for copied just after that.

@@ -65,27 +65,70 @@ func (x *Index) takesItsShare(chain message.ChainID) bool {
 	return all.bytesOf(chain)*int64(len(all.chains())) >= all.totalBytes.Load()
 }
 
-// makeRoom removes segments until sizeBytes more will fit, and reports whether they do. It asks what those are worth only if the disk is full.
+// makeRoom removes segments for the sake of sizeBytes more, and reports whether those may be written. It asks what they are worth only if they do not fit.
+//
+// The budget neither refuses nor removes what may be irreplaceable. Only a full file system does.
 func (x *Index) makeRoom(sizeBytes int64, worthOfBytes func() worth) bool {
-	for sizeBytes > min(x.budgetBytes-x.disk.catalog.totalBytes.Load(), x.disk.spareBytes()) {
-		if !x.disk.catalog.complete.Load() {
-			return false
+	for {
+		full := sizeBytes > x.disk.spareBytes()
+		if !full && x.charge(sizeBytes) {
+			return true
+		} else if !x.disk.catalog.complete.Load() {
+			return !full
 		}
-		var victim offer
-		for _, chain := range x.disk.catalog.chains() {
-			if o := x.offerOf(chain); o.segments != nil && (victim.segments == nil || x.goesBefore(o, victim)) {
-				victim = o
-			}
-		}
-		if victim.segments == nil || !victim.worth.yieldsTo(worthOfBytes()) {
-			return false
+		victim, block := x.bestOffer(), worthOfBytes()
+		if victim.segments == nil || !victim.worth.yieldsTo(block) || !full && victim.worth >= mayFall {
+			return !full && block >= mayFall
 		}
 		if victim.seen != noTime {
 			x.horizon.Store(max(x.horizon.Load(), victim.seen))
 		}
+		before := x.disk.catalog.totalBytes.Load()
 		x.remove(victim.tail, "room")
+		x.freedBytes += before - x.disk.catalog.totalBytes.Load()
 	}
+}
+
+// charge reports whether the budget allows sizeBytes more. Dead chains' only copies count
+// for at most half of it. Otherwise they could leave no room for the chain that dies next.
+//
+// Files that exceed the budget shrink by as much as is written, and not at once. A dead chain's nodes may have returned only for a moment.
+func (x *Index) charge(sizeBytes int64) bool {
+	total := x.disk.catalog.totalBytes.Load() + sizeBytes
+	if total <= x.budgetBytes || total-x.deadChainsOnlyBytes() <= x.budgetBytes/2 {
+		x.freedBytes = 0
+		return true
+	}
+	if x.freedBytes < 2*sizeBytes {
+		return false
+	}
+	x.freedBytes -= 2 * sizeBytes
 	return true
+}
+
+// deadChainsOnlyBytes returns the size of the segments that neither a node nor the archive is known to have.
+func (x *Index) deadChainsOnlyBytes() (total int64) {
+	for _, chain := range x.disk.catalog.chains() {
+		if !x.isUnserved(chain) {
+			continue
+		}
+		for first, sizeBytes := range x.disk.catalog.sizesOf(chain) {
+			if !x.archived(segmentID{chain, first}) {
+				total += sizeBytes
+			}
+		}
+	}
+	return total
+}
+
+// bestOffer has no segments if the disk has none.
+func (x *Index) bestOffer() (best offer) {
+	for _, chain := range x.disk.catalog.chains() {
+		if o := x.offerOf(chain); o.segments != nil && (best.segments == nil || x.goesBefore(o, best)) {
+			best = o
+		}
+	}
+	return best
 }
 
 // offer is what a chain would give up first: its lowest segment that is archived, or else its lowest.

@@ -81,9 +81,7 @@ func TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare(t *testin
 
 // A is dead, and has most of the disk. B's blocks are not final, and have the rest.
 func TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare(t *testing.T) {
-	if known.Bug(t, "A-crowded-out", `no space left on device`) {
-		return
-	}
+	t.Parallel()
 	x := manual(t, t.TempDir(), Options{BudgetBytes: 4 * fullSegmentBytes, Unserved: chainAIsDead})
 	other := message.ChainIDFromUint64(77)
 	x.finalHeads.Store(chainB, uint64(0))
@@ -96,9 +94,7 @@ func TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare(t *testing.T) {
 
 // The validator has restarted, and the store is down. A's segments are in it, but nothing says so.
 func TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed(t *testing.T) {
-	if known.Bug(t, "A-crowded-out", `is on the disk is false`) {
-		return
-	}
+	t.Parallel()
 	x := withDeadA(t, 1)
 	listAll(x, chainA).listed = nil
 	store(t, x, run(chainA, 0, segmentHeights, pageEntries)...)
@@ -106,4 +102,88 @@ func TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed(t *tes
 	b.put(x)
 	_ = x.flush() // It fails if there is no room.
 	expectOnDisk(t, x, true, b)
+}
+
+// The same, but it is the file system that is full.
+func TestAFullFileSystemTakesANewBlockThoughTheBucketCannotBeListed(t *testing.T) {
+	if known.Bug(t, "A-crowded-out", `is on the disk is false`) {
+		return
+	}
+	x := withDeadA(t, 100)
+	x.disk.capacityBytes = fullSegmentBytes
+	listAll(x, chainA).listed = nil
+	store(t, x, run(chainA, 0, segmentHeights, pageEntries)...)
+	b := newSample(chainB, 2048, 0, pageEntries)
+	b.put(x)
+	_ = x.flush() // It fails if there is no room.
+	expectOnDisk(t, x, true, b)
+}
+
+// A's only copies are more than the budget. B goes on for long, and then dies too.
+func TestDeadChainsLeaveHalfOfTheBudgetToTheOthers(t *testing.T) {
+	t.Parallel()
+	dir, o := t.TempDir(), Options{BudgetBytes: 4 * fullSegmentBytes, Unserved: chainAIsDead}
+	x := manual(t, dir, o)
+	a, b := run(chainA, 0, 5*segmentHeights, pageEntries), run(chainB, 0, 4*segmentHeights, pageEntries)
+	store(t, x, slices.Concat(a, b)...)
+	x.prune()
+	x = manual(t, dir, o)
+	expectOnDisk(t, x, true, slices.Concat(a, b[2*segmentHeights:])...)
+	expectOnDisk(t, x, false, b[:2*segmentHeights]...)
+}
+
+func TestADeadChainsArchivedSegmentCountsInFullTowardsTheBudget(t *testing.T) {
+	t.Parallel()
+	x := withDeadA(t, 1)
+	listAll(x, chainA)
+	a := run(chainA, 0, segmentHeights+1, pageEntries)
+	store(t, x, a...)
+	expectOnDisk(t, x, false, a[0])
+}
+
+// A is dead, and B's blocks are not final. Together they are more than the budget allows.
+func TestOnlyAFullFileSystemRefusesOrRemovesABlockThatMayFall(t *testing.T) {
+	t.Parallel()
+	x := manual(t, t.TempDir(), Options{BudgetBytes: fullSegmentBytes, Unserved: chainAIsDead})
+	x.finalHeads.Store(chainB, uint64(0))
+	a, b := run(chainA, 0, 2*segmentHeights+2, pageEntries), run(chainB, 0, segmentHeights+1, pageEntries)
+	store(t, x, slices.Concat(a[2:], b[1:], a[1:2])...)
+	x.prune()
+	expectOnDisk(t, x, true, slices.Concat(a[1:], b[1:])...)
+
+	x.disk.capacityBytes = x.disk.catalog.totalBytes.Load()
+	if b[0].put(x); x.flush() == nil {
+		t.Error("a block was written to a full file system")
+	}
+	store(t, x, a[0])
+	expectOnDisk(t, x, true, a...)
+	expectOnDisk(t, x, false, b[1])
+}
+
+// A's nodes have returned, and may go again at any moment. The validator has restarted too.
+func TestFilesAboveTheBudgetShrinkOnlyAsBlocksAreWritten(t *testing.T) {
+	t.Parallel()
+	dir, o := t.TempDir(), Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}
+	a, b := run(chainA, 0, 4*segmentHeights, pageEntries), run(chainB, 2048, 2048+4*segmentHeights, pageEntries)
+	store(t, manual(t, dir, o), a...)
+	o.Unserved = nil
+	x := manual(t, dir, o)
+	x.prune()
+	expectOnDisk(t, x, true, a...)
+	store(t, x, b[:segmentHeights/2]...)
+	expectOnDisk(t, x, true, a[segmentHeights:]...)
+	store(t, x, b[segmentHeights/2:]...)
+	if size := folderBytes(t, dir); size > o.BudgetBytes {
+		t.Errorf("%d bytes, budget %d", size, o.BudgetBytes)
+	}
+}
+
+// The files that have been listed so far exceed the budget already.
+func TestTheBudgetRefusesNoBlockWhileTheFilesAreBeingListed(t *testing.T) {
+	t.Parallel()
+	x := manual(t, t.TempDir(), Options{BudgetBytes: 1})
+	x.disk.catalog.complete.Store(false)
+	b := run(chainB, 0, 2, pageEntries)
+	store(t, x, b...)
+	expectOnDisk(t, x, true, b...)
 }

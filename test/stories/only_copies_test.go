@@ -63,6 +63,32 @@ func TestAChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers(t *testin
 	v.shows("cross-unsafe", n.B.Move(n.B.Head().ChildAt(a[19].Time, consume(a[10].Message(0)))))
 }
 
+// A is retired, and its logs are more than the budget. Then C dies too, and the validator restarts.
+func TestAChainsLogsAreKeptThoughADeadChainsFillTheDisksBudget(t *testing.T) {
+	n := newNetwork(heavy(t))
+	v := n.configure("validator-0")
+	v.start().status()
+	var a []*block
+	for range 90 {
+		a = append(a, n.A.Add(slices.Repeat([]chaintest.Log{hello}, 800)...))
+	}
+	n.S.Finalize(n.S.Add(post(a...)))
+	v.shows("finalized", a[89])
+	refusesAll(v.endpoints[n.A])
+	v.retires(n.A)
+	v.stop()
+	v.config.Tuning.IndexBudgetMB = 1
+	v.start().status()
+
+	c := n.C.Move(n.C.Head().ChildAt(a[89].Time, hello))
+	n.S.Finalize(n.S.Add(post(c)))
+	v.shows("finalized", c)
+	v.stop()
+	refusesAll(v.endpoints[n.C])
+	v.start().retires(n.C)
+	v.shows("cross-unsafe", n.B.Move(n.B.Head().ChildAt(c.Time, consume(a[0].Message(0)), consume(c.Message(0)))))
+}
+
 // The voter that has A's only logs may be removed in a second step, so even one that replaces nobody must have them first.
 func TestAValidatorThatIsStillCopyingIsNotMadeAVoter(t *testing.T) {
 	n := newNetwork(t)
