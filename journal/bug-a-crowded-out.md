@@ -44,7 +44,7 @@ The simulation's index has no files and no writer, so its stand-in for the new w
 - Dead chains' only copies count for at most half of the budget. So the live chains keep their older logs too, and not just their newest segment.
 - Files above the budget shrink by as much as is written. If they were cut back at once, a dead chain whose node returned for a moment would lose all the excess.
 
-While dead chains have little of the budget, it holds as before: some served chain then has its share, and makes room.
+While dead chains have no more than their even shares, and at most half of the budget, it holds as before: some served chain then has its share, and makes room.
 
 **Tests.** `TestAChainsLogsAreKeptThoughADeadChainsFillTheDisksBudget` has a real validator. `TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare` and `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed` were expected to fail, and pass unchanged.
 Despite their names, it is the budget that gives way in both. Each rule has one more test in `room_test.go`, and a guard in `scripts/guards.sh`.
