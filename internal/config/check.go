@@ -169,7 +169,8 @@ func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool
 	p.require(chain.Agree == 0 || chain.Agree >= chain.majority() && chain.Agree <= nodes, field+".agree",
 		"with %d different nodes it must be %d to %d, not %d", nodes, chain.majority(), nodes, chain.Agree)
 	p.require(chain.BlockTime >= 0, field+".block_time", "it cannot be negative")
-	p.require(chain.Anchor.Hash != common.Hash{}, field+".anchor", "give a final block's number, hash and timestamp; `belay init` finds them")
+	dated := chain.Anchor.Timestamp > 0 || chain.Anchor.Number == 0 // Every older log would seem to be later than the anchor, and so forged.
+	p.require(chain.Anchor.Hash != common.Hash{} && dated, field+".anchor", "give a final block's number, hash and timestamp; `belay init` finds them")
 }
 
 func (p *problems) tuning(t Tuning) {

@@ -92,6 +92,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		shortest + "  expiry_window: 1500ms":                     "want whole seconds",
 		edit("340282366920938463463374607431768211457", "0x1"):   "network.chains[0].id: 1 is given twice",
 		edit("http://l2:8545", "l2:8545"):                        "network.chains[0].rpc: want a URL",
+		edit(", timestamp: 50", ""):                              "network.settlement.anchor",
 		edit("0xbb", "0x00"):                                     "network.chains[0].anchor",
 		edit("0b0", "000"):                                       "network.settlement.inbox",
 		edit("0xbb", "0x"):                                       "want 64",
