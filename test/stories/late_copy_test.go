@@ -140,3 +140,19 @@ func TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun(t 
 		t.Errorf("the resume of a lost halt lifted another, and gave %v", err)
 	}
 }
+
+// A call that lifts the failsafe has read its halt, and that resume is held up. The failsafe is set again before it arrives.
+func TestAFailsafeThatWasSetAgainIsNotLiftedByAnEarlierCall(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	v.says(a1.Message(0), "valid cross-unsafe")
+	must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", true))
+	late := api.ResumeRequest{Halt: v.status().Halt.Number}
+	must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", true))
+	v.resume(late)
+	if got := v.ask(checkOf(a1.Message(0), api.CrossUnsafe)); got != "retry halted" {
+		t.Fatalf("after the failsafe was acknowledged, a check is %s", got)
+	}
+	must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", false))
+	v.says(a1.Message(0), "valid cross-unsafe")
+}
