@@ -11,3 +11,4 @@ A then died and was abandoned. When B was heard again, its sound block became in
 `TestExpiryFollowsTheEarliestFinalTime` replaces it, with the same edges of the window.
 
 **Cost.** A chain that stands still, or stamps its blocks in the past, stops all expiry until it goes on or is retired. The index's budget still bounds each disk, but the archive grows meanwhile.
+An empty index or archive is also filled back that much further. If the nodes have pruned those blocks, the filling does not end, and `belay status` reports the archive as failing. An independent tester saw that, and no wrong answer.

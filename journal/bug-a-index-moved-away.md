@@ -7,6 +7,7 @@ so a later consumer of those was invalid for ever. The message for histories tha
 
 **Cure.** Every message and document names `log`, and says to leave `index`. If the backup has a dead chain and the voter has no index, `restore` and `recover` say so, and say to put an old one back.
 They cannot refuse: a lost disk is the usual reason for a restore, and the other validators, which are stopped, may have the logs.
+So an operator who discards every index all the same still loses those logs, and gets no warning if the chain died after the backup.
 
 **Test.** `TestARestoreSaysThatTheIndexHasARetiredChainsLogs`. It fails without that warning, and shows that the index which is put back is used.
 

@@ -23,7 +23,11 @@ the marked node was heard but stuck; no node was heard for 4 s; or the validator
 **Cure.** The timer and the special cases are gone. Such an announcement does nothing while `agree` nodes, or the sequencer's, last showed a child of its first block that does not lead to its last.
 A node that has not answered since the validator started counts as one of the `agree`. A rival or a low head fells the blocks, as it would with no announcement.
 
-**Tests.** `TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes` has all four on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.
+**What a fourth tester found.** The branch still fell if the nodes came back behind the child, or one validator's last reply was older than it. So a child on the agreed branch holds the announcement too.
+And a true one never counted if the replicas were stuck. Two things now show that it is true: the sequencer's node moves to a rival of the first block after it came, or some node had shown that child before the last block.
+`TestATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck` has both. That tester checked the argument below, and found that it holds for what is left.
+
+**Tests.** `TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes` has five ways on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.
 
 **Cost.** This touches only an announcement of two or more blocks, whose last was never agreed. If it is true, its consumers get retry at once, as before. But their notice comes with the chain's next block, or after 9 s by the low head, where it took 1 s.
 If the sequencer has died too, it waits until the chain builds or is abandoned, where it took up to 5 s. The replies are then just those of a late announcement whose chain has stalled, so Belay is late rather than wrong.

@@ -15,6 +15,7 @@ For 12 s `belay_gate` then owed nothing, so the sequencer could go on building o
 No order is now raised once the sequencer's node has left the block, and the client counts a raised order as the same. `TestAChainThatHasObeyedIsNotToldAgainOnTheWordOfFrozenReplicas` shows both.
 
 **What a third tester found.** An independent tester of the clients cut one voter off from the chain. It said that nothing was owed while the others served the order, and a client that preferred it was told to seal.
-It did not know, and said no. `belay_gate` now says retry there, so the client asks another. Nodes that answer and are frozen give no retry, as their chain may be waiting for that very call.
+It did not know, and said no. `belay_gate` now says retry there, so the client asks another. So it does if its nodes have frozen, which a fourth tester found missing. The sequencer's own calls are still taken.
 `TestAnOwedRebuildIsToldThoughThePreferredValidatorDoesNotHearTheChain` shows it. The last step of `TestARebuildStaysOwedThoughAFurtherBatchLands` demanded the wrong "nothing", and now demands that retry.
-The cost: while no validator hears such a chain, its own gate gives no answer.
+The cost: while no validator hears such a chain, its own gate gives no answer, and its sequencer leaves messages out. `belay_status` is one validator's view, and shows no order there.
+Nor does a validator whose only node is stuck on the posted branch, as that is just how a chain looks that has obeyed.

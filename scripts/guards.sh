@@ -152,7 +152,7 @@ guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unb
 # The gate: the wait for settlement.
 guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'if l.unposted(&d.Suspicion) &&' 'if (l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
 guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'if l.unposted(&d.Suspicion) &&' 'if (l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
-guard 'Gate: a late announcement fells a new branch' verdict/drops.go 'return mayBuild >= l.nodes.Agree ||' 'return mayBuild > 99 ||' internal/verdict .
+guard 'Gate: a late announcement fells a new branch' verdict/drops.go '|| mayBuild >= l.nodes.Agree ||' '|| mayBuild > 99 ||' internal/verdict .
 guard 'Gate: an unread node shows that an announcement is true' verdict/drops.go 'if r.Asked.IsZero() || builds(r) {' 'if builds(r) {' test/stories WhateverBecomesOfTheNodes
 guard 'Index: logs expire by their own chain' logindex/expiry.go 'min(e.lowestInService(),' 'min(e.finalTimes[chain],' internal/logindex Expiry
 guard 'Gate: an announcement does not wait for settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' internal/verdict .

@@ -42,8 +42,11 @@ func (f *Filler) progress(c *chainFiller) Progress {
 	p.Chain, p.Since = c.id, max(p.Time, f.index.horizon.Load())
 	if f.index.archive != nil {
 		archived := c.shelf.status.Load()
-		p.Done, p.ArchiveError = archived.complete, archived.err
-		if archived.current || archived.newestTime > p.Since {
+		// Only whole segments are archived. The final blocks above them are at hand once the backfill has passed them.
+		final, _ := c.backfill.finalHead()
+		joined := p.Done || p.Number <= archivedBelow(final.Number)
+		p.Done, p.ArchiveError = joined && archived.complete, archived.err
+		if joined && (archived.current || archived.newestTime > p.Since) {
 			p.Since = min(p.Since, archived.oldestTime)
 			p.Number, p.Time = min(p.Number, archived.lowest), min(p.Time, archived.oldestTime)
 		}

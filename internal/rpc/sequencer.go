@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"golang.org/x/time/rate"
@@ -98,7 +99,7 @@ func (s *Server) declareLinks(ctx context.Context, params Params) (any, error) {
 func (s *Server) requireSequencer(ctx context.Context, chain message.ChainID) error {
 	if token := exchangeOf(ctx).caller.token; len(token) > 0 {
 		// This confirms the backend's state, so a key that was just issued or revoked counts as such.
-		if _, err := s.backend.Gate(ctx, chain); err != nil {
+		if _, err := s.backend.Gate(ctx, chain); err != nil && !errors.Is(err, ErrOrderUnknown) {
 			return err
 		}
 		if key, inForce := s.backend.Key(token); inForce && key.ChainID == chain {
@@ -107,3 +108,6 @@ func (s *Server) requireSequencer(ctx context.Context, chain message.ChainID) er
 	}
 	return &api.Error{Code: api.CodeUnauthorized, Message: "this needs the key of chain " + chain.String() + "'s sequencer, as a bearer token"}
 }
+
+// ErrOrderUnknown is what a [Backend] gives for a gate that it has confirmed, but for the rebuild.
+var ErrOrderUnknown = &api.Error{Code: api.CodeRetry, Message: "this validator does not hear that chain, so it cannot tell whether a rebuild is still owed; ask another"}

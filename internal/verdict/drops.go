@@ -277,10 +277,16 @@ func (l *look) mayBeLate(a *awaited) bool {
 	if l.agreed.Has(a.Last) || l.agreed.dropped(a.Last) || !l.agreed.Has(a.First) {
 		return false
 	}
-	builds := func(r *Reading) bool {
-		leadsToLast := func(other *Reading) bool { return other.Has(a.Last) && (other.Has(r.Tip) || r.Has(a.Last)) }
-		return r.Has(a.First) && r.Tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, leadsToLast)
+	// A node that is stuck or behind builds no rival. The sequencer's does, and its replicas may never follow.
+	own, w := l.nodes.Readings[0], Lately(l.now)
+	w.MovedSince = a.wait.Since
+	if rival := own.rival(l.agreed); l.nodes.Sequencer && l.nodes.Heard(own, w) && rival != (api.Block{}) && rival.Number <= a.First.Number {
+		return false
 	}
+	mayBeNew := func(tip api.Block) bool {
+		return tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.showedBefore(tip, a.Last) })
+	}
+	builds := func(r *Reading) bool { return r.Has(a.First) && !r.Has(a.Last) && mayBeNew(r.Tip) }
 	// A node's last reply counts however old it is, and one that has yet to give any may have such a child too.
 	mayBuild := 0
 	for _, r := range l.nodes.Readings {
@@ -288,7 +294,7 @@ func (l *look) mayBeLate(a *awaited) bool {
 			mayBuild++
 		}
 	}
-	return mayBuild >= l.nodes.Agree || l.nodes.Sequencer && builds(l.nodes.Readings[0])
+	return mayBeNew(l.agreed.At(l.agreed.Top)) || mayBuild >= l.nodes.Agree || l.nodes.Sequencer && builds(own)
 }
 
 // longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.

@@ -8,6 +8,7 @@ import (
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/s3test"
 )
 
 // B consumes a log an hour before it expires, while Belay does not hear B. The others finalize two hours more. Then A dies, and B is heard again.
@@ -73,4 +74,27 @@ func TestAnOwedRebuildIsToldThoughThePreferredValidatorDoesNotHearTheChain(t *te
 	if d := belay.BeforeSeal(t.Context(), draft); d.Action != client.Rebuild {
 		t.Errorf("BeforeSeal says %v", d.Action)
 	}
+	must(t, voters[0].sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, n.A.Head().Block, n.A.Head().Block)) // Its key is still taken there.
+}
+
+// A's node hangs on one of the final blocks above the last whole segment, which no archive takes.
+func TestAChainsHistoryIsNotDoneWhileItsNewestFinalBlocksAreUnread(t *testing.T) {
+	n, store := newNetwork(t), s3test.Start(t)
+	a := grow(n.A, 300)
+	v := n.configure("validator-0")
+	v.config.Archive = &store.Archive
+	v.endpoints[n.A].Hold(chaintest.Calls(a[290].Hash.Hex()))
+	v.start()
+	waitFor(t, "the object", func() bool { return len(store.Objects()) == 1 })
+	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(5 * lookPace) {
+		node, err := v.client.Node(t.Context())
+		must(t, err)
+		for _, h := range node.History {
+			if h.ChainID == n.A.ID && uint64(h.Since) < a[290].Time {
+				t.Fatalf("A is said to be checkable since %d, though %v of %d is held nowhere", h.Since, a[290], a[290].Time)
+			}
+		}
+	}
+	v.endpoints[n.A].Heal()
+	v.hasFilled()
 }

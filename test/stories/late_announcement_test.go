@@ -21,7 +21,12 @@ func TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes(t *testing.T
 	for name, fault := range map[string]faults{
 		"the sequencer's is stuck": {func(_ *node, nodes []*chaintest.Endpoint, a1 *block) { nodes[0].Lag(a1) }, none},
 		"the sequencer's dies":     {none, func(_ *node, nodes []*chaintest.Endpoint, _ *block) { refusesAll(nodes[0]) }},
-		"all go unheard":           {none, silence},
+		"all come back behind": {none, func(_ *node, nodes []*chaintest.Endpoint, a1 *block) {
+			for _, e := range nodes {
+				e.Lag(a1)
+			}
+		}},
+		"all go unheard": {none, silence},
 		"they are unheard after a restart": {none, func(v *node, nodes []*chaintest.Endpoint, a1 *block) {
 			v.kill()
 			silence(v, nodes, a1)
@@ -42,6 +47,37 @@ func TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes(t *testing.T
 				e.Heal()
 			}
 			v.shows("cross-unsafe", n.A.Add(hello), b1)
+		})
+	}
+}
+
+// A drops A1 to A3, and says so. Its replicas stay on A2, so A3 is never agreed.
+func TestATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck(t *testing.T) {
+	for _, builds := range []bool{true, false} {
+		t.Run(map[bool]string{true: "the chain builds", false: "its node had shown A3, and dies"}[builds], func(t *testing.T) {
+			n, v, nodes := replicated(t)
+			a1, b1 := n.pair()
+			a2 := n.A.Add(hello)
+			v.shows("cross-unsafe", b1, a2)
+			v.hears(n.A)
+			rewind(nodes, a2, a2)
+			a3 := a2.Child(hello)
+			asked := func() {
+				polls := nodes[0].Polls()
+				waitFor(t, "polls of the sequencer's node", func() bool { return nodes[0].Polls() >= polls+4 })
+			}
+			if asked(); !builds {
+				n.A.Move(a3)
+				asked()
+			}
+			n.A.Move(a1.Parent)
+			if asked(); builds {
+				defer n.keepProducing(n.A, 500*time.Millisecond)()
+			} else {
+				refusesAll(nodes[0])
+			}
+			v.announces(a1, a3)
+			v.shows("invalid", b1)
 		})
 	}
 }

@@ -51,7 +51,7 @@ type request struct {
 func (d *Digester) reread(ctx context.Context, q question, failures int) (readings []reading, _ error) {
 	r, peers := request{q, failures}, d.Health.Peers()
 	if len(peers) == 0 && !d.onlyVoter() {
-		return nil, fmt.Errorf("%w of block %v: no other validator is heard", errNoSecondReading, q.Block)
+		return nil, fmt.Errorf("%w of %s: no other validator is heard", errNoSecondReading, d.nameOf(q))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -74,11 +74,11 @@ func (d *Digester) reread(ctx context.Context, q question, failures int) (readin
 	}
 	switch {
 	case len(readings) == 0:
-		return nil, fmt.Errorf("%w of block %v: %w: %w", errNoSecondReading, q.Block, errNotServed, ownErr)
+		return nil, fmt.Errorf("%w of %s: %w: %w", errNoSecondReading, d.nameOf(q), errNotServed, ownErr)
 	case ownErr != nil:
-		return readings, fmt.Errorf("%w of block %v: %w", errNoSecondReading, q.Block, ownErr)
+		return readings, fmt.Errorf("%w of %s: %w", errNoSecondReading, d.nameOf(q), ownErr)
 	case peerErr != nil && !d.onlyVoter():
-		return readings, fmt.Errorf("%w of block %v, by another validator: %w", errNoSecondReading, q.Block, peerErr)
+		return readings, fmt.Errorf("%w of %s, by another validator: %w", errNoSecondReading, d.nameOf(q), peerErr)
 	}
 	return readings, nil
 }
@@ -288,4 +288,9 @@ func (d *Digester) answer(w http.ResponseWriter, from *http.Request, reply func(
 	if reply(from.Context(), r) != nil {
 		w.WriteHeader(http.StatusBadGateway)
 	}
+}
+
+// nameOf names a question's block with its chain, as the operator may have to add a node of that one, and not of the consumer's.
+func (d *Digester) nameOf(q question) string {
+	return fmt.Sprintf("block %v of chain %v", q.Block, d.Replica.Load().Chain(int(q.Chain)).ID())
 }
