@@ -35,5 +35,6 @@ It begins a second late if the nodes are heard but stall. The peers have one new
 - A cluster's only voter has a quorum by itself, and makes do with its own second reading if no reader gives one. That catches a bit that flips once, but not one that flips every time.
 - B-flip-abandoned, in the README. A spoiled fingerprint of an abandoned chain's block, which no node serves, is a lost log, and whatever waits for such a log falls within 10 s.
   To wait instead would hold every forgery of that chain until an operator voids it, on sound machines too. Only hashing every block twice would tell the two apart.
-- From reading the code, with no test: a source's timestamp in the agreed log, and the block number for which a digest says that it waits, each come from one reading.
+- A source's timestamp in the agreed log comes from one reading: [B-flip-timestamp](bug-b-flip-timestamp.md).
+- From reading the code, with no test: so does the block number for which a digest says that it waits.
   A bit that flips there, after the hash was checked, is not caught.

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/crashpoint"
 )
 
 // maxHeaderBytes bounds the fields of a header, as JSON. They are usually under 2 kB.
@@ -64,7 +65,17 @@ func (v *verified) UnmarshalJSONFrom(block *jsontext.Decoder) error {
 	if header.Bloom != (types.Bloom{}) {
 		v.bloom = string(header.Bloom[:])
 	}
+	v.markFlip()
 	return nil
+}
+
+// markFlip marks the place where a test can spoil the timestamp of each chain's block 1.
+func (v *verified) markFlip() {
+	if v.Number == 1 {
+		var lowest [1]byte
+		crashpoint.Flip("timestamp", lowest[:])
+		v.Time ^= uint64(lowest[0])
+	}
 }
 
 // noField opens an object, so that a comma can come before each real field.
@@ -105,6 +116,12 @@ func (c *Chain) Header(ctx context.Context, hash common.Hash) (Header, error) {
 	return fromAny(ctx, c, 0, c.headerTime.patience(minHeaderPatience), func(ctx context.Context, n *Node, _ func(time.Duration)) (Header, error) {
 		return n.headerByHash(ctx, hash)
 	})
+}
+
+// KnownTime returns a block's timestamp if its header has lately been read, or else 0. It asks no node.
+func (c *Chain) KnownTime(hash common.Hash) uint64 {
+	header, _ := c.headers.Peek(hash)
+	return header.Time
 }
 
 // Header is [Chain.Header], but asks only this node.

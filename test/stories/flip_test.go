@@ -200,3 +200,56 @@ func TestASpoiledFingerprintFellsNoBlockThoughItsChainIsAbandoned(t *testing.T) 
 	v, consumer := withAbandonedSource(t, "log-hash")
 	v.outlasts(patience, consumer)
 }
+
+// The first voter misreads the timestamp of every block 1. It alone is shown A1 at first, and only the others are shown B1 and C1.
+// Only one voter gets the consumer's receipts, so it is the one to compare the message.
+func TestAMisreadTimestampFellsNoSoundBlock(t *testing.T) {
+	t.Parallel()
+	for k, name := range []string{"the faulty voter compares", "another voter compares"} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			voters := n.found(3)
+			faulty := voters[0]
+			lagging := map[*chaintest.Endpoint]*chain{faulty.endpoints[n.B]: n.B, faulty.endpoints[n.C]: n.C, voters[1].endpoints[n.A]: n.A, voters[2].endpoints[n.A]: n.A}
+			for e, c := range lagging {
+				e.Lag(c.Head())
+			}
+			faulty.launch(flipAt("timestamp"))
+			start(voters[1:]...)
+			faulty.ready()
+			source := n.A.Add(hello)
+			faulty.shows("cross-unsafe", source)
+			voters[1].shows("cross-unsafe", n.B.Add(), n.C.Add())
+			for e := range lagging {
+				e.Lag(nil)
+				polls := e.Polls()
+				waitFor(t, "some polls", func() bool { return e.Polls() > polls+4 })
+			}
+
+			refusesReceipts(voters[1-k].endpoints[n.B], voters[2].endpoints[n.B])
+			consumer := n.B.Add(consume(source.Message(0)))
+			voters[k].raisesAlarmAbout(consumer)
+
+			wrong := source.Message(0)
+			wrong.Identifier.Timestamp -= 2 // Neither reading bears it out.
+			faulty.shows("invalid", n.C.Add(consume(wrong)))
+			faulty.outlasts(time.Second, consumer)
+		})
+	}
+}
+
+func TestABlockRisesThoughItsSourcesTimestampWasMisread(t *testing.T) {
+	if known.Bug(t, "B-flip-timestamp", `sound B2 is invalid for ever`) {
+		return
+	}
+	n := newNetwork(t)
+	v := n.configure("validator-0").start(flipAt("timestamp"))
+	source := n.A.Add(hello)
+	v.shows("cross-unsafe", source)
+	n.B.Add()
+	consumer := n.B.Add(consume(source.Message(0)))
+	waitFor(t, "a decision", func() bool {
+		v.outlasts(lookPace, consumer)
+		return v.standing(consumer) == "cross-unsafe"
+	})
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/message"
 )
 
 // noMesh joins a validator to no peer.
@@ -93,7 +94,7 @@ func TestTheTwoSecondReadingsOfARefutationRunSideBySide(t *testing.T) {
 	m.grounds = grounds{rereadConsumer: true, source: source, compared: blockOf(source, 1)}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // Only a failure takes that long.
 	defer cancel()
-	if err := m.confirm(ctx, m.grounds); !errors.Is(err, errNoSecondReading) || met.Err() == nil {
+	if err := m.confirm(ctx, m.grounds, sourceBlock{}); !errors.Is(err, errNoSecondReading) || met.Err() == nil {
 		t.Errorf("one reading waited for the other: %v", err)
 	}
 }
@@ -116,4 +117,16 @@ func TestAValidatorThatHearsNoNodePassesABlockOnWithoutWaiting(t *testing.T) {
 		}
 	}
 	t.Error("it keeps the block")
+}
+
+func TestATimestampRulesOutOnlyTheClaimsThatWouldMakeTimeFall(t *testing.T) {
+	const number, stamp = 5, 100
+	for n, want := range map[uint64][3]bool{number - 1: {true, true, false}, number: {false, true, false}, number + 1: {false, true, true}} {
+		for k, allowed := range want {
+			claim := message.Claim{Position: message.Position{BlockNumber: n, Timestamp: stamp - 1 + uint64(k)}}
+			if fits(claim, number, stamp) != allowed {
+				t.Errorf("that block %d may have timestamp %d is %v", n, claim.Timestamp, !allowed)
+			}
+		}
+	}
 }

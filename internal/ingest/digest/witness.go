@@ -96,7 +96,7 @@ func (d *Digester) onlyVoter() (only bool) {
 // ownReading reads a block from this validator's nodes, or from the copy of one of some peers if those fail or stall.
 // It calls noCopy if no copy can be had, and goes on waiting for its nodes.
 func (d *Digester) ownReading(ctx context.Context, r request, peers []string, noCopy func()) (reading, error) {
-	return hedge.First(ctx, 2, fetchTimeout, func(ctx context.Context, k int, wait func(time.Duration)) (reading, error) {
+	own, err := hedge.First(ctx, 2, fetchTimeout, func(ctx context.Context, k int, wait func(time.Duration)) (reading, error) {
 		if k > 0 {
 			found, err := d.readCopy(ctx, r, peers)
 			if err != nil {
@@ -123,6 +123,8 @@ func (d *Digester) ownReading(ctx context.Context, r request, peers []string, no
 			return readingOf(header, logs, r.Log), nil
 		})
 	})
+	own.Dated = d.knownTime(r.Dated)
+	return own, err
 }
 
 func (d *Digester) hears(chain uint32) bool {
