@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/known"
 )
 
 func withFallen(samples ...sample) Options {
@@ -67,6 +68,31 @@ func TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare(t *testing.T) 
 		if _, r := x.disk.find(a[0].id()); (r != nil) != want {
 			t.Errorf("of %d fallen blocks, that the first is kept is %v", length, r != nil)
 		}
+	}
+}
+
+// A has dropped all its blocks, and builds nothing. B then fills the disk of one validator, which is to be made a voter.
+func TestAnIndexLacksAFallenBlockThatHasMadeRoom(t *testing.T) {
+	if known.Bug(t, "C-unread-source", `the first fallen block is not on the disk, and it lacks nothing`) {
+		return
+	}
+	a := run(chainA, 0, 2*segmentHeights, pageEntries)
+	full := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	for _, s := range a {
+		s.put(full.index)
+	}
+	o := withFallen(a...)
+	o.BudgetBytes = 3 * segmentHeights * (recordBytes + pageBytes)
+	n := startNode(t, t.TempDir(), o, new(fakeChain), full.addr)
+	eventually.Holds(t, "the copying ends", func() bool { return !n.Uncopied(chainA) })
+	expectOnDisk(t, n.index, true, a...)
+	for _, s := range run(chainB, 1000, 2000, pageEntries) {
+		s.put(n.index)
+		_ = n.index.save(t.Context(), s.id()) // It fails if the block was written first.
+	}
+	eventually.Holds(t, "it lacks nothing", func() bool { return !n.Lacking(chainA) })
+	if _, r := n.index.disk.find(a[0].id()); r == nil {
+		t.Error("the first fallen block is not on the disk, and it lacks nothing")
 	}
 }
 

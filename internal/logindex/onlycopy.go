@@ -58,6 +58,7 @@ func (f *Filler) keepCopying(c *chainFiller) {
 		if !f.index.isUnserved(c.id) {
 			c.holdsAll.Store(false)
 			c.copied.Store(true)
+			walk = copyWalk{} // What it has passed may now make room.
 			continue
 		}
 		if !walk.underWay && walk.unwritten != nil {

@@ -90,6 +90,27 @@ func TestAnIndexLacksTheLogsOfAChainThatDiesBeforeTheyAreCopied(t *testing.T) {
 	}
 }
 
+// While the chain is served its blocks may make room, as its nodes have them. Here that happens on one validator alone.
+func TestAChainThatDiesAgainIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 20, 1)
+	full := startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	for _, s := range blocks {
+		s.put(full.index)
+		full.index.MarkFinal(s.Chain, s.Number, s.Hash)
+	}
+	var served atomic.Bool
+	n := startNode(t, t.TempDir(), Options{Unserved: func(message.ChainID) bool { return !served.Load() }}, new(fakeChain), full.addr)
+	n.setFinal(blocks[19])
+	eventually.Holds(t, "the copying ends", func() bool { return !n.Lacking(chainA) })
+	served.Store(true)
+	eventually.Holds(t, "the chain is seen to be served", func() bool { return !n.chain(chainA).holdsAll.Load() })
+	n.index.remove(tail{segments: []segmentID{blocks[0].id().segment()}}, "room")
+	served.Store(false)
+	eventually.Holds(t, "the copying ends again", func() bool { return !n.Lacking(chainA) })
+	expectOnDisk(t, n.index, true, blocks...)
+}
+
 // The peer was down while its blocks became final. At one height it has only a block that was rolled back.
 func TestLogsAreNotLostWhileAPeerHasYetToLearnThatTheyAreFinal(t *testing.T) {
 	blocks := run(chainA, 0, 5, 1)
