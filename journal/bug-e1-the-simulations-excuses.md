@@ -12,7 +12,7 @@ If so the run is counted under that bug's name, never as clean, and goes on. It 
 | C-slow-chain | a chain on an older branch, on the rival of a block that lost its batch, with a faulty node, or on an invalid block | 3 s after that chain's next block |
 | C13-further-batch | a further batch of a chain that is yet to be sent back | the same |
 | C-idle-source | a late consumer of an announced block, with a faulty sequencer's node | the same |
-| C-restart | that each validator with a quorum has started or been paused since the cause, or that nobody watched a low head | as if the cause had come then; after 5 s for a rival or an announcement |
+| C-restart | that each validator with a quorum has started or been paused since the cause, or that nobody watched a low head | as if the cause had come then; after 5 s for a rival or an announcement, or for a wait for settlement that [outlasts the restart](bug-c-restart.md#the-judges-excuse-less) |
 | C16-lost-witness | a low head whose higher blocks only dead validators saw | as if the cause had come with the rival |
 | C13-waits-in-a-row | that a wrong message's source has had more blocks displaced or replaced since | as if the cause had come then |
 | A21 | a restored cluster's block that needs a dead chain's logs | never, for that chain and those that wait for it |

@@ -88,6 +88,11 @@ func (v *validator) explainLateness(s *stint, w wait, clock *causeClock) {
 	s.awaitsChain = w.sign[ofChain] && !v.sources[ofChain].movedSince(s.since.Add(timeToAsk))
 }
 
+// resumes reports whether a validator that has restarted must go on with its wait for settlement's next block, and not await a further one.
+func (v *validator) resumes(s *stint, w wait) bool {
+	return v.noted && w.posted.treeBlock != nil && s.posted == w.posted && s.lasted > timeToAsk
+}
+
 // beginAgain explains the wait of a validator that has not watched throughout. It takes a low head's date from a peer that is still watching.
 func (v *validator) beginAgain(s *stint, w wait, clock *causeClock) {
 	s.broken = true

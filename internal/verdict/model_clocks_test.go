@@ -61,7 +61,7 @@ func (clock *causeClock) endedBy(w wait) bool {
 	return clock.low != nil && (w.unshown || w.low != nil && (w.low.number > clock.low.number || w.low.newest != clock.low.newest))
 }
 
-// stint is one validator's part in a clock, since it last started.
+// stint is one validator's part in a clock, since it last started without a note of that wait.
 type stint struct {
 	// It was first able at since, and last at last.
 	since, last time.Time
@@ -120,7 +120,9 @@ func (m *model) await(c cause, w wait) {
 
 func (v *validator) serveStint(clock *causeClock, w wait) {
 	s := clock.stints[v]
-	if s == nil || v.started.After(s.last) {
+	if s != nil && v.started.After(s.last) && v.resumes(s, w) {
+		s.explain(bugRestart, v.timeFromScratch(w))
+	} else if s == nil || v.started.After(s.last) {
 		s = &stint{since: v.now}
 		clock.stints[v] = s
 	}

@@ -97,7 +97,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	m.sources = [2]*source{m.newSource(ofChain, m.published), m.newSource(ofSettlement, m.settlement)}
 	for k := range 2 + m.random.IntN(2) {
 		m.validators = append(m.validators, &validator{model: m, name: fmt.Sprint("validator ", k), clock: epoch})
-		m.validators[k].restart()
+		m.validators[k].restart(true)
 	}
 	return m
 }

@@ -15,6 +15,8 @@ const (
 	watchOutlasts = 500 * ms
 	// plainRollbackTakes covers a rival or an announcement, and the 3 s in which settlement is found unreached.
 	plainRollbackTakes = 5 * time.Second
+	// notedWithin is how old a wait for settlement's next block must be, to outlast a restart.
+	notedWithin = 1500 * ms
 )
 
 // lateness is a cascade whose clock has run out.
@@ -117,15 +119,30 @@ func (l lateness) afterRestart() listedBug {
 			at = min(at, max(m.startedAt, m.wokeAt))
 		}
 	}
-	for _, b := range l.fallen {
-		if b.needsRefuting() || b.chain.astrayAboveUntil > l.began {
-			takes = cascadeWithin + l.longer // It waits for a sign of life.
-		}
-	}
-	if ended := l.lowHeadUntil(); ended > l.began {
+	astray := func(b *block) bool { return b.chain.astrayAboveUntil > l.began }
+	switch ended := l.lowHeadUntil(); {
+	case ended > l.began:
 		at, takes = max(at, min(ended, l.root.chain.unwatchedAt)), cascadeWithin+l.longer
+	case slices.ContainsFunc(l.fallen, (*block).needsRefuting):
+		takes = cascadeWithin + l.longer // It waits for a sign of life.
+	case !slices.ContainsFunc(l.fallen, astray):
+	case !slices.ContainsFunc(l.machines, l.resumesWait):
+		takes = cascadeWithin + l.longer
+	case !l.within(takes, at) && (lateness{l.world, l.concern, at}).awaitsChain() == "":
+		return "" // It must not wait for a further block of settlement.
 	}
 	return l.begunAgain(bugRestart, at, takes)
+}
+
+// resumesWait reports whether a validator's last process had waited long enough to note that, and the present one has the note.
+// A note is too old once settlement's nodes could have moved and then frozen.
+func (l lateness) resumesWait(m *machine) bool {
+	stopped := m.disk.stoppedAt
+	watchedFrom := stopped - noticedWithin - notedWithin
+	if m.process == nil || !m.hadQuorumLately() || watchedFrom < l.began || m.bootedAt >= stopped || max(m.startedAt, m.wokeAt)-stopped > 3*l.settlement.blockTime {
+		return false
+	}
+	return !slices.ContainsFunc(m.met[watchedFrom/tick:stopped/tick], func(met needs) bool { return met&l.needs != l.needs })
 }
 
 // needsRefuting reports whether a fallen block is on its branch, and Belay has not been seen to link it to its sources.
