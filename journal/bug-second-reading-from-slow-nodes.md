@@ -10,4 +10,4 @@ An abandoned chain has one span of 5 s to serve the block to two validators. If 
 **Tests.** `TestAPeerWhosePollsAreLateStillAsksItsOwnNodesForASecondReading` and `TestAForgeryOfAnAbandonedChainFallsThoughOnlyOneValidatorIsServed`.
 
 **Cost.** If an abandoned chain serves a block only to a validator that misreads it, a sound consumer falls, as it would if the chain served nobody.
-With a chain that is not abandoned and whose nodes take 4 s over each request, a forgery still took 11 s to fall in three runs of four.
+With a chain that is not abandoned and whose nodes take 4 s over each request, a forgery still took 11 s to fall in three runs of four. That is [C-slow-source](bug-c-slow-source.md).

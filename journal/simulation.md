@@ -133,7 +133,7 @@ It also found a loop in the digester that never waits, which is why the schedule
 
 ## Planted defects
 
-`scripts/simulated-defects.sh` puts 24 defects into the present Belay, one at a time. [Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the seeds that each took. Seven need a rare meeting
+`scripts/simulated-defects.sh` puts 24 defects into the present Belay, one at a time. [Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the seeds that each took. Eight need a rare meeting
 of faults, and are searched for with only those. Eight it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
 
 | Defect | Why the simulation does not find it | Not found in | The test that does |

@@ -77,7 +77,7 @@ defect 'A check is answered from an unconfirmed state' validator/inquiry.go 'con
 defect 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))'
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
 defect 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
-	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown'
+	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' '^halt$'
 defect 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' ''
 defect 'Cross-safe ignores settlement' verdict/check.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
 defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
@@ -90,7 +90,8 @@ defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.set
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
-defect 'A node that restarts behind shows a rollback' verdict/bounds.go 'dipLasts = 8 * time.Second' 'dipLasts = time.Millisecond' 'restarts behind'
+defect 'A node that restarts behind shows a rollback' verdict/reading.go $'r.Asked.Sub(d.since) >= dipLasts && r.hadShown(agreed, d.to+1) {\n\t\t\treturn d.to + 1, d.since.Add(dipLasts)' \
+	$'r.hadShown(agreed, d.to+1) {\n\t\t\treturn d.to + 1, d.since' 'restarts behind'
 defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >=' 'nodes freeze|^rollback$'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' 'under a batch'

@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // withoutCopiesOfA finalizes a block of A. The first voter then gets A's receipts, but no header with which
@@ -43,6 +44,23 @@ func TestAPeerWhosePollsAreLateStillAsksItsOwnNodesForASecondReading(t *testing.
 	v, source := withoutCopiesOfA(t, chaintest.Heads)
 	time.Sleep(2 * time.Second)
 	v.shows("invalid", v.B.Add(consume(forged(source.Message(0)))))
+}
+
+// A's node answers every poll at once. Only its receipts are slow.
+func TestAForgeryFallsInTimeThoughItsSourceIsSlowToBeReadAgain(t *testing.T) {
+	if known.Bug(t, "C-slow-source", `the forgery has not fallen after 10 s`) {
+		return
+	}
+	n, v := alone(t)
+	source := n.A.Add(hello)
+	n.S.Finalize(n.S.Add(post(source)))
+	v.shows("finalized", source)
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string { time.Sleep(11 * time.Second); return reply })
+	forgery := n.B.Add(consume(forged(source.Message(0))))
+	time.Sleep(10 * time.Second)
+	if v.standing(forgery) != "invalid" {
+		t.Error("the forgery has not fallen after 10 s")
+	}
 }
 
 // Each call reads two blocks of its chain, and the next must go on from the second.
