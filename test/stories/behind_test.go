@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,4 +99,17 @@ func TestAChainsHistoryIsNotDoneWhileItsNewestFinalBlocksAreUnread(t *testing.T)
 	}
 	v.endpoints[n.A].Heal()
 	v.hasFilled()
+}
+
+// B1 forges a log of A2, which A's node has pruned. Only a node of A can end the wait.
+func TestTheChainIsNamedWhoseBlockCannotBeReadAgain(t *testing.T) {
+	n, v := alone(t)
+	a := n.finalize(5, hello)
+	v.shows("finalized", a[4])
+	v.says(a[1].Message(0), "valid finalized")
+	n.A.Forget(a[:3]...)
+	n.B.Add(consume(forged(a[1].Message(0))))
+	waitFor(t, "a problem that names A", func() bool {
+		return slices.ContainsFunc(v.status().Chains[1].Problems, func(p api.Problem) bool { return strings.Contains(p.Detail, "of chain "+n.A.ID.String()) })
+	})
 }
