@@ -57,6 +57,8 @@ export class Cluster {
   readonly timeoutMs: number
   #usualMs = 0
   #hedgeDebt = 0
+  /** How far the validators after the preferred one are rotated. */
+  #turn = 0
 
   constructor(urls: string[], { key, preferred = 0, timeoutMs = 2000 }: Options = {}) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/./.test(url))) {
@@ -80,6 +82,7 @@ export class Cluster {
     const unasked = this.#trustedFirst()
     const pending = new Map<Validator, Promise<Reply>>()
     let best: Reply | undefined
+    const turn = this.#turn
     let doubted = 0
     this.#hedgeDebt = Math.max(0, this.#hedgeDebt - 1)
     while (unasked.length > 0 || pending.size > 0) {
@@ -96,14 +99,19 @@ export class Cluster {
       if (!unsure(reply)) return reply
       pending.delete(reply.from)
       if (worth(reply) > worth(best)) best = reply
-      if (doubts.includes(reply.result?.reason) && ++doubted === maxDoubts) unasked.length = 0
+      if (doubts.includes(reply.result?.reason) && ++doubted === maxDoubts && unasked.length > 0) {
+        unasked.length = 0
+        this.#turn = turn + maxDoubts - 1 // The next request begins with those that this one left out.
+      }
     }
     return best!
   }
 
   #trustedFirst(): Validator[] {
     const distrusted = (v: Validator) => Number(v.distrustedUntilMs > performance.now())
-    return [...this.validators].sort((a, b) => distrusted(a) - distrusted(b))
+    const [preferred, ...rest] = this.validators
+    const rotated = rest.map((_, i) => rest[(this.#turn + i) % rest.length])
+    return [preferred, ...rotated].sort((a, b) => distrusted(a) - distrusted(b))
   }
 
   /**

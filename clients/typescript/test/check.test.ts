@@ -66,3 +66,11 @@ test('the actions extend any viem client, and send the key', async (t) => {
   assert.equal((await chain.check(question)).verdict, 'valid')
   assert.equal(validators[0].asked[0].authorization, 'Bearer k')
 })
+
+test('checks that are repeated find the one validator of five that hears its chain', bounded, async (t) => {
+  const deaf = says(retry('unconfirmed'))
+  const belay = createBelayClient((await cluster(t, deaf, deaf, deaf, deaf, says(valid))).urls, { timeoutMs: forever })
+  const verdicts = []
+  for (let k = 0; k < 4; k++) verdicts.push((await belay.check(question)).verdict)
+  assert.ok(verdicts.includes('valid'))
+})

@@ -1,0 +1,11 @@
+# D-same-three: the TypeScript client kept asking three validators that did not hear a chain
+
+**How it showed.** An independent tester of the clients and connectors cut three of five validators off from a chain. The TypeScript client said retry for as long as it waited, while the other two said valid.
+
+**Cause.** A request stops after three doubts, and every request took the validators in the same order. The Go client rotates them.
+
+**Cure.** After such a request, the next begins with those that it left out. The preferred validator still comes first.
+
+**Test.** "checks that are repeated find the one validator of five that hears its chain", in `clients/typescript/test/check.test.ts`.
+
+**Cost.** None.
