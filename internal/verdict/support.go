@@ -23,11 +23,13 @@ type Support struct {
 	stands, crossUnsafe func() safety.Cut
 	// digested has those that it would have if every block stood.
 	digested func() safety.Cut
+	// lasts reports whether the same blocks stand until the end of its life. They do not if some node is about to count as frozen or unheard.
+	lasts func() bool
 }
 
 // Serves reports whether the support, which may be nil, will do for a question.
 func (s *Support) Serves(state *safety.State, arrived time.Time) bool {
-	return s != nil && s.state == state && arrived.Sub(s.at) < supportLife
+	return s != nil && s.state == state && arrived.Sub(s.at) < supportLife && (!arrived.After(s.at) || s.lasts())
 }
 
 // covers reports whether all that a live block of chain i depends on stands.
@@ -66,12 +68,18 @@ func (e *Evidence) support() *Support {
 }
 
 func newSupport(state *safety.State, readings Readings, at time.Time) *Support {
-	observed := sync.OnceValue(func() []safety.Observation {
-		observed, _ := Observed(state, readings, at.Add(supportLife))
-		return observed
+	both := sync.OnceValues(func() (observed []safety.Observation, lasts bool) {
+		now, _ := Observed(state, readings, at)
+		atEnd, _ := Observed(state, readings, at.Add(supportLife))
+		if slices.EqualFunc(now, atEnd, func(a, b safety.Observation) bool { return a.Through == b.Through }) {
+			return atEnd, true
+		}
+		return now, false
 	})
+	observed := func() []safety.Observation { observed, _ := both(); return observed }
 	return &Support{
 		state: state, at: at,
+		lasts:       func() bool { _, lasts := both(); return lasts },
 		stands:      sync.OnceValue(func() safety.Cut { return state.Vouch(observed()) }),
 		crossUnsafe: sync.OnceValue(func() safety.Cut { return state.VouchCrossUnsafe(observed()) }),
 		digested:    sync.OnceValue(func() safety.Cut { return state.Vouch(allObserved(state)) }),
