@@ -17,6 +17,8 @@ Since the same command finishes a replacement, `members replace` took any former
 Now it finishes one only while the number of voters is even, and otherwise refuses. `TestAVoterThatWasReplacedCannotBeReplacedAgain` shows it.
 In a cluster that had an even number to begin with, `members add` finishes it instead.
 
+If the answer was lost, and the work had all been done, the same command was refused, and exited 1. It now succeeds and changes nothing, if NEW votes, OLD is a former voter, and no former voter is stopped and not shut out. `TestAReplacementThatIsDoneSucceedsAgain` shows it.
+
 ## Tests that were replaced
 
 The simulation's operator removes a running voter, and then stops it. It already did as a refused removal told it, "remove X first". It now does the same when an addition is refused. The judge is unchanged.

@@ -26,5 +26,20 @@ Its case of a restore adds a chain that the cluster never had, which [now takes 
 Such a chain is `joining` while it is behind the others, until it is retired again. `TestSyncStatusDoesNotGoBackWhenARestoreLosesARetirement` fails without that.
 
 **Cost, and what is left.** The note has one more field. After such a restore the sync status says retry until the operator retires the chain again, or, if the chain is to stay, takes it out of the notes.
-A validator goes only by its own note. One that never saw the retirement, or has lost that file, still gives the lower timestamps. So [the procedure](../docs/operations.md#backups-and-disasters) says to retire the chain again at once.
-That is D-lost-retirement in the README. A cure is left to try for a validator that was down: it could take its peers' notes, as the confirmation does for added chains.
+
+## D-lost-retirement: a validator that had no note
+
+**How it showed.** A validator went only by its own note. One that was down at the retirement, had lost that file, or joined later, still gave the lower timestamps.
+A chain that was added meanwhile took its floor from the chain that counted again, so the timestamps also fell once that one was retired anew.
+
+**The cure.** The confirmation already gathers the note of every voter, and of every running reader. Its record now lists the chains that any of them has as retired. The core then keeps one more floor: what the other chains have reached
+once they have caught up. Such a chain is left out of every floor. All that is agreed, so it holds on a validator that starts later. To ask peers at each start would have needed every voter to be up, for ever after a restore.
+A validator still goes by its own note too, and no longer writes over the retirements in a note that was copied to it.
+
+**Tests.** `TestSyncStatusDoesNotGoBackAtValidatorsThatMissedALostRetirement` and `TestSyncStatusDoesNotGoBackToAChainThatIsAddedAfterALostRetirement` fail without it. The core's model has the new floor, and its confirmations now name chains.
+
+**Cost.** The confirmation and the checkpoint have more fields if a retirement was lost, and earlier builds cannot read those. The sync status says retry on every validator until the chain is retired again, or has reached the floor.
+
+**What is left, and why no cure is possible.** No validator that runs at the confirmation has a note. Take two histories with one backup. In the first, C is retired, and the sync status rises with A and B. In the second, C only stands still, and the sync status stays with it.
+A retirement leaves no mark on settlement or on any chain, so without a note the restored cluster has the same inputs in both. C's timestamps are a fall in the first. In the second they are the only right answer, and to withhold them after every restore would break **recovery**.
+So [the procedure](../docs/operations.md#backups-and-disasters) says to retire the chain again at once. The README's row, and `TestSyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement`, are for this case alone.

@@ -29,4 +29,5 @@ It costs retry while a chain is silent, and one more round of the quorum for an 
 **A restored cluster's `belay_block` went by its backup.** It called a block `unknown` that had been finalized since, and one `live` that a notice had made invalid since.
 Until a chain has caught up, it now says retry in place of `unknown`, and for a number that no live block has. Until the chain's nodes have borne out its branch, it also says retry for a live block that is not final.
 `TestARestoredClusterReportsNoBlockByItsBackupAlone` fails without that. It costs those answers meanwhile, which lasts long for a chain that is dead.
-After that, a block whose notice was lost is `live`, with no level, until it has been judged again.
+After that, a block whose notice was lost is `live`, with no level, until it has been judged again. That is no wrong answer. A restore loses its notices, the cascade's clock stops until the chains have been read, and `belay_block` may give what a block waits for.
+The block is reported just as a new one that has yet to be judged, and its logs get retry. To say retry instead would hide what a restored chain waits for. `TestABlockWhoseNoticeARestoreLostHasNoLevelUntilItFallsAgain` holds it to that.

@@ -304,4 +304,22 @@ guard 'Digester: no peer is told of a node that lied' cluster/health.go 'p.Caugh
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
 guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/place.go 'conflictsTimeout && !patient' 'conflictsTimeout' internal/ingest/watch .
 guard 'An old conflict is taken on trust while a restore catches up' ingest/watch/place.go 'denied && !patient' 'denied' test/stories DeniedHeaderUndoesNoFinality
+
+# What the validators recollect after a restore.
+guard 'Recollections: no peer is heeded' validator/lost_chains.go 'return all, nil' 'return all[:1], nil' test/stories LearnsOfItFromItsPeers
+guard 'Recollections: a voter need not answer' validator/lost_chains.go 'member.Voter && !slices.ContainsFunc(answers' 'false && !slices.ContainsFunc(answers' internal/validator WordOfEveryVoter
+guard 'Recollections: a lost chain holds up no confirmation' validator/decree.go 'len(lost) == 0' 'len(lost) >= 0' test/stories LearnsOfItFromItsPeers
+guard 'Recollections: a lost chain takes any anchor' validator/lost_chains.go 'case found && !sameAnchor(old, anchored(*spec))' 'case false' test/stories LearnsOfItFromItsPeers
+guard 'Recollections: the first of two anchors wins' validator/lost_chains.go '!sameAnchor(first, chain)' 'false' test/stories TwoAnchorsInTheNotes
+guard 'Recollections: a note may differ from the restored anchor' validator/lost_chains.go 'found && !sameAnchor(noted, anchored(spec))' 'found && false' test/stories TookAnOldAnchor
+guard 'Recollections: the restored anchor is written over a note' validator/lost_chains.go 'found && state.Confirmation() != nil' 'found && false' test/stories TookAnOldAnchor
+guard 'Recollections: no peer is heeded about a retirement' validator/decree.go 'lostRetirements(snapshot.State, from)' 'lostRetirements(snapshot.State, from[:1])' test/stories MissedALostRetirement
+guard 'Recollections: a lost retirement sets no floor' safety/floor.go 'floor.highest(s.lost.Floor.lowest(earlier))' 'floor' test/stories MissedALostRetirement
+guard 'Recollections: a chain whose retirement was lost lowers a floor' safety/floor.go 'if c.WasRetired {' 'if false {' test/stories AddedAfterALostRetirement
+guard 'Recollections: a checkpoint loses that floor' safety/checkpoint.go ' lost: saved.Lost,' '' internal/safety .
+
+# A replacement that is repeated.
+guard 'Repeat: it is refused' validator/members.go 'member.Voter && request.Replaces != ""' 'false' test/stories IsDoneSucceedsAgain
+guard 'Repeat: any name was replaced' raftlog/members.go 'if !slices.Contains(view.Membership.Removed, old)' 'if false' test/stories IsDoneSucceedsAgain
+guard 'Repeat: the old voter need not be shut out' validator/members.go 'v.noRemovalIsUnfinished("")' 'nil' test/stories IsDoneSucceedsAgain
 exit "$survivors"

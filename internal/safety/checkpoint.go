@@ -50,6 +50,7 @@ type savedState[C any] struct {
 	// NoticesFrom is left out if it is NoticeBase.
 	NoticesFrom   uint64        `rlp:"optional"`
 	FormerNotices []savedNotice `rlp:"optional"`
+	Lost          lostFloor     `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -96,7 +97,7 @@ func (s *State) Checkpoint() []byte {
 		Network: s.network, Halts: halts, Keys: append([]key{}, s.keys.all...),
 		Settlement: listed(s.settlement.blocks), SettlementRevision: s.settlement.revision, SettlementStale: s.settlement.stale,
 		SettlementDropped: append([]api.Block{}, s.settlement.dropped...), NoticeBase: s.notices.base, Unconfirmed: s.unconfirmed,
-		Stamps: append([]Stamp{}, s.notices.stamps...), NextHalt: s.nextHalt, Notices: mapped(s.notices.kept, saveNotice),
+		Stamps: append([]Stamp{}, s.notices.stamps...), NextHalt: s.nextHalt, Notices: mapped(s.notices.kept, saveNotice), Lost: s.lost,
 	}
 	for i := range s.chains {
 		saved.Chains = append(saved.Chains, s.chains[i].save())
@@ -160,7 +161,7 @@ func restore[C any](body []byte, restoreChain func(C, ChainSpec) chain) (*State,
 	}
 	from := max(saved.NoticeBase, saved.NoticesFrom)
 	s := &State{
-		keys: newKeyRing(saved.Keys), unconfirmed: saved.Unconfirmed, nextHalt: saved.NextHalt,
+		keys: newKeyRing(saved.Keys), unconfirmed: saved.Unconfirmed, nextHalt: saved.NextHalt, lost: saved.Lost,
 		notices: noticeLog{latest: from, base: saved.NoticeBase, from: from, former: mapped(saved.FormerNotices, savedNotice.restore)},
 		settlement: settlement{
 			blocks: immutable.NewList(saved.Settlement...), revision: saved.SettlementRevision, dropped: saved.SettlementDropped, stale: saved.SettlementStale,

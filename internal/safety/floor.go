@@ -33,27 +33,58 @@ func (t Times) highest(u Times) Times { return Times{max(t.Safe, u.Safe), max(t.
 
 func (t Times) lowest(u Times) Times { return Times{min(t.Safe, u.Safe), min(t.Final, u.Final)} }
 
+// floorTimes is what a chain adds to a floor. One whose retirement was lost adds nothing, as what was told had left it out.
+func (c *chain) floorTimes() Times {
+	if c.WasRetired {
+		return never
+	}
+	return c.times()
+}
+
+// lostFloor is what the other chains had reached when a restore lost some chain's retirement. Open is set until that is known.
+type lostFloor struct {
+	Floor Times
+	Open  bool
+}
+
+// loseRetirements takes the chains that a lost log had retired. They count again, and would take the times back as an added chain would.
+func (t *step) loseRetirements(ids []message.ChainID) {
+	for i := range t.chains {
+		c := &t.chains[i]
+		c.WasRetired = c.WasRetired || slices.Contains(ids, c.id) && !(Chain{c}).Retired()
+		t.lost.Open = t.lost.Open || c.WasRetired
+	}
+}
+
 // noteFloors gives an added chain the lowest times of the chains before it. After a
 // restore it does so until those have caught up, for only then are they as high as they were.
 func (t *step) noteFloors() {
 	for k := range t.chains {
-		added := &t.chains[k]
-		if !added.FloorOpen {
-			continue
-		}
-		added.Floor, added.FloorOpen = never, false
-		for i := range k {
-			c := &t.chains[i]
-			added.Floor, added.FloorOpen = added.Floor.lowest(c.times()), added.FloorOpen || c.Behind && !(Chain{c}).Retired()
-		}
-		if added.Floor == never {
-			// All are retired. What was last told was the times of one of them.
-			added.Floor = Times{}
-			for i := range k {
-				added.Floor, added.FloorOpen = added.Floor.highest(t.chains[i].reached()), added.FloorOpen || t.chains[i].Behind
-			}
+		if added := &t.chains[k]; added.FloorOpen {
+			added.Floor, added.FloorOpen = floorOf(t.chains[:k])
 		}
 	}
+	if t.lost.Open {
+		t.lost.Floor, t.lost.Open = floorOf(t.chains)
+	}
+}
+
+// floorOf returns the lowest times of some chains, and whether those may still be lower than before a restore.
+func floorOf(chains []chain) (floor Times, open bool) {
+	floor = never
+	for i := range chains {
+		if times := chains[i].floorTimes(); times != never {
+			floor, open = floor.lowest(times), open || chains[i].Behind
+		}
+	}
+	if floor == never {
+		// All are retired. What was last told was the times of one of them.
+		floor = Times{}
+		for i := range chains {
+			floor, open = floor.highest(chains[i].reached()), open || chains[i].Behind
+		}
+	}
+	return floor, open
 }
 
 // Floor returns the times that every chain must reach, if the lowest over all chains is not to fall.
@@ -62,9 +93,9 @@ func (s *State) Floor() (floor Times) {
 	earlier := never
 	for i := range s.chains {
 		own := s.chains[i].Floor.lowest(earlier)
-		floor, earlier = floor.highest(own), earlier.lowest(s.chains[i].times())
+		floor, earlier = floor.highest(own), earlier.lowest(s.chains[i].floorTimes())
 	}
-	return floor
+	return floor.highest(s.lost.Floor.lowest(earlier))
 }
 
 // Below reports whether the chain has yet to reach a [State.Floor].

@@ -69,6 +69,7 @@ type State struct {
 	keys       keyRing
 	// unconfirmed is set from a [Restored] record until [ConfirmChains].
 	unconfirmed bool
+	lost        lostFloor
 	// forgotten describes the last step, and is in no checkpoint.
 	forgotten []api.ChainBlock
 	// lowered is indexed by level.

@@ -109,6 +109,7 @@ func (v *Validator) ConfirmChains(ctx context.Context, request api.ConfirmReques
 	if err := mayConfirm(snapshot.State, from, request.StillAbandoned); err != nil {
 		return refused("%v", err)
 	}
+	record.Retired = lostRetirements(snapshot.State, from)
 	if _, err = v.change(ctx, record); err == nil {
 		v.logger.Warn("the chains have been confirmed", "by", request.By, "reason", request.Reason)
 	}
@@ -118,6 +119,9 @@ func (v *Validator) ConfirmChains(ctx context.Context, request api.ConfirmReques
 // mayConfirm fails if the lost log may have changed something for want of which the confirmation would make sound blocks invalid.
 func mayConfirm(state *safety.State, from []recollection, stillAbandoned []message.ChainID) error {
 	for _, r := range from {
+		if err := r.agreesWith(state); err != nil {
+			return err
+		}
 		lost, err := lostChains(state, r)
 		if err != nil {
 			return err

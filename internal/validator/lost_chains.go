@@ -51,24 +51,21 @@ func readChainsNote(cfg *config.Config) (note chainsNote, _ error) {
 	return note, nil
 }
 
-// of returns the chains that the validator has seen added to a network.
-func (n chainsNote) of(network *safety.Network) []api.AnchoredChain {
+// of returns the note, or an empty one if it is not of that network.
+func (n chainsNote) of(network *safety.Network) chainsNote {
 	if n.Network != crypto.Keccak256Hash(network.Key[:]) {
-		return nil
+		return chainsNote{}
 	}
-	return n.Chains
+	return n
 }
 
 // recallChains returns what a validator has noted of a network's chains.
 func recallChains(cfg *config.Config, network *safety.Network) (chainsNote, error) {
 	note, err := readChainsNote(cfg)
-	if note.Network != crypto.Keccak256Hash(network.Key[:]) {
-		return chainsNote{}, err
-	}
-	return note, nil
+	return note.of(network), err
 }
 
-// noteChains brings the note up to date. It keeps the chains that the cluster has lost.
+// noteChains brings the note up to date. It keeps what the cluster has lost, and until the confirmation any other anchor than the cluster's.
 func (v *Validator) noteChains() {
 	if v.config.Path == "" {
 		return
@@ -77,10 +74,17 @@ func (v *Validator) noteChains() {
 	defer v.notingChains.Unlock()
 	state := v.replica.Load().State
 	noted, err := recallChains(v.config, state.Network())
-	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted.Chains), Retired: *v.everRetired.Load()}
+	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted.Chains), Retired: slices.Clip(noted.Retired)}
 	for _, spec := range state.Network().Chains {
-		if len(spec.Endpoints) > 0 { // A founding chain has none, and is in every backup.
+		if old, found := api.FindAnchored(noted.Chains, spec.ID); found && state.Confirmation() != nil && !sameAnchor(old, anchored(spec)) {
+			note.Chains = append(note.Chains, old)
+		} else if len(spec.Endpoints) > 0 { // A founding chain has none, and is in every backup.
 			note.Chains = append(note.Chains, anchored(spec))
+		}
+	}
+	for _, id := range *v.everRetired.Load() {
+		if !slices.Contains(note.Retired, id) {
+			note.Retired = append(note.Retired, id)
 		}
 	}
 	if err == nil && (!slices.EqualFunc(noted.Chains, note.Chains, sameAnchor) || !slices.Equal(noted.Retired, note.Retired)) {
@@ -180,19 +184,53 @@ func lostChains(state *safety.State, from ...recollection) ([]api.AnchoredChain,
 	if state.Confirmation() == nil {
 		return nil, nil
 	}
-	var noted, configured, known []api.AnchoredChain
 	for _, r := range from {
 		if r.Trouble != "" {
 			return nil, errors.New(r.Trouble)
 		}
-		noted, configured = append(noted, r.Note.of(state.Network())...), append(configured, r.Configured...)
 	}
-	for _, chain := range slices.Concat(noted, configured) {
-		if _, listed := api.FindAnchored(known, chain.ChainID); !listed {
-			known = append(known, chain)
+	noted, err := anchorsIn(from, "its .memory.chains file", func(r recollection) []api.AnchoredChain {
+		return lackedBy(state, r.Note.of(state.Network()).Chains)
+	})
+	if err != nil {
+		return nil, err
+	}
+	configured, err := anchorsIn(from, "its configuration, and restart it", func(r recollection) []api.AnchoredChain {
+		return slices.DeleteFunc(lackedBy(state, r.Configured), func(c api.AnchoredChain) bool {
+			_, outranked := api.FindAnchored(noted, c.ChainID)
+			return outranked
+		})
+	})
+	return append(noted, configured...), err
+}
+
+// anchorsIn merges one list of each validator's. It fails if they give a chain two anchors, as when it was given up and
+// added anew while one of them was down. Nothing says which is the later: the new one may be higher or lower.
+func anchorsIn(from []recollection, where string, list func(recollection) []api.AnchoredChain) (all []api.AnchoredChain, _ error) {
+	names := map[message.ChainID]string{}
+	for _, r := range from {
+		for _, chain := range list(r) {
+			if first, listed := api.FindAnchored(all, chain.ChainID); !listed {
+				all, names[chain.ChainID] = append(all, chain), r.Name
+			} else if !sameAnchor(first, chain) {
+				return nil, fmt.Errorf("chain %s has had two anchors: %s knows block %v, and %s block %v. From any but the last, finalized blocks could become invalid. "+
+					"At each validator that missed its last `belay chains add`, take the chain out of %s", chain.ChainID, names[chain.ChainID], first.Anchor, r.Name, chain.Anchor, where)
+			}
 		}
 	}
-	return lackedBy(state, known), nil
+	return all, nil
+}
+
+// agreesWith fails if the note gives a chain another anchor than a restored state does. `belay restore` can ask no peer, and may have gone by an old file.
+func (r recollection) agreesWith(state *safety.State) error {
+	for _, spec := range state.Network().Chains {
+		if noted, found := api.FindAnchored(r.Note.of(state.Network()).Chains, spec.ID); found && !sameAnchor(noted, anchored(spec)) {
+			return fmt.Errorf("chain %s has had two anchors: the restored cluster has block %v, and %s knows block %v. From any but the last, finalized blocks could become invalid. "+
+				"If %[3]s missed its last `belay chains add`, take the chain out of that validator's .memory.chains file. "+
+				"Otherwise restore again, at that validator, from a backup that has that anchor or lacks the chain", spec.ID, spec.Anchor, r.Name, noted.Anchor)
+		}
+	}
+	return nil
 }
 
 func (v *Validator) listLostChains(ctx context.Context) ([]api.AnchoredChain, error) {

@@ -9,7 +9,20 @@ import (
 
 // A restore also loses the retirements since its backup. The OP Stack's sync status had left such a chain out, and would fall
 // to that chain's timestamps. So each validator keeps the chains that it has ever seen retired in its note of chains.
-// One that is no longer retired is joining while it is behind the others, and the sync status then says retry.
+// The confirmation takes every validator's into the agreed log, where they set a floor, and the sync status says retry until they reach it.
+// A reader may have been down then, so each validator also goes by its own note.
+
+// lostRetirements lists the chains that any note has as retired, and a restored state has not.
+func lostRetirements(state *safety.State, from []recollection) (ids []message.ChainID) {
+	for i := range state.Network().Chains {
+		c := state.Chain(i)
+		noted := func(r recollection) bool { return slices.Contains(r.Note.of(state.Network()).Retired, c.ID()) }
+		if !c.Retired() && slices.ContainsFunc(from, noted) {
+			ids = append(ids, c.ID())
+		}
+	}
+	return ids
+}
 
 // learnRetirements brings everRetired up to date, and reports whether a state had news. Only the goroutine that follows the log calls it.
 func (v *Validator) learnRetirements(state *safety.State) (news bool) {

@@ -282,3 +282,29 @@ func TestATransactionIsNotDeniedWhileItsPostedBlockWaits(t *testing.T) {
 	waitFor(t, "the batch to be read", func() bool { head := v.status().Settlement.Head; return head != nil && *head == posting.Block })
 	v.asksAgainAbout(posted)
 }
+
+// B1 fell with C1 in the log that is lost, and C's node is dead, so B1 cannot be judged again. It is then as any block that waits for a source.
+func TestABlockWhoseNoticeARestoreLostHasNoLevelUntilItFallsAgain(t *testing.T) {
+	n, v := alone(t)
+	c1 := n.C.Add(hello)
+	b1 := n.B.Add(hello, consume(c1.Message(0)))
+	v.shows("cross-unsafe", b1)
+	restore := v.backUp()
+	replace(c1)
+	v.shows("invalid", b1)
+	restore()
+	v.endpoints[n.C].Hold(chaintest.Everything)
+	v.confirm()
+	n.S.Add()
+	v.resume(api.ResumeRequest{Halt: v.status().Halt.Number})
+	v.keeps("needs source C1", b1)
+	if report, err := v.client.BlockByHash(t.Context(), n.B.ID, b1.Hash); err == nil && report.Level != 0 {
+		t.Errorf("B1 is %v", report.Level)
+	}
+	if got := v.ask(checkOf(b1.Message(0), api.LocalUnsafe)); !strings.HasPrefix(got, "retry") {
+		t.Errorf("its log is %s", got)
+	}
+	v.endpoints[n.C].Heal()
+	n.C.Add()
+	v.shows("invalid", b1)
+}
