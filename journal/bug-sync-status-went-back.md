@@ -34,7 +34,7 @@ A chain that was added meanwhile took its floor from the chain that counted agai
 
 **The cure.** The confirmation already gathers the note of every voter, and of every running reader. Its record now lists the chains that any of them has as retired. The core then keeps one more floor: what the other chains have reached
 once they have caught up. Such a chain is left out of every floor. All that is agreed, so it holds on a validator that starts later. To ask peers at each start would have needed every voter to be up, for ever after a restore.
-A validator still goes by its own note too, and no longer writes over the retirements in a note that was copied to it.
+A validator still goes by its own note too, and no longer writes over the retirements in a note that was copied to it (`TestSyncStatusGoesByANoteThatComesLate`).
 
 **Tests.** `TestSyncStatusDoesNotGoBackAtValidatorsThatMissedALostRetirement` and `TestSyncStatusDoesNotGoBackToAChainThatIsAddedAfterALostRetirement` fail without it. The core's model has the new floor, and its confirmations now name chains.
 

@@ -316,6 +316,8 @@ guard 'Recollections: the restored anchor is written over a note' validator/lost
 guard 'Recollections: no peer is heeded about a retirement' validator/decree.go 'lostRetirements(snapshot.State, from)' 'lostRetirements(snapshot.State, from[:1])' test/stories MissedALostRetirement
 guard 'Recollections: a lost retirement sets no floor' safety/floor.go 'floor.highest(s.lost.Floor.lowest(earlier))' 'floor' test/stories MissedALostRetirement
 guard 'Recollections: a chain whose retirement was lost lowers a floor' safety/floor.go 'if c.WasRetired {' 'if false {' test/stories AddedAfterALostRetirement
+guard 'Recollections: a late note counts for nothing' validator/lost_retirements.go 'return slices.Contains(everRetired, c.ID())' 'return false' test/stories ANoteThatComesLate
+guard 'Recollections: a late note is written over' validator/lost_chains.go 'slices.Clip(noted.Retired)' 'nil' test/stories ANoteThatComesLate
 guard 'Recollections: a checkpoint loses that floor' safety/checkpoint.go ' lost: saved.Lost,' '' internal/safety .
 
 # A replacement that is repeated.
