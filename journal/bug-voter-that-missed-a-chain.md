@@ -13,4 +13,4 @@ A peer that sends heartbeats and does not answer makes the call say retry. A rea
 If every validator that saw the chain is down or lost, only the operator can know of it.
 
 **What a further tester found.** Both peers were paused for a second during the call, seemed to be gone, and then committed the confirmation. A majority's answers were tried, and the next tester broke that:
-a voter on a new machine has no note. So it now says retry until every voter has answered (`TestAConfirmationNeedsTheWordOfEveryVoter`). The cost is that a voter which dies before the confirmation must be started, or removed.
+a voter on a new machine has no note. So it now says retry until every voter has answered (`TestAConfirmationNeedsTheWordOfEveryMember`). The cost is that a voter which dies before the confirmation must be started, or removed.

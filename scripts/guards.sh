@@ -335,7 +335,7 @@ guard 'An old conflict is taken on trust while a restore catches up' ingest/watc
 
 # What the validators recollect after a restore.
 guard 'Recollections: no peer is heeded' validator/lost_chains.go 'return all, nil' 'return all[:1], nil' test/stories LearnsOfItFromItsPeers
-guard 'Recollections: a voter need not answer' validator/lost_chains.go 'member.Voter && !slices.ContainsFunc(answers' 'false && !slices.ContainsFunc(answers' internal/validator WordOfEveryVoter
+guard 'Recollections: a voter need not answer' validator/lost_chains.go '!slices.ContainsFunc(answers' 'false && !slices.ContainsFunc(answers' internal/validator WordOfEveryMember
 guard 'Recollections: a lost chain holds up no confirmation' validator/decree.go 'len(lost) == 0' 'len(lost) >= 0' test/stories LearnsOfItFromItsPeers
 guard 'Recollections: a lost chain takes any anchor' validator/lost_chains.go 'case found && !sameAnchor(old, anchored(*spec))' 'case false' test/stories LearnsOfItFromItsPeers
 guard 'Recollections: the first of two anchors wins' validator/lost_chains.go '!sameAnchor(first, chain)' 'false' test/stories TwoAnchorsInTheNotes

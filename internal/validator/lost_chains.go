@@ -139,14 +139,14 @@ func (v *Validator) serveChains(w http.ResponseWriter, _ *http.Request) {
 }
 
 // recollections returns this validator's, and then that of every peer which is running, while the cluster waits for the confirmation.
-// This one may have been down when a chain was added. Voters are asked though they are not heard, as they may just have started.
+// This one may have been down when a chain was added. Members are asked though they are not heard, as they may just have started.
 func (v *Validator) recollections(ctx context.Context, state *safety.State) ([]recollection, error) {
 	if state.Confirmation() == nil {
 		return nil, nil
 	}
 	peers := slices.Clone(v.health.Peers())
 	for _, member := range v.log.Members() {
-		if member.Voter && member.Name != v.config.Name && !slices.Contains(peers, member.Peer) {
+		if member.Name != v.config.Name && !slices.Contains(peers, member.Peer) {
 			peers = append(peers, member.Peer)
 		}
 	}
@@ -162,16 +162,17 @@ func (v *Validator) recollections(ctx context.Context, state *safety.State) ([]r
 		}
 	}
 	all := append([]recollection{recollect(v.config)}, theirs...)
-	if name, silent := silentVoter(all, v.log.Members()); silent {
-		return nil, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s has not said which chains it knows of. Start it, or remove it with `belay members remove`", name)}
+	if name, silent := silentMember(all, v.log.Members()); silent {
+		return nil, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s has not said which chains it knows of. Start it, or give it up with `belay members remove` if it is a voter, and then `belay members revoke`", name)}
 	}
 	return all, nil
 }
 
-// silentVoter finds a voter that has not answered. One that is only paused seems to be gone, and may be the only one whose machine has the note of a chain.
-func silentVoter(answers []recollection, members []raftlog.Member) (name string, found bool) {
+// silentMember finds a voter, or a reader that has joined since the restore, that has not answered.
+// One that is only paused seems to be gone, and may be the only one whose machine has the note of a chain.
+func silentMember(answers []recollection, members []raftlog.Member) (name string, found bool) {
 	for _, member := range members {
-		if member.Voter && !slices.ContainsFunc(answers, func(r recollection) bool { return r.Name == member.Name }) {
+		if !slices.ContainsFunc(answers, func(r recollection) bool { return r.Name == member.Name }) {
 			return member.Name, true
 		}
 	}
