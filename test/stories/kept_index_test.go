@@ -57,6 +57,7 @@ func TestAConfirmationWaitsForAReaderThatIsPaused(t *testing.T) {
 	}
 	v.restoreFrom(backup)
 	start(v, reader)
+	reader.status() // It has joined.
 	confirm := func() error { return v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}) }
 	waitFor(t, "the reader's word", func() bool { return strings.Contains(fmt.Sprint(confirm()), "reader knows of chain") })
 	reader.pause()
@@ -65,6 +66,6 @@ func TestAConfirmationWaitsForAReaderThatIsPaused(t *testing.T) {
 		t.Fatalf("the chains are confirmed without D: %v", err)
 	}
 	reader.kill()
-	must(t, v.admin.Call(t.Context(), nil, "admin_revokeMember", api.VoterRequest{Name: "reader"}))
+	must(t, v.admin.Call(t.Context(), nil, "admin_revokeMember", "reader"))
 	v.confirm()
 }
