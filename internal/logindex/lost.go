@@ -17,12 +17,16 @@ import (
 // ConfirmLost returns nil if the archive and each of some peers say that they lack a log's block, whose hash may be
 // zero if it is final. Otherwise it says who may have it. A place that does not answer may be the only one that does.
 //
-// The agreed log says what has been archived, and not this validator's configuration, which may name another
-// bucket or none. So each peer asks its own bucket too, and some validator must have the store's word.
+// This validator's configuration may name another bucket, or none. So each peer asks its own bucket too,
+// and if the agreed log says that the block has been archived, some validator must have the store's word.
 func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash common.Hash, peers []string) error {
 	page := pageOf(at)
 	a, archived := f.index.archive, f.index.vouchedFor(page.segment())
-	if archived && a != nil && !a.denies(ctx, page) {
+	if a != nil && f.mayBeArchived(page.height) && !a.denies(ctx, page) {
+		if !archived {
+			return errors.New("the archive may have them, in an object whose digest is not agreed. Its store may be down, " +
+				"or a restore has lost the digest, which the chain's nodes or another validator's *.memory.archive folder would give")
+		}
 		return errors.New("the archive may have them")
 	}
 	unasked := archived && a == nil
@@ -43,9 +47,21 @@ func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash comm
 	return nil
 }
 
+// mayBeArchived reports whether the bucket may have a block, with or without a digest. A restore
+// forgets the digests that are newer than its backup, and for a time that their blocks were final.
+func (f *Filler) mayBeArchived(at height) bool {
+	return f.index.vouchedFor(at.segment()) || f.archiving(at) != nil || f.index.digests != nil && f.index.digests.Restored()
+}
+
 // denies reports whether the store itself says that it lacks a page. Wrong bytes may be those of a proxy's page for outages.
 // So they count only between two proofs that the store itself serves the object.
 func (a *archive) denies(ctx context.Context, page pageID) bool {
+	if a.digest(page.segment()) == (common.Hash{}) || a.Digests.Restored() {
+		// An object that does not have the agreed digest may be sound. Its own may have been forgotten.
+		if _, err := a.table(ctx, page.segment()); err != nil {
+			return errors.Is(err, bucket.ErrAbsent)
+		}
+	}
 	_, _, err := a.readPage(ctx, page)
 	if errors.Is(err, bucket.ErrAbsent) {
 		return true
@@ -91,7 +107,7 @@ func (f *Filler) qualifyDenial(reply http.Header, r *http.Request, id blockID) {
 	switch a := f.index.archive; {
 	case f.mayHold(id):
 		reply.Set(unsureHeader, "true")
-	case err != nil || a == nil || !f.index.vouchedFor(id.segment()):
+	case err != nil || a == nil || !f.mayBeArchived(id.height):
 	case a.denies(r.Context(), pageID{id.height, uint32(page)}):
 		reply.Set(storeLacksHeader, "true")
 	default:

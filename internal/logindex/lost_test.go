@@ -1,6 +1,7 @@
 package logindex
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 func TestOnlyTheStoreItselfCanSayThatTheArchiveLacksALog(t *testing.T) {
@@ -101,5 +103,46 @@ func TestALogIsNotLostWhileAnyValidatorsArchiveMayHaveIt(t *testing.T) {
 	}
 	if store.Kill(); lost(none, 2, right.addr) {
 		t.Error("a log is called lost while the store is down")
+	}
+}
+
+// The backup has no digest for the first object, and for the second it has one that was since corrected. The chain is dead.
+func TestAnObjectWhoseDigestIsForgottenIsNeitherLostNorTouched(t *testing.T) {
+	t.Parallel()
+	blocks := past()
+	store := archived(t, Options{}, blocks)
+	digests, files := digestsOf(store.Archive), store.Objects()
+	sound := [][]byte{contentOf(t, files[0]), contentOf(t, files[1])}
+	delete(digests.digests, 0)
+	digests.digests[segmentHeights] = common.Hash{1}
+	lost := func(n node, number uint64, peers ...string) bool {
+		return n.ConfirmLost(t.Context(), message.Position{ChainID: chainA, BlockNumber: number}, common.Hash{}, peers) == nil
+	}
+	n := startArchiving(t, store.Archive, Options{}, &fakeChain{}, blocks[len(blocks)-1], always(0))
+	none := startNode(t, t.TempDir(), Options{Digests: digests}, new(fakeChain))
+	if lost(n, 2) || lost(none, 2, n.addr) {
+		t.Error("a log is called lost, though the bucket has its object")
+	}
+	if digests.restored.Store(true); lost(n, segmentHeights+2) {
+		t.Error("a log is called lost, though its object may have been corrected since the backup")
+	}
+	eventually.Holds(t, "the archiver has tried to write them again", func() bool { return n.Progress()[0].ArchiveError != nil })
+	for i, content := range sound {
+		if !bytes.Equal(contentOf(t, files[i]), content) {
+			t.Errorf("object %d has changed", i)
+		}
+	}
+	if behind := startReader(t, store.Archive, blocks[:1]); lost(behind, 2) {
+		t.Error("a log is called lost, as the restored cluster has yet to finalize it again")
+	}
+	if err := os.Remove(files[0]); err != nil {
+		t.Fatal(err)
+	}
+	if !lost(n, 2) || !lost(none, 2, n.addr) {
+		t.Error("a log with neither a digest nor an object is not called lost")
+	}
+	digests.restored.Store(false)
+	if store.Kill(); lost(n, 2) || !lost(n, 3*segmentHeights+2) {
+		t.Error("while the store is down, just the logs that it may have should wait")
 	}
 }
