@@ -1,0 +1,207 @@
+package validator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/durable"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// A restore loses the archive's digests that are newer than its backup. An object is not believed without its digest, and
+// a dead chain's cannot be written again. So every validator notes the agreed digests, and offers them to the restored cluster.
+//
+// A note may be a drill's, or from a history that finalized other blocks. So it has the finalized head of its time, which is above all
+// of its objects' blocks. It counts only once parent links lead to that block from the restored cluster's own finalized head.
+
+const (
+	digestsPause = time.Second
+	// slowDigestsPause is the least time between two writes of a note whose digests are the same, and between two reads of an object.
+	slowDigestsPause = 10 * time.Second
+)
+
+// digestsNote is what one log had agreed of one chain's objects. Each restore begins new notes, and leaves the old ones.
+type digestsNote struct {
+	Chain message.ChainID `json:"chain"`
+	// Index is that of the agreed log. A validator that is catching up does not replace a later note.
+	Index     uint64                 `json:"index"`
+	Final     api.Block              `json:"final"`
+	FinalTime uint64                 `json:"finalTime"`
+	Digests   map[uint64]common.Hash `json:"digests"`
+}
+
+// digestsFolders each get every note. The data folder may be lost, and the configuration's may be read-only.
+func (v *Validator) digestsFolders() []string {
+	folders := []string{filepath.Join(indexFolder(v.config), "archive")}
+	if v.config.Path != "" {
+		folders = append(folders, v.config.Path+".memory.archive")
+	}
+	return folders
+}
+
+// A note's name is NETWORK-CHAIN-RESTORE.json. Those of another cluster are never read.
+func notesPrefix(state *safety.State) string {
+	return fmt.Sprintf("%x-", crypto.Keccak256(state.Network().Key[:])[:8])
+}
+
+func notesSuffix(state *safety.State) string { return fmt.Sprintf("-%d.json", state.NoticeBase()) }
+
+func readDigestsNote(path string) (note digestsNote, _ error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &note)
+	}
+	return note, err
+}
+
+func (n digestsNote) write(path string) error {
+	if old, err := readDigestsNote(path); err == nil && old.Index > n.Index {
+		return errNoteIsLater
+	}
+	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return durable.Replace(path, func(draft *os.File) error { return json.NewEncoder(draft).Encode(n) })
+}
+
+var errNoteIsLater = errors.New("the note is later than this validator's log")
+
+func digestsNoteOf(state *safety.State, c safety.Chain, index uint64) digestsNote {
+	final := c.At(c.Height(api.Finalized))
+	note := digestsNote{Chain: c.ID(), Index: index, Final: final.Block, FinalTime: final.Time, Digests: map[uint64]common.Hash{}}
+	for _, first := range state.ArchivedObjects(c.ID()) {
+		note.Digests[first] = state.ArchivedDigest(c.ID(), first)
+	}
+	return note
+}
+
+// keepNotingDigests keeps the notes in one folder up to date.
+func (v *Validator) keepNotingDigests(ctx context.Context, folder string) {
+	written, writtenAt, warned := map[string]digestsNote{}, map[string]time.Time{}, false
+	for ok := true; ok; ok = sleep.For(ctx, digestsPause) {
+		snapshot := v.replica.Load()
+		for i := range snapshot.Network().Chains {
+			note := digestsNoteOf(snapshot.State, snapshot.Chain(i), snapshot.Index)
+			name := notesPrefix(snapshot.State) + note.Chain.String() + notesSuffix(snapshot.State)
+			moved := note.Final != written[name].Final && time.Since(writtenAt[name]) > slowDigestsPause
+			if len(note.Digests) == 0 || !moved && maps.Equal(note.Digests, written[name].Digests) {
+				continue
+			}
+			if err := note.write(filepath.Join(folder, name)); err == nil {
+				written[name], writtenAt[name] = note, time.Now()
+			} else if !warned && !errors.Is(err, errNoteIsLater) {
+				warned = true
+				v.logger.Warn("cannot note the archive's digests; a restore may lose a dead chain's archived logs", "folder", folder, "error", err)
+			}
+		}
+	}
+}
+
+// formerNote is a note from before the last restore. Its Digests are those that have yet to be agreed again.
+type formerNote struct {
+	digestsNote
+	// reached is how far down parent links have led from a finalized head that is as high as Final. It is nil until there is one.
+	reached *api.Block
+	// notBefore is when the bucket may next be read for it.
+	notBefore time.Time
+}
+
+// formerNotes reads the notes from before the last restore. It deletes those whose blocks have all expired.
+func (v *Validator) formerNotes(f *following, state *safety.State) (notes []*formerNote) {
+	for _, folder := range v.digestsFolders() {
+		files, _ := os.ReadDir(folder) // There may be none.
+		for _, file := range files {
+			if !strings.HasPrefix(file.Name(), notesPrefix(state)) || strings.HasSuffix(file.Name(), notesSuffix(state)) {
+				continue
+			}
+			path := filepath.Join(folder, file.Name())
+			if note, err := readDigestsNote(path); err != nil {
+				v.logger.Warn("cannot read a note of the archive's digests", "file", path, "error", err)
+			} else if f.logs.Index.Expired(note.Chain, note.FinalTime) {
+				_ = os.Remove(path) // It does no harm if it stays.
+			} else {
+				notes = append(notes, &formerNote{digestsNote: note})
+			}
+		}
+	}
+	return notes
+}
+
+// keepOfferingDigests offers a restored cluster the digests that it has forgotten.
+func (v *Validator) keepOfferingDigests(ctx context.Context, f *following) {
+	var notes []*formerNote
+	for base := uint64(0); sleep.For(ctx, digestsPause); {
+		state := v.replica.Load().State
+		if state.NoticeBase() != base {
+			base, notes = state.NoticeBase(), v.formerNotes(f, state)
+		}
+		for _, note := range notes {
+			if firsts := note.wanted(f, state); len(firsts) > 0 && state.Confirmation() == nil && note.isOfThisHistory(f, state) {
+				v.offerDigests(ctx, f, note, firsts, base)
+			}
+		}
+	}
+}
+
+// wanted returns the note's objects that are in the bucket and have no agreed digest, the lowest first.
+func (n *formerNote) wanted(f *following, state *safety.State) (firsts []uint64) {
+	for first := range n.Digests {
+		if state.ArchivedDigest(n.Chain, first) != (common.Hash{}) {
+			delete(n.Digests, first) // It is not offered again once it has expired.
+		} else if f.logs.Filler.Lists(n.Chain, first) {
+			firsts = append(firsts, first)
+		}
+	}
+	slices.Sort(firsts)
+	return firsts
+}
+
+// isOfThisHistory reports whether the note's finalized head has been shown to be final in the restored cluster too.
+func (n *formerNote) isOfThisHistory(f *following, state *safety.State) bool {
+	if n.reached == nil {
+		i, known := state.IndexOf(n.Chain)
+		if !known || state.Chain(i).Height(api.Finalized) < n.Final.Number {
+			return false
+		}
+		n.reached = new(state.Chain(i).At(state.Chain(i).Height(api.Finalized)).Block)
+	}
+	*n.reached = f.logs.Filler.Ancestor(n.Chain, *n.reached, n.Final.Number)
+	return *n.reached == n.Final
+}
+
+// offerDigests proposes those that the bucket's objects still have, the newest first. An object may have been corrected since the note.
+// The core refuses any that would replace an agreed digest.
+func (v *Validator) offerDigests(ctx context.Context, f *following, note *formerNote, firsts []uint64, base uint64) {
+	if time.Now().Before(note.notBefore) {
+		return
+	}
+	for _, first := range slices.Backward(firsts) {
+		state := v.replica.Load()
+		if ctx.Err() != nil || state.NoticeBase() != base {
+			return
+		} else if state.ArchivedDigest(note.Chain, first) != (common.Hash{}) {
+			continue
+		}
+		if !f.logs.Filler.HasDigest(ctx, note.Chain, first, note.Digests[first]) {
+			note.notBefore = time.Now().Add(slowDigestsPause)
+			continue
+		}
+		offering, cancel := context.WithTimeout(ctx, operationTimeout)
+		_ = agreedDigests{v.replica}.Replace(offering, note.Chain, first, common.Hash{}, note.Digests[first]) // The next round sees whether it was agreed.
+		cancel()
+	}
+}
