@@ -139,6 +139,8 @@ func TestChecksWithAKeyReachANodeAtASetRate(t *testing.T) {
 	past := grow(n.A, 50)
 	n.A.Move(n.A.Head().ChildAt(n.A.Head().Time + 3*expiryWindow))
 	n.A.Add()
+	n.B.Move(n.B.Head().ChildAt(n.A.Head().Time)) // Logs expire by the chain that is furthest behind.
+	n.C.Move(n.C.Head().ChildAt(n.A.Head().Time))
 	v := n.configure("validator-0")
 	v.start().status()
 	key, err := v.admin.IssueKey(t.Context(), api.KeyRequest{Name: "entry"})
