@@ -5,7 +5,7 @@ Belay took what it then called final for all that had been, and showed a lower f
 
 **Cause.** A node that moved was believed, unless it called less final than the backup did. The command had read settlement's finalized block, with every validator stopped, and threw that away.
 
-**Cure.** `restore` and `recover` keep that number in the restored state. A node that calls less final is behind, and does not count.
+**Cure.** `restore` and `recover` keep that number in the restored state. A node that calls less final is behind, and does not count. A later `recover` keeps the higher number, which a second tester found missing.
 
 **Test.** `TestARestoredClusterShowsNoLowerFinalityThoughSettlementsNodeIsCatchingUp`.
 

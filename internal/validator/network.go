@@ -79,8 +79,9 @@ func specOf(chain config.Chain) safety.ChainSpec {
 // may lack a chain that was added later, whose endpoints the cluster then supplies.
 func sameNetwork(configured config.Network, agreed *safety.Network) error {
 	ours := newNetwork(configured)
+	undated := func(c safety.ChainSpec) bool { return c.AnchorTime == 0 && c.Anchor.Number > 0 } // An earlier version founded such clusters.
 	same := func(a, b safety.ChainSpec) bool {
-		return a.ID == b.ID && a.Anchor == b.Anchor && a.AnchorTime == b.AnchorTime
+		return a.ID == b.ID && a.Anchor == b.Anchor && (a.AnchorTime == b.AnchorTime || undated(a) || undated(b))
 	}
 	var differences []error
 	differ := func(format string, args ...any) { differences = append(differences, fmt.Errorf(format, args...)) }

@@ -277,14 +277,15 @@ func (l *look) mayBeLate(a *awaited) bool {
 	if l.agreed.Has(a.Last) || l.agreed.dropped(a.Last) || !l.agreed.Has(a.First) {
 		return false
 	}
-	// A node that is stuck or behind builds no rival. The sequencer's does, and its replicas may never follow.
+	// A node that is stuck, behind or on an old disk does not go on building a rival. The sequencer's does, and its replicas may never follow.
 	own, w := l.nodes.Readings[0], Lately(l.now)
-	w.MovedSince = a.wait.Since
+	w.MovedSince = later(a.wait.Since, own.astray.at.Add(MaxLag))
 	if rival := own.rival(l.agreed); l.nodes.Sequencer && l.nodes.Heard(own, w) && rival != (api.Block{}) && rival.Number <= a.First.Number {
 		return false
 	}
 	mayBeNew := func(tip api.Block) bool {
-		return tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.showedBefore(tip, a.Last) })
+		leadsToLast := func(r *Reading) bool { return r.Has(tip) && r.Has(a.Last) }
+		return tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, leadsToLast) && !(l.nodes.Sequencer && own.passedThrough(tip, a.Last))
 	}
 	builds := func(r *Reading) bool { return r.Has(a.First) && !r.Has(a.Last) && mayBeNew(r.Tip) }
 	// A node's last reply counts however old it is, and one that has yet to give any may have such a child too.

@@ -81,3 +81,22 @@ func TestATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck(t *test
 		})
 	}
 }
+
+// As above, while two of A's three nodes are healthy. The third is on a branch that A has left.
+func TestALateAnnouncementFellsNoNewBranchOnTheWordOfOneNode(t *testing.T) {
+	for _, marked := range []bool{true, false} {
+		t.Run(map[bool]string{true: "the sequencer's has an old rival", false: "a replica gets the last block"}[marked], func(t *testing.T) {
+			n, v, nodes := replicated(t)
+			a1, b1 := n.pair()
+			last, rival := a1.Child().Child().Child(), a1.Parent.Child()
+			v.shows("cross-unsafe", b1, n.A.Add(hello))
+			v.hears(n.A)
+			if v.announces(a1, last); marked {
+				nodes[0].Lag(rival)
+			} else {
+				nodes[2].Lag(last)
+			}
+			v.outlasts(3*time.Second, b1)
+		})
+	}
+}
