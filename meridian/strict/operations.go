@@ -292,6 +292,8 @@ var furtherScenes = []scene{
 	{name: "clients", about: "the Go and TypeScript clients are given drafts in a halt and with no quorum, and follow rebuilds through restarts and a restore", operate: tryClients},
 	{name: "finality-contradicted", about: "settlement's only node leaves a final block as the leader dies; all voters restart, one with no disk; the node is repaired", operate: tryContradiction},
 	{name: "oversize", about: "D publishes a block of a million logs, and then three with one more; A rolls back, and a voter loses its disk", operate: tryOversize},
+	{name: "exposure", about: "every unposted block's exposure is asked for through a pause, a new disk and a restore; rings of two to four chains", operate: tryExposure},
+	{name: "many-notices", about: "over 4,096 notices are made while a voter is dead and C owes a rebuild; then all restart, two with no disk", operate: tryManyNotices},
 }
 
 func tryContradiction(o *operator) {

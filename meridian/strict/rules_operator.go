@@ -33,10 +33,13 @@ const (
 	ruleAdds          = "P66 init, chains add and nodes replace work on a live network"
 	ruleOversize      = "P55 an oversize block stays local-unsafe, with an alert, and memory stays within its bound"
 	ruleClients       = "P67 the Go and TypeScript clients fail closed, and miss no rebuild"
+	ruleExposure      = "P60 an exposure is exact, and changes nothing"
+	ruleRing          = "P59 a notice's ring is the cycle"
+	ruleKept          = "P62 the last 4,096 notices are polled and pushed, and an older cursor gets -32010"
 	ruleAdmin         = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
 )
 
-var expectations = []string{ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleOversize, ruleClients, ruleAdmin}
+var expectations = []string{ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleOversize, ruleClients, ruleExposure, ruleRing, ruleKept, ruleAdmin}
 
 func (j *judge) judgeOperations(f findings) {
 	j.judgeFinalKept(f)
