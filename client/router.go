@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -29,8 +30,6 @@ type router struct {
 	preferred  *validator
 
 	mu sync.Mutex
-	// turn rotates the trusted, so that they share the load of one that is lost.
-	turn int
 	// hedgeDebt is what hedges and probes have cost, less what has been earned since.
 	hedgeDebt int
 }
@@ -55,8 +54,9 @@ func (r *router) route(now time.Time) (order []*validator, atOnce int) {
 		}
 	}
 	if len(others) > 0 {
-		r.turn = (r.turn + 1) % len(others)
-		order = append(append(order, others[r.turn:]...), others[:r.turn]...)
+		// They share the load of one that is lost. By turns, a caller with a cycle of questions would always ask the same ones about each.
+		first := rand.IntN(len(others))
+		order = append(append(order, others[first:]...), others[:first]...)
 	}
 	// Requests pile up at a silent validator, so it comes last.
 	slices.SortStableFunc(distrusted, func(a, b *validator) int {

@@ -48,3 +48,8 @@ These measure time, or rest on a premise that a stall breaks. No limit was widen
 
 `TestMemoryIsBoundedWhateverANodeSends` failed three times in ten on two cores, where it allows least. That was Belay's fault: the buffer for a receipt's logs grew first, and was paid for afterwards,
 and its old copy was never counted. It now borrows for both before it grows. So a receipt that takes over a quarter to a half of the memory for replies now goes through the disk. That bound was not measured. The test is unchanged.
+
+## `TestDrills/refusals`
+
+It failed once on a busy machine: a start that was refused had made `log.counts`. The test killed its reader as soon as the voter listed it, and that can be before the reader has read the log and noted the latest notice.
+A validator must read the log to learn that its network differs, so the refused start then finished that work. The test now lets the first start finish. Its assertions are the same.

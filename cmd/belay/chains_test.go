@@ -103,6 +103,7 @@ func TestAChainThatIsAddedAgainAfterARestoreKeepsItsAnchor(t *testing.T) {
 
 	must(t, os.WriteFile(note, noted, 0o600))
 	v.refuses("knows of chain 903, which the backup lacks", "chains confirm --yes")
+	v.refuses("take just that chain out", "chains confirm --yes") // To delete the note would give up any other that it lists.
 	v.says("The cluster follows chain 903", "%s", add)
 	v.says("The chains are confirmed", "chains confirm --yes")
 	v.awaitFinal(late, v.b)

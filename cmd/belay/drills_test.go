@@ -145,6 +145,7 @@ func (d drill) refusals(t *testing.T) {
 	outcome{0, "belay serve"}.of(t, "init", "member", c.dir, "reader", c.host)
 	c.start("v0", "reader")
 	awaitVoters(t, c.path("v0"), "v0", 2)
+	c.awaitStatus("reader", func(s api.Status) bool { return len(s.Chains) == 3 }) // It has made the files of a first start.
 	c.kill("reader")
 	original, err := os.ReadFile(c.path("reader"))
 	must(t, err)

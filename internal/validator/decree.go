@@ -129,7 +129,8 @@ func mayConfirm(state *safety.State, from []recollection, stillAbandoned []messa
 			continue
 		}
 		return fmt.Errorf("%s knows of chain %s, which the backup lacks, so every block that consumed from it would be invalid for ever. Add it with `belay chains add`. "+
-			"To give it up instead, take it out of that validator's file, delete the .memory.chains file beside that, and restart it", r.Name, lost[0].ChainID)
+			"To give it up instead, take just that chain out of that validator's configuration and of the .memory.chains file beside it, and restart it. "+
+			"Do not delete that file, as it may list more", r.Name, lost[0].ChainID)
 	}
 	for i := range state.Network().Chains {
 		if c := state.Chain(i); c.Abandoned() && !c.Retired() && !slices.Contains(stillAbandoned, c.ID()) {

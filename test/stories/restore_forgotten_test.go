@@ -155,4 +155,10 @@ func TestARestoreThatTookAnOldAnchorIsNotConfirmed(t *testing.T) {
 		other.editNote(func(note map[string]any) { delete(note, "chains") })
 	}
 	v.confirm()
+	for _, other := range voters[1:] {
+		waitFor(t, "the note to be written again", func() bool {
+			note, _ := os.ReadFile(other.configPath + ".memory.chains")
+			return strings.Contains(string(note), first.Hash.Hex())
+		})
+	}
 }

@@ -82,7 +82,6 @@ export class Cluster {
     const unasked = this.#trustedFirst()
     const pending = new Map<Validator, Promise<Reply>>()
     let best: Reply | undefined
-    const turn = this.#turn
     let doubted = 0
     this.#hedgeDebt = Math.max(0, this.#hedgeDebt - 1)
     while (unasked.length > 0 || pending.size > 0) {
@@ -101,7 +100,7 @@ export class Cluster {
       if (worth(reply) > worth(best)) best = reply
       if (doubts.includes(reply.result?.reason) && ++doubted === maxDoubts && unasked.length > 0) {
         unasked.length = 0
-        this.#turn = turn + maxDoubts - 1 // The next request begins with those that this one left out.
+        this.#turn = Math.floor(Math.random() * (this.validators.length - 1)) // A fixed step could match a caller's cycle of questions.
       }
     }
     return best!

@@ -70,7 +70,7 @@ test('the actions extend any viem client, and send the key', async (t) => {
 test('checks that are repeated find the one validator of five that hears its chain', bounded, async (t) => {
   const deaf = says(retry('unconfirmed'))
   const belay = createBelayClient((await cluster(t, deaf, deaf, deaf, deaf, says(valid))).urls, { timeoutMs: forever })
-  const verdicts = []
-  for (let k = 0; k < 4; k++) verdicts.push((await belay.check(question)).verdict)
+  const verdicts: string[] = []
+  for (let k = 0; k < 60 && !verdicts.includes('valid'); k++) verdicts.push((await belay.check(question)).verdict)
   assert.ok(verdicts.includes('valid'))
 })
