@@ -7,6 +7,6 @@
 **Cure.** After such a request, the others are rotated at random. The preferred validator still comes first.
 A fixed step was tried first. A second tester repeated two questions in turn, and one always met the same three. The Go client did so with four, and now rotates at random too.
 
-**Test.** "checks that are repeated find the one validator of five that hears its chain", in `clients/typescript/test/check.test.ts`.
+**Tests.** `TestNoCycleOfQuestionsAlwaysMeetsTheSameValidators`, and "checks that are repeated find the one validator of five that hears its chain", in `clients/typescript/test/check.test.ts`.
 
 **Cost.** None.
