@@ -168,7 +168,7 @@ func TestRestoreGoesBackAndIndexesStillRise(t *testing.T) {
 	wantError(t, restore(nodes[2].cfg, file), "holds a log")
 	swapDisk(t, nodes[2].cfg.Dir, "")
 	eventually(t, "a restore would be refused", func() bool { // a failover hides the cluster for a moment
-		_, err := survey(deadline(t), nodes[2].cfg, nil)
+		_, _, err := survey(deadline(t), nodes[2].cfg, nil)
 		return err != nil && strings.Contains(err.Error(), "the cluster is serving")
 	})
 	stop(nodes...)

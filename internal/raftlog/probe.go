@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 // A voter that does not answer may be gone, paused or cut off. Its machine tells the first two apart: it refuses
@@ -34,38 +32,39 @@ func (l *Log) probe(address string) {
 	}
 }
 
-// hangs reports whether an address takes a connection, and says nothing. A proxy with nothing behind it hangs up.
-// A voter that runs answers even a request that it refuses. It is then a copy of its cluster that is being made, as in a drill.
-func hangs(ctx context.Context, address string) bool {
+// knock reports whether an address takes a connection and then replies, or takes it and says nothing. A proxy with nothing
+// behind it hangs up, which is neither. A validator that runs replies even to a request that it refuses, with TLS or without.
+func knock(ctx context.Context, address string) (replies, hangs bool) {
 	conn, err := dial(ctx, address)
 	if err != nil {
-		return false
+		return false, false
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(probeTimeout)) // These fail only once the connection is closed.
 	_, _ = conn.Write([]byte("HEAD / HTTP/1.0\r\n\r\n"))
 	_, err = conn.Read(make([]byte, 1))
-	return errors.Is(err, os.ErrDeadlineExceeded)
+	return err == nil, errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-// noMajorityIsPaused fails if most of a log's voters are still there, though they have not answered at those addresses.
-// They would wake, and go on without the halt with which a restore begins.
-func noMajorityIsPaused(ctx context.Context, cfg Config, voters []config.Voter, answered map[string]protocol.Status) error {
-	asked, paused := protocol.View{Membership: protocol.Membership{Voters: voters}}.Addresses(cfg.Voters), make([]string, len(voters))
+// noneIsPaused fails if any of some voters may be paused. It returns those at whose addresses something runs.
+func noneIsPaused(ctx context.Context, voters []config.Voter) (running []config.Voter, err error) {
+	replies, hangs := make([]bool, len(voters)), make([]bool, len(voters))
 	var looking sync.WaitGroup
 	for k, v := range voters {
-		if s, known := answered[v.Name]; !known || asked[v.Name] != v.Peer && s.Report != nil && s.Report.Peer != v.Peer {
-			looking.Go(func() {
-				if hangs(ctx, v.Peer) {
-					paused[k] = v.Name + " at " + v.Peer
-				}
-			})
-		}
+		looking.Go(func() { replies[k], hangs[k] = knock(ctx, v.Peer) })
 	}
 	looking.Wait()
-	if paused = slices.DeleteFunc(paused, func(name string) bool { return name == "" }); 2*len(paused) <= len(voters) {
-		return nil
+	var paused []string
+	for k, v := range voters {
+		if at := " at " + v.Peer; hangs[k] {
+			paused = append(paused, strings.TrimSuffix(v.Name, at)+at) // A former address is in the name already.
+		} else if replies[k] {
+			running = append(running, v)
+		}
 	}
-	return fmt.Errorf("most voters may only be paused, as they still take connections: %s; stop them first. "+
+	if len(paused) == 0 {
+		return running, nil
+	}
+	return nil, fmt.Errorf("most voters may only be paused, as connections are still taken for %s; stop them first. "+
 		"If they are gone, and a proxy or a forwarded port holds those connections open, stop that or have it refuse them, and run this again", strings.Join(paused, " and "))
 }

@@ -43,10 +43,12 @@ func TestARecoveryKeepsOnlyTheNoticesThatItsVoterSawAgreed(t *testing.T) {
 		saved         raftlog.Contents
 		notices, live uint64
 	}{
-		"no voter holds more":     {raftlog.Contents{}, 3, 0},
-		"it saw both agreed":      {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 2}}}, 2, 1},
-		"it saw the first agreed": {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 1}}}, 1, 1},
-		"it saw others agreed":    {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{From: 50, Latest: 60}}}, 0, 2},
+		"no voter holds more":      {raftlog.Contents{}, 3, 0},
+		"it saw both agreed":       {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 2}}}, 2, 1},
+		"it saw the first agreed":  {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 1}}}, 1, 1},
+		"another saw both agreed":  {raftlog.Contents{Unsure: true, Witnesses: []raftlog.Witness{{Records: 4, Given: []raftlog.Count{{Latest: 2}}}}}, 2, 1},
+		"another lacks the second": {raftlog.Contents{Unsure: true, Witnesses: []raftlog.Witness{{Records: 3, Given: []raftlog.Count{{Latest: 2}}}}}, 1, 1},
+		"it saw others agreed":     {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{From: 50, Latest: 60}}}, 0, 2},
 	} {
 		c.saved.Records = endingInRollbacks()
 		state, err := stateOf(c.saved)

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
@@ -103,7 +104,7 @@ func TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen(t *testing.T) {
 	if err == nil || !strings.Contains(said, voters[0].config.Listen.Peer) || !strings.Contains(said, "holds those connections open, stop that or have it refuse them") {
 		t.Fatalf("it gave %v, and said: %s", err, said)
 	}
-	must(t, proxies[0].Close())
+	must(t, errors.Join(proxies[0].Close(), proxies[1].Close()))
 	if said, err := voters[2].recoverAlone(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}

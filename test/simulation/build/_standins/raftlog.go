@@ -24,6 +24,10 @@ type memoryFile interface{ Memory() *protocol.Memory }
 func (Config) recall() protocol.Memory         { return *sched.Host[memoryFile]().Memory() }
 func (Config) remember(memory protocol.Memory) { *sched.Host[memoryFile]().Memory() = memory }
 
+// The note of the voters is always lost.
+func (Config) recallVoters() protocol.Membership { return protocol.Membership{} }
+func (Config) noteVoters(protocol.Membership)    {}
+
 // The counts never outlast a process.
 func (Config) recallCounts() []Count     { return nil }
 func (Config) writeCounts([]Count) error { return nil }
