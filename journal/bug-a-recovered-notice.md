@@ -19,6 +19,12 @@ Of the records after it, it keeps halts, resumes, keys and added chains, and ask
 - A void that the voter held, and had yet to see agreed, was dropped. Nothing can read a void again, so the first mend kept them all. A third tester then had one fail, and its block finalized.
   `recover` now asks whether to keep or drop each, and `--yes` does not answer (`TestARecoveryAsksAboutAVoidThatItsVoterHadYetToSeeAgreed`).
 
+## What another survivor had served
+
+An independent tester of the operator's tools suspected this. The recovered voter held a rollback, and had not noted it. A running survivor had served it. `recover` dropped it, and the consumer was cross-unsafe again.
+A voter's answer to `recover` now has its counts too. They count only for the records that both logs hold, as that voter's log may have gone back since it counted others.
+A survivor whose log ends in an entry that the recovered one lacks shows nothing. Tests: `TestARecoveryIsGivenWhatAnotherSurvivorHadCounted`, and two more cases of the first test above.
+
 ## What stays open: A-doubtful-notice
 
 The survivor's log ends in a rollback. In one world the others agreed it and served it, and it must survive. In the other they put something else there, and finalized the block. Its disk is the same in both.

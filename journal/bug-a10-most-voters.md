@@ -7,7 +7,7 @@
 **The cure, in part.** The sleepers cannot know, so the new cluster refuses to begin.
 
 - A report gives the voter's address. If most voters have moved, a bootstrap waits until so many former addresses refuse connections that no majority can be left. It says to stop those processes, or to run `recover`.
-- `recover` and `restore` refuse if most of the log's voters take a connection and do not answer. That is how a paused process looks.
+- `recover` and `restore` refuse if a voter takes a connection and does not answer. That is how a paused process looks. [At first it took most voters](bug-a-unheard-voters.md).
 - A voter that was given up now stops when it hears the later history running, as one that was started twice did already.
 
 **Tests.** The stories `TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` and `TestRecoverGivesUpNoMajorityThatIsOnlyPaused`, and `TestAVoterThatWasGivenUpStopsWhenItHearsOfTheLaterHistory`.
