@@ -48,8 +48,10 @@ func startArchiving(t *testing.T, c config.Archive, o Options, chain *fakeChain,
 
 func (n node) awaitArchive(t *testing.T) {
 	t.Helper()
-	eventually.Holds(t, "the archive is complete", func() bool { return n.Progress()[0].Done })
+	eventually.Holds(t, "the archive is complete", n.archiveIsComplete)
 }
+
+func (n node) archiveIsComplete() bool { return n.chain(chainA).shelf.status.Load().complete }
 
 // archived returns a store that holds the blocks, and nobody who writes to it.
 func archived(t *testing.T, o Options, blocks []sample) *s3test.Server {
@@ -154,7 +156,13 @@ func TestAnEmptyValidatorAnswersFromTheArchiveAlone(t *testing.T) {
 		t.Errorf("the final block was taken for another: %v", got)
 	}
 	n.awaitArchive(t)
-	if p := n.Progress()[0]; p.Number != 0 || p.Since != blocks[0].Time {
+	if n.Progress()[0].Done {
+		t.Error("it is done without the blocks above the archive")
+	}
+	for _, s := range blocks[3*segmentHeights:] {
+		s.put(n.index)
+	}
+	if p := n.Progress()[0]; !p.Done || p.Number != 0 || p.Since != blocks[0].Time {
 		t.Errorf("progress %+v", p)
 	}
 }

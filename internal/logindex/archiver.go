@@ -264,12 +264,12 @@ func (w *archiver) report(err error) {
 	if err != nil && status.err == nil && w.ctx.Err() == nil {
 		w.index.log.Warn("the archive is not being kept up", "chain", w.chain.id.String(), "err", err)
 	}
-	status.err, status.complete = forAnyone(err), w.held != nil && w.missing() == 0
+	status.err, status.end, status.complete = forAnyone(err), w.end, w.held != nil && w.missing() == 0
 	if lowest, highest, found := w.newestRun(); found {
 		oldest, _ := w.checkedTable(lowest)
 		if newest, _ := w.checkedTable(highest); oldest != nil && newest != nil {
 			status.lowest, status.oldestTime, status.newestTime = lowest, oldest.oldestTime, newest.newestTime
-			status.current = highest+segmentHeights == w.end
+			status.top = highest + segmentHeights
 		}
 	}
 	w.chain.shelf.status.Store(status)

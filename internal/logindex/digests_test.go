@@ -154,7 +154,8 @@ func TestARetiredChainsObjectsExpireAsTheOtherChainsGoOn(t *testing.T) {
 		n.index.expiry.setFinal(message.ChainIDFromUint64(7), head.Time+2*window)
 		n.Retire(chainA)
 		eventually.Holds(t, "just the window is left", func() bool {
-			return len(store.Objects()) == len(want) && slices.Equal(digestsOf(store.Archive).Objects(chainA), want) && n.Progress()[0].Done
+			return len(store.Objects()) == len(want) && slices.Equal(digestsOf(store.Archive).Objects(chainA), want) && n.archiveIsComplete() &&
+				n.Progress()[0].Done == (len(want) == 0) // Nobody has the head, which is in no object.
 		})
 	}
 	holds(blocks[300].Time+window, 256)

@@ -189,7 +189,7 @@ func (f *Filler) copyStep(w *copyWalk, id blockID) (Block, error) {
 	}
 	if id = b.id(); w.unwritten == nil && !f.index.archived(id.segment()) {
 		w.unwritten = &id
-		f.index.log.Warn("log index cannot write what may be the only copy of a block; free space, or see that the archive can be listed", "chain", id.chain, "number", id.number)
+		f.index.log.Warn("log index cannot write what may be the only copy of a block; free space, raise index_budget_mb, or see that the archive can be listed", "chain", id.chain, "number", id.number)
 	}
 	return b, nil
 }

@@ -40,25 +40,53 @@ func (f *Filler) Progress() []Progress {
 func (f *Filler) progress(c *chainFiller) Progress {
 	p := c.backfill.report()
 	p.Chain, p.Since = c.id, max(p.Time, f.index.horizon.Load())
-	if f.index.archive != nil {
-		archived := c.shelf.status.Load()
-		// Only whole segments are archived. The final blocks above them are at hand once the backfill has passed them.
-		final, _ := c.backfill.finalHead()
-		joined := p.Done || p.Number <= archivedBelow(final.Number)
-		p.Done, p.ArchiveError = joined && archived.complete, archived.err
-		if joined && (archived.current || archived.newestTime > p.Since) {
-			p.Since = min(p.Since, archived.oldestTime)
-			p.Number, p.Time = min(p.Number, archived.lowest), min(p.Time, archived.oldestTime)
-		}
+	if f.index.archive == nil {
+		return p
+	}
+	// The archive takes only whole segments, and counts only if every final block above those that it has is held.
+	archived := c.shelf.status.Load()
+	final, finalTime := c.backfill.finalBlock()
+	end := archivedBelow(final.Number)
+	since, joined := f.tailSince(blockID{height{c.id, final.Number}, final.Hash}, finalTime)
+	joined = joined && !c.backfill.skips(archived.top, end)
+	p.Done, p.ArchiveError = joined && archived.complete && archived.end == end, archived.err
+	if !joined {
+		p.Since = max(p.Since, since)
+	} else if archived.top > 0 && (archived.top == end || archived.newestTime > p.Since) {
+		p.Since = min(p.Since, archived.oldestTime)
+		p.Number, p.Time = min(p.Number, archived.lowest), min(p.Time, archived.oldestTime)
 	}
 	return p
 }
 
-// Lowest returns the number and timestamp of the lowest final block that a chain's history has been filled to.
+// tailSince looks for the blocks from a finalized head down to the last whole segment. It
+// returns the timestamp of the lowest that it came to, and whether all are held or have expired.
+func (f *Filler) tailSince(final blockID, finalTime uint64) (since uint64, whole bool) {
+	id, since := final, finalTime
+	for range final.number + 1 - archivedBelow(final.number) {
+		if f.index.expiry.passed(id.chain, since) {
+			break
+		}
+		b, held := f.index.header(id)
+		if !held {
+			return since, false
+		}
+		id, since = blockID{height{id.chain, b.Number - 1}, b.Parent}, b.Time
+	}
+	return since, true
+}
+
+// Lowest returns the number and timestamp of the lowest final block that a chain's history has been filled to. Blocks above it may be missing.
 func (f *Filler) Lowest(chain message.ChainID) (number, time uint64) {
-	var p Progress
-	if c := f.chain(chain); c != nil {
-		p = f.progress(c)
+	c := f.chain(chain)
+	if c == nil {
+		return 0, 0
+	}
+	p := c.backfill.report()
+	final, _ := c.backfill.finalHead()
+	archived, end := c.shelf.status.Load(), archivedBelow(final.Number)
+	if archived.top > 0 && archived.lowest < p.Number && (p.Done || p.Number <= end) {
+		return archived.lowest, archived.oldestTime
 	}
 	return p.Number, p.Time
 }

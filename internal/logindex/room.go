@@ -67,10 +67,10 @@ func (x *Index) takesItsShare(chain message.ChainID) bool {
 
 // makeRoom removes segments for the sake of sizeBytes more, and reports whether those may be written. It asks what they are worth only if they do not fit.
 //
-// The budget neither refuses nor removes what may be irreplaceable. Only a full file system does.
+// It neither refuses nor removes what may be irreplaceable, unless the file system is full. See also [Index.hoards].
 func (x *Index) makeRoom(sizeBytes int64, worthOfBytes func() worth) bool {
 	for {
-		full := sizeBytes > x.disk.spareBytes()
+		full := x.overflows(sizeBytes)
 		if !full && x.charge(sizeBytes) {
 			return true
 		} else if !x.disk.catalog.complete.Load() {
@@ -87,6 +87,23 @@ func (x *Index) makeRoom(sizeBytes int64, worthOfBytes func() worth) bool {
 		x.remove(victim.tail, "room")
 		x.freedBytes += before - x.disk.catalog.totalBytes.Load()
 	}
+}
+
+// overflows reports whether the file system is too full for sizeBytes more. What
+// exceeds the budget leaves a second reserve, in which the archiver assembles its objects.
+func (x *Index) overflows(sizeBytes int64) bool {
+	spare, reserve := x.disk.space()
+	if x.archive != nil && x.disk.catalog.totalBytes.Load()+sizeBytes > x.budgetBytes {
+		spare -= reserve
+	}
+	return sizeBytes > spare
+}
+
+// hoards reports whether sizeBytes more would give one chain more only copies than the whole budget. No chain had more while
+// it was served, so a new disk can copy any that has died. But one may pass for dead and go on making blocks, which never make room.
+func (x *Index) hoards(id segmentID, sizeBytes int64) bool {
+	return x.disk.catalog.totalBytes.Load()+sizeBytes > x.budgetBytes && x.isUnserved(id.chain) &&
+		x.worthOfNew(id) == onlyCopy && x.unarchivedBytes(id.chain)+sizeBytes > x.budgetBytes
 }
 
 // charge reports whether the budget allows sizeBytes more. Dead chains' only copies count
@@ -109,13 +126,17 @@ func (x *Index) charge(sizeBytes int64) bool {
 // deadChainsOnlyBytes returns the size of the segments that neither a node nor the archive is known to have.
 func (x *Index) deadChainsOnlyBytes() (total int64) {
 	for _, chain := range x.disk.catalog.chains() {
-		if !x.isUnserved(chain) {
-			continue
+		if x.isUnserved(chain) {
+			total += x.unarchivedBytes(chain)
 		}
-		for first, sizeBytes := range x.disk.catalog.sizesOf(chain) {
-			if !x.archived(segmentID{chain, first}) {
-				total += sizeBytes
-			}
+	}
+	return total
+}
+
+func (x *Index) unarchivedBytes(chain message.ChainID) (total int64) {
+	for first, sizeBytes := range x.disk.catalog.sizesOf(chain) {
+		if !x.archived(segmentID{chain, first}) {
+			total += sizeBytes
 		}
 	}
 	return total

@@ -123,9 +123,10 @@ func TestAFullFileSystemTakesANewBlockThoughTheBucketCannotBeListed(t *testing.T
 func TestDeadChainsLeaveHalfOfTheBudgetToTheOthers(t *testing.T) {
 	t.Parallel()
 	dir, o := t.TempDir(), Options{BudgetBytes: 4 * fullSegmentBytes, Unserved: chainAIsDead}
-	x := manual(t, dir, o)
 	a, b := run(chainA, 0, 5*segmentHeights, pageEntries), run(chainB, 0, 4*segmentHeights, pageEntries)
-	store(t, x, slices.Concat(a, b)...)
+	store(t, manual(t, dir, Options{}), a...)
+	x := manual(t, dir, o)
+	store(t, x, b...)
 	x.prune()
 	x = manual(t, dir, o)
 	expectOnDisk(t, x, true, slices.Concat(a, b[2*segmentHeights:])...)
@@ -144,9 +145,9 @@ func TestADeadChainsArchivedSegmentCountsInFullTowardsTheBudget(t *testing.T) {
 // A is dead, and B's blocks are not final. Together they are more than the budget allows.
 func TestOnlyAFullFileSystemRefusesOrRemovesABlockThatMayFall(t *testing.T) {
 	t.Parallel()
-	x := manual(t, t.TempDir(), Options{BudgetBytes: fullSegmentBytes, Unserved: chainAIsDead})
+	x := manual(t, t.TempDir(), Options{BudgetBytes: 3 * fullSegmentBytes, Unserved: chainAIsDead})
 	x.finalHeads.Store(chainB, uint64(0))
-	a, b := run(chainA, 0, 2*segmentHeights+2, pageEntries), run(chainB, 0, segmentHeights+1, pageEntries)
+	a, b := run(chainA, 0, 2*segmentHeights+2, pageEntries), run(chainB, 0, 400, pageEntries)
 	store(t, x, slices.Concat(a[2:], b[1:], a[1:2])...)
 	x.prune()
 	expectOnDisk(t, x, true, slices.Concat(a[1:], b[1:])...)
@@ -160,13 +161,46 @@ func TestOnlyAFullFileSystemRefusesOrRemovesABlockThatMayFall(t *testing.T) {
 	expectOnDisk(t, x, false, b[1])
 }
 
+// offerAll puts blocks, whether or not the disk takes them.
+func offerAll(x *Index, samples ...sample) {
+	for _, s := range samples {
+		s.put(x)
+		_ = x.flush()
+	}
+}
+
+// A passes for dead, and goes on making blocks.
+func TestAChainThatPassesForDeadTakesNoMoreThanOneBudget(t *testing.T) {
+	t.Parallel()
+	x := manual(t, t.TempDir(), Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead})
+	a, b := run(chainA, 0, 3*segmentHeights, pageEntries), run(chainB, 0, 40, pageEntries)
+	store(t, x, b[:20]...)
+	offerAll(x, a...)
+	store(t, x, b[20:]...)
+	expectOnDisk(t, x, true, slices.Concat(a[:2*segmentHeights], b)...)
+	expectOnDisk(t, x, false, a[2*segmentHeights:]...)
+	if x.MarkFinal(chainA, 5, a[5].Hash); x.flush() != nil {
+		t.Error("a block that is on the disk cannot be marked final")
+	}
+}
+
+// The file system has little more room than the budget, and two chains pass for dead.
+func TestWhatExceedsTheBudgetLeavesRoomForTheArchiver(t *testing.T) {
+	t.Parallel()
+	x := withDeadA(t, 1)
+	x.unserved, x.disk.capacityBytes = func(message.ChainID) bool { return true }, fullSegmentBytes*3/2
+	offerAll(x, slices.Concat(run(chainA, 0, segmentHeights, pageEntries), run(chainB, 0, segmentHeights, pageEntries))...)
+	if spare, reserve := x.disk.space(); spare < reserve || spare > 2*reserve {
+		t.Errorf("%d bytes are left above a reserve of %d", spare, reserve)
+	}
+}
+
 // A's nodes have returned, and may go again at any moment. The validator has restarted too.
 func TestFilesAboveTheBudgetShrinkOnlyAsBlocksAreWritten(t *testing.T) {
 	t.Parallel()
-	dir, o := t.TempDir(), Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}
+	dir, o := t.TempDir(), Options{BudgetBytes: 2 * fullSegmentBytes}
 	a, b := run(chainA, 0, 4*segmentHeights, pageEntries), run(chainB, 2048, 2048+4*segmentHeights, pageEntries)
-	store(t, manual(t, dir, o), a...)
-	o.Unserved = nil
+	store(t, manual(t, dir, Options{}), a...)
 	x := manual(t, dir, o)
 	x.prune()
 	expectOnDisk(t, x, true, a...)

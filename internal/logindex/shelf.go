@@ -24,11 +24,12 @@ type shelf struct {
 
 // archiveStatus is how a chain's archive stood after the archiver's last round.
 type archiveStatus struct {
-	// The newest run of segments without a gap begins with that number. The times are zero if there is none.
-	lowest, oldestTime, newestTime uint64
-	// current is set if that run ends with the newest complete segment, and complete if nothing is missing at all.
-	current, complete bool
-	err               error
+	// The newest run of segments without a gap is from lowest to just below top. All are zero if there is none.
+	lowest, top, oldestTime, newestTime uint64
+	// complete is set if nothing was missing below end.
+	complete bool
+	end      uint64
+	err      error
 }
 
 // holds reports whether the bucket had a segment when it was last listed, and that has not been found damaged.

@@ -61,12 +61,12 @@ func (f *Filler) assemble(c *chainFiller, id segmentID, to *os.File) (digest com
 	for range segmentHeights {
 		got, err := f.borrow(c, next, askPeers)
 		f.index.archive.writePace.pay(f.ctx, got.cost)
-		switch {
+		switch spare, _ := f.index.disk.space(); {
 		case err != nil:
 			return digest, 0, err
 		case f.index.expiry.passed(id.chain, max(object.newestTime, got.Time)):
 			return digest, 0, errExpired
-		case f.index.disk.spareBytes() < archivedBytes(got.logs):
+		case spare < archivedBytes(got.logs):
 			return digest, 0, errors.New("the disk is too full to assemble a segment")
 		}
 		if err := object.add(got.packed); err != nil {

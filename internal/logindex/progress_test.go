@@ -1,0 +1,51 @@
+package logindex
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+func TestHistoryCountsOnlyIfEveryFinalBlockAboveTheArchiveIsHeld(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 600, 1)
+	for name, c := range map[string]struct {
+		// The archive has the first segment. The backfill began at first, and has passed all down to walked, which ended it.
+		first, walked, final, unread uint64
+	}{
+		"the budget ended the backfill":         {299, 295, 299, 290},
+		"the head is the first of its segment":  {256, 257, 256, 256},
+		"finality has just passed a segment":    {299, 291, 520, 290},
+		"a block that was finalized later":      {280, 0, 299, 290},
+		"the same, in a segment that is due":    {280, 0, 520, 290},
+		"none is unread, so the archive counts": {299, 256, 299, 0},
+	} {
+		x := manual(t, t.TempDir(), Options{})
+		f := NewFiller(x, nil, nil)
+		f.Close() // so that it starts no task
+		f.AddChain(chainA, new(fakeChain))
+		x.archive = new(archive)
+		chain := f.chain(chainA)
+		chain.shelf.status.Store(archiveStatus{top: 256, end: 256, complete: true, oldestTime: blocks[0].Time, newestTime: blocks[255].Time})
+		store(t, x, blocks[max(c.unread+1, 256):]...)
+		f.SetFinal(chainA, blocks[c.first].header().Block(), blocks[c.first].Time)
+		if g, _ := chain.backfill.newestGap(); c.walked <= c.first {
+			chain.backfill.passed(g, blocks[c.walked].Block, true)
+		}
+		f.SetFinal(chainA, blocks[c.final].header().Block(), blocks[c.final].Time)
+		if p := f.Progress()[0]; p.Done != (c.unread == 0) || p.Since < blocks[c.unread].Time || p.Done && p.Since != blocks[0].Time {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}
+
+// Other chains have filled the budget.
+func TestTheBackfillReadsWhatTheArchiveCannotTakeWhateverTheBudget(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 300, 1)
+	n := startArchiving(t, archived(t, Options{}, blocks).Archive, Options{}, &fakeChain{blocks: blocks}, blocks[256], always(0))
+	n.awaitArchive(t)
+	n.index.horizon.Store(blocks[299].Time + 1)
+	n.setFinal(blocks[299])
+	eventually.Holds(t, "they are all read", func() bool { return n.Progress()[0].Done })
+}
