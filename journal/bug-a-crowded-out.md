@@ -56,6 +56,27 @@ A lowered budget frees space only as new blocks come.
 
 **What it does not cover.** A served chain's final logs still make room, as in any cache, and are lost if it dies before they are archived. So do the blocks of a served chain that takes its share.
 
+## A chain that passed for dead filled the disks
+
+**How it showed.** An independent tester broke that cure. One chain's node answered polls of its head too slowly to count, and went on serving blocks. That chain grew to the file system's reserve.
+No segment could be assembled for the archive, an honest chain's files made room, and a sound consumer of its logs fell once it was retired.
+
+**Cause.** Whether a chain counts as unserved is its own choice, and its blocks then had no bound.
+
+**Cure.** In `hoards` and `overflows`.
+
+- No chain is given more only copies than the whole budget. A fair share would be too little: a chain may have had nearly all of the budget when it died, and a new disk must copy that.
+- With an archive, what exceeds the budget leaves a second reserve free, so the excess does not starve the archiver.
+
+**Tests.** `TestAChainThatPassesForDeadTakesNoMoreThanOneBudget` and `TestWhatExceedsTheBudgetLeavesRoomForTheArchiver`. The tester's own script passes too.
+
+**Tests that changed.** Three wrote more of one dead chain than the budget, which is this bug. Their assertions are the same.
+`TestDeadChainsLeaveHalfOfTheBudgetToTheOthers` and `TestFilesAboveTheBudgetShrinkOnlyAsBlocksAreWritten` now write it under a larger budget first. `TestOnlyAFullFileSystemRefusesOrRemovesABlockThatMayFall` has a larger budget, and more of the live chain to exceed it.
+
+**Cost.** A new disk whose budget is smaller than one dead chain's unarchived logs stays unready until that is raised. An honest chain that is unheard until it has a whole budget has its further blocks only in memory.
+
+**What it does not cover.** Each chain that passes for dead may take a budget. If the file system is no larger than the budget, one can still fill it, as before either cure, and nothing can then be archived.
+
 ## Still open: a full file system
 
 If the file system is full of ranks 4 and 5, a new block is only in memory, and `BelayIndexDiskFailing` fires. `TestAFullFileSystemTakesANewBlockThoughTheBucketCannotBeListed` is expected to fail.

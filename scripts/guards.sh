@@ -74,6 +74,12 @@ guard 'Room: archived segments are outside the budget too' logindex/room.go 'if 
 guard 'Room: files above the budget are cut back at once' logindex/room.go 'x.freedBytes < 2*sizeBytes' 'true' internal/logindex ShrinkOnlyAs
 guard 'Room: files above the budget never shrink' logindex/room.go 'x.freedBytes -= 2 * sizeBytes' 'x.freedBytes -= sizeBytes' internal/logindex ShrinkOnlyAs
 guard 'Room: what made room once is counted again' logindex/room.go 'x.freedBytes = 0' '' internal/logindex BudgetDropsTheOldest
+guard 'Room: a chain that passes for dead has no bound' logindex/writer.go '!amends && x.hoards' 'false && !amends && x.hoards' internal/logindex NoMoreThanOneBudget
+guard 'Room: the excess starves the archiver' logindex/room.go 'spare -= reserve' '_ = reserve' internal/logindex LeavesRoomForTheArchiver
+guard 'History: an unread block above the archive is passed over' logindex/progress.go 'return since, false' 'return since, true' internal/logindex HistoryCountsOnlyIf
+guard 'History: a segment that is yet to be walked is passed over' logindex/progress.go 'joined && !c.backfill.skips(archived.top, end)' 'joined && true' internal/logindex HistoryCountsOnlyIf
+guard "History: the archiver's report covers later segments" logindex/progress.go ' && archived.end == end' '' internal/logindex HistoryCountsOnlyIf
+guard 'History: the budget ends the backfill above the archive' logindex/backfill.go '&& !inTail' '&& (true || inTail)' internal/logindex WhateverTheBudget
 guard 'Room: a failure to send an archived block passes for a denial' logindex/onlycopy.go 'case errors.Is(err, errNotHeld):' 'case errors.Is(err, errNotHeld) || err != nil && f.index.vouchedFor(id.segment()):' internal/logindex FailsToSendAreWaitedFor
 guard 'Room: a refused block with a digest counts as copied' logindex/onlycopy.go '!f.index.archived(id.segment())' '!f.index.vouchedFor(id.segment())' internal/logindex ARefusedBlockIsLeft
 guard 'Room: a refused block is waited for though it is listed' logindex/onlycopy.go ' || f.index.archived(walk.unwritten.segment())' '' internal/logindex ARefusedBlockIsLeft
