@@ -68,7 +68,7 @@ No segment could be assembled for the archive, an honest chain's files made room
 - No chain is given more only copies than the whole budget. A fair share would be too little: a chain may have had nearly all of the budget when it died, and a new disk must copy that.
 - With an archive, what exceeds the budget leaves a second reserve free, so the excess does not starve the archiver.
 
-**Tests.** `TestAChainThatPassesForDeadTakesNoMoreThanOneBudget` and `TestWhatExceedsTheBudgetLeavesRoomForTheArchiver`. The tester's own script passes too.
+**Tests.** `TestAChainThatPassesForDeadTakesNoMoreThanOneBudget` and `TestWhatExceedsTheBudgetLeavesRoomForTheArchiver`. The tester's script with one voter passes too. With three, the archive is written, and then a restarted voter stays unready, as below.
 
 **Tests that changed.** Three wrote more of one dead chain than the budget, which is this bug. Their assertions are the same.
 `TestDeadChainsLeaveHalfOfTheBudgetToTheOthers` and `TestFilesAboveTheBudgetShrinkOnlyAsBlocksAreWritten` now write it under a larger budget first. `TestOnlyAFullFileSystemRefusesOrRemovesABlockThatMayFall` has a larger budget, and more of the live chain to exceed it.
@@ -76,6 +76,8 @@ No segment could be assembled for the archive, an honest chain's files made room
 **Cost.** A new disk whose budget is smaller than one dead chain's unarchived logs stays unready until that is raised. An honest chain that is unheard until it has a whole budget has its further blocks only in memory.
 
 **What it does not cover.** Each chain that passes for dead may take a budget. If the file system is no larger than the budget, one can still fill it, as before either cure, and nothing can then be archived.
+A validator that restarts while that chain's blocks are refused stays unready until the chain is heard or the budget is raised, as it did before either cure. `TestAChainThatPassesForDeadKeepsNoValidatorUnready` is expected to fail.
+To count such a block as copied would let a new disk with a smaller budget replace the only copies, and a peer does not say whether a block is on its disk.
 
 ## Still open: a full file system
 

@@ -33,6 +33,9 @@ func TestHistoryCountsOnlyIfEveryFinalBlockAboveTheArchiveIsHeld(t *testing.T) {
 			chain.backfill.passed(g, blocks[c.walked].Block, true)
 		}
 		f.SetFinal(chainA, blocks[c.final].header().Block(), blocks[c.final].Time)
+		if g, _ := chain.backfill.newestGap(); g != nil && c.first > c.unread && c.final > c.first { // It has walked those since.
+			chain.backfill.passed(g, blocks[g.lowest].Block, false)
+		}
 		if p := f.Progress()[0]; p.Done != (c.unread == 0) || p.Since < blocks[c.unread].Time || p.Done && p.Since != blocks[0].Time {
 			t.Errorf("%s: %+v", name, p)
 		}

@@ -3,8 +3,10 @@ package logindex
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -220,4 +222,24 @@ func TestTheBudgetRefusesNoBlockWhileTheFilesAreBeingListed(t *testing.T) {
 	b := run(chainB, 0, 2, pageEntries)
 	store(t, x, b...)
 	expectOnDisk(t, x, true, b...)
+}
+
+// A passes for dead, and has a whole budget on each disk. Its newest blocks are only in the peer's memory.
+func TestAChainThatPassesForDeadKeepsNoValidatorUnready(t *testing.T) {
+	if known.Bug(t, "A-crowded-out", `still copying`) {
+		return
+	}
+	blocks, o := run(chainA, 0, 10, pageEntries), Options{BudgetBytes: 5 * (recordBytes + pageBytes), Unserved: chainAIsDead}
+	peer, dir := startNode(t, t.TempDir(), o, new(fakeChain)), t.TempDir()
+	for _, s := range blocks {
+		s.put(peer.index)
+	}
+	store(t, manual(t, dir, o), blocks[:5]...)
+	restarted := startNode(t, dir, o, new(fakeChain), peer.addr)
+	eventually.Holds(t, "the files are listed", restarted.index.disk.catalog.complete.Load)
+	restarted.setFinal(blocks[9])
+	eventually.Holds(t, "the walk ends", func() bool { return restarted.chain(chainA).markedBelow.Load() > 0 })
+	if time.Sleep(copyPause); restarted.Copying(chainA) {
+		t.Error("it has all that is on its peer's disk, and is still copying")
+	}
 }
