@@ -73,6 +73,9 @@ func TestAnEmptyValidatorChecksOldMessagesFromTheArchive(t *testing.T) {
 		consumed = append(consumed, consume(b.Message(0)))
 	}
 	reader.shows("cross-unsafe", n.B.Add(consumed...))
+	// Its node now serves the final blocks above the archive, and none below.
+	reader.endpoints[n.A].Heal()
+	reader.endpoints[n.A].Hold(chaintest.Calls(past[len(past)-1].Hash.Hex()))
 	reader.hasFilled()
 	node, err := reader.client.Node(t.Context())
 	if must(t, err); node.History[0].Since != genesisTime {
