@@ -40,10 +40,6 @@ func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
 	anchor, cfg := n.a.Add(), load(t, path)
 	cfg.Network.ExpiryWindow = 1000 * time.Second
 	cfg.Network.Chains[0].Anchor = config.Anchor{Number: 3, Hash: anchor.Hash, Timestamp: anchor.Time}
-	n.b.Add()
-	n.b.Add()
-	other := n.b.Add() // The window ends at the earliest finalized head.
-	cfg.Network.Chains[1].Anchor = config.Anchor{Number: 3, Hash: other.Hash, Timestamp: other.Time}
 	save(t, path, cfg)
 	n.a.endpoint.Hold(chaintest.Calls(old.Hash.Hex()))
 	background(t, "serve", "--config", path)

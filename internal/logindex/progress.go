@@ -3,6 +3,7 @@ package logindex
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/meridian-network/belay/message"
 )
@@ -28,7 +29,8 @@ func (f *Filler) Progress() []Progress {
 	var all []Progress
 	for _, held := range f.chains.Range {
 		p := f.progress(held.(*chainFiller))
-		if now := f.index.expiry.now(p.Chain); now > p.Since {
+		_, final := held.(*chainFiller).backfill.finalBlock()
+		if now := max(f.index.expiry.now(p.Chain), min(final, uint64(time.Now().Unix()))); now > p.Since {
 			p.Share = min(1, float64(now-p.Since)/float64(f.index.expiry.windowSeconds))
 		}
 		all = append(all, p)
