@@ -410,3 +410,35 @@ func TestAConflictHidesNoRollbackThatALowHeadShows(t *testing.T) {
 	n.S.Add(post(rival))
 	v.told("rollback A1: A0 B0")
 }
+
+// withDeadRival has A die, and post a rival of A1 that no node has shown. Nothing can say whether that batch is misnumbered.
+func withDeadRival(t *testing.T) (n *network, v *node, b1 *block) {
+	n, v = alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	refusesAll(v.endpoints[n.A])
+	time.Sleep(1500 * time.Millisecond)
+	n.S.Add(post(a1.Parent.Child()))
+	t.Cleanup(n.keepProducing(n.S, 500*time.Millisecond))
+	v.hears(n.S)
+	return n, v, b1
+}
+
+func TestAnAbandonThatABatchHoldsUpSaysToUseForce(t *testing.T) {
+	n, v, b1 := withDeadRival(t)
+	waitFor(t, "the refusal", func() bool { return strings.Contains(fmt.Sprint(v.abandon(n.A)), "yet to be taken") })
+	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "dead", Force: true})
+	must(t, err)
+	v.shows("invalid", b1)
+}
+
+func TestADeadChainIsAbandonedThoughItHasPostedARivalThatNobodySaw(t *testing.T) {
+	if known.Bug(t, "C-dead-rival", `after 10 s, the abandon gives .*yet to be taken`) {
+		return
+	}
+	n, v, _ := withDeadRival(t)
+	time.Sleep(10 * time.Second)
+	if err := v.abandon(n.A); err != nil {
+		t.Errorf("after 10 s, the abandon gives %v", err)
+	}
+}
