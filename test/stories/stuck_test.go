@@ -411,14 +411,14 @@ func TestAConflictHidesNoRollbackThatALowHeadShows(t *testing.T) {
 	v.told("rollback A1: A0 B0")
 }
 
-// withDeadRival has A die, and post a rival of A1 that no node has shown. Nothing can say whether that batch is misnumbered.
+// withDeadRival has A die, and post a rival of A1 that no node has shown, and then A1. Nothing can say whether the first batch is misnumbered.
 func withDeadRival(t *testing.T) (n *network, v *node, b1 *block) {
 	n, v = alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	refusesAll(v.endpoints[n.A])
 	time.Sleep(1500 * time.Millisecond)
-	n.S.Add(post(a1.Parent.Child()))
+	n.S.Add(post(a1.Parent.Child()), post(a1))
 	t.Cleanup(n.keepProducing(n.S, 500*time.Millisecond))
 	v.hears(n.S)
 	return n, v, b1
