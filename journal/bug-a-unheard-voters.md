@@ -16,6 +16,9 @@ both commands went ahead beside a cluster that was serving. Real processes did s
 **Tests.** `TestARestoreGivesUpNoVoterThatIsOnlyPaused`, `TestVotersThatWereAddedSinceABackupOrAnOldDiskAreLookedFor`, `TestRecoverLooksForAServingClusterAtTheVotersFormerAddresses`,
 `TestARefusalOfACertificateIsNotTakenForSilence` and `TestAnElectionDoesNotHideAServingCluster`. The tester's script is now refused.
 
+**What a second tester found.** Two voters had moved to new addresses, and `restore` looked only at those of the founding. The note and the backup now have each voter where it was last seen.
+`TestARestoreLooksForAVoterWhereItHasMoved` shows it.
+
 **A test that was changed.** `TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` closed one of two proxies, and demanded that `recover` go on. That is the bug, so it closes both.
 
 **Cost.** One paused voter, a proxy that holds connections open, or another program at a voter's address stops both commands until it is stopped or refuses them. They say so.

@@ -93,6 +93,25 @@ func TestRecoverLooksForAServingClusterAtTheVotersFormerAddresses(t *testing.T) 
 	must(t, err)
 }
 
+// The backup is from before the move.
+func TestARestoreLooksForAVoterWhereItHasMoved(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	first, moved, file := nodes[0], nodes[1], backUp(nodes[0])
+	stop(moved)
+	moved.cfg.Peer = freeAddress(t)
+	moved.cfg.Voters = votersOf(nodes...)
+	start(moved)
+	awaitServing(moved)
+	eventually(t, "the new address is noted", func() bool {
+		first.append("they go on")
+		return slices.Contains(first.cfg.withDefaults().recallVoters().Voters, votersOf(moved)[0])
+	})
+	stop(nodes...)
+	seemPaused(moved)
+	wantError(t, restoreAlone(first, file), "connections are still taken for v1 at "+moved.cfg.Peer)
+}
+
 // authority returns a function that issues certificates for the tests' host.
 func authority(t *testing.T) func(name string, until time.Time) *config.TLS {
 	public, private, _ := ed25519.GenerateKey(nil)

@@ -110,4 +110,4 @@ func (s *Server) requireSequencer(ctx context.Context, chain message.ChainID) er
 }
 
 // ErrOrderUnknown is what a [Backend] gives for a gate that it has confirmed, but for the rebuild.
-var ErrOrderUnknown = &api.Error{Code: api.CodeRetry, Message: "this validator does not hear that chain, so it cannot tell whether a rebuild is still owed; ask another"}
+var ErrOrderUnknown = &api.Error{Code: api.CodeRetry, Message: "that chain's nodes do not show this validator whether a rebuild is still owed; ask another, or seal without messages"}

@@ -165,14 +165,14 @@ func (l Logs) Compare(c safety.Chain, claim message.Claim) Finding {
 
 func (l Logs) compareFinal(c safety.Chain, claim message.Claim) Finding {
 	head := c.At(c.Height(api.Finalized))
-	// Timestamps never fall along a chain, which settles a careless forgery without a fetch.
-	if claim.Timestamp > head.Time {
+	// Timestamps never fall along a chain, which settles a careless forgery without a fetch. An earlier version took anchors with none.
+	if claim.Timestamp > head.Time && (head.Time > 0 || head.Number == 0) {
 		return l.absent(c, head, claim)
 	}
 	hash, known := l.Index.FinalAt(claim.Position)
 	if !known {
 		// The same goes for the oldest block indexed, below which a node may have kept nothing.
-		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp > time {
+		if number, time := l.Filler.Lowest(c.ID()); claim.BlockNumber < number && claim.Timestamp > time && time > 0 {
 			return l.absent(c, head, claim)
 		}
 		return Finding{Outcome: NotIndexed, Fetching: l.Filler.WantFinal(claim.Position, l.Asker)}

@@ -277,17 +277,13 @@ func (l *look) mayBeLate(a *awaited) bool {
 	if l.agreed.Has(a.Last) || l.agreed.dropped(a.Last) || !l.agreed.Has(a.First) {
 		return false
 	}
-	// A node that is stuck, behind or on an old disk does not go on building a rival. The sequencer's does, and its replicas may never follow.
-	own, w := l.nodes.Readings[0], Lately(l.now)
-	w.MovedSince = later(a.wait.Since, own.astray.at.Add(MaxLag))
-	if rival := own.rival(l.agreed); l.nodes.Sequencer && l.nodes.Heard(own, w) && rival != (api.Block{}) && rival.Number <= a.First.Number {
-		return false
-	}
 	mayBeNew := func(tip api.Block) bool {
-		leadsToLast := func(r *Reading) bool { return r.Has(tip) && r.Has(a.Last) }
-		return tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, leadsToLast) && !(l.nodes.Sequencer && own.passedThrough(tip, a.Last))
+		return tip.Number > a.First.Number && !slices.ContainsFunc(l.nodes.Readings, func(r *Reading) bool { return r.showedUnder(tip, a.Last) })
 	}
 	builds := func(r *Reading) bool { return r.Has(a.First) && !r.Has(a.Last) && mayBeNew(r.Tip) }
+	if l.buildsRivalAlone(a, builds) {
+		return false
+	}
 	// A node's last reply counts however old it is, and one that has yet to give any may have such a child too.
 	mayBuild := 0
 	for _, r := range l.nodes.Readings {
@@ -295,7 +291,17 @@ func (l *look) mayBeLate(a *awaited) bool {
 			mayBuild++
 		}
 	}
-	return mayBeNew(l.agreed.At(l.agreed.Top)) || mayBuild >= l.nodes.Agree || l.nodes.Sequencer && builds(own)
+	return mayBeNew(l.agreed.At(l.agreed.Top)) || mayBuild >= l.nodes.Agree || l.nodes.Sequencer && builds(l.nodes.Readings[0])
+}
+
+// buildsRivalAlone reports whether the sequencer's node goes on building a rival of an announcement's first block, while its replicas
+// have missed their next block on the old branch. They may never follow it. If they get that block, it is that node which is astray.
+func (l *look) buildsRivalAlone(a *awaited, builds func(*Reading) bool) bool {
+	own, w := l.nodes.Readings[0], Lately(l.now)
+	w.MovedSince = later(a.wait.Since, own.astray.at.Add(MaxLag))
+	rival := own.rival(l.agreed)
+	return l.nodes.Sequencer && l.nodes.Heard(own, w) && rival != api.Block{} && rival.Number <= a.First.Number &&
+		l.now.Sub(a.wait.Since) > l.nodes.BlockTime+2*MaxLag && !l.nodes.evenFrozen().Concur(Window{MovedSince: a.wait.Since.Add(MaxLag)}, builds)
 }
 
 // longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.

@@ -70,7 +70,7 @@ func TestARebuildStaysOwedThoughAFurtherBatchLands(t *testing.T) {
 
 	// With its node gone, it may or may not have obeyed.
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.owes(n.A, "this validator does not hear that chain, so it cannot tell whether a rebuild is still owed; ask another")
+	v.owes(n.A, "that chain's nodes do not show this validator whether a rebuild is still owed; ask another, or seal without messages")
 }
 
 // Settlement's node restarts from an old disk, whose head was dropped before its rival became final.

@@ -82,21 +82,31 @@ func TestATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck(t *test
 	}
 }
 
-// As above, while two of A's three nodes are healthy. The third is on a branch that A has left.
+// As above, while two of A's three nodes are healthy. The third shows some heads that A has left, a second apart.
 func TestALateAnnouncementFellsNoNewBranchOnTheWordOfOneNode(t *testing.T) {
-	for _, marked := range []bool{true, false} {
-		t.Run(map[bool]string{true: "the sequencer's has an old rival", false: "a replica gets the last block"}[marked], func(t *testing.T) {
+	for _, how := range []string{"a replica gets the last block", "the sequencer's unwinds from it", "it has an old rival", "it replays an old rival's branch"} {
+		t.Run(how, func(t *testing.T) {
 			n, v, nodes := replicated(t)
 			a1, b1 := n.pair()
-			last, rival := a1.Child().Child().Child(), a1.Parent.Child()
+			last, rival := a1.Child().Child().Child().Child().Child().Child(), a1.Parent.Child()
+			faulty, heads := nodes[0], []*block{rival, rival.Child()}
+			switch how {
+			case "a replica gets the last block":
+				faulty, heads = nodes[2], []*block{last}
+			case "the sequencer's unwinds from it":
+				heads = []*block{last, a1}
+			case "it has an old rival":
+				heads = heads[:1]
+			}
 			v.shows("cross-unsafe", b1, n.A.Add(hello))
 			v.hears(n.A)
-			if v.announces(a1, last); marked {
-				nodes[0].Lag(rival)
-			} else {
-				nodes[2].Lag(last)
+			v.announces(a1, last)
+			defer n.keepProducing(n.A, 1400*time.Millisecond)()
+			for _, head := range heads {
+				faulty.Lag(head)
+				v.outlasts(1200*time.Millisecond, b1)
 			}
-			v.outlasts(3*time.Second, b1)
+			v.outlasts(2*time.Second, b1)
 		})
 	}
 }
