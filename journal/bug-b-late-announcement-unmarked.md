@@ -24,9 +24,9 @@ the marked node was heard but stuck; no node was heard for 4 s; or the validator
 A node that has not answered since the validator started counts as one of the `agree`. A rival or a low head fells the blocks, as it would with no announcement.
 
 **What a fourth tester found.** The branch still fell if the nodes came back behind the child, or one validator's last reply was older than it. So a child on the agreed branch holds the announcement too.
-And a true one never counted if the replicas were stuck. Two things now show that it is true: the sequencer's node goes on building a rival of the first block while the replicas miss their next one, or some node was seen to rise from that child to the last block.
+And a true one never counted if the replicas were stuck. Two things now show that it is true: the sequencer's node goes on building a rival of the first block while the replicas are dead or frozen, or some node was seen to rise from that child to the last block.
 At first that node's moves alone were enough, and so was the order of a node's heads. Two more testers felled the branch with each, by one faulty node of three (`TestALateAnnouncementFellsNoNewBranchOnTheWordOfOneNode`).
-A sequencer's node that replays an old rival's branch while its chain stalls still fells the new one. By the promises a node that moves along a dropped branch lies, and stalled replicas are no witnesses against it.
+A sequencer's node that replays an old rival's branch while its replicas are lost too still fells the new one. But a node that moves along a dropped branch lies, and it is then the only witness.
 `TestATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck` has both. That tester checked the argument below, and found that it holds for what is left.
 
 **Tests.** `TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes` has five ways on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.

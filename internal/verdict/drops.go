@@ -295,13 +295,13 @@ func (l *look) mayBeLate(a *awaited) bool {
 }
 
 // buildsRivalAlone reports whether the sequencer's node goes on building a rival of an announcement's first block, while its replicas
-// have missed their next block on the old branch. They may never follow it. If they get that block, it is that node which is astray.
+// are dead or frozen on the old branch. They may never follow it. While they are healthy there, it is that node which is astray.
 func (l *look) buildsRivalAlone(a *awaited, builds func(*Reading) bool) bool {
 	own, w := l.nodes.Readings[0], Lately(l.now)
 	w.MovedSince = later(a.wait.Since, own.astray.at.Add(MaxLag))
 	rival := own.rival(l.agreed)
 	return l.nodes.Sequencer && l.nodes.Heard(own, w) && rival != api.Block{} && rival.Number <= a.First.Number &&
-		l.now.Sub(a.wait.Since) > l.nodes.BlockTime+2*MaxLag && !l.nodes.evenFrozen().Concur(Window{MovedSince: a.wait.Since.Add(MaxLag)}, builds)
+		l.now.Sub(a.wait.Since) > l.nodes.BlockTime+2*MaxLag && !l.nodes.Concur(Lately(l.now), builds)
 }
 
 // longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.

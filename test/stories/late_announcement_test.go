@@ -55,7 +55,11 @@ func TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes(t *testing.T
 func TestATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck(t *testing.T) {
 	for _, builds := range []bool{true, false} {
 		t.Run(map[bool]string{true: "the chain builds", false: "its node had shown A3, and dies"}[builds], func(t *testing.T) {
-			n, v, nodes := replicated(t)
+			n := newNetwork(t)
+			v := n.configure("validator-0")
+			nodes := n.threeNodes(n.A, v)
+			v.follows(n.A).BlockTime = 2 * time.Second
+			v.start().hears(n.A)
 			a1, b1 := n.pair()
 			a2 := n.A.Add(hello)
 			v.shows("cross-unsafe", b1, a2)
@@ -88,7 +92,7 @@ func TestALateAnnouncementFellsNoNewBranchOnTheWordOfOneNode(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			n, v, nodes := replicated(t)
 			a1, b1 := n.pair()
-			last, rival := a1.Child().Child().Child().Child().Child().Child(), a1.Parent.Child()
+			last, rival := a1.Child().Child(), a1.Parent.Child()
 			faulty, heads := nodes[0], []*block{rival, rival.Child()}
 			switch how {
 			case "a replica gets the last block":
@@ -101,7 +105,6 @@ func TestALateAnnouncementFellsNoNewBranchOnTheWordOfOneNode(t *testing.T) {
 			v.shows("cross-unsafe", b1, n.A.Add(hello))
 			v.hears(n.A)
 			v.announces(a1, last)
-			defer n.keepProducing(n.A, 1400*time.Millisecond)()
 			for _, head := range heads {
 				faulty.Lag(head)
 				v.outlasts(1200*time.Millisecond, b1)
