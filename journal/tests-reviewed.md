@@ -204,3 +204,19 @@ What is still weak:
 - The strict check's upheavals are in no automatic run. Most of what they flagged was [matched to right outcomes by a script](../docs/testing.md#upheavals). Its scenes do not demand an exact count of lost messages.
 - `TestAnAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce` passes any error but one refusal and a wrong number, so on a busy machine it may show nothing.
 - With under 16 cores `make test` runs no timed attack and no scene, and so does not try their marks.
+
+## The changes since 107ba43
+
+Each was read by a tester who had not made it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The true half of `TestWithTheSequencersNodeDeadItsReplicasNextBlock…` | It is now [expected to fail](bug-b-late-announcement-unmarked.md). | The same steps and limits. It trades a late notice for a false one, and says so. |
+| `TestExpiryFollowsEachChainsFinalTime`; the set-up of `TestChecksWithAKeyReachANodeAtASetRate` | Logs [expire by the chain that is furthest behind](bug-a-expiry-outran-a-consumer.md). | As strict. The second still fails if the ration is removed. |
+| `TestARebuildStaysOwedThoughAFurtherBatchLands`; `opstack.txt` | They pinned wrong answers. | As strict. |
+| `TestArchivedBlocksThatAPeerFailsToSend…`; `TestABlockThatTheDiskRefused…` | The first demanded a timer that lost data. The second is refused by a full disk. | As strict, but the second no longer showed that the budget bounds a chain. That hid a bug, since mended. |
+| The excuses for C-restart, in the simulation and the gate's model | Narrowed. | Stricter. But only a third of the model's restarts now lose their notes, where all did, and its 48 histories in CI do not notice if notes are ignored. Two direct tests do. |
+| The core's model; `TestAConfirmationNeedsTheWordOfEveryMember` | Lost retirements, and readers. | As strict, and stricter. The model's check that times never fall does not span a restore. |
+| `TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen`; `TestDrills/refusals` | The first closes both proxies. The second lets a first start finish. | As strict. |
+| The strict check | Two scenes and three rules more. | No rule, limit or seed has changed. |
+| The marks of open bugs, and two of Meridian's tests | Tightened, as above. | Sound. |
