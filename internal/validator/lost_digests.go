@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -22,8 +23,8 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// A restore loses the archive's digests that are newer than its backup. An object is not believed without its digest, and
-// a dead chain's cannot be written again. So every validator notes the agreed digests, and offers them to the restored cluster.
+// A restore loses the archive's digests that are newer than its backup, and so does a start of every voter on an old disk. An object is not believed
+// without its digest, and a dead chain's cannot be written again. So every validator notes the agreed digests, and offers those that the log lacks.
 //
 // A note may be a drill's, or from a history that finalized other blocks. So it has the finalized head of its time, which is above all
 // of its objects' blocks. It counts only once parent links lead to that block from the restored cluster's own finalized head.
@@ -36,9 +37,7 @@ const (
 
 // digestsNote is what one log had agreed of one chain's objects. Each restore begins new notes, and leaves the old ones.
 type digestsNote struct {
-	Chain message.ChainID `json:"chain"`
-	// Index is that of the agreed log. A validator that is catching up does not replace a later note.
-	Index     uint64                 `json:"index"`
+	Chain     message.ChainID        `json:"chain"`
 	Final     api.Block              `json:"final"`
 	FinalTime uint64                 `json:"finalTime"`
 	Digests   map[uint64]common.Hash `json:"digests"`
@@ -53,7 +52,7 @@ func (v *Validator) digestsFolders() []string {
 	return folders
 }
 
-// A note's name is NETWORK-CHAIN-RESTORE.json. Those of another cluster are never read.
+// A note's name is NETWORK-CHAIN-RESTORE.json, with a hash after it if it was set aside. Those of another cluster are never read.
 func notesPrefix(state *safety.State) string {
 	return fmt.Sprintf("%x-", crypto.Keccak256(state.Network().Key[:])[:8])
 }
@@ -69,20 +68,37 @@ func readDigestsNote(path string) (note digestsNote, _ error) {
 }
 
 func (n digestsNote) write(path string) error {
-	if old, err := readDigestsNote(path); err == nil && old.Index > n.Index {
-		return errNoteIsLater
-	}
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return durable.Replace(path, func(draft *os.File) error { return json.NewEncoder(draft).Encode(n) })
 }
 
-var errNoteIsLater = errors.New("the note is later than this validator's log")
+// replace writes the note, having set aside the one that is there if that has a digest which this one lacks. Only those
+// that have expired since this process wrote its last note are let go. They are the lowest.
+func (n digestsNote) replace(path string, last digestsNote) (setAside bool, _ error) {
+	old, err := readDigestsNote(path)
+	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	lowest := slices.Min(slices.Collect(maps.Keys(n.Digests)))
+	for first := range old.Digests {
+		_, kept := n.Digests[first]
+		_, wrote := last.Digests[first]
+		setAside = setAside || !kept && (!wrote || first > lowest)
+	}
+	if setAside {
+		name := crypto.Keccak256(fmt.Append(nil, old.Final, old.Digests))[:8]
+		if err := old.write(fmt.Sprintf("%s-%x.json", strings.TrimSuffix(path, ".json"), name)); err != nil {
+			return false, err
+		}
+	}
+	return setAside, n.write(path)
+}
 
-func digestsNoteOf(state *safety.State, c safety.Chain, index uint64) digestsNote {
+func digestsNoteOf(state *safety.State, c safety.Chain) digestsNote {
 	final := c.At(c.Height(api.Finalized))
-	note := digestsNote{Chain: c.ID(), Index: index, Final: final.Block, FinalTime: final.Time, Digests: map[uint64]common.Hash{}}
+	note := digestsNote{Chain: c.ID(), Final: final.Block, FinalTime: final.Time, Digests: map[uint64]common.Hash{}}
 	for _, first := range state.ArchivedObjects(c.ID()) {
 		note.Digests[first] = state.ArchivedDigest(c.ID(), first)
 	}
@@ -95,15 +111,19 @@ func (v *Validator) keepNotingDigests(ctx context.Context, folder string) {
 	for ok := true; ok; ok = sleep.For(ctx, digestsPause) {
 		snapshot := v.replica.Load()
 		for i := range snapshot.Network().Chains {
-			note := digestsNoteOf(snapshot.State, snapshot.Chain(i), snapshot.Index)
+			note := digestsNoteOf(snapshot.State, snapshot.Chain(i))
 			name := notesPrefix(snapshot.State) + note.Chain.String() + notesSuffix(snapshot.State)
 			moved := note.Final != written[name].Final && time.Since(writtenAt[name]) > slowDigestsPause
 			if len(note.Digests) == 0 || !moved && maps.Equal(note.Digests, written[name].Digests) {
 				continue
 			}
-			if err := note.write(filepath.Join(folder, name)); err == nil {
+			setAside, err := note.replace(filepath.Join(folder, name), written[name])
+			if setAside {
+				v.notesSetAside.Store(true)
+			}
+			if err == nil {
 				written[name], writtenAt[name] = note, time.Now()
-			} else if !warned && !errors.Is(err, errNoteIsLater) {
+			} else if !warned {
 				warned = true
 				v.logger.Warn("cannot note the archive's digests; a restore may lose a dead chain's archived logs", "folder", folder, "error", err)
 			}
@@ -111,7 +131,7 @@ func (v *Validator) keepNotingDigests(ctx context.Context, folder string) {
 	}
 }
 
-// formerNote is a note from before the last restore. Its Digests are those that have yet to be agreed again.
+// formerNote is a note that was found on disk. Its Digests are those that have yet to be agreed again.
 type formerNote struct {
 	digestsNote
 	// reached is how far down parent links have led from a finalized head that is as high as Final. It is nil until there is one.
@@ -120,19 +140,21 @@ type formerNote struct {
 	notBefore time.Time
 }
 
-// formerNotes reads the notes from before the last restore. It deletes those whose blocks have all expired.
+// formerNotes reads the cluster's notes. It deletes those whose blocks have all expired, but for the ones that are still written.
 func (v *Validator) formerNotes(f *following, state *safety.State) (notes []*formerNote) {
 	for _, folder := range v.digestsFolders() {
 		files, _ := os.ReadDir(folder) // There may be none.
 		for _, file := range files {
-			if !strings.HasPrefix(file.Name(), notesPrefix(state)) || strings.HasSuffix(file.Name(), notesSuffix(state)) {
+			if !strings.HasPrefix(file.Name(), notesPrefix(state)) {
 				continue
 			}
 			path := filepath.Join(folder, file.Name())
 			if note, err := readDigestsNote(path); err != nil {
 				v.logger.Warn("cannot read a note of the archive's digests", "file", path, "error", err)
 			} else if f.logs.Index.Expired(note.Chain, note.FinalTime) {
-				_ = os.Remove(path) // It does no harm if it stays.
+				if !strings.HasSuffix(path, notesSuffix(state)) {
+					_ = os.Remove(path) // It does no harm if it stays.
+				}
 			} else {
 				notes = append(notes, &formerNote{digestsNote: note})
 			}
@@ -141,12 +163,12 @@ func (v *Validator) formerNotes(f *following, state *safety.State) (notes []*for
 	return notes
 }
 
-// keepOfferingDigests offers a restored cluster the digests that it has forgotten.
+// keepOfferingDigests offers the cluster the digests that it has forgotten.
 func (v *Validator) keepOfferingDigests(ctx context.Context, f *following) {
 	var notes []*formerNote
-	for base := uint64(0); sleep.For(ctx, digestsPause); {
+	for base, first := uint64(0), true; sleep.For(ctx, digestsPause); first = false {
 		state := v.replica.Load().State
-		if state.NoticeBase() != base {
+		if v.notesSetAside.Swap(false) || first || state.NoticeBase() != base {
 			base, notes = state.NoticeBase(), v.formerNotes(f, state)
 		}
 		for _, note := range notes {
