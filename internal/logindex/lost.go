@@ -18,9 +18,10 @@ import (
 // zero if it is final. Otherwise it says who may have it. A place that does not answer may be the only one that does.
 //
 // This validator's configuration may name another bucket, or none. So each peer asks its own bucket too,
-// and if the agreed log says that the block has been archived, some validator must have the store's word.
+// and if the agreed log or this validator's note says that the block has been archived, some validator must have the store's word.
 func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash common.Hash, peers []string) error {
-	page := pageOf(at)
+	// The note is asked first, as it stops counting once its digest is agreed.
+	page, noted := pageOf(at), f.index.Forgotten(at.ChainID, at.BlockNumber)
 	a, archived := f.index.archive, f.index.vouchedFor(page.segment())
 	if a != nil && f.mayBeArchived(page.height) && !a.denies(ctx, page) {
 		if !archived {
@@ -29,7 +30,7 @@ func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash comm
 		}
 		return errors.New("the archive may have them")
 	}
-	unasked := archived && a == nil
+	unasked := (archived || noted) && a == nil
 	id := f.index.resolve(blockID{page.height, hash})
 	if f.mayHold(id) {
 		return errors.New("this validator may have them")
@@ -50,7 +51,8 @@ func (f *Filler) ConfirmLost(ctx context.Context, at message.Position, hash comm
 // mayBeArchived reports whether the bucket may have a block, with or without a digest. A restore
 // forgets the digests that are newer than its backup, and for a time that their blocks were final.
 func (f *Filler) mayBeArchived(at height) bool {
-	return f.index.vouchedFor(at.segment()) || f.archiving(at) != nil || f.index.digests != nil && f.index.digests.Restored()
+	return f.index.Forgotten(at.chain, at.number) || f.index.vouchedFor(at.segment()) ||
+		f.archiving(at) != nil || f.index.digests != nil && f.index.digests.Restored()
 }
 
 // denies reports whether the store itself says that it lacks a page. Wrong bytes may be those of a proxy's page for outages.

@@ -47,3 +47,8 @@ func (f *Filler) HasDigest(ctx context.Context, chain message.ChainID, first uin
 func (x *Index) Expired(chain message.ChainID, timestamp uint64) bool {
 	return x.expiry.passed(chain, timestamp)
 }
+
+// Forgotten reports whether a block may have been finalized and archived, though the agreed log has no digest for it.
+func (x *Index) Forgotten(chain message.ChainID, number uint64) bool {
+	return x.forgotten != nil && x.forgotten(chain, height{chain, number}.segment().first)
+}

@@ -88,7 +88,9 @@ func (d *Digester) mayReturnWith(chain int, number uint64, now time.Time) bool {
 // Even with no sign of that its nodes get some time, as they may be far away.
 func (m *matching) awaitsReturn(state *safety.State) bool {
 	for i, s := range m.sources {
-		if c := state.Chain(i); !s.waits || !c.Abandoned() || c.Forced() {
+		if c := state.Chain(i); m.waitsForForgotten(c, s) {
+			return true
+		} else if !s.waits || !c.Abandoned() || c.Forced() {
 			continue
 		}
 		patience := verdict.MaxLag + longWait
@@ -100,6 +102,11 @@ func (m *matching) awaitsReturn(state *safety.State) bool {
 		}
 	}
 	return false
+}
+
+// waitsForForgotten reports whether the block waits for an abandoned chain's block that was finalized and archived, in a part of the log that is lost.
+func (m *matching) waitsForForgotten(c safety.Chain, s *sourceMatch) bool {
+	return s.waits && c.Abandoned() && s.highest > c.Height(api.Finalized) && m.Logs.Index.Forgotten(c.ID(), s.highest)
 }
 
 // giveUpOn has the next digest say that a source's logs cannot be had, if that chain is abandoned.
@@ -119,6 +126,10 @@ type search struct {
 func (m *matching) searchForLogs(ctx context.Context, state *safety.State) (trouble error) {
 	for _, i := range slices.Sorted(maps.Keys(m.sources)) {
 		s, c := m.sources[i], state.Chain(i)
+		if m.waitsForForgotten(c, s) && time.Since(m.suspicion.Since) >= verdict.AbandonedLogsPatience {
+			trouble = errors.Join(trouble, fmt.Errorf("%w: block %d of chain %s, which this validator's note of digests has as finalized and archived, "+
+				"though the cluster has forgotten that. Bring back a node of that chain, or void this block", errLogsOutOfReach, s.highest, c.ID()))
+		}
 		if s.unindexed == nil || !c.Abandoned() || m.logsLacked.Total < verdict.AbandonedLogsPatience {
 			continue
 		}
