@@ -45,7 +45,7 @@ guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) !
 guard 'Archive: any leaf is believed' logindex/object.go 'leaf[pathStart:]) != t.root' 'leaf[pathStart:]) == (common.Hash{})' internal/logindex NoChangeToAnObject
 guard 'Archive: a corrected page stays cached' logindex/archive.go ' && p.digest == a.digest(id.segment())' '' internal/logindex NoLongerBelieved
 guard 'Archive: an object with no digest is lost' logindex/lost.go 'return errors.Is(err, bucket.ErrAbsent)' 'return unusable(err)' internal/logindex DigestIsForgotten
-guard "Archive: a drill's digests are offered" validator/lost_digests.go 'return *n.reached == n.Final' 'return true' test/stories ADrillsNote
+guard "Archive: a drill's digests are offered" validator/lost_digests.go 'return n.reached[head] == head' 'return true' test/stories ADrillsNote
 guard 'Archive: a reply may be huge' bucket/read.go '8 << 10' '64 << 20' internal/bucket FarLonger
 guard 'Archive: all keys are one account' logindex/lane.go 'Asker{keyed, account}' 'Asker{class: keyed}' internal/logindex OneKeyCannot
 guard 'Archive: accounts take no turns' logindex/lane.go $'\t\t\tl.turns = append(l.turns, q)\n\t\t}\n\t\tq.serving++' \

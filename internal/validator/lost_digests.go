@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,7 +28,8 @@ import (
 // without its digest, and a dead chain's cannot be written again. So every validator notes the agreed digests, and offers those that the log lacks.
 //
 // A note may be a drill's, or from a history that finalized other blocks. So it has the finalized head of its time, which is above all
-// of its objects' blocks. It counts only once parent links lead to that block from the restored cluster's own finalized head.
+// of its objects' blocks, and for each object the lowest such head that it has known. A digest counts only once parent links
+// lead to one of those two blocks from the cluster's own finalized head.
 
 const (
 	digestsPause = time.Second
@@ -41,6 +43,8 @@ type digestsNote struct {
 	Final     api.Block              `json:"final"`
 	FinalTime uint64                 `json:"finalTime"`
 	Digests   map[uint64]common.Hash `json:"digests"`
+	// Covers has, by object, the lowest finalized head with which its digest has been noted.
+	Covers map[uint64]api.Block `json:"covers"`
 }
 
 // digestsFolders each get every note. The data folder may be lost, and the configuration's may be read-only.
@@ -93,8 +97,17 @@ func (n digestsNote) replace(path string, last digestsNote) (setAside bool, _ er
 			return false, err
 		}
 	}
+	n.Covers = map[uint64]api.Block{}
+	for first, digest := range n.Digests {
+		n.Covers[first] = n.Final
+		if cover := old.cover(first); old.Digests[first] == digest && cover.Number < n.Final.Number {
+			n.Covers[first] = cover
+		}
+	}
 	return setAside, n.write(path)
 }
+
+func (n digestsNote) cover(first uint64) api.Block { return cmp.Or(n.Covers[first], n.Final) }
 
 func digestsNoteOf(state *safety.State, c safety.Chain) digestsNote {
 	final := c.At(c.Height(api.Finalized))
@@ -134,8 +147,8 @@ func (v *Validator) keepNotingDigests(ctx context.Context, folder string) {
 // formerNote is a note that was found on disk. Its Digests are those that have yet to be agreed again.
 type formerNote struct {
 	digestsNote
-	// reached is how far down parent links have led from a finalized head that is as high as Final. It is nil until there is one.
-	reached *api.Block
+	// reached has how far down parent links have led towards each of the note's finalized heads, from one that is as high.
+	reached map[api.Block]api.Block
 	// notBefore is when the bucket may next be read for it.
 	notBefore time.Time
 }
@@ -156,7 +169,7 @@ func (v *Validator) formerNotes(f *following, state *safety.State) (notes []*for
 					_ = os.Remove(path) // It does no harm if it stays.
 				}
 			} else {
-				notes = append(notes, &formerNote{digestsNote: note})
+				notes = append(notes, &formerNote{digestsNote: note, reached: map[api.Block]api.Block{}})
 			}
 		}
 	}
@@ -173,8 +186,8 @@ func (v *Validator) keepOfferingDigests(ctx context.Context, f *following) {
 		}
 		v.forgottenDigests.Store(new(forgottenBy(state, notes)))
 		for _, note := range notes {
-			if firsts := note.wanted(f, state); len(firsts) > 0 && state.Confirmation() == nil && note.isOfThisHistory(f, state) {
-				v.offerDigests(ctx, f, note, firsts, base)
+			if firsts := note.wanted(f, state); len(firsts) > 0 && state.Confirmation() == nil {
+				v.offerDigests(ctx, f, note, note.ofThisHistory(f, state, firsts), base)
 			}
 		}
 	}
@@ -217,17 +230,25 @@ func (n *formerNote) wanted(f *following, state *safety.State) (firsts []uint64)
 	return firsts
 }
 
-// isOfThisHistory reports whether the note's finalized head has been shown to be final in the restored cluster too.
-func (n *formerNote) isOfThisHistory(f *following, state *safety.State) bool {
-	if n.reached == nil {
+// ofThisHistory returns those of some objects that are below a block which has been shown to be final in this cluster too.
+func (n *formerNote) ofThisHistory(f *following, state *safety.State, firsts []uint64) []uint64 {
+	if n.isFinal(f, state, n.Final) {
+		return firsts
+	}
+	return slices.DeleteFunc(firsts, func(first uint64) bool { return !n.isFinal(f, state, n.cover(first)) })
+}
+
+func (n *formerNote) isFinal(f *following, state *safety.State, head api.Block) bool {
+	from, begun := n.reached[head]
+	if !begun {
 		i, known := state.IndexOf(n.Chain)
-		if !known || state.Chain(i).Height(api.Finalized) < n.Final.Number {
+		if !known || state.Chain(i).Height(api.Finalized) < head.Number {
 			return false
 		}
-		n.reached = new(state.Chain(i).At(state.Chain(i).Height(api.Finalized)).Block)
+		from = state.Chain(i).At(state.Chain(i).Height(api.Finalized)).Block
 	}
-	*n.reached = f.logs.Filler.Ancestor(n.Chain, *n.reached, n.Final.Number)
-	return *n.reached == n.Final
+	n.reached[head] = f.logs.Filler.Ancestor(n.Chain, from, head.Number)
+	return n.reached[head] == head
 }
 
 // offerDigests proposes those that the bucket's objects still have, the newest first. An object may have been corrected since the note.
