@@ -27,6 +27,8 @@ Nothing deleted or overwrote an object for want of a digest. Expiry goes by the 
 **Tests.** `TestAnObjectWhoseDigestIsForgottenIsNeitherLostNorTouched` fails without the first part, and `TestADeadChainsArchivedLogsOutlastARestoreFromBeforeTheyWereArchived` without the second.
 `TestADrillsNoteOfDigestsIsNotOfferedToTheRealCluster` says valid of a made-up log if the finalized head is not compared.
 
+The notes were [mended further](bug-digest-notes.md).
+
 **Still open: C-lost-digests.** If no usable note is left, a dead chain's objects cannot be believed, since whoever has a backup can make one. Their consumers wait. The same holds for an object that was corrected after
 the backup, and if the blocks between the note's finalized head and the restored cluster's are on no disk. `TestADeadChainsArchivedLogsAreReadThoughEveryNoteOfTheirDigestIsLost` is marked for it, and fails plainly if the consumer falls.
 

@@ -52,3 +52,6 @@ func (x *Index) Expired(chain message.ChainID, timestamp uint64) bool {
 func (x *Index) Forgotten(chain message.ChainID, number uint64) bool {
 	return x.forgotten != nil && x.forgotten(chain, height{chain, number}.segment().first)
 }
+
+// ArchivedBelow returns the first block of the lowest object that is not wholly at or below a finalized head.
+func ArchivedBelow(final uint64) uint64 { return archivedBelow(final) }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -43,7 +45,7 @@ type digestsNote struct {
 	Final     api.Block              `json:"final"`
 	FinalTime uint64                 `json:"finalTime"`
 	Digests   map[uint64]common.Hash `json:"digests"`
-	// Covers has, by object, the lowest finalized head with which its digest has been noted.
+	// Covers has, by object, the lowest finalized head above its blocks that this validator has seen.
 	Covers map[uint64]api.Block `json:"covers"`
 }
 
@@ -80,7 +82,7 @@ func (n digestsNote) write(path string) error {
 
 // replace writes the note, having set aside the one that is there if that has a digest which this one lacks. Only those
 // that have expired since this process wrote its last note are let go. They are the lowest.
-func (n digestsNote) replace(path string, last digestsNote) (setAside bool, _ error) {
+func (n digestsNote) replace(path string, last digestsNote, heads finalHeads) (setAside bool, _ error) {
 	old, err := readDigestsNote(path)
 	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
@@ -99,8 +101,8 @@ func (n digestsNote) replace(path string, last digestsNote) (setAside bool, _ er
 	}
 	n.Covers = map[uint64]api.Block{}
 	for first, digest := range n.Digests {
-		n.Covers[first] = n.Final
-		if cover := old.cover(first); old.Digests[first] == digest && cover.Number < n.Final.Number {
+		n.Covers[first] = cmp.Or(heads.covering(first), n.Final)
+		if cover := old.cover(first); old.Digests[first] == digest && cover.Number < n.Covers[first].Number {
 			n.Covers[first] = cover
 		}
 	}
@@ -108,6 +110,29 @@ func (n digestsNote) replace(path string, last digestsNote) (setAside bool, _ er
 }
 
 func (n digestsNote) cover(first uint64) api.Block { return cmp.Or(n.Covers[first], n.Final) }
+
+// finalHeads has the first finalized head that was seen above each object, the lowest first. An object's digest may be agreed much later.
+type finalHeads []api.Block
+
+// maxFinalHeads is enough for three weeks of 2-second blocks.
+const maxFinalHeads = 4096
+
+func (h finalHeads) with(final api.Block) finalHeads {
+	switch {
+	case len(h) == 0 || final.Number < h[len(h)-1].Number: // If the log has gone back, it may finalize others.
+		return finalHeads{final}
+	case logindex.ArchivedBelow(final.Number) > logindex.ArchivedBelow(h[len(h)-1].Number):
+		return append(h[max(0, len(h)-maxFinalHeads):], final)
+	}
+	return h
+}
+
+func (h finalHeads) covering(first uint64) api.Block {
+	if i := sort.Search(len(h), func(i int) bool { return first < logindex.ArchivedBelow(h[i].Number) }); i < len(h) {
+		return h[i]
+	}
+	return api.Block{}
+}
 
 func digestsNoteOf(state *safety.State, c safety.Chain) digestsNote {
 	final := c.At(c.Height(api.Finalized))
@@ -121,16 +146,18 @@ func digestsNoteOf(state *safety.State, c safety.Chain) digestsNote {
 // keepNotingDigests keeps the notes in one folder up to date.
 func (v *Validator) keepNotingDigests(ctx context.Context, folder string) {
 	written, writtenAt, warned := map[string]digestsNote{}, map[string]time.Time{}, false
+	heads := map[string]finalHeads{}
 	for ok := true; ok; ok = sleep.For(ctx, digestsPause) {
 		snapshot := v.replica.Load()
 		for i := range snapshot.Network().Chains {
 			note := digestsNoteOf(snapshot.State, snapshot.Chain(i))
 			name := notesPrefix(snapshot.State) + note.Chain.String() + notesSuffix(snapshot.State)
+			heads[name] = heads[name].with(note.Final)
 			moved := note.Final != written[name].Final && time.Since(writtenAt[name]) > slowDigestsPause
 			if len(note.Digests) == 0 || !moved && maps.Equal(note.Digests, written[name].Digests) {
 				continue
 			}
-			setAside, err := note.replace(filepath.Join(folder, name), written[name])
+			setAside, err := note.replace(filepath.Join(folder, name), written[name], heads[name])
 			if setAside {
 				v.notesSetAside.Store(true)
 			}

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -68,15 +67,7 @@ func TestADeadChainsArchivedLogsAreReadThoughEveryNoteOfTheirDigestIsLost(t *tes
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	must(t, os.RemoveAll(v.digestsFolder()))
 	v.restoreAndRetireA(backup)
-	b := n.B.Add(consume(past[7].Message(0)))
-	waitFor(t, "the consumer to rise", func() bool {
-		if v.standing(b) == "invalid" {
-			t.Fatalf("sound %v is invalid for ever", b)
-		} else if strings.Contains(fmt.Sprint(v.status().Chains), "a restore has lost the digest") {
-			t.Fatal("it waits, and the status says why")
-		}
-		return v.standing(b) == "cross-unsafe"
-	})
+	v.rises(n.B.Add(consume(past[7].Message(0))), "a restore has lost the digest")
 }
 
 // A drill finalized a fork of A, and wrote it to the real bucket. The real cluster is then restored on the drill's machine, and A is dead.
