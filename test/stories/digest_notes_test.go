@@ -100,7 +100,10 @@ func TestANoteOfDigestsServesWhenEveryVoterStartsOnAnOldDisk(t *testing.T) {
 	v.start().shows("cross-unsafe", n.C.Add(hello))
 	waitFor(t, "an abandon", func() bool { return v.abandon(n.A) == nil })
 	v.shows("cross-unsafe", n.B.Add(consume(past[7].Message(0))))
-	v.waitsBecause(n.B.Add(consume(later.Message(0))), "has as finalized and archived")
+	b := n.B.Add(consume(later.Message(0)))
+	v.waitsBecause(b, "has as finalized and archived")
+	v.voidsAsAdvised(b)
+	v.shows("invalid", b)
 	v.notes(`"256":`)
 }
 
