@@ -1,14 +1,17 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -18,15 +21,17 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
-// A restore loses the archive's digests that are newer than its backup. An object is not believed without its digest, and
-// a dead chain's cannot be written again. So every validator notes the agreed digests, and offers them to the restored cluster.
+// A restore loses the archive's digests that are newer than its backup, and so does a start of every voter on an old disk. An object is not believed
+// without its digest, and a dead chain's cannot be written again. So every validator notes the agreed digests, and offers those that the log lacks.
 //
 // A note may be a drill's, or from a history that finalized other blocks. So it has the finalized head of its time, which is above all
-// of its objects' blocks. It counts only once parent links lead to that block from the restored cluster's own finalized head.
+// of its objects' blocks, and for each object the lowest such head that it has known. A digest counts only once parent links
+// lead to one of those two blocks from the cluster's own finalized head.
 
 const (
 	digestsPause = time.Second
@@ -36,12 +41,12 @@ const (
 
 // digestsNote is what one log had agreed of one chain's objects. Each restore begins new notes, and leaves the old ones.
 type digestsNote struct {
-	Chain message.ChainID `json:"chain"`
-	// Index is that of the agreed log. A validator that is catching up does not replace a later note.
-	Index     uint64                 `json:"index"`
+	Chain     message.ChainID        `json:"chain"`
 	Final     api.Block              `json:"final"`
 	FinalTime uint64                 `json:"finalTime"`
 	Digests   map[uint64]common.Hash `json:"digests"`
+	// Covers has, by object, the lowest finalized head above its blocks that this validator has seen.
+	Covers map[uint64]api.Block `json:"covers"`
 }
 
 // digestsFolders each get every note. The data folder may be lost, and the configuration's may be read-only.
@@ -53,7 +58,7 @@ func (v *Validator) digestsFolders() []string {
 	return folders
 }
 
-// A note's name is NETWORK-CHAIN-RESTORE.json. Those of another cluster are never read.
+// A note's name is NETWORK-CHAIN-RESTORE.json, with a hash after it if it was set aside. Those of another cluster are never read.
 func notesPrefix(state *safety.State) string {
 	return fmt.Sprintf("%x-", crypto.Keccak256(state.Network().Key[:])[:8])
 }
@@ -69,20 +74,69 @@ func readDigestsNote(path string) (note digestsNote, _ error) {
 }
 
 func (n digestsNote) write(path string) error {
-	if old, err := readDigestsNote(path); err == nil && old.Index > n.Index {
-		return errNoteIsLater
-	}
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return durable.Replace(path, func(draft *os.File) error { return json.NewEncoder(draft).Encode(n) })
 }
 
-var errNoteIsLater = errors.New("the note is later than this validator's log")
+// replace writes the note, having set aside the one that is there if that has a digest which this one lacks. Only those
+// that have expired since this process wrote its last note are let go. They are the lowest.
+func (n digestsNote) replace(path string, last digestsNote, heads finalHeads) (setAside bool, _ error) {
+	old, err := readDigestsNote(path)
+	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	lowest := slices.Min(slices.Collect(maps.Keys(n.Digests)))
+	for first := range old.Digests {
+		_, kept := n.Digests[first]
+		_, wrote := last.Digests[first]
+		setAside = setAside || !kept && (!wrote || first > lowest)
+	}
+	if setAside {
+		name := crypto.Keccak256(fmt.Append(nil, old.Final, old.Digests))[:8]
+		if err := old.write(fmt.Sprintf("%s-%x.json", strings.TrimSuffix(path, ".json"), name)); err != nil {
+			return false, err
+		}
+	}
+	n.Covers = map[uint64]api.Block{}
+	for first, digest := range n.Digests {
+		n.Covers[first] = cmp.Or(heads.covering(first), n.Final)
+		if cover := old.cover(first); old.Digests[first] == digest && cover.Number < n.Covers[first].Number {
+			n.Covers[first] = cover
+		}
+	}
+	return setAside, n.write(path)
+}
 
-func digestsNoteOf(state *safety.State, c safety.Chain, index uint64) digestsNote {
+func (n digestsNote) cover(first uint64) api.Block { return cmp.Or(n.Covers[first], n.Final) }
+
+// finalHeads has the first finalized head that was seen above each object, the lowest first. An object's digest may be agreed much later.
+type finalHeads []api.Block
+
+// maxFinalHeads is enough for three weeks of 2-second blocks.
+const maxFinalHeads = 4096
+
+func (h finalHeads) with(final api.Block) finalHeads {
+	switch {
+	case len(h) == 0 || final.Number < h[len(h)-1].Number: // If the log has gone back, it may finalize others.
+		return finalHeads{final}
+	case logindex.ArchivedBelow(final.Number) > logindex.ArchivedBelow(h[len(h)-1].Number):
+		return append(h[max(0, len(h)-maxFinalHeads):], final)
+	}
+	return h
+}
+
+func (h finalHeads) covering(first uint64) api.Block {
+	if i := sort.Search(len(h), func(i int) bool { return first < logindex.ArchivedBelow(h[i].Number) }); i < len(h) {
+		return h[i]
+	}
+	return api.Block{}
+}
+
+func digestsNoteOf(state *safety.State, c safety.Chain) digestsNote {
 	final := c.At(c.Height(api.Finalized))
-	note := digestsNote{Chain: c.ID(), Index: index, Final: final.Block, FinalTime: final.Time, Digests: map[uint64]common.Hash{}}
+	note := digestsNote{Chain: c.ID(), Final: final.Block, FinalTime: final.Time, Digests: map[uint64]common.Hash{}}
 	for _, first := range state.ArchivedObjects(c.ID()) {
 		note.Digests[first] = state.ArchivedDigest(c.ID(), first)
 	}
@@ -92,18 +146,24 @@ func digestsNoteOf(state *safety.State, c safety.Chain, index uint64) digestsNot
 // keepNotingDigests keeps the notes in one folder up to date.
 func (v *Validator) keepNotingDigests(ctx context.Context, folder string) {
 	written, writtenAt, warned := map[string]digestsNote{}, map[string]time.Time{}, false
+	heads := map[string]finalHeads{}
 	for ok := true; ok; ok = sleep.For(ctx, digestsPause) {
 		snapshot := v.replica.Load()
 		for i := range snapshot.Network().Chains {
-			note := digestsNoteOf(snapshot.State, snapshot.Chain(i), snapshot.Index)
+			note := digestsNoteOf(snapshot.State, snapshot.Chain(i))
 			name := notesPrefix(snapshot.State) + note.Chain.String() + notesSuffix(snapshot.State)
+			heads[name] = heads[name].with(note.Final)
 			moved := note.Final != written[name].Final && time.Since(writtenAt[name]) > slowDigestsPause
 			if len(note.Digests) == 0 || !moved && maps.Equal(note.Digests, written[name].Digests) {
 				continue
 			}
-			if err := note.write(filepath.Join(folder, name)); err == nil {
+			setAside, err := note.replace(filepath.Join(folder, name), written[name], heads[name])
+			if setAside {
+				v.notesSetAside.Store(true)
+			}
+			if err == nil {
 				written[name], writtenAt[name] = note, time.Now()
-			} else if !warned && !errors.Is(err, errNoteIsLater) {
+			} else if !warned {
 				warned = true
 				v.logger.Warn("cannot note the archive's digests; a restore may lose a dead chain's archived logs", "folder", folder, "error", err)
 			}
@@ -111,50 +171,77 @@ func (v *Validator) keepNotingDigests(ctx context.Context, folder string) {
 	}
 }
 
-// formerNote is a note from before the last restore. Its Digests are those that have yet to be agreed again.
+// formerNote is a note that was found on disk. Its Digests are those that have yet to be agreed again.
 type formerNote struct {
 	digestsNote
-	// reached is how far down parent links have led from a finalized head that is as high as Final. It is nil until there is one.
-	reached *api.Block
+	// reached has how far down parent links have led towards each of the note's finalized heads, from one that is as high.
+	reached map[api.Block]api.Block
 	// notBefore is when the bucket may next be read for it.
 	notBefore time.Time
 }
 
-// formerNotes reads the notes from before the last restore. It deletes those whose blocks have all expired.
+// formerNotes reads the cluster's notes. It deletes those whose blocks have all expired, but for the ones that are still written.
 func (v *Validator) formerNotes(f *following, state *safety.State) (notes []*formerNote) {
 	for _, folder := range v.digestsFolders() {
 		files, _ := os.ReadDir(folder) // There may be none.
 		for _, file := range files {
-			if !strings.HasPrefix(file.Name(), notesPrefix(state)) || strings.HasSuffix(file.Name(), notesSuffix(state)) {
+			if !strings.HasPrefix(file.Name(), notesPrefix(state)) {
 				continue
 			}
 			path := filepath.Join(folder, file.Name())
 			if note, err := readDigestsNote(path); err != nil {
 				v.logger.Warn("cannot read a note of the archive's digests", "file", path, "error", err)
 			} else if f.logs.Index.Expired(note.Chain, note.FinalTime) {
-				_ = os.Remove(path) // It does no harm if it stays.
+				if !strings.HasSuffix(path, notesSuffix(state)) {
+					_ = os.Remove(path) // It does no harm if it stays.
+				}
 			} else {
-				notes = append(notes, &formerNote{digestsNote: note})
+				notes = append(notes, &formerNote{digestsNote: note, reached: map[api.Block]api.Block{}})
 			}
 		}
 	}
 	return notes
 }
 
-// keepOfferingDigests offers a restored cluster the digests that it has forgotten.
+// keepOfferingDigests offers the cluster the digests that it has forgotten.
 func (v *Validator) keepOfferingDigests(ctx context.Context, f *following) {
 	var notes []*formerNote
-	for base := uint64(0); sleep.For(ctx, digestsPause); {
+	for base, first := uint64(0), true; sleep.For(ctx, digestsPause); first = false {
 		state := v.replica.Load().State
-		if state.NoticeBase() != base {
+		if v.notesSetAside.Swap(false) || first || state.NoticeBase() != base {
 			base, notes = state.NoticeBase(), v.formerNotes(f, state)
 		}
+		v.forgottenDigests.Store(new(forgottenBy(state, notes)))
 		for _, note := range notes {
-			if firsts := note.wanted(f, state); len(firsts) > 0 && state.Confirmation() == nil && note.isOfThisHistory(f, state) {
-				v.offerDigests(ctx, f, note, firsts, base)
+			if firsts := note.wanted(f, state); len(firsts) > 0 && state.Confirmation() == nil {
+				v.offerDigests(ctx, f, note, note.ofThisHistory(f, state, firsts), base)
 			}
 		}
 	}
+}
+
+type archivedObject struct {
+	chain message.ChainID
+	first uint64
+}
+
+func forgottenBy(state *safety.State, notes []*formerNote) map[archivedObject]bool {
+	forgotten := map[archivedObject]bool{}
+	for _, note := range notes {
+		for first := range note.Digests {
+			if state.ArchivedDigest(note.Chain, first) == (common.Hash{}) {
+				forgotten[archivedObject{note.Chain, first}] = true
+			}
+		}
+	}
+	return forgotten
+}
+
+// digestIsForgotten reports whether a note has an object's digest that the agreed log lacks, or the notes have yet to be read.
+// The note may be from another history, so this is a reason only to wait.
+func (v *Validator) digestIsForgotten(chain message.ChainID, first uint64) bool {
+	forgotten := v.forgottenDigests.Load()
+	return forgotten == nil || (*forgotten)[archivedObject{chain, first}]
 }
 
 // wanted returns the note's objects that are in the bucket and have no agreed digest, the lowest first.
@@ -170,17 +257,25 @@ func (n *formerNote) wanted(f *following, state *safety.State) (firsts []uint64)
 	return firsts
 }
 
-// isOfThisHistory reports whether the note's finalized head has been shown to be final in the restored cluster too.
-func (n *formerNote) isOfThisHistory(f *following, state *safety.State) bool {
-	if n.reached == nil {
+// ofThisHistory returns those of some objects that are below a block which has been shown to be final in this cluster too.
+func (n *formerNote) ofThisHistory(f *following, state *safety.State, firsts []uint64) []uint64 {
+	if n.isFinal(f, state, n.Final) {
+		return firsts
+	}
+	return slices.DeleteFunc(firsts, func(first uint64) bool { return !n.isFinal(f, state, n.cover(first)) })
+}
+
+func (n *formerNote) isFinal(f *following, state *safety.State, head api.Block) bool {
+	from, begun := n.reached[head]
+	if !begun {
 		i, known := state.IndexOf(n.Chain)
-		if !known || state.Chain(i).Height(api.Finalized) < n.Final.Number {
+		if !known || state.Chain(i).Height(api.Finalized) < head.Number {
 			return false
 		}
-		n.reached = new(state.Chain(i).At(state.Chain(i).Height(api.Finalized)).Block)
+		from = state.Chain(i).At(state.Chain(i).Height(api.Finalized)).Block
 	}
-	*n.reached = f.logs.Filler.Ancestor(n.Chain, *n.reached, n.Final.Number)
-	return *n.reached == n.Final
+	n.reached[head] = f.logs.Filler.Ancestor(n.Chain, from, head.Number)
+	return n.reached[head] == head
 }
 
 // offerDigests proposes those that the bucket's objects still have, the newest first. An object may have been corrected since the note.
