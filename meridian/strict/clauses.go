@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -252,7 +253,7 @@ func (o *operator) expectKept(v int, latest uint64, seen map[uint64]string) {
 	for _, cursor := range []hexutil.Uint64{0, hexutil.Uint64(oldest - 2)} {
 		_, refusal := socket.Subscribe(ctx, "belay", pushed, "notices", cursor)
 		for _, err := range []error{refusal, socket.CallContext(ctx, new([]api.Notice), "belay_notices", cursor)} {
-			coded, _ := err.(rpc.Error)
+			coded, _ := errors.AsType[rpc.Error](err)
 			o.expect(ruleKept, fmt.Sprint(o.names[v], " refuses the cursor ", cursor, ": ", err), coded != nil && coded.ErrorCode() == api.CodeCursorTooOld, true)
 		}
 	}
