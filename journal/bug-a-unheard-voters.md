@@ -17,7 +17,8 @@ both commands went ahead beside a cluster that was serving. Real processes did s
 `TestARefusalOfACertificateIsNotTakenForSilence` and `TestAnElectionDoesNotHideAServingCluster`. The tester's script is now refused.
 
 **What a second tester found.** Two voters had moved to new addresses, and `restore` looked only at those of the founding. The note and the backup now have each voter where it was last seen.
-`TestARestoreLooksForAVoterWhereItHasMoved` shows it.
+A third found that `recover` on an old disk passed over that note. `TestARestoreLooksForAVoterWhereItHasMoved` shows both.
+A reader's note still lacks the new addresses, so a restore on its machine, from a backup that is older than the move, does not see those voters.
 
 **A test that was changed.** `TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` closed one of two proxies, and demanded that `recover` go on. That is the bug, so it closes both.
 

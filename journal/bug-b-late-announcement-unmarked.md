@@ -32,6 +32,7 @@ A sequencer's node that replays an old rival's branch while its replicas are los
 **Tests.** `TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes` has five ways on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.
 
 **Cost.** This touches only an announcement of two or more blocks, whose last was never agreed. If it is true, its consumers get retry at once, as before. But their notice comes with the chain's next block, or after 9 s by the low head, where it took 1 s.
+If the replicas are stuck on the old branch, it waits until they count as frozen: 8 to 10 s with 2 s blocks, and for ever with no block time. A tester found that the wait for unheard nodes then took over, which is mended.
 If the sequencer has died too, it waits until the chain builds or is abandoned, where it took up to 5 s. The replies are then just those of a late announcement whose chain has stalled, so Belay is late rather than wrong.
 That is listed under C-announce-ignored. Its test is the half of `TestWithTheSequencersNodeDeadItsReplicasNextBlockShowsThatAnAnnouncementIsLate` that demanded a notice, with the same steps and limits, now marked as expected to fail.
 To keep both promises, an announcement would have to name the dropped child of its first block. That changes a method of the contract.

@@ -220,3 +220,4 @@ Each was read by a tester who had not made it.
 | `TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen`; `TestDrills/refusals` | The first closes both proxies. The second lets a first start finish. | As strict. |
 | The strict check | Two scenes and three rules more. | No rule, limit or seed has changed. |
 | The marks of open bugs, and two of Meridian's tests | Tightened, as above. | Sound. |
+| Three tests of the index's room, `awaitArchive`, two tests of history, and `TestAnEmptyValidatorChecksOldMessagesFromTheArchive` | Their set-up keeps within one budget, and history is not done while its head is unread. | As strict. They caught six planted defects. |

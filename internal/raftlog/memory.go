@@ -57,7 +57,7 @@ func isNews(m, known protocol.Membership) bool {
 
 // knownVoters returns the voters that a folder knows of, and any later ones that were noted.
 func (c Config) knownVoters(folder *store.Folder) []config.Voter {
-	if noted := c.recallVoters(); isNews(noted, folder.State.Membership) {
+	if noted := c.recallVoters(); isNews(noted, folder.State.Membership) || !isNews(folder.State.Membership, noted) { // The same voters may have moved.
 		return slices.Concat(folder.State.Membership.Voters, noted.Voters)
 	}
 	return folder.State.Membership.Voters

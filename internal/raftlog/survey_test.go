@@ -93,11 +93,15 @@ func TestRecoverLooksForAServingClusterAtTheVotersFormerAddresses(t *testing.T) 
 	must(t, err)
 }
 
-// The backup is from before the move.
+// The backup and the old disk are from before the move.
 func TestARestoreLooksForAVoterWhereItHasMoved(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
 	first, moved, file := nodes[0], nodes[1], backUp(nodes[0])
+	stop(first)
+	old := copyDisk(t, first.cfg.Dir)
+	start(first)
+	awaitServing(first)
 	stop(moved)
 	moved.cfg.Peer = freeAddress(t)
 	moved.cfg.Voters = votersOf(nodes...)
@@ -110,6 +114,9 @@ func TestARestoreLooksForAVoterWhereItHasMoved(t *testing.T) {
 	stop(nodes...)
 	seemPaused(moved)
 	wantError(t, restoreAlone(first, file), "connections are still taken for v1 at "+moved.cfg.Peer)
+	swapDisk(t, first.cfg.Dir, old)
+	_, err := PlanRecovery(deadline(t), first.cfg)
+	wantError(t, err, "connections are still taken for v1 at "+moved.cfg.Peer)
 }
 
 // authority returns a function that issues certificates for the tests' host.

@@ -266,8 +266,10 @@ func (l *look) mayBeTakenBack(a *awaited) bool {
 	if l.mayBeLate(a) {
 		return true
 	}
-	// An old announcement says nothing of the last 10 s, in which the chain may have gone back unheard.
-	return l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First) && l.nodes.Silent(w)
+	// An old announcement says nothing of the last 10 s, in which the chain may have gone back unheard. A sequencer's node that is healthy would show that.
+	own := l.nodes.Readings[0]
+	elsewhere := l.nodes.Sequencer && l.nodes.Heard(own, w) && own.rival(l.agreed) != api.Block{} && !own.Has(a.First)
+	return l.now.Sub(a.wait.Since) > momentAge && l.agreed.Has(a.First) && l.nodes.Silent(w) && !elsewhere
 }
 
 // mayBeLate reports whether the chain may have gone back to an announcement's first block, and built on it, before the announcement came.
@@ -295,13 +297,13 @@ func (l *look) mayBeLate(a *awaited) bool {
 }
 
 // buildsRivalAlone reports whether the sequencer's node goes on building a rival of an announcement's first block, while its replicas
-// are dead or frozen on the old branch. They may never follow it. While they are healthy there, it is that node which is astray.
+// are dead or frozen on the old branch. They may never follow it. While one is healthy there, it is that node which is astray.
 func (l *look) buildsRivalAlone(a *awaited, builds func(*Reading) bool) bool {
 	own, w := l.nodes.Readings[0], Lately(l.now)
 	w.MovedSince = later(a.wait.Since, own.astray.at.Add(MaxLag))
 	rival := own.rival(l.agreed)
 	return l.nodes.Sequencer && l.nodes.Heard(own, w) && rival != api.Block{} && rival.Number <= a.First.Number &&
-		l.now.Sub(a.wait.Since) > l.nodes.BlockTime+2*MaxLag && !l.nodes.Concur(Lately(l.now), builds)
+		l.now.Sub(a.wait.Since) > l.nodes.BlockTime+2*MaxLag && !l.nodes.any(Lately(l.now), builds)
 }
 
 // longLow returns the doubt of a low head whose notice is overdue. A validator that does not hear that node must stop calling its blocks valid too.
