@@ -82,9 +82,9 @@ attacks:
 backlog:
 	go test -run 'TestAChainWithALongBacklog|VastBatches' -count 1 ./test/stories
 
-# The scenes of meridian/strict. Each takes a minute or two, and half a core.
+# The scenes of meridian/strict. Each takes a minute or two. One for each core starves them whenever the machine is slow for a moment.
 scenes:
-	go test -tags scenes -count 1 -timeout 30m ./meridian/strict
+	go test -tags scenes -count 1 -timeout 30m -parallel $$((($$(nproc) + 1) / 2)) ./meridian/strict
 
 # Holds real processes, under load and faults, to docs/promises-checked.md, with new seeds. See meridian/strict/README.md.
 # SEED=7 repeats a run's seeds, SIZE=3 plays three times as many, and CORES=12 sets how much runs at once.

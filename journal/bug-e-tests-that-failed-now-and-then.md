@@ -53,3 +53,9 @@ and its old copy was never counted. It now borrows for both before it grows. So 
 
 It failed once on a busy machine: a start that was refused had made `log.counts`. The test killed its reader as soon as the voter listed it, and that can be before the reader has read the log and noted the latest notice.
 A validator must read the log to learn that its network differs, so the refused start then finished that work. The test now lets the first start finish. Its assertions are the same.
+
+## Three scenes of the strict check
+
+At 183aef7b `make scenes` broke the recovery rule in three scenes. Two showed a head one block behind for a third of a second, at the same moment. `disks-retired-chain` took 44 s to read its burst, and had once taken 25.
+The step ran one scene for each core. With only 20 on 32 cores the machine was three quarters busy, so 32 had oversubscribed it. Alone, the burst costs the same processor time as at 107ba43.
+It now runs one scene for every two cores. No scene, limit or seed has changed. The step takes about two minutes longer.
