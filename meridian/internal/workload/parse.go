@@ -110,6 +110,7 @@ func (c *checker) index(path string, node ast.Node) {
 		for _, pair := range n.Values {
 			field := join(path, pair.Key.GetToken().Value)
 			c.note(field, pair.Key.GetToken())
+			c.require(field != "network.derived", field, "Belay has no derived chains yet, so this workload cannot run")
 			c.index(field, pair.Value)
 		}
 	case *ast.SequenceNode:
@@ -130,10 +131,11 @@ func (c *checker) note(field string, at *token.Token) {
 
 var (
 	durationField = regexp.MustCompile(`(^|\.)(duration|at|for|every|span|lag|catch_up|abandon_after|\w*delay|\w+_(time|window|interval)|block_time_overrides\.\w+)$`)
+	actionField   = regexp.MustCompile(`(^|\.)do$`)
 	levelField    = regexp.MustCompile(`^traffic\.accept_at(_overrides\.\w+)?$`)
 )
 
-// scalar tries durations and levels ahead of the decoder, whose errors for them carry no position.
+// scalar tries durations, levels and actions ahead of the decoder, whose errors for them carry no position.
 func (c *checker) scalar(field, text string) {
 	switch {
 	case durationField.MatchString(field):
@@ -142,6 +144,8 @@ func (c *checker) scalar(field, text string) {
 	case levelField.MatchString(field):
 		err := new(api.Level).UnmarshalText([]byte(text))
 		c.require(err == nil, field, "%q is not local-unsafe, cross-unsafe, cross-safe or finalized", text)
+	case actionField.MatchString(field):
+		c.require(text != "set_route", field, "Belay has no routes yet, so set_route cannot run")
 	}
 }
 

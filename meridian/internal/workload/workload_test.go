@@ -36,8 +36,15 @@ func TestStandardWorkloadsSurviveBeingSaved(t *testing.T) {
 	if len(paths) < 7 {
 		t.Fatalf("found only %v", paths)
 	}
+	refused := map[string]string{"stock-peak.yaml": "no derived chains yet", "fast-chains.yaml": "whole seconds"}
 	for _, path := range append(paths, "testdata/example.yaml") {
 		w, err := Load(path)
+		if want, ok := refused[filepath.Base(path)]; ok {
+			if err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("%s: got %v, want ...%s...", path, err, want)
+			}
+			continue
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -125,6 +132,8 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		{"checks:\n  mix: {real: 0.5}", 2, "checks.mix", "add up to 0.5"},
 		{"checks:\n  min_level: {safe: 1}", 2, "checks.min_level.safe", "unknown field"},
 		{"\ncluster: {voters: 2}", 2, "cluster.voters", "1, 3 or 5"},
+		{"network:\n  derived: [1]", 2, "network.derived", "no derived chains yet"},
+		{events + "{at: 1s, do: set_route, from: 1, min_level: cross-safe}", 3, "events[1].do", "no routes yet"},
 		{"name: x\nname: y", 2, "syntax", "already defined"},
 		{events + "{at: 1s, do: explode}", 3, "events[1].do", "one of"},
 		{events + "{at: 1s, do: forge}", 3, "events[1].chain", "needs"},
