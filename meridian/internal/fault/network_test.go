@@ -130,3 +130,19 @@ func stream(l Link, data []byte) []byte {
 	defer in.Close()
 	return must(io.ReadAll(in))
 }
+
+func TestPacketsAreLostOnDelayedLinks(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	const delay = 20 * time.Millisecond
+	n, a, b, c := threeHosts(delay)
+	heal := must(n.Lose(1))
+	wantCut(t, Link{a, b})
+	if lost := must(heal()); lost == 0 {
+		t.Error("no packet was counted as lost")
+	}
+	for _, l := range []Link{{a, b}, {b, c}, {c, a}} {
+		wantOpen(t, l, delay)
+	}
+}

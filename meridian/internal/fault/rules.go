@@ -17,6 +17,9 @@ const (
 	priorityDrop    = 100
 	priorityRelease = 200 // the router's own packets and those already delayed go straight on
 	priorityDelay   = 300
+	// When a rule is added or deleted, the kernel takes an address that it leaves out to match any.
+	// So the rule with no addresses has a priority of its own, or it would be mistaken for a host's.
+	priorityDelayAll = 400
 )
 
 // rule drops or delays the packets between two addresses. No address means any.
@@ -85,10 +88,13 @@ func (n *Network) count(by int, rules ...rule) (err error) {
 func (r rule) kernel() *netlink.Rule {
 	k := netlink.NewRule()
 	k.Family, k.Src, k.Dst = unix.AF_INET, only(r.from), only(r.to)
-	if r.drop {
+	switch {
+	case r.drop:
 		// Unlike an unreachable route, a black hole tells the sender nothing.
 		k.Priority, k.Type = priorityDrop, unix.FR_ACT_BLACKHOLE
-	} else {
+	case r == rule{}:
+		k.Priority, k.Table = priorityDelayAll, delayTable
+	default:
 		k.Priority, k.Table = priorityDelay, delayTable
 	}
 	return k

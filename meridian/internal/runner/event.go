@@ -93,7 +93,7 @@ func (r *run) prepare(ctx context.Context, f *firing) (err error) {
 // So are lies, since one machine must know of all the liars on a chain.
 func (r *run) carriesOut(f *firing) bool {
 	subject := workload.SettlementNode
-	if f.Do == workload.Kill || f.Do == workload.Pause || f.HarmsMachine() {
+	if f.Do == workload.Kill || f.Do == workload.Pause || f.Do == workload.SlowCPU || f.HarmsMachine() {
 		subject = f.cast.of(f.Node)
 	}
 	if f.NamesChain() && !f.IsDecree() {
@@ -158,7 +158,7 @@ func (r *run) effectOf(e workload.Event) effect {
 		workload.Kill: r.kill, workload.Pause: r.pause, workload.Partition: r.partition,
 		workload.SlowLink: r.slowLink, workload.Halt: r.halt, workload.Burst: r.burstChecks,
 		workload.Freeze: r.distort, workload.Lag: r.distort, workload.Lie: r.distort, workload.Flood: r.flood,
-		workload.Abandon: r.abandon, workload.ForceAbandon: r.forceAbandon, workload.Void: r.void,
+		workload.Abandon: r.abandon, workload.ForceAbandon: r.forceAbandon, workload.Void: r.void, workload.SlowCPU: r.slowCPU,
 		workload.FullDisk: r.fullDisk, workload.SlowDisk: r.slowDisk, workload.WrongClock: r.wrongClock, workload.LosePackets: r.losePackets,
 	}[e.Do]
 }

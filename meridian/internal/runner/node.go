@@ -43,7 +43,9 @@ type node struct {
 	process *fault.Process
 	// kills and pauses count the faults in force, which may overlap.
 	kills, pauses int
-	retired       bool
+	// throttles counts the slow_cpu events that have the process stopped just now.
+	throttles int
+	retired   bool
 	// extraArgs are for the next start alone.
 	extraArgs []string
 }
@@ -64,7 +66,7 @@ func (n *node) launchLocked() (err error) {
 		return err
 	}
 	go n.supervise(n.process)
-	if n.pauses > 0 {
+	if n.pauses+n.throttles > 0 {
 		return n.process.Pause()
 	}
 	return nil
@@ -116,17 +118,21 @@ func (n *node) kill() (revive func() error, err error) {
 }
 
 // pause keeps the process stopped until wake, even if it is killed and restarted meanwhile.
-func (n *node) pause() (wake func() error, err error) {
+func (n *node) pause() (wake func() error, err error) { return n.suspend(&n.pauses) }
+
+// suspend stops the process until wake, and counts that in n.pauses or n.throttles.
+func (n *node) suspend(count *int) (wake func() error, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.pauses++
+	*count++
 	if n.process != nil {
 		err = n.process.Pause()
 	}
 	return func() error {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if n.pauses--; n.pauses > 0 || n.process == nil {
+		*count--
+		if n.pauses+n.throttles > 0 || n.process == nil {
 			return nil
 		}
 		return n.process.Resume()

@@ -42,6 +42,7 @@ func (c *checker) eventRules(e *Event) []eventRule {
 			atLeast(c, f, e.Depth, 1)
 		}},
 		{"reemit", func(f string) { within(c, f, e.Reemit, 0, 1) }},
+		{"sent", func(string) {}},
 		{"circular", func(string) {}},
 		{"node", func(f string) {
 			c.node(f, e.Node)
@@ -76,7 +77,10 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		{"one_way", func(f string) { c.require(!e.OneWay || len(e.Sides) == 2, f, "needs exactly two sides") }},
 		{"delay", func(f string) { atLeast(c, f, e.Delay, time.Millisecond) }},
 		{"by", func(f string) { atLeast(c, f, e.By.Abs(), LeastClockStep) }},
-		{"share", func(f string) { within(c, f, e.Share, 0.001, 1) }},
+		{"share", func(f string) {
+			within(c, f, e.Share, 0.001, 1)
+			c.require(e.Do != SlowCPU || e.Share < 1, f, "would leave the node no CPU at all: use pause")
+		}},
 		{"factor", func(f string) { within(c, f, e.Factor, 1, 1000) }},
 		{"of", func(f string) {
 			e.Of = cmp.Or(e.Of, OfChecks)

@@ -36,6 +36,7 @@ const (
 	Flap              Action = "flap"
 	FullDisk          Action = "full_disk"
 	SlowDisk          Action = "slow_disk"
+	SlowCPU           Action = "slow_cpu"
 	WrongClock        Action = "wrong_clock"
 	LosePackets       Action = "lose_packets"
 )
@@ -95,8 +96,10 @@ type Event struct {
 	Chains []int `yaml:"chains,omitempty"`
 	Depth  int   `yaml:"depth,omitempty"`
 	// Reemit is the share of rolled-back logs that come back identical.
-	Reemit   float64 `yaml:"reemit,omitempty"`
-	Circular bool    `yaml:"circular,omitempty"`
+	Reemit float64 `yaml:"reemit,omitempty"`
+	// Sent says that the batcher had the rolled-back blocks, in a batch that never lands.
+	Sent     bool `yaml:"sent,omitempty"`
+	Circular bool `yaml:"circular,omitempty"`
 
 	Node  Node     `yaml:"node,omitempty"`
 	Disk  Disk     `yaml:"disk,omitempty"`
@@ -104,7 +107,7 @@ type Event struct {
 	// OneWay drops only what the first side sends to the second.
 	OneWay bool          `yaml:"one_way,omitempty"`
 	Delay  time.Duration `yaml:"delay,omitempty"`
-	// By is how far a wrong clock is ahead, and Share how many of all packets are lost.
+	// By is how far a wrong clock is ahead, and Share how much is lost: of all packets, or of a node's CPU time.
 	By    time.Duration `yaml:"by,omitempty"`
 	Share float64       `yaml:"share,omitempty"`
 	// A killed node comes back Behind blocks lower, and takes CatchUp to go through them again.
@@ -124,7 +127,7 @@ type Event struct {
 // fields lists, for each action, the fields that it needs and those that it may have,
 // beyond at, do, every and times.
 var fields = map[Action]struct{ needs, may []string }{
-	Rollback:          {[]string{"chain"}, []string{"depth", "reemit"}},
+	Rollback:          {[]string{"chain"}, []string{"depth", "reemit", "sent"}},
 	Cycle:             {[]string{"chains"}, []string{"circular"}},
 	Forge:             {[]string{"chain"}, nil},
 	IgnoreNotices:     {[]string{"chain", "for"}, nil},
@@ -147,6 +150,7 @@ var fields = map[Action]struct{ needs, may []string }{
 	Flap:              {[]string{"chain", "per_second", "for"}, nil},
 	FullDisk:          {[]string{"node", "for"}, nil},
 	SlowDisk:          {[]string{"node", "delay", "for"}, nil},
+	SlowCPU:           {[]string{"node", "share", "for"}, nil},
 	WrongClock:        {[]string{"node", "by", "for"}, nil},
 	LosePackets:       {[]string{"share", "for"}, nil},
 }
@@ -176,6 +180,9 @@ func (e Event) String() string {
 		if text := fmt.Sprint(f.value); e.has(f.name) && text != "" {
 			parts = append(parts, f.name+": "+text)
 		}
+	}
+	if e.Sent {
+		parts = append(parts, "sent: true")
 	}
 	if e.Behind > 0 {
 		parts = append(parts, fmt.Sprintf("behind: %d, catch_up: %s", e.Behind, e.CatchUp))

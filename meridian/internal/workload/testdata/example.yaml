@@ -60,3 +60,5 @@ events:                           # any event may repeat: every: 20s, times: 3 (
   - {at: 145s, do: abandon, chain: 4}                                        # the chain must be silent
   - {at: 150s, do: flood, with: checks, factor: 10, for: 20s}                # or reads, subscriptions, connections, junk
   - {at: 160s, do: flap, chain: 6, per_second: 20, for: 10s}                 # between two branches of its newest block
+  - {at: 165s, do: rollback, chain: 2, depth: 3, sent: true}                 # the batcher had those blocks, in a batch that never lands
+  - {at: 170s, do: slow_cpu, node: follower, share: 0.75, for: 5s}           # it loses that share of its CPU time
