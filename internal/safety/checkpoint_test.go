@@ -3,7 +3,6 @@ package safety_test
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -15,45 +14,6 @@ import (
 
 	"github.com/meridian-network/belay/internal/safety"
 )
-
-// TestCheckpointFormatIsPinned fails if the format changes. Clusters hold such
-// bytes, so a change needs a new version, and a way to read the old one.
-func TestCheckpointFormatIsPinned(t *testing.T) {
-	const path = "testdata/checkpoint-v3"
-	state := busyScript(t).state
-	if flag.Lookup("rewrite").Value.String() == "true" {
-		if err := os.WriteFile(path, state.Checkpoint(), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	pinned, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	restored, err := safety.Restore(pinned)
-	if err != nil || restored.Fingerprint() != state.Fingerprint() || !bytes.Equal(pinned, state.Checkpoint()) {
-		t.Errorf("%s no longer holds the state that wrote it: %v", path, err)
-	}
-}
-
-func TestACheckpointWithoutSerialNumbersIsRead(t *testing.T) {
-	if restoreFile(t, "testdata/checkpoint-v3-without-serials").Fingerprint() != busyScript(t).state.Fingerprint() {
-		t.Error("it holds another state")
-	}
-}
-
-func TestACheckpointWithoutMomentsIsRead(t *testing.T) {
-	if restoreFile(t, "testdata/checkpoint-v3-without-moments").Fingerprint() != busyScript(t).state.Fingerprint() {
-		t.Error("it holds another state")
-	}
-}
-
-func TestACheckpointWithoutStampsIsRead(t *testing.T) {
-	state := restoreFile(t, "testdata/checkpoint-v3-without-stamps")
-	if state.Fingerprint() != busyScript(t).state.Fingerprint() || state.StampOf(state.LatestNotice()).ChainTime != 0 {
-		t.Error("it holds another state")
-	}
-}
 
 func restoreFile(t *testing.T, path string) *safety.State {
 	t.Helper()

@@ -1,0 +1,60 @@
+package safety
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/meridian-network/belay/internal/base/format"
+)
+
+// Rules numbers the ways in which releases have applied records. A restart replays the log, and must give the
+// notices that were given before. So the log says which rules hold from which record on, and each change in how an
+// existing record is applied is guarded:
+//
+//	if t.rules >= Rules2 {
+//
+// A release that adds a kind of record, or a field, takes a new number too. See docs/formats.md.
+type Rules uint64
+
+const (
+	// Rules1 are those of release de916af3, whose logs and checkpoints name none.
+	Rules1 Rules = 1
+	// Rules2 are those of the release after it.
+	Rules2 Rules = 2
+
+	// CommonRules are supported by every validator that can be this one's peer. So a cluster takes them without
+	// asking its members, whenever all its voters start or it is restored.
+	CommonRules = Rules2
+	// LatestRules are the latest that this build supports.
+	LatestRules = Rules2
+)
+
+// Activate raises the rules by which the records after it are applied.
+type Activate struct{ Rules Rules }
+
+// Rules returns the rules by which the next record is applied. A cluster's log names them in its first record, which
+// is a [Restarted]. A state that has had no such record goes by the latest.
+func (s *State) Rules() Rules { return cmp.Or(s.rules, LatestRules) }
+
+func (a *Activate) apply(t *step) error {
+	if a.Rules <= t.rules {
+		return ErrNoNews
+	}
+	t.rules = a.Rules
+	return t.rules.check()
+}
+
+// check fails if this build does not support the rules.
+func (r Rules) check() error {
+	if r > LatestRules {
+		return fmt.Errorf("%w: it goes by rules %d, and this build supports up to %d", format.ErrLater, r, LatestRules)
+	}
+	return nil
+}
+
+// WithCommonRules returns the state from which a restore goes on.
+func (s *State) WithCommonRules() *State {
+	next := s.clone()
+	next.rules = max(s.rules, CommonRules)
+	return next
+}
