@@ -103,6 +103,9 @@ type ConfirmRequest struct {
 	// StillAbandoned must name every chain that the restored cluster holds abandoned, unless it is retired.
 	// Its abandon may have ended in the log that was lost, and then it is to be readmitted first.
 	StillAbandoned []message.ChainID `json:"stillAbandoned,omitempty"`
+	// VotersStopped is the operator's word that every voter which the restore gave up has stopped.
+	// Without it, the cluster is confirmed only after its takeover has been posted on settlement.
+	VotersStopped bool `json:"votersStopped,omitempty"`
 
 	Reason string `json:"reason,omitempty"`
 	By     string `json:"by,omitempty"`

@@ -42,7 +42,7 @@ func (cs *Clients) VoidFinal(ctx context.Context, b *truth.Block) {
 
 // Confirm ends the wait after a restore.
 func (cs *Clients) Confirm(ctx context.Context) error {
-	return cs.decree(ctx, record.Decree{Method: record.Confirm}, func() {})
+	return cs.decree(ctx, record.Decree{Method: record.Confirm}, func() {}, object{"votersStopped": true})
 }
 
 // decree changes the truth, and then tells the voters.

@@ -102,10 +102,10 @@ func TestAChainThatIsAddedAgainAfterARestoreKeepsItsAnchor(t *testing.T) {
 	v.refuses("does not know which anchor the chain had", "%s", add)
 
 	must(t, os.WriteFile(note, noted, 0o600))
-	v.refuses("knows of chain 903, which the backup lacks", "chains confirm --yes")
-	v.refuses("take just that chain out", "chains confirm --yes") // To delete the note would give up any other that it lists.
+	v.refuses("knows of chain 903, which the backup lacks", "chains confirm --voters-stopped --yes")
+	v.refuses("take just that chain out", "chains confirm --voters-stopped --yes") // To delete the note would give up any other that it lists.
 	v.says("The cluster follows chain 903", "%s", add)
-	v.says("The chains are confirmed", "chains confirm --yes")
+	v.says("The chains are confirmed", "chains confirm --voters-stopped --yes")
 	v.awaitFinal(late, v.b)
 }
 
@@ -120,14 +120,14 @@ func TestARestoreDoesNotUpholdAnAbandonThatHasEnded(t *testing.T) {
 	v.comesToSay("is cross-unsafe", "why 902 %v", consumer.Hash)
 
 	v.restore()
-	v.refuses("chain 901 is abandoned in the backup", "chains confirm --yes")
-	v.refuses("chain 902 is not abandoned", "chains confirm --still-abandoned 902 --yes")
+	v.refuses("chain 901 is abandoned in the backup", "chains confirm --voters-stopped --yes")
+	v.refuses("chain 902 is not abandoned", "chains confirm --voters-stopped --still-abandoned 902 --yes")
 	v.says("is readmitted", "chains readmit 901 --yes")
-	v.says("The chains are confirmed", "chains confirm --yes")
+	v.says("The chains are confirmed", "chains confirm --voters-stopped --yes")
 	v.comesToSay("is cross-unsafe", "why 902 %v", consumer.Hash)
 
 	v.restore()
-	v.says("The chains are confirmed", "chains confirm --still-abandoned 901 --yes")
+	v.says("The chains are confirmed", "chains confirm --voters-stopped --still-abandoned 901 --yes")
 	v.refuses("already abandoned", "chains abandon 901 --force --reason unreadable --yes")
 }
 

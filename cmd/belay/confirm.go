@@ -20,15 +20,21 @@ First add again any chain that it has lost, with "belay chains add": a block tha
 from an unknown chain is invalid for ever. So is one that waits for an abandoned chain, and
 the backup's abandons may have ended since. End each with "belay chains readmit", or name
 its chain in --still-abandoned. This lists the chains, and asks.
+
+The voters that were given up must have stopped. Post the takeover that "belay restore" or
+"belay recover" printed, or give --voters-stopped if you know that none of them still runs.
 The cluster stays halted until "belay resume".`,
 		Example: "  belay chains confirm --config belay.yaml",
 	}
 	abandoned := cmd.Flags().StringSlice("still-abandoned", nil, "a `CHAIN` that is abandoned in the backup, and has not come back since")
+	// --voters-stopped saves a transaction on settlement, and the wait after it. It is off by default, as voters that still
+	// run would say valid after a halt. Give it if you have seen them stop. See journal/takeover.md.
+	stopped := cmd.Flags().Bool("voters-stopped", false, "vouch that every voter that was given up has stopped, in place of a takeover")
 	return decreeing(cmd, func(_ context.Context, d decree, _ []string) error {
 		if !d.status.AwaitsConfirmation {
 			return errors.New("the cluster is not waiting for its chains to be confirmed, so this would do nothing")
 		}
-		request := api.ConfirmRequest{Reason: d.reason, By: d.by}
+		request := api.ConfirmRequest{VotersStopped: *stopped, Reason: d.reason, By: d.by}
 		for _, text := range *abandoned {
 			chain, err := d.chain(text)
 			if err != nil {

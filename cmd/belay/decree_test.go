@@ -99,7 +99,7 @@ func TestEachCommandThatReadsHistoryAsksToVoidWhatAChainHasLeft(t *testing.T) {
 	}
 	restart := func() {
 		c.start(name)
-		outcome{0, "confirmed"}.eventuallyOf(t, with("chains confirm --yes")...)
+		outcome{0, "confirmed"}.eventuallyOf(t, with("chains confirm --voters-stopped --yes")...)
 	}
 
 	b := voids(n.a, "is ready", n.initArgs(c.dir, "--voter", c.host, "--cluster", "drill"))

@@ -58,8 +58,8 @@ func firstMessage(t *testing.T, chain config.Chain) string {
 func (d drill) wantHaltedUntilResumed(t *testing.T, c *cluster, kept haltNumber) {
 	t.Helper()
 	outcome{exitAttention, "belay chains confirm"}.eventuallyOf(t, c.at("v0", "status")...)
-	outcome{exitFailed, "follows these 3 chains"}.answering(t, "no", c.at("v0", "chains", "confirm")...)
-	outcome{0, "The chains are confirmed"}.answering(t, "yes", c.at("v0", "chains", "confirm")...)
+	outcome{exitFailed, "follows these 3 chains"}.answering(t, "no", c.at("v0", "chains", "confirm", "--voters-stopped")...)
+	outcome{0, "The chains are confirmed"}.answering(t, "yes", c.at("v0", "chains", "confirm", "--voters-stopped")...)
 	outcome{exitFailed, "would do nothing"}.of(t, c.at("v0", "chains", "confirm", "--yes")...)
 	outcome{0, ""}.eventuallyOf(t, c.at("v0", "notices")...)
 	for _, name := range c.voters {

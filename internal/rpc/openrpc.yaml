@@ -226,6 +226,7 @@ methods:
           type: object
           properties:
             stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainID" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
+            votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped, in place of a takeover on settlement" }
             reason: { type: string }
             by: { type: string }
     result: { $ref: "#/components/contentDescriptors/nothing" }

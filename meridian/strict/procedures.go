@@ -100,7 +100,7 @@ func (o *operator) goBack(backup string, cursor uint64, run, beforeConfirm func(
 	o.restored.Store(true)
 	o.do(func() { o.cursors = append(o.cursors, cursor, max(cursor, 1)-1) })
 	run()
-	confirm := []string{"chains", "confirm", "--yes"}
+	confirm := []string{"chains", "confirm", "--voters-stopped", "--yes"}
 	o.insist(ruleCommands, "a status after the restore", func() error {
 		status := o.status(o.seats[0])
 		if status == nil {

@@ -276,7 +276,8 @@ func (w *world) confirmChains() {
 		if err != nil || !status.AwaitsConfirmation {
 			return err
 		}
-		var request api.ConfirmRequest // This operator keeps every abandon, even one that had ended.
+		request := api.ConfirmRequest{VotersStopped: true}
+		// This operator keeps every abandon, even one that had ended.
 		for _, c := range status.Chains {
 			if c.Abandoned {
 				request.StillAbandoned = append(request.StillAbandoned, c.ChainID)

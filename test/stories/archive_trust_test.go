@@ -30,7 +30,7 @@ func (n *network) copyOf(v *node) *node {
 		n.t.Fatalf("%v: %s", err, said)
 	}
 	if drill.start().status().AwaitsConfirmation {
-		must(n.t, drill.admin.ConfirmChains(n.t.Context(), api.ConfirmRequest{}))
+		must(n.t, drill.admin.ConfirmChains(n.t.Context(), votersStopped))
 	}
 	return drill
 }

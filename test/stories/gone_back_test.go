@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
@@ -180,7 +179,7 @@ func TestAVoterThatCaughtUpFromAnOldDiskRecoversItsNotices(t *testing.T) {
 		t.Fatalf("%v: %s", err, said)
 	}
 	v.start()
-	must(t, v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}))
+	must(t, v.admin.ConfirmChains(t.Context(), votersStopped))
 	waitFor(t, "B1 to be judged", func() bool { return v.standing(b1) == "invalid" || v.standing(b1) == "cross-unsafe" })
 	if got := v.standing(b1); got != "invalid" {
 		t.Errorf("%v is %s", b1, got)

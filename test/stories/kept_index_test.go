@@ -58,7 +58,7 @@ func TestAConfirmationWaitsForAReaderThatIsPaused(t *testing.T) {
 	v.restoreFrom(backup)
 	start(v, reader)
 	reader.status() // It has joined.
-	confirm := func() error { return v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}) }
+	confirm := func() error { return v.admin.ConfirmChains(t.Context(), votersStopped) }
 	waitFor(t, "the reader's word", func() bool { return strings.Contains(fmt.Sprint(confirm()), "reader knows of chain") })
 	reader.pause()
 	time.Sleep(time.Second)

@@ -21,11 +21,11 @@ func TestARestoreDoesNotUpholdTheAbandonOfAChainThatCameBack(t *testing.T) {
 	v.endpoints[n.A].Tamper(chaintest.Everything, func(string) string { return "" })
 	restore()
 	v.status()
-	if err := v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}); err == nil || !strings.Contains(err.Error(), "belay chains readmit") {
+	if err := v.admin.ConfirmChains(t.Context(), votersStopped); err == nil || !strings.Contains(err.Error(), "belay chains readmit") {
 		t.Fatalf("confirming the chains with A abandoned gives %v", err)
 	}
 	must(t, v.admin.ReadmitChain(t.Context(), api.ReadmitRequest{ChainID: n.A.ID}))
-	must(t, v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}))
+	must(t, v.admin.ConfirmChains(t.Context(), votersStopped))
 	v.shows("needs source A2", b1)
 	v.endpoints[n.A].Heal()
 	v.shows("cross-unsafe", b1)

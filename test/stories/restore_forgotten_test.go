@@ -68,7 +68,7 @@ func TestAVoterThatWasDownWhenAChainWasAddedLearnsOfItFromItsPeers(t *testing.T)
 
 	waitFor(t, "the restored cluster", func() bool { return v.status().AwaitsConfirmation })
 	waitFor(t, "the confirmation to be refused", func() bool {
-		err := v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{})
+		err := v.admin.ConfirmChains(t.Context(), votersStopped)
 		if err == nil {
 			t.Fatal("the chains were confirmed without D")
 		}
@@ -150,7 +150,7 @@ func TestARestoreThatTookAnOldAnchorIsNotConfirmed(t *testing.T) {
 	})
 	v.restoreFrom(backup)
 	start(voters...)
-	refusesTwoAnchors(t, "the confirmation", func() error { return v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}) })
+	refusesTwoAnchors(t, "the confirmation", func() error { return v.admin.ConfirmChains(t.Context(), votersStopped) })
 	for _, other := range voters[1:] {
 		other.editNote(func(note map[string]any) { delete(note, "chains") })
 	}

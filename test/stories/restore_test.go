@@ -83,10 +83,13 @@ func (v *node) backUp() func(voided ...*block) {
 	}
 }
 
+// votersStopped confirms a restored cluster without a takeover.
+var votersStopped = api.ConfirmRequest{VotersStopped: true}
+
 func (v *node) confirm() {
 	v.t.Helper()
 	waitFor(v.t, "the chains to be confirmed", func() bool {
-		var request api.ConfirmRequest
+		request := votersStopped
 		for _, c := range v.status().Chains {
 			if c.Abandoned {
 				request.StillAbandoned = append(request.StillAbandoned, c.ChainID)

@@ -122,7 +122,7 @@ func TestAValidatorWhoseFileNamesAChainThatTheBackupLacksStarts(t *testing.T) {
 	if !v.start().status().AwaitsConfirmation {
 		t.Fatal("the cluster does not wait for its chains to be confirmed")
 	}
-	if err := v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}); err == nil || !strings.Contains(err.Error(), "belay chains add") {
+	if err := v.admin.ConfirmChains(t.Context(), votersStopped); err == nil || !strings.Contains(err.Error(), "belay chains add") {
 		t.Fatalf("confirming the chains without C gives %v", err)
 	}
 	other := n.C.Add(hello)
