@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/format"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -66,7 +67,7 @@ func FuzzDecodeAndApply(f *testing.F) {
 		record, err := safety.Decode(data)
 		if err == nil {
 			survives(t, s.state, record)
-		} else if !errors.Is(err, safety.ErrInvalidRecord) {
+		} else if !errors.Is(err, format.ErrLater) {
 			t.Fatalf("decoding: %v", err)
 		}
 	})

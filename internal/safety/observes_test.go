@@ -12,3 +12,10 @@ func TestAnOperatorsRecordIsNoObservation(t *testing.T) {
 		t.Error("a head does not count as one, or nonsense does")
 	}
 }
+
+// Every validator stops at a record that it cannot read, so no reader may append one.
+func TestARecordThatCannotBeReadIsNoObservation(t *testing.T) {
+	if head := Encode(&Head{}); Observes(head[:len(head)-1]) || Observes(append(head, 1)) {
+		t.Error("it counts as one")
+	}
+}

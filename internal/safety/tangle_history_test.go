@@ -223,16 +223,3 @@ func (h *tangleHistory) checkVouching() {
 		h.Errorf("it vouches for %v, and afresh for %v", got, want)
 	}
 }
-
-// Block B1 closes two cycles at once. An old log is replayed after an upgrade, and its notice may have been served long ago.
-func TestAnEarlierLogsNoticeNamesTheCycleThatItNamedThen(t *testing.T) {
-	s := unaudited(t, ofOneTimestamp(t, 2, 2), consuming(0, 1, edgeTo(0, 1, 1, 1)), consuming(0, 2, edgeTo(0, 1, 1, 2)))
-	s, err := s.ApplyEarlier(consuming(1, 1, edgeTo(0, 0, 2, 1)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	want := []api.ChainBlock{s.chains[0].name(1), s.chains[1].name(1)}
-	if notices, _ := s.Notices(0); len(notices) != 1 || !slices.Equal(notices[0].Ring, want) || notices[0].Fault != want[0] {
-		t.Errorf("the notices are %+v", notices)
-	}
-}

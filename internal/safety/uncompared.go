@@ -19,7 +19,7 @@ func (t *step) noteCompared() (changed bool) {
 		c := &t.chains[i]
 		// No more batches fit until some of these blocks are final. The chain's nodes have shown them all.
 		full := min(c.known(), c.Posted)-c.final() >= maxPostedBlocks
-		waits := c.Behind && !t.earlier && (c.Uncompared && c.unread.Len() > 0 && !full || t.finalRivals(c) != nil)
+		waits := c.Behind && (c.Uncompared && c.unread.Len() > 0 && !full || t.finalRivals(c) != nil)
 		c.Uncompared, changed = waits, changed || waits != c.Uncompared
 	}
 	return changed

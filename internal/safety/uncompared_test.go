@@ -1,7 +1,6 @@
 package safety_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -71,27 +70,5 @@ func TestARestoredChainDoesNotWaitForBatchesThatCannotFit(t *testing.T) {
 	}
 	if state, _ = mustApply(t, state, head).Apply(head); state.Chain(0).Stale() {
 		t.Error("the chain is still stale, so nothing of it will be digested")
-	}
-}
-
-// That version had no uncompared chains, so only the wait for settlement keeps this one stale.
-func TestAnEarlierLogsOrderToGoBackBearsNoBranchOut(t *testing.T) {
-	s := newScript(t, 1)
-	s.run("see A1", "post A1", "head A1'")
-	state := s.state
-	apply := func(record safety.Record) {
-		next, err := state.ApplyEarlier(record)
-		if err != nil && !errors.Is(err, safety.ErrNoNews) {
-			t.Fatal(err)
-		} else if err == nil {
-			state = next
-		}
-	}
-	apply(&safety.Restored{NoticeBase: 1000})
-	apply(state.Confirmation())
-	head, _ := s.head(s.block("A1'"))
-	head.Revision = state.Chain(0).Revision()
-	if apply(head); !state.Chain(0).Stale() {
-		t.Errorf("settlement has yet to be read, and the cluster has %q", describeChains(state))
 	}
 }

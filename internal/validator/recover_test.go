@@ -58,7 +58,7 @@ func TestARecoveryKeepsOnlyTheNoticesThatItsVoterSawAgreed(t *testing.T) {
 		if state.LatestNotice() != c.notices || state.Chain(0).Height(api.LocalUnsafe) != c.live || len(state.HaltsInForce()) != 1 {
 			t.Errorf("%s: there are %d notices, %d blocks and %d halts", name, state.LatestNotice(), state.Chain(0).Height(api.LocalUnsafe), len(state.HaltsInForce()))
 		}
-		if state, err = state.Apply(restoredRecord(c.saved, state, safety.Act{})); err == nil {
+		if state, err = state.Apply(restoredRecord(state, safety.Act{})); err == nil {
 			state, err = Restoration{}.withVoids(state, c.saved)
 		}
 		if err != nil {
@@ -89,7 +89,7 @@ func TestARecoveryAsksAboutAVoidThatItsVoterHadYetToSeeAgreed(t *testing.T) {
 		saved, asked := raftlog.Contents{Records: endingInRollbacks(), Unsure: true, Given: []raftlog.Count{{Latest: given}}}, 0
 		state, err := stateOf(saved)
 		if err == nil {
-			state, err = state.Apply(restoredRecord(saved, state, safety.Act{}))
+			state, err = state.Apply(restoredRecord(state, safety.Act{}))
 		}
 		if err == nil {
 			state, err = Restoration{KeepVoid: func(safety.Void) (bool, error) { asked++; return false, nil }}.withVoids(state, saved)

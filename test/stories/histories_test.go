@@ -191,3 +191,20 @@ func TestAStaleListOfVotersIsNamedAndAnEditNeedsNoRestart(t *testing.T) {
 	}
 	left[0].says(a1.Message(0), "valid cross-unsafe")
 }
+
+// readOn demands the notices after a cursor up to a number, in order, and returns that number.
+func (v *node) readOn(cursor, last uint64) uint64 {
+	v.t.Helper()
+	for cursor < last {
+		notices, err := v.client.Notices(v.t.Context(), cursor)
+		if len(notices) == 0 {
+			v.t.Fatalf("the cursor %d gives no notice, and %v", cursor, err)
+		}
+		for _, notice := range notices {
+			if cursor++; uint64(notice.Number) != cursor || cursor > last {
+				v.t.Fatalf("notice %d comes after %d, and the last was %d", notice.Number, cursor-1, last)
+			}
+		}
+	}
+	return cursor
+}

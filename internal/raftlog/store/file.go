@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/meridian-network/belay/internal/base/format"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
@@ -84,7 +85,7 @@ func readRecords(file []byte) (payloads [][]byte, err error) {
 	}
 }
 
-// logFormat rises when records come to mean something else. The logs of versions up to baa0000 give none.
+// logFormat is that of the file, its rosters and its entries. The records in them have their own rules.
 const logFormat = 1
 
 type checkpointHeader struct {
@@ -115,17 +116,33 @@ func Encode(to io.Writer, log *protocol.Log) error {
 	return errors.Join(w.writeCheckpoint(log.Checkpoint), w.writeEntries(log.Entries))
 }
 
-// outdated reports whether a file begins as the log of an earlier version does.
-func outdated(file []byte) bool {
-	var header checkpointHeader
-	records, err := readRecords(file)
-	return err == nil && rlp.DecodeBytes(records[0], &header) == nil && header.Format < logFormat
+// checkFormat fails if a log's first record is the header of another format. The format is its third field, for ever.
+func checkFormat(first []byte) error {
+	var header struct {
+		Position, Roster rlp.RawValue
+		Format           uint64         `rlp:"optional"`
+		Later            []rlp.RawValue `rlp:"tail"`
+	}
+	switch err := rlp.DecodeBytes(first, &header); {
+	case err != nil:
+		return fmt.Errorf("%w: it has no header", ErrDamaged)
+	case header.Format < logFormat:
+		return format.ErrTooOld
+	case header.Format > logFormat:
+		return format.Later("the log", header.Format, logFormat)
+	case rlp.DecodeBytes(first, new(checkpointHeader)) != nil:
+		return fmt.Errorf("%w: the log's header has unknown fields", format.ErrLater)
+	}
+	return nil
 }
 
-// Decode reads a log's file. Any error is an [ErrDamaged].
+// Decode reads a log's file. Its error is an [ErrDamaged], unless the format is another.
 func Decode(file []byte) (*protocol.Log, error) {
 	records, err := readRecords(file)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkFormat(records[0]); err != nil {
 		return nil, err
 	}
 	var header checkpointHeader

@@ -28,8 +28,6 @@ import (
 const (
 	stateFile = "state"
 	logFile   = "log"
-	// etcdFile shows a folder of the versions that kept the log in etcd.
-	etcdFile = "seat"
 )
 
 // Owner is the validator that a folder belongs to, for life.
@@ -55,7 +53,7 @@ type Folder struct {
 	prepared atomic.Pointer[draft]
 }
 
-// Open locks a folder, and changes nothing in it. It refuses one that belongs to another owner.
+// Open locks a folder, and changes nothing in it. It refuses one that belongs to another owner, or has another format.
 func Open(path string, owner Owner, logger *slog.Logger) (*Folder, error) {
 	if err := durable.MkdirAll(path); err != nil {
 		return nil, err
@@ -68,14 +66,10 @@ func Open(path string, owner Owner, logger *slog.Logger) (*Folder, error) {
 	if err = syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		err = fmt.Errorf("%s is in use by a running validator: %w", path, err)
 	} else {
-		err = f.readState()
+		err = errors.Join(f.readState(), f.checkLog())
 	}
 	if err != nil {
 		return nil, errors.Join(err, handle.Close())
-	}
-	if f.has(etcdFile) {
-		logger.Warn("ignoring the files of a version that kept the log in etcd; restore a backup made by that version, and then delete them",
-			"files", filepath.Join(path, "{seat,etcd-*}"))
 	}
 	return f, nil
 }
@@ -112,14 +106,17 @@ func (f *Folder) has(name string) bool {
 // HasLog reports whether the folder has a log, whole or not.
 func (f *Folder) HasLog() bool { return f.has(logFile) }
 
-// Outdated reports whether the folder's log was written by an earlier version.
-func (f *Folder) Outdated() bool {
-	file, _ := os.ReadFile(filepath.Join(f.path, logFile)) // [Folder.Load] reports an error, if the log is needed.
-	return outdated(file)
+// checkLog fails if the log has another format. One that is missing or damaged is left to [Folder.Load].
+func (f *Folder) checkLog() error {
+	file, _ := os.ReadFile(filepath.Join(f.path, logFile))
+	if _, err := Decode(file); err != nil && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%s is left as it was: %w", f.path, err)
+	}
+	return nil
 }
 
 // Used reports whether a validator has had this folder before.
-func (f *Folder) Used() bool { return f.HasLog() || f.has(stateFile) || f.has(etcdFile) }
+func (f *Folder) Used() bool { return f.HasLog() || f.has(stateFile) }
 
 // Claim writes the owner's name in the folder if it is not there, and deletes the drafts that a crash has left.
 func (f *Folder) Claim() error {

@@ -100,14 +100,6 @@ func TestEntriesGoOnWhileACheckpointIsPreparedAndALaterLeaderOverwritesThem(t *t
 	}
 }
 
-func TestAFolderThatEtcdUsedHasNoLogButIsNotNew(t *testing.T) {
-	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, etcdFile), nil, 0o600))
-	if f := open(t, dir); !f.Used() || f.HasLog() {
-		t.Errorf("used: %t; has a log: %t", f.Used(), f.HasLog())
-	}
-}
-
 func FuzzDecode(f *testing.F) {
 	var file bytes.Buffer
 	_ = Encode(&file, protocol.NewLog(protocol.Position{Term: 1, Index: 1}, protocol.Membership{}, []byte("state"), [][]byte{{1}}))

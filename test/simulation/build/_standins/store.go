@@ -29,4 +29,3 @@ func (f *Folder) Claim() error                       { return nil }
 func (f *Folder) Close() error                       { return nil }
 func (f *Folder) HasLog() bool                       { log, _ := f.Load(); return log != nil }
 func (f *Folder) LogBytes() int64                    { return 0 }
-func (f *Folder) Outdated() bool                     { return false }
