@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -48,6 +49,9 @@ type dialer struct {
 	// near is set once the endpoint has answered within nearRoundTrip. Its dialers share it.
 	near          *atomic.Bool
 	headerMethods *headerMethods
+	// throttle holds back all that is sent to the endpoint. upgrades holds back only the requests for a WebSocket
+	// at an http URL, since a provider that allows no more of those may still serve HTTP. Its dialers share both.
+	throttle, upgrades *throttle
 	// stepped, unless nil, is called as each of a new connection's round trips ends.
 	stepped func()
 }
@@ -63,17 +67,30 @@ func (d dialer) host() string { return config.NodeName(d.url) }
 
 // dial returns a connection on which the endpoint has shown the right chain ID.
 // It is closed when life ends.
-func (d dialer) dial(life context.Context) (*conn, error) {
+func (d dialer) dial(life context.Context) (c *conn, err error) {
+	err = d.throttle.pass(func() (err error) {
+		c, err = d.negotiate(life)
+		return err
+	})
+	return c, err
+}
+
+// negotiate opens a connection by the best protocol that the endpoint offers.
+func (d dialer) negotiate(life context.Context) (*conn, error) {
 	ctx, cancel := context.WithTimeout(life, dialTimeout)
 	defer cancel()
 	u, err := url.Parse(d.url)
 	if err != nil {
 		return nil, errors.New("the URL cannot be parsed") // The parser's error quotes it.
 	}
-	wantsWebSocket := u.Scheme == "ws" || u.Scheme == "wss"
-	if wantsWebSocket || d.tryWebSocket {
-		c, err := d.open(ctx, life, u, upgrade)
-		if wantsWebSocket || !errors.Is(err, errNoWebSocket) {
+	if u.Scheme == "ws" || u.Scheme == "wss" {
+		return d.open(ctx, life, u, upgrade)
+	}
+	if d.tryWebSocket && d.upgrades.check() == nil {
+		c, err := d.open(ctx, life, u, func(ctx context.Context, c *conn) error {
+			return d.upgrades.pass(func() error { return upgrade(ctx, c) })
+		})
+		if !errors.Is(err, errNoWebSocket) && !errors.Is(err, errHeldBack) {
 			return c, err
 		}
 	}
@@ -159,7 +176,11 @@ func upgrade(ctx context.Context, c *conn) error {
 	}
 	socket, response, err := websocket.Dial(ctx, c.url.String(), &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it.
 	if response != nil && err != nil {
-		return fmt.Errorf("%w: %s", errNoWebSocket, response.Status)
+		var text []byte
+		if response.Body != nil {
+			text, _ = io.ReadAll(response.Body) // Dial has kept the start of it in memory.
+		}
+		return fmt.Errorf("%w: %w", errNoWebSocket, refusalIn(response, text, c.url))
 	}
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		return fmt.Errorf("%w: %w", errNoWebSocket, failed.Err) // some servers just hang up

@@ -10,6 +10,9 @@ const codeUnknownBlock = -39001
 
 // NothingFinal reports whether an error of [Node.Finalized] says that the node has no finalized block. Any other, such as a rate limit, says nothing.
 func NothingFinal(err error) bool {
+	if errors.Is(err, ErrThrottled) {
+		return false
+	}
 	if refused, is := errors.AsType[*refusal](err); is && refused.Code < 0 && refused.Code != codeNoSuchMethod {
 		text := strings.ToLower(refused.Message)
 		return refused.Code == codeUnknownBlock || strings.Contains(text, "block not found") || strings.Contains(text, "unknown block")

@@ -9,13 +9,13 @@ import (
 func TestOnlyANodeThatSaysSoHasNothingFinal(t *testing.T) {
 	for err, want := range map[error]bool{
 		ErrNotFound: true,
-		&refusal{-32000, "finalized block not found"}:          true,
-		&refusal{-39001, "Unknown block"}:                      true,
-		&refusal{-32005, "rate limit exceeded"}:                false,
-		&refusal{-32603, "internal error"}:                     false,
-		&refusal{404, "block not found"}:                       false,
-		fmt.Errorf("%w: its hash is not its own", ErrBadReply): false,
-		context.DeadlineExceeded:                               false,
+		&refusal{Code: -32000, Message: "finalized block not found"}: true,
+		&refusal{Code: -39001, Message: "Unknown block"}:             true,
+		&refusal{Code: -32005, Message: "rate limit exceeded"}:       false,
+		&refusal{Code: -32603, Message: "internal error"}:            false,
+		&refusal{Code: 404, Message: "block not found"}:              false,
+		fmt.Errorf("%w: its hash is not its own", ErrBadReply):       false,
+		context.DeadlineExceeded:                                     false,
 	} {
 		if NothingFinal(err) != want {
 			t.Errorf("%v: want %v", err, want)

@@ -141,7 +141,8 @@ func (n *Node) subscribe(ctx context.Context, prompts latest.Prompt) error {
 		return errNoWebSocket
 	}
 	return conn.during(ctx, func() error {
-		if err := conn.call(new(string), "eth_subscribe", `["newHeads"]`); err != nil {
+		err := n.heads.throttle.pass(func() error { return conn.call(new(string), "eth_subscribe", `["newHeads"]`) })
+		if err != nil {
 			return err
 		}
 		return conn.listen(prompts.Send)

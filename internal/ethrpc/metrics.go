@@ -15,6 +15,9 @@ var (
 	falseRepliesTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_node_false_replies_total", Help: "Replies that a block's hash proved false.",
 	})
+	throttledTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_node_reads_throttled_total", Help: "Reads that a node refused as too many.",
+	})
 	rationedTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_node_reads_rationed_total", Help: "Reads for clients that were not sent, because the node had had its ration.",
 	})

@@ -23,7 +23,10 @@ type Node struct {
 	lastHead         atomic.Pointer[decodedHead]
 	repeatedHeads    atomic.Int64
 	lacksRawReceipts atomic.Bool
-	headerMethods    headerMethods
+	// rawThrottled is set if the latest read of receipts was refused as too many when it asked for raw ones.
+	rawThrottled  atomic.Bool
+	headerMethods headerMethods
+	headerBatch   batchSize
 	conduct
 }
 
@@ -31,6 +34,7 @@ func (c *Chain) newNode(id message.ChainID, url string) *Node {
 	n := &Node{chain: c, id: crc32.ChecksumIEEE([]byte(url)) | 1}
 	n.life, n.close = context.WithCancel(c.life)
 	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods}
+	d.throttle, d.upgrades = new(throttle), new(throttle)
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.limits.replies
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	n.lookups = newPool(n.life, d, ration, memory)

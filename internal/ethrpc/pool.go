@@ -76,6 +76,9 @@ func (p *pool) doOn(ctx context.Context, idle <-chan *conn, calls func(*conn) er
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if err := p.throttle.check(); err != nil {
+		return err
+	}
 	if ration := p.rationFor(ctx); ration != nil {
 		if err := ration.admit(); err != nil {
 			return err
@@ -112,7 +115,9 @@ func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error 
 	loan := p.memory.Borrow()
 	defer loan.Repay()
 	c.memory, c.ration, c.requests = holding{loan: loan}, p.rationFor(ctx), 0
-	return c.during(ctx, func() error { return calls(c) })
+	return c.during(ctx, func() error {
+		return p.throttle.pass(func() error { return calls(c) })
+	})
 }
 
 // await dials, or takes a connection that comes free first. The dial outlives

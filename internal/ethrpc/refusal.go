@@ -1,0 +1,100 @@
+package ethrpc
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// refusal is a node's own error: JSON-RPC's, or an HTTP status.
+type refusal struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+
+	// status is the HTTP status, if that was not 200.
+	status int
+	// retryAfter is how long the node asked to be left alone, or 0.
+	retryAfter time.Duration
+}
+
+const (
+	codeNoSuchMethod = -32601
+	// codeLimitExceeded is EIP-1474's code, and codeOverRateLimit is proxyd's.
+	codeLimitExceeded = -32005
+	codeOverRateLimit = -32016
+)
+
+// Providers share no code for these two refusals, and one's code for a rate is another's for a size. So the words count.
+var (
+	saysTooOften = regexp.MustCompile(`(?i)rate.?limit|rate exceeded|too many requests|request limit|compute units`)
+	saysTooLarge = regexp.MustCompile(`(?i)too (large|big)|size|batch limit`)
+)
+
+func (r *refusal) Error() string { return fmt.Sprintf("refused: %.200s (%d)", r.Message, r.Code) }
+
+// Is makes a refusal as too many match [ErrThrottled].
+func (r *refusal) Is(target error) bool { return target == ErrThrottled && r.tooOften() }
+
+func (r *refusal) tooOften() bool {
+	has429 := r.status == http.StatusTooManyRequests || r.Code == http.StatusTooManyRequests
+	overSomeLimit := r.Code == codeLimitExceeded || r.Code == codeOverRateLimit
+	return has429 || saysTooOften.MatchString(r.Message) || (overSomeLimit && !saysTooLarge.MatchString(r.Message))
+}
+
+// Answered reports whether an error came from a reply, rather than from the lack of one.
+func Answered(err error) bool {
+	_, refused := errors.AsType[*refusal](err)
+	return refused || errors.Is(err, ErrNotFound) || errors.Is(err, ErrBadReply)
+}
+
+// refusalIn returns the refusal in a response whose status is an error. Proxies put JSON-RPC's errors under such statuses.
+func refusalIn(reply *http.Response, body []byte, from *url.URL) *refusal {
+	r := &refusal{Code: reply.StatusCode, Message: "HTTP " + reply.Status}
+	var said struct {
+		Error *refusal `json:"error"`
+	}
+	text := strings.Join(strings.Fields(string(body)), " ")
+	isPage := strings.HasPrefix(text, "<")
+	if json.Unmarshal(body, &said, frugal) == nil && said.Error != nil {
+		r = said.Error
+	} else if text != "" && !isPage {
+		r.Message += ": " + strconv.Quote(text)
+	}
+	r.Message = withoutKeys(r.Message, from)
+	r.status, r.retryAfter = reply.StatusCode, retryAfter(reply.Header)
+	return r
+}
+
+// mayBeKey matches the parts of a URL that are long enough to be a key.
+var mayBeKey = regexp.MustCompile(`[^/?&=:]{8,}`)
+
+// withoutKeys removes a URL's keys from a proxy's words, which may quote the request.
+func withoutKeys(text string, of *url.URL) string {
+	for _, key := range mayBeKey.FindAllString(of.User.String()+of.RequestURI(), -1) {
+		text = strings.ReplaceAll(text, key, "...")
+	}
+	return text
+}
+
+// retryAfter reads the header Retry-After, which gives seconds or a date. A date is by the server's clock.
+func retryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	until, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	if sent, err := http.ParseTime(header.Get("Date")); err == nil {
+		return until.Sub(sent)
+	}
+	return time.Until(until)
+}
