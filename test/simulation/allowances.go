@@ -14,14 +14,16 @@ const (
 	quickBlockTime = 4 * time.Second
 	// Verdict: never valid "for an unposted log whose chain the validator has not heard from for 1 s".
 	heardWithin = time.Second
-	// Nodes: a node is "frozen once its head has not changed for four configured block times".
-	frozenAfterBlocks = 4
+	// Nodes: a node is "frozen once its head has not changed for four configured block times, and at least 8 s".
+	frozenAfterBlocks, frozenAfterAtLeast = 4, 8 * time.Second
 	// Nodes: one is healthy that is honest, heard, and "has shown every block published over 1 s ago".
 	healthyWithin = time.Second
 	// Nodes: those "that lie in turn count together only if their lies are under 1 s apart".
 	liesApart = time.Second
 	// Nodes: a sequencer's node that "stays for 8 s, without rising, below a head that it had shown" shows a rollback.
 	dipLasts = 8 * time.Second
+	// Nodes: "that does not hold if the node answered no validator for a second or more between the two heads".
+	breakLasts = time.Second
 	// Recovery: "within 20 s of the last fault's end, every validator agrees with the truth at every level".
 	recoveryWithin = 20 * time.Second
 )
@@ -72,7 +74,9 @@ func (m *machine) healthyLag(since time.Duration) time.Duration {
 	return 0
 }
 
-func (c *chain) frozenAfter() time.Duration { return frozenAfterBlocks * c.blockTime }
+func (c *chain) frozenAfter() time.Duration {
+	return max(frozenAfterBlocks*c.blockTime, frozenAfterAtLeast)
+}
 
 // validAfterRollback is how long a check may stay valid that rests on a rollback of some time, which a source's nodes may have hidden.
 // Nodes: "frozen nodes keep no check valid for more than 10 s after a rollback, or four block times and 2 s if that is longer".

@@ -44,6 +44,8 @@ type block struct {
 
 	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
 	madeUp, forged bool
+	// circular: it is on such a circle itself.
+	circular bool
 	// misplaced: it is no block, but a place in a batch, with the hash of a block that belongs elsewhere.
 	misplaced bool
 	// backdated: its timestamp is below its parent's, or it is built on such a block.
@@ -65,7 +67,10 @@ type block struct {
 	dipEndedAt time.Duration
 	// announcedUntil is never from when its chain announces that it has dropped it, until it is built upon. announcedSince is when it first did.
 	announcedSince, announcedUntil time.Duration
+	// announcedAt is when it last did.
+	announcedAt time.Duration
 
+	doubt
 	history
 	said
 }

@@ -29,7 +29,7 @@ func (m *machine) readStatus() (api.Status, error) {
 			s.recorded = true
 		}
 	}
-	m.noteRead(status)
+	m.noteCaughtUp(status)
 	before = append(before, make([]said, len(m.blocks)-len(before))...)
 	for _, reported := range status.Chains {
 		c := m.chainWith(reported.ChainID)

@@ -15,8 +15,6 @@ type listedBug string
 const (
 	bugHiddenTwin     listedBug = "B9"
 	bugIdleSource     listedBug = "C-idle-source"
-	bugHeldNotice     listedBug = "B13-held-notice"
-	bugDeadChainsLogs listedBug = "A21"
 	bugLostWitness    listedBug = "C16-lost-witness"
 	bugSlowSettlement listedBug = "C-slow-settlement"
 	bugSlowChain      listedBug = "C-slow-chain"

@@ -11,9 +11,6 @@ import (
 
 // explainFalse is for a notice that is true of no moment. It looks for one of which it is true but for a listed bug.
 func (w *world) explainFalse(k claim, earliest time.Duration) (standing, listedBug) {
-	if s, found := w.heldUp(k, earliest); found {
-		return s, bugHeldNotice
-	}
 	unseen := k
 	unseen.readersLost = true
 	if s, found := w.momentOf(unseen, earliest); found {
@@ -42,24 +39,6 @@ func (w *world) withLowHeads(m moment) moment {
 		}
 	}
 	return m
-}
-
-// heldUp covers a rollback whose record was proposed before some of the blocks that its notice names were built. Those must
-// be built on consumers that it rightly fells: but for them, the notice is true of a moment.
-func (w *world) heldUp(k claim, earliest time.Duration) (standing, bool) {
-	if k.fault.fallProposedAt == 0 || k.fault.fallProposedAt >= k.from {
-		return standing{}, false
-	}
-	k.from = 0
-	for _, f := range k.falls {
-		if k.from = max(k.from, f.first.born); f.on != nil {
-			k.from = max(k.from, f.on.born)
-		}
-		if f.rolledBack {
-			k.from = max(k.from, f.last.born)
-		}
-	}
-	return w.momentOfAny(k, earliest)
 }
 
 // noteProposal dates the first record that would undo a block.

@@ -28,9 +28,6 @@ type lateness struct {
 
 // explained returns the listed bug for which the notice may be as late as it is now, or none.
 func (l lateness) explained() listedBug {
-	if l.restoration.count > 0 && slices.ContainsFunc(l.needingTheDead(), l.concerns) {
-		return bugDeadChainsLogs
-	}
 	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(), l.awaitsChain())
 }
 

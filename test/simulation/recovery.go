@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -83,16 +84,19 @@ func (m *machine) compareWithTruth() *lack {
 		return &lack{"a halt stays", ""}
 	}
 	m.followAdvice(status)
+	var waits *lack
 	for _, reported := range status.Chains {
 		c := m.chainWith(reported.ChainID)
 		found := m.compareChain(c, reported)
-		if found != nil && now() > m.storm.endsAt+deadLogsWaitShows && m.waitsForTheDead(c, reported) {
-			m.meet(bugDeadChainsLogs, "recovery", "%s: %s", found.rule, found.detail)
-		} else if found != nil {
+		if found != nil && !m.waitsForTheDead(c, reported) {
 			return found
 		}
+		waits = cmp.Or(waits, found)
 	}
-	return nil
+	if waits != nil && now() > m.storm.endsAt+deadLogsWaitShows && asksForOperator(status) {
+		sched.At(0, m.reviveTheDead)
+	}
+	return waits
 }
 
 func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {

@@ -39,7 +39,9 @@ type restoration struct {
 	unconfirmed bool
 	// waiting is set until they are confirmed.
 	waiting bool
-	// readAt is when a validator first showed that it had read every chain that can be read. It is never until then.
+	// unread has the head that each source had at the confirmation, until a node serves the receipts of one as high.
+	unread []*block
+	// readAt is when none was left. It is never until then.
 	readAt time.Duration
 	// unreadUntil is when a chain comes within reach that has been out of it since then.
 	unreadUntil time.Duration
@@ -258,12 +260,38 @@ func (m *machine) judgeRestored(status api.Status) {
 	})
 }
 
-// noteRead starts the cascade's clock, which stops "until it has read settlement and every chain to their heads". A chain that waits for a dead one's logs does not stop it for the rest.
-func (w *world) noteRead(status api.Status) {
+// beginReading follows the confirmation. The cascade's clock stops "until it has read settlement and every chain to
+// their heads". The nodes' own record says when that is.
+func (w *world) beginReading() {
+	w.restoration.unread = nil
+	for _, c := range w.all() {
+		if !c.dead() {
+			w.restoration.unread = append(w.restoration.unread, c.head)
+		}
+	}
+}
+
+// noteRead is called when a node has served a block's receipts.
+func (w *world) noteRead(b *block) {
+	r := &w.restoration
+	r.unread = slices.DeleteFunc(r.unread, func(head *block) bool { return head.chain == b.chain && head.Number <= b.Number })
+	if len(r.unread) == 0 {
+		w.endReading()
+	}
+}
+
+// noteCaughtUp can only start the clock sooner: a cluster that shows every chain's heads has nothing left to read.
+func (w *world) noteCaughtUp(status api.Status) {
 	unread := func(reported api.ChainStatus) bool {
 		return reported.Heads.At(api.Finalized) == nil && !slices.Contains(w.needingTheDead(), w.chainWith(reported.ChainID))
 	}
-	if r := &w.restoration; r.readAt == never && !r.waiting && !slices.ContainsFunc(status.Chains, unread) {
+	if w.restoration.readAt == never && !slices.ContainsFunc(status.Chains, unread) {
+		w.endReading()
+	}
+}
+
+func (w *world) endReading() {
+	if r := &w.restoration; r.readAt == never && !r.waiting {
 		w.note("the restored cluster has read the chains")
 		r.readAt = now()
 	}
@@ -288,6 +316,7 @@ func (w *world) confirmChains() {
 		w.note("the chains are confirmed")
 		w.count(map[bool]string{false: "path: a backup is restored", true: "path: a cluster is recovered"}[w.restoration.recovers])
 		w.restoration.waiting, w.storm.clusterTroubledUntil, w.storm.endsAt = false, now(), max(w.storm.endsAt, now())
+		w.beginReading()
 		if w.troubleCatchingUp(); w.restoration.again {
 			sched.At(w.between(0, quietLasts), w.takeBackup)
 		}

@@ -16,7 +16,7 @@ import (
 // abandonActsWithin is long enough for an abandon to fell all that it will, even what waits for logs that cannot be had.
 const abandonActsWithin = 8 * time.Second
 
-// deadLogsWaitShows is how long a chain is given that may need a dead one's logs, before its wait is put down to that. It leaves time for one more look.
+// deadLogsWaitShows is how long a chain is given that may need a dead one's logs, before the operator steps in. It leaves time for one more look.
 const deadLogsWaitShows = recoveryWithin - 2*time.Second
 
 // backup is a saved log, and what it surely holds.
@@ -65,7 +65,7 @@ func (w *world) reorganizedSince(at time.Duration) bool {
 }
 
 // needingTheDead returns the chains with a block that a restored cluster can judge only by a dead chain's logs, which no simulated
-// validator keeps through a restart. They wait for ever. That is bug A21.
+// validator keeps through a restart. "A block whose sources' logs nobody has waits for an operator."
 func (w *world) needingTheDead() (stalled []*chain) {
 	if w.restoration.count == 0 {
 		return nil
@@ -90,6 +90,30 @@ func (w *world) needingTheDead() (stalled []*chain) {
 // waitsForTheDead reports whether that explains why a chain has not recovered. A dead one must be abandoned even so, unless Belay cannot tell which of its batches count.
 func (w *world) waitsForTheDead(c *chain, reported api.ChainStatus) bool {
 	return slices.Contains(w.needingTheDead(), c) && (!c.dead() || reported.Abandoned || w.hasPostedRivals(c))
+}
+
+// asksForOperator reports whether a restored cluster's diagnosis gives its operator something to do.
+func asksForOperator(status api.Status) bool {
+	return slices.ContainsFunc(status.Diagnosis, func(trouble api.Trouble) bool { return advised.MatchString(trouble.Advice) })
+}
+
+// reviveTheDead has the operator bring a dead chain's nodes back. That ends the fault, and all must then recover in time.
+func (w *world) reviveTheDead() {
+	for _, c := range w.chains {
+		if !c.dead() {
+			continue
+		}
+		w.note("an operator brings %s back", c.name)
+		w.count("path: a restored cluster waits until a dead chain is brought back")
+		for _, n := range c.nodes {
+			n.affliction, n.faultyUntil = affliction{}, now()
+		}
+		c.dark, c.faultyUntil, c.unhealthyUntil, c.pausedUntil = false, now(), now(), now()
+		w.storm.endsAt = max(w.storm.endsAt, now())
+		w.mayReturn(c)
+		w.build(c)
+		w.fitHorizonToBacklog()
+	}
 }
 
 // hasPostedRivals reports whether a chain has posted any block that is not settled. Only its nodes could show that such a one is misplaced.
