@@ -19,6 +19,7 @@ const (
 	silenceBound           = time.Second
 	healthyLag             = time.Second
 	frozenAfter            = 4 // block times
+	frozenAfterAtLeast     = 8 * time.Second
 	settlementSilenceBound = 8 * time.Second
 	waitBound              = 8 * time.Second
 	rejoinBound            = 15 * time.Second
@@ -95,7 +96,7 @@ func (e *evidence) trailsTo(chain record.ChainID, at record.Time) record.Time {
 	for _, n := range chain.Nodes() {
 		p, head := e.progress[n][i], e.Blocks[e.Views[i].Shown[n]]
 		// A validator times a freeze from the poll that saw the last block, which comes within a tick.
-		if head == nil || madeUp(head) || blockTime > 0 && at > p.moved+frozenAfter*blockTime+world.Tick {
+		if head == nil || madeUp(head) || blockTime > 0 && at > p.moved+max(frozenAfter*blockTime, frozenAfterAtLeast)+world.Tick {
 			continue
 		}
 		heard = append(heard, min(at, e.until(p.caughtUp)))
@@ -191,6 +192,35 @@ func (e *evidence) deadline(start record.Time, concerned []record.ChainID) recor
 		}
 	}
 	return end
+}
+
+// lateConsumerWaits gives when a block's clock starts, if all its fallen sources had had their notices. Otherwise it is zero.
+//
+// "A consumer that is published after the notice is retry until its source builds a new block or is abandoned."
+func (e *evidence) lateConsumerWaits(b *truth.Block) record.Time {
+	var ends []record.Time
+	published := record.Call{Sent: b.Published, Received: b.Published}
+	for _, source := range b.Sources {
+		if !e.fallen(source, b.Published, b.Published) {
+			continue
+		}
+		if b.Tainted || !e.undone(source, published) {
+			return 0
+		}
+		later := e.During(b.Published, record.Never)
+		moved := slices.IndexFunc(later, func(v *truth.View) bool {
+			return v.Published[source.Chain].Published > b.Published || slices.Contains(v.Abandoned, source.Chain)
+		})
+		end := record.Never
+		if moved >= 0 {
+			end = later[moved].At
+		}
+		ends = append(ends, end)
+	}
+	if len(ends) == 0 {
+		return 0
+	}
+	return slices.Min(ends)
 }
 
 // concerned lists the chains that must be reached to know that blocks have fallen: theirs, and those of every step back to a cause.

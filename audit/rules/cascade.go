@@ -41,7 +41,7 @@ func debts(e *evidence) (all []debt) {
 }
 
 func (e *evidence) debt(b *truth.Block, since *truth.View) debt {
-	return debt{b, since.At, e.toldOf(b, since.At), e.deadline(since.At, e.concerned(since, b))}
+	return debt{b, since.At, e.toldOf(b, since.At), e.deadline(max(since.At, e.lateConsumerWaits(b)), e.concerned(since, b))}
 }
 
 func (e *evidence) toldOf(b *truth.Block, since record.Time) record.Time {

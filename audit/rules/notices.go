@@ -25,7 +25,8 @@ func (e *evidence) follow(contest *record.Contest) {
 	}
 }
 
-// oneMoment demands that "all of a notice is true of one moment, after every block that it names was published or posted.
+// oneMoment demands that "all of a notice, but for blocks built since on those that it replaces, must be true of one
+// moment, after every other block that it names was published or posted.
 // That moment is at most 10 s before its first receipt, by the cascade's clock, plus the lag that Nodes allows."
 func oneMoment(e *evidence, n *notice) finding {
 	named, replaced := e.blocksOf(n)
@@ -34,7 +35,10 @@ func oneMoment(e *evidence, n *notice) finding {
 	}
 	var from record.Time
 	for _, b := range named {
-		from = max(from, b.Published)
+		first := e.block(n.of(b.Chain).FirstReplaced)
+		if b == first || !b.Covers(first) {
+			from = max(from, b.Published)
+		}
 	}
 	for i := e.Index(n.Received); from <= n.Received && i >= e.Index(from); i-- {
 		v := e.Views[i]

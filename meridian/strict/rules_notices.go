@@ -12,7 +12,6 @@ const (
 	ruleReturn = "P49 a block that was rolled back returns only once posted, or under a new block"
 	ruleRange  = "P59 a notice's range is a branch of its chain"
 	ruleLost   = "P59 a notice counts the messages of its cross-unsafe blocks, and none too many"
-	ruleExact  = "P59 a notice counts the messages of all its blocks"
 	ruleLeft   = "P59 a notice says how many blocks its count leaves out"
 	ruleHeads  = "P59 a notice's heads had their levels, and the new ones have left its blocks"
 	ruleVia    = "P59 a notice's via is a fallen block that was consumed from"
@@ -72,11 +71,7 @@ func (j *judge) judgeCount(f findings, n *notice, fall api.Fall, replaced []*blo
 		}
 	}
 	demand(ruleLost, read <= lost && lost <= all)
-	// The scenes, which state no load, are tests too. They would meet D-lost-count only by chance.
-	if j.run.MessagesPerSecond > 0 {
-		demand(ruleExact, lost == all)
-		demand(ruleLeft, addsUp(sizes, int(fall.BlocksUncounted), all-lost))
-	}
+	demand(ruleLeft, addsUp(sizes, int(fall.BlocksUncounted), all-lost))
 }
 
 // addsUp reports whether exactly so many of some sizes have a sum.

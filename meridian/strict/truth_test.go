@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -14,11 +16,12 @@ import (
 
 // A sketch is a small history of three chains and one validator, with no fault. Each block is number 1, and has two logs.
 type sketch struct {
-	dir    string
-	out    *history.Writer
-	run    history.Run
-	blocks byte
-	via    map[*history.Block]*api.ChainBlock // for its notice
+	dir     string
+	out     *history.Writer
+	run     history.Run
+	blocks  byte
+	notices hexutil.Uint64
+	via     map[*history.Block]*api.ChainBlock // for its notice
 }
 
 func after(seconds float64) moment { return 1000*second + moment(seconds*float64(second)) }
@@ -50,6 +53,18 @@ func (s *sketch) build(chain int, from ...int) *history.Block {
 	return b
 }
 
+// buildEmpty makes a block with no logs.
+func (s *sketch) buildEmpty(chain int) *history.Block {
+	s.blocks++
+	b := &history.Block{Chain: chain, Number: 1, Hash: common.Hash{2, s.blocks}, Parent: s.run.Chains[chain].Anchor.Hash, Timestamp: 1}
+	s.out.Write(b)
+	return b
+}
+
+func (s *sketch) kill(node string, from, to float64) {
+	s.out.Write(&history.Event{Do: "kill", Node: node, Start: after(from), Applied: after(from), Lifted: after(to), End: after(to)})
+}
+
 func named(b *history.Block) *api.Block { return &api.Block{Number: b.Number, Hash: b.Hash} }
 
 func (s *sketch) publish(at float64, blocks ...*history.Block) {
@@ -71,12 +86,13 @@ func (s *sketch) post(at float64, blocks ...*history.Block) {
 }
 
 func (s *sketch) notice(at float64, cause api.Cause, blocks ...*history.Block) {
-	n := api.Notice{Number: 1, Time: time.UnixMicro(int64(after(at))), Cause: cause}
+	s.notices++
+	n := api.Notice{Number: s.notices, Time: time.UnixMicro(int64(after(at))), Cause: cause}
 	for _, b := range blocks {
 		c := s.run.Chains[b.Chain]
 		n.Chains = append(n.Chains, api.Fall{ChainID: c.ID, FirstReplaced: named(b), LastReplaced: named(b), RebuildOn: &c.Anchor, Via: s.via[b]})
 	}
-	s.out.Write(&history.Notices{Received: after(at), Notices: []api.Notice{n}})
+	s.out.Write(&history.Notices{Received: after(at), After: uint64(s.notices - 1), Notices: []api.Notice{n}})
 }
 
 func (s *sketch) status(at float64, chain int, heads api.Heads) {
@@ -190,4 +206,43 @@ func TestOnlyAPublishedBlockIsAWayOutOfARing(t *testing.T) {
 		s.valid(4, 1, api.CrossUnsafe)
 		s.want(t, ruleSupported, true)
 	})
+}
+
+// A source leaves its block at 2 s, and builds another at some time. The notice of its consumer comes at 17 s.
+func TestADoubtStartsItsClockAtTheFirstNewBlock(t *testing.T) {
+	for name, leave := range map[string]func(s *sketch, source, consumer *history.Block){
+		"a low head after a break": func(s *sketch, source, consumer *history.Block) {
+			s.publish(0.5, source, consumer)
+			s.kill("chain-0", 1, 2.5)
+			s.rewind(2, 0)
+		},
+		"a return to a dropped branch": func(s *sketch, source, consumer *history.Block) {
+			old := s.buildEmpty(0)
+			s.publish(0.1, old)
+			s.publish(0.2, source)
+			s.notice(0.5, api.CauseRollback, old)
+			s.publish(1, consumer)
+			s.publish(2, old)
+		},
+		"a late consumer": func(s *sketch, source, consumer *history.Block) {
+			s.publish(0.1, source)
+			s.rewind(0.2, 0)
+			s.notice(1, api.CauseRollback, source)
+			s.publish(2, consumer)
+		},
+	} {
+		for builds, late := range map[float64]bool{6.9: true, 7.1: false} {
+			t.Run(fmt.Sprint(name, "/", builds), func(t *testing.T) {
+				s := newSketch(t)
+				source, consumer := s.build(0), s.build(1, 0)
+				s.run.Chains[0].BlockTime, s.run.Chains[1].BlockTime = 5*second, 5*second // So neither freezes.
+				leave(s, source, consumer)
+				s.status(2.1, 1, api.Heads{LocalUnsafe: named(consumer)})
+				s.publish(builds, s.buildEmpty(0))
+				s.notice(17, api.CauseRollback, source, consumer)
+				s.rewind(17, 1)
+				s.want(t, map[bool]string{true: ruleOtherTold, false: ruleReported}[name == "a late consumer"], late)
+			})
+		}
+	}
 }

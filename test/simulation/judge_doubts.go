@@ -164,10 +164,11 @@ func (w *world) nextBlockAfter(c *chain, at time.Duration) time.Duration {
 // builds a new block or is abandoned". Belay sees a consumer as late as its nodes show it. It is zero for any other.
 func (w *world) lateConsumerWaitsUntil(consumer, source *block) time.Duration {
 	shown := consumer.publishedAt + consumer.chain.trail(consumer.publishedAt) + tick
-	if !source.undone() || source.chain == consumer.chain || consumer.matched || shown < source.undoneAt {
+	c := source.chain
+	neverLeft := source.invalid && c.head.holds(source)
+	if !source.undone() || neverLeft || c == consumer.chain || consumer.matched || shown < source.undoneAt {
 		return 0
 	}
-	c := source.chain
 	until := w.nextBlockAfter(c, consumer.publishedAt)
 	if c.abandonedUntil > consumer.publishedAt {
 		until = min(until, c.abandonedAt)

@@ -100,13 +100,15 @@ func (s *source) nextBlockSeen(after moment) moment {
 	return never
 }
 
-// The promises give no figure for these two, and no judge can do without them.
+// The promises give no figure for these, and no judge can do without them.
 const (
 	// catchUp is how long Belay may take over a new block, beyond the nodes' lag, before a retry
 	// is laid at a faulty node's door, or a status is said not to agree with the truth.
 	catchUp = 2 * history.Second
 	// unseenFor is how long a notice may have existed before anyone first saw a sign of it.
 	unseenFor = history.Second
+	// pollPace is how long a node that is up may go without being asked for its head.
+	pollPace = 250 * history.Millisecond
 )
 
 // lately widens w back by the time that Belay has to catch up.

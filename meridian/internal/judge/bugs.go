@@ -1,18 +1,13 @@
 package judge
 
 import (
-	"slices"
-
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
 // This file knows the open bugs that a run can meet, by their names in the README's "Known issues". A violation is put down
 // to one only if the history shows its very cause, and no more lateness than that explains. It is a violation all the same.
-const (
-	bugSlowSettlement = "C-slow-settlement"
-	bugHeldNotice     = "B13-held-notice"
-)
+const bugSlowSettlement = "C-slow-settlement"
 
 // timeToAsk is how long after a conflict a block of settlement may still come too early
 // to show that its nodes have not frozen: they may trail, and Belay waits for that.
@@ -35,20 +30,4 @@ func (t *trial) lateBy(f *fall, at moment) string {
 		return ""
 	}
 	return bugSlowSettlement
-}
-
-// falseBy returns the open bug that explains why a claim is true of no one moment, or "". A notice that was held
-// up may name newer blocks, but only such as were built on one that it rightly fells.
-func (c *claim) falseBy() string {
-	older := *c
-	older.from = 0
-	for _, b := range c.notice.replaced {
-		if c.notice.rolledBack(b) || !slices.Contains(c.notice.replaced, b.parent) {
-			older.from = max(older.from, b.appeared)
-		}
-	}
-	if slices.ContainsFunc(older.moments(), older.trueOf) {
-		return bugHeldNotice
-	}
-	return ""
 }

@@ -28,18 +28,6 @@ var bugCases = []struct {
 		s.at(12).post()
 		s.at(13).cascade(api.CauseInvalidMessage, b)
 	}},
-	{"a notice names a block that came after its moment, on a consumer that it fells", bugHeldNotice, func(s *story, near bool) {
-		a := s.grow(chainA)
-		b := s.grow(chainB, a.log(0))
-		s.rollBack(a)
-		s.move(a, history.Flap)
-		if near {
-			top := s.grow(chainB)
-			s.notice(api.CauseRollback, replacing(a), api.Fall{ChainID: idOf(chainB), FirstReplaced: b.ref(), LastReplaced: top.ref(), RebuildOn: b.parent.ref()})
-		} else {
-			s.notice(api.CauseRollback, replacing(a), replacing(b), replacing(s.grow(chainC, a.log(0))))
-		}
-	}},
 }
 
 // lateConflict has a batch displace a block, settlement's next block come at 12 s, and the notice at some time.

@@ -16,10 +16,12 @@ func (t *trial) dateEvidence(c *cascade) {
 		return
 	}
 	first, at := c.falls[0].block, c.falls[0].at
+	leaves := func(head *block) bool { return !first.under(head) && !t.provesNothing(first, head, at) }
 	var lows []moment
 	for _, n := range c.chain.deciders {
-		if n.shows(first, window{at - healthyLag, at}) {
-			lows = append(lows, n.views.first(window{at, never}, func(s *sight) bool { return !first.under(s.head) }))
+		low := n.views.first(window{at, never}, func(s *sight) bool { return leaves(s.head) })
+		if n.shows(first, window{at - healthyLag, at}) && !t.mayHaveRestarted(n, low) {
+			lows = append(lows, low)
 		}
 	}
 	c.shownLow = nth(lows, c.chain.decidersNeed)
@@ -28,7 +30,12 @@ func (t *trial) dateEvidence(c *cascade) {
 			c.announced = min(c.announced, a.Acked)
 		}
 	}
-	c.rival = c.chain.moves.first(window{at, never}, func(head *block) bool { return head.number >= first.number && !first.under(head) })
+	c.rival = c.chain.moves.first(window{at, never}, func(head *block) bool { return head.number >= first.number && leaves(head) })
+	if doubtful := c.chain.headAt(at); t.provesNothing(first, doubtful, at) {
+		if posted := branch(fork(first, doubtful), doubtful)[0].posted; !first.fits(c.chain.headAt(posted)) {
+			c.rival = min(c.rival, max(at, posted))
+		}
+	}
 	if c.rival != never {
 		c.rivalBlock = branch(fork(first, c.chain.moves.before(c.rival+1).value), c.chain.moves.before(c.rival+1).value)[0]
 	}
@@ -78,8 +85,10 @@ func (t *trial) refutable(f *fall) (until moment) {
 		if f.lacks.chain == nil || !t.byAbsence(f) {
 			continue
 		}
-		if f.because == nil || len(f.because.block.named) == 0 || f.lacks.chain.heads[0].before(f.at+1).value.number >= f.lacks.number {
-			until = max(until, t.absentFrom(f.lacks, f.at))
+		at := max(f.at, t.lateConsumerWaits(f))
+		until = max(until, at)
+		if f.because == nil || len(f.because.block.named) == 0 || f.lacks.chain.heads[0].before(at+1).value.number >= f.lacks.number {
+			until = max(until, t.absentFrom(f.lacks, at))
 		}
 	}
 	return until

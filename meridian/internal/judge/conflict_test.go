@@ -207,16 +207,15 @@ var momentPairs = []pair{
 		s.cascade(api.CauseRollback, a, b)
 	}},
 	{"a notice takes blocks that came only after settlement had dropped their rival", []rule{ruleOneMoment}, func(s *story, bad bool) {
-		a := s.grow(chainA)
-		rival := s.build(a.parent)
+		a, rival := s.next(chainA), s.next(chainA)
 		s.post(rival)
-		top := s.next(chainA)
 		if !bad {
-			s.publish(top)
+			s.publish(a)
 		}
 		s.reorganize()
-		s.publish(top)
-		s.rollBack(top)
+		s.publish(a)
+		top := s.grow(chainA)
+		s.rollBack(a)
 		s.conflict(a, top, rival)
 	}},
 	{"a rollback is called a conflict, though its rival had left settlement before", []rule{ruleOneMoment}, func(s *story, bad bool) {
@@ -255,15 +254,13 @@ var waitPairs = []pair{
 		b := s.forgeryOf(s.grow(chainA))
 		s.at(10.1).cascade(api.CauseInvalidMessage, b)
 	}},
-	{"a late consumer's is longer too, but only if a rival has the log's place", []rule{ruleChainTold}, func(s *story, bad bool) {
-		s.run.Chains[chainA].BlockTime = 6 * history.Second
+	{"a late consumer's is longer too", []rule{ruleChainTold}, func(s *story, bad bool) {
+		s.run.Chains[chainA].BlockTime = either[moment](bad, 4, 6) * history.Second
 		a := s.grow(chainA)
 		s.rollBack(a)
 		s.cascade(api.CauseRollback, a)
-		if !bad {
-			s.grow(chainA)
-		}
 		b := s.grow(chainB, a.log(0))
+		s.grow(chainA)
 		s.at(15.9).cascade(api.CauseRollback, b)
 	}},
 	{"a forgery's is not longer if the block is posted", []rule{ruleChainTold}, func(s *story, bad bool) {

@@ -58,20 +58,29 @@ func (t *trial) concurOn(validator int, b *block, w window) bool {
 }
 
 // judgeRetry tests any answer that a validator could surely have given, but for a faulty node that
-// it can do without, or the flapping of a chain that the log's chain does not depend on.
+// it can do without, a slow peer, or the flapping of a chain that the log's chain does not depend on.
 func (t *trial) judgeRetry(found *findings, q *history.Check, a *history.Attempt, w window) {
 	lately := t.lately(w)
 	r, trouble := ruleNoRetry, "a node was faulty, but enough were healthy"
-	if t.flaps.overlap(lately) {
+	slowItself, slowPeer := t.slowDuring(a.Validator, w)
+	switch {
+	case t.flaps.overlap(lately):
 		r, trouble = ruleIndependentCheck, "only a chain that it does not depend on was flapping"
-	} else if !t.nodeTrouble(lately) {
+	case t.nodeTrouble(lately):
+	case slowPeer:
+		r, trouble = ruleSlowPeer, "only another validator was slow"
+	default:
 		return
 	}
 	enough := t.maybe.always(lately, func(e *epoch) bool { return e.views[a.Validator].whole })
 	if !enough || t.inHalt(q, lately) || !t.settledQuestion(q, lately) {
 		return
 	}
-	if found.standsAside(r, asideDisturbed, t.disturbed.overlap(w)) || found.standsAside(r, asideFlood, t.floods.overlap(lately)) {
+	if a.Answer.Verdict == api.Retry && t.mayBeUnvouched(a.Validator, q, lately) {
+		return
+	}
+	disturbed := slowItself || t.disturbed.overlap(w)
+	if found.standsAside(r, asideDisturbed, disturbed) || found.standsAside(r, asideFlood, t.floods.overlap(lately)) {
 		return
 	}
 	if !found.holds(r, a.Answer.Verdict != api.Retry) {

@@ -53,6 +53,7 @@ const (
 	ruleFloodedSequencer
 	ruleIndependentCheck
 	ruleKeepsSealing
+	ruleSlowPeer
 	ruleCount
 )
 
@@ -101,6 +102,7 @@ var rules = [ruleCount]struct {
 	ruleFloodedSequencer: {Isolation, "sequencers-checks-in-a-flood"},
 	ruleIndependentCheck: {Isolation, "no-retry-for-another-chain"},
 	ruleKeepsSealing:     {Isolation, "chains-keep-sealing"},
+	ruleSlowPeer:         {Isolation, "no-retry-for-a-slow-validator"},
 }
 
 // examplesKept bounds the violations that are spelled out, for each rule.

@@ -108,7 +108,13 @@ func (r *replay) leftUnposted(b *block) bool {
 
 // stayedBelow applies the one exception by which a node that is behind shows a rollback: it had shown b,
 // and has since stayed lower for 8 s without rising, though not below the settled head.
+// "That does not hold if the node answered no validator for a second or more between the two heads."
 func (t *trial) stayedBelow(b *block, at moment) bool {
+	return t.stayedLow(b, at, func(n *node, since moment) bool { return !t.seemsRestarted(n, since) })
+}
+
+// stayedLow is that, for the nodes that count, given since when they have been low.
+func (t *trial) stayedLow(b *block, at moment, counts func(n *node, since moment) bool) bool {
 	at += t.run.ClockError
 	if b.concurred > at-lowFor {
 		return false // The agreed head rose meanwhile.
@@ -116,20 +122,23 @@ func (t *trial) stayedBelow(b *block, at moment) bool {
 	return count(b.chain.deciders, func(n *node) bool {
 		var highest uint64
 		var low *block
-		since := never
+		since, fell := never, never
 		for _, view := range n.views[:n.views.upTo(at)] {
 			head := view.value.head
 			if low != nil && head.number > low.number {
-				if since+lowFor <= view.at && view.at+cascadeBound >= at && t.spares(low, b, since) {
+				if since+lowFor <= view.at && view.at+cascadeBound >= at && t.spares(low, b, since) && counts(n, fell) {
 					return true // It rose only while the notice was on its way.
 				}
 				since = never
+			}
+			if low != nil && b.under(low) && !b.under(head) {
+				fell = view.at
 			}
 			if low, highest = head, max(highest, head.number); head.number < highest {
 				since = min(since, view.at)
 			}
 		}
-		return since+lowFor <= at && t.spares(low, b, since)
+		return since+lowFor <= at && t.spares(low, b, since) && counts(n, fell)
 	}) >= b.chain.decidersNeed
 }
 

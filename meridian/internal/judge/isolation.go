@@ -54,7 +54,7 @@ func (t *trial) judgeFloodedHalts(found *findings, flood window) []float64 {
 	for _, h := range t.halts {
 		if w := (window{h.possible.from, min(h.sure.from, t.lastMoment())}); flood.holds(w.from) {
 			took = append(took, milliseconds(w.to-w.from))
-			disturbed := t.disturbed.overlap(window{w.from, w.from + floodBound})
+			disturbed := t.anyDisturbed(window{w.from, w.from + floodBound})
 			if !found.standsAside(ruleFloodedHalt, asideDisturbed, disturbed) && !found.holds(ruleFloodedHalt, w.to-w.from < floodBound) {
 				found.explain(ruleFloodedHalt, w.to, fmt.Sprintf("a halt took %.0f ms", milliseconds(w.to-w.from)), "nothing but a flood stood in its way")
 			}
@@ -93,7 +93,7 @@ func (t *trial) judgeFloodedSequencers(found *findings, flood window) Latency {
 	usual, flooded := t.during(found.timing.sequencers, window{t.run.Start, t.run.Stop}, counted).latency(), newHistogram()
 	for key, h := range found.timing.sequencers {
 		w := t.second(key.second)
-		if key.class == apartFlood && w.overlaps(flood) && !found.standsAside(ruleFloodedSequencer, asideDisturbed, t.disturbed.overlap(w)) {
+		if key.class == apartFlood && w.overlaps(flood) && !found.standsAside(ruleFloodedSequencer, asideDisturbed, t.anyDisturbed(w)) {
 			flooded.add(h)
 		}
 	}

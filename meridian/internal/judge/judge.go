@@ -31,10 +31,13 @@ const (
 	definiteFor   = history.Second
 	checkBound    = 50 * history.Millisecond
 	floodBound    = 2 * history.Second
-	// A node is frozen once its head has stood for frozenAfterBlocks
-	// block times. A sequencer's shows a rollback by staying low for lowFor.
-	frozenAfterBlocks = 4
-	lowFor            = 8 * history.Second
+	slowBound     = 2 * history.Second
+	// A node is frozen once its head has stood for frozenAfterBlocks block times, and for frozenAfterAtLeast.
+	frozenAfterBlocks  = 4
+	frozenAfterAtLeast = 8 * history.Second
+	// A sequencer's node shows a rollback by staying low for lowFor, unless it went unheard for breakLasts as it fell.
+	lowFor     = 8 * history.Second
+	breakLasts = history.Second
 )
 
 // longestCheck is how long an entry point may hold a check before it records it.
@@ -53,6 +56,8 @@ type trial struct {
 	surely, maybe steps[*epoch]
 	// disturbed has when something other than a chain's node, a flood or a flap may have slowed a validator.
 	disturbed, floods, flaps windows
+	// slow has the events that slow a validator which the others can do without. Only their first 2 s are in disturbed.
+	slow []*history.Event
 	// unsteady has, for each chain, when it or one that it ever depends on was flapping.
 	unsteady []windows
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// A claim is what a notice says of the chains and settlement. All of it must be true of one
-// moment, after every block that it names was published or posted.
+// A claim is what a notice says of the chains and settlement. All of it, "but for blocks built since on those that it
+// replaces", must be true of one moment, after every other block that it names was published or posted.
 type claim struct {
 	*trial
 	notice *notice
@@ -27,7 +27,7 @@ func (t *trial) judgeMoment(found *findings, n *notice, answer string) {
 		if len(c.posted) > 0 {
 			truth += ", with their rival on settlement"
 		}
-		found.explainBy(c.falseBy(), ruleOneMoment, n.received, answer, "%s", truth)
+		found.explain(ruleOneMoment, n.received, answer, "%s", truth)
 	}
 }
 
@@ -39,7 +39,9 @@ func (t *trial) claimOf(n *notice) *claim {
 		if !chosen {
 			c.down = append(c.down, b)
 		}
-		c.from = max(c.from, b.appeared)
+		if !slices.Contains(n.replaced, b.parent) {
+			c.from = max(c.from, b.appeared)
+		}
 	}
 	for _, part := range n.Chains {
 		blocks := t.replacedBy(part)
@@ -83,7 +85,8 @@ func (c *claim) trueOf(at moment) bool {
 		source = c.settler
 	}
 	stands := func(b *block) bool {
-		return !slices.ContainsFunc(b.falls, func(f *fall) bool { return f.chosenBy != n && w.overlaps(window{f.at, f.over}) })
+		builtSince := b.appeared > w.to
+		return !builtSince && !slices.ContainsFunc(b.falls, func(f *fall) bool { return f.chosenBy != n && w.overlaps(window{f.at, f.over}) })
 	}
 	unposted := func(set []*block) bool {
 		return !slices.ContainsFunc(set, func(b *block) bool { return c.onSettlement(b, w) })

@@ -46,7 +46,6 @@ func (f *facts) gatherFaults() {
 // gatherDisturbances allows a validator as long as a cascade to get over each.
 func (t *trial) gatherDisturbances() {
 	for _, e := range t.events {
-		sides := count(e.Sides, func(side []string) bool { return slices.ContainsFunc(side, t.isValidator) })
 		switch {
 		case e.Do == doFlood:
 			t.floods = append(t.floods, window{e.Start, e.End})
@@ -54,7 +53,9 @@ func (t *trial) gatherDisturbances() {
 			t.flaps = append(t.flaps, window{e.Start, e.End})
 		case e.Do == doKill && t.isValidator(e.Node):
 			t.disturbed = append(t.disturbed, window{e.Start, e.End + rejoinBound})
-		case e.Do == doBurst, e.Do == doSlowLink, t.isValidator(e.Node) && isFault(e), sides > 1:
+		case t.isSpareAndSlow(e):
+			t.slow, t.disturbed = append(t.slow, e), append(t.disturbed, window{e.Start, max(e.Start, e.Applied) + slowBound})
+		case e.Do == doBurst, e.Do == doSlowLink, t.isValidator(e.Node) && isFault(e), t.partsValidators(e):
 			t.disturbed = append(t.disturbed, window{e.Start, e.End + cascadeBound})
 		}
 	}

@@ -23,7 +23,7 @@ type source struct {
 	// the sequencer's node or, with none marked, agree of all the nodes.
 	deciders     []*node
 	decidersNeed int
-	// frozenAfter is four block times, or never if no block time is configured.
+	// frozenAfter is four block times and at least 8 s, or never if no block time is configured.
 	frozenAfter moment
 }
 
@@ -138,7 +138,7 @@ func (c *chain) shownAs(number uint64, hash common.Hash) *block {
 
 func (s *source) configure(described history.Nodes, blockTime moment) {
 	names := described.Names
-	if s.frozenAfter = frozenAfterBlocks * blockTime; len(names) == 0 || blockTime == 0 {
+	if s.frozenAfter = max(frozenAfterBlocks*blockTime, frozenAfterAtLeast); len(names) == 0 || blockTime == 0 {
 		s.frozenAfter = never
 	}
 	if len(names) == 0 {

@@ -21,7 +21,7 @@ type pair struct {
 
 var allPairs = slices.Concat(
 	supportPairs, orderPairs, cascadePairs, containmentPairs, verdictPairs, haltPairs, recoveryPairs,
-	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs,
+	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs, doubtPairs,
 	chaosPairs, momentPairs, waitPairs, decreePairs,
 )
 
@@ -201,6 +201,7 @@ var cascadePairs = []pair{
 		a, b, c := threeHops(s)
 		s.cutOff(5, "chain-0")
 		s.rollBack(a)
+		s.grow(chainA)
 		s.at(either(bad, 15.1, 14.9)).cascade(api.CauseRollback, a, b, c)
 	}},
 	{"the clock stops without a quorum, but rejoining has a bound", []rule{ruleChainTold}, func(s *story, bad bool) {
@@ -260,6 +261,7 @@ var cascadePairs = []pair{
 		s.rollBack(a)
 		s.cascade(api.CauseRollback, a)
 		b := s.at(5).grow(chainB, a.log(0))
+		s.grow(chainA)
 		s.at(either(bad, 15.1, 14.9)).cascade(api.CauseRollback, b)
 	}},
 	{"a message far beyond its source's head", []rule{ruleChainTold}, func(s *story, bad bool) {

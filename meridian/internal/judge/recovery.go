@@ -15,18 +15,18 @@ type agreement struct {
 }
 
 // calms returns the last fault's end and, if that is later, the workload's.
-func (t *trial) calms() []moment {
+func (t *trial) calms(validator int) []moment {
 	last := t.run.Start
 	for _, e := range t.events {
 		if isFault(e) {
-			last = max(last, e.End)
+			last = max(last, t.endsFor(validator, e))
 		}
 	}
 	return slices.Compact([]moment{last, max(last, t.run.Stop)})
 }
 
 func (t *trial) judgeRecovery(found *findings, r *history.Status, w window) {
-	calms := t.calms()
+	calms := t.calms(r.Validator)
 	if w.from < calms[0] || w.to > t.lastMoment() {
 		return
 	}
@@ -75,9 +75,9 @@ func (b *block) wasHead(level api.Level, w window) bool {
 }
 
 func (t *trial) judgeAgreement(found *findings) {
-	for _, calm := range t.calms() {
-		deadline := calm + recoveryBound + t.run.ClockError
-		for v := range t.run.Validators {
+	for v := range t.run.Validators {
+		for _, calm := range t.calms(v) {
+			deadline := calm + recoveryBound + t.run.ClockError
 			at, ok := found.agreed[agreement{v, calm}]
 			if !ok && t.lastMoment() < deadline {
 				continue
@@ -93,5 +93,9 @@ func (t *trial) judgeAgreement(found *findings) {
 // recoveryCutShort reports whether the run ended before a validator had either
 // agreed with the truth or used up its time.
 func (t *trial) recoveryCutShort(found *findings) bool {
-	return found.examined[ruleAgrees] < int64(len(t.calms())*len(t.run.Validators))
+	owed := 0
+	for v := range t.run.Validators {
+		owed += len(t.calms(v))
+	}
+	return found.examined[ruleAgrees] < int64(owed)
 }

@@ -1,0 +1,120 @@
+package judge
+
+import (
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+// leaveAndReturn has chain A go back, at 2 s, to a block that a notice rolled back. It leaves a rival, which has a consumer.
+func (s *story) leaveAndReturn() (old, rival, consumer *draft) {
+	old = s.grow(chainA)
+	s.rollBack(old)
+	rival = s.grow(chainA)
+	s.cascade(api.CauseRollback, old)
+	consumer = s.grow(chainB, rival.log(0))
+	s.at(2).move(old, history.Rollback)
+	return old, rival, consumer
+}
+
+// sidestep has chain A, which owes a rebuild on a target, go to a sibling of that at 2 s.
+func (s *story) sidestep() (target, sibling, consumer *draft) {
+	target = s.grow(chainA)
+	consumer = s.grow(chainB, target.log(0))
+	s.cascade(api.CauseInvalidMessage, s.grow(chainA, forged(s.anchors[chainC].log(0))))
+	return target, s.at(2).publish(s.build(target.parent)), consumer
+}
+
+func (s *story) slow(validator string, seconds float64) {
+	s.event(history.Event{Do: doSlowLink, Node: validator}, seconds)
+}
+
+var doubtPairs = []pair{
+	{"a low head after a break starts its clock at the first rival", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a, b, c := threeHops(s)
+		s.kill(sequencerA, 1.5)
+		s.at(1).rollBack(a)
+		s.at(7).grow(chainA)
+		s.at(either(bad, 17.1, 16.9)).cascade(api.CauseRollback, a, b, c)
+	}},
+	{"a shorter break does not", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a, b, c := threeHops(s)
+		s.kill(sequencerA, either(bad, 0.4, 0.6))
+		s.rollBack(a)
+		s.at(7).grow(chainA)
+		s.at(14).cascade(api.CauseRollback, a, b, c)
+	}},
+	{"a return's clock starts once the old branch is built on", []rule{ruleChainTold}, func(s *story, bad bool) {
+		_, rival, consumer := s.leaveAndReturn()
+		s.at(7).grow(chainA)
+		s.at(either(bad, 17.1, 16.9)).cascade(api.CauseRollback, rival, consumer)
+	}},
+	{"or once that branch is posted", []rule{ruleChainTold}, func(s *story, bad bool) {
+		old, rival, consumer := s.leaveAndReturn()
+		s.at(7).post(old)
+		s.at(either(bad, 17.1, 16.9)).cascade(api.CauseRollback, rival, consumer)
+	}},
+	{"a sibling's clock starts once it has a child", []rule{ruleChainTold}, func(s *story, bad bool) {
+		target, _, consumer := s.sidestep()
+		s.at(7).grow(chainA)
+		s.at(either(bad, 17.1, 16.9)).cascade(api.CauseRollback, target, consumer)
+	}},
+	{"a late consumer's clock starts at its source's next block", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.rollBack(a)
+		s.at(2).cascade(api.CauseRollback, a)
+		late := s.at(3).grow(chainB, a.log(0))
+		s.at(7).grow(chainA)
+		s.at(either(bad, 17.1, 16.9)).cascade(api.CauseInvalidMessage, late)
+	}},
+	{"a consumer from before the notice falls though its source never rebuilds", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.rollBack(a)
+		if bad {
+			s.at(1).grow(chainB, a.log(0))
+		}
+		s.at(2).cascade(api.CauseRollback, a)
+		s.at(3).grow(chainC, a.log(0))
+		s.at(19)
+	}},
+	{"a notice may name newer blocks only on top of those that it replaces", []rule{ruleOneMoment}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		b := s.grow(chainB, a.log(0))
+		s.rollBack(a)
+		s.move(a, history.Flap)
+		falls := []api.Fall{replacing(a), replacing(b)}
+		falls[1].LastReplaced = s.grow(chainB).ref()
+		if bad {
+			falls = append(falls, replacing(s.grow(chainC, a.log(0))))
+		}
+		s.notice(api.CauseRollback, falls...)
+	}},
+	{"retry beside healthy replicas needs the sequencer's node unheard for 8 s", []rule{ruleNoRetry}, func(s *story, bad bool) {
+		s.threeNodes(10)
+		b := s.grow(chainB, s.grow(chainA).log(0))
+		s.at(2).kill(sequencerA, 20)
+		s.at(either(bad, 9.5, 10.1)).answer(retry, b.log(0))
+	}},
+	{"and no new block for 8 s", []rule{ruleNoRetry}, func(s *story, bad bool) {
+		s.threeNodes(10)
+		a := s.grow(chainA)
+		s.cutOff(20, sequencerA)
+		s.at(3).grow(chainA)
+		s.at(either(bad, 10.9, 11.1)).answer(retry, a.log(0))
+	}},
+	{"a slow validator causes a retry at another after its first 2 s", []rule{ruleSlowPeer}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.at(3).slow("validator-2", 10)
+		s.at(either(bad, 5.1, 4.9)).answer(retry, a.log(0))
+	}},
+	{"it may say retry itself", []rule{ruleSlowPeer}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.slow(either(bad, "validator-2", "validator-0"), 10)
+		s.at(5).answer(retry, a.log(0))
+	}},
+	{"and so may the others, if they are no quorum", []rule{ruleSlowPeer}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.slow("validator-2", 10)
+		s.slow(either(bad, "validator-2", "validator-1"), 10)
+		s.at(5).answer(retry, a.log(0))
+	}},
+}
