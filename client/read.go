@@ -31,6 +31,7 @@ func (c *Client) Gate(ctx context.Context, chain message.ChainID, sources ...mes
 	if err != nil || gate.Halts == nil {
 		return api.Gate{}, cmp.Or(err, errBadReply)
 	}
+	c.announcerOf(chain).note(uint64(gate.LastAnnouncement))
 	return gate, nil
 }
 

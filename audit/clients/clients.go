@@ -36,6 +36,8 @@ type Clients struct {
 	mu      sync.Mutex
 	notices map[uint64]bool          // those that somebody has received
 	latest  map[string]record.Status // by validator
+
+	announcements uint64 // the last number given to one, of any chain
 }
 
 type client struct {

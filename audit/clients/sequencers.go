@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -51,15 +52,26 @@ func (freshName) MarshalText() ([]byte, error) {
 
 func wire(b *truth.Block) object { return object{"number": b.Ref().Number, "hash": b.Hash} }
 
+// nextNumber returns the last parameter of a new announcement.
+func (cs *Clients) nextNumber() object {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.announcements++
+	return object{"number": fmt.Sprintf("%#x", cs.announcements)}
+}
+
 // Announce tells any validator, with the chain's key, of blocks that the chain has dropped.
 // The instant that it is acknowledged, every validator is asked about them.
 func (cs *Clients) Announce(ctx context.Context, first, last *truth.Block) error {
 	c := pick(cs.all)
 	via := c.connect(c.validator.RPC, bearer(cs.keys[first.Chain]))
 	call, err := c.timed(ctx, func(ctx context.Context) error {
-		for {
-			err := via.CallContext(ctx, nil, "belay_announceRewind", first.Chain, wire(first), wire(last))
-			if code(err) != declined {
+		for number := cs.nextNumber(); ; {
+			var reply struct{ Outcome string }
+			err := via.CallContext(ctx, &reply, "belay_announceRewind", first.Chain, wire(first), wire(last), number)
+			if reply.Outcome == "passed" {
+				number = cs.nextNumber()
+			} else if code(err) != declined {
 				return err
 			}
 		}
@@ -91,19 +103,22 @@ func (cs *Clients) AnnounceFalsely(ctx context.Context, chain, other record.Chai
 	v := cs.world.Now()
 	head, posted := v.Published[chain], v.Settled[chain]
 	unknown := &truth.Block{Block: record.Block{Number: head.Number, Hash: common.Hash{1}}}
+	var announcer sync.Mutex // A chain has one call under way, or another's number could pass it.
 	cs.everywhere(func(c *client) {
+		announcer.Lock()
+		defer announcer.Unlock()
 		try := func(name, want, key string, first, last *truth.Block) {
-			c.exchange(ctx, name, want, c.connect(c.validator.RPC, bearer(key)), "belay_announceRewind", chain, wire(first), wire(last))
+			c.exchange(ctx, name, want, c.connect(c.validator.RPC, bearer(key)), "belay_announceRewind", chain, wire(first), wire(last), cs.nextNumber())
 		}
 		try("an announcement with a revoked key", "-32012", revoked, head, head)
 		try("an announcement with no key", "-32012", "", head, head)
 		try("an announcement with a gateway's key", "-32012", gateway, head, head)
 		try("an announcement with another chain's key", "-32012", cs.keys[other], head, head)
 		basic := rpc.WithHeader("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("anyone:"+cs.keys[chain])))
-		c.exchange(ctx, "a key may be a Basic password", "null", c.connect(c.validator.RPC, basic), "belay_announceRewind", chain, wire(posted), wire(head))
-		try("an announcement of posted blocks", "null", cs.keys[chain], posted, head)
-		try("an announcement of blocks that are built upon", "null", cs.keys[chain], head.Below(), head.Below())
-		try("an announcement of a rival that nobody saw", "null", cs.keys[chain], unknown, unknown)
+		c.exchange(ctx, "a key may be a Basic password", "done", c.connect(c.validator.RPC, basic), "belay_announceRewind", chain, wire(posted), wire(head), cs.nextNumber())
+		try("an announcement of posted blocks", "done", cs.keys[chain], posted, head)
+		try("an announcement of blocks that are built upon", "done", cs.keys[chain], head.Below(), head.Below())
+		try("an announcement of a rival that nobody saw", "done", cs.keys[chain], unknown, unknown)
 	})
 	return nil
 }
@@ -120,7 +135,7 @@ func (cs *Clients) Babble(ctx context.Context, chain record.ChainID) {
 			declaration := cs.madeUp(chain)
 			// Either may be refused.
 			_ = via.CallContext(ctx, nil, "belay_declareLinks", chain, declaration)
-			_ = via.CallContext(ctx, nil, "belay_announceRewind", chain, declaration["block"], declaration["block"])
+			_ = via.CallContext(ctx, nil, "belay_announceRewind", chain, declaration["block"], declaration["block"], cs.nextNumber())
 		})
 	})
 }

@@ -30,6 +30,9 @@ methods:
             $ref: "#/components/schemas/Quantity"
           halts: { $ref: "#/components/schemas/Halts" }
           rebuild: { $ref: "#/components/schemas/Rebuild" }
+          lastAnnouncement:
+            description: The highest number that the chain has given an announcement, or 0x0.
+            $ref: "#/components/schemas/Quantity"
   - name: belay_announceRewind
     summary: A sequencer names the blocks that it has dropped. It needs that chain's key as a bearer token, and is safe to repeat.
     paramStructure: by-position
@@ -37,7 +40,24 @@ methods:
       - $ref: "#/components/contentDescriptors/chainID"
       - { name: first, required: true, schema: { $ref: "#/components/schemas/Block" } }
       - { name: last, required: true, schema: { $ref: "#/components/schemas/Block" } }
-    result: { $ref: "#/components/contentDescriptors/nothing" }
+      - name: options
+        required: true
+        schema:
+          type: object
+          required: [number]
+          properties:
+            number:
+              description: Higher than the gate's lastAnnouncement. Otherwise the call does nothing.
+              $ref: "#/components/schemas/Quantity"
+            unsent: { type: boolean, description: "None of the blocks was given to the batcher, or will be." }
+    result:
+      name: reply
+      schema:
+        type: object
+        properties:
+          outcome: { type: string, enum: [rolled-back, posted, built-upon, passed] }
+          notice: { $ref: "#/components/schemas/Quantity" }
+          lastAnnouncement: { $ref: "#/components/schemas/Quantity" }
     errors: [{ code: -32012, message: the caller lacks the chain's key }]
   - name: belay_declareLinks
     summary: A sequencer names the blocks that its new block consumes from. It needs that chain's key as a bearer token. It returns once that is recorded or can no longer matter, and otherwise says retry.

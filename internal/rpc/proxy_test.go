@@ -98,9 +98,9 @@ func TestASequencerDoesNotWaitForWhoeverLastUsedAProxysConnection(t *testing.T) 
 
 func TestAKeyMayBeThePasswordInAURL(t *testing.T) {
 	const block = `{"number":"0x9","hash":"0x0000000000000000000000000000000000000000000000000000000000000009"}`
-	door, announce := open(t, rpctest.NewServer(new(rpctest.Backend))), callOf("belay_announceRewind", `"901",`+block+","+block)
+	door, announce := open(t, rpctest.NewServer(new(rpctest.Backend))), callOf("belay_announceRewind", `"901",`+block+","+block+`,{"number":"0x1"}`)
 	for credentials, want := range map[string]string{
-		":" + rpctest.SequencerKey: `"result":null`, "anyone:" + rpctest.SequencerKey: `"result":null`,
+		":" + rpctest.SequencerKey: `"rolled-back"`, "anyone:" + rpctest.SequencerKey: `"rolled-back"`,
 		rpctest.SequencerKey: "needs the key", ":guess": "needs the key",
 	} {
 		url := strings.Replace(door.URL, "://", "://"+credentials+"@", 1)

@@ -67,8 +67,8 @@ func TestASequencerCannotFillTheAgreedLogWithAnnouncements(t *testing.T) {
 	const perSecond = 50
 	const block = `{"number":"0x9","hash":"0x0000000000000000000000000000000000000000000000000000000000000009"}`
 	door, began := open(t, rpctest.NewServer(new(rpctest.Backend))), time.Now()
-	reply := overHTTP(t, door.URL, keyed(rpctest.SequencerKey), batchOf(1000, callOf("belay_announceRewind", `"901",`+block+","+block)))
-	taken, allowed := strings.Count(reply, `"result":null`), perSecond*(1+time.Since(began).Seconds())
+	reply := overHTTP(t, door.URL, keyed(rpctest.SequencerKey), batchOf(1000, callOf("belay_announceRewind", `"901",`+block+","+block+`,{"number":"0x1"}`)))
+	taken, allowed := strings.Count(reply, `"outcome"`), perSecond*(1+time.Since(began).Seconds())
 	if taken < perSecond || float64(taken) > allowed || taken+strings.Count(reply, "-321401") != 1000 {
 		t.Errorf("%d were taken, where %.0f are allowed, and the rest should get retry: %.200s", taken, allowed, reply)
 	}

@@ -15,7 +15,7 @@ import (
 // maxWaitingAnnouncements bounds a chain's announcements that wait. Each usually waits for a second.
 const maxWaitingAnnouncements = 64
 
-func (a *Announce) apply(t *step) error {
+func (a *Announce) applyToBlocks(t *step) error {
 	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest, Doubt: a.Doubt}
 	if int(a.Chain) < len(t.chains) && a.Was != (api.Block{}) {
 		return t.chains[a.Chain].narrow(Rewind{Chain: a.Chain, First: a.Was, Last: a.Last}, r.bare())

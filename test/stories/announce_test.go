@@ -66,7 +66,7 @@ func TestIdleAnnouncementsHideNoRollback(t *testing.T) {
 		for k, tick := uint64(1000), time.Tick(21*time.Millisecond); ctx.Err() == nil; k++ {
 			<-tick
 			never := api.Block{Number: k, Hash: common.Hash{1}}
-			go func() { _ = sequencer.Call(ctx, nil, "belay_announceRewind", n.A.ID, never, never) }()
+			go func() { _ = sequencer.Call(ctx, nil, "belay_announceRewind", announcement(n.A, never, never, k)...) }()
 		}
 	}()
 	time.Sleep(time.Second)

@@ -198,7 +198,8 @@ func TestAStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) {
 					t.Fatal("the rollback was hidden until the announcements ran out")
 				}
 				calls.Go(func() {
-					_ = sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a[k].Block, api.Block{Number: 5000, Hash: a[k].Hash})
+					params := announcement(n.A, a[k].Block, api.Block{Number: 5000, Hash: a[k].Hash}, uint64(len(a)-k))
+					_ = sequencer.Call(t.Context(), nil, "belay_announceRewind", params...)
 				})
 			}
 		})

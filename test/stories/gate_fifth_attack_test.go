@@ -173,7 +173,7 @@ func TestAnAnnouncementCountsThoughTheBatchOfItsFirstBlockWasDroppedUnseen(t *te
 	refusesAll(v.endpoints[n.S])
 	replace(batch)
 	rewind(nodes, a2, a1.Parent)
-	err := sequencer.Call(t.Context(), nil, "belay_announceRewind", n.A.ID, a1.Block, a2.Block)
+	err := sequencer.Call(t.Context(), nil, "belay_announceRewind", announcement(n.A, a1.Block, a2.Block, 1)...)
 	if v.endpoints[n.S].Heal(); err != nil {
 		must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block))
 	}

@@ -183,7 +183,7 @@ func TestIsolationFromAnotherSequencersWord(t *testing.T) {
 				var calls []string
 				for range 100 {
 					b := api.Block{Number: 1 + rand.Uint64N(3), Hash: common.BytesToHash(fmt.Append(nil, rand.Uint64()))}
-					params := []any{s.A.ID, b, b}
+					params := announcement(s.A, b, b, uint64(time.Now().UnixNano()))
 					if method == "declareLinks" {
 						params = []any{s.A.ID, api.Declaration{Block: b, Links: []api.ChainBlock{{ChainID: s.B.ID, Block: s.sound.Block}}}}
 					}

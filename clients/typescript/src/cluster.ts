@@ -50,6 +50,18 @@ function worth(reply?: Reply): number {
   return !reply ? -1 : !reply.error ? 2 : codeOf(reply.error) === undefined ? 0 : 1
 }
 
+/** What a client knows of one chain's announcements. */
+class Announcer {
+  /** The highest number that a validator has reported, if any has. It does not fall when Belay is restored from a backup. */
+  last?: bigint
+  /** Resolves once the calls made so far have ended. */
+  idle = Promise.resolve()
+
+  note(recorded: bigint) {
+    if (this.last === undefined || recorded > this.last) this.last = recorded
+  }
+}
+
 export class Cluster {
   /** The preferred one comes first. */
   readonly validators: Validator[]
@@ -59,6 +71,7 @@ export class Cluster {
   #hedgeDebt = 0
   /** How far the validators after the preferred one are rotated. */
   #turn = 0
+  #announcers = new Map<bigint, Announcer>()
 
   constructor(urls: string[], { key, preferred = 0, timeoutMs = 2000 }: Options = {}) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/./.test(url))) {
@@ -67,6 +80,12 @@ export class Cluster {
     this.validators = urls.map((_, i) => ({ url: urls.at((preferred + i) % urls.length)!, distrustedUntilMs: 0, lastTookMs: 100 }))
     this.headers = key ? { Authorization: `Bearer ${key}` } : {}
     this.timeoutMs = timeoutMs
+  }
+
+  announcerOf(chainID: bigint): Announcer {
+    const id = BigInt(chainID) // A caller in JavaScript may give a string.
+    if (!this.#announcers.has(id)) this.#announcers.set(id, new Announcer())
+    return this.#announcers.get(id)!
   }
 
   /** Returns a method's result, or throws. The method must be safe to repeat. */

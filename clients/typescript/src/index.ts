@@ -1,16 +1,17 @@
 // A viem client for a cluster of Belay's validators. It fails closed: where it has no answer,
 // it gives the verdict retry, and tells a sequencer to leave messages out.
 import { createClient, createTransport, type EIP1193RequestFn, rpcSchema, type Transport } from 'viem'
+import { announce, type Rewind } from './announce.js'
 import { check } from './check.js'
 import { Cluster, type Options } from './cluster.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
-import { announceRewind, beforeSeal, type Declaration, declareLinks, type Draft, gate, type Rewind } from './seal.js'
+import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
 import { type Check, decode, type Notice } from './wire.js'
 
 export { toMessage } from './wire.js'
-export type { Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
-export type { Decision, Declaration, Draft, Rewind } from './seal.js'
-export type { FollowNotices, FollowRebuilds, Options }
+export type { AnnounceReply, Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
+export type { Decision, Declaration, Draft } from './seal.js'
+export type { FollowNotices, FollowRebuilds, Options, Rewind }
 
 /** Belay's actions, for `extend` on any viem client. They go to the validators at `urls`, and not through that client's transport. */
 export function belayActions(urls: string[], options?: Options) {
@@ -37,8 +38,13 @@ function actions(cluster: Cluster) {
     beforeSeal: (draft: Draft) => beforeSeal(cluster, draft),
     /** Returns what `beforeSeal` interprets. */
     getGate: ({ chainID, sources }: { chainID: bigint; sources?: bigint[] }) => gate(cluster, chainID, sources),
-    /** Tells Belay that the sequencer has dropped some blocks. It needs that chain's key. */
-    announceRewind: (rewind: Rewind) => announceRewind(cluster, rewind),
+    /**
+     * Tells Belay that the sequencer has dropped some blocks, and returns what became of them. It needs that chain's key.
+     * The client numbers a chain's announcements, and sends one at a time.
+     */
+    announce: (rewind: Rewind) => announce(cluster, rewind),
+    /** Is `announce`, without the reply. */
+    announceRewind: async (rewind: Rewind): Promise<void> => void (await announce(cluster, rewind)),
     /** Tells Belay which blocks a block that has just been published consumes from. It needs that chain's key, and no second try. */
     declareLinks: (declaration: Declaration) => declareLinks(cluster, declaration),
     /** Returns the next few notices after a number. There are more until it returns none. */

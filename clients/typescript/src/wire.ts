@@ -33,7 +33,14 @@ export type Answer =
 export type Rebuild = { firstReplaced: Block; rebuildOn: Block; notice: bigint }
 /** A halt with no chain covers them all. */
 export type Halt = { number: bigint; chainID?: bigint; by: string; at: string; reason: string }
-export type Gate = { notice: bigint; sourcesNotice: bigint; halts: Halt[]; rebuild: Rebuild | null }
+export type Gate = { notice: bigint; sourcesNotice: bigint; halts: Halt[]; rebuild: Rebuild | null; lastAnnouncement: bigint }
+
+/** What became of the blocks that a sequencer has announced. `notice` is the one that replaced them, if any did. */
+export type AnnounceReply = {
+  outcome: 'rolled-back' | 'posted' | 'built-upon' | 'passed'
+  notice?: bigint
+  lastAnnouncement: bigint
+}
 
 /** What a notice does to one chain. The blocks are null if only a level fell. */
 export type Fall = {
@@ -73,7 +80,7 @@ export function encodeRequest(method: string, params: unknown): string {
   return JSON.stringify({ jsonrpc: '2.0', id: 0, method, params }, (_, value) => (typeof value === 'bigint' ? toHex(value) : value))
 }
 
-const quantities = new Set(['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted'])
+const quantities = new Set(['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'])
 
 /** Turns a result into one of the types above. */
 export function decode<T>(result: unknown): T {

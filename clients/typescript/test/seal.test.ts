@@ -48,23 +48,3 @@ test('a decision lapses a block time after it was requested, however lately it c
   const decision = await createBelayClient(urls, patient).beforeSeal(draft)
   assert.deepEqual([decision.maySeal(2000), decision.maySeal(1500)], [true, false])
 })
-
-test('an announcement is repeated until it is taken, or the signal aborts', async (t) => {
-  let refusals = 3
-  const stop = new AbortController()
-  const { urls, validators } = await cluster(t, (request) => (stop.abort(), refusals-- > 0 ? refuses(-321401)(request) : { result: null }))
-  const [belay, rewind] = [createBelayClient(urls, patient), { chainID: 1n, first: block(8), last: block(9) }]
-  await assert.rejects(belay.announceRewind({ ...rewind, signal: stop.signal }), { code: -321401 })
-  await belay.announceRewind({ ...rewind, signal: new AbortController().signal })
-  assert.equal(validators[0].asked.length, 4)
-})
-
-test('no announcement is sent once the signal has aborted', async (t) => {
-  const stop = new AbortController()
-  const { urls, validators } = await cluster(t, (request) => (setTimeout(() => stop.abort(), 50), refuses(-321401)(request)))
-  const [belay, rewind] = [createBelayClient(urls, patient), { chainID: 1n, first: block(8), last: block(9), signal: stop.signal }]
-  await assert.rejects(belay.announceRewind(rewind), { code: -321401 })
-  assert.equal(validators[0].asked.length, 1, 'it aborted in the pause')
-  await assert.rejects(belay.announceRewind(rewind), { name: 'AbortError' })
-  assert.equal(validators[0].asked.length, 1, 'it had aborted before the call')
-})

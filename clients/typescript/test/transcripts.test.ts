@@ -20,7 +20,8 @@ const inHex = (params: unknown) => JSON.parse(JSON.stringify(params), (_, value)
 /** Returns a client of a validator that gives an exchange's reply, and a function that demands that it got the request. */
 async function replay(t: TestContext, { request, reply }: Exchange) {
   const v = await validator(t, () => reply)
-  const sent = () => assert.deepEqual(v.asked.map(({ method, params }) => [method, params]), [[request.method, inHex(request.params)]])
+  const gateFirst = request.method === 'belay_announceRewind' ? [['belay_gate', inHex(request.params.slice(0, 1))]] : []
+  const sent = () => assert.deepEqual(v.asked.map(({ method, params }) => [method, params]), [...gateFirst, [request.method, inHex(request.params)]])
   return { belay: createBelayClient([v.url], { timeoutMs: 60_000 }), sent }
 }
 
@@ -53,7 +54,7 @@ test('check.txt, request 90: a check is first made without its wait, and then wi
 const identifier = { origin: zeroAddress, blockNumber: 85n, logIndex: 7n, timestamp: 170n, chainID: 901n }
 const check: Check = { messages: [{ identifier, payloadHash: hash(0) }], minLevel: 'local-unsafe', executing: { chainID: 902n, timestamp: 200n, timeout: 6n } }
 const rewind = { chainID: 901n, first: block(99), last: block(100), signal: new AbortController().signal }
-const open = { halts: [], rebuild: null }
+const open = { halts: [], rebuild: null, lastAnnouncement: 0n }
 
 // Each row is an exchange, the call that must cause it, and its result or its error's code.
 const calls: [string, number, (belay: ReturnType<typeof createBelayClient>) => Promise<unknown>, unknown][] = [

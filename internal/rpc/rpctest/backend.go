@@ -50,6 +50,7 @@ type Backend struct {
 	published chan struct{}
 	halts     []api.Halt
 	rebuild   *api.Rebuild
+	announced api.Announcement
 	// arrived has the blocks above the scripted heights that have become cross-unsafe.
 	arrived sync.Map
 }
@@ -58,6 +59,10 @@ type Backend struct {
 func (b *Backend) Publish(falls ...api.Fall) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.publish(falls...)
+}
+
+func (b *Backend) publish(falls ...api.Fall) {
 	number := hexutil.Uint64(len(b.notices) + 1)
 	fault := api.ChainBlock{ChainID: Chain, Block: *Block(99)}
 	b.notices = append(b.notices, api.Notice{Number: number, Cause: api.CauseRollback, Fault: fault, Chains: falls})
@@ -182,6 +187,7 @@ func (b *Backend) Gate(_ context.Context, chain message.ChainID, sources ...mess
 	defer b.mu.Unlock()
 	inForce := slices.DeleteFunc(append([]api.Halt{}, b.halts...), func(halt api.Halt) bool { return halt.Resumed != nil })
 	gate := api.Gate{Notice: hexutil.Uint64(len(b.notices)), Halts: inForce, Rebuild: b.rebuild}
+	gate.LastAnnouncement = hexutil.Uint64(b.announced.Number)
 	for _, notice := range b.notices {
 		if len(sources) == 0 || slices.ContainsFunc(notice.Chains, func(fall api.Fall) bool { return slices.Contains(sources, fall.ChainID) }) {
 			gate.SourcesNotice = notice.Number
@@ -341,9 +347,32 @@ func (b *Backend) ConfirmChains(context.Context, api.ConfirmRequest) error { ret
 func (b *Backend) DeclareLinks(context.Context, message.ChainID, api.Declaration) error { return nil }
 
 // AnnounceRewind implements [rpc.Backend].
-func (b *Backend) AnnounceRewind(_ context.Context, chain message.ChainID, first, last api.Block) error {
-	b.Publish(api.Fall{ChainID: chain, FirstReplaced: &first, LastReplaced: &last})
-	return nil
+func (b *Backend) AnnounceRewind(_ context.Context, chain message.ChainID, a api.Announcement) (api.AnnounceReply, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a.Number > b.announced.Number {
+		b.announced = a
+		b.publish(api.Fall{ChainID: chain, FirstReplaced: &a.First, LastReplaced: &a.Last})
+	}
+	reply := api.AnnounceReply{Outcome: api.OutcomePassed, LastAnnouncement: hexutil.Uint64(b.announced.Number)}
+	if a == b.announced {
+		reply.Outcome, reply.Notice = api.OutcomeRolledBack, hexutil.Uint64(len(b.notices))
+	}
+	return reply, nil
+}
+
+// Announced returns the last announcement that was taken.
+func (b *Backend) Announced() api.Announcement {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.announced
+}
+
+// ForgetAnnouncements does to their numbers what a restore from an old backup does.
+func (b *Backend) ForgetAnnouncements() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.announced = api.Announcement{}
 }
 
 // The keys in force: that of [Chain]'s sequencer, and an entry point's.

@@ -49,7 +49,7 @@ func (s *sequencer) flapOnce(ctx context.Context) (pause time.Duration, err erro
 	case head.Number <= s.posted() || !s.rewoundAt.IsZero():
 		return attendEvery, nil
 	case head == s.flapping.original:
-		return pause, s.dropFor(s.flapping.twin, history.Flap)
+		return pause, s.dropFor(s.flapping.twin, history.Flap, false)
 	}
 	emitted, _ := s.load(head.Number)
 	block := s.plan.Describe(s.options.Index, head.Number, twinAttempts+s.node.Attempts(head.Number), emitted)
@@ -65,7 +65,7 @@ func (s *sequencer) leaveTwin() error {
 	if s.node.Head() != s.flapping.twin {
 		return nil
 	}
-	return s.dropFor(s.flapping.original, history.Flap)
+	return s.dropFor(s.flapping.original, history.Flap, false)
 }
 
 // head returns the block to build on. It needs s.mu.

@@ -117,7 +117,8 @@ func (s *sequencer) rollBack(order control.Order) error {
 	for number := head.Number + 1; number <= old.Number && order.Event.Reemit > 0; number++ {
 		s.reemitted[number] = reemission{order.Event.Reemit, s.node.At(number).Layers}
 	}
-	if err := s.rewind(head, history.Rollback); err != nil {
+	s.beginRewind()
+	if err := s.dropFor(head, history.Rollback, !order.Event.Sent); err != nil {
 		return err
 	}
 	detail := fmt.Sprintf("rewound from %s to %s", old.Ref(), head.Ref())
