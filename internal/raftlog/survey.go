@@ -25,16 +25,9 @@ const (
 	surveyTimeout = 3 * time.Second
 )
 
-// answer is what a validator tells a survey.
-type answer struct {
-	protocol.Status `json:",inline"`
-	// Given has the counts that its machine has reached by its folder's log.
-	Given []Count `json:",omitempty"`
-}
-
 // survey asks some voters, the configured ones, and those that they name, and returns them all with their answers.
 // It fails if one is in a serving cluster, or is there and is not heard, at any address that it is known to have had.
-func survey(ctx context.Context, cfg Config, voters []config.Voter) ([]config.Voter, map[string]answer, error) {
+func survey(ctx context.Context, cfg Config, voters []config.Voter) ([]config.Voter, map[string]protocol.Status, error) {
 	voters = slices.Concat(voters, cfg.Voters)
 	answers, err := hearAll(ctx, cfg, addressesOf(voters))
 	if added := strangers(voters, answers); len(added) > 0 {
@@ -51,7 +44,7 @@ func survey(ctx context.Context, cfg Config, voters []config.Voter) ([]config.Vo
 func addressesOf(voters []config.Voter) map[string]string { return protocol.View{}.Addresses(voters) }
 
 // formerAddresses returns the other addresses in a list, unless a voter's answer shows that it is the process there.
-func formerAddresses(voters []config.Voter, answers map[string]answer) map[string]string {
+func formerAddresses(voters []config.Voter, answers map[string]protocol.Status) map[string]string {
 	asked, former := addressesOf(voters), map[string]string{}
 	for _, v := range voters {
 		if a, heard := answers[v.Name]; v.Peer != asked[v.Name] && (!heard || a.Report != nil && a.Report.Peer != v.Peer) {
@@ -62,7 +55,7 @@ func formerAddresses(voters []config.Voter, answers map[string]answer) map[strin
 }
 
 // strangers returns the voters that some answers name, and a list does not.
-func strangers(voters []config.Voter, answers map[string]answer) (added []config.Voter) {
+func strangers(voters []config.Voter, answers map[string]protocol.Status) (added []config.Voter) {
 	for _, name := range slices.Sorted(maps.Keys(answers)) {
 		added = append(added, answers[name].Membership.Voters...)
 	}
@@ -70,7 +63,7 @@ func strangers(voters []config.Voter, answers map[string]answer) (added []config
 }
 
 // hearAll asks at some addresses. It fails if one is of a serving cluster, or has a process that gives no answer.
-func hearAll(ctx context.Context, cfg Config, addresses map[string]string) (map[string]answer, error) {
+func hearAll(ctx context.Context, cfg Config, addresses map[string]string) (map[string]protocol.Status, error) {
 	answers, failures, err := askAll(ctx, cfg, addresses)
 	if err != nil {
 		return nil, err
@@ -103,7 +96,7 @@ func hearAll(ctx context.Context, cfg Config, addresses map[string]string) (map[
 }
 
 // mostVote reports whether most of some voters have answered that they have their votes.
-func mostVote(voters []config.Voter, answers map[string]answer) bool {
+func mostVote(voters []config.Voter, answers map[string]protocol.Status) bool {
 	voting := slices.DeleteFunc(slices.Clone(voters), func(v config.Voter) bool { return !answers[v.Name].Votes })
 	return 2*len(voting) > len(voters)
 }
@@ -119,7 +112,7 @@ func IsNoVoter(ctx context.Context, cfg Config, name string) bool {
 	return false
 }
 
-func askAll(ctx context.Context, cfg Config, addresses map[string]string) (answers map[string]answer, failures map[string]error, err error) {
+func askAll(ctx context.Context, cfg Config, addresses map[string]string) (answers map[string]protocol.Status, failures map[string]error, err error) {
 	transport, err := peer.New(cfg.Cluster, cfg.TLS)
 	if err != nil {
 		return nil, nil, err
@@ -127,7 +120,7 @@ func askAll(ctx context.Context, cfg Config, addresses map[string]string) (answe
 	defer transport.Client.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	answers, failures = map[string]answer{}, map[string]error{}
+	answers, failures = map[string]protocol.Status{}, map[string]error{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for name, address := range addresses {
@@ -146,7 +139,7 @@ func askAll(ctx context.Context, cfg Config, addresses map[string]string) (answe
 	return answers, failures, nil
 }
 
-func askStatus(ctx context.Context, transport *peer.Transport, address string) (a answer, err error) {
+func askStatus(ctx context.Context, transport *peer.Transport, address string) (a protocol.Status, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, transport.URL(address, statusPath), nil)
 	if err != nil {
 		return a, err
@@ -168,7 +161,7 @@ func askStatus(ctx context.Context, transport *peer.Transport, address string) (
 }
 
 func (l *Log) serveStatus(w http.ResponseWriter, _ *http.Request) {
-	a := answer{Given: l.given.known.Load()}
-	l.step(func(time.Time) { a.Status = l.engine.Status() })
-	_ = json.MarshalWrite(w, a) // The asker sees the failure.
+	var status protocol.Status
+	l.step(func(time.Time) { status = l.engine.Status() })
+	_ = json.MarshalWrite(w, status) // The asker sees the failure.
 }

@@ -192,29 +192,3 @@ func TestAnElectionDoesNotHideAServingCluster(t *testing.T) {
 		}
 	}
 }
-
-// The voter that is recovered was killed before it had counted what another had.
-func TestARecoveryIsGivenWhatAnotherSurvivorHadCounted(t *testing.T) {
-	t.Parallel()
-	nodes := startCluster(t, 3)
-	nodes[0].append("a notice")
-	wantRecords("a notice", nodes...)
-	leader, rest := byRole(nodes)
-	count := Count{From: 7, Latest: 8}
-	rest[0].Count(count)
-	eventually(t, "the count is written", func() bool { return len(rest[0].cfg.recallGiven()) > 0 })
-	stop(rest[0])
-	leader.append("unseen")
-	stop(rest[1], leader)
-	start(rest[0])
-	rest[0].awaitProblem("a report from")
-	_, err := Recover(deadline(t), leader.cfg, func(saved Contents) (Contents, error) {
-		for k, record := range saved.Records {
-			if given := saved.GivenAt(k); k == 0 && !slices.Contains(given, count) || string(record) == "unseen" && len(given) > 0 {
-				t.Errorf("for %q it is given %v", record, given)
-			}
-		}
-		return saved, nil
-	})
-	must(t, err)
-}

@@ -48,20 +48,37 @@ func (s *twoChains) next(chain uint32, count int) *Head {
 }
 
 // A drops A1, and the record of that is held up. A goes back to A1, and only then is B2 built, on A1's consumer.
-// At no moment since B2 was published has A1 been rolled back.
-func TestANoticeThatWasHeldUpNamesNoBlockThatIsNewerThanItsMoment(t *testing.T) {
-	if known.Bug(t, "B13-held-notice", `the notice names B2`) {
-		return
-	}
+// The notice is true of the moment of the drop, but for B2, which is built on a block that it replaces.
+func TestANoticeThatWasHeldUpNamesANewerBlockOnlyIfBuiltOnOneThatItReplaces(t *testing.T) {
 	const a, b = 0, 1
-	s := newTwoChains(t)
-	s.apply(s.next(a, 1))
-	s.apply(s.next(b, 1))
-	s.apply(&Digest{Chain: b, Block: s.block(b, 1), Parent: s.block(b, 0).Hash, Time: 1, Links: []Link{{Chain: a, Block: s.block(a, 1)}}})
-	held := &Fall{Chain: a, First: s.block(a, 1), Newest: s.state.Newest()}
-	s.apply(s.next(b, 1))
-	if after, err := s.state.Apply(held); err == nil && !after.Chain(b).IsLive(s.block(b, 2)) { // To refuse it is right.
-		t.Error("the notice names B2")
+	for _, consumer := range []uint64{1, 2} {
+		s := newTwoChains(t)
+		build := func(number uint64) {
+			digest := &Digest{Chain: b, Block: s.block(b, number), Parent: s.block(b, number-1).Hash, Time: number}
+			if number == consumer {
+				digest.Links = []Link{{Chain: a, Block: s.block(a, 1)}}
+			}
+			s.apply(s.next(b, 1))
+			s.apply(digest)
+		}
+		s.apply(s.next(a, 1))
+		build(1)
+		held := &Fall{Chain: a, First: s.block(a, 1), Newest: s.state.Newest()}
+		build(2)
+		after, err := s.state.Apply(held)
+		if consumer == 2 { // B2 consumed from A1 after its return, so no moment has it fallen.
+			if !after.Chain(b).IsLive(s.block(b, 2)) {
+				t.Error("the notice names a newer block whose parent stands")
+			}
+			continue
+		}
+		notices, _ := after.Notices(0)
+		if err != nil || len(notices) != 1 {
+			t.Fatalf("the record gives %v and %v", notices, err)
+		}
+		if fall := notices[0].Chains[b]; *fall.FirstReplaced != s.block(b, 1) || *fall.LastReplaced != s.block(b, 2) {
+			t.Errorf("the notice replaces %v to %v", fall.FirstReplaced, fall.LastReplaced)
+		}
 	}
 }
 

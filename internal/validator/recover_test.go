@@ -10,95 +10,91 @@ import (
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/known"
 )
 
-// endingInRollbacks returns a log with two blocks of a chain, and two rollbacks that take them in turn. It ends in a halt, a void that is refused, and a new block that is voided.
-func endingInRollbacks() [][]byte {
-	anchor, a1, a2 := api.Block{Hash: common.Hash{1}}, api.Block{Number: 1, Hash: common.Hash{2}}, api.Block{Number: 2, Hash: common.Hash{3}}
-	var records [][]byte
-	for _, record := range []safety.Record{
-		&safety.Network{
-			ExpiryWindowSeconds: 100, Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(900), Anchor: api.Block{Hash: common.Hash{9}}},
-			Chains: []safety.ChainSpec{{ID: message.ChainIDFromUint64(1), Anchor: anchor}},
-		},
-		&safety.Head{Base: anchor, Headers: []safety.Header{{Hash: a1.Hash, Time: 1}, {Hash: a2.Hash, Time: 2}}},
-		&safety.Fall{First: a2, Newest: 2},
-		&safety.Fall{First: a1, Newest: 2},
-		&safety.Halt{Key: "an incident"},
-		&safety.Void{ChainID: message.ChainIDFromUint64(1), Hash: unseen.Hash},
-		&safety.Head{Base: anchor, Revision: 4, Headers: []safety.Header{{Hash: voided.Hash, Time: 1}}},
-		&safety.Dated{Record: &safety.Void{ChainID: message.ChainIDFromUint64(1), Hash: voided.Hash}, UnixMilli: 1},
-	} {
-		records = append(records, safety.Encode(record))
-	}
-	return records
+// savedLog is a log under construction, and its state with no regard to seals.
+type savedLog struct {
+	*testing.T
+	raftlog.Contents
+	state *safety.State
 }
 
-var voided, unseen = api.Block{Number: 1, Hash: common.Hash{5}}, api.Block{Number: 1, Hash: common.Hash{6}}
+func savedBlock(number byte) api.Block {
+	return api.Block{Number: uint64(number), Hash: common.Hash{1, number}}
+}
 
-// A leader that was cut off has a rollback at the end of its log. The others may have put something else there, and finalized the block.
-func TestARecoveryKeepsOnlyTheNoticesThatItsVoterSawAgreed(t *testing.T) {
-	for name, c := range map[string]struct {
-		saved         raftlog.Contents
-		notices, live uint64
-	}{
-		"no voter holds more":      {raftlog.Contents{}, 3, 0},
-		"it saw both agreed":       {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 2}}}, 2, 1},
-		"it saw the first agreed":  {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{Latest: 1}}}, 1, 1},
-		"another saw both agreed":  {raftlog.Contents{Unsure: true, Witnesses: []raftlog.Witness{{Records: 4, Given: []raftlog.Count{{Latest: 2}}}}}, 2, 1},
-		"another lacks the second": {raftlog.Contents{Unsure: true, Witnesses: []raftlog.Witness{{Records: 3, Given: []raftlog.Count{{Latest: 2}}}}}, 1, 1},
-		"it saw others agreed":     {raftlog.Contents{Unsure: true, Given: []raftlog.Count{{From: 50, Latest: 60}}}, 0, 2},
-	} {
-		c.saved.Records = endingInRollbacks()
-		state, err := stateOf(c.saved)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if state.LatestNotice() != c.notices || state.Chain(0).Height(api.LocalUnsafe) != c.live || len(state.HaltsInForce()) != 1 {
-			t.Errorf("%s: there are %d notices, %d blocks and %d halts", name, state.LatestNotice(), state.Chain(0).Height(api.LocalUnsafe), len(state.HaltsInForce()))
-		}
-		if state, err = state.Apply(restoredRecord(state, safety.Act{})); err == nil {
-			state, err = Restoration{}.withVoids(state, c.saved)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		for b, want := range map[api.Block]bool{voided: true, unseen: false} {
-			if _, err := state.Apply(&safety.Void{ChainID: state.Chain(0).ID(), Hash: b.Hash}); errors.Is(err, safety.ErrNoNews) != want {
-				t.Errorf("%s: to void %v again gives %v", name, b, err)
-			}
-		}
+// logWithTwoBlocks returns a log of one chain.
+func logWithTwoBlocks(t *testing.T, rules safety.Rules) *savedLog {
+	l, opening := &savedLog{T: t, state: new(safety.State)}, safety.NewRestarted(1, nil)
+	opening.Rules = rules
+	l.add(opening)
+	l.add(&safety.Network{
+		ExpiryWindowSeconds: 100,
+		Settlement:          safety.ChainSpec{ID: message.ChainIDFromUint64(900), Anchor: api.Block{Hash: common.Hash{9}}},
+		Chains:              []safety.ChainSpec{{ID: message.ChainIDFromUint64(1), Anchor: savedBlock(0)}},
+	})
+	headers := []safety.Header{{Hash: savedBlock(1).Hash, Time: 1}, {Hash: savedBlock(2).Hash, Time: 2}}
+	l.add(&safety.Head{Base: savedBlock(0), Headers: headers})
+	return l
+}
+
+// add appends a record, and returns the seal that it would need.
+func (l *savedLog) add(record safety.Record) *safety.Seal {
+	var err error
+	if l.state, err = l.state.Apply(record); err != nil && !errors.Is(err, safety.ErrNoNews) {
+		l.Fatalf("%T: %v", record, err)
+	}
+	l.Records = append(l.Records, safety.Encode(record))
+	return &safety.Seal{Notice: l.state.LatestNotice(), Sum: l.state.Fingerprint()}
+}
+
+func (l *savedLog) keeps(notices, blocks uint64, halts int) {
+	l.Helper()
+	state, err := stateOf(l.Contents)
+	if err != nil {
+		l.Fatal(err)
+	}
+	live := state.Chain(0).Height(api.LocalUnsafe)
+	if state.LatestNotice() != notices || live != blocks || len(state.HaltsInForce()) != halts {
+		l.Errorf("there are %d notices, %d blocks and %d halts", state.LatestNotice(), live, len(state.HaltsInForce()))
 	}
 }
 
-// The other world: the others had agreed both, and had told their subscribers. This voter was killed before it heard so.
-func TestARecoveryKeepsANoticeThatItsVoterHeldAndHadYetToSeeAgreed(t *testing.T) {
-	if known.Bug(t, "A-doubtful-notice", `the rolled-back blocks are back`) {
-		return
-	}
-	if state, err := stateOf(raftlog.Contents{Records: endingInRollbacks(), Unsure: true}); err != nil {
-		t.Fatal(err)
-	} else if state.Chain(0).Height(api.LocalUnsafe) > 0 {
-		t.Error("the rolled-back blocks are back")
+// The survivor need not have seen a sealed notice agreed, and no count vouches for an unsealed one.
+func TestARecoveryKeepsJustTheSealedNotices(t *testing.T) {
+	for _, saved := range []raftlog.Contents{{}, {Unsure: true}, {Unsure: true, Counted: []raftlog.Count{{Latest: 9}}}} {
+		l := logWithTwoBlocks(t, safety.Rules2)
+		l.Unsure, l.Counted = saved.Unsure, saved.Counted
+		rollback := l.add(&safety.Fall{First: savedBlock(2), Newest: 2})
+		l.keeps(0, 2, 0)
+		void := l.add(&safety.Void{ChainID: message.ChainIDFromUint64(1), Hash: savedBlock(1).Hash})
+		l.add(&safety.Halt{Key: "an incident"})
+		l.keeps(0, 2, 1)
+		l.add(&safety.Seal{Notice: rollback.Notice, Sum: rollback.Sum + 1})
+		l.keeps(0, 2, 1)
+		l.add(rollback)
+		l.keeps(1, 1, 1)
+		l.add(void)
+		l.keeps(2, 0, 1)
 	}
 }
 
-func TestARecoveryAsksAboutAVoidThatItsVoterHadYetToSeeAgreed(t *testing.T) {
-	for given, questions := range map[uint64]int{2: 1, 3: 0} {
-		saved, asked := raftlog.Contents{Records: endingInRollbacks(), Unsure: true, Given: []raftlog.Count{{Latest: given}}}, 0
-		state, err := stateOf(saved)
-		if err == nil {
-			state, err = state.Apply(restoredRecord(state, safety.Act{}))
-		}
-		if err == nil {
-			state, err = Restoration{KeepVoid: func(safety.Void) (bool, error) { asked++; return false, nil }}.withVoids(state, saved)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		if live := state.Chain(0).IsLive(voided); asked != questions || live != (questions > 0) {
-			t.Errorf("with %d notices seen agreed, it asks %d times, and that the block is live is %v", given, asked, live)
-		}
+func TestASealThatComesAfterARestartBringsNoNoticeBack(t *testing.T) {
+	l := logWithTwoBlocks(t, safety.Rules2)
+	dropped := l.add(&safety.Fall{First: savedBlock(1), Newest: 2})
+	l.add(safety.NewRestarted(2, nil))
+	l.add(dropped)
+	l.keeps(0, 2, 0)
+}
+
+func TestARecoveryGuessesNothingAboutALogFromBeforeSeals(t *testing.T) {
+	l := logWithTwoBlocks(t, safety.Rules1)
+	l.add(&safety.Fall{First: savedBlock(2), Newest: 2})
+	l.keeps(1, 1, 0)
+	l.Unsure = true
+	if _, err := stateOf(l.Contents); !errors.Is(err, errNoSeals) {
+		t.Errorf("a notice that may never have been agreed gives %v", err)
 	}
+	l.Counted = []raftlog.Count{{Latest: 1}}
+	l.keeps(1, 1, 0)
 }

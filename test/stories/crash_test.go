@@ -139,3 +139,35 @@ func TestAnAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce(t *testi
 		t.Error(err)
 	}
 }
+
+// The rollback is agreed, and nobody has been told. Its source returns before the validator does.
+func TestANoticeThatACrashLeftUnsealedIsJudgedAgain(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0").start(crashAt("before-seal"))
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	replace(a1)
+	v.crashes()
+
+	a2 := n.A.Move(a1.Child())
+	v.start().shows("cross-unsafe", a2, b1)
+	v.told()
+	replace(a1)
+	v.told("rollback A1: A0 B0")
+}
+
+func TestANoticeIsToldThoughTheLeaderDiesBeforeItsSeal(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	voters[0].launch(crashAt("before-seal")) // It founds the cluster, and so leads it.
+	start(voters[1:]...)
+	a1, b1 := n.pair()
+	for _, v := range voters {
+		v.shows("cross-unsafe", b1)
+	}
+	replace(a1)
+	voters[0].crashes()
+	for _, v := range voters[1:] {
+		v.told("rollback A1: A0 B0")
+	}
+}

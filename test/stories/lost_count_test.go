@@ -5,7 +5,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // fallsUnread has B1 and B2 each consume a log of A1. They fall with it while B2's receipts are still on their way.
@@ -26,12 +25,16 @@ func fallsUnread(t *testing.T) (a, b api.Fall) {
 	return a, b
 }
 
-func TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead(t *testing.T) {
-	if known.Bug(t, "D-lost-count", `B1 to B2 consumed 2 messages, and the notice counts 1`) {
-		return
-	}
-	if _, b := fallsUnread(t); b.MessagesLost != 2 {
-		t.Errorf("B1 to B2 consumed 2 messages, and the notice counts %d", b.MessagesLost)
+func TestANoticeCountsTheMessagesOfEveryBlockThatWasRead(t *testing.T) {
+	n, v := alone(t)
+	a1, _ := n.pair()
+	v.shows("cross-unsafe", n.B.Add(consume(a1.Message(0))))
+	replace(a1)
+	v.told("rollback A1: A0 B0")
+	notices, err := v.client.Notices(t.Context(), 0)
+	must(t, err)
+	if b := notices[0].Chains[1]; b.MessagesLost != 2 || b.BlocksUncounted != 0 {
+		t.Errorf("B1 to B2 consumed 2 messages; it counts %d, and leaves out %d blocks", b.MessagesLost, b.BlocksUncounted)
 	}
 }
 

@@ -32,13 +32,7 @@ func (Config) noteVoters(protocol.Membership)    {}
 func (Config) recallCounts() []Count     { return nil }
 func (Config) writeCounts([]Count) error { return nil }
 func (Config) syncCounts()               {}
-
-// givenFile takes the place of their copy in the data folder, which does.
-type givenFile interface{ Given() *[]Count }
-
-func (Config) noteGiven(counts []Count) { *sched.Host[givenFile]().Given() = counts }
-func (Config) recallGiven() []Count     { return *sched.Host[givenFile]().Given() }
-func (Config) syncGiven()               {}
+func (Config) recallOldCounts() []Count  { return nil }
 
 // No voter changes its address, and the operator stops them all before a restore.
 func dial(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }
