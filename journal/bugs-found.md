@@ -252,7 +252,7 @@ The tests are in [`attack_test.go`](../test/stories/attack_test.go) and its neig
 | One chain's waiting blocks delayed unrelated cascades by up to 13 s. | They took every core. They now take turns. | `go test ./internal/ingest/digest -run Turn`. The same attack then cost 0.3 s. |
 | A sound block became invalid. | A batch moved it to a wrong parent after it had been read. | `TestABlockThatABatchMovesToAWrongParentIsNotRefuted` |
 | A circle of 4,101 blocks was never reported. | The first 4,096 filled their chain's queue, so the one that they waited for was never read. | `TestAFullQueueReadsTheBlocksBeyondItOnceAndDecidesThemLater`, a test of the queue |
-| A consumer still waited after its source was abandoned. | The source dripped its second reading, which had a minute. | `TestNoBlockWaitsForAnAbandonedChainToDripASecondReading` |
+| A consumer still waited after its source was abandoned. | The source dripped its second reading, which had a minute. | `TestAVoidEndsTheWaitForAnAbandonedChainToDripASecondReading` |
 | One lying node of three had every chain's checks retry, or held a block up for 24 s. | It padded true receipts with white space, ever more slowly, until that looked usual. The next node is now asked after 2 s in any case. | `TestTheNextNodeIsAskedHoweverUsualASlowReplyLooks`; in `make attacks`, `TestAttackOneLiarPadsSettlementsReceipts`, `TestAttackTheSequencersNodePadsItsReceipts` |
 | One dripping node held a block up for over 30 s. | Replicas that trailed had answered with no receipts, as geth does, and were never asked again. | `TestANodeThatHadNoReceiptsYetIsAskedAgainWhileAnotherDrips`; in `make attacks`, `TestAttackTheSequencersNodeDripsBesideTrailingReplicas` |
 | One dripping node stopped the reading of settlement, or a refutation. | The block had been dropped, the honest nodes had forgotten it, and the read went on. | `TestTheReadOfADroppedSettlementBlockIsGivenUp`; in `make attacks`, `TestAttackOneLiarDripsASettlementBlockThatWasDropped`, `TestAttackOneLiarDripsASourceThatWasDropped` |

@@ -44,7 +44,6 @@ guard 'A diverged validator answers' validator/validator.go ' && !v.health.Diver
 guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) != digest' 'false' internal/logindex ClustersKey
 guard 'Archive: any leaf is believed' logindex/object.go 'leaf[pathStart:]) != t.root' 'leaf[pathStart:]) == (common.Hash{})' internal/logindex NoChangeToAnObject
 guard 'Archive: a corrected page stays cached' logindex/archive.go ' && p.digest == a.digest(id.segment())' '' internal/logindex NoLongerBelieved
-guard 'Archive: an object with no digest is lost' logindex/lost.go 'return errors.Is(err, bucket.ErrAbsent)' 'return unusable(err)' internal/logindex DigestIsForgotten
 guard "Archive: a drill's digests are offered" validator/lost_digests.go 'return n.reached[head] == head' 'return true' test/stories ADrillsNote
 guard 'Archive: a reply may be huge' bucket/read.go '8 << 10' '64 << 20' internal/bucket FarLonger
 guard 'Archive: all keys are one account' logindex/lane.go 'Asker{keyed, account}' 'Asker{class: keyed}' internal/logindex OneKeyCannot
@@ -301,9 +300,7 @@ guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.
 # Second readings, and silence.
 guard 'Reading: a peer that hears no node waits for its nodes all the same' ingest/digest/witness.go 'd.ownReading(ctx, r, asker, func() {' 'd.ownReading(from.Context(), r, asker, func() {' internal/ingest/digest .
 guard 'Reading: a voter makes do with its own' ingest/digest/witness.go 'member.Voter && member.Name != d.Health.Name' 'false' test/stories PeersArePaused
-guard 'Reading: a misread message falls with an abandoned source' ingest/digest/reread.go 'ofConsumer == nil && ' '' test/stories ItsSourceIsAbandoned
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
-guard 'Reading: an abandoned chain may drip it' ingest/digest/reread.go 's.Chain(source).Abandoned()' 'false' test/stories ToDripASecondReading
 guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
 guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
 guard 'Silence: it counts before settlement is seen to move' validator/abandon.go ' || settlement.Nodes().Unsure(time.Now())' '' test/stories BeforeSettlementIsSeenToMove

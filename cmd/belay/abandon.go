@@ -66,7 +66,7 @@ func abandoning(retire bool, done string, cmd *cobra.Command) *cobra.Command {
 		}
 		return d.ifAgreed(cmd.Name()+" it", func(o *output) {
 			o.loss("Abandoning chain "+label, exposure)
-			o.line("While it stays abandoned, any block that comes to wait for it is undone too.")
+			o.line("While it stays abandoned, any block that comes to wait for one that it has not posted is undone too.")
 			o.line("Belay knows of its batches up to block %s. It cannot see one that is on its way to settlement, and those blocks are undone too.", blockText(chain.Posted))
 			o.unseen(d.status)
 		}, func(ctx context.Context) error {

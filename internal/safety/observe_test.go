@@ -207,16 +207,14 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 	m := h.model
 	record := &safety.Digest{Chain: uint32(b.chain), Block: b.ref(), Parent: b.parent.ref().Hash, Time: b.time, Messages: b.messages()}
 	var links []*block
-	var compared, inVain uint64
+	var compared uint64
 	for chain := range m.chains {
 		if link := h.addSource(record, b, chain, matches); link != nil {
 			links = append(links, link)
 		}
 		if number, waiting := waits[chain]; waiting {
 			wait := safety.Wait{Chain: uint32(chain), Number: number, InVain: h.lacksLogs && m.chains[chain].abandoned != nil}
-			if record.Waits = append(record.Waits, wait); wait.InVain {
-				inVain |= 1 << chain
-			}
+			record.Waits = append(record.Waits, wait)
 		} else {
 			compared |= 1 << chain
 		}
@@ -234,10 +232,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 			return !m.mayLink(b, links) || m.spared(b, links) || !slices.ContainsFunc(links, m.fallen) && slices.ContainsFunc(heldFor(), unheeded)
 		},
 		event: func() {
-			for _, source := range heldFor() {
-				m.of(b).inVain &^= 1 << source.chain
-			}
-			m.of(b).inVain, m.of(b).heldFor = m.of(b).inVain|inVain, slices.Concat(m.of(b).heldFor, waitedFor, heldFor())
+			m.of(b).heldFor = slices.Concat(m.of(b).heldFor, waitedFor, heldFor())
 			m.seeDigest(b, matches, compared, waits, heldFor())
 		},
 	}

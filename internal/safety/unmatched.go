@@ -17,6 +17,8 @@ type trie struct {
 	first, last uint64
 	// reach and waits have, for each chain, the highest block that any of them links to, or waits for.
 	reach, waits []uint64
+	// inVain is like waits, for [Wait.InVain].
+	inVain []uint64
 	// digested is set if every block from first to last has a digest.
 	digested bool
 	// furthest is set, in place of those, in the index of the blocks with edges.
@@ -49,7 +51,7 @@ func leafOf(b *block) *trie {
 	leaf := &trie{first: b.Number, last: b.Number, reach: b.Reach, digested: b.Digested}
 	for _, w := range b.Waits {
 		if w.InVain {
-			w.Number = math.MaxUint64 // No block will do.
+			leaf.inVain = higher(leaf.inVain, append(make([]uint64, w.Chain), math.MaxUint64)) // No block will do.
 		}
 		leaf.waits = higher(leaf.waits, append(make([]uint64, w.Chain), w.Number))
 	}
@@ -65,7 +67,7 @@ func joined(low, high *trie) *trie {
 	}
 	return &trie{
 		first: low.first, last: high.last, reach: higher(low.reach, high.reach), waits: higher(low.waits, high.waits),
-		furthest: slices.Clone(low.furthest).withAll(high.furthest),
+		furthest: slices.Clone(low.furthest).withAll(high.furthest), inVain: higher(low.inVain, high.inVain),
 		digested: low.digested && high.digested && low.last+1 == high.first, low: low, high: high,
 	}
 }

@@ -33,11 +33,11 @@ func withoutCopiesOfA(t *testing.T, held chaintest.Calls) (v *node, source *bloc
 	return voters[0], source
 }
 
-func TestAForgeryOfAnAbandonedChainFallsThoughOnlyOneValidatorIsServed(t *testing.T) {
+func TestAForgeryOfAnAbandonedChainWaitsWhileOnlyOneValidatorIsServed(t *testing.T) {
 	v, source := withoutCopiesOfA(t, chaintest.Everything)
 	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: v.A.ID, Reason: "slow", Force: true})
 	must(t, err)
-	v.shows("invalid", v.B.Add(consume(forged(source.Message(0)))))
+	v.waitsForAVoid(v.B.Add(consume(forged(source.Message(0)))))
 }
 
 func TestAPeerWhosePollsAreLateStillAsksItsOwnNodesForASecondReading(t *testing.T) {

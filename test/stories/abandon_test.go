@@ -136,23 +136,40 @@ func TestAnAbandonedChainsBlocksFallOnceSettlementDropsThem(t *testing.T) {
 	}
 }
 
-func TestNoBlockWaitsForAnAbandonedChainsLateBatch(t *testing.T) {
+func TestABlockWaitsForAnAbandonedChainsLateBatchButNotForWhatFollowsIt(t *testing.T) {
 	n, v, _ := abandoned(t)
 	unread := n.anchors[n.A].Child(emit("unread"))
 	n.S.Add(post(unread))
 	v.shows("needs receipts A1", unread)
-	v.shows("invalid", n.C.Add(consume(unread.Message(0))))
+	c1 := n.C.Add(consume(unread.Message(0)))
+	v.shows("invalid", n.C.Add(consume(unread.Child(hello).Message(0))))
+	v.waitsForAVoid(c1)
+}
+
+// waitsForAVoid fails unless a block stands for 10 s, and then falls by the void that the status advises.
+func (v *node) waitsForAVoid(b *block) {
+	v.t.Helper()
+	v.outlasts(10*time.Second, b)
+	if got := v.standing(b); !strings.HasPrefix(got, "needs ") {
+		v.t.Errorf("%v should wait, and is %s", b, got)
+	}
+	v.voidsAsAdvised(b)
+	v.shows("invalid", b)
 }
 
 // The logs are from before the anchor, and were never fetched.
-func TestNoBlockWaitsForAnAbandonedChainsOldLogs(t *testing.T) {
+func TestABlockWaitsForAnAbandonedChainsOldLogsUntilANodeServesThem(t *testing.T) {
 	n := newNetwork(t)
 	old := grow(n.A, 2)[0]
 	v := n.configure("validator-0")
-	v.endpoints[n.A].Hold(chaintest.Everything)
+	refusesAll(v.endpoints[n.A])
 	v.start()
 	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
-	v.shows("invalid", n.B.Move(n.B.Head().ChildAt(old.Time, consume(old.Message(0)))))
+	b1 := n.B.Move(n.B.Head().ChildAt(old.Time, consume(old.Message(0))))
+	v.outlasts(10*time.Second, b1)
+	v.waitsBecause(b1, "Bring back a node of that chain")
+	v.endpoints[n.A].Heal()
+	v.shows("cross-unsafe", b1)
 }
 
 func TestAnAbandonedChainIsToldOfItsBlocksThatConsumedWhatFell(t *testing.T) {

@@ -33,7 +33,7 @@ func (v *node) receiptsDrip(c *chain, drip *atomic.Bool) (replies *atomic.Int64)
 	return replies
 }
 
-func TestNoBlockWaitsForAnAbandonedChainToDripASecondReading(t *testing.T) {
+func TestAVoidEndsTheWaitForAnAbandonedChainToDripASecondReading(t *testing.T) {
 	n := newNetwork(t)
 	v, drip := n.configure("validator-0"), new(atomic.Bool)
 	replies := v.receiptsDrip(n.A, drip)
@@ -46,5 +46,5 @@ func TestNoBlockWaitsForAnAbandonedChainToDripASecondReading(t *testing.T) {
 	waitFor(t, "the second reading", func() bool { return replies.Load() > 0 })
 	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "a story", Force: true})
 	must(t, err)
-	v.shows("invalid", b1)
+	v.waitsForAVoid(b1)
 }

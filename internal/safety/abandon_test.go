@@ -1,0 +1,45 @@
+package safety_test
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A is abandoned by the first rules, and posts a block that nobody reads. B then waits for that block, or for older logs.
+func TestAnAbandonOfTheFirstRulesSparesPostedBlocksOnceTheSecondAreActive(t *testing.T) {
+	at := func(number uint64, name byte) api.Block { return api.Block{Number: number, Hash: common.Hash{name}} }
+	s0, a0, b0, b1 := at(0, 1), at(0, 2), at(0, 3), at(1, 4)
+	batch := safety.Batch{First: 1, Parent: a0.Hash, Hashes: []common.Hash{{5}}}
+	for _, wait := range []safety.Wait{{Number: 1}, {InVain: true}} {
+		for _, rules := range []safety.Rules{safety.Rules1, safety.Rules2} {
+			records := []safety.Record{
+				&safety.Restarted{Leap: 1 << 20},
+				&safety.Network{
+					Settlement: safety.ChainSpec{ID: idOf(9), Anchor: s0},
+					Chains:     []safety.ChainSpec{{ID: idOf(0), Anchor: a0}, {ID: idOf(1), Anchor: b0}},
+				},
+				&safety.Abandon{Force: true},
+			}
+			if rules == safety.Rules2 {
+				records = append(records, &safety.Activate{Rules: rules})
+			}
+			records = append(records,
+				&safety.Settlement{Base: s0, Blocks: []safety.SettlementBlock{{Hash: common.Hash{6}, Batches: []safety.Batch{batch}}}},
+				&safety.Head{Chain: 1, Base: b0, Headers: []safety.Header{{Hash: b1.Hash, Time: 1}}},
+				&safety.Digest{Chain: 1, Block: b1, Parent: b0.Hash, Time: 1, Waits: []safety.Wait{wait}})
+			state, err := new(safety.State), error(nil)
+			for _, record := range records {
+				if state, err = state.Apply(record); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if live := state.Chain(1).IsLive(b1); live != (rules == safety.Rules2) {
+				t.Errorf("by rules %d, that a block with the wait %+v is live is %v", rules, wait, live)
+			}
+		}
+	}
+}
