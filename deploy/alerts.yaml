@@ -88,6 +88,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or cut off from the quorum."
+      - alert: BelayValidatorSlow
+        expr: max by (member) (avg_over_time(belay_member_slow[2m])) > 0.5
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.member }} is slow, and the other validators are doing its share."
       - alert: BelayReadingsDiffer
         expr: increase(belay_digest_mismatches_total[1h]) > 0
         labels: { severity: page }

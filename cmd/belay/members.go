@@ -54,7 +54,9 @@ func (o *output) members(node api.Node) {
 		} else if member.Voter {
 			role = "voter"
 		}
-		if member.Alive {
+		if member.Slow {
+			state = "SLOW"
+		} else if member.Alive {
 			state = "alive"
 		}
 		o.row(member.Name, role, member.Peer, uint64(member.Applied), state)

@@ -18,6 +18,17 @@ tests:
           - { labels: '{alertname="BelayValidatorDown"}', value: 2 }
           - { labels: '{alertname="BelayUnavailable"}', value: 1 }
 
+  - name: v2 stays slow, and v1 is slow once
+    interval: 1m
+    input_series:
+      - { series: 'belay_member_slow{instance="a", member="v1"}', values: 0 0 0 1 0 0 }
+      - { series: 'belay_member_slow{instance="a", member="v2"}', values: 1x5 }
+      - { series: 'belay_member_slow{instance="b", member="v2"}', values: 1x5 }
+    promql_expr_test:
+      - expr: count by (member) (ALERTS{alertstate="firing", alertname="BelayValidatorSlow"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{member="v2"}', value: 1 }]
+
   - name: every validator is down
     interval: 1m
     input_series:

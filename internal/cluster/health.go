@@ -46,6 +46,7 @@ type Health struct {
 	life     uint64
 	links    atomic.Pointer[[]*peerLink] // sorted by name
 	working  atomic.Bool
+	slow     atomic.Bool
 	outvoted atomic.Bool
 	standing atomic.Pointer[standing]
 	work     latest.Value[[]byte]
@@ -56,7 +57,7 @@ type Health struct {
 type standing struct {
 	// place is this validator's position among the workers, which include it.
 	place, workers                        int
-	peers, cutOffPeers                    []string
+	peers, cutOffPeers, slowPeers         []string
 	disputed, resting, overloaded, cutOff bool
 	lies                                  []Lie
 }
@@ -116,8 +117,11 @@ func (p *Health) survey() {
 		if s.peers = append(s.peers, l.addr); heard.CutOff {
 			s.cutOffPeers = append(s.cutOffPeers, l.addr)
 		}
+		if heard.Slow {
+			s.slowPeers = append(s.slowPeers, l.addr)
+		}
 		if heard.Working && heard.Generation == own.Generation {
-			if !heard.Overloaded {
+			if !heard.Overloaded && !heard.Slow {
 				unburdened++
 			}
 			highest = max(highest, heard.Index)
@@ -140,7 +144,9 @@ func (p *Health) survey() {
 	s.overloaded = p.Overloaded != nil && p.Overloaded()
 	s.cutOff = p.CutOff != nil && p.CutOff()
 	// Only a minority may give up its share, or a flood could push all the work onto a few.
-	s.resting = p.lag.observe(own.Index, highest) || s.overloaded && 2*unburdened > len(s.peers)+1
+	mayRest := 2*unburdened > len(s.peers)+1
+	burdened := s.overloaded || p.slow.Load()
+	s.resting = p.lag.observe(own.Index, highest) || (burdened && mayRest)
 	// In a tie nobody knows who is right, so both sides stop until a third is heard.
 	s.disputed = differ >= agree
 	if differ > agree && !p.outvoted.Swap(true) {
@@ -191,5 +197,6 @@ func (p *Health) Describe(member raftlog.Member) api.Member {
 		heard = l.heard.Load()
 	}
 	described.Alive, described.Applied, described.RPC = heard.alive(), hexutil.Uint64(heard.Index), heard.RPC
+	described.Slow = heard.alive() && heard.Slow
 	return described
 }

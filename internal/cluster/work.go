@@ -19,6 +19,21 @@ type Worker struct {
 // SetWork says what this validator is working on, in up to [MaxWorkBytes]. The others hear it with their next heartbeat.
 func (p *Health) SetWork(work []byte) { p.work.Store(work[:min(len(work), MaxWorkBytes)]) }
 
+// SetSlow says whether this validator digests more slowly than the others. If so it gives up its share, unless most are slow.
+func (p *Health) SetSlow(slow bool) {
+	switch was := p.slow.Swap(slow); {
+	case slow && !was:
+		p.Logger.Warn("this validator is slow: another has digested its block first")
+	case was && !slow:
+		p.Logger.Info("this validator is no longer slow")
+	}
+}
+
+// PeerIsSlow reports whether a live peer says that it is slow.
+func (p *Health) PeerIsSlow(addr string) bool {
+	return slices.Contains(p.standing.Load().slowPeers, addr)
+}
+
 // Workers lists the workers, in the same order on every validator. It leaves this one out
 // if it is not ready for a share, or has given up its share.
 func (p *Health) Workers() []Worker {

@@ -733,6 +733,7 @@ components:
               rpc: { type: string }
               voter: { type: boolean }
               alive: { type: boolean }
+              slow: { type: boolean }
               applied: { $ref: "#/components/schemas/Quantity" }
         listedInVain: { type: array, items: { type: string } }
         backfill:

@@ -26,7 +26,7 @@ func idOf(chain int, b api.Block) blockID {
 type work struct {
 	// Index is how far it had applied the agreed log. It knows nothing of later blocks, and has dropped those decided by then.
 	Index uint64
-	// Claimed has the blocks that it is getting on with. Nobody else starts on those, however long they take.
+	// Claimed has the blocks that it is getting on with. Nobody else starts on those, until they are overdue.
 	Claimed []blockID
 	// Passed has the blocks that it has tried, and cannot fetch or cannot decide.
 	Passed []blockID
@@ -106,6 +106,20 @@ func (t *team) update(workers []cluster.Worker) {
 // claims reports whether another validator is getting on with a block.
 func (t team) claims(id blockID) bool {
 	return slices.ContainsFunc(t, func(m member) bool { return m.claimed[id] })
+}
+
+// claimants counts the other validators that are getting on with a block.
+func (t team) claimants(id blockID) (count int) {
+	for _, m := range t {
+		if m.claimed[id] {
+			count++
+		}
+	}
+	return count
+}
+
+func (t team) hasSelf() bool {
+	return slices.ContainsFunc(t, func(m member) bool { return m.self })
 }
 
 // index returns the furthest that another validator has applied the log.

@@ -34,10 +34,12 @@ func (e *Engine) lead() {
 			m.lull.until = time.Time{} // The request is sent again, and gets the refusal then.
 		}
 	case e.now.Before(m.leaveUntil):
-		e.handOver(time.Hour, 2*handOverTimeouts)
+		e.handOver(2*handOverTimeouts, writesWithin(time.Hour))
 	case e.writeTime() > e.cfg.Timeout/2:
 		// Commits go on without this disk, but then they wait for the slower of the others.
-		e.handOver(e.writeTime()/4, stuckTimeouts)
+		e.handOver(stuckTimeouts, writesWithin(e.writeTime()/4))
+	default:
+		e.handOverIfDistant()
 	}
 }
 
@@ -45,11 +47,15 @@ func (e *Engine) lead() {
 func (e *Engine) HandOver(now time.Time) bool {
 	e.setTime(now)
 	m := e.member
-	return m != nil && m.leads() && e.handOver(time.Hour, 2*handOverTimeouts)
+	return m != nil && m.leads() && e.handOver(2*handOverTimeouts, writesWithin(time.Hour))
 }
 
-// handOver picks the voter that is furthest along, of those whose disks are quicker than a limit.
-func (e *Engine) handOver(writeLimit, repeatTimeouts time.Duration) (begun bool) {
+func writesWithin(limit time.Duration) func(*Status) bool {
+	return func(s *Status) bool { return s.WriteMicros < uint64(limit.Microseconds()) }
+}
+
+// handOver picks the voter that is furthest along, of those that suit.
+func (e *Engine) handOver(repeatTimeouts time.Duration, suits func(*Status) bool) (begun bool) {
 	m := e.member
 	status := m.raft.BasicStatus()
 	if status.LeadTransferee != raft.None {
@@ -61,7 +67,7 @@ func (e *Engine) handOver(writeLimit, repeatTimeouts time.Duration) (begun bool)
 		other := m.roster.withID(id)
 		s := e.linked(other.Name)
 		fit := other.Votes && m.roster.Membership.HasVoter(other.Name) && s != nil && s.ID == id && s.Votes
-		if fit && s.WriteMicros < uint64(writeLimit.Microseconds()) && progress.Match >= status.GetCommit() && progress.Match > furthest {
+		if fit && suits(s) && progress.Match >= status.GetCommit() && progress.Match > furthest {
 			successor, furthest = other, progress.Match
 		}
 	})

@@ -18,6 +18,8 @@ import (
 
 // validator is a simulated shell around a real engine.
 type validator struct {
+	linkDelay time.Duration // added to all that it sends
+
 	*world
 	name       string
 	movedTo    string // its address, if that is not its name

@@ -196,7 +196,7 @@ func (w *world) carry(from, to string, deliver func(*validator)) {
 	if w.lossRate == 0 {
 		delay = w.maxDelay
 	}
-	w.after(delay, arrive)
+	w.after(delay+w.named(from).linkDelay, arrive)
 	if w.random.Float64() < w.dupRate {
 		w.after(w.upTo(3*time.Second), arrive)
 	}

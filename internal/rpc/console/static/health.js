@@ -58,6 +58,7 @@ export function drawMembers({ node, trouble }) {
   const members = node.members ?? [];
   const health = (member) => {
     if (trouble && !trouble.reached) return "? unknown";
+    if (member.slow) return h("span.tag.warn", "⚠ slow");
     if (member.alive) return h("span.good", "✓ up");
     return trouble ? "? not heard from here" : h("span.tag.bad", "✕ down"); // One that is cut off cannot tell.
   };

@@ -1,0 +1,143 @@
+package digest
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const beat = 50 * time.Millisecond
+
+// race is a world in which each validator takes its own time over a block.
+type race struct {
+	*world
+	chains int
+	takes  []time.Duration
+	reads  int
+}
+
+func newRace(t *testing.T, validators, chains int) *race {
+	r := &race{world: newWorld(t, validators, chains), chains: chains, takes: slices.Repeat([]time.Duration{2 * beat}, validators)}
+	r.rounds(3)
+	return r
+}
+
+// rounds has every chain publish a block each 2 s. It returns the longest that a round took to be digested.
+func (r *race) rounds(count int) (worst time.Duration) {
+	for range count {
+		for chain := range r.chains {
+			r.publish(chain, 1)
+		}
+		for began := r.now; r.now.Sub(began) < 2*time.Second || !r.digested(); r.step() {
+			if !r.digested() {
+				worst = max(worst, r.now.Sub(began)+beat)
+			}
+			if worst > time.Minute {
+				r.t.Fatal("a round has not been digested in a minute")
+			}
+		}
+	}
+	return worst
+}
+
+func (r *race) digested() bool {
+	for chain := range r.chains {
+		if c := r.state.Chain(chain); c.Matched() < c.Top() {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *race) step() {
+	r.pass(beat)
+	for i, v := range r.validators {
+		v.resting = v.pace.slow
+		v.running = slices.DeleteFunc(v.running, func(t *task) bool {
+			if r.now.Sub(t.began) < r.takes[i] {
+				return false
+			}
+			r.reads++
+			q := v.queues[t.chain]
+			if !r.state.Chain(t.chain).At(t.block.Number).Complete {
+				return r.digest(q, t)
+			}
+			q.noteFetched(t)
+			q.noteEnd(t, nil, r.now)
+			return true
+		})
+	}
+}
+
+func (r *race) wantSlow(when string, want ...int) {
+	r.t.Helper()
+	for i, v := range r.validators {
+		if v.pace.slow != slices.Contains(want, i) {
+			r.t.Errorf("%s, validator %d says slow: %v", when, i, v.pace.slow)
+		}
+	}
+}
+
+func TestSlowValidatorIsOvertakenGivesUpItsShareAndTakesItBack(t *testing.T) {
+	for _, size := range []int{3, 12} {
+		for _, takes := range []time.Duration{time.Second, 5 * time.Second, time.Hour} {
+			r := newRace(t, size, 24)
+			r.takes[1] = takes
+			if worst := r.rounds(1); worst > 2*beat+time.Second {
+				t.Errorf("with one of %d taking %v, the first round took %v", size, takes, worst)
+			}
+			r.wantSlow("after the first round", 1)
+			if worst := r.rounds(30); worst > 2*beat {
+				t.Errorf("with one of %d taking %v, a later round took %v", size, takes, worst)
+			}
+			r.wantSlow("after a minute", 1)
+
+			r.takes[1] = 2 * beat
+			r.rounds(int((restFor+shadowFor)/(2*time.Second)) + 1)
+			r.wantSlow("once it is quick again")
+			r.reads = 0
+			if r.rounds(5); r.reads != 5*24 {
+				t.Errorf("once all are quick, %d blocks were read %d times", 5*24, r.reads)
+			}
+		}
+	}
+}
+
+func TestSlowValidatorsAllAlikeRepeatNothing(t *testing.T) {
+	r := newRace(t, 3, 24)
+	r.takes, r.reads = slices.Repeat([]time.Duration{1500 * time.Millisecond}, 3), 0
+	if r.rounds(10); r.reads != 10*24 {
+		t.Errorf("%d blocks were read %d times", 10*24, r.reads)
+	}
+	r.wantSlow("when all are alike")
+}
+
+// With one chain, two of three validators are idle at each block, and so may overtake.
+func TestSlowNodesAreSoonAskedForEachBlockOnlyOnce(t *testing.T) {
+	r := newRace(t, 3, 1)
+	r.takes = slices.Repeat([]time.Duration{1500 * time.Millisecond}, 3)
+	r.rounds(10)
+	r.reads = 0
+	if r.rounds(10); r.reads != 10 {
+		t.Errorf("10 blocks were read %d times", r.reads)
+	}
+	r.wantSlow("when the nodes are slow for all")
+}
+
+func TestSlowValidatorThatHasFetchedItsBlocksButReportsNothingIsOvertaken(t *testing.T) {
+	r := newRace(t, 3, 24)
+	r.takes[1] = time.Hour
+	for chain := range r.chains {
+		r.publish(chain, 1)
+	}
+	began := r.now
+	r.step()
+	for _, t := range r.validators[1].running {
+		r.validators[1].queues[t.chain].noteFetched(t)
+	}
+	for ; !r.digested(); r.step() {
+		if r.now.Sub(began) > time.Second {
+			t.Fatal("its blocks have no digest after a second")
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSlowLinkMakesALeaderHandOver(t *testing.T) {
+	t.Parallel()
+	const usual = 4*ms + 3*ms/2 // four messages, and a healthy disk at its slowest
+	for _, voters := range []int{3, 5} {
+		for _, delay := range []time.Duration{40 * ms, 80 * ms, 300 * ms} {
+			w, _ := serving(t, voters, 0)
+			w.run(time.Second)
+			leader, rest := w.leader()
+			// A sudden delay looks like silence, and causes an election. One that grows does not.
+			for leader.linkDelay < delay {
+				leader.linkDelay += 20 * ms
+				w.run(40 * ms)
+			}
+			w.run(time.Second)
+			if worst := w.slowest(rest...); worst > usual {
+				w.fail("with %v on the link of the leader of %d, an append took %v", delay, voters, worst)
+			}
+		}
+	}
+}
+
+func TestSlowLinksAllAlikeChangeNoLeader(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	w.run(time.Second)
+	for _, delay := range []time.Duration{35 * ms, ms, 35 * ms} {
+		w.maxDelay = delay
+		w.slowest(v...)
+	}
+	if w.counts["handing the leadership"]+w.counts["standing for election"] > 0 {
+		w.fail("the leader has changed")
+	}
+}
