@@ -1,4 +1,4 @@
-.PHONY: packages quick-model timed backlog scenes promises attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
+.PHONY: quick untimed core stories other-modules short-audit packages quick-model timed backlog scenes promises attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
@@ -13,20 +13,43 @@ build:
 demo: build
 	bin/meridian up
 
-test: needs lint examples/viem/node_modules contracts/node_modules clients/typescript/dist
-	npm test --prefix clients/typescript
-	$(MAKE) -j2 packages quick-model
-	scripts/stories.sh -race -tags $(TAGS),twoworlds -timeout 90m
-	go -C tools/image test ./...
-	go -C audit test ./rules
-	$(MAKE) audit AUDIT=-short
+TEST_INPUTS := needs examples/viem/node_modules contracts/node_modules clients/typescript/dist
+# Kinds of test run side by side, if there are cores for that.
+SIDE_BY_SIDE = $(MAKE) --keep-going --output-sync=target --jobs=$(shell echo $$((($$(nproc) + 7) / 8)))
+
+# All that CI runs.
+test: $(TEST_INPUTS)
+	$(SIDE_BY_SIDE) untimed short-audit quick-model RACE=-race
 	$(MAKE) timed
 
-# The slowest comes first.
-packages:
-	go test -race -tags $(TAGS),twoworlds -p $(PACKAGES_AT_ONCE) -timeout 30m ./internal/safety $$(go list ./... | grep -v '/test/stories$$')
+# The answer for a developer: every untimed test, without the race detector.
+quick: $(TEST_INPUTS)
+	$(SIDE_BY_SIDE) untimed
 
-# It uses one core, so it runs beside the packages.
+untimed: packages stories core lint other-modules
+
+# These packages start no goroutine, so the race detector would only slow them, eightfold.
+CORE := ./internal/safety ./internal/raftlog/protocol
+core:
+	go test -tags $(TAGS) -timeout 30m $(CORE)
+
+# The slowest come first.
+packages:
+	@go test $(RACE) -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./meridian ./cmd/belay ./test/e2e ./internal/raftlog \
+		$(filter-out $(shell go list $(CORE) ./test/stories),$(shell go list ./...))
+
+# RUN=Restore selects stories by name.
+stories:
+	scripts/stories.sh $(RACE) -tags $(TAGS),twoworlds
+
+other-modules:
+	npm test --prefix clients/typescript
+	go -C tools/image test ./...
+	go -C audit test ./rules
+
+short-audit:
+	$(MAKE) audit AUDIT=-short
+
 quick-model:
 	nice spec/check.sh --quick
 
@@ -76,7 +99,7 @@ floods: build
 
 # Hostile chains and nodes, timed against the promises.
 attacks:
-	go test -tags floods -run 'TestAttack|TestASlowStore|TestABlockBeyondAFullQueue' -count 1 -timeout 30m ./test/stories
+	go test -tags floods -run 'TestAttack|TestSlowValidator|TestASlowStore|TestABlockBeyondAFullQueue' -count 1 -timeout 30m ./test/stories
 
 # The story that cannot run with the core's audits, as they are the very cost that it is about.
 backlog:
