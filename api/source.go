@@ -80,7 +80,14 @@ const (
 	ProblemBacklog ProblemKind = "backlog"
 	// ProblemAwaitsSettlement: a block is about to fall, and settlement has yet to show whether it is posted, or displaced.
 	ProblemAwaitsSettlement ProblemKind = "awaits-settlement"
+	// ProblemInDoubt: the nodes show something that may be a rollback, and is no proof of one.
+	ProblemInDoubt ProblemKind = "in-doubt"
+	// ProblemUnreadRival: a batch differs from the published blocks, and no node serves the header that would prove it.
+	ProblemUnreadRival ProblemKind = "unread-rival"
 )
 
 // ProblemKinds lists the kinds of problem.
-var ProblemKinds = [...]ProblemKind{ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog, ProblemAwaitsSettlement}
+var ProblemKinds = [...]ProblemKind{
+	ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog,
+	ProblemAwaitsSettlement, ProblemInDoubt, ProblemUnreadRival,
+}

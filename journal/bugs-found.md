@@ -318,9 +318,9 @@ The tests are in [`attack_test.go`](../test/stories/attack_test.go) and its neig
 | A log was valid 16 s after its rollback (1751501 at a4f0765). | A replica got the last dropped block after the notice, and that counted as a new one on top. | `TestBlocksDoNotReturnUnderOneThatTheSequencerDroppedWithThem` |
 | A displaced log was valid for 15 s (1714079 at a4f0765; 2040575 and 2073327 at 5d8db25). | The time that a freeze takes to show was added to an answer's 8 s. | `TestNoAllowanceIsAddedToTheTimeThatAFreezeTakesToShow` |
 | A posted block was rolled back (1712387 at a4f0765; 2040380 at 5d8db25). | Its batch had been read and was held up. Settlement's node then froze, and what it had shown no longer counted as news. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack`, `TestABlockWhoseBatchHasBeenSeenIsNotUnposted` |
-| A late consumer was never told (1704209 at a4f0765; 2031997 at 5d8db25). | Its source had rewound and stopped, so all its nodes counted as frozen. | `TestALateConsumerFallsThoughItsSourceHasRewoundAndStopped` |
+| A late consumer was never told (1704209 at a4f0765; 2031997 at 5d8db25). | Its source had rewound and stopped, so all its nodes counted as frozen. | `TestALateConsumerOfASourceThatHasRewoundAndStoppedFallsByAnAbandon` |
 | A chain was sent back to a dropped batch, or a message refuted by it (2063579, 2063617 and 2112457 at 5d8db25). | Slow settlement had frozen. Its next block was awaited only if Belay remembered that the chain had shown the posted block. | `TestAChainThatNeverShowedAPostedBlockIsSentBackOnlyOnceSettlementHasMoved` |
-| A low head was not reported after every validator had restarted. | Only the sequencer's node was remembered to have shown a block. | `TestALowHeadIsReportedAfterEveryValidatorHasRestarted` |
+| A low head was not reported after every validator had restarted. | Only the sequencer's node was remembered to have shown a block. | `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown` |
 | After a restore, a lower finalized head was shown. | A cure above let a chain catch up before a batch that it rested on was taken whole. The core's model had been given the same wrong rule. | The simulation, once in 600 seeds; now the model too. |
 | A displaced block was valid for 15 s (3493829 at 64d089e). | There was no quorum, and settlement's node restarted behind. Its old head counted as a sign that it had no more. | `TestANodeThatComesBackBehindDoesNotShowThatThereWereNoMoreBlocks` |
 | A dropped block was valid again for 300 ms (5020999, in an aimed run). | Its sequencer ended a long dip with a rival, which the replicas had yet to get. | `TestADipGoesOnForAnswersUntilTheReplicasCanHaveTheRival` |

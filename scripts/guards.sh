@@ -124,8 +124,20 @@ guard "Gate: once is enough for a refutation, from settlement's nodes" verdict/p
 guard 'Gate: once is enough for settlement to count as read' verdict/unposted.go 'settlement.Agree == 1 || ' 'true || ' internal/verdict .
 
 # The gate: asking late.
-guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older && !obeying {' 'if !obeying {' internal/verdict .
-guard 'Gate: a sibling of the block to rebuild on need not last' verdict/rule.go ' && !obeying {' ' && (!obeying || held) {' internal/verdict .
+guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older {' 'if true {' internal/verdict .
+guard 'Doubt: a sibling of the block to rebuild on is proof' verdict/doubt.go 'return a.Owed != nil &&' 'return false &&' internal/verdict .
+guard 'Doubt: a chain is sent back from such a sibling' verdict/astray.go ' && !l.agreed.mayBeObeying(shown.Head(), rival)' '' internal/verdict .
+guard 'Doubt: an old branch is proof' verdict/doubt.go 'agreed.dropped(r.Tip) || ' '' internal/verdict .
+guard 'Doubt: an announced branch is proof' verdict/doubt.go 'return r.Has(a.First) &&' 'return false &&' internal/verdict .
+guard 'Doubt: either is proof as a low head' verdict/reading.go ' && !r.onlyCastsDoubt(agreed)' '' internal/verdict .
+guard 'Doubt: a low head after a break is proof' verdict/reading.go 'if d.rewound && ' 'if ' internal/verdict .
+guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.dip && l.agreed.chain.MayBeSettledAt' 'false && l.agreed.chain.MayBeSettledAt' internal/verdict .
+guard "Doubt: replicas vouch while the sequencer's node is unheard" verdict/nodes.go 'awaited || n.mayHaveRewoundUnheard(agreed, now)' 'awaited' internal/verdict .
+guard 'Doubt: replicas that trail a rebuild refute' verdict/proof.go 'if f.Block.Number > agreed.Live &&' 'if false &&' internal/verdict .
+guard 'Doubt: replicas that trail a rebuild make a log invalid' verdict/check.go 'return c.Owed() != nil &&' 'return false &&' test/stories ARebuiltBlocksLog
+guard 'Doubt: time ends the wait of a late consumer' verdict/proof.go 'if f.AfterNotice {' 'if false {' test/stories FrozeForLong
+guard 'Doubt: a node that says slow down is unreached' validator/word.go 'f.settlement.CountsAsReached(' 'f.settlement.Reaches(' test/stories WhileSettlementSaysSlowDown
+guard 'Doubt: a chain that says slow down is silent' ingest/watch/poller.go ' || p.throttled.lately(now)' '' test/stories SaysSlowDownIsNotAbandoned
 guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
 guard 'Gate: a batch displaces before settlement is asked late' verdict/astray.go 'l.ask(&l.AskSettlement, s, MaxLag)' 'l.ask(&l.AskSettlement, s, 0)' internal/verdict .
 guard 'Gate: a chain is sent back before it is asked late' verdict/astray.go 'l.ask(&l.Ask, &s.Suspicion, MaxLag)' 'l.ask(&l.Ask, &s.Suspicion, 0)' internal/verdict .
@@ -157,8 +169,8 @@ guard 'Gate: a node on a head that has fallen need not move' verdict/rule.go ' |
 guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unbuilt(agreed, nodes, moving)' 'f.unbuilt(agreed, nodes, w)' internal/verdict .
 
 # The gate: the wait for settlement.
-guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'if l.unposted(&d.Suspicion) &&' 'if (l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
-guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'if l.unposted(&d.Suspicion) &&' 'if (l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
+guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'l.unposted(&d.Suspicion) &&' '(l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
+guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.unposted(&d.Suspicion) &&' '(l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
 guard 'Gate: a late announcement fells a new branch' verdict/drops.go '|| mayBuild >= l.nodes.Agree ||' '|| mayBuild > 99 ||' internal/verdict .
 guard 'Gate: an unread node shows that an announcement is true' verdict/drops.go 'if r.Asked.IsZero() || builds(r) {' 'if builds(r) {' test/stories WhateverBecomesOfTheNodes
 guard 'Index: logs expire by their own chain' logindex/expiry.go 'min(e.lowestInService(),' 'min(e.finalTimes[chain],' internal/logindex Expiry
@@ -189,7 +201,6 @@ guard "Gate: a consumer falls that came while the chain's nodes may trail" verdi
 guard 'Gate: a consumer that was unread falls with an older rollback' ingest/digest/fallen.go ' || !outlived && c.Spares(b, state.Chain(m.chain), m.header.Block())' '' internal/ingest/digest Moment
 guard 'Gate: new consumers put a fall off for ever' verdict/moment.go 'l.close(first)' '_ = first' internal/verdict .
 guard 'Gate: a block whose fall is due gets new links' ingest/digest/fallen.go 'm.open != nil &&' 'false &&' internal/ingest/digest FallIsDue
-guard 'Gate: a node that was behind denies a header' ingest/watch/place.go ' && at.After(since)' '' test/stories DeniedBeforeItCaughtUp
 guard 'Gate: a restart forgets when the nodes moved' verdict/reading.go 'later(r.Asked, r.MovedBefore)' 'r.Asked' test/stories KnowsWhenTheNodesLastMoved
 guard 'Gate: a reorganization is recorded as far as a node that lags has it' verdict/rule.go ' && !l.inPart()' '' internal/verdict .
 guard 'Gate: a peer whose clock stood still puts a low head off' verdict/loan.go 'earlier(at, d.whole)); d.since.Before(d.higher) {' 'at); d.since.Before(d.higher) { d.whole = at;' internal/verdict .
@@ -288,9 +299,9 @@ guard 'Nodes: every one is recorded as having shown a block' verdict/rule.go 'r.
 guard 'Nodes: one that gets the agreed head late is not recorded' verdict/rule.go ' && !l.lateHolder(shown)' '' internal/verdict .
 guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/rule.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
 guard 'Nodes: one that showed a block long ago, and has left it, is not recorded' verdict/reading.go 'max(peak, latest)' 'max(0*peak, latest)' internal/verdict .
-guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.Concur(Lately(own.Asked), rose)' ' || rose == nil' internal/verdict .
+guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.roseTo(first, Lately(own.Asked), now)' '' internal/verdict .
 guard 'Nodes: replicas that have long stood still count as rising' verdict/nodes.go ' && now.Sub(n.moved(&r.stay)) < dipLasts' '' internal/verdict .
-guard 'Nodes: replicas that have come down count as rising' verdict/nodes.go 'r.Tip.Number >= first && ' '' internal/verdict .
+guard 'Nodes: replicas that have come down count as rising' verdict/nodes.go 'r.Tip.Number >= height && ' '' internal/verdict .
 guard 'Nodes: a freeze shows that there were no more blocks' verdict/nodes.go 'return n.stoodStill(w.Since.Sub(s.shown))' 'return false' internal/verdict .
 guard 'Nodes: an allowance is added to the time that a freeze takes to show' verdict/nodes.go 'w.ForAnswer && age >= SupportAllowance' 'false' internal/verdict .
 guard 'Nodes: a timestamp that falls keeps out the blocks before it' verdict/rule.go 'headers[k].Time < headers[k-1].Time' 'false' internal/verdict .
@@ -317,7 +328,7 @@ guard 'A block is judged on another parent than its own' ingest/digest/block.go 
 
 # Reporting.
 guard 'News waits for a rollback that is held up' ingest/watch/report.go 'r.workers.Go(func() {' 'func(f func()) { f() }(func() {' internal/ingest/watch WhileARollback
-guard 'A chain is sent back to a batch that nobody has read' ingest/watch/place.go 'record.(*safety.SendBack); sends' 'record.(*safety.SendBack); sends && false' internal/ingest/watch SentBack
+guard 'A chain is sent back to a batch that nobody has read' verdict/astray.go 'return first <= l.agreed.known ||' 'return true ||' internal/verdict .
 guard 'A chain that is not yet followed is traced' diagnosis/trace.go ' || len(holds) != len(state.Network().Chains)' '' internal/diagnosis NotYetFollowed
 
 # The digester's rules, each against its own test.
@@ -335,8 +346,7 @@ guard 'Digester: no peer is told of a node that lied' cluster/health.go 'p.Caugh
 
 # After a restore.
 guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
-guard 'A long run of conflicts is taken on trust while a restore catches up' ingest/watch/place.go 'conflictsTimeout && !patient' 'conflictsTimeout' internal/ingest/watch .
-guard 'An old conflict is taken on trust while a restore catches up' ingest/watch/place.go 'denied && !patient' 'denied' test/stories DeniedHeaderUndoesNoFinality
+guard 'A conflict is taken on trust' verdict/rule.go ' && l.placed(posted)' '' internal/verdict .
 
 # What the validators recollect after a restore.
 guard 'Recollections: no peer is heeded' validator/lost_chains.go 'return all, nil' 'return all[:1], nil' test/stories LearnsOfItFromItsPeers

@@ -90,8 +90,8 @@ defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.set
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
-defect 'A node that restarts behind shows a rollback' verdict/reading.go $'r.Asked.Sub(d.since) >= dipLasts && r.hadShown(agreed, d.to+1) {\n\t\t\treturn d.to + 1, d.since.Add(dipLasts)' \
-	$'r.hadShown(agreed, d.to+1) {\n\t\t\treturn d.to + 1, d.since' 'restarts behind'
+defect 'A node that restarts behind shows a rollback' verdict/reading.go $'d.rewound && r.hasLasted(d, agreed) && !r.onlyCastsDoubt(agreed) {\n\t\t\treturn d.to + 1, d.since.Add(dipLasts)' \
+	$'d.to >= agreed.Posted && d.to < agreed.Top && r.hadShown(agreed, d.to+1) {\n\t\t\treturn d.to + 1, d.since' 'restarts behind'
 defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >=' 'nodes freeze|^rollback$'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' 'under a batch'

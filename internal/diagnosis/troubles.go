@@ -160,7 +160,10 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemOversize:     "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
 	api.ProblemAwaitsSettlement: "see that settlement makes blocks, and that its nodes serve their receipts, which `belay doctor` tests. " +
 		"Until then Belay cannot see whether the block is posted",
-	api.ProblemBacklog: "see that its posted blocks can be read, and that settlement finalizes",
+	api.ProblemInDoubt: "compare the heads in `belay nodes`. If the chain has dropped those blocks, " +
+		"its sequencer can say so with `belay_announceRewind`, or an operator can void the first",
+	api.ProblemUnreadRival: "add a node that has the posted block, with `belay nodes add CHAIN URL`",
+	api.ProblemBacklog:     "see that its posted blocks can be read, and that settlement finalizes",
 }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
@@ -191,6 +194,9 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 	case name(id) == "settlement" || blind:
 	case problem.Kind == api.ProblemSilent:
 		advice += fmt.Sprintf(". If the chain itself is dead, `%s` frees those that wait for its unposted blocks", abandonCommand(id, false))
+	case problem.Kind == api.ProblemUnreadRival && problem.Block != nil:
+		advice += fmt.Sprintf(". If the chain has that block at no height, `%s` skips it. If it has posted many such, `%s` frees the other chains",
+			voidCommand(id, *problem.Block), abandonCommand(id, true))
 	case problem.Block != nil:
 		advice += fmt.Sprintf(". Failing that, `%s` makes the block invalid, so that the chain can rebuild", voidCommand(id, *problem.Block))
 	}

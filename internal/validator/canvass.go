@@ -157,10 +157,12 @@ func (c *canvass) sumUp() {
 	var live []*canvassed
 	for _, addr := range alive {
 		p := c.peer(addr)
-		if live = append(live, p); p.slowness(now) < sightingPatience {
+		live = append(live, p)
+		quick, near := p.slowness(now) < verdict.OverdueSlowPeerWait, p.slowness(now) < verdict.SlowPeerWait
+		if quick {
 			told.Asked = earliest(told.Asked, p.asked)
 		}
-		if p.slowness(now) < sightingPatience || p.slowness(now) < distantPatience && !c.health.PeerIsCutOff(addr) {
+		if quick || (near && !c.health.PeerIsCutOff(addr)) {
 			told.All = earliest(told.All, p.asked)
 		}
 	}
@@ -192,7 +194,7 @@ func (c *canvass) sights(live []*canvassed, now time.Time) (own, ofChains []uint
 	sources := len(c.f.watchers())
 	own, known := make([]uint8, sources), make([]uint8, sources)
 	for _, p := range live {
-		if now.Sub(p.asked) > distantPatience {
+		if now.Sub(p.asked) > verdict.SlowPeerWait {
 			continue
 		}
 		for k, source := range p.word.Sources[:min(sources, len(p.word.Sources))] {

@@ -28,10 +28,6 @@ const (
 	standbyPace = time.Second
 	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
 	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
-	// sightingPatience is how long an overdue fall waits for a peer to say which batches it has read. A low head has no more to spare.
-	sightingPatience = 700 * time.Millisecond
-	// distantPatience is the same for any other fall. A peer that takes longer is too far away to have a quorum with this validator.
-	distantPatience = 2 * confirmTimeout
 	// cutOffAfter is how long ago the quorum may last have been asked in time. It is asked five times a second.
 	cutOffAfter       = confirmTimeout + 250*time.Millisecond
 	maxPeerReplyBytes = 64 << 20
@@ -162,7 +158,7 @@ func (v *Validator) getJSON(ctx context.Context, url string, into any) error {
 func (f *following) keepListening(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
 		tried := f.settlement.Tried(time.Now())
-		reaches := f.settlement.Reaches(time.Now())
+		reaches := f.settlement.CountsAsReached(time.Now())
 		f.listener.with(func(l *verdict.Listener, now time.Time) { l.Look(reaches, tried, now) })
 	}
 }

@@ -107,8 +107,10 @@ func TestBlocksAboveALowHeadOfUnknownAgeAreInDoubt(t *testing.T) {
 	if s.eachShows(tick, s.blocks[1], next, next); through() != 1 {
 		t.Error("the block is vouched for, though it may have been rolled back long ago")
 	}
-	s.eachShows(dipLasts+2*tick, s.blocks[1], next, next)
-	s.want(s.blocks[1], 1)
+	if s.eachShows(2*dipLasts, s.blocks[1], next, next); through() != 1 {
+		t.Error("the doubt ends by itself")
+	}
+	s.want(next, 0)
 }
 
 func TestALowHeadIsReportedThoughTheReplicasShowedTheBlockOnlyAfterItWasLeft(t *testing.T) {
@@ -123,20 +125,27 @@ func TestALowHeadIsReportedThoughTheReplicasShowedTheBlockOnlyAfterItWasLeft(t *
 }
 
 // No node is marked as the sequencer's. The third gets the newest block only once it is agreed.
-func TestALowHeadIsReportedAfterEveryValidatorHasRestarted(t *testing.T) {
-	for name, thirdShowedIt := range map[string]bool{"two nodes came down": true, "one of them never got as far": false} {
+func TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown(t *testing.T) {
+	for name, c := range map[string]struct{ thirdShowedIt, restart bool }{
+		"two nodes came down":          {true, false},
+		"while no validator ran":       {true, true},
+		"one of them never got as far": {false, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSceneOfThree(t, 1)
 			s.nodes.Sequencer = false
-			parent, top, notices := s.blocks[1], s.child(s.blocks[1], s.now), uint64(0)
-			want := top
-			if s.eachShows(tick, top, top, parent); thirdShowedIt {
+			parent, top := s.blocks[1], s.child(s.blocks[1], s.now)
+			if s.eachShows(tick, top, top, parent); c.thirdShowedIt {
 				s.eachShows(tick, top, top, top)
-				want, notices = parent, 1
 			}
-			s.restart()
-			s.eachShows(dipLasts+2*tick, top, parent, parent)
-			s.want(want, notices)
+			if c.restart {
+				s.restart()
+			}
+			if s.eachShows(dipLasts+2*tick, top, parent, parent); c.thirdShowedIt && !c.restart {
+				s.want(parent, 1)
+			} else {
+				s.want(top, 0)
+			}
 		})
 	}
 }

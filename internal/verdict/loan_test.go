@@ -21,7 +21,7 @@ func TestALoanHasOnlyRepliesThatWereAskedForAfterItsQuestion(t *testing.T) {
 func TestANodeThatIsFrozenForALenderIsSoForItsBorrower(t *testing.T) {
 	s := newScene(t, 1)
 	s.nodes.BlockTime = time.Second
-	s.shows(s.blocks[1], (frozenAfterBlocks+1)*time.Second)
+	s.shows(s.blocks[1], minFrozenAfter+time.Second)
 	if lent := (*Nodes)(nil).Borrow(s.nodes.Lend(s.agreed(), s.now), s.now, s.now, s.agreed()); !lent.Silent(Lately(s.now)) {
 		t.Error("it is heard")
 	}

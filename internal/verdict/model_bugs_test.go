@@ -11,7 +11,6 @@ import (
 // one only if the history shows its very cause, and no more lateness than that explains. Such a history is reported
 // under that name, and is not clean. Any other broken promise fails. When a bug is cured, its name must go from here.
 const (
-	bugFrozenSource    = "B9"
 	bugIdleSource      = "C-idle-source"
 	bugLostWitness     = "C16-lost-witness"
 	bugSlowSettlement  = "C-slow-settlement"
@@ -115,12 +114,12 @@ func (m *model) isIdleSource(height uint64, late bool) bool {
 	return !m.sources[ofChain].decide(staysLow)
 }
 
-// isWitnessed reports whether the agreed state, or a validator that has not restarted since, knows that the deciding nodes had shown a block.
+// isWitnessed reports whether some validator saw the deciding nodes show a block, and has heard them ever since.
 func (m *model) isWitnessed(b *treeBlock) bool {
 	s := m.sources[ofChain]
-	return s.decide(func(n *node) bool {
-		saw := func(v *validator) bool { return v.hears(ofChain) && slices.Contains(n.shown[b], v.watches[ofChain]) }
-		return m.state.Chain(0).ShownBy(uint32(slices.Index(s.nodes, n)), b.Number) || m.anyValidator(saw)
+	return m.anyValidator(func(v *validator) bool {
+		saw := func(n *node) bool { return v.watches[ofChain].polls[slices.Index(s.nodes, n)].run[b] }
+		return v.hears(ofChain) && s.decide(saw)
 	})
 }
 

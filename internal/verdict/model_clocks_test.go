@@ -199,7 +199,7 @@ func (m *model) needingSettlementFor(b api.Block, able func(*validator) bool) fu
 // checkFalls times each live block that a batch displaces, and each unposted one that its chain has dropped. A block may be both.
 func (m *model) checkFalls() {
 	agreed, settled := AgreedChain(m.state.Chain(0)), m.settlement.settled
-	if first, any := firstReplaced(agreed, agreed.Final+1, settled); any {
+	if first, any := firstReplaced(agreed, agreed.Final+1, settled); any && !settled.at(first.Number).unserved {
 		w := wait{limit: cascadeTime + m.leftWait(first.Number), able: reachesSettlement, posted: postedBlock{settled.at(first.Number), 0}}
 		w.sign[ofSettlement] = !m.published.holds(settled.at(first.Number).Block()) || !m.anyValidator(reachesChain)
 		m.await(cause{"a conflict", first}, w)
@@ -214,6 +214,8 @@ func (m *model) waitToFall(b *treeBlock) wait {
 	w, answers := wait{limit: cascadeTime, able: never, unposted: true}, func(n *node) bool { return n.fault != dead && n.head == m.published }
 	switch {
 	case m.published.Number < m.state.Chain(0).Height(api.Finalized): // Package watch finds a fork down there.
+		w.unshown = true
+	case m.onlyDoubt():
 		w.unshown = true
 	case !b.holds(m.published.Block()):
 		w.able, w.sign[ofChain] = m.needingSettlementFor(b.Block(), reachesChain), m.mayHaveFrozenBefore(b)
@@ -272,6 +274,10 @@ func (m *model) checkAstray() {
 	if agreed.Owed != nil && m.published.holds(agreed.Owed.FirstReplaced) || agreed.Has(rival.Block()) && rival.Number <= agreed.Live {
 		return // It has been told, or will be when that block falls.
 	}
+	obeying := agreed.Owed != nil && rival == m.published && rival.Number == agreed.Owed.RebuildOn.Number
+	if obeying || settled.at(rival.Number).unserved || (m.onlyDoubt() && agreed.Live > agreed.Posted) {
+		return
+	}
 	w := wait{limit: cascadeTime + m.leftWait(rival.Number), able: reachesBoth, sign: [2]bool{ofSettlement: true}, posted: postedBlock{settled, max(agreed.Final, rival.Number)}}
 	w.sign[ofChain] = agreed.dropped(m.published.Block())
 	if _, displaced := firstReplaced(agreed, agreed.Final+1, settled); displaced {
@@ -318,7 +324,7 @@ func (m *model) checkConsumersClock(c *consumer) {
 			c.decided = m.now
 			m.await(cause{"a right message", c.Block()}, wait{limit: followTime, able: (*validator).well})
 		}
-	case unbuilt && compared.Time <= c.claim.Timestamp && !m.fellWith(c):
+	case unbuilt && compared.Time <= c.claim.Timestamp && !m.fellSince(c):
 	default:
 		c.decided = m.now
 		m.await(cause{"a wrong message", c.Block()}, m.waitToRefute(c, compared))
@@ -346,10 +352,11 @@ func (m *model) waitToRefute(c *consumer, compared *treeBlock) wait {
 	return w
 }
 
-// fellWith reports whether a block that had a consumer's log is known to have fallen.
-func (m *model) fellWith(c *consumer) bool {
+// fellSince reports whether a block that had a consumer's log has fallen since that was published.
+// A later consumer "is retry until its source builds a new block".
+func (m *model) fellSince(c *consumer) bool {
 	for _, b := range m.state.Chain(0).Gone(c.claim.BlockNumber) {
-		if c.foundIn(m.blocks[b.Hash]) {
+		if c.foundIn(m.blocks[b.Hash]) && m.state.Chain(0).UndoneBy(b) > c.notice {
 			return true
 		}
 	}

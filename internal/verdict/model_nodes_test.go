@@ -61,6 +61,10 @@ type node struct {
 	changes []timedHead
 	// shown has who got each block from it. A validator that restarts has new watches.
 	shown map[*treeBlock][]*watch
+	// served is when it last answered a validator. breaks has the end of each second or more in which it had not.
+	// It leaves out those that a validator could not time, as its clock stood still.
+	served time.Time
+	breaks []time.Time
 }
 
 func (m *model) newSource(of int, genesis *treeBlock) *source {
@@ -126,7 +130,7 @@ func (s *source) lagOfHealthy() time.Duration {
 
 // frozenAt reports whether a node is frozen, and has been for some time, if its head last changed at a time.
 func (s *source) frozenAt(changed time.Time, lasted time.Duration) bool {
-	return s.config.BlockTime > 0 && s.now.Sub(changed) >= frozenAfterBlocks*s.config.BlockTime+lasted
+	return s.config.BlockTime > 0 && s.now.Sub(changed) >= max(4*s.config.BlockTime, 8*time.Second)+lasted
 }
 
 func (s *source) move() {
@@ -249,11 +253,14 @@ func (s *source) follow(k int, n *node) {
 // Its head was then no lower than a floor. The stay may have ended, but not before some time.
 func (s *source) stayedBelow(n *node, b *treeBlock, lasted time.Duration, floor uint64, endedAfter time.Time) bool {
 	var shown bool
-	var since time.Time
+	var since, high time.Time
 	for k, change := range n.changes {
 		until := s.now
 		if k+1 < len(n.changes) {
 			until = n.changes[k+1].at
+		}
+		if change.head.holds(b.Block()) {
+			high = until
 		}
 		switch shown = shown || change.head.holds(b.Block()); {
 		case !shown || change.head.Number >= b.Number || change.head.Number < floor:
@@ -262,7 +269,8 @@ func (s *source) stayedBelow(n *node, b *treeBlock, lasted time.Duration, floor 
 		case since.IsZero() || change.head.Number > n.changes[k-1].head.Number:
 			since = change.at
 		}
-		if until.Sub(since) >= lasted && !until.Before(endedAfter) {
+		between := func(ended time.Time) bool { return ended.After(high) && ended.Before(since.Add(lasted)) }
+		if until.Sub(since) >= lasted && !until.Before(endedAfter) && !slices.ContainsFunc(n.breaks, between) {
 			return true
 		}
 	}

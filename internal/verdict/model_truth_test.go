@@ -18,6 +18,8 @@ type judge struct {
 	causes map[cause]*causeClock
 	// announcements are those that the core has taken.
 	announcements []*safety.Rewind
+	// clockStood is when a validator's clock last stood still.
+	clockStood time.Time
 	// met has the open bugs that have broken a promise.
 	met map[string]bool
 }
@@ -30,6 +32,21 @@ type moment struct {
 	blind bool
 	// seen has the blocks of settlement that a running validator has read, and that are not agreed.
 	seen []*treeBlock
+	// onlyDoubt is [model.onlyDoubt].
+	onlyDoubt bool
+}
+
+// onlyDoubt reports whether the chain is back on a branch that it was seen to leave, with nothing new on top, or is on
+// a childless sibling of the block that it must rebuild on.
+func (m *model) onlyDoubt() bool {
+	c, head := m.state.Chain(0), m.published
+	first, replaces := firstReplaced(AgreedChain(c), c.Height(api.Finalized), head)
+	announced := func(a *safety.Rewind) bool {
+		return head.holds(a.First) && !c.Has(a.First) && head.Number <= a.Last.Number
+	}
+	old := c.IsGone(head.Block()) || slices.ContainsFunc(m.announcements, announced)
+	sibling := c.Owed() != nil && c.Owed().RebuildOn == first && head.Number == first.Number && c.Owed().FirstReplaced != head.Block()
+	return replaces && (sibling || (old && (c.At(first.Number).Shown || first.Number == c.Height(api.Finalized))))
 }
 
 func (m *model) anyValidator(is func(*validator) bool) bool {
@@ -41,7 +58,7 @@ func (m *model) keepMoment() {
 		m.clock += step
 	}
 	blind := !m.anyValidator(func(v *validator) bool { return v.reaches(ofSettlement) })
-	m.moments = append(m.moments, moment{m.heads, m.now, m.clock, blind, m.seenBlocks()})
+	m.moments = append(m.moments, moment{m.heads, m.now, m.clock, blind, m.seenBlocks(), m.onlyDoubt()})
 	for _, c := range m.consumers {
 		if c != nil && (!m.isRight(c, m.settlement.settled) || blind && !m.isRight(c, m.settledAsSeen())) {
 			c.wrong = new(m.clock)
@@ -169,6 +186,8 @@ func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety
 	displaced := func(t moment) bool { return t.settlement.settled.replaces(first) && t.settlement.settled.holds(on) }
 	conflicts := func(t moment) bool { return displaced(t) && (!sentBack || !t.published.holds(on)) }
 	switch {
+	case m.blocks[on.Hash].at(first.Number).unserved:
+		m.fail("a conflict by %T at %s, whose header no node serves", record, short(first))
 	case slices.ContainsFunc(m.recent(first, last, on), conflicts):
 		m.reached[map[bool]string{true: "sent back", false: "displaced by a batch"}[sentBack]]++
 	default:
@@ -188,6 +207,8 @@ func (m *model) checkRollback(before *safety.State, fall api.Fall, record safety
 		return nodes.stayedBelow(n, first, dipLasts, before.Chain(0).Posted(), recent[0].at)
 	}):
 		m.reached["rollback: a low head"]++
+	case !announced && !slices.ContainsFunc(recent, func(t moment) bool { return left(t) && !t.onlyDoubt }):
+		m.fail("a rollback of %v, which was at most in doubt", first)
 	case rolledBack:
 		m.reached["rollback: a rival"]++
 	case slices.ContainsFunc(recent, func(t moment) bool { return left(t) && t.blind && !anyPosts(t.seen, first.Block()) }):
@@ -201,8 +222,8 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	c, source := m.consumers[r.Chain-1], before.Chain(0)
 	wrong := c.wrong != nil && m.clock-*c.wrong <= cascadeTime+MaxLag
 	switch n := c.claim.BlockNumber; {
-	case !wrong && r.Lost != api.Block{} && m.sources[ofChain].froze(n, p.judged):
-		m.meet(bugFrozenSource)
+	case !wrong && source.UndoneBy(r.Lost) > c.notice && m.sources[ofChain].froze(n, p.judged):
+		// "One that was published before the notice falls even if the source never rebuilds."
 	case !wrong:
 		m.fail("false refutation of %v, with %s lost", c, short(r.Lost))
 	case n <= source.Posted():

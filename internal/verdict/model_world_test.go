@@ -75,6 +75,8 @@ type consumer struct {
 	claim message.Claim
 	// sourceLog is the hash of the log that it names.
 	sourceLog common.Hash
+	// notice is the latest as it was published.
+	notice uint64
 	// wrong is the cascade's clock when the message was last wrong, or nil.
 	wrong *time.Duration
 	// decided is when the truth last said whether it is right.
@@ -271,7 +273,7 @@ func (m *model) moveConsumer(k int) {
 	own := m.state.Chain(1 + k)
 	base := own.At(own.Height(api.LocalUnsafe)).Block
 	c = &consumer{treeBlock: m.child(nil, m.now), chain: uint32(1 + k), sourceLog: oneOf(m, from.log, from.log, from.log, common.Hash{1})}
-	c.Number, c.Parent, c.born = base.Number+1, base.Hash, m.now
+	c.Number, c.Parent, c.born, c.notice = base.Number+1, base.Hash, m.now, m.state.LatestNotice()
 	c.claim.Position = message.Position{ChainID: source.ID(), BlockNumber: from.Number, Timestamp: from.Time}
 	c.claim.Checksum = c.claim.Position.Checksum(c.sourceLog)
 	if from.Number > source.Height(api.Finalized) {

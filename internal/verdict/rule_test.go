@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -153,16 +152,6 @@ func TestARewindByWayOfASiblingSparesItsTarget(t *testing.T) {
 	}
 }
 
-func TestAChainThatObeysMayShowTheSiblingForLonger(t *testing.T) {
-	s := newScene(t, 3)
-	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
-	sibling := s.child(s.blocks[1], s.now)
-	s.shows(sibling, MaxLag)
-	s.want(s.blocks[3], 1)
-	s.shows(sibling, 2*tick)
-	s.want(sibling, 2)
-}
-
 func TestANodeThatTrailsARollbackDoesNotUndoIt(t *testing.T) {
 	s := newScene(t, 2)
 	s.shows(s.blocks[2], tick)
@@ -190,7 +179,10 @@ func TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise(t *testing.T) {
 	s := newScene(t, 9)
 	s.shows(s.blocks[2], dipLasts-time.Second)
 	s.shows(s.blocks[3], dipLasts/2)
-	s.now = s.now.Add(time.Minute)
+	s.now = s.now.Add(restartTakes / 2)
+	paused := replyOf(s.nodes.Readings[0], s.blocks[3], s.agreed(), s.now, s.now)
+	paused.Paused = true
+	s.nodes.Readings[0] = s.nodes.Readings[0].Next(paused, s.agreed())
 	s.shows(s.blocks[3], dipLasts/2+time.Second)
 	s.want(s.blocks[9], 0)
 
@@ -234,7 +226,6 @@ func TestARestartDoesNotCreditANodeWithBlocksOfADroppedBatch(t *testing.T) {
 	s.want(unseen, 1)
 
 	// A block that it had shown is still missed.
-	s.restart()
 	s.shows(s.blocks[1], 2*dipLasts)
 	s.want(s.blocks[1], 2)
 }

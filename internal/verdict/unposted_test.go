@@ -75,7 +75,7 @@ func TestABlockWhoseBatchHasBeenSeenIsNotUnposted(t *testing.T) {
 func TestARollbackIsReportedOnceSettlementHasBeenUnreachedForAWhile(t *testing.T) {
 	for name, fail := range map[string]func(*stepScene) (noticedAfter time.Duration){
 		"it dies":              func(s *stepScene) time.Duration { s.settlementHead = nil; return MaxLag },
-		"it freezes":           func(s *stepScene) time.Duration { s.settlement.BlockTime = MaxLag / frozenAfterBlocks; return MaxLag },
+		"it freezes":           func(s *stepScene) time.Duration { s.settlement.BlockTime = time.Second; return minFrozenAfter },
 		"it comes back behind": func(s *stepScene) time.Duration { s.settlementHead = s.settlementHead.parent; return 0 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -383,7 +383,8 @@ func TestARollbackDoesNotWaitForNodesThatContradictFinality(t *testing.T) {
 
 // It stood still before the block was dropped, and so says nothing of a batch.
 func TestAFrozenNodeOfSettlementHasNotBeenRead(t *testing.T) {
-	s := newStepScene(t, 0, MaxLag/frozenAfterBlocks)
+	s := newStepScene(t, 0, time.Second)
+	s.givesNothing(minFrozenAfter, "as the node freezes")
 	s.head, s.peer = s.rival(3), []Testimony{{Reaches: true, Listened: time.Hour}}
 	s.givesNothing(forEver, "while a peer reaches settlement")
 }

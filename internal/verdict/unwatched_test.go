@@ -43,8 +43,12 @@ func TestReplicasThatAnswerFirstAfterAnOutageWaitForTheSequencersNode(t *testing
 	if replicasAnswer(cascadeTime); s.nodes.undipped(s.agreed(), s.now) != s.agreed().Posted {
 		t.Error("a block that may have been dropped 10 s ago supports an answer")
 	}
-	if replicasAnswer(MaxLag); s.nodes.undipped(s.agreed(), s.now) != top.Number {
-		t.Error("one dead node causes a retry for ever")
+	if replicasAnswer(MaxLag); s.nodes.undipped(s.agreed(), s.now) != s.agreed().Posted {
+		t.Error("it does a second later, though the chain has built nothing")
+	}
+	top = s.child(top, s.now)
+	if replicasAnswer(tick); s.nodes.undipped(s.agreed(), s.now) != s.agreed().Top {
+		t.Error("one dead node causes a retry, though the chain builds")
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 type listedBug string
 
 const (
-	bugHiddenTwin     listedBug = "B9"
 	bugIdleSource     listedBug = "C-idle-source"
 	bugLostWitness    listedBug = "C16-lost-witness"
 	bugSlowSettlement listedBug = "C-slow-settlement"

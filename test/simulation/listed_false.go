@@ -16,29 +16,7 @@ func (w *world) explainFalse(k claim, earliest time.Duration) (standing, listedB
 	if s, found := w.momentOf(unseen, earliest); found {
 		return s, lostBatch
 	}
-	k.lowHeadsHide = true
-	if s, found := w.momentOf(k, earliest); found && k.fellsDrawerOnTwin() {
-		return s, bugHiddenTwin
-	}
 	return standing{}, ""
-}
-
-// fellsDrawerOnTwin reports whether a notice fells a block that has always been sound, and that drew on a log which had reappeared.
-func (k claim) fellsDrawerOnTwin() bool {
-	return slices.ContainsFunc(k.falls, func(f fall) bool {
-		return f.invalid && f.first.doubtedUntil <= f.first.born && slices.ContainsFunc(f.first.consumed, func(u *consumption) bool { return len(u.spared) > 0 })
-	})
-}
-
-// withLowHeads returns a moment in which each chain ends where its nodes had then stayed for 8 s.
-func (w *world) withLowHeads(m moment) moment {
-	m.heads = slices.Clone(m.heads)
-	for _, c := range w.chains {
-		if c.dippedTo != nil && c.dippedUntil >= m.at {
-			m.heads[c.index] = c.dippedTo
-		}
-	}
-	return m
 }
 
 // noteProposal dates the first record that would undo a block.

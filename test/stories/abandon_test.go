@@ -256,7 +256,7 @@ func TestAChainIsNotSilentWhileItsNewBlocksAreRead(t *testing.T) {
 	v.told()
 }
 
-// The validator keeps its note of moves, by which settlement's node may have stood still for four block times.
+// The validator keeps its note of moves, by which settlement's node may have stood still for 8 s.
 func TestNoChainIsAbandonedByAnOldNoteOfSettlementsMoves(t *testing.T) {
 	const blockTime = time.Second
 	n := newNetwork(t)
@@ -271,7 +271,7 @@ func TestNoChainIsAbandonedByAnOldNoteOfSettlementsMoves(t *testing.T) {
 	waitFor(t, "a new note", func() bool { _, err := os.Stat(note); return err == nil })
 	stop()
 	v.kill()
-	time.Sleep(5 * blockTime)
+	time.Sleep(9 * blockTime)
 	v.endpoints[n.A].Hold(chaintest.Everything)
 	v.start().refusesToAbandon(n.A, "settlement is not heard")
 	defer n.keepProducing(n.S, blockTime/4)()

@@ -163,7 +163,7 @@ func TestAWayOutOfManyUnservedSiblings(t *testing.T) {
 		batches = append(batches, post(sibling))
 	}
 	n.S.Add(batches...)
-	v.shows("rolled-back", a1)
+	v.shows("not vouched for", a1)
 	v.takesWayOut(n.A, n.B.Add(consume(a1.Message(0))))
 }
 

@@ -76,7 +76,7 @@ func TestIdleAnnouncementsHideNoRollback(t *testing.T) {
 }
 
 // A's sequencer announces a rewind, and then stops. Its two replicas keep the old branch, as real ones do.
-func TestALateConsumerOfAnAnnouncedRewindFallsThoughTheSequencerStops(t *testing.T) {
+func TestALateConsumerOfAnAnnouncedRewindWaitsUntilTheReplicasShowANewBlock(t *testing.T) {
 	n, v, nodes := replicated(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
@@ -86,5 +86,8 @@ func TestALateConsumerOfAnAnnouncedRewindFallsThoughTheSequencerStops(t *testing
 	nodes[0].Hold(chaintest.Everything)
 
 	b1 := n.B.Add(consume(a1.Message(0)))
+	v.keeps("needs source A1", b1)
+	v.withholds(b1.Message(0))
+	replace(a1)
 	v.shows("invalid", b1)
 }

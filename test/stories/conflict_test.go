@@ -178,10 +178,9 @@ func TestABatchThatNoNodeServesEndsWithAVoid(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 
 	n.S.Add(post(dropped))
-	v.told("settlement-conflict A1': A1 B0")
+	v.shows("not vouched for", a1, b1)
 	v.voidsAsAdvised(dropped)
 	a2 := n.A.Add(hello)
-	b1 = n.B.Move(b1.Parent.Child(consume(a1.Message(0))))
 	n.S.Finalize(n.S.Add(post(a1, a2), post(b1)))
 	v.shows("finalized", a2, b1)
 }

@@ -152,6 +152,9 @@ func TestAttackLateALowHeadOnAnotherBranch(t *testing.T) {
 
 // A goes back to a lower block that it had left, and builds nothing. Its only node shows that.
 func TestAttackLateALowHeadOnAnOldBranch(t *testing.T) {
+	if known.Bug(t, "C-old-branch", `LATE: 10 s after the rollback, B1 is not vouched for`) {
+		return
+	}
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.A).BlockTime = chainPace

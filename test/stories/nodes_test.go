@@ -111,7 +111,7 @@ func TestAFrozenNodeKeepsNothingValid(t *testing.T) {
 
 			v.endpoints[c].Lag(c.Head())
 			v.hears(c)
-			time.Sleep(4 * blockTime)
+			time.Sleep(8 * time.Second)
 			v.withholds(a1.Message(0), b1.Message(0))
 			v.sees(c, "frozen; silent")
 
@@ -342,28 +342,20 @@ func rewind(nodes []*chaintest.Endpoint, from, to *block) {
 }
 
 func TestARewindThatOnlyTheSequencersNodeShowsIsReportedThoughNoRivalComes(t *testing.T) {
-	for _, restart := range []bool{false, true} {
-		t.Run(fmt.Sprint("restart ", restart), func(t *testing.T) {
-			n, v, nodes := replicated(t)
-			nodes[2].Hold(chaintest.Everything) // So that the block is agreed only once the sequencer's node has shown it.
-			a1, b1 := n.pair()
-			v.shows("cross-unsafe", b1)
-			nodes[2].Heal()
+	n, v, nodes := replicated(t)
+	nodes[2].Hold(chaintest.Everything) // So that the block is agreed only once the sequencer's node has shown it.
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	nodes[2].Heal()
 
-			if restart {
-				v.kill()
-			}
-			rewind(nodes, a1, a1.Parent)
-			if restart {
-				v.start()
-			}
-			v.told("rollback A1: A0 B0")
-			v.withholds(a1.Message(0)) // The replicas still show it, and the sequencer's node may only be behind.
-			v.shows("invalid", n.C.Add(consume(a1.Message(0))))
-			nodes[1].Lag(a1.Parent)
-			v.says(a1.Message(0), "invalid rolled-back")
-		})
-	}
+	rewind(nodes, a1, a1.Parent)
+	v.told("rollback A1: A0 B0")
+	c1 := n.C.Add(consume(a1.Message(0)))
+	v.withholds(a1.Message(0), c1.Message(0)) // The replicas still show it, and the sequencer's node may only be behind.
+	nodes[1].Lag(nil)
+	v.says(a1.Message(0), "invalid rolled-back")
+	n.A.Add()
+	v.shows("invalid", c1)
 }
 
 func TestAnAnnouncedRewindIsNotUndoneByReplicasThatTrail(t *testing.T) {

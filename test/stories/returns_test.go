@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -22,18 +24,20 @@ func TestWhatAChainBuiltWhileAstrayCountsOnceTheBatchIsDropped(t *testing.T) {
 }
 
 // wentBack begins a story in which A has left A1 for a rival, and has gone back. A1 will return under its next block.
-func wentBack(t *testing.T) (n *network, v *node, nodes []*chaintest.Endpoint, a1 *block) {
+func wentBack(t *testing.T) (n *network, v *node, nodes []*chaintest.Endpoint, a1 *block, sequencer *client.Client) {
 	n, v, nodes = replicated(t)
-	a1 = n.A.Add(hello)
+	a1, sequencer = n.A.Add(hello), v.sequencerOf(n.A)
 	v.shows("cross-unsafe", a1)
-	v.shows("cross-unsafe", replace(a1))
+	rival := replace(a1)
+	v.shows("cross-unsafe", rival)
 	n.A.Move(a1)
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, rival.Block, rival.Block))
 	v.told("rollback A1: A0", "rollback A1': A0")
-	return n, v, nodes, a1
+	return n, v, nodes, a1, sequencer
 }
 
 func TestNodesThatHoldALogsBlockRefuteNoConsumer(t *testing.T) {
-	n, v, nodes, a1 := wentBack(t)
+	n, v, nodes, a1, _ := wentBack(t)
 	nodes[0].Hold(chaintest.Everything)
 	v.sees(n.A, "unreachable healthy healthy")
 	b1 := n.B.Add(consume(a1.Message(0)))
@@ -45,9 +49,9 @@ func TestNodesThatHoldALogsBlockRefuteNoConsumer(t *testing.T) {
 
 // A builds A2 on A1, and drops just that again before the validator has read it.
 func TestAnAnnouncedRewindToABlockRefutesNoConsumerOfIt(t *testing.T) {
-	n, v, nodes, a1 := wentBack(t)
+	n, v, nodes, a1, sequencer := wentBack(t)
 	a2 := a1.Child()
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
 	nodes[0].Hold(chaintest.Everything)
 	rewind(nodes, a2, a1)
 	v.sees(n.A, "unreachable healthy healthy")
@@ -62,7 +66,7 @@ func TestAnAnnouncedRewindToABlockRefutesNoConsumerOfIt(t *testing.T) {
 }
 
 // A low head is a rollback after 8 s, by when the node of a quick chain counts as frozen.
-func TestALateConsumerFallsThoughItsSourceHasRewoundAndStopped(t *testing.T) {
+func TestALateConsumerOfASourceThatHasRewoundAndStoppedFallsByAnAbandon(t *testing.T) {
 	const blockTime = 500 * time.Millisecond
 	n := newNetwork(t)
 	v := n.configure("validator-0")
@@ -73,7 +77,11 @@ func TestALateConsumerFallsThoughItsSourceHasRewoundAndStopped(t *testing.T) {
 	stop()
 	n.A.Move(a1.Parent)
 	v.told("rollback A1: A0")
-	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+	b1 := n.B.Add(consume(a1.Message(0)))
+	v.keeps("needs source A1", b1)
+	v.explains(api.ProblemSilent, "belay chains abandon")
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.shows("invalid", b1)
 }
 
 // As TestASettlementNodeThatHasJustFrozenSendsNoChainBack, but no node of A has shown the posted block.

@@ -2,7 +2,9 @@ package stories
 
 import (
 	"testing"
+	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -83,14 +85,17 @@ func TestARollbackDoesNotWaitForReceipts(t *testing.T) {
 	v.keeps("rolled-back", a2)
 }
 
-func TestALateConsumerFallsThoughTheSourceNeverRebuilds(t *testing.T) {
+func TestALateConsumerFallsOnceTheSourceRebuilds(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
 	n.A.Move(a1.Parent)
 	v.told("rollback A1: A0")
 
-	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+	b1 := n.B.Add(consume(a1.Message(0)))
+	v.keeps("needs source A1", b1)
+	v.withholds(b1.Message(0))
+	n.A.Add()
 	v.told("rollback A1: A0", "rollback A1: B0")
 }
 
@@ -168,8 +173,9 @@ func TestOnAReturnToAnOldBranchOnlyNewConsumersStand(t *testing.T) {
 
 	// The old block returns only under a new one. Until then its log is neither valid nor invalid.
 	n.A.Move(a1)
-	v.told("rollback A1: A0 B0", "rollback A1': A0")
+	v.hears(n.A)
 	v.withholds(a1.Message(0))
+	v.told("rollback A1: A0 B0")
 	v.shows("cross-unsafe", n.A.Add(), a1)
 	v.says(a1.Message(0), "valid cross-unsafe")
 	v.shows("cross-unsafe", n.C.Add(consume(a1.Message(0))))
@@ -201,14 +207,18 @@ func TestANodeThatStaysBelowItsOldHeadHasRolledBack(t *testing.T) {
 	v.shows("cross-unsafe", b1, n.A.Add(hello))
 }
 
-func TestALowerHeadIsARollbackThoughNobodySawItFall(t *testing.T) {
+func TestALowerHeadThatNobodySawFallIsOnlyADoubtUntilTheChainBuilds(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.kill()
 
 	n.A.Move(a1.Parent)
-	v.start().says(b1.Message(0), "invalid invalid-block")
+	v.start().withholds(a1.Message(0), b1.Message(0))
+	v.outlasts(11*time.Second, b1)
+	v.explains(api.ProblemInDoubt, "may be a restart")
+	n.A.Add()
+	v.says(b1.Message(0), "invalid invalid-block")
 	v.told("rollback A1: A0 B0")
 }
 

@@ -175,6 +175,7 @@ func (m *matching) refuteDeclared(state *safety.State, link safety.Link) *safety
 	}
 	if !c.IsInvalid(link.Block) {
 		finding := absenceOf(c, link.Block)
+		finding.AfterNotice = c.UndoneBy(link.Block) <= m.notice && state.DeclaredLate(m.chain, m.header.Block(), link)
 		basis, proven := m.prove(state, source, finding, &m.source(source).declared)
 		if !proven {
 			return nil

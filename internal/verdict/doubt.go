@@ -1,0 +1,86 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// Some things that nodes show look like a rollback, and also happen where there is none. They are never proof, however
+// long they last. The blocks are in doubt, and get retry, until the chain builds, posts or announces.
+// See journal/doubts.md.
+
+// onlyCastsDoubt reports whether a chain's node is on a rival of an agreed block that proves no rollback.
+func (r *Reading) onlyCastsDoubt(agreed Agreed) bool {
+	return agreed.settlement == nil && (r.onOldBranch(agreed) || agreed.mayBeObeying(r.Tip, r.rival(agreed)))
+}
+
+// onOldBranch reports whether a node is back on a branch that its chain was seen to leave, with nothing new on top.
+// A load balancer does that whenever it turns to a stale node.
+func (r *Reading) onOldBranch(agreed Agreed) bool {
+	rival := r.rival(agreed)
+	if rival == (api.Block{}) || (rival.Number > agreed.Final && !agreed.shown(rival.Number)) {
+		return false
+	}
+	announced := func(a safety.Rewind) bool { return r.Has(a.First) && r.Tip.Number <= a.Last.Number }
+	return agreed.dropped(r.Tip) || slices.ContainsFunc(agreed.chain.Rewinds(r.Tip.Number), announced)
+}
+
+// mayBeObeying reports whether a head, whose branch leaves the agreed one at rival, is a sibling of the block that the
+// chain must rebuild on. An OP Stack node rewinds by way of such a sibling, and can stay on it for minutes.
+func (a Agreed) mayBeObeying(head, rival api.Block) bool {
+	return a.Owed != nil && head == rival && head.Number == a.Owed.RebuildOn.Number && head != a.Owed.FirstReplaced
+}
+
+// Doubt is why blocks get retry with no notice on its way. It is only for an operator.
+type Doubt uint8
+
+// The doubts.
+const (
+	NoDoubt Doubt = iota
+	// OldBranch: the nodes are back on a branch that was rolled back.
+	OldBranch
+	// Sibling: the nodes are on a sibling of the block to rebuild on.
+	Sibling
+	// ReplicasTrail: the sequencer's node has rebuilt, and the others keep the invalid blocks.
+	ReplicasTrail
+	// SequencerUnheard: the sequencer's node is not heard, and no block has come.
+	SequencerUnheard
+	// LowAfterBreak: the head is low, and the node may have restarted.
+	LowAfterBreak
+)
+
+// Doubt returns the doubt that a chain's nodes cast now, and the height of the first block that it is about.
+func (n *Nodes) Doubt(agreed Agreed, now time.Time) (why Doubt, first uint64) {
+	deciding, w := n.deciding(n.Agree), Lately(now)
+	rivalFrom := func(such func(*Reading, api.Block) bool) uint64 {
+		height := func(r *Reading) (uint64, bool) {
+			rival := r.rival(agreed)
+			return rival.Number, rival != api.Block{} && r.astray.lasts(r.Asked) && such(r, rival)
+		}
+		return max(agreed.Posted+1, min(deciding.lowest(w, height), n.evenFrozen().lowest(w, height)))
+	}
+	old := rivalFrom(func(r *Reading, _ api.Block) bool { return r.onOldBranch(agreed) })
+	sibling := rivalFrom(func(r *Reading, rival api.Block) bool { return agreed.mayBeObeying(r.Tip, rival) })
+	rebuilt := rivalFrom(func(_ *Reading, rival api.Block) bool { return rival.Number == agreed.Live+1 })
+	low := deciding.lowest(lastReplies, func(r *Reading) (uint64, bool) {
+		dipped := r.dippedFrom(agreed)
+		rewound, _ := r.rewoundFrom(agreed)
+		return dipped, dipped != rewound
+	})
+	switch {
+	case old <= agreed.Live:
+		return OldBranch, old
+	case sibling <= agreed.Live:
+		return Sibling, sibling
+	case rebuilt <= agreed.Top && n.Sequencer:
+		return ReplicasTrail, rebuilt
+	case agreed.Live > agreed.Posted && !n.Silent(w) && n.mayHaveRewoundUnheard(agreed, now):
+		return SequencerUnheard, agreed.Posted + 1
+	case low <= agreed.Live:
+		return LowAfterBreak, low
+	}
+	return NoDoubt, 0
+}

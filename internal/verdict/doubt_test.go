@@ -1,0 +1,197 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// doubts demands that the blocks from a height up support no answer, and that the operator is told why.
+func (s *scene) doubts(why Doubt, first uint64) {
+	s.Helper()
+	if through := observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through; through != first-1 {
+		s.Errorf("the blocks through %d support an answer, and not those through %d", through, first-1)
+	}
+	if said, from := s.nodes.Doubt(s.agreed(), s.now); said != why || from != first {
+		s.Errorf("the doubt is %d from block %d, and not %d from %d", said, from, why, first)
+	}
+}
+
+func TestALowHeadAfterABreakIsOnlyADoubtUntilARivalComes(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	low, top := s.blocks[1], s.blocks[2]
+	s.now = s.now.Add(restartTakes)
+	s.eachShows(3*dipLasts, low, top, top)
+	s.want(top, 0)
+	s.doubts(LowAfterBreak, 2)
+
+	rival := s.child(low, s.now)
+	s.eachShows(2*RivalLasts, rival, rival, rival)
+	s.want(rival, 1)
+}
+
+func TestALowHeadAfterAShorterBreakIsARollback(t *testing.T) {
+	s := newScene(t, 2)
+	s.now = s.now.Add(restartTakes - 2*tick)
+	s.shows(s.blocks[1], dipLasts+2*tick)
+	s.want(s.blocks[1], 1)
+}
+
+func TestANodeThatRewindsAndThenRestartsLowerRollsNothingBack(t *testing.T) {
+	s := newScene(t, 3)
+	s.shows(s.blocks[2], time.Second)
+	s.now = s.now.Add(restartTakes)
+	s.shows(s.blocks[1], 2*dipLasts)
+	s.want(s.blocks[3], 0)
+}
+
+func TestAPeerThatSawTheNodeComeDownMakesALowHeadARollback(t *testing.T) {
+	s := newScene(t, 2)
+	s.shows(s.blocks[1], time.Second)
+	peer := s.nodes
+	s.restart()
+	s.shows(s.blocks[1], tick)
+	s.nodes = *s.nodes.WatchedBy(peer.Lows(s.now), s.now, s.now)
+	s.shows(s.blocks[1], dipLasts)
+	s.want(s.blocks[1], 1)
+}
+
+func TestASiblingOfTheBlockToRebuildOnIsOnlyADoubtUntilItHasAChild(t *testing.T) {
+	s := newScene(t, 3)
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	sibling := s.child(s.blocks[1], s.now)
+	s.shows(sibling, 3*dipLasts)
+	s.want(s.blocks[3], 1)
+	s.doubts(Sibling, 2)
+
+	child := s.child(sibling, s.now)
+	s.shows(child, 2*RivalLasts)
+	s.want(child, 2)
+}
+
+func TestAChainIsNotSentBackFromASiblingOfThePostedBlockToRebuildOn(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.post(s.blocks[1:3]...)
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	s.head = s.rival(2)
+	s.givesNothing(3*dipLasts, "while the chain may be obeying")
+	s.head = s.child(s.head, s.now)
+	s.gives(2 * MaxLag)
+}
+
+func TestAReturnToADroppedBranchIsOnlyADoubtUntilItIsBuiltOn(t *testing.T) {
+	for name, length := range map[string]int{"the new branch is shorter": 1, "it is longer": 4} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, 3)
+			head := s.grow(s.blocks[1], length)[length]
+			s.shows(head, 2*RivalLasts)
+			s.shows(s.blocks[3], 3*dipLasts)
+			s.want(head, 1)
+			s.doubts(OldBranch, 2)
+
+			child := s.child(s.blocks[3], s.now)
+			s.shows(child, 2*MaxLag)
+			s.want(child, 2)
+		})
+	}
+}
+
+// The stale node has a block that Belay never saw, but that the announcement named.
+func TestAReturnToAnAnnouncedBranchIsOnlyADoubtUpToItsLastBlock(t *testing.T) {
+	s := newScene(t, 2)
+	last, rival := s.child(s.blocks[2], s.now), s.child(s.blocks[1], s.now)
+	s.apply(&safety.Rewind{First: s.blocks[2].Block(), Last: last.Block()})
+	s.shows(rival, tick)
+	s.shows(last, 3*dipLasts)
+	s.want(rival, 1)
+	s.doubts(OldBranch, 2)
+}
+
+func TestBlocksAreInDoubtOnceTheSequencersNodeIsUnheardAndNoBlockHasCome(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	top := s.child(s.blocks[1], s.now)
+	s.eachShows(tick, top, top, top)
+	replicasShow := func(span time.Duration) {
+		for range span / tick {
+			own := s.nodes.Readings[0]
+			s.poll(tick, top, top, top)
+			s.nodes.Readings[0] = own
+		}
+	}
+	if replicasShow(dipLasts - tick); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+		t.Error("they are before 8 s have passed")
+	}
+	replicasShow(2 * tick)
+	s.doubts(SequencerUnheard, 1)
+}
+
+func TestASequencersNodeThatHasLongBeenFrozenIsUnheardToo(t *testing.T) {
+	s := newSceneOfThree(t, 1)
+	s.nodes.BlockTime = slowBlockTime
+	top := s.blocks[1]
+	for range frozenAfterBlocks + 1 {
+		top = s.child(top, s.now)
+		s.eachShows(slowBlockTime, s.blocks[1], top, top)
+	}
+	s.doubts(SequencerUnheard, 1)
+}
+
+func TestReplicasThatKeepAnInvalidBlockRefuteNothingOnceTheSequencerHasRebuilt(t *testing.T) {
+	for _, rebuilt := range []bool{false, true} {
+		s := newSceneOfThree(t, 2)
+		own, old := s.blocks[2], s.blocks[2]
+		if s.apply(&safety.Refutation{Block: old.Block(), Reason: api.ReasonMalformed}); rebuilt {
+			own = s.child(s.blocks[1], s.now)
+		}
+		suspicion, refutes := Suspicion{Since: s.now}, false
+		for range 3 {
+			s.eachShows(MaxLag, own, old, old)
+			c, settlement := s.state.Chain(0), quietSettlement(s.state, s.now)
+			refutes = suspicion.Refutes(Finding{Outcome: Absent, Block: c.At(2)}, c, &s.nodes, settlement, s.now)
+		}
+		if why, _ := s.nodes.Doubt(s.agreed(), s.now); refutes == rebuilt || (why == ReplicasTrail) != rebuilt {
+			t.Errorf("rebuilt: %v. That they refute is %v, and the doubt is %d", rebuilt, refutes, why)
+		}
+	}
+}
+
+func TestNoNoticeRestsOnAPostedBlockUntilItsHeaderIsServed(t *testing.T) {
+	for name, differ := range map[string]func(*stepScene){
+		"a conflict": func(s *stepScene) { s.post(s.rival(1)) },
+		"a conflict over a low head": func(s *stepScene) {
+			s.post(s.blocks[1], s.blocks[2], s.rival(3))
+			s.head = s.blocks[2]
+		},
+		"a sending back": func(s *stepScene) {
+			s.post(append(s.blocks[1:], s.child(s.head, s.now))...)
+			s.head = s.child(s.head, s.now)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, served := newStepScene(t, 0, 0), false
+			s.gate.Placed = func(_, _ api.Block) bool { return served }
+			differ(s)
+			s.givesNothing(forEver, "while no node serves the header")
+			served = true
+			s.apply(s.gives(2 * tick))
+			if notices, _ := s.state.Notices(0); notices[0].Cause != api.CauseSettlementConflict {
+				t.Errorf("the cause is %s", notices[0].Cause)
+			}
+		})
+	}
+}
+
+// The chain has truly left the block that it was told to rebuild on.
+func TestARollbackOntoASiblingIsReportedThoughARebuildIsOwed(t *testing.T) {
+	if known.Bug(t, "C-old-branch", `is agreed after 1 notices`) {
+		return
+	}
+	s := newScene(t, 3)
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	sibling := s.child(s.blocks[1], s.now)
+	s.shows(sibling, cascadeTime)
+	s.want(sibling, 2)
+}
