@@ -21,6 +21,7 @@ type chainSettings struct {
 	blockTimes, names map[string]string
 	trusted           uint64
 	newAnchor         bool
+	voids             namedVoids
 	// leftBelow is what findAnchors found that the operator must yet be asked about.
 	leftBelow []provision.Left
 }
@@ -34,7 +35,8 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 	// is off by default, as a gap or a left block before NUMBER would be finalized. Give it if you know that all up to there was
 	// sound, as when an earlier cluster finalized it. See journal/bug-a3-whole-history.md.
 	flags.Uint64Var(&s.trusted, "trust-through", 0, "vouch that all which was posted up to settlement's block `NUMBER` was sound and in order (default: read it all)")
-	addYesFlag(cmd, voidWithoutAsking)
+	addYesFlag(cmd, "void any posted blocks that a chain has left, without being asked; but not after a restore")
+	s.voids.addFlag(cmd)
 	flags.Lookup("block-time").DefValue, flags.Lookup("name").DefValue = "", ""
 }
 

@@ -184,7 +184,7 @@ func (l *ledger) noteLeft(ctx context.Context, b posted, parent api.Block) error
 	}
 	isChild, err := mayBeChild(ctx, l.Chain, first.Hash, parent)
 	if isChild {
-		l.left = append(l.left, Left{ChainID: l.Nodes().Config.ID, First: first, Last: b.last(), PostedIn: b.in, Final: b.in <= l.settlement.final.Number})
+		l.left = append(l.left, Left{ChainID: l.Nodes().Config.ID, First: first, Last: b.last(), PostedIn: b.in})
 	}
 	return err
 }

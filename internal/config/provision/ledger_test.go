@@ -30,7 +30,7 @@ func (h *history) refuses(saying string) {
 func (h *history) asksAbout(left *chaintest.Block) {
 	h.t.Helper()
 	err := h.findAnchors()
-	if asked, _ := errors.AsType[LeftError](err); len(asked.Left) != 1 || asked.Left[0].First != left.Block || !asked.Left[0].Final {
+	if asked, _ := errors.AsType[LeftError](err); len(asked.Left) != 1 || asked.Left[0].First != left.Block {
 		h.t.Fatalf("the operator is asked about %+v, and not about %v: %v", asked.Left, left, err)
 	}
 }

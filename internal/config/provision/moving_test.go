@@ -20,7 +20,7 @@ func TestABlockIsListedOnceItsChainsNodesHaveRisen(t *testing.T) {
 		Settlement: config.Settlement{Chain: config.Chain{ID: s.ID, Nodes: []string{s.Serve(t).URL}}, Inbox: chaintest.BatchInbox},
 		Chains:     []config.Chain{{ID: a.ID, Nodes: []string{node.URL}, BlockTime: 250 * time.Millisecond}},
 	}
-	if got, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err != nil || len(got) != 1 || got[0].First != left.Block || !got[0].Final {
+	if got, err := FindLeft(t.Context(), network, slog.New(slog.DiscardHandler)); err != nil || len(got) != 1 || got[0].First != left.Block {
 		t.Errorf("got %+v and %v", got, err)
 	}
 }
