@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,52 +27,73 @@ func noticesCommand() *cobra.Command {
 	// watch for cascades. No journal entry covers it: see `belay notices --help`.
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on, until interrupted")
 	return asking(cmd, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
-		after := *cursor
-		if !cmd.Flags().Changed("after") {
-			var err error
-			if after, err = cursorBefore(ctx, c, recentNotices); err != nil {
-				return err
-			}
-		}
-		if *follow {
+		after, hasCursor := *cursor, cmd.Flags().Changed("after")
+		if hasCursor && *follow {
 			return r.followNotices(cmd.Context(), c, after)
 		}
-		return r.listNotices(ctx, c, after)
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if !hasCursor {
+			after = cursorBefore(status, recentNotices)
+		}
+		shown := false
+		after, leapt, err := eachNotice(ctx, c, status, after, func(notice api.Notice) error {
+			shown = true
+			return r.notice(notice)
+		})
+		switch {
+		case err != nil:
+			return err
+		case *follow:
+			return r.followNotices(cmd.Context(), c, after)
+		case leapt != 0 && hasCursor: // A script with a cursor must not miss the gap.
+			return fmt.Errorf("any notices between %d and the next that is kept were lost, in a restore or with the voters' disks", leapt)
+		case !shown:
+			r.progress("No notices.")
+		}
+		return nil
 	})
 }
 
-// cursorBefore returns the cursor after which come the last few notices.
-func cursorBefore(ctx context.Context, c *client.Client, few uint64) (uint64, error) {
-	status, err := c.Status(ctx)
-	return max(max(uint64(status.Notice), few)-few, max(uint64(status.OldestNotice), 1)-1), err
+// cursorBefore returns the cursor after which come the last few notices, counting those from before a restore.
+func cursorBefore(status api.Status, few uint64) (after uint64) {
+	for _, kept := range slices.Backward(keptNotices(status)) {
+		count := min(few, uint64(kept.Last+1-kept.First))
+		after, few = uint64(kept.Last)-count, few-count
+		if few == 0 {
+			break
+		}
+	}
+	return after
 }
 
-// eachNotice visits the notices after a cursor, up to the latest.
-func eachNotice(ctx context.Context, c *client.Client, after uint64, visit func(api.Notice) error) error {
+// keptNotices lists the ranges of notices that a cluster keeps. The last is the one that grows, and may be empty.
+func keptNotices(status api.Status) []api.NoticeRange {
+	return append(slices.Clip(status.FormerNotices), api.NoticeRange{First: max(status.OldestNotice, 1), Last: status.Notice})
+}
+
+// eachNotice visits the notices after a cursor, up to the latest, and returns the cursor to go on from.
+// It goes on where the numbers leap. leapt is then the last notice before the first leap, and otherwise zero.
+func eachNotice(ctx context.Context, c *client.Client, status api.Status, after uint64, visit func(api.Notice) error) (next, leapt uint64, _ error) {
+	kept := keptNotices(status)
 	for {
+		endsHere := func(former api.NoticeRange) bool { return uint64(former.Last) == after }
+		if k := slices.IndexFunc(status.FormerNotices, endsHere); k >= 0 {
+			after, leapt = uint64(kept[k+1].First)-1, cmp.Or(leapt, after)
+		}
 		notices, err := c.Notices(ctx, after)
 		if err != nil || len(notices) == 0 {
-			return err
+			return after, leapt, err
 		}
 		for _, notice := range notices {
 			if err := visit(notice); err != nil {
-				return err
+				return after, leapt, err
 			}
 			after = uint64(notice.Number)
 		}
 	}
-}
-
-func (o *output) listNotices(ctx context.Context, c *client.Client, after uint64) error {
-	shown := false
-	err := eachNotice(ctx, c, after, func(notice api.Notice) error {
-		shown = true
-		return o.notice(notice)
-	})
-	if err == nil && !shown {
-		o.progress("No notices.")
-	}
-	return err
 }
 
 func (o *output) followNotices(ctx context.Context, c *client.Client, after uint64) error {
@@ -94,6 +117,9 @@ func (o *output) notice(notice api.Notice) error {
 		o.line("Notice %d: %s at %s", notice.Number, notice.Cause, chainBlockText(notice.Fault))
 		if !notice.Time.IsZero() {
 			o.line("Issued %s.", timeText(notice.Time))
+		}
+		if notice.BeforeRestore {
+			o.line("From before the restore: it is history, and no order. `belay status` shows any rebuild that is owed now.")
 		}
 		o.ring(notice.Ring)
 		o.falls(notice.Chains)

@@ -54,11 +54,11 @@ func blocksMeant(ctx context.Context, c *client.Client, chain message.ChainID, n
 		report, err := c.BlockByNumber(ctx, chain, number)
 		return append(report.Replaced, report.Block), err
 	}
-	after, err := cursorBefore(ctx, c, noticesSearched)
+	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	err = eachNotice(ctx, c, after, func(notice api.Notice) error {
+	_, _, err = eachNotice(ctx, c, status, cursorBefore(status, noticesSearched), func(notice api.Notice) error {
 		blocks = append(blocks, notice.Fault.Block)
 		for _, fall := range notice.Chains {
 			for _, b := range []*api.Block{fall.FirstReplaced, fall.LastReplaced, fall.RebuildOn} {

@@ -544,6 +544,7 @@ components:
           type: array
           items: { $ref: "#/components/schemas/ChainBlock" }
         chains: { $ref: "#/components/schemas/Falls" }
+        beforeRestore: { type: boolean, description: "It was given before the last restore or recovery. It is history, and no order." }
     Rebuild:
       type: [object, "null"]
       properties:
@@ -625,6 +626,14 @@ components:
         halts: { $ref: "#/components/schemas/Halts" }
         notice: { $ref: "#/components/schemas/Quantity" }
         oldestNotice: { $ref: "#/components/schemas/Quantity" }
+        formerNotices:
+          description: The notices that are kept from before the numbers leapt, as they do at a restore. Some may have been lost after each range.
+          type: array
+          items:
+            type: object
+            properties:
+              first: { $ref: "#/components/schemas/Quantity" }
+              last: { $ref: "#/components/schemas/Quantity" }
         awaitsConfirmation: { type: boolean, description: "The cluster was restored, and waits for admin_confirmChains." }
         diagnosis:
           description: All that is wrong, gravest first. It is left out only if all is well.

@@ -63,6 +63,8 @@ export type Notice = {
   fault: ChainBlock
   ring?: ChainBlock[]
   chains: Fall[] | null
+  /** It was given before the cluster was last restored. It is history, and no order. */
+  beforeRestore?: boolean
 }
 
 /** Names a log, as viem gives it, as a message. The timestamp is its block's. */

@@ -35,7 +35,7 @@ export function drawNotices(state) {
       const link = (text) => h("a", { href: noticeHref(notice.number) }, text);
       const falls = notice.chains ?? [];
       return h(`tr.${notice === shown ? "chosen" : ""}`, cells(
-        link(Number(notice.number)), notice.time ? clock(notice.time).slice(0, 8) : "–", link(causes[notice.cause] ?? notice.cause), decimal(notice.fault.chainID), falls.length, sum(falls, blocksLost)));
+        link(Number(notice.number)), notice.time ? clock(notice.time).slice(0, 8) : "–", link((causes[notice.cause] ?? notice.cause) + (notice.beforeRestore ? " (before the restore)" : "")), decimal(notice.fault.chainID), falls.length, sum(falls, blocksLost)));
     })));
 }
 
@@ -43,7 +43,7 @@ export function drawCascade(state) {
   const { status, chosenBlock, inspection } = state;
   const imagined = chosenBlock?.showExposure && inspection?.exposure;
   const notice = shownNotice(state);
-  const news = Boolean(notice) && notice === state.notices.at(-1) &&
+  const news = Boolean(notice) && !notice.beforeRestore && notice === state.notices.at(-1) &&
     (Date.now() - new Date(notice.time) < newsMs || status.chains.some((chain) => chain.rebuild?.notice === notice.number));
   byID("cascades").className = imagined || state.chosenNotice ? "chosen" : news ? "news" : "old";
   if (imagined) {
@@ -54,7 +54,7 @@ export function drawCascade(state) {
     const rebuilds = Object.fromEntries(status.chains.filter((chain) => chain.rebuild).map((chain) => [chain.chainID, height(chain.rebuild.rebuildOn)]));
     const cascade = { cause: causes[notice.cause] ?? notice.cause, fault: notice.fault, ring: notice.ring, falls: notice.chains ?? [], rebuilds, number: notice.number };
     show(cascade, [h("b", `Notice ${Number(notice.number)}`), notice.time && `, at ${clock(notice.time)} (${ago(notice.time)}),`,
-      ` undid ${damage(cascade.falls)}. `, state.chosenNotice && followLink()]);
+      ` undid ${damage(cascade.falls)}. `, notice.beforeRestore && "That was before the restore. ", state.chosenNotice && followLink()]);
   } else {
     draw(byID("cascade-title"), null, () => []);
     draw(byID("cascade"), null, () => h("span.soft", "Nothing has fallen. The next cascade will be drawn here as it happens."));

@@ -24,6 +24,7 @@ const state = {
   notices: [], // oldest first
   points: [], // of the timeline
   noticeCursor: 0,
+  lastFormerNotice: undefined,
   chosenNotice: null, // null follows the newest
   chosenBlock: null, // {chainID, block, showExposure}
   inspection: null,
@@ -43,14 +44,19 @@ async function pollStatus() {
 
 // pollNotices shows nothing until it has every page, or an old notice would pass for the newest.
 async function pollNotices() {
-  const latest = Number(state.status.notice);
-  const oldest = Number(state.status.oldestNotice ?? 1);
+  const { formerNotices = [], oldestNotice = 1, notice } = state.status;
+  // After a restore the old notices are read again, as they now have a mark.
+  const lastFormer = formerNotices.at(-1)?.last;
+  if (lastFormer !== state.lastFormerNotice) Object.assign(state, { lastFormerNotice: lastFormer, notices: [], noticeCursor: 0 });
   const fresh = [];
-  for (let after = Math.max(state.noticeCursor, latest - noticesKept, oldest - 1); after < latest;) {
-    const page = (await call("belay_notices", hex(after))) ?? [];
-    if (page.length === 0) break;
-    fresh.push(...page);
-    after = Number(page.at(-1).number);
+  for (const range of [...formerNotices, { first: oldestNotice, last: notice }]) {
+    const last = Number(range.last);
+    for (let after = Math.max(state.noticeCursor, last - noticesKept, Number(range.first) - 1); after < last;) {
+      const page = (await call("belay_notices", hex(after))) ?? [];
+      if (page.length === 0) break;
+      fresh.push(...page);
+      after = Number(page.at(-1).number);
+    }
   }
   state.notices = [...state.notices, ...fresh].slice(-noticesKept);
   state.noticeCursor = Number(state.notices.at(-1)?.number ?? 0);
