@@ -356,11 +356,7 @@ guard 'Recollections: a lost chain takes any anchor' validator/lost_chains.go 'c
 guard 'Recollections: the first of two anchors wins' validator/lost_chains.go '!sameAnchor(first, chain)' 'false' test/stories TwoAnchorsInTheNotes
 guard 'Recollections: a note may differ from the restored anchor' validator/lost_chains.go 'found && !sameAnchor(noted, anchored(spec))' 'found && false' test/stories TookAnOldAnchor
 guard 'Recollections: the restored anchor is written over a note' validator/lost_chains.go 'found && state.Confirmation() != nil' 'found && false' test/stories TookAnOldAnchor
-guard 'Recollections: no peer is heeded about a retirement' validator/decree.go 'lostRetirements(snapshot.State, from)' 'lostRetirements(snapshot.State, from[:1])' test/stories MissedALostRetirement
-guard 'Recollections: a lost retirement sets no floor' safety/floor.go 'floor.highest(s.lost.Floor.lowest(earlier))' 'floor' test/stories MissedALostRetirement
-guard 'Recollections: a chain whose retirement was lost lowers a floor' safety/floor.go 'if c.WasRetired {' 'if false {' test/stories AddedAfterALostRetirement
-guard 'Recollections: a late note counts for nothing' validator/lost_retirements.go 'return slices.Contains(everRetired, c.ID())' 'return false' test/stories ANoteThatComesLate
-guard 'Recollections: a late note is written over' validator/lost_chains.go 'slices.Clip(noted.Retired)' 'nil' test/stories ANoteThatComesLate
+guard 'Recollections: a lost retirement sets no floor' safety/floor.go 'floor.highest(s.lost.Floor.lowest(s.newestTimes()))' 'floor' test/stories MissedALostRetirement
 guard 'Recollections: a checkpoint loses that floor' safety/checkpoint.go ' lost: saved.Lost,' '' internal/safety .
 
 # A replacement that is repeated.

@@ -31,8 +31,6 @@ type chainsNote struct {
 	// Network is the hash of the network's key. The note of a cluster that was founded here before counts for nothing.
 	Network common.Hash         `json:"network"`
 	Chains  []api.AnchoredChain `json:"chains"`
-	// Retired is explained in lost_retirements.go.
-	Retired []message.ChainID `json:"retired,omitempty"`
 }
 
 func chainsNotePath(cfg *config.Config) string { return cfg.Path + ".memory.chains" }
@@ -74,7 +72,7 @@ func (v *Validator) noteChains() {
 	defer v.notingChains.Unlock()
 	state := v.replica.Load().State
 	noted, err := recallChains(v.config, state.Network())
-	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted.Chains), Retired: slices.Clip(noted.Retired)}
+	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted.Chains)}
 	for _, spec := range state.Network().Chains {
 		if old, found := api.FindAnchored(noted.Chains, spec.ID); found && state.Confirmation() != nil && !sameAnchor(old, anchored(spec)) {
 			note.Chains = append(note.Chains, old)
@@ -82,12 +80,7 @@ func (v *Validator) noteChains() {
 			note.Chains = append(note.Chains, anchored(spec))
 		}
 	}
-	for _, id := range *v.everRetired.Load() {
-		if !slices.Contains(note.Retired, id) {
-			note.Retired = append(note.Retired, id)
-		}
-	}
-	if err == nil && (!slices.EqualFunc(noted.Chains, note.Chains, sameAnchor) || !slices.Equal(noted.Retired, note.Retired)) {
+	if err == nil && !slices.EqualFunc(noted.Chains, note.Chains, sameAnchor) {
 		err = durable.Replace(chainsNotePath(v.config), func(draft *os.File) error { return json.NewEncoder(draft).Encode(note) })
 	}
 	if err != nil {
