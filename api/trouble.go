@@ -38,6 +38,8 @@ const (
 	TroubleListedInVain TroubleKind = "listed-in-vain"
 	// TroubleRestored: the cluster waits for admin_confirmChains, or for an operator to void one of two posted blocks.
 	TroubleRestored TroubleKind = "restored"
+	// TroubleAwaitsTakeover: a restored cluster waits for its takeover on settlement, or for word that the old voters have stopped.
+	TroubleAwaitsTakeover TroubleKind = "awaits-takeover"
 	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.
 	TroubleStalled TroubleKind = "stalled"
 	// TroubleNotPosting: the chain's next batch is overdue, by the pace that it has kept.

@@ -30,7 +30,12 @@ It exits 3 for a block that is invalid or rolled back, and 4 for one not known.`
 		if err != nil {
 			return err
 		}
-		return r.showThen(outcomes[report.Standing], report, func() { r.blockReport(report, args[1]) })
+		return r.showThen(outcomes[report.Standing], report, func() {
+			r.blockReport(report, args[1])
+			if report.Notice != 0 {
+				r.undoneBy(ctx, c, uint64(report.Notice))
+			}
+		})
 	})
 }
 
@@ -76,9 +81,6 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 	if report.Detail != "" {
 		o.line("%s", report.Detail)
 	}
-	if report.Notice != 0 {
-		o.line("Notice %d undid it. To see all that fell with it: belay notices --after %d", report.Notice, report.Notice-1)
-	}
 	for _, other := range report.Replaced {
 		o.line("Another block of this number has fallen: belay why %v %v", report.ChainID, other)
 	}
@@ -102,4 +104,17 @@ func exposureCommand() *cobra.Command {
 		}
 		return r.show(exposure, func() { r.falls(exposure.Chains) })
 	})
+}
+
+// undoneBy names the notice that undid a block, and says how to see it if it is kept.
+func (o *output) undoneBy(ctx context.Context, c *client.Client, number uint64) {
+	notices, err := c.Notices(ctx, number-1)
+	switch {
+	case err != nil || len(notices) == 0:
+		o.line("Notice %d undid it.", number)
+	case notices[0].BeforeRestore:
+		o.line("Notice %d undid it, before the restore. To see all that fell with it: belay notices --after %d", number, number-1)
+	default:
+		o.line("Notice %d undid it. To see all that fell with it: belay notices --after %d", number, number-1)
+	}
 }

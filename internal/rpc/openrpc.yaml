@@ -635,6 +635,7 @@ components:
               first: { $ref: "#/components/schemas/Quantity" }
               last: { $ref: "#/components/schemas/Quantity" }
         awaitsConfirmation: { type: boolean, description: "The cluster was restored, and waits for admin_confirmChains." }
+        awaitsTakeover: { type: boolean, description: "The voters that the restore gave up may still be answering." }
         diagnosis:
           description: All that is wrong, gravest first. It is left out only if all is well.
           type: array

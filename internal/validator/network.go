@@ -48,6 +48,9 @@ func (v *Validator) join(ctx context.Context) (snapshot *cluster.Snapshot, found
 			founded = asked
 			snapshot, err = v.replica.Propose(attempt, newNetwork(v.config.Network))
 		}
+		if err == nil && snapshot.Network() != nil {
+			err = v.offerTakeoverKey(attempt)
+		}
 		cancel()
 		if err == nil && snapshot.Network() != nil {
 			return snapshot, founded, sameNetwork(withoutLostChains(v.config.Network, snapshot.State), snapshot.Network())

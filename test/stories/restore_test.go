@@ -43,7 +43,9 @@ func restore(backupPath, configPath string) error {
 		}
 		return nil
 	}
-	return validator.Restoration{Config: cfg, By: "a story", Logger: slog.Default(), Approve: approve}.FromBackup(context.Background(), backup)
+	r := validator.Restoration{Config: cfg, By: "a story", Logger: slog.Default(), Approve: approve}
+	r.Takeover, r.Drill = printTakeover, os.Getenv(drillVariable) != ""
+	return r.FromBackup(context.Background(), backup)
 }
 
 // saveBackup writes a backup to a file.

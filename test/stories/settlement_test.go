@@ -111,10 +111,12 @@ func TestFinalizedHoldsAfterARestartAgainstANodeThatIsBehind(t *testing.T) {
 	v.kill()
 	v.endpoints[n.S].Lag(s1)
 	v.start().hears(n.S)
-	v.says(a[1].Message(0), "valid finalized")
-	v.withholds(a[2].Message(0))
+	v.neverShowsLess(a[1])
+	v.shows("finalized", a[1])
+	v.withholds(a[1].Message(0), a[2].Message(0)) // A node that is behind may hide a takeover.
 
 	v.endpoints[n.S].Lag(nil)
+	v.says(a[1].Message(0), "valid finalized")
 	v.says(a[2].Message(0), "valid cross-safe")
 	v.told()
 }

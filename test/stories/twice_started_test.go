@@ -13,7 +13,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // Two of three voters seem dead, so both are started at new addresses, on copies of their folders. But they were only paused.
@@ -124,17 +123,17 @@ func (v *node) silence() {
 
 // The operator takes two machines for lost, and `recover` sees just what it would if they were.
 func TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake(t *testing.T) {
-	if known.Bug(t, "A10-most-voters", `says valid cross-unsafe after .*, though a halt was acknowledged`) {
-		return
-	}
 	paused, third, a1 := mostVotersPaused(t)
 	for _, v := range paused {
 		v.silence()
 	}
-	if said, err := third.recoverAlone(); err != nil {
+	said, err := third.recoverAlone()
+	if err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	third.start().halt("held by the only voter")
+	wantCode(t, third.start().admin.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "too soon"}), api.CodeRetry)
+	third.S.Add(takeoverIn(t, said))
+	third.halt("held by the only voter")
 	third.pause() // or they would hear of the later history, and stop
 
 	for _, v := range paused {

@@ -114,14 +114,14 @@ func (c *Chain) ReadCopy(from io.Reader) (Header, *Logs, error) {
 	return copied.Header, copied.Logs, err
 }
 
-func (c *Chain) SomeBatches(ctx context.Context, header Header, _ common.Address, wanted func(message.ChainID) int) ([]Batch, error) {
+func (c *Chain) BatchesAndLogs(ctx context.Context, header Header, _ common.Address, wanted func(message.ChainID) int, _ *LogSearch) ([]Batch, [][]byte, error) {
 	r, err := c.simulatedReceipts(ctx, header)
 	all := &batchesPart{wanted: wanted, counted: map[message.ChainID]int{}, kept: map[message.ChainID]int{}}
 	for _, batch := range r.batches {
 		batch.Hashes = batch.Hashes[:min(len(batch.Hashes), all.room(batch.ChainID))]
 		all.keep(batch)
 	}
-	return all.batches, err
+	return all.batches, nil, err
 }
 
 func (d dialer) dial(context.Context) (*conn, error) {

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+const noTakeover = `The voters that were given up may still be running, and no takeover can stop them: settlement was
+skipped, or the saved log is of an earlier release, or its voters had another admin secret than this one.
+Make sure that they have stopped, and then give --voters-stopped to "belay chains confirm".`
+
+const postTakeover = `The voters that were given up may still be running. To stop them, post this takeover on settlement,
+from any account. It is a transaction with no recipient, and this data:
+
+  cast send --rpc-url SETTLEMENT_URL --account NAME --create %v
+
+The cluster can be confirmed, and acknowledges halts, from %v after it has seen that. If you know that
+those voters have stopped, post nothing, and give --voters-stopped to "belay chains confirm".`
+
+// takeover says how to stop the voters that a restore or a recovery has given up.
+func (o *output) takeover(r validator.Restoration, code hexutil.Bytes) {
+	if code == nil {
+		o.line("\n%s", noTakeover)
+		return
+	}
+	o.line("\n"+postTakeover, code, verdict.TakeoverWait(r.Config.Network.Settlement.BlockTime))
+	if r.Drill {
+		o.line("This is a drill, so its takeover stops no cluster.")
+	} else {
+		o.line("Whoever has this data can STOP THE OLD CLUSTER FOR GOOD. For a rehearsal, give --drill.")
+	}
+}

@@ -1,0 +1,45 @@
+package validator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A cluster that has read its successor's takeover answers nothing. One that cannot read settlement may have missed
+// a takeover, so it says nothing valid, and opens no gate.
+
+func takenOverText(state *safety.State) string {
+	return fmt.Sprintf("a restored cluster has taken over from this one, in settlement's block %d, so it answers nothing more. "+
+		"Stop this validator, or have it join that cluster. If there is none, stop them all and run `belay recover`",
+		state.TakenOverIn().Number)
+}
+
+// errUnconfirmed says why there is no snapshot to answer from.
+func (v *Validator) errUnconfirmed() error {
+	if state := v.replica.Load().State; state.TakenOver() {
+		return &api.Error{Code: api.CodeRetry, Message: takenOverText(state)}
+	}
+	return errNoQuorum
+}
+
+// closedWithoutSettlement closes a gate unless this validator has lately read settlement.
+//
+// Rollbacks go on without settlement, and the sequencer must still learn what it owes. So the gate is closed by a halt
+// that has no number, which every sequencer heeds. With nothing owed, it is rather sent to a peer that hears settlement.
+func (v *Validator) closedWithoutSettlement(state *safety.State, gate api.Gate) (api.Gate, error) {
+	q := v.newInquiry()
+	if q.State = state; q.ReadsSettlement() || state.Confirmation() != nil { // Until the confirmation, a real halt is in force.
+		return gate, nil
+	}
+	if gate.Rebuild == nil && q.following.settlement.HeardElsewhere(time.Now()) {
+		return api.Gate{}, rpc.ErrSettlementUnread
+	}
+	gate.Halts = append(gate.Halts, api.Halt{Key: api.SettlementUnread, Act: api.Act{
+		By: "belay", Reason: "this validator cannot read settlement", At: q.Arrived.UTC().Truncate(time.Millisecond),
+	}})
+	return gate, nil
+}

@@ -1,0 +1,149 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// A restored cluster is not confirmed, and acknowledges no halt, until the voters that it gave up have stopped.
+// This file finds its takeover on settlement, and waits out the time that they have after that.
+
+const (
+	takeoverPace = 250 * time.Millisecond
+	// The search begins this far below the head that the restore saw, as settlement may have reorganized since.
+	takeoverSearchDepth = 64
+)
+
+// foundTakeover is the first settlement block that has the cluster's own takeover, or a successor's.
+type foundTakeover struct {
+	record *safety.Takeovers
+	// due is when the old voters have stopped. It counts from when this validator read the block, and not from the block's timestamp.
+	due time.Time
+}
+
+// takeoverSearch reads settlement's blocks in order, up to that one.
+type takeoverSearch struct {
+	nodes *ethrpc.Chain
+	// last is the last block read, or zero.
+	last  api.Block
+	found *foundTakeover
+}
+
+// awaitTakeover returns once the cluster waits for no takeover, or ctx ends.
+func (v *Validator) awaitTakeover(ctx context.Context, f *following) {
+	search := takeoverSearch{nodes: f.settlementSource}
+	for alive := true; alive; alive = sleep.For(ctx, takeoverPace) {
+		snapshot := v.replica.Load()
+		if !snapshot.AwaitsTakeover() {
+			return
+		}
+		attempt, cancel := context.WithTimeout(ctx, time.Minute)
+		asked := time.Now()
+		err := search.advance(attempt, snapshot.State)
+		v.takeover.Store(search.found)
+		if err == nil && search.found != nil && asked.After(search.found.due) && v.votesIn(snapshot) {
+			_, err = v.change(attempt, search.found.record)
+		}
+		cancel()
+		if err != nil {
+			v.logger.Debug("cannot follow the takeover on settlement", "error", err)
+		}
+	}
+}
+
+// advance reads on to settlement's head, unless the block has been found. It begins again if settlement has left what it read.
+func (s *takeoverSearch) advance(ctx context.Context, state *safety.State) error {
+	head, err := s.nodes.Concurred(ctx, (*ethrpc.Node).Head)
+	if err != nil {
+		return err
+	}
+	if err := s.anchor(ctx, state, head.Number); err != nil {
+		return err
+	}
+	for s.found == nil && s.last.Number < head.Number {
+		header, err := s.nodes.AgreedAt(ctx, s.last.Number+1)
+		if err != nil || header.Parent != s.last.Hash {
+			return err
+		}
+		record := &safety.Takeovers{In: header.Block()}
+		if record.Signed, err = watch.TakeoversIn(ctx, s.nodes, state, header); err != nil {
+			return err
+		}
+		s.last = header.Block()
+		if _, refusal := state.Apply(record); refusal == nil {
+			s.found = &foundTakeover{record, time.Now().Add(verdict.TakeoverWait(s.nodes.Nodes().Config.BlockTime))}
+		}
+	}
+	return nil
+}
+
+// anchor sees that last is on settlement's branch.
+func (s *takeoverSearch) anchor(ctx context.Context, state *safety.State, head uint64) error {
+	if s.last != (api.Block{}) && s.last.Number <= head {
+		if header, err := s.nodes.AgreedAt(ctx, s.last.Number); err != nil || header.Block() == s.last {
+			return err
+		}
+	}
+	own, _ := state.OwnTakeover()
+	_, final, _ := state.SettlementHeads()
+	first := max(final.Number, own.After-min(own.After, takeoverSearchDepth))
+	s.last, s.found = api.Block{}, nil
+	header, err := s.nodes.AgreedAt(ctx, first)
+	if err == nil {
+		s.last = header.Block()
+	}
+	return err
+}
+
+const orVouch = "If you know that they have all stopped, give `belay chains confirm --voters-stopped`."
+
+// takeoverAdvice says how the wait for the old voters ends.
+func (v *Validator) takeoverAdvice(state *safety.State) string {
+	if found := v.takeover.Load(); found != nil {
+		left := max(time.Until(found.due).Round(time.Second), time.Second)
+		return fmt.Sprintf("A takeover is in settlement's block %d. Wait another %v.", found.record.In.Number, left)
+	}
+	if _, postable := state.OwnTakeover(); !postable {
+		return "No takeover can stop them. " + orVouch
+	}
+	return "Post the takeover on settlement: the restore printed it, and `belay chains confirm` prints it again. " + orVouch
+}
+
+// noteTakeover adds that wait to a diagnosis, after the restore itself.
+func (v *Validator) noteTakeover(state *safety.State, all []api.Trouble) []api.Trouble {
+	k := slices.IndexFunc(all, func(t api.Trouble) bool { return t.Kind == api.TroubleRestored })
+	if k < 0 || !state.AwaitsTakeover() {
+		return all
+	}
+	return slices.Insert(all, k+1, api.Trouble{
+		Kind: api.TroubleAwaitsTakeover, Since: all[k].Since, Advice: v.takeoverAdvice(state),
+		Text: "The voters that were given up may still be answering, so the cluster cannot be confirmed, and acknowledges no halt.",
+	})
+}
+
+// errAwaitsTakeover is the answer to a confirmation that comes too soon.
+func (v *Validator) errAwaitsTakeover(state *safety.State) error {
+	text := "the voters that were given up may still be answering. " + v.takeoverAdvice(state)
+	if v.takeover.Load() != nil {
+		return &api.Error{Code: api.CodeRetry, Message: text}
+	}
+	if code := takeoverCode(state, v.takeoverKey); code != nil {
+		text += fmt.Sprintf("\nThe takeover is a transaction with no recipient, and this data: %v", code)
+	}
+	return refused("%s", text)
+}
+
+// errHaltUnacknowledged is the answer to a halt that is in force in this cluster, and perhaps in no other.
+func (v *Validator) errHaltUnacknowledged(state *safety.State, halt api.Halt) error {
+	return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf(
+		"halt %d is in force here, but the voters that were given up may still say valid. %s", halt.Number, v.takeoverAdvice(state))}
+}

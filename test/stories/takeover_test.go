@@ -1,0 +1,284 @@
+package stories
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// drillVariable gives a story's restore the flag --drill.
+const drillVariable = "BELAY_STORY_DRILL"
+
+// printTakeover leaves out the prefix, as [node.restoreFrom] counts those.
+func printTakeover(code hexutil.Bytes) { fmt.Printf("takeover=%x\n", []byte(code)) }
+
+// takeoverIn returns the log that the takeover which a restore has printed would emit.
+func takeoverIn(t testing.TB, said string) chaintest.Log {
+	t.Helper()
+	code := regexp.MustCompile(`takeover=\w{14}7f(\w{64})\w{8}a100(\w+)`).FindStringSubmatch(said)
+	if code == nil {
+		t.Fatalf("there is no takeover in: %s", said)
+	}
+	return chaintest.Log{Address: common.Address{7}, Topics: []common.Hash{common.HexToHash(code[1])}, Data: common.Hex2Bytes(code[2])}
+}
+
+// elsewhere configures a lone voter on a machine that knows nothing of the others.
+func (n *network) elsewhere() *node {
+	v := n.configure("validator-0")
+	v.config.Voters = nil
+	return v
+}
+
+// takeOver restores a backup, and returns what that printed.
+func (v *node) takeOver(backup string, env ...string) string {
+	v.t.Helper()
+	v.writeConfig()
+	must(v.t, os.RemoveAll(v.config.DataDir))
+	restore := exec.Command(os.Args[0], "restore", backup, "--config", v.configPath)
+	restore.Env = append(env, restoreVariable+"=1")
+	said, err := restore.CombinedOutput()
+	if err != nil {
+		v.t.Fatalf("%v: %s", err, said)
+	}
+	return string(said)
+}
+
+// finalizeAndBackUp returns a finalized block, whose check needs no chain's node, and a backup.
+func (v *node) finalizeAndBackUp() (final *block, backup string) {
+	final, backup = v.finalize(1, hello)[0], filepath.Join(v.t.TempDir(), "backup")
+	v.says(final.Message(0), "valid finalized")
+	v.saveBackup(backup)
+	return final, backup
+}
+
+// confirmByTakeover confirms a restored cluster without vouching for the old voters.
+func (v *node) confirmByTakeover() {
+	v.t.Helper()
+	waitFor(v.t, "the old voters' time to be up", func() bool { return !v.status().AwaitsTakeover })
+	must(v.t, v.admin.ConfirmChains(v.t.Context(), api.ConfirmRequest{}))
+}
+
+func (v *node) awaitTakenOver() {
+	v.t.Helper()
+	waitFor(v.t, v.config.Name+" to be taken over", func() bool {
+		node, err := v.client.Node(v.t.Context())
+		return err == nil && !node.Ready && strings.Contains(node.Problem, "has taken over")
+	})
+}
+
+func (v *node) opensGate() bool {
+	draft := client.Draft{ChainID: v.B.ID, Sources: []message.ChainID{v.C.ID}, OnBranch: func(api.Block) bool { return false }}
+	return v.client.BeforeSeal(v.t.Context(), draft).Action == client.Seal
+}
+
+// outlives demands that the validator reads some logs on settlement, and still calls a finalized block's log valid.
+func (v *node) outlives(final *block, logs ...chaintest.Log) {
+	v.t.Helper()
+	head := v.S.Add(logs...)
+	waitFor(v.t, "settlement to be read", func() bool {
+		status, err := v.client.Status(v.t.Context())
+		if err != nil && strings.Contains(err.Error(), "has taken over") {
+			v.t.Fatal(err)
+		}
+		return err == nil && status.Settlement.Head != nil && *status.Settlement.Head == head.Block
+	})
+	v.says(final.Message(0), "valid finalized")
+}
+
+func (v *node) resumeEveryHalt() {
+	for _, halt := range v.status().Halts {
+		must(v.t, v.admin.Resume(v.t.Context(), api.ResumeRequest{Halt: halt.Number}))
+	}
+}
+
+// All three voters, and a reader, go on running where the restore cannot see them.
+func TestATakeoverStopsAWholeClusterThatRunsUnseen(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"hears settlement", "hears it only through its reader", "is cut off from it"} {
+		t.Run(how, func(t *testing.T) {
+			n, old := threeVoters(t)
+			reader := n.configure("reader-0")
+			must(t, os.Remove(reader.config.JWTSecretFile))
+			old = append(old, reader.start())
+			final, backup := old[0].finalizeAndBackUp()
+			waitFor(t, "an open gate", old[0].opensGate)
+			n.voters = nil
+			fresh := n.found(3)
+			for _, v := range fresh {
+				must(t, os.RemoveAll(v.config.DataDir))
+			}
+			takeover := takeoverIn(t, fresh[0].takeOver(backup))
+			deaf := map[string]int{"hears it only through its reader": 3, "is cut off from it": 4}[how]
+			for _, v := range old[:deaf] {
+				v.endpoints[n.S].Hold(chaintest.Everything)
+			}
+			start(fresh...)
+			n.S.Add(takeover)
+			fresh[1].confirmByTakeover()
+			fresh[2].halt("held by the new cluster")
+			for _, v := range old {
+				if v.opensGate() {
+					t.Errorf("%s opens a gate", v.config.Name)
+				}
+			}
+			old[0].neverValid(final)
+			reader.neverValid(final)
+			if deaf < len(old) {
+				old[0].awaitTakenOver()
+			}
+		})
+	}
+}
+
+func TestATakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen(t *testing.T) {
+	const blockTime = 3 * time.Second
+	n := newNetwork(t)
+	old, fresh := n.configure("validator-0"), n.elsewhere()
+	old.follows(n.S).BlockTime = blockTime
+	final, backup := old.start().finalizeAndBackUp()
+	takeover := takeoverIn(t, fresh.takeOver(backup))
+	fresh.follows(n.S).BlockTime = blockTime
+	fresh.start()
+	old.outlives(final)
+	old.endpoints[n.S].Lag(n.S.Head())
+	n.S.Add(takeover)
+	posted := time.Now()
+	fresh.halt("held by the new cluster")
+	if waited := time.Since(posted); waited < 4*blockTime+2*time.Second {
+		t.Errorf("the halt is acknowledged %v after the takeover", waited)
+	}
+	old.neverValid(final)
+}
+
+func TestARestoredClusterAppliesAHaltButAcknowledgesNoneUntilTheOldVotersHaveStopped(t *testing.T) {
+	n, old := alone(t)
+	_, backup := old.finalizeAndBackUp()
+	v := n.elsewhere()
+	takeover := takeoverIn(t, v.takeOver(backup))
+	v.start()
+	halt := func() error {
+		return v.admin.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Key: "theft", Reason: "a theft"})
+	}
+	advises := func(text string) {
+		t.Helper()
+		waitFor(t, "the advice "+text, func() bool { return strings.Contains(fmt.Sprint(v.status().Diagnosis), text) })
+		wantCode(t, halt(), api.CodeRetry)
+	}
+	advises("Post the takeover")
+	if status := v.status(); status.Halt.Key != "theft" || strings.Contains(fmt.Sprint(status), common.Bytes2Hex(takeover.Data)) {
+		t.Errorf("the status lacks the halt, or gives the takeover away: %+v", status)
+	}
+	err := v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{})
+	if wantCode(t, err, api.CodeRefused); !strings.Contains(err.Error(), common.Bytes2Hex(takeover.Data)) {
+		t.Errorf("the refusal lacks the takeover: %v", err)
+	}
+
+	// A takeover that settlement drops again counts for nothing.
+	dropped := n.S.Add(takeover)
+	advises("Wait another")
+	wantCode(t, v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}), api.CodeRetry)
+	replace(dropped)
+	time.Sleep(11 * time.Second)
+	advises("Post the takeover")
+
+	v.confirm()
+	must(t, halt())
+}
+
+func TestOnlyTheTakeoverOfALaterRestoreStopsACluster(t *testing.T) {
+	n, first := alone(t)
+	final, backup := first.finalizeAndBackUp()
+
+	drill := n.elsewhere()
+	rehearsed := takeoverIn(t, drill.takeOver(backup, drillVariable+"=1"))
+	unused, spoiled := takeoverIn(t, n.elsewhere().takeOver(backup)), takeoverIn(t, n.elsewhere().takeOver(backup))
+	spoiled.Data[8]++
+	first.outlives(final, rehearsed, spoiled)
+	drill.start().confirmByTakeover()
+	drill.stop()
+
+	var earlier []chaintest.Log
+	for live := first; len(earlier) < 2; {
+		next := n.elsewhere()
+		takeover := takeoverIn(t, next.takeOver(backup))
+		n.S.Add(takeover)
+		live.awaitTakenOver()
+		live.kill()
+		live.launch()
+		live.awaitTakenOver()
+		live.kill()
+
+		live, earlier = next.start(), append(earlier, takeover)
+		live.confirm()
+		live.resumeEveryHalt()
+		live.outlives(final, append([]chaintest.Log{unused, rehearsed}, earlier...)...)
+	}
+}
+
+func TestOfTwoRestoresAtOnceTheOneThatIsPostedFirstStays(t *testing.T) {
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	old.stop()
+	winner, loser := n.elsewhere(), n.elsewhere()
+	n.S.Add(takeoverIn(t, winner.takeOver(backup)), takeoverIn(t, loser.takeOver(backup)))
+	start(winner, loser)
+	winner.confirmByTakeover()
+	winner.resumeEveryHalt()
+	winner.outlives(final)
+	loser.awaitTakenOver()
+}
+
+// A reader has all that is in a backup, and no admin secret.
+func TestNoTakeoverIsMadeWithoutTheVotersSecret(t *testing.T) {
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	v := n.elsewhere()
+	must(t, os.WriteFile(v.config.JWTSecretFile, []byte(strings.Repeat("77", 32)), 0o600))
+	if said := v.takeOver(backup); !strings.Contains(said, "takeover=\n") {
+		t.Errorf("the restore offers a takeover that the old voters would ignore: %s", said)
+	}
+
+	// It founds a cluster with its own secret, and restores that.
+	secret, err := client.ReadSecret(v.config.JWTSecretFile)
+	must(t, err)
+	v.admin, err = client.NewAdmin([]string{"http://" + v.config.Listen.Admin}, secret)
+	must(t, err)
+	defer v.admin.Close()
+	v.start().confirm()
+	v.saveBackup(backup)
+	v.stop()
+	old.outlives(final, takeoverIn(t, v.takeOver(backup)))
+}
+
+func TestWithoutSettlementTheGateIsClosedButGivesTheRebuild(t *testing.T) {
+	n, v := alone(t)
+	final, _ := v.finalizeAndBackUp()
+	source := n.A.Add(hello)
+	grow(n.B, 1)
+	consumer := n.B.Add(consume(source.Message(0)))
+	v.shows("cross-unsafe", consumer)
+	v.endpoints[n.S].Hold(chaintest.Everything)
+	replace(source)
+	waitFor(t, "the gate to close", func() bool { return !v.opensGate() })
+	v.neverValid(final)
+	v.owes(n.B, "B1")
+	if v.opensGate() {
+		t.Error("a sequencer that has rebuilt may seal")
+	}
+	v.endpoints[n.S].Heal()
+	waitFor(t, "the gate to open", v.opensGate)
+	v.says(final.Message(0), "valid finalized")
+}
