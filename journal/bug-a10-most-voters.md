@@ -34,3 +34,7 @@ It then ends one first process, and demands a halt, and as before no valid answe
 
 **A drill.** The refusal at first took a voter that runs for one that is paused, so no copy could be restored beside a running cluster. It now asks for a reply.
 `TestObjectsFromARestoredCopyOfTheClusterProveNothing` showed that.
+
+## The cure of what stayed open
+
+Settlement is such a witness. See [the takeover](takeover.md). The marked test now posts it, and passes.

@@ -42,4 +42,15 @@ A validator still goes by its own note too, and no longer writes over the retire
 
 **What is left, and why no cure is possible.** No validator that runs at the confirmation has a note. Take two histories with one backup. In the first, C is retired, and the sync status rises with A and B. In the second, C only stands still, and the sync status stays with it.
 A retirement leaves no mark on settlement or on any chain, so without a note the restored cluster has the same inputs in both. C's timestamps are a fall in the first. In the second they are the only right answer, and to withhold them after every restore would break **recovery**.
-So [the procedure](../docs/operations.md#backups-and-disasters) says to retire the chain again at once. The README's row, and `TestSyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement`, are for this case alone.
+So [the procedure](../docs/recovery.md) says to retire the chain again at once. The README's row, and `TestSyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement`, are for this case alone.
+
+## The cure of D-lost-retirement
+
+The notes were a guess: a missing one was taken for "none was retired". Now every restore assumes that any retirement may be lost. The floor is the highest of the times with which the chains
+caught up, and it goes once every chain that is not retired has reached it. The notes of retirements, and the code that gathered them, are deleted.
+
+It costs every restore about one batch interval of retry for `supervisor_syncStatus`, and a chain that stands still must be retired. A first trial let the floor follow the newest chain until
+the slowest had caught up. Now each chain raises it only until it has caught up itself.
+
+`TestSyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement` demanded an answer, which no system could give. It now demands retry, and then the old timestamps.
+`TestSyncStatusGoesByANoteThatComesLate` went with the notes.

@@ -35,8 +35,9 @@ var (
 		"github.com/benbjohnson/immutable", "github.com/holiman/uint256",
 		"github.com/ethereum/go-ethereum/common", "github.com/ethereum/go-ethereum/common/hexutil",
 		"github.com/ethereum/go-ethereum/crypto", "github.com/ethereum/go-ethereum/rlp",
+		"crypto/ed25519", // Its signatures are deterministic.
 	}
-	impure = []string{"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.Tick", "time.New", "time.Local", "fmt.Print", "fmt.Scan"}
+	impure = []string{"ed25519.GenerateKey", "time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.Tick", "time.New", "time.Local", "fmt.Print", "fmt.Scan"}
 )
 
 var rules = []rule{
