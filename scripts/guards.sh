@@ -359,6 +359,15 @@ guard 'Recollections: the restored anchor is written over a note' validator/lost
 guard 'Recollections: a lost retirement sets no floor' safety/floor.go 'floor.highest(s.lost.Floor.lowest(s.newestTimes()))' 'floor' test/stories MissedALostRetirement
 guard 'Recollections: a checkpoint loses that floor' safety/checkpoint.go ' lost: saved.Lost,' '' internal/safety .
 
+# The takeover, and what else a restore keeps.
+guard 'Restore: a takeover is not read' safety/settlement.go 't.readTakeovers(b.Takeovers, in)' '' test/stories RunsUnseen/hears_settlement
+guard 'Restore: a finalized log needs no settlement' verdict/check.go '!e.ReadsSettlement()' 'false' test/stories RunsUnseen/cut_off
+guard 'Restore: a gate needs no settlement' validator/taken_over.go 'q.ReadsSettlement()' 'true' test/stories RunsUnseen/cut_off
+guard 'Restore: a halt is acknowledged at once' validator/halt.go 'snapshot.AwaitsTakeover()' 'false' test/stories RecoverGaveUp
+guard 'Restore: the confirmation needs no takeover' validator/decree.go 'snapshot.AwaitsTakeover()' 'false' test/stories AppliesAHalt
+guard 'Restore: frozen nodes get no time' verdict/takeover.go 'frozenAfterBlocks*settlementBlockTime' '0' test/stories ATakeoverOutwaits
+guard 'Restore: the notices are dropped' validator/restore.go ', KeepThrough: state.LatestNotice()' '' test/stories KeepsItsBackupsNotices
+
 # A replacement that is repeated.
 guard 'Repeat: it is refused' validator/members.go 'member.Voter && request.Replaces != ""' 'false' test/stories IsDoneSucceedsAgain
 guard 'Repeat: any name was replaced' raftlog/members.go 'if !slices.Contains(view.Membership.Removed, old)' 'if false' test/stories IsDoneSucceedsAgain

@@ -1,0 +1,118 @@
+package safety_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+func operatorKey(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
+}
+
+func foundedWith(t *testing.T, networkKey byte, keys ...ed25519.PrivateKey) *safety.State {
+	state := mustApply(t, new(safety.State), &safety.Network{
+		Key: [32]byte{networkKey}, Settlement: safety.ChainSpec{ID: idOf(9)}, Chains: []safety.ChainSpec{{ID: idOf(0)}},
+	})
+	for _, key := range keys {
+		state = mustApply(t, state, &safety.TakeoverKey{Key: safety.PublicKeyOf(key)})
+	}
+	return viaCheckpoint(t, state)
+}
+
+// restoredAt restores a state while settlement's head has some number.
+func restoredAt(t *testing.T, saved *safety.State, key ed25519.PrivateKey, head, noticeBase uint64) *safety.State {
+	state := mustApply(t, saved, &safety.Restored{NoticeBase: noticeBase})
+	return viaCheckpoint(t, state.WithTakeover(safety.PublicKeyOf(key), &api.Block{Number: head}, false))
+}
+
+func takeoverOf(t *testing.T, restored *safety.State, key ed25519.PrivateKey) safety.SignedTakeover {
+	signed, genuine := restored.ParseTakeover(restored.SignTakeover(key))
+	if !genuine {
+		t.Fatal("a cluster does not know its own takeover")
+	}
+	return signed
+}
+
+func nextSettlementBlock(state *safety.State, takeovers ...safety.SignedTakeover) *safety.Settlement {
+	head, _, revision := state.SettlementHeads()
+	block := safety.SettlementBlock{Hash: common.Hash{byte(head.Number + 1)}, Takeovers: takeovers}
+	return &safety.Settlement{Revision: revision, Base: head, Blocks: []safety.SettlementBlock{block}}
+}
+
+func TestSettlementAndNoClockOrdersTakeovers(t *testing.T) {
+	key, stranger := operatorKey(1), operatorKey(2)
+	backup := foundedWith(t, 1, key)
+	live := restoredAt(t, backup, key, 100, 5000)
+	own := takeoverOf(t, live, key)
+	live = mustApply(t, live, live.Confirmation())
+	at := func(head, noticeBase uint64) safety.SignedTakeover {
+		return takeoverOf(t, restoredAt(t, backup, key, head, noticeBase), key)
+	}
+	altered := at(99, 6000)
+	altered.After = 101
+	type posted = []safety.SignedTakeover
+	for name, c := range map[string]struct {
+		posted posted
+		ends   bool
+	}{
+		"a later one, from a slow clock":    {posted{own, at(101, 4000)}, true},
+		"an earlier one, from a fast clock": {posted{at(99, 6000)}, false},
+		"its own, twice":                    {posted{own, own}, false},
+		"a rival before its own":            {posted{at(100, 4000), own}, true},
+		"a rival after its own":             {posted{own, at(100, 6000)}, false},
+		"an earlier one that was altered":   {posted{altered}, false},
+		"a stranger's":                      {posted{takeoverOf(t, restoredAt(t, foundedWith(t, 1, stranger), stranger, 101, 6000), stranger)}, false},
+		"another network's":                 {posted{takeoverOf(t, restoredAt(t, foundedWith(t, 2, key), key, 101, 6000), key)}, false},
+	} {
+		after := viaCheckpoint(t, mustApply(t, live, nextSettlementBlock(live, c.posted...)))
+		_, err := after.Apply(nextSettlementBlock(after))
+		if after.TakenOver() != c.ends || errors.Is(err, safety.ErrStale) != c.ends {
+			t.Errorf("%s: the cluster has ended: %t, and its next record gives %v", name, after.TakenOver(), err)
+		}
+	}
+}
+
+func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
+	first, second := operatorKey(1), operatorKey(2)
+	backup := foundedWith(t, 1, first)
+	waiting := restoredAt(t, backup, second, 100, 5000)
+	for name, c := range map[string]struct {
+		saved   *safety.State
+		offered bool
+	}{
+		"a log with no key":                       {foundedWith(t, 1), false},
+		"a log with another key":                  {backup, false},
+		"a log with both":                         {foundedWith(t, 1, first, second), true},
+		"a restored log whose old voters may run": {waiting, false},
+		"a restored log that was confirmed":       {mustApply(t, waiting, waiting.Confirmation()), true},
+	} {
+		if offered := restoredAt(t, c.saved, second, 101, 6000).SignTakeover(second) != nil; offered != c.offered {
+			t.Errorf("%s: a takeover is offered: %t", name, offered)
+		}
+	}
+	unread := mustApply(t, backup, &safety.Restored{NoticeBase: 5000}).WithTakeover(safety.PublicKeyOf(first), nil, false)
+	if unread.SignTakeover(first) != nil {
+		t.Error("a takeover is offered, though settlement was not read")
+	}
+
+	// The secret has changed since the backup.
+	changed, takeover := foundedWith(t, 1, first, second), takeoverOf(t, restoredAt(t, backup, first, 100, 5000), first)
+	if !mustApply(t, changed, nextSettlementBlock(changed, takeover)).TakenOver() {
+		t.Error("a takeover by the former secret is ignored")
+	}
+}
+
+func TestAReaderCanNeitherGiveAKeyNorEndTheWaitForATakeover(t *testing.T) {
+	for _, record := range []safety.Record{&safety.TakeoverKey{}, &safety.Takeovers{}} {
+		if safety.Observes(safety.Encode(record)) {
+			t.Errorf("a reader may append a %T", record)
+		}
+	}
+}
