@@ -24,6 +24,9 @@ type TransactionReport struct {
 	// Unsearched counts the undone blocks that might hold a transaction which was not
 	// found: the nodes no longer serve them, or they are too many.
 	Unsearched hexutil.Uint64 `json:"unsearched,omitzero"`
+	// Incomplete is set if the transaction was not found, and may have been undone all the same: some undone blocks
+	// are unsearched, or so old that Belay has forgotten them.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // Role is what a transaction did with a message.
@@ -63,6 +66,8 @@ type UndonePage struct {
 	Blocks  []UndoneBlock `json:"blocks"`
 	// Next is the cursor of the next page, or nil after the last.
 	Next *UndoneCursor `json:"next,omitempty"`
+	// Incomplete is set if the page lacks the transactions of some blocks, or a forgery that it should name.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // Forgery names the log that made a block invalid, and its transaction.

@@ -27,7 +27,8 @@ func txCommand() *cobra.Command {
 waits for, or the notice that undid it. A sent message comes with the access list
 that a relayer needs. With no chain, every chain is searched.
 
-It exits 3 for a transaction that was undone, and 4 for one not found.`,
+It exits 3 for a transaction that was undone, and 4 for one not found. If undone
+blocks could not be searched, it says that the answer is incomplete, and exits 4.`,
 		Example: "  belay tx 0x5c50…\n  belay tx 901 0x5c50… --json",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
@@ -88,6 +89,7 @@ func searchChains(ctx context.Context, c *client.Client, chains []message.ChainI
 				return report, nil
 			default:
 				missing.Unsearched += report.Unsearched
+				missing.Incomplete = missing.Incomplete || report.Incomplete
 			}
 		}
 		chains = again
@@ -143,9 +145,15 @@ func (o *output) unknownTransaction(report api.TransactionReport) {
 		o.line("The nodes of chain %v have the transaction in block %v, which Belay has not seen yet.", report.ChainID, report.Block.Block)
 		return
 	}
-	o.line("The transaction was not found. It may be pending, or older than the nodes' index of transactions.")
+	if !report.Incomplete {
+		o.line("The transaction was not found. It may be pending, or older than the nodes' index of transactions.")
+		return
+	}
+	o.line("The transaction was not found, but the answer is incomplete: it may have been UNDONE.")
 	if report.Unsearched > 0 {
-		o.line("It may also have been undone: %d of the undone blocks could not be searched.", report.Unsearched)
+		o.line("%d of the undone blocks could not be searched.", report.Unsearched)
+	} else {
+		o.line("Belay no longer knows the blocks that old notices undid.")
 	}
 }
 

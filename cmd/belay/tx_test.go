@@ -24,3 +24,20 @@ func TestTxFollowsALongTransactionPastADeadChain(t *testing.T) {
 	n.a.endpoint.Hold(chaintest.Everything)
 	outcome{0, "The transaction stands"}.eventuallyOf(t, with("tx", hash)...)
 }
+
+func TestTxAndUndoneFailOnceANodeHasDroppedTheUndoneBlock(t *testing.T) {
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args ...string) []string { return append(args, "--config", path) }
+	background(t, with("serve")...)
+	lost := n.b.Add(chaintest.Emit("hello"))
+	outcome{0, "cross-unsafe"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
+	n.b.Move(lost.Parent.Child())
+	n.b.Forget(lost)
+	outcome{exitInvalid, "notice 1"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
+
+	outcome{exitFailure, "the answer is incomplete"}.eventuallyOf(t, with("undone", "1")...)
+	outcome{exitFailure, `"incomplete":`}.eventuallyOf(t, with("undone", "1", "--json")...)
+	outcome{exitRetry, "the answer is incomplete"}.eventuallyOf(t, with("tx", lost.Hash.Hex())...)
+	outcome{exitRetry, `"incomplete":`}.eventuallyOf(t, with("tx", lost.Hash.Hex(), "--json")...)
+}

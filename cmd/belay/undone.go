@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -9,12 +10,15 @@ import (
 	"github.com/meridian-network/belay/client"
 )
 
+var errIncomplete = errors.New("the answer is incomplete: the chains' nodes, or Belay, no longer have some of the replaced blocks")
+
 func undoneCommand() *cobra.Command {
 	return patient(asking(&cobra.Command{
 		Use:   "undone NOTICE",
 		Short: "List the transactions that a notice undid",
 		Long: `List the transactions that a notice undid, and name the one that held a forgery.
 That works for as long as the chains' nodes serve the replaced blocks.
+After that it lists what it can, says that the answer is incomplete, and fails.
 
 A chain may since have included a transaction again: "belay tx" says.`,
 		Example: "  belay undone 42",
@@ -22,11 +26,16 @@ A chain may since have included a transaction again: "belay tx" says.`,
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
 		notice, err := parseNumber("notice", args[0])
 		var page api.UndonePage
+		incomplete := false
 		for more := err == nil; more; more = err == nil && page.Next != nil {
 			cursor := page.Next
 			if page, err = insist(ctx, func() (api.UndonePage, error) { return c.Undone(ctx, notice, cursor) }); err == nil {
 				err = r.show(page, func() { r.undone(page) })
+				incomplete = incomplete || page.Incomplete
 			}
+		}
+		if err == nil && incomplete {
+			return errIncomplete
 		}
 		return err
 	}))

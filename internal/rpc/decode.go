@@ -17,8 +17,19 @@ import (
 type Params json.RawMessage
 
 // Decode reads the parameters into targets. The first required of them must be
-// there and not null. Its error is ready to be returned by a [Method].
+// there and not null. An object may have only its target's fields. The error is ready to be returned by a [Method].
 func (p Params) Decode(required int, targets ...any) error {
+	return p.decodeBy(decodeStrictly, required, targets...)
+}
+
+func decodeStrictly(value []byte, target any) error {
+	if _, raw := target.(*json.RawMessage); raw || value[0] != '{' {
+		return json.Unmarshal(value, target)
+	}
+	return decodeObject(value, target)
+}
+
+func (p Params) decodeBy(unmarshal func([]byte, any) error, required int, targets ...any) error {
 	values, fits := []json.RawMessage(nil), true
 	if len(p) > 0 && !bytes.Equal(p, null) {
 		values, fits = elements(p, len(targets))
@@ -30,7 +41,7 @@ func (p Params) Decode(required int, targets ...any) error {
 		if i < required && bytes.Equal(value, null) {
 			return malformed("parameter %d is null", i)
 		}
-		if err := json.Unmarshal(value, targets[i]); err != nil {
+		if err := unmarshal(value, targets[i]); err != nil {
 			return malformed("parameter %d: %.200v", i, err)
 		}
 	}
@@ -100,6 +111,12 @@ func (x *exchange) decodeCall(text []byte) {
 		x.calls = append(x.calls, call{id: c.ID, err: errBadCall})
 		return
 	}
+	if x.server.methods[c.Method].changes {
+		if err := checkEnvelope(text); err != nil {
+			x.calls = append(x.calls, call{id: c.ID, err: err})
+			return
+		}
+	}
 	dialect := dialectOf(c.Method)
 	if dialect == notACheck {
 		x.calls = append(x.calls, call{id: c.ID, method: c.Method, params: c.Params})
@@ -155,16 +172,17 @@ func (h *wholeHash) UnmarshalJSON(text []byte) error {
 	return hexutil.UnmarshalFixedText("an access list's entry", bytes.Trim(text, `"`), h[:])
 }
 
+// decodeCheck ignores unknown fields. A check changes nothing, and OP Stack clients may send more than Belay needs.
 func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error {
 	var check checkJSON
 	var q Question
 	var err error
 	if dialect == belayCheck {
-		err = params.Decode(1, &check)
+		err = params.decodeBy(json.Unmarshal, 1, &check)
 		q.MinLevel, q.Wait = check.MinLevel, waitOf(uint64(check.Wait))
 	} else {
 		var safety string
-		err = params.Decode(3, &check.AccessList, &safety, &check.Executing)
+		err = params.decodeBy(json.Unmarshal, 3, &check.AccessList, &safety, &check.Executing)
 		q.MinLevel, q.Posted = opStackLevel(safety)
 	}
 	switch {

@@ -681,6 +681,7 @@ components:
               accessList: { type: array, items: { $ref: "#/components/schemas/Hash" } }
         next: { $ref: "#/components/schemas/Quantity" }
         unsearched: { $ref: "#/components/schemas/Quantity" }
+        incomplete: { type: boolean, description: "It was not found, and may have been undone all the same." }
     UndoneCursor:
       type: object
       properties:
@@ -690,6 +691,7 @@ components:
     UndonePage:
       type: object
       properties:
+        incomplete: { type: boolean, description: "The page lacks the transactions of some blocks, or a forgery." }
         forgery:
           type: object
           properties:

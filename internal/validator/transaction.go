@@ -99,10 +99,21 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 		err = lookUpFor(ctx, func(ctx context.Context) error { return confirmNotLive(ctx, nodes, state.Chain(i), hash, found.named) })
 	}
 	report.Unsearched, report.Logs = hexutil.Uint64(found.unsearched), hexutil.Uint64(found.receipt.Count)
+	report.Incomplete = report.Block == nil && (found.unsearched > 0 || forgetsUndoneBlocks(state, i))
 	if next := skip + uint64(len(found.receipt.Logs)); next < found.receipt.Count {
 		report.Next = hexutil.Uint64(next)
 	}
 	return report, err
+}
+
+// forgetsUndoneBlocks reports whether a notice may have undone a block of a chain that the state no longer has.
+func forgetsUndoneBlocks(state *safety.State, i int) bool {
+	notices, allKept := state.Notices(0)
+	c := state.Chain(i)
+	forgotten := func(f api.Fall) bool {
+		return f.ChainID == c.ID() && f.FirstReplaced != nil && c.UndoneBy(*f.FirstReplaced) == 0 && !c.Has(*f.FirstReplaced)
+	}
+	return !allKept || slices.ContainsFunc(notices, func(n api.Notice) bool { return slices.ContainsFunc(n.Chains, forgotten) })
 }
 
 // knowsAllBlocks fails if a chain may have live blocks that the agreed state lacks, beyond the few by which it trails nodes that are heard.

@@ -42,7 +42,9 @@ func (v *Validator) undonePage(ctx context.Context, snapshot *cluster.Snapshot, 
 	falls := slices.DeleteFunc(slices.Clone(notice.Chains), func(f api.Fall) bool { return f.FirstReplaced == nil })
 	if cursor == nil {
 		cursor = firstOf(falls)
-		if page.Forgery, err = v.forgeryOf(ctx, snapshot, notice); err != nil {
+		page.Forgery, err = v.forgeryOf(ctx, snapshot, notice)
+		page.Incomplete = errors.Is(err, errForgeryLost)
+		if err != nil && !page.Incomplete {
 			return page, lookupError(notice.Fault.ChainID, err)
 		}
 	}
@@ -55,6 +57,7 @@ func (v *Validator) undonePage(ctx context.Context, snapshot *cluster.Snapshot, 
 			break
 		}
 		page.Blocks, page.Next, room = append(page.Blocks, block), next, room-len(block.Transactions)
+		page.Incomplete = page.Incomplete || block.Unavailable > 0
 	}
 	return page, nil
 }
@@ -104,19 +107,24 @@ func (v *Validator) listUndone(ctx context.Context, snapshot *cluster.Snapshot, 
 	return listed, &at, nil
 }
 
-// forgeryOf returns the transaction whose wrong message caused a notice, or nil if there is none to be had.
+var errForgeryLost = errors.New("the block with the wrong message is forgotten, or no longer served")
+
+// forgeryOf returns the transaction whose wrong message caused a notice, or nil if none did.
 func (v *Validator) forgeryOf(ctx context.Context, snapshot *cluster.Snapshot, notice api.Notice) (*api.Forgery, error) {
 	if notice.Cause != api.CauseInvalidMessage {
 		return nil, nil
 	}
 	i, _ := snapshot.IndexOf(notice.Fault.ChainID)
+	if snapshot.Chain(i).UndoneBy(notice.Fault.Block) == 0 {
+		return nil, errForgeryLost
+	}
 	log, refuted := snapshot.Chain(i).RefutedLog(notice.Fault.Block)
 	nodes, err := v.nodesOf(i)
 	if !refuted || err != nil {
 		return nil, err
 	}
 	if _, err := nodes.Transactions(ctx, notice.Fault.Block.Hash); errors.Is(err, ethrpc.ErrNotFound) {
-		return nil, nil
+		return nil, errForgeryLost
 	}
 	header, err := nodes.Header(ctx, notice.Fault.Block.Hash)
 	if err != nil {

@@ -308,3 +308,29 @@ func TestABlockWhoseNoticeARestoreLostHasNoLevelUntilItFallsAgain(t *testing.T) 
 	n.C.Add()
 	v.shows("invalid", b1)
 }
+
+func TestATransactionOfAForgottenBlockGetsAnIncompleteAnswer(t *testing.T) {
+	n, v := alone(t)
+	ask := func(b *block) (report api.TransactionReport) {
+		waitFor(t, "a report", func() bool {
+			var err error
+			report, err = v.client.Transaction(t.Context(), b.Chain.ID, b.Hash, 0)
+			return err == nil
+		})
+		return report
+	}
+	forger := n.A.Add(consume(forged(n.B.Add(hello).Message(0))))
+	v.shows("invalid", forger)
+	replace(forger)
+	n.A.Forget(forger)
+	if report := ask(forger); report.Standing != api.Unknown || !report.Incomplete {
+		t.Errorf("the undone transaction got %+v", report)
+	}
+	if report := ask(n.B.Head().Child(hello)); report.Incomplete {
+		t.Errorf("a pending transaction of a chain that lost nothing got %+v", report)
+	}
+	waitFor(t, "an incomplete page", func() bool {
+		page, _ := v.client.Undone(t.Context(), 1, nil)
+		return page.Incomplete
+	})
+}

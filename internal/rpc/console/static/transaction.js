@@ -18,22 +18,24 @@ export async function search(quest, status) {
       if (quest.seen) return (quest.found = { problem: "It has left its chain's branch, and no notice has undone it yet." });
       quest.chains = quest.chains.filter((other) => other !== chainID);
       quest.unsearched = (quest.unsearched ?? 0) + Number(report.unsearched ?? 0);
+      quest.incomplete ||= report.incomplete;
     } catch (error) {
       problem ??= error.message;
     }
   }
-  quest.found = { problem, unsearched: quest.unsearched };
+  quest.found = { problem, unsearched: quest.unsearched, incomplete: quest.incomplete };
 }
 
 export function drawTransaction({ quest }) {
   draw(byID("messages"), [quest?.hash, quest?.found], () => {
     if (!quest) return h("p.soft", "Was a transfer undone? Give its transaction's hash.");
     if (!quest.found) return h("p.soft", "Searching…");
-    const { report, problem, unsearched } = quest.found;
+    const { report, problem, unsearched, incomplete } = quest.found;
     if (problem) return h("p.bad", `⚠ ${problem}`);
     if (!report) return [
       h("p", "It was not found. It may be pending, or older than the nodes' index of transactions."),
       unsearched > 0 && h("p", `It may also have been undone: ${count(unsearched, "undone block")} could not be searched.`),
+      incomplete && !unsearched && h("p", "It may also have been undone: Belay no longer knows the blocks that old notices undid."),
     ];
     return [
       h("div.standing", standing(report.block)),
