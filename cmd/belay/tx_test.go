@@ -34,10 +34,10 @@ func TestTxAndUndoneFailOnceANodeHasDroppedTheUndoneBlock(t *testing.T) {
 	outcome{0, "cross-unsafe"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
 	n.b.Move(lost.Parent.Child())
 	n.b.Forget(lost)
-	outcome{exitInvalid, "notice 1"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
+	outcome{exitInvalid, "Notice 1"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
 
-	outcome{exitFailure, "the answer is incomplete"}.eventuallyOf(t, with("undone", "1")...)
-	outcome{exitFailure, `"incomplete":`}.eventuallyOf(t, with("undone", "1", "--json")...)
+	outcome{exitFailed, "the answer is incomplete"}.eventuallyOf(t, with("undone", "1")...)
+	outcome{exitFailed, `"incomplete":`}.eventuallyOf(t, with("undone", "1", "--json")...)
 	outcome{exitRetry, "the answer is incomplete"}.eventuallyOf(t, with("tx", lost.Hash.Hex())...)
 	outcome{exitRetry, `"incomplete":`}.eventuallyOf(t, with("tx", lost.Hash.Hex(), "--json")...)
 }

@@ -109,6 +109,17 @@ func (r *ration) admit() error {
 	return nil
 }
 
+// AdmitPoll takes a poll of the head from the ration for clients with no key, and reports whether there was one.
+// Polls leave half of the ration's burst to other reads, which have no regular poll to fall back on.
+func (n *Node) AdmitPoll() bool {
+	r := n.heads.rations[anyone]
+	halfSpent := func(l *rate.Limiter) bool { return l.Tokens() <= float64(l.Burst())/2 }
+	if halfSpent(r.bytes) || halfSpent(r.reads) || !r.reads.Allow() {
+		return false
+	}
+	return r.payBytes(n.HeadBytes()) == nil
+}
+
 // payRequest counts a request beyond a read's first.
 func (r *ration) payRequest() { r.reads.Reserve() }
 

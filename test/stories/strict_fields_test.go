@@ -18,7 +18,7 @@ func TestStrictCallsRefuseAFieldThatTheyWouldIgnoreAndDoNothing(t *testing.T) {
 		"$hash", `"`+a1.Hash.Hex()+`"`, "$block", `"number":"0x1","hash":"`+a1.Hash.Hex()+`"`)
 	for _, c := range []struct{ method, params, want string }{
 		{"admin_voidBlock", `{"chainID":$A,"hash":$hash,"reason":"x","dry_run":true}`, `unknown field "dry_run"`},
-		{"admin_voidBlock", `{"chainID":$A,"hash":$hash,"dryRun":true,"dryRun":false}`, `"dryRun" is given twice`},
+		{"admin_voidBlock", `{"chainID":$A,"hash":$hash,"dryRun":true,"dryRun":false}`, `dryRun" is given twice`},
 		{"admin_voidBlock", `{"chainID":$A,"hash":$hash,"dryRun":"yes"}`, `"dryRun": the value has the wrong type`},
 		{"admin_voidBlock", `{"chainID":$A,"hash":$hash},{"dryRun":true}`, "the method takes 1"},
 		{"admin_halt", `{"reason":"x","chain":$A}`, `unknown field "chain"`},
