@@ -72,6 +72,9 @@ methods:
             block: { $ref: "#/components/schemas/Block" }
             messages: { $ref: "#/components/schemas/Quantity" }
             links: { type: array, items: { $ref: "#/components/schemas/ChainBlock" } }
+            nextNotice:
+              description: The first notice that the sequencer had not seen at the seal. If that or a later one undoes a link, the block is invalid at once.
+              $ref: "#/components/schemas/Quantity"
     result: { $ref: "#/components/contentDescriptors/nothing" }
     errors: [{ code: -32012, message: the caller lacks the chain's key }]
   - name: belay_status

@@ -220,6 +220,10 @@ func (h *history) operate() {
 // declare has a chain publish a block, and say what it consumes from. That is often false.
 func (h *history) declare() {
 	b := h.newBlock(h.tips[h.anyChain()])
+	if h.oneIn(2) {
+		next := h.state.LatestNotice() + 1
+		b.nextNotice = next - min(next, uint64(h.pick(4)))
+	}
 	var sources []*block
 	for i, tip := range h.tips {
 		switch h.pick(4) {

@@ -138,7 +138,7 @@ func (m *model) finish() {
 	for m.noteLostSources(); m.endReprieve() || !m.noNews && m.relink(); m.noteLostSources() {
 		m.settle()
 	}
-	for m.upholdAnAbandon() {
+	for m.upholdAnAbandon() || m.fellOvertaken() {
 		m.settle()
 	}
 	m.noteLostSources()

@@ -66,6 +66,33 @@ func (m *model) fixUnsure(b *block) {
 	m.of(b).unsure = kept
 }
 
+// fellOvertaken makes one unposted block invalid whose declared source fell by a notice that its sequencer had not seen.
+// The model does not number notices, so it takes the core's word for which one that was.
+func (m *model) fellOvertaken() bool {
+	for i := range m.chains {
+		for _, b := range m.liveHead(i).path() {
+			overtakes := func(u unsureSource) bool {
+				return m.knownToHaveFallen(u.source) && m.undoneBy(u.source) >= b.nextNotice
+			}
+			if b.nextNotice == 0 || !slices.ContainsFunc(m.of(b).unsure, overtakes) || m.pastDeclaring(b) {
+				continue
+			}
+			if m.cause == (cause{}) || !m.nextHeardFells(b) {
+				m.announce()
+				m.inherit()
+			}
+			m.invalidate(b)
+			return true
+		}
+	}
+	return false
+}
+
+// nextHeardFells reports whether the core makes a block invalid in its next notice.
+func (m *model) nextHeardFells(b *block) bool {
+	return len(m.notices) < len(m.heard) && m.undoneBy(b) == uint64(m.heard[len(m.notices)].Number)
+}
+
 // consumesUpTo reports whether a block had the logs of all another's highest messages of its chain.
 func (b *block) consumesUpTo(source *block) bool {
 	top := slices.DeleteFunc(slices.Clone(b.logs), func(msg *consumed) bool {
@@ -151,7 +178,7 @@ func (h *harness) compareSettled(b *block, sources ...*block) (settled bool) {
 // observeAhead is a sequencer's word on a block, before that or a source is agreed. ok is false if there is nothing to record.
 func (h *harness) observeAhead(b *block, sources ...*block) (o observation, ok bool) {
 	m := h.model
-	record := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Links: linksTo(sources...)}).Ahead(h.state)
+	record := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Links: linksTo(sources...), NextNotice: b.nextNotice}).Ahead(h.state)
 	late := func() bool { return m.mayHavePostedMore(b.chain) || b.number <= m.settled(b.chain).number }
 	isNew := func() bool { return !m.of(b).canonical && !m.of(b).invalid && m.declaredAhead(b) == nil }
 	full := func() bool { return len(m.stillAhead(b.chain)) >= 64 }

@@ -248,7 +248,7 @@ func linksTo(blocks ...*block) (links []safety.Link) {
 // observeDeclaration is a sequencer's word on a block's sources, one on each of some chains. ok is false if there is nothing to record.
 func (h *harness) observeDeclaration(b *block, sources ...*block) (o observation, ok bool) {
 	m := h.model
-	record, _ := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Messages: b.messages(), Links: linksTo(sources...)}).Digest(h.state)
+	record, _ := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Messages: b.messages(), Links: linksTo(sources...), NextNotice: b.nextNotice}).Digest(h.state)
 	var sure, unsure []*block
 	for _, s := range sources {
 		announced := slices.ContainsFunc(m.chains[s.chain].waiting, func(a dropped) bool { return s.extends(a.first) })

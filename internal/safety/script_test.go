@@ -255,7 +255,11 @@ func (s *script) showSettlement(omitted uint64) {
 func (s *script) declare(names []string) {
 	var blocks []*block
 	for _, name := range names {
-		blocks = append(blocks, s.block(name))
+		if number, given := strings.CutPrefix(name, "next-notice="); given {
+			blocks[0].nextNotice = s.number(number)
+		} else {
+			blocks = append(blocks, s.block(name))
+		}
 	}
 	if o, ok := s.observeAhead(blocks[0], blocks[1:]...); ok && !s.model.live(blocks[0]) {
 		s.send(o)

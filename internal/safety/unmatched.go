@@ -21,6 +21,8 @@ type trie struct {
 	inVain []uint64
 	// digested is set if every block from first to last has a digest.
 	digested bool
+	// overtakable is set if any of them has declared a NextNotice.
+	overtakable bool
 	// furthest is set, in place of those, in the index of the blocks with edges.
 	furthest  furthest
 	low, high *trie
@@ -45,10 +47,10 @@ func (c *chain) reindex() {
 }
 
 func leafOf(b *block) *trie {
-	if !b.Digested && len(b.Reach) == 0 {
+	if !b.Digested && len(b.Reach) == 0 && !b.overtakable() {
 		return nil
 	}
-	leaf := &trie{first: b.Number, last: b.Number, reach: b.Reach, digested: b.Digested}
+	leaf := &trie{first: b.Number, last: b.Number, reach: b.Reach, digested: b.Digested, overtakable: b.overtakable()}
 	for _, w := range b.Waits {
 		if w.InVain {
 			leaf.inVain = higher(leaf.inVain, append(make([]uint64, w.Chain), math.MaxUint64)) // No block will do.
@@ -68,7 +70,8 @@ func joined(low, high *trie) *trie {
 	return &trie{
 		first: low.first, last: high.last, reach: higher(low.reach, high.reach), waits: higher(low.waits, high.waits),
 		furthest: slices.Clone(low.furthest).withAll(high.furthest), inVain: higher(low.inVain, high.inVain),
-		digested: low.digested && high.digested && low.last+1 == high.first, low: low, high: high,
+		overtakable: low.overtakable || high.overtakable,
+		digested:    low.digested && high.digested && low.last+1 == high.first, low: low, high: high,
 	}
 }
 

@@ -28,6 +28,8 @@ type block struct {
 	logs []*consumed
 	// declares has the blocks that its sequencer has said it consumes from, truly or not.
 	declares []*block
+	// nextNotice, unless zero, is the first notice that its sequencer says it had not seen.
+	nextNotice uint64
 	// original is the block whose logs this one emits again, or else itself.
 	original *block
 	// misplaced is set if its header does not fit the place that a batch gives it. No node shows it there.

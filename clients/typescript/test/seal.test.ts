@@ -10,19 +10,19 @@ const patient = { timeoutMs: 60_000 }
 
 // Each row has what differs in the gate, what differs in the draft, and the decision.
 const decisions: [string, object, Partial<Draft>, object][] = [
-  ['nothing is wrong', {}, {}, { action: 'seal' }],
-  ['a notice touched other chains', { notice: '0x6' }, {}, { action: 'seal' }],
+  ['nothing is wrong', {}, {}, { action: 'seal', nextNotice: 6n }],
+  ['a notice touched other chains', { notice: '0x6' }, {}, { action: 'seal', nextNotice: 7n }],
   ['a notice touched a source', { notice: '0x6', sourcesNotice: '0x6' }, {}, { action: 'recheck' }],
   ['the cluster was restored', { notice: '0x4', sourcesNotice: '0x4' }, {}, { action: 'recheck' }],
-  ['the draft has no messages', {}, { sources: [], notice: 0n }, { action: 'seal' }],
+  ['the draft has no messages', {}, { sources: [], notice: 0n }, { action: 'seal', nextNotice: 6n }],
   ['all is halted', { halts: [{}] }, {}, { action: 'leave-out', halted: [2n, 3n] }],
   ['its chain is halted', { halts: [{ chainID: '0x1' }] }, {}, { action: 'leave-out', halted: [2n, 3n] }],
   ['a source is halted', { halts: [{ chainID: '0x3' }] }, {}, { action: 'leave-out', halted: [3n] }],
   ['its chain is halted, and given as a string', { halts: [{ chainID: '0x1' }] }, { chainID: '1' as any }, { action: 'leave-out', halted: [2n, 3n] }],
   ['sources are halted, and given in other forms', { halts: [{ chainID: '0x2' }, { chainID: '0x3' }] }, { sources: [2, '0x3', '4'] as any }, { action: 'leave-out', halted: [2, '0x3'] }],
-  ['another chain is halted', { halts: [{ chainID: '0x4' }] }, {}, { action: 'seal' }],
+  ['another chain is halted', { halts: [{ chainID: '0x4' }] }, {}, { action: 'seal', nextNotice: 6n }],
   ['a rebuild is owed, in a halt', { ...owes(9), halts: [{}] }, {}, { action: 'rebuild', rebuild: { firstReplaced: block(9), rebuildOn: block(8), notice: 5n } }],
-  ['the rebuild has been obeyed', owes(7), {}, { action: 'seal' }],
+  ['the rebuild has been obeyed', owes(7), {}, { action: 'seal', nextNotice: 6n }],
 ]
 for (const [when, gate, change, want] of decisions) {
   test(`before a seal, ${when}`, async (t) => {

@@ -47,6 +47,7 @@ func (r *round) draw(ctx context.Context, quota int) (bundles []bundle) {
 	}
 	t := r.plan.Workload.Traffic
 	branches, weights := r.ripeBranches(ctx), make([]float64, len(r.sources))
+	r.drawnFrom = branches
 	for source, branch := range branches {
 		if branch != nil {
 			weights[source] = r.plan.Shares[source]
