@@ -128,7 +128,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is refusing work at its limit of {{ $labels.limit }}."
       - alert: BelayArchiveFailing
-        expr: increase(belay_archive_failures_total[5m]) > 0
+        expr: increase(belay_archive_failures_total[5m]) > 0 or belay_log_copy_failing == 1
         for: 15m
         labels: { severity: ticket }
         annotations:

@@ -23,6 +23,9 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [The agreed log on raft](raft.md): a passive engine in place of an embedded etcd, held against it on the same tests.
 - [The first engine of the agreed log](engine.md): a log in one etcd key, and a quick failover.
 - [A voter that comes back](returning-voter.md): trusting no disk, not even for who the voters are, and the models of that rule.
+- [Sealing a notice](seal.md): how one log shows which of its notices were agreed.
+- [The agreed log in the object store](log-copy.md): tails against whole backups, and drills that share the bucket.
+- [What no system can do](what-no-system-can-do.md): five limits of the promises, each with its proof.
 - [Elections with no deadline](elections.md): voters say whom they back, so that no wait grows.
 - [The read path](read-path.md): floors against linearizable reads.
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.

@@ -32,3 +32,7 @@ The survivor's log ends in a rollback. In one world the others agreed it and ser
 
 If the others come back on old disks and every voter is simply started, the longest log counts, with its end. The tester saw a finalized block fall that way, in 5 of 15 runs that aimed at it.
 Every disk that held the finalization was lost. To drop that end instead would lose an acknowledged notice whenever every voter is killed just after one, and two disks go back.
+
+## Since cured
+
+[The seal](seal.md) tells the two worlds apart. The counts in the data folder, the witnesses and the question about voids are gone, with their tests.

@@ -27,3 +27,7 @@ To serve that cursor across the leap would be a gap, which Order forbids. A halt
 
 No assertion changed. The stories that put every disk back were written for numbers that are used again, so their `keepDisks` now loses the counts too, and they keep that case.
 `keepFolders` does what it used to.
+
+## Since closed
+
+[A copy of the log in the archive](log-copy.md) cures what stayed open. With no archive it is [a stated limit](what-no-system-can-do.md).

@@ -56,3 +56,7 @@ Links are now forgotten only if a chain that has yet to catch up loses a cross-s
 The scripts `restores/abandoned-chain-is-stale` and `restores/chain-is-no-longer-astray` now show A1 cross-safe after the restore, and its fall from there in the notice. Their ends are the same.
 
 In `restores/one-void-finalizes-nothing`, B1 is now finalized once settlement is read, by the backup's digest. A1 still is not. The core's model has the new rule, in `model_relink_test.go`.
+
+## Since closed
+
+[A copy of the log in the archive](log-copy.md) cures what stayed open. With no archive it is [a stated limit](what-no-system-can-do.md).

@@ -20,3 +20,7 @@ A second notice for the newer blocks would be true in both. But then nearly ever
 **What was cured.** A record that is held up for longer is now refused: see [B-held-record](bug-b-held-record.md).
 
 **Test.** `TestANoticeThatWasHeldUpNamesNoBlockThatIsNewerThanItsMoment`, expected to fail. The simulation and Meridian's judge count this bug by name.
+
+## Since closed
+
+The promise now states [this limit](what-no-system-can-do.md), and the marked test has been replaced.

@@ -55,3 +55,7 @@ The cure also believes what `agree` of settlement's nodes call final. Nodes that
 - The core's model forgot those links too. It now has the same rule, in `model_relink_test.go`, and must still agree exactly.
 - For the three narrower cases the model has the new rules too. It spared those blocks, as the core did. The property of restores, which wants nothing final to fall, is as it was.
 - The model felled a consumer for a source that was gone in the backup and had returned, as the core did. It has the new rule, and must still agree exactly.
+
+## Since closed
+
+[A copy of the log in the archive](log-copy.md) cures what stayed open. With no archive it is [a stated limit](what-no-system-can-do.md).

@@ -19,3 +19,7 @@ A short wait for receipts would make partial counts rarer, and every cascade lat
 
 **The strict check.** Its rule that the count be whole is frozen, and still breaks in Meridian's runs, for P59 and so for P12. A rule was added beside it: exactly `blocksUncounted` blocks, none of them cross-unsafe,
 must make up the difference.
+
+## Since closed
+
+The promise now states [this limit](what-no-system-can-do.md), and the marked test has been replaced.

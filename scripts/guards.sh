@@ -38,6 +38,12 @@ guard 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err 
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' test/stories AHaltIsNotAcknowledged
 guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)' test/stories CutOffFromTheQuorum
+guard 'A notice needs no seal' safety/seal.go 'before.Rules() >= Rules2' 'false' test/stories APlainStartKeepsNoRollback
+guard 'A recovery keeps an unsealed notice' validator/saved_log.go 'state, _ = unsealed.Drop(state)' '' test/stories ACountOfAnotherNotice
+guard "Log copy: a start ignores the archive's count" raftlog/counts.go ', l.cfg.Counted)' ')' test/stories ThoughTheWholeMachineWentBack
+guard 'Log copy: a restore ignores it' validator/restore_copy.go 'r.Copy == NoCopy,' 'true,' test/stories DeadChainsLastBlocksFinalizes
+guard 'Log copy: it never shows that no restore came between' validator/restore_copy.go 'len(all) == 1' 'false' test/stories FallsThoughItIsFinalWith
+guard "Log copy: a drill deletes the real cluster's" logcopy/whole.go 's[0].restore != restore' 'false' internal/logcopy OldCopiesAreDeleted
 guard 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' '' test/stories ADivergedReplica
 
 # The archive, and old blocks.

@@ -192,3 +192,17 @@ func TestAnElectionDoesNotHideAServingCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreGivesUpNoLaterLogThatASurvivorShows(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	file := takeBackup(nodes[0])
+	nodes[0].append("later")
+	wantRecords("a b later", nodes...)
+	stop(nodes...)
+	start(nodes[1])
+	nodes[1].awaitProblem("a report from")
+	wantError(t, restoreAlone(nodes[0], file), "v1 holds a later log")
+	stop(nodes[1])
+	must(t, restoreAlone(nodes[0], file))
+}

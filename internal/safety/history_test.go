@@ -95,6 +95,8 @@ type history struct {
 	judgeNotice func(api.Notice)
 	// neverRestored is set if the history is that of one log, which was never lost.
 	neverRestored bool
+	// latestLog is the index of the first backup since the last restore.
+	latestLog int
 }
 
 func newHistory(t *rapid.T, counts map[string]int) *history {

@@ -60,6 +60,7 @@ func (m *model) relink() bool {
 				continue
 			}
 			spared := m.mayHaveBeenFinal(b) && !slices.ContainsFunc(f.aside, m.neverFinal)
+			spared = spared && (!m.sole || !slices.ContainsFunc(f.aside, m.replacedForGood))
 			doomed := f.lostASource || slices.ContainsFunc(f.aside, m.fallen)
 			unnamed := doomed && !f.shown && !m.before[i][api.LocalUnsafe].extends(b)
 			undecided := !spared && !f.lostASource && slices.ContainsFunc(f.aside, m.mayProveBack)
@@ -80,6 +81,11 @@ func (m *model) relink() bool {
 		}
 	}
 	return false
+}
+
+// replacedForGood reports whether a final batch has another block in that one's place.
+func (m *model) replacedForGood(b *block) bool {
+	return m.fallen(b) && !m.tooSoonToTell(b) && b.number <= m.postedForGood(b.chain).number
 }
 
 // neverFinal reports whether no log can have finalized a block at that one's height.

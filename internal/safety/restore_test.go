@@ -29,7 +29,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 		"the backup is older than a restore", "the log was lost while catching up", "the restore missed a block that was left",
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
 		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe", "a block is reprieved",
-		"a backup's partial digest completed a block",
+		"a backup's partial digest completed a block", "no other restore came between",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -276,7 +276,10 @@ func (h *history) restore(t *rapid.T, from backup) *learner {
 	l := newLearner(t, h.world, from)
 	l.now = moment{h.tips, h.settlement, h.finalized}
 	t.Log("back to", describeChains(from.state), "in a world of", fmt.Sprint(h.tips, h.settlement, h.finalized))
-	l.deliverNow(l.observeRestored())
+	ofLatestLog := slices.ContainsFunc(h.backups[h.latestLog:], func(b backup) bool { return b.state == from.state })
+	h.latestLog = len(h.backups)
+	l.deliverNow(l.observeRestore(ofLatestLog && h.oneIn(2)))
+	h.count("no other restore came between", l.model.sole)
 	h.count("a block is reprieved", slices.ContainsFunc(l.model.chains, func(c modelChain) bool { return len(c.reprieved) > 0 }))
 	for i := len(l.model.chains); i < len(h.tips); i++ {
 		h.count("added a chain", l.deliverNow(l.observeNewChain(h.tips[i].ancestor(0))))

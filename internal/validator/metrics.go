@@ -51,6 +51,7 @@ var (
 	appliedDesc = desc("belay_applied_index", "How far the agreed log is applied.")
 	readyDesc   = desc("belay_ready", "1 if this validator can confirm its state with a quorum.")
 	divergeDesc = desc("belay_diverged", "1 if this validator's state differs from its peers'.")
+	copyDesc    = desc("belay_log_copy_failing", "1 if this voter cannot copy the agreed log to the archive.")
 	leaderDesc  = desc("belay_leader", "1 if this validator leads the agreed log.")
 	expiryDesc  = desc("belay_certificate_expiry_timestamp_seconds", "When this validator's certificate, or its authority's, expires; +Inf without TLS.")
 	aliveDesc   = desc("belay_member_alive", "1 if this validator hears a member.", "member", "voter")
@@ -79,6 +80,7 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, p.Share, p.Chain.String())
 	}
+	g.flag(copyDesc, v.logCopy.Failing())
 	g.flag(divergeDesc, v.health.Diverged())
 	expiry := math.Inf(1)
 	if at := v.transport.CertificateExpiry(); !at.IsZero() {

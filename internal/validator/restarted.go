@@ -25,6 +25,7 @@ func (v *Validator) countNotices(state *safety.State) {
 
 // countChange also notes the numbers that a leap has passed over, of which only one other voter may have known.
 func (v *Validator) countChange(before, after *safety.State) {
+	v.hurryCopy(before, after)
 	was, is := before.NoticeRun(), after.NoticeRun()
 	if was.From != is.From {
 		v.log.Count(raftlog.Count{From: was.From, Latest: is.From})
@@ -37,5 +38,6 @@ func (v *Validator) countChange(before, after *safety.State) {
 // takeCheckpoint sees each state that comes from a checkpoint before any question can.
 func (v *Validator) takeCheckpoint(state *safety.State) {
 	v.tripwire.Restore(state)
+	v.logCopy.Hurry(raftlog.Count(state.NoticeRun()))
 	v.countNotices(state)
 }

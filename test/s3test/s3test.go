@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -97,8 +98,17 @@ func (s *Server) Kill() {
 	}
 }
 
-// Objects returns the file of each object, in the order of their names.
-func (s *Server) Objects() (files []string) {
+// Objects returns the file of each object, in the order of their names. It leaves out the copy of the agreed log.
+func (s *Server) Objects() []string { return slices.DeleteFunc(s.files(), isOfLogCopy) }
+
+// LogCopy returns the files that [Server.Objects] leaves out.
+func (s *Server) LogCopy() []string {
+	return slices.DeleteFunc(s.files(), func(path string) bool { return !isOfLogCopy(path) })
+}
+
+func isOfLogCopy(path string) bool { return strings.Contains(path, "/agreed-log/") }
+
+func (s *Server) files() (files []string) {
 	_ = filepath.WalkDir(filepath.Join(s.root, bucketName, "belay"), func(path string, file fs.DirEntry, err error) error {
 		if err == nil && !file.IsDir() && !strings.HasPrefix(file.Name(), ".") {
 			files = append(files, path)

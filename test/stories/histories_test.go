@@ -6,16 +6,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/validator"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // lostNotice gives a validator whose only disk has gone back to before notice 1.
-func lostNotice(t *testing.T, keep func(*testing.T, ...*node) func()) (v *node, lost api.Notice) {
-	n, v := alone(t)
+func lostNotice(t *testing.T, keep func(*testing.T, ...*node) func(), options ...func(*node)) (v *node, lost api.Notice) {
+	n, v := alone(t, options...)
 	v.status()
 	v.kill()
 	putBack := keep(t, v)
@@ -26,6 +26,9 @@ func lostNotice(t *testing.T, keep func(*testing.T, ...*node) func()) (v *node, 
 	v.told("rollback C1: C0")
 	notices, err := v.client.Notices(t.Context(), 0)
 	must(t, err)
+	if v.config.Archive != nil {
+		time.Sleep(copyTime)
+	}
 	v.kill()
 	putBack()
 	return v.start(), notices[0]
@@ -42,13 +45,20 @@ func TestABareCursorThatTheNewHistoryHasReachedGetsNoGap(t *testing.T) {
 	v.wantNoGap(uint64(lost.Number), v.cascadeOnB())
 }
 
-// All that the validator has is as it was before an ordinary restart, after which the next notice must be number 1.
+// Only the archive knows that there was a notice.
 func TestABareCursorGetsNoGapThoughTheWholeMachineWentBack(t *testing.T) {
-	if known.Bug(t, "A20-bare-cursor", `notice 1 is new, and the cursor 1, from before, gives \[\] and <nil>`) {
-		return
-	}
-	v, lost := lostNotice(t, keepDisks)
+	v, lost := lostNotice(t, keepDisks, withStore)
 	v.wantNoGap(uint64(lost.Number), v.cascadeOnB())
+}
+
+// With no archive, all is as it was before an ordinary restart. What is reported from then on is covered in full.
+func TestAMachineThatWentBackWithNoArchiveKeepsItsLaterNoticesWithNoGap(t *testing.T) {
+	v, _ := lostNotice(t, keepDisks)
+	v.cascadeOnB()
+	v.kill()
+	v.start().cascadeOnB()
+	v.told("rollback A1: A0 B0", "rollback A2: A1' B1'")
+	v.readOn(0, 2)
 }
 
 // The folders go back to the middle of one history, and twice. Only one voter remembers, and each takes its turn.

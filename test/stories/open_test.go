@@ -9,13 +9,10 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// Both batches are final by the time of the restore. Had another restore finalized B1 meanwhile, as in
-// TestASecondRestoreUndoesNothingThatTheFirstFinalized, the backup and the chains would be just the same.
-func TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival(t *testing.T) {
-	if known.Bug(t, "B13-restore", `B1 is finalized, and not invalid`) {
-		return
-	}
-	n, v := alone(t)
+// finalWithItsSourcesRival demands a standing of B1, which is cross-unsafe in a backup. Its source is then replaced by one
+// with the same log, and both batches are final by the time that the restore is confirmed.
+func finalWithItsSourcesRival(t *testing.T, want string, options ...func(*node)) {
+	n, v := alone(t, options...)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.backUp()()
@@ -25,9 +22,20 @@ func TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival(t *testing.
 	v.shows("finalized", rival)
 	var got string
 	waitFor(t, "B1 to be judged", func() bool { got = v.standing(b1); return got == "invalid" || got == "finalized" })
-	if got != "invalid" {
-		t.Errorf("B1 is %s, and not invalid", got)
+	if got != want {
+		t.Errorf("B1 is %s, and not %s", got, want)
 	}
+}
+
+// The archive shows that no other restore came between.
+func TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival(t *testing.T) {
+	finalWithItsSourcesRival(t, "invalid", withStore)
+}
+
+// Had another restore finalized B1 meanwhile, as in TestASecondRestoreUndoesNothingThatTheFirstFinalized,
+// the backup and the chains would be just the same.
+func TestWithNoArchiveAConsumerInTheBackupStandsIfItIsFinalWithItsSourcesRival(t *testing.T) {
+	finalWithItsSourcesRival(t, "finalized")
 }
 
 // The sequencer's node comes back one block lower, and dies. The chain has dropped nothing, and is idle.

@@ -45,6 +45,7 @@ func restore(backupPath, configPath string) error {
 	}
 	r := validator.Restoration{Config: cfg, By: "a story", Logger: slog.Default(), Approve: approve}
 	r.Takeover, r.Drill = printTakeover, os.Getenv(drillVariable) != ""
+	r.Copy = os.Getenv(copyVariable)
 	return r.FromBackup(context.Background(), backup)
 }
 

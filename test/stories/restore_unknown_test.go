@@ -15,16 +15,15 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
-// restoreWithoutA has A's node die, and restores a backup with `--skip A`.
+// restoreWithoutA has A's node die, and restores a backup with `--skip A --copy none`.
 func (v *node) restoreWithoutA(backup string) {
 	v.stop()
 	v.endpoints[v.A].Tamper(chaintest.Everything, func(string) string { return "" })
 	must(v.t, os.RemoveAll(v.config.DataDir))
 	restore := exec.Command(os.Args[0], backup, v.configPath)
-	restore.Env = []string{skipVariable + "=1"}
+	restore.Env = []string{skipVariable + "=1", copyVariable + "=none"}
 	if said, err := restore.CombinedOutput(); err != nil {
 		v.t.Fatalf("%v: %s", err, said)
 	}
@@ -100,13 +99,24 @@ func TestARestoreFromBeforeADeadChainsLastBatchFinalizesItsConsumer(t *testing.T
 	v.neverShowsLess(b1)
 }
 
-// The backup is older than A1, and no node serves it. For all that the cluster can tell, B1 consumed a log that never was.
+// The backup is older than A1, and no node serves it. The archive's copy of the log has B1's judgment.
 func TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer(t *testing.T) {
-	if known.Bug(t, "A21", `B1 is "(needs [^"]*|not vouched for)", and not finalized`) {
-		return
-	}
-	v, b1 := withDeadSource(t, "empty", 0)
+	v, b1 := withDeadSource(t, "empty", 0, withStore)
 	v.reachesIn(20*time.Second, "finalized", b1)
+}
+
+// With no archive, B1 may have consumed a log that never was. So it neither rises nor falls by itself.
+func TestARestoreWithNoArchiveLeavesTheConsumerOfLostLogsToTheOperator(t *testing.T) {
+	v, b1 := withDeadSource(t, "empty", 0)
+	waitFor(t, "the abandon", func() bool { return v.abandon(v.A) == nil })
+	for until := time.Now().Add(20 * time.Second); time.Now().Before(until); time.Sleep(lookPace) {
+		if got := v.standing(b1); slices.Contains([]string{"invalid", "cross-unsafe", "cross-safe", "finalized"}, got) {
+			t.Fatalf("B1 is %s, and does not wait", got)
+		}
+	}
+	_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: v.B.ID, Hash: b1.Hash, Reason: "its logs are lost"})
+	must(t, err)
+	v.shows("invalid", b1)
 }
 
 // `belay chains add` writes only one validator's file, and the backup is restored for another.

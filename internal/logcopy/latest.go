@@ -1,0 +1,143 @@
+package logcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog"
+)
+
+// Found is a log that the store holds.
+type Found struct {
+	*raftlog.Copy
+	Written time.Time
+	// Lacks counts the later entries that are in the store, but beyond an object that is missing or damaged.
+	Lacks uint64
+	// Restore is the notice base of the cluster that wrote it.
+	Restore uint64
+}
+
+// Name is what an operator calls the copy.
+func (c Found) Name() string { return strconv.FormatUint(c.History.Name, 16) }
+
+// String helps an operator to tell copies apart.
+func (c Found) String() string {
+	var voters []string
+	for _, v := range c.Voters {
+		voters = append(voters, v.Peer)
+	}
+	return fmt.Sprintf("%s, written until %s by %s", c.Name(), c.Written.UTC().Format(time.RFC3339), strings.Join(voters, ", "))
+}
+
+// Named returns the copy that has a name.
+func (s *Store) Named(ctx context.Context, key [32]byte, name string) (Found, error) {
+	f := s.folderOf(key)
+	l, err := f.list(ctx)
+	if err != nil {
+		return Found{}, err
+	}
+	k := slices.IndexFunc(l.series, func(s series) bool { return strconv.FormatUint(s[0].history, 16) == name })
+	if k < 0 {
+		return Found{}, fmt.Errorf("there is no copy named %q", name)
+	}
+	return f.assemble(ctx, l.series[k])
+}
+
+// Latest returns the copies that nothing has replaced. There are several only if clusters have run side by side.
+func (s *Store) Latest(ctx context.Context, key [32]byte) ([]Found, error) {
+	f := s.folderOf(key)
+	l, err := f.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A series with no whole log ended as it began. No restore is confirmed before it has one.
+	l.series = slices.DeleteFunc(l.series, func(s series) bool { return len(s.wholes()) == 0 })
+	current, err := f.currentRestores(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	var all []Found
+	for _, s := range l.series {
+		// Two restores may each have replaced the other. Then every copy is in question.
+		if len(current) > 0 && !slices.Contains(current, s[0].restore) {
+			continue
+		}
+		found, err := f.assemble(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found)
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(earlier Found) bool {
+		return slices.ContainsFunc(all, func(c Found) bool { return c.Restore == earlier.Restore && c.History.Follows(earlier.History) })
+	}), nil
+}
+
+// HasPassed reports whether the copy of a restore, by its notice base, has reached the end of a log, or gone on from it.
+func (s *Store) HasPassed(ctx context.Context, key [32]byte, restore uint64, log *raftlog.Copy) (bool, error) {
+	l, err := s.folderOf(key).list(ctx)
+	return slices.ContainsFunc(l.series, func(s series) bool {
+		if s[0].history == log.History.Name {
+			return s[0].last >= log.Index
+		}
+		return s[0].restore == restore && !slices.Contains(log.History.Earlier, s[0].history)
+	}), err
+}
+
+// currentRestores returns those that no other has replaced, or that have written more since.
+func (f *folder) currentRestores(ctx context.Context, l listing) (current []uint64, _ error) {
+	var replaced []string
+	for _, s := range l.series {
+		var ends []string
+		if name := replacesName(s[0].restore); slices.Contains(l.names, name) {
+			if err := f.read(ctx, name, &ends); err != nil && !errors.Is(err, errDamaged) {
+				return nil, err
+			}
+		}
+		replaced = append(replaced, ends...)
+	}
+	for _, s := range l.series {
+		if !slices.Contains(replaced, s.end()) {
+			current = append(current, s[0].restore)
+		}
+	}
+	return current, nil
+}
+
+// assemble reads the latest sound whole log of a series, and adds tails while one fits.
+func (f *folder) assemble(ctx context.Context, s series) (Found, error) {
+	whole, err := f.firstSound(ctx, s.wholes())
+	if err != nil {
+		return Found{}, err
+	} else if whole == nil {
+		return Found{}, fmt.Errorf("the copy %x has no whole log that is sound", s[0].history)
+	}
+	for {
+		end := whole.Copy.Index
+		fitting := slices.DeleteFunc(slices.Clone(s), func(p part) bool { return p.isWhole() || p.after > end || p.last <= end })
+		tail, err := f.firstSound(ctx, fitting)
+		if tail == nil {
+			return Found{whole.Copy, time.Unix(int64(whole.UnixSeconds), 0), s[0].last - end, s[0].restore}, err
+		}
+		whole.Copy.Extend(tail.Copy)
+		whole.UnixSeconds = tail.UnixSeconds
+	}
+}
+
+// firstSound returns the first of some parts that is not damaged, or nil.
+func (f *folder) firstSound(ctx context.Context, parts []part) (*stored, error) {
+	for _, p := range parts {
+		var found stored
+		if err := f.read(ctx, p.String(), &found); err == nil {
+			return &found, nil
+		} else if !errors.Is(err, errDamaged) {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

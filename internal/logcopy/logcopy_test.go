@@ -1,0 +1,224 @@
+package logcopy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/format"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+var (
+	key        = [32]byte{1}
+	checkpoint = bytes.Repeat([]byte("a secret"), 1<<12)
+)
+
+// voter is a log in memory, with a writer that the test drives step by step.
+type voter struct {
+	*Writer
+	t       *testing.T
+	history protocol.History
+	records [][]byte // after the entry 1
+	listed  listing
+}
+
+func newVoter(t *testing.T, server *s3test.Server, restore uint64, histories ...uint64) *voter {
+	v := &voter{t: t, history: protocol.History{Name: histories[0], Earlier: histories[1:]}}
+	owner := func() *Owner { return &Owner{key, restore, histories[0]} }
+	v.Writer = NewWriter(must(Open(&server.Archive, "test")), v, owner, slog.New(slog.DiscardHandler))
+	t.Cleanup(v.store.Close)
+	return v
+}
+
+func (v *voter) Whole() *raftlog.Copy {
+	whole := v.Tail(1)
+	whole.Checkpoint = checkpoint
+	return whole
+}
+
+func (v *voter) Tail(after uint64) *raftlog.Copy {
+	tail := &raftlog.Copy{History: v.history, Term: 1, Index: 1 + uint64(len(v.records))}
+	if after > 0 {
+		tail.Records = v.records[after-1:]
+	}
+	return tail
+}
+
+func (v *voter) check(err error) {
+	if v.t.Helper(); err != nil {
+		v.t.Fatal(err)
+	}
+}
+
+func (v *voter) agrees(count int) *voter {
+	for range count {
+		v.records = append(v.records, fmt.Append(nil, "a secret ", len(v.records)))
+	}
+	return v
+}
+
+func (v *voter) writesTail() *voter {
+	v.check(v.copyNews(v.t.Context()))
+	return v
+}
+
+func (v *voter) writesWhole() *voter {
+	var err error
+	v.listed, err = v.copyWhole(v.t.Context(), v.listed)
+	v.check(err)
+	return v
+}
+
+// finds demands that a restore is offered just the logs of some voters.
+func (v *voter) finds(want ...*voter) {
+	v.t.Helper()
+	found, err := v.store.Latest(v.t.Context(), key)
+	v.check(err)
+	same := func(c Found, w *voter) bool {
+		return c.History.Name == w.history.Name && reflect.DeepEqual(c.Contents(), w.Whole().Contents())
+	}
+	if !slices.EqualFunc(found, want, same) {
+		v.t.Fatalf("it finds %v, which are not the %d logs wanted", found, len(want))
+	}
+}
+
+func fileOf(t *testing.T, server *s3test.Server, suffix string) string {
+	files := server.LogCopy()
+	k := slices.IndexFunc(files, func(path string) bool { return strings.HasSuffix(path, suffix) })
+	if k < 0 {
+		t.Fatalf("no file of %v ends in %s", files, suffix)
+	}
+	return files[k]
+}
+
+func TestATailHoldsOnlyNewEntriesAndNoObjectShowsASecret(t *testing.T) {
+	server := s3test.Start(t)
+	v := newVoter(t, server, 0, 1).agrees(2).writesTail().writesWhole().agrees(3).writesTail().writesTail()
+	v.finds(v)
+	if tail := must(os.ReadFile(fileOf(t, server, "/3-6"))); len(tail) > 200 || len(server.LogCopy()) != 3 {
+		t.Errorf("the tail has %d bytes, and the files are %v", len(tail), server.LogCopy())
+	}
+	for _, file := range server.LogCopy() {
+		if bytes.Contains(must(os.ReadFile(file)), []byte("a secret")) {
+			t.Errorf("%s is not encrypted", file)
+		}
+	}
+	if found, err := v.store.Latest(t.Context(), [32]byte{2}); len(found) > 0 || err != nil {
+		t.Errorf("another cluster of that name finds %v and %v", found, err)
+	}
+}
+
+func TestOneVotersObjectsStandInForAnothersThatAreDamaged(t *testing.T) {
+	server := s3test.Start(t)
+	v := newVoter(t, server, 0, 1).writesTail().writesWhole().agrees(2).writesTail().agrees(2).writesTail().agrees(2).writesTail()
+	newVoter(t, server, 0, 1).agrees(1).writesTail().writesWhole().agrees(4).writesTail()
+	swapped := must(os.ReadFile(fileOf(t, server, "/1-3")))
+	for _, name := range []string{"/0-2", "/3-5"} {
+		v.check(os.WriteFile(fileOf(t, server, name), swapped, 0o600))
+	}
+	v.finds(v)
+
+	v.check(os.Remove(fileOf(t, server, "/2-6")))
+	if found := must(v.store.Latest(t.Context(), key)); found[0].Index != 3 || found[0].Lacks != 4 {
+		t.Errorf("before a gap it finds %d entries, and says that it lacks %d", found[0].Index, found[0].Lacks)
+	}
+	v.check(os.WriteFile(fileOf(t, server, "/1-3"), []byte{objectVersion + 1}, 0o600))
+	if _, err := v.store.Latest(t.Context(), key); !errors.Is(err, format.ErrLater) {
+		t.Errorf("an object of a later release gives %v", err)
+	}
+}
+
+func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
+	server := s3test.Start(t)
+	newVoter(t, server, 0, 1).agrees(1).writesTail().writesWhole()
+	v, drill := newVoter(t, server, 0, 2, 1), newVoter(t, server, 7, 3, 2, 1)
+	for _, writer := range []*voter{v, drill} {
+		for range 5 {
+			writer.agrees(1).writesTail().agrees(1).writesTail().writesWhole()
+		}
+	}
+	if files := server.LogCopy(); len(files) > 2*5+1 { // Each has two whole logs, with their tails.
+		t.Errorf("the files are %v", files)
+	}
+	v.finds(drill) // So far it looks like a real restore.
+	v.agrees(1).writesTail().finds(v, drill)
+
+	restored := newVoter(t, server, 8, 4, 2, 1).agrees(1).writesTail().writesWhole()
+	v.finds(restored)
+	v.agrees(1).writesTail().finds(v, restored)
+	v.check(restored.TakeOver(t.Context()))
+	v.finds(restored)
+}
+
+func TestTheCopyGoesOnAfterAnOutage(t *testing.T) {
+	for _, missed := range []int{3, maxTailEntries + 1} {
+		server := s3test.Start(t)
+		v := newVoter(t, server, 0, 1).writesTail().writesWhole()
+		server.Kill()
+		if err := v.agrees(missed).copyNews(t.Context()); err == nil {
+			t.Fatal("a write to a dead store has succeeded")
+		}
+		server.Restart()
+		v.writesTail()
+		if needsWhole := !v.whole.Load().covers(v.wanted.Load()); needsWhole != (missed > maxTailEntries) {
+			t.Fatalf("after %d entries, that it wants a whole log is %v", missed, needsWhole)
+		} else if needsWhole {
+			v.writesWhole()
+		}
+		v.finds(v)
+	}
+}
+
+// runs starts the writer's own goroutines.
+func (v *voter) runs() *voter {
+	var running sync.WaitGroup
+	running.Go(func() { v.Run(v.t.Context()) })
+	v.t.Cleanup(running.Wait)
+	return v
+}
+
+func TestTheStoreKeepsOnlyTheFurthestCount(t *testing.T) {
+	v := newVoter(t, s3test.Start(t), 0, 1).agrees(1).runs()
+	for latest := range uint64(3) {
+		want := raftlog.Count{From: 5, Latest: 6 + latest}
+		v.Hurry(want)
+		eventually.Holds(t, "the store has that count alone", func() bool {
+			counts, _ := v.store.Counts(t.Context())
+			return slices.Equal(counts, []raftlog.Count{want})
+		})
+	}
+	v.check(v.TakeOver(t.Context()))
+	v.finds(v)
+}
+
+func TestANoticeWaitsOnlyAMomentForAStoreThatHangs(t *testing.T) {
+	hanging := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
+	t.Cleanup(hanging.Close)
+	server := s3test.Start(t)
+	server.Archive.Endpoint = hanging.URL
+	v, shortest := newVoter(t, server, 0, 1).runs(), time.Hour
+	for range 10 { // A busy machine may wake the test late.
+		began := time.Now()
+		v.Hurry(raftlog.Count{Latest: 1})
+		v.Await(context.Background())
+		shortest = min(shortest, time.Since(began))
+	}
+	if shortest < maxWait || shortest > 100*time.Millisecond {
+		t.Errorf("the shortest wait is %v", shortest)
+	}
+}

@@ -1,0 +1,136 @@
+// Package logcopy keeps a copy of the agreed log in the object store, and finds the latest one for a restore.
+//
+// Each voter writes what is agreed, whether or not the others do. Agreed entries are the same everywhere, so any
+// voter's objects continue any other's. Under agreed-log/CLUSTER/ there are:
+//
+//	notices/FROM-LATEST               empty; the notices after FROM have reached LATEST
+//	KEY/RESTORE/HISTORY/0-LAST        the whole log, up to the entry LAST
+//	KEY/RESTORE/HISTORY/AFTER-LAST    a tail: the entries after AFTER, up to LAST
+//	KEY/RESTORE/replaces              where the other copies ended when that restore took over
+//
+// KEY is a hash of the cluster's secret key, RESTORE is its notice base, and HISTORY is the log's. So a drill, or a
+// cluster that was given up, writes and deletes only in a folder of its own. See journal/log-copy.md.
+package logcopy
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/meridian-network/belay/internal/base/format"
+	"github.com/meridian-network/belay/internal/bucket"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// The log has secrets, and a restore believes it. So an object is encrypted, and bound to its name.
+//
+//	┌─────────────┬────────────┬────────────────────────────┬──────────┐
+//	│ version (1) │ nonce (12) │ RLP, under AES-256-GCM ... │ tag (16) │
+//	└─────────────┴────────────┴────────────────────────────┴──────────┘
+const objectVersion = 1
+
+const (
+	// A write or a delete may take requestTimeout, and a second more for each minBytesPerSecond.
+	requestTimeout    = 5 * time.Second
+	minBytesPerSecond = 1 << 20
+	listTimeout       = 10 * time.Second
+	readTimeout       = 10 * time.Minute
+)
+
+var errDamaged = errors.New("the object is damaged")
+
+// Store is one cluster's part of an object store.
+type Store struct {
+	bucket *bucket.Bucket
+	root   string
+}
+
+// Open returns a store without contacting it.
+func Open(archive *config.Archive, cluster string) (*Store, error) {
+	b, err := bucket.Open(archive)
+	if err != nil {
+		return nil, fmt.Errorf("opening the archive: %w", err)
+	}
+	return &Store{b, "agreed-log/" + cluster}, nil
+}
+
+// Close closes the connections that are not in use.
+func (s *Store) Close() { s.bucket.Close() }
+
+func (s *Store) put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data)/minBytesPerSecond)*time.Second)
+	defer cancel()
+	return s.bucket.Put(ctx, s.root+"/"+name, bytes.NewReader(data), int64(len(data)))
+}
+
+func (s *Store) delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.bucket.Delete(ctx, s.root+"/"+name)
+}
+
+func (s *Store) list(ctx context.Context, folder string) (names []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	for name, err := range s.bucket.List(ctx, s.root+"/"+folder) {
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}
+
+// folder has the objects that one secret key can read.
+type folder struct {
+	store  *Store
+	name   string
+	cipher cipher.AEAD
+}
+
+func (s *Store) folderOf(key [32]byte) *folder {
+	const keyBytes, nameBytes = 32, 8
+	derived := must(hkdf.Key(sha256.New, key[:], nil, "belay: the copy of the agreed log", keyBytes+nameBytes))
+	block := must(aes.NewCipher(derived[:keyBytes]))
+	return &folder{s, fmt.Sprintf("key-%x", derived[keyBytes:]), must(cipher.NewGCMWithRandomNonce(block))}
+}
+
+// must is for errors that only a bug in this package can cause.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (f *folder) write(ctx context.Context, name string, value any) error {
+	data := f.cipher.Seal([]byte{objectVersion}, nil, must(rlp.EncodeToBytes(value)), []byte(name))
+	return f.store.put(ctx, f.name+"/"+name, data)
+}
+
+func (f *folder) read(ctx context.Context, name string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	data, err := f.store.bucket.Get(ctx, f.store.root+"/"+f.name+"/"+name)
+	switch {
+	case err != nil:
+		return err
+	case len(data) == 0:
+		return errDamaged
+	case data[0] > objectVersion:
+		return format.Later("the object "+name, uint64(data[0]), objectVersion)
+	}
+	plain, err := f.cipher.Open(nil, nil, data[1:], []byte(name))
+	if err != nil {
+		return errDamaged
+	}
+	return rlp.DecodeBytes(plain, into)
+}

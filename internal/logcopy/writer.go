@@ -1,0 +1,203 @@
+package logcopy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/raftlog"
+)
+
+const (
+	// tailPace leaves half of the promised second for the write.
+	tailPace = 500 * time.Millisecond
+	// maxWait leaves a busy machine some of the 100 ms for which a notice or a halt may wait.
+	maxWait = 80 * time.Millisecond
+	// A tail that cannot be written is given up at this many entries. A whole log then takes its place.
+	maxTailEntries = 20_000
+)
+
+// Owner says whose log is copied.
+type Owner struct {
+	// Key is the cluster's secret, and Restore its notice base, as of one history of the log.
+	Key              [32]byte
+	Restore, History uint64
+}
+
+// Log is a [raftlog.Log], or a test's stand-in.
+type Log interface {
+	Whole() *raftlog.Copy
+	Tail(after uint64) *raftlog.Copy
+}
+
+// Writer copies one validator's log while its Run is running. A nil Writer stands for no store: nothing waits for it.
+type Writer struct {
+	store  *Store
+	log    Log
+	owner  func() *Owner
+	logger *slog.Logger
+
+	news     latest.Value[news]
+	progress latest.Value[progress]
+	// wanted is the end of the tail that last called for a whole log, and whole is the last whole log that was written.
+	wanted, whole latest.Value[extent]
+	counted       latest.Value[raftlog.Count]
+
+	// These belong to [Writer.copyTail]. The count and the bytes are of the tails since the last call for a whole log.
+	tail  extent
+	tails int
+}
+
+// news is the last notice or halt.
+type news struct {
+	at    time.Time
+	count raftlog.Count
+}
+
+// progress describes the last attempt to write a tail.
+type progress struct {
+	began time.Time
+	slow  bool
+	err   error
+}
+
+// extent says where something that was written ends, and how large it is.
+type extent struct {
+	history, index uint64
+	bytes          int
+}
+
+// NewWriter returns a writer. owner returns nil whenever this validator is to write nothing.
+func NewWriter(store *Store, log Log, owner func() *Owner, logger *slog.Logger) *Writer {
+	return &Writer{store: store, log: log, owner: owner, logger: logger}
+}
+
+// Hurry has the log copied at once, as it has a new notice or halt. count is how far the notices have gone.
+func (w *Writer) Hurry(count raftlog.Count) {
+	if w != nil {
+		w.news.Store(news{time.Now(), count})
+	}
+}
+
+// Pending reports whether [Writer.Await] would wait. It does not for a store that is slow or down.
+func (w *Writer) Pending() bool {
+	if w == nil {
+		return false
+	}
+	at, last := w.news.Load().at, w.progress.Load()
+	isQuick := last.err == nil && !last.slow
+	return isQuick && last.began.Before(at) && time.Since(at) < maxWait
+}
+
+// Await waits until the store has all that Hurry was called for, but only for a moment after that call.
+func (w *Writer) Await(ctx context.Context) {
+	if !w.Pending() {
+		return
+	}
+	at := w.news.Load().at
+	ctx, cancel := context.WithDeadline(ctx, at.Add(maxWait))
+	defer cancel()
+	_, _ = w.progress.Await(ctx, func(p progress) bool { return !p.began.Before(at) })
+}
+
+// Failing reports whether the last write has failed.
+func (w *Writer) Failing() bool { return w != nil && w.progress.Load().err != nil }
+
+// Run copies the log until ctx ends, and then once more unless the store is down. It closes the store.
+func (w *Writer) Run(ctx context.Context) {
+	if w == nil {
+		return
+	}
+	defer w.store.Close()
+	var workers sync.WaitGroup
+	workers.Go(func() { w.keepWhole(ctx) })
+	workers.Go(func() { w.keepOneCount(ctx) })
+	for ctx.Err() == nil {
+		_, hurried := w.news.Watch()
+		began := time.Now()
+		if err := w.copyNews(ctx); ctx.Err() == nil {
+			w.report(progress{began, time.Since(began) > maxWait, err})
+		}
+		sleep.Unless(ctx, tailPace-time.Since(began), hurried)
+	}
+	if workers.Wait(); !w.Failing() {
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), tailPace)
+		defer cancel()
+		err := w.copyNews(last)
+		if err == nil && !w.whole.Load().covers(w.wanted.Load()) {
+			_, err = w.copyWhole(last, listing{})
+		}
+		w.report(progress{err: err})
+	}
+}
+
+func (w *Writer) report(p progress) {
+	if p.err != nil && !w.Failing() {
+		w.logger.Warn("cannot copy the agreed log to the archive; a restore would lose what is agreed meanwhile", "error", p.err)
+	} else if p.err == nil && w.Failing() {
+		w.logger.Info("copying the agreed log to the archive again")
+	}
+	w.progress.Store(p)
+}
+
+func (w *Writer) copyNews(ctx context.Context) error {
+	owner := w.owner()
+	if owner == nil {
+		return nil
+	}
+	var counting sync.WaitGroup
+	var countErr error
+	if count := w.news.Load().count; count != w.counted.Load() && count.Latest > count.From {
+		counting.Go(func() {
+			if countErr = w.store.put(ctx, nameOf(count), nil); countErr == nil {
+				w.counted.Store(count)
+			}
+		})
+	}
+	err := w.copyTail(ctx, owner)
+	counting.Wait()
+	return errors.Join(err, countErr)
+}
+
+func (w *Writer) copyTail(ctx context.Context, owner *Owner) error {
+	tail := w.log.Tail(w.tail.index)
+	if tail == nil || tail.History.Name != owner.History {
+		return nil
+	}
+	name := part{owner.Restore, tail.History.Name, tail.After(), tail.Index}
+	continues := name.history == w.tail.history && name.after == w.tail.index
+	if continues && len(tail.Records) == 0 {
+		return nil
+	}
+	if err := w.store.folderOf(owner.Key).writePart(ctx, name, tail); err != nil {
+		if len(tail.Records) > maxTailEntries {
+			w.tail = extent{}
+		}
+		return err
+	}
+	w.tail = extent{name.history, name.last, w.tail.bytes + tail.Bytes()}
+	w.tails++
+	outgrown := w.tails >= tailsPerWhole || w.tail.bytes >= max(minBytesPerWhole, w.whole.Load().bytes)
+	if !continues || outgrown {
+		w.wanted.Store(w.tail)
+		w.tails, w.tail.bytes = 0, 0
+	}
+	return nil
+}
+
+func (f *folder) writePart(ctx context.Context, name part, c *raftlog.Copy) error {
+	return f.write(ctx, name.String(), stored{c, uint64(time.Now().Unix())})
+}
+
+// keepOneCount keeps the listing short that a start waits for.
+func (w *Writer) keepOneCount(ctx context.Context) {
+	for tidied := (raftlog.Count{}); sleep.For(ctx, time.Second); {
+		if count := w.counted.Load(); count != tidied && w.store.dropCountsBelow(ctx, count) == nil {
+			tidied = count
+		}
+	}
+}

@@ -1,0 +1,45 @@
+# The agreed log in the object store
+
+## The problem
+
+After a restore, or when every machine goes back, the cluster goes on from a stale log and guesses the rest. [Three wrong answers](what-no-system-can-do.md) came of that, and no rule cures them without a further input.
+A cluster with an archive already has a store that outlives its machines.
+
+## The review's trial
+
+Each validator wrote a whole backup under its own name whenever a notice, a halt, the chains or finality changed. The three marked tests passed. It was not timed, and could not stay:
+
+| The trial | Its fault | Now |
+|---|---|---|
+| A whole backup at each change | The cost grows with the state, and other changes were not copied. | A tail twice a second. A whole log only once the tails are as large, so at most half of all bytes, or after 1,200 tails. |
+| Every read waited for the copy | Notices, halts and starts stopped with the store. | Only the telling of a notice and an operator's reply wait, until 80 ms after the change. They do not if the last write failed or took longer. |
+| One object for each validator's name | A drill wrote over the real copy, and had the higher notice base. | A folder for each restore and history. |
+| Plain text | The bucket's readers got the index's key and added chains' URLs, and its writers could forge a log. | AES-GCM, under a key derived from the cluster's, bound to the object's name. |
+| A setting of its own, off by default | | On whenever there is an archive. |
+
+## Choices
+
+**Every voter writes.** The leader alone would need a third of the requests. But followers would have to learn when its write was done, a failover would leave a hole, and a leader that cannot reach the store would copy nothing.
+Objects are named by their indexes, so one voter's tail continues another's, and stands in for one that is damaged.
+
+**Tails do not wait for a whole log.** The first design gave each writer a series that began with one. A large state would then have held the copy up for as long as its upload took.
+
+**The count of notices is an object's name.** A validator that starts has not read its log, so it has no key. One listing gives the count. It is the one thing that is neither secret nor authenticated:
+a false count makes the numbers leap at a restart, which gives cursors an error and never a gap. Only sealed notices are counted, or an ordinary crash could make them leap. So the write cannot overlap the seal's round.
+
+**A drill cannot be told from a real restore by the logs.** In both, a new history follows an old one that goes on writing. In a drill the old one is real, and after a takeover the new one is.
+So each restore notes where the other copies ended when it took over. A copy that has grown since is a rival, unless it has read its takeover, and the operator chooses. So is a backup that has more than the store ever had of its cluster:
+the first version missed that, and an existing story of a drill then restored the drill's log. For the same reason no cluster deletes another restore's objects.
+
+**A restore fails while the store is down,** unless it is given `--copy none`. To go on from the backup would gain nothing, as the confirmation needs the store, and would silently give up the later copy.
+
+**The backup's links are facts only if the store's copy was taken, and had no rival.** No restore is confirmed before the store has it, so the store then shows that none came between.
+A disk that is later than the store does not qualify: a digest at its end may never have been agreed.
+
+## What it does not do
+
+- A start gives the store one second. If every machine has gone back and the store is down too, a bare cursor may still get a gap.
+- A restore compares only the disks of voters that are running.
+- With no backup and no disk, nobody has the key.
+- A cluster that is cloned from the voters' disks, with no restore, looks like their restart. Its copy would be taken for the later.
+- `relink.go`, `reprieve.go` and `redigest.go` stay, as a store is optional.

@@ -1,0 +1,40 @@
+# What no system can do
+
+Five known issues had tests that no validator could pass. Each has two worlds that give Belay the same inputs, and demand opposite answers.
+[The promises](../docs/promises.md) now state these limits, and each test asserts what is promised. The first three vanish with [a copy of the log in an object store](log-copy.md), which is an input that differs.
+
+## A cursor that is only a number (A20-bare-cursor)
+
+In one world every voter restarts after notice 1. The next notice must be 2, as there are no gaps, and the cursor 2 is then good.
+In the other, notice 2 was told, and every machine then went back whole to just after notice 1. A client with the cursor 2 has missed the new notice 2, and must get an error.
+Every file, and the request, are the same. Both of Belay's clients keep more than the number, and are safe.
+
+Tests: `TestAMachineThatWentBackWithNoArchiveKeepsItsLaterNoticesWithNoGap`; with a store, `TestABareCursorGetsNoGapThoughTheWholeMachineWentBack`.
+
+## A block whose source's logs nobody has (A21)
+
+A backup is older than A1 and its consumer B1. Chain A is dead, and the disks are lost. In one world B1 consumed a real log, and was finalized. In the other it consumed a forgery.
+Only A1's hash is left, and nothing can be learned of a log from that. So B1 waits for an operator.
+
+Tests: `TestARestoreWithNoArchiveLeavesTheConsumerOfLostLogsToTheOperator`; with a store, `TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer`.
+
+## A final consumer of a log that reappeared (B13-restore)
+
+A backup has B1 cross-unsafe on A1. A rival with the same log replaces A1, and it and B1 are in final batches. If no cluster ran meanwhile, B1 must fall.
+If an older backup was restored meanwhile, that cluster never saw A1, and finalized B1. The backup and the chains are the same. B1 stands, as its log is canonical and finality cannot be taken back.
+
+Tests: `TestWithNoArchiveAConsumerInTheBackupStandsIfItIsFinalWithItsSourcesRival`; with a store, `TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival`.
+
+## One moment for every block of a notice (B13-held-notice)
+
+A notice must name every shown block that falls. Nodes may trail by a second, so its cause is known only as of a second ago. A block built since then, on one that falls, must be named too.
+Whether the cause still held when it was built is not yet known, and to wait for that lets the chain build another. So the moment covers all but such blocks.
+A trial added a field that counted them. No client would act on it, so only the promise changed.
+
+Test: `TestANoticeThatWasHeldUpNamesANewerBlockOnlyIfBuiltOnOneThatItReplaces`.
+
+## The messages of a block that was not read (D-lost-count)
+
+A block's receipts may never be served. It consumed one message in one world, and two in the other. Its notice is due within 10 s in both. So a notice counts the blocks that were read, and says how many were not.
+
+Tests: `TestANoticeCountsTheMessagesOfEveryBlockThatWasRead` and `TestANoticeSaysHowManyBlocksItsCountLeavesOut`.

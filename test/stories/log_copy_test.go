@@ -1,0 +1,191 @@
+package stories
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// copyTime is how long the log's copy in the archive may trail.
+const copyTime = time.Second
+
+// copyVariable stands for the flag --copy of a story's restore.
+const copyVariable = "BELAY_STORY_COPY"
+
+// shareStore gives some validators one archive.
+func shareStore(nodes ...*node) *s3test.Server {
+	store := s3test.Start(nodes[0].t)
+	for _, v := range nodes {
+		v.config.Archive = &store.Archive
+	}
+	return store
+}
+
+func withStore(v *node) { shareStore(v) }
+
+// tryRestore gives a stopped voter a backup in place of its disk, and returns what the command said.
+func (v *node) tryRestore(backup, copyName string, env ...string) (string, error) {
+	v.writeConfig()
+	must(v.t, os.RemoveAll(v.config.DataDir))
+	restore := exec.Command(os.Args[0], "restore", backup, "--config", v.configPath)
+	restore.Env = append(env, restoreVariable+"=1", copyVariable+"="+copyName)
+	said, err := restore.CombinedOutput()
+	return string(said), err
+}
+
+func (v *node) hasHalt(key string) bool {
+	return slices.ContainsFunc(v.status().Halts, func(h api.Halt) bool { return h.Key == key })
+}
+
+// backedUpWithStore returns a lone validator with an archive, and a backup from before anything happened.
+func backedUpWithStore(t *testing.T) (v *node, store *s3test.Server, backup string) {
+	v, backup = newNetwork(t).configure("validator-0"), filepath.Join(t.TempDir(), "backup")
+	store = shareStore(v)
+	v.start().saveBackup(backup)
+	return v, store, backup
+}
+
+func TestARestoreTakesWhatTheArchiveHadASecondBeforeEveryDiskWasLost(t *testing.T) {
+	voters, backup := newNetwork(t).found(3), filepath.Join(t.TempDir(), "backup")
+	shareStore(voters...)
+	start(voters...)
+	v := voters[0]
+	v.saveBackup(backup)
+	killAll(voters...) // The copy is then of a later history than the backup.
+	start(voters...)
+	var keys []string
+	for _, key := range []string{"before a restore", "between two restores"} {
+		v.halt(key)
+		keys = append(keys, key)
+		time.Sleep(copyTime)
+		killAll(voters...)
+		for _, other := range voters[1:] {
+			must(t, os.RemoveAll(other.config.DataDir))
+		}
+		_, err := v.tryRestore(backup, "")
+		must(t, err)
+		start(voters...)
+		v.confirm()
+		if lost := slices.DeleteFunc(slices.Clone(keys), v.hasHalt); len(lost) > 0 {
+			t.Fatalf("the halts %q are lost", lost)
+		}
+	}
+}
+
+func TestARecoveryFromAnOldDiskTakesTheArchivesCopy(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	shareStore(voters...)
+	start(voters...)
+	survivor := voters[2]
+	survivor.status()
+	survivor.stop()
+	voters[0].halt("held by the lost voters")
+	time.Sleep(copyTime)
+	killAll(voters[:2]...)
+	survivor.recoverAsOnlyVoter()
+	if !survivor.start().hasHalt("held by the lost voters") {
+		t.Error("the halt is lost")
+	}
+}
+
+func TestABackupThatIsLaterThanTheArchivesCopyIsTaken(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	time.Sleep(copyTime)
+	store.Kill()
+	v.halt("only in the backup")
+	v.saveBackup(backup)
+	v.kill()
+	store.Restart()
+	_, err := v.tryRestore(backup, "")
+	if must(t, err); !v.start().hasHalt("only in the backup") {
+		t.Error("the halt is lost")
+	}
+}
+
+func TestOnlyAConfirmationWaitsForAnArchiveThatIsDown(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	store.Kill()
+	v.cascadeOnB()
+	v.resume(v.halt("an incident"))
+	v.logs("cannot copy the agreed log")
+	v.stop()
+	v.start().cascadeOnB()
+	v.stop()
+
+	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, "--copy none") {
+		t.Fatalf("a restore that cannot look for a later copy ends with %v, having said: %s", err, said)
+	}
+	_, err := v.tryRestore(backup, validator.NoCopy)
+	must(t, err)
+	v.start().status()
+	wantCode(t, v.admin.Call(t.Context(), nil, "admin_confirmChains", api.ConfirmRequest{VotersStopped: true}), api.CodeRetry)
+	store.Restart()
+	v.confirm()
+}
+
+// The operator has not said that it is a drill, and it has the real cluster's prefix.
+func TestADrillSpoilsNothingOfTheRealClustersCopy(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	drill := v.configure("validator-0")
+	drill.config.Archive = &store.Archive
+	_, err := drill.tryRestore(backup, "")
+	must(t, err)
+	drill.start().confirm()
+	v.halt("real")
+	time.Sleep(copyTime)
+	v.kill()
+	for range 2 {
+		drill.stop()
+		drill.start().halt("rehearsed")
+	}
+	drill.stop()
+
+	said, err := v.tryRestore(backup, "")
+	offered := regexp.MustCompile(`--copy (\w+), .* by ` + regexp.QuoteMeta(v.config.Listen.Peer)).FindStringSubmatch(said)
+	if err == nil || offered == nil {
+		t.Fatalf("the restore ends with %v, having said: %s", err, said)
+	}
+	_, err = v.tryRestore(backup, offered[1])
+	if must(t, err); !v.start().hasHalt("real") || v.hasHalt("rehearsed") {
+		t.Errorf("the halts are %+v", v.status().Halts)
+	}
+}
+
+// The real cluster has no archive until its restore, so the drill's copy is the only one.
+func TestADrillsCopyIsNotTakenInPlaceOfALaterBackup(t *testing.T) {
+	n, v := alone(t)
+	drill, backup := n.configure("validator-0"), filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	shareStore(v, drill)
+	_, err := drill.tryRestore(backup, "")
+	must(t, err)
+	drill.start().confirm()
+	v.halt("real")
+	v.saveBackup(backup)
+	v.kill()
+	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, "side by side") {
+		t.Errorf("the restore ends with %v, having said: %s", err, said)
+	}
+}
+
+func TestADrillThatSaysSoWritesNoCopy(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	v.stop()
+	before := store.LogCopy()
+	_, err := v.tryRestore(backup, "", drillVariable+"=1")
+	must(t, err)
+	v.start().confirm()
+	v.cascadeOnB()
+	if v.stop(); !slices.Equal(store.LogCopy(), before) {
+		t.Errorf("the objects were %v, and are %v", before, store.LogCopy())
+	}
+}
