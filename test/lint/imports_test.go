@@ -49,8 +49,11 @@ var rules = []rule{
 		func(pkg string) bool { return under(pkg, simulator...) }},
 	{"the simulator knows a validator only by its configuration and its API", simulator,
 		func(pkg string) bool {
-			return under(pkg, "internal") && pkg != "internal/config"
+			// It borrows Keccak for speed. After each run, go-ethereum checks a sample of what that gave.
+			return under(pkg, "internal") && pkg != "internal/config" && pkg != "internal/base/hashing"
 		}},
+	{"the strict check hashes for itself", []string{"meridian/strict"},
+		func(pkg string) bool { return pkg == "internal/base/hashing" }},
 	{"the judge knows only the history, so that one mistake cannot hide on both sides", []string{"meridian/internal/judge"},
 		func(pkg string) bool {
 			return under(pkg, "internal", "client", "meridian") && pkg != "meridian/internal/history"

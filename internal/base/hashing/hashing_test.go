@@ -3,9 +3,11 @@ package hashing
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/meridian-network/belay/message"
 )
@@ -14,6 +16,27 @@ import (
 func TestAgreesWithPackageMessage(t *testing.T) {
 	for _, lanes := range []int{4, bestLanes()} {
 		agreesWithPackageMessage(t, &Batch{lanes: lanes})
+	}
+	agreesWithPackageMessage(t, NewGroupedBatch())
+}
+
+// The longest inputs are too long for a group.
+func TestReservedInputsAgreeWithGoEthereum(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for _, batch := range []*Batch{{lanes: 4}, NewGroupedBatch()} {
+		for length := range 10 * blockBytes {
+			want := make([]common.Hash, length%19)
+			for i := range want {
+				input := batch.Reserve(length >> (i % 2))
+				_, _ = random.Read(input)
+				want[i] = crypto.Keccak256Hash(input)
+			}
+			got := make([]common.Hash, len(want))
+			batch.Sum(got)
+			if !slices.Equal(got, want) {
+				t.Fatalf("%d lanes, length %d: got %v, want %v", batch.lanes, length, got, want)
+			}
+		}
 	}
 }
 
@@ -50,9 +73,9 @@ func agreesWithPackageMessage(t *testing.T, batch *Batch) {
 }
 
 func BenchmarkChecksums(b *testing.B) {
-	for _, lanes := range []int{4, bestLanes()} {
-		b.Run(fmt.Sprint("lanes=", lanes), func(b *testing.B) {
-			batch, hashes := &Batch{lanes: lanes}, make([]common.Hash, 128)
+	for _, batch := range []*Batch{{lanes: 4}, NewBatch(), NewGroupedBatch()} {
+		b.Run(fmt.Sprint("lanes=", batch.lanes, ",grouped=", batch.grouped), func(b *testing.B) {
+			hashes := make([]common.Hash, 128)
 			for b.Loop() {
 				batch.Checksums(hashes, func(int) message.Position { return message.Position{} })
 			}

@@ -24,7 +24,6 @@ func (n *Node) forkHead(f fork, finalized uint64) (*Block, uint64, error) {
 			return nil, 0, err
 		}
 		n.appearance.history.Write((*history.MadeUp)(d.Record))
-		d.rawReceipts = nil
 		n.madeUp.Store(d.Block.Hash, d)
 		branch = append(branch, d.Block)
 	}

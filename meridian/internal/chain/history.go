@@ -62,7 +62,7 @@ func (n *Node) writeHistory(ctx context.Context, path string, record *history.Wr
 		building.SetLimit(runtime.GOMAXPROCS(0))
 		for i := range drafts {
 			building.Go(func() (err error) {
-				drafts[i], err = n.draft(ctx, n.historic(first+uint64(i)), false)
+				drafts[i], err = n.draft(ctx, n.historic(first+uint64(i)))
 				return err
 			})
 		}

@@ -1,213 +1,184 @@
 package chain
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/bitutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/rlp"
-	"github.com/holiman/uint256"
 
+	"github.com/meridian-network/belay/internal/base/hashing"
+	"github.com/meridian-network/belay/meridian/internal/bulk"
 	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/message"
 )
 
-const (
-	// logsPerBuilder is how many logs are worth another goroutine.
-	logsPerBuilder = 1024
-	// receiptOverhead is room for all of a receipt but its logs.
-	receiptOverhead = types.BloomByteLength + 32
+// logsPerPiece is about two milliseconds of work.
+const logsPerPiece = 4096
+
+// receipts is all that is slow to work out of a block's receipts: 26 bytes for a log that takes 1,100 in JSON.
+// encode.go writes them out from this, with no hashing.
+type receipts struct {
+	plan     *traffic.Plan
+	contents *Contents
+	// plain is by log index, and consumed goes with the contents' Consumed.
+	plain    []plainLog
+	consumed []consumingLog
+	// bloom is the whole block's.
+	bloom types.Bloom
+}
+
+type plainLog struct {
+	users traffic.Users
+	bits  [len(traffic.Users{})]bloomBits
+}
+
+type consumingLog struct {
+	payloadHash common.Hash
+	bits        bloomBits
+}
+
+// bloomBits are the three bits that an address or a topic sets in a bloom.
+type bloomBits [3]uint16
+
+func bitsOfHash(hash *common.Hash) bloomBits {
+	return bloomBits{binary.BigEndian.Uint16(hash[:]), binary.BigEndian.Uint16(hash[2:]), binary.BigEndian.Uint16(hash[4:])}
+}
+
+func bitsOf(item []byte) bloomBits { return bitsOfHash(new(crypto.Keccak256Hash(item))) }
+
+func (bits *bloomBits) addTo(bloom *types.Bloom) {
+	for _, bit := range bits {
+		bloom[^uint8(bit/8)] |= 1 << (bit % 8)
+	}
+}
+
+// These are the bits of each address that emits logs, and of its event.
+var (
+	inboxBits    = [2]bloomBits{bitsOf(message.Inbox[:]), bitsOf(message.ExecutingTopic[:])}
+	contractBits = func() (all [traffic.Contracts][2]bloomBits) {
+		for i := range all {
+			contract := traffic.ContractOf(uint64(i))
+			all[i] = [2]bloomBits{bitsOf(contract.Address[:]), bitsOf(contract.Event[:])}
+		}
+		return all
+	}()
 )
 
-var batchPosted = crypto.Keccak256Hash([]byte("BatchPosted(uint256,uint64,bytes32,bytes32[])"))
-
-// receipts is a block's receipts in their consensus encoding. No [types.Log] is ever
-// made: at 77,000 to a block, the collector would stall the serving of heads.
-type receipts struct {
-	encoded [][]byte
-	bloom   types.Bloom
+// addToBloom adds a log's address and topics to a bloom.
+func (r *receipts) addToBloom(bloom *types.Bloom, index int) {
+	switch kind, k := r.contents.logAt(index); kind {
+	case plainKind:
+		emitter := &contractBits[r.contents.Log(k).Content%traffic.Contracts]
+		emitter[0].addTo(bloom)
+		emitter[1].addTo(bloom)
+		r.plain[k].bits[0].addTo(bloom)
+		r.plain[k].bits[1].addTo(bloom)
+	case consumingKind:
+		inboxBits[0].addTo(bloom)
+		inboxBits[1].addTo(bloom)
+		r.consumed[k].bits.addTo(bloom)
+	case batchKind:
+		bloom.Add(traffic.BatchInbox[:])
+		bloom.Add(batchPosted[:])
+		bloom.Add(r.plan.Chains[r.contents.Batches[k].Chain].ID[:])
+	}
 }
 
-// rawJSON returns the result of debug_getRawReceipts.
-func (r *receipts) rawJSON() []byte {
-	size := len("[]")
-	for _, receipt := range r.encoded {
-		size += len(`"0x",`) + hex.EncodedLen(len(receipt))
-	}
-	out := append(make([]byte, 0, size), '[')
-	for i, receipt := range r.encoded {
-		if i > 0 {
-			out = append(out, ',')
-		}
-		out = append(hex.AppendEncode(append(out, `"0x`...), receipt), '"')
-	}
-	return append(out, ']')
-}
-
-// expand makes a block's receipts. It fills in the logs of record too, unless that is nil.
+// expand works out a block's receipts. It fills in the logs of record too, unless that is nil.
 func expand(ctx context.Context, plan *traffic.Plan, c *Contents, record *history.Block) (*receipts, error) {
-	count := c.transactionCount()
-	r := &receipts{encoded: make([][]byte, count)}
+	r := &receipts{plan: plan, contents: c, plain: make([]plainLog, c.Logs), consumed: make([]consumingLog, len(c.Consumed))}
 	if record != nil {
 		record.Logs, record.Consumed = make([]history.Tag, c.logCount()), make([]history.Consumed, len(c.Consumed))
 	}
-	writers := make([]receiptWriter, min(builders, 1+c.logCount()/logsPerBuilder))
-	var group sync.WaitGroup
-	for i := range writers {
-		w := &writers[i]
-		*w = receiptWriter{plan: plan, contents: c, record: record, out: rlp.NewEncoderBuffer(nil), keccak: crypto.NewKeccakState(), bits: map[string]bloomBits{}}
-		// They take turns, as consuming logs come last in a block and cost more.
-		group.Go(func() {
-			for transaction := i; transaction < count && ctx.Err() == nil; transaction += len(writers) {
-				r.encoded[transaction] = w.receipt(transaction)
-			}
-		})
-	}
-	group.Wait()
-	for i := range writers {
-		bitutil.ORBytes(r.bloom[:], r.bloom[:], writers[i].blockBloom[:])
-	}
-	return r, ctx.Err()
+	var mu sync.Mutex // guards r.bloom
+	return r, bulk.Each(ctx, c.logCount(), logsPerPiece, func(first, end int) {
+		e := &expander{receipts: r, record: record, batch: hashing.NewGroupedBatch()}
+		defer e.batch.Release()
+		for ; first < end; first += traffic.Lot {
+			e.hashPayloads(first, min(first+traffic.Lot, end))
+			e.hashTopics(first, min(first+traffic.Lot, end))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		bitutil.ORBytes(r.bloom[:], r.bloom[:], e.pieceBloom[:])
+	})
 }
 
-// receiptWriter encodes receipts on one goroutine.
-type receiptWriter struct {
-	plan     *traffic.Plan
-	contents *Contents
-	record   *history.Block
-
-	out               rlp.EncoderBuffer
-	bloom, blockBloom types.Bloom
-	// bits remembers the addresses and events. There are few, and each costs a hash.
-	bits map[string]bloomBits
-	// These are scratch space, here so that no log allocates.
-	keccak  crypto.KeccakState
-	origin  common.Address
-	payload traffic.Payload
-	hashed  bloomBits
-	logs    []byte
+// expander works out a piece of a block on one goroutine, a lot of logs at a time.
+type expander struct {
+	*receipts
+	record     *history.Block
+	pieceBloom types.Bloom
+	batch      *hashing.Batch
+	sums       [traffic.Lot * len(traffic.Users{})]common.Hash
 }
 
-// bloomBits is the start of an item's hash, which names its three bits in a bloom.
-type bloomBits [6]byte
-
-func (w *receiptWriter) receipt(transaction int) []byte {
-	// The bloom stands before the logs that fill it, so they are encoded first.
-	w.bloom = types.Bloom{}
-	logs := w.out.List()
-	for i, end := w.contents.firstLog(transaction), w.contents.firstLog(transaction+1); i < end; i++ {
-		w.log(i)
-	}
-	w.out.ListEnd(logs)
-	w.logs = w.out.AppendToBytes(w.logs[:0])
-	w.out.Reset(nil)
-
-	receipt := w.out.List()
-	w.out.WriteUint64(types.ReceiptStatusSuccessful)
-	w.out.WriteUint64(w.contents.gasBefore(transaction + 1))
-	w.out.WriteBytes(w.bloom[:])
-	_, _ = w.out.Write(w.logs) // It only appends.
-	w.out.ListEnd(receipt)
-	encoded := w.out.AppendToBytes(append(make([]byte, 0, len(w.logs)+receiptOverhead), types.DynamicFeeTxType))
-	w.out.Reset(nil)
-	return encoded
-}
-
-func (w *receiptWriter) log(index int) {
-	c := w.contents
-	consumed := index - c.Logs + c.leading()
-	switch {
-	case index < c.leading():
-		w.executing(index, 0)
-	case index < c.Logs:
-		w.plain(index)
-	case consumed < len(c.Consumed):
-		w.executing(index, consumed)
-	default:
-		w.batch(c.Batches[consumed-len(c.Consumed)])
-	}
-}
-
-func (w *receiptWriter) plain(index int) {
-	const topicBytes = traffic.Topics * common.HashLength
-	w.origin = w.plan.Expand(w.contents.Log(index).Content, &w.payload)
-	if w.record != nil {
-		w.record.Logs[index] = history.TagOf(w.origin, message.PayloadHash(nil, w.payload[:]))
-	}
-	w.write(w.payload[:topicBytes], w.payload[topicBytes:])
-}
-
-func (w *receiptWriter) executing(index, consumed int) {
-	source := w.contents.Consumed[consumed]
-	m := w.plan.Message(source)
-	if w.record != nil {
-		w.record.Consumed[consumed] = history.Consumed{At: uint32(index), Message: history.MessageOf(source.Chain, m)}
-	}
-	topics, data := m.Event()
-	w.origin = message.Inbox
-	w.write(append(append(w.payload[:0], topics[0][:]...), topics[1][:]...), data)
-}
-
-func (w *receiptWriter) batch(b traffic.Batch) {
-	word := func(n uint64) []byte { return uint256.NewInt(n).PaddedBytes(common.HashLength) }
-	const hashesOffset = 3 * common.HashLength
-	data := bytes.Join([][]byte{word(b.FirstNumber), b.ParentHash[:], word(hashesOffset), word(uint64(len(b.BlockHashes)))}, nil)
-	for _, hash := range b.BlockHashes {
-		data = append(data, hash[:]...)
-	}
-	w.origin = traffic.BatchInbox
-	w.write(append(append(w.payload[:0], batchPosted[:]...), w.plan.Chains[b.Chain].ID[:]...), data)
-}
-
-// write encodes a log from w.origin. Its topics are given end to end.
-func (w *receiptWriter) write(topics, data []byte) {
-	log := w.out.List()
-	w.out.WriteBytes(w.origin[:])
-	w.bloomCommon(w.origin[:])
-	list := w.out.List()
-	for at := 0; at < len(topics); at += common.HashLength {
-		topic := topics[at : at+common.HashLength]
-		w.out.WriteBytes(topic)
-		if at == 0 {
-			w.bloomCommon(topic)
+// hashPayloads hashes each plain log, and each log that is consumed.
+func (e *expander) hashPayloads(first, end int) {
+	c := e.contents
+	end = min(end, c.logCount()-len(c.Batches))
+	for index := first; index < end; index++ {
+		payload := (*traffic.Payload)(e.batch.Reserve(len(traffic.Payload{})))
+		if kind, k := c.logAt(index); kind == plainKind {
+			content := c.Log(k).Content
+			e.plain[k].users = e.plan.UsersOf(content)
+			payload.Set(content, e.plain[k].users)
 		} else {
-			w.set(w.bitsOf(topic))
+			e.plan.Expand(c.Consumed[k].Content, payload)
 		}
 	}
-	w.out.ListEnd(list)
-	w.out.WriteBytes(data)
-	w.out.ListEnd(log)
-}
-
-// bloomCommon adds to the blooms an item that many logs share.
-func (w *receiptWriter) bloomCommon(item []byte) {
-	bits, ok := w.bits[string(item)]
-	if !ok {
-		bits = w.bitsOf(item)
-		w.bits[string(item)] = bits
+	e.batch.Sum(e.sums[:])
+	for index := first; index < end; index++ {
+		if kind, k := c.logAt(index); kind == consumingKind {
+			e.consumed[k].payloadHash = e.sums[index-first]
+		}
+		if e.record != nil {
+			e.recordLog(index, e.sums[index-first])
+		}
 	}
-	w.set(bits)
 }
 
-func (w *receiptWriter) bitsOf(item []byte) bloomBits {
-	w.keccak.Reset()
-	_, _ = w.keccak.Write(item) // A hash cannot fail.
-	_, _ = w.keccak.Read(w.hashed[:])
-	return w.hashed
+func (e *expander) recordLog(index int, payloadHash common.Hash) {
+	kind, k := e.contents.logAt(index)
+	if kind == plainKind {
+		e.record.Logs[index] = history.TagOf(traffic.ContractOf(e.contents.Log(k).Content).Address, payloadHash)
+		return
+	}
+	source := e.contents.Consumed[k]
+	m := message.Message{Identifier: e.plan.Identifier(source), PayloadHash: payloadHash}
+	e.record.Consumed[k] = history.Consumed{At: uint32(index), Message: history.MessageOf(source.Chain, m)}
 }
 
-func (w *receiptWriter) set(bits bloomBits) {
-	for i := 0; i < len(bits); i += 2 {
-		bit := binary.BigEndian.Uint16(bits[i:]) % types.BloomBitLength
-		at, mask := types.BloomByteLength-1-bit/8, byte(1)<<(bit%8)
-		w.bloom[at] |= mask
-		w.blockBloom[at] |= mask
+// hashTopics finds the bloom's bits for the topics that differ from log to log.
+func (e *expander) hashTopics(first, end int) {
+	var bits [len(e.sums)]*bloomBits
+	count := 0
+	add := func(to *bloomBits) *common.Hash {
+		bits[count] = to
+		count++
+		return (*common.Hash)(e.batch.Reserve(common.HashLength))
+	}
+	for index := first; index < end; index++ {
+		switch kind, k := e.contents.logAt(index); kind {
+		case plainKind:
+			for i, user := range e.plain[k].users {
+				traffic.PutUser(add(&e.plain[k].bits[i]), user)
+			}
+		case consumingKind:
+			*add(&e.consumed[k].bits) = e.consumed[k].payloadHash
+		case batchKind: // They are few, so addToBloom hashes them.
+		}
+	}
+	e.batch.Sum(e.sums[:])
+	for i, to := range bits[:count] {
+		*to = bitsOfHash(&e.sums[i])
+	}
+	for index := first; index < end; index++ {
+		e.addToBloom(&e.pieceBloom, index)
 	}
 }

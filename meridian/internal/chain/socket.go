@@ -20,9 +20,10 @@ const (
 	// queuedHeads is how far a subscriber may fall behind before it is dropped.
 	queuedHeads      = 1024
 	maxSubscriptions = 16
-	// oneFrameBytes is the size up to which a reply is copied together, to go out in one write.
-	oneFrameBytes = 64 << 10
 )
+
+// frames hold a *bytes.Buffer each.
+var frames = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // socket is one WebSocket connection.
 type socket struct {
@@ -105,8 +106,12 @@ func (s *socket) write(r reply) error {
 	if r == nil {
 		return nil
 	}
-	if r.size() <= oneFrameBytes {
-		return s.conn.Write(context.Background(), websocket.MessageText, bytes.Join(r, nil))
+	if r.isSmall() {
+		frame := frames.Get().(*bytes.Buffer)
+		defer frames.Put(frame)
+		frame.Reset()
+		_ = r.writeTo(frame) // It only appends.
+		return s.conn.Write(context.Background(), websocket.MessageText, frame.Bytes())
 	}
 	w, err := s.conn.Writer(context.Background(), websocket.MessageText)
 	if err != nil {
@@ -150,7 +155,7 @@ func (s *socket) forward(ctx context.Context, sub *subscription) {
 			if !ok {
 				return
 			}
-			s.send(reply{prefix, head, []byte("}}")})
+			s.send(reply{{text: prefix}, {text: head}, literal("}}")})
 		}
 	}
 }

@@ -33,8 +33,9 @@ func (hashList) item(i int, _ []byte) []byte {
 }
 
 func TestTrieRootIsGoEthereums(t *testing.T) {
-	for _, list := range []hashList{0, 1, 2, 3, 16, 17, 127, 128, 129, 130, 256, 257, 258, 4097, 9000, 65537, 66000} {
-		if got, want := trieRoot(list.Len(), list.item), types.DeriveSha(list, trie.NewStackTrie(nil)); got != want {
+	for _, list := range []hashList{0, 1, 2, 3, 16, 17, 18, 32, 33, 127, 128, 129, 130, 143, 144, 145, 256, 257, 258, 272, 4097, 9000, 65537, 66000} {
+		item := func(i int, room func(int) []byte) { _ = append(room(common.HashLength), list.item(i, nil)...) }
+		if got, want := must(trieRoot(t.Context(), list.Len(), 1000, item)), types.DeriveSha(list, trie.NewStackTrie(nil)); got != want {
 			t.Errorf("%d items have the root %s, want %s", list, got, want)
 		}
 	}
@@ -69,29 +70,6 @@ func TestATransactionForEachLog(t *testing.T) {
 		t.Errorf("a transaction that was rolled back gave %v", err)
 	}
 }
-
-// The receipts of real-scale.yaml's hottest block.
-func BenchmarkReceiptRoot(b *testing.B) {
-	plan := planWith(func(w *workload.Workload) { w.Traffic.LogsPerTransaction = 1 })
-	c := busy(plan, 1, 0, 71_000)
-	c.LogsPerTransaction = 1
-	list := encodedList(must(expand(b.Context(), plan, &c, nil)).encoded)
-	b.Run("DeriveSha", func(b *testing.B) {
-		for b.Loop() {
-			types.DeriveSha(list, trie.NewStackTrie(nil))
-		}
-	})
-	b.Run("trieRoot", func(b *testing.B) {
-		for b.Loop() {
-			trieRoot(len(list), func(i int, _ []byte) []byte { return list[i] })
-		}
-	})
-}
-
-type encodedList [][]byte
-
-func (l encodedList) Len() int                           { return len(l) }
-func (l encodedList) EncodeIndex(i int, w *bytes.Buffer) { w.Write(l[i]) }
 
 func BenchmarkSignATransaction(b *testing.B) {
 	key, signer := must(crypto.GenerateKey()), types.LatestSignerForChainID(common.Big1)

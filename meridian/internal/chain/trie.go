@@ -1,54 +1,96 @@
 package chain
 
 import (
+	"context"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
-	"golang.org/x/sync/errgroup"
+
+	"github.com/meridian-network/belay/internal/base/hashing"
+	"github.com/meridian-network/belay/meridian/internal/bulk"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
 )
 
-// sharedOutAbove is the number of items above which a branch's children are hashed side by side.
-const sharedOutAbove = 4096
+// radix is how many children a branch may have.
+const radix = 16
 
-// trieRoot returns the root of a block's transactions or receipts, as [types.DeriveSha] does. That
-// uses one core, and for a block of 200,000 receipts takes most of a block time.
-//
-// item returns the encoding of item i, for which it may use the buffer. Every item must be
-// 32 bytes or longer, so that no node of the trie is embedded in its parent.
-func trieRoot(count int, item func(i int, buffer []byte) []byte) common.Hash {
+// trieItem appends item i to the empty slice that it gets by calling room with the item's size.
+// Every item must be 32 bytes or longer, so that no node of the trie is embedded in its parent.
+type trieItem func(i int, room func(size int) []byte)
+
+// trieRoot returns the root of a block's transactions or receipts, as [types.DeriveSha] does. That hashes one node
+// at a time, on one core. Here the leaves and the lowest branches, which are nearly all, are hashed several at a
+// time, in pieces of about perPiece items.
+func trieRoot(ctx context.Context, count, perPiece int, item trieItem) (common.Hash, error) {
 	if count == 0 {
-		return types.EmptyRootHash
+		return types.EmptyRootHash, nil
 	}
-	return newTrieHasher(count, item).hash(0, count, 0)
+	t := &trieHasher{count: count, leaves: make([]common.Hash, count), lowest: make([]common.Hash, count/radix)}
+	err := bulk.Each(ctx, count, max(1, perPiece/radix)*radix, func(first, end int) {
+		batch := hashing.NewGroupedBatch()
+		defer batch.Release()
+		t.hashLeaves(batch, first, end, item)
+		for i := first; i+radix <= end; i += radix {
+			appendBranch(batch.Reserve(headed(branchFieldBytes(radix)))[:0], (*[radix]common.Hash)(t.leaves[i:]), radix)
+		}
+		batch.Sum(t.lowest[first/radix:])
+	})
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return t.hash(0, count, 0), nil
 }
 
-// trieHasher hashes subtrees on one goroutine. It names items by their place in the order of their keys.
+// trieHasher hashes one trie. Its methods name an item by its place in the order of the keys, unless they say index.
 type trieHasher struct {
 	count int
-	item  func(int, []byte) []byte
-
-	keccak         crypto.KeccakState
-	out            rlp.EncoderBuffer
-	value, encoded []byte
-	sum            common.Hash
+	// leaves is by index. lowest has the branch over each sixteen of them, but its first is of no use: see index.
+	leaves, lowest []common.Hash
 }
 
-func newTrieHasher(count int, item func(int, []byte) []byte) *trieHasher {
-	return &trieHasher{count: count, item: item, keccak: crypto.NewKeccakState(), out: rlp.NewEncoderBuffer(nil), value: make([]byte, 0, 256)}
+// hashLeaves hashes the leaves of the indexes from first up to end.
+func (t *trieHasher) hashLeaves(batch *hashing.Batch, first, end int, item trieItem) {
+	var path []byte
+	room := func(size int) []byte {
+		fieldBytes := len(path) + headed(size)
+		leaf := appendHeader(batch.Reserve(headed(fieldBytes))[:0], rlpList, fieldBytes)
+		leaf = appendHeader(append(leaf, path...), rlpString, size)
+		return leaf[len(leaf):]
+	}
+	for ; first < end; first += traffic.Lot {
+		for index := first; index < min(first+traffic.Lot, end); index++ {
+			path = t.appendLeafPath(path[:0], index)
+			item(index, room)
+		}
+		batch.Sum(t.leaves[first:])
+	}
 }
 
-// index returns the item at a place. A key is the RLP of an index, which puts 0 after 127.
+// zeroAt is the place of index 0. A key is the RLP of an index, which puts 0 after 127.
+func (t *trieHasher) zeroAt() int { return min(t.count-1, 0x7f) }
+
+// index returns the item at a place.
 func (t *trieHasher) index(place int) int {
-	switch zeroAt := min(t.count-1, 0x7f); {
-	case place < zeroAt:
+	switch {
+	case place < t.zeroAt():
 		return place + 1
-	case place == zeroAt:
+	case place == t.zeroAt():
 		return 0
 	}
 	return place
+}
+
+func (t *trieHasher) place(index int) int {
+	switch {
+	case index == 0:
+		return t.zeroAt()
+	case index <= t.zeroAt():
+		return index - 1
+	}
+	return index
 }
 
 // key returns the nibbles of the key at a place, and their number.
@@ -60,78 +102,92 @@ func (t *trieHasher) key(place int) (nibbles [18]byte, length int) {
 	return nibbles, length
 }
 
+// shared counts the first nibbles that the keys at two different places have in common.
+func (t *trieHasher) shared(a, b int) (nibbles int) {
+	keyA, _ := t.key(a)
+	keyB, _ := t.key(b)
+	for keyA[nibbles] == keyB[nibbles] {
+		nibbles++
+	}
+	return nibbles
+}
+
+// appendLeafPath appends what is left of an index's key below its branch. Only the first and the last can have any
+// left: every other key differs from a neighbour's in its last nibble alone.
+func (t *trieHasher) appendLeafPath(out []byte, index int) []byte {
+	if index > 0 && index < t.count-1 {
+		return appendPath(out, nil, true)
+	}
+	place, depth := t.place(index), 0
+	for _, neighbour := range []int{place - 1, place + 1} {
+		if neighbour >= 0 && neighbour < t.count {
+			depth = max(depth, t.shared(place, neighbour)+1)
+		}
+	}
+	key, length := t.key(place)
+	return appendPath(out, key[depth:length], true)
+}
+
+// appendPath encodes the path of a leaf or of an extension.
+func appendPath(out, nibbles []byte, leaf bool) []byte {
+	var flags byte
+	if leaf {
+		flags = 0x20
+	}
+	if len(nibbles)%2 == 1 {
+		flags, nibbles = flags|0x10|nibbles[0], nibbles[1:]
+	}
+	if len(nibbles) > 0 {
+		out = appendHeader(out, rlpString, 1+len(nibbles)/2)
+	}
+	out = append(out, flags)
+	for i := 0; i < len(nibbles); i += 2 {
+		out = append(out, nibbles[i]<<4|nibbles[i+1])
+	}
+	return out
+}
+
 // hash returns the hash of the node above the places from first up to end, whose keys share depth nibbles.
 func (t *trieHasher) hash(first, end, depth int) common.Hash {
-	low, length := t.key(first)
 	if end-first == 1 {
-		return t.pair(low[depth:length], true, t.item(t.index(first), t.value))
+		return t.leaves[t.index(first)]
 	}
-	high, _ := t.key(end - 1)
-	shared := depth
-	for low[shared] == high[shared] {
-		shared++
-	}
+	shared := t.shared(first, end-1)
 	branch := t.branch(first, end, shared)
 	if shared == depth {
 		return branch
 	}
-	return t.pair(low[depth:shared], false, branch[:])
+	key, _ := t.key(first)
+	fields := append(appendHeader(appendPath(nil, key[depth:shared], false), rlpString, len(branch)), branch[:]...)
+	return crypto.Keccak256Hash(appendHeader(nil, rlpList, len(fields)), fields)
 }
 
 func (t *trieHasher) branch(first, end, depth int) common.Hash {
-	var children [17]common.Hash // The last is the branch's own value, which it never has.
-	var group errgroup.Group
-	sharedOut := end-first > sharedOutAbove
-	if sharedOut {
-		group.SetLimit(builders)
+	if index := t.index(first); end-first == radix && index > 0 && index%radix == 0 {
+		return t.lowest[index/radix]
 	}
-	for first < end {
+	var children [radix]common.Hash
+	count := 0
+	for ; first < end; count++ {
 		key, _ := t.key(first)
-		from, child := first, &children[key[depth]]
-		to := from + sort.Search(end-from, func(i int) bool { other, _ := t.key(from + i); return other[depth] != key[depth] })
-		if first = to; sharedOut {
-			group.Go(func() error { *child = newTrieHasher(t.count, t.item).hash(from, to, depth+1); return nil })
-		} else {
-			*child = t.hash(from, to, depth+1)
-		}
+		size := sort.Search(end-first, func(i int) bool { other, _ := t.key(first + i); return other[depth] != key[depth] })
+		children[key[depth]] = t.hash(first, first+size, depth+1)
+		first += size
 	}
-	_ = group.Wait() // None can fail.
-	list := t.out.List()
+	return crypto.Keccak256Hash(appendBranch(make([]byte, 0, headed(branchFieldBytes(count))), &children, count))
+}
+
+func branchFieldBytes(children int) int { return radix + 1 + children*common.HashLength }
+
+// appendBranch encodes a branch that has count children. The others are zero.
+func appendBranch(out []byte, children *[radix]common.Hash, count int) []byte {
+	out = appendHeader(out, rlpList, branchFieldBytes(count))
 	for i := range children {
 		if children[i] == (common.Hash{}) {
-			t.out.WriteBytes(nil)
+			out = append(out, rlpString)
 		} else {
-			t.out.WriteBytes(children[i][:])
+			out = append(append(out, rlpString+common.HashLength), children[i][:]...)
 		}
 	}
-	return t.finish(list)
-}
-
-// pair hashes a leaf or an extension.
-func (t *trieHasher) pair(nibbles []byte, leaf bool, value []byte) common.Hash {
-	var room [10]byte
-	path := room[:1]
-	if leaf {
-		path[0] = 0x20
-	}
-	if len(nibbles)%2 == 1 {
-		path[0], nibbles = path[0]|0x10|nibbles[0], nibbles[1:]
-	}
-	for i := 0; i < len(nibbles); i += 2 {
-		path = append(path, nibbles[i]<<4|nibbles[i+1])
-	}
-	list := t.out.List()
-	t.out.WriteBytes(path)
-	t.out.WriteBytes(value)
-	return t.finish(list)
-}
-
-func (t *trieHasher) finish(list int) common.Hash {
-	t.out.ListEnd(list)
-	t.encoded = t.out.AppendToBytes(t.encoded[:0])
-	t.out.Reset(nil)
-	t.keccak.Reset()
-	_, _ = t.keccak.Write(t.encoded) // A hash cannot fail.
-	_, _ = t.keccak.Read(t.sum[:])
-	return t.sum
+	return append(out, rlpString) // It has no value of its own.
 }

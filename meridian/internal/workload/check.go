@@ -19,6 +19,9 @@ const (
 	maxOccurrences   = 100_000
 )
 
+// minBlockTime leaves a sequencer time to check a block's messages, and to ask before it seals.
+const minBlockTime = 100 * time.Millisecond
+
 // checker finds the first fault in a decoded workload.
 type checker struct {
 	w *Workload
@@ -55,6 +58,12 @@ func atLeast[T cmp.Ordered](c *checker, field string, v, least T) {
 
 func (c *checker) wholeSeconds(field string, d time.Duration) {
 	c.require(d >= time.Second && d%time.Second == 0, field, "is %v, but must be whole seconds, as timestamps are", d)
+}
+
+// blockTime allows a part of a second, and blocks then share timestamps.
+func (c *checker) blockTime(field string, d time.Duration) {
+	atLeast(c, field, d, minBlockTime)
+	c.require(d < time.Second || d%time.Second == 0, field, "is %v, but must be under a second, or whole seconds", d)
 }
 
 func (c *checker) chain(field string, chain int) {
@@ -111,13 +120,14 @@ func (c *checker) workload() {
 
 func (c *checker) network(n Network) {
 	within(c, "network.chains", n.Chains, 1, maxNodesOfARole)
-	c.wholeSeconds("network.block_time", n.BlockTime)
+	c.blockTime("network.block_time", n.BlockTime)
 	for _, chain := range slices.Sorted(maps.Keys(n.BlockTimeOverrides)) {
 		field := fmt.Sprint("network.block_time_overrides.", chain)
 		c.chain(field, chain)
-		c.wholeSeconds(field, n.BlockTimeOverrides[chain])
+		c.blockTime(field, n.BlockTimeOverrides[chain])
 	}
-	atLeast(c, "network.users", n.Users, 1)
+	within(c, "network.users", n.Users, 1, math.MaxInt32)
+	within(c, "network.micros_per_log", n.MicrosPerLog, 0, 1e6)
 	c.wholeSeconds("network.expiry_window", n.ExpiryWindow)
 	atLeast(c, "network.history.span", n.History.Span, 0)
 	atLeast(c, "network.history.messages_per_second", n.History.MessagesPerSecond, 0)

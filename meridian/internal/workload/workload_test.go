@@ -36,7 +36,7 @@ func TestStandardWorkloadsSurviveBeingSaved(t *testing.T) {
 	if len(paths) < 7 {
 		t.Fatalf("found only %v", paths)
 	}
-	refused := map[string]string{"stock-peak.yaml": "no derived chains yet", "fast-chains.yaml": "whole seconds"}
+	refused := map[string]string{"stock-peak.yaml": "no derived chains yet"}
 	for _, path := range append(paths, "testdata/example.yaml") {
 		w, err := Load(path)
 		if want, ok := refused[filepath.Base(path)]; ok {
@@ -134,6 +134,10 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		{"\ncluster: {voters: 2}", 2, "cluster.voters", "1, 3 or 5"},
 		{"network:\n  derived: [1]", 2, "network.derived", "no derived chains yet"},
 		{events + "{at: 1s, do: set_route, from: 1, min_level: cross-safe}", 3, "events[1].do", "no routes yet"},
+		{"network:\n  block_time: 10ms", 2, "network.block_time", "at least 100ms"},
+		{"network:\n  micros_per_log: -1", 2, "network.micros_per_log", "from 0"},
+		{events + "{at: 1s, do: slow_cpu, node: leader, share: 1, for: 1s}", 3, "events[1].share", "use pause"},
+		{events + "{at: 1s, do: forge, chain: 0, sent: true}", 3, "events[1].sent", "no such field"},
 		{"name: x\nname: y", 2, "syntax", "already defined"},
 		{events + "{at: 1s, do: explode}", 3, "events[1].do", "one of"},
 		{events + "{at: 1s, do: forge}", 3, "events[1].chain", "needs"},
