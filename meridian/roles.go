@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/meridian/internal/chain"
 	"github.com/meridian-network/belay/meridian/internal/entry"
+	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/flood"
 	"github.com/meridian-network/belay/meridian/internal/replica"
 	"github.com/meridian-network/belay/meridian/internal/sequencer"
@@ -31,6 +32,10 @@ type roleFlags struct {
 	endless            bool
 	chains, validators []string
 	keyFile            string
+
+	// Only sequencers have these.
+	settlement string
+	oldBelay   bool
 }
 
 // command returns a role's command, with the flags that all roles have.
@@ -68,15 +73,29 @@ func (f *roleFlags) declareRestart(cmd *cobra.Command) {
 }
 
 func (f *roleFlags) declareClient(cmd *cobra.Command) {
+	f.declareNetwork(cmd)
+	cmd.Flags().IntVar(&f.index, "index", 0, "which of its kind it is, from 0")
+	cmd.Flags().StringVar(&f.keyFile, "key-file", "", "a file with its key from 'belay keys issue', for which it waits")
+	requireFlags(cmd, "index")
+}
+
+func (f *roleFlags) declareSequencer(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.settlement, "settlement", "", "settlement's URL")
+	// --old-belay lets a present Meridian drive an early validator, to compare the two. No gain was measured. It is off by default, as
+	// the sequencer then has no key, and takes whole notices. The runner gives it when --belay names such a build. No journal entry
+	// covers the flag, but journal/baseline.md has such a run.
+	cmd.Flags().BoolVar(&f.oldBelay, "old-belay", false, "ask only what validators from before keys understand")
+	requireFlags(cmd, "settlement")
+}
+
+func (f *roleFlags) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.IntVar(&f.index, "index", 0, "which of its kind it is, from 0")
 	// --endless keeps a network busy until it is stopped. No gain was measured. It is off by default, as a run must end to be judged.
 	// `meridian up` gives it to its nodes. No journal entry covers it: see docs/meridian.md for `up`.
 	flags.BoolVar(&f.endless, "endless", false, "keep up the load after the workload's duration")
 	flags.StringSliceVar(&f.chains, "chains", nil, "every chain's URL, in order")
 	flags.StringSliceVar(&f.validators, "validators", nil, "every validator's URL: the voters', then the readers'")
-	flags.StringVar(&f.keyFile, "key-file", "", "a file with its key from 'belay keys issue', for which it waits")
-	requireFlags(cmd, "index", "chains", "validators")
+	requireFlags(cmd, "chains", "validators")
 }
 
 // checkClient checks the flags against the workload, which has count nodes of this kind.
@@ -109,9 +128,7 @@ func replicaCommand() *cobra.Command {
 		if !slices.Contains(f.workload.Replicas(), workload.Node(name)) {
 			return fmt.Errorf("this workload has no replica %q", name)
 		}
-		return replica.Run(ctx, replica.Options{
-			Workload: f.workload, Name: workload.Node(name), Start: f.start, Dir: f.dir, Listen: f.listen, Primary: primary, Restart: f.restart,
-		})
+		return f.runReplica(ctx, workload.Node(name), primary)
 	})
 	f.declareRestart(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "which replica it is, as a workload would name it")
@@ -120,28 +137,32 @@ func replicaCommand() *cobra.Command {
 	return cmd
 }
 
+func (f *roleFlags) runReplica(ctx context.Context, name workload.Node, primary string) error {
+	return replica.Run(ctx, replica.Options{
+		Workload: f.workload, Name: name, Start: f.start, Dir: f.dir, Listen: f.listen, Primary: primary, Restart: f.restart,
+	})
+}
+
 func chainCommand() *cobra.Command {
 	var f roleFlags
-	var settlementURL string
-	var oldBelay bool
 	cmd := f.nodeCommand("chain", "Run one chain and its sequencer", clientExample+" --settlement http://s:8545", func(ctx context.Context) error {
 		if err := f.checkClient(f.workload.Network.Chains); err != nil {
 			return err
 		}
-		return sequencer.Run(ctx, sequencer.Options{
-			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
-			Chains: f.chains, Settlement: settlementURL, Validators: f.validators, KeyFile: f.keyFile, OldBelay: oldBelay, Restart: f.restart,
-		})
+		return f.runChain(ctx, nil)
 	})
 	f.declareClient(cmd)
 	f.declareRestart(cmd)
-	cmd.Flags().StringVar(&settlementURL, "settlement", "", "settlement's URL")
-	// --old-belay lets a present Meridian drive an early validator, to compare the two. No gain was measured. It is off by default, as
-	// the sequencer then has no key, and takes whole notices. The runner gives it when --belay names such a build. No journal entry
-	// covers the flag, but journal/baseline.md has such a run.
-	cmd.Flags().BoolVar(&oldBelay, "old-belay", false, "ask only what validators from before keys understand")
-	requireFlags(cmd, "settlement")
+	f.declareSequencer(cmd)
 	return cmd
+}
+
+func (f *roleFlags) runChain(ctx context.Context, feeds *feed.Shared) error {
+	return sequencer.Run(ctx, sequencer.Options{
+		Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
+		Chains: f.chains, Settlement: f.settlement, Validators: f.validators, KeyFile: f.keyFile,
+		OldBelay: f.oldBelay, Restart: f.restart, Feeds: feeds,
+	})
 }
 
 func entryCommand() *cobra.Command {

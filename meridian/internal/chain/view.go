@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/meridian/internal/control"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/lateness"
 	"github.com/meridian-network/belay/meridian/internal/sleep"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
@@ -61,6 +62,16 @@ func (n *Node) Appear(name workload.Node, record *history.Writer, a Restart) err
 	defer n.mu.Unlock()
 	n.appearance = &appearance{name, record}
 	return n.refresh()
+}
+
+// probe records how soon the node could answer, until ctx ends.
+func (n *Node) probe(ctx context.Context) {
+	n.mu.RLock()
+	as := n.appearance
+	n.mu.RUnlock()
+	if as != nil {
+		lateness.Probe(ctx, as.history, as.name)
+	}
 }
 
 // AwaitCaughtUp returns once a node that came back behind shows its newest block.

@@ -165,7 +165,7 @@ func TestAGeneratorThatFallsBehindShowsInTheRecord(t *testing.T) {
 		t.Fatal(err)
 	}
 	now := time.Now()
-	l.lanes[0].offer(now.Add(-1001*time.Millisecond), now)
+	l.lanes[0].offer(l.lanes[0].drawer.draw(time.Now()), now.Add(-1001*time.Millisecond), now)
 	l.close()
 	if err := p.history.Close(); err != nil {
 		t.Fatal(err)

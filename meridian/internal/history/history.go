@@ -110,6 +110,12 @@ const (
 	kindVoid
 )
 
+// These are of the simulator's own conduct.
+const (
+	kindLateness kind = iota + 100
+	kindRebuilt
+)
+
 func (*Run) kind() kind         { return kindRun }
 func (*End) kind() kind         { return kindEnd }
 func (*Event) kind() kind       { return kindEvent }
@@ -183,6 +189,10 @@ func (k kind) blank() Record {
 		return new(Abandon)
 	case kindVoid:
 		return new(Void)
+	case kindLateness:
+		return new(Lateness)
+	case kindRebuilt:
+		return new(Rebuilt)
 	}
 	return nil
 }

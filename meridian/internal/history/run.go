@@ -25,6 +25,8 @@ type Run struct {
 	ChecksPerSecond, MessagesPerSecond float64
 	// Events is how many events the workload has, repeats included.
 	Events int
+	// Tick is how often an entry point submits the checks that have fallen due.
+	Tick Time `json:",omitempty"`
 	// ClockError bounds the difference between any two machines' clocks.
 	ClockError Time
 }

@@ -39,6 +39,8 @@ type facts struct {
 	voids     []*history.Void
 	halts     []halt
 	usage     []*history.Usage
+	lateness  []*history.Lateness
+	rebuilt   []*history.Rebuilt
 	floors    []*history.Floor
 	returns   []*history.Return
 	offered   map[string]history.Offered // summed for each node
@@ -75,6 +77,8 @@ func loadFacts(dirs []string) (*facts, error) {
 		abandons:   only[*history.Abandon](all),
 		voids:      only[*history.Void](all),
 		usage:      only[*history.Usage](all),
+		lateness:   only[*history.Lateness](all),
+		rebuilt:    only[*history.Rebuilt](all),
 		floors:     only[*history.Floor](all),
 		returns:    only[*history.Return](all),
 		halts:      pairHalts(only[*history.Halt](all), only[*history.Resume](all)),

@@ -26,6 +26,7 @@ func (t *trial) report(found *findings) *Report {
 	t.reportFloor(r)
 	t.reportReturns(r, found.timing)
 	t.reportUsage(r)
+	t.reportSimulator(r)
 	t.countBlocks(r)
 	t.countMessages(r)
 	r.Events = []EventReport{}
@@ -66,11 +67,13 @@ func (t *trial) reportUsage(r *Report) {
 		}
 		last[u.Node] = u
 	}
+	r.Simulator.Cores = map[string]float64{}
 	for node, used := range cpu {
 		if cores := used / max(running[node], 1e-6); t.isValidator(node) {
 			r.ValidatorCores, r.AllValidatorCores = max(r.ValidatorCores, cores), r.AllValidatorCores+cores
 		} else {
 			r.SimulatorCores += cores
+			r.Simulator.Cores[simulatedRole(node)] += cores
 		}
 	}
 }

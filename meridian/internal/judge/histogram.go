@@ -18,9 +18,11 @@ type histogram struct {
 
 func newHistogram() *histogram { return &histogram{buckets: map[int]int64{}} }
 
-func (h *histogram) observe(delay moment) {
-	h.buckets[int(math.Ceil(math.Log(float64(max(delay, 1)))/math.Log(bucketRatio)))]++
-	h.count++
+func (h *histogram) observe(delay moment) { h.observeMany(delay, 1) }
+
+func (h *histogram) observeMany(delay moment, times int64) {
+	h.buckets[int(math.Ceil(math.Log(float64(max(delay, 1)))/math.Log(bucketRatio)))] += times
+	h.count += times
 	h.max = max(h.max, delay)
 }
 

@@ -114,7 +114,8 @@ type Report struct {
 	// AllValidatorCores sums the mean CPU of the voters and readers.
 	AllValidatorCores float64 `json:"all_validator_cores"`
 	// SimulatorCores sums the mean CPU of all other sampled processes.
-	SimulatorCores float64 `json:"simulator_cores"`
+	SimulatorCores float64         `json:"simulator_cores"`
+	Simulator      SimulatorReport `json:"simulator"`
 
 	Cascades []CascadeReport `json:"cascades"`
 	Events   []EventReport   `json:"events"`

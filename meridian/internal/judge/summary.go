@@ -42,7 +42,8 @@ func (r *Report) Summary(w io.Writer) {
 	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
 		r.MessagesPerSecond, r.MessagesKeptPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
 	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
-	line("validator", "%.2f cores, %.0f MB (all %.2f cores, simulator %.1f)", r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores, r.SimulatorCores)
+	line("validator", "%.2f cores, %.0f MB (all %.2f cores)", r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores)
+	r.summarizeSimulator(line)
 	r.summarizeEvents(line)
 	r.summarizeResult(line)
 }
@@ -87,6 +88,9 @@ func (r *Report) summarizeResult(line liner) {
 	}
 	for _, why := range r.InvalidBecause {
 		line("invalid run", "%s", why)
+	}
+	if r.Simulator.Late {
+		line("simulator", "LATE, so the times are not Belay's alone: %s", strings.Join(r.Simulator.LateBecause, "; "))
 	}
 	if r.CheckMs.Count == 0 {
 		line("speed", "NOT SHOWN: no check was timed")

@@ -37,6 +37,9 @@ func (t *trial) reportValidity(r *Report, found *findings) {
 	demand(float64(recorded) >= leastOffered*float64(t.owedChecks), "only %d of the %d checks offered are in the history", recorded, t.owedChecks)
 	shown := t.shown.latest.before(t.lastMoment() - cascadeBound).value
 	demand(shown == 0 || t.notices[shown] != nil, "notice %d was shown, but nobody recorded it", shown)
+	for _, b := range t.rebuilt {
+		demand(b.Mismatch == "", "%s built block %s wrongly: %s", b.Node, b.Block, b.Mismatch)
+	}
 	r.ValidRun = len(r.InvalidBecause) == 0
 }
 

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// keyFile, in a sequencer's or an entry point's folder, holds its key.
-	keyFile = "key"
+	// KeyFile, in a sequencer's or an entry point's folder, holds its key.
+	KeyFile = "key"
 	// keysAtOnce bounds the keys that one machine has asked for and not yet got.
 	keysAtOnce = 8
 )
@@ -33,7 +33,7 @@ func (r *run) issueKeys(ctx context.Context) error {
 			if err != nil {
 				return n.notReady(ctx, err)
 			}
-			return writeWhole(filepath.Join(n.dir, keyFile), []byte(key), 0o600)
+			return writeWhole(filepath.Join(n.dir, KeyFile), []byte(key), 0o600)
 		})
 	}
 	return group.Wait()

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/meridian-network/belay/meridian/internal/fault"
+	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
@@ -41,8 +42,12 @@ func (r *run) place() error {
 		}
 	}
 	r.nodes = map[workload.Node]*node{}
+	shared := r.newNode(history.SharedProcess)
 	for _, name := range r.Workload.Nodes() {
-		n := &node{name: name, local: true, dir: r.path(nodesFolder, string(name)), onCrash: r.crashed}
+		n := r.newNode(name)
+		if r.mayShare(name) {
+			n.runsIn = shared
+		}
 		ip, err := r.settle(n)
 		if err != nil {
 			return fmt.Errorf("place %s: %w", name, err)
@@ -62,6 +67,10 @@ func (r *run) place() error {
 	return nil
 }
 
+func (r *run) newNode(name workload.Node) *node {
+	return &node{name: name, local: true, dir: r.path(nodesFolder, string(name)), onCrash: r.crashed}
+}
+
 func (r *run) settle(n *node) (ip string, err error) {
 	switch {
 	case r.Hosts != nil:
@@ -69,9 +78,12 @@ func (r *run) settle(n *node) (ip string, err error) {
 		n.local = host == r.Host
 		return resolve(host)
 	case r.network != nil:
-		if n.program.Host, err = r.network.AddHost(); err != nil {
-			return "", err
+		if owner := n.owner(); owner.program.Host == nil {
+			if owner.program.Host, err = r.network.AddHost(); err != nil {
+				return "", err
+			}
 		}
+		n.program.Host = n.owner().program.Host
 		return n.program.Host.Addr.String(), nil
 	}
 	return "127.0.0.1", nil
@@ -110,7 +122,7 @@ func (r *run) shareCores() error {
 	for _, n := range validators {
 		n.program.Env = append(n.program.Env, fmt.Sprint("GOMAXPROCS=", r.ValidatorCores))
 	}
-	simulated := slices.DeleteFunc(r.local(r.Workload.Nodes()), func(n *node) bool { return n.name.IsValidator() })
+	simulated := slices.DeleteFunc(r.processes(r.Workload.Nodes()), func(n *node) bool { return n.name.IsValidator() })
 	spare := len(cpus) - len(validators)*r.ValidatorCores
 	if spare < min(len(simulated), r.ValidatorCores) {
 		r.say("too few cores to give each validator its own: holding them by GOMAXPROCS alone")

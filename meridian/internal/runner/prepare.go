@@ -66,7 +66,7 @@ func (r *run) makeHistory(ctx context.Context, warmUp time.Duration) error {
 		}
 		r.say("the validators have archived it")
 	}
-	for _, n := range r.local(w.Nodes()) {
+	for _, n := range r.processes(w.Nodes()) {
 		err = errors.Join(err, n.stop())
 	}
 	if r.store != nil {

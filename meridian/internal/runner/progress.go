@@ -81,7 +81,7 @@ func (r *run) usage() map[workload.Node]fault.Usage {
 	if u, err := fault.UsageOf(os.Getpid()); err == nil && r.keepsRecord() {
 		all["runner"] = u
 	}
-	for _, n := range r.local(r.Workload.Nodes()) {
+	for _, n := range r.processes(r.Workload.Nodes()) {
 		if p := n.current(); p != nil {
 			if u, err := p.Usage(); err == nil {
 				all[n.name] = u

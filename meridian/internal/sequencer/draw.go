@@ -62,7 +62,7 @@ func (r *round) draw(ctx context.Context, quota int) (bundles []bundle) {
 		}
 		b, ok := bundle{}, false
 		if r.random.Float64() < t.SameTimestampShare {
-			b, ok = r.foresee(source, min(size, quota))
+			b, ok = r.drawSameTimestamp(source, branches[source], min(size, quota))
 		}
 		if !ok {
 			b = r.pick(branches[source], feed.Age(ages.Pick(r.random.Float64())), min(size, quota))
@@ -122,7 +122,7 @@ func (r *round) ceilings(ctx context.Context) []uint64 {
 }
 
 func (r *round) timeoutSeconds() uint64 {
-	return uint64(min(timeoutBlocks*r.pace.BlockTime, r.plan.Workload.Network.ExpiryWindow/4).Seconds())
+	return uint64(min(max(timeoutBlocks*r.pace.BlockTime, time.Second), r.plan.Workload.Network.ExpiryWindow/4).Seconds())
 }
 
 // aged returns the blocks of an age that are older than this one, and that it may consume from.
@@ -136,6 +136,10 @@ func (r *round) pick(branch *feed.Branch, age feed.Age, size int) bundle {
 	if age == feed.Fresh {
 		blocks = blocks[r.random.IntN(len(blocks)):][:1]
 	}
+	return r.pickFrom(blocks, size)
+}
+
+func (r *round) pickFrom(blocks []feed.Block, size int) bundle {
 	logs := make([]traffic.Log, size)
 	for i := range logs {
 		logs[i] = r.anyMessage(&blocks[r.random.IntN(len(blocks))].Block)
@@ -144,6 +148,17 @@ func (r *round) pick(branch *feed.Branch, age feed.Age, size int) bundle {
 }
 
 func (r *round) anyMessage(b *traffic.Block) traffic.Log { return b.Message(r.random.IntN(b.Messages)) }
+
+// drawSameTimestamp draws a bundle with the block's own timestamp. A source with several blocks a second may
+// have published one with it already. If that was due before this block, the two cannot form a cycle.
+func (r *round) drawSameTimestamp(source int, ripe *feed.Branch, size int) (bundle, bool) {
+	head := ripe.Head()
+	earlier := r.plan.Chains[source].Due(head.Number).Before(r.pace.Due(r.block.Number))
+	if head.Timestamp == r.block.Timestamp && earlier {
+		return r.pickFrom([]feed.Block{*head}, size), true
+	}
+	return r.foresee(source, size)
+}
 
 // foresee draws a bundle from the block that the source will publish at this timestamp. A wrong
 // guess would be a cascade that the workload did not ask for, so it is made only if both chains are

@@ -47,7 +47,7 @@ type Users [2]uint32
 
 // UsersOf draws the users of the log with some content, unevenly.
 func (p *Plan) UsersOf(content uint64) Users {
-	return Users{uint32(p.users.Rank(fraction(mix(content, 3)))), uint32(p.users.Rank(fraction(mix(content, 4))))}
+	return Users{p.users.rank(fraction(mix(content, 3))), p.users.rank(fraction(mix(content, 4)))}
 }
 
 // PutUser writes a topic that holds the address of the user with some rank.

@@ -38,7 +38,32 @@ func NewZipf(n int, skew float64) Zipf {
 
 // Rank maps a uniform draw from [0, 1) to a rank.
 func (z Zipf) Rank(draw float64) int {
-	return max(0, min(z.ranks-1, int(math.Expm1(math.Log1p(draw*z.area)/z.power))))
+	return max(0, min(z.ranks-1, int(z.quantile(draw))))
+}
+
+func (z Zipf) quantile(draw float64) float64 { return math.Expm1(math.Log1p(draw*z.area) / z.power) }
+
+// zipfTable is a [Zipf] that is drawn from millions of times a second. It joins quantiles by straight lines.
+type zipfTable struct {
+	ranks     int
+	quantiles [zipfSteps + 1]float64
+}
+
+const zipfSteps = 1024
+
+func newZipfTable(n int, skew float64) *zipfTable {
+	z, table := NewZipf(n, skew), &zipfTable{ranks: n}
+	for i := range table.quantiles {
+		table.quantiles[i] = z.quantile(float64(i) / zipfSteps)
+	}
+	return table
+}
+
+func (t *zipfTable) rank(draw float64) uint32 {
+	step := int(draw * zipfSteps)
+	low, high := t.quantiles[step], t.quantiles[step+1]
+	// The conversion rounds the product, so that machines with and without fused arithmetic draw the same user.
+	return uint32(min(t.ranks-1, int(low+float64((high-low)*(draw*zipfSteps-float64(step))))))
 }
 
 // Weighted draws among a few choices, each in proportion to its weight.

@@ -255,7 +255,9 @@ func (e Event) Distorts() bool { return e.Do == Freeze || e.Do == Lag || e.Do ==
 func (e Event) HarmsMachine() bool { return e.Do == FullDisk || e.Do == SlowDisk || e.Do == WrongClock }
 
 // CastByRole reports whether the event names the leader or a follower.
-func (e Event) CastByRole() bool {
-	named := append(slices.Concat(e.Sides...), e.Node, e.Via)
-	return slices.Contains(named, Leader) || slices.Contains(named, Follower)
+func (e Event) CastByRole() bool { return e.Names(Leader) || e.Names(Follower) }
+
+// Names reports whether the event has a node's name in it.
+func (e Event) Names(n Node) bool {
+	return slices.Contains(append(slices.Concat(e.Sides...), e.Node, e.Via), n)
 }

@@ -10,6 +10,7 @@ network:
   history: {span: 1h, messages_per_second: 500}   # final blocks from before the run, below the anchors
   rebuild_delay: 100ms            # from a chain's rewind to its first new block
   link_delay: 0ms                 # one way, between all processes
+  micros_per_log: 7               # the time that a node takes over each log of a reply, as geth does; default 0
   nodes: {per_chain: 3, settlement: 3, lag: 30ms}   # a chain's first is its sequencer's own; the others are replicas, that far behind
   announce_rewinds: true          # sequencers call belay_announceRewind
 settlement: {block_time: 12s, batch_interval: 30s, finality_delay: 120s}

@@ -1,0 +1,127 @@
+package entry
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/question"
+	"github.com/meridian-network/belay/meridian/internal/traffic"
+	"github.com/meridian-network/belay/message"
+)
+
+// outline is a question whose logs have been drawn, but not hashed.
+type outline struct {
+	kind      kind
+	level     api.Level
+	timestamp uint64
+	// size counts its messages, and oddAt is the place of the one that is of its kind.
+	size, oddAt int
+}
+
+// phrasing holds a drawer's outlines, so that all their logs can be hashed together.
+type phrasing struct {
+	outlines []outline
+	// logs has those of all the outlines, end to end.
+	logs []traffic.Log
+	// The rest is scratch space. Of the messages, those that go in access lists are also in listed.
+	messages, listed []message.Message
+	claims           []message.Claim
+}
+
+// phraseAll turns the outlines into questions, and forgets them. Half are asked by access list.
+func (d *drawer) phraseAll() []*question.Question {
+	questions := make([]*question.Question, len(d.outlines))
+	d.messages, d.listed = d.plan.AppendMessages(d.messages[:0], d.logs), d.listed[:0]
+	first := 0
+	for i, o := range d.outlines {
+		messages := d.messages[first:][:o.size]
+		questions[i] = d.phrase(o, d.logs[first:], messages)
+		if o.kind == malformed || d.random.IntN(2) == 0 {
+			d.listed = append(d.listed, messages...)
+		} else {
+			questions[i].Check.Messages = slices.Clone(messages)
+		}
+		first += o.size
+	}
+	d.addAccessLists(questions)
+	d.outlines, d.logs = d.outlines[:0], d.logs[:0]
+	return questions
+}
+
+// addAccessLists completes the questions that were given no messages.
+func (d *drawer) addAccessLists(questions []*question.Question) {
+	d.claims = traffic.AppendClaims(d.claims[:0], d.listed)
+	claims := d.claims
+	for i, o := range d.outlines {
+		if q := questions[i]; q.Check.Messages == nil {
+			q.Check.AccessList, claims = message.AccessList(claims[:o.size]...), claims[o.size:]
+		}
+		if o.kind == malformed {
+			d.mangle(questions[i])
+		}
+	}
+}
+
+// phrase makes all of a question but the check's messages. If one of those is to be forged, it changes it.
+func (d *drawer) phrase(o outline, logs []traffic.Log, messages []message.Message) *question.Question {
+	q := &question.Question{
+		Check: api.Check{MinLevel: o.level, Executing: api.Executing{Timestamp: hexutil.Uint64(o.timestamp), Timeout: timeoutSeconds}},
+		Record: history.Check{
+			Messages: make([]history.Message, o.size),
+			MinLevel: o.level, Chain: history.NoChain, Timestamp: o.timestamp, Timeout: timeoutSeconds,
+		},
+	}
+	if d.random.Float64() >= anonymousShare {
+		q.Record.Chain = d.pick(d.chains)
+		q.Check.Executing.ChainID = d.plan.Chains[q.Record.Chain].ID
+	}
+	for i := range messages {
+		chain := logs[i].Chain
+		if o.kind == forged && i == o.oddAt {
+			chain = d.forge(&messages[i], chain)
+		}
+		q.Record.Messages[i] = history.MessageOf(chain, messages[i])
+	}
+	return q
+}
+
+// forge makes one part of a chain's message wrong, and returns the chain that it then names.
+func (d *drawer) forge(m *message.Message, chain int) int {
+	id := &m.Identifier
+	switch d.random.IntN(8) {
+	case 0:
+		id.Origin[d.random.IntN(len(id.Origin))] ^= 1
+	case 1:
+		id.Timestamp--
+	case 2:
+		id.LogIndex = math.MaxUint32 - id.LogIndex
+	case 3:
+		id.ChainID[0] = 1 // right in its low 64 bits
+		return history.NoChain
+	default:
+		m.PayloadHash[d.random.IntN(len(m.PayloadHash))] ^= 1
+	}
+	return chain
+}
+
+// mangle makes a question's access list break the format.
+func (d *drawer) mangle(q *question.Question) {
+	entries := q.Check.AccessList
+	last := len(entries) - 1
+	switch d.random.IntN(4) {
+	case 0:
+		entries = entries[:last] // no checksum
+	case 1:
+		entries[last][0] = 0x04 // an unknown type
+	case 2:
+		entries[last-1][2] = 1 // a reserved byte
+	default:
+		entries[last-1], entries[last] = entries[last], entries[last-1]
+	}
+	q.Check.AccessList = entries
+	q.Record.Messages, q.Record.Malformed = nil, true
+}
