@@ -113,11 +113,13 @@ const clientExample = " \\\n    --index 0 --chains http://a:8545,http://b:8545 -
 
 func settlementCommand() *cobra.Command {
 	var f roleFlags
-	cmd := f.nodeCommand("settlement", "Run the settlement chain", "", func(ctx context.Context) error {
-		return settlement.Run(ctx, settlement.Options{Workload: f.workload, Start: f.start, Dir: f.dir, Listen: f.listen, Restart: f.restart})
-	})
+	cmd := f.nodeCommand("settlement", "Run the settlement chain", "", f.runSettlement)
 	f.declareRestart(cmd)
 	return cmd
+}
+
+func (f *roleFlags) runSettlement(ctx context.Context) error {
+	return settlement.Run(ctx, settlement.Options{Workload: f.workload, Start: f.start, Dir: f.dir, Listen: f.listen, Restart: f.restart})
 }
 
 func replicaCommand() *cobra.Command {

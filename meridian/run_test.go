@@ -100,8 +100,8 @@ func TestAnInterruptedRunnerLeavesNothingBehind(t *testing.T) {
 				dir := meridiantest.Folder(t)
 				cmd, out := background(t, "run", workloadFile(t, tiny), "--out", dir, network)
 				out.await(t, "chain-1 is stopped")
-				if running := processesIn(t, dir); len(running) < 6 {
-					t.Fatalf("want a runner and 5 nodes, but found %v", running)
+				if running := processesIn(t, dir); len(running) < 5 {
+					t.Fatalf("want a runner and 5 nodes in 4 processes, but found %v", running)
 				}
 				if err := cmd.Process.Signal(signal); err != nil {
 					t.Fatal(err)

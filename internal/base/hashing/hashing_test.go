@@ -23,7 +23,7 @@ func TestAgreesWithPackageMessage(t *testing.T) {
 // The longest inputs are too long for a group.
 func TestReservedInputsAgreeWithGoEthereum(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, batch := range []*Batch{{lanes: 4}, NewGroupedBatch()} {
+	for _, batch := range []*Batch{{lanes: 4, grouped: true}, NewGroupedBatch()} {
 		for length := range 10 * blockBytes {
 			want := make([]common.Hash, length%19)
 			for i := range want {
@@ -73,7 +73,7 @@ func agreesWithPackageMessage(t *testing.T, batch *Batch) {
 }
 
 func BenchmarkChecksums(b *testing.B) {
-	for _, batch := range []*Batch{{lanes: 4}, NewBatch(), NewGroupedBatch()} {
+	for _, batch := range []*Batch{{lanes: 4}, {lanes: 4, grouped: true}, NewBatch(), NewGroupedBatch()} {
 		b.Run(fmt.Sprint("lanes=", batch.lanes, ",grouped=", batch.grouped), func(b *testing.B) {
 			hashes := make([]common.Hash, 128)
 			for b.Loop() {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -119,7 +120,8 @@ func (b *body) file() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	out = append(out, '\n')
+	const usualLogBytes = 14
+	out = append(slices.Grow(out, 1+usualLogBytes*len(b.Contents.Consumed)), '\n')
 	for _, log := range b.Contents.Consumed {
 		for _, n := range [...]uint64{uint64(log.Chain), log.Number, uint64(log.Index)} {
 			out = binary.AppendUvarint(out, n)

@@ -88,7 +88,7 @@ func (r *receipts) appendLogAt(out []byte, index int) []byte {
 	case consumingKind:
 		id := r.plan.Identifier(r.contents.Consumed[k])
 		word := func(i int) *common.Hash { return (*common.Hash)(payload[i*common.HashLength:]) }
-		*word(0), *word(1) = message.ExecutingTopic, r.consumed[k].payloadHash
+		*word(0), *word(1) = message.ExecutingTopic, r.payloadHashes[k]
 		copy(word(2)[common.HashLength-common.AddressLength:], id.Origin[:])
 		for i, number := range [...]uint64{id.BlockNumber, uint64(id.LogIndex), id.Timestamp} {
 			binary.BigEndian.PutUint64(word(3 + i)[common.HashLength-8:], number)

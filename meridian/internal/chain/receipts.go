@@ -25,9 +25,11 @@ const logsPerPiece = 4096
 type receipts struct {
 	plan     *traffic.Plan
 	contents *Contents
-	// plain is by log index, and consumed goes with the contents' Consumed.
-	plain    []plainLog
-	consumed []consumingLog
+	// plain is by log index.
+	plain []plainLog
+	// These two go with the contents' Consumed.
+	payloadHashes []common.Hash
+	payloadBits   []bloomBits
 	// bloom is the whole block's.
 	bloom types.Bloom
 }
@@ -35,11 +37,6 @@ type receipts struct {
 type plainLog struct {
 	users traffic.Users
 	bits  [len(traffic.Users{})]bloomBits
-}
-
-type consumingLog struct {
-	payloadHash common.Hash
-	bits        bloomBits
 }
 
 // bloomBits are the three bits that an address or a topic sets in a bloom.
@@ -69,6 +66,24 @@ var (
 	}()
 )
 
+// busyUserBits has the bits of the busiest users, who are in four topics of five.
+var busyUserBits = sync.OnceValue(func() []bloomBits {
+	const busyUsers = 1 << 16
+	all, batch := make([]bloomBits, 0, busyUsers), hashing.NewGroupedBatch()
+	defer batch.Release()
+	var sums [traffic.Lot]common.Hash
+	for len(all) < busyUsers {
+		for i := range sums {
+			traffic.PutUser((*common.Hash)(batch.Reserve(common.HashLength)), uint32(len(all)+i))
+		}
+		batch.Sum(sums[:])
+		for i := range sums {
+			all = append(all, bitsOfHash(&sums[i]))
+		}
+	}
+	return all
+})
+
 // addToBloom adds a log's address and topics to a bloom.
 func (r *receipts) addToBloom(bloom *types.Bloom, index int) {
 	switch kind, k := r.contents.logAt(index); kind {
@@ -81,7 +96,7 @@ func (r *receipts) addToBloom(bloom *types.Bloom, index int) {
 	case consumingKind:
 		inboxBits[0].addTo(bloom)
 		inboxBits[1].addTo(bloom)
-		r.consumed[k].bits.addTo(bloom)
+		r.payloadBits[k].addTo(bloom)
 	case batchKind:
 		bloom.Add(traffic.BatchInbox[:])
 		bloom.Add(batchPosted[:])
@@ -91,7 +106,11 @@ func (r *receipts) addToBloom(bloom *types.Bloom, index int) {
 
 // expand works out a block's receipts. It fills in the logs of record too, unless that is nil.
 func expand(ctx context.Context, plan *traffic.Plan, c *Contents, record *history.Block) (*receipts, error) {
-	r := &receipts{plan: plan, contents: c, plain: make([]plainLog, c.Logs), consumed: make([]consumingLog, len(c.Consumed))}
+	r := &receipts{plan: plan, contents: c, plain: make([]plainLog, c.Logs), payloadBits: make([]bloomBits, len(c.Consumed))}
+	r.payloadHashes = c.PayloadHashes
+	if r.payloadHashes == nil {
+		r.payloadHashes = make([]common.Hash, len(c.Consumed))
+	}
 	if record != nil {
 		record.Logs, record.Consumed = make([]history.Tag, c.logCount()), make([]history.Consumed, len(c.Consumed))
 	}
@@ -118,27 +137,34 @@ type expander struct {
 	sums       [traffic.Lot * len(traffic.Users{})]common.Hash
 }
 
-// hashPayloads hashes each plain log, and each log that is consumed.
+// hashPayloads hashes each plain log, and each consumed one whose hash the contents lack.
 func (e *expander) hashPayloads(first, end int) {
 	c := e.contents
 	end = min(end, c.logCount()-len(c.Batches))
+	add := func() *traffic.Payload { return (*traffic.Payload)(e.batch.Reserve(len(traffic.Payload{}))) }
 	for index := first; index < end; index++ {
-		payload := (*traffic.Payload)(e.batch.Reserve(len(traffic.Payload{})))
 		if kind, k := c.logAt(index); kind == plainKind {
 			content := c.Log(k).Content
 			e.plain[k].users = e.plan.UsersOf(content)
-			payload.Set(content, e.plain[k].users)
-		} else {
-			e.plan.Expand(c.Consumed[k].Content, payload)
+			add().Set(content, e.plain[k].users)
+		} else if c.PayloadHashes == nil {
+			e.plan.Expand(c.Consumed[k].Content, add())
 		}
 	}
 	e.batch.Sum(e.sums[:])
-	for index := first; index < end; index++ {
-		if kind, k := c.logAt(index); kind == consumingKind {
-			e.consumed[k].payloadHash = e.sums[index-first]
+	for index, sums := first, e.sums[:]; index < end; index++ {
+		var payloadHash common.Hash
+		kind, k := c.logAt(index)
+		if kind == plainKind || c.PayloadHashes == nil {
+			payloadHash, sums = sums[0], sums[1:]
+		} else {
+			payloadHash = c.PayloadHashes[k]
+		}
+		if kind == consumingKind {
+			e.payloadHashes[k] = payloadHash
 		}
 		if e.record != nil {
-			e.recordLog(index, e.sums[index-first])
+			e.recordLog(index, payloadHash)
 		}
 	}
 }
@@ -157,7 +183,7 @@ func (e *expander) recordLog(index int, payloadHash common.Hash) {
 // hashTopics finds the bloom's bits for the topics that differ from log to log.
 func (e *expander) hashTopics(first, end int) {
 	var bits [len(e.sums)]*bloomBits
-	count := 0
+	count, busy := 0, busyUserBits()
 	add := func(to *bloomBits) *common.Hash {
 		bits[count] = to
 		count++
@@ -167,10 +193,14 @@ func (e *expander) hashTopics(first, end int) {
 		switch kind, k := e.contents.logAt(index); kind {
 		case plainKind:
 			for i, user := range e.plain[k].users {
-				traffic.PutUser(add(&e.plain[k].bits[i]), user)
+				if int(user) < len(busy) {
+					e.plain[k].bits[i] = busy[user]
+				} else {
+					traffic.PutUser(add(&e.plain[k].bits[i]), user)
+				}
 			}
 		case consumingKind:
-			*add(&e.consumed[k].bits) = e.consumed[k].payloadHash
+			*add(&e.payloadBits[k]) = e.payloadHashes[k]
 		case batchKind: // They are few, so addToBloom hashes them.
 		}
 	}

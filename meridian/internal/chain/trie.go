@@ -11,11 +11,14 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/hashing"
 	"github.com/meridian-network/belay/meridian/internal/bulk"
-	"github.com/meridian-network/belay/meridian/internal/traffic"
 )
 
-// radix is how many children a branch may have.
-const radix = 16
+const (
+	// radix is how many children a branch may have.
+	radix = 16
+	// leavesPerLot gives eight branches to hash together.
+	leavesPerLot = 8 * radix
+)
 
 // trieItem appends item i to the empty slice that it gets by calling room with the item's size.
 // Every item must be 32 bytes or longer, so that no node of the trie is embedded in its parent.
@@ -28,15 +31,16 @@ func trieRoot(ctx context.Context, count, perPiece int, item trieItem) (common.H
 	if count == 0 {
 		return types.EmptyRootHash, nil
 	}
-	t := &trieHasher{count: count, leaves: make([]common.Hash, count), lowest: make([]common.Hash, count/radix)}
+	t := &trieHasher{count: count, lowest: make([]common.Hash, count/radix)}
 	err := bulk.Each(ctx, count, max(1, perPiece/radix)*radix, func(first, end int) {
 		batch := hashing.NewGroupedBatch()
 		defer batch.Release()
-		t.hashLeaves(batch, first, end, item)
-		for i := first; i+radix <= end; i += radix {
-			appendBranch(batch.Reserve(headed(branchFieldBytes(radix)))[:0], (*[radix]common.Hash)(t.leaves[i:]), radix)
+		leaves := make([]common.Hash, leavesPerLot)
+		for ; first < end; first += leavesPerLot {
+			lot := leaves[:min(leavesPerLot, end-first)]
+			t.hashLeaves(batch, first, lot, item)
+			t.hashLowest(batch, first, lot)
 		}
-		batch.Sum(t.lowest[first/radix:])
 	})
 	if err != nil {
 		return common.Hash{}, err
@@ -47,12 +51,33 @@ func trieRoot(ctx context.Context, count, perPiece int, item trieItem) (common.H
 // trieHasher hashes one trie. Its methods name an item by its place in the order of the keys, unless they say index.
 type trieHasher struct {
 	count int
-	// leaves is by index. lowest has the branch over each sixteen of them, but its first is of no use: see index.
-	leaves, lowest []common.Hash
+	// lowest has the branch over each sixteen indexes, but its first is of no use: see zeroAt.
+	lowest []common.Hash
+	// These are the leaves under no such branch: those of the first sixteen indexes, and those left over at the end.
+	firstLeaves, lastLeaves [radix]common.Hash
 }
 
-// hashLeaves hashes the leaves of the indexes from first up to end.
-func (t *trieHasher) hashLeaves(batch *hashing.Batch, first, end int, item trieItem) {
+// hashLowest takes in the leaves from an index on, which is a multiple of sixteen.
+func (t *trieHasher) hashLowest(batch *hashing.Batch, first int, leaves []common.Hash) {
+	if first == 0 {
+		copy(t.firstLeaves[:], leaves)
+	}
+	for ; len(leaves) >= radix; leaves = leaves[radix:] {
+		appendBranch(batch.Reserve(headed(branchFieldBytes(radix)))[:0], (*[radix]common.Hash)(leaves), radix)
+	}
+	batch.Sum(t.lowest[first/radix:])
+	copy(t.lastLeaves[:], leaves)
+}
+
+func (t *trieHasher) leaf(index int) common.Hash {
+	if index < radix {
+		return t.firstLeaves[index]
+	}
+	return t.lastLeaves[index%radix]
+}
+
+// hashLeaves hashes the leaves from an index on.
+func (t *trieHasher) hashLeaves(batch *hashing.Batch, first int, leaves []common.Hash, item trieItem) {
 	var path []byte
 	room := func(size int) []byte {
 		fieldBytes := len(path) + headed(size)
@@ -60,13 +85,11 @@ func (t *trieHasher) hashLeaves(batch *hashing.Batch, first, end int, item trieI
 		leaf = appendHeader(append(leaf, path...), rlpString, size)
 		return leaf[len(leaf):]
 	}
-	for ; first < end; first += traffic.Lot {
-		for index := first; index < min(first+traffic.Lot, end); index++ {
-			path = t.appendLeafPath(path[:0], index)
-			item(index, room)
-		}
-		batch.Sum(t.leaves[first:])
+	for i := range leaves {
+		path = t.appendLeafPath(path[:0], first+i)
+		item(first+i, room)
 	}
+	batch.Sum(leaves)
 }
 
 // zeroAt is the place of index 0. A key is the RLP of an index, which puts 0 after 127.
@@ -150,7 +173,7 @@ func appendPath(out, nibbles []byte, leaf bool) []byte {
 // hash returns the hash of the node above the places from first up to end, whose keys share depth nibbles.
 func (t *trieHasher) hash(first, end, depth int) common.Hash {
 	if end-first == 1 {
-		return t.leaves[t.index(first)]
+		return t.leaf(t.index(first))
 	}
 	shared := t.shared(first, end-1)
 	branch := t.branch(first, end, shared)

@@ -2,7 +2,7 @@ package history
 
 import "github.com/meridian-network/belay/api"
 
-// SharedProcess is the name in a [Usage] of the process in which several chains and replicas run.
+// SharedProcess is the name in a [Usage] of the process in which the chains, settlement and their replicas run.
 const SharedProcess = "chains"
 
 // Duty is something that the simulator should do on time.

@@ -10,7 +10,7 @@ import (
 
 // SimulatorReport says what the simulator itself took, and how far its figures can be put down to Belay.
 type SimulatorReport struct {
-	// Cores is the mean CPU of each role: "chains" and "settlement", each with its replicas, "entry_points" and "runner".
+	// Cores is the mean CPU of each role: "entry_points", "runner", and "chains", with settlement and all replicas.
 	Cores map[string]float64 `json:"cores"`
 	// TickMs is how often an entry point submits the checks that have fallen due.
 	TickMs float64 `json:"tick_ms"`
@@ -73,7 +73,7 @@ func (t *trial) heldUp(l *history.Lateness) bool {
 // simulatedRole returns the key in [SimulatorReport.Cores] of a process.
 func simulatedRole(process string) string {
 	switch role, _, _ := strings.Cut(process, "-"); role {
-	case "chain", history.SharedProcess:
+	case "chain", "settlement", history.SharedProcess:
 		return "chains"
 	case "entry":
 		return "entry_points"
@@ -84,8 +84,8 @@ func simulatedRole(process string) string {
 
 func (r *Report) summarizeSimulator(line liner) {
 	s := r.Simulator
-	line("simulator", "%.2f cores: chains %.2f, entry points %.2f, settlement %.2f, runner %.2f; %d blocks rebuilt by go-ethereum",
-		r.SimulatorCores, s.Cores["chains"], s.Cores["entry_points"], s.Cores["settlement"], s.Cores["runner"], s.BlocksRebuilt)
+	line("simulator", "%.2f cores: chains %.2f, entry points %.2f, runner %.2f; %d blocks rebuilt by go-ethereum",
+		r.SimulatorCores, s.Cores["chains"], s.Cores["entry_points"], s.Cores["runner"], s.BlocksRebuilt)
 	line("", "tick %g ms; its own lateness at the p99: checks %.1f ms, nodes %.1f ms, blocks %.0f ms, rebuilds %.0f ms", s.TickMs,
 		s.LateMs[history.DutyChecks].P99, s.LateMs[history.DutyNodes].P99,
 		s.LateMs[history.DutyBlocks].P99, s.LateMs[history.DutyRebuilds].P99)

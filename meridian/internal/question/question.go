@@ -6,13 +6,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
@@ -26,31 +23,6 @@ type Question struct {
 
 	mu     sync.Mutex // guards Record once the check is submitted
 	Record history.Check
-}
-
-// backlogPause is the longest that a question waits before it tries a client's full queue again.
-const backlogPause = 500 * time.Millisecond
-
-// Submit asks through a client whose [client.Options.Observe] is [Observer]. It writes the
-// question, with all its attempts so far, before it calls done. A client that has too many
-// checks refuses more at once, as in a long outage, so the question keeps trying for as long as its wait.
-func (q *Question) Submit(c *client.Client, w *history.Writer, done func(api.Answer)) {
-	q.submitUntil(time.Now().Add(time.Duration(q.Check.WaitMS)*time.Millisecond), q.Check, c, w, done)
-}
-
-func (q *Question) submitUntil(deadline time.Time, check api.Check, c *client.Client, w *history.Writer, done func(api.Answer)) {
-	c.Submit(check, q, func(answer api.Answer, err error) {
-		if !errors.Is(err, client.ErrBacklog) || !time.Now().Before(deadline) {
-			q.Finish(w)
-			done(recorded(answer, err))
-			return
-		}
-		time.AfterFunc(min(rand.N(backlogPause), time.Until(deadline)), func() {
-			rest := q.Check
-			rest.WaitMS = hexutil.Uint64(max(0, time.Until(deadline).Milliseconds()))
-			q.submitUntil(deadline, rest, c, w, done)
-		})
-	})
 }
 
 // Finish writes the question, which has had its last answer or has been given up.

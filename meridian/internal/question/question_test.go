@@ -27,7 +27,7 @@ func TestAQuestionOutwaitsAFullQueue(t *testing.T) {
 	}
 	const wait = 300 * time.Millisecond
 	began := time.Now()
-	(&Question{Check: api.Check{WaitMS: 300}}).Submit(c, nil, func(api.Answer) { ended <- time.Now() })
+	(&Asker{Client: c}).Submit(&Question{Check: api.Check{WaitMS: 300}}, func(api.Answer) { ended <- time.Now() })
 	_ = silent.Close() // The queue now drains, with errors.
 	if took := (<-ended).Sub(began); took < wait-10*time.Millisecond {
 		t.Errorf("it was given up after %v, want %v", took, wait)

@@ -8,8 +8,8 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
-// Chains and their replicas share one process where nothing could tell them apart. With a process each, the nodes
-// of 120 chains spend most of their CPU on waking threads and on following each other.
+// The chains, settlement and their replicas share one process, unless a fault needs them apart. With a process each,
+// the nodes of 120 chains spend most of their CPU on waking threads and on following each other.
 
 // mayShare reports whether a node may run in the shared process.
 func (o *Options) mayShare(name workload.Node) bool {
@@ -17,7 +17,7 @@ func (o *Options) mayShare(name workload.Node) bool {
 	anyMayBeHarmed := o.endless || o.Supervise
 	everyLinkIsHarmed := w.Network.LinkDelay > 0 || stages(w, workload.LosePackets)
 	named := slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Names(name) })
-	return name.Primary().Role() == workload.RoleChain && !anyMayBeHarmed && !everyLinkIsHarmed && !named
+	return name.ServesBlocks() && !anyMayBeHarmed && !everyLinkIsHarmed && !named
 }
 
 // owner returns the node that has this one's process: itself, or the shared one.

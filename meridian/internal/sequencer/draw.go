@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
@@ -26,6 +28,8 @@ type bundle struct {
 	kind   kind
 	source int
 	logs   []traffic.Log
+	// payloadHashes are those of logs, once an ordinary bundle has been checked.
+	payloadHashes []common.Hash
 	// checked must be valid at level for the bundle to be taken.
 	checked []traffic.Log
 	level   api.Level
