@@ -33,7 +33,14 @@ func (h *headerText) UnmarshalJSONFrom(block *jsontext.Decoder) (err error) {
 		return err
 	}
 	h.fields = bytes.Replace(h.fields, []byte(noField+","), []byte("{"), 1) // or it would be there twice
-	return json.Unmarshal(h.fields, (*verified)(&h.Header), frugal)
+	h.Header, err = decodeHeader(h.fields)
+	return err
+}
+
+func decodeHeader(fields []byte) (Header, error) {
+	var read verified
+	err := json.Unmarshal(fields, &read, frugal)
+	return read.Header, err
 }
 
 // Copy reads a block from any node, and writes a copy. It calls open only once the block
@@ -88,7 +95,7 @@ func (c *Chain) ReadCopy(from io.Reader) (header Header, logs *Logs, err error) 
 	err = c.limits.withSpool(&c.spooledBytes, from, false, func(s *spool) error {
 		fields, rest, err := rlp.SplitString(s.reply)
 		if err == nil {
-			err = json.Unmarshal(fields, (*verified)(&header), frugal)
+			header, err = decodeHeader(fields)
 		}
 		var receipts [][]byte
 		for err == nil && len(rest) > 0 {

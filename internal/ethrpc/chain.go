@@ -51,10 +51,11 @@ type Chain struct {
 	life   context.Context
 	close  context.CancelFunc
 
-	nodes   atomic.Pointer[NodeSet]
-	limits  *Limits
-	headers *lru.Cache[common.Hash, Header]
-	onHead  atomic.Pointer[func(Header)]
+	nodes      atomic.Pointer[NodeSet]
+	limits     *Limits
+	headers    *lru.Cache[common.Hash, Header]
+	rawHeaders RawHeaders
+	onHead     atomic.Pointer[func(Header)]
 	// turn moves the reads by hash from node to node.
 	turn atomic.Uint32
 	// spooling has a token while a block's logs are read through a [spool].

@@ -246,8 +246,8 @@ func FuzzHeader(f *testing.F) {
 	genesis := newNode(f).branch[0]
 	f.Add(mustJSON(genesis.header))
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		var got Header
-		if json.Unmarshal(reply, (*verified)(&got)) == nil && got.Hash == genesis.header.Hash() && got != genesis.want() {
+		var got verified
+		if json.Unmarshal(reply, &got) == nil && got.Hash == genesis.header.Hash() && got.Header != genesis.want() {
 			t.Fatalf("got %+v", got)
 		}
 	})

@@ -49,6 +49,7 @@ type dialer struct {
 	// near is set once the endpoint has answered within nearRoundTrip. Its dialers share it.
 	near          *atomic.Bool
 	headerMethods *headerMethods
+	rawHeaders    *RawHeaders
 	// throttle holds back all that is sent to the endpoint. upgrades holds back only the requests for a WebSocket
 	// at an http URL, since a provider that allows no more of those may still serve HTTP. Its dialers share both.
 	throttle, upgrades *throttle
@@ -149,7 +150,7 @@ func (d dialer) connect(ctx, life context.Context, u *url.URL, speak protocol) (
 		return nil, err
 	}
 	d.step()
-	c := &conn{url: u, tcp: &impatient{tcp, stallTimeout}, id: firstID, headerMethods: d.headerMethods}
+	c := &conn{url: u, tcp: &impatient{tcp, stallTimeout}, id: firstID, headerMethods: d.headerMethods, rawHeaders: d.rawHeaders}
 	c.stream = c.tcp
 	c.outlive = context.AfterFunc(life, c.interrupt)
 	if secure {

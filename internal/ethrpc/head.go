@@ -80,9 +80,11 @@ func (n *Node) readHead(conn *conn) (header Header, err error) {
 			header = last.header
 			return nil
 		}
-		if err := conn.decode(reply, (*verified)(&header)); err != nil {
+		var read verified
+		if err := conn.decode(reply, &read); err != nil {
 			return err
 		}
+		header = conn.keep(read)
 		n.lastHead.Store(&decodedHead{sum, len(reply), header})
 		n.chain.headers.Add(header.Hash, header)
 		if tell := n.chain.onHead.Load(); tell != nil {

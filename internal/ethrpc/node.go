@@ -33,7 +33,7 @@ type Node struct {
 func (c *Chain) newNode(id message.ChainID, url string) *Node {
 	n := &Node{chain: c, id: crc32.ChecksumIEEE([]byte(url)) | 1}
 	n.life, n.close = context.WithCancel(c.life)
-	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods}
+	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods, rawHeaders: &c.rawHeaders}
 	d.throttle, d.upgrades = new(throttle), new(throttle)
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.limits.replies
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)

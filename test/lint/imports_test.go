@@ -29,7 +29,7 @@ var (
 	public    = []string{"message", "api", "client"}
 	// pure is all that the core may import. None of it does I/O, but for what impure names.
 	pure = []string{
-		"api", "message", "internal/base/format",
+		"api", "message", "internal/base/format", "internal/base/rawheader",
 		"bytes", "cmp", "encoding/binary", "encoding/hex", "encoding/json", "errors", "fmt", "hash/crc32", "hash/fnv", "iter", "maps",
 		"math", "math/bits", "reflect", "slices", "sort", "strconv", "strings", "sync", "time", "unicode/utf8",
 		"github.com/benbjohnson/immutable", "github.com/holiman/uint256",

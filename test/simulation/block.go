@@ -3,10 +3,13 @@ package main
 import (
 	"encoding/binary"
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -17,6 +20,7 @@ import (
 // block is one of a chain or of settlement. Its first log is a plain one, and each of the others consumes a message.
 type block struct {
 	ethrpc.Header
+	rlp      []byte
 	chain    *chain
 	parent   *block
 	children []*block
@@ -144,14 +148,19 @@ func (c *chain) timeOf(number uint64) uint64 {
 }
 
 // newBlock makes a block with one log.
-func (w *world) newBlock(c *chain, parent *block) *block {
+func (w *world) newBlock(c *chain, parent *block) *block { return w.newBlockAt(c.timeOf, c, parent) }
+
+func (w *world) newBlockAt(timeOf func(number uint64) uint64, c *chain, parent *block) *block {
 	b := &block{chain: c, parent: parent, born: now(), history: newHistory}
-	if b.Hash = w.newHash(); parent != nil {
+	if parent != nil {
 		b.Number, b.Parent = parent.Number+1, parent.Hash
 		b.madeUp, b.forged, b.backdated = parent.madeUp, parent.forged, parent.backdated
 		parent.children = append(parent.children, b)
 	}
-	b.Time = c.timeOf(b.Number)
+	b.Time = timeOf(b.Number)
+	header := types.Header{ParentHash: b.Parent, Number: new(big.Int).SetUint64(b.Number), Time: b.Time, Root: w.newHash()}
+	b.rlp, _ = rlp.EncodeToBytes(&header) // Every header has an encoding.
+	b.Hash = header.Hash()
 	b.logs.Hashes = []common.Hash{w.newHash()}
 	if w.byHash[b.Hash], w.byName[b.Block()] = b, b; c != w.settlement {
 		b.index, w.blocks = len(w.blocks), append(w.blocks, b)

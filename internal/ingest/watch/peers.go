@@ -196,6 +196,9 @@ func (w *Watcher) borrow(ctx context.Context, from lender, asked time.Time) {
 		return
 	}
 	now := time.Now()
+	for _, header := range loan.RawHeaders {
+		w.source.RawHeaders().Add(header)
+	}
 	loan = loan.After(w.Nodes(), asked)
 	w.change(func(next *watched) { next.lent = lent{next.lent.Borrow(loan, asked, now, agreed), from.hearing, now} })
 }
@@ -231,5 +234,5 @@ func (w *Watcher) Lend(ctx context.Context) (verdict.Loan, error) {
 	ctx, cancel = context.WithTimeout(ctx, lendPatience)
 	defer cancel()
 	w.Await(ctx, since, true)
-	return w.Nodes().Lend(w.agreed(w.Replica.Load().State), since), nil
+	return w.withLentHeaders(w.Nodes().Lend(w.agreed(w.Replica.Load().State), since)), nil
 }

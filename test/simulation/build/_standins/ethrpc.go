@@ -20,12 +20,17 @@ import (
 type nodes interface {
 	AskHeader(ctx context.Context, url, key string, again time.Duration) (Header, error)
 	AskReceipts(ctx context.Context, url string, block common.Hash) (*Logs, []Batch, error)
+	RawHeader(common.Hash) []byte
 	Subscribe(url string, pushed func())
 }
 
 // header, like the real call, races a request that gets no reply by another, on a new connection.
 func (n *Node) header(ctx context.Context, key string) (Header, error) {
-	return sched.Host[nodes]().AskHeader(ctx, n.heads.url, key, max(patience, redialInterval))
+	header, err := sched.Host[nodes]().AskHeader(ctx, n.heads.url, key, max(patience, redialInterval))
+	if err == nil && n.chain.rawHeaders.byBlock[header.Block()] == nil {
+		n.chain.rawHeaders.Add(sched.Host[nodes]().RawHeader(header.Hash))
+	}
+	return header, err
 }
 
 func (n *Node) headerAt(ctx context.Context, number uint64) (Header, error) {
