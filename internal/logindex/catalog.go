@@ -88,16 +88,9 @@ func (c *catalog) firsts(chain message.ChainID) []uint64 {
 	return firsts
 }
 
-// survey deletes the files of other formats and keys, and completes the catalog.
+// survey completes the catalog. It leaves the files of other formats and keys, which may be a dead chain's only logs.
 // A folder that cannot be listed counts as empty.
 func (d *disk) survey(cancel <-chan struct{}) {
-	dir := filepath.Dir(d.root)
-	formats, _ := os.ReadDir(dir)
-	for _, other := range formats {
-		if path := filepath.Join(dir, other.Name()); strings.HasPrefix(other.Name(), formatPrefix) && path != d.root {
-			_ = os.RemoveAll(path)
-		}
-	}
 	chains, _ := os.ReadDir(d.root)
 	for _, folder := range chains {
 		select {

@@ -131,7 +131,13 @@ func (l *link) read(deliver func(Channel, []byte)) error {
 			return err
 		}
 		c, kind, length := Channel(header[0]), header[1], int(binary.BigEndian.Uint16(header[2:]))
-		if c >= channels || len(partial[c])+length > maxMessageBytes {
+		if c >= channels { // A later release has added it.
+			if _, err := in.Discard(length); err != nil {
+				return err
+			}
+			continue
+		}
+		if len(partial[c])+length > maxMessageBytes {
 			return errBadFrame
 		}
 		had := len(partial[c])

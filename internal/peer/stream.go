@@ -16,7 +16,7 @@ const (
 	streamTimeout = 1500 * time.Millisecond
 
 	streamProtocol = "belay-stream"
-	upgradeReply   = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamProtocol + "\r\n" + versionHeader + ": " + version + "\r\n\r\n"
+	upgradeReply   = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + streamProtocol + "\r\n" + versionHeader + ": " + versions + "\r\n\r\n"
 )
 
 // servingKey finds, in a request's context, the context given to [Transport.Serve].
@@ -71,7 +71,7 @@ func (t *Transport) upgrade(w io.Writer, r *bufio.Reader, url string) error {
 	if err != nil {
 		return err
 	}
-	request.Header = http.Header{clusterHeader: {t.cluster}, versionHeader: {version}, "Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
+	request.Header = http.Header{clusterHeader: {t.cluster}, versionHeader: {versions}, "Connection": {"Upgrade"}, "Upgrade": {streamProtocol}}
 	if err := request.Write(w); err != nil {
 		return err
 	}
@@ -80,14 +80,13 @@ func (t *Transport) upgrade(w io.Writer, r *bufio.Reader, url string) error {
 		return err
 	}
 	defer response.Body.Close()
-	switch code := response.StatusCode; {
-	case code == http.StatusMisdirectedRequest:
-		return ErrOtherCluster
-	case response.Header.Get(versionHeader) != version:
-		return ErrOtherVersion
-	case code == http.StatusSwitchingProtocols:
+	if err := checkPeer(response); err != nil {
+		return err
+	}
+	switch response.StatusCode {
+	case http.StatusSwitchingProtocols:
 		return nil
-	case code == http.StatusForbidden:
+	case http.StatusForbidden:
 		return errRemoved
 	default:
 		return fmt.Errorf("refused: %s", response.Status)

@@ -24,15 +24,10 @@ import (
 // ErrOtherCluster means that the peer belongs to another cluster.
 var ErrOtherCluster = errors.New("peer belongs to another cluster")
 
-// ErrOtherVersion means that the peer would judge the agreed log's records by other rules.
-var ErrOtherVersion = errors.New("it runs a version that cannot work beside this one; stop every validator, and start them all with one version")
-
 var errRemoved = errors.New("this validator has been removed from the cluster")
 
 const (
 	clusterHeader = "Belay-Cluster"
-	// Every request and reply gives the version of what validators say to each other. Those up to baa0000 give none.
-	versionHeader, version = "Belay-Protocol", "3"
 
 	handshakeTimeout = 3 * time.Second
 	exchangeTimeout  = 30 * time.Second
@@ -120,8 +115,9 @@ func (t *Transport) membersOnly(handler http.Handler) http.Handler {
 			http.Error(w, ErrOtherCluster.Error(), http.StatusMisdirectedRequest)
 			return
 		}
-		if w.Header().Set(versionHeader, version); r.Header.Get(versionHeader) != version {
-			http.Error(w, ErrOtherVersion.Error(), http.StatusPreconditionFailed)
+		w.Header().Set(versionHeader, versions)
+		if err := checkVersions(r.Header); err != nil {
+			http.Error(w, err.Error(), http.StatusPreconditionFailed)
 			return
 		}
 		if r.TLS != nil && t.refuses(nameIn(r.TLS)) {
@@ -158,15 +154,22 @@ type namedRequests struct {
 func (n namedRequests) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(clusterHeader, n.cluster)
-	r.Header.Set(versionHeader, version)
+	r.Header.Set(versionHeader, versions)
 	response, err := n.Transport.RoundTrip(r)
-	if err == nil && response.StatusCode == http.StatusMisdirectedRequest {
-		_ = response.Body.Close()
-		return nil, ErrOtherCluster
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && response.Header.Get(versionHeader) != version {
+	if err := checkPeer(response); err != nil {
 		_ = response.Body.Close()
-		return nil, ErrOtherVersion
+		return nil, err
 	}
-	return response, err
+	return response, nil
+}
+
+// checkPeer fails if a reply is from a validator that cannot be this one's peer.
+func checkPeer(response *http.Response) error {
+	if response.StatusCode == http.StatusMisdirectedRequest {
+		return ErrOtherCluster
+	}
+	return checkVersions(response.Header)
 }

@@ -103,28 +103,30 @@ func TestRequestsAndStreams(t *testing.T) {
 	}
 }
 
-// The versions up to baa0000 give only the cluster's name, and ask for no more.
-func TestAnEarlierVersionIsRefusedWhicheverEndCalls(t *testing.T) {
+// Release de916af3 gives "3", and the versions before it nothing.
+func TestPeersVersionsMustOverlapWhicheverEndCalls(t *testing.T) {
 	ours := must(New("a", nil))
-	earlier := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Upgrade") != "" {
-			w.WriteHeader(http.StatusSwitchingProtocols)
-		}
-	}))
-	defer earlier.Close()
-	_, requestErr := hello(ours, earlier.Listener.Addr().String())
-	_, streamErr := ours.Dial(t.Context(), "", earlier.Listener.Addr().String(), "/echo")
-	if !errors.Is(requestErr, ErrOtherVersion) || !errors.Is(streamErr, ErrOtherVersion) {
-		t.Errorf("a request gave %v, and a stream %v", requestErr, streamErr)
-	}
-
 	addr, _ := serve(t.Context(), ours)
-	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, ours.URL(addr, "/hello"), nil))
-	request.Header.Set(clusterHeader, "a")
-	response := must(http.DefaultClient.Do(request))
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusPreconditionFailed {
-		t.Errorf("its request gave %s", response.Status)
+	for theirs, refused := range map[string]bool{"": true, "3": true, "2-3": true, "5-6": true, "4-4": false, "4-5": false, "3-9": false} {
+		other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set(versionHeader, theirs); r.Header.Get("Upgrade") != "" {
+				w.WriteHeader(http.StatusSwitchingProtocols)
+			}
+		}))
+		t.Cleanup(other.Close)
+		_, requestErr := hello(ours, other.Listener.Addr().String())
+		_, streamErr := ours.Dial(t.Context(), "", other.Listener.Addr().String(), "/echo")
+		if errors.Is(requestErr, ErrOtherVersion) != refused || errors.Is(streamErr, ErrOtherVersion) != refused {
+			t.Errorf("a request to %q gave %v, and a stream %v", theirs, requestErr, streamErr)
+		}
+
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, ours.URL(addr, "/hello"), nil))
+		request.Header = http.Header{clusterHeader: {"a"}, versionHeader: {theirs}}
+		response := must(http.DefaultClient.Do(request))
+		_ = response.Body.Close()
+		if (response.StatusCode == http.StatusPreconditionFailed) != refused {
+			t.Errorf("a request from %q gave %s", theirs, response.Status)
+		}
 	}
 }
 

@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/base/format"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/internal/raftlog/store"
@@ -38,6 +41,8 @@ func (l *Log) fetchCheckpoint(fetch *protocol.Fetch) {
 	var checkpoint *protocol.Checkpoint
 	if log, err := l.download(fetch); err == nil {
 		checkpoint = log.Checkpoint
+	} else if errors.Is(err, format.ErrLater) {
+		l.end(fmt.Errorf("the checkpoint of %s: %w", fetch.From, err))
 	} else if l.life.Err() == nil {
 		l.fetchWarning.Do(func() { l.cfg.Logger.Warn("cannot fetch a checkpoint yet", "from", fetch.From, "error", err) })
 	}

@@ -2,6 +2,7 @@ package safety
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/meridian-network/belay/internal/base/format"
@@ -57,4 +58,31 @@ func (s *State) WithCommonRules() *State {
 	next := s.clone()
 	next.rules = max(s.rules, CommonRules)
 	return next
+}
+
+// CheckFormat fails if a later release has written a log's checkpoint, or any of its records. It applies none of them.
+func CheckFormat(checkpoint []byte, records [][]byte) error {
+	if _, err := Restore(checkpoint); errors.Is(err, format.ErrLater) {
+		return err
+	}
+	for _, data := range records {
+		record, err := Decode(data)
+		if err = cmp.Or(err, rulesIn(record).check()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rulesIn returns the rules that a record activates, or zero.
+func rulesIn(record Record) Rules {
+	switch r := record.(type) {
+	case *Dated:
+		return rulesIn(r.Record)
+	case *Activate:
+		return r.Rules
+	case *Restarted:
+		return r.Rules
+	}
+	return 0
 }

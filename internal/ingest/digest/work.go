@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/format"
 	"github.com/meridian-network/belay/internal/cluster"
 )
 
@@ -78,7 +79,7 @@ type member struct {
 // newMember reads what a peer has said. What cannot be read says nothing.
 func newMember(encoded []byte) member {
 	var w work
-	_ = rlp.DecodeBytes(encoded, &w)
+	_ = format.DecodeMessage(encoded, &w)
 	return member{said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy), unreadable: setOf(w.Unreadable), returning: w.Returning, index: w.Index}
 }
 

@@ -22,6 +22,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/crashpoint"
 	"github.com/meridian-network/belay/internal/base/durable"
+	"github.com/meridian-network/belay/internal/base/format"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
@@ -32,6 +33,10 @@ const (
 
 // Owner is the validator that a folder belongs to, for life.
 type Owner struct{ Cluster, Name string }
+
+// stateVersion is the first byte of the state file's payload, before its JSON. Release de916af3 wrote none, and
+// refuses a folder that has one. It would otherwise skip the records in the log that it cannot read.
+const stateVersion = 2
 
 type savedState struct {
 	Owner Owner
@@ -86,9 +91,9 @@ func (f *Folder) readState() error {
 		f.logger.Warn("the folder's state file is damaged; going on without it", "folder", f.path)
 		return nil //nolint:nilerr // no disk is trusted, so this is only another wrong one
 	}
-	var saved savedState
-	if err := json.Unmarshal(records[0], &saved); err != nil {
-		return fmt.Errorf("%s: %w", f.path, err)
+	saved, err := decodeState(records[0])
+	if err != nil {
+		return fmt.Errorf("%s is left as it was: %w", f.path, err)
 	}
 	if saved.Owner != f.owner {
 		return fmt.Errorf("%s belongs to validator %q of cluster %q, not to %q of %q",
@@ -96,6 +101,19 @@ func (f *Folder) readState() error {
 	}
 	f.State, f.claimed = saved.State, true
 	return nil
+}
+
+func decodeState(payload []byte) (saved savedState, _ error) {
+	if len(payload) > 0 && payload[0] != '{' {
+		if payload[0] > stateVersion {
+			return saved, format.Later("the state file", uint64(payload[0]), stateVersion)
+		}
+		payload = payload[1:]
+	}
+	if err := json.Unmarshal(payload, &saved, json.RejectUnknownMembers(true)); err != nil { // Its checksum is right.
+		return saved, fmt.Errorf("%w: the state file: %w", format.ErrLater, err)
+	}
+	return saved, nil
 }
 
 func (f *Folder) has(name string) bool {
@@ -185,7 +203,7 @@ func (f *Folder) writeState(state protocol.State) error {
 		return err
 	}
 	defer d.discard()
-	if err := d.write(payload); err != nil {
+	if err := d.write(append([]byte{stateVersion}, payload...)); err != nil {
 		return err
 	}
 	return f.install(d, stateFile)

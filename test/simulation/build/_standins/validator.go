@@ -22,6 +22,8 @@ func listen(addresses ...string) ([]net.Listener, error) {
 	return make([]net.Listener, len(addresses)), nil
 }
 
+func checkFiles(*config.Config) error { return nil }
+
 func closeAll([]net.Listener) {}
 
 // The file is read twice before it counts.
