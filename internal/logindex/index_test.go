@@ -199,13 +199,11 @@ func TestChangedClosesAtTheNextPut(t *testing.T) {
 	}
 }
 
-func TestAnotherKeyDiscardsTheFiles(t *testing.T) {
+func TestAnotherKeyNeitherReadsNorDeletesTheFiles(t *testing.T) {
 	dir, block := t.TempDir(), newSample(chainA, 1, 0, 5)
 	store(t, manual(t, dir, Options{Key: [32]byte{1}}), block)
 	block.expect(t, manual(t, dir, Options{Key: [32]byte{2}}), Missing)
-	if size := folderBytes(t, dir); size != 0 {
-		t.Errorf("%d bytes remain", size)
-	}
+	block.expect(t, manual(t, dir, Options{Key: [32]byte{1}}), Matches)
 }
 
 func TestExpiryFollowsTheEarliestFinalTime(t *testing.T) {

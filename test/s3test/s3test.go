@@ -98,6 +98,9 @@ func (s *Server) Kill() {
 	}
 }
 
+// Folder returns where the files of the archive's objects are.
+func (s *Server) Folder() string { return filepath.Join(s.root, bucketName, "belay") }
+
 // Objects returns the file of each object, in the order of their names. It leaves out the copy of the agreed log.
 func (s *Server) Objects() []string { return slices.DeleteFunc(s.files(), isOfLogCopy) }
 
@@ -109,7 +112,7 @@ func (s *Server) LogCopy() []string {
 func isOfLogCopy(path string) bool { return strings.Contains(path, "/agreed-log/") }
 
 func (s *Server) files() (files []string) {
-	_ = filepath.WalkDir(filepath.Join(s.root, bucketName, "belay"), func(path string, file fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(s.Folder(), func(path string, file fs.DirEntry, err error) error {
 		if err == nil && !file.IsDir() && !strings.HasPrefix(file.Name(), ".") {
 			files = append(files, path)
 		}

@@ -1,0 +1,67 @@
+//go:build crashpoints
+
+package stories
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// risesUnharmed waits for a sound block to become cross-unsafe.
+func (v *node) risesUnharmed(b *block) {
+	v.t.Helper()
+	waitFor(v.t, "a decision", func() bool {
+		v.outlasts(lookPace, b)
+		return v.standing(b) == "cross-unsafe"
+	})
+}
+
+func TestTimestampThatIsWrongInAnAnchorIsPutRight(t *testing.T) {
+	t.Parallel()
+	for name, bit := range map[string]uint64{"too low": 1, "far too high": 1 << 40} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			anchor := n.A.Move(n.A.Head().ChildAt(genesisTime+1, hello))
+			v := n.configure("validator-0")
+			v.follows(n.A).Anchor.Timestamp ^= bit
+			v.start().risesUnharmed(n.B.Add(consume(anchor.Message(0))))
+			v.shows("cross-unsafe", n.A.Add(hello))
+			v.stop()
+			v.start().says(anchor.Message(0), "valid finalized")
+		})
+	}
+}
+
+// A's node serves A1, but never shows it as its head. So a digest is the first record with its timestamp.
+func TestTimestampThatIsMisreadInABlockKnownOnlyFromItsBatchFellsNothing(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0").start(flipAt("timestamp"))
+	source := n.A.Head().Child(hello)
+	n.S.Add(post(source))
+	v.shows("cross-safe", source)
+	n.B.Add()
+	v.risesUnharmed(n.B.Add(consume(source.Message(0))))
+}
+
+// A1 and A2 share a timestamp, and are below the anchor. The index reaches only A2, and has too early a time for it.
+func TestTimestampThatIsMisreadInTheOldestIndexedBlockFellsNothing(t *testing.T) {
+	n := newNetwork(t)
+	source := n.A.Head().ChildAt(genesisTime+1, hello)
+	n.A.Move(source.ChildAt(source.Time, hello).Child(hello))
+	v := n.configure("validator-0")
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string {
+		if strings.Contains(reply, source.Hash.Hex()) {
+			return ""
+		}
+		return reply
+	})
+	v.start(flipAt("second-timestamp")).says(source.Message(0), "invalid no-such-log") // A flipped bit may spoil a check.
+	consumer := n.B.Add(consume(source.Message(0)))
+	v.raisesAlarmAbout(consumer)
+	v.outlasts(time.Second, consumer)
+	v.endpoints[n.A].Heal()
+	v.risesUnharmed(consumer)
+}

@@ -1,0 +1,231 @@
+package stories
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/raftlog/store"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// -save-release adds a release's cluster to testdata/releases. It is off by default, as it needs that release's program,
+// and what has been saved must never change. Give it once for each release. See journal/formats.md.
+var saveRelease = flag.String("save-release", "", "save a cluster of the program that BELAY_BIN names, under this `name`")
+
+// savedCluster is three voters that a release has run, and stopped. Their folders, side files, archive and backup are
+// saved, with what they answered. The chains are built alike on every run, so their history must never change.
+type savedCluster struct {
+	*network
+	nodes []*node
+	store *s3test.Server
+	// D was added later. A was retired: its old blocks are in the archive and the index, and its last only in the index.
+	D                   *chain
+	archived, last      *block
+	fallen, forger, top *block
+	// dir has what was saved.
+	dir string
+}
+
+// forEachRelease tells a story about each release's cluster. Its voters have no files yet.
+func forEachRelease(t *testing.T, story func(*testing.T, *savedCluster)) {
+	t.Parallel()
+	if *saveRelease != "" {
+		newSavedCluster(struct{ testing.TB }{t}).save("testdata/releases/" + *saveRelease + ".zip")
+		t.Fatal("the cluster is saved; now run the test without the flag")
+	}
+	paths, _ := filepath.Glob("testdata/releases/*.zip")
+	if len(paths) == 0 {
+		t.Fatal("no release's cluster is saved")
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".zip"), func(t *testing.T) {
+			c := newSavedCluster(t)
+			c.live(func(func(*node)) {})
+			files, err := zip.OpenReader(path)
+			must(t, err)
+			must(t, errors.Join(os.CopyFS(c.dir, files), files.Close()))
+			c.copyFolder(filepath.Join(c.dir, "archive"), c.store.Folder())
+			story(t, c)
+		})
+	}
+}
+
+func newSavedCluster(t testing.TB) *savedCluster {
+	n := newNetwork(t)
+	c := &savedCluster{network: n, nodes: n.found(3), store: s3test.Start(t), D: chaintest.New("D", 4, genesisTime), dir: t.TempDir()}
+	for _, v := range c.nodes {
+		v.config.Archive = &c.store.Archive
+	}
+	return c
+}
+
+// live builds the chains. The steps that it gives to then are only for the release's own run.
+func (c *savedCluster) live(then func(step func(v *node))) {
+	for _, v := range c.nodes {
+		v.endpoints[c.D] = c.D.Serve(c.t)
+	}
+	then(func(v *node) {
+		start(c.nodes...)
+		waitFor(c.t, "D to be added", func() bool { return v.addChain(c.D, v.endpoints[c.D]) == nil })
+		v.issueKey("kept", c.B.ID)
+		v.issueKey("revoked", c.C.ID)
+		v.resume(v.halt("lifted"))
+	})
+	for _, v := range c.nodes {
+		added := config.Chain{ID: c.D.ID, RPC: v.endpoints[c.D].URL, Anchor: config.Anchor{Hash: c.D.Head().Hash, Timestamp: genesisTime}}
+		v.config.Network.Chains = append(v.config.Network.Chains, added)
+	}
+	c.liveUpToACheckpoint(then)
+
+	for _, v := range c.nodes {
+		refusesAll(v.endpoints[c.A])
+	}
+	then(func(v *node) { v.retire(c.A) })
+	c.top = c.B.Add(hello)
+	c.S.Add(post(c.top.Parent, c.top))
+	then(func(v *node) { v.shows("cross-safe", c.top) })
+	c.forger = c.C.Add(consume(forged(c.top.Message(0))))
+	then(func(v *node) {
+		v.shows("invalid", c.forger)
+		must(c.t, v.admin.RevokeKey(c.t.Context(), api.KeyRequest{Name: "revoked"}))
+		_, err := v.admin.Halt(c.t.Context(), api.HaltRequest{Reason: "in force", ChainID: c.D.ID})
+		must(c.t, err)
+	})
+}
+
+func (c *savedCluster) liveUpToACheckpoint(then func(step func(v *node))) {
+	source := c.B.Add(hello)
+	c.fallen = c.C.Add(consume(source.Message(0)))
+	then(func(v *node) { v.shows("cross-unsafe", c.fallen) })
+	replace(source)
+	then(func(v *node) { v.shows("invalid", c.fallen) })
+	replace(c.fallen)
+
+	old := grow(c.A, 256+10)
+	c.archived, c.last = old[7], c.A.Head()
+	c.S.Finalize(c.S.Add(slices.Repeat([]chaintest.Log{post(old...)}, 140)...)) // The copies only make a checkpoint due.
+	then(func(v *node) {
+		v.shows("finalized", c.last)
+		for _, v := range c.nodes {
+			v.hasFilled()
+			v.hasNotedDigests()
+			waitFor(c.t, "a checkpoint", func() bool {
+				file, _ := os.ReadFile(v.logFile())
+				log, err := store.Decode(file)
+				return err == nil && len(log.Checkpoint.Data) > 0
+			})
+		}
+	})
+}
+
+func (v *node) logFile() string { return filepath.Join(v.config.DataDir, "log", "log") }
+
+// home has all of a validator's files.
+func (v *node) home() string { return filepath.Dir(v.configPath) }
+
+func (c *savedCluster) backup() string { return filepath.Join(c.dir, "backup") }
+
+func (c *savedCluster) copyFolder(from, to string) { must(c.t, os.CopyFS(to, os.DirFS(from))) }
+
+// install gives some of the voters the files that the release left them.
+func (c *savedCluster) install(voters ...*node) {
+	for _, v := range voters {
+		must(c.t, os.RemoveAll(v.config.DataDir))
+		c.copyFolder(filepath.Join(c.dir, v.config.Name), v.home())
+	}
+}
+
+func (c *savedCluster) save(path string) {
+	for k, v := range c.nodes { // Voters call their former addresses, where no other story may be listening.
+		v.config.Listen.Peer = strings.Replace(v.config.Listen.Peer, ":19652", ":19659", 1)
+		c.voters[k].Peer = v.config.Listen.Peer
+	}
+	c.live(func(step func(*node)) { step(c.nodes[0]) })
+	answers, err := json.MarshalIndent(c.answersOf(c.nodes[0]), "", " ")
+	must(c.t, errors.Join(err, os.WriteFile(filepath.Join(c.dir, "answers.json"), answers, 0o600)))
+	c.nodes[0].saveBackup(c.backup())
+	for _, v := range c.nodes {
+		v.status()
+	}
+	for _, v := range c.nodes {
+		v.stop()
+		must(c.t, errors.Join(os.Remove(v.configPath), os.Remove(v.config.JWTSecretFile)))
+		c.copyFolder(v.home(), filepath.Join(c.dir, v.config.Name))
+	}
+	c.copyFolder(c.store.Folder(), filepath.Join(c.dir, "archive"))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	must(c.t, err)
+	zipped := zip.NewWriter(file)
+	must(c.t, errors.Join(zipped.AddFS(os.DirFS(c.dir)), zipped.Close(), file.Close()))
+}
+
+type savedAnswers struct {
+	Notices []api.Notice
+	Halts   []api.Halt
+	Keys    []api.Key
+	Blocks  []api.BlockReport
+	Checks  []string
+	Rebuild *api.Rebuild
+}
+
+func (c *savedCluster) savedAnswers() (a savedAnswers) {
+	text, err := os.ReadFile(filepath.Join(c.dir, "answers.json"))
+	must(c.t, errors.Join(err, json.Unmarshal(text, &a)))
+	return a
+}
+
+// answersOf returns the first answers of a validator among which there is no retry.
+func (c *savedCluster) answersOf(v *node) (a savedAnswers) {
+	eventually(c.t, "the trouble with "+v.config.Name+"'s answers", "<nil>", func() string {
+		var err error
+		if a, err = c.ask(v); err != nil {
+			return err.Error()
+		}
+		return "<nil>"
+	})
+	return a
+}
+
+// onB is a check by a chain that is not halted.
+func (c *savedCluster) onB(m message.Message) api.Check {
+	check := checkOf(m, api.CrossSafe)
+	check.Executing.ChainID = c.B.ID
+	return check
+}
+
+func (c *savedCluster) ask(v *node) (a savedAnswers, _ error) {
+	ctx, errs := c.t.Context(), make([]error, 4)
+	var gate api.Gate
+	a.Notices, errs[0] = v.client.Notices(ctx, 0)
+	a.Halts, errs[1] = v.client.Halts(ctx)
+	a.Keys, errs[2] = v.admin.Keys(ctx)
+	gate, errs[3] = v.client.Gate(ctx, c.C.ID)
+	a.Rebuild = gate.Rebuild
+	for _, b := range []*block{c.fallen, c.forger, c.top} {
+		report, err := v.client.BlockByHash(ctx, b.Chain.ID, b.Hash)
+		a.Blocks, errs = append(a.Blocks, report), append(errs, err)
+	}
+	if a.Blocks[2].Level < api.CrossSafe {
+		errs = append(errs, errors.New("it does not vouch for the posted block yet"))
+	}
+	for _, b := range []*block{c.archived, c.last, c.top} {
+		a.Checks = append(a.Checks, v.ask(c.onB(b.Message(0))), v.ask(c.onB(forged(b.Message(0)))))
+	}
+	for _, answer := range a.Checks {
+		if !strings.Contains(answer, "valid ") {
+			errs = append(errs, errors.New(answer))
+		}
+	}
+	return a, errors.Join(errs...)
+}
