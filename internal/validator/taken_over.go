@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -30,16 +31,28 @@ func (v *Validator) errUnconfirmed() error {
 //
 // Rollbacks go on without settlement, and the sequencer must still learn what it owes. So the gate is closed by a halt
 // that has no number, which every sequencer heeds. With nothing owed, it is rather sent to a peer that hears settlement.
-func (v *Validator) closedWithoutSettlement(state *safety.State, gate api.Gate) (api.Gate, error) {
+func (v *Validator) closedWithoutSettlement(ctx context.Context, state *safety.State, gate api.Gate) (api.Gate, error) {
 	q := v.newInquiry()
 	if q.State = state; q.ReadsSettlement() || state.Confirmation() != nil { // Until the confirmation, a real halt is in force.
 		return gate, nil
 	}
-	if gate.Rebuild == nil && q.following.settlement.HeardElsewhere(time.Now()) {
-		return api.Gate{}, rpc.ErrSettlementUnread
+	if gate.Rebuild == nil { // An order waits for nothing.
+		if v.readsSettlementAnew(ctx) {
+			return gate, nil
+		}
+		if q.following.settlement.HeardElsewhere(time.Now()) {
+			return api.Gate{}, rpc.ErrSettlementUnread
+		}
 	}
 	gate.Halts = append(gate.Halts, api.Halt{Key: api.SettlementUnread, Act: api.Act{
 		By: "belay", Reason: "this validator cannot read settlement", At: q.Arrived.UTC().Truncate(time.Millisecond),
 	}})
 	return gate, nil
+}
+
+// readsSettlementAnew asks settlement's nodes, as a check would. The validator may just have started, or woken.
+func (v *Validator) readsSettlementAnew(ctx context.Context) bool {
+	read := false
+	confirmed := v.inquire(ctx, func(q *inquiry, _ bool) { read = q.ReadsSettlement() })
+	return confirmed && read
 }

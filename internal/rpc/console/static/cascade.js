@@ -30,7 +30,7 @@ const shownNotice = ({ notices, chosenNotice }) => notices.find((notice) => Numb
 export function drawNotices(state) {
   const { notices } = state;
   const shown = shownNotice(state);
-  draw(byID("notices"), [notices.length, notices.at(-1)?.number, shown?.number], () => notices.length === 0 ? h("span.soft", "None so far.") :
+  draw(byID("notices"), [notices.length, notices.at(-1)?.number, shown?.number, state.lastFormerNotice], () => notices.length === 0 ? h("span.soft", "None so far.") :
     table(["No.", "UTC", "Cause", "At", "Chains", "Blocks"], notices.toReversed().map((notice) => {
       const link = (text) => h("a", { href: noticeHref(notice.number) }, text);
       const falls = notice.chains ?? [];
