@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -172,6 +173,9 @@ func entryCommand() *cobra.Command {
 	cmd := f.nodeCommand("entry", "Run one entry point, which checks messages and watches the validators", clientExample, func(ctx context.Context) error {
 		if err := f.checkClient(f.workload.Cluster.EntryPoints); err != nil {
 			return err
+		}
+		if !f.endless { // Otherwise a burst of any size may be injected.
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), entry.Cores(f.workload, f.index)))
 		}
 		return entry.Run(ctx, entry.Options{
 			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,

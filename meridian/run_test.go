@@ -68,12 +68,41 @@ func TestSmoke(t *testing.T) {
 	t.Log(succeed(t, "run", filepath.Join(moduleRoot, "workloads/smoke.yaml"), "--out", dir))
 	wantAllKept(t, dir)
 
+	simulator := readReport(t, dir).Simulator
+	for duty, late := range simulator.LateMs {
+		if late.Count == 0 {
+			t.Errorf("the simulator's lateness at %s was not measured", duty)
+		}
+	}
+	if simulator.BlocksRebuilt == 0 || simulator.TickMs == 0 || simulator.Cores["chains"] == 0 {
+		t.Errorf("the report says too little of the simulator: %+v", simulator)
+	}
+
 	again := t.TempDir()
 	succeed(t, "judge", dir, "--out", again)
 	wantAllKept(t, again)
 	if page, err := os.ReadFile(filepath.Join(again, runner.ReportHTML)); !strings.Contains(string(page), "smoke") {
 		t.Errorf("the page does not name the run (%v)", err)
 	}
+}
+
+const quickBlocks = `
+duration: 20s
+network: {chains: 3, block_time: 500ms, block_time_overrides: {1: 250ms, 2: 2s}, micros_per_log: 7, announce_rewinds: true}
+settlement: {block_time: 2s, batch_interval: 6s, finality_delay: 8s}
+traffic: {same_timestamp_share: 0.2}
+checks: {min_level: {cross-unsafe: 0.9, cross-safe: 0.1}, mix: {real: 0.7, forged: 0.1, future: 0.1, rolled_back: 0.1}}
+events:
+  - {at: 4.6s, do: rollback, chain: 1, depth: 5, sent: true}
+  - {at: 9s, do: cycle, chains: [0, 1], circular: true}
+  - {at: 15s, do: halt, for: 2s}
+`
+
+func TestBlocksThatShareTimestampsAreJudged(t *testing.T) {
+	t.Parallel()
+	dir := meridiantest.Folder(t)
+	t.Log(succeed(t, "run", workloadFile(t, quickBlocks), "--out", dir))
+	wantAllKept(t, dir)
 }
 
 // tiny has 5 nodes, and pauses one of them, since a stopped process takes no notice of most signals.

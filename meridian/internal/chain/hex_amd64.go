@@ -13,13 +13,14 @@ var hexDigits = [16]byte([]byte("0123456789abcdef"))
 // See journal/quick-simulator.md.
 func appendHex(out, data []byte) []byte {
 	const step = 16
-	if whole := len(data) / step * step; whole > 0 && cpu.X86.HasAVX2 {
-		start := len(out)
-		out = slices.Grow(out, 2*len(data))[:start+2*whole]
-		hexSteps(&out[start], &data[0], whole/step, &hexDigits)
-		data = data[whole:]
+	if len(data) < step || !cpu.X86.HasAVX2 {
+		return hex.AppendEncode(out, data)
 	}
-	return hex.AppendEncode(out, data)
+	start := len(out)
+	out = slices.Grow(out, 2*len(data))[:start+2*len(data)]
+	hexSteps(&out[start], &data[0], len(data)/step, &hexDigits)
+	hexSteps(&out[len(out)-2*step], &data[len(data)-step], 1, &hexDigits) // for any bytes left over
+	return out
 }
 
 // hexSteps turns 16 bytes into 32 digits, at least once. It needs AVX2.

@@ -3,6 +3,7 @@ package question
 import (
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +12,9 @@ import (
 	"github.com/meridian-network/belay/client"
 )
 
-func TestAQuestionOutwaitsAFullQueue(t *testing.T) {
+// fullClient returns a validator that never answers, and a client that has as many checks for it as it will take.
+func fullClient(t *testing.T) (net.Listener, *client.Client) {
+	t.Helper()
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -20,11 +23,24 @@ func TestAQuestionOutwaitsAFullQueue(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ended := make(chan time.Time, 1)
 	var full atomic.Bool
-	for !full.Load() {
+	submit := func() {
 		c.Submit(api.Check{}, nil, func(_ api.Answer, err error) { full.CompareAndSwap(false, errors.Is(err, client.ErrBacklog)) })
 	}
+	for !full.Load() {
+		for !full.Load() {
+			submit()
+		}
+		time.Sleep(100 * time.Millisecond) // Batches may still be leaving the queue.
+		full.Store(false)
+		submit()
+	}
+	return silent, c
+}
+
+func TestAQuestionOutwaitsAFullQueue(t *testing.T) {
+	silent, c := fullClient(t)
+	ended := make(chan time.Time, 1)
 	const wait = 300 * time.Millisecond
 	began := time.Now()
 	(&Asker{Client: c}).Submit(&Question{Check: api.Check{WaitMS: 300}}, func(api.Answer) { ended <- time.Now() })
@@ -33,4 +49,22 @@ func TestAQuestionOutwaitsAFullQueue(t *testing.T) {
 		t.Errorf("it was given up after %v, want %v", took, wait)
 	}
 	c.Close()
+}
+
+func TestEveryQuestionBehindAFullQueueEndsAtItsDeadline(t *testing.T) {
+	silent, c := fullClient(t)
+	defer c.Close()
+	defer silent.Close()
+	asker, began := &Asker{Client: c}, time.Now()
+	var open sync.WaitGroup
+	for range 10_000 {
+		open.Add(1)
+		asker.Submit(&Question{Check: api.Check{WaitMS: 300}}, func(api.Answer) {
+			if took := time.Since(began); took < 300*time.Millisecond {
+				t.Errorf("a question was given up after %v", took)
+			}
+			open.Done()
+		})
+	}
+	open.Wait()
 }

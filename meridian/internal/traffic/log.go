@@ -33,7 +33,9 @@ type Contract struct {
 
 var contracts = func() (all [Contracts]Contract) {
 	for i := range uint64(Contracts) {
-		putAddress(&all[i].Address, mix(i, 1))
+		var words common.Hash
+		fill(words[:], mix(i, 1))
+		all[i].Address = common.Address(words[:])
 		fill(all[i].Event[:], mix(i%Events, 2))
 	}
 	return all
@@ -52,8 +54,8 @@ func (p *Plan) UsersOf(content uint64) Users {
 
 // PutUser writes a topic that holds the address of the user with some rank.
 func PutUser(topic *common.Hash, rank uint32) {
-	*topic = common.Hash{}
-	putAddress((*common.Address)(topic[common.HashLength-common.AddressLength:]), mix(uint64(rank), 5))
+	fill(topic[:], uint64(rank))
+	clear(topic[:common.HashLength-common.AddressLength])
 }
 
 // Set writes out the log with some content, whose users have been drawn.
@@ -124,13 +126,7 @@ func AppendClaims(claims []message.Claim, messages []message.Message) []message.
 
 // fill writes whole words that look random, and follow from the seed.
 func fill(out []byte, seed uint64) {
-	for i := uint64(0); len(out) > 0; i, out = i+1, out[8:] {
-		binary.BigEndian.PutUint64(out, mix(seed, 16+i))
+	for word := mix(seed, 16); len(out) >= 8; word, out = word*0xd1342543de82ef95+1, out[8:] {
+		binary.BigEndian.PutUint64(out, word)
 	}
-}
-
-// putAddress is fill for the two and a half words of an address.
-func putAddress(out *common.Address, seed uint64) {
-	fill(out[:16], seed)
-	binary.BigEndian.PutUint32(out[16:], uint32(mix(seed, 18)>>32))
 }

@@ -60,3 +60,25 @@ func TestWeightedSkipsZeroWeights(t *testing.T) {
 		}
 	}
 }
+
+func TestUsersAreDrawnAsUnevenlyAsByTheFormula(t *testing.T) {
+	for _, skew := range []float64{0, 1, 1.1} {
+		exact, table := NewZipf(30_000_000, skew), newZipfTable(30_000_000, skew)
+		for draw := 0.0; draw < 1; draw += 0.00037 {
+			if got, want := float64(table.rank(draw)), float64(exact.Rank(draw)); math.Abs(got-want) > 1+want/100 {
+				t.Fatalf("skew %v, draw %v: user %v, want %v", skew, draw, got, want)
+			}
+		}
+	}
+}
+
+func TestBlocksUnderASecondApartShareTimestamps(t *testing.T) {
+	w := workload.Default()
+	w.Network.BlockTime = 400 * time.Millisecond
+	pace := NewPlan(w, time.Unix(1000, 0)).Chains[0]
+	for i, want := range []uint64{1000, 1000, 1000, 1001, 1001, 1002} {
+		if got := pace.Timestamp(pace.Anchor + uint64(i)); got != want {
+			t.Errorf("block %d after the anchor has the timestamp %d, want %d", i, got, want)
+		}
+	}
+}

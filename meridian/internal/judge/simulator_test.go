@@ -1,0 +1,65 @@
+package judge
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/meridian/internal/history"
+)
+
+// lateAtChecks says that entry-0 submitted some of 1,000 checks 40 ms late, in the story's second second.
+func (s *story) lateAtChecks(late int64) {
+	s.out.Write(&history.Lateness{
+		From: storyStart + history.Second, To: storyStart + 2*history.Second, Node: "entry-0", Duty: history.DutyChecks,
+		Counts: map[history.Time]int64{history.Millisecond: 1000 - late, 40 * history.Millisecond: late},
+	})
+}
+
+func TestARunSaysIfTheSimulatorWasLate(t *testing.T) {
+	for late, want := range map[int64]bool{10: false, 11: true} {
+		s := newStory(t)
+		s.lateAtChecks(late)
+		report := s.judge()
+		var summary strings.Builder
+		report.Summary(&summary)
+		if report.Simulator.Late != want || strings.Contains(summary.String(), "checks were submitted 40 ms late") != want {
+			t.Errorf("with %d late checks in 1,000: %+v\n%s", late, report.Simulator, &summary)
+		}
+	}
+}
+
+func TestAPausedNodeDoesNotMakeTheSimulatorLate(t *testing.T) {
+	for paused, want := range map[string]bool{"entry-0": false, "validator-0": true} {
+		s := newStory(t)
+		s.lateAtChecks(500)
+		s.out.Write(&history.Event{Do: doPause, Node: paused, Start: storyStart, End: storyStart + history.Second, TookEffect: true})
+		if got := s.judge().Simulator; got.Late != want {
+			t.Errorf("with %s paused: %+v", paused, got)
+		}
+	}
+}
+
+func TestABlockThatGoEthereumBuildsOtherwiseSpoilsTheRun(t *testing.T) {
+	for _, mismatch := range []string{"", "another hash"} {
+		s := newStory(t)
+		s.out.Write(&history.Rebuilt{Node: "chain-0", Mismatch: mismatch})
+		report := s.judge()
+		spoiled := strings.Contains(strings.Join(report.InvalidBecause, "\n"), "chain-0 built block")
+		if spoiled != (mismatch != "") || report.Simulator.BlocksRebuilt != 1 {
+			t.Errorf("with the mismatch %q: %d rebuilt, and invalid because %q", mismatch, report.Simulator.BlocksRebuilt, report.InvalidBecause)
+		}
+	}
+}
+
+func TestTheSimulatorsCoresAreGivenByRole(t *testing.T) {
+	s := newStory(t)
+	for _, node := range []string{history.SharedProcess, "chain-1-replica-0", "settlement", "entry-0", "entry-1", "validator-0"} {
+		for second := range 2 {
+			s.out.Write(&history.Usage{At: s.at(float64(second)).now, Node: node, CPUSeconds: float64(second)})
+		}
+	}
+	report := s.judge()
+	near(t, "chains", report.Simulator.Cores["chains"], 3)
+	near(t, "entry points", report.Simulator.Cores["entry_points"], 2)
+	near(t, "all", report.SimulatorCores, 5)
+}
