@@ -84,7 +84,7 @@ func (r *round) gather(ctx context.Context, quota int) {
 	}
 	select {
 	case <-waiting.checked:
-		r.bundles, r.checkedAt = slices.Clone(waiting.bundles), waiting.checkedAt
+		r.bundles, r.drawnFrom, r.checkedAt = slices.Clone(waiting.bundles), waiting.drawnFrom, waiting.checkedAt
 	case <-ctx.Done():
 	}
 }
