@@ -95,6 +95,7 @@ checks: {min_level: {cross-unsafe: 0.9, cross-safe: 0.1}, mix: {real: 0.7, forge
 events:
   - {at: 4.6s, do: rollback, chain: 1, depth: 5, sent: true}
   - {at: 9s, do: cycle, chains: [0, 1], circular: true}
+  - {at: 12s, do: kill, node: follower, for: 1s}
   - {at: 15s, do: halt, for: 2s}
 `
 
