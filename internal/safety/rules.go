@@ -26,9 +26,10 @@ const (
 	// CommonRules are supported by every validator that can be this one's peer. So a cluster takes them without
 	// asking its members, whenever all its voters start or it is restored.
 	CommonRules = Rules2
-	// LatestRules are the latest that this build supports.
-	LatestRules = Rules2
 )
+
+// LatestRules are the latest that this build supports. Only a test changes them, to play a later release.
+var LatestRules = Rules2
 
 // Activate raises the rules by which the records after it are applied.
 type Activate struct{ Rules Rules }

@@ -110,7 +110,7 @@ func laterFormats() map[string]func(*node) {
 	}
 	for _, name := range []string{
 		"belay.yaml.memory", "belay.yaml.memory.voters", "belay.yaml.memory.counts", "belay.yaml.memory.chains",
-		"belay.yaml.memory.archive/note.json", "data/log.counts", "data/moves", "data/index/archive/note.json",
+		"belay.yaml.memory.archive/note.json", "data/moves", "data/index/archive/note.json",
 	} {
 		all[name] = withFile(name, `{"format": 2}`)
 	}
