@@ -46,6 +46,26 @@ guard 'Log copy: it never shows that no restore came between' validator/restore_
 guard "Log copy: a drill deletes the real cluster's" logcopy/whole.go 's[0].restore != restore' 'false' internal/logcopy OldCopiesAreDeleted
 guard 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' '' test/stories ADivergedReplica
 
+# Formats and upgrades.
+guard 'Formats: a replica skips a later record' cluster/replica.go 'errors.Is(err, format.ErrLater)' 'false && errors.Is(err, format.ErrLater)' internal/cluster StopsAtALater
+guard 'Formats: a start reads no record first' validator/validator.go 'held.Checkpoint, held.Records' 'held.Checkpoint, nil' test/stories StopsAtALaterFormat
+guard 'Formats: a later backup is restored' raftlog/backup.go 'json.RejectUnknownMembers(true)' 'json.RejectUnknownMembers(false)' test/stories NoBackupOfAnother
+guard 'Formats: a side file has no version' validator/later_formats.go 'version > sideFileVersion' 'false' test/stories StopsAtALaterFormat
+guard 'Formats: a mark is ignored' base/format/marks.go 'version > latest' 'false' test/stories StopsAtALaterArchive
+guard 'Formats: a restart activates nothing' safety/restarted.go ', Rules: CommonRules' '' internal/safety TestRules
+guard 'Formats: a reader has no say in new rules' cluster/activate.go 'case member.Name == p.Name:' 'case member.Name == p.Name, !member.Voter:' test/stories OneValidatorAtATime
+guard 'Formats: a longer heartbeat is dropped' base/format/message.go 'knownPart(data, reflect.TypeOf(into))' 'data' internal/cluster WithAnAddedField
+guard 'Formats: a new channel ends the stream' peer/link.go 'in.Discard(length); err != nil' 'in.Discard(length); true' internal/peer LaterReleasesChannel
+
+# Timestamps.
+guard 'Timestamps: the copy is believed' safety/timestamps.go 'return time, nil' 'return copied + 0*time, nil' internal/safety TestTimestamp
+guard 'Timestamps: no header is needed' safety/timestamps.go '!t.dated' 'true' internal/safety TestTimestamp
+guard 'Timestamps: any refutes' safety/timestamps.go 'r.AgainstTime != 0' 'false' internal/safety TestTimestamp
+guard 'Timestamps: an anchor is believed' safety/state.go 'AnchorUnread = t.rules >= Rules2' 'AnchorUnread = false' test/stories WrongInAnAnchor/too_low
+guard 'Timestamps: a digest goes by the copy' ingest/digest/block.go 'header.Time, err = d.provenTime' '_, err = d.provenTime' test/stories KnownOnlyFromItsBatchFells
+guard 'Timestamps: the index is believed' ingest/digest/timestamps.go '!g.byOldest' 'true' test/stories OldestIndexedBlockFells
+guard 'Timestamps: a peer lends no headers' ingest/watch/peers.go 'w.source.RawHeaders().Add(header)' '_ = header' test/stories BorrowedHeaders
+
 # The archive, and old blocks.
 guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) != digest' 'false' internal/logindex ClustersKey
 guard 'Archive: any leaf is believed' logindex/object.go 'leaf[pathStart:]) != t.root' 'leaf[pathStart:]) == (common.Hash{})' internal/logindex NoChangeToAnObject

@@ -132,5 +132,8 @@ func (f *folder) read(ctx context.Context, name string, into any) error {
 	if err != nil {
 		return errDamaged
 	}
-	return rlp.DecodeBytes(plain, into)
+	if err := rlp.DecodeBytes(plain, into); err != nil { // It is as it was written.
+		return fmt.Errorf("%w: the object %s has unknown fields: %w", format.ErrLater, name, err)
+	}
+	return nil
 }

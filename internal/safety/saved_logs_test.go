@@ -126,7 +126,7 @@ func mustRestore(t *testing.T, checkpoint []byte) *safety.State {
 // Two releases compare fingerprints while they run side by side, and seals store them.
 func TestFingerprintChangesOnlyWithTheRules(t *testing.T) {
 	state := mustRestore(t, readSavedLog(t, "testdata/logs/de916af3/seed-0.gz").LastCheckpoint)
-	if got := mustApply(t, state, &safety.Activate{Rules: safety.Rules2}).Fingerprint(); got != 0xFFFF {
+	if got := mustApply(t, state, &safety.Activate{Rules: safety.Rules2}).Fingerprint(); got != 0xad2e6232e2819864 {
 		t.Errorf("under rules 2 it has become %#x", got)
 	}
 }

@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"context"
 	"math/big"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -11,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -59,6 +62,19 @@ func TestHeadersThatWereNotKeptAreReadAgain(t *testing.T) {
 	source := ethrpc.New(config.Chain{ID: chain.ID, Nodes: []string{chain.Serve(t).URL}}, quiet)
 	t.Cleanup(source.Close)
 	if records := len(reportAll(t, source, branch)); records != 1 {
+		t.Errorf("it took %d records", records)
+	}
+}
+
+func TestBorrowedHeadersAreReportedThoughNoNodeIsHeard(t *testing.T) {
+	shared, heard, unheard := agreedOn(t), uselessNodes(t), uselessNodes(t)
+	hash := haveRead(heard, 1, 0)
+	shared.Borrow = func(context.Context, string, int, bool) (verdict.Loan, error) {
+		loan := verdict.Loan{Agree: 1, Replies: []verdict.LentReply{{Headers: []ethrpc.Header{{Number: 1, Hash: hash}}}}}
+		return Chain(0, heard, Settlement(shared, heard, quiet), quiet).withLentHeaders(loan), nil
+	}
+	Chain(0, unheard, Settlement(shared, unheard, quiet), quiet).borrow(t.Context(), lender{}, time.Now())
+	if records := len(reportAll(t, unheard, []safety.Header{{Hash: hash}})); records != 1 {
 		t.Errorf("it took %d records", records)
 	}
 }
