@@ -197,8 +197,8 @@ guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unb
 # The gate: the wait for settlement.
 guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'l.unposted(&d.Suspicion) &&' '(l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
 guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.unposted(&d.Suspicion) &&' '(l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
-guard 'Gate: a late announcement fells a new branch' verdict/drops.go '|| mayBuild >= l.nodes.Agree ||' '|| mayBuild > 99 ||' internal/verdict .
-guard 'Gate: an unread node shows that an announcement is true' verdict/drops.go 'if r.Asked.IsZero() || builds(r) {' 'if builds(r) {' test/stories WhateverBecomesOfTheNodes
+guard 'Gate: an announcement falls before a restored chain is read' verdict/drops.go ' || c.Stale()' '' internal/verdict .
+guard 'Gate: unreached settlement shows that announced blocks are posted' verdict/drops.go 'r.InPart = seemsPosted' 'r.InPart = false && seemsPosted' test/stories UnpostedPartOfAnAnnouncement
 guard 'Index: logs expire by their own chain' logindex/expiry.go 'min(e.lowestInService(),' 'min(e.finalTimes[chain],' internal/logindex Expiry
 guard 'Gate: an announcement does not wait for settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' internal/verdict .
 guard "Gate: an abandoned chain's lost batch does not wait for settlement" verdict/drops.go ' || !l.unposted(&l.unsettled)' '' internal/verdict .
@@ -259,7 +259,6 @@ guard 'Gate: a reorganization is recorded before its blocks are read' ingest/wat
 guard 'Gate: an abandon asks settlement at once' ingest/watch/watcher.go 'verdict.Suspicion{Since: time.Now()}' 'verdict.Suspicion{Since: time.Now().Add(-verdict.MaxLag)}' internal/ingest/watch .
 guard 'Gate: a late consumer is linked to an announced block' ingest/digest/fallen.go ' && c.Announced(n)' ' && false' internal/ingest/digest Announce
 guard 'Gate: a late consumer waits for an announcement that was dropped' ingest/digest/fallen.go ' && c.Announced(n)' '' internal/ingest/digest Announce
-guard 'Gate: a late consumer falls under an announced block' ingest/digest/fallen.go 'else if m.cameAfterAnnouncement(source, consumed)' 'else if false' internal/ingest/digest Announce
 guard 'Gate: an early consumer outlives an announced block' ingest/digest/fallen.go 'return announced && ' 'return true || announced && ' internal/ingest/digest Announce
 guard 'Gate: a false declaration fells its block with no word from the nodes' ingest/digest/declared.go 'if !c.IsInvalid(link.Block) {' 'if false {' test/stories RollbackIsTakenBack
 guard 'Gate: a false declaration is never refuted' ingest/digest/declared.go 'if !proven {' 'if !proven || true {' test/stories FalselyDeclaresAFallenSource
@@ -286,20 +285,17 @@ guard 'Absent: any rewound node counts though another has a new block' verdict/p
 guard "Absent: one replica's new block outweighs the sequencer" verdict/proof.go 'nodes.Sequencer || ' '' internal/verdict .
 guard 'Absent: a further low head begins the wait again' verdict/proof.go 'return lower || ' 'return lower && false || ' internal/verdict .
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
-guard 'Absent: an announced block counts as new' verdict/nodes.go 'a.First == b || a.Last == b' 'false' internal/verdict WasAnnouncedIsNotNew
 guard "Conflict: its fall is true of the present" verdict/rule.go 'held.Add(-MaxLag)' 'later(held, now)' internal/verdict KnownToHaveOutlastedIt
 guard "Conflict: its moment never advances" verdict/rule.go 'held.Add(-MaxLag)' 'held.Add(-time.Hour)' internal/verdict KnownToHaveOutlastedIt
 guard 'Abandon: a voter two hops away counts for nothing' validator/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
-guard 'Seen: what peers have read is not passed on' validator/word.go 'relayed.seen' 'nil' test/stories PassesOnWhichBatches
+guard 'Seen: what peers have read is not passed on' validator/word.go 'f.relayed.Load()' 'nil' test/stories PassesOnWhichBatches
 guard 'Outage: a peer with no quorum is waited for' validator/canvass.go 'case c.health.PeerIsCutOff(p.addr):' 'case false:' test/stories TooFarAwayToHaveAQuorum
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
 guard 'Absent: a node that is far behind counts as rewound' verdict/proof.go 'f.Unbuilt && r.Has(agreed.At(agreed.Live))' 'f.Unbuilt' internal/verdict .
 guard 'Absent: a node counts as rewound however high it is' verdict/proof.go 'r.Tip.Number < f.Unbuilt && ' '' internal/verdict .
-guard 'Absent: an announcement shows nothing' verdict/proof.go '|| !back && ' '|| false && back && ' internal/verdict .
-guard 'Absent: an announcement counts though the sequencer is back' verdict/proof.go '|| !back && ' '|| (true || back) && ' internal/verdict .
-guard 'Absent: an announcement covers other branches' verdict/proof.go 'r.Has(a.First) && ' '' internal/verdict .
-guard 'Absent: an announcement covers blocks above its last' verdict/proof.go 'r.Tip == a.Last' 'true' internal/verdict .
+guard 'Absent: an announcement shows nothing' verdict/proof.go 'if !f.AfterNotice && ' 'if false && ' internal/verdict .
+guard 'Absent: an announcement counts after its notice' verdict/proof.go 'if !f.AfterNotice && ' 'if ' internal/verdict .
 
 # The gate: the revision.
 guard 'Gate: a reading from before the last revision counts' verdict/rule.go 'r.Revision < revision' 'r.Revision < 0*revision' internal/verdict .

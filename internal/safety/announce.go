@@ -11,56 +11,90 @@ import (
 // A sequencer's announcement proves that it has dropped some blocks. It does not prove that they are unposted:
 // their batch may have landed a moment ago. So it takes two records. An [Announce] puts the blocks in doubt on every
 // validator, and waits. A [Rewind] fells them, once some validator's gate has settlement's word.
+//
+// The announcement binds its chain. The blocks fall even if the chain has gone back to them, unless it has built on the last.
 
 // maxWaitingAnnouncements bounds a chain's announcements that wait. Each usually waits for a second.
 const maxWaitingAnnouncements = 64
 
-func (a *Announce) applyToBlocks(t *step) error {
-	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last, Newest: a.Newest, Doubt: a.Doubt}
-	if int(a.Chain) < len(t.chains) && a.Was != (api.Block{}) {
-		return t.chains[a.Chain].narrow(Rewind{Chain: a.Chain, First: a.Was, Last: a.Last}, r.bare())
+func (a *Announce) apply(t *step) error {
+	if t.rules < Rules2 {
+		return a.applyByRules1(t)
 	}
+	r := Rewind{Chain: a.Chain, First: a.First, Last: a.Last}
 	c, err := r.validate(t)
 	switch {
 	case err != nil:
 		return err
-	case slices.Contains(c.waiting, r.bare()):
+	case a.Doubt || a.Was != api.Block{}:
+		return fmt.Errorf("%w: an announcement cannot be narrowed, nor be a doubt", ErrInvalidRecord)
+	case a.Number <= c.LastAnnouncement:
 		return ErrNoNews
-	case len(c.waiting) >= maxWaitingAnnouncements:
+	}
+	c.LastAnnouncement, c.Announced = a.Number, announced{First: a.First, Last: a.Last}
+	return c.wait(r)
+}
+
+func (c *chain) wait(r Rewind) error {
+	if slices.Contains(c.waiting, r) {
+		return nil
+	}
+	if len(c.waiting) >= maxWaitingAnnouncements {
 		return fmt.Errorf("%w: chain %s has %d announcements that wait for settlement", ErrStale, c.id, len(c.waiting))
 	}
-	c.waiting = append(slices.Clip(c.waiting), r.bare())
+	c.waiting = append(slices.Clip(c.waiting), r)
 	return nil
 }
 
-// narrow puts some of an announcement's blocks in the place of all, or a doubt in its place.
-func (c *chain) narrow(was, rest Rewind) error {
-	if !slices.Contains(c.waiting, was) || !c.has(rest.First) || rest == was || rest.First.Number < was.First.Number || rest.First.Number > rest.Last.Number {
-		return ErrStale
-	}
-	c.Revision++ // A Rewind may be on its way.
-	if c.stopWaiting(was); !slices.Contains(c.waiting, rest) {
-		c.waiting = append(c.waiting, rest)
-	}
-	return nil
-}
-
-// unposted narrows an announcement to its blocks that are not posted, if the branch shows which those are. A low head under a posted block shows nothing.
+// unposted narrows an announcement whose first block is posted, and whose last is not. Unless the branch has the last,
+// nothing shows which blocks lie between the two: the chain may have been sent back, and have built others.
 func (c *chain) unposted(r Rewind) Rewind {
-	if !r.Doubt && r.First.Number <= c.Posted && r.Last.Number > c.Posted && c.has(r.Last) {
+	switch {
+	case r.First.Number > c.Posted || r.Last.Number <= c.Posted:
+	case c.has(r.Last):
 		r.First = c.at(c.Posted + 1).Block
+	default:
+		r.First = r.Last
 	}
 	return r
 }
 
-// reviewAnnouncements follows every record. An announcement of blocks that prove posted, invalid or built upon is dropped for good.
-// One of blocks that a notice has rolled back need not wait for settlement, as that notice did.
+// FirstUnposted returns the first block that an announcement would fell. It is a posted one if all are posted.
+func (v Chain) FirstUnposted(r Rewind) api.Block { return v.c.unposted(r).First }
+
+// builtUpon reports whether an announcement's last block has a live child, which no other announcement names.
+func (c *chain) builtUpon(r Rewind) bool {
+	child := r.Last.Number + 1
+	names := func(other Rewind) bool {
+		first := c.unposted(other).First
+		return first.Number > c.Posted && c.has(first) && first.Number <= child && child <= other.Last.Number
+	}
+	return c.has(r.Last) && child <= c.live() && !slices.ContainsFunc(c.waiting, names)
+}
+
+// outcomeOf returns an announcement's outcome if settlement can no longer change that, or else "".
+// Blocks that seem posted wait too, as nodes that trail may still show a batch that has been dropped.
+func (c *chain) outcomeOf(r Rewind) api.AnnounceOutcome {
+	switch {
+	case c.isInvalid(r.First):
+		return api.OutcomeRolledBack
+	case c.builtUpon(r):
+		return api.OutcomeBuiltUpon
+	}
+	return ""
+}
+
+// reviewAnnouncements follows every record, and ends the announcements that need not wait for settlement.
 func (t *step) reviewAnnouncements() {
 	for i := range t.chains {
 		// One announcement may hide from an older one that it has been built upon.
 		for c, last := &t.chains[i], []Rewind(nil); !slices.Equal(c.waiting, last); {
 			last = c.waiting
-			t.reviewOnce(i)
+			if t.rules < Rules2 {
+				t.reviewByRules1(i)
+			} else {
+				t.reviewOnce(i)
+			}
 		}
 	}
 }
@@ -68,21 +102,13 @@ func (t *step) reviewAnnouncements() {
 func (t *step) reviewOnce(i int) {
 	c := &t.chains[i]
 	for _, r := range c.waiting {
-		switch {
-		case c.needless(&r):
-			c.stopWaiting(r)
-			if c.has(r.First) {
-				c.Revision++ // A Rewind may be on its way.
-			}
-			if rest := c.unposted(r); rest != r && !c.needless(&rest) && !slices.Contains(c.waiting, rest) {
-				c.waiting = append(c.waiting, rest)
-			}
-		case r.Doubt:
-			if !c.has(r.First) {
-				c.stopWaiting(r)
-			}
+		switch outcome := c.outcomeOf(r); {
+		case outcome != "":
+			c.conclude(r, outcome, r.First)
 		case c.reportedGone(r.First) && t.worthReviewing(i, r) && !c.mayBePosted(r.First):
+			// The notice that rolled them back has waited for settlement.
 			c.keep(r)
+			c.conclude(r, api.OutcomeRolledBack, r.First)
 		}
 	}
 }
@@ -99,12 +125,12 @@ func (c *chain) stopWaiting(r Rewind) {
 	c.waiting = slices.DeleteFunc(slices.Clone(c.waiting), func(other Rewind) bool { return other == r })
 }
 
-// belowAnnounced returns the highest block of the branch that is under every announced one, of those above a height.
-func (c *chain) belowAnnounced(above uint64) uint64 {
+// belowAnnounced returns the highest block of the branch that no waiting announcement would fell.
+func (c *chain) belowAnnounced() uint64 {
 	top := c.top()
 	for _, r := range c.waiting {
-		if r.First.Number > above && c.has(r.First) {
-			top = min(top, r.First.Number-1)
+		if first := c.unposted(r).First; first.Number > c.Posted && c.has(first) {
+			top = min(top, first.Number-1)
 		}
 	}
 	return top
@@ -112,10 +138,12 @@ func (c *chain) belowAnnounced(above uint64) uint64 {
 
 // unannounced counts the headers, of the first count, that no waiting announcement names. The first shared of them are on the branch.
 // Replicas that trail go on showing the others. If those joined the branch, the chain would seem to have built on what it has dropped.
-func (c *chain) unannounced(h *Head, shared, count int) int {
+func (t *step) unannounced(c *chain, h *Head, shared, count int) int {
 	tip := cmp.Or(h.Beyond, h.block(len(h.Headers)-1))
 	for _, r := range c.waiting {
-		if tip != r.Last && tip.Number >= r.Last.Number {
+		// If the first block is posted, only the last can show which blocks are to fall.
+		needsLast := t.rules >= Rules2 && r.First.Number <= c.Posted
+		if needsLast || (tip != r.Last && tip.Number >= r.Last.Number) {
 			continue
 		}
 		if c.has(r.First) && r.First.Number <= h.block(shared-1).Number {
@@ -131,7 +159,7 @@ func (c *chain) unannounced(h *Head, shared, count int) int {
 }
 
 func (c *chain) announced(number uint64) bool {
-	return len(c.waiting) > 0 && number > c.belowAnnounced(c.Posted)
+	return len(c.waiting) > 0 && number > c.belowAnnounced()
 }
 
 // Announced reports whether a block of the branch waits to be rolled back.
@@ -144,7 +172,7 @@ func (s *State) Announced() (first map[int]uint64) {
 			if first == nil {
 				first = map[int]uint64{}
 			}
-			first[i] = c.belowAnnounced(c.Posted) + 1
+			first[i] = c.belowAnnounced() + 1
 		}
 	}
 	return first

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -21,12 +23,12 @@ func TestAnAnnouncementWithAPassedNumberDoesNothing(t *testing.T) {
 	}
 	for _, number := range []uint64{1, 6, 7} {
 		late := s.numbered(number, "A1")
-		if _, err := state.Apply(late); !errors.Is(err, safety.ErrNoNews) || !state.Passed(*late) {
+		if _, err := state.Apply(late); !errors.Is(err, safety.ErrNoNews) || state.Chain(0).AnnounceReply(late).Outcome != api.OutcomePassed {
 			t.Errorf("number %d gave %v", number, err)
 		}
 	}
-	if state.Passed(*s.numbered(7, "A2")) || state.Passed(*s.numbered(8, "A1")) {
-		t.Error("a repeat of the last call, or a new number, counts as passed")
+	if reply := state.Chain(0).AnnounceReply(s.numbered(7, "A2")); reply.Outcome != "" {
+		t.Errorf("a repeat of the last call does not wait, but gives %+v", reply)
 	}
 }
 
@@ -37,5 +39,34 @@ func TestAnAnnouncementOfBlocksThatStandUsesUpItsNumber(t *testing.T) {
 	state := mustApply(t, s.state, call, s.observeRollback(s.block("A2")).record)
 	if _, err := state.Apply(call); !errors.Is(err, safety.ErrNoNews) {
 		t.Errorf("a copy that came after the child had fallen gave %v", err)
+	}
+}
+
+func TestAnAnnouncementsReplySaysWhatItDid(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps   []string
+		outcome api.AnnounceOutcome
+		notice  hexutil.Uint64
+	}{
+		"it waits":             {[]string{"see A1 A2", "doubt A1..A2"}, "", 0},
+		"they fall":            {[]string{"see A1 A2", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 1},
+		"they return later":    {[]string{"see A1 A2", "doubt A1..A2", "unposted A", "see A3"}, api.OutcomeRolledBack, 1},
+		"they were never seen": {[]string{"doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
+		"the first is posted":  {[]string{"see A1 A2", "post A1", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 1},
+		"both are posted":      {[]string{"see A1 A2", "post A1..A2", "doubt A1..A2", "unposted A"}, api.OutcomePosted, 0},
+		"the last has a child": {[]string{"see A1 A2", "doubt A1..A2", "see A3"}, api.OutcomeBuiltUpon, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 2)
+			for _, step := range c.steps {
+				s.run(step)
+			}
+			call := &safety.Announce{First: s.block("A1").ref(), Last: s.block("A2").ref(), Number: 1}
+			want := api.AnnounceReply{Outcome: c.outcome, Notice: c.notice, LastAnnouncement: 1}
+			restored, err := safety.Restore(s.state.Checkpoint())
+			if got := restored.Chain(0).AnnounceReply(call); err != nil || got != want {
+				t.Errorf("the reply is %+v, and not %+v: %v", got, want, err)
+			}
+		})
 	}
 }

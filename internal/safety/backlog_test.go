@@ -209,7 +209,7 @@ func TestNoOtherRecordSearchesTheBatchesThatAnAnnouncementWaitsFor(t *testing.T)
 	batches := slices.Repeat([]Batch{{First: 1, Parent: madeUp(0, 0).Hash, Hashes: []common.Hash{{0xdd}}}}, 100)
 	batches = append(batches, Batch{First: 2, Hashes: []common.Hash{fallen.Hash}})
 	s = unaudited(t, s, &Fall{First: fallen, Newest: s.Newest()},
-		&Settlement{Blocks: []SettlementBlock{{Hash: common.Hash{9}, Batches: batches}}}, &Announce{First: fallen, Last: fallen})
+		&Settlement{Blocks: []SettlementBlock{{Hash: common.Hash{9}, Batches: batches}}}, &Announce{Number: 1, First: fallen, Last: fallen})
 	s.chains[0].batches = s.chains[0].batches.Set(90, nil)
 	if len(s.chains[0].waiting) != 1 || readsTheBacklog(t, s, &Halt{Key: "drill"}) {
 		t.Errorf("%d announcements wait; if one does, a halt searched the batches", len(s.chains[0].waiting))

@@ -128,15 +128,7 @@ func (h *history) announceRewind() {
 	h.moveTo(first.parent)
 }
 
-// doubtLowHead has a validator say that a node has long lacked a chain's newest blocks.
-func (h *history) doubtLowHead() {
-	last := h.model.chains[h.anyChain()].top
-	if first := h.below(last, 4); first.parent != nil {
-		h.count("low head put in doubt", h.send(h.observeAnnouncement(dropped{first, last, true})))
-	}
-}
-
-// takeBack has a chain go back to some of the blocks that it announced, or seem to. Their fall may be on its way.
+// takeBack has a chain go back to some of the blocks that it announced, and build on them. Their fall may be on its way.
 func (h *history) takeBack() {
 	if !h.oneIn(3) {
 		h.obey()
@@ -151,13 +143,11 @@ func (h *history) takeBack() {
 			if h.oneIn(2) {
 				h.held = append(h.held, h.observeUnposted(was))
 			}
-			rest := dropped{h.below(was.last, 3), was.last, h.oneIn(2)}
-			if rest.doubt && !h.oneIn(4) {
-				rest.first = was.first
-			}
-			taken := h.send(h.observeNarrowing(was, rest))
-			h.count("announcement narrowed", taken && !rest.doubt)
-			h.count("announcement became a doubt", taken && rest.doubt)
+			child := h.newBlock(h.below(was.last, 2))
+			h.moveTo(child)
+			h.show(child)
+			h.count("announcement built upon", !h.model.waits(was) && h.model.live(child))
+			h.count("announcement waits though it was taken back", h.model.waits(was) && h.model.live(child))
 		}
 	}
 }

@@ -23,7 +23,7 @@ var mustOccur = []string{
 	"notice: voided", "batch displaced published blocks", "chain sent back", "misplaced block ended a batch", "batch read late",
 	"abandon upheld later", "chain readmitted", "block fell by its declaration", "block returned to a fallen source", "restored chain caught up",
 	"an abandoned chain's lost batch fell", "an announcement that waited was taken",
-	"low head put in doubt", "announcement narrowed", "announcement became a doubt",
+	"announcement built upon", "announcement waits though it was taken back",
 	"block waits for a fallen source that it declared", "block fell by an unsure link",
 	"order withdrawn", "cycle through two blocks of one chain",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
@@ -125,7 +125,7 @@ func (h *history) run(t *rapid.T) {
 		{3, h.ask}, {1, h.sendInvalidRecord}, {1, h.restartCore}, {1, h.addChain}, {2, h.announceRewind}, {1, h.abandon},
 		{5, h.resolve}, {1, h.postRing}, {1, h.postMisplaced}, {2, h.declare}, {1, h.void}, {2, h.operate}, {1, h.jumpToAConclusion},
 		{2, h.leaveAndReturn}, {1, h.emitAgain}, {1, h.runSmoothly}, {1, h.abandonAndLoseBatch},
-		{1, h.postWhatFellAfterItsRollback}, {1, h.doubtLowHead}, {1, h.takeBack}, {1, h.comeBack},
+		{1, h.postWhatFellAfterItsRollback}, {1, h.takeBack}, {1, h.comeBack},
 	} {
 		actions = append(actions, slices.Repeat([]func(){action.do}, action.weight)...)
 	}

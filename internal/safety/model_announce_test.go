@@ -8,44 +8,20 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// dropped is an announcement that waits. If it is only a doubt, no block falls by it.
-type dropped struct {
-	first, last *block
-	doubt       bool
-}
+// dropped is an announcement that waits.
+type dropped struct{ first, last *block }
 
-func (a dropped) String() string {
-	if a.doubt {
-		return fmt.Sprintf("%v..%v, only as a doubt", a.first, a.last)
-	}
-	return fmt.Sprintf("%v..%v", a.first, a.last)
-}
+func (a dropped) String() string { return fmt.Sprintf("%v..%v", a.first, a.last) }
 
-// observeAnnouncement is a sequencer's word that it has dropped some blocks, or a validator's that a head has long been below them.
+// observeAnnouncement is a sequencer's word that it has dropped some blocks.
 func (h *harness) observeAnnouncement(a dropped) observation {
-	m, joins := h.model, h.model.joins
+	m, chain := h.model, a.first.chain
+	number := m.chains[chain].lastNumber + 1
 	return observation{
 		what:   fmt.Sprintf("doubt %v", a),
-		record: &safety.Announce{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Newest: h.state.Newest(), Doubt: a.doubt},
-		stale:  func() bool { return m.needless(a, joins) || m.waits(a) },
-		event:  func() { m.wait(a) },
-	}
-}
-
-// observeNarrowing puts an announcement's later blocks, or a doubt, in its place. A fall of the whole must then be concluded afresh.
-func (h *harness) observeNarrowing(was, rest dropped) observation {
-	m := h.model
-	return observation{
-		what:   fmt.Sprintf("narrow %v to %v", was, rest),
-		record: &safety.Announce{Chain: uint32(was.first.chain), Was: was.first.ref(), First: rest.first.ref(), Last: rest.last.ref(), Doubt: rest.doubt},
-		stale: func() bool {
-			return !m.waits(was) || rest == was || !rest.first.extends(was.first) || !m.chains[was.first.chain].top.extends(rest.first)
-		},
-		event: func() {
-			m.stopWaiting(was)
-			m.wait(rest)
-			m.chains[was.first.chain].upsets++
-		},
+		record: &safety.Announce{Chain: uint32(chain), First: a.first.ref(), Last: a.last.ref(), Number: number},
+		stale:  func() bool { return number <= m.chains[chain].lastNumber },
+		event:  func() { m.chains[chain].lastNumber = number; m.wait(a) },
 	}
 }
 
@@ -58,15 +34,13 @@ func (m *model) wait(a dropped) {
 }
 
 // mayFall returns the announcements of a chain that wait for settlement's word.
-func (m *model) mayFall(chain int) []dropped {
-	return slices.DeleteFunc(slices.Clone(m.chains[chain].waiting), func(a dropped) bool { return a.doubt })
-}
+func (m *model) mayFall(chain int) []dropped { return m.chains[chain].waiting }
 
 // compareAwaited holds what waits for the gate against the model, as the gate acts on nothing else.
 func (h *harness) compareAwaited(chain int) {
 	var want []safety.Rewind
 	for _, a := range h.model.chains[chain].waiting {
-		want = append(want, safety.Rewind{Chain: uint32(chain), First: a.first.ref(), Last: a.last.ref(), Doubt: a.doubt})
+		want = append(want, safety.Rewind{Chain: uint32(chain), First: a.first.ref(), Last: a.last.ref()})
 	}
 	c := h.state.Chain(chain)
 	if !slices.Equal(c.Announcements(), want) {
@@ -77,46 +51,57 @@ func (h *harness) compareAwaited(chain int) {
 	h.same("whether a fall is awaited", c.AwaitsFall(), lost != nil || len(h.model.mayFall(chain)) > 0)
 }
 
-// unposted leaves out an announcement's settled blocks, if its last is on the branch above them.
+// unposted leaves out an announcement's settled blocks, and all but its last if that is not on the branch.
 func (m *model) unposted(a dropped) dropped {
-	if settled := m.settled(a.first.chain); !a.doubt && settled.extends(a.first) && !settled.extends(a.last) && m.chains[a.first.chain].top.extends(a.last) {
-		a.first = a.last.ancestor(settled.number + 1)
+	if settled := m.settled(a.first.chain).number; a.first.number <= settled && a.last.number > settled {
+		if a.first = a.last; m.of(a.last).canonical {
+			a.first = a.last.ancestor(settled + 1)
+		}
 	}
 	return a
+}
+
+// isAnnounced reports whether a block of the branch would fall by an announcement that waits.
+func (m *model) isAnnounced(b *block) bool {
+	return slices.ContainsFunc(m.chains[b.chain].waiting, func(a dropped) bool {
+		first := m.unposted(a).first
+		return first.number > m.settled(b.chain).number && b.extends(first)
+	})
+}
+
+// awaitsBatches reports whether a batch that is yet to be taken may have an announcement's unposted blocks.
+func (m *model) awaitsBatches(a dropped) bool {
+	return a.last.number > m.settled(a.last.chain).number && m.mayBePosted(m.unposted(a).first)
 }
 
 // observeUnposted concludes that the blocks of an announcement which waits may fall.
 func (h *harness) observeUnposted(a dropped) observation {
 	m, joins, outdated := h.model, h.model.joins, h.judge(a.first.chain)
+	fells := func() bool { first := m.unposted(a).first; return m.of(first).canonical && m.isAnnounced(first) }
 	return observation{
 		what:   fmt.Sprintf("rewind %v..%v", a.first, a.last),
 		record: &safety.Rewind{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Newest: h.state.Newest(), Basis: new(h.state.Basis(a.first.chain))},
 		stale: func() bool {
-			return outdated() || m.mayBePosted(a.first) || m.chains[a.first.chain].top.extends(a.first) && m.takesNewer(a.first, joins)
+			return outdated() || !m.waits(a) || m.awaitsBatches(a) || (fells() && m.takesNewer(m.unposted(a).first, joins))
 		},
 		event: func() {
-			if !m.needless(a, joins) {
-				m.asOf(joins, a.first)
+			if fells() {
+				m.asOf(joins, m.unposted(a).first)
 			}
-			m.seeRewind(a.first, a.last, joins)
+			m.seeRewind(a)
 		},
 	}
 }
 
-// needless reports whether announced blocks are posted, invalid, built upon, or have been announced before.
-func (m *model) needless(named dropped, joins int) bool {
-	first, last := named.first, named.last
-	c := m.chains[first.chain]
-	top := c.top
-	for _, a := range c.waiting {
-		if a.first.number > first.number && top.extends(a.first) {
-			top = a.first.parent
-		}
+// needless reports whether announced blocks are final or invalid, or the last has a sound child that is not announced.
+func (m *model) needless(a dropped) bool {
+	child := m.liveHead(a.last.chain).ancestor(a.last.number + 1)
+	names := func(other dropped) bool {
+		first := m.unposted(other).first
+		return first.number > m.settled(first.chain).number && child.extends(first) && other.last.number >= child.number
 	}
-	newer := joins > 0 && m.of(top).joined > joins
-	builtUpon := top.extends(first) && ((top.number >= last.number || newer) && top != last || m.of(last).seen && !m.of(last).canonical)
-	repeated := !named.doubt && c.announced != c.announced.without(func(a *announcement) bool { return a.first == first && a.last == last })
-	return first.number <= m.settled(first.chain).number || m.of(first).invalid || builtUpon || repeated
+	builtUpon := child.parent == a.last && a.last.number >= m.final(a.last.chain) && !slices.ContainsFunc(m.chains[a.last.chain].waiting, names)
+	return (m.of(a.first).invalid && m.knownToHaveFallen(a.first)) || builtUpon
 }
 
 func (m *model) keep(a dropped) {
@@ -143,16 +128,9 @@ func (m *model) reviewAnnouncements() {
 func (m *model) reviewOnce(i int) {
 	for _, a := range m.chains[i].waiting {
 		switch f := m.of(a.first); {
-		case m.needless(a, 0):
-			if m.stopWaiting(a); f.canonical {
-				m.chains[i].upsets++
-			}
-			if rest := m.unposted(a); rest != a && !m.needless(rest, 0) {
-				m.wait(rest)
-			}
-		case !f.canonical && a.doubt:
+		case m.needless(a):
 			m.stopWaiting(a)
-		case !f.canonical && f.reported && !m.mayBePosted(a.first):
+		case !f.canonical && f.reported && m.knownToHaveFallen(a.first) && !m.mayBePosted(a.first):
 			m.keep(a)
 		}
 	}
@@ -162,6 +140,9 @@ func (m *model) reviewOnce(i int) {
 func (m *model) unannounced(top, tip *block) *block {
 	c := m.chains[tip.chain]
 	for _, a := range c.waiting {
+		if a.first.number <= m.settled(tip.chain).number {
+			continue
+		}
 		for (tip == a.last || tip.number < a.last.number) && !m.of(top).canonical && top.extends(a.first) {
 			top = top.parent
 		}
@@ -172,8 +153,7 @@ func (m *model) unannounced(top, tip *block) *block {
 // inDoubt reports whether a live block is about to fall, by what has been recorded.
 func (m *model) inDoubt(b *block) bool {
 	c, t := m.chains[b.chain], m.taken(b.chain)
-	announced := slices.ContainsFunc(c.waiting, func(a dropped) bool { return b.extends(a.first) })
-	return !t.head.extends(b) && (t.pending() || c.abandoned != nil || announced)
+	return !t.head.extends(b) && (t.pending() || c.abandoned != nil || m.isAnnounced(b))
 }
 
 // lostItsBatch returns an abandoned chain's first block that is no longer posted, or nil.

@@ -144,15 +144,15 @@ func (a *announcement) without(drop func(*announcement) bool) *announcement {
 	return a
 }
 
-func (m *model) seeRewind(first, last *block, joins int) {
-	c := &m.chains[first.chain]
-	if m.needless(dropped{first: first, last: last}, joins) {
+func (m *model) seeRewind(a dropped) {
+	rest, needless := m.unposted(a), m.needless(a)
+	if m.stopWaiting(a); needless || a.last.number <= m.settled(a.last.chain).number {
 		return
 	}
-	if c.top.extends(first) {
-		m.seeRollback(first, api.CauseRollback)
+	if m.chains[a.first.chain].top.extends(rest.first) {
+		m.seeRollback(rest.first, api.CauseRollback)
 	}
-	m.keep(dropped{first: first, last: last})
+	m.keep(rest)
 }
 
 // mayLink reports whether news of a block's sources can still count.

@@ -153,12 +153,12 @@ func (h *harness) observeAstray(tip *block) observation {
 
 // observeRewind fells blocks that a sequencer has dropped, with no wait before it.
 func (h *harness) observeRewind(first, last *block) observation {
-	joins := h.model.joins
+	a := dropped{first, last}
 	return observation{
-		what:   fmt.Sprintf("announce %v..%v", first, last),
-		record: &safety.Rewind{Chain: uint32(first.chain), First: first.ref(), Last: last.ref(), Newest: h.state.Newest()},
-		stale:  func() bool { return h.model.mayBePosted(first) },
-		event:  func() { h.model.seeRewind(first, last, joins) },
+		what:   fmt.Sprintf("announce %v", a),
+		record: &safety.Rewind{Chain: uint32(first.chain), First: first.ref(), Last: last.ref()},
+		stale:  func() bool { return h.model.awaitsBatches(a) },
+		event:  func() { h.model.seeRewind(a) },
 	}
 }
 
@@ -251,7 +251,7 @@ func (h *harness) observeDeclaration(b *block, sources ...*block) (o observation
 	record, _ := (&safety.Declaration{Chain: uint32(b.chain), Block: b.ref(), Messages: b.messages(), Links: linksTo(sources...), NextNotice: b.nextNotice}).Digest(h.state)
 	var sure, unsure []*block
 	for _, s := range sources {
-		announced := slices.ContainsFunc(m.chains[s.chain].waiting, func(a dropped) bool { return s.extends(a.first) })
+		announced := m.isAnnounced(s)
 		switch {
 		case s.chain == b.chain, s.number <= m.final(s.chain) && !m.knownToHaveFallen(s):
 		case !m.live(s) || !m.of(s).read || s.time > b.time || announced:

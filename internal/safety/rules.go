@@ -42,7 +42,7 @@ func (a *Activate) apply(t *step) error {
 	if a.Rules <= t.rules {
 		return ErrNoNews
 	}
-	t.rules = a.Rules
+	t.raiseRules(a.Rules)
 	return t.rules.check()
 }
 

@@ -49,12 +49,6 @@ func (p *canvassed) slowness(now time.Time) time.Duration {
 	return max(p.took, now.Sub(cmp.Or(p.asking, now)))
 }
 
-// relay is what the peers have said of themselves: their sightings, and their best sight of each source.
-type relay struct {
-	seen  []watch.Sighting
-	sight []uint8
-}
-
 // keepAskingForWord asks every live validator, and often for as long as any watcher needs that.
 func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
 	var requests sync.WaitGroup
@@ -79,7 +73,7 @@ func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
 func (c *canvass) needed(asked, now time.Time) bool {
 	needs := func(w *watch.Watcher) bool { return w.NeedsWord(now) }
 	return now.Sub(asked) > standbyPace || !c.f.settlement.Reaches(now) || c.f.settlement.NeedsTelling(now) ||
-		c.mayAbandon() || len(c.f.relayed.Load().seen) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
+		c.mayAbandon() || len(c.f.relayed.Load()) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
 }
 
 // mayAbandon reports whether a chain's silence is being timed. A voter that hears it for a moment may stop before it is next asked.
@@ -169,9 +163,8 @@ func (c *canvass) sumUp() {
 	if s := c.f.silences.Load(); now.Sub(s.looked) > longPause || now.Sub(s.resumed) < maxTickGap {
 		told.All = time.Time{} // After a pause, peers that are alive seem dead for a moment.
 	}
-	var relayed relay
-	relayed.seen, told.Seen = c.sightings()
-	relayed.sight, told.Sight = c.sights(live, now)
+	relayed, seen := c.sightings()
+	told.Seen = seen
 	told.Most, told.Outage = c.mostAnswered(live, now), c.outage(live, now)
 	c.f.relayed.Store(relayed)
 	c.f.settlement.NoteTold(told)
@@ -187,21 +180,6 @@ func (c *canvass) sightings() (own, all []watch.Sighting) {
 		own, all = append(own, p.seen...), slices.Concat(all, p.seen, p.peersSaw)
 	}
 	return own, all
-}
-
-// sights returns the peers' own best sight of each source, and the best of each chain that they know of. An old word may be of a sight that has been yielded since.
-func (c *canvass) sights(live []*canvassed, now time.Time) (own, ofChains []uint8) {
-	sources := len(c.f.watchers())
-	own, known := make([]uint8, sources), make([]uint8, sources)
-	for _, p := range live {
-		if now.Sub(p.asked) > verdict.SlowPeerWait {
-			continue
-		}
-		for k, source := range p.word.Sources[:min(sources, len(p.word.Sources))] {
-			own[k], known[k] = max(own[k], source.Sight), max(known[k], source.Sight, source.PeersSight)
-		}
-	}
-	return own, known[1:]
 }
 
 // votes reports whether a peer, or with nil this validator, is a voter.

@@ -71,19 +71,11 @@ func (v *Validator) word() (said word) {
 	for _, at := range f.silences.Load().heard {
 		said.Unheard = append(said.Unheard, time.Since(at))
 	}
-	relayed := f.relayed.Load()
-	for k, w := range f.watchers() {
-		source := w.Word(time.Now())
-		if v.health.Able() {
-			source.Sight = w.Sight(time.Now())
-		}
-		if k < len(relayed.sight) {
-			source.PeersSight = relayed.sight[k]
-		}
-		said.Sources = append(said.Sources, source)
+	for _, w := range f.watchers() {
+		said.Sources = append(said.Sources, w.Word(time.Now()))
 	}
 	f.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
-	said.Seen, said.PeersSaw = f.settlement.Sightings(v.replica.Load().State), relayed.seen
+	said.Seen, said.PeersSaw = f.settlement.Sightings(v.replica.Load().State), f.relayed.Load()
 	return said
 }
 

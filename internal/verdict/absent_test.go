@@ -59,7 +59,7 @@ func (s *fallenScene) refutes(names [3]string) bool {
 }
 
 func TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt(t *testing.T) {
-	rolledBack, announced, invalid := (*fallenScene).rollBack, (*fallenScene).announce, (*fallenScene).invalidate
+	rolledBack, invalid := (*fallenScene).rollBack, (*fallenScene).invalidate
 	twice := func(s *fallenScene) {
 		s.rollBack()
 		s.heads["2'"] = s.child(s.blocks[1], s.now)
@@ -77,11 +77,6 @@ func TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt(t *testing.T
 		"its node has restarted behind":                {rolledBack, [3]string{"1", "4", "4"}, false},
 		"the replicas have a new block on top":         {rolledBack, [3]string{"2", "5", "5"}, false},
 		"the replicas have missed a later branch":      {twice, [3]string{"2'", "4", "4"}, false},
-		"an announcement speaks for a dead sequencer":  {announced, [3]string{"", "4", "4"}, true},
-		"it has gone back on its announcement":         {announced, [3]string{"4", "4", "4"}, false},
-		"it has built on the announced blocks":         {announced, [3]string{"", "5", "5"}, false},
-		"it has built on the first of them":            {announced, [3]string{"", "4'", "4'"}, false},
-		"it has built in their place":                  {announced, [3]string{"", "3'", "3'"}, false},
 		"it has left an invalid block, as it was told": {invalid, [3]string{"2", "4", "4"}, true},
 	} {
 		if newFallenScene(t, c.how).refutes(c.heads) != c.refutes {
@@ -92,7 +87,7 @@ func TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt(t *testing.T
 
 // They may have frozen as the chain rewound, and it may have built the same log again.
 func TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow(t *testing.T) {
-	for name, how := range map[string]func(*fallenScene){"rolled back": (*fallenScene).rollBack, "announced": (*fallenScene).announce, "invalid": (*fallenScene).invalidate} {
+	for name, how := range map[string]func(*fallenScene){"rolled back": (*fallenScene).rollBack, "invalid": (*fallenScene).invalidate} {
 		s, heads := newFallenScene(t, how), [3]string{"2", "4", "4"}
 		if s.nodes.BlockTime = quickBlockTime; s.refutes(heads) {
 			t.Errorf("a log that is %s is absent at once", name)
@@ -178,7 +173,7 @@ func TestAPostedBlockRefutesNothingWhileSettlementIsSilent(t *testing.T) {
 
 func TestAPostedBlockDoesNotShowThatTheHeightAboveItIsUnbuilt(t *testing.T) {
 	s := newStepScene(t, 0, 0)
-	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+	s.apply(&safety.Fall{First: s.blocks[3].Block(), Newest: s.state.Newest()})
 	s.post(s.blocks[1:3]...)
 	if s.head = s.rival(3); s.refutes(Finding{Block: s.state.Chain(0).At(2), Lost: s.blocks[3].Block(), Unbuilt: 3}, s.now) {
 		t.Error("it does, though the new block there may have the same log")
@@ -229,6 +224,29 @@ func TestAPostedBlockRefutesNothingWithNoSignOfLifeHoweverSlowItsSourcesAre(t *t
 		s := newStepScene(t, blockTimes[0], blockTimes[1])
 		if s.post(s.blocks[1:]...); s.refutes(Finding{Block: s.state.Chain(0).At(1)}, s.now) {
 			t.Errorf("with block times of %v, it refutes", blockTimes)
+		}
+	}
+}
+
+func TestAnAnnouncementRefutesAConsumerFromBeforeItsNoticeThoughNoNodeIsHeard(t *testing.T) {
+	if !newFallenScene(t, (*fallenScene).announce).refutes([3]string{}) {
+		t.Error("it does not")
+	}
+}
+
+// The nodes may have frozen as the chain rewound, and it may have built the same log again.
+func TestNoTimeRefutesAConsumerFromAfterTheNotice(t *testing.T) {
+	for _, how := range []func(*fallenScene){(*fallenScene).rollBack, (*fallenScene).announce} {
+		for _, heads := range [][3]string{{"2", "2", "2"}, {"2", "4", "4"}, {"", "4", "4"}, {"4", "4", "4"}, {"", "3'", "3'"}} {
+			for _, blockTime := range []time.Duration{0, quickBlockTime} {
+				s := newFallenScene(t, how)
+				s.finding.AfterNotice, s.nodes.BlockTime = true, blockTime
+				for began := s.now; s.now.Sub(began) < 2*dipLasts; {
+					if s.refutes(heads) {
+						t.Fatalf("with blocks every %v, the heads %q do after %v", blockTime, heads, s.now.Sub(began))
+					}
+				}
+			}
 		}
 	}
 }

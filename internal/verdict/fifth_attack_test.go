@@ -33,17 +33,3 @@ func TestAConflictFellsAConsumerOnlyOnceItIsKnownToHaveOutlastedIt(t *testing.T)
 		})
 	}
 }
-
-// The sequencer's node has stayed low for as long as makes a rollback. Only then do the replicas get a block that it was never seen to have.
-func TestABlockThatWasAnnouncedIsNotNewWhenAReplicaGetsIt(t *testing.T) {
-	for last, refutes := range map[string]bool{"4": false, "5": true} {
-		s := newFallenScene(t, func(s *fallenScene) {
-			s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.heads[last].Block()})
-			s.nodes.BlockTime = time.Second
-		})
-		s.show(tick, [3]string{"2", "4", "4"})
-		if s.show(dipLasts, [3]string{"2", "4", "4"}); s.refutes([3]string{"2", "5", "5"}) != refutes {
-			t.Errorf("after an announcement up to block %s, that it refutes should be %v", last, refutes)
-		}
-	}
-}

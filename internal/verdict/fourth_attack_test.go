@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/message"
 )
 
 // The node is healthy, and trails by 0.8 s. The chain goes back to the block, a consumer draws on that, and the node dies just before it would show the return.
@@ -58,28 +56,5 @@ func TestALowHeadThatAPeerSawRiseIsNoRollback(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-// The chain announces a rollback, and goes back, which its node shows. Only then does a third chain draw on the block's consumer.
-// That consumer may fall, and the newer block after it, but no one moment has both the rollback and the newer block.
-func TestANoticeOfAnAnnouncementNamesNoBlockThatCameAfterItWasTakenBack(t *testing.T) {
-	s := newStepScene(t, 0, 0)
-	s.addConsumingChain()
-	s.apply(&safety.AddChain{ChainSpec: safety.ChainSpec{ID: message.ChainIDFromUint64(3), Anchor: s.blocks[0].Block(), AnchorTime: 1}, Through: s.state.SettlementAt(0)})
-	consumer := s.consume()
-	s.head = s.blocks[2]
-	unpostedFalls["an announcement"](s)
-	s.givesNothing(MaxLag/4, "at first")
-	s.head = s.blocks[3]
-	s.givesNothing(MaxLag/4, "once the chain has gone back")
-	newer := s.child(s.blocks[0], s.now)
-	s.apply(&safety.Head{Chain: 2, Base: s.blocks[0].Block(), Headers: []safety.Header{{Hash: newer.Hash, Time: newer.Time}}})
-	s.apply(&safety.Digest{Chain: 2, Block: newer.Block(), Parent: newer.Parent, Time: newer.Time, Messages: 1, Links: []safety.Link{{Chain: 1, Block: consumer}}})
-	if record := s.await(momentAge); record != nil {
-		s.apply(record)
-	}
-	if s.state.LatestNotice() == 1 && !s.state.Chain(2).IsLive(newer.Block()) {
-		t.Error("the notice names a block that came after the return")
 	}
 }

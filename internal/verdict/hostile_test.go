@@ -283,3 +283,23 @@ func TestALiarAndANodeThatFrozeWhileTheChainWasAwayUndoNothing(t *testing.T) {
 		s.want(next, 1)
 	}
 }
+
+// Another chain's head may wait for blocks that are closed, and that chain's low head for this one's.
+func TestALowHeadClosesNoBlockThatTheReplicasHaveBuiltOn(t *testing.T) {
+	s := newScene(t, 3)
+	s.nodes = Nodes{Agree: 2, Sequencer: true, Readings: unread(3)}
+	s.allShow(2*MaxLag, s.blocks[3])
+	look := func(span time.Duration, replicas *treeBlock) (closed uint64) {
+		for range span / tick {
+			s.poll(tick, s.blocks[2], replicas, replicas)
+			closed = s.rule().Closed
+		}
+		return closed
+	}
+	if look(dipLasts+MaxLag/2, s.blocks[3]) != 3 {
+		t.Fatal("the low head closes nothing")
+	}
+	if look(MaxLag/2, s.child(s.blocks[3], s.now)) != 0 {
+		t.Error("the block stays closed, though it cannot fall")
+	}
+}

@@ -69,20 +69,6 @@ func TestARecordThatWasHeldUpIsRefusedOnceTheOtherValidatorsHaveRestarted(t *tes
 	}
 }
 
-// The chain left a block while that was posted, said so, and went back. Settlement then dropped the batch, which was never agreed, before the announcement was.
-func TestAnAnnouncementThatComesAfterItsBatchHasGoneFellsNothingThatItsChainIsOn(t *testing.T) {
-	s := newStepScene(t, 0, 0)
-	agreed := s.settlementHead
-	s.settlementHead = s.child(agreed, s.now)
-	s.givesNothing(MaxLag, "with a block of settlement that is not recorded")
-	s.settlementHead = agreed
-	s.post()
-	s.apply(&safety.Announce{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
-	s.givesNothing(cascadeTime, "with the chain on the block")
-	s.head = s.rival(3)
-	s.apply(s.gives(2 * MaxLag))
-}
-
 // The chain may have built the same log again, and posted it just before the abandon. Settlement's node may trail by a second.
 func TestAnAbandonedLogIsInvalidOnlyOnceSettlementIsKnownAsOfTheAbandon(t *testing.T) {
 	s := newStepScene(t, 0, 0)

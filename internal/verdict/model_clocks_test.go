@@ -161,7 +161,7 @@ func (m *model) checkClocks() {
 		}
 	}
 	for _, a := range m.state.Chain(0).Announcements() {
-		if !a.Doubt && !m.state.Chain(0).MayBePosted(a.First) {
+		if !m.state.Chain(0).MayBePosted(m.state.Chain(0).FirstUnposted(a)) {
 			m.await(cause{"an announcement", a.First}, wait{limit: cascadeTime, able: m.needingSettlementFor(a.First, (*validator).well), unposted: true})
 		}
 	}

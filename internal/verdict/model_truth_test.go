@@ -132,6 +132,9 @@ func (m *model) noteAnnouncements(before *safety.State, record safety.Record) {
 		waited = append(slices.Clip(waited), safety.Rewind{First: a.First, Last: a.Last})
 	}
 	for _, a := range waited {
+		if !c.IsGone(a.First) {
+			a.First = before.Chain(0).FirstUnposted(a)
+		}
 		if slices.Contains(c.Rewinds(a.First.Number), a) {
 			m.announcements = append(m.announcements, &a)
 		}
@@ -199,9 +202,14 @@ func (m *model) checkConflict(before *safety.State, fall api.Fall, record safety
 func (m *model) checkRollback(before *safety.State, fall api.Fall, record safety.Record) {
 	first, nodes, recent := m.blocks[fall.FirstReplaced.Hash], m.sources[ofChain], m.recent(*fall.FirstReplaced, *fall.LastReplaced)
 	left := func(t moment) bool { return !t.published.holds(first.Block()) }
-	_, announced := record.(*safety.Rewind)
+	rewind, announced := record.(*safety.Rewind)
+	unposted := func(t moment) bool {
+		return !t.settlement.settled.holds(first.Block()) || (t.blind && !anyPosts(t.seen, first.Block()))
+	}
 	switch rolledBack := slices.ContainsFunc(recent, func(t moment) bool { return !t.canonical().holds(first.Block()) }); {
-	case rolledBack && announced:
+	case announced && !m.blocks[rewind.Last.Hash].holds(first.Block()):
+		m.fail("%v falls by an announcement that does not name it", first)
+	case announced && slices.ContainsFunc(recent, unposted): // "Even if it is taken back."
 		m.reached["rollback: announced"]++
 	case nodes.decide(func(n *node) bool {
 		return nodes.stayedBelow(n, first, dipLasts, before.Chain(0).Posted(), recent[0].at)
@@ -222,7 +230,7 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	c, source := m.consumers[r.Chain-1], before.Chain(0)
 	wrong := c.wrong != nil && m.clock-*c.wrong <= cascadeTime+MaxLag
 	switch n := c.claim.BlockNumber; {
-	case !wrong && source.UndoneBy(r.Lost) > c.notice && m.sources[ofChain].froze(n, p.judged):
+	case !wrong && source.UndoneBy(r.Lost) > c.notice && (m.sources[ofChain].froze(n, p.judged) || m.wasAnnounced(r.Lost)):
 		// "One that was published before the notice falls even if the source never rebuilds."
 	case !wrong:
 		m.fail("false refutation of %v, with %s lost", c, short(r.Lost))
@@ -235,6 +243,10 @@ func (m *model) checkRefutation(before *safety.State, r *safety.Refutation, p *p
 	default:
 		m.reached["refuted: its source is unbuilt"]++
 	}
+}
+
+func (m *model) wasAnnounced(b api.Block) bool {
+	return slices.ContainsFunc(m.announcements, func(a *safety.Rewind) bool { return m.blocks[b.Hash].holds(a.First) })
 }
 
 // checkAnswers holds the blocks that stand against the nodes' replies. A change of head is seen only at

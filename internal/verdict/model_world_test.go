@@ -58,6 +58,8 @@ type world struct {
 	// left has the heads that each has dropped.
 	left     [2][]*treeBlock
 	inFlight []sentBatch
+	// announced counts the chain's announcements.
+	announced uint64
 	// Until provoked, the world is keen to contradict a record that is held up.
 	provoked  time.Time
 	consumers [consumerChains]*consumer
@@ -180,7 +182,8 @@ func (m *model) rewind(to, floor *treeBlock) {
 	m.publish("rewinds to", to)
 	m.due[ofChain] = m.now.Add(oneOf(m, step, 100*time.Millisecond, m.pace[ofChain], 12*time.Second))
 	if m.chance(0.25) {
-		oneOf(m, m.validators...).hear(&safety.Announce{First: last.at(to.Number + 1).Block(), Last: last.Block()})
+		m.announced++
+		oneOf(m, m.validators...).hear(&safety.Announce{Number: m.announced, First: last.at(to.Number + 1).Block(), Last: last.Block()})
 	}
 }
 

@@ -15,7 +15,7 @@ var unpostedFalls = map[string]func(*stepScene) time.Duration{
 	"a rival":    func(s *stepScene) time.Duration { s.head = s.rival(3); return RivalLasts },
 	"a low head": func(s *stepScene) time.Duration { s.head = s.blocks[2]; return dipLasts },
 	"an announcement": func(s *stepScene) time.Duration {
-		s.apply(&safety.Announce{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
+		s.announce(s.blocks[3].Block(), s.blocks[3].Block())
 		return 0
 	},
 	"an abandoned chain's lost batch": func(s *stepScene) time.Duration {
@@ -282,9 +282,9 @@ func TestAnAnnouncementThatIsHeldUpAcrossAReorganizationIsRefused(t *testing.T) 
 
 func TestTheDeepestAnnouncementFallsFirst(t *testing.T) {
 	s := newStepScene(t, 0, 0)
-	s.apply(&safety.Announce{First: api.Block{Number: 9}, Last: api.Block{Number: 9}})
+	s.announce(api.Block{Number: 9}, api.Block{Number: 9})
 	for _, b := range []*treeBlock{s.blocks[3], s.blocks[2]} {
-		s.apply(&safety.Announce{First: b.Block(), Last: b.Block()})
+		s.announce(b.Block(), b.Block())
 	}
 	s.apply(s.gives(MaxLag + 2*tick))
 	s.want(s.blocks[1], 1)

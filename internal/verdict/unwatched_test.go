@@ -54,11 +54,9 @@ func TestReplicasThatAnswerFirstAfterAnOutageWaitForTheSequencersNode(t *testing
 
 // The node shows the rival, which has the log again, and restarts behind before that is agreed. Its catching up is no sign that the chain is there.
 func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
-	for k, blockTime := range []time.Duration{0, 2 * time.Second, 0, 2 * time.Second} {
-		s, announced := newStepScene(t, blockTime, 0), k >= 2
-		if s.head = s.rival(3); announced {
-			s.apply(&safety.Announce{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
-		}
+	for _, blockTime := range []time.Duration{0, 2 * time.Second} {
+		s := newStepScene(t, blockTime, 0)
+		s.head = s.rival(3)
 		s.apply(s.gives(2 * MaxLag))
 		s.head = s.blocks[1]
 		seen, lost := s.now, Finding{Reason: api.ReasonRolledBack, Lost: s.blocks[3].Block(), Unbuilt: 3}
@@ -66,7 +64,7 @@ func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
 			s.look()
 		}
 		if s.head = s.blocks[2]; s.refutes(lost, seen) {
-			t.Errorf("with a block time of %v, the consumer of a log that may be back is refuted; announced: %t", blockTime, announced)
+			t.Errorf("with a block time of %v, the consumer of a log that may be back is refuted", blockTime)
 		}
 		for s.now.Sub(seen) < cascadeTime-2*tick {
 			s.look()

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -89,5 +90,71 @@ func TestALateConsumerOfAnAnnouncedRewindWaitsUntilTheReplicasShowANewBlock(t *t
 	v.keeps("needs source A1", b1)
 	v.withholds(b1.Message(0))
 	replace(a1)
+	v.shows("invalid", b1)
+}
+
+// A drops A1 to A3, says so, and goes back while that waits for settlement. One voter does not hear A.
+func TestAnAnnouncementCountsThoughItIsTakenBack(t *testing.T) {
+	for name, goBack := range map[string]func(a1, a3 *block){
+		"to its last block":       func(_, a3 *block) { a3.Chain.Move(a3) },
+		"to a child of its first": func(a1, _ *block) { a1.Chain.Move(a1.Child()) },
+	} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restart ", restart), func(t *testing.T) {
+				n, voters := threeVoters(t)
+				v := voters[0]
+				refusesAll(voters[2].endpoints[n.A])
+				a1, b1 := n.pair()
+				a3 := grow(n.A, 2)[1]
+				v.shows("cross-unsafe", b1, a3)
+				release := n.withholdSettlement(voters...)
+				n.A.Move(a1.Parent)
+				v.announces(a1, a3)
+				goBack(a1, a3)
+				v.hears(n.A)
+				if restart {
+					killAll(voters...)
+					start(voters...)
+				}
+				c1 := n.C.Add(consume(a1.Message(0)))
+				v.shows("needs source A1", c1)
+				release()
+				v.shows("invalid", b1, c1)
+
+				// A1 returns under a block above A3, and only a new consumer stands.
+				v.shows("cross-unsafe", grow(n.A, 2)[1], a1)
+				v.shows("cross-unsafe", n.C.Move(c1.Parent.Child(consume(a1.Message(0)))))
+				v.shows("invalid", b1)
+			})
+		}
+	}
+}
+
+func TestAnAnnouncementFellsNothingOnceItsLastBlockHasAChild(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	release := n.withholdSettlement(v)
+	v.announces(a1, a1)
+	a2 := n.A.Add()
+	waitFor(t, "the child", func() bool { return v.standing(a2) != "unknown" })
+	release()
+	v.keeps("cross-unsafe", b1, a2)
+	v.told()
+}
+
+// Settlement is dead, and may have dropped A1's batch. A2 does not wait for that.
+func TestTheUnpostedPartOfAnAnnouncementFallsWhileSettlementIsUnreached(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	a2, b2 := n.pair()
+	batch := n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b2)
+	refusesAll(v.endpoints[n.S])
+	go v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block) //nolint:errcheck // The story watches what comes of it.
+	v.told("rollback A2: A1 B1")
+	replace(batch)
+	v.endpoints[n.S].Heal()
 	v.shows("invalid", b1)
 }

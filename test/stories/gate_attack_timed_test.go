@@ -203,9 +203,6 @@ func TestAttackLateSettlementIsQuickAndTooFarAway(t *testing.T) {
 func TestAttackLateAConsumerComesWhileAnAnnouncementWaits(t *testing.T) {
 	for _, sequencer := range []string{"is low", "dies"} {
 		t.Run("the sequencer's node "+sequencer, func(t *testing.T) {
-			if sequencer == "dies" && known.Bug(t, "C-idle-source", `C1 is\s+needs source A1\s+and not\s+invalid`) {
-				return
-			}
 			n := newNetwork(t)
 			v := n.configure("validator-0")
 			nodes := n.threeNodes(n.A, v)

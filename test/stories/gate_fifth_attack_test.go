@@ -99,38 +99,6 @@ func TestAVoterPassesOnWhichBatchesItsPeersHaveRead(t *testing.T) {
 	voters[0].wouldNotAbandon(n.A, "a validator has read a batch of chain 1")
 }
 
-// This is TestAnAnnouncementThatArrivesAfterItsBlockWasBuiltUponFellsNothing, but one voter of three is cut off from A.
-func TestAnAnnouncementThatWasBuiltUponFellsNothingThoughAVoterDoesNotHearItsChain(t *testing.T) {
-	n, voters := threeVoters(t)
-	v := voters[0]
-	refusesAll(voters[2].endpoints[n.A])
-	a1 := n.A.Add(hello)
-	last := a1.Child().Child()
-	c1 := n.C.Add(consume(n.A.Add(hello).Message(0)))
-	v.shows("cross-unsafe", c1)
-	go v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, last.Block) //nolint:errcheck // The story watches what comes of it.
-	v.outlasts(10*time.Second, c1)
-}
-
-// A drops A1, and tells a voter that is 200 ms from the others. It goes back to A1 before that is recorded, and only then does C consume A1.
-func TestAnAnnouncementThatIsSlowToBeRecordedFellsNoConsumerThatCameAfterTheReturn(t *testing.T) {
-	thrice(t, func(n *network) {
-		voters, between := n.foundLinked(3, 0)
-		a1, _ := n.startWithPair(voters...)
-		voters = leaderFirst(voters)
-		sequencer := voters[2].sequencerOf(n.A)
-		between.slow(200*time.Millisecond, voters[2], voters[:2]...)
-		n.A.Move(a1.Parent)
-		for _, v := range voters {
-			v.hears(n.A)
-		}
-		go sequencer.AnnounceRewind(n.t.Context(), n.A.ID, a1.Block, a1.Block) //nolint:errcheck // The story watches what comes of it.
-		time.Sleep(100 * time.Millisecond)
-		n.A.Move(a1)
-		voters[0].outlasts(6*time.Second, n.C.Add(consume(a1.Message(0))))
-	})
-}
-
 // One voter has read A1's batch, and has told the others. Settlement has died, and A leaves A1. That voter is then paused.
 func TestABatchStaysSeenWhileTheVoterThatReadItIsPaused(t *testing.T) {
 	n := newNetwork(t)

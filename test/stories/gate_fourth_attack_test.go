@@ -10,22 +10,6 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// A takes its announcement back at once, and builds nothing. The voter restarts before it has made a doubt of that.
-func TestAttackAnAnnouncementThatWasTakenBackFellsNothingAfterAnEarlyRestart(t *testing.T) {
-	n, v := alone(t)
-	a1, b1 := n.pair()
-	v.shows("cross-unsafe", b1)
-	release := n.withholdSettlement(v)
-	n.A.Move(a1.Parent)
-	v.announces(a1, a1)
-	v.hears(n.A)
-	v.kill()
-	n.A.Move(a1)
-	v.start().outlasts(11*time.Second, b1)
-	release()
-	v.outlasts(3*time.Second, b1)
-}
-
 // A drops A2, and 5 s later A1 too. The replicas keep both. The voter then restarts.
 func TestAttackNoCheckIsValidAfterARestartThoughALowHeadHasFallenFurther(t *testing.T) {
 	n, v, nodes := replicated(t)
@@ -88,10 +72,7 @@ func TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen(t *testing.T) 
 }
 
 // A drops A1, and says so. The replicas keep A1, and the sequencer's node comes back on it. Settlement takes 5 s to be read.
-func TestAttackLateTheSequencersNodeAloneMakesADoubtOfAnAnnouncement(t *testing.T) {
-	if known.Bug(t, "C-announcement-stays", `LATE: 10 s after the rollback, B1 is not vouched for`) {
-		return
-	}
+func TestAttackAnAnnouncementFallsInTimeThoughTheSequencersNodeGoesBack(t *testing.T) {
 	n, v, nodes := replicated(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)

@@ -9,26 +9,6 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// A drops A1 to A3, and says so. It then goes back to A1 and builds on it, which two healthy replicas show. Only then does C consume B1, which had drawn on A1.
-func TestAnAnnouncementThatWasTakenBackFellsNothingThoughTheSequencersNodeIsDead(t *testing.T) {
-	n, v, nodes := replicated(t)
-	a1, b1 := n.pair()
-	above := grow(n.A, 2)
-	v.shows("cross-unsafe", b1, above[1])
-	refusesAll(nodes[0])
-	release := n.withholdSettlement(v)
-	n.A.Move(a1.Parent)
-	v.announces(a1, above[1])
-	replace(above[0])
-	polls := nodes[1].Polls()
-	waitFor(t, "polls of a replica", func() bool { return nodes[1].Polls() >= polls+4 })
-	c1 := n.C.Add(consume(b1.Message(0)))
-	v.shows("not vouched for", c1)
-	time.Sleep(1500 * time.Millisecond)
-	release()
-	v.outlasts(4*time.Second, c1)
-}
-
 // withholdSettlement gives settlement a block that some validators cannot read until it is released. No block falls as unposted meanwhile.
 // The block posts one of A's that counts for nothing, so that its header does not show it to be harmless.
 func (n *network) withholdSettlement(validators ...*node) (release func()) {
@@ -88,17 +68,6 @@ func TestNoFalseNoticeOfABlockWhoseBatchOnlyAnotherVoterSawBeforeItsNodeFellBehi
 			v.shows("cross-safe", b1)
 		})
 	}
-}
-
-// A drops A1 and two blocks that nobody has seen, and its call is delayed. It goes back to A1, and builds on it. C consumes the new block before the call arrives.
-func TestAnAnnouncementThatArrivesAfterItsBlockWasBuiltUponFellsNothing(t *testing.T) {
-	n, v := alone(t)
-	a1 := n.A.Add(hello)
-	last := a1.Child().Child()
-	c1 := n.C.Add(consume(n.A.Add(hello).Message(0)))
-	v.shows("cross-unsafe", c1)
-	go v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, last.Block) //nolint:errcheck // The story watches what comes of it.
-	v.outlasts(6*time.Second, c1)
 }
 
 // This is TestARollbackFellsNoConsumerThatCameAfterTheBatch, but C1 is slow to be read.

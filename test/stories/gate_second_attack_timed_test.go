@@ -97,29 +97,6 @@ func TestAttackALowHeadRoseAndItsWitnessesWatchNoSuchDipNow(t *testing.T) {
 	}
 }
 
-// A takes its announcement back at once, which its node shows throughout a wait of 11 s for settlement.
-func TestAttackAnAnnouncementThatWasTakenBackWithNoRivalFellsNothing(t *testing.T) {
-	for name, last := range map[string]func(a1 *block) (announced, returnedTo *block){
-		"it builds nothing":             func(a1 *block) (_, _ *block) { return a1, a1 },
-		"its last block was never seen": func(a1 *block) (_, _ *block) { return a1.Child().Child(), a1.Child(hello) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, v := alone(t)
-			a1, b1 := n.pair()
-			v.shows("cross-unsafe", b1)
-			release := n.withholdSettlement(v)
-			announced, returnedTo := last(a1)
-			n.A.Move(a1.Parent)
-			v.announces(a1, announced)
-			v.hears(n.A)
-			n.A.Move(returnedTo)
-			v.outlasts(11*time.Second, b1)
-			release()
-			v.outlasts(2*time.Second, b1)
-		})
-	}
-}
-
 // isNotValidBy demands that a block's log is not valid once a cascade's time has passed.
 func (v *node) isNotValidBy(cause time.Time, b *block) {
 	v.t.Helper()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // backOnFallen has A drop A2, and say so. It then goes back to A2, and builds nothing. So an announcement of A1 and A2 looks like a late copy.
@@ -26,24 +25,8 @@ func backOnFallen(t *testing.T) (v *node, sequencersNode *chaintest.Endpoint, b1
 	}
 }
 
-// Only the sequencer's node can say that it is one. The replicas would have A1 in any case.
-func TestWhatMayBeALateCopyIsAcknowledgedOnlyOnceItProvesOne(t *testing.T) {
-	v, sequencersNode, b1, announce := backOnFallen(t)
-	sequencersNode.Hold(chaintest.Everything)
-	if announce(2*time.Second) == nil {
-		t.Error("it is acknowledged, and has done nothing")
-	}
-	sequencersNode.Heal()
-	must(t, announce(patience))
-	v.shows("cross-unsafe", b1)
-	v.told("rollback A2: A1")
-}
-
 // Its sequencer's node dies, and A drops A1. The replicas keep the old branch, so no node shows that.
 func TestAnAnnouncementThatLooksLikeALateCopyCountsThoughTheSequencersNodeIsDead(t *testing.T) {
-	if known.Bug(t, "C-announce-ignored", `10 s after the announcement, B1 is (cross-unsafe|not vouched for), and the call gave [^<]`) {
-		return
-	}
 	v, sequencersNode, b1, announce := backOnFallen(t)
 	sequencersNode.Hold(chaintest.Everything)
 	if err := announce(10 * time.Second); v.standing(b1) != "invalid" {

@@ -157,7 +157,7 @@ func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing
 	voters[0].says(past[200].Message(0), "valid finalized")
 }
 
-// A's node is healthy, but has deleted the block that A dropped. A builds nothing more.
+// A's node is healthy, but has deleted the block that A dropped.
 func TestALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced(t *testing.T) {
 	n, voters := threeVoters(t)
 	v, a1 := voters[0], n.A.Add(hello)
@@ -168,5 +168,9 @@ func TestALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced(t *testi
 	n.A.Forget(a1)
 	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
 	replaceDisks(voters)
-	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
+	b1 := n.B.Add(consume(a1.Message(0)))
+	v.says(a1.Message(0), "invalid rolled-back") // Only the fallen block's logs show that.
+	n.A.Add()
+	v.shows("invalid", b1)
+	v.told("rollback A1: A0", "rollback A1: B0")
 }

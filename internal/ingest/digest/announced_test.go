@@ -21,7 +21,7 @@ type announcedScene struct {
 	*matching
 }
 
-var announcement = safety.Announce{First: blockOf(0, 2), Last: blockOf(0, 2)}
+var announcement = safety.Announce{Number: 1, First: blockOf(0, 2), Last: blockOf(0, 2)}
 
 func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedScene {
 	index, err := logindex.Open(t.TempDir(), logindex.Options{})
@@ -60,8 +60,7 @@ func (s announcedScene) look() bool {
 	return decisive
 }
 
-// One that came later may have come after the chain went back.
-func TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt(t *testing.T) {
+func TestAConsumerThatCameBeforeAnAnnouncementsNoticeFallsWithIt(t *testing.T) {
 	for _, cameFirst := range []bool{false, true} {
 		for _, digested := range []bool{false, true} {
 			s := newAnnouncedScene(t, 2, cameFirst)
@@ -72,8 +71,8 @@ func TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt(t *testing.T) {
 			if s.state.Chain(1).IsLive(blockOf(1, 1)) {
 				s.look()
 			}
-			if falls := !s.state.Chain(1).IsLive(blockOf(1, 1)); falls != cameFirst {
-				t.Errorf("it came first: %v. It was digested in time: %v. That it falls is %v", cameFirst, digested, falls)
+			if s.state.Chain(1).IsLive(blockOf(1, 1)) {
+				t.Errorf("it came first: %v. It was digested in time: %v. It does not fall", cameFirst, digested)
 			}
 		}
 	}

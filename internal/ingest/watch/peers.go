@@ -41,8 +41,6 @@ type Word struct {
 	// Passes is the best Hearing of its peers, whose loans it passes on.
 	Passes Hearing       `json:",omitempty"`
 	Lows   []verdict.Low `json:",omitempty"`
-	// Sight is [verdict.Nodes.Sight], if the validator is able to decide. PeersSight is the best of its peers'.
-	Sight, PeersSight uint8 `json:",omitempty"`
 }
 
 // lenders has what the peers last said of their hearing, in the order in which they are tried.

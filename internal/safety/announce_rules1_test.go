@@ -8,9 +8,12 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
+// These hold the rules of release de916af3, by which its log is replayed.
+
 // announcedThree has a chain of three blocks, all of which are announced.
 func announcedThree(t *testing.T) (s *twoChains, first Announce) {
 	s = newTwoChains(t)
+	s.state.rules = Rules1
 	s.apply(s.next(0, 3))
 	first = Announce{First: s.block(0, 1), Last: s.block(0, 3)}
 	s.apply(new(first))
@@ -71,9 +74,43 @@ func TestAnAnnouncementWhoseFirstBlockIsPostedGoesOnWaitingForTheRest(t *testing
 
 func TestAnnouncementsThatAreBuiltUponAtOnceEndAtOnce(t *testing.T) {
 	s := newTwoChains(t)
+	s.state.rules = Rules1
 	s.apply(s.next(0, 3))
 	s.apply(&Announce{First: s.block(0, 1), Last: s.block(0, 3), Doubt: true})
 	s.apply(&Announce{First: s.block(0, 3), Last: s.block(0, 3), Doubt: true})
 	s.apply(s.next(0, 1))
 	s.wantWaiting("under a new block")
+}
+
+func TestAnAnnouncementWithNoNumberStopsWaitingAtTheUpgrade(t *testing.T) {
+	s, _ := announcedThree(t)
+	s.apply(NewRestarted(0, nil))
+	s.wantWaiting("by the later rules")
+}
+
+func TestAnAnnouncementWithNoNumberDoesNothingIfItLooksLate(t *testing.T) {
+	s := newTwoChains(t)
+	s.state.rules = Rules1
+	s.apply(s.next(0, 4))
+	s.apply(&Fall{First: s.block(0, 4), Newest: s.state.Newest()})
+	batch := Batch{First: 1, Parent: s.block(0, 0).Hash, Hashes: []common.Hash{s.block(0, 1).Hash}}
+	s.apply(&Settlement{Blocks: []SettlementBlock{{Hash: common.Hash{9}, Batches: []Batch{batch}}}})
+	for name, late := range map[string]*Announce{
+		"its first is posted":    {First: s.block(0, 1), Last: s.block(0, 3)},
+		"its last has a child":   {First: s.block(0, 2), Last: s.block(0, 2)},
+		"its last has fallen":    {First: s.block(0, 2), Last: s.block(0, 4)},
+		"a block has come since": {First: s.block(0, 2), Last: s.block(0, 9), Newest: s.state.Newest() - 2},
+	} {
+		if _, err := s.state.Apply(late); !errors.Is(err, ErrNoNews) {
+			t.Errorf("if %s, it gives %v", name, err)
+		}
+	}
+}
+
+func TestAnAnnouncementWithNoNumberThatWasBuiltUponRefusesItsHeldRewind(t *testing.T) {
+	s, _ := announcedThree(t)
+	before := s.state.Basis(0)
+	if s.apply(s.next(0, 1)); s.state.Basis(0) == before {
+		t.Error("the basis is the same")
+	}
 }
