@@ -43,12 +43,14 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Hostile rounds](hostile-rounds.md): four attacks of about an hour each, what they broke, what held, and what is still open.
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
 - [Announcing and abandoning](announcing.md): what it is worth to be told of a rewind, and to stop waiting for a dead chain.
+- [Numbered announcements](numbered-announcements.md): why a client numbers from what Belay has recorded; and `nextNotice`.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Stepping in](stepping-in.md): evidence in place of timers, second readings, and one notice for late consumers.
 - [Simpler digesting](simpler-digesting.md): which mechanisms and timers went, and why the rest stayed.
 - [Declared links](declared-links.md): naming a block's dependents before its receipts are read.
 - [Bursts of receipts, and 1,200 chains](bursts.md): how a full link made more work, and each bottleneck after that.
 - [Reading from any node](any-node.md): hedging, and bounds on what nodes and clients can cost.
+- [Nodes behind providers and proxies](providers.md): rate limits, polls for strangers, large and pruned receipts, and compression.
 - [Moving a block's logs](moving-logs.md): JSON against eth/70 on stock geth, and a transaction for each log.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [A vast batch](vast-batches.md): reading a settlement block that does not fit in memory.
@@ -57,6 +59,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 
 ## Running it
 
+- [Calls that did other than they said](strict-calls.md): unknown fields, and incomplete answers.
 - [Operations](operations.md): adding a chain, halting automatically, and changing voters.
 - [Anchors and restores](anchors-and-restores.md): beginning in the middle of a history, with no guess.
 - [Saying what is wrong](diagnosis.md): one diagnosis for every screen, and limits that are learned.

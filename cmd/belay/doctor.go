@@ -109,7 +109,20 @@ func probes(cfg *config.Config) (all []probe) {
 			add("voter "+voter.Name, func(ctx context.Context) (string, error) { return probeVoter(ctx, cfg, voter) })
 		}
 	}
-	return append(all, networkProbes(&cfg.Network)...)
+	return slices.Concat(all, networkProbes(&cfg.Network), historyProbes(cfg.Network.Chains, cfg.Network.ExpiryWindow))
+}
+
+// historyProbes find the nodes that have pruned receipts within the expiry window.
+func historyProbes(chains []config.Chain, window time.Duration) (all []probe) {
+	for _, chain := range chains {
+		for _, url := range chain.URLs() {
+			subject := "history of " + api.Label(chain.ID, chain.Name) + " at " + config.NodeName(url)
+			all = append(all, probe{subject, func(ctx context.Context) (string, error) {
+				return provision.ProbeHistory(ctx, window, chain, url)
+			}})
+		}
+	}
+	return all
 }
 
 func networkProbes(network *config.Network) []probe {

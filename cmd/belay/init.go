@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/message"
 )
 
 type initFlags struct {
@@ -109,6 +111,11 @@ func (f *initFlags) discover(ctx context.Context, logger *slog.Logger) (network 
 	}
 	if _, err := provision.ProbeInbox(ctx, &network); err != nil && !errors.As(err, new(provision.Warning)) {
 		return network, fmt.Errorf("--inbox: %w", err)
+	}
+	for _, found := range examine(ctx, historyProbes(network.Chains, message.DefaultExpiryWindowSeconds*time.Second)) {
+		if found.Result != "ok" {
+			logger.Warn(found.Subject + ": " + found.Detail)
+		}
 	}
 	err = f.findAnchors(ctx, &network, provision.AnyTime, logger)
 	return network, err

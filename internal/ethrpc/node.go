@@ -27,6 +27,7 @@ type Node struct {
 	rawThrottled  atomic.Bool
 	headerMethods headerMethods
 	headerBatch   batchSize
+	receiptBatch  batchSize
 	conduct
 }
 

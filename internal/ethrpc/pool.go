@@ -35,6 +35,8 @@ type pool struct {
 	memory  *budget.Account
 	// unanswered is when the oldest call began that has had no reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
+	// took has the times that the last two small calls took.
+	took [2]atomic.Int64
 }
 
 func newPool(life context.Context, d dialer, r rations, memory *budget.Budget) *pool {
@@ -176,6 +178,13 @@ func (p *pool) closeIdle() {
 	}
 }
 
+// lateAfter is how long a small call may take before it is raced. A node that was slow twice in a row gets longer,
+// or every call to a distant node would open a connection.
+func (p *pool) lateAfter() time.Duration {
+	usual := time.Duration(min(p.took[0].Load(), p.took[1].Load()))
+	return min(max(patience, usual*3/2), farRoundTrip)
+}
+
 // ask makes a small call. A request lost in a partition sits in TCP's back-off
 // long after the partition has healed, but a short timeout would starve a slow
 // link. So a late call is raced by a second, on a new connection.
@@ -186,7 +195,7 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 		result T
 		err    error
 	}
-	first, err := hedge.First(ctx, 2, patience, func(ctx context.Context, k int, _ func(time.Duration)) (o outcome, _ error) {
+	first, err := hedge.First(ctx, 2, p.lateAfter(), func(ctx context.Context, k int, _ func(time.Duration)) (o outcome, _ error) {
 		idle := p.idle
 		if k > 0 {
 			// It must not take the first's connection as that comes free. It would be cut short at once, and close it.
@@ -194,7 +203,10 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 			idle = nil
 		}
 		o.err = p.doOn(ctx, idle, func(c *conn) (err error) {
-			o.result, err = call(c)
+			began := time.Now()
+			if o.result, err = call(c); err == nil {
+				p.took[1].Store(p.took[0].Swap(int64(time.Since(began))))
+			}
 			return err
 		})
 		if k > 0 {

@@ -39,13 +39,21 @@ var (
 
 func (r *refusal) Error() string { return fmt.Sprintf("refused: %.200s (%d)", r.Message, r.Code) }
 
-// Is makes a refusal as too many match [ErrThrottled].
-func (r *refusal) Is(target error) bool { return target == ErrThrottled && r.tooOften() }
+var errRefusedAsTooLarge = errors.New("refused as too large")
+
+// Is makes a refusal match the error for its kind.
+func (r *refusal) Is(target error) bool {
+	return (target == ErrThrottled && r.tooOften()) || (target == errRefusedAsTooLarge && r.tooLarge())
+}
 
 func (r *refusal) tooOften() bool {
 	has429 := r.status == http.StatusTooManyRequests || r.Code == http.StatusTooManyRequests
 	overSomeLimit := r.Code == codeLimitExceeded || r.Code == codeOverRateLimit
-	return has429 || saysTooOften.MatchString(r.Message) || (overSomeLimit && !saysTooLarge.MatchString(r.Message))
+	return has429 || saysTooOften.MatchString(r.Message) || (overSomeLimit && !r.tooLarge())
+}
+
+func (r *refusal) tooLarge() bool {
+	return r.status == http.StatusRequestEntityTooLarge || saysTooLarge.MatchString(r.Message)
 }
 
 // Answered reports whether an error came from a reply, rather than from the lack of one.
