@@ -42,3 +42,7 @@ The guard for a denial after a restore now has its own story, `TestADeniedHeader
 
 `TestAConflictHidesNoRollbackThatALowHeadShows` expected the notice of a conflict, on the word of a batch whose header no node serves. It now expects that of the rollback, which fells the same blocks.
 If the batch is a true rival, the cause should be the conflict, and if it is misnumbered, the rollback. The replies are the same, and the blocks must fall in both. That is the open bug B6-wrong-cause.
+
+## Cured after de916af3
+
+No notice rests on a posted block until its header is read, and a low head under it waits too. See [doubts](doubts.md).

@@ -25,3 +25,7 @@ It returns once the blocks have fallen by the nodes' word, or the sequencer's no
 
 **Tests.** `TestWhatMayBeALateCopyIsAcknowledgedOnlyOnceItProvesOne`. The three stories of an invalid block on top, a last block that has fallen, and a rival now pass unchanged. They pass because the call
 waits for the low head, and not because the announcement fells anything. What stays open is shown by the tests of its row in the README.
+
+## Cured after de916af3
+
+Announcements have numbers, and [bind their chains](binding-announcements.md).

@@ -32,7 +32,8 @@ type Chain struct {
 	// and the least, is a majority of the nodes.
 	Agree int `yaml:"agree,omitempty"`
 	// BlockTime is the chain's usual time between blocks. A node whose head stands still
-	// for four of them is frozen, and is not believed. Leave it out if the chain keeps no steady pace.
+	// for four of them, and at least 8 s, is frozen, and is not believed.
+	// Leave it out if the chain keeps no steady pace.
 	BlockTime time.Duration `yaml:"block_time,omitempty"`
 	// Without a block_time, a frozen node is believed: one kept a log valid 31 s after it was rolled back. There is no default, as one
 	// that is too short stops the chain, and a chain that builds on demand would seem frozen when idle. Set it for every chain with a

@@ -3,7 +3,6 @@ package verdict
 import (
 	"testing"
 	"time"
-
 )
 
 // The node is healthy, and trails by 0.8 s. The chain goes back to the block, a consumer draws on that, and the node dies just before it would show the return.

@@ -39,7 +39,7 @@ func TestTheOnlyValidatorThatHearsASourceDecidesItsLateConsumer(t *testing.T) {
 	}
 	a1 := n.A.Add(hello)
 	v.says(a1.Message(0), "valid cross-unsafe")
-	n.A.Move(a1.Parent)
+	replace(a1)
 	v.shows("rolled-back", a1)
 
 	// A block's timestamp and chain decide whose turn comes first. Among these, v's comes last at least once.

@@ -11,16 +11,6 @@ import (
 
 // In these stories validators are far apart, or do not all hear the same.
 
-// thrice tells a story until it fails, three times at most. A stall can spoil its timing, and then nothing goes wrong.
-func thrice(t *testing.T, story func(n *network)) {
-	t.Parallel()
-	for range 3 {
-		if !t.Run("once", func(t *testing.T) { story(newNetwork(heavy(t))) }) {
-			return
-		}
-	}
-}
-
 // startWithPair starts some validators, and waits until each vouches for a source on A and its consumer on B.
 func (n *network) startWithPair(validators ...*node) (source, consumer *block) {
 	start(validators...)

@@ -3,7 +3,6 @@ package stories
 import (
 	"testing"
 	"time"
-
 )
 
 // A drops A1 to A3, and says so. Its replicas stay on A2, so A3 is never agreed.

@@ -1,0 +1,52 @@
+# Where the gate could only guess, it waits
+
+## The problem
+
+At de916af3 several waits ended in a guess, and a wrong guess makes a sound block invalid for ever. Each row was first seen with real
+processes, some against anvil behind a mock gateway. The times are those of `test/stories/doubt_test.go` against that release.
+
+| The event | What de916af3 did | The rule now |
+|---|---|---|
+| Settlement's provider says 429 while a batch lands | Took it for unreached, and felled posted blocks' consumers in 4.3 s | Such a node counts as reached |
+| A chain's provider does, with `abandon_after` of 5 s | Abandoned it in 7.0 s | Such a chain is not silent |
+| A node crashes, and serves an older head | A rollback in 9.0 s | A low head counts only if the node was heard to come down |
+| A chain obeys by way of a sibling, as op-supernode does | Felled the target in 2.1 s | A childless sibling of `rebuildOn` is a doubt |
+| A load balancer turns to a node on the old branch | Felled the new branch | An old branch is a doubt until it is built on |
+| Replicas trail a rebuild | Called the new block's log invalid, and the obedient node broken into | An unseen log above `rebuildOn` is retry |
+| A batch is off by one, and no node has its header | Felled a sound consumer in 1.3 s | Nothing is displaced, and no chain sent back, without the header |
+| A low head under such a batch (B6-wrong-cause) | Called a conflict a rollback | The head may be below the settled one, so it waits too |
+| A source's nodes freeze as it rewinds, and hide the same log (B9) | Felled its sound consumer after 8 s | A consumer from after the notice waits for a new block |
+| A rewind while the sequencer's node is unheard | Still valid after 16 s, with 12 s blocks or no block time | Retry once no block has come for 8 s |
+
+Each has a twin with the same replies, in which the rollback is real. No code can serve both, so the twin is now late, and is a known issue. An announcement ends most of those waits.
+
+## Options
+
+- **A break in a node's answers** is timed from one request's sending to the next reply, which can never be too short. Timing it between replies would spare nodes that are 500 ms away,
+  but a validator that is paused with a reply in its socket would then miss a restart.
+- **A break after the head came down** also leaves only a doubt. Keeping the proof would need the node's word that it had not risen, and crashed, meanwhile. A peer that heard it throughout passes its proof on.
+- **Recording the descent in the agreed log** would outlast a restart of every validator. It was not built, for that same reason.
+- **A low head's doubt in the agreed log** is deleted. It served validators that did not hear the sequencer's node, and those now say retry by themselves. It also outlasted its cause (C-announcement-stays).
+- **For B6,** a trial added `unreadRival` to the notice, in 10 lines. The notice still named the wrong cause and block, and clients would have had to know the field.
+- **For B9,** a trial kept the 8 s where no block time is set, as a frozen node then counts as lying. That is an excuse, and not a proof, so it went too.
+  In that trial a late consumer fell 0.2 s after its source's new block, and an abandon felled it at 8.1 s.
+- **For the header,** a trial kept the 7 s timer and the count of denials for sending a chain back. They are deleted, as a chain cannot rebuild on a block that no node has.
+  With that trial, the worst cascade of `cycles-and-settlement.yaml` was 1.2 s. A header that Belay read earlier counts, since a node may delete a block that it has dropped.
+- **For the 429,** a trial only kept a refused poll from counting as a try. Counting the node as reached also tells the peers.
+
+## The same mistake elsewhere
+
+A sibling or an old branch is also a *low head*, if it is below the agreed top, and would have been a rollback after 8 s. A sibling of a posted `rebuildOn` would have sent its chain back.
+Replicas that trail a rebuild could refute a consumer of the new block, where no block time is set. All three wait now.
+
+## What was wrong at first
+
+- The new search for a header asked the core only once it had found one. A hash that Belay had read at another height then held its chain up for ever. Two stories showed it.
+- The status timed each posted block by itself, so 300 misplaced batches in a row would never have been named.
+
+## What is left
+
+Belay knows when a consumer was *agreed*, and not when it was published. So one that was published just before the notice, and agreed after it, waits like a later one (C-idle-source).
+A validator whose wall clock and monotonic clock both stand still across a node's restart sees no break.
+
+Two timers can still let a fall go ahead: `SlowPeerWait` and `OverdueSlowPeerWait`, now in `bounds.go`. Without them one slow validator could hold up every notice.
