@@ -70,16 +70,19 @@ func (n *Nodes) Doubt(agreed Agreed, now time.Time) (why Doubt, first uint64) {
 		rewound, _ := r.rewoundFrom(agreed)
 		return dipped, dipped != rewound
 	})
+	// While the replicas hold a block and go on building, the sequencer's node alone casts no doubt on it.
+	stands, _ := n.StandsThrough(agreed, w)
+	getsRetry := func(first uint64) bool { return first <= agreed.Live && first > min(stands, n.undipped(agreed, now)) }
 	switch {
-	case old <= agreed.Live:
+	case getsRetry(old):
 		return OldBranch, old
-	case sibling <= agreed.Live:
+	case getsRetry(sibling):
 		return Sibling, sibling
 	case rebuilt <= agreed.Top && n.Sequencer:
 		return ReplicasTrail, rebuilt
 	case agreed.Live > agreed.Posted && !n.Silent(w) && n.mayHaveRewoundUnheard(agreed, now):
 		return SequencerUnheard, agreed.Posted + 1
-	case low <= agreed.Live:
+	case getsRetry(low):
 		return LowAfterBreak, low
 	}
 	return NoDoubt, 0

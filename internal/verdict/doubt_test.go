@@ -195,3 +195,16 @@ func TestARollbackOntoASiblingIsReportedThoughARebuildIsOwed(t *testing.T) {
 	s.shows(sibling, cascadeTime)
 	s.want(sibling, 2)
 }
+
+func TestTheSequencersNodeAloneOnAnOldBranchCastsNoDoubtWhileTheChainBuilds(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	old, head := s.blocks[2], s.blocks[1]
+	for range 2 * dipLasts / time.Second {
+		head = s.child(head, s.now)
+		s.eachShows(time.Second, old, head, head)
+	}
+	s.want(head, 1)
+	if why, _ := s.nodes.Doubt(s.agreed(), s.now); why != NoDoubt || s.nodes.undipped(s.agreed(), s.now) != head.Number {
+		t.Errorf("it does, and the doubt is %d", why)
+	}
+}

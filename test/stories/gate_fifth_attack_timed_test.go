@@ -38,3 +38,13 @@ func TestAttackALowHeadRoseAndItsWitnessesAreSlowToSaySo(t *testing.T) {
 		witnesses[0].outlasts(4*time.Second, b1)
 	})
 }
+
+// thrice tells a story until it fails, three times at most. A stall can spoil its timing, and then nothing goes wrong.
+func thrice(t *testing.T, story func(n *network)) {
+	t.Parallel()
+	for range 3 {
+		if !t.Run("once", func(t *testing.T) { story(newNetwork(heavy(t))) }) {
+			return
+		}
+	}
+}
