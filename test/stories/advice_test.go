@@ -1,7 +1,10 @@
 package stories
 
 import (
+	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,6 +57,22 @@ func (v *node) takesWayOut(against *chain, waiting *block) {
 	waitFor(v.t, "the advice to end", func() bool { return v.waysOut(against) == nil })
 }
 
+// takesWayOutOfPostedLogs is takesWayOut for a block that waits for a posted one. No abandon ends that wait,
+// so the diagnosis must blame the source, and yet advise a void of the very block that waits.
+func (v *node) takesWayOutOfPostedLogs(source *chain, waiting *block) {
+	v.t.Helper()
+	waitFor(v.t, "the source to be blamed", func() bool {
+		return slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool {
+			return t.ChainID == source.ID && strings.Contains(t.Advice, waiting.Hash.Hex())
+		})
+	})
+	v.voidsAsAdvised(waiting)
+	v.shows("invalid", waiting)
+	waitFor(v.t, "the advice to end", func() bool {
+		return !strings.Contains(fmt.Sprint(v.status().Diagnosis), "belay void "+waiting.Chain.ID.String())
+	})
+}
+
 // misplacedBatches each put a real block, of a greater height, in the place of a given one.
 func misplacedBatches(b *block, count int) (batches []chaintest.Log) {
 	for range count {
@@ -87,7 +106,7 @@ func TestAWayOutOfAForgeryBehindMisplacedBatches(t *testing.T) {
 	delay(v.endpoints[n.A], "eth_getBlockByHash", 250*time.Millisecond)
 	n.S.Add(misplacedBatches(a1, 300)...)
 	waitFor(t, "doubt", func() bool { return v.standing(a1) != "cross-unsafe" })
-	v.takesWayOut(n.A, n.B.Add(consume(forged(a1.Message(0)))))
+	v.takesWayOutOfPostedLogs(n.A, n.B.Add(consume(forged(a1.Message(0)))))
 }
 
 // Nobody has read the block's logs, so voiding it need not show that B's message came from it.
@@ -99,7 +118,7 @@ func TestAWayOutOfAnOversizeBlockThatIsPostedAtOnce(t *testing.T) {
 	a1 := n.A.Add(hello, hello, hello)
 	b1 := n.B.Add(consume(a1.Message(0)))
 	n.S.Finalize(n.S.Add(post(a1), post(b1)))
-	v.takesWayOut(n.A, b1)
+	v.takesWayOutOfPostedLogs(n.A, b1)
 }
 
 // Abandoning A frees nobody, as its block is posted. No other trouble of A's may hide the void that does.
